@@ -1,0 +1,1 @@
+tessera_library(base fmt::fmt Boost::headers Threads::Threads)

@@ -1,0 +1,52 @@
+#include "base/bytes.h"
+
+#include <boost/algorithm/hex.hpp>
+
+namespace tessera {
+
+std::string to_hex(ByteView bytes) {
+  std::string text;
+  text.reserve(2 * bytes.size());
+  boost::algorithm::hex_lower(bytes.begin(), bytes.end(), std::back_inserter(text));
+  return text;
+}
+
+std::optional<Bytes> from_hex(std::string_view text) {
+  Bytes bytes;
+  bytes.reserve(text.size() / 2);
+  try {
+    boost::algorithm::unhex(text.begin(), text.end(), std::back_inserter(bytes));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return std::nullopt;
+  }
+  return bytes;
+}
+
+uint64_t Reader::compact_size() {
+  const auto first = get<uint8_t>();
+  if (first < 0xfd) return first;
+  const uint64_t value = first == 0xfd   ? get<uint16_t>()
+                         : first == 0xfe ? get<uint32_t>()
+                                         : get<uint64_t>();
+  const uint64_t least = first == 0xfd ? 0xfd : first == 0xfe ? 0x10000 : 0x100000000;
+  if (value >= least) return value;
+  fail();
+  return 0;
+}
+
+void append_compact_size(Bytes& out, uint64_t value) {
+  if (value < 0xfd) {
+    out.push_back(static_cast<uint8_t>(value));
+  } else if (value <= UINT16_MAX) {
+    out.push_back(0xfd);
+    append_plain(out, static_cast<uint16_t>(value));
+  } else if (value <= UINT32_MAX) {
+    out.push_back(0xfe);
+    append_plain(out, static_cast<uint32_t>(value));
+  } else {
+    out.push_back(0xff);
+    append_plain(out, value);
+  }
+}
+
+}  // namespace tessera
