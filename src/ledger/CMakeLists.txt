@@ -1,0 +1,1 @@
+tessera_library(ledger tessera_base OpenSSL::Crypto PkgConfig::secp256k1)

@@ -1,0 +1,106 @@
+#include "ledger/block.h"
+
+#include "ledger/merkle.h"
+
+namespace tessera::ledger {
+namespace {
+
+// One input and no outputs.
+constexpr size_t kSmallestTransaction = 51;
+
+// The last commitment counts.
+std::optional<Hash> find_commitment(const TxFields& coinbase) {
+  std::optional<Hash> commitment;
+  for (const TxOutput& output : coinbase.outputs) {
+    Reader script(output.script);
+    const bool marked =
+        std::ranges::equal(script.take(kCommitmentPrefix.size()), kCommitmentPrefix);
+    const auto hash = script.get<Hash>();
+    if (marked && script.ok()) commitment = hash;
+  }
+  return commitment;
+}
+
+}  // namespace
+
+std::string_view to_string(BodyFault fault) {
+  switch (fault) {
+    case BodyFault::none:
+      return "ok";
+    case BodyFault::malformed:
+      return "the bytes are not a well-formed block";
+    case BodyFault::wrong_merkle_root:
+      return "the transactions do not match the merkle root";
+    case BodyFault::repeated_transactions:
+      return "transactions are repeated in the merkle tree";
+    case BodyFault::inner_nodes_as_transactions:
+      return "a 64-byte transaction may be an inner node of the merkle tree";
+    case BodyFault::wrong_witness_commitment:
+      return "the witnesses do not match their commitment";
+    case BodyFault::uncommitted_witness:
+      return "the block has witnesses but no commitment";
+  }
+  return "unknown fault";
+}
+
+ParsedBlock parse_block(Bytes bytes) {
+  Block block(std::move(bytes));
+  if (const BodyFault fault = block.read(); fault != BodyFault::none) return {nullptr, fault};
+  return {std::make_shared<const Block>(std::move(block))};
+}
+
+BodyFault Block::read() {
+  Reader reader(bytes_);
+  header_ = reader.get<Header>();
+  hash_ = header_.hash();
+  const uint64_t count = reader.compact_size();
+  if (count == 0 || count > bytes_.size() / kSmallestTransaction || bytes_.size() > UINT32_MAX) {
+    return BodyFault::malformed;
+  }
+
+  transactions_.reserve(count);
+  bool node_sized = false;
+  for (TxFields fields; transactions_.size() < count;) {
+    const TxEncoding tx = read_transaction(reader, fields);
+    if (!reader.ok()) return BodyFault::malformed;
+    const Hash txid = tx.txid();
+    transactions_.push_back({static_cast<uint32_t>(tx.whole.data() - bytes_.data()),
+                             static_cast<uint32_t>(tx.whole.size()), txid,
+                             tx.has_witness() ? sha256d(tx.whole) : txid});
+    witness_bytes_ += tx.whole.size() - tx.stripped_size();
+    node_sized |= tx.stripped_size() == 2 * sizeof(Hash);
+  }
+  if (!reader.finished()) return BodyFault::malformed;
+
+  const MerkleRoot merkle = merkle_root(column(&BlockTx::txid));
+  if (merkle.root != header_.merkle_root) return BodyFault::wrong_merkle_root;
+  if (merkle.ambiguous) return BodyFault::repeated_transactions;
+  // Inner nodes can be ground to parse as transactions, but not as a coinbase, whose input fixes
+  // over 200 bits. Behind a coinbase, a 64-byte transaction is therefore a real one.
+  const TxFields first = fields_of(bytes(transactions_[0]));
+  if (node_sized && !first.is_coinbase()) return BodyFault::inner_nodes_as_transactions;
+  return check_witnesses(first);
+}
+
+BodyFault Block::check_witnesses(const TxFields& first) const {
+  const std::optional<Hash> commitment = find_commitment(first);
+  if (!commitment) return witness_bytes_ == 0 ? BodyFault::none : BodyFault::uncommitted_witness;
+  Reader witness(first.inputs[0].witness);
+  const uint64_t items = witness.compact_size();
+  const ByteView nonce = read_sized(witness);
+  // The commitment leaves out the first transaction's witnesses, so there may be only the nonce.
+  const bool only_nonce = items == 1 && nonce.size() == sizeof(Hash) &&
+                          std::all_of(first.inputs.begin() + 1, first.inputs.end(),
+                                      [](const TxInput& input) { return input.witness.empty(); });
+  return only_nonce && witness_commitment(column(&BlockTx::wtxid), nonce) == *commitment
+             ? BodyFault::none
+             : BodyFault::wrong_witness_commitment;
+}
+
+std::vector<Hash> Block::column(Hash BlockTx::* id) const {
+  std::vector<Hash> ids(transactions_.size());
+  std::ranges::transform(transactions_, ids.begin(), id);
+  return ids;
+}
+
+}  // namespace tessera::ledger

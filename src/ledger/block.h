@@ -1,0 +1,65 @@
+// A block whose bytes are proven to be the one body that its header commits to.
+//
+// Anyone can pair a true header with other bytes, so a BodyFault says something about the bytes
+// and their sender, never about the block hash. Conversely, whatever is wrong with a Block is
+// wrong with its hash for good. Neither work nor size nor any spending rule is checked here.
+#pragma once
+
+#include "ledger/transaction.h"
+
+namespace tessera::ledger {
+
+struct BlockTx {
+  uint32_t offset = 0;  // In the block's bytes.
+  uint32_t size = 0;
+  Hash txid;
+  Hash wtxid;  // The hash of those bytes, for the coinbase too.
+};
+
+enum class BodyFault : uint8_t {
+  none,
+  malformed,
+  wrong_merkle_root,
+  repeated_transactions,
+  inner_nodes_as_transactions,
+  wrong_witness_commitment,
+  uncommitted_witness,
+};
+std::string_view to_string(BodyFault fault);
+
+class Block;
+using BlockPtr = std::shared_ptr<const Block>;
+
+struct ParsedBlock {
+  BlockPtr block;  // Null exactly if there is a fault.
+  BodyFault fault = BodyFault::none;
+};
+ParsedBlock parse_block(Bytes bytes);
+
+class Block {
+ public:
+  ByteView bytes() const { return bytes_; }
+  const Header& header() const { return header_; }
+  const Hash& hash() const { return hash_; }
+  // Never empty.
+  const std::vector<BlockTx>& transactions() const { return transactions_; }
+  ByteView bytes(const BlockTx& tx) const { return bytes().subspan(tx.offset, tx.size); }
+  // Bytes outside witnesses count four times (BIP141).
+  uint64_t weight() const { return 4 * uint64_t{bytes_.size()} - 3 * witness_bytes_; }
+
+ private:
+  friend ParsedBlock parse_block(Bytes bytes);
+  explicit Block(Bytes bytes) : bytes_(std::move(bytes)) {}
+
+  BodyFault read();
+  BodyFault check_witnesses(const TxFields& first) const;
+  std::vector<Hash> column(Hash BlockTx::* id) const;
+
+  Bytes bytes_;
+  Header header_;
+  Hash hash_;
+  std::vector<BlockTx> transactions_;
+  uint64_t witness_bytes_ = 0;
+};
+
+}  // namespace tessera::ledger

@@ -1,0 +1,12 @@
+#include "ledger/header.h"
+
+#include "ledger/params.h"
+
+namespace tessera::ledger {
+
+bool has_claimed_work(const Header& header, const Hash& hash, const ChainParams& params) {
+  const std::optional<Work> target = target_of(header.bits);
+  return target && meets_target(hash, *target) && target <= target_of(params.pow_limit_bits);
+}
+
+}  // namespace tessera::ledger

@@ -1,0 +1,128 @@
+// Every known header that descends from one root, and the rules that headers obey.
+//
+// A header enters only with its work proven, its parent present and its version, bits and time
+// right. Nothing is ever removed, and entries never move. An entry costs about 220 bytes with its
+// indexes, so a year of 30 s blocks costs 230 MB. Const members are safe to call concurrently.
+#pragma once
+
+#include <boost/container/deque.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
+
+#include "base/time.h"
+#include "ledger/params.h"
+
+namespace tessera::ledger {
+
+// A block's time must exceed the median of this many before it.
+inline constexpr size_t kMedianTimeSpan = 11;
+
+// A trusted header, with all that the rules need to know about its ancestors.
+struct Anchor {
+  Header header;
+  Work work;  // Cumulative.
+  Height height = 0;
+  uint32_t period_start_time = 0;  // Of the first block in this header's retargeting period.
+  std::array<uint32_t, kMedianTimeSpan - 1> earlier_times{};  // The parent's first.
+
+  static Anchor genesis(const ChainParams& params);
+  // One word of hexadecimal that ends in a checksum.
+  std::string to_text() const;
+  static std::optional<Anchor> from_text(std::string_view text);
+
+  friend bool operator==(const Anchor&, const Anchor&) = default;
+};
+static_assert(Plain<Anchor>);
+
+struct Entry {
+  Hash hash;
+  Header header;
+  Height height = 0;
+  Work work;                      // Cumulative.
+  const Entry* parent = nullptr;  // Null for the root.
+  const Entry* skip = nullptr;    // A far ancestor, for HeaderTree::ancestor.
+};
+
+enum class HeaderVerdict : uint8_t {
+  ok,
+  known,
+  no_work,
+  parent_unknown,  // Retry once the parent is known.
+  too_early,       // Retry later: the local clock may be the one that is wrong.
+  bad_bits,
+  too_old,
+  bad_version,
+};
+std::string_view to_string(HeaderVerdict verdict);
+
+class HeaderTree {
+ public:
+  using Entry = ledger::Entry;
+
+  explicit HeaderTree(const ChainParams& params);
+  HeaderTree(const ChainParams& params, const Anchor& anchor);
+  // Starts with all of `base`, without copying it. `base` must not change afterwards.
+  explicit HeaderTree(std::shared_ptr<const HeaderTree> base);
+  HeaderTree(HeaderTree&&) = default;
+  HeaderTree& operator=(HeaderTree&&) = default;
+
+  // Pass WallTime::max() for a header that has been checked against a clock before.
+  HeaderVerdict check(const Header& header, WallTime now) const;
+  // Adds the header if the verdict is `ok`.
+  HeaderVerdict add(const Header& header, WallTime now);
+
+  const Entry* find(const Hash& hash) const;
+  const Entry* root() const { return root_; }
+  // The most work; among equals, the first added.
+  const Entry* best() const { return best_; }
+  size_t size() const { return entries_.size() + (base_ ? base_->size() : 0); }
+  // On all branches, in the order added.
+  std::vector<const Entry*> at_height(Height height) const;
+
+  // In O(log n). Null if `height` is above the entry or below the root.
+  static const Entry* ancestor(const Entry* entry, Height height);
+  // The highest entry that both are or descend from.
+  static const Entry* fork_point(const Entry* a, const Entry* b);
+
+  // A child of `entry` must have a later time than this, and exactly these bits.
+  uint32_t median_time(const Entry* entry) const;
+  uint32_t next_bits(const Entry* entry) const;
+
+  Anchor anchor_at(const Entry* entry) const;
+  const ChainParams& params() const { return origin_->params; }
+
+ private:
+  struct Origin {
+    ChainParams params;
+    Anchor anchor;
+  };
+  struct Node : Entry {
+    Node* next_at_height = nullptr;
+  };
+  // Hashes and compares entries by their block hash.
+  struct ByHash {
+    using is_transparent = void;
+    using is_avalanching = void;
+    size_t operator()(const Hash& hash) const { return table_hash(hash); }
+    size_t operator()(const Entry* entry) const { return table_hash(entry->hash); }
+    bool operator()(const Hash& hash, const Entry* entry) const { return hash == entry->hash; }
+    bool operator()(const Entry* a, const Entry* b) const { return a->hash == b->hash; }
+  };
+  using Times = std::array<uint32_t, kMedianTimeSpan>;
+
+  HeaderVerdict judge(const Header& header, const Hash& hash, WallTime now) const;
+  const Entry* insert(const Entry& entry);
+  Times recent_times(const Entry* entry) const;
+  uint32_t period_start_time(const Entry* entry) const;
+
+  std::shared_ptr<const Origin> origin_;
+  std::shared_ptr<const HeaderTree> base_;
+  boost::container::deque<Node> entries_;
+  boost::unordered_flat_set<const Entry*, ByHash, ByHash> by_hash_;
+  boost::unordered_flat_map<Height, Node*> first_at_height_;
+  const Entry* root_ = nullptr;
+  const Entry* best_ = nullptr;
+};
+
+}  // namespace tessera::ledger

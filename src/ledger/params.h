@@ -1,0 +1,36 @@
+// What distinguishes one chain from another.
+#pragma once
+
+#include "ledger/header.h"
+
+namespace tessera::ledger {
+
+using Amount = int64_t;  // In hundred-millionths of a coin.
+inline constexpr Amount kCoin = 100'000'000;
+inline constexpr Amount kMaxMoney = 21'000'000 * kCoin;
+
+struct ChainParams {
+  std::string name;
+  Header genesis;
+  uint32_t max_block_bytes = 4'000'000;
+  uint32_t max_block_weight = 0;  // 0: no limit.
+  uint32_t pow_limit_bits = 0;    // The easiest target.
+  uint32_t block_interval_s = 0;
+  Height retarget_interval = 0;  // 0: the target never changes.
+  uint32_t max_future_s = 2 * 60 * 60;
+  int32_t min_version = 4;
+  Amount first_reward = 0;
+  Height halving_interval = 0;  // 0: the reward never halves.
+  Height maturity = 0;          // Blocks until a reward can be spent.
+
+  Amount reward_at(Height height) const;
+
+  static ChainParams tessera();
+  static ChainParams regtest();
+  // The preset of that name, if there is one.
+  static std::optional<ChainParams> preset(std::string_view name);
+
+  friend bool operator==(const ChainParams&, const ChainParams&) = default;
+};
+
+}  // namespace tessera::ledger
