@@ -1,0 +1,49 @@
+// A flat directory of files: the only way by which anything durable is read or written.
+//
+// After a power cut, a file holds what it held at its last sync(), and any part of what was
+// written since. A file that was never synced may be gone. All members are safe to call from
+// several threads.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <stdexcept>
+
+#include "base/bytes.h"
+
+namespace tessera::store {
+
+// The disk is full or failing. The same call may succeed later.
+class DiskError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // In alphabetical order.
+  virtual std::vector<std::string> list() const = 0;
+  // Zero if there is no such file.
+  virtual uint64_t size(const std::string& name) const = 0;
+  // Shorter than asked where the file ends or cannot be read.
+  virtual Bytes read(const std::string& name, uint64_t offset, size_t size) const = 0;
+
+  // These create the file if needed, and throw DiskError, perhaps with part of the work done.
+  virtual void write(const std::string& name, uint64_t offset, ByteView bytes) = 0;
+  virtual void truncate(const std::string& name, uint64_t size) = 0;
+  virtual void sync(const std::string& name) = 0;
+  // A hint that sync() will follow: the device may start now.
+  virtual void start_sync(const std::string& /*name*/) {}
+
+  // These are atomic, and durable on return.
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  virtual void remove(const std::string& name) = 0;
+};
+
+// The real thing. Creates the directory if needed and locks it until destroyed. Throws InputError
+// if it cannot be used, or if it is locked already.
+std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory);
+
+}  // namespace tessera::store
