@@ -1,0 +1,148 @@
+// A client of the relays: it follows the chain, submits blocks and knows when it is cut off.
+//
+// It does no I/O and reads no clock. Its host passes in each datagram with receive(), then calls
+// advance(), and calls advance() again at the instant that this returns. Pass in every waiting
+// datagram before advance(), or it takes them for lost. One thread at a time may use it.
+//
+// It trusts no relay: it checks signatures, the header chain, work and each body itself. It does
+// not check transactions, so a relay that signs for an invalid block with real work can make it a
+// tip.
+#pragma once
+
+#include <memory>
+
+#include "transfer/workshop.h"
+#include "wire/channel.h"
+
+namespace tessera::client {
+
+enum class Status : uint8_t {
+  fresh,     // a relay that hears half of the roster answers, and no announced tip is overdue
+  isolated,  // only relays that hear less answer
+  stale,
+};
+std::string_view to_string(Status status);
+
+struct SubmitResult {
+  enum class State : uint8_t {
+    saved,      // two relays gave recent receipts
+    rejected,   // `reason` says why
+    timed_out,  // `reason` says how far it got
+  };
+  ledger::Hash block;
+  State state = State::timed_out;
+  std::vector<wire::RelayId> receipts;
+  std::string reason;
+};
+
+// Called from inside receive() and advance(). A callback must not call the client.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // Once for each block, side blocks too, as soon as every byte is held and checked.
+  virtual void on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& /*entry*/) {}
+  // The tip moved to a held block with strictly more work. Its ancestors normally come first; when
+  // they take over two seconds, the tip goes ahead.
+  virtual void on_tip(const ledger::Entry& /*entry*/) {}
+  virtual void on_status(Status /*status*/) {}
+  // Every validly signed announcement that differs from that relay's last, lower ones included.
+  virtual void on_announcement(const wire::Announcement& /*announcement*/) {}
+  // Once for each submit().
+  virtual void on_submitted(const SubmitResult& /*result*/) {}
+  // A relay has the submitted block or cannot judge it yet, so the next one may be submitted.
+  virtual void on_delivered(const ledger::Hash& /*block*/) {}
+  // A header joined the tree. Parents come first. A host that keeps Memory stores these.
+  virtual void on_header(const ledger::Entry& /*entry*/) {}
+};
+
+// What a client keeps across a restart, apart from its headers.
+struct Memory {
+  struct Relay {
+    wire::RelayId id = 0;
+    std::optional<wire::Session> ticket;
+    Bytes announcement;  // the one with most work
+  };
+  std::optional<ledger::Hash> tip;
+  // This block and its ancestors are held, or not wanted. Fetching resumes above it.
+  std::optional<ledger::Hash> complete;
+  std::vector<Relay> relays;
+  double downlink_bytes_per_s = 0;  // 0: not measured yet
+};
+
+struct Options {
+  wire::RosterPtr roster;
+  // The bound addresses, which wire::Path::local indexes. Only their families matter here.
+  std::vector<wire::Endpoint> locals;
+  std::optional<wire::SecretKey> pool_key;
+  wire::Seed randomness{};  // secret, and new at every start
+  // False: it only submits, and fetches nothing.
+  bool follow = true;
+  // A client without memory fetches this many blocks below the first tip that it hears of.
+  uint32_t history = 0;
+  // Headers known at the start; it must hold Memory's blocks. Clients may share it.
+  std::shared_ptr<const ledger::HeaderTree> headers;
+  Memory memory;
+};
+
+struct SubmitOptions {
+  std::vector<wire::RelayId> first;  // relays to try before the others
+  bool only_first = false;
+  Duration timeout = 60s;
+};
+
+struct RelayView {
+  wire::RelayId id = 0;
+  bool admitted = false;     // it has answered a poll in full
+  bool reachable = false;    // it did so lately
+  bool advertising = false;  // and had a tip to announce
+  Duration rtt{};
+};
+
+struct Counters {
+  uint64_t datagrams = 0;
+  uint64_t dropped = 0;  // malformed, forged or late
+  uint64_t requests = 0;
+  uint64_t timeouts = 0;
+  uint64_t refusals = 0;
+  uint64_t data_bytes = 0;
+  uint64_t duplicate_bytes = 0;
+  uint64_t failed_checks = 0;
+};
+
+class Client {
+ public:
+  // The three references must outlive it. Throws InputError if no relay has an address of a
+  // family in `locals`.
+  Client(Options options, wire::Outbox& outbox, transfer::Workshop& workshop, Listener& listener,
+         Instant now);
+  ~Client();
+
+  // `arrived` should be when the datagram came off the link: the spacing of arrivals is how the
+  // client measures its link. It may lie before the `now` of an earlier call.
+  void receive(const wire::Path& path, ByteView datagram, Instant arrived);
+  // Does what is due, and returns when it next must be called.
+  Instant advance(Instant now, WallTime wall);
+
+  // Offers a block until it is saved, rejected or timed out. Several may be under way. A following
+  // client also takes it as its own once a relay has validated it.
+  void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
+  // Sends transactions ahead, so that a block that holds them is small. Relays take them only with
+  // a pool's key. This does not add them to the workshop's mempool.
+  void send_ahead(std::span<const ledger::TxPtr> transactions, Instant now);
+
+  const ledger::HeaderTree& headers() const;
+  const ledger::Entry& tip() const;
+  // Nothing in the first seconds, until it is known.
+  std::optional<Status> status() const;
+  std::vector<RelayView> relays(Instant now) const;
+  // Transactions given to send_ahead() that no relay has confirmed yet.
+  size_t unsent_transactions() const;
+  Counters counters() const;
+  Memory memory() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tessera::client

@@ -1,0 +1,101 @@
+// A relay's slow path: intake, validation, the mesh, the restart rule and announcing.
+//
+// It does no I/O and reads no clock. Its host passes in datagrams, then calls advance(), and calls
+// advance() again at the instant that this returns. One thread uses it; what blocks is handed to
+// the host's workers.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "fastpath/cache.h"
+#include "fastpath/keyring.h"
+#include "store/chain.h"
+#include "transfer/pacer.h"
+#include "wire/channel.h"
+
+namespace tessera::slowpath {
+
+class Host {
+ public:
+  // Each worker runs its jobs one at a time and in order.
+  enum class Worker : uint8_t { validation, archive, precheck };
+
+  virtual ~Host() = default;
+  // Runs `work` on the worker, later `done` on the slow path's thread, and then advance(). Neither
+  // is called from inside run(), nor after the slow path is destroyed.
+  virtual void run(Worker worker, std::function<void()> work,
+                   std::function<void(Instant now)> done) = 0;
+
+  // Milestones, for logs, traces and checkers.
+  virtual void on_given(const ledger::Hash& /*block*/) {}
+  virtual void on_held(const ledger::Entry& /*entry*/) {}
+  virtual void on_rejected(const ledger::Hash& /*block*/, std::string_view /*reason*/) {}
+  // Each new edition, before anyone can see it.
+  virtual void on_announced(const wire::Announcement& /*announcement*/) {}
+};
+
+// What a reload may change.
+struct Identity {
+  wire::RosterPtr roster;
+  wire::RelayId id = 0;
+  // Every key that the relay holds. One is the roster's current key for it, and signs.
+  std::vector<wire::SecretKey> keys;
+};
+
+// Everything referred to must outlive the slow path.
+struct Setup {
+  Identity identity;
+  store::Chain& chain;
+  fastpath::Cache& cache;
+  const fastpath::Keyring& keyring;
+  transfer::Pacer& port;  // shared with the fast path
+  wire::Outbox& clients;  // Path::local indexes the relay's client addresses
+  wire::Outbox& mesh;     // Path::local indexes its mesh addresses
+  Host& host;
+  uint64_t seed = 0;  // new at every start
+};
+
+struct Report {
+  struct Peer {
+    wire::RelayId id = 0;
+    bool heard = false;
+    Duration rtt{};
+    uint32_t height = 0;
+  };
+  bool advertising = false;
+  std::string silent_because;     // while not advertising
+  std::string held_back_because;  // why valid blocks cannot be accepted now, if they cannot
+  ledger::Hash tip;
+  uint32_t height = 0;
+  ledger::Work work;
+  Duration tip_age{};  // since the tip last moved, or since the start
+  std::vector<Peer> peers;
+  size_t node_subscribers = 0;
+  size_t pool_subscribers = 0;
+  size_t mempool_transactions = 0;
+  size_t quarantined_blocks = 0;
+  std::map<std::string_view, uint64_t> events;  // counts by name
+  std::map<std::string_view, uint64_t> drops;   // datagrams, by reason
+};
+
+class SlowPath {
+ public:
+  SlowPath(Setup setup, Instant now);
+  ~SlowPath();
+
+  // `arrived` should be the kernel's time of arrival, on the monotonic clock.
+  void receive_from_client(const wire::Path& path, ByteView datagram, Instant arrived);
+  void receive_from_peer(const wire::Path& path, ByteView datagram, Instant arrived);
+  Instant advance(Instant now, WallTime wall);
+
+  // The keyring must already hold the new roster.
+  void reload(Identity identity, Instant now);
+  Report report(Instant now) const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,1 @@
+tessera_library(transfer tessera_wire PkgConfig::isal)

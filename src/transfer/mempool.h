@@ -1,0 +1,60 @@
+// Loose transactions that may appear in a block, in bounded memory.
+//
+// When it is full, the sender that holds most of it loses its oldest transaction, so no sender can
+// push out the share of another. Nothing here says that a transaction is valid.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+#include <map>
+
+#include "ledger/block.h"
+#include "ledger/transaction.h"
+
+namespace tessera::transfer {
+
+// The first 8 bytes of a wtxid. Two transactions that share them cost a round trip, no more.
+inline uint64_t brief_id(const ledger::Hash& wtxid) { return Reader(wtxid.bytes).get<uint64_t>(); }
+
+class Mempool {
+ public:
+  // About 40 full blocks. Matching a sketch costs 10 ns for each transaction held.
+  static constexpr size_t kDefaultBytes = size_t{64} << 20;
+
+  explicit Mempool(size_t max_bytes = kDefaultBytes) : max_bytes_(max_bytes) {}
+
+  // False if it is held already.
+  bool add(ledger::TxPtr transaction, uint64_t sender = 0);
+  void remove(const ledger::Hash& wtxid);
+  void remove_mined(const ledger::Block& block);
+
+  ledger::TxPtr find(uint64_t id) const;
+  bool empty() const { return held_.empty(); }
+  size_t size() const { return held_.size(); }
+  size_t bytes() const { return bytes_; }
+
+  // Calls `visit(wtxid, transaction)` for each, in no particular order.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [id, held] : held_) visit(held.wtxid, held.transaction);
+  }
+
+ private:
+  struct Share {
+    size_t bytes = 0;
+    std::list<ledger::Hash> oldest_first;
+  };
+  struct Held {
+    ledger::Hash wtxid;  // a copy, so that matching a sketch reads the table alone
+    ledger::TxPtr transaction;
+    uint64_t sender = 0;
+    std::list<ledger::Hash>::iterator place;
+  };
+
+  size_t max_bytes_;
+  size_t bytes_ = 0;
+  boost::unordered_flat_map<uint64_t, Held> held_;
+  std::map<uint64_t, Share> shares_;
+};
+
+}  // namespace tessera::transfer

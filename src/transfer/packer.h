@@ -1,0 +1,62 @@
+// Packs ranges of a block's part into data datagrams, and reads them back. Every sender uses it:
+// the fast path, the slow path and a submitting pool. Nothing here allocates.
+#pragma once
+
+#include "wire/channel.h"
+
+namespace tessera::transfer {
+
+// Whether a request's ranges are not empty, lie within the part, and are few enough bytes.
+bool ranges_fit(std::span<const wire::Range> ranges, size_t part_bytes);
+
+// The datagrams that Packer makes of these ranges.
+uint32_t count_datagrams(std::span<const wire::Range> ranges);
+
+// What a full data datagram occupies on an Ethernet port with IPv4.
+inline constexpr uint32_t kWireBytesPerDatagram = 1242;
+
+using TrainBuffer = std::array<uint8_t, wire::kMaxTrainBytes>;
+
+class Packer {
+ public:
+  // `part` and `ranges` must outlive the packer. `more` datagrams of the same reply follow these.
+  Packer(const wire::DataHeader& header, ByteView part, std::span<const wire::Range> ranges,
+         uint32_t more = 0);
+
+  bool done() const { return left_ == 0; }
+  uint32_t datagrams_left() const { return left_; }
+
+  // Packs up to `most` datagrams into `buffer`, as the channel's direction requires.
+  struct Train {
+    ByteView bytes;
+    size_t stride = 0;
+    uint32_t datagrams = 0;
+  };
+  Train pack_train(wire::Channel& channel, TrainBuffer& buffer, uint32_t most = UINT32_MAX);
+  // Packs and sends one train. Returns how many datagrams it had.
+  uint32_t send_train(wire::Channel& channel, TrainBuffer& buffer, uint32_t most = UINT32_MAX);
+
+ private:
+  void pack_payload(Writer& out);
+
+  wire::DataHeader header_;
+  ByteView part_;
+  std::span<const wire::Range> ranges_;
+  uint32_t done_in_range_ = 0;
+  uint32_t left_;
+  uint32_t more_;
+};
+
+// Calls `take(offset, bytes)` for each chunk. Returns false if they are malformed.
+template <class Take>
+bool for_each_chunk(Reader chunks, Take take) {
+  while (chunks.rest().size() > wire::kChunkHeaderBytes) {
+    const auto offset = chunks.get<uint32_t>();
+    const ByteView bytes = chunks.take(chunks.get<uint16_t>());
+    if (!chunks.ok()) return false;
+    take(offset, bytes);
+  }
+  return true;
+}
+
+}  // namespace tessera::transfer

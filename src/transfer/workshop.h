@@ -1,0 +1,50 @@
+// The costly steps of receiving: holding bytes, filling them in from known transactions, and
+// checking them. They sit behind an interface so that many clients in one process can share the
+// memory and the work for identical content.
+#pragma once
+
+#include <memory>
+
+#include "ledger/block.h"
+#include "transfer/mempool.h"
+#include "transfer/range_set.h"
+
+namespace tessera::transfer {
+
+// Where the bytes of one part of one block are put together.
+class Canvas {
+ public:
+  virtual ~Canvas() = default;
+  // Always within the part. After a failed check, bytes may be written a second time.
+  virtual void write(uint32_t offset, ByteView bytes) = 0;
+  // The whole part. Bytes not yet written have no particular value.
+  virtual ByteView bytes() = 0;
+};
+
+// This class does every step itself, in memory of its own.
+class Workshop {
+ public:
+  // Without a mempool, sketches are of no use.
+  explicit Workshop(const Mempool* mempool = nullptr) : mempool_(mempool) {}
+  virtual ~Workshop() = default;
+
+  virtual bool knows_transactions() const { return mempool_ != nullptr && !mempool_->empty(); }
+
+  // `part` is the body or the sketch.
+  virtual std::unique_ptr<Canvas> make_canvas(const wire::BlockInfo& info, wire::Part part);
+
+  // Writes to `body` all that the sketch and the known transactions give, and returns what they do
+  // not give: all of the body if the sketch is malformed.
+  virtual RangeSet fill(const wire::BlockInfo& info, Canvas& sketch, Canvas& body);
+
+  // Checks a body of which every byte has been written.
+  virtual ledger::ParsedBlock finish(const wire::BlockInfo& info, Canvas& body);
+
+  virtual std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,
+                                                                const wire::Roster& roster);
+
+ private:
+  const Mempool* mempool_;
+};
+
+}  // namespace tessera::transfer

@@ -1,0 +1,1 @@
+tessera_library(wire tessera_ledger PkgConfig::sodium)

@@ -1,0 +1,70 @@
+// Sealing, opening and sending datagrams. Nothing here allocates.
+#pragma once
+
+#include "wire/messages.h"
+
+namespace tessera::wire {
+
+using DatagramBuffer = std::array<uint8_t, kMaxDatagram>;
+
+uint64_t siphash(const Secret& key, ByteView bytes);
+
+// The type of a datagram of this version, without the kToClient bit.
+inline std::optional<Type> type_of(ByteView datagram) {
+  if (datagram.size() < 2 || datagram[0] != kVersion) return std::nullopt;
+  return static_cast<Type>(datagram[1] & ~kToClient);
+}
+
+// Writes one of the messages that travel unsealed.
+template <class Message>
+ByteView frame(DatagramBuffer& buffer, const Message& message) {
+  Writer out(buffer);
+  out.put(kVersion);
+  out.put(Message::kType);
+  encode(out, message);
+  return out.written();
+}
+// What follows the version and the type of an unsealed datagram.
+inline ByteView unsealed_payload(ByteView datagram) { return datagram.subspan(2); }
+
+// A sealed datagram taken apart, and not yet checked.
+struct Sealed {
+  Envelope envelope{};
+  ByteView payload;
+  ByteView whole;
+
+  static std::optional<Sealed> split(ByteView datagram);
+  Type type() const { return static_cast<Type>(envelope.type & ~kToClient); }
+  bool to_client() const { return (envelope.type & kToClient) != 0; }
+  Credential credential() const { return {envelope.id, envelope.admitted, envelope.epoch}; }
+  bool authentic(const Secret& secret) const;
+};
+
+// Hides a ticket's secret under the session that carries it, or reveals it again.
+Secret toggle_hidden(const Secret& secret, const Secret& carrier, const Credential& ticket);
+
+// The way to one other party: where to send, and how to seal.
+struct Channel {
+  Outbox* outbox = nullptr;
+  Path path;
+  Session session;
+  bool to_client = false;
+  Pass pass = 0;
+  uint32_t counter = 0;  // start it at random, or a restart's datagrams look like repeats
+
+  // begin and end bracket a payload that the caller writes to `out`.
+  void begin(Writer& out, Type type);
+  void end(Writer& out) const;
+
+  template <class Message>
+  void send(const Message& message, Type type = Message::kType) {
+    DatagramBuffer buffer;
+    Writer out(buffer);
+    begin(out, type);
+    encode(out, message);
+    end(out);
+    outbox->send(path, out.written());
+  }
+};
+
+}  // namespace tessera::wire

@@ -1,0 +1,72 @@
+// Turns messages into bytes and back. A message lists its fields once, in `fields`, and that list
+// serves both directions. Neither direction allocates.
+//
+// A field is a Plain value, a bool, another message, a List (a count byte, then the items), or,
+// last of all, a ByteView that takes the rest.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <tuple>
+
+#include "base/bytes.h"
+
+namespace tessera::wire {
+
+template <class T, size_t Capacity>
+using List = boost::container::static_vector<T, Capacity>;
+
+template <class T>
+concept Record = requires(T& record) { T::fields(record); };
+
+// Lists a record's fields in wire order.
+#define TESSERA_FIELDS(...)        \
+  static auto fields(auto& self) { \
+    auto& [__VA_ARGS__] = self;    \
+    return std::tie(__VA_ARGS__);  \
+  }
+
+template <class T>
+void encode(Writer& out, const T& value) {
+  if constexpr (Record<T>) {
+    std::apply([&](const auto&... field) { (encode(out, field), ...); }, T::fields(value));
+  } else if constexpr (std::is_same_v<T, ByteView>) {
+    out.write(value);
+  } else if constexpr (std::is_same_v<T, bool>) {
+    out.put(static_cast<uint8_t>(value));
+  } else if constexpr (requires { T::static_capacity; }) {
+    out.put(static_cast<uint8_t>(value.size()));
+    for (const auto& item : value) encode(out, item);
+  } else {
+    out.put(value);
+  }
+}
+
+template <class T>
+void decode(Reader& in, T& value) {
+  if constexpr (Record<T>) {
+    std::apply([&](auto&... field) { (decode(in, field), ...); }, T::fields(value));
+  } else if constexpr (std::is_same_v<T, ByteView>) {
+    value = in.take(in.rest().size());
+  } else if constexpr (std::is_same_v<T, bool>) {
+    value = in.get<uint8_t>() != 0;
+  } else if constexpr (requires { T::static_capacity; }) {
+    const auto count = in.get<uint8_t>();
+    if (count > T::static_capacity) return in.fail();
+    value.resize(count);
+    for (auto& item : value) decode(in, item);
+  } else {
+    value = in.get<T>();
+  }
+}
+
+// Nothing unless `bytes` is exactly one T. A ByteView in the result points into `bytes`.
+template <class T>
+std::optional<T> parse(ByteView bytes) {
+  Reader in(bytes);
+  std::optional<T> value = T{};
+  decode(in, *value);
+  if (!in.finished()) value.reset();
+  return value;
+}
+
+}  // namespace tessera::wire

@@ -1,0 +1,39 @@
+// Addresses, and the place where protocol logic hands over what it wants sent.
+#pragma once
+
+#include "base/bytes.h"
+#include "wire/envelope.h"
+
+namespace tessera::wire {
+
+inline bool operator==(const Endpoint& a, const Endpoint& b) {
+  return std::memcmp(&a, &b, sizeof a) == 0;
+}
+bool is_ipv4(const Endpoint& endpoint);
+bool is_loopback(const Endpoint& endpoint);
+// Reads "192.0.2.1:8400" or "[2001:db8::1]:8400". Without a port, the port is 0.
+std::optional<Endpoint> parse_endpoint(std::string_view text);
+std::string to_string(const Endpoint& endpoint);
+
+// The two ends of a flow: `local` indexes the addresses that this side has bound.
+struct Path {
+  Endpoint remote{};
+  uint16_t local = 0;
+
+  bool operator==(const Path&) const = default;
+};
+
+// 54 data datagrams of 1,200 bytes, or 53 sealed ones, are the most that fit one 64 KiB send.
+inline constexpr size_t kMaxTrainBytes = 65'500;
+
+// Takes datagrams to send. It never blocks or calls back, and it may lose them.
+class Outbox {
+ public:
+  virtual ~Outbox() = default;
+  // `train` is datagrams end to end, all but the last of `stride` bytes, kMaxTrainBytes at most.
+  virtual void send_train(const Path& path, ByteView train, size_t stride) = 0;
+
+  void send(const Path& path, ByteView datagram) { send_train(path, datagram, datagram.size()); }
+};
+
+}  // namespace tessera::wire

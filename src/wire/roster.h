@@ -1,0 +1,62 @@
+// Who takes part: the chain, the relays and the pools. It comes from a file, never from the
+// network.
+#pragma once
+
+#include <memory>
+
+#include "ledger/header_tree.h"
+#include "ledger/params.h"
+#include "wire/endpoint.h"
+#include "wire/keys.h"
+
+namespace tessera::wire {
+
+// A relay's number. It stays the same when others are added or removed.
+using RelayId = uint8_t;
+// An announcement names the peers that its relay hears in 64 bits.
+inline constexpr size_t kMaxRelays = 64;
+
+// A participant's key, and the one that it will change to. Both are accepted.
+struct KeyPair {
+  PublicKey current;
+  std::optional<PublicKey> next;
+
+  std::vector<PublicKey> all() const {
+    return next ? std::vector{current, *next} : std::vector{current};
+  }
+};
+
+struct RosterRelay {
+  RelayId id = 0;
+  KeyPair keys;
+  std::vector<Endpoint> addresses;       // for clients
+  std::vector<Endpoint> mesh_addresses;  // for other relays
+};
+
+struct RosterPool {
+  std::string name;
+  KeyPair keys;
+};
+
+// A coin snapshot from which new relays may start, and whose anchor clients trust.
+struct RosterSnapshot {
+  ledger::Anchor anchor;
+  ledger::Hash digest;
+};
+
+struct Roster {
+  ledger::ChainParams chain;
+  std::vector<RosterRelay> relays;
+  std::vector<RosterPool> pools;
+  std::optional<RosterSnapshot> snapshot;
+
+  const RosterRelay* find(RelayId id) const {
+    for (const RosterRelay& relay : relays) {
+      if (relay.id == id) return &relay;
+    }
+    return nullptr;
+  }
+};
+using RosterPtr = std::shared_ptr<const Roster>;
+
+}  // namespace tessera::wire

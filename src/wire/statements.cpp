@@ -1,0 +1,62 @@
+#include "wire/statements.h"
+
+#include <algorithm>
+
+namespace tessera::wire {
+namespace {
+
+Bytes signing_input(uint8_t kind, const ledger::ChainParams& chain, ByteView statement) {
+  Bytes input{kVersion, kind};
+  append_plain(input, chain.genesis);
+  append(input, statement);
+  return input;
+}
+
+ByteView without_signature(ByteView bytes) {
+  return bytes.first(bytes.size() - std::min(bytes.size(), sizeof(Signature)));
+}
+
+}  // namespace
+
+template <class Statement>
+Bytes sign(const Statement& statement, const ledger::ChainParams& chain, const SecretKey& key) {
+  Bytes bytes(kMaxStatementBytes);
+  Writer out(bytes);
+  encode(out, statement);
+  out.put(key.sign(signing_input(Statement::kKind, chain, out.written())));
+  bytes.resize(out.written().size());
+  return bytes;
+}
+
+template <class Statement>
+std::optional<Statement> peek(ByteView signed_statement) {
+  return parse<Statement>(without_signature(signed_statement));
+}
+
+template <class Statement>
+bool signed_by(ByteView signed_statement, const ledger::ChainParams& chain, const PublicKey& key) {
+  const ByteView statement = without_signature(signed_statement);
+  const auto signature = Reader(signed_statement.subspan(statement.size())).get<Signature>();
+  return key.verify(signing_input(Statement::kKind, chain, statement), signature);
+}
+
+template <class Statement>
+std::optional<Statement> verify(ByteView signed_statement, const Roster& roster) {
+  std::optional<Statement> statement = peek<Statement>(signed_statement);
+  const RosterRelay* relay = statement ? roster.find(statement->relay) : nullptr;
+  const auto signs = [&](const PublicKey& key) {
+    return signed_by<Statement>(signed_statement, roster.chain, key);
+  };
+  if (relay == nullptr || std::ranges::none_of(relay->keys.all(), signs)) statement.reset();
+  return statement;
+}
+
+template Bytes sign(const Announcement&, const ledger::ChainParams&, const SecretKey&);
+template Bytes sign(const Receipt&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Announcement> peek(ByteView);
+template std::optional<Receipt> peek(ByteView);
+template bool signed_by<Announcement>(ByteView, const ledger::ChainParams&, const PublicKey&);
+template std::optional<Announcement> verify(ByteView, const Roster&);
+template std::optional<Receipt> verify(ByteView, const Roster&);
+
+}  // namespace tessera::wire
