@@ -1,0 +1,125 @@
+#include "routing/advice.h"
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <numeric>
+#include <utility>
+
+#include "base/error.h"
+#include "routing/reach.h"
+
+namespace tessera::routing {
+namespace {
+
+size_t relays_needed(const Placement& hosts) { return std::min<size_t>(2, hosts.size()); }
+
+// Counts working relays for each attacker, up to two.
+struct WorkingRelays {
+  void add(Lanes working) {
+    two |= one & working;
+    one |= working;
+  }
+  Lanes enough(const Placement& hosts) const { return relays_needed(hosts) == 1 ? one : two; }
+
+  Lanes one = 0;
+  Lanes two = 0;
+};
+
+struct Tally {
+  std::atomic<uint32_t> attackers;
+  std::atomic<uint32_t> by_more_specific;
+  std::atomic<uint32_t> by_same_prefix;
+};
+
+void tally_pool(const AsGraph& graph, const Placement& hosts, const Reach::Batch& paths,
+                size_t index, AsId as, Lanes attackers, Tally& tally) {
+  const bool in_host = std::ranges::count(hosts, as) > 0;
+  WorkingRelays more_specific;
+  WorkingRelays same_prefix;
+  for (size_t relay = 0; relay < hosts.size(); ++relay) {
+    const bool direct = is_direct(graph, hosts[relay], as);
+    const Lanes out = in_host && direct ? attackers : paths.to_relay(index, relay);
+    more_specific.add(direct ? out : 0);
+    same_prefix.add(direct ? out : out & paths.to_client(index, relay));
+  }
+  tally.attackers += std::popcount(attackers);
+  tally.by_more_specific += std::popcount(attackers & ~more_specific.enough(hosts));
+  tally.by_same_prefix += std::popcount(attackers & ~same_prefix.enough(hosts));
+}
+
+// The data has no geography. A host is near if it neighbours the pool or much of its upstream.
+std::vector<uint32_t> nearest_relays(const AsGraph& graph, const Placement& hosts, AsId pool) {
+  const std::vector<AsId> above = graph.upstream(std::array{pool});
+  std::vector<uint32_t> relays(hosts.size());
+  std::iota(relays.begin(), relays.end(), 0);
+  std::vector<std::pair<bool, ptrdiff_t>> closeness;
+  for (const AsId host : hosts) {
+    const auto next_to_host = [&](AsId as) { return graph.are_neighbours(host, as); };
+    closeness.emplace_back(next_to_host(pool), std::ranges::count_if(above, next_to_host));
+  }
+  std::ranges::stable_sort(relays, std::greater{}, [&](uint32_t i) { return closeness[i]; });
+  return relays;
+}
+
+void choose_remedy(const AsGraph& graph, const Placement& hosts, const PoolSite& pool,
+                   double tolerance, Advice& advice) {
+  if (advice.exposure <= tolerance) return;
+  if (advice.exposure_with_own_prefix <= tolerance) {
+    advice.remedy = Remedy::kOwnPrefix;
+  } else if (pool.own_network) {
+    advice.remedy = Remedy::kPeering;
+    advice.relays = nearest_relays(graph, hosts, pool.as);
+    advice.relays.resize(relays_needed(hosts));
+  } else {
+    advice.remedy = Remedy::kSecondAddress;
+    advice.relays = shelters(graph, hosts, pool.as);
+    if (advice.relays.empty()) {
+      throw InputError("no two of the relays' hosts are neighbours, so no pool can be protected");
+    }
+    advice.relays.resize(1);
+  }
+}
+
+}  // namespace
+
+std::vector<uint32_t> shelters(const AsGraph& graph, const Placement& hosts, AsId pool) {
+  std::vector<uint32_t> relays = nearest_relays(graph, hosts, pool);
+  std::erase_if(relays, [&](uint32_t relay) {
+    const auto direct = [&](AsId host) { return is_direct(graph, host, hosts[relay]); };
+    return hosts[relay] == pool ||
+           std::cmp_less(std::ranges::count_if(hosts, direct), relays_needed(hosts));
+  });
+  return relays;
+}
+
+std::vector<Advice> advise(const AsGraph& graph, const Placement& hosts,
+                           std::span<const PoolSite> pools, double tolerance,
+                           const Progress& progress) {
+  std::vector<AsId> ases;
+  for (const PoolSite& pool : pools) ases.push_back(pool.as);
+  const Reach reach(graph, hosts, ases, Ties::kToAttacker);
+  std::vector<Tally> tallies(pools.size());
+  for_each_batch(every_as(graph), "Attacking each pool from every AS", progress,
+                 [&](size_t, std::span<const AsId> attackers) {
+                   const Reach::Batch paths(reach, attackers);
+                   const Lanes outsiders = lanes_except(attackers, hosts);
+                   for (size_t i = 0; i < pools.size(); ++i) {
+                     const auto own = std::span(ases).subspan(i, pools[i].own_network ? 1 : 0);
+                     tally_pool(graph, hosts, paths, i, ases[i],
+                                outsiders & lanes_except(attackers, own), tallies[i]);
+                   }
+                 });
+
+  std::vector<Advice> result(pools.size());
+  for (size_t i = 0; i < pools.size(); ++i) {
+    const double attackers = std::max(1U, tallies[i].attackers.load());
+    result[i].exposure_with_own_prefix = tallies[i].by_same_prefix / attackers;
+    result[i].exposure = pools[i].longest_prefix ? result[i].exposure_with_own_prefix
+                                                 : tallies[i].by_more_specific / attackers;
+    choose_remedy(graph, hosts, pools[i], tolerance, result[i]);
+  }
+  return result;
+}
+
+}  // namespace tessera::routing

@@ -1,0 +1,45 @@
+// What would keep a pool connected through a hijack of its own prefix and of every relay's.
+//
+// An attacker defeats a pool if it leaves it fewer than two relays that work both ways (one, if
+// there is only one), so a protected pool also survives the loss of a relay. Ties go to the
+// attacker. Every AS attacks in turn, except the hosts and an AS that the pool runs itself. Hosts
+// are taken to pin the routes to their neighbours.
+#pragma once
+
+#include "routing/score.h"
+
+namespace tessera::routing {
+
+struct PoolSite {
+  AsId as = 0;
+  bool own_network = false;     // The pool runs this AS, and can make it peer.
+  bool longest_prefix = false;  // It announces a /24 or /48, so no more-specific spreads.
+};
+
+// In the order tried, which is taken to be cheapest first.
+enum class Remedy {
+  kNone,           // Protected already.
+  kOwnPrefix,      // Announce a /24 with a ROA. No credit is taken for others validating it.
+  kPeering,        // Peer with `relays`' hosts, with the routes pinned at both ends.
+  kSecondAddress,  // Take an unlisted address in the network of `relays`' host.
+};
+
+struct Advice {
+  Remedy remedy = Remedy::kNone;
+  std::vector<uint32_t> relays;
+  // Shares of the attackers that defeat the pool.
+  double exposure = 0;
+  double exposure_with_own_prefix = 0;
+};
+
+// A remedy will do if it leaves an exposure of at most `tolerance`. The last two leave none.
+// Throws InputError if the hosts peer too little for a second address among them to help.
+std::vector<Advice> advise(const AsGraph& graph, const Placement& hosts,
+                           std::span<const PoolSite> pools, double tolerance,
+                           const Progress& progress = {});
+
+// The relays in whose host's network a second address is safe, nearest to `pool` first: those whose
+// host has a neighbour among the others.
+std::vector<uint32_t> shelters(const AsGraph& graph, const Placement& hosts, AsId pool);
+
+}  // namespace tessera::routing

@@ -1,0 +1,188 @@
+#include "routing/attack.h"
+
+#include <algorithm>
+#include <cassert>
+#include <tuple>
+
+namespace tessera::routing {
+namespace {
+
+bool exported_to_all(const Route& route) { return route.source <= Source::kCustomer; }
+
+// The spread of one prefix: say who announces and who filters, then run() once.
+class Propagation {
+ public:
+  Propagation(const AsGraph& graph, AsId victim, Ties ties, const Defences& defences)
+      : graph_(graph), victim_(victim), ties_(ties), routes_(graph.size()), roles_(graph.size()) {
+    for (const AsId as : defences.pinning) {
+      if (graph.are_neighbours(as, victim)) roles_[as] |= kHearsOnlyVictim;
+    }
+  }
+
+  void announce_true() { routes_[victim_] = {victim_, 0, Source::kOwn}; }
+  // `claimed` is the AS path behind the attacker.
+  void announce_forged(AsId attacker, std::span<const AsId> claimed) {
+    routes_[attacker] = {attacker, static_cast<uint32_t>(claimed.size()), Source::kOwn, true, true};
+    reject_forged_at(claimed);
+  }
+  void reject_forged_at(std::span<const AsId> ases) {
+    for (const AsId as : ases) roles_[as] |= kRejectsForged;
+  }
+  // Packets that reach this AS go to the attacker, whatever its route for this prefix.
+  void capture_at(AsId as) { roles_[as] |= kCaptures; }
+
+  std::vector<Route> run() {
+    for (AsId as = graph_.size(); as-- > 0;) {
+      if (!routes_[as].exists()) continue;
+      for (const AsId provider : graph_.providers(as)) offer(as, provider, Source::kCustomer);
+    }
+    for (AsId as = 0; as < graph_.size(); ++as) {
+      if (!exported_to_all(routes_[as])) continue;
+      for (const AsId peer : graph_.peers(as)) offer(as, peer, Source::kPeer);
+    }
+    for (AsId as = 0; as < graph_.size(); ++as) {
+      if (routes_[as].exists()) continue;
+      for (const AsId provider : graph_.providers(as)) {
+        if (routes_[provider].exists()) offer(provider, as, Source::kProvider);
+      }
+    }
+    return std::move(routes_);
+  }
+
+ private:
+  static constexpr uint8_t kRejectsForged = 1;
+  static constexpr uint8_t kHearsOnlyVictim = 2;
+  static constexpr uint8_t kCaptures = 4;
+
+  auto rank(const Route& route) const {
+    return std::tuple(route.source, route.length, route.captured != (ties_ == Ties::kToAttacker),
+                      graph_.asn(route.next_hop));
+  }
+
+  void offer(AsId from, AsId to, Source source) {
+    const Route& heard = routes_[from];
+    const uint8_t roles = roles_[to];
+    if ((roles & kRejectsForged) != 0 && heard.forged) return;
+    if ((roles & kHearsOnlyVictim) != 0 && from != victim_) return;
+    const Route route{from, heard.length + 1, source, heard.forged,
+                      heard.captured || (roles & kCaptures) != 0};
+    if (rank(route) < rank(routes_[to])) routes_[to] = route;
+  }
+
+  const AsGraph& graph_;
+  AsId victim_;
+  Ties ties_;
+  std::vector<Route> routes_;
+  std::vector<uint8_t> roles_;
+};
+
+std::vector<Route> usual_routes(const AsGraph& graph, AsId origin, const Defences& defences) {
+  Propagation propagation(graph, origin, Ties::kToVictim, defences);
+  propagation.announce_true();
+  return propagation.run();
+}
+
+// The AS path of the route that `as` holds, without itself.
+std::vector<AsId> path_behind(std::span<const Route> routes, AsId as) {
+  std::vector<AsId> path;
+  for (; routes[as].exists() && routes[as].source != Source::kOwn; as = routes[as].next_hop) {
+    path.push_back(routes[as].next_hop);
+  }
+  return path;
+}
+
+std::vector<Route> more_specific_routes(const AsGraph& graph, const Attack& attack,
+                                        const Defences& defences) {
+  Propagation propagation(graph, attack.victim, Ties::kToAttacker, defences);
+  propagation.announce_forged(attack.attacker, {});
+  propagation.reject_forged_at(defences.validating);
+  propagation.reject_forged_at(std::array{attack.victim});
+  return propagation.run();
+}
+
+}  // namespace
+
+Forwarding::Forwarding(const AsGraph& graph, const Attack& attack, Ties ties,
+                       const Defences& defences)
+    : attacker_(attack.attacker) {
+  assert(attack.victim != attack.attacker);
+  Propagation covering(graph, attack.victim, ties, defences);
+  covering.announce_true();
+  switch (attack.kind) {
+    case AttackKind::kSamePrefix:
+      covering.announce_forged(attacker_, {});
+      covering.reject_forged_at(defences.validating);
+      break;
+    case AttackKind::kMoreSpecific:
+      specific_ = more_specific_routes(graph, attack, defences);
+      for (AsId as = 0; as < graph.size(); ++as) {
+        if (specific_[as].exists()) covering.capture_at(as);
+      }
+      break;
+    case AttackKind::kForgedOrigin:
+      covering.announce_forged(attacker_, std::array{attack.victim});
+      break;
+    case AttackKind::kRouteLeak:
+      if (const auto leaked = path_behind(usual_routes(graph, attack.victim, defences), attacker_);
+          !leaked.empty()) {
+        covering.announce_forged(attacker_, leaked);
+      }
+      break;
+    case AttackKind::kOnPath:
+      covering.capture_at(attacker_);
+      break;
+  }
+  covering_ = covering.run();
+}
+
+Outcome Forwarding::outcome(AsId as) const {
+  if (!route(as).exists()) return Outcome::kNone;
+  return route(as).captured ? Outcome::kAttacker : Outcome::kVictim;
+}
+
+std::vector<AsId> Forwarding::path(AsId as) const {
+  if (!route(as).exists()) return {};
+  std::vector<AsId> path{as};
+  while (as != attacker_ && route(as).source != Source::kOwn) {
+    as = route(as).next_hop;
+    path.push_back(as);
+  }
+  return path;
+}
+
+std::vector<Outcome> outcomes(const AsGraph& graph, const Attack& attack,
+                              const Defences& defences) {
+  const Forwarding worst(graph, attack, Ties::kToAttacker, defences);
+  const Forwarding best(graph, attack, Ties::kToVictim, defences);
+  std::vector<Outcome> result(graph.size());
+  for (AsId as = 0; as < graph.size(); ++as) {
+    result[as] = worst.outcome(as) == best.outcome(as) ? worst.outcome(as) : Outcome::kTie;
+  }
+  return result;
+}
+
+UsualRoutes::UsualRoutes(const AsGraph& graph, AsId origin, const Defences& defences)
+    : graph_(graph), routes_(usual_routes(graph, origin, defences)) {}
+
+std::vector<AsId> UsualRoutes::crossed_from(AsId as) const {
+  std::vector<AsId> crossed{as};
+  for (size_t next = 0; next < crossed.size(); ++next) {
+    const AsId hop = crossed[next];
+    const Route& route = routes_[hop];
+    if (!route.exists() || route.source == Source::kOwn) continue;
+    const bool upwards = route.source == Source::kProvider;
+    const auto sideways = route.source == Source::kPeer ? graph_.peers(hop) : graph_.customers(hop);
+    for (const AsId neighbour : upwards ? graph_.providers(hop) : sideways) {
+      const Route& offered = routes_[neighbour];
+      if ((upwards ? offered.exists() : exported_to_all(offered)) &&
+          offered.length + 1 == route.length &&
+          std::ranges::find(crossed, neighbour) == crossed.end()) {
+        crossed.push_back(neighbour);
+      }
+    }
+  }
+  std::ranges::sort(crossed);
+  return crossed;
+}
+
+}  // namespace tessera::routing

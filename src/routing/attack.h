@@ -1,0 +1,89 @@
+// Where packets for one prefix go while one AS attacks it.
+//
+// Routes follow Gao-Rexford policy. An AS prefers its own route, then a customer's, a peer's, a
+// provider's, then the shortest. It exports only that route: to everyone if it is its own or a
+// customer's, and otherwise to customers. It rejects a path that names itself. Packets follow the
+// longest prefix that each hop knows. What real routers compare next is not public, so the caller
+// says who wins ties; ties that remain go to the lowest AS number.
+#pragma once
+
+#include <vector>
+
+#include "routing/as_graph.h"
+
+namespace tessera::routing {
+
+enum class AttackKind {
+  kSamePrefix,    // The attacker claims the prefix.
+  kMoreSpecific,  // It claims a part of it. The victim filters that; others prefer it.
+  kForgedOrigin,  // It claims to be the victim's neighbour.
+  kRouteLeak,     // It exports its real route to every neighbour.
+  kOnPath,        // It announces nothing false, and takes what crosses it anyway.
+};
+
+enum class Ties { kToAttacker, kToVictim };
+
+struct Attack {
+  AttackKind kind = AttackKind::kSamePrefix;
+  AsId victim = 0;
+  AsId attacker = 0;  // Not the victim.
+};
+
+struct Defences {
+  // These drop routes with a wrong origin. The victim has a ROA that allows no more-specifics.
+  std::vector<AsId> validating;
+  // Those of these that are the victim's neighbours take its addresses from it alone.
+  std::vector<AsId> pinning;
+};
+
+// Where an AS learned its route, best first.
+enum class Source : uint8_t { kOwn, kCustomer, kPeer, kProvider, kNone };
+
+struct Route {
+  AsId next_hop = 0;
+  uint32_t length = 0;
+  Source source = Source::kNone;
+  bool forged = false;    // It stems from the attacker's announcement.
+  bool captured = false;  // Packets that follow it end up at the attacker.
+
+  bool exists() const { return source != Source::kNone; }
+};
+
+enum class Outcome { kVictim, kAttacker, kTie, kNone };
+
+// Every AS's forwarding towards the attacked addresses, with ties broken one way.
+class Forwarding {
+ public:
+  Forwarding(const AsGraph& graph, const Attack& attack, Ties ties, const Defences& defences = {});
+
+  // The route with the longest prefix.
+  const Route& route(AsId as) const {
+    return !specific_.empty() && specific_[as].exists() ? specific_[as] : covering_[as];
+  }
+  Outcome outcome(AsId as) const;
+  // The ASes that packets visit, from `as` to the victim or the attacker. Empty without a route.
+  std::vector<AsId> path(AsId as) const;
+
+ private:
+  AsId attacker_;
+  std::vector<Route> covering_;
+  std::vector<Route> specific_;
+};
+
+// For each AS: its outcome if both ways of breaking ties agree, and otherwise kTie.
+std::vector<Outcome> outcomes(const AsGraph& graph, const Attack& attack,
+                              const Defences& defences = {});
+
+// The routes to one AS while nobody attacks.
+class UsualRoutes {
+ public:
+  UsualRoutes(const AsGraph& graph, AsId origin, const Defences& defences = {});
+  // Every AS on any of the equally good paths from `as`, both ends included, in ascending order.
+  std::vector<AsId> crossed_from(AsId as) const;
+
+ private:
+  const AsGraph& graph_;
+  std::vector<Route> routes_;
+};
+
+}  // namespace tessera::routing

@@ -1,0 +1,53 @@
+// The ASes that may host a relay, and which sets of them make a mesh.
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+#include <optional>
+#include <vector>
+
+#include "routing/as_graph.h"
+
+namespace tessera::routing {
+
+struct MeshRules {
+  uint32_t relays = 1;
+  // The peering graph stays connected when fewer hosts than this fail. Default: a full mesh.
+  std::optional<uint32_t> connectivity;
+  std::vector<AsId> required;
+  std::vector<AsId> excluded;
+  std::optional<std::vector<AsId>> allowed;  // Beside the required ones. Default: any.
+};
+
+// The fewest hosts whose loss disconnects the others' peering; for a full mesh, all but one.
+uint32_t peering_connectivity(const AsGraph& graph, std::span<const AsId> hosts);
+
+// ASes without customers that have enough peers of that kind. Sets of them are given by place.
+class Candidates {
+ public:
+  using Members = std::vector<uint32_t>;
+
+  // Throws InputError for rules that contradict themselves or the graph.
+  Candidates(const AsGraph& graph, const MeshRules& rules);
+
+  const std::vector<AsId>& ases() const { return ases_; }
+  const Members& required() const { return required_; }
+  uint32_t relays() const { return relays_; }
+  uint32_t connectivity() const { return connectivity_; }
+
+  // Those that can join `members`: every one that leads to a mesh, and maybe some that do not.
+  Members additions(const Members& members) const;
+  bool is_mesh(const Members& members) const;
+  std::vector<AsId> hosts(const Members& members) const;
+
+ private:
+  using Set = boost::dynamic_bitset<>;
+
+  const AsGraph& graph_;
+  uint32_t relays_;
+  uint32_t connectivity_;
+  std::vector<AsId> ases_;
+  std::vector<Set> peers_;
+  Members required_;
+};
+
+}  // namespace tessera::routing
