@@ -1,0 +1,63 @@
+// The attackers of a rehearsal. Each runs on threads of its own, in the network namespace of the
+// thread that made it, from then until it is destroyed.
+//
+// They work only where nothing can leave: every relay must be on loopback, or the namespace must
+// have no default route. Sources must be addresses that this host treats as its own, so replies
+// come back here. Otherwise, making one throws InputError.
+#pragma once
+
+#include "ledger/block.h"
+#include "wire/roster.h"
+
+namespace tessera::adversary {
+
+struct Arena {
+  wire::RosterPtr roster;
+  std::vector<uint32_t> relays;  // the targets, by index in the roster
+  // Its own IPv4 addresses are `source_count` from this one on. No honest client may have one.
+  wire::Endpoint first_source{};
+  uint32_t source_count = 1;
+  uint64_t seed = 0;
+};
+
+struct Tally {
+  uint64_t sent = 0;  // datagrams
+  uint64_t received_bytes = 0;
+  uint64_t admitted = 0;  // pairs of an attacker and a relay
+  uint64_t offers = 0;    // pairs of a bad block and a relay
+};
+
+class Attack {
+ public:
+  virtual ~Attack() = default;
+  // Throws if one of its threads has failed.
+  virtual Tally tally() const = 0;
+};
+
+enum class FloodKind : uint8_t { hello, request, garbage, mixed, replay };
+struct FloodOrder {
+  FloodKind kind = FloodKind::mixed;
+  double packets_per_s = 0;           // over all targets
+  std::vector<wire::Endpoint> spoof;  // Swarm::endpoints(); empty: the arena's addresses
+};
+std::unique_ptr<Attack> flood(const Arena& arena, FloodOrder order);
+
+// Clients with an address each that get admitted, then ask for the tip and for `old_blocks`, poll
+// and subscribe, without end.
+std::unique_ptr<Attack> greedy(const Arena& arena, uint32_t clients,
+                               std::vector<ledger::BlockPtr> old_blocks);
+
+// Admitted attackers who offer bad blocks to every target, and upload what the relay asks for.
+// Make it a second before its first use, so that they are admitted by then.
+class Poisoner : public Attack {
+ public:
+  // Any bytes that start with a header, such as miner::Mined::bytes of a flawed block.
+  virtual void offer(Bytes body) = 0;
+  // The block's header with an altered body.
+  virtual void offer_mutant(const ledger::Block& block) = 0;
+  // The block's header and half of its body. The rest never comes.
+  virtual void offer_stalled(const ledger::Block& block) = 0;
+};
+std::unique_ptr<Poisoner> poisoner(const Arena& arena);
+
+}  // namespace tessera::adversary

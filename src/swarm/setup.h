@@ -1,0 +1,116 @@
+// What a swarm is made of, and what it reports.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "client/client.h"
+
+namespace tessera::swarm {
+
+// A client's index in Setup::clients. Likewise a relay is known by its index in the roster.
+using ClientId = uint32_t;
+
+// The link between one client and all relays. Its local addresses share it.
+struct LinkSpec {
+  std::vector<Duration> rtt;  // by relay, half in each direction; empty: none
+  double loss = 0;            // from 0 to 1, for each datagram and direction
+  double downlink_mbit = 0;   // of IP packets, behind a queue of 100 ms; 0: no cap
+  double uplink_mbit = 0;
+  uint32_t mtu = 0;                 // larger IP packets vanish; 0: no limit
+  uint64_t reachable = UINT64_MAX;  // bit I: there is a path to relay I
+};
+
+struct ClientSpec {
+  // Its local addresses; the swarm picks the ports. Clients may share an address, as behind a NAT.
+  std::vector<wire::Endpoint> addresses;
+  LinkSpec link;
+  double known_tx = 0;  // from 0 to 1: the chance that it holds any one transaction of a block
+  std::optional<wire::SecretKey> pool_key;
+  bool joins_later = false;  // it does nothing until Swarm::join()
+};
+
+struct Setup {
+  uint64_t seed = 0;
+  wire::RosterPtr roster;
+  std::vector<ClientSpec> clients;
+  // Every client starts with these headers, and the last of them as its tip.
+  std::vector<ledger::Header> prefix;
+  // What mempools hold besides their share of each block. Needed only if a known_tx is above 0.
+  std::vector<ledger::TxPtr> other_transactions;
+  // Must be set if Fate::replay or Cut::replay will be used: links then keep old datagrams.
+  bool remember_traffic = false;
+  unsigned threads = 0;  // 0: to suit the clients and the cores
+
+  // This many nodes, spread over the list, are `tessera-client follow` processes; all nodes if
+  // there are fewer. Pools never are.
+  uint32_t processes = 0;
+  std::filesystem::path client_program;
+  std::filesystem::path directory;  // for their rosters, state and logs
+};
+
+enum class Direction : uint8_t { to_relay, to_client };
+
+// What becomes of the datagrams in one direction of one path.
+enum class Fate : uint8_t {
+  pass,
+  drop,
+  delay,   // by 20 s
+  tamper,  // one byte of each is changed
+  replay,  // an earlier datagram of the path arrives instead
+};
+// Called from several threads at once, for every train of datagrams.
+using Fates = std::function<Fate(ClientId client, uint32_t address, uint32_t relay, Direction)>;
+
+enum class Cut : uint8_t {
+  none,
+  drop,
+  replay,  // and whatever the client sends is answered with that relay's old announcements
+};
+
+struct Record {
+  enum class Kind : uint8_t {
+    submit,    // client, block
+    saved,     // client, block, receipts
+    unsaved,   // client, block, reason: the submission was rejected or timed out
+    announce,  // relay, block, work, time_ms, seq: once, when a client first sees it
+    have,      // client, block
+    tip,       // client, block, work
+    status,    // client, status
+  };
+  Kind kind = Kind::have;
+  Instant at;  // CLOCK_MONOTONIC, read when it happened
+  ClientId client = 0;
+  ledger::Hash block;
+  ledger::Work work;
+  client::Status status = client::Status::stale;
+  wire::RelayId relay = 0;
+  int64_t time_ms = 0;
+  uint64_t seq = 0;
+  std::vector<wire::RelayId> receipts;
+  std::string reason;
+};
+
+// Totals since the start.
+struct Counters {
+  uint64_t datagrams_in = 0;  // from relays, before the links
+  uint64_t bytes_in = 0;      // their UDP payloads
+  uint64_t datagrams_out = 0;
+  uint64_t lost = 0;            // to a link's loss or MTU, a cut or a hijack
+  uint64_t queue_drops = 0;     // to a link's full queue
+  uint64_t socket_drops = 0;    // to the swarm's own full sockets: no part of any scenario
+  uint64_t compared_bytes = 0;  // received, and compared with the true ones
+  uint64_t private_copies = 0;  // parts that differed or were unknown, and were checked in full
+  client::Counters clients;     // summed over the clients that are not processes
+  Duration cpu{};               // of the swarm's threads
+};
+
+// How long after it was due the swarm did something: it delivered or sent a datagram, or ran a
+// timer. Lag only ever adds to the times that are measured.
+struct Lag {
+  Duration median{};
+  Duration p99{};
+  Duration worst{};
+};
+
+}  // namespace tessera::swarm
