@@ -1,0 +1,1 @@
+tessera_library(config tessera_wire tomlplusplus::tomlplusplus)

@@ -1,0 +1,62 @@
+// One relay's settings: relay.toml, with the roster and the keys that it names.
+#pragma once
+
+#include <filesystem>
+
+#include "base/time.h"
+#include "wire/roster.h"
+
+namespace tessera::config {
+
+inline constexpr std::string_view kDefaultMonitor = "127.0.0.1:8402";
+
+// A full node that validates in place of the built-in rules, over JSON-RPC.
+struct ValidatorSettings {
+  std::string url;
+  std::filesystem::path credentials_file;  // Holds "USER:PASSWORD". Empty: no credentials.
+
+  bool operator==(const ValidatorSettings&) const = default;
+};
+
+// For rehearsals only.
+struct LabSettings {
+  std::filesystem::path trace;  // Milestones are appended to it as JSON lines. Empty: none.
+  Duration clock_skew{};        // Added to the wall clock.
+  bool allow_no_gate = false;   // Run on even if the kernel gate cannot be loaded.
+};
+
+// Every path is absolute.
+struct RelayConfig {
+  std::filesystem::path file;
+  wire::RelayId id = 0;  // On the roster.
+  std::filesystem::path roster_file;
+  wire::RosterPtr roster;
+  // One of them is the roster's current key for this relay. Their epochs differ.
+  std::vector<wire::SecretKey> keys;
+  std::filesystem::path data_dir;
+  std::filesystem::path control_socket;
+
+  // What to bind, never empty: the roster's addresses unless the file names others.
+  std::vector<wire::Endpoint> listen;
+  std::vector<wire::Endpoint> mesh_listen;
+  std::optional<wire::Endpoint> monitor;  // HTTP: metrics and health.
+
+  double uplink_mbit = 0;           // 0: uncapped.
+  unsigned serving_threads = 1;     // At least 1. The default depends on the machine's cores.
+  unsigned validation_threads = 1;  // Likewise.
+  uint32_t retain_blocks = 0;       // 0: every block.
+  std::optional<ValidatorSettings> validator;
+  LabSettings lab;
+};
+
+// Throws InputError or std::system_error, naming the file, the line and the fix.
+RelayConfig load_relay_config(const std::filesystem::path& file);
+
+// Reads the file of a running relay again. It also throws if a setting changed that needs a
+// restart: anything but the roster's members and snapshot, the keys, and lab.clock_skew_s.
+RelayConfig reload_relay_config(const RelayConfig& running);
+
+// Reads only what is needed to reach a running relay, so it works while the rest is wrong.
+std::filesystem::path control_socket_of(const std::filesystem::path& file);
+
+}  // namespace tessera::config

@@ -1,0 +1,208 @@
+#include "config/toml.h"
+
+#include <fmt/ranges.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <sstream>
+
+#include "base/files.h"
+
+namespace tessera::config {
+namespace {
+
+struct Document {
+  std::filesystem::path file;
+  toml::table root;
+};
+
+size_t edit_distance(std::string_view a, std::string_view b) {
+  std::vector<size_t> row(b.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char letter : a) {
+    size_t diagonal = row[0]++;
+    for (size_t j = 0; j < b.size(); ++j) {
+      const size_t replaced = diagonal + (std::tolower(static_cast<uint8_t>(letter)) != b[j]);
+      diagonal = std::exchange(row[j + 1], std::min({replaced, row[j] + 1, row[j + 1] + 1}));
+    }
+  }
+  return row.back();
+}
+
+// Names the candidate that `word` is a slip for, or else lists them all.
+std::string advice(std::string_view word, const Keys& candidates) {
+  if (candidates.empty()) return "none is allowed here";
+  const std::string_view nearest =
+      std::ranges::min(candidates, {}, [&](std::string_view c) { return edit_distance(word, c); });
+  if (edit_distance(word, nearest) <= std::max<size_t>(2, nearest.size() / 3)) {
+    return fmt::format("did you mean \"{}\"?", nearest);
+  }
+  return fmt::format("choose from {}", fmt::join(candidates, ", "));
+}
+
+std::string printed(const toml::node& node) {
+  if (node.is_table()) return "a table";
+  if (node.is_array()) return "a list";
+  if (node.is_string()) return config::quoted(node.as_string()->get());
+  std::ostringstream out;
+  out << toml::toml_formatter(node);
+  return out.str();
+}
+
+}  // namespace
+
+struct Value::Place {
+  std::shared_ptr<const Document> document;
+  const toml::node& node;
+  std::string name;  // Dotted; empty for the whole file.
+
+  Value child(const toml::node& inner, std::string inner_name) const {
+    return Value(std::make_shared<Place>(Place{document, inner, std::move(inner_name)}));
+  }
+  std::string name_of(std::string_view key) const {
+    return name.empty() ? std::string(key) : fmt::format("{}.{}", name, key);
+  }
+  [[noreturn]] void fail_at(uint32_t line, std::string_view problem) const {
+    throw InputError("{}:{}: {}", document->file.string(), std::max(line, 1U), problem);
+  }
+};
+
+uint32_t Value::line() const { return place_->node.source().begin.line; }
+bool Value::is_list() const { return place_->node.is_array(); }
+bool Value::is_text() const { return place_->node.is_string(); }
+
+void Value::fail(std::string_view problem) const {
+  place_->fail_at(line(), fmt::format("{} {}", place_->name, problem));
+}
+
+void Value::fail_type(std::string_view expected) const {
+  fail(fmt::format("must be {}, not {}", expected, printed(place_->node)));
+}
+
+bool Value::boolean() const {
+  if (!place_->node.is_boolean()) fail_type("true or false");
+  return place_->node.as_boolean()->get();
+}
+
+int64_t Value::integer(int64_t least, int64_t most) const {
+  if (!place_->node.is_integer()) fail_type("a whole number");
+  const int64_t value = place_->node.as_integer()->get();
+  if (value < least || value > most) fail_type(fmt::format("from {} to {}", least, most));
+  return value;
+}
+
+double Value::number(double least, double most) const {
+  const std::optional<double> value = place_->node.value<double>();
+  if (!place_->node.is_number() || !value || !std::isfinite(*value)) fail_type("a number");
+  if (*value < least || *value > most) {
+    fail_type(most == std::numeric_limits<double>::max()
+                  ? fmt::format("at least {}", least)
+                  : fmt::format("from {} to {}", least, most));
+  }
+  return *value;
+}
+
+std::string Value::text() const {
+  if (!is_text()) fail_type("text in quotes");
+  return place_->node.as_string()->get();
+}
+
+std::filesystem::path Value::path() const {
+  const std::string name = text();
+  if (name.empty() || name.find('\0') != std::string::npos) fail_type("a file name");
+  return std::filesystem::absolute(place_->document->file).parent_path() / name;
+}
+
+std::string Value::one_of(const Keys& choices) const {
+  std::string value = text();
+  if (std::ranges::find(choices, value) == choices.end()) {
+    fail(fmt::format("cannot be {}; {}", config::quoted(value), advice(value, choices)));
+  }
+  return value;
+}
+
+std::vector<Value> Value::list() const {
+  if (!is_list()) return {*this};
+  std::vector<Value> elements;
+  for (const toml::node& element : *place_->node.as_array()) {
+    elements.push_back(place_->child(element, place_->name));
+  }
+  return elements;
+}
+
+Table Value::table(const Keys& allowed) const {
+  if (!place_->node.is_table()) fail_type("a table");
+  Table table(*this);
+  table.allow_only(allowed);
+  return table;
+}
+
+Table Table::read(const std::filesystem::path& file, const Keys& allowed) {
+  return parse(read_text(file), file, allowed);
+}
+
+Table Table::parse(std::string_view text, const std::filesystem::path& file, const Keys& allowed) {
+  return parse(text, file).self_.table(allowed);
+}
+
+Table Table::parse(std::string_view text, const std::filesystem::path& file) {
+  try {
+    const auto document = std::make_shared<const Document>(Document{file, toml::parse(text)});
+    return Table(Value(std::make_shared<Value::Place>(Value::Place{document, document->root, ""})));
+  } catch (const toml::parse_error& error) {
+    throw InputError("{}:{}: {}", file.string(), error.source().begin.line, error.description());
+  }
+}
+
+void Table::allow_only(const Keys& allowed) const {
+  const Value::Place& place = *self_.place_;
+  for (const auto& [key, node] : *place.node.as_table()) {
+    if (std::ranges::find(allowed, key.str()) != allowed.end()) continue;
+    place.fail_at(key.source().begin.line,
+                  fmt::format("unknown key {}; {}", config::quoted(place.name_of(key.str())),
+                              advice(key.str(), allowed)));
+  }
+}
+
+std::optional<Value> Table::find(std::string_view key) const {
+  const Value::Place& place = *self_.place_;
+  const toml::node* node = place.node.as_table()->get(key);
+  if (node == nullptr) return std::nullopt;
+  return place.child(*node, place.name_of(key));
+}
+
+Value Table::at(std::string_view key) const {
+  std::optional<Value> value = find(key);
+  if (!value) fail(fmt::format("{} is missing", self_.place_->name_of(key)));
+  return *std::move(value);
+}
+
+std::vector<Value> Table::list(std::string_view key) const {
+  const std::optional<Value> value = find(key);
+  return value ? value->list() : std::vector<Value>{};
+}
+
+std::optional<Table> Table::table(std::string_view key, const Keys& allowed) const {
+  const std::optional<Value> value = find(key);
+  if (!value) return std::nullopt;
+  return value->table(allowed);
+}
+
+std::vector<Table> Table::tables(std::string_view key, const Keys& allowed) const {
+  std::vector<Table> tables;
+  for (const Value& value : list(key)) tables.push_back(value.table(allowed));
+  return tables;
+}
+
+void Table::fail(std::string_view problem) const { self_.place_->fail_at(self_.line(), problem); }
+
+std::string quoted(std::string_view text) {
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value<std::string>(std::string(text)),
+                              toml::format_flags::allow_unicode_strings);
+  return out.str();
+}
+
+}  // namespace tessera::config
