@@ -1,0 +1,1 @@
+tessera_library(monitor tessera_wire Boost::headers PkgConfig::prometheus Threads::Threads)

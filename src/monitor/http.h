@@ -1,0 +1,61 @@
+// Small HTTP/1.1 servers for metrics, health and control, and the client that asks them.
+//
+// A server has a thread of its own, so a slow caller never holds up the program. Connections,
+// request sizes and waits are all bounded.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <variant>
+
+#include "base/time.h"
+#include "wire/endpoint.h"
+
+namespace tessera::monitor {
+
+// TCP, or a Unix socket that only its owner can use. The path may have any length.
+using Address = std::variant<wire::Endpoint, std::filesystem::path>;
+
+struct Request {
+  std::string method = "GET";
+  std::string target;  // A server's handler gets it without the query.
+  std::string body;
+  std::string authorization;
+};
+
+struct Response {
+  unsigned status = 200;
+  std::string body;
+  std::string content_type = "text/plain; charset=utf-8";
+};
+
+// May be called from any thread, also late or after the server is gone. The first call counts.
+using Reply = std::function<void(Response)>;
+// Runs on the server's thread. An exception is answered with status 500.
+using Handler = std::function<void(Request, Reply)>;
+
+struct ServerLimits {
+  size_t body_bytes = 4096;
+  // A request that gets no reply within this is answered with status 503.
+  Duration reply_within = 2s;
+};
+
+class Server {
+ public:
+  // Throws InputError if it cannot listen. A socket file that is left over is replaced.
+  Server(const Address& address, Handler handler, ServerLimits limits = {});
+  ~Server();
+
+  // For a TCP address with port 0.
+  uint16_t port() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// Blocks. Throws std::system_error if there is no complete answer in time.
+Response ask(const Address& address, const Request& request, Duration timeout = 10s);
+
+}  // namespace tessera::monitor

@@ -1,0 +1,1 @@
+tessera_tests(monitor tessera_monitor)
