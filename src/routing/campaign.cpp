@@ -48,6 +48,18 @@ AsGraph relevant_graph(const World& world, std::span<const Asn> attackers) {
   return world.graph.upstream_graph(std::vector(ends.begin(), ends.end()));
 }
 
+uint32_t count_parts(const std::vector<bool>& mesh_taken, size_t relays) {
+  std::vector<size_t> part(relays);
+  std::iota(part.begin(), part.end(), 0);
+  for (size_t a = 0; a < relays; ++a) {
+    for (size_t b = 0; b < a; ++b) {
+      if (mesh_taken[a * relays + b] || mesh_taken[b * relays + a]) continue;
+      std::ranges::replace(part, size_t{part[a]}, size_t{part[b]});
+    }
+  }
+  return static_cast<uint32_t>(std::set(part.begin(), part.end()).size());
+}
+
 }  // namespace
 
 Campaign::Campaign(const World& world, const HijackOrder& order)
@@ -237,6 +249,7 @@ HijackReport Campaign::report(AsId attacker, const Captures& captures) const {
     ++(world_.clients[client].pool ? report.cut_off_pools : report.cut_off_nodes);
   }
   report.diverted_mesh_paths = std::count(captures.mesh.begin(), captures.mesh.end(), true);
+  report.mesh_parts = count_parts(captures.mesh, hosts_.size());
   report.cut_off_mining_percent_without_relays = mining_cut_off_without_relays(attacker);
   return report;
 }

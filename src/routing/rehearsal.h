@@ -77,6 +77,7 @@ struct HijackReport {
   uint32_t cut_off_nodes = 0;
   uint32_t cut_off_pools = 0;
   uint32_t diverted_mesh_paths = 0;  // Ordered pairs of relays.
+  uint32_t mesh_parts = 1;  // Groups of relays that are joined by links that work both ways.
   // What the same announcements do to pools that have only the public peer-to-peer network.
   double cut_off_mining_percent_without_relays = 0;
 };

@@ -25,8 +25,8 @@ constexpr double kEdgePeers = 0.17;
 constexpr double kTransitPeers = 0.62;
 constexpr double kPeeringsPerAs = 5.0;  // Drawn; repeats are dropped and exchanges add more.
 constexpr double kPeeringSkew = 0.85;   // The r-th keenest AS peers as (r + 3)^-skew.
-// How far size decides keenness. The keenest edge networks stand for content networks.
-constexpr double kEdgeKeenness = 0.02;
+// Beside the smallest transit AS. The few keen edge networks stand for content networks.
+constexpr double kEdgeKeenness = 0.2;
 constexpr uint32_t kAsesPerExchange = 1000;
 
 // Draws 0 to count-1, the low ones most often.
@@ -88,9 +88,9 @@ class Generator {
     for (uint32_t as = kTierOne; as < ases_; ++as) {
       const bool transit = as < transit_;
       if (!std::bernoulli_distribution(transit ? kTransitPeers : kEdgePeers)(random_)) continue;
-      const double keenness = transit ? std::sqrt(static_cast<double>(transit_) / as) : 1;
-      const double rate = transit ? keenness : kEdgeKeenness * 10;
-      drawn.emplace_back(std::exponential_distribution(rate)(random_), as);
+      const double keenness =
+          transit ? std::sqrt(static_cast<double>(transit_) / as) : kEdgeKeenness;
+      drawn.emplace_back(std::exponential_distribution(keenness)(random_), as);
     }
     std::ranges::sort(drawn);
     std::vector<uint32_t> keen;

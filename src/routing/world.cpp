@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <random>
 
 #include "base/error.h"
@@ -31,13 +32,12 @@ class Hosting {
       drawn.emplace_back(std::exponential_distribution(degree)(random), as);
     }
     std::ranges::sort(drawn);
-    std::vector<double> weights;
     for (const auto& [order, as] : std::span(drawn).first(std::min(drawn.size(), kHostingAses))) {
       ases_.push_back(graph.asn(as));
-      weights.push_back(std::pow(static_cast<double>(ases_.size()), -kHostingSkew));
+      weights_.push_back(std::pow(static_cast<double>(ases_.size()), -kHostingSkew));
     }
-    rank_ = {weights.begin(), weights.end()};
-    shares_ = rank_.probabilities();
+    rank_ = {weights_.begin(), weights_.end()};
+    sum_ = std::accumulate(weights_.begin(), weights_.end(), 0.0);
   }
 
   const std::vector<Asn>& largest_first() const { return ases_; }
@@ -45,7 +45,7 @@ class Hosting {
   // An AS, and the number of one of its prefixes. Low numbers are fuller.
   std::pair<Asn, uint32_t> draw_prefix() {
     const size_t rank = rank_(random_);
-    const double prefixes = shares_.empty() ? 1 : std::ceil(shares_[rank] * kPrefixesPerShare);
+    const double prefixes = std::ceil(weights_[rank] / sum_ * kPrefixesPerShare);
     const double position = std::pow(std::uniform_real_distribution()(random_), 4);
     return {ases_[rank], static_cast<uint32_t>(position * prefixes)};
   }
@@ -64,7 +64,8 @@ class Hosting {
  private:
   std::mt19937_64& random_;
   std::vector<Asn> ases_;
-  std::vector<double> shares_;
+  std::vector<double> weights_;
+  double sum_ = 0;
   std::discrete_distribution<size_t> rank_;
 };
 

@@ -1,0 +1,54 @@
+// A table of ASes in a CSV file, as a spreadsheet saves it.
+//
+// The header is the first line with a column named "asn". Its separator (comma, semicolon or tab)
+// is the file's. Lines above it are a title, and empty rows and "#" comments are skipped. A file of
+// numbers without a header is taken as "asn,nodes". Every error names the file and the line.
+#pragma once
+
+#include <filesystem>
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "routing/as_graph.h"
+
+namespace tessera::plan {
+
+class Sheet {
+ public:
+  struct Row {
+    size_t line = 0;
+    std::vector<std::string> cells;
+  };
+
+  explicit Sheet(const std::filesystem::path& path);
+
+  const std::vector<Row>& rows() const { return rows_; }
+  // Lower case, with underscores between words.
+  const std::vector<std::string>& headings() const { return header_.cells; }
+  // The column that has the first of these names to be found.
+  std::optional<size_t> find_column(std::initializer_list<std::string_view> names) const;
+  size_t column(std::string_view name) const;
+  size_t asn_column() const { return asn_column_; }
+
+  routing::Asn asn(const Row& row) const;
+  // Zero or more, with or without a percent sign.
+  double amount(const Row& row, size_t column) const;
+  std::optional<bool> yes_or_no(const Row& row, std::optional<size_t> column) const;
+
+  [[noreturn]] void fail(const Row& row, std::string_view problem) const;
+  [[noreturn]] void fail(const Row& row, size_t column, std::string_view expected) const;
+
+ private:
+  bool find_header(std::vector<Row> rows);
+  void keep_data_rows();
+
+  std::filesystem::path path_;
+  char separator_ = ',';
+  Row header_;
+  size_t asn_column_ = 0;
+  std::vector<Row> rows_;
+};
+
+}  // namespace tessera::plan
