@@ -17,6 +17,13 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-array-bounds>"
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-stringop-overread>")
 
+set(TESSERA_SANITIZE "" CACHE STRING "What to pass to -fsanitize=, such as address,undefined")
+if(TESSERA_SANITIZE)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS")
+  add_compile_options(-fsanitize=${TESSERA_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${TESSERA_SANITIZE})
+endif()
+
 include(CTest)
 include(GNUInstallDirs)
 include(cmake/Dependencies.cmake)

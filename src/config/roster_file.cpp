@@ -170,20 +170,25 @@ wire::RosterPtr load_roster(const std::filesystem::path& file) {
   return roster;
 }
 
+std::string to_text(const wire::RosterRelay& relay) {
+  return fmt::format("[[relay]]\nid = {}\n{}addresses = {}\nmesh_addresses = {}\n", relay.id,
+                     to_text(relay.keys), to_text(relay.addresses), to_text(relay.mesh_addresses));
+}
+
+std::string to_text(const wire::RosterPool& pool) {
+  return fmt::format("[[pool]]\nname = {}\n{}", config::quoted(pool.name), to_text(pool.keys));
+}
+
+std::string to_text(const wire::RosterSnapshot& snapshot) {
+  return fmt::format("[snapshot]\nanchor = \"{}\"\ndigest = \"{}\"\n", snapshot.anchor.to_text(),
+                     snapshot.digest.hex());
+}
+
 std::string to_text(const wire::Roster& roster) {
   std::string text = fmt::format("version = {}\n\n{}", kRosterVersion, to_text(roster.chain));
-  if (roster.snapshot) {
-    text += fmt::format("\n[snapshot]\nanchor = \"{}\"\ndigest = \"{}\"\n",
-                        roster.snapshot->anchor.to_text(), roster.snapshot->digest.hex());
-  }
-  for (const wire::RosterRelay& relay : roster.relays) {
-    text +=
-        fmt::format("\n[[relay]]\nid = {}\n{}addresses = {}\nmesh_addresses = {}\n", relay.id,
-                    to_text(relay.keys), to_text(relay.addresses), to_text(relay.mesh_addresses));
-  }
-  for (const wire::RosterPool& pool : roster.pools) {
-    text += fmt::format("\n[[pool]]\nname = {}\n{}", config::quoted(pool.name), to_text(pool.keys));
-  }
+  if (roster.snapshot) text += "\n" + to_text(*roster.snapshot);
+  for (const wire::RosterRelay& relay : roster.relays) text += "\n" + to_text(relay);
+  for (const wire::RosterPool& pool : roster.pools) text += "\n" + to_text(pool);
   return text;
 }
 

@@ -18,6 +18,11 @@ wire::RosterPtr load_roster(const std::filesystem::path& file);
 wire::Roster parse_roster(std::string_view text, const std::filesystem::path& file);
 
 std::string to_text(const wire::Roster& roster);
+// The tables that make up that text.
+std::string to_text(const wire::RosterRelay& relay);
+std::string to_text(const wire::RosterPool& pool);
+std::string to_text(const wire::RosterSnapshot& snapshot);
+
 // Writes only what parse_roster() accepts.
 void save_roster(const std::filesystem::path& file, const wire::Roster& roster);
 

@@ -70,6 +70,7 @@ struct Value::Place {
 };
 
 uint32_t Value::line() const { return place_->node.source().begin.line; }
+uint32_t Value::last_line() const { return place_->node.source().end.line; }
 bool Value::is_list() const { return place_->node.is_array(); }
 bool Value::is_text() const { return place_->node.is_string(); }
 
@@ -132,11 +133,15 @@ std::vector<Value> Value::list() const {
   return elements;
 }
 
-Table Value::table(const Keys& allowed) const {
+Table Value::table() const {
   if (!place_->node.is_table()) fail_type("a table");
-  Table table(*this);
-  table.allow_only(allowed);
-  return table;
+  return Table(*this);
+}
+
+Table Value::table(const Keys& allowed) const {
+  Table opened = table();
+  opened.allow_only(allowed);
+  return opened;
 }
 
 Table Table::read(const std::filesystem::path& file, const Keys& allowed) {
@@ -177,6 +182,12 @@ Value Table::at(std::string_view key) const {
   std::optional<Value> value = find(key);
   if (!value) fail(fmt::format("{} is missing", self_.place_->name_of(key)));
   return *std::move(value);
+}
+
+std::vector<Value> Table::values() const {
+  std::vector<Value> values;
+  for (const auto& [key, node] : *self_.place_->node.as_table()) values.push_back(at(key.str()));
+  return values;
 }
 
 std::vector<Value> Table::list(std::string_view key) const {

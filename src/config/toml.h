@@ -63,10 +63,13 @@ class Value {
   // The elements of an array. Any other value counts as an array of one.
   std::vector<Value> list() const;
   Table table(const Keys& allowed) const;
+  Table table() const;  // Checks no key.
 
   // `problem` follows the value's name: "must be above 0".
   [[noreturn]] void fail(std::string_view problem) const;
+  // From 1. A table's are those of its heading.
   uint32_t line() const;
+  uint32_t last_line() const;
 
  private:
   friend class Table;
@@ -111,6 +114,7 @@ class Table {
     const std::optional<Value> value = find(key);
     return value ? value->between(least, most) : fallback;
   }
+  std::vector<Value> values() const;
   // These three give nothing if the key is missing.
   std::vector<Value> list(std::string_view key) const;
   std::optional<Table> table(std::string_view key, const Keys& allowed) const;

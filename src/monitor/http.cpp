@@ -214,6 +214,7 @@ Response ask(const Address& address, const Request& request, Duration timeout) {
   if (!request.authorization.empty()) {
     message.set(http::field::authorization, request.authorization);
   }
+  if (!request.body.empty()) message.set(http::field::content_type, "application/json");
   message.prepare_payload();
   stream.async_connect(resolved.endpoint, check);
   finish();

@@ -55,7 +55,8 @@ class Server {
   std::unique_ptr<Impl> impl_;
 };
 
-// Blocks. Throws std::system_error if there is no complete answer in time.
+// Blocks. A body is sent as JSON. Throws std::system_error unless a complete answer, of 8 MB at
+// most, comes in time.
 Response ask(const Address& address, const Request& request, Duration timeout = 10s);
 
 }  // namespace tessera::monitor

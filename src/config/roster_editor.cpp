@@ -1,0 +1,168 @@
+#include "config/roster_editor.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "config/key_file.h"
+#include "config/roster_file.h"
+
+namespace tessera::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> split_lines(std::string_view text) {
+  std::vector<std::string> lines;
+  std::istringstream in{std::string(text)};
+  for (std::string line; std::getline(in, line);) {
+    if (line.ends_with('\r')) line.pop_back();
+    lines.push_back(line);
+  }
+  return lines;
+}
+
+bool is(const Member& member, const wire::RosterRelay& relay) { return member == Member(relay.id); }
+bool is(const Member& member, const wire::RosterPool& pool) { return member == Member(pool.name); }
+
+std::string name_of(const Member& member) {
+  if (const auto* id = std::get_if<wire::RelayId>(&member)) return fmt::format("relay {}", *id);
+  return "pool " + config::quoted(std::get<std::string>(member));
+}
+
+}  // namespace
+
+RosterEditor::RosterEditor(const fs::path& file) : file_(fs::weakly_canonical(absolute(file))) {
+  const std::string doing = "cannot edit " + file_.string();
+  // The folder is locked, because saving replaces the file.
+  lock_ = Descriptor(checked(open(file_.parent_path().c_str(), O_RDONLY | O_CLOEXEC), doing));
+  checked(flock(lock_.get(), LOCK_EX), doing);
+  const std::string content = read_text(file_);
+  roster_ = parse_roster(content, file_);
+  lines_ = split_lines(content);
+  if (content.find("\r\n") != std::string::npos) line_end_ = "\r\n";
+}
+
+void RosterEditor::add(const wire::RosterRelay& relay) {
+  roster_.relays.push_back(relay);
+  std::ranges::sort(roster_.relays, {}, &wire::RosterRelay::id);
+  append(to_text(relay));
+  save();
+}
+
+void RosterEditor::add(const wire::RosterPool& pool) {
+  roster_.pools.push_back(pool);
+  append(to_text(pool));
+  save();
+}
+
+void RosterEditor::remove(const Member& member) {
+  const Value table = table_of(member);
+  uint32_t last_line = table.line();
+  for (const Value& value : table.table().values()) {
+    last_line = std::max(last_line, value.last_line());
+  }
+  const bool gap_above = table.line() > 1 && lines_[table.line() - 2].empty();
+  erase(table.line() - (gap_above ? 1 : 0), last_line);
+  std::erase_if(roster_.relays, [&](const auto& relay) { return is(member, relay); });
+  std::erase_if(roster_.pools, [&](const auto& pool) { return is(member, pool); });
+  save();
+}
+
+void RosterEditor::set_next_key(const Member& member, const wire::PublicKey& key) {
+  const Table table = table_of(member).table();
+  if (const std::optional<Value> next = table.find("next_key")) {
+    replace(*next, to_text(key));
+  } else {
+    lines_.insert(lines_.begin() + table.at("key").last_line(),
+                  fmt::format("next_key = \"{}\"", to_text(key)));
+  }
+  keys_of(member).next = key;
+  save();
+}
+
+void RosterEditor::promote(const Member& member) {
+  const Table table = table_of(member).table();
+  wire::KeyPair& keys = keys_of(member);
+  if (!keys.next) throw InputError("{} has no next key to promote", name_of(member));
+  keys = {.current = *keys.next};
+  replace(table.at("key"), to_text(keys.current));
+  erase(table.at("next_key").line(), table.at("next_key").last_line());
+  save();
+}
+
+void RosterEditor::set_snapshot(const wire::RosterSnapshot& snapshot) {
+  if (const std::optional<Value> table = document().find("snapshot")) {
+    replace(table->table().at("anchor"), snapshot.anchor.to_text());
+    replace(table->table().at("digest"), snapshot.digest.hex());
+  } else {
+    append(to_text(snapshot));
+  }
+  roster_.snapshot = snapshot;
+  save();
+}
+
+Table RosterEditor::document() const { return Table::parse(text(), file_); }
+
+Value RosterEditor::table_of(const Member& member) const {
+  const bool is_relay = std::holds_alternative<wire::RelayId>(member);
+  for (const Value& value : document().list(is_relay ? "relay" : "pool")) {
+    const Table table = value.table();
+    const Member named =
+        is_relay ? Member(table.get<wire::RelayId>("id")) : Member(table.get<std::string>("name"));
+    if (named == member) return value;
+  }
+  throw InputError("{} lists no {}", file_.string(), name_of(member));
+}
+
+wire::KeyPair& RosterEditor::keys_of(const Member& member) {
+  const auto matches = [&](const auto& entry) { return is(member, entry); };
+  return std::holds_alternative<wire::RelayId>(member)
+             ? std::ranges::find_if(roster_.relays, matches)->keys
+             : std::ranges::find_if(roster_.pools, matches)->keys;
+}
+
+void RosterEditor::append(std::string_view table) {
+  lines_.emplace_back();
+  std::ranges::move(split_lines(table), std::back_inserter(lines_));
+}
+
+void RosterEditor::replace(const Value& value, std::string_view text) {
+  std::string& line = lines_[value.last_line() - 1];
+  const auto old = value.as<std::string>();
+  const size_t at = line.find(old);
+  if (at == std::string::npos) value.fail("is not written plainly; edit it by hand");
+  line.replace(at, old.size(), text);
+}
+
+void RosterEditor::erase(uint32_t first_line, uint32_t last_line) {
+  lines_.erase(lines_.begin() + first_line - 1, lines_.begin() + last_line);
+}
+
+std::string RosterEditor::text() const {
+  return fmt::format("{}{}", fmt::join(lines_, line_end_), line_end_);
+}
+
+void RosterEditor::save() const {
+  const std::string edited = text();
+  try {
+    if (to_text(parse_roster(edited, file_)) != to_text(roster_)) {
+      throw InputError("{} has several entries on one line; edit it by hand", file_.string());
+    }
+  } catch (const InputError& error) {
+    throw InputError("the roster was not changed, since the result would be wrong: {}",
+                     error.what());
+  }
+  const std::string doing = "cannot keep the permissions of " + file_.string();
+  struct stat before{};
+  checked(stat(file_.c_str(), &before), doing);
+  write_file(file_, bytes_of_text(edited));
+  checked(chmod(file_.c_str(), before.st_mode & ALLPERMS), doing);
+  if (geteuid() == 0) checked(chown(file_.c_str(), before.st_uid, before.st_gid), doing);
+}
+
+}  // namespace tessera::config

@@ -1,0 +1,50 @@
+// Changes a roster file in place, and keeps its comments, layout, line ends and permissions.
+//
+// Each change is read back and compared with what was meant before the file is replaced. A change
+// that would make the roster inconsistent throws InputError and leaves the file alone. Editors of
+// one roster take turns.
+#pragma once
+
+#include <variant>
+
+#include "base/files.h"
+#include "config/toml.h"
+#include "wire/roster.h"
+
+namespace tessera::config {
+
+// A relay by its id, or a pool by its name.
+using Member = std::variant<wire::RelayId, std::string>;
+
+class RosterEditor {
+ public:
+  explicit RosterEditor(const std::filesystem::path& file);
+
+  const wire::Roster& roster() const { return roster_; }
+
+  void add(const wire::RosterRelay& relay);
+  void add(const wire::RosterPool& pool);
+  void remove(const Member& member);
+  void set_next_key(const Member& member, const wire::PublicKey& key);
+  // The next key becomes the only one.
+  void promote(const Member& member);
+  void set_snapshot(const wire::RosterSnapshot& snapshot);
+
+ private:
+  Table document() const;
+  Value table_of(const Member& member) const;
+  wire::KeyPair& keys_of(const Member& member);
+  void append(std::string_view table);
+  void replace(const Value& value, std::string_view text);
+  void erase(uint32_t first_line, uint32_t last_line);
+  std::string text() const;
+  void save() const;
+
+  std::filesystem::path file_;
+  Descriptor lock_;
+  std::vector<std::string> lines_;  // Without their ends.
+  std::string line_end_ = "\n";
+  wire::Roster roster_;  // What the lines should mean.
+};
+
+}  // namespace tessera::config

@@ -1,0 +1,21 @@
+# Each NAME_fuzz.cpp is a libFuzzer target, linked with the libraries whose headers it includes.
+# Without fuzzer-no-link in TESSERA_SANITIZE it is only compiled, so that it cannot rot.
+add_custom_target(fuzzers)
+file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM name)
+  if(TESSERA_SANITIZE MATCHES fuzzer-no-link)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/fuzz)
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  add_dependencies(fuzzers ${name})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
+  file(STRINGS ${source} includes REGEX "^#include \"[a-z_]+/")
+  list(TRANSFORM includes REPLACE "^#include \"([a-z_]+)/.*" "$<TARGET_NAME_IF_EXISTS:tessera_\\1>")
+  target_link_libraries(${name} PRIVATE ${includes})
+endforeach()
