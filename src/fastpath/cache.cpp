@@ -1,0 +1,134 @@
+#include "fastpath/cache.h"
+
+#include <algorithm>
+
+#include "fastpath/published.h"
+
+namespace tessera::fastpath {
+
+struct Cache::Slot {
+  // Unique to one stay of one block, and larger for later ones. 0 while the slot is empty or being
+  // written.
+  std::atomic<uint64_t> serial;
+  ledger::Hash block;
+  uint64_t offset;
+  uint32_t body_bytes;
+  uint32_t sketch_bytes;
+
+  uint64_t end() const { return offset + body_bytes + sketch_bytes; }
+  bool overlaps(uint64_t start, uint64_t size) const {
+    return serial != 0 && offset < start + size && start < end();
+  }
+};
+
+struct Cache::Index {
+  Published<Bulletin> bulletin;
+  std::atomic<uint64_t> total_bytes;
+  std::atomic<uint64_t> largest_bytes;
+  // Only the writer uses these three.
+  uint64_t last_serial;
+  uint64_t tip_serial;
+  uint64_t cursor;  // the arena is a ring, and the next block goes here if it can
+  std::array<Slot, kMaxBlocks> slots;
+};
+
+size_t Cache::memory_for(size_t block_bytes) { return sizeof(Index) + block_bytes; }
+
+Cache::Cache(ByteSpan memory)
+    : index_(reinterpret_cast<Index*>(memory.data())), arena_(memory.subspan(sizeof(Index))) {}
+
+Cache::Slot* Cache::slot_of(const ledger::Hash& block) const {
+  for (Slot& slot : index_->slots) {
+    if (slot.block == block && slot.serial != 0) return &slot;
+  }
+  return nullptr;
+}
+
+std::optional<uint64_t> Cache::find_room(uint64_t size) const {
+  const Slot* tip = nullptr;
+  for (const Slot& slot : index_->slots) {
+    if (slot.serial != 0 && slot.serial == index_->tip_serial) tip = &slot;
+  }
+  for (uint64_t offset : {index_->cursor, uint64_t{0}}) {
+    if (tip != nullptr && tip->overlaps(offset, size)) offset = tip->end();
+    if (offset + size <= arena_.size()) return offset;
+  }
+  return std::nullopt;
+}
+
+// Empties the slots in the way, and returns an empty one.
+Cache::Slot& Cache::evict_for(uint64_t offset, uint64_t size) {
+  for (Slot& slot : index_->slots) {
+    if (slot.overlaps(offset, size)) slot.serial = 0;
+  }
+  Slot& oldest = *std::ranges::min_element(index_->slots, {}, [&](const Slot& slot) {
+    const uint64_t serial = slot.serial;
+    return serial != 0 && serial == index_->tip_serial ? UINT64_MAX : serial;
+  });
+  oldest.serial = 0;
+  std::atomic_thread_fence(std::memory_order_release);
+  return oldest;
+}
+
+bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip) {
+  Slot* slot = slot_of(block->hash());
+  if (slot == nullptr) {
+    const ByteView body = block->bytes();
+    const uint64_t size = body.size() + sketch.size();
+    const std::optional<uint64_t> offset = find_room(size);
+    if (!offset) return false;
+    slot = &evict_for(*offset, size);
+    slot->block = block->hash();
+    slot->offset = *offset;
+    slot->body_bytes = body.size();
+    slot->sketch_bytes = sketch.size();
+    std::ranges::copy(sketch, std::ranges::copy(body, arena_.data() + *offset).out);
+    index_->cursor = slot->end();
+    index_->total_bytes += size;
+    // A large block is forgotten by an eighth with each later one.
+    index_->largest_bytes = std::max(size, index_->largest_bytes / 8 * 7);
+    slot->serial = ++index_->last_serial;
+  }
+  if (is_tip) index_->tip_serial = slot->serial;
+  return true;
+}
+
+void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
+                     const ledger::Hash& tip, Instant now) {
+  assert(signed_announcement.size() <= wire::kMaxStatementBytes);
+  index_->bulletin.write([&](Bulletin& next) {
+    next = {now, edition, {work, tip}, static_cast<uint32_t>(signed_announcement.size())};
+    std::ranges::copy(signed_announcement, next.bytes.begin());
+  });
+}
+
+void Cache::fall_silent(const wire::Silence& silence) {
+  index_->bulletin.write([&](Bulletin& next) { next = {.silence = silence}; });
+}
+
+std::optional<Cache::Found> Cache::find(const ledger::Hash& block) const {
+  const Slot* slot = slot_of(block);
+  if (slot == nullptr) return std::nullopt;
+  Found found{.slot = static_cast<size_t>(slot - index_->slots.data()), .serial = slot->serial};
+  const bool same_block = slot->block == block;
+  const uint64_t offset = slot->offset;
+  const uint32_t body_bytes = slot->body_bytes;
+  const uint32_t sketch_bytes = slot->sketch_bytes;
+  if (!same_block || found.serial == 0 || !intact(found)) return std::nullopt;
+  found.body = arena_.subspan(offset, body_bytes);
+  found.sketch = arena_.subspan(offset + body_bytes, sketch_bytes);
+  return found;
+}
+
+bool Cache::intact(const Found& found) const {
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return index_->slots[found.slot].serial.load(std::memory_order_relaxed) == found.serial;
+}
+
+Bulletin Cache::bulletin() const {
+  return index_->bulletin.read([](const Bulletin& current) { return current; });
+}
+
+Cache::Volume Cache::volume() const { return {index_->total_bytes, index_->largest_bytes}; }
+
+}  // namespace tessera::fastpath

@@ -1,0 +1,85 @@
+// The recent validated blocks and the current announcement, in memory that the slow path writes and
+// the fast path only reads.
+//
+// A Cache is a view of that memory and has no state of its own, so either process may restart.
+// Zeroed memory is an empty cache. The one writer may die between any two instructions: readers
+// then see whole entries or none. Neither side waits for the other. Blocks leave oldest first,
+// except the tip, which stays.
+#pragma once
+
+#include "store/chain.h"
+#include "wire/messages.h"
+
+namespace tessera::fastpath {
+
+// An announcement that the slow path has not refreshed for this long is withheld.
+inline constexpr Duration kAnnouncementLife = 1500ms;
+
+// What the relay has to say to a poll.
+struct Bulletin {
+  Instant refreshed{};
+  uint64_t edition = 0;
+  wire::Silence silence;  // the announcement's work and tip, if there is one
+  uint32_t size = 0;      // 0: no announcement
+  std::array<uint8_t, wire::kMaxStatementBytes> bytes;
+
+  ByteView announcement() const { return ByteView(bytes).first(size); }
+  bool advertising(Instant now) const { return size > 0 && now - refreshed <= kAnnouncementLife; }
+};
+
+class Cache {
+ public:
+  static constexpr size_t kMaxBlocks = 256;
+  // The memory for `block_bytes` of blocks and sketches. Three times the largest block is enough
+  // to always find room beside the tip.
+  static size_t memory_for(size_t block_bytes);
+
+  // `memory` is aligned to 8 bytes and outlives the cache.
+  explicit Cache(ByteSpan memory);
+
+  // The writer's side.
+
+  // Copies the block in, unless it is there. False if it is too large for this cache.
+  bool publish(const store::ValidBlock& block, ByteView sketch, bool is_tip);
+  void announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
+                const ledger::Hash& tip, Instant now);
+  void fall_silent(const wire::Silence& silence);
+
+  // The readers' side.
+
+  // A block's bytes may be overwritten at any time: copy them, then ask intact().
+  struct Found {
+    ByteView body;
+    ByteView sketch;
+    size_t slot = 0;
+    uint64_t serial = 0;
+
+    // Nothing for the repair parts, which are not cached.
+    ByteView part(wire::Part which) const {
+      return which == wire::Part::body ? body : which == wire::Part::sketch ? sketch : ByteView{};
+    }
+  };
+  std::optional<Found> find(const ledger::Hash& block) const;
+  bool intact(const Found& found) const;
+
+  Bulletin bulletin() const;
+
+  // What a client that fetches everything once would take: the measure of a fair share.
+  struct Volume {
+    uint64_t total_bytes = 0;    // ever published
+    uint64_t largest_bytes = 0;  // the largest recent block
+  };
+  Volume volume() const;
+
+ private:
+  struct Index;
+  struct Slot;
+  Slot* slot_of(const ledger::Hash& block) const;
+  std::optional<uint64_t> find_room(uint64_t size) const;
+  Slot& evict_for(uint64_t offset, uint64_t size);
+
+  Index* index_;
+  ByteSpan arena_;
+};
+
+}  // namespace tessera::fastpath

@@ -1,0 +1,63 @@
+// A relay's fast path: it admits clients, answers polls, and serves the cache.
+//
+// It does no I/O, reads no clock, holds nothing per client and allocates only in its constructor.
+// A sender whose address is unproven never gets more bytes than it sent. Any number of threads may
+// call it at once, each with its own outbox. A host with one thread passes in datagrams, then calls
+// advance(), and calls advance() again at the instant that this returns.
+#pragma once
+
+#include "fastpath/cache.h"
+#include "fastpath/keyring.h"
+#include "fastpath/state.h"
+#include "transfer/pacer.h"
+#include "transfer/packer.h"
+
+namespace tessera::fastpath {
+
+// The rate for the pacer of a port that has no stated limit: 1 Tbit/s.
+inline constexpr double kUncappedBytesPerS = 125e9;
+
+struct Sizes {
+  size_t waiting_requests = 32'768;  // 1.3 KB each
+  size_t share_lines = 65'536;       // 64 bytes each; a power of two
+};
+// For simulations with a few dozen clients.
+inline constexpr Sizes kSmallSizes{.waiting_requests = 128, .share_lines = 64};
+
+// Everything referred to must outlive the fast path.
+struct Setup {
+  const Keyring& keyring;
+  const Cache& cache;
+  transfer::Pacer& port;  // shared with the slow path
+  State& state;
+  Sizes sizes;
+};
+
+// Whether a datagram on a client port is for the slow path.
+inline bool is_for_slow_path(ByteView datagram) {
+  return datagram.size() >= 2 && wire::is_slow_path_type(datagram[1]);
+}
+
+class FastPath {
+ public:
+  FastPath(const Setup& setup, Instant now, WallTime wall);
+  ~FastPath();
+
+  // Answers at once, or puts a request in its lane.
+  Verdict receive(const wire::Path& path, ByteView datagram, Instant now, wire::Outbox& outbox);
+
+  // Sends the data of one request, if the port has room. Returns when to call again: `now` if more
+  // can be sent, kNever if nothing waits.
+  Instant serve(Instant now, wire::Outbox& outbox, transfer::TrainBuffer& buffer);
+  // Serves all that can be served now.
+  Instant advance(Instant now, wire::Outbox& outbox);
+
+  // Requests in the lanes.
+  size_t waiting() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tessera::fastpath

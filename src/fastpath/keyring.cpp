@@ -1,0 +1,158 @@
+#include "fastpath/keyring.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace tessera::fastpath {
+namespace {
+
+using wire::SecretKey;
+
+uint64_t tick_of(Instant now) { return wire::tick_at(now.time_since_epoch().count()); }
+
+// The distinct keys, with the one that signs first.
+std::vector<SecretKey> order_keys(const wire::Roster& roster, wire::RelayId id,
+                                  std::span<const SecretKey> keys) {
+  const wire::RosterRelay* self = roster.find(id);
+  if (self == nullptr) throw InputError("relay {} is not in the roster", id);
+  const auto signing = std::ranges::find(keys, self->keys.current, &SecretKey::public_key);
+  if (signing == keys.end()) {
+    throw InputError("relay {} does not hold the key that the roster gives as its current one", id);
+  }
+  std::vector<SecretKey> ordered{*signing};
+  for (const SecretKey& key : keys) {
+    const auto twin = std::ranges::find_if(ordered, [&](const SecretKey& other) {
+      return other.public_key().epoch() == key.public_key().epoch();
+    });
+    if (twin == ordered.end()) {
+      ordered.push_back(key);
+    } else if (twin->public_key() != key.public_key()) {
+      throw InputError("two keys of relay {} begin alike; make another new key", id);
+    }
+  }
+  if (ordered.size() > KeyTable::kMaxEpochs) {
+    throw InputError("relay {} holds {} keys, and {} is the most; remove the oldest", id,
+                     ordered.size(), KeyTable::kMaxEpochs);
+  }
+  return ordered;
+}
+
+std::vector<KeyTable::Member> member_sessions(const wire::Roster& roster, wire::RelayId id,
+                                              std::span<const SecretKey> keys) {
+  std::vector<KeyTable::Member> members;
+  const auto add = [&](const wire::KeyPair& pair, SenderKind kind, size_t number) {
+    for (const wire::PublicKey& theirs : pair.all()) {
+      for (const SecretKey& ours : keys) {
+        const std::optional<wire::Seed> shared = ours.agree(theirs);
+        if (!shared) throw InputError("the roster's key {} is not valid", to_hex(theirs.bytes));
+        const wire::Session session = wire::member_session(*shared, theirs, ours.public_key());
+        members.push_back(
+            {session.credential.id, session.secret, static_cast<uint16_t>(number), kind});
+      }
+    }
+  };
+  for (const wire::RosterRelay& relay : roster.relays) {
+    if (relay.id != id) add(relay.keys, SenderKind::peer, relay.id);
+  }
+  for (size_t i = 0; i < roster.pools.size(); ++i) add(roster.pools[i].keys, SenderKind::pool, i);
+  if (members.size() > KeyTable::kMaxSessions) {
+    throw InputError("the roster's keys times this relay's come to {}, and {} is the most",
+                     members.size(), KeyTable::kMaxSessions);
+  }
+  return members;
+}
+
+void clear(KeyTable& table, size_t members) {
+  std::ranges::fill(table.masters, KeyTable::Master{});
+  table.slot_mask = std::bit_ceil(4 * members) - 1;
+  std::fill_n(table.members, table.slot_mask + 1, KeyTable::Member{});
+}
+
+void insert(KeyTable& table, const KeyTable::Member& member) {
+  for (uint32_t probe = 0; probe < KeyTable::kMaxProbes; ++probe) {
+    KeyTable::Member& slot = table.members[table.slot_of(member.id, probe)];
+    if (slot.id == 0) {
+      slot = member;
+      return;
+    }
+  }
+  throw InputError("the roster repeats one key too often");
+}
+
+}  // namespace
+
+Keyring::Keyring(const wire::Secret& pass_key) : pass_key_(pass_key) {
+  keys_.write([](Keys& keys) { clear(keys.table, 0); });
+}
+
+void Keyring::load(const wire::Roster& roster, wire::RelayId id, std::span<const SecretKey> keys) {
+  const std::vector<SecretKey> held = order_keys(roster, id, keys);
+  const std::vector<KeyTable::Member> members = member_sessions(roster, id, held);
+  keys_.write([&](Keys& next) {
+    clear(next.table, members.size());
+    next.held = {};
+    for (size_t i = 0; i < held.size(); ++i) {
+      next.held[i] = held[i];
+      next.table.masters[i] = {held[i].master_secret(), held[i].public_key().epoch()};
+    }
+    for (const KeyTable::Member& member : members) insert(next.table, member);
+  });
+}
+
+std::optional<Sender> Keyring::open(const wire::Sealed& sealed, const wire::Endpoint& from,
+                                    Instant now) const {
+  if (sealed.to_client()) return std::nullopt;
+  const wire::Credential credential = sealed.credential();
+  std::optional<Sender> sender = keys_.read([&](const Keys& keys) -> std::optional<Sender> {
+    if (const KeyTable::Master* master = keys.table.master(credential.epoch)) {
+      return Sender{.session = {credential, wire::derive_secret(master->secret, credential)}};
+    }
+    const KeyTable::Member* member = keys.table.member(credential.id);
+    if (credential.epoch != 0 || member == nullptr) return std::nullopt;
+    return Sender{{{.id = credential.id}, member->secret}, member->kind, member->number};
+  });
+  if (!sender || !sealed.authentic(sender->session.secret)) return std::nullopt;
+  sender->proven = accepts(sealed.envelope.pass, from, credential.id, now);
+  return sender;
+}
+
+wire::Pass Keyring::pass_for(const wire::Endpoint& from, uint64_t id, Instant now) const {
+  return wire::make_pass(pass_key_, from, id, tick_of(now));
+}
+
+bool Keyring::accepts(wire::Pass pass, const wire::Endpoint& from, uint64_t id, Instant now) const {
+  return wire::pass_is_valid(pass, pass_key_, from, id, tick_of(now));
+}
+
+uint16_t Keyring::signing_epoch() const {
+  return keys_.read(
+      [](const Keys& keys) { return static_cast<uint16_t>(keys.table.masters[0].epoch); });
+}
+
+wire::Session Keyring::issue(uint64_t id, uint32_t admitted) const {
+  const auto master = keys_.read([](const Keys& keys) { return keys.table.masters[0]; });
+  const wire::Credential ticket{id, admitted, static_cast<uint16_t>(master.epoch)};
+  return {ticket, wire::derive_secret(master.secret, ticket)};
+}
+
+std::optional<wire::Session> Keyring::join(uint16_t epoch,
+                                           const wire::Seed& one_time_public) const {
+  const auto key = keys_.read([&](const Keys& keys) -> std::optional<SecretKey> {
+    const KeyTable::Master* master = keys.table.master(epoch);
+    if (master == nullptr) return std::nullopt;
+    return keys.held[master - keys.table.masters];
+  });
+  const std::optional<wire::Seed> shared = key ? key->agree_once(one_time_public) : std::nullopt;
+  if (!shared) return std::nullopt;
+  return wire::join_session(*shared, one_time_public);
+}
+
+void Keyring::copy_table(KeyTable& out) const {
+  keys_.read([&](const Keys& keys) {
+    out = keys.table;
+    return true;
+  });
+}
+
+}  // namespace tessera::fastpath

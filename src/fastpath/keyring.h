@@ -1,0 +1,57 @@
+// Everything that a relay needs to tell who sealed a datagram, and to admit newcomers.
+//
+// It is plain memory without pointers (2 MB, touched in proportion to the roster), so processes may
+// share it. One writer may load() while any number of threads read. It holds nothing per client.
+#pragma once
+
+#include "fastpath/key_table.h"
+#include "fastpath/published.h"
+#include "wire/channel.h"
+
+namespace tessera::fastpath {
+
+struct Sender {
+  using Kind = SenderKind;
+  wire::Session session;
+  Kind kind = Kind::node;
+  uint16_t member = 0;  // pool index or relay id
+  bool proven = false;  // its pass is valid for the address that it sends from
+};
+
+class Keyring {
+ public:
+  // `pass_key` is random. Passes last as long as it does. Nothing opens before the first load().
+  explicit Keyring(const wire::Secret& pass_key);
+
+  // `keys` are those that relay `id` holds, its current one in the roster among them. Throws
+  // InputError, and changes nothing, if they or the roster's keys cannot be used.
+  void load(const wire::Roster& roster, wire::RelayId id, std::span<const wire::SecretKey> keys);
+
+  // Nothing if the datagram is forged, from an unknown sender, or marked as meant for a client.
+  std::optional<Sender> open(const wire::Sealed& sealed, const wire::Endpoint& from,
+                             Instant now) const;
+
+  // With `id` 0, a cookie.
+  wire::Pass pass_for(const wire::Endpoint& from, uint64_t id, Instant now) const;
+  bool accepts(wire::Pass pass, const wire::Endpoint& from, uint64_t id, Instant now) const;
+
+  uint16_t signing_epoch() const;
+  // The ticket with this id and admission time under the signing key.
+  wire::Session issue(uint64_t id, uint32_t admitted) const;
+  // The relay's side of a join, about 50 us of work. Nothing for an unknown epoch or an unsound
+  // key.
+  std::optional<wire::Session> join(uint16_t epoch, const wire::Seed& one_time_public) const;
+
+  const wire::Secret& pass_key() const { return pass_key_; }
+  void copy_table(KeyTable& out) const;
+
+ private:
+  struct Keys {
+    std::array<wire::SecretKey, KeyTable::kMaxEpochs> held;  // in the order of table.masters
+    KeyTable table;
+  };
+  wire::Secret pass_key_;
+  Published<Keys> keys_;
+};
+
+}  // namespace tessera::fastpath

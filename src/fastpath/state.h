@@ -1,0 +1,62 @@
+// The little that a fast path keeps across its own restart, and shows to others. It is plain
+// memory, so processes may share it.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <string_view>
+
+#include "fastpath/verdict.h"
+
+namespace tessera::fastpath {
+
+enum class Event : uint8_t {
+  cookies,
+  joins,
+  renewals,
+  polls,  // proven ones: about one a second for each client
+  unproven_polls,
+  requests,
+  requests_served,
+  requests_queued,  // told to wait
+  requests_busy,
+  requests_uncached,
+  requests_absent,
+  requests_junior,
+  requests_over_share,
+  data_bytes,
+};
+inline constexpr auto kEventNames = std::to_array<std::string_view>(
+    {"cookies", "joins", "renewals", "polls", "unproven_polls", "requests", "requests_served",
+     "requests_queued", "requests_busy", "requests_uncached", "requests_absent", "requests_junior",
+     "requests_over_share", "data_bytes"});
+
+// Counts that only grow, one for each value of an enumeration.
+template <class Name, size_t Size>
+class Counters {
+ public:
+  void add(Name name, uint64_t amount = 1) {
+    cells_[static_cast<size_t>(name)].value.fetch_add(amount, std::memory_order_relaxed);
+  }
+  uint64_t operator[](Name name) const {
+    return cells_[static_cast<size_t>(name)].value.load(std::memory_order_relaxed);
+  }
+
+ private:
+  struct alignas(64) Cell {
+    std::atomic<uint64_t> value{0};
+  };
+  std::array<Cell, Size> cells_;
+};
+using VerdictCounters = Counters<Verdict, kVerdicts>;
+
+struct State {
+  Counters<Event, kEventNames.size()> events;
+  VerdictCounters verdicts;
+  // The admission clock less the monotonic clock, in quarter seconds. 0: not set yet.
+  std::atomic<int64_t> admission_offset{0};
+  // Tickets admitted before this time are senior.
+  std::atomic<uint32_t> senior_before{0};
+};
+
+}  // namespace tessera::fastpath

@@ -1,0 +1,26 @@
+// The sockets that share a client address. Each is a queue that only its own traffic can fill. This
+// file uses no library.
+#pragma once
+
+#include "wire/envelope.h"
+
+namespace tessera::gate {
+
+// In the order in which the sockets are bound.
+enum class Queue : uint8_t {
+  // The fast path reads these.
+  hellos,
+  joins,
+  unproven,    // authentic polls without a valid pass
+  polls,       // of pools and senior nodes
+  requests,    // of pools and senior nodes
+  juniors,     // polls and requests of the recently admitted
+  over_share,  // any of these from a sender that has had its share
+  // The slow path reads these.
+  slow_pools,
+  slow_nodes,
+  slow_crowd,  // juniors, and senders that have had their share
+};
+inline constexpr size_t kQueues = 10;
+
+}  // namespace tessera::gate

@@ -1,0 +1,1 @@
+tessera_library(net tessera_wire)

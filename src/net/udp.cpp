@@ -1,0 +1,199 @@
+#include "net/udp.h"
+
+#include <netinet/udp.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace tessera::net {
+namespace {
+
+constexpr size_t kMappedPrefixBytes = 12;
+constexpr size_t kDatagramSlotBytes = 1280;
+constexpr size_t kTrainSlotBytes = 65'536;
+constexpr size_t kSendBatch = 64;
+// UDP_MAX_SEGMENTS in Linux before 6.9.
+constexpr size_t kMaxSegments = 64;
+// Arrival times come on the wall clock. A greater age is taken for a step of that clock.
+constexpr Duration kLongestAge = 30s;
+
+static_assert(kDatagramSlotBytes > wire::kMaxDatagram);
+
+void set_option(int socket, int level, int name, int value) {
+  checked(setsockopt(socket, level, name, &value, sizeof value), "setting a UDP socket option");
+}
+
+void set_buffer(int socket, int beyond_limit, int within_limit, int bytes) {
+  if (setsockopt(socket, SOL_SOCKET, beyond_limit, &bytes, sizeof bytes) != 0) {
+    set_option(socket, SOL_SOCKET, within_limit, bytes);
+  }
+}
+
+template <class T>
+T control_value(const cmsghdr* control) {
+  T value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return value;
+}
+
+}  // namespace
+
+SocketAddress SocketAddress::of(const wire::Endpoint& endpoint) {
+  SocketAddress address{};
+  if (wire::is_ipv4(endpoint)) {
+    address.v4 = {.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
+    std::memcpy(&address.v4.sin_addr, endpoint.address + kMappedPrefixBytes, sizeof(in_addr));
+  } else {
+    address.v6 = {.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
+    std::memcpy(&address.v6.sin6_addr, endpoint.address, sizeof(in6_addr));
+  }
+  return address;
+}
+
+wire::Endpoint SocketAddress::endpoint() const {
+  wire::Endpoint endpoint{};
+  if (any.sa_family == AF_INET) {
+    std::memset(endpoint.address + kMappedPrefixBytes - 2, 0xff, 2);
+    std::memcpy(endpoint.address + kMappedPrefixBytes, &v4.sin_addr, sizeof(in_addr));
+    endpoint.port = ntohs(v4.sin_port);
+  } else {
+    std::memcpy(endpoint.address, &v6.sin6_addr, sizeof(in6_addr));
+    endpoint.port = ntohs(v6.sin6_port);
+  }
+  return endpoint;
+}
+
+Descriptor bind_udp(const wire::Endpoint& address, const SocketOptions& options) {
+  const auto refuse = [&] {
+    const std::string cause = std::generic_category().message(errno);
+    return InputError("cannot bind UDP address {}: {}", wire::to_string(address), cause);
+  };
+  const SocketAddress local = SocketAddress::of(address);
+  Descriptor socket(::socket(local.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const int fd = socket.get();
+  if (fd < 0) throw refuse();
+  set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF, options.buffer_bytes);
+  set_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
+  if (local.any.sa_family == AF_INET6) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  if (options.gro) set_option(fd, SOL_UDP, UDP_GRO, 1);
+  if (options.timestamps) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (options.reuse_port) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
+  if (bind(fd, &local.any, local.size()) != 0) throw refuse();
+  return socket;
+}
+
+wire::Endpoint local_address(int socket) {
+  SocketAddress address{};
+  socklen_t size = sizeof address;
+  checked(getsockname(socket, &address.any, &size), "reading a socket's address");
+  return address.endpoint();
+}
+
+Receiver::Receiver(Unit unit, size_t batch) : slots_(batch), headers_(batch) {
+  const size_t slot_bytes = unit == Unit::trains ? kTrainSlotBytes : kDatagramSlotBytes;
+  data_.resize(batch * slot_bytes);
+  for (size_t i = 0; i < batch; ++i) {
+    slots_[i].data = {data_.data() + i * slot_bytes, slot_bytes};
+    arm(i);
+  }
+}
+
+void Receiver::arm(size_t index) {
+  Slot& slot = slots_[index];
+  headers_[index].msg_hdr = {.msg_name = &slot.from,
+                             .msg_namelen = sizeof slot.from,
+                             .msg_iov = &slot.data,
+                             .msg_iovlen = 1,
+                             .msg_control = slot.control,
+                             .msg_controllen = sizeof slot.control};
+}
+
+size_t Receiver::read(int socket) {
+  const int count = recvmmsg(socket, headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
+  checked(count, "reading a UDP socket");
+  wall_at_read_ = std::chrono::system_clock::now().time_since_epoch();
+  read_at_ = monotonic_now();
+  return count;
+}
+
+Receiver::Message Receiver::message_at(size_t index) {
+  const Slot& slot = slots_[index];
+  const size_t size = headers_[index].msg_len;
+  Message message{.from = slot.from.endpoint(),
+                  .bytes = {static_cast<const uint8_t*>(slot.data.iov_base), size},
+                  .stride = size,
+                  .arrived = read_at_};
+  msghdr* header = &headers_[index].msg_hdr;
+  for (cmsghdr* c = CMSG_FIRSTHDR(header); c != nullptr; c = CMSG_NXTHDR(header, c)) {
+    if (c->cmsg_level == SOL_UDP && c->cmsg_type == UDP_GRO) {
+      message.stride = control_value<int>(c);
+    } else if (c->cmsg_level == SOL_SOCKET && c->cmsg_type == SCM_TIMESTAMPNS) {
+      const auto stamp = control_value<timespec>(c);
+      const Duration age = wall_at_read_ - (stamp.tv_sec * 1s + stamp.tv_nsec * 1ns);
+      if (age > 0s && age < kLongestAge) message.arrived -= age;
+    }
+  }
+  arm(index);
+  return message;
+}
+
+UdpOutbox::UdpOutbox(std::vector<int> sockets, WhenFull when_full)
+    : sockets_(std::move(sockets)),
+      flags_(when_full == WhenFull::drop ? MSG_DONTWAIT : 0),
+      slots_(kSendBatch),
+      headers_(kSendBatch) {}
+
+void UdpOutbox::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  assert(path.local < sockets_.size());
+  if (train.size() <= std::min(stride, wire::kMaxDatagram)) return hold(path, train);
+  flush();
+  while (!train.empty()) {
+    const size_t size = std::min(train.size(), kMaxSegments * stride);
+    send_segmented(path, train.first(size), static_cast<uint16_t>(stride));
+    train = train.subspan(size);
+  }
+}
+
+void UdpOutbox::hold(const wire::Path& path, ByteView datagram) {
+  if (held_ == slots_.size() || path.local != held_local_) flush();
+  held_local_ = path.local;
+  Slot& slot = slots_[held_];
+  std::ranges::copy(datagram, slot.bytes.begin());
+  slot.to = SocketAddress::of(path.remote);
+  slot.data = {slot.bytes.data(), datagram.size()};
+  headers_[held_++].msg_hdr = {
+      .msg_name = &slot.to, .msg_namelen = slot.to.size(), .msg_iov = &slot.data, .msg_iovlen = 1};
+}
+
+void UdpOutbox::flush() {
+  for (size_t done = 0; done < held_;) {
+    const int sent = sendmmsg(sockets_[held_local_], &headers_[done], held_ - done, flags_);
+    // A datagram that is refused must not take the rest of the batch with it.
+    if (sent <= 0) ++failures_;
+    done += std::max(sent, 1);
+  }
+  held_ = 0;
+}
+
+void UdpOutbox::send_segmented(const wire::Path& path, ByteView train, uint16_t stride) {
+  SocketAddress to = SocketAddress::of(path.remote);
+  iovec data{const_cast<uint8_t*>(train.data()), train.size()};
+  alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof stride)] = {};
+  const msghdr header{.msg_name = &to,
+                      .msg_namelen = to.size(),
+                      .msg_iov = &data,
+                      .msg_iovlen = 1,
+                      .msg_control = control,
+                      .msg_controllen = sizeof control};
+  cmsghdr* segment = CMSG_FIRSTHDR(&header);
+  segment->cmsg_len = CMSG_LEN(sizeof stride);
+  segment->cmsg_level = SOL_UDP;
+  segment->cmsg_type = UDP_SEGMENT;
+  std::memcpy(CMSG_DATA(segment), &stride, sizeof stride);
+  if (sendmsg(sockets_[path.local], &header, flags_) < 0) ++failures_;
+}
+
+}  // namespace tessera::net

@@ -1,0 +1,20 @@
+// The process behind `tessera-relay run`.
+//
+// It makes the shared memory and every socket, loads the gate, gives up all privileges, and then
+// runs `tessera-fast` and `tessera-slow --config FILE`, found beside its own executable, in its
+// process group. Sockets, gate, cache and passes therefore outlive either child. A child that dies
+// is restarted; the children never outlive the supervisor.
+//
+// SIGHUP reloads the configuration, the roster and the keys, and is passed on to the slow path only
+// if they are sound. SIGINT and SIGTERM end the relay, and reach the children as SIGTERM.
+#pragma once
+
+#include <filesystem>
+
+namespace tessera::relay {
+
+// Returns the exit code: 0 when asked to end, 2 when a child refused its input. Throws InputError
+// if the relay cannot start. Call it before any thread is started.
+int supervise(const std::filesystem::path& config_path);
+
+}  // namespace tessera::relay
