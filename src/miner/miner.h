@@ -67,7 +67,7 @@ struct Options {
 struct BlockSpec {
   // Any block of this miner's, flawed ones too, from the prefix's last on. Default: tip().
   std::optional<ledger::Hash> parent;
-  // The block is at most 2 bytes smaller than this, and never larger, unless its coinbase or its
+  // The block has exactly this size, unless its coinbase or its
   // flaw needs more. 0 is an empty block; about 1,000 holds one to three transactions.
   size_t bytes = 0;
   // Seconds since 1970, raised if the rules demand it. Default: a second after the parent.

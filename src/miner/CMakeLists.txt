@@ -1,0 +1,1 @@
+tessera_library(miner tessera_ledger TBB::tbb)

@@ -1,0 +1,96 @@
+// The append-only log of blocks and of the caller's state record, in numbered segments.
+//
+//   blocks-N.log    mark, mark, status, then any number of:  status  |  body [undo] commit
+//   blocks-N.index  the commits of a segment that is no longer written to
+//
+// A `status` or `commit` ends a group of records, and each group is synced before the next starts.
+// After that sync, the group's end is written to one of the two marks, in turn. So a bad record
+// before the mark is damage, and one after it is a write that a crash interrupted. A mark becomes
+// durable with the next group or when the system flushes it, so damage to the very last group
+// together with a power cut just after it looks like a disk that was rolled back by one group.
+//
+// Opening changes no content. The first write after damage starts a segment whose status says
+// `damaged`, and only then writes the indexes that hide the damaged records from later openings.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "store/chain.h"
+#include "store/records.h"
+
+namespace tessera::store {
+
+struct Location {
+  uint32_t segment = 0;
+  uint32_t body = 0;
+  uint32_t undo = 0;  // 0: there is none.
+
+  friend auto operator<=>(const Location&, const Location&) = default;
+};
+
+struct Commit {
+  ledger::Header header;
+  Location location;
+  ByteView note;
+};
+
+// read_body and read_undo are safe from any thread. Members that write throw DiskError, and the
+// log is then as it was before the group began.
+class BlockLog {
+ public:
+  BlockLog(const Records& records, uint64_t segment_bytes);
+
+  // Every sound commit, oldest first.
+  void for_each_commit(const std::function<void(const Commit&)>& visit) const;
+  std::optional<Bytes> read_body(Location location) const;
+  std::optional<Bytes> read_undo(Location location) const;
+
+  // Writing a block takes two steps, so that the device can work while the block is validated.
+  void begin_block(ByteView body);
+  Location commit_block(const ledger::Header& header, ByteView note, std::optional<ByteView> undo,
+                        std::optional<ByteView> state);
+  // Takes back an unfinished group. If that fails, the next write tries again first.
+  void abandon();
+
+  const StoredState& state() const { return state_; }
+  void write_state(ByteView state);
+  // For damage that the caller found elsewhere.
+  void report_damage();
+  // Makes any damage found durable as the status `damaged`.
+  void prepare_to_write();
+
+  uint32_t active_segment() const { return active_; }
+  // Gives up the segments before this one. Returns the files that the caller may now remove.
+  std::vector<std::string> release_before(uint32_t segment);
+
+ private:
+  struct Scan {
+    Bytes commits;
+    uint64_t end = 0;
+    bool damaged = false;
+  };
+
+  bool has_sound_index(uint32_t segment) const;
+  Scan scan(uint32_t segment);
+  void read_status(ByteView payload);
+  void start_segment();
+  void drop_tail();
+  void add_record(RecordView record);
+  void finish_group(RecordView last);
+
+  const Records& records_;
+  uint64_t segment_bytes_;
+  uint32_t first_ = 0;
+  uint32_t active_ = 0;  // 0: there is no segment yet.
+  // The commits of the active segment, and of older ones whose index is still to be written.
+  std::map<uint32_t, Bytes> unindexed_;
+  StoredState state_;
+  bool needs_new_segment_ = true;
+  uint64_t end_ = 0;       // Of the last finished group.
+  uint64_t position_ = 0;  // Of the next record.
+  bool has_tail_ = false;  // The file may hold something after end_.
+  unsigned next_mark_ = 0;
+};
+
+}  // namespace tessera::store

@@ -1,0 +1,131 @@
+#include "store/disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/files.h"
+
+namespace tessera::store {
+namespace {
+
+std::string errno_text() { return std::generic_category().message(errno); }
+
+class Directory final : public Disk {
+ public:
+  explicit Directory(const std::filesystem::path& path) : path_(path) {
+    std::error_code error;
+    std::filesystem::create_directories(path, error);
+    fd_ = Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (fd_.get() < 0 || ::access(path.c_str(), W_OK) != 0) {
+      throw InputError("cannot use the data directory {}: {}", path.string(),
+                       error ? error.message() : errno_text());
+    }
+    if (::flock(fd_.get(), LOCK_EX | LOCK_NB) != 0) {
+      throw InputError("the data directory {} is in use by another process", path.string());
+    }
+    // The directory may be new, and an earlier process may have died before syncing it.
+    const Descriptor parent(::openat(fd_.get(), "..", O_RDONLY | O_CLOEXEC));
+    if (parent.get() >= 0) ::fsync(parent.get());
+    sync_directory();
+  }
+
+  std::vector<std::string> list() const override {
+    std::vector<std::string> names;
+    for (const auto& entry : std::filesystem::directory_iterator(path_)) {
+      names.push_back(entry.path().filename());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  uint64_t size(const std::string& name) const override {
+    struct stat status{};
+    require(::fstatat(fd_.get(), name.c_str(), &status, 0) == 0 || errno == ENOENT, "read", name);
+    return status.st_size;
+  }
+
+  Bytes read(const std::string& name, uint64_t offset, size_t size) const override {
+    const Descriptor file(::openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+    // A wrong permission or a lack of descriptors must not pass for damage.
+    require(file.get() >= 0 || errno == ENOENT, "read", name);
+    Bytes bytes(size);
+    size_t done = 0;
+    while (done < size) {
+      const ssize_t got =
+          ::pread(file.get(), bytes.data() + done, size - done, static_cast<off_t>(offset + done));
+      if (got <= 0) break;
+      done += got;
+    }
+    bytes.resize(done);
+    return bytes;
+  }
+
+  void write(const std::string& name, uint64_t offset, ByteView bytes) override {
+    const Descriptor file = open_for_writing(name);
+    while (!bytes.empty()) {
+      const ssize_t put =
+          ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      require(put > 0, "write", name);
+      offset += put;
+      bytes = bytes.subspan(put);
+    }
+  }
+
+  void truncate(const std::string& name, uint64_t size) override {
+    const Descriptor file = open_for_writing(name);
+    require(::ftruncate(file.get(), static_cast<off_t>(size)) == 0, "truncate", name);
+  }
+
+  void sync(const std::string& name) override {
+    const Descriptor file = open_for_writing(name);
+    require(::fdatasync(file.get()) == 0, "sync", name);
+  }
+
+  void start_sync(const std::string& name) override {
+    ::sync_file_range(open_for_writing(name).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    require(::renameat(fd_.get(), from.c_str(), fd_.get(), to.c_str()) == 0, "rename", from);
+    sync_directory();
+  }
+
+  void remove(const std::string& name) override {
+    require(::unlinkat(fd_.get(), name.c_str(), 0) == 0 || errno == ENOENT, "remove", name);
+    sync_directory();
+  }
+
+ private:
+  void require(bool done, std::string_view verb, const std::string& name) const {
+    if (done) return;
+    const std::string cause = errno_text();
+    throw DiskError(fmt::format("cannot {} {}: {}", verb, (path_ / name).string(), cause));
+  }
+
+  void sync_directory() const { require(::fsync(fd_.get()) == 0, "sync", "."); }
+
+  Descriptor open_for_writing(const std::string& name) const {
+    Descriptor file(::openat(fd_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
+    if (file.get() >= 0) return file;
+    file = Descriptor(::openat(fd_.get(), name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+    require(file.get() >= 0, "write", name);
+    sync_directory();
+    return file;
+  }
+
+  std::filesystem::path path_;
+  Descriptor fd_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory) {
+  return std::make_unique<Directory>(directory);
+}
+
+}  // namespace tessera::store

@@ -1,0 +1,110 @@
+#include "store/signature_checker.h"
+
+#include "ledger/signature.h"
+
+namespace tessera::store {
+
+using ledger::Coin;
+using ledger::Violation;
+
+SignatureChecker::SignatureChecker(unsigned threads, std::shared_ptr<SignatureCache> cache)
+    : workers_(threads), cache_(cache ? std::move(cache) : std::make_shared<SignatureCache>()) {}
+
+// Nothing if it was stopped before it knew.
+std::optional<Violation> SignatureChecker::verify(ByteView tx, const ledger::Hash& wtxid,
+                                                  std::span<const Coin> spent,
+                                                  const std::atomic<bool>& stop) {
+  if (stop) return std::nullopt;
+  const ledger::TxSignatures signatures(ledger::fields_of(tx));
+  std::atomic<Violation> fault = Violation::none;
+  std::atomic<size_t> passed = 0;
+  workers_.for_each(spent.size(), [&](size_t input) {
+    if (stop || fault != Violation::none) return;
+    const Violation violation = signatures.verify(input, spent[input]);
+    if (violation == Violation::none) {
+      ++passed;
+    } else {
+      fault = violation;
+    }
+  });
+  if (fault != Violation::none) return fault;
+  if (passed != spent.size()) return std::nullopt;
+  cache_->add(wtxid);
+  return Violation::none;
+}
+
+Violation SignatureChecker::check(const ledger::Block& block, const ledger::CheckedBlock& checked) {
+  const std::vector<ledger::BlockTx>& transactions = block.transactions();
+  std::vector<size_t> unseen;
+  for (size_t index = 1; index < transactions.size(); ++index) {
+    if (!cache_->contains(transactions[index].wtxid)) unseen.push_back(index);
+  }
+  std::atomic<Violation> fault = Violation::none;
+  std::atomic<bool> stop = false;
+  workers_.for_each(unseen.size(), [&](size_t job) {
+    const ledger::BlockTx& tx = transactions[unseen[job]];
+    const auto violation = verify(block.bytes(tx), tx.wtxid, checked.spent_by(unseen[job]), stop);
+    if (violation.value_or(Violation::none) == Violation::none) return;
+    fault = *violation;
+    stop = true;
+  });
+  return fault;
+}
+
+// Gives the result if it does not depend on signatures. A txid fixes its outputs, so these are
+// safe to remember whatever becomes of the transaction.
+std::optional<Precheck> SignatureChecker::gather_inputs(const ledger::Transaction& tx,
+                                                        const CoinState& coins,
+                                                        std::vector<Coin>& spent) {
+  const ledger::TxFields fields = ledger::fields_of(tx.bytes());
+  if (fields.is_coinbase()) return Precheck::unknown_input;
+  std::vector<Coin> made;
+  ledger::append_coins(made, fields, tx.txid(), {});
+  for (const Coin& coin : made) loose_coins_.add(coin);
+
+  for (const ledger::TxInput& input : fields.inputs) {
+    const Coin* loose = loose_coins_.find(input.spends);
+    const std::optional<Coin> coin = loose ? *loose : coins.find(input.spends);
+    if (!coin) return Precheck::unknown_input;
+    spent.push_back(*coin);
+  }
+  if (ledger::check_amounts(fields, spent) != Violation::none) return Precheck::invalid;
+  if (cache_->contains(tx.wtxid())) return Precheck::valid;
+  return std::nullopt;
+}
+
+std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> transactions,
+                                                 const CoinState& coins) {
+  struct Job {
+    size_t index;
+    std::vector<Coin> spent;
+    bool done = false;
+  };
+  const std::lock_guard lock(precheck_mutex_);
+  std::vector<Precheck> results(transactions.size(), Precheck::unknown_input);
+  std::vector<Job> jobs;
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    urgent_.wait(true);
+    Job job{index};
+    if (const auto result = gather_inputs(*transactions[index], coins, job.spent)) {
+      results[index] = *result;
+    } else {
+      jobs.push_back(std::move(job));
+    }
+  }
+  // A worker that waited inside a job would be lost to the block, so jobs are dropped and redone.
+  while (!jobs.empty()) {
+    urgent_.wait(true);
+    workers_.for_each(jobs.size(), [&](size_t number) {
+      Job& job = jobs[number];
+      const ledger::Transaction& tx = *transactions[job.index];
+      const auto violation = verify(tx.bytes(), tx.wtxid(), job.spent, urgent_);
+      job.done = violation.has_value();
+      results[job.index] = violation == Violation::none ? Precheck::valid : Precheck::invalid;
+    });
+    std::erase_if(jobs, [](const Job& job) { return job.done; });
+  }
+  return results;
+}
+
+}  // namespace tessera::store

@@ -1,0 +1,1 @@
+tessera_tests(ledger tessera_miner)

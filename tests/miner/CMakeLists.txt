@@ -1,0 +1,1 @@
+tessera_tests(miner tessera_miner tessera_store)

@@ -1,0 +1,227 @@
+#include <map>
+#include <random>
+#include <thread>
+
+#include "base/error.h"
+#include "ledger/rules.h"
+#include "miner/assembly.h"
+#include "store/coin_image.h"
+#include "store/fixture.h"
+#include "store/signature_cache.h"
+
+namespace tessera::store {
+namespace {
+
+using miner::Flaw;
+using testing::Each;
+using testing::ElementsAre;
+
+TEST(Chain, KeepsBlocksNotesAndOrderAcrossRestarts) {
+  Rig rig;
+  EXPECT_EQ(rig.chain->opened(), Opened::empty);
+  const Hash fork = rig.grow(10);
+  rig.grow(1, fork);
+  const miner::Mined rival = rig.miner.mine({.parent = fork});
+  const Outcome outcome = rig.chain->accept(rival.block, text("note"));
+  ASSERT_THAT(outcome, IsAccepted());
+  EXPECT_EQ(outcome.block->height(), 13);
+  EXPECT_EQ(outcome.block->work(), ledger::Work::from_hex("1c"));
+  EXPECT_THAT(rig.chain->accept(rival.block, text("another")), IsAccepted());
+  rig.blocks.push_back(rival.block);
+
+  const Chain& chain = rig.reopen();
+  EXPECT_EQ(chain.opened(), Opened::intact);
+  EXPECT_EQ(held_by(chain), hashes_of(rig.blocks));
+  EXPECT_EQ(chain.held().back().note, text("note"));
+  for (const BlockPtr& block : rig.blocks) {
+    EXPECT_TRUE(std::ranges::equal(chain.load(block->hash()).value()->bytes(), block->bytes()));
+  }
+  EXPECT_FALSE(chain.load(Hash{}));
+}
+
+TEST(Chain, ChildBeforeParentIsRetriedNotCondemned) {
+  Rig rig;
+  const BlockPtr parent = rig.miner.mine().block;
+  const BlockPtr child = rig.miner.mine().block;
+  EXPECT_EQ(rig.chain->accept(child).kind, Outcome::Kind::unavailable);
+  EXPECT_THAT(rig.chain->accept(parent), IsAccepted());
+  EXPECT_THAT(rig.chain->accept(child), IsAccepted());
+}
+
+TEST(Chain, StateSharesTheBlocksOneSyncAndOnlyIfValid) {
+  Rig rig{Options{}};
+  EXPECT_EQ(rig.chain->read_state().status, StoredState::Status::absent);
+  const uint64_t syncs = rig.disk.syncs();
+  EXPECT_THAT(rig.chain->accept(rig.miner.mine().block, {}, text("one")), IsAccepted());
+  EXPECT_EQ(rig.disk.syncs(), syncs + 1);
+  EXPECT_THAT(rig.chain->accept(rig.miner.mine({.flaw = Flaw::overpay}).block, {}, text("two")),
+              IsInvalid("overpays"));
+  rig.disk.crash(1);
+  EXPECT_EQ(rig.reopen().read_state().bytes, text("one"));
+  EXPECT_EQ(rig.chain->read_state().status, StoredState::Status::intact);
+}
+
+// The obvious model: each block has a whole set of outpoints of its own.
+class NaiveLedger {
+ public:
+  bool add(const ledger::Block& block) {
+    std::set<ledger::OutPoint> coins = after[block.header().parent];
+    for (const ledger::BlockTx& place : block.transactions()) {
+      const ledger::TxFields tx = ledger::fields_of(block.bytes(place));
+      for (const ledger::TxInput& input : tx.inputs) {
+        if (!tx.is_coinbase() && coins.erase(input.spends) == 0) return false;
+      }
+      for (uint32_t index = 0; index < tx.outputs.size(); ++index) {
+        if (tx.outputs[index].script[0] == 0) coins.insert({place.txid, index});
+      }
+    }
+    after[block.hash()] = coins;
+    return true;
+  }
+
+  std::map<Hash, std::set<ledger::OutPoint>> after;
+};
+
+std::set<ledger::OutPoint> coins_at(Chain& chain, const Hash& block) {
+  const Snapshot snapshot = chain.write_snapshot(block);
+  std::set<ledger::OutPoint> outpoints;
+  for (const auto& coin : CoinImage::from_bytes(chain.read_snapshot(0, snapshot.size))->coins()) {
+    outpoints.insert(coin.at);
+  }
+  return outpoints;
+}
+
+// The donor's transactions on another parent, where their inputs may or may not exist.
+BlockPtr transplant(const ledger::Block& donor, const miner::Mined& empty) {
+  miner::BlockParts parts{.header = empty.header, .transactions = miner::loose_transactions(donor)};
+  parts.coinbase = {.inputs = {{ledger::kNoOutPoint}}, .outputs = {{0, {miner::kOpReturn}}}};
+  parts.coinbase.input_script = ledger::height_script(empty.height);
+  parts.coinbase.input_script.push_back(0);
+  return ledger::parse_block(miner::assemble(parts)).block;
+}
+
+TEST(Chain, AgreesWithANaiveModelOnRandomTrees) {
+  std::array<int, 2> transplants{};
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    Rig rig;
+    NaiveLedger model;
+    for (const BlockPtr& block : rig.blocks) model.add(*block);
+    const auto any_block = [&] {
+      const size_t reach = random() % 3 == 0 ? rig.blocks.size() - 1 : 1;
+      return rig.blocks[rig.blocks.size() - 1 - random() % reach];
+    };
+    for (int step = 0; step < 80; ++step) {
+      rig.grow(1, any_block()->hash(), random() % 2);
+      ASSERT_TRUE(model.add(*rig.blocks.back()));
+
+      const BlockPtr donor = any_block();
+      const Hash parent = random() % 2 ? donor->header().parent : any_block()->hash();
+      if (parent == rig.blocks[0]->hash()) continue;
+      const BlockPtr moved = transplant(*donor, rig.miner.mine({.parent = parent}));
+      const bool valid = model.add(*moved);
+      ++transplants.at(valid);
+      EXPECT_EQ(rig.chain->accept(moved).kind,
+                valid ? Outcome::Kind::accepted : Outcome::Kind::invalid);
+
+      if (random() % 10 == 0) rig.reopen();
+      const Hash probe = any_block()->hash();
+      if (random() % 4 == 0) {
+        ASSERT_EQ(coins_at(*rig.chain, probe), model.after[probe]);
+      }
+    }
+  }
+  EXPECT_THAT(transplants, Each(testing::Gt(100)));
+}
+
+TEST(Precheck, CachesOnlyRightSignatures) {
+  const auto cache = std::make_shared<SignatureCache>();
+  Rig rig({.signature_cache = cache});
+  const BlockPtr first = rig.miner.mine({.bytes = 5000}).block;
+  const BlockPtr second = rig.miner.mine({.bytes = 5000, .flaw = Flaw::bad_signature}).block;
+  const auto early = miner::loose_transactions(*first);
+  auto late = miner::loose_transactions(*second);
+  const std::vector forged{late.back()};
+  late.pop_back();
+
+  EXPECT_THAT(rig.chain->precheck(std::span(late).last(1)), ElementsAre(Precheck::unknown_input));
+  EXPECT_THAT(rig.chain->precheck(early), Each(Precheck::valid));
+  EXPECT_THAT(rig.chain->precheck(late), Each(Precheck::valid));
+  EXPECT_THAT(rig.chain->precheck(forged), ElementsAre(Precheck::invalid));
+  EXPECT_TRUE(cache->contains(late[0]->wtxid()));
+  EXPECT_FALSE(cache->contains(forged[0]->wtxid()));
+  EXPECT_THAT(rig.chain->accept(first), IsAccepted());
+  EXPECT_THAT(rig.chain->accept(second), IsInvalid("bad signature"));
+}
+
+TEST(Precheck, AGoodWitnessDoesNotVouchForAnotherWithTheSameTxid) {
+  Rig rig;
+  const BlockPtr honest = rig.miner.mine({.bytes = 1200}).block;
+  const auto transactions = miner::loose_transactions(*honest);
+  ASSERT_THAT(rig.chain->precheck(transactions), Each(Precheck::valid));
+
+  Bytes altered(transactions.back()->bytes().begin(), transactions.back()->bytes().end());
+  altered[altered.size() - 45] ^= 1;  // Inside the last signature.
+  const ledger::TxPtr twin = ledger::parse_transaction(altered);
+  ASSERT_EQ(twin->txid(), transactions.back()->txid());
+  EXPECT_THAT(rig.chain->precheck({&twin, 1}), ElementsAre(Precheck::invalid));
+}
+
+TEST(RecentSet, ForgetsTheOldest) {
+  RecentSet<std::set<int>> recent(10);
+  for (int value = 0; value < 100; ++value) recent.add(value);
+  EXPECT_TRUE(recent.find(90));
+  EXPECT_FALSE(recent.find(79));
+}
+
+TEST(Chain, LoadsAndPrechecksWhileItAccepts) {
+  Options options = small_files();
+  options.threads = 4;
+  Rig rig(options);
+  const auto spare = rig.miner.spare_transactions(100'000);
+  const Hash known = rig.grow(1);
+  const std::jthread prechecker(
+      [&] { EXPECT_THAT(rig.chain->precheck(spare), Each(Precheck::valid)); });
+  const std::jthread loader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ASSERT_TRUE(rig.chain->load(known));
+  });
+  for (const bool huge : {false, true, false, true}) {
+    const miner::BlockSpec spec{.bytes = 50'000, .huge_transactions = huge};
+    EXPECT_THAT(rig.chain->accept(rig.miner.mine(spec).block), IsAccepted());
+    const miner::BlockSpec bad{.bytes = 50'000, .flaw = Flaw::bad_signature};
+    EXPECT_THAT(rig.chain->accept(rig.miner.mine(bad).block), IsInvalid("bad signature"));
+  }
+}
+
+struct ScriptedValidator : Validator {
+  Verdict verdict(const ledger::Block& /*block*/) override { return next; }
+  Verdict next{Verdict::Kind::valid};
+};
+
+TEST(Chain, HoldsOnlyWhatAnExternalValidatorCallsValid) {
+  const auto validator = std::make_shared<ScriptedValidator>();
+  Rig rig({.validator = validator});
+  const BlockPtr block = rig.miner.mine({.flaw = Flaw::unsupported_spend}).block;
+
+  validator->next = {Verdict::Kind::invalid, "bad-txns"};
+  EXPECT_THAT(rig.chain->accept(block), IsInvalid("bad-txns"));
+  for (const auto kind : {Verdict::Kind::unavailable, Verdict::Kind::inconclusive}) {
+    validator->next = {kind, "why"};
+    const Outcome outcome = rig.chain->accept(block);
+    EXPECT_EQ(outcome.kind, Outcome::Kind::unavailable);
+    EXPECT_EQ(outcome.reason, "why");
+    EXPECT_EQ(outcome.inconclusive, kind == Verdict::Kind::inconclusive);
+  }
+  EXPECT_FALSE(rig.reopen().holds(block->hash()));
+
+  validator->next = {Verdict::Kind::valid};
+  EXPECT_THAT(rig.chain->accept(block), IsAccepted());
+  EXPECT_THAT(rig.chain->accept(rig.miner.mine({.flaw = Flaw::too_large}).block),
+              IsInvalid("size"));
+  EXPECT_TRUE(rig.reopen().load(block->hash()));
+  EXPECT_THROW(Chain(rig.disk, rig.params), InputError);
+}
+
+}  // namespace
+}  // namespace tessera::store

@@ -1,0 +1,251 @@
+#include "base/error.h"
+#include "store/fixture.h"
+#include "store/records.h"
+#include "store/signature_cache.h"
+
+namespace tessera::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// A history with a fork that overtakes, and an invalid block after every third valid one.
+struct History {
+  History() {
+    source.options.signature_cache = std::make_shared<SignatureCache>();
+    const Hash fork = source.grow(4);
+    source.grow(3);
+    source.grow(6, fork, 1);
+    for (size_t index = 2; index < blocks().size(); index += 3) {
+      poison[index] = source.miner
+                          .mine({.parent = blocks()[index]->hash(),
+                                 .bytes = 2000,
+                                 .flaw = miner::Flaw::bad_signature})
+                          .block;
+    }
+  }
+
+  const std::vector<BlockPtr>& blocks() const { return source.blocks; }
+  Chain open(Disk& disk) const { return {disk, source.params, source.options}; }
+
+  // The state record counts the blocks. `confirmed` is how many were reported as accepted.
+  void play(Chain& chain, size_t& confirmed) const {
+    while (confirmed < blocks().size()) {
+      const size_t index = confirmed;
+      ASSERT_THAT(chain.accept(blocks()[index], {}, bytes_of(index + 1)), IsAccepted());
+      ++confirmed;
+      if (!poison.contains(index)) continue;
+      ASSERT_THAT(chain.accept(poison.at(index), {}, bytes_of(SIZE_MAX)), IsInvalid("signature"));
+    }
+  }
+
+  // Afterwards everything must be held, with the right coins, also after another restart.
+  void expect_recovery(Disk& disk, size_t confirmed) {
+    {
+      Chain chain = open(disk);
+      play(chain, confirmed);
+    }
+    Chain chain = open(disk);
+    EXPECT_EQ(chain.opened(), Opened::intact);
+    EXPECT_THAT(held_by(chain), testing::UnorderedElementsAreArray(hashes_of(blocks())));
+    const Hash tip = blocks().back()->hash();
+    EXPECT_EQ(chain.write_snapshot(tip).digest, source.chain->write_snapshot(tip).digest);
+  }
+
+  MemoryDisk full_disk() const {
+    MemoryDisk disk;
+    Chain chain = open(disk);
+    size_t confirmed = 0;
+    play(chain, confirmed);
+    return disk;
+  }
+
+  Rig source;
+  std::map<size_t, BlockPtr> poison;
+};
+
+void flip(Disk& disk, const std::string& name, uint64_t offset) {
+  disk.write(name, offset, Bytes{static_cast<uint8_t>(~disk.read(name, offset, 1).at(0))});
+  disk.sync(name);
+}
+
+// Damages a block's bytes wherever they are stored.
+void damage_block(Disk& disk, const ledger::Block& block) {
+  for (const std::string& name : disk.list()) {
+    const Bytes content = disk.read(name, 0, disk.size(name));
+    const auto found = std::ranges::search(content, block.bytes());
+    if (!found.empty()) return flip(disk, name, found.begin() - content.begin() + 100);
+  }
+  FAIL() << "the block is not on the disk";
+}
+
+TEST(Faults, ACrashAtAnyWriteLosesNothingConfirmedAndAddsNothingInvalid) {
+  History history;
+  const uint64_t changes = history.full_disk().changes();
+  ASSERT_GT(changes, 150);
+  for (uint64_t seed = 0; seed < 6 * changes; ++seed) {
+    SCOPED_TRACE(seed);
+    MemoryDisk disk;
+    size_t confirmed = 0;
+    // The second cut strikes while the first is being recovered from.
+    for (const uint64_t cut : {seed % changes, seed % 13}) {
+      disk.cut_power_after(cut);
+      try {
+        Chain chain = history.open(disk);
+        history.play(chain, confirmed);
+      } catch (const PowerCut&) {  // NOLINT(bugprone-empty-catch)
+      }
+      disk.crash(seed);
+
+      const Chain chain = history.open(disk);
+      ASSERT_NE(chain.opened(), Opened::damaged);
+      const std::vector<Hash> held = held_by(chain);
+      ASSERT_THAT(held.size(), testing::AnyOf(confirmed, confirmed + 1));
+      std::vector<Hash> expected = hashes_of(history.blocks());
+      expected.resize(held.size());
+      ASSERT_EQ(held, expected);
+      ASSERT_EQ(Reader(chain.read_state().bytes).get<size_t>(), held.size());
+      confirmed = held.size();
+    }
+    history.expect_recovery(disk, confirmed);
+  }
+}
+
+TEST(Faults, AFullDiskDelaysBlocksAndLosesNone) {
+  History history;
+  const uint64_t needed = history.full_disk().used();
+  for (uint64_t capacity = 0; capacity < needed / 2; capacity += 61) {
+    SCOPED_TRACE(capacity);
+    MemoryDisk disk;
+    disk.set_capacity(capacity);
+    size_t confirmed = 0;
+    {
+      Chain chain = history.open(disk);
+      Outcome outcome;
+      while ((outcome = chain.accept(history.blocks().at(confirmed))).block) ++confirmed;
+      ASSERT_EQ(outcome.kind, Outcome::Kind::unavailable);
+      EXPECT_THAT(outcome.reason, HasSubstr("full"));
+      EXPECT_THROW(chain.write_state(Bytes(needed)), DiskError);
+      EXPECT_EQ(chain.read_state().status, StoredState::Status::absent);
+      MemoryDisk copy = disk;
+      copy.crash(capacity);
+      EXPECT_EQ(history.open(copy).held().size(), confirmed);
+      disk.set_capacity(MemoryDisk::kUnlimited);
+      history.play(chain, confirmed);
+    }
+    history.expect_recovery(disk, confirmed);
+  }
+}
+
+TEST(Faults, AnyDamageIsReportedOrHarmless) {
+  History history;
+  const MemoryDisk sound = history.full_disk();
+  std::map<Opened, int> seen;
+  for (uint64_t seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(seed);
+    MemoryDisk disk = sound;
+    if (seed % 10 == 0) {
+      disk.remove(disk.list()[seed / 10 % disk.list().size()]);
+    } else {
+      seed % 3 == 0 ? disk.cut_file(seed) : disk.flip_byte(seed);
+    }
+    {
+      Chain chain = history.open(disk);
+      ++seen[chain.opened()];
+      if (chain.opened() != Opened::damaged) {
+        ASSERT_EQ(held_by(chain), hashes_of(history.blocks()));
+        ASSERT_EQ(Reader(chain.read_state().bytes).get<size_t>(), history.blocks().size());
+      }
+      for (const BlockPtr& block : history.blocks()) {
+        const std::optional<ValidBlock> loaded = chain.load(block->hash());
+        ASSERT_EQ(loaded.has_value(), chain.holds(block->hash()));
+        ASSERT_TRUE(!loaded || std::ranges::equal((*loaded)->bytes(), block->bytes()));
+      }
+      size_t confirmed = 0;
+      history.play(chain, confirmed);
+    }
+    history.expect_recovery(disk, history.blocks().size());
+  }
+  EXPECT_GT(seen[Opened::damaged], 300);
+  EXPECT_GT(seen[Opened::intact], 100);
+}
+
+TEST(Faults, DamageCostsTheBlockAndItsDescendantsButNoOtherBranch) {
+  Rig rig{Options{}};
+  const Hash fork = rig.grow(1);
+  rig.grow(2);
+  const Hash side = rig.grow(1, fork);
+  damage_block(rig.disk, *rig.blocks[3]);
+  EXPECT_EQ(rig.reopen().opened(), Opened::damaged);
+  EXPECT_THAT(held_by(*rig.chain), testing::ElementsAre(testing::_, testing::_, fork, side));
+}
+
+TEST(Faults, DamageToTheLastBlockIsNoTornWrite) {
+  Rig rig{Options{}};
+  damage_block(rig.disk, *rig.blocks.back());
+  EXPECT_EQ(rig.reopen().opened(), Opened::damaged);
+}
+
+TEST(Faults, NoCrashHidesDamageBeforeTheCallerHasRecordedIt) {
+  Rig rig{Options{}};
+  rig.grow(3);
+  rig.chain->write_state(text("trusted"));
+  damage_block(rig.disk, *rig.blocks[3]);
+  const MemoryDisk damaged = rig.disk;
+  for (uint64_t cut = 0; cut < 60; ++cut) {
+    rig.disk = damaged;
+    rig.disk.cut_power_after(cut);
+    try {
+      rig.reopen();
+      rig.accept_all();
+      rig.chain->write_state(text("distrusted"));
+    } catch (const PowerCut&) {  // NOLINT(bugprone-empty-catch)
+    }
+    rig.disk.crash(cut);
+    const StoredState state = rig.reopen().read_state();
+    EXPECT_EQ(rig.chain->opened() == Opened::damaged, state.bytes != text("distrusted")) << cut;
+  }
+  EXPECT_EQ(rig.chain->opened(), Opened::intact);
+}
+
+TEST(Faults, ABlockDamagedWhileRunningIsReportedAndTakenAgain) {
+  Rig rig;
+  rig.grow(20);
+  const BlockPtr victim = rig.blocks[4];
+  damage_block(rig.disk, *victim);
+  rig.reopen();
+  // Without checkpoints, the way back to the tip after a deep fork leads through the victim.
+  for (const char* name : {"coins", "coins-older"}) rig.disk.remove(name);
+  EXPECT_FALSE(rig.chain->load(victim->hash()));
+  EXPECT_FALSE(rig.chain->holds(victim->hash()));
+  EXPECT_THAT(rig.chain->damaged(), testing::ElementsAre(victim->hash()));
+
+  rig.grow(1, rig.blocks[2]->hash(), 1);
+  const BlockPtr next = rig.miner.mine({.bytes = 1200}).block;
+  EXPECT_THAT(rig.chain->accept(next).reason, HasSubstr(victim->hash().hex()));
+  EXPECT_THAT(rig.chain->accept(victim), IsAccepted());
+  EXPECT_THAT(rig.chain->damaged(), testing::IsEmpty());
+  EXPECT_THAT(rig.chain->accept(next), IsAccepted());
+  EXPECT_TRUE(rig.reopen().load(victim->hash()));
+}
+
+TEST(Faults, DataOfAnotherVersionOrChainIsLeftAlone) {
+  Rig rig;
+  rig.grow(10);
+  rig.chain.reset();
+  const uint64_t changes = rig.disk.changes();
+  EXPECT_THAT([&] { Chain(rig.disk, ledger::ChainParams::tessera()); },
+              ThrowsMessage<InputError>(HasSubstr("another chain")));
+  EXPECT_EQ(rig.disk.changes(), changes);
+
+  const std::string name = rig.disk.list().front();
+  auto frame = Reader(rig.disk.read(name, 0, sizeof(Frame))).get<Frame>();
+  frame.version = 2;
+  frame.checksum = frame.own_checksum();
+  rig.disk.write(name, 0, bytes_of(frame));
+  EXPECT_THAT([&] { rig.reopen(); }, ThrowsMessage<InputError>(HasSubstr("format version 2")));
+  EXPECT_EQ(rig.disk.changes(), changes + 1);
+}
+
+}  // namespace
+}  // namespace tessera::store
