@@ -28,8 +28,20 @@ std::optional<wire::PublicKey> parse_public_key(std::string_view text) {
   return wire::PublicKey{*bytes};
 }
 
-wire::SecretKey load_key(const fs::path& file) {
-  std::istringstream lines(read_text(file));
+std::string read_private_text(const fs::path& file) {
+  std::string text = read_text(file);
+  const fs::perms open_to = fs::perms::group_all | fs::perms::others_all;
+  if ((fs::status(file).permissions() & open_to) != fs::perms::none) {
+    throw InputError("the secret key {} is open to other users; make it private with chmod 600",
+                     file.string());
+  }
+  return text;
+}
+
+wire::SecretKey load_key(const fs::path& file) { return parse_key(read_private_text(file), file); }
+
+wire::SecretKey parse_key(const std::string& text, const fs::path& file) {
+  std::istringstream lines(text);
   std::string digits;
   for (std::string line; std::getline(lines, line);) {
     std::istringstream words(line.substr(0, line.find('#')));
@@ -38,11 +50,6 @@ wire::SecretKey load_key(const fs::path& file) {
   const std::optional<wire::Seed> seed = parse_32_bytes(digits);
   if (!seed) {
     throw InputError("{} is not a key file: it must hold 64 hexadecimal digits", file.string());
-  }
-  const fs::perms open_to = fs::perms::group_all | fs::perms::others_all;
-  if ((fs::status(file).permissions() & open_to) != fs::perms::none) {
-    throw InputError("the secret key {} is open to other users; make it private with chmod 600",
-                     file.string());
   }
   return wire::SecretKey(*seed);
 }

@@ -1,6 +1,8 @@
 #include "config/relay_config.h"
 
 #include <sched.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -36,11 +38,20 @@ fs::path read_control_socket(const Table& top, const fs::path& file) {
   return top.get("control_socket", read_data_dir(top, file) / "control.sock");
 }
 
-std::vector<wire::SecretKey> read_keys(const Value& list, const wire::RosterRelay& self) {
+// Reads the file only if the settings do not have its text yet.
+const std::string& source(RelayConfig& config, const fs::path& file,
+                          std::string (*read)(const fs::path&) = read_text) {
+  if (!config.sources.contains(file)) config.sources.emplace(file, read(file));
+  return config.sources.at(file);
+}
+
+std::vector<wire::SecretKey> read_keys(RelayConfig& config, const Value& list,
+                                       const wire::RosterRelay& self) {
   std::vector<wire::SecretKey> keys;
   bool holds_current = false;
   for (const Value& value : list.list()) {
-    const wire::SecretKey key = load_key(value.as<fs::path>());
+    const auto file = value.as<fs::path>();
+    const wire::SecretKey key = parse_key(source(config, file, read_private_text), file);
     for (const wire::SecretKey& other : keys) {
       if (other.public_key().epoch() != key.public_key().epoch()) continue;
       value.fail("names one key twice, or two keys with the same ticket epoch");
@@ -90,8 +101,6 @@ RelayConfig load_relay_config(const fs::path& file) {
       Table::read(file, {"id", "roster", "keys", "data_dir", "control_socket", "listen",
                          "mesh_listen", "monitor", "uplink_mbit", "serving_threads",
                          "validation_threads", "retain_blocks", "validator", "lab"});
-  RelayConfig config;
-  config.file = fs::absolute(file);
   config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
   config.data_dir = read_data_dir(top, file);
   config.control_socket = read_control_socket(top, file);
@@ -108,16 +117,71 @@ RelayConfig load_relay_config(const fs::path& file) {
   }
 
   config.roster_file = top.get<fs::path>("roster");
-  config.roster = load_roster(config.roster_file);
+  config.roster = std::make_shared<const wire::Roster>(
+      parse_roster(source(config, config.roster_file), config.roster_file));
   const wire::RosterRelay* self = config.roster->find(config.id);
   if (self == nullptr) {
     top.at("id").fail(
         fmt::format("is {}, but {} lists no such relay", config.id, config.roster_file.string()));
   }
-  config.keys = read_keys(top.at("keys"), *self);
+  config.keys = read_keys(config, top.at("keys"), *self);
   config.listen = read_listen(top, "listen", self->addresses);
   config.mesh_listen = read_listen(top, "mesh_listen", self->mesh_addresses);
   return config;
+}
+
+// Excludes other processes from the whole file.
+class FileLock {
+ public:
+  explicit FileLock(int file) : file_(file) {
+    checked(lockf(file_, F_LOCK, 0), "cannot lock the settings");
+  }
+  FileLock(const FileLock&) = delete;
+  ~FileLock() { [[maybe_unused]] const int ignored = lockf(file_, F_ULOCK, 0); }
+
+ private:
+  int file_;
+};
+
+}  // namespace
+
+RelayConfig load_relay_config(const fs::path& file) {
+  return complete({.file = fs::absolute(file)});
+}
+
+void bequeath_config(int memory_file, const RelayConfig& config) {
+  Bytes bytes;
+  const auto put = [&](std::string_view text) {
+    append_compact_size(bytes, text.size());
+    append(bytes, bytes_of_text(text));
+  };
+  put(config.file.native());
+  for (const auto& [file, text] : config.sources) {
+    put(file.native());
+    put(text);
+  }
+  const FileLock lock(memory_file);
+  checked(ftruncate(memory_file, static_cast<off_t>(bytes.size())), "cannot pass the settings on");
+  checked(pwrite(memory_file, bytes.data(), bytes.size(), 0), "cannot pass the settings on");
+}
+
+RelayConfig inherit_config(int memory_file) {
+  const FileLock lock(memory_file);
+  struct stat status{};
+  checked(fstat(memory_file, &status), "cannot read the inherited settings");
+  Bytes bytes(static_cast<size_t>(status.st_size));
+  checked(pread(memory_file, bytes.data(), bytes.size(), 0), "cannot read the inherited settings");
+  Reader in(bytes);
+  const auto take = [&] {
+    const ByteView text = in.take(in.compact_size());
+    return std::string(text.begin(), text.end());
+  };
+  RelayConfig config{.file = take()};
+  while (!in.rest().empty()) {
+    const fs::path file = take();
+    config.sources[file] = take();
+  }
+  return complete(std::move(config));
 }
 
 RelayConfig reload_relay_config(const RelayConfig& running) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "base/time.h"
 #include "wire/roster.h"
@@ -47,6 +48,9 @@ struct RelayConfig {
   uint32_t retain_blocks = 0;       // 0: every block.
   std::optional<ValidatorSettings> validator;
   LabSettings lab;
+
+  // The text of each file that all this was read from, secret keys included.
+  std::map<std::filesystem::path, std::string> sources;
 };
 
 // Throws InputError or std::system_error, naming the file, the line and the fix.
@@ -55,6 +59,12 @@ RelayConfig load_relay_config(const std::filesystem::path& file);
 // Reads the file of a running relay again. It also throws if a setting changed that needs a
 // restart: anything but the roster's members and snapshot, the keys, and lab.clock_skew_s.
 RelayConfig reload_relay_config(const RelayConfig& running);
+
+// Hand accepted settings to a child process through a memory file. A child that is restarted thus
+// gets the settings in force, whatever has since been done to the files. Either may run at any
+// time.
+void bequeath_config(int memory_file, const RelayConfig& config);
+RelayConfig inherit_config(int memory_file);
 
 // Reads only what is needed to reach a running relay, so it works while the rest is wrong.
 std::filesystem::path control_socket_of(const std::filesystem::path& file);

@@ -1,5 +1,7 @@
 #include "config/relay_config.h"
 
+#include <sys/mman.h>
+
 #include "config/deployment.h"
 #include "config/key_file.h"
 #include "config/scratch.h"
@@ -39,6 +41,17 @@ TEST_F(RelayFile, AReloadRefusesWhatNeedsARestart) {
   EXPECT_EQ(reload_relay_config(running).lab.clock_skew, -1500ms);
   load("data_dir = 'elsewhere'");
   EXPECT_THAT([&] { reload_relay_config(running); }, Refuses("changing data_dir needs a restart"));
+}
+
+TEST_F(RelayFile, AChildInheritsTheSettingsInForceAndNotTheFiles) {
+  const Descriptor memory(memfd_create("settings", 0));
+  bequeath_config(memory.get(), load("uplink_mbit = 1000  # The longer of the two."));
+  const RelayConfig accepted = load("uplink_mbit = 5");
+  bequeath_config(memory.get(), accepted);
+  std::filesystem::remove_all(scratch_ / "");
+  const RelayConfig inherited = inherit_config(memory.get());
+  EXPECT_EQ(inherited.uplink_mbit, 5);
+  EXPECT_EQ(inherited.keys.at(0).public_key(), accepted.keys.at(0).public_key());
 }
 
 TEST(KeyFile, IsPrivateAndNeverOverwritten) {
