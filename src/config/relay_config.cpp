@@ -83,7 +83,7 @@ std::optional<wire::Endpoint> read_monitor(const std::optional<Value>& value) {
 
 void read_limits(const Table& top, RelayConfig& config) {
   const unsigned cores = std::min(usable_cores(), kMaxThreads);
-  const unsigned serving = std::clamp(cores / 2, 1U, kMostServingThreadsByDefault);
+  const unsigned serving = std::clamp(cores / 8, 1U, kMostServingThreadsByDefault);
   config.uplink_mbit = top.get("uplink_mbit", 0.0, 0.0, kMaxUplinkMbit);
   config.serving_threads = top.get("serving_threads", serving, 1U, kMaxThreads);
   config.validation_threads = top.get("validation_threads", cores, 1U, kMaxThreads);
@@ -94,13 +94,13 @@ void read_limits(const Table& top, RelayConfig& config) {
   }
 }
 
-}  // namespace
-
-RelayConfig load_relay_config(const fs::path& file) {
-  const Table top =
-      Table::read(file, {"id", "roster", "keys", "data_dir", "control_socket", "listen",
-                         "mesh_listen", "monitor", "uplink_mbit", "serving_threads",
-                         "validation_threads", "retain_blocks", "validator", "lab"});
+// Takes settings that have their file's name, and perhaps their sources.
+RelayConfig complete(RelayConfig config) {
+  const fs::path file = config.file;
+  const Table top = Table::parse(source(config, file), file,
+                                 {"id", "roster", "keys", "data_dir", "control_socket", "listen",
+                                  "mesh_listen", "monitor", "uplink_mbit", "serving_threads",
+                                  "validation_threads", "retain_blocks", "validator", "lab"});
   config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
   config.data_dir = read_data_dir(top, file);
   config.control_socket = read_control_socket(top, file);
