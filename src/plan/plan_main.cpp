@@ -1,5 +1,6 @@
 // tessera-plan: where to put the relays, and what a hijack would do.
 #include <CLI/CLI.hpp>
+#include <cmath>
 
 #include "base/error.h"
 #include "plan/commands.h"
@@ -11,8 +12,14 @@ namespace {
 using routing::AttackKind;
 
 const CLI::Range kRelayCount(size_t{1}, wire::kMaxRelays);
-const CLI::Range kPercent(0.0, 100.0);
-const CLI::Range kPositive(0.001, 1e9);
+// A range alone lets "nan" through.
+const CLI::Validator kNumber(
+    [](const std::string& text) {
+      return std::isnan(std::strtod(text.c_str(), nullptr)) ? "not a number" : "";
+    },
+    "");
+const CLI::Validator kPercent = CLI::Range(0.0, 100.0) & kNumber;
+const CLI::Validator kPositive = CLI::Range(0.001, 1e9) & kNumber;
 const CLI::Range kClientCount(0, 10'000'000);
 
 CLI::Option* add_topology(CLI::App& app, Inputs& inputs) {

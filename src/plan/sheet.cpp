@@ -99,9 +99,10 @@ bool Sheet::find_header(std::vector<Row> rows) {
 }
 
 void Sheet::keep_data_rows() {
+  // "#N/A" is a spreadsheet's error, and "#1" may be a pool's name.
   std::erase_if(rows_, [&](const Row& row) {
-    return row.cells[0].starts_with('#') && (asn_column_ == 0 || asn_column_ >= row.cells.size() ||
-                                             !holds_asn(row.cells[asn_column_]));
+    const bool has_asn = asn_column_ < row.cells.size() && holds_asn(row.cells[asn_column_]);
+    return (row.cells[0] == "#" || row.cells[0].starts_with("# ")) && !has_asn;
   });
   if (rows_.empty()) fail(header_, "there are no rows below the header");
   for (Row& row : rows_) {

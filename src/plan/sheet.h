@@ -1,8 +1,8 @@
 // A table of ASes in a CSV file, as a spreadsheet saves it.
 //
 // The header is the first line with a column named "asn". Its separator (comma, semicolon or tab)
-// is the file's. Lines above it are a title, and empty rows and "#" comments are skipped. A file of
-// numbers without a header is taken as "asn,nodes". Every error names the file and the line.
+// is the file's. Lines above it are a title, and empty rows and "# " comments are skipped. A file
+// of numbers without a header is taken as "asn,nodes". Every error names the file and the line.
 #pragma once
 
 #include <filesystem>

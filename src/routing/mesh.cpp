@@ -153,6 +153,12 @@ Candidates::Members Candidates::additions(const Members& members) const {
   return result;
 }
 
+bool Candidates::last_is_anchored(const Members& members) const {
+  const size_t peers =
+      std::ranges::count_if(members, [&](uint32_t other) { return peers_[members.back()][other]; });
+  return peers >= std::min<size_t>(connectivity_, members.size() - 1);
+}
+
 bool Candidates::is_mesh(const Members& members) const {
   return connectivity_ == 0 || peering_connectivity(graph_, hosts(members)) >= connectivity_;
 }

@@ -36,6 +36,9 @@ class Candidates {
 
   // Those that can join `members`: every one that leads to a mesh, and maybe some that do not.
   Members additions(const Members& members) const;
+  // Whether the last member peers with as many of the others as the connectivity asks, or with all.
+  // A set that is grown this way from nothing is always a mesh.
+  bool last_is_anchored(const Members& members) const;
   bool is_mesh(const Members& members) const;
   std::vector<AsId> hosts(const Members& members) const;
 

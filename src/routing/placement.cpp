@@ -3,6 +3,7 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <set>
 #include <utility>
@@ -16,6 +17,7 @@ using Members = Candidates::Members;
 
 // Finding a clique is hard in general, so one start gives up after this many dead ends.
 constexpr int kDeadEnds = 200;
+constexpr size_t kStartsPerRound = 32;
 
 struct Found {
   double merit = 0;
@@ -33,6 +35,7 @@ class Search {
     std::vector<Found> result;
     const Members additions = candidates_.additions(members);
     if (additions.empty()) return result;
+    estimates_ += additions.size() + members.size();
     const Coverage::Bits base = coverage_.together(members);
     for (const uint32_t addition : additions) {
       result.push_back({coverage_.merit_with(base, addition), members});
@@ -52,12 +55,18 @@ class Search {
     return mesh;
   }
 
+  size_t estimates() const { return estimates_; }
+
  private:
   std::optional<Found> grow(const Found& partial, int& dead_ends) const {
     if (partial.members.size() == candidates_.relays()) {
       if (candidates_.is_mesh(partial.members)) return partial;
     } else {
-      for (const Found& larger : extensions(partial.members)) {
+      std::vector<Found> choices = extensions(partial.members);
+      std::ranges::stable_partition(choices, [&](const Found& larger) {
+        return candidates_.last_is_anchored(larger.members);
+      });
+      for (const Found& larger : choices) {
         if (auto mesh = grow(larger, dead_ends)) return mesh;
         if (dead_ends >= kDeadEnds) break;
       }
@@ -82,21 +91,25 @@ class Search {
 
   const Candidates& candidates_;
   const Coverage& coverage_;
+  mutable std::atomic<size_t> estimates_ = 0;
 };
 
-// Distinct meshes, best first. Starts are taken `count` at a time until some lead to a mesh.
+// Distinct meshes, best first. Starts are taken a round at a time until some have led to a mesh and
+// the effort is spent. Effort is checked between rounds, so the result is repeatable.
 std::set<Found, std::greater<>> search_all(const Search& search, std::span<const Found> starts,
-                                           size_t count, const Progress& progress) {
+                                           const SearchEffort& effort, const Progress& progress) {
   std::set<Found, std::greater<>> meshes;
   std::mutex mutex;
-  while (meshes.empty() && !starts.empty()) {
-    const size_t round = std::min(count, starts.size());
-    size_t done = 0;
+  const auto spent = [&] {
+    return static_cast<double>(search.estimates()) / static_cast<double>(effort.estimates);
+  };
+  while (!starts.empty() && (meshes.empty() || spent() < 1)) {
+    const size_t round = std::min(kStartsPerRound, starts.size());
     tbb::parallel_for(size_t{0}, round, [&](size_t start) {
       const auto mesh = search.from(starts[start]);
       const std::scoped_lock lock(mutex);
       if (mesh) meshes.insert(*mesh);
-      if (progress) progress("Searching", static_cast<double>(++done) / static_cast<double>(round));
+      if (progress) progress("Searching", std::min(1.0, spent()));
     });
     starts = starts.subspan(round);
   }
@@ -116,7 +129,7 @@ Placement place(const AsGraph& graph, const Demand& demand, const MeshRules& rul
                                         : search.extensions(candidates.required());
 
   std::vector<Placement> finalists;
-  for (const Found& mesh : search_all(search, starts, effort.starts, progress)) {
+  for (const Found& mesh : search_all(search, starts, effort, progress)) {
     if (finalists.size() == effort.finalists) break;
     finalists.push_back(candidates.hosts(mesh.members));
     std::ranges::sort(finalists.back(), {}, [&](AsId as) { return graph.asn(as); });

@@ -14,14 +14,14 @@ namespace tessera::routing {
 
 struct SearchEffort {
   SampleSize sample;
-  size_t starts = 0;
+  size_t estimates = 0;  // No new start is made after this many meshes were weighed.
   size_t finalists = 0;  // Scored exactly, if more than one.
 };
 
-// Two million sampled pairs put the estimate within about 0.05 points; the finalists settle that.
-inline constexpr SearchEffort kThorough{{SIZE_MAX, 32768}, 512, 24};
-// A fraction of a second.
-inline constexpr SearchEffort kQuick{{2048, 2048}, 24, 1};
+// Two million sampled pairs. Meshes too close for them to tell apart meet again as finalists.
+inline constexpr SearchEffort kThorough{{SIZE_MAX, 32768}, 400'000, 24};
+// One round of starts: a fraction of a second.
+inline constexpr SearchEffort kQuick{{2048, 2048}, 1, 1};
 
 // The hosts in ascending order of AS number. Throws InputError if it finds no mesh.
 Placement place(const AsGraph& graph, const Demand& demand, const MeshRules& rules,

@@ -18,7 +18,13 @@ constexpr uint8_t kLongest = 62 * kOneHop;
 constexpr uint8_t kNoRoute = 0xFF;
 constexpr uint32_t kOutside = UINT32_MAX;
 
-uint8_t one_hop_longer(uint8_t key) { return key < kLongest ? key + kOneHop : key; }
+// For one key, or a vector of them.
+template <class Key>
+Key one_hop_longer(Key key) {
+  return key < kLongest ? static_cast<Key>(key + kOneHop) : key;
+}
+
+KeyVector lower(KeyVector a, KeyVector b) { return a < b ? a : b; }
 
 }  // namespace
 
@@ -73,10 +79,11 @@ Sweep::Batch::Batch(const Sweep& sweep, std::span<const AsId> attackers)
       to_attackers_(sweep.region_.size()),
       chosen_(sweep.region_.size()) {
   std::iota(watched_.begin(), watched_.end(), 0);
-  for (Keys& keys : to_attackers_) keys.fill(kNoRoute);
+  for (Keys& keys : to_attackers_) keys.fill(KeyVector{} + kNoRoute);
   for (size_t lane = 0; lane < attackers.size(); ++lane) {
-    sweep.spread(attackers[lane], sweep.victim_side_ ^ 1,
-                 [&](uint32_t place) -> uint8_t& { return to_attackers_[place][lane]; });
+    sweep.spread(attackers[lane], sweep.victim_side_ ^ 1, [&](uint32_t place) -> uint8_t& {
+      return reinterpret_cast<uint8_t*>(&to_attackers_[place])[lane];
+    });
   }
 }
 
@@ -89,27 +96,23 @@ void Sweep::Batch::watch_only(std::span<const uint32_t> viewers) {
 }
 
 void Sweep::Batch::attack(size_t victim) {
+  const std::span<const uint8_t> to_victim = sweep_.to_victims_[victim];
   for (const uint32_t place : watched_) {
-    const uint8_t to_victim = sweep_.to_victims_[victim][place];
+    const KeyVector of_victim = KeyVector{} + to_victim[place];
     Keys from_above;
-    from_above.fill(kNoRoute);
-    if (to_victim == kNoRoute) {
+    from_above.fill(KeyVector{} + kNoRoute);
+    if (to_victim[place] == kNoRoute) {
       for (const uint32_t provider : sweep_.provider_places_[place]) {
-        const Keys& offered = chosen_[provider];
-        for (size_t lane = 0; lane < kLanes; ++lane) {
-          from_above[lane] = std::min(from_above[lane], offered[lane]);
+        for (size_t i = 0; i < from_above.size(); ++i) {
+          from_above[i] = lower(from_above[i], chosen_[provider][i]);
         }
       }
     }
-    const Keys& to_attackers = to_attackers_[place];
-    Keys chosen;
-    for (size_t lane = 0; lane < kLanes; ++lane) {
+    for (size_t i = 0; i < from_above.size(); ++i) {
+      const KeyVector best = lower(of_victim, to_attackers_[place][i]);
       // A customer does not learn where its provider's route came from.
-      const uint8_t best = std::min(to_victim, to_attackers[lane]);
-      const uint8_t fallback = one_hop_longer(from_above[lane]);
-      chosen[lane] = best == kNoRoute ? fallback : best & (kFromPeer - 1);
+      chosen_[place][i] = best == kNoRoute ? one_hop_longer(from_above[i]) : best & (kFromPeer - 1);
     }
-    chosen_[place] = chosen;
   }
 }
 

@@ -20,6 +20,9 @@ namespace tessera::routing {
 using Lanes = uint64_t;
 inline constexpr size_t kLanes = 64;
 
+// A route for each of 16 attackers: one register on any 64-bit processor.
+using KeyVector = uint8_t __attribute__((vector_size(16)));
+
 class Sweep {
  public:
   Sweep(const AsGraph& graph, std::span<const AsId> victims, std::span<const AsId> viewers,
@@ -37,7 +40,7 @@ class Sweep {
     Lanes kept(size_t viewer) const;
 
    private:
-    using Keys = std::array<uint8_t, kLanes>;
+    using Keys = std::array<KeyVector, kLanes / sizeof(KeyVector)>;
     const Sweep& sweep_;
     Lanes used_;
     std::vector<uint32_t> watched_;

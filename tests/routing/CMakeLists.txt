@@ -1,0 +1,1 @@
+tessera_tests(routing tessera_routing)
