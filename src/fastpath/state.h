@@ -6,6 +6,7 @@
 #include <atomic>
 #include <string_view>
 
+#include "base/time.h"
 #include "fastpath/verdict.h"
 
 namespace tessera::fastpath {
@@ -57,6 +58,9 @@ struct State {
   std::atomic<int64_t> admission_offset{0};
   // Tickets admitted before this time are senior.
   std::atomic<uint32_t> senior_before{0};
+  // How long the port has lately been in demand. See Seniority.
+  std::atomic<Duration> pressure{};
+  std::atomic<bool> strict_order{false};
 };
 
 }  // namespace tessera::fastpath

@@ -13,7 +13,7 @@ enum class Verdict : uint8_t {
   unproven,     // no valid pass or cookie
   forged,       // wrong MAC, or an unknown key
   repeated,     // gate only: seen before
-  over_budget,  // gate only: its queue has had all that it may
+  over_budget,  // its kind of traffic has had all that it may
 };
 inline constexpr size_t kVerdicts = 7;
 inline constexpr const char* kVerdictNames[kVerdicts] = {

@@ -42,6 +42,9 @@ class Mapping {
 
 // The numbers of the descriptors that a child finds open. It lies in a memory file itself.
 struct Will {
+  // An upgrade on disk can make a restarted child newer than its supervisor. Raise the first term
+  // when the shared memory changes in a way that its sizes do not show.
+  uint64_t layout = (uint64_t{1} << 48) + (sizeof(Board) << 24) + sizeof(fastpath::Keyring);
   int board = -1;
   int keyring = -1;
   int cache = -1;

@@ -68,6 +68,13 @@ struct Endpoint {
   uint16_t port;  // host order
 };
 
+// The first or second half of an address, as a little-endian number.
+constexpr uint64_t address_word(const Endpoint& endpoint, int half) {
+  uint64_t word = 0;
+  for (int i = 0; i < 8; ++i) word |= uint64_t{endpoint.address[8 * half + i]} << (8 * i);
+  return word;
+}
+
 // Who sealed a datagram. A ticket says when its holder was first admitted; it is tied to no
 // address, so it outlives a NAT's change of port.
 struct Credential {
@@ -96,6 +103,9 @@ struct Envelope {
   uint32_t admitted;
   uint32_t counter;  // makes each datagram differ, so that the gate can drop repeats
 };
+// The gate knows these two unsealed datagrams by their sizes.
+inline constexpr size_t kHelloBytes = 32;
+inline constexpr size_t kJoinBytes = 72;
 inline constexpr size_t kMacBytes = 8;
 inline constexpr size_t kMaxPayload = kMaxDatagram - sizeof(Envelope) - kMacBytes;
 
@@ -159,10 +169,8 @@ constexpr Secret derive_secret(const Secret& master, const Credential& ticket) {
 constexpr uint64_t tick_at(uint64_t monotonic_ns) { return monotonic_ns >> 32; }
 
 constexpr Pass make_pass(const Secret& key, const Endpoint& from, uint64_t id, uint64_t tick) {
-  uint64_t address[2] = {0, 0};
-  for (int i = 0; i < 16; ++i) address[i / 8] |= uint64_t{from.address[i]} << (i % 8 * 8);
   SipHash hash(key);
-  hash.add(address[0]).add(address[1]).add(id).add(tick << 16 | from.port);
+  hash.add(address_word(from, 0)).add(address_word(from, 1)).add(id).add(tick << 16 | from.port);
   return static_cast<Pass>(hash.finish(32) << 2 | (tick & 3));
 }
 

@@ -1,0 +1,292 @@
+#include "fastpath/fast_path.h"
+
+#include <mutex>
+
+#include "fastpath/scheduler.h"
+
+namespace tessera::fastpath {
+namespace {
+
+using wire::Type;
+using Status = wire::RequestStatus::State;
+
+// A datagram being answered.
+struct Visit {
+  const wire::Path& path;
+  Instant now;
+  wire::Outbox& outbox;
+};
+
+// Ethernet, IPv4 and UDP headers.
+constexpr size_t kFramingBytes = transfer::kWireBytesPerDatagram - 1200;
+
+// Charges the port for the small replies that pass through it, so that data makes room for them.
+class MeteredOutbox final : public wire::Outbox {
+ public:
+  MeteredOutbox(wire::Outbox& outbox, transfer::Pacer& port, Instant now)
+      : outbox_(outbox), port_(port), now_(now) {}
+
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override {
+    port_.charge(train.size() + kFramingBytes, now_);
+    outbox_.send_train(path, train, stride);
+  }
+
+ private:
+  wire::Outbox& outbox_;
+  transfer::Pacer& port_;
+  Instant now_;
+};
+
+// A part of the port, for replies that strangers can cause.
+class Budget {
+ public:
+  Budget(const transfer::Pacer& port, double part) : pacer_(port.rate() * part) {}
+
+  bool spend(size_t payload_bytes, Instant now) {
+    if (pacer_.free_at() > now + kBurst) return false;
+    pacer_.charge(payload_bytes + kFramingBytes, now);
+    return true;
+  }
+
+ private:
+  static constexpr Duration kBurst = 200ms;
+  transfer::Pacer pacer_;
+};
+constexpr double kCookiePart = 0.04;
+constexpr double kJuniorPart = 0.08;
+constexpr size_t kSealBytes = sizeof(wire::Envelope) + wire::kMacBytes;
+
+wire::Channel channel_to(const wire::Session& session, const Visit& visit) {
+  return {.outbox = &visit.outbox,
+          .path = visit.path,
+          .session = session,
+          .to_client = true,
+          .counter = static_cast<uint32_t>(visit.now.time_since_epoch().count())};
+}
+
+std::span<const wire::Range> ranges_of(const wire::Request& request) {
+  return {request.ranges.data(), request.ranges.size()};
+}
+
+}  // namespace
+
+class FastPath::Impl {
+ public:
+  Impl(const Setup& setup, Instant now, WallTime wall)
+      : keyring_(setup.keyring),
+        cache_(setup.cache),
+        port_(setup.port),
+        state_(setup.state),
+        cookies_(setup.port, kCookiePart),
+        juniors_(setup.port, kJuniorPart),
+        seniority_(setup.state, now, wall),
+        scheduler_(setup, seniority_) {}
+
+  Verdict receive(ByteView datagram, const Visit& visit) {
+    MeteredOutbox metered(visit.outbox, port_, visit.now);
+    const Verdict verdict = dispatch(datagram, {visit.path, visit.now, metered});
+    state_.verdicts.add(verdict);
+    if (seniority_.review_due(visit.now)) {
+      const std::scoped_lock lock(mutex_);
+      seniority_.review(visit.now);
+    }
+    return verdict;
+  }
+
+  Instant serve(Instant now, wire::Outbox& outbox, transfer::TrainBuffer& buffer) {
+    Words words;
+    std::unique_lock lock(mutex_);
+    const Scheduler::Turn turn = scheduler_.take(now, words);
+    waiting_ = scheduler_.waiting();
+    lock.unlock();
+    MeteredOutbox metered(outbox, port_, now);
+    for (const Word& word : words) tell(word, now, metered);
+    if (turn.job) send_data(*turn.job, turn.wait_ms, {turn.job->path, now, outbox}, buffer);
+    return turn.next;
+  }
+
+  size_t waiting() const { return waiting_; }
+
+ private:
+  Verdict dispatch(ByteView datagram, const Visit& visit) {
+    if (!wire::type_of(datagram)) return Verdict::malformed;
+    const auto type = static_cast<Type>(datagram[1]);
+    if (type == Type::hello) return on_hello(wire::unsealed_payload(datagram), visit);
+    if (type == Type::join) return on_join(wire::unsealed_payload(datagram), visit);
+    if (type != Type::poll && type != Type::request) return Verdict::misdirected;
+
+    const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+    if (!sealed) return Verdict::malformed;
+    const std::optional<Sender> sender = keyring_.open(*sealed, visit.path.remote, visit.now);
+    if (!sender) return Verdict::forged;
+    if (sender->kind == Sender::Kind::peer) return Verdict::misdirected;
+    seniority_.witness(sender->session.credential.admitted, visit.now);
+    return type == Type::poll ? on_poll(sealed->payload, *sender, visit)
+                              : on_request(sealed->payload, *sender, visit);
+  }
+
+  Verdict on_hello(ByteView payload, const Visit& visit) {
+    const auto hello = wire::parse<wire::Hello>(payload);
+    if (!hello) return Verdict::malformed;
+    if (!cookies_.spend(sizeof(wire::Cookie), visit.now)) return Verdict::over_budget;
+    const wire::Cookie cookie{hello->nonce, keyring_.pass_for(visit.path.remote, 0, visit.now),
+                              keyring_.signing_epoch()};
+    wire::DatagramBuffer buffer;
+    visit.outbox.send(visit.path, wire::frame(buffer, cookie));
+    state_.events.add(Event::cookies);
+    return Verdict::accepted;
+  }
+
+  Verdict on_join(ByteView payload, const Visit& visit) {
+    const auto join = wire::parse<wire::Join>(payload);
+    if (!join) return Verdict::malformed;
+    if (!keyring_.accepts(join->cookie, visit.path.remote, 0, visit.now)) return Verdict::unproven;
+    const std::optional<wire::Session> carrier = keyring_.join(join->epoch, join->one_time_public);
+    if (!carrier) return Verdict::forged;
+    welcome(*carrier, seniority_.admission_time(visit.now), visit);
+    state_.events.add(Event::joins);
+    return Verdict::accepted;
+  }
+
+  // The ticket takes its id from the session that carries it.
+  void welcome(const wire::Session& carrier, uint32_t admitted, const Visit& visit) {
+    const auto [ticket, secret] = keyring_.issue(carrier.credential.id, admitted);
+    channel_to(carrier, visit)
+        .send(wire::Welcome{ticket, wire::toggle_hidden(secret, carrier.secret, ticket),
+                            keyring_.pass_for(visit.path.remote, ticket.id, visit.now)});
+  }
+
+  Verdict on_poll(ByteView payload, const Sender& sender, const Visit& visit) {
+    using Reply = wire::PollReply;
+    const auto poll = wire::parse<wire::Poll>(payload);
+    if (!poll) return Verdict::malformed;
+    const wire::Credential& credential = sender.session.credential;
+    Reply reply{poll->nonce, keyring_.pass_for(visit.path.remote, credential.id, visit.now)};
+    if (!sender.proven) {
+      channel_to(sender.session, visit).send(reply);
+      state_.events.add(Event::unproven_polls);
+      return Verdict::accepted;
+    }
+
+    const Bulletin bulletin = cache_.bulletin();
+    if (!bulletin.advertising(visit.now) || poll->heard_work > bulletin.silence.floor) {
+      reply.state = Reply::State::silent;
+      reply.rest = bytes_of(bulletin.silence);
+    } else if (poll->edition == bulletin.edition) {
+      reply.state = Reply::State::unchanged;
+    } else {
+      reply.state = Reply::State::changed;
+      reply.rest = bulletin.announcement();
+    }
+    if (!may_answer(credential, sizeof reply.nonce + reply.rest.size(), visit.now)) {
+      return Verdict::over_budget;
+    }
+    channel_to(sender.session, visit).send(reply);
+    state_.events.add(Event::polls);
+
+    if (sender.kind == Sender::Kind::node && credential.epoch != keyring_.signing_epoch()) {
+      welcome(sender.session, credential.admitted, visit);
+      state_.events.add(Event::renewals);
+    }
+    return Verdict::accepted;
+  }
+
+  Verdict on_request(ByteView payload, const Sender& sender, const Visit& visit) {
+    if (!sender.proven) return Verdict::unproven;
+    Job job{.path = visit.path, .session = sender.session};
+    Reader in(payload);
+    wire::decode(in, job.request);
+    if (!in.finished()) return Verdict::malformed;
+    state_.events.add(Event::requests);
+    if (!look_up(job, visit)) return Verdict::accepted;
+
+    Words words;
+    std::unique_lock lock(mutex_);
+    scheduler_.admit(job, sender.kind, visit.now, words);
+    waiting_ = scheduler_.waiting();
+    lock.unlock();
+    for (const Word& word : words) tell(word, visit.now, visit.outbox);
+    return Verdict::accepted;
+  }
+
+  // The block, if the cache can answer the request. Otherwise the asker is told why not.
+  std::optional<Cache::Found> look_up(const Job& job, const Visit& visit) {
+    const std::optional<Cache::Found> found = cache_.find(job.request.block);
+    const size_t part_bytes = found ? found->part(job.request.part).size() : 0;
+    if (transfer::ranges_fit(ranges_of(job.request), part_bytes)) return found;
+    // Only the slow path has repair data.
+    const bool elsewhere = !found || job.request.part > wire::Part::sketch;
+    decline(job, elsewhere ? Status::uncached : Status::absent, visit);
+    return std::nullopt;
+  }
+
+  bool may_answer(const wire::Credential& asker, size_t payload_bytes, Instant now) {
+    return seniority_.is_senior(asker.admitted) || juniors_.spend(kSealBytes + payload_bytes, now);
+  }
+
+  void tell(const Word& word, Instant now, wire::Outbox& outbox) {
+    if (!may_answer(word.session.credential, sizeof word.status, now)) return;
+    channel_to(word.session, {word.path, now, outbox}).send(word.status);
+  }
+
+  void decline(const Job& job, Status why, const Visit& visit) {
+    tell({job.path, job.session, {job.request.token, why}}, visit.now, visit.outbox);
+    state_.events.add(why == Status::absent ? Event::requests_absent : Event::requests_uncached);
+  }
+
+  void send_data(const Job& job, uint16_t wait_ms, const Visit& visit,
+                 transfer::TrainBuffer& buffer) {
+    const std::optional<Cache::Found> found = look_up(job, visit);
+    if (!found) return;
+    const wire::Request& request = job.request;
+    wire::Channel channel = channel_to(job.session, visit);
+    transfer::Packer packer({.part = request.part, .wait_ms = wait_ms, .token = request.token},
+                            found->part(request.part), ranges_of(request));
+    size_t bytes = 0;
+    while (!packer.done()) {
+      const transfer::Packer::Train train = packer.pack_train(channel, buffer);
+      if (!cache_.intact(*found)) return decline(job, Status::uncached, visit);
+      visit.outbox.send_train(visit.path, train.bytes, train.stride);
+      bytes += train.bytes.size();
+    }
+    state_.events.add(Event::requests_served);
+    state_.events.add(Event::data_bytes, bytes);
+  }
+
+  const Keyring& keyring_;
+  const Cache& cache_;
+  transfer::Pacer& port_;
+  State& state_;
+  Budget cookies_;
+  Budget juniors_;
+  // Guards the scheduler and the review of seniority. Nothing is sent while it is held.
+  std::mutex mutex_;
+  Seniority seniority_;
+  Scheduler scheduler_;
+  std::atomic<size_t> waiting_{0};
+};
+
+FastPath::FastPath(const Setup& setup, Instant now, WallTime wall)
+    : impl_(std::make_unique<Impl>(setup, now, wall)) {}
+
+FastPath::~FastPath() = default;
+
+Verdict FastPath::receive(const wire::Path& path, ByteView datagram, Instant now,
+                          wire::Outbox& outbox) {
+  return impl_->receive(datagram, {path, now, outbox});
+}
+
+Instant FastPath::serve(Instant now, wire::Outbox& outbox, transfer::TrainBuffer& buffer) {
+  return impl_->serve(now, outbox, buffer);
+}
+
+Instant FastPath::advance(Instant now, wire::Outbox& outbox) {
+  transfer::TrainBuffer buffer;
+  Instant next = now;
+  while (next <= now) next = serve(now, outbox, buffer);
+  return next;
+}
+
+size_t FastPath::waiting() const { return impl_->waiting(); }
+
+}  // namespace tessera::fastpath

@@ -1,0 +1,181 @@
+#include "fastpath/scheduler.h"
+
+#include <algorithm>
+
+namespace tessera::fastpath {
+namespace {
+
+using Status = wire::RequestStatus::State;
+
+constexpr Rank kPoolRank = 0;
+// A senior ranks like a junior admitted at this time, before any real one.
+constexpr uint32_t kSeniorAge = 1;
+constexpr Rank kOverShareRank = UINT64_MAX;
+constexpr Rank node_rank(uint32_t admitted, bool slow_link) {
+  return Rank{admitted} * 2 + (slow_link ? 0 : 1);
+}
+
+enum Realm : uint8_t { kPools, kSeniors, kJuniors };
+
+// No request is worth keeping beyond the deadline for the whole block.
+constexpr Duration kLongestPatience = 5s;
+
+// A share is every block once and a half, and a trickle. Three blocks may be taken at once, and a
+// debt is remembered for about six blocks more, so a new block does not clean a greedy slate.
+constexpr uint64_t kTrickleBytesPerS = 16'000;
+constexpr uint64_t kLeastBlockBytes = 100'000;
+constexpr uint64_t kBlocksAllowed = 3;
+constexpr uint64_t kBlocksRemembered = 12;
+// One pool key may serve this many machines.
+constexpr int64_t kPoolShares = 16;
+
+// Effort is CPU time in datagrams. A request's system call costs about as much as ten more.
+constexpr uint64_t effort(const Load& load) { return load.datagrams + 10 * load.requests; }
+constexpr double kFirstSecondsPerEffort = 200e-9;
+constexpr Duration kSampleTime = 10ms;
+constexpr double kSampleWeight = 0.125;
+// A longer gap between two requests is a stall, and says nothing about the pace.
+constexpr Duration kLongestGap = 20ms;
+
+uint16_t to_wire_ms(Duration wait) {
+  return static_cast<uint16_t>(std::min<int64_t>(wait / 1ms, UINT16_MAX));
+}
+
+}  // namespace
+
+Scheduler::Scheduler(const Setup& setup, Seniority& seniority)
+    : cache_(setup.cache),
+      port_(setup.port),
+      state_(setup.state),
+      seniority_(seniority),
+      share_lines_(setup.sizes.share_lines),
+      shares_(share_lines_.data(), share_lines_.size(), setup.keyring.pass_key()),
+      lanes_(setup.sizes.waiting_requests),
+      seconds_per_effort_(kFirstSecondsPerEffort) {}
+
+// Returns whether the job's asker is over a share after paying for it `times` times.
+bool Scheduler::charge(const Job& job, int times, Instant now) {
+  const Cache::Volume volume = cache_.volume();
+  const uint64_t block_bytes = std::max(volume.largest_bytes, kLeastBlockBytes);
+  const int64_t bytes = int64_t{job.datagrams} * wire::kPieceBytes;
+  const Tariff tariff{.cost = times * (job.realm == kPools ? bytes / kPoolShares : bytes),
+                      .allowance = kBlocksAllowed * block_bytes,
+                      .ceiling = kBlocksRemembered * block_bytes};
+  const uint64_t clock =
+      volume.total_bytes * 3 / 2 + now.time_since_epoch() / 1s * kTrickleBytesPerS;
+  return shares_.charge({job.session.credential.id, job.path.remote, job.realm}, tariff, clock);
+}
+
+void Scheduler::rank(Job& job, Sender::Kind kind, Instant now) {
+  const uint32_t admitted = job.session.credential.admitted;
+  if (kind == Sender::Kind::pool) {
+    job.realm = kPools;
+    job.rank = kPoolRank;
+  } else {
+    job.realm = seniority_.is_senior(admitted) ? kSeniors : kJuniors;
+    job.rank =
+        node_rank(seniority_.ranks_by_age(admitted) ? admitted : kSeniorAge, job.request.slow_link);
+    if (job.realm == kJuniors) state_.events.add(Event::requests_junior);
+  }
+  if (charge(job, 0, now)) {
+    job.rank = kOverShareRank;
+    state_.events.add(Event::requests_over_share);
+  }
+}
+
+Duration Scheduler::time_for(const Load& load) const {
+  return std::max(port_.time_for(load.datagrams * transfer::kWireBytesPerDatagram),
+                  from_seconds(static_cast<double>(effort(load)) * seconds_per_effort_));
+}
+
+Duration Scheduler::wait_behind(const Load& ahead, Instant now) const {
+  return std::max(port_.free_at(), now) - now + time_for(ahead);
+}
+
+void Scheduler::refuse(const Job& job, Duration wait, Words& words) {
+  state_.events.add(Event::requests_busy);
+  words.push_back({job.path, job.session, {job.request.token, Status::busy, to_wire_ms(wait)}});
+}
+
+// Refuses a request that had been let in.
+void Scheduler::evict(const Job& job, Duration wait, Instant now, Words& words) {
+  if (job.rank != kOverShareRank) charge(job, -1, now);
+  refuse(job, wait, words);
+}
+
+void Scheduler::promise(Job& job, Duration wait, Instant now, Words& words) {
+  // The pace wavers, and being a little early costs nothing.
+  wait = std::max(std::min(wait + wait / 8, job.expires - now), kAtOnce);
+  job.promised = now + wait;
+  state_.events.add(Event::requests_queued);
+  words.push_back({job.path, job.session, {job.request.token, Status::queued, to_wire_ms(wait)}});
+}
+
+void Scheduler::admit(Job& job, Sender::Kind kind, Instant now, Words& words) {
+  job.datagrams = transfer::count_datagrams({job.request.ranges.data(), job.request.ranges.size()});
+  job.expires =
+      now + std::clamp<Duration>(job.request.patience_ms * 1ms, kAtOnce, kLongestPatience);
+  rank(job, kind, now);
+  const Duration wait = wait_behind(lanes_.ahead_of(job.rank), now);
+  const bool fits = now + wait <= job.expires && (!lanes_.full() || lanes_.last_rank() > job.rank);
+  // Whoever is over a share pays for asking, and so stays over it while going on asking.
+  if (fits || job.rank == kOverShareRank) charge(job, 1, now);
+  if (!fits) return refuse(job, wait, words);
+
+  if (lanes_.full()) {
+    const Duration longest = wait_behind(lanes_.ahead_of(kOverShareRank), now);
+    evict(lanes_.pop_from_last_lane(), longest, now, words);
+  }
+  job.promised = now + kAtOnce;
+  if (wait > kAtOnce) promise(job, wait, now, words);
+  if (lanes_.size() == 0) {
+    measured_to_ = now;
+    sweep_at_ = now + kSweepEvery;
+  }
+  lanes_.push(job);
+}
+
+// Gives word to those whose promised time has passed.
+void Scheduler::sweep(Instant now, Words& words) {
+  const auto no_room = [&] { return words.size() == Words::static_capacity; };
+  lanes_.sweep([&](Job& job, const Load& ahead) {
+    if (job.promised > now || no_room()) return true;
+    const Duration wait = wait_behind(ahead, now);
+    if (now + wait > job.expires + kAtOnce) {
+      evict(job, wait, now, words);
+      return false;
+    }
+    promise(job, wait, now, words);
+    return true;
+  });
+  sweep_at_ = no_room() ? now : now + kSweepEvery;
+}
+
+void Scheduler::measure(const Job& job, Instant now) {
+  sample_time_ += std::clamp(now - measured_to_, Duration{}, kLongestGap);
+  measured_to_ = std::max(measured_to_, now);
+  sample_effort_ += effort(job.load());
+  if (sample_time_ < kSampleTime) return;
+  const double sample = to_seconds(std::exchange(sample_time_, {})) /
+                        static_cast<double>(std::exchange(sample_effort_, 0));
+  seconds_per_effort_ += kSampleWeight * (sample - seconds_per_effort_);
+}
+
+Scheduler::Turn Scheduler::take(Instant now, Words& words) {
+  Turn turn;
+  if (lanes_.size() > 0 && port_.free_at() <= now + kLead) {
+    const Job& job = turn.job.emplace(lanes_.pop_first());
+    turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), now));
+    port_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
+    measure(job, now);
+    seniority_.note_service(time_for(job.load()), job.rank <= node_rank(kSeniorAge, false));
+  }
+  if (now >= sweep_at_) sweep(now, words);
+  if (lanes_.size() > 0) {
+    const Instant free_at = port_.free_at();
+    turn.next = free_at <= now + kLead ? now : std::min(free_at - kLead / 2, sweep_at_);
+  }
+  return turn;
+}
+
+}  // namespace tessera::fastpath

@@ -1,0 +1,64 @@
+#include "fastpath/seniority.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tessera::fastpath {
+namespace {
+
+constexpr Duration kAdmissionUnit = 250ms;
+constexpr WallTime kAdmissionOrigin{std::chrono::sys_days{std::chrono::year{2025} / 1 / 1}};
+// A wall clock before 2025 or after 2042 is wrong; the clock must still have years to run.
+constexpr int64_t kEarliestStart = 1000;
+constexpr int64_t kLatestStart = INT32_MAX;
+// Shares of the port's time.
+constexpr double kCalmBelow = 0.25;
+constexpr double kFullAbove = 0.75;
+
+int64_t units(Instant now) { return now.time_since_epoch() / kAdmissionUnit; }
+
+}  // namespace
+
+Seniority::Seniority(State& state, Instant now, WallTime wall) : state_(state), reviewed_(now) {
+  if (state_.admission_offset != 0) return;
+  const int64_t start = (wall - kAdmissionOrigin) / 1ms / (kAdmissionUnit / 1ms);
+  state_.admission_offset = std::clamp(start, kEarliestStart, kLatestStart) - units(now);
+  state_.senior_before = admission_time(now - kProbation);
+}
+
+uint32_t Seniority::admission_time(Instant now) const {
+  return static_cast<uint32_t>(units(now) + state_.admission_offset);
+}
+
+void Seniority::witness(uint32_t admitted, Instant now) {
+  // Another thread may have issued the ticket just after this one read the time.
+  const int64_t needed = int64_t{admitted} - units(now);
+  int64_t offset = state_.admission_offset;
+  while (needed > offset + 1 &&
+         !state_.admission_offset.compare_exchange_weak(offset, needed + 1)) {
+  }
+}
+
+void Seniority::note_service(Duration port_time, bool senior) {
+  served_ += port_time;
+  if (senior) served_to_seniors_ += port_time;
+}
+
+void Seniority::review(Instant now) {
+  if (!review_due(now)) return;
+  const Duration span = now - reviewed_.exchange(now);
+  const bool calm = std::exchange(served_, {}) < span * kCalmBelow;
+  herd_ = std::exchange(served_to_seniors_, {}) > span * kFullAbove ? herd_ + span : 0s;
+
+  const Duration pressure = state_.pressure.load() + (calm ? -2 * span : span);
+  state_.pressure = std::clamp(pressure, Duration{}, kMostPressure);
+  if (herd_ > kLongestHerd) {
+    state_.strict_order = true;
+    state_.pressure = kMostPressure;
+  } else if (pressure <= 0s) {
+    state_.strict_order = false;
+    state_.senior_before = admission_time(now - kProbation);
+  }
+}
+
+}  // namespace tessera::fastpath

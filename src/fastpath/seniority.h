@@ -1,0 +1,52 @@
+// The admission clock, and the rule that keeps a crowd of newcomers from delaying earlier clients.
+//
+// Shares cannot do that job: each of 15,000 greedy tickets gets too little to look greedy. But a
+// crowd that takes the port keeps it busy. So tickets admitted before the port was last calm are
+// senior and equal, and all later ones wait behind them, oldest first. If the seniors alone keep
+// the port full for longer than a block should take, some of them lay in wait, and everyone is
+// served oldest first until the port has been calm for a while.
+#pragma once
+
+#include "fastpath/state.h"
+
+namespace tessera::fastpath {
+
+class Seniority {
+ public:
+  // A ticket is junior for at least this long. A crowd shows itself well within it.
+  static constexpr Duration kProbation = 1s;
+  static constexpr Duration kReviewEvery = 250ms;
+  // A whole block for everyone takes 2.3 s on the reference ports, and 3.1 s with two relays down.
+  static constexpr Duration kLongestHerd = 3500ms;
+  // Pressure builds up to this, and calm removes it twice as fast.
+  static constexpr Duration kMostPressure = 60s;
+
+  Seniority(State& state, Instant now, WallTime wall);
+
+  // Any thread may call these four.
+
+  // The admission clock. It reads the wall clock once in a relay's life and then follows the
+  // monotonic one, so no step of the wall clock touches it.
+  uint32_t admission_time(Instant now) const;
+  // A genuine ticket from the future shows that the wall clock was behind at the start. The
+  // admission clock moves up to it, or newcomers would pass for the oldest.
+  void witness(uint32_t admitted, Instant now);
+  // Pools count as admitted at time 0, and so are senior.
+  bool is_senior(uint32_t admitted) const { return admitted < state_.senior_before; }
+  bool review_due(Instant now) const { return now >= reviewed_.load() + kReviewEvery; }
+
+  // One thread at a time may call the rest.
+
+  bool ranks_by_age(uint32_t admitted) const { return state_.strict_order || !is_senior(admitted); }
+  void note_service(Duration port_time, bool senior);
+  void review(Instant now);
+
+ private:
+  State& state_;
+  std::atomic<Instant> reviewed_;
+  Duration served_{};  // since the last review
+  Duration served_to_seniors_{};
+  Duration herd_{};  // how long seniors have filled the port without a break
+};
+
+}  // namespace tessera::fastpath

@@ -1,0 +1,255 @@
+// The kernel gate. It runs before a datagram is queued, so a flood never takes a client's place.
+//
+// `steer` picks the queue on a client port. It trusts what the datagram claims and changes nothing,
+// since it may be shown a whole train by its first datagram. `guard_clients` then judges each
+// datagram, cheapest check first: form, pass, MAC, repeat, share, budget. Only a genuine datagram
+// that has not been seen is charged, so nobody can spend another's share. `guard_mesh` lets in
+// genuine datagrams of the roster's relays.
+#include "gate/packet.bpf.h"
+#include "gate/state.h"
+
+tessera::gate::State state;
+
+namespace tessera::gate {
+namespace {
+
+using fastpath::SenderKind;
+using fastpath::Verdict;
+using wire::Type;
+
+constexpr uint64_t kSecond = 1'000'000'000;
+
+// A debt can reach twice the burst, so whoever keeps up a higher rate stays over the share.
+constexpr fastpath::Tariff rate(uint64_t per_s, uint64_t burst) {
+  const uint64_t cost = kSecond / per_s;
+  return {static_cast<int64_t>(cost), burst * cost, 2 * burst * cost};
+}
+
+// What a datagram says of itself, and where it would go if that is true.
+struct Claim {
+  wire::Envelope envelope;  // of a join, only the first four fields
+  fastpath::Payer payer;
+  fastpath::Tariff tariff;
+  Queue queue;
+  Queue overflow;  // when over its share
+  bool proven;
+};
+
+// Each kind of datagram has accounts of its own.
+enum Account : uint8_t { kJoins, kUnproven, kPolls, kRequests, kSlow, kBlind };
+
+uint64_t now_ns() { return call<uint64_t, BPF_FUNC_ktime_get_ns>(); }
+
+Verdict read_envelope(const Packet& packet, wire::Envelope& envelope) {
+  const bool sound = packet.size() >= sizeof envelope + wire::kMacBytes &&
+                     packet.read(0, envelope) && envelope.version == wire::kVersion;
+  return sound ? Verdict::accepted : Verdict::malformed;
+}
+
+// An honest client joins once, polls once a second, and makes six to a hundred requests a block.
+// One pool key may serve sixteen machines, and upload the largest block four times at once.
+void route(Claim& claim, Account account, bool pool, bool senior) {
+  claim.payer.realm = account * 4 + pool * 2 + senior;
+  claim.overflow = Queue::over_share;
+  if (account == kJoins) {
+    claim.queue = Queue::joins;
+    claim.tariff = rate(1, 8);
+  } else if (account == kUnproven) {
+    claim.queue = Queue::unproven;
+    claim.tariff = pool ? rate(320, 640) : rate(20, 40);
+  } else if (account == kPolls) {
+    claim.queue = senior ? Queue::polls : Queue::juniors;
+    claim.tariff = pool ? rate(800, 1600) : rate(50, 100);
+  } else if (account == kRequests) {
+    claim.queue = senior ? Queue::requests : Queue::juniors;
+    claim.tariff = pool ? rate(1600, 8192) : rate(100, 512);
+  } else {
+    claim.overflow = Queue::slow_crowd;
+    claim.queue = pool ? Queue::slow_pools : senior ? Queue::slow_nodes : Queue::slow_crowd;
+    claim.tariff = pool ? rate(200'000, 16'384) : rate(200, 1024);
+  }
+}
+
+// Checks all that needs no secret of the sender's.
+[[gnu::noinline]] Verdict read_claim(const Packet& packet, uint64_t now, Claim& claim) {
+  const wire::Envelope& envelope = claim.envelope;
+  if (read_envelope(packet, claim.envelope) != Verdict::accepted) return Verdict::malformed;
+  const auto type = static_cast<Type>(envelope.type);
+  claim.queue = claim.overflow = Queue::hellos;
+  if (type == Type::hello) return Verdict::accepted;
+  const bool slow = wire::is_slow_path_type(envelope.type);
+  const bool join = type == Type::join;
+  if (!slow && !join && type != Type::poll && type != Type::request) return Verdict::misdirected;
+
+  claim.payer.from = packet.source();
+  claim.payer.id = join ? envelope.pass : envelope.id;
+  claim.proven = wire::pass_is_valid(envelope.pass, state.pass_key, claim.payer.from,
+                                     join ? 0 : envelope.id, wire::tick_at(now));
+  const bool pool = !join && envelope.epoch == 0;
+  const bool senior = pool || (!join && envelope.admitted < state.senior_before);
+  Account account = kUnproven;
+  if (claim.proven) {
+    account = join ? kJoins : slow ? kSlow : type == Type::poll ? kPolls : kRequests;
+  } else if (pool && wire::may_be_blind(type)) {
+    account = kBlind;
+  } else if (type != Type::poll) {
+    return Verdict::unproven;
+  }
+  route(claim, account, pool, senior);
+  return Verdict::accepted;
+}
+
+// The sender's secret, and what kind of sender it is. False if the key is unknown.
+[[gnu::noinline]] bool find_secret(const wire::Envelope& envelope, wire::Secret& secret,
+                                   SenderKind& kind) {
+  const fastpath::KeyTable& keys = state.keys[state.current_keys & 1];
+  if (envelope.epoch == 0) {
+    const fastpath::KeyTable::Member* member = keys.member(envelope.id);
+    if (member == nullptr) return false;
+    secret = member->secret;
+    kind = member->kind;
+    return true;
+  }
+  const fastpath::KeyTable::Master* master = keys.master(envelope.epoch);
+  if (master == nullptr) return false;
+  secret = wire::derive_secret(master->secret, {envelope.id, envelope.admitted, envelope.epoch, 0});
+  kind = SenderKind::node;
+  return true;
+}
+
+// `mac` is set if the datagram is genuine and from the kind of sender that this port takes.
+Verdict authenticate(const Packet& packet, const wire::Envelope& envelope, bool mesh,
+                     uint64_t& mac) {
+  wire::Secret secret{};
+  SenderKind kind{};
+  if (!find_secret(envelope, secret, kind)) return Verdict::forged;
+  mac = packet.checked_mac(secret);
+  if (mac == 0) return Verdict::forged;
+  return (kind == SenderKind::peer) == mesh ? Verdict::accepted : Verdict::misdirected;
+}
+
+// The place of a datagram in the table of those seen. The hash is keyed, so that nobody can look
+// for two that push each other out.
+class Sighting {
+ public:
+  // A copy sent from another address is unproven, and must not make the original look repeated.
+  Sighting(uint64_t mac, bool proven)
+      : hash_(wire::SipHash(state.pass_key).add(mac).finish(9, proven)) {}
+
+  bool is_repeat() const { return slot() == hash_ >> 32; }
+  void record() const { slot() = hash_ >> 32; }
+
+ private:
+  uint32_t& slot() const { return state.seen[hash_ & (State::kSeenSlots - 1)]; }
+  uint64_t hash_;
+};
+
+Queue charge(const Claim& claim, uint64_t now) {
+  const fastpath::Shares shares(state.shares, State::kShareLines, state.pass_key);
+  return shares.charge(claim.payer, claim.tariff, now) ? claim.overflow : claim.queue;
+}
+
+template <Queue Which>
+bool spend(uint64_t per_s, uint64_t burst, uint64_t now) {
+  const uint64_t cost = kSecond / per_s;
+  uint64_t& clear_at = state.budgets[static_cast<size_t>(Which)].clear_at;
+  if (clear_at > now + burst * cost) return false;
+  if (clear_at < now) clear_at = now;
+  __sync_fetch_and_add(&clear_at, cost);
+  return true;
+}
+
+// Bounds the work that strangers can cause. Joins, and the queues of senior senders within their
+// shares, need no budget.
+bool within_budget(Queue queue, uint64_t now) {
+  switch (queue) {
+    // In a flood of 3 million a second, one hello in 30 passes, so a newcomer that sends 20 a
+    // second gets in within 10 s with a chance of 99.9%.
+    case Queue::hellos:
+      return spend<Queue::hellos>(100'000, 4096, now);
+    case Queue::juniors:
+      return spend<Queue::juniors>(300'000, 8192, now);
+    case Queue::over_share:
+      return spend<Queue::over_share>(20'000, 4096, now);
+    // The burst has room for a node's upload of the largest block.
+    case Queue::slow_crowd:
+      return spend<Queue::slow_crowd>(50'000, 8192, now);
+    default:
+      return true;
+  }
+}
+
+Verdict judge_client(const Packet& packet) {
+  if (packet.size() > wire::kMaxDatagram) return Verdict::malformed;
+  const uint64_t now = now_ns();
+  Claim claim{};
+  if (const Verdict form = read_claim(packet, now, claim); form != Verdict::accepted) return form;
+  const auto budgeted = [&](Queue queue) {
+    return within_budget(queue, now) ? Verdict::accepted : Verdict::over_budget;
+  };
+  if (claim.queue == Queue::hellos) {
+    return packet.size() == wire::kHelloBytes ? budgeted(Queue::hellos) : Verdict::malformed;
+  }
+  if (claim.queue == Queue::joins) {
+    return packet.size() == wire::kJoinBytes ? budgeted(charge(claim, now)) : Verdict::malformed;
+  }
+
+  uint64_t mac = 0;
+  const Verdict genuine = authenticate(packet, claim.envelope, false, mac);
+  if (genuine != Verdict::accepted) return genuine;
+  const Sighting sighting(mac, claim.proven);
+  if (sighting.is_repeat()) return Verdict::repeated;
+  const Verdict verdict = budgeted(charge(claim, now));
+  // Only what is let in is recorded, or a flood with a real ticket could flush the table.
+  if (verdict == Verdict::accepted) sighting.record();
+  return verdict;
+}
+
+Verdict judge_peer(const Packet& packet) {
+  wire::Envelope envelope{};
+  if (packet.size() > wire::kMaxDatagram || read_envelope(packet, envelope) != Verdict::accepted) {
+    return Verdict::malformed;
+  }
+  if (envelope.epoch != 0 || (envelope.type & wire::kToClient) != 0) return Verdict::misdirected;
+  uint64_t mac = 0;
+  const Verdict genuine = authenticate(packet, envelope, true, mac);
+  if (genuine != Verdict::accepted) return genuine;
+  const Sighting sighting(mac, true);
+  if (sighting.is_repeat()) return Verdict::repeated;
+  sighting.record();
+  return Verdict::accepted;
+}
+
+// A socket filter returns how many bytes to keep.
+int enforce(Verdict verdict, const __sk_buff* buffer) {
+  const uint32_t cpu = call<uint32_t, BPF_FUNC_get_smp_processor_id>() % State::kCpus;
+  ++state.counts[cpu].of[static_cast<size_t>(verdict)];
+  return verdict == Verdict::accepted ? buffer->len : 0;
+}
+
+}  // namespace
+
+extern "C" {
+
+[[gnu::section("socket")]] int steer(__sk_buff* buffer) {
+  const uint64_t now = now_ns();
+  Claim claim{};
+  const Verdict form = read_claim(Packet(buffer, 0), now, claim);
+  if (form != Verdict::accepted || claim.queue == Queue::hellos) {
+    return static_cast<int>(Queue::hellos);
+  }
+  claim.tariff.cost = 0;
+  return static_cast<int>(charge(claim, now));
+}
+
+[[gnu::section("socket")]] int guard_clients(__sk_buff* buffer) {
+  return enforce(judge_client(Packet(buffer, Packet::kUdpHeaderBytes)), buffer);
+}
+
+[[gnu::section("socket")]] int guard_mesh(__sk_buff* buffer) {
+  return enforce(judge_peer(Packet(buffer, Packet::kUdpHeaderBytes)), buffer);
+}
+
+}  // extern "C"
+
+}  // namespace tessera::gate

@@ -1,0 +1,105 @@
+#include "gate/gate.h"
+
+#include <bpf/libbpf.h>
+#include <linux/filter.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <system_error>
+
+asm(".pushsection .rodata\n"
+    ".balign 8\n"
+    "tessera_gate_begin:\n"
+    ".incbin \"" TESSERA_GATE_OBJECT
+    "\"\n"
+    "tessera_gate_end:\n"
+    ".popsection");
+extern "C" [[gnu::visibility("hidden")]] const char tessera_gate_begin[], tessera_gate_end[];
+
+namespace tessera::gate {
+namespace {
+
+bpf_object* open_object() {
+  libbpf_set_print(nullptr);
+  bpf_object* object =
+      bpf_object__open_mem(tessera_gate_begin, tessera_gate_end - tessera_gate_begin, nullptr);
+  if (object == nullptr) throw_errno("reading the embedded gate");
+  return object;
+}
+
+}  // namespace
+
+Gate::Gate() : object_(open_object(), bpf_object__close) {
+  if (const int error = -bpf_object__load(object_.get()); error != 0) {
+    throw Unavailable(
+        "cannot load the kernel gate ({}); it needs Linux 5.15 or later and the capabilities "
+        "CAP_BPF and CAP_PERFMON, which the packaged service has",
+        std::generic_category().message(error));
+  }
+  const int memory = bpf_object__find_map_fd_by_name(object_.get(), ".bss");
+  void* start = mmap(nullptr, sizeof(State), PROT_READ | PROT_WRITE, MAP_SHARED, memory, 0);
+  if (start == MAP_FAILED) throw_errno("mapping the gate's memory");
+  state_ = static_cast<State*>(start);
+}
+
+Gate::~Gate() { munmap(state_, sizeof(State)); }
+
+void Gate::load_keys(const fastpath::Keyring& keyring) {
+  state_->pass_key = keyring.pass_key();
+  const uint32_t spare = 1 - state_->current_keys;
+  keyring.copy_table(state_->keys[spare]);
+  std::atomic_ref(state_->current_keys) = spare;
+}
+
+void Gate::set_senior_before(uint32_t admitted) {
+  std::atomic_ref(state_->senior_before) = admitted;
+}
+
+void Gate::attach(int socket, int option, const char* program) const {
+  const int fd = bpf_program__fd(bpf_object__find_program_by_name(object_.get(), program));
+  checked(setsockopt(socket, SOL_SOCKET, option, &fd, sizeof fd), "attaching the gate");
+}
+
+void Gate::guard_clients(SocketGroup group) const {
+  for (const int socket : group) attach(socket, SO_ATTACH_BPF, "guard_clients");
+  attach(group.front(), SO_ATTACH_REUSEPORT_EBPF, "steer");
+}
+
+void Gate::guard_mesh(int socket) const { attach(socket, SO_ATTACH_BPF, "guard_mesh"); }
+
+uint64_t Gate::count(fastpath::Verdict verdict) const {
+  uint64_t sum = 0;
+  for (State::Counts& cpu : state_->counts) {
+    sum += std::atomic_ref(cpu.of[static_cast<size_t>(verdict)]).load(std::memory_order_relaxed);
+  }
+  return sum;
+}
+
+void steer_by_type(SocketGroup group) {
+  using wire::Type;
+  const auto choose = [](Queue queue) -> sock_filter {
+    return BPF_STMT(BPF_RET | BPF_K, static_cast<uint32_t>(queue));
+  };
+  const auto next_if = [](auto value) -> sock_filter {
+    return BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint32_t>(value), 0, 1);
+  };
+  // clang-format off
+  std::array code = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(wire::Envelope, type)),
+      next_if(Type::join), choose(Queue::joins),
+      next_if(Type::poll), choose(Queue::polls),
+      next_if(Type::request), choose(Queue::requests),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, 0xf0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint32_t>(Type::subscribe), 1, 0),
+      choose(Queue::hellos),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(wire::Envelope, epoch)),
+      next_if(0), choose(Queue::slow_pools),
+      choose(Queue::slow_nodes),
+  });
+  // clang-format on
+  const sock_fprog program{.len = code.size(), .filter = code.data()};
+  checked(setsockopt(group.front(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
+          "steering a client port");
+}
+
+}  // namespace tessera::gate

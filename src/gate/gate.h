@@ -1,0 +1,51 @@
+// Loads the kernel gate (gate.bpf.cpp) and puts it in front of sockets. Only the constructor needs
+// privileges. The gate stays on a socket for as long as that is open.
+#pragma once
+
+#include <memory>
+
+#include "base/error.h"
+#include "fastpath/keyring.h"
+#include "gate/state.h"
+
+struct bpf_object;
+
+namespace tessera::gate {
+
+// The kernel would not load the gate. The message says what is missing.
+class Unavailable : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+// The sockets of one SO_REUSEPORT group, in the order of Queue, in which they were bound.
+using SocketGroup = std::span<const int, kQueues>;
+
+class Gate {
+ public:
+  // Throws Unavailable. Nothing sealed passes before the first load_keys().
+  Gate();
+  Gate(const Gate&) = delete;
+  Gate& operator=(const Gate&) = delete;
+  ~Gate();
+
+  void load_keys(const fastpath::Keyring& keyring);
+  void set_senior_before(uint32_t admitted);
+
+  void guard_clients(SocketGroup group) const;
+  void guard_mesh(int socket) const;
+
+  uint64_t count(fastpath::Verdict verdict) const;
+
+ private:
+  void attach(int socket, int option, const char* program) const;
+
+  std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
+  State* state_ = nullptr;
+};
+
+// In place of a gate: sorts datagrams into queues by type alone, and drops none. It needs no
+// privileges.
+void steer_by_type(SocketGroup group);
+
+}  // namespace tessera::gate

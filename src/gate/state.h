@@ -1,0 +1,38 @@
+// All the memory of the gate. The kernel's programs and the supervisor both map it. This file uses
+// no library.
+#pragma once
+
+#include "fastpath/key_table.h"
+#include "fastpath/shares.h"
+#include "fastpath/verdict.h"
+#include "gate/queue.h"
+
+namespace tessera::gate {
+
+struct State {
+  // CPUs beyond this many share counters, and may lose counts.
+  static constexpr uint32_t kCpus = 512;
+  // 262,144 accounts, in 4 MB.
+  static constexpr uint32_t kShareLines = 1 << 16;
+  // 8 MB. At 150,000 datagrams a second, one is remembered for 14 s on average, which is longer
+  // than its pass lasts.
+  static constexpr uint32_t kSeenSlots = 1 << 21;
+
+  // The supervisor writes these. It fills the spare key table, and then switches.
+  wire::Secret pass_key;
+  uint32_t senior_before;
+  uint32_t current_keys;
+  fastpath::KeyTable keys[2];
+
+  // The kernel writes these.
+  struct alignas(64) Budget {
+    uint64_t clear_at;
+  } budgets[kQueues];
+  struct alignas(64) Counts {
+    uint64_t of[fastpath::kVerdicts];
+  } counts[kCpus];
+  fastpath::ShareLine shares[kShareLines];
+  uint32_t seen[kSeenSlots];
+};
+
+}  // namespace tessera::gate
