@@ -63,8 +63,7 @@ class Shares {
   static constexpr uint64_t kFirstSixBytes = ~uint64_t{0} >> 16;
 
   // The low bits of `kind` are the shift that scales the cost.
-  [[gnu::noinline]] constexpr bool exceeds(uint64_t name, uint64_t kind, const Tariff& tariff,
-                                           uint64_t clock) const {
+  constexpr bool exceeds(uint64_t name, uint64_t kind, const Tariff& tariff, uint64_t clock) const {
     const uint64_t tag = wire::SipHash(key_).add(name).add(kind).finish(16);
     ShareLine::Account* account = lines_[tag & mask_].accounts;
     for (ShareLine::Account& other : lines_[tag & mask_].accounts) {

@@ -71,7 +71,7 @@ void route(Claim& claim, Account account, bool pool, bool senior) {
 }
 
 // Checks all that needs no secret of the sender's.
-[[gnu::noinline]] Verdict read_claim(const Packet& packet, uint64_t now, Claim& claim) {
+Verdict read_claim(const Packet& packet, uint64_t now, Claim& claim) {
   const wire::Envelope& envelope = claim.envelope;
   if (read_envelope(packet, claim.envelope) != Verdict::accepted) return Verdict::malformed;
   const auto type = static_cast<Type>(envelope.type);
@@ -100,8 +100,7 @@ void route(Claim& claim, Account account, bool pool, bool senior) {
 }
 
 // The sender's secret, and what kind of sender it is. False if the key is unknown.
-[[gnu::noinline]] bool find_secret(const wire::Envelope& envelope, wire::Secret& secret,
-                                   SenderKind& kind) {
+bool find_secret(const wire::Envelope& envelope, wire::Secret& secret, SenderKind& kind) {
   const fastpath::KeyTable& keys = state.keys[state.current_keys & 1];
   if (envelope.epoch == 0) {
     const fastpath::KeyTable::Member* member = keys.member(envelope.id);

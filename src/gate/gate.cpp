@@ -32,7 +32,7 @@ bpf_object* open_object() {
 Gate::Gate() : object_(open_object(), bpf_object__close) {
   if (const int error = -bpf_object__load(object_.get()); error != 0) {
     throw Unavailable(
-        "cannot load the kernel gate ({}); it needs Linux 5.15 or later and the capabilities "
+        "cannot load the kernel gate ({}); it needs the capabilities "
         "CAP_BPF and CAP_PERFMON, which the packaged service has",
         std::generic_category().message(error));
   }

@@ -50,7 +50,7 @@ class Packet {
   }
 
   // The MAC that ends a sealed datagram, if it is right; otherwise 0.
-  [[gnu::noinline]] uint64_t checked_mac(const wire::Secret& secret) const {
+  uint64_t checked_mac(const wire::Secret& secret) const {
     const uint32_t covered = size() - wire::kMacBytes;
     wire::SipHash hash(secret);
     uint32_t at = 0;
