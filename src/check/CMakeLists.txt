@@ -1,0 +1,1 @@
+tessera_library(check tessera_scenario nlohmann_json::nlohmann_json)

@@ -1,0 +1,153 @@
+#include "check/history.h"
+
+#include <fmt/compile.h>
+#include <fmt/ranges.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "scenario/scenario.h"
+
+namespace tessera::check {
+namespace {
+
+using nlohmann::json;
+
+enum Field : uint16_t {
+  kBlock = 1 << 0,
+  kParent = 1 << 1,
+  kWork = 1 << 2,
+  kValid = 1 << 3,
+  kRelays = 1 << 4,
+  kTime = 1 << 5,
+  kSeq = 1 << 6,
+  kState = 1 << 7,
+  kReason = 1 << 8,
+};
+
+struct Layout {
+  std::string_view event;
+  const char* who = nullptr;
+  int fields = 0;
+  const char* amount = nullptr;
+};
+
+// In the order of Record::Kind.
+constexpr std::array<Layout, 15> kLayouts{{
+    {"submit", "pool", kBlock | kParent | kWork | kValid, "bytes"},
+    {"given", "relay", kBlock},
+    {"saved", nullptr, kBlock | kRelays},
+    {"held", "relay", kBlock},
+    {"announce", "relay", kBlock | kWork | kTime | kSeq},
+    {"have", "client", kBlock},
+    {"tip", "client", kBlock | kWork},
+    {"status", "client", kState},
+    {"start", nullptr, kTime},
+    {"prefix", nullptr, kBlock | kParent | kWork},
+    {"process", "client"},
+    {"sign", "relay", kBlock | kWork | kSeq},
+    {"stored", "relay", kBlock},
+    {"unsaved", nullptr, kBlock | kReason},
+    {"lag", nullptr, kReason, "lag_us"},
+}};
+// In the order of client::Status.
+constexpr std::array<std::string_view, 3> kStates{"fresh", "isolated", "stale"};
+
+// By hand, because a run has millions of lines.
+void format_line(const Record& record, std::string& line) {
+  const Layout& layout = kLayouts[static_cast<size_t>(record.kind)];
+  const auto number = [&](std::string_view key, auto value) {
+    line += fmt::format(FMT_COMPILE(",\"{}\":{}"), key, value);
+  };
+  const auto word = [&](std::string_view key, std::string_view value) {
+    line.append(",\"").append(key).append("\":\"").append(value).append("\"");
+  };
+  line = fmt::format(FMT_COMPILE("{{\"t_us\":{}"), record.at / 1us);
+  word("event", layout.event);
+  if (layout.who) number(layout.who, record.who);
+  if (layout.fields & kBlock) word("block", record.block.hex());
+  if (layout.fields & kParent) word("parent", record.parent.hex());
+  if (layout.fields & kWork) word("work", record.work.hex());
+  if (layout.fields & kValid) number("valid", record.valid);
+  if (layout.fields & kRelays) number("relays", json(scenario::members(record.relays)).dump());
+  if (layout.fields & kTime) number("time_ms", record.time_ms);
+  if (layout.fields & kSeq) number("seq", record.seq);
+  if (layout.fields & kState) word("state", kStates[static_cast<size_t>(record.state)]);
+  if (layout.amount) number(layout.amount, record.amount);
+  if (layout.fields & kReason) {
+    number("reason", json(record.reason).dump(-1, ' ', false, json::error_handler_t::replace));
+  }
+  line += "}\n";
+}
+
+template <class T>
+T hex_field(const json& object, const char* key) {
+  const std::optional<T> value = T::from_hex(object.at(key).get<std::string>());
+  if (!value) throw InputError("{} is not a hexadecimal number of the right length", key);
+  return *value;
+}
+
+std::optional<Record> parse_line(const std::string& line) {
+  const json object = json::parse(line);
+  const auto* layout =
+      std::ranges::find(kLayouts, object.at("event").get<std::string>(), &Layout::event);
+  if (layout == kLayouts.end()) return std::nullopt;
+  Record record{.kind = static_cast<Record::Kind>(layout - kLayouts.begin()),
+                .at = object.at("t_us").get<int64_t>() * 1us};
+  if (layout->who) record.who = object.at(layout->who);
+  if (layout->fields & kBlock) record.block = hex_field<ledger::Hash>(object, "block");
+  if (layout->fields & kParent) record.parent = hex_field<ledger::Hash>(object, "parent");
+  if (layout->fields & kWork) record.work = hex_field<ledger::Work>(object, "work");
+  if (layout->fields & kValid) record.valid = object.at("valid");
+  if (layout->fields & kTime) record.time_ms = object.at("time_ms");
+  if (layout->fields & kSeq) record.seq = object.at("seq");
+  if (layout->fields & kReason) record.reason = object.at("reason");
+  if (layout->amount) record.amount = object.value(layout->amount, uint64_t{0});
+  if (layout->fields & kRelays) {
+    for (const uint32_t relay : object.at("relays").get<std::vector<uint32_t>>()) {
+      if (relay >= wire::kMaxRelays) throw InputError("there is no relay {}", relay);
+      record.relays |= scenario::only(relay);
+    }
+  }
+  if (layout->fields & kState) {
+    const auto* state = std::ranges::find(kStates, object.at("state").get<std::string>());
+    if (state == kStates.end()) throw InputError("state must be one of {}", kStates);
+    record.state = static_cast<client::Status>(state - kStates.begin());
+  }
+  return record;
+}
+
+}  // namespace
+
+void sort_by_time(History& history) {
+  if (!std::ranges::is_sorted(history, {}, &Record::at)) {
+    std::ranges::stable_sort(history, {}, &Record::at);
+  }
+}
+
+void write_history(const std::filesystem::path& file, const History& history) {
+  std::ofstream out(file);
+  std::string line;
+  for (const Record& record : history) {
+    format_line(record, line);
+    out << line;
+  }
+  if (!out.flush()) throw_errno(fmt::format("cannot write {}", file.string()));
+}
+
+void read_history(const std::filesystem::path& file, History& history) {
+  std::ifstream in(file);
+  if (!in) throw_errno(fmt::format("cannot read {}", file.string()));
+  std::string line;
+  for (size_t number = 1; std::getline(in, line); ++number) {
+    if (line.find_first_not_of(" \r") == std::string::npos) continue;
+    try {
+      if (std::optional<Record> record = parse_line(line)) history.push_back(*std::move(record));
+    } catch (const std::exception& error) {
+      throw InputError("{}:{}: {}", file.string(), number, error.what());
+    }
+  }
+}
+
+}  // namespace tessera::check

@@ -1,0 +1,54 @@
+// What a run records, and its form as JSON lines. docs/lab.md lists the fields.
+#pragma once
+
+#include <filesystem>
+
+#include "base/time.h"
+#include "client/client.h"
+#include "ledger/work.h"
+
+namespace tessera::check {
+
+struct Record {
+  enum class Kind : uint8_t {
+    submit,    // block, parent, work, valid, pool, bytes
+    given,     // relay, block
+    saved,     // block, relays
+    held,      // relay, block
+    announce,  // relay, block, work, time_ms, seq: a client first sees it
+    have,      // client, block
+    tip,       // client, block, work
+    status,    // client, state
+    start,     // time_ms: the wall clock at time 0
+    prefix,    // block, parent, work: part of the chain before the run
+    process,   // client: it is a separate process
+    sign,      // relay, block, work, seq: by the relay's own trace, whether or not anyone sees it
+    stored,    // relay, block: it is on the relay's disk after the run
+    unsaved,   // block, reason: the pool gave up, or was refused
+    lag,       // lag_us, reason: how late a part of the lab was at worst
+  };
+  Kind kind = Kind::have;
+  bool valid = true;
+  client::Status state = client::Status::stale;
+  uint32_t who = 0;  // The relay, client or pool.
+  Duration at{};     // Since the first block.
+  ledger::Hash block;
+  ledger::Hash parent;
+  ledger::Work work;
+  int64_t time_ms = 0;
+  uint64_t seq = 0;
+  uint64_t amount = 0;  // `bytes` or `lag_us`.
+  uint64_t relays = 0;  // Bit I: relay I.
+  std::string reason;
+};
+
+using History = std::vector<Record>;
+
+// Keeps the order of records with the same time.
+void sort_by_time(History& history);
+void write_history(const std::filesystem::path& file, const History& history);
+// Appends a file's records, skipping events that it does not know. Throws InputError, with the
+// line, for a malformed one.
+void read_history(const std::filesystem::path& file, History& history);
+
+}  // namespace tessera::check

@@ -1,0 +1,200 @@
+#include "check/verdict.h"
+
+#include "base/error.h"
+
+namespace tessera::check {
+namespace {
+
+double rounded(double value) { return std::round(value * 100) / 100; }
+double to_ms(Duration duration) { return rounded(to_seconds(duration) * 1000); }
+
+Json ms_since(Duration start, Duration moment) {
+  return moment < kForever ? Json(to_ms(moment - start)) : Json();
+}
+
+Json percentiles(const Waits& waits) {
+  if (waits.empty()) return {{"count", 0}};
+  Json result{{"count", waits.size()}};
+  for (const auto& [name, share] : {std::pair{"min", 0.0}, {"p10", 0.1}, {"p50", 0.5},
+                                    {"p90", 0.9}, {"p99", 0.99}, {"max", 1.0}}) {
+    result[name] = rounded(waits.quantile(share));
+  }
+  return result;
+}
+
+Json describe_block(const Verdict& verdict, const BlockTiming& timing) {
+  const BlockFacts& block = verdict.facts.blocks[timing.block];
+  const Record& submit = *block.submit;
+  const bool announced = block.announced < kForever;
+  Json result{
+      {"index", timing.block},
+      {"block", submit.block.hex()},
+      {"at_ms", to_ms(submit.at)},
+      {"bytes", submit.amount},
+      {"pool", submit.who},
+      {"time_to_all_ms", rounded(timing.clients.worst())},
+      {"processes_time_to_all_ms", rounded(timing.processes.worst())},
+      {"announce_to_all_ms",
+       announced ? rounded(timing.clients.worst() - to_ms(block.announced - submit.at)) : 0},
+      {"pool_delay_ms", timing.pool_delay_ms ? Json(rounded(*timing.pool_delay_ms)) : Json()},
+      {"mesh_ms", rounded(timing.mesh_ms)},
+      {"first_announce_ms", ms_since(submit.at, block.announced)},
+      {"saved_ms", ms_since(submit.at, block.saved)},
+      {"missing_clients", timing.missing},
+      {"cut_off_clients", timing.cut_off},
+      {"given_ms", percentiles(timing.given)},
+      {"held_ms", percentiles(timing.held)},
+      {"have_ms", percentiles(timing.clients)},
+      {"processes_have_ms", percentiles(timing.processes)}};
+  const std::vector<scenario::ClientClass>& classes = verdict.duties.plan.scenario.classes;
+  for (size_t i = 0; i < classes.size(); ++i) {
+    result["have_ms_by_class"][classes[i].name] = percentiles(timing.classes[i]);
+  }
+  return result;
+}
+
+Json describe_classes(const Verdict& verdict) {
+  const scenario::Plan& plan = verdict.duties.plan;
+  Json result = Json::array();
+  for (size_t i = 0; i < plan.scenario.classes.size(); ++i) {
+    const scenario::ClientClass& group = plan.scenario.classes[i];
+    double worst = 0;
+    for (const BlockTiming& timing : verdict.timings) worst = std::max(worst, timing.classes[i].worst());
+    Json entry{{"name", group.name}, {"pools", group.pool}, {"first_client", group.first},
+               {"count", group.count}, {"time_to_all_ms", rounded(worst)}};
+    if (group.join_at && group.count > 0) {
+      Waits waits;
+      for (const ClientFacts& client : std::span(verdict.facts.clients).subspan(group.first, group.count)) {
+        const Duration wait = client.admitted - *group.join_at;
+        if (wait <= scenario::kAdmissionGoal) waits.add(wait);
+      }
+      entry["admitted_within_10_s_percent"] = rounded(100.0 * static_cast<double>(waits.size()) / group.count);
+      entry["admission_ms"] = percentiles(waits);
+    }
+    result.push_back(std::move(entry));
+  }
+  return result;
+}
+
+Json describe_hijacks(const scenario::Plan& plan) {
+  Json result = Json::array();
+  for (const auto& [event, hijack] : plan.hijacks) {
+    const routing::HijackReport& report = hijack.report();
+    result.push_back({{"event", event},
+                      {"attacker", report.attacker},
+                      {"prefixes", report.prefixes.size()},
+                      {"cut_off_nodes", report.cut_off_nodes},
+                      {"cut_off_pools", report.cut_off_pools},
+                      {"cut_off_mining_percent", rounded(report.cut_off_mining_percent)},
+                      {"cut_off_mining_percent_without_relays",
+                       rounded(report.cut_off_mining_percent_without_relays)},
+                      {"diverted_mesh_paths", report.diverted_mesh_paths}});
+  }
+  return result;
+}
+
+// Clients that said stale though they had had a path for long enough. No promise forbids it.
+size_t count_false_alarms(const Duties& duties) {
+  size_t count = 0;
+  for (const Cohort& cohort : duties.cohorts) {
+    const Spans settled = cohort.served.settled(scenario::kStaleDeadline) & duties.plan.run;
+    count += std::ranges::count_if(cohort.clients, [&](uint32_t client) {
+      return !(duties.facts.clients[client].stale & settled).empty();
+    });
+  }
+  return count;
+}
+
+Json summarise(const Verdict& verdict, const Measurements& measured) {
+  const scenario::Scenario& scenario = verdict.duties.plan.scenario;
+  Json blocks = Json::array();
+  double pool_delay = 0;
+  double pool_delays = 0;
+  for (const BlockTiming& timing : verdict.timings) {
+    blocks.push_back(describe_block(verdict, timing));
+    pool_delay += timing.pool_delay_ms.value_or(0);
+    pool_delays += timing.pool_delay_ms ? 1 : 0;
+  }
+  const auto worst = [&](const char* key) {
+    double most = 0;
+    for (const Json& block : blocks) most = std::max(most, block[key].get<double>());
+    return most;
+  };
+  Json violations = Json::array();
+  for (const Violation& violation : verdict.violations) {
+    violations.push_back({{"promise", fmt::format("P{}", violation.promise)},
+                          {"rule", violation.rule},
+                          {"count", violation.count},
+                          {"t_us", violation.at / 1us},
+                          {"example", violation.example}});
+  }
+  const double deliveries = static_cast<double>(scenario.clients() * std::max<size_t>(1, blocks.size()));
+  Json summary{
+      {"scenario", scenario.name},
+      {"seed", scenario.seed},
+      {"promises_held", verdict.exit_code() == 0},
+      {"violations", violations},
+      {"void", verdict.void_because},
+      {"relays", scenario.relays},
+      {"clients", scenario.clients()},
+      {"time_to_all_ms", worst("time_to_all_ms")},
+      {"pool_delay_ms", rounded(pool_delay / std::max(1.0, pool_delays))},
+      {"mesh_ms", worst("mesh_ms")},
+      {"announce_to_all_ms", worst("announce_to_all_ms")},
+      {"bytes_per_client", std::llround(measured.egress_bytes / deliveries)},
+      {"cut_off_mining_percent",
+       rounded(std::ranges::max(verdict.cut_off, {}, &CutOffStep::mining_percent).mining_percent)},
+      {"cut_off_clients", std::ranges::max(verdict.cut_off, {}, &CutOffStep::clients).clients},
+      {"flood_packets_per_s", std::llround(measured.flood_packets_per_s)},
+      {"process_clients", std::ranges::count(verdict.facts.clients, true, &ClientFacts::process)},
+      {"processes_time_to_all_ms", worst("processes_time_to_all_ms")},
+      {"falsely_stale_clients", count_false_alarms(verdict.duties)}};
+  summary.update(measured.details);
+  summary["relay_ases"] = verdict.duties.plan.relay_ases;
+  summary["hijacks"] = describe_hijacks(verdict.duties.plan);
+  summary["classes"] = describe_classes(verdict);
+  summary["blocks"] = std::move(blocks);
+  return summary;
+}
+
+}  // namespace
+
+Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measurements& measured)
+    : facts(plan.scenario, history),
+      duties(plan, facts),
+      violations(find_violations(duties, history)),
+      timings(time_blocks(duties)),
+      cut_off(cut_off_steps(duties)) {
+  if (facts.blocks.size() != plan.blocks.size()) {
+    void_because.push_back(fmt::format("{} blocks were submitted, but the scenario has {}",
+                                       facts.blocks.size(), plan.blocks.size()));
+  }
+  if (measured.flood_share < kLeastFloodShare) {
+    void_because.push_back(fmt::format("the flood arrived at {:.0f}% of its rate, under {:.0f}%",
+                                       100 * measured.flood_share, 100 * kLeastFloodShare));
+  }
+  std::map<std::string, double> lags_ms;
+  for (const Record& record : history) {
+    if (record.kind != Record::Kind::lag) continue;
+    lags_ms[record.reason] = std::max(lags_ms[record.reason], static_cast<double>(record.amount) / 1000);
+  }
+  for (const auto& [part, lag_ms] : lags_ms) {
+    if (lag_ms <= to_ms(kLagLimit)) continue;
+    void_because.push_back(fmt::format("the lab's {} lagged by {:.0f} ms, over the limit of {:.0f} ms",
+                                       part, lag_ms, to_ms(kLagLimit)));
+  }
+  summary = summarise(*this, measured);
+  summary["lag_ms"] = lags_ms;
+  summary["lag_limit_ms"] = to_ms(kLagLimit);
+}
+
+bool Verdict::broke(int promise) const {
+  return std::ranges::count(violations, promise, &Violation::promise) > 0;
+}
+
+int Verdict::exit_code() const {
+  if (!void_because.empty()) return kExitBadInput;
+  return violations.empty() ? 0 : 1;
+}
+
+}  // namespace tessera::check

@@ -1,0 +1,44 @@
+// All that is concluded from a run.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "check/checker.h"
+#include "check/timing.h"
+
+namespace tessera::check {
+
+using Json = nlohmann::ordered_json;
+
+// Lag can only make times longer and faults later. Beyond a fifth of the clients' deadline, a
+// verdict would say more about the host than about the relays.
+inline constexpr Duration kLagLimit = 1s;
+inline constexpr double kLeastFloodShare = 0.95;
+
+// What only the host of a run can measure.
+struct Measurements {
+  double egress_bytes = 0;  // From relays to clients, from the first block on.
+  double flood_packets_per_s = 0;
+  double flood_share = 1;  // Of the rate that was ordered.
+  Json details = Json::object();  // Copied into the summary.
+};
+
+struct Verdict {
+  // The plan and the history, which must be in order of time, must outlive it.
+  Verdict(const scenario::Plan& plan, const History& history, const Measurements& measured = {});
+  Verdict(const Verdict&) = delete;
+
+  bool broke(int promise) const;
+  // 0: every promise held. 1: one broke. 2: the run is void.
+  int exit_code() const;
+
+  Facts facts;
+  Duties duties;
+  std::vector<Violation> violations;
+  std::vector<BlockTiming> timings;
+  std::vector<CutOffStep> cut_off;
+  std::vector<std::string> void_because;
+  Json summary;
+};
+
+}  // namespace tessera::check

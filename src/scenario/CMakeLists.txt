@@ -1,0 +1,1 @@
+tessera_library(scenario tessera_config tessera_miner tessera_routing)

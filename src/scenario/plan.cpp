@@ -1,0 +1,254 @@
+#include "scenario/plan.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "scenario/dice.h"
+#include "scenario/reach.h"
+
+namespace tessera::scenario {
+namespace {
+
+// A fork's whole branch arrives at once, and no port carries several full blocks in 5 s. So unless
+// `bytes` says otherwise, the branch shares the size of one block, and each block is at most this.
+constexpr size_t kForkBlockBytes = 100'000;
+// Lets what happens exactly on the last deadline be recorded.
+constexpr Duration kRunMargin = 200ms;
+// A piece of 1,180 bytes travels in an IP packet of 1,258.
+constexpr double kUplinkFraming = 1258.0 / 1180;
+
+Duration draw_rtt(Dice& dice, Range rtt_ms) { return from_seconds(dice.within(rtt_ms) / 1000); }
+
+void draw_clients(Plan& plan) {
+  const Scenario& scenario = plan.scenario;
+  Dice dice(scenario.seed, Dice::Purpose::links);
+  double total_hash = 0;
+  for (uint32_t id = 0; id < scenario.clients(); ++id) {
+    PlannedClient& client = plan.clients.emplace_back();
+    client.client_class = scenario.class_index(id);
+    const ClientClass& group = scenario.classes[client.client_class];
+    for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
+      client.rtt.push_back(draw_rtt(dice, group.rtt_ms));
+    }
+    client.loss_percent = dice.within(group.loss_percent);
+    client.downlink_mbit = dice.within(group.downlink_mbit);
+    client.uplink_mbit = dice.within(group.uplink_mbit);
+    client.known_tx_percent = dice.within(group.known_tx_percent);
+    client.addresses = group.addresses;
+    client.address_owner = id - (id - group.first) % group.clients_per_address;
+    if (!group.pool) continue;
+    client.hash_percent =
+        group.hash_percent ? *group.hash_percent / group.count : 1.0 / (1 + id - scenario.nodes);
+    total_hash += client.hash_percent;
+  }
+  for (PlannedClient& client : plan.clients) client.hash_percent *= 100 / total_hash;
+}
+
+void draw_mesh(Plan& plan) {
+  const Scenario& scenario = plan.scenario;
+  Dice dice(scenario.seed, Dice::Purpose::mesh);
+  plan.mesh.assign(scenario.relays, std::vector<MeshLink>(scenario.relays));
+  for (uint32_t a = 0; a < scenario.relays; ++a) {
+    for (uint32_t b = 0; b < a; ++b) {
+      plan.mesh[a][b] = {draw_rtt(dice, scenario.mesh_rtt_ms), dice.within(scenario.mesh_loss_percent)};
+      plan.mesh[b][a] = plan.mesh[a][b];
+    }
+  }
+}
+
+void route(Plan& plan) {
+  const Scenario& scenario = plan.scenario;
+  if (!scenario.topology && !scenario.follow_advice && scenario.during<Hijack>().empty()) return;
+  const routing::Rehearsal internet(rehearsal_setup(plan));
+  plan.relay_ases = internet.relay_ases();
+  for (uint32_t id = 0; id < scenario.clients(); ++id) {
+    plan.clients[id].addresses = internet.address_count(id);
+  }
+  for (size_t index = 0; index < scenario.events.size(); ++index) {
+    if (const auto* hijack = scenario.events[index].as<Hijack>()) {
+      plan.hijacks.emplace(index, internet.hijack(hijack->order));
+    }
+  }
+}
+
+std::vector<ListedBlock> listed_blocks(const Scenario& scenario) {
+  const auto* series = std::get_if<BlockSeries>(&scenario.blocks);
+  if (!series) return std::get<std::vector<ListedBlock>>(scenario.blocks);
+  Dice dice(scenario.seed, Dice::Purpose::arrivals);
+  std::vector<ListedBlock> blocks;
+  Duration at{};
+  while (blocks.size() < series->count) {
+    blocks.push_back(
+        {.at = at, .bytes = series->bytes, .unseen_tx_percent = series->unseen_tx_percent});
+    at += from_seconds(to_seconds(series->interval) * (series->poisson ? dice.exponential() : 1));
+  }
+  return blocks;
+}
+
+// Lays out the tree of blocks, and gives each its miner.
+class BlockPlanner {
+ public:
+  explicit BlockPlanner(Plan& plan)
+      : plan_(plan),
+        blocks_(plan.blocks),
+        reach_(plan),
+        miners_(plan.scenario.seed, Dice::Purpose::miners),
+        flaws_(plan.scenario.seed, Dice::Purpose::flaws) {}
+
+  void lay_out() {
+    std::multimap<Duration, Fork> forks;
+    for (const Event& event : plan_.scenario.events) {
+      if (const auto* fork = event.as<Fork>()) forks.emplace(event.when.begin, *fork);
+    }
+    const auto fork_before = [&](Duration moment) {
+      for (; !forks.empty() && forks.begin()->first < moment; forks.erase(forks.begin())) {
+        add_fork(forks.begin()->first, forks.begin()->second);
+      }
+    };
+    std::vector<int> listed_at;
+    for (const ListedBlock& block : listed_blocks(plan_.scenario)) {
+      fork_before(block.at);
+      int parent = last();
+      if (block.parent) parent = *block.parent < 0 ? -1 : listed_at[*block.parent];
+      add({.at = block.at,
+           .bytes = block.bytes,
+           .pool = block.pool ? *block.pool : draw_miner(),
+           .parent = parent,
+           .via = block.via,
+           .unseen_tx_percent = block.unseen_tx_percent,
+           .flaw = block.flaws.empty() ? miner::Flaw::none : flaws_.one_of(block.flaws)});
+      listed_at.push_back(last());
+    }
+    fork_before(kForever);
+  }
+
+ private:
+  int last() const { return static_cast<int>(blocks_.size()) - 1; }
+  int height_of(int block) const { return block < 0 ? block + 1 : blocks_[block].height; }
+  int parent_of(int block) const { return block < 0 ? block - 1 : blocks_[block].parent; }
+
+  void add(PlannedBlock block) {
+    block.height = height_of(block.parent) + 1;
+    block.valid =
+        block.flaw == miner::Flaw::none && (block.parent < 0 || blocks_[block.parent].valid);
+    block.pool = able_pool(block.pool, block.at);
+    blocks_.push_back(std::move(block));
+  }
+
+  void add_fork(Duration at, const Fork& fork) {
+    int parent = -1;
+    size_t largest = 0;
+    for (int index = 0; index <= last(); ++index) {
+      const PlannedBlock& block = blocks_[index];
+      if (block.valid && block.at <= at && block.height > height_of(parent)) parent = index;
+      largest = std::max(largest, block.bytes);
+    }
+    for (uint32_t replaced = 1; replaced < fork.depth; ++replaced) parent = parent_of(parent);
+    const size_t bytes = fork.bytes.value_or(std::min(largest / fork.depth, kForkBlockBytes));
+    const uint32_t pool = draw_miner();
+    for (uint32_t made = 0; made < fork.depth; ++made) {
+      add({.at = at, .bytes = bytes, .pool = pool, .parent = parent});
+      parent = last();
+    }
+  }
+
+  uint32_t draw_miner() {
+    const Scenario& scenario = plan_.scenario;
+    double percent = miners_.unit() * 100;
+    for (uint32_t pool = 0; pool + 1 < scenario.pools; ++pool) {
+      percent -= plan_.clients[scenario.client_of_pool(pool)].hash_percent;
+      if (percent < 0) return pool;
+    }
+    return scenario.pools - 1;
+  }
+
+  // If no pool can send, the first keeps trying until it can.
+  uint32_t able_pool(uint32_t first, Duration at) const {
+    const Scenario& scenario = plan_.scenario;
+    for (uint32_t step = 0; step < scenario.pools; ++step) {
+      const uint32_t pool = (first + step) % scenario.pools;
+      for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
+        const Spans way = reach_.way_to_relay(scenario.client_of_pool(pool), relay);
+        if (way.contains(at) && reach_.live(relay).contains(at)) return pool;
+      }
+    }
+    return first;
+  }
+
+  Plan& plan_;
+  std::vector<PlannedBlock>& blocks_;
+  Reach reach_;
+  Dice miners_;
+  Dice flaws_;
+};
+
+Span run_span(const Plan& plan) {
+  const Scenario& scenario = plan.scenario;
+  Span run{0s, 0s};
+  std::vector<Duration> uplink_free(scenario.pools, -kForever);
+  for (const PlannedBlock& block : plan.blocks) {
+    Duration& sent = uplink_free[block.pool];
+    sent = std::max(sent, block.at) + plan.uplink_time(block.pool, block.bytes);
+    run.end = std::max(run.end, sent + kSubmitDeadline + kClientDeadline);
+  }
+  const Duration join_time = scenario.during<Flood>().empty() ? kClientDeadline : kAdmissionGoal;
+  for (const ClientClass& group : scenario.classes) {
+    if (group.join_at) run.end = std::max(run.end, *group.join_at + join_time);
+  }
+  for (const Event& event : scenario.events) {
+    Duration settled = event.when.begin;
+    if (event.when.end < kForever) {
+      settled = event.when.end;
+      if (event.as<Kill>() || event.as<Pause>()) settled += kRestartGrace;
+      if (event.as<Partition>() || event.as<Hijack>()) settled += kHealGrace;
+    }
+    run = {std::min(run.begin, event.when.begin), std::max(run.end, settled + kClientDeadline)};
+  }
+  run.end += kRunMargin;
+  return run;
+}
+
+}  // namespace
+
+std::vector<uint32_t> Plan::rebound(size_t event) const {
+  Dice dice(scenario.seed, Dice::Purpose::rebinds, event);
+  std::vector<uint32_t> ids(scenario.clients());
+  std::iota(ids.begin(), ids.end(), 0);
+  const size_t count = std::lround(scenario.events[event].as<Rebind>()->share * scenario.clients());
+  for (size_t i = 0; i < count; ++i) std::swap(ids[i], ids[i + dice.below(ids.size() - i)]);
+  ids.resize(count);
+  return ids;
+}
+
+Duration Plan::uplink_time(uint32_t pool, size_t bytes) const {
+  const double mbit = clients[scenario.client_of_pool(pool)].uplink_mbit;
+  if (mbit == 0) return 0s;
+  return from_seconds(static_cast<double>(bytes) * kUplinkFraming * 8 / (mbit * 1e6));
+}
+
+routing::RehearsalSetup rehearsal_setup(const Plan& plan) {
+  const Scenario& scenario = plan.scenario;
+  routing::RehearsalSetup setup{.seed = scenario.seed,
+                                .topology = scenario.topology,
+                                .placement = scenario.placement,
+                                .relays = scenario.relays,
+                                .follow_advice = scenario.follow_advice};
+  for (const PlannedClient& client : plan.clients) {
+    const ClientClass& group = scenario.classes[client.client_class];
+    setup.clients.push_back({group.pool, client.hash_percent, group.addresses});
+    if (group.clients_per_address > 1) setup.clients.back().nat_group = client.address_owner;
+  }
+  return setup;
+}
+
+Plan draw_plan(Scenario scenario) {
+  Plan plan{.scenario = std::move(scenario)};
+  draw_clients(plan);
+  draw_mesh(plan);
+  route(plan);
+  BlockPlanner(plan).lay_out();
+  plan.run = run_span(plan);
+  return plan;
+}
+
+}  // namespace tessera::scenario

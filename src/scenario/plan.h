@@ -1,0 +1,73 @@
+// Everything about a run that follows from its scenario and seed. Separate hosts, and the checker,
+// each draw the same plan.
+#pragma once
+
+#include <map>
+
+#include "scenario/scenario.h"
+
+namespace tessera::scenario {
+
+// The promises' deadlines, and what the rules grant after a fault.
+inline constexpr Duration kMeshDeadline = 2s;
+inline constexpr Duration kClientDeadline = 5s;
+inline constexpr Duration kSubmitDeadline = 2s;  // Plus the uplink's time.
+inline constexpr Duration kStaleDeadline = 5s;
+inline constexpr Duration kRestartGrace = 3s;
+inline constexpr Duration kHealGrace = 1s;
+// No promise covers a client that joins under flood; the summary counts those in by this time.
+inline constexpr Duration kAdmissionGoal = 10s;
+// How long a hijacker in `delay` mode holds a packet.
+inline constexpr Duration kHijackDelay = 20s;
+
+struct MeshLink {
+  Duration rtt{};
+  double loss_percent = 0;
+};
+
+struct PlannedClient {
+  uint32_t client_class = 0;
+  std::vector<Duration> rtt;  // By relay.
+  double loss_percent = 0;
+  double downlink_mbit = 0;
+  double uplink_mbit = 0;
+  double known_tx_percent = 0;
+  double hash_percent = 0;
+  uint32_t addresses = 1;
+  uint32_t address_owner = 0;  // The first client behind the same public address.
+};
+
+struct PlannedBlock {
+  Duration at{};
+  size_t bytes = 0;
+  uint32_t pool = 0;
+  // An earlier block of the plan; or -1 for the tip before the run, -2 for its parent, and so on.
+  int parent = -1;
+  std::vector<uint32_t> via;
+  double unseen_tx_percent = 0;
+  miner::Flaw flaw = miner::Flaw::none;
+  bool valid = true;  // Neither it nor an ancestor has a flaw.
+  int height = 0;     // Above the tip before the run.
+};
+
+struct Plan {
+  Scenario scenario;
+  std::vector<PlannedClient> clients;
+  std::vector<std::vector<MeshLink>> mesh;    // By the two relays; symmetric.
+  std::vector<routing::Asn> relay_ases;       // Empty unless the routing model was needed.
+  std::map<size_t, routing::Hijack> hijacks;  // By the index of their event.
+  std::vector<PlannedBlock> blocks;           // Parents first, which need not be in order of time.
+  // From the first block, or an earlier event, to just after the last deadline.
+  Span run;
+
+  // The clients that a `rebind` event moves.
+  std::vector<uint32_t> rebound(size_t event) const;
+  // How long the pool's uplink needs for so many bytes of blocks.
+  Duration uplink_time(uint32_t pool, size_t bytes) const;
+};
+
+Plan draw_plan(Scenario scenario);
+// The routing model's view of a plan's clients.
+routing::RehearsalSetup rehearsal_setup(const Plan& plan);
+
+}  // namespace tessera::scenario

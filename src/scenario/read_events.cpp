@@ -1,0 +1,178 @@
+#include <fmt/ranges.h>
+
+#include "scenario/values.h"
+
+namespace tessera::scenario {
+namespace {
+
+using config::Table;
+using config::Value;
+
+// An event may begin this long before the first block.
+constexpr double kEarliestSeconds = -600;
+constexpr double kMostPacketsPerSecond = 1e9;
+constexpr uint32_t kMostGreedyClients = 100'000;
+constexpr uint32_t kDeepestFork = 2'000;
+constexpr double kMostSkewSeconds = 10 * 365 * 86'400.0;
+
+std::string text_of(const Table& table, std::string_view key, const std::string& fallback) {
+  return table.get(key, fallback);
+}
+
+Part read_part(const Table& table) {
+  return read_choice(table, "part", {"all", "fast", "slow"}, Part::all);
+}
+
+void read_flood(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  const Flood flood{
+      .kind = read_choice(table, "kind", {"hello", "request", "garbage", "mixed", "replay"},
+                          Flood::Kind::mixed),
+      .packets_per_s = table.at("packets_per_s").between(1.0, kMostPacketsPerSecond),
+      .spoof_clients = read_choice(table, "spoof", {"none", "clients"}, false)};
+  event.action = flood;
+  event.details = fmt::format("{}, {:.0f} packets/s{}", text_of(table, "kind", "mixed"),
+                              flood.packets_per_s, flood.spoof_clients ? " in clients' names" : "");
+}
+
+void read_greedy(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  const Greedy greedy{table.at("clients").between(1U, kMostGreedyClients)};
+  event.action = greedy;
+  event.details = fmt::format("{} clients", greedy.clients);
+}
+
+void read_poison(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  Poison poison{.per_s = table.get("per_s", 1.0, 0.001, 1e6), .bytes = read_block_bytes(table)};
+  event.details = table.get<std::string>("kind");
+  if (event.details == "mutant") {
+    poison.kind = Poison::Kind::mutant;
+  } else if (event.details == "stall") {
+    poison.kind = Poison::Kind::stall;
+  } else {
+    poison.flaws = read_flaws(table.at("kind"), ", mutant, stall");
+    event.details += fmt::format(", {:g} a second", poison.per_s);
+  }
+  event.action = poison;
+}
+
+void read_hijack(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  const Hijack hijack{
+      {table.get<uint32_t>("prefixes"), table.get("cut_mining_percent", 0.0, 0.0, 100.0)},
+      read_choice(table, "mode", {"drop", "delay", "tamper", "replay"}, Hijack::Mode::drop)};
+  event.action = hijack;
+  event.details = fmt::format("{} prefixes, {}", hijack.order.prefixes, text_of(table, "mode", "drop"));
+}
+
+void read_cut(const Table& table, const Scenario& scenario, Event& event) {
+  config::Keys names;
+  for (const ClientClass& group : scenario.classes) names.push_back(group.name);
+  const std::string name = table.at("class").one_of(names);
+  const Cut cut{read_choice(table, "class", names, 0U),
+                read_choice(table, "mode", {"drop", "replay"}, false)};
+  event.action = cut;
+  event.details = fmt::format("class {}{}", name, cut.replay ? ", replay" : "");
+}
+
+void read_kill(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  const Kill kill{read_part(table),
+                  read_choice(table, "disk", {"kept", "empty", "old"}, Kill::Disk::kept)};
+  if (kill.part == Part::fast && kill.disk != Kill::Disk::kept) {
+    table.at("disk").fail("must be \"kept\" if only the fast path is killed: it has no disk");
+  }
+  event.action = kill;
+  event.details =
+      fmt::format("{}, disk {}", text_of(table, "part", "all"), text_of(table, "disk", "kept"));
+}
+
+void read_pause(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  event.action = Pause{read_part(table)};
+  event.details = text_of(table, "part", "all");
+}
+
+void read_partition(const Table& table, const Scenario& scenario, Event& event) {
+  Partition partition{.one_way = table.get("one_way", false)};
+  const Value sides = table.at("sides");
+  std::vector<std::string> texts;
+  RelaySet listed = 0;
+  for (const Value& side : sides.list()) {
+    if (!side.is_list()) side.fail("must be a list of lists of relays, such as [[0, 1], [2]]");
+    const RelaySet set = read_relay_set(side, scenario.relays);
+    if ((set & listed) != 0) side.fail("puts one relay on two sides");
+    listed |= set;
+    partition.sides.push_back(set);
+    texts.push_back(fmt::format("{}", members(set)));
+  }
+  if (partition.sides.size() < 2) sides.fail("must have at least two sides");
+  event.details = fmt::format("{}", fmt::join(texts, partition.one_way ? " cannot send to " : " from "));
+  event.action = partition;
+}
+
+void read_clock(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  const Clock clock{table.at("skew_s").between(-kMostSkewSeconds, kMostSkewSeconds)};
+  event.action = clock;
+  event.details = fmt::format("{:+g} s", clock.skew_s);
+}
+
+void read_rebind(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  const Rebind rebind{table.get("share", 1.0, 0.0, 1.0)};
+  event.action = rebind;
+  event.details = fmt::format("{:g}% of the clients", 100 * rebind.share);
+}
+
+void read_fork(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  if (event.when.begin < 0s) table.at("at_s").fail("must not be before the first block");
+  const Fork fork{table.at("depth").between(1U, kDeepestFork), read_block_bytes(table)};
+  event.action = fork;
+  event.details = fmt::format("{} blocks", fork.depth);
+}
+
+struct Verb {
+  std::string_view name;
+  config::Keys keys;
+  void (*read)(const Table&, const Scenario&, Event&);
+};
+
+std::vector<Verb> verbs() {
+  return {{"flood", {"relays", "kind", "packets_per_s", "spoof"}, read_flood},
+          {"greedy", {"relays", "clients"}, read_greedy},
+          {"poison", {"relays", "kind", "per_s", "bytes"}, read_poison},
+          {"hijack", {"prefixes", "cut_mining_percent", "mode"}, read_hijack},
+          {"cut", {"class", "mode"}, read_cut},
+          {"kill", {"relays", "part", "disk"}, read_kill},
+          {"pause", {"relays", "part"}, read_pause},
+          {"partition", {"sides", "one_way"}, read_partition},
+          {"clock", {"relays", "skew_s"}, read_clock},
+          {"rebind", {"share"}, read_rebind},
+          {"fork", {"depth", "bytes"}, read_fork}};
+}
+
+}  // namespace
+
+void read_events(const Table& top, Scenario& scenario) {
+  const std::vector<Verb> known = verbs();
+  const config::Keys common{"at_s", "for_s", "do"};
+  config::Keys names;
+  config::Keys any_key = common;
+  for (const Verb& verb : known) {
+    names.push_back(verb.name);
+    std::ranges::copy(verb.keys, std::back_inserter(any_key));
+  }
+  for (const Table& table : top.tables("event", any_key)) {
+    Event event{.name = table.at("do").one_of(names)};
+    const Verb& verb = *std::ranges::find(known, event.name, &Verb::name);
+    config::Keys keys = common;
+    std::ranges::copy(verb.keys, std::back_inserter(keys));
+    table.allow_only(keys);
+
+    event.when.begin = read_seconds(table.at("at_s"), kEarliestSeconds);
+    if (const auto length = table.find("for_s")) {
+      // Even `for_s = 0` must kill before it restarts.
+      event.when.end = event.when.begin + std::max<Duration>(read_seconds(*length), 1ms);
+    }
+    event.relays = read_relays(table, scenario.relays);
+    verb.read(table, scenario, event);
+    if (table.find("relays")) event.details += fmt::format("; relays {}", members(event.relays));
+    scenario.events.push_back(std::move(event));
+  }
+}
+
+}  // namespace tessera::scenario

@@ -1,0 +1,234 @@
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "scenario/values.h"
+#include "wire/roster.h"
+
+namespace tessera::scenario {
+namespace {
+
+using config::Table;
+using config::Value;
+
+constexpr uint32_t kMostNodes = 2'000'000;
+constexpr uint32_t kMostPools = 10'000;
+constexpr uint32_t kMostBlocks = 100'000;
+constexpr uint32_t kMostAddresses = 8;
+constexpr double kLongestRttMs = 60'000;
+constexpr double kLeastMbit = 0.001;
+constexpr double kMostMbit = 1'000'000;
+// Three shares of 0.33 are meant as a whole.
+constexpr double kShareTolerance = 0.015;
+
+config::Keys class_keys(config::Keys keys) {
+  keys.insert(keys.end(), {"name", "rtt_ms", "loss_percent", "downlink_mbit", "uplink_mbit", "mtu",
+                           "known_tx_percent", "relays", "clients_per_address", "addresses",
+                           "join_at_s"});
+  return keys;
+}
+
+ClientClass& add_class(const Table& table, Scenario& scenario, bool pool) {
+  ClientClass group{
+      .name = table.get("name", fmt::format("class {}", scenario.classes.size())),
+      .pool = pool,
+      .rtt_ms = read_range(table, "rtt_ms", 0, kLongestRttMs),
+      .loss_percent = read_range(table, "loss_percent", 0, 100),
+      .downlink_mbit = read_range(table, "downlink_mbit", kLeastMbit, kMostMbit),
+      .uplink_mbit = read_range(table, "uplink_mbit", kLeastMbit, kMostMbit),
+      .mtu = table.get("mtu", 0U, 68U, 65'535U),
+      .known_tx_percent = read_range(table, "known_tx_percent", 0, 100),
+      .relays = read_relays(table, scenario.relays),
+      .clients_per_address = table.get("clients_per_address", 1U, 1U, kMostNodes),
+      .addresses = table.get("addresses", 1U, 1U, kMostAddresses)};
+  if (const auto join = table.find("join_at_s")) group.join_at = read_seconds(*join);
+  for (const ClientClass& other : scenario.classes) {
+    if (other.name == group.name) table.fail(fmt::format("two classes are named {}", group.name));
+  }
+  return scenario.classes.emplace_back(std::move(group));
+}
+
+// Whole numbers in the given proportions, by largest remainder.
+std::vector<uint32_t> apportion(uint32_t total, const std::vector<double>& shares) {
+  const double whole = std::reduce(shares.begin(), shares.end());
+  std::vector<uint32_t> counts;
+  std::vector<double> remainders;
+  for (const double share : shares) {
+    const double exact = total * share / whole;
+    counts.push_back(static_cast<uint32_t>(exact));
+    // Rounded, so that a tie goes to the earlier class whatever the floating-point error.
+    remainders.push_back(std::round((exact - counts.back()) * 1e6));
+  }
+  for (uint32_t left = total - std::reduce(counts.begin(), counts.end()); left > 0; --left) {
+    const auto largest = std::ranges::max_element(remainders);
+    ++counts[largest - remainders.begin()];
+    *largest = -1;
+  }
+  return counts;
+}
+
+void read_node_classes(const Table& top, Scenario& scenario) {
+  scenario.nodes = top.at("nodes").between(0U, kMostNodes);
+  const std::vector<Table> tables = top.tables("client_class", class_keys({"share"}));
+  if (tables.empty()) {
+    scenario.classes.push_back(
+        {.name = "nodes", .count = scenario.nodes, .relays = all_of(scenario.relays)});
+    return;
+  }
+  std::vector<double> shares;
+  for (const Table& table : tables) {
+    add_class(table, scenario, false);
+    shares.push_back(tables.size() == 1 ? table.get("share", 1.0) : table.at("share").between(0.0, 1.0));
+  }
+  const double whole = std::reduce(shares.begin(), shares.end());
+  if (std::abs(whole - 1) > kShareTolerance) {
+    tables.back().fail(fmt::format("the client classes' shares add up to {:g}, not 1", whole));
+  }
+  const std::vector<uint32_t> counts = apportion(scenario.nodes, shares);
+  for (size_t i = 0; i < counts.size(); ++i) scenario.classes[i].count = counts[i];
+}
+
+// Classes without hash_percent share what the others leave. If none has it, Zipf's law decides.
+void share_hash_power(const Table& last, std::span<ClientClass> pools) {
+  double stated = 0;
+  uint32_t unstated_pools = 0;
+  for (const ClientClass& group : pools) {
+    stated += group.hash_percent.value_or(0);
+    if (!group.hash_percent) unstated_pools += group.count;
+  }
+  if (std::ranges::none_of(pools, [](const auto& group) { return group.hash_percent.has_value(); })) return;
+  const double excess = stated / 100 - 1;
+  if (excess > kShareTolerance || (unstated_pools == 0 && excess < -kShareTolerance)) {
+    last.fail(fmt::format("the pool classes' hash_percent add up to {:g}, not 100", stated));
+  }
+  for (ClientClass& group : pools) {
+    if (group.hash_percent) continue;
+    group.hash_percent = std::max(0.0, 100 - stated) * group.count / unstated_pools;
+  }
+}
+
+void read_pool_classes(const Table& top, Scenario& scenario) {
+  const std::vector<Table> tables = top.tables("pool_class", class_keys({"count", "hash_percent"}));
+  if (tables.empty()) {
+    scenario.pools = top.at("pools").between(1U, kMostPools);
+    scenario.classes.push_back(
+        {.name = "pools", .pool = true, .count = scenario.pools, .relays = all_of(scenario.relays)});
+    return;
+  }
+  for (const Table& table : tables) {
+    ClientClass& group = add_class(table, scenario, true);
+    group.count = table.at("count").between(1U, kMostPools);
+    if (const auto hash = table.find("hash_percent")) group.hash_percent = hash->between(0.0, 100.0);
+    scenario.pools += group.count;
+  }
+  if (const auto pools = top.find("pools"); pools && pools->as<uint32_t>() != scenario.pools) {
+    pools->fail(fmt::format("must be {}, the sum of the pool classes' counts", scenario.pools));
+  }
+  share_hash_power(tables.back(), std::span(scenario.classes).last(tables.size()));
+}
+
+void read_uplinks(const Table& top, Scenario& scenario) {
+  scenario.relay_uplink_mbit.resize(scenario.relays);
+  const std::optional<Value> value = top.find("relay_uplink_mbit");
+  if (!value) return;
+  const std::vector<Value> rates = value->list();
+  if (value->is_list() && rates.size() != scenario.relays) {
+    value->fail(fmt::format("must be one number, or one for each of the {} relays", scenario.relays));
+  }
+  for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
+    scenario.relay_uplink_mbit[relay] = rates[relay % rates.size()].between(kLeastMbit, kMostMbit);
+  }
+}
+
+void read_network(const Table& top, Scenario& scenario) {
+  const std::optional<Table> network = top.table(
+      "network", {"topology", "placement", "follow_advice", "mesh_rtt_ms", "mesh_loss_percent"});
+  if (!network) return;
+  if (network->get<std::string>("topology", "synthetic") != "synthetic") {
+    scenario.topology = network->get<std::filesystem::path>("topology");
+  }
+  scenario.placement = read_choice(*network, "placement", {"safe", "naive"}, scenario.placement);
+  scenario.follow_advice = network->get("follow_advice", false);
+  if (scenario.follow_advice && scenario.placement != routing::PlacementMode::kSafe) {
+    network->at("follow_advice").fail("needs placement = \"safe\"");
+  }
+  scenario.mesh_rtt_ms = read_range(*network, "mesh_rtt_ms", 0, kLongestRttMs);
+  scenario.mesh_loss_percent = read_range(*network, "mesh_loss_percent", 0, 100);
+}
+
+BlockSeries read_series(const Table& table) {
+  BlockSeries series{.count = table.at("count").between(1U, kMostBlocks),
+                     .bytes = read_block_bytes(table).value_or(kDefaultBlockBytes),
+                     .poisson = read_choice(table, "arrival", {"fixed", "poisson"}, false),
+                     .unseen_tx_percent = table.get("unseen_tx_percent", 0.0, 0.0, 100.0)};
+  if (series.count > 1 || table.find("interval_s")) {
+    series.interval = read_seconds(table.at("interval_s"));
+  }
+  if (to_seconds(series.interval) * series.count > kLongestSeconds) {
+    table.fail("these blocks would take more than a day; lower count or interval_s");
+  }
+  return series;
+}
+
+ListedBlock read_block(const Table& table, const Scenario& scenario, int index) {
+  ListedBlock block{.at = read_seconds(table.at("at_s")),
+                    .bytes = read_block_bytes(table).value_or(kDefaultBlockBytes),
+                    .unseen_tx_percent = table.get("unseen_tx_percent", 0.0, 0.0, 100.0)};
+  if (const auto pool = table.find("pool")) block.pool = pool->between(0U, scenario.pools - 1);
+  if (const auto parent = table.find("parent")) {
+    block.parent = parent->as<int>();
+    if (*block.parent < -1 || *block.parent >= index) {
+      parent->fail(fmt::format(
+          "must be the index of an earlier [[block]] (this is number {}), or -1 for none", index));
+    }
+  }
+  if (const auto via = table.find("via")) block.via = read_relay_list(*via, scenario.relays);
+  if (const auto invalid = table.find("invalid")) block.flaws = read_flaws(*invalid);
+  return block;
+}
+
+void read_blocks(const Table& top, Scenario& scenario) {
+  const std::optional<Table> series =
+      top.table("blocks", {"count", "bytes", "interval_s", "arrival", "unseen_tx_percent"});
+  std::vector<ListedBlock> listed;
+  for (const Table& table : top.tables(
+           "block", {"at_s", "bytes", "pool", "parent", "via", "unseen_tx_percent", "invalid"})) {
+    listed.push_back(read_block(table, scenario, static_cast<int>(listed.size())));
+  }
+  if (series && !listed.empty()) series->fail("give [blocks] or [[block]], not both");
+  if (!series && listed.empty()) top.fail("there are no blocks; add [blocks] or [[block]]");
+  if (series) {
+    scenario.blocks = read_series(*series);
+  } else {
+    scenario.blocks = std::move(listed);
+  }
+}
+
+}  // namespace
+
+Scenario read_scenario(const std::filesystem::path& file) {
+  const Table top = Table::read(file, {"seed", "relays", "nodes", "pools", "relay_uplink_mbit",
+                                       "network", "client_class", "pool_class", "blocks", "block",
+                                       "event"});
+  Scenario scenario{.name = file.stem(),
+                    .seed = top.get<uint64_t>("seed", 0),
+                    .relays = top.at("relays").between<uint32_t>(1, wire::kMaxRelays)};
+  read_uplinks(top, scenario);
+  read_network(top, scenario);
+  read_node_classes(top, scenario);
+  read_pool_classes(top, scenario);
+  uint32_t next_client = 0;
+  for (ClientClass& group : scenario.classes) {
+    group.first = std::exchange(next_client, next_client + group.count);
+  }
+  read_blocks(top, scenario);
+  read_events(top, scenario);
+  return scenario;
+}
+
+void add_events(Scenario& scenario, const std::filesystem::path& file) {
+  read_events(Table::read(file, {"event"}), scenario);
+}
+
+}  // namespace tessera::scenario

@@ -1,0 +1,172 @@
+// A rehearsal as its file describes it. docs/lab.md explains every key.
+//
+// Every time counts from the first block. A Scenario from read_scenario() is consistent: each
+// index and name in it refers to something that exists.
+#pragma once
+
+#include <filesystem>
+#include <variant>
+
+#include "miner/miner.h"
+#include "routing/rehearsal.h"
+#include "scenario/spans.h"
+
+namespace tessera::scenario {
+
+// Bit I: relay I.
+using RelaySet = uint64_t;
+constexpr bool has(RelaySet set, uint32_t relay) { return (set >> relay & 1) != 0; }
+constexpr RelaySet only(uint32_t relay) { return RelaySet{1} << relay; }
+constexpr RelaySet all_of(uint32_t relays) { return ~RelaySet{0} >> (64 - relays); }
+std::vector<uint32_t> members(RelaySet set);
+
+// A plain number has both ends equal.
+struct Range {
+  double low = 0;
+  double high = 0;
+};
+
+struct ClientClass {
+  std::string name;
+  bool pool = false;
+  uint32_t first = 0;  // Clients are numbered class by class, nodes before pools.
+  uint32_t count = 0;
+  std::optional<double> hash_percent;  // Of the whole class. Nothing: Zipf over all pools.
+  Range rtt_ms;
+  Range loss_percent;
+  Range downlink_mbit;  // 0, here and below: no cap.
+  Range uplink_mbit;
+  uint32_t mtu = 0;
+  Range known_tx_percent;
+  RelaySet relays = 0;
+  uint32_t clients_per_address = 1;
+  uint32_t addresses = 1;
+  std::optional<Duration> join_at;
+};
+
+inline constexpr size_t kDefaultBlockBytes = 1'500'000;
+
+struct BlockSeries {
+  uint32_t count = 0;
+  size_t bytes = kDefaultBlockBytes;
+  Duration interval{};
+  bool poisson = false;
+  double unseen_tx_percent = 0;
+};
+
+struct ListedBlock {
+  Duration at{};
+  size_t bytes = kDefaultBlockBytes;
+  std::optional<uint32_t> pool;
+  std::optional<int> parent;  // -1: the chain before the first block.
+  std::vector<uint32_t> via;
+  double unseen_tx_percent = 0;
+  std::vector<miner::Flaw> flaws;  // Empty: valid. Otherwise one of them is drawn.
+};
+
+enum class Part : uint8_t { all, fast, slow };
+
+struct Flood {
+  enum class Kind : uint8_t { hello, request, garbage, mixed, replay };
+  Kind kind = Kind::mixed;
+  double packets_per_s = 0;
+  bool spoof_clients = false;
+};
+struct Greedy {
+  uint32_t clients = 0;
+};
+struct Poison {
+  enum class Kind : uint8_t { flawed, mutant, stall };
+  Kind kind = Kind::flawed;
+  std::vector<miner::Flaw> flaws;  // Taken in turn.
+  double per_s = 1;
+  std::optional<size_t> bytes;  // Of each flawed block.
+};
+struct Hijack {
+  enum class Mode : uint8_t { drop, delay, tamper, replay };
+  routing::HijackOrder order;
+  Mode mode = Mode::drop;
+};
+struct Cut {
+  uint32_t client_class = 0;
+  bool replay = false;
+};
+struct Kill {
+  enum class Disk : uint8_t { kept, empty, old };
+  Part part = Part::all;
+  Disk disk = Disk::kept;
+};
+struct Pause {
+  Part part = Part::all;
+};
+struct Partition {
+  std::vector<RelaySet> sides;
+  bool one_way = false;
+
+  bool loses(uint32_t from, uint32_t to) const;
+};
+struct Clock {
+  double skew_s = 0;
+};
+struct Rebind {
+  double share = 1;
+};
+struct Fork {
+  uint32_t depth = 0;
+  std::optional<size_t> bytes;  // Of each block of the branch.
+};
+
+struct Event {
+  using Action = std::variant<Flood, Greedy, Poison, Hijack, Cut, Kill, Pause, Partition, Clock,
+                              Rebind, Fork>;
+  Span when;  // Without `for_s` it ends at kForever.
+  RelaySet relays = 0;
+  Action action;
+  std::string name;     // Its `do`.
+  std::string details;  // For people.
+
+  template <class T>
+  const T* as() const {
+    return std::get_if<T>(&action);
+  }
+};
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 0;
+  uint32_t relays = 0;
+  uint32_t nodes = 0;
+  uint32_t pools = 0;
+  std::vector<double> relay_uplink_mbit;  // One for each relay.
+
+  std::optional<std::filesystem::path> topology;
+  routing::PlacementMode placement = routing::PlacementMode::kSafe;
+  bool follow_advice = false;
+  Range mesh_rtt_ms;
+  Range mesh_loss_percent;
+
+  std::vector<ClientClass> classes;
+  std::variant<BlockSeries, std::vector<ListedBlock>> blocks;
+  std::vector<Event> events;
+
+  uint32_t clients() const { return nodes + pools; }
+  uint32_t client_of_pool(uint32_t pool) const { return nodes + pool; }
+  uint32_t class_index(uint32_t client) const;
+  const ClientClass& class_of(uint32_t client) const { return classes[class_index(client)]; }
+  // When any event of this kind is under way at any of `at`.
+  template <class T>
+  Spans during(RelaySet at = ~RelaySet{0}) const {
+    Spans spans;
+    for (const Event& event : events) {
+      if (event.as<T>() && (event.relays & at) != 0) spans |= event.when;
+    }
+    return spans;
+  }
+};
+
+// Throws InputError, with the line, for an unknown key or a value that cannot be meant.
+Scenario read_scenario(const std::filesystem::path& file);
+// Adds the [[event]] tables of a file that holds nothing else.
+void add_events(Scenario& scenario, const std::filesystem::path& file);
+
+}  // namespace tessera::scenario

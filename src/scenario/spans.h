@@ -1,0 +1,54 @@
+// Sets of moments. The rules about who was live and reachable are set algebra over these.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tessera::scenario {
+
+// Beyond any run, yet safe to add to.
+inline constexpr Duration kForever = 24h * 365;
+
+// From `begin` up to but not including `end`.
+struct Span {
+  Duration begin{};
+  Duration end = kForever;
+
+  Duration length() const { return end - begin; }
+  bool contains(Duration moment) const { return begin <= moment && moment < end; }
+  auto operator<=>(const Span&) const = default;
+};
+inline constexpr Span kAlways{-kForever, kForever};
+
+// Iterates over its longest unbroken spans, in order.
+class Spans {
+ public:
+  Spans() = default;
+  Spans(Span span) {  // Implicit: a span is a set of moments.
+    if (span.begin < span.end) spans_.push_back(span);
+  }
+
+  Spans& operator|=(const Spans& other);
+  friend Spans operator|(Spans a, const Spans& b) { return a |= b; }
+  friend Spans operator&(const Spans& a, const Spans& b);
+  Spans operator~() const;
+  auto operator<=>(const Spans&) const = default;
+
+  // Each span begins `delay` later, and vanishes if it is no longer than that.
+  Spans settled(Duration delay) const;
+  // The unbroken span that holds the moment.
+  std::optional<Span> around(Duration moment) const;
+  bool contains(Duration moment) const { return around(moment).has_value(); }
+  bool covers(Span span) const;
+
+  bool empty() const { return spans_.empty(); }
+  auto begin() const { return spans_.begin(); }
+  auto end() const { return spans_.end(); }
+
+ private:
+  std::vector<Span> spans_;
+};
+
+}  // namespace tessera::scenario
