@@ -43,7 +43,8 @@ Estate::Estate(const config::RelayConfig& config)
     : will_("tessera-will", sizeof(Will)),
       board_("tessera-board", sizeof(Board)),
       keyring_("tessera-keyring", sizeof(fastpath::Keyring)),
-      cache_("tessera-cache", cache_bytes(config)) {
+      cache_("tessera-cache", cache_bytes(config)),
+      config_(memory_file("tessera-config", 0)) {
   if (std::max(config.listen.size(), config.mesh_listen.size()) > kMaxAddresses) {
     throw InputError("a relay can listen on at most {} addresses of each kind", kMaxAddresses);
   }
@@ -53,12 +54,13 @@ Estate::Estate(const config::RelayConfig& config)
   }
   std::construct_at(&keyring_.mapping.as<fastpath::Keyring>(), random_secret());
   open_gate(config);
-  load_keys(config);
+  adopt(config);
 
   Will& will = *std::construct_at(&will_.mapping.as<Will>());
   will.board = board_.file.get();
   will.keyring = keyring_.file.get();
   will.cache = cache_.file.get();
+  will.config = config_.get();
   will.threads = config.serving_threads;
   for (const wire::Endpoint& address : config.listen) {
     will.clients.push_back(bind_client_address(address));
@@ -82,10 +84,11 @@ void Estate::open_gate(const config::RelayConfig& config) {
   }
 }
 
-void Estate::load_keys(const config::RelayConfig& config) {
+void Estate::adopt(const config::RelayConfig& config) {
   auto& keyring = keyring_.mapping.as<fastpath::Keyring>();
   keyring.load(*config.roster, config.id, config.keys);
   if (gate_) gate_->load_keys(keyring);
+  config::bequeath_config(config_.get(), config);
 }
 
 int Estate::keep(Descriptor socket) {

@@ -13,8 +13,8 @@ class Estate {
   // be loaded and this relay may not run without it.
   explicit Estate(const config::RelayConfig& config);
 
-  // Changes nothing if it throws.
-  void load_keys(const config::RelayConfig& config);
+  // Puts the settings and their keys in force. Changes nothing if it refuses them.
+  void adopt(const config::RelayConfig& config);
   // Tells the gate who is senior, and the board what the gate has counted.
   void exchange_with_gate();
 
@@ -35,6 +35,7 @@ class Estate {
   Memory board_;
   Memory keyring_;
   Memory cache_;
+  Descriptor config_;
   std::optional<gate::Gate> gate_;
   std::vector<Descriptor> sockets_;
 };

@@ -48,6 +48,7 @@ struct Will {
   int board = -1;
   int keyring = -1;
   int cache = -1;
+  int config = -1;
   unsigned threads = 1;  // that serve blocks
   wire::List<std::array<int, gate::kQueues>, kMaxAddresses> clients;
   wire::List<int, kMaxAddresses> mesh;
@@ -70,6 +71,8 @@ class Inheritance {
   const fastpath::Keyring& keyring() const { return keyring_.as<fastpath::Keyring>(); }
   // Only the slow path's mapping is writable.
   fastpath::Cache& cache() { return cache_; }
+  // For config::inherit_config: the settings in force, which may not be those on disk.
+  int config_file() const { return will_.config; }
   unsigned threads() const { return will_.threads; }
 
   // One socket for each address, as Path::local counts them. The slow path's have arrival times

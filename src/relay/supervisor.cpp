@@ -36,7 +36,7 @@ sigset_t block_signals() {
 bool reload(config::RelayConfig& running, Estate& estate) {
   try {
     config::RelayConfig next = config::reload_relay_config(running);
-    estate.load_keys(next);
+    estate.adopt(next);
     running = std::move(next);
     spdlog::info("reloaded: {} relays and {} pools", running.roster->relays.size(),
                  running.roster->pools.size());
