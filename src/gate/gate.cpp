@@ -30,14 +30,16 @@ bpf_object* open_object() {
 }  // namespace
 
 Gate::Gate() : object_(open_object(), bpf_object__close) {
+  bpf_map* memory = bpf_object__find_map_by_name(object_.get(), ".bss");
+  bpf_map__set_map_flags(memory, BPF_F_MMAPABLE);
   if (const int error = -bpf_object__load(object_.get()); error != 0) {
     throw Unavailable(
         "cannot load the kernel gate ({}); it needs the capabilities "
         "CAP_BPF and CAP_PERFMON, which the packaged service has",
         std::generic_category().message(error));
   }
-  const int memory = bpf_object__find_map_fd_by_name(object_.get(), ".bss");
-  void* start = mmap(nullptr, sizeof(State), PROT_READ | PROT_WRITE, MAP_SHARED, memory, 0);
+  void* start =
+      mmap(nullptr, sizeof(State), PROT_READ | PROT_WRITE, MAP_SHARED, bpf_map__fd(memory), 0);
   if (start == MAP_FAILED) throw_errno("mapping the gate's memory");
   state_ = static_cast<State*>(start);
 }
