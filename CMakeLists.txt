@@ -30,6 +30,7 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
 tessera_add_subdirectories(src)
+add_subdirectory(packaging)
 if(BUILD_TESTING)
   tessera_add_subdirectories(tests)
   tessera_add_subdirectories(bench)

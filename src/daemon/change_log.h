@@ -1,0 +1,22 @@
+// Logs what an operator would want to find afterwards: when the relay fell silent and why, and
+// when it lost or regained a peer.
+#pragma once
+
+#include "slowpath/slow_path.h"
+
+namespace tessera::daemon {
+
+class ChangeLog {
+ public:
+  // Logs how the report differs from the last.
+  void log(const slowpath::Report& report, Instant now);
+
+ private:
+  std::optional<bool> advertising_;
+  std::string silent_because_;
+  std::string held_back_because_;
+  Instant reason_logged_ = kLongAgo;
+  std::map<wire::RelayId, bool> heard_;
+};
+
+}  // namespace tessera::daemon

@@ -1,0 +1,28 @@
+// The operator's commands that look at a relay. Each returns its exit code, or throws.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "wire/roster.h"
+
+namespace tessera::daemon {
+
+inline constexpr int kExitSilent = 1;
+inline constexpr int kExitNotRunning = 3;
+
+// Reads every file that `run` would, and touches no data and no port.
+int check(const std::filesystem::path& config_file);
+
+// These ask the running relay through its control socket.
+int show_status(const std::filesystem::path& config_file, bool as_json);
+int reload(const std::filesystem::path& config_file);
+
+struct SnapshotOrder {
+  std::optional<ledger::Hash> block;  // Otherwise the one `depth` below the tip.
+  uint32_t depth = 0;
+  bool update_roster = false;
+};
+int make_snapshot(const std::filesystem::path& config_file, const SnapshotOrder& order);
+
+}  // namespace tessera::daemon

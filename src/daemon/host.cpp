@@ -1,0 +1,89 @@
+#include "daemon/host.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+
+namespace tessera::daemon {
+namespace {
+
+constexpr size_t kBlocksTracedAtStart = 300;
+constexpr unsigned kLinesPerSecond = 10;
+// Checking transactions ahead must not take a core from a block that has arrived.
+constexpr int kPrecheckNiceness = 10;
+
+}  // namespace
+
+Host::Host(const config::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox)
+    : id_(config.id),
+      workers_{{{"validation", 0, mailbox},
+                {"archive", 0, mailbox},
+                {"precheck", kPrecheckNiceness, mailbox}}} {
+  if (config.lab.trace.empty()) return;
+  trace_ = Descriptor(
+      checked(open(config.lab.trace.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
+              "cannot write " + config.lab.trace.string()));
+  const std::vector<store::HeldBlock> held = chain.held();
+  for (const auto& block : std::span(held).last(std::min(held.size(), kBlocksTracedAtStart))) {
+    trace("held", block.header.hash(), {});
+  }
+}
+
+void Host::run(Worker worker, std::function<void()> work, Letter done) {
+  workers_.at(static_cast<size_t>(worker)).run(std::move(work), std::move(done));
+}
+
+void Host::stop_workers() {
+  for (daemon::Worker& worker : workers_) worker.stop();
+}
+
+void Host::on_given(const ledger::Hash& block) { trace("given", block, {}); }
+
+void Host::on_held(const ledger::Entry& entry) {
+  trace("held", entry.hash, {});
+  if (may_log()) spdlog::info("holds block {} at height {}", entry.hash.hex(), entry.height);
+}
+
+void Host::on_rejected(const ledger::Hash& block, std::string_view reason) {
+  trace("rejected", block, {{"reason", reason}});
+  if (may_log()) spdlog::warn("rejected block {}: {}", block.hex(), reason);
+}
+
+void Host::on_announced(const wire::Announcement& announcement) {
+  trace("signed", announcement.holdings.tip.header.hash(),
+        {{"work", announcement.holdings.work.hex()},
+         {"seq", announcement.seq},
+         {"time_ms", announcement.time_ms}});
+}
+
+void Host::trace(std::string_view event, const ledger::Hash& block,
+                 const nlohmann::ordered_json& more) {
+  if (trace_.get() < 0) return;
+  nlohmann::ordered_json record{{"t_us", monotonic_now().time_since_epoch() / 1us},
+                                {"event", event},
+                                {"relay", id_},
+                                {"block", block.hex()}};
+  if (more.is_object()) record.update(more);
+  // One write, so that the line is whole whenever the process is killed.
+  const std::string line =
+      record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  checked(write(trace_.get(), line.data(), line.size()), "cannot write the trace");
+}
+
+bool Host::may_log() {
+  const Instant now = monotonic_now();
+  if (now >= ration_ends_) {
+    if (lines_in_ration_ > kLinesPerSecond) {
+      spdlog::info("{} lines about blocks were left out", lines_in_ration_ - kLinesPerSecond);
+    }
+    ration_ends_ = now + 1s;
+    lines_in_ration_ = 0;
+  }
+  return ++lines_in_ration_ <= kLinesPerSecond;
+}
+
+}  // namespace tessera::daemon

@@ -1,0 +1,178 @@
+// `tessera-relay`: runs a relay, and is its operator's tool.
+#include <CLI/CLI.hpp>
+
+#include "config/key_file.h"
+#include "config/roster_editor.h"
+#include "config/roster_file.h"
+#include "daemon/commands.h"
+#include "relay/supervisor.h"
+#include "wire/statements.h"
+
+namespace tessera::daemon {
+namespace {
+
+using config::RosterEditor;
+
+constexpr auto kDefaultConfig = "/etc/tessera/relay.toml";
+
+// Each command reads the few that it declares.
+struct Arguments {
+  std::string config = kDefaultConfig;
+  std::string file;
+  std::string chain = "tessera";
+  unsigned id = 0;
+  std::string pool;
+  std::string key;
+  std::vector<std::string> addresses;
+  std::vector<std::string> mesh_addresses;
+  std::string block;
+  SnapshotOrder snapshot{.depth = wire::kForkWindow};
+  bool json = false;
+  int exit_code = EXIT_SUCCESS;
+
+  wire::PublicKey public_key() const {
+    if (const auto parsed = config::parse_public_key(key)) return *parsed;
+    throw InputError("--key must be a public key as `tessera-relay keygen` prints it");
+  }
+  config::Member member() const {
+    return pool.empty() ? config::Member(static_cast<wire::RelayId>(id)) : config::Member(pool);
+  }
+};
+
+std::vector<wire::Endpoint> parse_addresses(const std::vector<std::string>& texts) {
+  std::vector<wire::Endpoint> addresses;
+  for (const std::string& text : texts) {
+    const std::optional<wire::Endpoint> address = wire::parse_endpoint(text);
+    if (!address || address->port == 0) {
+      throw InputError("{} is not an IP address and port, as 192.0.2.1:8400 or [2001:db8::1]:8400",
+                       text);
+    }
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+void add_relay_commands(CLI::App& app, Arguments& args) {
+  const auto command = [&](const char* name, const char* help, std::function<int()> action) {
+    CLI::App* added = app.add_subcommand(name, help);
+    added->add_option("--config", args.config, "The relay's settings")->capture_default_str();
+    return added->callback([&args, action = std::move(action)] { args.exit_code = action(); });
+  };
+  command("run", "Run a relay in the foreground", [&] { return relay::supervise(args.config); });
+  command("check", "Check the settings, the roster and the keys",
+          [&] { return check(args.config); });
+  command("status", "Show a running relay's tip, peers, clients and drops", [&] {
+    return show_status(args.config, args.json);
+  })->add_flag("--json", args.json, "Print everything, as JSON");
+  command("reload", "Make a running relay read its roster and keys again",
+          [&] { return reload(args.config); });
+
+  CLI::App* snapshot =
+      command("snapshot", "Make a running relay write a coin snapshot for new relays", [&] {
+        args.snapshot.block = ledger::Hash::from_hex(args.block);
+        if (!args.block.empty() && !args.snapshot.block) {
+          throw InputError("--block must be 64 hexadecimal digits, not {}", args.block);
+        }
+        return make_snapshot(args.config, args.snapshot);
+      });
+  CLI::Option* depth = snapshot->add_option("--depth", args.snapshot.depth, "Blocks below the tip");
+  snapshot->add_option("--block", args.block, "At this block")
+      ->excludes(depth->capture_default_str());
+  snapshot->add_flag("--update-roster", args.snapshot.update_roster, "Name it in the roster file");
+}
+
+void add_key_commands(CLI::App& app, Arguments& args) {
+  const auto print = [](const wire::SecretKey& key) {
+    fmt::print("{}\n", config::to_text(key.public_key()));
+  };
+  app.add_subcommand("keygen", "Write a new secret key for a relay or a pool; print its public key")
+      ->callback([&args, print] { print(config::create_key(args.file)); })
+      ->add_option("FILE", args.file)
+      ->required();
+  app.add_subcommand("pubkey", "Print the public key of a secret key")
+      ->callback([&args, print] { print(config::load_key(args.file)); })
+      ->add_option("FILE", args.file)
+      ->required();
+}
+
+void add_roster_commands(CLI::App& roster, Arguments& args) {
+  const auto command = [&](const char* name, const char* help, std::function<void()> action) {
+    CLI::App* added = roster.add_subcommand(name, help)->callback(std::move(action));
+    added->add_option("--roster", args.file, "The roster file")->required();
+    return added;
+  };
+  const auto with_key = [&](CLI::App* added) {
+    added->add_option("--key", args.key, "A public key")->required();
+    return added;
+  };
+  const auto relay_option = [&](CLI::App* added) {
+    return added->add_option("--relay", args.id, "The relay's id")
+        ->check(CLI::Range(size_t{0}, wire::kMaxRelays - 1));
+  };
+  const auto pool_option = [&](CLI::App* added) {
+    return added->add_option("--pool", args.pool, "The pool's name")
+        ->check([](const std::string& name) { return name.empty() ? "must not be empty" : ""; });
+  };
+  const auto with_member = [&](CLI::App* added) {
+    CLI::App* either = added->add_option_group("Whose")->require_option(1);
+    relay_option(either);
+    pool_option(either);
+  };
+
+  command("new", "Start an empty roster",
+          [&] {
+            if (std::filesystem::exists(args.file))
+              throw InputError("{} exists already", args.file);
+            config::save_roster(args.file, {*ledger::ChainParams::preset(args.chain)});
+          })
+      ->add_option("--chain", args.chain)
+      ->check(CLI::IsMember({"tessera", "regtest"}))
+      ->capture_default_str();
+
+  CLI::App* add_relay = with_key(command("add-relay", "Add a relay", [&] {
+    RosterEditor(args.file).add({static_cast<wire::RelayId>(args.id),
+                                 {args.public_key()},
+                                 parse_addresses(args.addresses),
+                                 parse_addresses(args.mesh_addresses)});
+  }));
+  relay_option(add_relay)->required();
+  add_relay->add_option("--address", args.addresses, "IP:PORT for clients; repeatable")->required();
+  add_relay->add_option("--mesh-address", args.mesh_addresses, "IP:PORT for relays; repeatable")
+      ->required();
+
+  pool_option(with_key(command("add-pool", "Add a pool", [&] {
+    RosterEditor(args.file).add(wire::RosterPool{args.pool, {args.public_key()}});
+  })))->required();
+  with_member(command("remove", "Remove a relay or a pool",
+                      [&] { RosterEditor(args.file).remove(args.member()); }));
+  with_member(
+      with_key(command("next-key", "List the key that a relay or a pool will change to", [&] {
+        RosterEditor(args.file).set_next_key(args.member(), args.public_key());
+      })));
+  with_member(command("promote", "Make the next key the only one",
+                      [&] { RosterEditor(args.file).promote(args.member()); }));
+}
+
+int run(int argc, char** argv) {
+  Arguments args;
+  CLI::App app("A Tessera block relay.", "tessera-relay");
+  app.set_version_flag("--version", TESSERA_VERSION);
+  app.require_subcommand(1);
+  add_relay_commands(app, args);
+  add_key_commands(app, args);
+  add_roster_commands(
+      *app.add_subcommand("roster", "Build or change a roster file")->require_subcommand(1), args);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kExitBadInput;
+  }
+  return args.exit_code;
+}
+
+}  // namespace
+}  // namespace tessera::daemon
+
+int main(int argc, char** argv) {
+  return tessera::run_program("tessera-relay", [&] { return tessera::daemon::run(argc, argv); });
+}

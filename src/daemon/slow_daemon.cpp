@@ -1,0 +1,291 @@
+#include "daemon/slow_daemon.h"
+
+#include <poll.h>
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+
+#include "base/error.h"
+#include "daemon/change_log.h"
+#include "daemon/snapshots.h"
+#include "daemon/status.h"
+#include "net/udp.h"
+#include "validator/rpc_validator.h"
+
+namespace tessera::daemon {
+namespace {
+
+using monitor::Reply;
+
+// Batches of 64 datagrams that one socket gets in a turn: the mesh, then relay::kSlowQueues.
+
+constexpr size_t kMeshBatches = 8;
+constexpr std::array<size_t, relay::kSlowQueues.size()> kClientBatches{8, 2, 1};
+// How often a change of state is looked for, to log it.
+constexpr Duration kWatchPeriod = 100ms;
+// Writing a large snapshot takes minutes.
+constexpr monitor::ServerLimits kControlLimits{.reply_within = 1h};
+
+const char* config_path = nullptr;
+
+Descriptor take_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  signal(SIGPIPE, SIG_IGN);
+  return Descriptor(checked(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
+}
+
+store::Options chain_options(const config::RelayConfig& config) {
+  store::Options options{.threads = config.validation_threads,
+                         .retain_blocks = config.retain_blocks};
+  if (config.validator) {
+    options.validator = std::make_shared<validator::RpcValidator>(*config.validator);
+  }
+  return options;
+}
+
+class SlowDaemon {
+ public:
+  explicit SlowDaemon(Descriptor signals) : signals_(std::move(signals)) {
+    spdlog::set_pattern(fmt::format("%Y-%m-%d %T.%e relay {} %l: %v", config_.id));
+    if (chain_.opened() == store::Opened::damaged) {
+      spdlog::warn("{} is damaged; what is missing will come from peers",
+                   config_.data_dir.string());
+    }
+    watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
+    add_inputs(inheritance_.mesh_sockets(), kMeshBatches, true);
+    for (size_t i = 0; i < relay::kSlowQueues.size(); ++i) {
+      add_inputs(inheritance_.client_sockets(relay::kSlowQueues[i]), kClientBatches[i], false);
+    }
+    control_.emplace(config_.control_socket, on_loop(&SlowDaemon::control), kControlLimits);
+    if (config_.monitor) monitor_.emplace(*config_.monitor, on_loop(&SlowDaemon::show));
+  }
+  ~SlowDaemon() { host_.stop_workers(); }
+
+  void run() {
+    while (!ending_) {
+      const Instant next = advance();
+      mesh_.flush();
+      clients_.flush();
+      wait_until(next);
+      for (const Input& input : inputs_) {
+        if (watched_[input.watch].revents != 0) drain(input);
+      }
+      if (watched_[kMailWatch].revents != 0) mailbox_.deliver();
+      if (watched_[kSignalWatch].revents != 0) take_signal();
+    }
+  }
+
+ private:
+  static constexpr size_t kSignalWatch = 0;
+  static constexpr size_t kMailWatch = 1;
+  struct Input {
+    size_t watch;
+    uint16_t local;
+    size_t batches;
+    bool mesh;
+  };
+
+  void add_inputs(const std::vector<int>& sockets, size_t batches, bool mesh) {
+    for (uint16_t local = 0; const int socket : sockets) {
+      inputs_.push_back({watched_.size(), local++, batches, mesh});
+      watched_.push_back({socket, POLLIN});
+    }
+  }
+
+  void wait_until(Instant next) {
+    const Instant now = monotonic_now();
+    const Duration wait = std::max(next, now) - now;
+    const timespec timeout{wait / 1s, (wait % 1s).count()};
+    if (ppoll(watched_.data(), watched_.size(), &timeout, nullptr) >= 0) return;
+    if (errno != EINTR) throw_errno("ppoll");
+    for (pollfd& watch : watched_) watch.revents = 0;
+  }
+
+  void drain(const Input& input) {
+    const auto take = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
+      const wire::Path path{from, input.local};
+      if (input.mesh && Snapshots::takes(datagram)) {
+        snapshots_.receive(path, datagram, arrived);
+      } else if (logic_ && input.mesh) {
+        logic_->receive_from_peer(path, datagram, arrived);
+      } else if (logic_) {
+        logic_->receive_from_client(path, datagram, arrived);
+      }
+    };
+    for (size_t batch = 0; batch < input.batches; ++batch) {
+      if (receiver_.receive(watched_[input.watch].fd, take) < receiver_.batch()) break;
+    }
+  }
+
+  Instant advance() {
+    Instant next = snapshots_.advance(monotonic_now());
+    if (!logic_ && !snapshots_.fetching()) start_logic();
+    const Instant now = monotonic_now();
+    if (logic_) {
+      const auto skew = std::chrono::floor<WallTime::duration>(config_.lab.clock_skew);
+      next = std::min(next, logic_->advance(now, wall_now() + skew));
+    }
+    if (now >= next_watch_) {
+      watch();
+      next_watch_ = now + kWatchPeriod;
+    }
+    return std::min(next, next_watch_);
+  }
+
+  slowpath::Identity identity() const { return {config_.roster, config_.id, config_.keys}; }
+
+  void start_logic() {
+    std::random_device random;
+    logic_.emplace(
+        slowpath::Setup{identity(), chain_, inheritance_.cache(), inheritance_.keyring(),
+                        board_.port, clients_, mesh_, host_, uint64_t{random()} << 32 | random()},
+        monotonic_now());
+  }
+
+  slowpath::Report report() const {
+    return logic_ ? logic_->report(monotonic_now())
+                  : slowpath::Report{.silent_because = snapshots_.progress()};
+  }
+
+  void watch() {
+    changes_.log(report(), monotonic_now());
+    if (board_.failed_reloads != failed_reloads_) {
+      failed_reloads_ = board_.failed_reloads;
+      answer_reloads({400, "the relay refused the new settings; its log says why"});
+    }
+  }
+
+  void take_signal() {
+    signalfd_siginfo signal{};
+    checked(read(signals_.get(), &signal, sizeof signal), "cannot read a signal");
+    if (signal.ssi_signo != SIGHUP) {
+      ending_ = true;
+      return;
+    }
+    const auto fresh = std::make_shared<config::RelayConfig>();
+    host_.run(
+        Host::Worker::archive,
+        [fresh, file = config_.file] { *fresh = config::load_relay_config(file); },
+        [this, fresh](Instant now) {
+          config_ = std::move(*fresh);
+          if (logic_) logic_->reload(identity(), now);
+          answer_reloads(
+              {.body = fmt::format("Reloaded. Relays: {}, pools: {}.\n",
+                                   config_.roster->relays.size(), config_.roster->pools.size())});
+        });
+  }
+
+  void answer_reloads(const monitor::Response& response) {
+    for (const Reply& reply : std::exchange(awaiting_reload_, {})) reply(response);
+  }
+
+  monitor::Handler on_loop(void (SlowDaemon::*handle)(const monitor::Request&, const Reply&)) {
+    return [this, handle](const monitor::Request& request, const Reply& reply) {
+      mailbox_.post([=, this](Instant) { (this->*handle)(request, reply); });
+    };
+  }
+
+  void show(const monitor::Request& request, const Reply& reply) {
+    reply(page(request.target,
+               make_status(config_, report(), board_, mesh_.failures() + clients_.failures())));
+  }
+
+  void control(const monitor::Request& request, const Reply& reply) {
+    if (request.target == "/reload") return reload(reply);
+    if (request.target == "/snapshot") return make_snapshot(request.body, reply);
+    show(request, reply);
+  }
+
+  // The supervisor decides. The files are read here too, only to tell the caller what is wrong.
+  void reload(const Reply& reply) {
+    host_.run(
+        Host::Worker::archive,
+        [reply, running = config_] {
+          refuse_on_error(reply, [&] { reload_relay_config(running); });
+        },
+        [this, reply](Instant) {
+          watch();
+          awaiting_reload_.push_back(reply);
+          kill(getppid(), SIGHUP);
+        });
+  }
+
+  void make_snapshot(const std::string& order, const Reply& reply) {
+    if (!logic_) return reply({400, snapshots_.progress()});
+    const auto work = [&chain = chain_, tip = report().tip, order, reply] {
+      refuse_on_error(reply, [&] {
+        const Status asked = Status::parse(order);
+        const store::Snapshot made =
+            write_snapshot(chain, ledger::Hash::from_hex(asked.value("block", "")).value_or(tip),
+                           asked.at("depth"));
+        reply({.body = Status{{"anchor", made.anchor.to_text()},
+                              {"digest", made.digest.hex()},
+                              {"bytes", made.size}}
+                           .dump()});
+      });
+    };
+    host_.run(Host::Worker::validation, work, [](Instant) {});
+  }
+
+  static void refuse_on_error(const Reply& reply, const std::function<void()>& action) {
+    try {
+      action();
+    } catch (const std::exception& error) {
+      reply({400, error.what()});
+    }
+  }
+
+  Descriptor signals_;
+  relay::Inheritance inheritance_{relay::Inheritance::Heir::slow};
+  relay::Board& board_ = inheritance_.board();
+  config::RelayConfig config_ = config::load_relay_config(config_path);
+  std::unique_ptr<store::Disk> disk_ = store::open_directory(config_.data_dir);
+  store::Chain chain_{*disk_, config_.roster->chain, chain_options(config_)};
+
+  std::vector<pollfd> watched_;
+  std::vector<Input> inputs_;
+  net::Receiver receiver_;
+  net::UdpOutbox mesh_{inheritance_.mesh_sockets()};
+  net::UdpOutbox clients_{inheritance_.client_sockets(relay::kSlowQueues.front())};
+
+  Mailbox mailbox_;
+  Host host_{config_, chain_, mailbox_};
+  Snapshots snapshots_{{config_, chain_, inheritance_.keyring(), board_.port, mesh_, host_}};
+  std::optional<slowpath::SlowPath> logic_;
+
+  ChangeLog changes_;
+  Instant next_watch_ = kLongAgo;
+  uint64_t failed_reloads_ = board_.failed_reloads;
+  std::vector<Reply> awaiting_reload_;
+  bool ending_ = false;
+  std::optional<monitor::Server> control_;
+  std::optional<monitor::Server> monitor_;
+};
+
+}  // namespace
+
+int run_slow_path(const char* config_file) {
+  config_path = config_file;
+  Descriptor signals = take_signals();
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("slow"));
+  SlowDaemon daemon(std::move(signals));
+  try {
+    daemon.run();
+  } catch (const InputError&) {
+    throw;
+  } catch (const std::exception& failure) {
+    spdlog::critical("the slow path failed: {}", failure.what());
+    return EXIT_FAILURE;
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace tessera::daemon

@@ -1,0 +1,1 @@
+tessera_library(snapshot tessera_wire)

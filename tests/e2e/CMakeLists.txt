@@ -1,0 +1,2 @@
+tessera_tests(e2e tessera_config tessera_miner tessera_monitor tessera_store nlohmann_json::nlohmann_json)
+add_dependencies(e2e_tests programs)

@@ -1,0 +1,65 @@
+// Starting a new relay without the chain's history.
+#include "config/roster_file.h"
+#include "e2e/network.h"
+
+namespace tessera::e2e {
+namespace {
+
+class Snapshot : public Network {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(bring_up(2));
+    early_ = extend(3, 100'000);
+    const miner::Mined tip = extend(10);
+    ASSERT_TRUE(advertises(0, tip.hash));
+    ASSERT_THAT(operate("snapshot", 0, {"--depth", "5", "--update-roster"}),
+                Exits(0, fmt::format("at height {};", tip.height - 5)));
+  }
+  void join() {
+    ASSERT_THAT(edit_roster("add-relay", prepare_relay(2)), Succeeds());
+    reload_all();
+    start(2);
+  }
+  bool logs(std::string_view text) const {
+    return eventually([&] { return relays_.at(2).err().find(text) != std::string::npos; });
+  }
+
+  miner::Mined early_;
+};
+
+TEST_F(Snapshot, ANewRelayStartsFromItAndValidatesOnTop) {
+  join();
+  EXPECT_TRUE(advertises(2, miner_->tip()));
+  EXPECT_TRUE(logs("from relay 0's snapshot"));
+  EXPECT_THAT(relays_.at(2).err(), testing::Not(testing::HasSubstr(early_.hash.hex())));
+  const miner::Mined flawed = miner_->mine({.bytes = 3000, .flaw = miner::Flaw::missing_input});
+  EXPECT_THAT(submit({flawed.bytes}, {"--relay", "2"}), Exits(1, "an input is unknown"));
+
+  crash(2);
+  start(2);
+  const miner::Mined block = extend(1, 100'000, {"--relay", "2"});
+  EXPECT_TRUE(advertises(2, block.hash));
+  crash(0);
+  crash(1);
+  EXPECT_TRUE(Follower(files_.roster_file()).reaches(block));
+}
+
+TEST_F(Snapshot, IsTheSameOnEveryRelay) {
+  const wire::RosterSnapshot named = config::load_roster(files_.roster_file())->snapshot.value();
+  ASSERT_TRUE(advertises(1, miner_->tip()));
+  EXPECT_THAT(operate("snapshot", 1, {"--block", named.anchor.header.hash().hex()}),
+              Exits(0, config::to_text(named)));
+  EXPECT_THAT(operate("snapshot", 1), Exits(2, "choose a smaller --depth"));
+}
+
+TEST_F(Snapshot, OneWithAnotherDigestIsRefusedAndTheChainIsReplayed) {
+  wire::Roster roster = *config::load_roster(files_.roster_file());
+  roster.snapshot->digest.bytes.back() ^= 1;
+  config::save_roster(files_.roster_file(), roster);
+  join();
+  EXPECT_TRUE(logs("does not have the roster's digest"));
+  EXPECT_TRUE(advertises(2, miner_->tip()));
+}
+
+}  // namespace
+}  // namespace tessera::e2e

@@ -1,0 +1,1 @@
+tessera_tests(snapshot tessera_snapshot)
