@@ -1,0 +1,1 @@
+tessera_tests(fastpath tessera_fastpath tessera_store tessera_miner)

@@ -1,0 +1,297 @@
+#include <map>
+
+#include "fastpath/rig.h"
+#include "fastpath/scheduler.h"
+
+namespace tessera::fastpath {
+namespace {
+
+using Status = wire::RequestStatus::State;
+using testing::ElementsAre;
+
+constexpr uint32_t kBlockBytes = 100 * wire::kPieceBytes;
+// The port sends one block in 10 ms.
+constexpr double kPortBytesPerS = 100.0 * transfer::kWireBytesPerDatagram / 0.010;
+
+const store::ValidBlock& the_block() {
+  static const store::ValidBlock block = Mint().next(kBlockBytes);
+  return block;
+}
+
+// Callers ask for the whole block, and this notes what they hear, and when.
+class Serving : public testing::Test, protected Rig, public wire::Outbox {
+ protected:
+  explicit Serving(Sizes chosen = {.waiting_requests = 512, .share_lines = 4096})
+      : Rig(kPortBytesPerS, chosen) {
+    cache.publish(the_block(), Bytes(10, 4), true);
+  }
+
+  struct Fate {
+    Caller* caller;
+    Instant asked;
+    Instant promised;
+    std::optional<Instant> served;
+    std::optional<Status> refusal;
+    bool over() const { return served || refusal; }
+  };
+
+  std::vector<Caller> admit_many(size_t count) {
+    std::vector<Caller> callers;
+    while (callers.size() < count) callers.push_back(admit(address_number(++addresses)));
+    return callers;
+  }
+
+  uint64_t ask(Caller& caller, uint16_t patience_ms = 2000, bool slow_link = false) {
+    fates.push_back({&caller, now, now + Scheduler::kAtOnce});
+    const uint64_t token = fates.size() - 1;
+    prove(caller);
+    const wire::Request request{the_block()->hash(), token,       {},
+                                slow_link,           patience_ms, {{0, kBlockBytes}}};
+    path->receive({caller.address}, caller.seal(request), now, *this);
+    return token;
+  }
+
+  // `each_ms` runs once a millisecond.
+  void run(Duration span, const std::function<void()>& each_ms = [] {}) {
+    for (const Instant end = now + span; now < end; now += 1ms) {
+      each_ms();
+      path->advance(now, *this);
+      judge({}, {});  // Some datagram always comes.
+    }
+  }
+
+  // Keeps one request of each caller waiting.
+  std::function<void()> greed(std::vector<Caller>& callers, bool slow_link = true) {
+    return [this, &callers, slow_link, open = std::vector<uint64_t>(), turn = size_t{0}]() mutable {
+      while (open.size() < callers.size())
+        open.push_back(ask(callers[open.size()], 1000, slow_link));
+      turn = (turn + 1) % callers.size();
+      if (fates[open[turn]].over() || now > fates[open[turn]].promised + 100ms) {
+        open[turn] = ask(callers[turn], 1000, slow_link);
+      }
+    };
+  }
+
+  // How long the last of these waits for the block, asking again when refused.
+  Duration time_to_all(std::vector<Caller>& callers, const std::function<void()>& meanwhile) {
+    const Instant start = now;
+    std::vector<uint64_t> open;
+    for (Caller& caller : callers) open.push_back(ask(caller));
+    while (!open.empty() && now < start + 20s) {
+      run(1ms, meanwhile);
+      std::erase_if(open, [&](uint64_t token) { return fates[token].served.has_value(); });
+      for (uint64_t& token : open) {
+        if (fates[token].refusal) token = ask(*fates[token].caller);
+      }
+    }
+    return now - start;
+  }
+
+  void send_train(const wire::Path& /*path*/, ByteView train, size_t /*stride*/) override {
+    const bool data = wire::type_of(train) == wire::Type::data;
+    const auto status =
+        data ? std::nullopt : wire::parse<wire::RequestStatus>(wire::Sealed::split(train)->payload);
+    const uint64_t token = data ? Reader(train.subspan(6)).get<uint64_t>() : status.value().token;
+    Fate& fate = fates.at(token);
+    if (fate.served) return;
+    worst_overrun = std::max(worst_overrun, now - fate.promised);
+    if (data) {
+      fate.served = now;
+      order.push_back(token);
+    } else if (status->state == Status::queued) {
+      fate.promised = now + status->wait_ms * 1ms;
+    } else {
+      fate.refusal = status->state;
+    }
+  }
+
+  uint32_t addresses = 0;
+  std::vector<Fate> fates;  // by token
+  std::vector<uint64_t> order;
+  Duration worst_overrun{};
+};
+
+TEST_F(Serving, SendsExactlyTheRangesAskedFor) {
+  Caller client = admit(address_number(1));
+  wire::Request request{the_block()->hash(), 5};
+  request.ranges = {{7, 9}, {1000, 90'000}};
+  Tray tray;
+  path->receive({client.address}, client.seal(request), now, tray);
+  EXPECT_EQ(path->advance(now, tray), kNever);
+
+  size_t total = 0;
+  for (const Tray::Item& item : tray.items) {
+    Reader in(wire::unsealed_payload(item.bytes));
+    wire::DataHeader header;
+    wire::decode(in, header);
+    EXPECT_EQ(header.token, 5);
+    transfer::for_each_chunk(in, [&](uint32_t offset, ByteView bytes) {
+      EXPECT_TRUE(std::ranges::equal(bytes, the_block()->bytes().subspan(offset, bytes.size())));
+      total += bytes.size();
+    });
+  }
+  EXPECT_EQ(total, 89'002);
+}
+
+TEST_F(Serving, SaysWhyItCannotAnswer) {
+  Caller client = admit(address_number(1));
+  const auto answer = [&](const ledger::Hash& block, wire::Part part, wire::Range range) {
+    const auto items =
+        tell(client.address, client.seal(wire::Request{block, 1, part, false, 0, {range}}));
+    return client.open<wire::RequestStatus>(items.at(0).bytes).value().state;
+  };
+  EXPECT_EQ(answer({}, wire::Part::body, {0, 1}), Status::uncached);
+  EXPECT_EQ(answer(the_block()->hash(), wire::Part::body, {0, kBlockBytes + 1}), Status::absent);
+  EXPECT_EQ(answer(the_block()->hash(), wire::Part::body, {5, 4}), Status::absent);
+  EXPECT_EQ(answer(the_block()->hash(), wire::Part::sketch, {0, 11}), Status::absent);
+}
+
+TEST_F(Serving, ServesPoolsThenSlowLinksThenSeniorsThenJuniorsByAge) {
+  std::vector<Caller> seniors = admit_many(3);
+  run(2s);
+  Caller junior = admit(address_number(100));
+  run(250ms);
+  Caller newest = admit(address_number(101));
+  Caller pool = member(pool_key, address_number(102));
+  ask(newest, 2000, true);
+  ask(junior);
+  ask(seniors[1]);
+  ask(seniors[0]);
+  ask(seniors[2], 2000, true);
+  ask(pool);
+  run(100ms);
+  EXPECT_THAT(order, ElementsAre(5, 4, 2, 3, 1, 0));
+  EXPECT_LE(worst_overrun, Scheduler::kSweepEvery);
+}
+
+TEST_F(Serving, KeepsThePortsPaceAndItsPromisesAndRefusesBeyondPatience) {
+  std::vector<Caller> callers = admit_many(150);
+  run(2s);
+  for (Caller& caller : callers) ask(caller, 1005);
+  const std::vector<Fate> first_word = fates;
+  run(1100ms);
+  for (size_t i = 0; i < fates.size(); ++i) {
+    ASSERT_EQ(first_word[i].refusal.has_value(), i > 100) << i;
+    if (i > 100) continue;
+    const Duration waited = fates[i].served.value() - fates[i].asked;
+    EXPECT_NEAR(waited / 1ms, 10 * i, 5);
+    EXPECT_LE(fates[i].served, first_word[i].promised);
+    EXPECT_LE(first_word[i].promised - fates[i].asked, waited * 1.2 + 10ms);
+  }
+}
+
+TEST_F(Serving, LearnsItsPaceWhenTheCpuIsTheLimit) {
+  port.set_rate(kUncappedBytesPerS);
+  std::vector<Caller> callers = admit_many(301);
+  run(2s);
+  for (size_t i = 0; i < 300; ++i) ask(callers[i]);
+  transfer::TrainBuffer buffer;
+  for (int i = 0; i < 200; ++i, now += 2ms) path->serve(now, *this, buffer);
+  const uint64_t token = ask(callers[300]);
+  EXPECT_NEAR((fates[token].promised - now) / 1ms, 220, 25);
+}
+
+TEST_F(Serving, AnOvertakenRequestHearsNewsUntilItsPatienceEnds) {
+  std::vector<Caller> seniors = admit_many(100);
+  run(2s);
+  Caller junior = admit(address_number(1000));
+  ask(seniors[0]);
+  ask(seniors[1]);
+  const uint64_t token = ask(junior, 300);
+  size_t turn = 0;
+  run(350ms, [&] {
+    if (++turn % 10 == 0) ask(seniors[turn / 10 + 1]);
+  });
+  EXPECT_EQ(fates[token].refusal, Status::busy);
+  EXPECT_LE(worst_overrun, Scheduler::kSweepEvery);
+}
+
+class FewPlaces : public Serving {
+ protected:
+  FewPlaces() : Serving({.waiting_requests = 2, .share_lines = 64}) {}
+};
+
+TEST_F(FewPlaces, ABetterRequestTakesThePlaceOfAWorseOne) {
+  std::vector<Caller> nodes = admit_many(3);
+  Caller pool = member(pool_key, address_number(100));
+  for (Caller& node : nodes) ask(node);
+  ask(pool);
+  run(100ms);
+  EXPECT_THAT(order, ElementsAre(3, 1));
+  EXPECT_EQ(fates[0].refusal, Status::busy);
+  EXPECT_EQ(fates[2].refusal, Status::busy);
+}
+
+// 100 honest clients need the port for 1 s.
+constexpr Duration kOnTime = 1100ms;
+
+TEST_F(Serving, AFewGreedySeniorsFallBehindEvenLaterJoiners) {
+  std::vector<Caller> greedy = admit_many(20);
+  run(2s);
+  const auto attack = greed(greedy);
+  run(3s, attack);
+  std::vector<Caller> honest = admit_many(100);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime);
+}
+
+TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
+  std::vector<Caller> honest = admit_many(50);
+  run(2s);
+  // These are still on probation when the crowd comes.
+  for (const Caller& late : admit_many(50)) honest.push_back(late);
+  run(250ms);
+  std::vector<Caller> crowd = admit_many(1500);
+  const auto attack = greed(crowd);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime);
+  run(5s, attack);
+  restart(kWall);
+  run(1s);
+  run(2s, attack);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime);
+}
+
+TEST_F(Serving, ACrowdThatLayInWaitLosesItsSeniority) {
+  std::vector<Caller> honest = admit_many(100);
+  run(1s);
+  std::vector<Caller> crowd = admit_many(1500);
+  run(5s);
+  const auto attack = greed(crowd);
+  run(Seniority::kLongestHerd + 1500ms, attack);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime);
+}
+
+TEST_F(Serving, TwoHundredBehindOneAddressAreWithinTheirShareAndThousandsAreNot) {
+  std::vector<Caller> callers;
+  for (wire::Endpoint nat = address_number(1); callers.size() < 1000; ++nat.port) {
+    callers.push_back(admit(nat));
+  }
+  run(2s);
+  size_t turn = 0;
+  const auto one_after_another = [&] {
+    if (path->waiting() == 0 && turn < callers.size()) ask(callers[turn++]);
+  };
+  run(2100ms, one_after_another);
+  ASSERT_GT(turn, 200);
+  EXPECT_EQ(state.events[Event::requests_over_share], 0);
+  port.set_rate(kUncappedBytesPerS);
+  run(1s, one_after_another);
+  EXPECT_GT(state.events[Event::requests_over_share], 0);
+  EXPECT_EQ(order.size(), callers.size());
+}
+
+TEST(Lanes, MoreRanksThanLanesLoseNothingAndKeepTheBestInOrder) {
+  constexpr Rank kRanks = 2 * Lanes::kMaxLanes;
+  Lanes lanes(kRanks);
+  for (Rank i = 0; i < kRanks; ++i) lanes.push({.rank = i * 77 % kRanks, .datagrams = 3});
+  EXPECT_TRUE(lanes.full());
+  EXPECT_EQ(lanes.ahead_of(9).datagrams, 30);
+  EXPECT_EQ(lanes.ahead_of(kRanks).requests, kRanks);
+  for (Rank i = 0; i < kRanks; ++i) {
+    const Rank rank = lanes.pop_first().rank;
+    EXPECT_TRUE(rank == i || i >= 100) << i;
+  }
+  EXPECT_EQ(lanes.size(), 0);
+}
+
+}  // namespace
+}  // namespace tessera::fastpath

@@ -1,0 +1,1 @@
+tessera_tests(gate tessera_gate tessera_net tessera_store tessera_miner)

@@ -1,0 +1,291 @@
+// Real datagrams through the loaded gate, on loopback. The tests are skipped without CAP_BPF.
+#include "gate/gate.h"
+
+#include <map>
+#include <thread>
+
+#include "fastpath/rig.h"
+#include "net/udp.h"
+
+namespace tessera::gate {
+namespace {
+
+using fastpath::Caller;
+using fastpath::framed;
+using fastpath::Verdict;
+using wire::Type;
+
+struct Outcome {
+  Verdict verdict;
+  std::optional<Queue> queue;
+  bool operator==(const Outcome&) const = default;
+};
+void PrintTo(const Outcome& outcome, std::ostream* out) {
+  *out << fastpath::kVerdictNames[static_cast<size_t>(outcome.verdict)] << " into "
+       << (outcome.queue ? static_cast<int>(*outcome.queue) : -1);
+}
+Outcome into(Queue queue) { return {Verdict::accepted, queue}; }
+
+// A client port's sockets, and a sender.
+struct Port {
+  explicit Port(const char* host) : sender(net::bind_udp(*wire::parse_endpoint(host))) {
+    address = *wire::parse_endpoint(host);
+    for (int& socket : group) {
+      socket = owned.emplace_back(net::bind_udp(address, {.reuse_port = true})).get();
+      address = net::local_address(socket);
+    }
+  }
+
+  void send(const wire::Endpoint& to, ByteView train, size_t stride) const {
+    net::UdpOutbox outbox({sender.get()});
+    outbox.send_train({to}, train, stride);
+    outbox.flush();
+  }
+
+  // Waits for `count` datagrams, and tells where they were.
+  std::map<Queue, size_t> drain(size_t count) {
+    std::map<Queue, size_t> found;
+    for (const Instant end = monotonic_now() + 5s; count > 0 && monotonic_now() < end;) {
+      for (size_t i = 0; i < kQueues; ++i) {
+        count -= receiver.receive(group[i], [&](auto&&...) { ++found[static_cast<Queue>(i)]; });
+      }
+    }
+    return found;
+  }
+
+  Descriptor sender;
+  wire::Endpoint address{};
+  std::vector<Descriptor> owned;
+  std::array<int, kQueues> group{};
+  net::Receiver receiver;
+};
+
+class GateTest : public testing::TestWithParam<const char*>, protected fastpath::Rig {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "loading the gate needs privileges";
+    gate.emplace();
+    gate->load_keys(*keyring);
+    gate->guard_clients(door.group);
+    gate->guard_mesh(mesh.get());
+    now = monotonic_now();
+    senior = admit(here);
+    now += 250ms;
+    junior = {here, keyring->issue(99, senior.session.credential.admitted + 1)};
+    now = monotonic_now();
+    prove(senior);
+    prove(junior);
+    gate->set_senior_before(junior.session.credential.admitted);
+  }
+
+  using Counts = std::array<uint64_t, fastpath::kVerdicts>;
+  Counts counts() const {
+    Counts counts{};
+    for (size_t i = 0; i < counts.size(); ++i) counts[i] = gate->count(static_cast<Verdict>(i));
+    return counts;
+  }
+
+  Verdict verdict_on(ByteView datagram, const wire::Endpoint& to) {
+    const Counts before = counts();
+    door.send(to, datagram, datagram.size());
+    for (const Instant end = monotonic_now() + 5s; counts() == before && monotonic_now() < end;) {
+      std::this_thread::yield();
+    }
+    const Counts after = counts();
+    return static_cast<Verdict>(std::ranges::mismatch(before, after).in1 - before.begin());
+  }
+
+  Outcome offer(ByteView datagram) {
+    const Verdict verdict = verdict_on(datagram, door.address);
+    if (verdict != Verdict::accepted) return {verdict};
+    const auto found = door.drain(1);
+    return {verdict, found.empty() ? std::nullopt : std::optional(found.begin()->first)};
+  }
+
+  // What the relay's two halves make of a datagram without the gate.
+  Verdict in_user_space(ByteView datagram) {
+    if (!fastpath::is_for_slow_path(datagram)) return judge(here, datagram);
+    const auto sealed = wire::Sealed::split(datagram);
+    if (!sealed) return Verdict::malformed;
+    const auto sender = keyring->open(*sealed, here, now);
+    if (!sender) return Verdict::forged;
+    if (sender->kind == fastpath::SenderKind::peer) return Verdict::misdirected;
+    const bool blind = sender->kind == fastpath::SenderKind::pool && may_be_blind(sealed->type());
+    return sender->proven || blind ? Verdict::accepted : Verdict::unproven;
+  }
+
+  Port door{GetParam()};
+  Descriptor mesh = net::bind_udp(*wire::parse_endpoint(GetParam()));
+  const wire::Endpoint here = net::local_address(door.sender.get());
+  std::optional<Gate> gate;
+  Caller senior;
+  Caller junior;
+};
+
+Caller without_pass(Caller caller) {
+  caller.pass ^= 4;
+  return caller;
+}
+Caller without_secret(Caller caller) {
+  ++caller.session.secret.k0;
+  return caller;
+}
+Bytes resized(Bytes bytes, size_t size) {
+  bytes.resize(size);
+  return bytes;
+}
+Bytes with_byte(Bytes bytes, size_t at, uint8_t value) {
+  bytes[at] = value;
+  return bytes;
+}
+
+TEST_P(GateTest, AgreesWithUserSpaceOnATableOfDatagrams) {
+  Caller pool = member(pool_key, here);
+  Caller peer = member(peer_key, here);
+  Caller stranger = member(fastpath::key_number(50), here);
+  Caller expired = senior;
+  expired.pass = keyring->pass_for(here, senior.session.credential.id, now - 13s);
+  Caller old_epoch = senior;
+  ++old_epoch.session.credential.epoch;
+  const Bytes hello = framed(wire::Hello{});
+  const uint16_t epoch = relay_key.public_key().epoch();
+  const Bytes join = framed(wire::Join{epoch, keyring->pass_for(here, 0, now), {9}});
+  const wire::Poll poll;
+  const wire::Request request;
+  const wire::Subscribe subscribe;
+
+  const std::vector<std::pair<Bytes, Outcome>> table{
+      {hello, into(Queue::hellos)},
+      {join, into(Queue::joins)},
+      {senior.seal(poll), into(Queue::polls)},
+      {senior.seal(request), into(Queue::requests)},
+      {senior.seal(subscribe), into(Queue::slow_nodes)},
+      {junior.seal(poll), into(Queue::juniors)},
+      {junior.seal(request), into(Queue::juniors)},
+      {junior.seal(subscribe), into(Queue::slow_crowd)},
+      {pool.seal(poll), into(Queue::polls)},
+      {pool.seal(request), into(Queue::requests)},
+      {pool.seal(subscribe), into(Queue::slow_pools)},
+      {without_pass(senior).seal(poll), into(Queue::unproven)},
+      {without_pass(pool).seal(poll), into(Queue::unproven)},
+      {expired.seal(poll), into(Queue::unproven)},
+      {without_pass(pool).seal(wire::Offer{}), into(Queue::slow_pools)},
+      {without_pass(pool).seal(wire::TxData{}), into(Queue::slow_pools)},
+      {without_pass(pool).seal(subscribe), {Verdict::unproven}},
+      {without_pass(pool).seal(request), {Verdict::unproven}},
+      {without_pass(senior).seal(wire::Offer{}), {Verdict::unproven}},
+      {without_pass(senior).seal(request), {Verdict::unproven}},
+      {expired.seal(request), {Verdict::unproven}},
+      {framed(wire::Join{epoch, keyring->pass_for(here, 0, now) ^ 4, {9}}), {Verdict::unproven}},
+      {without_secret(senior).seal(poll), {Verdict::forged}},
+      {without_secret(senior).seal(request), {Verdict::forged}},
+      {without_secret(pool).seal(wire::Offer{}), {Verdict::forged}},
+      {old_epoch.seal(poll), {Verdict::forged}},
+      {stranger.seal(poll), {Verdict::forged}},
+      {peer.seal(poll), {Verdict::misdirected}},
+      {peer.seal(wire::Offer{}), {Verdict::misdirected}},
+      {senior.seal(wire::Heartbeat{}), {Verdict::misdirected}},
+      {senior.seal(wire::PollReply{}), {Verdict::misdirected}},
+      {with_byte(senior.seal(poll), 1, 0x90), {Verdict::misdirected}},
+      {with_byte(hello, 0, wire::kVersion + 1), {Verdict::malformed}},
+      {resized(hello, 1), {Verdict::malformed}},
+      {resized(hello, hello.size() - 1), {Verdict::malformed}},
+      {resized(hello, hello.size() + 1), {Verdict::malformed}},
+      {resized(join, join.size() - 1), {Verdict::malformed}},
+      {resized(senior.seal(poll), 31), {Verdict::malformed}},
+      {resized(senior.seal(poll), wire::kMaxDatagram + 1), {Verdict::malformed}},
+  };
+  for (size_t row = 0; row < table.size(); ++row) {
+    const auto& [datagram, expected] = table[row];
+    EXPECT_EQ(offer(datagram), expected) << "row " << row;
+    EXPECT_EQ(in_user_space(datagram), expected.verdict) << "row " << row;
+  }
+}
+
+TEST_P(GateTest, ChecksTheMacAtEveryLength) {
+  Caller pool = member(pool_key, here);
+  for (size_t size = 0; size <= wire::kMaxPayload; ++size) {
+    const Bytes payload(size, static_cast<uint8_t>(size | 1));
+    Bytes datagram = pool.seal(wire::Witness{payload});
+    ASSERT_EQ(offer(datagram), into(Queue::slow_pools)) << size;
+    datagram[datagram.size() - wire::kMacBytes - 1] ^= 1;
+    ASSERT_EQ(offer(datagram).verdict, Verdict::forged) << size;
+  }
+}
+
+TEST_P(GateTest, AFloodInAClientsNameCostsItNothing) {
+  const Bytes captured = senior.seal(wire::Poll{});
+  // The eavesdropper is first, from another port.
+  Descriptor own = std::exchange(door.sender, net::bind_udp(*wire::parse_endpoint(GetParam())));
+  EXPECT_EQ(offer(captured), into(Queue::unproven));
+  door.sender = std::move(own);
+  EXPECT_EQ(offer(captured), into(Queue::polls));
+  for (int i = 0; i < 1000; ++i) {
+    ASSERT_EQ(offer(captured).verdict, Verdict::repeated);
+    ASSERT_EQ(offer(without_secret(senior).seal(wire::Poll{.nonce = uint64_t(i)})).verdict,
+              Verdict::forged);
+  }
+  EXPECT_EQ(offer(senior.seal(wire::Poll{})), into(Queue::polls));
+}
+
+TEST_P(GateTest, WhatIsOverAShareGoesToALowerQueueAndHarmsNoNeighbour) {
+  Caller neighbour{here, keyring->issue(77, senior.session.credential.admitted)};
+  prove(neighbour);
+  std::map<Queue, size_t> found;
+  for (int i = 0; i < 2000; ++i) ++found[offer(senior.seal(wire::Poll{})).queue.value()];
+  EXPECT_GE(found[Queue::polls], 100);
+  EXPECT_GT(found[Queue::over_share], found[Queue::polls]);
+  EXPECT_EQ(offer(senior.seal(wire::Request{})), into(Queue::requests));
+  EXPECT_EQ(offer(neighbour.seal(wire::Poll{})), into(Queue::polls));
+}
+
+TEST_P(GateTest, JudgesEachDatagramOfATrain) {
+  Bytes train = senior.seal(wire::Poll{});
+  const size_t stride = train.size();
+  for (int i = 0; i < 9; ++i) append(train, without_secret(senior).seal(wire::Poll{}));
+  append(train, senior.seal(wire::Poll{}));
+  door.send(door.address, train, stride);
+  EXPECT_EQ(door.drain(2)[Queue::polls], 2);
+  EXPECT_EQ(gate->count(Verdict::forged), 9);
+}
+
+TEST_P(GateTest, TheMeshPortTakesOnlyPeersOnTheRoster) {
+  const wire::Endpoint to = net::local_address(mesh.get());
+  Caller peer = without_pass(member(peer_key, here));
+  const Bytes heartbeat = peer.seal(wire::Heartbeat{});
+  EXPECT_EQ(verdict_on(heartbeat, to), Verdict::accepted);
+  EXPECT_EQ(verdict_on(heartbeat, to), Verdict::repeated);
+  EXPECT_EQ(verdict_on(without_secret(peer).seal(wire::Heartbeat{}), to), Verdict::forged);
+  EXPECT_EQ(verdict_on(member(pool_key, here).seal(wire::Offer{}), to), Verdict::misdirected);
+  EXPECT_EQ(verdict_on(senior.seal(wire::Heartbeat{}), to), Verdict::misdirected);
+  EXPECT_EQ(verdict_on(Bytes(5), to), Verdict::malformed);
+
+  roster.relays.pop_back();
+  keyring->load(roster, 0, std::array{relay_key});
+  gate->load_keys(*keyring);
+  EXPECT_EQ(verdict_on(peer.seal(wire::Heartbeat{}), to), Verdict::forged);
+}
+
+INSTANTIATE_TEST_SUITE_P(, GateTest, testing::Values("127.0.0.1", "::1"));
+
+TEST(SteerByType, SortsWithoutAGate) {
+  Port port("127.0.0.1");
+  steer_by_type(port.group);
+  Caller pool{};
+  Caller node{.session = {.credential = {.epoch = 256}}};
+  const std::vector<std::pair<Bytes, Queue>> table{
+      {framed(wire::Hello{}), Queue::hellos},
+      {framed(wire::Join{}), Queue::joins},
+      {node.seal(wire::Poll{}), Queue::polls},
+      {pool.seal(wire::Request{}), Queue::requests},
+      {node.seal(wire::Subscribe{}), Queue::slow_nodes},
+      {pool.seal(wire::TxData{}), Queue::slow_pools},
+      {Bytes(1), Queue::hellos}};
+  for (const auto& [datagram, queue] : table) {
+    port.send(port.address, datagram, datagram.size());
+    EXPECT_EQ(port.drain(1)[queue], 1) << static_cast<int>(queue);
+  }
+}
+
+}  // namespace
+}  // namespace tessera::gate
