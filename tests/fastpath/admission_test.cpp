@@ -1,4 +1,4 @@
-#include <random>
+#include <gmock/gmock.h>
 
 #include "base/error.h"
 #include "fastpath/rig.h"

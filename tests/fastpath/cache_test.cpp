@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 

@@ -2,7 +2,8 @@
 #pragma once
 
 #include <fmt/format.h>
-#include <gmock/gmock.h>
+
+#include <algorithm>
 
 #include "fastpath/fast_path.h"
 #include "miner/miner.h"

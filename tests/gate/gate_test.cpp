@@ -1,6 +1,8 @@
 // Real datagrams through the loaded gate, on loopback. The tests are skipped without CAP_BPF.
 #include "gate/gate.h"
 
+#include <gmock/gmock.h>
+
 #include <map>
 #include <thread>
 
