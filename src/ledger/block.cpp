@@ -1,5 +1,7 @@
 #include "ledger/block.h"
 
+#include <future>
+
 #include "ledger/merkle.h"
 
 namespace tessera::ledger {
@@ -7,6 +9,9 @@ namespace {
 
 // One input and no outputs.
 constexpr size_t kSmallestTransaction = 51;
+
+// From here on, hashing takes several times longer than starting a thread.
+constexpr size_t kBytesWorthAThread = 200'000;
 
 // The last commitment counts.
 std::optional<Hash> find_commitment(const TxFields& coinbase) {
@@ -58,28 +63,42 @@ BodyFault Block::read() {
     return BodyFault::malformed;
   }
 
-  transactions_.reserve(count);
-  bool node_sized = false;
-  for (TxFields fields; transactions_.size() < count;) {
-    const TxEncoding tx = read_transaction(reader, fields);
-    if (!reader.ok()) return BodyFault::malformed;
-    const Hash txid = tx.txid();
-    transactions_.push_back({static_cast<uint32_t>(tx.whole.data() - bytes_.data()),
-                             static_cast<uint32_t>(tx.whole.size()), txid,
-                             tx.has_witness() ? sha256d(tx.whole) : txid});
-    witness_bytes_ += tx.whole.size() - tx.stripped_size();
-    node_sized |= tx.stripped_size() == 2 * sizeof(Hash);
-  }
+  std::vector<TxEncoding> encodings(count);
+  TxFields fields;
+  for (TxEncoding& tx : encodings) tx = read_transaction(reader, fields);
   if (!reader.finished()) return BodyFault::malformed;
 
-  const MerkleRoot merkle = merkle_root(column(&BlockTx::txid));
+  transactions_.reserve(count);
+  for (const TxEncoding& tx : encodings) {
+    transactions_.push_back({static_cast<uint32_t>(tx.whole.data() - bytes_.data()),
+                             static_cast<uint32_t>(tx.whole.size())});
+    witness_bytes_ += tx.whole.size() - tx.stripped_size();
+  }
+
+  // The two trees are independent, and take about as long as each other.
+  const TxFields first = fields_of(encodings[0].whole);
+  std::vector<Hash> txids(count);
+  std::future<MerkleRoot> hashing = std::async(
+      bytes_.size() >= kBytesWorthAThread ? std::launch::async : std::launch::deferred, [&] {
+        std::ranges::transform(encodings, txids.begin(), &TxEncoding::txid);
+        return merkle_root(txids);
+      });
+  for (BlockTx& tx : transactions_) tx.wtxid = sha256d(bytes(tx));
+  const BodyFault witness_fault = check_witnesses(first);
+  const MerkleRoot merkle = hashing.get();
+  for (size_t index = 0; index < count; ++index) transactions_[index].txid = txids[index];
+
   if (merkle.root != header_.merkle_root) return BodyFault::wrong_merkle_root;
   if (merkle.ambiguous) return BodyFault::repeated_transactions;
   // Inner nodes can be ground to parse as transactions, but not as a coinbase, whose input fixes
   // over 200 bits. Behind a coinbase, a 64-byte transaction is therefore a real one.
-  const TxFields first = fields_of(bytes(transactions_[0]));
-  if (node_sized && !first.is_coinbase()) return BodyFault::inner_nodes_as_transactions;
-  return check_witnesses(first);
+  const auto node_sized = [](const TxEncoding& tx) {
+    return tx.stripped_size() == 2 * sizeof(Hash);
+  };
+  if (!first.is_coinbase() && std::ranges::any_of(encodings, node_sized)) {
+    return BodyFault::inner_nodes_as_transactions;
+  }
+  return witness_fault;
 }
 
 BodyFault Block::check_witnesses(const TxFields& first) const {
@@ -92,15 +111,11 @@ BodyFault Block::check_witnesses(const TxFields& first) const {
   const bool only_nonce = items == 1 && nonce.size() == sizeof(Hash) &&
                           std::all_of(first.inputs.begin() + 1, first.inputs.end(),
                                       [](const TxInput& input) { return input.witness.empty(); });
-  return only_nonce && witness_commitment(column(&BlockTx::wtxid), nonce) == *commitment
+  std::vector<Hash> wtxids(transactions_.size());
+  std::ranges::transform(transactions_, wtxids.begin(), &BlockTx::wtxid);
+  return only_nonce && witness_commitment(std::move(wtxids), nonce) == *commitment
              ? BodyFault::none
              : BodyFault::wrong_witness_commitment;
-}
-
-std::vector<Hash> Block::column(Hash BlockTx::* id) const {
-  std::vector<Hash> ids(transactions_.size());
-  std::ranges::transform(transactions_, ids.begin(), id);
-  return ids;
 }
 
 }  // namespace tessera::ledger

@@ -34,6 +34,7 @@ struct ParsedBlock {
   BlockPtr block;  // Null exactly if there is a fault.
   BodyFault fault = BodyFault::none;
 };
+// Uses a second thread for a large block.
 ParsedBlock parse_block(Bytes bytes);
 
 class Block {
@@ -53,7 +54,6 @@ class Block {
 
   BodyFault read();
   BodyFault check_witnesses(const TxFields& first) const;
-  std::vector<Hash> column(Hash BlockTx::* id) const;
 
   Bytes bytes_;
   Header header_;

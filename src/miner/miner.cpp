@@ -24,7 +24,7 @@ constexpr size_t kEmptyBlockBytes = 270;
 // A block that was made, and the wallet's queue of coins after it. Positions in the queue count
 // from the genesis, so a block need only keep the coins that it added.
 struct Node {
-  const Node* parent = nullptr;
+  const Node* previous = nullptr;  // The nearest ancestor that added coins.
   ledger::Anchor anchor;
   bool valid = true;
   OwnCoin reward;
@@ -34,7 +34,7 @@ struct Node {
 
   std::deque<OwnCoin> coins() const {
     std::deque<OwnCoin> queue;
-    for (const Node* node = this; queue.size() < end - first_unspent; node = node->parent) {
+    for (const Node* node = this; queue.size() < end - first_unspent; node = node->previous) {
       const size_t count = std::min(node->added.size(), end - first_unspent - queue.size());
       const auto part = std::span(node->added).last(count);
       queue.insert(queue.begin(), part.begin(), part.end());
@@ -149,7 +149,8 @@ class Miner::Impl {
   Mined finish_block(const Node& parent, BlockParts parts, Flaw flaw) {
     ledger::HeaderTree tree(params_, parent.anchor);
     spoil(parts, flaw, params_, tree.median_time(tree.root()));
-    Node node{.parent = &parent, .anchor = parent.anchor};
+    Node node{.previous = parent.added.empty() ? parent.previous : &parent,
+              .anchor = parent.anchor};
     node.valid = parent.valid && flaw == Flaw::none;
     node.reward.value = parts.coinbase.outputs[0].value;
 

@@ -13,6 +13,8 @@ using ledger::read_sized;
 
 constexpr uint64_t kMarkBytes = sizeof(Frame) + sizeof(uint64_t);
 constexpr unsigned kMarks = 2;
+// Opening reads the newest segment record by record, so small blocks must end it too.
+constexpr uint64_t kMaxGroupsPerSegment = 4096;
 constexpr std::string_view kPrefix = "blocks-";
 
 std::string log_name(uint32_t segment) { return fmt::format("{}{:08}.log", kPrefix, segment); }
@@ -82,6 +84,7 @@ BlockLog::BlockLog(const Records& records, uint64_t segment_bytes)
   state_ = std::move(state);
   unindexed_[active_] = std::move(newest.commits);
   end_ = position_ = newest.end;
+  groups_ = newest.groups;
   has_tail_ = records_.disk().size(log_name(active_)) > end_;
   needs_new_segment_ = false;
   if (damaged) report_damage();
@@ -122,6 +125,7 @@ BlockLog::Scan BlockLog::scan(uint32_t segment) {
       result.damaged |= group_start != std::max(result.end, kMarks * kMarkBytes);
       result.end = offset;
     }
+    ++result.groups;
     group_start = offset;
     group_sound = true;
   }
@@ -164,7 +168,8 @@ void BlockLog::report_damage() {
 
 void BlockLog::prepare_to_write() {
   if (!needs_new_segment_) drop_tail();
-  if (needs_new_segment_ || end_ >= segment_bytes_) start_segment();
+  if (needs_new_segment_ || end_ >= segment_bytes_ || groups_ >= kMaxGroupsPerSegment)
+    start_segment();
   while (unindexed_.size() > 1) {
     const auto& [segment, commits] = *unindexed_.begin();
     Bytes index;
@@ -184,6 +189,7 @@ void BlockLog::start_segment() {
   records_.replace(log_name(active_ + 1), {mark, mark, {RecordKind::status, status}});
   unindexed_[++active_] = {};
   end_ = position_ = end;
+  groups_ = 1;
   has_tail_ = needs_new_segment_ = false;
 }
 
@@ -211,6 +217,7 @@ void BlockLog::add_record(RecordView record) {
 void BlockLog::finish_group(RecordView last) {
   add_record(last);
   records_.disk().sync(log_name(active_));
+  ++groups_;
   end_ = position_;
   has_tail_ = false;
   try {

@@ -68,6 +68,7 @@ class BlockLog {
   struct Scan {
     Bytes commits;
     uint64_t end = 0;
+    uint64_t groups = 0;
     bool damaged = false;
   };
 
@@ -90,6 +91,7 @@ class BlockLog {
   uint64_t end_ = 0;       // Of the last finished group.
   uint64_t position_ = 0;  // Of the next record.
   bool has_tail_ = false;  // The file may hold something after end_.
+  uint64_t groups_ = 0;
   unsigned next_mark_ = 0;
 };
 

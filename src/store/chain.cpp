@@ -56,7 +56,7 @@ class Chain::Impl {
       return accepted(block, entry);
     }
     const Entry* parent = held.find_or_base(block->header().parent);
-    if (!parent) return unavailable("the parent block is not held");
+    if (!parent) return refuse_orphan(*block);
     const auto verdict = held.tree().check(block->header(), WallTime::max());
     if (verdict != ledger::HeaderVerdict::ok && verdict != ledger::HeaderVerdict::known) {
       return invalid(to_string(verdict));
@@ -124,6 +124,15 @@ class Chain::Impl {
     const StoredState::Status status = log.state().status;
     if (status == StoredState::Status::damaged) return Opened::damaged;
     return held.empty() && status == StoredState::Status::absent ? Opened::empty : Opened::intact;
+  }
+
+  // A full node validates a side branch only once it has the descendants that make it the best.
+  // So it is shown those too, but nothing is held before its parent.
+  Outcome refuse_orphan(const ledger::Block& block) const {
+    Outcome outcome = unavailable("the parent block is not held");
+    outcome.inconclusive =
+        options.validator && options.validator->verdict(block).kind != Verdict::Kind::unavailable;
+    return outcome;
   }
 
   Outcome validate_and_store(const ledger::BlockPtr& block, const Entry* parent, ByteView note,

@@ -114,6 +114,9 @@ class Chain {
   // if given, replaces the state record in the same fsync, if and only if the block is accepted.
   // A block that is held already is accepted again and keeps its note. One whose parent is not
   // held is `unavailable`. No clock is consulted.
+  //
+  // After `inconclusive`, offer the block's descendants too, parents first, and then the block
+  // again: the external validator sees them, which may make it validate their branch.
   Outcome accept(const ledger::BlockPtr& block, ByteView note = {},
                  std::optional<ByteView> state = std::nullopt);
 

@@ -100,7 +100,8 @@ bool CoinState::step_forward(const Entry* child) {
     throw DiskError("the stored block " + child->hash.hex() + " breaks this chain's rules (" +
                     std::string(to_string(checked.violation)) + "); were they changed?");
   }
-  replayed_bytes_ += block->bytes().size();
+  ++replayed_.blocks;
+  replayed_.bytes += block->bytes().size();
   advance(child, std::move(checked.change));
   return true;
 }

@@ -40,8 +40,12 @@ class CoinState {
   std::optional<ledger::Coin> find(const ledger::OutPoint& at) const;
   std::optional<CoinImage> image() const;
 
-  // The bytes of all blocks replayed so far.
-  uint64_t replayed_bytes() const { return replayed_bytes_; }
+  // All that was read from the log and replayed so far.
+  struct Replayed {
+    uint64_t blocks = 0;
+    uint64_t bytes = 0;
+  };
+  Replayed replayed() const { return replayed_; }
 
  private:
   const ledger::CoinChange* recent_change(const Entry* entry) const;
@@ -58,7 +62,7 @@ class CoinState {
   const Entry* at_ = nullptr;
   // So that a race does not touch the disk.
   std::deque<std::pair<ledger::Hash, ledger::CoinChange>> recent_;
-  uint64_t replayed_bytes_ = 0;
+  Replayed replayed_;
 };
 
 }  // namespace tessera::store

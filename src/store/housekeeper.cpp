@@ -5,8 +5,8 @@ namespace {
 
 const std::string kNextBaseFile = "base-next";
 
-// Replaying a block costs about as much as this many further bytes, however small it is.
-constexpr uint64_t kReplayOverheadBytes = 4096;
+// Counted for each block, so that the default interval is at most 4,096 of them, however small.
+constexpr uint64_t kReplayOverheadBytes = 16 << 10;
 
 void try_to(const std::function<void()>& job) {
   try {
@@ -24,7 +24,8 @@ Housekeeper::Housekeeper(const Records& records, BlockLog& log, HeldBlocks& held
       held_(held),
       coins_(coins),
       options_(options),
-      bytes_since_checkpoint_(coins.replayed_bytes()),
+      bytes_since_checkpoint_(coins.replayed().bytes +
+                              coins.replayed().blocks * kReplayOverheadBytes),
       checkpoint_segment_(log.active_segment()) {
   if (options.retain_blocks == 0) return;
   if (const auto image = read_image(records, kNextBaseFile)) {

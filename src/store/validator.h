@@ -19,8 +19,8 @@ struct Verdict {
 class Validator {
  public:
   virtual ~Validator() = default;
-  // Called by Chain::accept, on its thread, for a block whose header and size are right and whose
-  // parent was found valid. May block.
+  // Called by Chain::accept, on its thread. May block. If the block's parent is not held, the
+  // call only shows the block to the validator, and the verdict does not count.
   virtual Verdict verdict(const ledger::Block& block) = 0;
 };
 

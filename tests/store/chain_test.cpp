@@ -195,7 +195,11 @@ TEST(Chain, LoadsAndPrechecksWhileItAccepts) {
 }
 
 struct ScriptedValidator : Validator {
-  Verdict verdict(const ledger::Block& /*block*/) override { return next; }
+  Verdict verdict(const ledger::Block& /*block*/) override {
+    ++calls;
+    return next;
+  }
+  int calls = 0;
   Verdict next{Verdict::Kind::valid};
 };
 
@@ -216,7 +220,13 @@ TEST(Chain, HoldsOnlyWhatAnExternalValidatorCallsValid) {
   EXPECT_FALSE(rig.reopen().holds(block->hash()));
 
   validator->next = {Verdict::Kind::valid};
+  const BlockPtr child = rig.miner.mine({.parent = block->hash()}).block;
+  const int calls = validator->calls;
+  EXPECT_TRUE(rig.chain->accept(child).inconclusive);
+  EXPECT_EQ(validator->calls, calls + 1);
+  EXPECT_FALSE(rig.chain->holds(child->hash()));
   EXPECT_THAT(rig.chain->accept(block), IsAccepted());
+  EXPECT_THAT(rig.chain->accept(child), IsAccepted());
   EXPECT_THAT(rig.chain->accept(rig.miner.mine({.flaw = Flaw::too_large}).block),
               IsInvalid("size"));
   EXPECT_TRUE(rig.reopen().load(block->hash()));

@@ -20,7 +20,7 @@ inline ledger::ChainParams quick_params() {
 }
 
 // So that a dozen blocks cross several segments and checkpoints.
-inline Options small_files() { return {.segment_bytes = 6000, .checkpoint_bytes = 15'000}; }
+inline Options small_files() { return {.segment_bytes = 6000, .checkpoint_bytes = 70'000}; }
 
 inline Bytes text(std::string_view words) { return {words.begin(), words.end()}; }
 
