@@ -1,0 +1,120 @@
+#include "transfer/dispatcher.h"
+
+#include "transfer/packer.h"
+#include "transfer/repair.h"
+
+namespace tessera::transfer {
+namespace {
+
+// About a millisecond of system calls.
+constexpr int kSendsPerAdvance = 96;
+// How far ahead of the rate it may run, since hosts wake about once a millisecond.
+constexpr Duration kBurst = 2ms;
+
+}  // namespace
+
+void Shipment::add_stretch(wire::Part part, ByteView bytes, std::vector<Range> ranges) {
+  const uint32_t datagrams = count_datagrams(ranges);
+  if (datagrams == 0) return;
+  datagrams_ += datagrams;
+  stretches_.push_back({part, bytes, std::move(ranges), datagrams});
+}
+
+Shipment& Shipment::add(wire::Part part, std::vector<Range> ranges) {
+  add_stretch(part, parcel_->bytes(part), std::move(ranges));
+  return *this;
+}
+
+Shipment& Shipment::add_repair(wire::Part part, uint32_t symbols) {
+  if (symbols == 0) return *this;
+  const ByteView bytes = parcel_->repair(part, symbols);
+  add_stretch(part == wire::Part::body ? wire::Part::body_repair : wire::Part::sketch_repair, bytes,
+              {{0, static_cast<uint32_t>(bytes.size())}});
+  return *this;
+}
+
+Shipment& Shipment::add_protected(wire::Part part, std::vector<Range> ranges, double loss) {
+  // A lost datagram damages a piece for each range that it carried.
+  const double damaged = loss * static_cast<double>(count_datagrams(ranges) + ranges.size());
+  const uint32_t symbols = RepairCode(parcel_->bytes(part).size()).symbols_for(damaged);
+  return add(part, std::move(ranges)).add_repair(part, symbols);
+}
+
+ShipmentPtr shipment_for(const wire::Request& request, ParcelPtr parcel) {
+  std::vector<Range> ranges(request.ranges.begin(), request.ranges.end());
+  if (!ranges_fit(ranges, parcel->bytes(request.part).size())) return nullptr;
+  auto shipment = std::make_shared<Shipment>(std::move(parcel));
+  shipment->add(request.part, std::move(ranges));
+  return shipment;
+}
+
+struct Dispatcher::Job {
+  wire::Channel channel;
+  ShipmentPtr shipment;
+  uint64_t token = 0;
+  std::function<void(wire::Channel&)> opening;
+  uint32_t datagrams_left = 0;
+  size_t next_stretch = 0;
+  std::optional<Packer> packer;
+};
+
+Dispatcher::Dispatcher(double bytes_per_s, Pacer* port) : pacer_(bytes_per_s), port_(port) {}
+Dispatcher::~Dispatcher() = default;
+
+void Dispatcher::enqueue(wire::Channel& channel, ShipmentPtr shipment, uint64_t token,
+                         std::function<void(wire::Channel&)> opening) {
+  const uint32_t datagrams = shipment ? shipment->datagrams() : 0;
+  jobs_.push_back({channel, std::move(shipment), token, std::move(opening), datagrams});
+  datagrams_waiting_ += datagrams;
+  channel.counter += datagrams + 4;  // The job's copy uses these.
+}
+
+void Dispatcher::cancel_if(
+    const std::function<bool(const wire::Channel&, const Parcel&)>& predicate) {
+  jobs_.remove_if([&](const Job& job) {
+    const bool cancelled = job.shipment && predicate(job.channel, job.shipment->parcel());
+    if (cancelled) datagrams_waiting_ -= job.datagrams_left;
+    return cancelled;
+  });
+}
+
+void Dispatcher::clear() {
+  jobs_.clear();
+  datagrams_waiting_ = 0;
+}
+
+Duration Dispatcher::backlog() const {
+  return pacer_.time_for(datagrams_waiting_ * kWireBytesPerDatagram);
+}
+
+uint32_t Dispatcher::send_some(Job& job) {
+  if (job.opening) std::exchange(job.opening, nullptr)(job.channel);
+  if (job.datagrams_left == 0) return 0;
+  if (!job.packer || job.packer->done()) {
+    const Shipment::Stretch& stretch = job.shipment->stretches()[job.next_stretch++];
+    job.packer.emplace(wire::DataHeader{.part = stretch.part, .token = job.token}, stretch.bytes,
+                       stretch.ranges, job.datagrams_left - stretch.datagrams);
+  }
+  thread_local TrainBuffer buffer;
+  const double in_a_burst = pacer_.rate() * to_seconds(kBurst) / kWireBytesPerDatagram;
+  const auto most = static_cast<uint32_t>(std::clamp(in_a_burst, 8.0, 64.0));
+  const uint32_t sent = job.packer->send_train(job.channel, buffer, most);
+  job.datagrams_left -= sent;
+  datagrams_waiting_ -= sent;
+  return sent;
+}
+
+Instant Dispatcher::advance(Instant now) {
+  for (int sends = 0; sends < kSendsPerAdvance && !idle(); ++sends) {
+    if (pacer_.free_at() > now + kBurst) return pacer_.free_at() - kBurst / 2;
+    Job& job = jobs_.front();
+    const size_t opening_bytes = job.opening ? kWireBytesPerDatagram / 2 : 0;
+    const size_t bytes = opening_bytes + size_t{send_some(job)} * kWireBytesPerDatagram;
+    pacer_.charge(bytes, now);
+    if (port_ != nullptr) port_->charge(bytes, now);
+    if (job.datagrams_left == 0) jobs_.pop_front();
+  }
+  return idle() ? kNever : now;
+}
+
+}  // namespace tessera::transfer

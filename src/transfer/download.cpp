@@ -1,0 +1,247 @@
+// Receiving and checking. download_requests.cpp decides what to ask for, and of whom.
+#include "transfer/download.h"
+
+#include "transfer/packer.h"
+#include "transfer/parcel.h"
+
+namespace tessera::transfer {
+namespace {
+
+using wire::Part;
+
+// Requests wait for pushed data no longer than this, however steadily it trickles.
+constexpr Duration kLongestPush = 300ms;
+
+}  // namespace
+
+Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Workshop& workshop,
+                   FetchCounters& counters, bool eager, Instant now)
+    : info_(info),
+      hash_(hash),
+      workshop_(workshop),
+      counters_(counters),
+      eager_(eager),
+      started_(now),
+      last_progress_(now),
+      body_(workshop, info, Part::body),
+      novel_({0, info.body_bytes}) {
+  if (info.sketch_bytes > 0 && workshop.knows_transactions()) {
+    sketch_.emplace(workshop, info, Part::sketch);
+  }
+}
+
+Download::~Download() {
+  for (const Flight& flight : flights_) {
+    feeds_[flight.feed].source->link->on_request_ended(flight.bytes);
+  }
+}
+
+Download::Feed& Download::feed_of(const SourcePtr& source) {
+  const auto found = std::ranges::find(feeds_, source, &Feed::source);
+  return found != feeds_.end() ? *found : feeds_.emplace_back(Feed{.source = source});
+}
+
+void Download::add_source(const SourcePtr& source) { feed_of(source); }
+
+void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
+  Feed& feed = feed_of(source);
+  if (!std::exchange(feed.claimed, true)) feed.not_before = kLongAgo;
+  if (!claim.data_follows || feed.push_token != 0 || feed.dropped) return;
+  feed.push_token = push_token(source->channel.session, hash_);
+  flights_.push_back({.feed = static_cast<uint32_t>(&feed - feeds_.data()),
+                      .token = feed.push_token,
+                      .sent = now,
+                      .deadline = now + source->link->slack(),
+                      .limit = now + kLongestPush});
+}
+
+void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived) {
+  if (feed.dropped || (careful_ && sole_feed_ != &feed - feeds_.data())) return;
+  const bool for_sketch = part == Part::sketch || part == Part::sketch_repair;
+  const bool repair = part == Part::body_repair || part == Part::sketch_repair;
+  Gather* gather = !for_sketch ? &body_ : sketch_ ? &*sketch_ : nullptr;
+  uint32_t fresh = 0;
+  uint32_t all = 0;
+  for_each_chunk(chunks, [&](uint32_t offset, ByteView bytes) {
+    all += static_cast<uint32_t>(bytes.size());
+    if (gather == nullptr) return;
+    fresh += repair ? gather->write_repair(offset, bytes) : gather->write(offset, bytes);
+  });
+  counters_.data_bytes += all;
+  counters_.duplicate_bytes += all - fresh;
+  if (fresh == 0) return;
+  feed.contributed = true;
+  bytes_received_ += fresh;
+  last_progress_ = std::max(last_progress_, arrived);
+}
+
+bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant arrived) {
+  const auto flight = std::ranges::find(flights_, header.token, &Flight::token);
+  if (flight == flights_.end()) return on_late_data(header, chunks, arrived);
+  Feed& feed = feeds_[flight->feed];
+  Source& source = *feed.source;
+  Link& link = *source.link;
+  const bool pushed = flight->ranges.empty();
+  if (flight->train.received == 0 && !pushed) {
+    source.note_wait(std::chrono::milliseconds(header.wait_ms), arrived);
+    source.rtt = std::clamp<Duration>(arrived - flight->sent, source.rtt / 2, source.rtt);
+    flight->limit = arrived + 3 * (link.time_for(link.in_flight()) + link.slack());
+  }
+  link.on_datagram(flight->train, arrived);
+  take_chunks(feed, header.part, chunks, arrived);
+  unasked_is_stale_ |= pushed;
+  if (header.left == 0) {
+    end_flight(static_cast<size_t>(flight - flights_.begin()), arrived);
+  } else {
+    const Duration rest = link.time_for(size_t{header.left} * wire::kPieceBytes);
+    flight->deadline = std::min(arrived + rest + link.slack(), flight->limit);
+  }
+  return true;
+}
+
+bool Download::on_late_data(const wire::DataHeader& header, Reader chunks, Instant arrived) {
+  for (Feed& feed : feeds_) {
+    const bool pushed = feed.push_token != 0 && header.token == feed.push_token;
+    if (!pushed && (feed.token == 0 || (header.token & ~kRequestNumberMask) != feed.token)) continue;
+    if (!pushed && std::exchange(last_late_token_, header.token) != header.token) {
+      feed.source->link->on_late_data();
+    }
+    take_chunks(feed, header.part, chunks, arrived);
+    unasked_is_stale_ = true;
+    return true;
+  }
+  return false;
+}
+
+bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
+  using State = wire::RequestStatus::State;
+  const auto flight = std::ranges::find(flights_, status.token, &Flight::token);
+  if (flight == flights_.end()) return false;
+  Feed& feed = feeds_[flight->feed];
+  Source& source = *feed.source;
+  const Duration wait = std::chrono::milliseconds(status.wait_ms);
+  if (status.state == State::queued) {
+    if (flight->train.received > 0 || flight->ranges.empty()) return true;
+    source.note_wait(wait, arrived);
+    const Link& link = *source.link;
+    flight->deadline = std::min(arrived + wait, flight->sent + source.rtt + flight->patience) +
+                       wait / 4 + link.time_for(link.in_flight()) + link.slack();
+    flight->deadline = std::min(flight->deadline, arrived + 2 * flight->patience + 1s);
+    return true;
+  }
+  ++counters_.refusals;
+  if (status.state == State::busy) {
+    source.note_wait(wait, arrived);
+    feed.not_before = arrived + std::clamp<Duration>(wait / 8, 10ms, 200ms);
+  } else if (status.state == State::uncached && (feed.claimed || feed.absences >= 2)) {
+    feed.archive = true;
+  } else if (arrived >= feed.not_before) {
+    // A relay that has not claimed a new block is probably still validating it.
+    feed.archive = false;
+    feed.absences = static_cast<uint8_t>(std::min(feed.absences + 1, 5));
+    feed.not_before = arrived + (20ms * (1 << feed.absences));
+  }
+  end_flight(static_cast<size_t>(flight - flights_.begin()), arrived);
+  return true;
+}
+
+void Download::end_flight(size_t index, Instant now) {
+  const Flight flight = std::move(flights_[index]);
+  flights_.erase(flights_.begin() + static_cast<ptrdiff_t>(index));
+  Source& source = *feeds_[flight.feed].source;
+  source.link->on_request_ended(flight.bytes);
+  source.link->on_train_ended(flight.train, flight.datagrams, now);
+
+  const Gather* gather = flight.part == Part::body ? &body_ : sketch_ ? &*sketch_ : nullptr;
+  uint32_t undelivered = 0;
+  for (const Range& range : gather != nullptr ? std::span(flight.ranges) : std::span<Range>()) {
+    gather->missing().for_each_within(range, [&](Range gap) { undelivered += gap.size(); });
+  }
+  unasked_is_stale_ |= undelivered > 0 || flight.ranges.empty();
+  lost_some_ |= undelivered > 0;
+  if (flight.train.received == 0 || flight.ranges.empty()) return;
+  // Datagrams that bring little of what was asked for are no better than silence.
+  source.misses = 4 * undelivered > 3 * flight.bytes ? source.misses + 1 : 0;
+}
+
+void Download::end_all_flights(Instant now) {
+  while (!flights_.empty()) end_flight(flights_.size() - 1, now);
+  unasked_is_stale_ = true;
+}
+
+void Download::expire_flights(Instant now) {
+  for (size_t i = flights_.size(); i-- > 0;) {
+    const Flight& flight = flights_[i];
+    if (now < flight.deadline) continue;
+    if (flight.train.received == 0 && !flight.ranges.empty()) {
+      ++counters_.timeouts;
+      ++feeds_[flight.feed].source->misses;
+    }
+    end_flight(i, now);
+  }
+}
+
+void Download::assemble(Instant now) {
+  if (sketch_ && !body_.complete()) {
+    unasked_is_stale_ |= sketch_->restore();
+    if (!sketch_->complete()) return;
+    novel_ = workshop_.fill(info_, sketch_->canvas(), body_.canvas());
+    body_.keep_missing_only(novel_);
+    sketch_.reset();
+    filled_ = true;
+    unasked_is_stale_ = true;
+  }
+  unasked_is_stale_ |= body_.restore();
+  if (body_.complete()) check_body(now);
+}
+
+void Download::check_body(Instant now) {
+  ledger::ParsedBlock parsed = workshop_.finish(info_, body_.canvas());
+  if (parsed.block && parsed.block->hash() == hash_) {
+    block_ = std::move(parsed.block);
+    state_ = State::done;
+    return;
+  }
+  ++counters_.failed_checks;
+  fault_ = parsed.block ? ledger::BodyFault::malformed : parsed.fault;
+  recover_from_bad_body(now);
+}
+
+void Download::recover_from_bad_body(Instant now) {
+  const bool one_culprit = !filled_ && std::ranges::count(feeds_, true, &Feed::contributed) == 1;
+  for (Feed& feed : feeds_) {
+    if (!std::exchange(feed.contributed, false)) continue;
+    feed.strikes = static_cast<uint8_t>(std::min(feed.strikes + 1, 100));
+    feed.dropped = one_culprit;
+    if (one_culprit) feed.source->misses += 4;
+  }
+  for (size_t i = 0; i < wire::kSegments; ++i) {
+    if (segment_digest(body_.canvas().bytes(), i) != info_.digests[i]) {
+      body_.reopen(segment_range(info_.body_bytes, i));
+    }
+  }
+  // If every digest matches, the description itself is of a bad body.
+  const auto stands_by_it = [](const Feed& feed) { return feed.claimed && !feed.dropped; };
+  const auto remains = [](const Feed& feed) { return !feed.dropped; };
+  if (body_.complete() || std::ranges::none_of(feeds_, remains) ||
+      (careful_ && std::ranges::none_of(feeds_, stands_by_it))) {
+    state_ = State::failed;
+  }
+  sketch_.reset();
+  filled_ = false;
+  careful_ = true;
+  sole_feed_.reset();
+  end_all_flights(now);
+}
+
+Instant Download::advance(Instant now) {
+  if (state_ != State::running) return kNever;
+  assemble(now);
+  if (state_ != State::running) return kNever;
+  expire_flights(now);
+  Instant next = request_more(now);
+  for (const Flight& flight : flights_) next = std::min(next, flight.deadline);
+  return next;
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,138 @@
+// Getting one block, as one BlockInfo describes it, from any number of sources.
+//
+// With known transactions it fetches the sketch first, and then only the ranges that are left. Each
+// request goes to the source that should answer soonest. A request ends with its last datagram or at
+// its deadline, and what it did not bring is asked for again.
+//
+// If the finished body is not the header's, the segments that match their digests are kept, and the
+// rest comes from one source at a time, with no sketch. A source that alone supplied a bad body is
+// dropped. So a tampered path, a lying source or a short-id collision costs a round trip or two,
+// and nothing is ever held against the block's hash.
+#pragma once
+
+#include "transfer/gather.h"
+#include "transfer/source.h"
+
+namespace tessera::transfer {
+
+struct FetchCounters {
+  uint64_t requests = 0;
+  uint64_t timeouts = 0;
+  uint64_t refusals = 0;
+  uint64_t data_bytes = 0;
+  uint64_t duplicate_bytes = 0;
+  uint64_t failed_checks = 0;
+};
+
+// A source's word that it holds the block as described.
+struct Claim {
+  bool data_follows = false;  // It is sending some unasked.
+};
+
+class Download {
+ public:
+  enum class State : uint8_t { running, done, failed };
+
+  // `eager`: ask for all that the link can carry at once. A pool's requests never queue for long.
+  Download(const wire::BlockInfo& info, const ledger::Hash& hash, Workshop& workshop,
+           FetchCounters& counters, bool eager, Instant now);
+  Download(const Download&) = delete;
+  ~Download();
+
+  // A source that may hold the block.
+  void add_source(const SourcePtr& source);
+  void add_claim(const SourcePtr& source, Claim claim, Instant now);
+
+  // Both return false if the token is not this download's.
+  bool on_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
+  bool on_status(const wire::RequestStatus& status, Instant arrived);
+  Instant advance(Instant now);
+
+  State state() const { return state_; }
+  const wire::BlockInfo& info() const { return info_; }
+  const ledger::Hash& hash() const { return hash_; }
+  Instant started() const { return started_; }
+  Instant last_progress() const { return last_progress_; }
+  uint32_t bytes_received() const { return bytes_received_; }
+  // When done: the block, and the part of it that known transactions did not give.
+  const ledger::BlockPtr& block() const { return block_; }
+  const RangeSet& novel() const { return novel_; }
+  // When failed: what was wrong with the last body.
+  ledger::BodyFault fault() const { return fault_; }
+
+ private:
+  struct Feed {
+    SourcePtr source;
+    uint64_t token = 0;
+    uint64_t push_token = 0;
+    Instant not_before = kLongAgo;
+    uint8_t absences = 0;
+    uint8_t strikes = 0;
+    bool claimed = false;
+    bool archive = false;
+    bool contributed = false;  // to the body as it now stands
+    bool dropped = false;
+  };
+  // A request that is outstanding, or a push that is under way.
+  struct Flight {
+    uint32_t feed = 0;
+    uint64_t token = 0;
+    wire::Part part = wire::Part::body;
+    std::vector<Range> ranges;  // none for a push
+    uint32_t bytes = 0;
+    uint32_t datagrams = 0;
+    Instant sent;
+    Instant deadline;
+    Instant limit = kNever;  // A trickle of data does not move the deadline past this.
+    Duration patience{};
+    Link::Train train;
+  };
+
+  Feed& feed_of(const SourcePtr& source);
+  void take_chunks(Feed& feed, wire::Part part, Reader chunks, Instant arrived);
+  bool on_late_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
+  void end_flight(size_t index, Instant now);
+  void end_all_flights(Instant now);
+  void expire_flights(Instant now);
+  void assemble(Instant now);
+  void check_body(Instant now);
+  void recover_from_bad_body(Instant now);
+
+  Instant request_more(Instant now);
+  Duration cost_of(const Feed& feed, Instant now) const;
+  Feed* best_feed(Instant now, Instant& retry_at, const Feed* except = nullptr);
+  uint32_t most_in_flight(const Feed& feed, Instant now) const;
+  void send_request(Feed& feed, std::vector<Range> ranges, Instant now);
+
+  wire::BlockInfo info_;
+  ledger::Hash hash_;
+  Workshop& workshop_;
+  FetchCounters& counters_;
+  bool eager_;
+  Instant started_;
+  Instant last_progress_;
+  uint32_t bytes_received_ = 0;
+
+  std::optional<Gather> sketch_;  // until it has been used
+  Gather body_;
+  bool filled_ = false;  // The body as it stands owes something to a sketch.
+  RangeSet novel_;
+
+  std::vector<Feed> feeds_;
+  std::vector<Flight> flights_;
+  RangeSet unasked_;
+  bool unasked_is_stale_ = true;
+  bool lost_some_ = false;
+  bool slow_link_ = false;
+  uint16_t next_request_ = 0;
+  uint64_t last_late_token_ = 0;
+
+  bool careful_ = false;
+  std::optional<uint32_t> sole_feed_;  // when careful
+
+  State state_ = State::running;
+  ledger::BlockPtr block_;
+  ledger::BodyFault fault_ = ledger::BodyFault::none;
+};
+
+}  // namespace tessera::transfer

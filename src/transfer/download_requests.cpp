@@ -1,0 +1,122 @@
+// What a download asks for, and of whom.
+#include "transfer/download.h"
+#include "transfer/packer.h"
+
+namespace tessera::transfer {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Relays get a block within about this of each other, so until then an unclaimed source may lack it.
+constexpr Duration kMeshSpread = 150ms;
+// After a loss, a rest this small is asked of two sources, so that a second loss costs nothing.
+constexpr uint32_t kHedgedBytes = 6 * wire::kPieceBytes;
+// A link that needs this long for the block asks to be served early, and so finishes with the rest.
+constexpr Duration kSlowLink = 100ms;
+
+}  // namespace
+
+Duration Download::cost_of(const Feed& feed, Instant now) const {
+  const bool doubtful = !feed.claimed && (now - started_ < kMeshSpread || feed.absences > 0);
+  return feed.source->cost(now) + (doubtful ? feed.source->rtt + 30ms : 0ms) +
+         (feed.archive ? 50ms : 0ms) + feed.strikes * 1s;
+}
+
+Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* except) {
+  const auto available = [&](const Feed& feed) {
+    if (feed.dropped || !feed.source->usable || &feed == except) return false;
+    if (now < feed.not_before) retry_at = std::min(retry_at, feed.not_before);
+    return now >= feed.not_before;
+  };
+  if (sole_feed_) {
+    Feed& sole = feeds_[*sole_feed_];
+    if (available(sole) && sole.source->misses < 3) return &sole;
+    if (!flights_.empty()) return nullptr;
+  }
+  Feed* best = nullptr;
+  Duration least = Duration::max();
+  for (Feed& feed : feeds_) {
+    if (!available(feed)) continue;
+    const Duration cost = cost_of(feed, now);
+    if (cost < least) std::tie(best, least) = std::pair(&feed, cost);
+  }
+  if (careful_ && best != nullptr) sole_feed_ = static_cast<uint32_t>(best - feeds_.data());
+  return best;
+}
+
+// When everyone wants the block, more outstanding only lengthens the relays' queues, and commits
+// bytes to a relay before its load is known.
+uint32_t Download::most_in_flight(const Feed& feed, Instant now) const {
+  if (eager_ || slow_link_) return UINT32_MAX;
+  if (feed.source->expected_wait(now) > 30ms) return wire::kMaxRequestBytes;
+  return bytes_received_ < wire::kMaxRequestBytes ? 2 * wire::kMaxRequestBytes : UINT32_MAX;
+}
+
+void Download::send_request(Feed& feed, std::vector<Range> ranges, Instant now) {
+  Source& source = *feed.source;
+  Link& link = *source.link;
+  if (feed.token == 0) {
+    const std::array<uint64_t, 3> salt{Reader(hash_.bytes).get<uint64_t>(), source.channel.counter,
+                                       feeds_.size() << 32 | uint64_t(&feed - feeds_.data())};
+    feed.token = wire::siphash(source.channel.session.secret, bytes_of(salt)) & ~kRequestNumberMask;
+  }
+  Flight flight{.feed = static_cast<uint32_t>(&feed - feeds_.data()),
+                .token = feed.token | (next_request_++ % kRequestNumberMask),
+                .part = sketch_ ? wire::Part::sketch : wire::Part::body,
+                .datagrams = count_datagrams(ranges),
+                .sent = now,
+                .patience = std::min<Duration>(source.expected_wait(now) * 5 / 4 + 250ms, 60s)};
+  for (const Range& range : ranges) flight.bytes += range.size();
+  link.on_request(flight.bytes, now);
+  const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
+  flight.deadline = now + source.rtt * 9 / 8 + link.time_for(link.in_flight()) +
+                    link.slack() * (1 << doublings);
+
+  const wire::Request request{
+      .block = hash_,
+      .token = flight.token,
+      .part = flight.part,
+      .slow_link = slow_link_,
+      .patience_ms = static_cast<uint16_t>(flight.patience / milliseconds(1)),
+      .ranges = {ranges.begin(), ranges.end()}};
+  source.channel.send(request, feed.archive ? wire::Type::archive_request : wire::Type::request);
+  ++counters_.requests;
+  flight.ranges = std::move(ranges);
+  flights_.push_back(std::move(flight));
+}
+
+Instant Download::request_more(Instant now) {
+  const auto is_push = [](const Flight& flight) { return flight.ranges.empty(); };
+  if (std::ranges::any_of(flights_, is_push)) return kNever;
+  const wire::Part part = sketch_ ? wire::Part::sketch : wire::Part::body;
+  const RangeSet& missing = sketch_ ? sketch_->missing() : body_.missing();
+  if (std::exchange(unasked_is_stale_, false)) {
+    unasked_ = missing;
+    for (const Flight& flight : flights_) {
+      if (flight.part != part) continue;
+      for (const Range& range : flight.ranges) unasked_.remove(range);
+    }
+  }
+  while (!unasked_.empty()) {
+    Instant retry_at = kNever;
+    Feed* feed = best_feed(now, retry_at);
+    if (feed == nullptr) return retry_at;
+    const Link& link = *feed->source->link;
+    slow_link_ |= link.measured_rate() > 0 && link.time_for(missing.bytes()) > kSlowLink;
+    const uint32_t bytes = std::min(unasked_.bytes(), link.request_bytes());
+    const bool hedge = lost_some_ && !careful_ && unasked_.bytes() <= kHedgedBytes;
+    const Instant ready = link.ready_at(bytes, feed->source->rtt, most_in_flight(*feed, now));
+    if (ready > now && !hedge) return ready;
+
+    std::vector<Range> ranges = unasked_.take_front(bytes, wire::Request::kMaxRanges);
+    if (hedge) {
+      Feed* second = best_feed(now, retry_at, feed);
+      const bool near = second != nullptr && cost_of(*second, now) < 2 * cost_of(*feed, now);
+      send_request(near ? *second : *feed, ranges, now);
+    }
+    send_request(*feed, std::move(ranges), now);
+  }
+  return kNever;
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,111 @@
+#include "transfer/fetcher.h"
+
+namespace tessera::transfer {
+namespace {
+
+// A download that brings nothing for this long is forgotten. Others never wait for it.
+constexpr Duration kIdleLimit = 10s;
+// Each relay could describe a block in its own way. Beyond this many, the idlest gives way.
+constexpr ptrdiff_t kDescriptionsPerBlock = 3;
+
+}  // namespace
+
+bool plausible(const wire::BlockInfo& info, const ledger::ChainParams& chain) {
+  return info.body_bytes > sizeof(ledger::Header) && info.body_bytes <= chain.max_block_bytes &&
+         info.sketch_bytes <= info.body_bytes / 2;
+}
+
+void Fetcher::set_relays(std::vector<SourcePtr> relays) {
+  relays_ = std::move(relays);
+  for (const Job& job : jobs_) {
+    if (job.offerer) continue;
+    for (const SourcePtr& relay : relays_) job.download->add_source(relay);
+  }
+}
+
+Fetcher::Job& Fetcher::job_for(const wire::BlockInfo& info, const ledger::Hash& hash,
+                               const SourcePtr& offerer, bool urgent, Instant now) {
+  const auto rival = [&](const Job& job) {
+    return job.offerer == offerer && job.download->hash() == hash;
+  };
+  auto idlest = jobs_.end();
+  for (auto job = jobs_.begin(); job != jobs_.end(); ++job) {
+    if (!rival(*job)) continue;
+    if (job->download->info() == info) return *job;
+    if (idlest == jobs_.end() ||
+        job->download->last_progress() < idlest->download->last_progress()) {
+      idlest = job;
+    }
+  }
+  if (std::ranges::count_if(jobs_, rival) >= (offerer ? 1 : kDescriptionsPerBlock)) {
+    jobs_.erase(idlest);
+  }
+  const auto place = urgent ? std::ranges::find(jobs_, false, &Job::urgent) : jobs_.end();
+  Job& job = *jobs_.insert(
+      place, {std::make_unique<Download>(info, hash, workshop_, counters_, eager_, now), offerer,
+              urgent});
+  if (!offerer) {
+    for (const SourcePtr& relay : relays_) job.download->add_source(relay);
+  }
+  return job;
+}
+
+void Fetcher::fetch_from_relay(const wire::BlockInfo& info, const ledger::Hash& hash,
+                               const SourcePtr& relay, Claim claim, bool urgent, Instant now) {
+  job_for(info, hash, nullptr, urgent, now).download->add_claim(relay, claim, now);
+}
+
+void Fetcher::fetch_from_offerer(const wire::BlockInfo& info, const ledger::Hash& hash,
+                                 const SourcePtr& offerer, Claim claim, Instant now) {
+  job_for(info, hash, offerer, true, now).download->add_claim(offerer, claim, now);
+}
+
+bool Fetcher::on_data(ByteView payload, Instant arrived) {
+  Reader in(payload);
+  wire::DataHeader header;
+  wire::decode(in, header);
+  if (!in.ok() || header.part > wire::Part::sketch_repair) return false;
+  return std::ranges::any_of(
+      jobs_, [&](const Job& job) { return job.download->on_data(header, in, arrived); });
+}
+
+bool Fetcher::on_status(const wire::RequestStatus& status, Instant arrived) {
+  return std::ranges::any_of(
+      jobs_, [&](const Job& job) { return job.download->on_status(status, arrived); });
+}
+
+Instant Fetcher::advance(Instant now) {
+  Instant next = kNever;
+  for (size_t i = 0; i < jobs_.size();) {
+    Download& download = *jobs_[i].download;
+    next = std::min({next, download.advance(now), download.last_progress() + kIdleLimit});
+    if (download.state() == Download::State::running &&
+        now < download.last_progress() + kIdleLimit) {
+      ++i;
+      continue;
+    }
+    {
+      const Job ended = std::move(jobs_[i]);
+      jobs_.erase(jobs_.begin() + static_cast<ptrdiff_t>(i));
+      if (download.state() == Download::State::done) {
+        cancel_if([&](const Job& job) { return job.download->hash() == download.hash(); });
+      }
+      if (download.state() != Download::State::running) owner_.on_download_ended(ended, now);
+    }
+    // That freed the link, and the owner may have changed the jobs.
+    i = 0;
+    next = kNever;
+  }
+  return next;
+}
+
+std::optional<Instant> Fetcher::last_progress(const ledger::Hash& hash) const {
+  std::optional<Instant> latest;
+  for (const Job& job : jobs_) {
+    if (job.offerer || job.download->hash() != hash) continue;
+    latest = std::max(latest.value_or(kLongAgo), job.download->last_progress());
+  }
+  return latest;
+}
+
+}  // namespace tessera::transfer

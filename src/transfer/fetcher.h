@@ -1,0 +1,66 @@
+// All the downloads of one client or relay. Every hop uses it.
+//
+// Relays that describe a block alike share one download, and any relay may be asked for its bytes.
+// Each other offerer has a download of its own, so no one's body can spoil or hold up another's. The
+// first download of a block to finish ends the rest.
+#pragma once
+
+#include "transfer/download.h"
+
+namespace tessera::transfer {
+
+// Whether the sizes are ones that a block of this chain can have.
+bool plausible(const wire::BlockInfo& info, const ledger::ChainParams& chain);
+
+class Fetcher {
+ public:
+  struct Job {
+    std::unique_ptr<Download> download;
+    SourcePtr offerer;  // null: shared among the relays
+    bool urgent = false;
+  };
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Called from advance(), with a download that is done or has failed.
+    virtual void on_download_ended(const Job& job, Instant now) = 0;
+  };
+
+  Fetcher(Workshop& workshop, Owner& owner, bool eager)
+      : workshop_(workshop), owner_(owner), eager_(eager) {}
+
+  void set_relays(std::vector<SourcePtr> relays);
+
+  // `info` must be plausible. Urgent downloads get the link first.
+  void fetch_from_relay(const wire::BlockInfo& info, const ledger::Hash& hash,
+                        const SourcePtr& relay, Claim claim, bool urgent, Instant now);
+  void fetch_from_offerer(const wire::BlockInfo& info, const ledger::Hash& hash,
+                          const SourcePtr& offerer, Claim claim, Instant now);
+  template <class Predicate>
+  void cancel_if(Predicate predicate) {
+    std::erase_if(jobs_, predicate);
+  }
+
+  // Both return false if no download expects it.
+  bool on_data(ByteView payload, Instant arrived);
+  bool on_status(const wire::RequestStatus& status, Instant arrived);
+  Instant advance(Instant now);
+
+  const std::vector<Job>& jobs() const { return jobs_; }
+  // When a download of the block from the relays last got anywhere; nothing if there is none.
+  std::optional<Instant> last_progress(const ledger::Hash& hash) const;
+  const FetchCounters& counters() const { return counters_; }
+
+ private:
+  Job& job_for(const wire::BlockInfo& info, const ledger::Hash& hash, const SourcePtr& offerer,
+               bool urgent, Instant now);
+
+  Workshop& workshop_;
+  Owner& owner_;
+  bool eager_;
+  FetchCounters counters_;
+  std::vector<SourcePtr> relays_;
+  std::vector<Job> jobs_;  // the urgent first, and otherwise the oldest
+};
+
+}  // namespace tessera::transfer

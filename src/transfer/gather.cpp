@@ -1,0 +1,55 @@
+#include "transfer/gather.h"
+
+namespace tessera::transfer {
+
+Gather::Gather(Workshop& workshop, const wire::BlockInfo& info, wire::Part part)
+    : size_(part == wire::Part::body ? info.body_bytes : info.sketch_bytes),
+      canvas_(workshop.make_canvas(info, part)),
+      missing_({0, size_}),
+      code_(size_) {}
+
+uint32_t Gather::write(uint32_t offset, ByteView bytes) {
+  if (offset > size_ || bytes.size() > size_ - offset) return 0;
+  const Range range{offset, offset + static_cast<uint32_t>(bytes.size())};
+  const uint32_t missing_before = missing_.bytes();
+  missing_.for_each_within(range, [&](Range gap) {
+    canvas_->write(gap.begin, bytes.subspan(gap.begin - offset, gap.size()));
+  });
+  missing_.remove(range);
+  changed_ = true;
+  return missing_before - missing_.bytes();
+}
+
+uint32_t Gather::write_repair(uint32_t offset, ByteView bytes) {
+  const uint32_t index = offset / wire::kPieceBytes;
+  if (complete() || offset % wire::kPieceBytes != 0 || bytes.size() != wire::kPieceBytes ||
+      index >= code_.max_symbols() || symbols_.contains(index)) {
+    return 0;
+  }
+  std::ranges::copy(bytes, symbols_[index].begin());
+  changed_ = true;
+  return wire::kPieceBytes;
+}
+
+bool Gather::restore() {
+  if (!std::exchange(changed_, false) || symbols_.empty() || complete()) return false;
+  const uint32_t missing_before = missing_.bytes();
+  code_.restore(symbols_, *canvas_, missing_);
+  return missing_.bytes() != missing_before;
+}
+
+void Gather::keep_missing_only(const RangeSet& unknown) {
+  RangeSet still_missing;
+  for (const Range& range : unknown.ranges()) {
+    missing_.for_each_within(range, [&](Range gap) { still_missing.add(gap); });
+  }
+  missing_ = std::move(still_missing);
+  changed_ = true;
+}
+
+void Gather::reopen(Range range) {
+  missing_.add(range);
+  symbols_.clear();
+}
+
+}  // namespace tessera::transfer

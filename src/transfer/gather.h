@@ -1,0 +1,37 @@
+// One part of a block as it arrives: in any order, from anyone, any number of times.
+#pragma once
+
+#include "transfer/repair.h"
+
+namespace tessera::transfer {
+
+class Gather {
+ public:
+  Gather(Workshop& workshop, const wire::BlockInfo& info, wire::Part part);
+
+  // Both return how many bytes were new. The first writer of a byte wins, and anything that does
+  // not fit the part is ignored.
+  uint32_t write(uint32_t offset, ByteView bytes);
+  uint32_t write_repair(uint32_t offset, ByteView bytes);
+  // Uses the repair symbols, as far as they go. Returns whether that restored anything.
+  bool restore();
+
+  // Everything but `unknown` has been written to the canvas by other means.
+  void keep_missing_only(const RangeSet& unknown);
+  // These bytes were wrong, and so may the repair symbols have been.
+  void reopen(Range range);
+
+  bool complete() const { return missing_.empty(); }
+  const RangeSet& missing() const { return missing_; }
+  Canvas& canvas() { return *canvas_; }
+
+ private:
+  uint32_t size_;
+  std::unique_ptr<Canvas> canvas_;
+  RangeSet missing_;
+  RepairCode code_;
+  std::map<uint32_t, RepairCode::Symbol> symbols_;
+  bool changed_ = false;  // since the last restore()
+};
+
+}  // namespace tessera::transfer

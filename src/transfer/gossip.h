@@ -1,0 +1,77 @@
+// Sends transactions ahead of their block: from a pool to a relay, and from there to its peers.
+//
+// The sender lists ids, the receiver says which it wants, and the sender sends those and lists
+// again. A list of which nothing is wanted is confirmed. This is only ever a speed-up: what does not
+// get through is fetched with its block.
+#pragma once
+
+#include <list>
+
+#include "transfer/mempool.h"
+#include "transfer/range_set.h"
+#include "wire/channel.h"
+
+namespace tessera::transfer {
+
+// Larger transactions travel only with their block.
+inline constexpr uint32_t kMaxGossipedBytes = 400'000;
+
+class GossipSender {
+ public:
+  // `window`: lists under way at once, each of up to 128 transactions and about 64 KB.
+  explicit GossipSender(size_t window) : window_(window) {}
+
+  // Keeps a bounded backlog; beyond it the oldest transactions are forgotten.
+  void add(const ledger::TxPtr& transaction, Instant now);
+  // Returns the transactions that this confirms.
+  std::vector<ledger::TxPtr> on_want(const wire::TxWant& want, wire::Channel& channel, Duration rtt,
+                                     Instant now);
+  Instant advance(wire::Channel& channel, Duration rtt, Instant now);
+
+  size_t waiting() const { return waiting_; }
+
+ private:
+  struct Batch {
+    uint32_t number = 0;  // of its latest listing; 0 while it is still open
+    std::vector<ledger::TxPtr> transactions;
+    size_t bytes = 0;
+    Instant list_at;
+    uint32_t tries = 0;
+  };
+  void list(Batch& batch, wire::Channel& channel, Duration rtt, Instant now);
+  void drop(std::list<Batch>::iterator batch);
+
+  size_t window_;
+  std::list<Batch> batches_;
+  size_t waiting_ = 0;
+  size_t bytes_ = 0;
+  uint32_t listings_ = 0;
+};
+
+class GossipReceiver {
+ public:
+  explicit GossipReceiver(const Mempool& mempool) : mempool_(mempool) {}
+
+  // Wants what is not held and has not just been asked of another sender.
+  wire::TxWant on_list(const wire::TxList& list, uint64_t sender, Instant now);
+  // Returns the transactions that are now whole.
+  std::vector<ledger::TxPtr> on_data(const wire::TxData& data, uint64_t sender);
+
+ private:
+  struct Asked {
+    uint64_t sender = 0;
+    Instant until;
+  };
+  struct Partial {
+    uint64_t sender = 0;
+    uint32_t stream = 0;
+    Bytes bytes;
+    RangeSet missing;
+  };
+
+  const Mempool& mempool_;
+  boost::unordered_flat_map<uint64_t, Asked> asked_;
+  std::list<Partial> partials_;  // the latest used first
+};
+
+}  // namespace tessera::transfer

@@ -1,0 +1,100 @@
+#include "transfer/link.h"
+
+#include <cmath>
+
+#include "transfer/packer.h"
+
+namespace tessera::transfer {
+namespace {
+
+// A home line. A faster link is measured within a round trip; a slower one loses part of a flight.
+constexpr double kAssumedRate = mbit_to_bytes_per_s(50);
+constexpr double kLeastRate = mbit_to_bytes_per_s(0.25);
+constexpr double kMostRate = mbit_to_bytes_per_s(10'000);
+constexpr double kPayloadShare = double{wire::kPieceBytes} / kWireBytesPerDatagram;
+// Ask a little faster than the link runs, so that it never idles. The window bounds the queue.
+constexpr double kPacingGain = 1.1;
+
+constexpr uint32_t kLeastTrain = 8;  // datagrams; fewer measure nothing
+constexpr uint32_t kFullTrain = 54;
+// A request is this much of the link's time: a fifth of a 100 ms queue.
+constexpr double kRequestSeconds = 0.02;
+
+constexpr Duration kLeastSlack = 25ms;
+constexpr Duration kMostSlack = 800ms;
+
+// An overflowing queue loses more of a burst than this; a poor line loses less.
+constexpr double kCongestedLoss = 0.35;
+
+}  // namespace
+
+Link::Link(double bytes_per_s) : pacer_(kAssumedRate), measured_(kAssumedRate), slack_(kLeastSlack) {
+  if (bytes_per_s > 0) {
+    measured_ = std::clamp(bytes_per_s, kLeastRate, kMostRate);
+    samples_[samples_taken_++] = static_cast<float>(measured_);
+  }
+  update_rate();
+}
+
+void Link::update_rate() {
+  pacer_.set_rate(std::max(measured_ * backoff_, kLeastRate) * kPayloadShare);
+}
+
+uint32_t Link::request_bytes() const {
+  double pieces = pacer_.rate() * kRequestSeconds / wire::kPieceBytes;
+  if (pieces > kFullTrain) pieces = std::round(pieces / kFullTrain) * kFullTrain;
+  return std::min(std::max(static_cast<uint32_t>(pieces), kLeastTrain) * wire::kPieceBytes,
+                  wire::kMaxRequestBytes);
+}
+
+Instant Link::ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const {
+  const double window = pacer_.rate() * to_seconds(rtt) * 1.25 + 2.0 * request_bytes();
+  if (in_flight_ > 0 && in_flight_ + bytes > std::min<double>(window, most_in_flight)) return kNever;
+  return pacer_.free_at() - 2ms;  // Hosts wake about once a millisecond.
+}
+
+void Link::on_request(uint32_t bytes, Instant now) {
+  in_flight_ += bytes;
+  pacer_.charge(static_cast<size_t>(bytes / kPacingGain), now);
+}
+
+void Link::on_late_data() { slack_ = std::min(2 * slack_, kMostSlack); }
+
+void Link::on_datagram(Train& train, Instant arrived) {
+  ++datagrams_;
+  ++train.received;
+  // Datagrams that the kernel coalesced have one time; the clock starts after all of them.
+  if (train.first == kNever || arrived == train.first) {
+    train.first = arrived;
+    train.count_at_first = datagrams_;
+  }
+  train.last = arrived;
+  train.count_at_last = datagrams_;
+}
+
+void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
+  if (train.received == 0) return;
+  slack_ = std::max(slack_ - slack_ / 16, kLeastSlack);
+  if (train.received >= kLeastTrain / 2 && std::max(expected, train.received) >= kLeastTrain) {
+    const auto bytes =
+        static_cast<double>((train.count_at_last - train.count_at_first) * kWireBytesPerDatagram);
+    const double seconds = to_seconds(train.last - train.first);
+    const double sample = seconds > 0 ? std::clamp(bytes / seconds, kLeastRate, kMostRate) : kMostRate;
+    samples_[samples_taken_++ % samples_.size()] = static_cast<float>(sample);
+    // A pause at the sender makes a sample low, and is common; one high sample is passed over.
+    auto sorted = samples_;
+    std::ranges::sort(sorted, std::greater());
+    measured_ = sorted[samples_taken_ > 2 ? 1 : 0];
+  }
+  if (expected >= kLeastTrain && train.received < (1 - kCongestedLoss) * expected) {
+    if (now - backed_off_ > 50ms) {
+      backoff_ = std::max(backoff_ * 0.7, 1.0 / 256);
+      backed_off_ = now;
+    }
+  } else {
+    backoff_ = std::min(backoff_ * 1.2, 1.0);
+  }
+  update_rate();
+}
+
+}  // namespace tessera::transfer

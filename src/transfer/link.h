@@ -1,0 +1,59 @@
+// The bottleneck through which requested data arrives: a client's downlink, or an offerer's uplink.
+//
+// There is no slow start. A reply leaves its sender as one burst, so the spacing at which it arrives
+// is the link's rate. Requests are then spaced to that rate, each small enough for a short queue,
+// with little more outstanding than the round trip needs. Heavy loss lowers the rate.
+#pragma once
+
+#include <array>
+
+#include "transfer/pacer.h"
+
+namespace tessera::transfer {
+
+class Link {
+ public:
+  // 0: not known yet.
+  explicit Link(double bytes_per_s = 0);
+
+  double measured_rate() const { return samples_taken_ > 0 ? measured_ : 0; }
+  Duration time_for(size_t bytes) const { return pacer_.time_for(bytes); }
+  // Added to every expected time before data counts as lost.
+  Duration slack() const { return slack_; }
+
+  uint32_t request_bytes() const;
+  uint32_t in_flight() const { return in_flight_; }
+  // When `bytes` more may be asked of a source this far away; kNever until replies make room.
+  Instant ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const;
+
+  void on_request(uint32_t bytes, Instant now);
+  void on_request_ended(uint32_t bytes) { in_flight_ -= bytes; }
+  // Data came after it was given up for lost.
+  void on_late_data();
+
+  // Times one reply. Other replies' datagrams in between count too, as they shared the link.
+  struct Train {
+    Instant first = kNever;
+    Instant last{};
+    uint64_t count_at_first = 0;
+    uint64_t count_at_last = 0;
+    uint32_t received = 0;
+  };
+  void on_datagram(Train& train, Instant arrived);
+  void on_train_ended(const Train& train, uint32_t expected, Instant now);
+
+ private:
+  void update_rate();
+
+  Pacer pacer_;
+  double measured_;
+  double backoff_ = 1;
+  std::array<float, 6> samples_{};
+  uint32_t samples_taken_ = 0;
+  uint64_t datagrams_ = 0;
+  uint32_t in_flight_ = 0;
+  Duration slack_;
+  Instant backed_off_ = kLongAgo;
+};
+
+}  // namespace tessera::transfer

@@ -1,0 +1,50 @@
+#include "transfer/mempool.h"
+
+#include <algorithm>
+
+namespace tessera::transfer {
+namespace {
+
+// The bytes, and the hashes, nodes and table entry that go with them.
+size_t cost_of(const ledger::Transaction& transaction) { return transaction.bytes().size() + 300; }
+
+}  // namespace
+
+bool Mempool::add(ledger::TxPtr transaction, uint64_t sender) {
+  const ledger::Hash wtxid = transaction->wtxid();
+  if (held_.contains(brief_id(wtxid))) return false;
+  Share& share = shares_[sender];
+  share.bytes += cost_of(*transaction);
+  bytes_ += cost_of(*transaction);
+  const auto place = share.oldest_first.insert(share.oldest_first.end(), wtxid);
+  held_.emplace(brief_id(wtxid), Held{wtxid, std::move(transaction), sender, place});
+  while (bytes_ > max_bytes_) {
+    const auto largest =
+        std::ranges::max_element(shares_, {}, [](const auto& entry) { return entry.second.bytes; });
+    remove(ledger::Hash(largest->second.oldest_first.front()));
+  }
+  return true;
+}
+
+void Mempool::remove(const ledger::Hash& wtxid) {
+  const auto found = held_.find(brief_id(wtxid));
+  if (found == held_.end()) return;
+  const Held& held = found->second;
+  Share& share = shares_.at(held.sender);
+  share.bytes -= cost_of(*held.transaction);
+  bytes_ -= cost_of(*held.transaction);
+  share.oldest_first.erase(held.place);
+  if (share.oldest_first.empty()) shares_.erase(held.sender);
+  held_.erase(found);
+}
+
+void Mempool::remove_mined(const ledger::Block& block) {
+  for (const ledger::BlockTx& transaction : block.transactions()) remove(transaction.wtxid);
+}
+
+ledger::TxPtr Mempool::find(uint64_t id) const {
+  const auto found = held_.find(id);
+  return found == held_.end() ? nullptr : found->second.transaction;
+}
+
+}  // namespace tessera::transfer

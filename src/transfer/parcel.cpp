@@ -1,0 +1,44 @@
+#include "transfer/parcel.h"
+
+#include "transfer/repair.h"
+#include "transfer/sketch.h"
+
+namespace tessera::transfer {
+
+wire::Range segment_range(uint32_t body_bytes, size_t index) {
+  const auto edge = [&](size_t i) { return static_cast<uint32_t>(body_bytes * i / wire::kSegments); };
+  return {edge(index), edge(index + 1)};
+}
+
+uint64_t segment_digest(ByteView body, size_t index) {
+  const wire::Range range = segment_range(static_cast<uint32_t>(body.size()), index);
+  return Reader(ledger::sha256(body.subspan(range.begin, range.size())).bytes).get<uint64_t>();
+}
+
+wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes) {
+  wire::BlockInfo info{.header = Reader(body).get<ledger::Header>(),
+                       .body_bytes = static_cast<uint32_t>(body.size()),
+                       .sketch_bytes = static_cast<uint32_t>(sketch_bytes)};
+  for (size_t i = 0; i < wire::kSegments; ++i) info.digests[i] = segment_digest(body, i);
+  return info;
+}
+
+Parcel::Parcel(ledger::BlockPtr block)
+    : block_(std::move(block)),
+      sketch_(make_sketch(*block_)),
+      info_(describe_bytes(block_->bytes(), sketch_.size())) {}
+
+ByteView Parcel::bytes(wire::Part part) const {
+  if (part == wire::Part::body) return block_->bytes();
+  return part == wire::Part::sketch ? ByteView(sketch_) : ByteView();
+}
+
+ByteView Parcel::repair(wire::Part part, uint32_t symbols) const {
+  Bytes& repair = part == wire::Part::body ? body_repair_ : sketch_repair_;
+  const RepairCode code(bytes(part).size());
+  repair.reserve(size_t{code.max_symbols()} * wire::kPieceBytes);  // Earlier views stay valid.
+  code.extend(bytes(part), symbols, repair);
+  return ByteView(repair).first(size_t{std::min(symbols, code.max_symbols())} * wire::kPieceBytes);
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,65 @@
+#include "transfer/sketch.h"
+
+#include "wire/channel.h"
+
+namespace tessera::transfer {
+namespace {
+
+constexpr size_t kShortIdBytes = 6;
+// A block this small goes whole with its announcement.
+constexpr size_t kLeastBodyBytes = 4 * wire::kPieceBytes;
+
+}  // namespace
+
+uint64_t short_id(const ledger::Hash& block, const ledger::Hash& wtxid) {
+  return wire::siphash(Reader(block.bytes).get<wire::Secret>(), wtxid.bytes) >>
+         (64 - 8 * kShortIdBytes);
+}
+
+Bytes make_sketch(const ledger::Block& block) {
+  const auto& transactions = block.transactions();
+  Bytes sketch;
+  append_compact_size(sketch, transactions.size());
+  ledger::append_sized(sketch, block.bytes(transactions.front()));
+  for (const ledger::BlockTx& transaction : std::span(transactions).subspan(1)) {
+    const uint64_t id = short_id(block.hash(), transaction.wtxid);
+    append(sketch, bytes_of(id).first(kShortIdBytes));
+    // Seven bits a byte: most transactions take one or two.
+    uint32_t size = transaction.size;
+    for (; size >= 0x80; size >>= 7) sketch.push_back(static_cast<uint8_t>(size | 0x80));
+    sketch.push_back(static_cast<uint8_t>(size));
+  }
+  const size_t body_bytes = block.bytes().size();
+  if (body_bytes < kLeastBodyBytes || 2 * sketch.size() > body_bytes) return {};
+  return sketch;
+}
+
+std::optional<Sketch> parse_sketch(const wire::BlockInfo& info, ByteView bytes) {
+  Reader in(bytes);
+  const uint64_t count = in.compact_size();
+  if (count == 0 || count > bytes.size()) return std::nullopt;
+  Sketch sketch;
+  append_plain(sketch.prefix, info.header);
+  append_compact_size(sketch.prefix, count);
+  append(sketch.prefix, ledger::read_sized(in));
+
+  uint64_t offset = sketch.prefix.size();
+  sketch.slots.resize(count - 1);
+  for (Sketch::Slot& slot : sketch.slots) {
+    const auto id = in.get<std::array<uint8_t, kShortIdBytes>>();
+    std::memcpy(&slot.short_id, id.data(), id.size());
+    uint64_t size = 0;
+    for (int shift = 0; shift < 28; shift += 7) {
+      const auto byte = in.get<uint8_t>();
+      size |= uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) break;
+    }
+    if (size == 0 || offset + size > info.body_bytes) return std::nullopt;
+    slot.range = {static_cast<uint32_t>(offset), static_cast<uint32_t>(offset + size)};
+    offset += size;
+  }
+  if (!in.finished() || offset != info.body_bytes) return std::nullopt;
+  return sketch;
+}
+
+}  // namespace tessera::transfer

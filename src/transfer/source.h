@@ -1,0 +1,39 @@
+// One path to someone who may have blocks, and what has been learned about it.
+#pragma once
+
+#include <memory>
+
+#include "transfer/link.h"
+#include "wire/channel.h"
+
+namespace tessera::transfer {
+
+struct Source {
+  wire::Channel channel;
+  std::shared_ptr<Link> link;
+  bool usable = false;  // Its owner says that it can be asked now.
+  Duration rtt = 150ms;
+  uint32_t misses = 0;  // requests in a row that went unanswered
+
+  void note_wait(Duration wait, Instant now) { queue_empty_at = now + wait; }
+  // How long a request would queue there, if nobody has added to the queue since it last said.
+  Duration expected_wait(Instant now) const { return std::max(queue_empty_at - now, Duration{}); }
+  // One lost request should not send a client to a far relay. Three should.
+  Duration cost(Instant now) const {
+    const uint32_t counted = std::min<uint32_t>(misses, 8);
+    return rtt + expected_wait(now) + counted * counted * 30ms;
+  }
+
+  Instant queue_empty_at = kLongAgo;
+};
+using SourcePtr = std::shared_ptr<Source>;
+
+// A token's low 16 bits number the request. The rest is secret from anyone off the path.
+inline constexpr uint64_t kRequestNumberMask = 0xffff;
+
+// The token of data that is sent unasked. Both ends of the session can work it out.
+inline uint64_t push_token(const wire::Session& session, const ledger::Hash& block) {
+  return wire::siphash(session.secret, block.bytes) | kRequestNumberMask;
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,280 @@
+#include "transfer/tracker.h"
+
+namespace tessera::transfer {
+namespace {
+
+using ledger::Entry;
+using ledger::HeaderTree;
+using ledger::HeaderVerdict;
+
+// Blocks under way at once. Small blocks need the number, to fill a long round trip.
+constexpr size_t kMostActive = 32;
+constexpr size_t kMostActiveBytes = size_t{24} << 20;
+// Blocks that nobody can supply just now are looked past, up to this many.
+constexpr size_t kMostConsidered = 512;
+// A download that has stood still for this long is described again, by another relay.
+constexpr Duration kStalled = 700ms;
+constexpr Duration kRetry = 250ms;
+
+Duration reply_time(const Source& path) { return path.rtt * 5 / 4 + 2 * path.link->slack(); }
+
+}  // namespace
+
+void Tracker::set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& paths) {
+  std::erase_if(holders_, [&](const auto& holder) { return !paths.contains(holder.first); });
+  std::vector<SourcePtr> all;
+  for (const auto& [relay, sources] : paths) {
+    holders_[relay].paths = sources;
+    all.insert(all.end(), sources.begin(), sources.end());
+  }
+  fetcher_.set_relays(std::move(all));
+}
+
+Source* Tracker::best_path(const Holder& holder, Instant now) {
+  Source* best = nullptr;
+  for (const SourcePtr& path : holder.paths) {
+    if (path->usable && (best == nullptr || path->cost(now) < best->cost(now))) best = path.get();
+  }
+  return best;
+}
+
+HeaderVerdict Tracker::add_header(const ledger::Header& header, const ledger::Hash& hash) {
+  if (tree_.find(hash) != nullptr) return HeaderVerdict::known;
+  const HeaderVerdict verdict = tree_.add(header, wall_);
+  if (verdict == HeaderVerdict::ok) owner_.on_header(*tree_.find(hash));
+  return verdict;
+}
+
+void Tracker::want(const Entry& entry) {
+  for (const Entry* at = &entry; at != nullptr && owner_.wants(*at); at = at->parent) {
+    if (!wanted_.try_emplace({at->height, at->hash}, Wanted{.entry = at}).second) break;
+    poke();
+  }
+}
+
+void Tracker::fetch(const Holder& holder, const wire::BlockInfo& info, const Entry& entry,
+                    const SourcePtr& pushed_on, Instant now) {
+  want(entry);
+  if (!owner_.wants(entry) || !owner_.has_room_for(entry) || !plausible(info, tree_.params())) {
+    return;
+  }
+  const bool urgent = &entry == holder.tip && entry.work >= tree_.best()->work;
+  for (const SourcePtr& path : holder.paths) {
+    fetcher_.fetch_from_relay(info, entry.hash, path, {.data_follows = path == pushed_on}, urgent,
+                              now);
+  }
+}
+
+void Tracker::on_holdings(wire::RelayId relay, const wire::Holdings& holdings,
+                          const SourcePtr& pushed_on, Instant now) {
+  Holder& holder = holders_.at(relay);
+  const bool same = holder.holdings && holder.holdings->inventory == holdings.inventory &&
+                    holder.holdings->tip == holdings.tip;
+  if (same && !pushed_on) return;
+  holder.holdings = holdings;
+  resolve(holder, pushed_on, now);
+}
+
+void Tracker::resolve(Holder& holder, const SourcePtr& pushed_on, Instant now) {
+  const wire::Holdings& holdings = *holder.holdings;
+  const ledger::Hash hash = holdings.tip.header.hash();
+  const HeaderVerdict verdict = add_header(holdings.tip.header, hash);
+  const Entry* tip = tree_.find(hash);
+  holder.resolve_at = kNever;
+  const auto again_in = [&](Duration wait) {
+    holder.resolve_at = now + wait;
+    wake_at(holder.resolve_at);
+  };
+  if (tip == nullptr) {
+    if (verdict == HeaderVerdict::too_early) again_in(wall_ == WallTime{} ? 0ms : kRetry);
+    if (verdict == HeaderVerdict::parent_unknown) scan_deeper(holder, holdings.height, now);
+    return;
+  }
+  holder.tip = tip;
+  owner_.on_tip_heard(*tip, now);
+  fetch(holder, holdings.tip, *tip, pushed_on, now);
+
+  Source* path = best_path(holder, now);
+  for (const ledger::Hash& side : holdings.sides) {
+    if (const Entry* entry = tree_.find(side)) {
+      want(*entry);
+    } else {
+      if (path != nullptr && !holder.scan) path->channel.send(wire::Describe{side});
+      again_in(path != nullptr ? std::max(reply_time(*path), kRetry) : kRetry);
+    }
+  }
+  if (holder.resolve_at == kNever) holder.depth = 0;
+  if (holdings.side_count > holdings.sides.size() &&
+      holder.scanned_inventory != holdings.inventory) {
+    start_scan(holder, tip->height - std::min(tip->height, wire::kForkWindow), now);
+  }
+}
+
+// Reads headers from below `below`, further down each time that those before did not connect.
+void Tracker::scan_deeper(Holder& holder, ledger::Height below, Instant now) {
+  if (holder.scan) return;
+  const ledger::Height top = std::min(below, tree_.best()->height + 1);
+  if (holder.depth / 8 > top) {  // Even the whole chain did not connect it.
+    holder.depth = 0;
+    holder.resolve_at = now + 10 * kRetry;
+    return wake_at(holder.resolve_at);
+  }
+  start_scan(holder, top - std::min(top, holder.depth), now);
+  holder.depth = std::max<uint32_t>(8 * std::min(holder.depth, UINT32_MAX / 8), 8);
+}
+
+void Tracker::start_scan(Holder& holder, ledger::Height from, Instant now) {
+  if (holder.scan) return;
+  from = std::max(from, tree_.root()->height + 1);
+  holder.scan = Scan{.from = from, .cursor = {from, 0}, .ask_at = now};
+  if (holder.holdings && from + wire::kForkWindow <= std::max(holder.holdings->height,
+                                                              tree_.root()->height + 1 + wire::kForkWindow)) {
+    holder.scanned_inventory = holder.holdings->inventory;
+  }
+  poke();
+}
+
+void Tracker::scan(wire::RelayId relay, ledger::Height from, Instant now) {
+  start_scan(holders_.at(relay), from, now);
+}
+
+bool Tracker::scanning(wire::RelayId relay) const { return holders_.at(relay).scan.has_value(); }
+
+void Tracker::on_headers(wire::RelayId relay, const wire::Headers& headers, Instant now) {
+  Holder& holder = holders_.at(relay);
+  if (!holder.scan || headers.from != holder.scan->cursor) return;
+  const ledger::Height their_height = holder.holdings ? holder.holdings->height : 0;
+  bool connects = false;
+  for (const ledger::Header& header : headers.headers) {
+    const ledger::Hash hash = header.hash();
+    if (add_header(header, hash) == HeaderVerdict::too_early) holder.scanned_inventory = 0;
+    const Entry* entry = tree_.find(hash);
+    if (entry == nullptr) continue;
+    connects = true;
+    if (all_sides_ || entry->height + wire::kForkWindow >= their_height) want(*entry);
+  }
+  using Then = wire::Headers::Then;
+  if (headers.then == Then::done || !connects || headers.next <= headers.from) {
+    holder.scan.reset();
+    if (holder.holdings) holder.resolve_at = now;
+    return poke();
+  }
+  holder.scan->cursor = headers.next;
+  holder.scan->ask_at = headers.then == Then::ask_again ? now : now + 50ms;
+  wake_at(holder.scan->ask_at);
+}
+
+void Tracker::on_description(wire::RelayId relay, const wire::Description& description,
+                             Instant now) {
+  Holder& holder = holders_.at(relay);
+  const auto& sides = holder.holdings ? holder.holdings->sides : decltype(wire::Holdings::sides){};
+  const bool listed = std::ranges::find(sides, description.block) != sides.end();
+  const bool sound = description.held && description.info.header.hash() == description.block;
+  if (sound && listed &&
+      add_header(description.info.header, description.block) == HeaderVerdict::parent_unknown) {
+    holder.depth = std::max<uint32_t>(holder.depth, 8);
+    scan_deeper(holder, description.height, now);
+  }
+  const Entry* entry = tree_.find(description.block);
+  if (entry == nullptr) return;
+  const auto wanted = wanted_.find({entry->height, entry->hash});
+  if (sound && (listed || wanted != wanted_.end())) {
+    fetch(holder, description.info, *entry, nullptr, now);
+  } else if (wanted != wanted_.end()) {
+    const bool all_denied = ++wanted->second.denials % holders_.size() == 0;
+    wanted->second.ask_at = all_denied ? now + kRetry : now;
+    wanted->second.asked = kLongAgo;
+    poke();
+  }
+}
+
+void Tracker::advance_scan(Holder& holder, Instant now) {
+  Scan& scan = *holder.scan;
+  if (now >= scan.ask_at) {
+    Source* path = best_path(holder, now);
+    if (path != nullptr) path->channel.send(wire::GetHeaders{scan.cursor});
+    scan.ask_at = now + (path != nullptr ? reply_time(*path) : kRetry);
+  }
+  wake_at(scan.ask_at);
+}
+
+bool Tracker::beyond_window(const Entry& entry) const {
+  return entry.height + wire::kForkWindow < tree_.best()->height;
+}
+
+// Asks the relays in turn: first those whose tip descends from the block, nearest first.
+void Tracker::ask_description(Wanted& wanted, Instant now) {
+  const Entry* entry = wanted.entry;
+  std::vector<std::pair<Duration, Source*>> choices;
+  for (const auto& [relay, holder] : holders_) {
+    Source* path = best_path(holder, now);
+    if (path == nullptr || !holder.holdings) continue;
+    const auto& sides = holder.holdings->sides;
+    const bool likely =
+        (holder.tip != nullptr && HeaderTree::ancestor(holder.tip, entry->height) == entry) ||
+        std::ranges::find(sides, entry->hash) != sides.end();
+    choices.emplace_back(path->cost(now) + (likely ? 0s : 60s), path);
+  }
+  wanted.ask_at = now + kRetry;
+  if (choices.empty()) return;
+  std::ranges::stable_sort(choices, {}, &std::pair<Duration, Source*>::first);
+  // Every other try goes to the best choice, since one datagram lost says little.
+  const uint32_t turn = wanted.tries++;
+  Source& path = *choices[turn % 2 == 0 ? 0 : (turn / 2 + 1) % choices.size()].second;
+  path.channel.send(wire::Describe{entry->hash});
+  wanted.asked = now;
+  wanted.ask_at = now + reply_time(path);
+}
+
+void Tracker::advance_wanted(Instant now) {
+  size_t active = 0;
+  size_t bytes = 0;
+  for (const Fetcher::Job& job : fetcher_.jobs()) {
+    if (!job.offerer && now < job.download->last_progress() + kStalled) {
+      bytes += job.download->info().body_bytes;
+    }
+  }
+  size_t considered = 0;
+  for (auto it = wanted_.begin();
+       it != wanted_.end() && active < kMostActive && considered < kMostConsidered;) {
+    Wanted& wanted = it->second;
+    const Entry& entry = *wanted.entry;
+    const bool gone = wanted.denials >= 2 * holders_.size() && beyond_window(entry);
+    if (gone || !owner_.wants(entry)) {
+      it = wanted_.erase(it);
+      if (gone) owner_.on_unavailable(entry, now);
+      continue;
+    }
+    ++it;
+    ++considered;
+    const std::optional<Instant> progress = fetcher_.last_progress(entry.hash);
+    const Instant ask_at = std::max(wanted.ask_at, progress.value_or(kLongAgo) + kStalled);
+    if (now < ask_at) {
+      wake_at(ask_at);
+    } else if (progress || (bytes < kMostActiveBytes && owner_.has_room_for(entry))) {
+      ask_description(wanted, now);
+      if (progress) wanted.ask_at = now + kStalled;
+      wake_at(wanted.ask_at);
+    } else {
+      wake_at(now + kRetry);
+    }
+    if (wanted.denials == 0 && (progress || wanted.asked != kLongAgo)) ++active;
+  }
+}
+
+Instant Tracker::advance(Instant now, WallTime wall) {
+  wall_ = wall;
+  if (now < due_) return due_;
+  for (auto& [relay, holder] : holders_) {
+    if (now >= holder.resolve_at) resolve(holder, nullptr, now);
+  }
+  due_ = kNever;
+  for (auto& [relay, holder] : holders_) {
+    wake_at(holder.resolve_at);
+    if (holder.scan) advance_scan(holder, now);
+  }
+  advance_wanted(now);
+  return due_;
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,77 @@
+#include "transfer/workshop.h"
+
+#include "transfer/sketch.h"
+
+namespace tessera::transfer {
+namespace {
+
+class OwnCanvas final : public Canvas {
+ public:
+  explicit OwnCanvas(size_t size) : bytes_(size) {}
+
+  void write(uint32_t offset, ByteView bytes) override {
+    assert(offset + bytes.size() <= bytes_.size());
+    std::ranges::copy(bytes, bytes_.begin() + offset);
+  }
+  ByteView bytes() override { return bytes_; }
+
+ private:
+  Bytes bytes_;
+};
+
+// For each slot, the one known transaction that has its short id and its size, if there is just one.
+std::vector<const ledger::Transaction*> match(const Sketch& sketch, const ledger::Hash& block,
+                                              const Mempool& mempool) {
+  boost::unordered_flat_map<uint64_t, uint32_t> slot_of;
+  slot_of.reserve(sketch.slots.size());
+  for (uint32_t i = 0; i < sketch.slots.size(); ++i) slot_of.emplace(sketch.slots[i].short_id, i);
+
+  std::vector<const ledger::Transaction*> matches(sketch.slots.size());
+  std::vector<uint32_t> ambiguous;
+  mempool.for_each([&](const ledger::Hash& wtxid, const ledger::TxPtr& transaction) {
+    const auto found = slot_of.find(short_id(block, wtxid));
+    if (found == slot_of.end()) return;
+    const uint32_t slot = found->second;
+    if (transaction->bytes().size() != sketch.slots[slot].range.size()) return;
+    if (matches[slot] != nullptr) ambiguous.push_back(slot);
+    matches[slot] = transaction.get();
+  });
+  for (const uint32_t slot : ambiguous) matches[slot] = nullptr;
+  return matches;
+}
+
+}  // namespace
+
+std::unique_ptr<Canvas> Workshop::make_canvas(const wire::BlockInfo& info, wire::Part part) {
+  return std::make_unique<OwnCanvas>(part == wire::Part::body ? info.body_bytes
+                                                              : info.sketch_bytes);
+}
+
+RangeSet Workshop::fill(const wire::BlockInfo& info, Canvas& sketch, Canvas& body) {
+  const std::optional<Sketch> parsed = parse_sketch(info, sketch.bytes());
+  if (!parsed || mempool_ == nullptr) return RangeSet({0, info.body_bytes});
+  body.write(0, parsed->prefix);
+  const auto matches = match(*parsed, info.header.hash(), *mempool_);
+  RangeSet unknown;
+  for (size_t i = 0; i < matches.size(); ++i) {
+    const Range range = parsed->slots[i].range;
+    if (matches[i] == nullptr) {
+      unknown.add(range);
+    } else {
+      body.write(range.begin, matches[i]->bytes());
+    }
+  }
+  return unknown;
+}
+
+ledger::ParsedBlock Workshop::finish(const wire::BlockInfo& /*info*/, Canvas& body) {
+  const ByteView bytes = body.bytes();
+  return ledger::parse_block(Bytes(bytes.begin(), bytes.end()));
+}
+
+std::optional<wire::Announcement> Workshop::verify_announcement(ByteView signed_announcement,
+                                                                const wire::Roster& roster) {
+  return wire::verify<wire::Announcement>(signed_announcement, roster);
+}
+
+}  // namespace tessera::transfer
