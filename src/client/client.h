@@ -130,6 +130,11 @@ class Client {
   // a pool's key. This does not add them to the workshop's mempool.
   void send_ahead(std::span<const ledger::TxPtr> transactions, Instant now);
 
+  // Fetches a block whose header is known, whether or not it was delivered before, and calls
+  // on_block for it. The tip goes first.
+  void fetch(const ledger::Hash& block);
+
+  // Its entries never change, and last as long as the client.
   const ledger::HeaderTree& headers() const;
   const ledger::Entry& tip() const;
   // Nothing in the first seconds, until it is known.

@@ -102,7 +102,8 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
 bool Download::on_late_data(const wire::DataHeader& header, Reader chunks, Instant arrived) {
   for (Feed& feed : feeds_) {
     const bool pushed = feed.push_token != 0 && header.token == feed.push_token;
-    if (!pushed && (feed.token == 0 || (header.token & ~kRequestNumberMask) != feed.token)) continue;
+    if (!pushed && (feed.token == 0 || (header.token & ~kRequestNumberMask) != feed.token))
+      continue;
     if (!pushed && std::exchange(last_late_token_, header.token) != header.token) {
       feed.source->link->on_late_data();
     }
@@ -114,13 +115,13 @@ bool Download::on_late_data(const wire::DataHeader& header, Reader chunks, Insta
 }
 
 bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
-  using State = wire::RequestStatus::State;
+  using Answer = wire::RequestStatus::State;
   const auto flight = std::ranges::find(flights_, status.token, &Flight::token);
   if (flight == flights_.end()) return false;
   Feed& feed = feeds_[flight->feed];
   Source& source = *feed.source;
   const Duration wait = std::chrono::milliseconds(status.wait_ms);
-  if (status.state == State::queued) {
+  if (status.state == Answer::queued) {
     if (flight->train.received > 0 || flight->ranges.empty()) return true;
     source.note_wait(wait, arrived);
     const Link& link = *source.link;
@@ -130,10 +131,10 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
     return true;
   }
   ++counters_.refusals;
-  if (status.state == State::busy) {
+  if (status.state == Answer::busy) {
     source.note_wait(wait, arrived);
     feed.not_before = arrived + std::clamp<Duration>(wait / 8, 10ms, 200ms);
-  } else if (status.state == State::uncached && (feed.claimed || feed.absences >= 2)) {
+  } else if (status.state == Answer::uncached && (feed.claimed || feed.absences >= 2)) {
     feed.archive = true;
   } else if (arrived >= feed.not_before) {
     // A relay that has not claimed a new block is probably still validating it.

@@ -1,8 +1,8 @@
 // Getting one block, as one BlockInfo describes it, from any number of sources.
 //
 // With known transactions it fetches the sketch first, and then only the ranges that are left. Each
-// request goes to the source that should answer soonest. A request ends with its last datagram or at
-// its deadline, and what it did not bring is asked for again.
+// request goes to the source that should answer soonest. A request ends with its last datagram or
+// at its deadline, and what it did not bring is asked for again.
 //
 // If the finished body is not the header's, the segments that match their digests are kept, and the
 // rest comes from one source at a time, with no sketch. A source that alone supplied a bad body is

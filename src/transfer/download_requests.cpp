@@ -7,7 +7,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Relays get a block within about this of each other, so until then an unclaimed source may lack it.
+// Relays get a block within about this of each other, so until then an unclaimed source may lack
+// it.
 constexpr Duration kMeshSpread = 150ms;
 // After a loss, a rest this small is asked of two sources, so that a second loss costs nothing.
 constexpr uint32_t kHedgedBytes = 6 * wire::kPieceBytes;
@@ -69,8 +70,8 @@ void Download::send_request(Feed& feed, std::vector<Range> ranges, Instant now) 
   for (const Range& range : ranges) flight.bytes += range.size();
   link.on_request(flight.bytes, now);
   const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
-  flight.deadline = now + source.rtt * 9 / 8 + link.time_for(link.in_flight()) +
-                    link.slack() * (1 << doublings);
+  flight.deadline =
+      now + source.rtt * 9 / 8 + link.time_for(link.in_flight()) + link.slack() * (1 << doublings);
 
   const wire::Request request{
       .block = hash_,

@@ -42,8 +42,8 @@ Fetcher::Job& Fetcher::job_for(const wire::BlockInfo& info, const ledger::Hash& 
   }
   const auto place = urgent ? std::ranges::find(jobs_, false, &Job::urgent) : jobs_.end();
   Job& job = *jobs_.insert(
-      place, {std::make_unique<Download>(info, hash, workshop_, counters_, eager_, now), offerer,
-              urgent});
+      place,
+      {std::make_unique<Download>(info, hash, workshop_, counters_, eager_, now), offerer, urgent});
   if (!offerer) {
     for (const SourcePtr& relay : relays_) job.download->add_source(relay);
   }

@@ -1,8 +1,8 @@
 // All the downloads of one client or relay. Every hop uses it.
 //
 // Relays that describe a block alike share one download, and any relay may be asked for its bytes.
-// Each other offerer has a download of its own, so no one's body can spoil or hold up another's. The
-// first download of a block to finish ends the rest.
+// Each other offerer has a download of its own, so no one's body can spoil or hold up another's.
+// The first download of a block to finish ends the rest.
 #pragma once
 
 #include "transfer/download.h"

@@ -1,8 +1,8 @@
 // Sends transactions ahead of their block: from a pool to a relay, and from there to its peers.
 //
 // The sender lists ids, the receiver says which it wants, and the sender sends those and lists
-// again. A list of which nothing is wanted is confirmed. This is only ever a speed-up: what does not
-// get through is fetched with its block.
+// again. A list of which nothing is wanted is confirmed. This is only ever a speed-up: what does
+// not get through is fetched with its block.
 #pragma once
 
 #include <list>

@@ -28,7 +28,8 @@ constexpr double kCongestedLoss = 0.35;
 
 }  // namespace
 
-Link::Link(double bytes_per_s) : pacer_(kAssumedRate), measured_(kAssumedRate), slack_(kLeastSlack) {
+Link::Link(double bytes_per_s)
+    : pacer_(kAssumedRate), measured_(kAssumedRate), slack_(kLeastSlack) {
   if (bytes_per_s > 0) {
     measured_ = std::clamp(bytes_per_s, kLeastRate, kMostRate);
     samples_[samples_taken_++] = static_cast<float>(measured_);
@@ -49,7 +50,8 @@ uint32_t Link::request_bytes() const {
 
 Instant Link::ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const {
   const double window = pacer_.rate() * to_seconds(rtt) * 1.25 + 2.0 * request_bytes();
-  if (in_flight_ > 0 && in_flight_ + bytes > std::min<double>(window, most_in_flight)) return kNever;
+  if (in_flight_ > 0 && in_flight_ + bytes > std::min<double>(window, most_in_flight))
+    return kNever;
   return pacer_.free_at() - 2ms;  // Hosts wake about once a millisecond.
 }
 
@@ -79,7 +81,8 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
     const auto bytes =
         static_cast<double>((train.count_at_last - train.count_at_first) * kWireBytesPerDatagram);
     const double seconds = to_seconds(train.last - train.first);
-    const double sample = seconds > 0 ? std::clamp(bytes / seconds, kLeastRate, kMostRate) : kMostRate;
+    const double sample =
+        seconds > 0 ? std::clamp(bytes / seconds, kLeastRate, kMostRate) : kMostRate;
     samples_[samples_taken_++ % samples_.size()] = static_cast<float>(sample);
     // A pause at the sender makes a sample low, and is common; one high sample is passed over.
     auto sorted = samples_;

@@ -1,8 +1,8 @@
 // The bottleneck through which requested data arrives: a client's downlink, or an offerer's uplink.
 //
-// There is no slow start. A reply leaves its sender as one burst, so the spacing at which it arrives
-// is the link's rate. Requests are then spaced to that rate, each small enough for a short queue,
-// with little more outstanding than the round trip needs. Heavy loss lowers the rate.
+// There is no slow start. A reply leaves its sender as one burst, so the spacing at which it
+// arrives is the link's rate. Requests are then spaced to that rate, each small enough for a short
+// queue, with little more outstanding than the round trip needs. Heavy loss lowers the rate.
 #pragma once
 
 #include <array>

@@ -6,7 +6,9 @@
 namespace tessera::transfer {
 
 wire::Range segment_range(uint32_t body_bytes, size_t index) {
-  const auto edge = [&](size_t i) { return static_cast<uint32_t>(body_bytes * i / wire::kSegments); };
+  const auto edge = [&](size_t i) {
+    return static_cast<uint32_t>(body_bytes * i / wire::kSegments);
+  };
   return {edge(index), edge(index + 1)};
 }
 

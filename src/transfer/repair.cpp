@@ -128,7 +128,8 @@ void RepairCode::restore_group(const std::vector<uint32_t>& lost,
   multiply(subtraction, inputs, outputs);
 
   Bytes inverse(system.size());
-  const int singular = gf_invert_matrix(system.data(), inverse.data(), static_cast<int>(lost.size()));
+  const int singular =
+      gf_invert_matrix(system.data(), inverse.data(), static_cast<int>(lost.size()));
   assert(singular == 0);
   inputs.assign(outputs.begin(), outputs.end());
   std::vector<Symbol> restored(lost.size());

@@ -127,8 +127,9 @@ void Tracker::start_scan(Holder& holder, ledger::Height from, Instant now) {
   if (holder.scan) return;
   from = std::max(from, tree_.root()->height + 1);
   holder.scan = Scan{.from = from, .cursor = {from, 0}, .ask_at = now};
-  if (holder.holdings && from + wire::kForkWindow <= std::max(holder.holdings->height,
-                                                              tree_.root()->height + 1 + wire::kForkWindow)) {
+  if (holder.holdings &&
+      from + wire::kForkWindow <=
+          std::max(holder.holdings->height, tree_.root()->height + 1 + wire::kForkWindow)) {
     holder.scanned_inventory = holder.holdings->inventory;
   }
   poke();

@@ -19,7 +19,8 @@ class OwnCanvas final : public Canvas {
   Bytes bytes_;
 };
 
-// For each slot, the one known transaction that has its short id and its size, if there is just one.
+// For each slot, the one known transaction that has its short id and its size, if there is just
+// one.
 std::vector<const ledger::Transaction*> match(const Sketch& sketch, const ledger::Hash& block,
                                               const Mempool& mempool) {
   boost::unordered_flat_map<uint64_t, uint32_t> slot_of;

@@ -80,8 +80,8 @@ struct Subscribe {
   // What should follow a new tip unasked.
   bool sketch = false;
   uint16_t body_datagrams = 0;  // with a sketch, only transactions that were news to the relay
-  uint16_t repair_datagrams = 0;
-  TESSERA_FIELDS(heard_work, sketch, body_datagrams, repair_datagrams)
+  uint16_t damaged_pieces = 0;  // repair data to restore about this many
+  TESSERA_FIELDS(heard_work, sketch, body_datagrams, damaged_pieces)
 };
 inline constexpr Duration kSubscriptionLife = 10s;
 
@@ -282,6 +282,14 @@ struct Testimony {
   ledger::Work work{};
   ByteView announcement;  // the asker's highest that this peer has seen, if any
   TESSERA_FIELDS(nonce, advertising, tip, work, announcement)
+};
+
+// A sealed Inquiry or Testimony on its way round a dead link. Each relay passes it on once.
+struct Detour {
+  static constexpr Type kType = Type::detour;
+  RelayId to = 0;
+  ByteView datagram;
+  TESSERA_FIELDS(to, datagram)
 };
 
 // Asks a peer for a receipt on behalf of a submitter.

@@ -1,0 +1,56 @@
+// Gets and keeps the session with one relay.
+//
+// A pool's session follows from its key. Anyone else says hello, joins with the cookie, and is given
+// a ticket. A ticket carries its holder's seniority, so it is given up only when the relay is there,
+// has changed its key, and still does not answer to it.
+#pragma once
+
+#include "client/entropy.h"
+#include "wire/roster.h"
+
+namespace tessera::client {
+
+class Admission {
+ public:
+  Admission(const wire::RosterRelay& relay, const std::optional<wire::SecretKey>& pool_key,
+            const std::optional<wire::Session>& ticket, Entropy& entropy);
+
+  const std::optional<wire::Session>& session() const { return session_; }
+  // A pool's session with the relay's other key, which the relay may have moved to.
+  const std::optional<wire::Session>& other_session() const { return other_; }
+  bool is_pool() const { return is_pool_; }
+
+  // Whether the datagram was sealed for this client by this relay.
+  bool authenticates(const wire::Sealed& sealed) const;
+  // The relay answered a poll in this session.
+  void on_answered(const wire::Sealed& sealed);
+
+  // False if the cookie answers no hello of ours.
+  bool on_cookie(const wire::Cookie& cookie, Instant now);
+  // True if the session changed.
+  bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome);
+
+  // Call while there is no session, or it goes unanswered. `urgent`: no other relay answers either.
+  Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, bool urgent, Instant now);
+
+ private:
+  struct Joining {
+    wire::JoinSecret secret;
+    wire::Join message;
+    size_t path = 0;
+    uint32_t tries = 0;
+  };
+
+  const wire::RosterRelay& relay_;
+  Entropy& entropy_;
+  bool is_pool_;
+  std::optional<wire::Session> session_;
+  std::optional<wire::Session> other_;
+  std::unique_ptr<Joining> joining_;
+  uint64_t hello_nonce_;
+  uint32_t hellos_ = 0;
+  uint32_t doubts_ = 0;  // cookies that named another key since the ticket last worked
+  Instant send_at_ = kLongAgo;
+};
+
+}  // namespace tessera::client

@@ -1,0 +1,331 @@
+#include "client/client.h"
+
+#include <list>
+#include <set>
+
+#include "base/error.h"
+#include "client/forwarder.h"
+#include "client/freshness.h"
+#include "client/progress.h"
+#include "client/spreader.h"
+#include "client/submission.h"
+#include "client/subscriptions.h"
+#include "transfer/tracker.h"
+#include "wire/dispatch.h"
+
+namespace tessera::client {
+namespace {
+
+using ledger::Entry;
+using wire::Type;
+
+constexpr Duration kReviewPeriod = 500ms;
+
+ledger::HeaderTree starting_tree(const Options& options) {
+  if (options.headers) return ledger::HeaderTree(options.headers);
+  const wire::Roster& roster = *options.roster;
+  return roster.snapshot ? ledger::HeaderTree(roster.chain, roster.snapshot->anchor)
+                         : ledger::HeaderTree(roster.chain);
+}
+
+Context make_context(const Options& options, wire::Outbox& outbox, transfer::Workshop& workshop,
+                     Listener& listener) {
+  Entropy entropy(options.randomness);
+  const Stamps stamps(entropy.word());
+  return {options, outbox, workshop, listener, entropy, stamps,
+          std::make_shared<transfer::Link>(options.memory.downlink_bytes_per_s)};
+}
+
+}  // namespace
+
+class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
+ public:
+  Impl(Options options, wire::Outbox& outbox, transfer::Workshop& workshop, Listener& listener,
+       Instant now);
+
+  bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
+  Instant advance(Instant now, WallTime wall);
+
+ private:
+  friend class Client;
+
+  bool receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed, Instant now);
+  void on_announced(size_t index, const transfer::SourcePtr& pushed_on, Instant now);
+  void on_offer_status(Contact& contact, const wire::OfferStatus& status, Instant now);
+  void on_receipt(ByteView signed_receipt, Instant now);
+  void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
+  Instant advance_contacts(Instant now);
+  Instant advance_submissions(Instant now);
+
+  void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
+  bool wants(const Entry& entry) const override {
+    return progress_.lacks(entry) || requested_.contains(entry.hash);
+  }
+  void on_header(const Entry& entry) override;
+  void on_tip_heard(const Entry& entry, Instant now) override {
+    progress_.on_tip_heard(entry);
+    freshness_.on_proof(entry.work, now);
+    adopt_own_block(entry, now);
+  }
+  void on_unavailable(const Entry& entry, Instant now) override {
+    requested_.erase(entry.hash);
+    progress_.on_unavailable(entry, now);
+  }
+  void adopt_own_block(const Entry& entry, Instant now);
+
+  Options options_;
+  Context context_;
+  ledger::HeaderTree tree_;
+  std::deque<Contact> contacts_;
+  Progress progress_;
+  Freshness freshness_;
+  transfer::Fetcher fetcher_;
+  transfer::Tracker tracker_;
+  Subscriptions subscriptions_;
+  Uploads uploads_;
+  Spreader spreader_;
+  Forwarder forwarder_;
+  std::list<Submission> submissions_;
+  std::set<ledger::Hash> requested_;
+  Counters counters_;
+  Instant contacts_due_ = kLongAgo;
+  Instant review_at_ = kLongAgo;
+};
+
+Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Workshop& workshop,
+                   Listener& listener, Instant now)
+    : options_(std::move(options)),
+      context_(make_context(options_, outbox, workshop, listener)),
+      tree_(starting_tree(options_)),
+      progress_(tree_, options_, listener),
+      freshness_(options_.roster->relays.size(), now),
+      fetcher_(workshop, *this, options_.pool_key.has_value()),
+      tracker_(tree_, fetcher_, *this, false),
+      subscriptions_(context_),
+      spreader_(context_, tree_, uploads_) {
+  std::map<wire::RelayId, std::vector<transfer::SourcePtr>> paths;
+  for (const wire::RosterRelay& relay : options_.roster->relays) {
+    const Contact& contact = contacts_.emplace_back(relay, context_, now);
+    if (!contact.sources().empty()) paths[relay.id] = contact.sources();
+  }
+  if (paths.empty()) {
+    throw InputError("no relay in the roster has an address of the family that the client is bound to");
+  }
+  tracker_.set_relays(paths);
+}
+
+bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
+  const std::optional<Type> type = wire::type_of(datagram);
+  if (type == Type::data) return fetcher_.on_data(wire::unsealed_payload(datagram), arrived);
+  if (type == Type::cookie) {
+    const auto cookie = wire::parse<wire::Cookie>(wire::unsealed_payload(datagram));
+    contacts_due_ = kLongAgo;
+    return cookie && std::ranges::any_of(contacts_, [&](Contact& contact) {
+             return contact.on_cookie(*cookie, arrived);
+           });
+  }
+  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+  if (!sealed || !sealed->to_client()) return false;
+  for (size_t i = 0; i < contacts_.size(); ++i) {
+    if (contacts_[i].sources().empty() || !contacts_[i].authenticates(*sealed)) continue;
+    return receive_sealed(i, path, *sealed, arrived);
+  }
+  return false;
+}
+
+bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed,
+                                  Instant now) {
+  Contact& contact = contacts_[index];
+  const transfer::SourcePtr& source = contact.source_for(path);
+  return wire::dispatch(
+      sealed,
+      [&](const wire::Welcome& welcome) {
+        contact.on_welcome(sealed, welcome, now);
+        contacts_due_ = kLongAgo;
+      },
+      [&](const wire::PollReply& reply) {
+        const bool was_usable = source->usable;
+        if (contact.on_poll_reply(sealed, reply, now)) on_announced(index, nullptr, now);
+        if (source->usable && !was_usable) review_at_ = std::min(review_at_, now + 50ms);
+        contacts_due_ = kLongAgo;
+      },
+      [&](const wire::Notice& notice) {
+        const bool changed = contact.on_notice(notice, now);
+        if (changed || (notice.data_follows && contact.announcement())) {
+          on_announced(index, notice.data_follows ? source : nullptr, now);
+        }
+      },
+      [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
+      [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
+      [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
+      [&](const wire::Request& request) {
+        uploads_.on_request(request, contact.id(), source->channel, source->rtt, now);
+      },
+      [&](const wire::OfferStatus& status) { on_offer_status(contact, status, now); },
+      [&](const wire::SignedReceipt& message) { on_receipt(message.receipt, now); },
+      [&](const wire::TxWant& want) { forwarder_.on_want(want, *source, now); });
+}
+
+void Client::Impl::on_announced(size_t index, const transfer::SourcePtr& pushed_on, Instant now) {
+  if (!options_.follow) return;
+  const wire::Announcement& announcement = *contacts_[index].announcement();
+  freshness_.on_claim(index, announcement.holdings.work, now);
+  tracker_.on_holdings(announcement.relay, announcement.holdings, pushed_on, now);
+  contacts_due_ = kLongAgo;
+}
+
+void Client::Impl::on_offer_status(Contact& contact, const wire::OfferStatus& status, Instant now) {
+  if (status.state != wire::OfferStatus::State::fetching) {
+    uploads_.on_received(status.block, contact.id());
+  }
+  if (status.state == wire::OfferStatus::State::received) {
+    spreader_.on_received(contact, status.block, progress_.tip(), now);
+  }
+  for (Submission& submission : submissions_) {
+    if (submission.parcel().hash() == status.block) submission.on_status(contact.id(), status, now);
+  }
+}
+
+void Client::Impl::on_receipt(ByteView signed_receipt, Instant now) {
+  const std::optional<wire::Receipt> claimed = wire::peek<wire::Receipt>(signed_receipt);
+  for (Submission& submission : submissions_) {
+    if (!claimed || submission.parcel().hash() != claimed->block || submission.result()) continue;
+    if (const auto receipt = wire::verify<wire::Receipt>(signed_receipt, *options_.roster)) {
+      submission.on_receipt(*receipt, now);
+    }
+  }
+}
+
+void Client::Impl::on_header(const Entry& entry) { context_.listener.on_header(entry); }
+
+void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
+  if (!progress_.lacks(entry)) return;
+  if (const Uploads::Item* own = uploads_.find(entry.hash)) {
+    tracker_.want(entry);  // and with it any ancestors
+    take_block(ledger::BlockPtr(own->block), entry, now);
+  }
+}
+
+void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now) {
+  if (!wants(entry)) return;
+  requested_.erase(entry.hash);
+  context_.listener.on_block(block, entry);
+  progress_.on_held(entry, now);
+  tracker_.poke();
+  contacts_due_ = kLongAgo;
+}
+
+void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
+  const transfer::Download& download = *job.download;
+  tracker_.poke();
+  if (!download.block()) return;
+  const Entry& entry = *tree_.find(download.hash());
+  if (progress_.lacks(entry)) uploads_.keep(download.block(), download.info());
+  if (download.info().sketch_bytes > 0) subscriptions_.on_gaps(download.novel());
+  take_block(download.block(), entry, now);
+}
+
+Instant Client::Impl::advance_contacts(Instant now) {
+  if (now < contacts_due_) return contacts_due_;
+  const bool alone = freshness_.status().value_or(Status::stale) == Status::stale;
+  contacts_due_ = kNever;
+  for (Contact& contact : contacts_) {
+    contacts_due_ = std::min(contacts_due_, contact.advance(alone, now));
+  }
+  // Reviews ride on polls, so that an idle client wakes for nothing else.
+  if (options_.follow && now >= review_at_) {
+    review_at_ = now + kReviewPeriod;
+    subscriptions_.renew(contacts_, now);
+    spreader_.look(contacts_, progress_.tip(), now);
+  } else if (options_.follow && review_at_ <= now + 50ms) {
+    contacts_due_ = std::min(contacts_due_, review_at_);
+  }
+  const std::optional<Status> before = freshness_.status();
+  contacts_due_ =
+      std::min(contacts_due_, freshness_.update(contacts_, progress_.most_work_held(), now));
+  if (freshness_.status() != before) context_.listener.on_status(*freshness_.status());
+  return contacts_due_;
+}
+
+Instant Client::Impl::advance_submissions(Instant now) {
+  Instant next = kNever;
+  for (auto it = submissions_.begin(); it != submissions_.end();) {
+    next = std::min(next, it->advance(now));
+    if (it->result()) {
+      context_.listener.on_submitted(*it->result());
+      it = submissions_.erase(it);
+    } else {
+      ++it;
+    }
+  }
+  return next;
+}
+
+Instant Client::Impl::advance(Instant now, WallTime wall) {
+  Instant next = advance_submissions(now);
+  tracker_.advance(now, wall);
+  next = std::min(next, fetcher_.advance(now));
+  // Once more, for what a finished download has made room for.
+  next = std::min(next, tracker_.advance(now, wall));
+  return std::min({next, progress_.advance(now), advance_contacts(now),
+                   forwarder_.advance(contacts_, now)});
+}
+
+Client::Client(Options options, wire::Outbox& outbox, transfer::Workshop& workshop,
+               Listener& listener, Instant now)
+    : impl_(std::make_unique<Impl>(std::move(options), outbox, workshop, listener, now)) {}
+
+Client::~Client() = default;
+
+void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
+  ++impl_->counters_.datagrams;
+  if (!impl_->receive(path, datagram, arrived)) ++impl_->counters_.dropped;
+}
+
+Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
+
+void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
+  const transfer::RangeSet unconfirmed = impl_->forwarder_.unconfirmed(*block);
+  impl_->submissions_.emplace_back(std::make_shared<transfer::Parcel>(std::move(block)), unconfirmed,
+                                   std::move(options), impl_->context_, impl_->contacts_,
+                                   impl_->uploads_, now);
+}
+
+void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now) {
+  if (impl_->options_.pool_key) impl_->forwarder_.add(transactions, now);
+}
+
+void Client::fetch(const ledger::Hash& block) {
+  const Entry* entry = impl_->tree_.find(block);
+  if (entry == nullptr || entry == impl_->tree_.root()) return;
+  impl_->requested_.insert(block);
+  impl_->tracker_.want(*entry);
+}
+
+const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }
+const Entry& Client::tip() const { return impl_->progress_.tip(); }
+std::optional<Status> Client::status() const { return impl_->freshness_.status(); }
+size_t Client::unsent_transactions() const { return impl_->forwarder_.waiting(); }
+
+std::vector<RelayView> Client::relays(Instant now) const {
+  std::vector<RelayView> views;
+  views.reserve(impl_->contacts_.size());
+  for (const Contact& contact : impl_->contacts_) views.push_back(contact.view(now));
+  return views;
+}
+
+Counters Client::counters() const {
+  const transfer::FetchCounters& fetched = impl_->fetcher_.counters();
+  return {impl_->counters_.datagrams, impl_->counters_.dropped, fetched.requests,
+          fetched.timeouts,           fetched.refusals,         fetched.data_bytes,
+          fetched.duplicate_bytes,    fetched.failed_checks};
+}
+
+Memory Client::memory() const {
+  Memory memory{.downlink_bytes_per_s = impl_->context_.downlink->measured_rate()};
+  impl_->progress_.save(memory);
+  for (const Contact& contact : impl_->contacts_) memory.relays.push_back(contact.memory());
+  return memory;
+}
+
+}  // namespace tessera::client

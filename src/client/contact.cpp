@@ -1,0 +1,243 @@
+#include "client/contact.h"
+
+namespace tessera::client {
+namespace {
+
+constexpr Duration kPollPeriod = 1s;
+// An unanswered poll is repeated at once this many times. After that, once a period.
+constexpr uint32_t kQuickRepeats = 4;
+// A path that has not answered for this long is not asked for data. Its pass lasts twice as long.
+constexpr Duration kPathLife = 3s;
+constexpr size_t kMostPaths = 16;
+
+bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
+  return std::tie(a.sketch, a.body_datagrams, a.damaged_pieces) ==
+         std::tie(b.sketch, b.body_datagrams, b.damaged_pieces);
+}
+
+const Memory::Relay& remembered(const Options& options, wire::RelayId id) {
+  static const Memory::Relay kNothing;
+  const auto found = std::ranges::find(options.memory.relays, id, &Memory::Relay::id);
+  return found != options.memory.relays.end() ? *found : kNothing;
+}
+
+}  // namespace
+
+Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
+    : relay_(relay),
+      context_(context),
+      admission_(relay, context.options.pool_key, remembered(context.options, relay.id).ticket,
+                 context.entropy) {
+  const std::vector<wire::Endpoint>& locals = context.options.locals;
+  for (size_t local = 0; local < locals.size(); ++local) {
+    for (const wire::Endpoint& remote : relay.addresses) {
+      if (is_ipv4(remote) != is_ipv4(locals[local]) || paths_.size() == kMostPaths) continue;
+      paths_.push_back({remote, static_cast<uint16_t>(local)});
+      const wire::Channel channel{.outbox = &context.outbox,
+                                  .path = paths_.back(),
+                                  .counter = static_cast<uint32_t>(context.entropy.word())};
+      sources_.push_back(std::make_shared<transfer::Source>(transfer::Source{channel, context.downlink}));
+      polling_.push_back({.poll_at = now, .phase = now + context.entropy.below(kPollPeriod)});
+    }
+  }
+  adopt_session();
+  const Bytes& highest = remembered(context.options, relay.id).announcement;
+  if (highest.empty()) return;
+  const auto announcement = context.workshop.verify_announcement(highest, *context.options.roster);
+  if (announcement && announcement->relay == relay.id) {
+    highest_ = highest;
+    heard_work_ = announcement->holdings.work;
+  }
+}
+
+void Contact::adopt_session() {
+  if (!has_session()) return;
+  for (const transfer::SourcePtr& source : sources_) source->channel.session = *admission_.session();
+}
+
+bool Contact::answers(size_t path, Instant now) const {
+  return now < polling_[path].answered + kPathLife;
+}
+
+transfer::Source* Contact::best_source(Instant now) const {
+  transfer::Source* best = nullptr;
+  const auto cost = [](const transfer::Source& source) { return source.rtt + source.misses * 50ms; };
+  for (size_t path = 0; path < paths_.size(); ++path) {
+    transfer::Source& source = *sources_[path];
+    // The margin keeps a client on one of two like paths.
+    if (answers(path, now) && (best == nullptr || cost(source) + 5ms < cost(*best))) best = &source;
+  }
+  return best;
+}
+
+const transfer::SourcePtr& Contact::source_for(const wire::Path& path) const {
+  auto found = std::ranges::find(paths_, path);
+  // A relay that listens on a wildcard may answer from another of its addresses.
+  if (found == paths_.end()) found = std::ranges::find(paths_, path.local, &wire::Path::local);
+  return sources_[found == paths_.end() ? 0 : static_cast<size_t>(found - paths_.begin())];
+}
+
+bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
+  if (!admission_.on_cookie(cookie, now)) return false;
+  due_ = kLongAgo;
+  return true;
+}
+
+void Contact::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
+  if (!admission_.on_welcome(sealed, welcome)) return;
+  adopt_session();
+  for (size_t path = 0; path < paths_.size(); ++path) {
+    if (!answers(path, now)) sources_[path]->channel.pass = welcome.pass;
+    polling_[path].poll_at = now;
+    polling_[path].unanswered = 0;
+  }
+  subscribed_on_ = nullptr;
+  due_ = kLongAgo;
+}
+
+bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply,
+                            Instant arrived) {
+  using State = wire::PollReply::State;
+  const size_t path = context_.stamps.tag_of(reply.nonce);
+  const std::optional<Instant> sent = context_.stamps.made_within(reply.nonce, kPathLife, arrived);
+  if (!sent || path >= paths_.size() || *sent <= polling_[path].replied) {
+    return reply.state == State::changed && take_announcement(reply.rest, std::nullopt, arrived);
+  }
+  Polling& polling = polling_[path];
+  transfer::Source& source = *sources_[path];
+  admission_.on_answered(sealed);
+  adopt_session();
+  source.channel.pass = reply.pass;
+  // Queues only ever add to a round trip, so a lower sample is believed at once.
+  const Duration sample = arrived - *sent;
+  const bool first = !std::exchange(polling.timed, true);
+  source.rtt = first ? sample : std::min(sample, source.rtt + (sample - source.rtt) / 8);
+  source.misses /= 2;
+  polling.replied = *sent;
+  polling.unanswered = 0;
+  polling.poll_at = polling.phase;
+  due_ = kLongAgo;
+  if (reply.state == State::unproven) {
+    if (++polling.unproven <= kQuickRepeats) polling.poll_at = arrived;
+    subscribed_on_ = nullptr;  // The port changed, or the relay restarted.
+    return false;
+  }
+  polling.unproven = 0;
+  polling.answered = *sent;
+  if (reply.state == State::silent) {
+    if (const auto silence = wire::parse<wire::Silence>(reply.rest)) {
+      on_silence(*silence, path, arrived);
+    }
+    return false;
+  }
+  const bool changed = reply.state == State::changed && take_announcement(reply.rest, sent, arrived);
+  if (announcement_ && (changed || reply.state == State::unchanged ||
+                        announcement_arrived_ >= *sent)) {
+    proven_ = std::max(proven_, *sent);
+    silent_since_ = kNever;
+    source.usable = true;
+  }
+  return changed;
+}
+
+void Contact::on_silence(const wire::Silence& silence, size_t path, Instant now) {
+  silent_since_ = std::min(silent_since_, now);
+  held_tip_ = silence.tip;
+  subscribed_on_ = nullptr;
+  if (heard_work_ > silence.floor) sources_[path]->channel.send(wire::Witness{highest_});
+}
+
+bool Contact::on_notice(const wire::Notice& notice, Instant arrived) {
+  return take_announcement(notice.announcement, std::nullopt, arrived);
+}
+
+// `current_at`: the announcement is proven to have been the relay's word at or after that instant.
+bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived) {
+  const std::optional<wire::Announcement> claimed = wire::peek<wire::Announcement>(bytes);
+  if (!claimed || claimed->relay != id()) return false;
+  if (announcement_ && claimed->edition == announcement_->edition) return false;
+  const auto verified = context_.workshop.verify_announcement(bytes, *context_.options.roster);
+  if (!verified) return false;
+  if (std::ranges::find(seen_editions_, verified->edition) == seen_editions_.end()) {
+    seen_editions_.push_back(verified->edition);
+    context_.listener.on_announcement(*verified);
+  }
+  const ledger::Work& work = verified->holdings.work;
+  const bool newer = !announcement_ || work > heard_work_ ||
+                     (work == heard_work_ && verified->seq > announcement_->seq) ||
+                     (current_at && *current_at > announcement_arrived_);
+  if (!newer || work < heard_work_) return false;
+  heard_work_ = work;
+  highest_.assign(bytes.begin(), bytes.end());
+  announcement_ = verified;
+  announcement_arrived_ = arrived;
+  held_tip_ = verified->holdings.tip.header.hash();
+  return true;
+}
+
+void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now) {
+  const bool pushes = terms_ && !same_terms(*terms_, {});
+  const bool changed = terms ? !terms_ || !same_terms(*terms, *terms_) : pushes;
+  transfer::Source* source = best_source(now);
+  if (changed || source != subscribed_on_) {
+    subscribe_at_ = now;
+    renewals_ = 0;
+  }
+  terms_ = terms;
+  if (source == nullptr || now < subscribe_at_ || (!terms && !changed)) return;
+  wire::Subscribe message = terms.value_or(wire::Subscribe{});
+  message.heard_work = heard_work_;
+  source->channel.send(message);
+  subscribed_on_ = source;
+  // Nothing confirms it, so the first is soon repeated, and two of the later ones may be lost.
+  subscribe_at_ = now + (renewals_++ == 0 ? 400ms : wire::kSubscriptionLife / 4);
+}
+
+void Contact::poll(size_t path, Instant now) {
+  Polling& polling = polling_[path];
+  transfer::Source& source = *sources_[path];
+  const wire::Poll message{context_.stamps.make(now, static_cast<uint8_t>(path)),
+                           announcement_ ? announcement_->edition : 0, heard_work_};
+  source.channel.send(message);
+  if (admission_.is_pool() && admission_.other_session() && polling.unanswered >= 2) {
+    wire::Channel other = source.channel;
+    other.session = *admission_.other_session();
+    other.send(message);
+  }
+  if (polling.unanswered > 0 && polling.timed) source.misses = std::min(source.misses + 1, 8U);
+  if (polling.phase <= now) polling.phase += ((now - polling.phase) / kPollPeriod + 1) * kPollPeriod;
+  const bool repeat = polling.unanswered++ < kQuickRepeats;
+  polling.poll_at =
+      repeat ? std::min(polling.phase, now + source.rtt * 3 / 2 + 100ms) : polling.phase;
+}
+
+Instant Contact::advance(bool alone, Instant now) {
+  if (now < due_) return due_;
+  due_ = kNever;
+  if (paths_.empty()) return due_;
+  bool ignored = true;
+  for (size_t path = 0; path < paths_.size() && has_session(); ++path) {
+    if (now >= polling_[path].poll_at) poll(path, now);
+    due_ = std::min(due_, polling_[path].poll_at);
+    ignored &= polling_[path].unanswered > kQuickRepeats;
+    if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
+  }
+  if (ignored) due_ = std::min(due_, admission_.advance(context_.outbox, paths_, alone, now));
+  return due_;
+}
+
+RelayView Contact::view(Instant now) const {
+  const transfer::Source* source = best_source(now);
+  const auto ever = [](const Polling& polling) { return polling.answered != kLongAgo; };
+  return {.id = id(),
+          .admitted = std::ranges::any_of(polling_, ever),
+          .reachable = source != nullptr,
+          .advertising = source != nullptr && silent_since_ == kNever && now < proven_until(),
+          .rtt = source != nullptr ? source->rtt : Duration{}};
+}
+
+Memory::Relay Contact::memory() const {
+  return {id(), admission_.is_pool() ? std::nullopt : admission_.session(), highest_};
+}
+
+}  // namespace tessera::client

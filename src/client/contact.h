@@ -1,0 +1,107 @@
+// A client's standing with one relay: its paths, its polls, its subscription, and what the relay
+// last said.
+//
+// Every path (a local address and a relay address of one family) is polled once a second, so a
+// spare one is known to work before it is needed. A poll's reply echoes a stamp under the session's
+// secret: that, and never a signed time, is what proves the relay's word recent.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "client/admission.h"
+#include "client/client.h"
+#include "client/stamps.h"
+#include "transfer/source.h"
+
+namespace tessera::client {
+
+// How long a poll's reply proves anything. Three polls and their repeats can be lost within it, and
+// it leaves a second of the five in which a cut-off client must notice.
+inline constexpr Duration kProofLife = 4s;
+
+// What all of a client's contacts share.
+struct Context {
+  const Options& options;
+  wire::Outbox& outbox;
+  transfer::Workshop& workshop;
+  Listener& listener;
+  Entropy entropy;
+  Stamps stamps;
+  std::shared_ptr<transfer::Link> downlink;
+};
+
+class Contact {
+ public:
+  Contact(const wire::RosterRelay& relay, Context& context, Instant now);
+
+  wire::RelayId id() const { return relay_.id; }
+  const std::vector<transfer::SourcePtr>& sources() const { return sources_; }
+  // The path on which the relay answers best; null if it answers on none.
+  transfer::Source* best_source(Instant now) const;
+  // The path to which this datagram should be answered.
+  const transfer::SourcePtr& source_for(const wire::Path& path) const;
+
+  bool has_session() const { return admission_.session().has_value(); }
+  bool authenticates(const wire::Sealed& sealed) const { return admission_.authenticates(sealed); }
+  bool on_cookie(const wire::Cookie& cookie, Instant now);
+  void on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now);
+  // These two return whether announcement() changed.
+  bool on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply, Instant arrived);
+  bool on_notice(const wire::Notice& notice, Instant arrived);
+
+  // Nothing ends the subscription.
+  void subscribe(const std::optional<wire::Subscribe>& terms, Instant now);
+  // `alone`: no relay answers.
+  Instant advance(bool alone, Instant now);
+  Instant due() const { return due_; }
+
+  const std::optional<wire::Announcement>& announcement() const { return announcement_; }
+  // Until when it is proven to be advertising that announcement.
+  Instant proven_until() const { return proven_ + kProofLife; }
+  // The best block that the relay holds, as far as is known, and since when it has been silent.
+  const ledger::Hash& held_tip() const { return held_tip_; }
+  Instant silent_since() const { return silent_since_; }
+  RelayView view(Instant now) const;
+  Memory::Relay memory() const;
+
+ private:
+  struct Polling {
+    Instant poll_at;
+    Instant phase;                // of the regular polls
+    Instant answered = kLongAgo;  // when the last poll that was answered in full was sent
+    Instant replied = kLongAgo;   // likewise for any reply
+    uint32_t unanswered = 0;
+    uint32_t unproven = 0;
+    bool timed = false;
+  };
+
+  bool answers(size_t path, Instant now) const;
+  void adopt_session();
+  void poll(size_t path, Instant now);
+  void on_silence(const wire::Silence& silence, size_t path, Instant now);
+  bool take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived);
+
+  const wire::RosterRelay& relay_;
+  Context& context_;
+  Admission admission_;
+  std::vector<wire::Path> paths_;
+  std::vector<transfer::SourcePtr> sources_;
+  std::vector<Polling> polling_;
+  Instant due_ = kLongAgo;
+
+  std::optional<wire::Announcement> announcement_;
+  Instant announcement_arrived_ = kLongAgo;
+  boost::circular_buffer<uint64_t> seen_editions_{8};
+  Bytes highest_;  // the signed announcement with most work
+  ledger::Work heard_work_{};
+  Instant proven_ = kLongAgo;
+  Instant silent_since_ = kNever;
+  ledger::Hash held_tip_;
+
+  std::optional<wire::Subscribe> terms_;
+  const transfer::Source* subscribed_on_ = nullptr;
+  Instant subscribe_at_ = kNever;
+  uint32_t renewals_ = 0;
+};
+
+}  // namespace tessera::client

@@ -1,0 +1,209 @@
+#include "client/submission.h"
+
+#include <fmt/format.h>
+
+#include "transfer/source.h"
+
+namespace tessera::client {
+namespace {
+
+using State = wire::OfferStatus::State;
+using wire::Part;
+
+// Two receipts count together only if both are this recent, or the first disk may be gone.
+constexpr Duration kReceiptLife = 1500ms;
+// Relays named as first have this long to themselves.
+constexpr Duration kHeadStart = 500ms;
+constexpr Duration kBlindAfter = 500ms;
+constexpr double kExpectedLoss = 0.005;
+constexpr double kBlindLoss = 0.05;
+constexpr double kFirstPushRate = transfer::mbit_to_bytes_per_s(10'000);
+// 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the uplink.
+constexpr double kBlindRate = transfer::mbit_to_bytes_per_s(200);
+constexpr uint32_t kBlindRates = 8;
+
+// A relay's words end up on terminals and in logs.
+std::string printable(ByteView text) {
+  std::string result;
+  for (const uint8_t byte : text) result += byte >= ' ' && byte <= '~' ? static_cast<char>(byte) : '?';
+  return result;
+}
+
+}  // namespace
+
+Submission::Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unconfirmed,
+                       SubmitOptions options, Context& context, std::deque<Contact>& contacts,
+                       Uploads& uploads, Instant now)
+    : parcel_(std::move(parcel)),
+      unconfirmed_(parcel_->info().sketch_bytes > 0
+                       ? unconfirmed
+                       : transfer::RangeSet({0, parcel_->info().body_bytes})),
+      context_(context),
+      uploads_(uploads),
+      deadline_(now + options.timeout),
+      first_pushes_(kFirstPushRate),
+      blind_pushes_(kBlindRate),
+      blind_at_(now) {
+  Uploads::Item& item = uploads.keep(parcel_->block(), parcel_->info());
+  item.parcel = parcel_;
+  ++item.submissions;
+  // With nothing sent ahead, the relay may have no use for a sketch, and needs every byte.
+  if (unconfirmed_.ranges().size() == 1 && unconfirmed_.bytes() > parcel_->info().body_bytes / 2 &&
+      unconfirmed_.ranges().front().begin < wire::kPieceBytes) {
+    unconfirmed_.add({0, unconfirmed_.ranges().front().begin});
+  }
+  for (Contact& contact : contacts) {
+    const bool first =
+        options.first.empty() || std::ranges::find(options.first, contact.id()) != options.first.end();
+    if (contact.sources().empty() || (!first && options.only_first)) continue;
+    const Instant starts = first ? now : now + kHeadStart;
+    targets_.push_back({.contact = &contact, .starts = starts, .offer_at = starts});
+    if (contact.best_source(now) != nullptr) blind_at_ = now + kBlindAfter;
+  }
+  std::ranges::stable_sort(targets_, {}, [&](const Target& target) {
+    const transfer::Source* source = target.contact->best_source(now);
+    return source != nullptr ? source->rtt + source->misses * 50ms : Duration::max();
+  });
+}
+
+Submission::~Submission() { --uploads_.find(parcel_->hash())->submissions; }
+
+transfer::ShipmentPtr Submission::first_shipment(bool with_body) const {
+  auto shipment = std::make_shared<transfer::Shipment>(parcel_);
+  if (const uint32_t sketch_bytes = parcel_->info().sketch_bytes) {
+    shipment->add_protected(Part::sketch, {{0, sketch_bytes}}, kExpectedLoss);
+  }
+  if (unconfirmed_.bytes() <= kSharedUploadBytes) {
+    shipment->add_protected(Part::body, unconfirmed_.ranges(), kExpectedLoss);
+  } else if (with_body) {
+    shipment->add(Part::body,
+                  transfer::RangeSet(unconfirmed_).take_front(kSharedUploadBytes, SIZE_MAX));
+  }
+  return shipment;
+}
+
+void Submission::push(transfer::Source& source, transfer::ShipmentPtr shipment,
+                      transfer::Dispatcher& dispatcher, Instant now) {
+  const wire::Offer message{parcel_->info(), context_.stamps.make(now), shipment->datagrams() > 0};
+  dispatcher.enqueue(source.channel, std::move(shipment),
+                     transfer::push_token(source.channel.session, parcel_->hash()),
+                     [message](wire::Channel& channel) {
+                       // The data is of no use without it.
+                       channel.send(message);
+                       channel.send(message);
+                     });
+}
+
+void Submission::offer(Target& target, Instant now) {
+  Contact& contact = *target.contact;
+  transfer::Source* source = contact.best_source(now);
+  target.offer_at = now + 20ms;
+  if (source == nullptr) return;
+  if (target.offers++ == 0) {
+    const bool receiver = !std::exchange(has_receiver_, true);
+    push(*source, first_shipment(receiver), first_pushes_, now);
+    Uploads::Item& item = *uploads_.find(parcel_->hash());
+    if (receiver && unconfirmed_.bytes() > kSharedUploadBytes) {
+      item.receiver = contact.id();
+      item.receiver_bytes = kSharedUploadBytes + 1;
+      item.receiver_until = now + source->rtt + 60ms;
+    }
+  } else {
+    // Until the relay says something, the path that was best may be the one that failed.
+    for (const transfer::SourcePtr& other : contact.sources()) {
+      if (target.state && other.get() != source) continue;
+      other->channel.send(wire::Offer{parcel_->info(), context_.stamps.make(now)});
+    }
+  }
+  target.offer_at = now + std::min<Duration>(source->rtt + target.offers * 40ms, 500ms);
+}
+
+void Submission::note_delivered() {
+  if (!std::exchange(delivered_, true)) context_.listener.on_delivered(parcel_->hash());
+}
+
+void Submission::on_status(wire::RelayId relay, const wire::OfferStatus& status, Instant now) {
+  const auto target = std::ranges::find(targets_, relay, [](const Target& t) { return t.contact->id(); });
+  if (target == targets_.end() || result_) return;
+  note_answer(now);
+  target->state = status.state;
+  if (status.state == State::deferred) deferred_because_ = printable(status.reason);
+  if (status.state == State::received || status.state == State::deferred) note_delivered();
+  if (status.state != State::rejected || !receipts_.empty()) return;
+  // One relay's word is not enough while another can be asked.
+  const auto askable = std::ranges::count_if(
+      targets_, [&](const Target& t) { return t.contact->best_source(now) != nullptr; });
+  if (std::ranges::count(targets_, State::rejected, &Target::state) >=
+      std::min<ptrdiff_t>(askable, 2)) {
+    end(SubmitResult::State::rejected, printable(status.reason));
+  }
+}
+
+void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
+  const auto asked = context_.stamps.made_within(receipt.nonce, kReceiptLife, now);
+  if (!asked || result_) return;
+  note_answer(now);
+  note_delivered();
+  std::erase_if(receipts_, [&](const auto& other) { return other.second < now - kReceiptLife; });
+  receipts_[receipt.relay] = *asked;
+  if (receipts_.size() >= 2) end(SubmitResult::State::saved, "");
+}
+
+void Submission::end(SubmitResult::State state, std::string reason) {
+  result_ = SubmitResult{.block = parcel_->hash(), .state = state, .reason = std::move(reason)};
+  for (const auto& [relay, asked] : receipts_) result_->receipts.push_back(relay);
+}
+
+std::string Submission::progress_so_far() const {
+  if (!receipts_.empty()) {
+    return fmt::format("only relay {} holds it; a block is saved once two relays do",
+                       receipts_.begin()->first);
+  }
+  if (!deferred_because_.empty()) return deferred_because_;
+  if (std::ranges::none_of(targets_, [](const Target& target) { return target.state.has_value(); })) {
+    return "no relay answered";
+  }
+  return delivered_ ? "a relay has it but gave no receipt" : "the upload did not finish";
+}
+
+Instant Submission::advance_blind(Instant now) {
+  if (!context_.options.pool_key) return kNever;
+  if (blind_pushes_.idle() && now >= blind_at_) {
+    // The first round is short, since an answer may only be slow.
+    transfer::ShipmentPtr shipment = first_shipment(false);
+    if (blind_rounds_ > 0) {
+      auto whole = std::make_shared<transfer::Shipment>(parcel_);
+      whole->add_protected(Part::body, {{0, parcel_->info().body_bytes}}, kBlindLoss);
+      shipment = whole;
+      blind_pushes_.set_rate(kBlindRate / (1 << ((blind_rounds_ - 1) % kBlindRates)));
+    }
+    for (const Target& target : targets_) {
+      if (now < target.starts) continue;
+      for (const transfer::SourcePtr& source : target.contact->sources()) {
+        push(*source, shipment, blind_pushes_, now);
+      }
+    }
+    ++blind_rounds_;
+    blind_at_ = now + kBlindAfter;
+  }
+  const Instant next = blind_pushes_.advance(now);
+  return blind_pushes_.idle() ? blind_at_ : next;
+}
+
+void Submission::note_answer(Instant now) {
+  blind_pushes_.clear();
+  blind_at_ = now + 3 * kBlindAfter;
+}
+
+Instant Submission::advance(Instant now) {
+  if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
+  if (result_) return kNever;
+  Instant next = deadline_;
+  for (Target& target : targets_) {
+    if (now >= target.offer_at) offer(target, now);
+    next = std::min(next, target.offer_at);
+  }
+  return std::min({next, first_pushes_.advance(now), advance_blind(now)});
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,69 @@
+// One block on its way to being saved.
+//
+// The first offer to each relay, nearest first, is followed unasked by the sketch and by the
+// transactions that were not sent ahead, so a typical block needs no round trip. Offers are repeated
+// until two relays give recent receipts. A pool that hears nothing sends the whole block with repair
+// data down every path, again and again, more slowly each time.
+#pragma once
+
+#include <deque>
+
+#include "client/contact.h"
+#include "client/uploads.h"
+#include "transfer/dispatcher.h"
+
+namespace tessera::client {
+
+class Submission {
+ public:
+  Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unconfirmed, SubmitOptions options,
+             Context& context, std::deque<Contact>& contacts, Uploads& uploads, Instant now);
+  Submission(const Submission&) = delete;
+  ~Submission();
+
+  const transfer::Parcel& parcel() const { return *parcel_; }
+  void on_status(wire::RelayId relay, const wire::OfferStatus& status, Instant now);
+  // `receipt` has been verified.
+  void on_receipt(const wire::Receipt& receipt, Instant now);
+  Instant advance(Instant now);
+
+  // Set once it has ended.
+  const std::optional<SubmitResult>& result() const { return result_; }
+
+ private:
+  struct Target {
+    Contact* contact = nullptr;
+    Instant starts;
+    Instant offer_at;
+    uint32_t offers = 0;
+    std::optional<wire::OfferStatus::State> state;
+  };
+
+  transfer::ShipmentPtr first_shipment(bool with_body) const;
+  void push(transfer::Source& source, transfer::ShipmentPtr shipment, transfer::Dispatcher& dispatcher,
+            Instant now);
+  void offer(Target& target, Instant now);
+  Instant advance_blind(Instant now);
+  void note_answer(Instant now);
+  void note_delivered();
+  void end(SubmitResult::State state, std::string reason);
+  std::string progress_so_far() const;
+
+  transfer::ParcelPtr parcel_;
+  transfer::RangeSet unconfirmed_;
+  Context& context_;
+  Uploads& uploads_;
+  Instant deadline_;
+  std::vector<Target> targets_;  // the nearest first
+  transfer::Dispatcher first_pushes_;
+  transfer::Dispatcher blind_pushes_;
+  uint32_t blind_rounds_ = 0;
+  Instant blind_at_;
+  bool has_receiver_ = false;
+  bool delivered_ = false;
+  std::string deferred_because_;
+  std::map<wire::RelayId, Instant> receipts_;  // when each was asked for
+  std::optional<SubmitResult> result_;
+};
+
+}  // namespace tessera::client

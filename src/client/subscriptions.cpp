@@ -1,0 +1,73 @@
+#include "client/subscriptions.h"
+
+namespace tessera::client {
+namespace {
+
+// A node hears from its nearest relays, so that no one relay's delay or loss matters. Pools are
+// few, and hear from all.
+constexpr size_t kNodeNotices = 2;
+constexpr size_t kNodePushes = 1;
+constexpr size_t kPoolPushes = 2;
+
+// Data sent unasked comes as one burst, which must fit the link's queue.
+constexpr Duration kLongestBurst = 40ms;
+constexpr size_t kTypicalSketchBytes = 40'000;
+constexpr uint16_t kNodeDatagrams = 54;
+constexpr uint16_t kPoolDatagrams = 216;
+// Restoring more than this takes longer than asking for it.
+constexpr double kMostDamagedPieces = 250;
+
+}  // namespace
+
+void Subscriptions::on_gaps(const transfer::RangeSet& unknown) {
+  const double damaged = static_cast<double>(unknown.ranges().size()) +
+                         static_cast<double>(unknown.bytes()) / wire::kPieceBytes;
+  if (damaged > kMostDamagedPieces) return;
+  damaged_pieces_ = damaged_pieces_ == 0 ? damaged : (damaged_pieces_ + damaged) / 2;
+}
+
+wire::Subscribe Subscriptions::pushed_terms(Duration rtt) const {
+  const transfer::Link& link = *context_.downlink;
+  const bool pool = context_.options.pool_key.has_value();
+  const auto fit = kLongestBurst / std::max(link.time_for(wire::kPieceBytes), Duration(1));
+  wire::Subscribe terms{
+      .sketch = context_.workshop.knows_transactions(),
+      .body_datagrams =
+          static_cast<uint16_t>(std::min<int64_t>(fit, pool ? kPoolDatagrams : kNodeDatagrams))};
+  if (terms.sketch && link.time_for(kTypicalSketchBytes) > kLongestBurst) return {};
+  // Repair data is several times the size of what it restores: worth it for a pool, if it comes
+  // sooner than the answer to a request would.
+  const auto repair_bytes = static_cast<size_t>(2 * damaged_pieces_ * wire::kPieceBytes);
+  if (pool && terms.sketch && link.time_for(repair_bytes) + 2ms < std::min(rtt, kLongestBurst)) {
+    terms.damaged_pieces = static_cast<uint16_t>((static_cast<int>(damaged_pieces_) + 7) / 8 * 8);
+  }
+  return terms;
+}
+
+void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
+  wire::List<std::pair<Duration, Contact*>, wire::kMaxRelays> ranked;
+  for (Contact& contact : contacts) {
+    const transfer::Source* source = contact.best_source(now);
+    if (source == nullptr || !source->usable) {
+      contact.subscribe(std::nullopt, now);
+      continue;
+    }
+    // The relay that is first stays first until another is clearly better.
+    const Duration distance = source->rtt + (source->misses > 1 ? 1s : 0s);
+    ranked.emplace_back(contact.id() == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
+  }
+  if (ranked.empty()) return;
+  std::ranges::sort(ranked, {}, [](const auto& entry) {
+    return std::pair(entry.first, entry.second->id());
+  });
+  nearest_ = ranked.front().second->id();
+  const bool pool = context_.options.pool_key.has_value();
+  for (size_t rank = 0; rank < ranked.size(); ++rank) {
+    std::optional<wire::Subscribe> terms;
+    if (pool || rank < kNodeNotices) terms.emplace();
+    if (rank < (pool ? kPoolPushes : kNodePushes)) terms = pushed_terms(ranked[rank].first);
+    ranked[rank].second->subscribe(terms, now);
+  }
+}
+
+}  // namespace tessera::client

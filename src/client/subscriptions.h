@@ -1,0 +1,26 @@
+// Which relays should tell a client of a new tip unasked, and what they should send with it.
+#pragma once
+
+#include <deque>
+
+#include "client/contact.h"
+
+namespace tessera::client {
+
+class Subscriptions {
+ public:
+  explicit Subscriptions(Context& context) : context_(context) {}
+
+  // A sketch left these parts of a block unknown. The next block will be much the same.
+  void on_gaps(const transfer::RangeSet& unknown);
+  void renew(std::deque<Contact>& contacts, Instant now);
+
+ private:
+  wire::Subscribe pushed_terms(Duration rtt) const;
+
+  Context& context_;
+  double damaged_pieces_ = 0;
+  std::optional<wire::RelayId> nearest_;
+};
+
+}  // namespace tessera::client
