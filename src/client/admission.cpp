@@ -16,7 +16,8 @@ bool sealed_in(const wire::Sealed& sealed, const wire::Session& session) {
          sealed.envelope.epoch == session.credential.epoch && sealed.authentic(session.secret);
 }
 
-std::optional<wire::Session> pool_session(const wire::SecretKey& pool, const wire::PublicKey& relay) {
+std::optional<wire::Session> pool_session(const wire::SecretKey& pool,
+                                          const wire::PublicKey& relay) {
   const std::optional<wire::Seed> shared = pool.agree(relay);
   if (!shared) return std::nullopt;
   return wire::member_session(*shared, pool.public_key(), relay);
@@ -67,8 +68,9 @@ bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welc
   if (is_pool_ || (!joined && !(session_ && sealed_in(sealed, *session_)))) return false;
   const wire::Secret carrier = joined ? joining_->secret.session.secret : session_->secret;
   // Replies in the old session are still on their way.
-  other_ = std::exchange(session_, wire::Session{
-      welcome.ticket, wire::toggle_hidden(welcome.hidden_secret, carrier, welcome.ticket)});
+  other_ = std::exchange(
+      session_, wire::Session{welcome.ticket,
+                              wire::toggle_hidden(welcome.hidden_secret, carrier, welcome.ticket)});
   joining_.reset();
   doubts_ = 0;
   return true;

@@ -1,8 +1,8 @@
 // Gets and keeps the session with one relay.
 //
-// A pool's session follows from its key. Anyone else says hello, joins with the cookie, and is given
-// a ticket. A ticket carries its holder's seniority, so it is given up only when the relay is there,
-// has changed its key, and still does not answer to it.
+// A pool's session follows from its key. Anyone else says hello, joins with the cookie, and is
+// given a ticket. A ticket carries its holder's seniority, so it is given up only when the relay is
+// there, has changed its key, and still does not answer to it.
 #pragma once
 
 #include "client/entropy.h"
@@ -31,7 +31,8 @@ class Admission {
   bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome);
 
   // Call while there is no session, or it goes unanswered. `urgent`: no other relay answers either.
-  Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, bool urgent, Instant now);
+  Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, bool urgent,
+                  Instant now);
 
  private:
   struct Joining {

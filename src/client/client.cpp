@@ -32,7 +32,12 @@ Context make_context(const Options& options, wire::Outbox& outbox, transfer::Wor
                      Listener& listener) {
   Entropy entropy(options.randomness);
   const Stamps stamps(entropy.word());
-  return {options, outbox, workshop, listener, entropy, stamps,
+  return {options,
+          outbox,
+          workshop,
+          listener,
+          entropy,
+          stamps,
           std::make_shared<transfer::Link>(options.memory.downlink_bytes_per_s)};
 }
 
@@ -49,7 +54,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
  private:
   friend class Client;
 
-  bool receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed, Instant now);
+  bool receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed,
+                      Instant now);
   void on_announced(size_t index, const transfer::SourcePtr& pushed_on, Instant now);
   void on_offer_status(Contact& contact, const wire::OfferStatus& status, Instant now);
   void on_receipt(ByteView signed_receipt, Instant now);
@@ -109,7 +115,8 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Workshop& wo
     if (!contact.sources().empty()) paths[relay.id] = contact.sources();
   }
   if (paths.empty()) {
-    throw InputError("no relay in the roster has an address of the family that the client is bound to");
+    throw InputError(
+        "no relay in the roster has an address of the family that the client is bound to");
   }
   tracker_.set_relays(paths);
 }
@@ -267,8 +274,8 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, fetcher_.advance(now));
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, wall));
-  return std::min({next, progress_.advance(now), advance_contacts(now),
-                   forwarder_.advance(contacts_, now)});
+  return std::min(
+      {next, progress_.advance(now), advance_contacts(now), forwarder_.advance(contacts_, now)});
 }
 
 Client::Client(Options options, wire::Outbox& outbox, transfer::Workshop& workshop,
@@ -286,9 +293,9 @@ Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now,
 
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
   const transfer::RangeSet unconfirmed = impl_->forwarder_.unconfirmed(*block);
-  impl_->submissions_.emplace_back(std::make_shared<transfer::Parcel>(std::move(block)), unconfirmed,
-                                   std::move(options), impl_->context_, impl_->contacts_,
-                                   impl_->uploads_, now);
+  impl_->submissions_.emplace_back(std::make_shared<transfer::Parcel>(std::move(block)),
+                                   unconfirmed, std::move(options), impl_->context_,
+                                   impl_->contacts_, impl_->uploads_, now);
 }
 
 void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now) {

@@ -36,7 +36,8 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
       const wire::Channel channel{.outbox = &context.outbox,
                                   .path = paths_.back(),
                                   .counter = static_cast<uint32_t>(context.entropy.word())};
-      sources_.push_back(std::make_shared<transfer::Source>(transfer::Source{channel, context.downlink}));
+      sources_.push_back(
+          std::make_shared<transfer::Source>(transfer::Source{channel, context.downlink}));
       polling_.push_back({.poll_at = now, .phase = now + context.entropy.below(kPollPeriod)});
     }
   }
@@ -52,7 +53,8 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
 
 void Contact::adopt_session() {
   if (!has_session()) return;
-  for (const transfer::SourcePtr& source : sources_) source->channel.session = *admission_.session();
+  for (const transfer::SourcePtr& source : sources_)
+    source->channel.session = *admission_.session();
 }
 
 bool Contact::answers(size_t path, Instant now) const {
@@ -61,7 +63,9 @@ bool Contact::answers(size_t path, Instant now) const {
 
 transfer::Source* Contact::best_source(Instant now) const {
   transfer::Source* best = nullptr;
-  const auto cost = [](const transfer::Source& source) { return source.rtt + source.misses * 50ms; };
+  const auto cost = [](const transfer::Source& source) {
+    return source.rtt + source.misses * 50ms;
+  };
   for (size_t path = 0; path < paths_.size(); ++path) {
     transfer::Source& source = *sources_[path];
     // The margin keeps a client on one of two like paths.
@@ -130,9 +134,10 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
     }
     return false;
   }
-  const bool changed = reply.state == State::changed && take_announcement(reply.rest, sent, arrived);
-  if (announcement_ && (changed || reply.state == State::unchanged ||
-                        announcement_arrived_ >= *sent)) {
+  const bool changed =
+      reply.state == State::changed && take_announcement(reply.rest, sent, arrived);
+  if (announcement_ &&
+      (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
     proven_ = std::max(proven_, *sent);
     silent_since_ = kNever;
     source.usable = true;
@@ -152,7 +157,8 @@ bool Contact::on_notice(const wire::Notice& notice, Instant arrived) {
 }
 
 // `current_at`: the announcement is proven to have been the relay's word at or after that instant.
-bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived) {
+bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_at,
+                                Instant arrived) {
   const std::optional<wire::Announcement> claimed = wire::peek<wire::Announcement>(bytes);
   if (!claimed || claimed->relay != id()) return false;
   if (announcement_ && claimed->edition == announcement_->edition) return false;
@@ -205,7 +211,8 @@ void Contact::poll(size_t path, Instant now) {
     other.send(message);
   }
   if (polling.unanswered > 0 && polling.timed) source.misses = std::min(source.misses + 1, 8U);
-  if (polling.phase <= now) polling.phase += ((now - polling.phase) / kPollPeriod + 1) * kPollPeriod;
+  if (polling.phase <= now)
+    polling.phase += ((now - polling.phase) / kPollPeriod + 1) * kPollPeriod;
   const bool repeat = polling.unanswered++ < kQuickRepeats;
   polling.poll_at =
       repeat ? std::min(polling.phase, now + source.rtt * 3 / 2 + 100ms) : polling.phase;

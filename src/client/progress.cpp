@@ -30,7 +30,8 @@ Progress::Progress(const HeaderTree& tree, const Options& options, Listener& lis
 }
 
 bool Progress::below_complete(const Entry& entry) const {
-  return entry.height <= complete_->height && HeaderTree::ancestor(complete_, entry.height) == &entry;
+  return entry.height <= complete_->height &&
+         HeaderTree::ancestor(complete_, entry.height) == &entry;
 }
 
 bool Progress::lacks(const Entry& entry) const {

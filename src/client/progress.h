@@ -1,7 +1,8 @@
 // Which blocks a client holds, and its tip.
 //
 // The tip moves only to a held block with strictly more work, so among equals the first stays.
-// Blocks arrive in any order; the tip follows them in chain order, unless ancestors keep it waiting.
+// Blocks arrive in any order; the tip follows them in chain order, unless ancestors keep it
+// waiting.
 #pragma once
 
 #include <map>

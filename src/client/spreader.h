@@ -16,7 +16,8 @@ class Spreader {
   // Call about once a second.
   void look(std::deque<Contact>& contacts, const ledger::Entry& tip, Instant now);
   // The relay has this block, so it may be offered the next.
-  void on_received(Contact& contact, const ledger::Hash& block, const ledger::Entry& tip, Instant now);
+  void on_received(Contact& contact, const ledger::Hash& block, const ledger::Entry& tip,
+                   Instant now);
 
  private:
   struct Lag {

@@ -25,7 +25,8 @@ constexpr uint32_t kBlindRates = 8;
 // A relay's words end up on terminals and in logs.
 std::string printable(ByteView text) {
   std::string result;
-  for (const uint8_t byte : text) result += byte >= ' ' && byte <= '~' ? static_cast<char>(byte) : '?';
+  for (const uint8_t byte : text)
+    result += byte >= ' ' && byte <= '~' ? static_cast<char>(byte) : '?';
   return result;
 }
 
@@ -53,8 +54,8 @@ Submission::Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unc
     unconfirmed_.add({0, unconfirmed_.ranges().front().begin});
   }
   for (Contact& contact : contacts) {
-    const bool first =
-        options.first.empty() || std::ranges::find(options.first, contact.id()) != options.first.end();
+    const bool first = options.first.empty() ||
+                       std::ranges::find(options.first, contact.id()) != options.first.end();
     if (contact.sources().empty() || (!first && options.only_first)) continue;
     const Instant starts = first ? now : now + kHeadStart;
     targets_.push_back({.contact = &contact, .starts = starts, .offer_at = starts});
@@ -123,7 +124,8 @@ void Submission::note_delivered() {
 }
 
 void Submission::on_status(wire::RelayId relay, const wire::OfferStatus& status, Instant now) {
-  const auto target = std::ranges::find(targets_, relay, [](const Target& t) { return t.contact->id(); });
+  const auto target =
+      std::ranges::find(targets_, relay, [](const Target& t) { return t.contact->id(); });
   if (target == targets_.end() || result_) return;
   note_answer(now);
   target->state = status.state;
@@ -160,7 +162,8 @@ std::string Submission::progress_so_far() const {
                        receipts_.begin()->first);
   }
   if (!deferred_because_.empty()) return deferred_because_;
-  if (std::ranges::none_of(targets_, [](const Target& target) { return target.state.has_value(); })) {
+  if (std::ranges::none_of(targets_,
+                           [](const Target& target) { return target.state.has_value(); })) {
     return "no relay answered";
   }
   return delivered_ ? "a relay has it but gave no receipt" : "the upload did not finish";

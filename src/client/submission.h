@@ -1,9 +1,9 @@
 // One block on its way to being saved.
 //
 // The first offer to each relay, nearest first, is followed unasked by the sketch and by the
-// transactions that were not sent ahead, so a typical block needs no round trip. Offers are repeated
-// until two relays give recent receipts. A pool that hears nothing sends the whole block with repair
-// data down every path, again and again, more slowly each time.
+// transactions that were not sent ahead, so a typical block needs no round trip. Offers are
+// repeated until two relays give recent receipts. A pool that hears nothing sends the whole block
+// with repair data down every path, again and again, more slowly each time.
 #pragma once
 
 #include <deque>
@@ -16,8 +16,9 @@ namespace tessera::client {
 
 class Submission {
  public:
-  Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unconfirmed, SubmitOptions options,
-             Context& context, std::deque<Contact>& contacts, Uploads& uploads, Instant now);
+  Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unconfirmed,
+             SubmitOptions options, Context& context, std::deque<Contact>& contacts,
+             Uploads& uploads, Instant now);
   Submission(const Submission&) = delete;
   ~Submission();
 
@@ -40,8 +41,8 @@ class Submission {
   };
 
   transfer::ShipmentPtr first_shipment(bool with_body) const;
-  void push(transfer::Source& source, transfer::ShipmentPtr shipment, transfer::Dispatcher& dispatcher,
-            Instant now);
+  void push(transfer::Source& source, transfer::ShipmentPtr shipment,
+            transfer::Dispatcher& dispatcher, Instant now);
   void offer(Target& target, Instant now);
   Instant advance_blind(Instant now);
   void note_answer(Instant now);

@@ -30,10 +30,9 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt) const {
   const transfer::Link& link = *context_.downlink;
   const bool pool = context_.options.pool_key.has_value();
   const auto fit = kLongestBurst / std::max(link.time_for(wire::kPieceBytes), Duration(1));
-  wire::Subscribe terms{
-      .sketch = context_.workshop.knows_transactions(),
-      .body_datagrams =
-          static_cast<uint16_t>(std::min<int64_t>(fit, pool ? kPoolDatagrams : kNodeDatagrams))};
+  wire::Subscribe terms{.sketch = context_.workshop.knows_transactions(),
+                        .body_datagrams = static_cast<uint16_t>(
+                            std::min<int64_t>(fit, pool ? kPoolDatagrams : kNodeDatagrams))};
   if (terms.sketch && link.time_for(kTypicalSketchBytes) > kLongestBurst) return {};
   // Repair data is several times the size of what it restores: worth it for a pool, if it comes
   // sooner than the answer to a request would.
@@ -57,9 +56,8 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
     ranked.emplace_back(contact.id() == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
   }
   if (ranked.empty()) return;
-  std::ranges::sort(ranked, {}, [](const auto& entry) {
-    return std::pair(entry.first, entry.second->id());
-  });
+  std::ranges::sort(ranked, {},
+                    [](const auto& entry) { return std::pair(entry.first, entry.second->id()); });
   nearest_ = ranked.front().second->id();
   const bool pool = context_.options.pool_key.has_value();
   for (size_t rank = 0; rank < ranked.size(); ++rank) {

@@ -28,7 +28,8 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay, wire
                          Duration rtt, Instant now) {
   using State = wire::RequestStatus::State;
   Item* item = find(request.block);
-  if (item != nullptr && !item->parcel) item->parcel = std::make_shared<transfer::Parcel>(item->block);
+  if (item != nullptr && !item->parcel)
+    item->parcel = std::make_shared<transfer::Parcel>(item->block);
   const ByteView part = item != nullptr ? item->parcel->bytes(request.part) : ByteView();
   const std::span<const wire::Range> ranges(request.ranges.data(), request.ranges.size());
   if (item == nullptr || !transfer::ranges_fit(ranges, part.size())) {
