@@ -31,7 +31,7 @@ ledger::HeaderTree starting_tree(const Options& options) {
 Context make_context(const Options& options, wire::Outbox& outbox, transfer::Workshop& workshop,
                      Listener& listener) {
   Entropy entropy(options.randomness);
-  const Stamps stamps(entropy.word());
+  const wire::Stamps stamps(entropy.word());
   return {options,
           outbox,
           workshop,

@@ -10,8 +10,8 @@
 
 #include "client/admission.h"
 #include "client/client.h"
-#include "client/stamps.h"
 #include "transfer/source.h"
+#include "wire/stamps.h"
 
 namespace tessera::client {
 
@@ -26,7 +26,7 @@ struct Context {
   transfer::Workshop& workshop;
   Listener& listener;
   Entropy entropy;
-  Stamps stamps;
+  wire::Stamps stamps;
   std::shared_ptr<transfer::Link> downlink;
 };
 

@@ -88,11 +88,7 @@ void Submission::push(transfer::Source& source, transfer::ShipmentPtr shipment,
   const wire::Offer message{parcel_->info(), context_.stamps.make(now), shipment->datagrams() > 0};
   dispatcher.enqueue(source.channel, std::move(shipment),
                      transfer::push_token(source.channel.session, parcel_->hash()),
-                     [message](wire::Channel& channel) {
-                       // The data is of no use without it.
-                       channel.send(message);
-                       channel.send(message);
-                     });
+                     [message](wire::Channel& channel) { channel.send_twice(message); });
 }
 
 void Submission::offer(Target& target, Instant now) {

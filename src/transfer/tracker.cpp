@@ -55,7 +55,8 @@ void Tracker::want(const Entry& entry) {
 void Tracker::fetch(const Holder& holder, const wire::BlockInfo& info, const Entry& entry,
                     const SourcePtr& pushed_on, Instant now) {
   want(entry);
-  if (!owner_.wants(entry) || !owner_.has_room_for(entry) || !plausible(info, tree_.params())) {
+  if (!owner_.wants(entry) || owner_.has_arrived(entry) || !owner_.has_room_for(entry) ||
+      !plausible(info, tree_.params())) {
     return;
   }
   const bool urgent = &entry == holder.tip && entry.work >= tree_.best()->work;
@@ -248,6 +249,7 @@ void Tracker::advance_wanted(Instant now) {
     }
     ++it;
     ++considered;
+    if (owner_.has_arrived(entry)) continue;
     const std::optional<Instant> progress = fetcher_.last_progress(entry.hash);
     const Instant ask_at = std::max(wanted.ask_at, progress.value_or(kLongAgo) + kStalled);
     if (now < ask_at) {

@@ -22,6 +22,8 @@ class Tracker {
     virtual bool wants(const ledger::Entry& entry) const = 0;
     // False while there is no room for it. Call poke() when that changes.
     virtual bool has_room_for(const ledger::Entry& /*entry*/) const { return true; }
+    // The owner has its bytes and is still judging it. It is fetched again if they are dropped.
+    virtual bool has_arrived(const ledger::Entry& /*entry*/) const { return false; }
     virtual void on_header(const ledger::Entry& /*entry*/) {}
     // A relay's tip, before wants() is asked about it.
     virtual void on_tip_heard(const ledger::Entry& /*entry*/, Instant /*now*/) {}

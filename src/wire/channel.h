@@ -59,11 +59,23 @@ struct Channel {
   template <class Message>
   void send(const Message& message, Type type = Message::kType) {
     DatagramBuffer buffer;
+    outbox->send(path, seal(buffer, message, type));
+  }
+  // For a message whose loss would waste the data behind it. Both copies take one system call.
+  template <class Message>
+  void send_twice(const Message& message) {
+    std::array<uint8_t, 2 * kMaxDatagram> buffer;
+    const size_t size = seal(buffer, message).size();
+    seal(ByteSpan(buffer).subspan(size), message);
+    outbox->send_train(path, ByteView(buffer).first(2 * size), size);
+  }
+  template <class Message>
+  ByteView seal(ByteSpan buffer, const Message& message, Type type = Message::kType) {
     Writer out(buffer);
     begin(out, type);
     encode(out, message);
     end(out);
-    outbox->send(path, out.written());
+    return out.written();
   }
 };
 

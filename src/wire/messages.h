@@ -256,15 +256,15 @@ struct TxData {
 
 // Between relays.
 
-// A relay hears a peer while that peer echoes a recent reading of the relay's clock.
+// A relay hears a peer while that peer echoes a recent stamp of the relay's.
 struct Heartbeat {
   static constexpr Type kType = Type::heartbeat;
-  uint64_t clock_us = 0;  // monotonic, from a random start
-  uint64_t echo_us = 0;   // the receiver's latest clock_us
-  uint32_t held_us = 0;   // how long ago that arrived
-  uint64_t edition = 0;   // of the receiver's latest announcement seen
+  uint64_t stamp = 0;
+  uint64_t echo = 0;     // the receiver's latest stamp
+  uint32_t held_us = 0;  // how long ago that arrived
+  uint64_t edition = 0;  // of the receiver's latest announcement seen
   Holdings holdings;
-  TESSERA_FIELDS(clock_us, echo_us, held_us, edition, holdings)
+  TESSERA_FIELDS(stamp, echo, held_us, edition, holdings)
 };
 
 // A restarted relay's question to each peer.

@@ -45,7 +45,7 @@ struct Announcement {
   static constexpr uint8_t kKind = 1;
   RelayId relay = 0;
   uint64_t seq = 0;      // grows with every signature, across restarts
-  uint64_t edition = 0;  // the seq at which anything but the time last changed
+  uint64_t edition = 0;  // drawn anew whenever anything but seq and time changes
   int64_t time_ms = 0;   // the relay's wall clock
   uint64_t heard = 0;    // bit I: it hears relay I; its own bit is set
   uint8_t roster_size = 0;

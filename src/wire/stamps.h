@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 
-namespace tessera::client {
+namespace tessera::wire {
 
 class Stamps {
  public:
@@ -31,4 +31,4 @@ class Stamps {
   uint64_t offset_;
 };
 
-}  // namespace tessera::client
+}  // namespace tessera::wire

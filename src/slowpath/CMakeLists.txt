@@ -1,0 +1,1 @@
+tessera_library(slowpath tessera_fastpath tessera_store tessera_transfer)

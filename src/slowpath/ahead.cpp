@@ -1,0 +1,94 @@
+#include "slowpath/ahead.h"
+
+namespace tessera::slowpath {
+namespace {
+
+constexpr size_t kBatch = 256;
+// These only point into the mempool, and let go of what has left it when their turn comes.
+constexpr size_t kMostUnchecked = 50'000;
+constexpr uint32_t kMostTries = 8;
+constexpr Duration kRetry = 150ms;
+// The rival of a block holds much the same transactions, so they stay for this many more blocks.
+constexpr size_t kMinedKept = 2;
+constexpr size_t kMostMinedKept = 8;
+
+uint64_t account_of(const fastpath::Sender& sender) {
+  return uint64_t{sender.member} << 8 | static_cast<uint8_t>(sender.kind);
+}
+
+}  // namespace
+
+wire::TxWant Ahead::on_list(const fastpath::Sender& sender, const wire::TxList& list, Instant now) {
+  return receiver_.on_list(list, account_of(sender), now);
+}
+
+void Ahead::on_data(const fastpath::Sender& sender, const wire::TxData& data, Instant now) {
+  for (const ledger::TxPtr& transaction : receiver_.on_data(data, account_of(sender))) {
+    if (!mempool_.add(transaction, account_of(sender))) continue;
+    unchecked_.push_back({transaction});
+    if (unchecked_.size() > kMostUnchecked) unchecked_.pop_front();
+    if (sender.kind != fastpath::SenderKind::pool) continue;
+    for (auto& [id, peer] : mesh_.peers()) {
+      if (peer.heard()) peer.gossip.add(transaction, now);
+    }
+  }
+}
+
+void Ahead::on_accepted(ledger::BlockPtr block, Instant now) {
+  if (mempool_.empty()) return;
+  mined_.push_back(std::move(block));
+  // Not while the block is being sent out, unless many are waiting.
+  tidy_at_ = mined_.size() > kMostMinedKept ? now : now + 1s;
+}
+
+void Ahead::precheck() {
+  auto batch = std::make_shared<std::vector<Unchecked>>();
+  std::vector<ledger::TxPtr> transactions;
+  for (; !unchecked_.empty() && batch->size() < kBatch; unchecked_.pop_front()) {
+    const Unchecked& next = unchecked_.front();
+    if (!mempool_.find(transfer::brief_id(next.transaction->wtxid()))) continue;
+    batch->push_back(next);
+    transactions.push_back(next.transaction);
+  }
+  if (batch->empty()) return;
+  checking_ = true;
+  const auto results = std::make_shared<std::vector<store::Precheck>>();
+  context_.host.run(
+      Host::Worker::precheck,
+      [&chain = context_.chain, transactions = std::move(transactions), results] {
+        *results = chain.precheck(transactions);
+      },
+      [this, batch, results](Instant now) { on_prechecked(*batch, *results, now); });
+}
+
+void Ahead::on_prechecked(const std::vector<Unchecked>& batch,
+                          const std::vector<store::Precheck>& results, Instant now) {
+  checking_ = false;
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (results[i] == store::Precheck::valid) {
+      context_.count("prechecked");
+    } else if (results[i] == store::Precheck::invalid) {
+      context_.count("invalid_transactions");
+      mempool_.remove(batch[i].transaction->wtxid());
+    } else if (batch[i].tries < kMostTries && orphans_.size() < kMostUnchecked) {
+      // Its parent may be on its way from another pool or peer.
+      orphans_.push_back({batch[i].transaction, batch[i].tries + 1});
+      retry_at_ = std::min(retry_at_, now + kRetry * (batch[i].tries + 1));
+    }
+  }
+}
+
+Instant Ahead::advance(Instant now) {
+  if (now >= retry_at_) {
+    retry_at_ = kNever;
+    std::ranges::move(std::exchange(orphans_, {}), std::back_inserter(unchecked_));
+  }
+  if (!checking_) precheck();
+  if (now >= tidy_at_) {
+    tidy_at_ = kNever;
+    for (; mined_.size() > kMinedKept; mined_.pop_front()) mempool_.remove_mined(*mined_.front());
+  }
+  return std::min(retry_at_, tidy_at_);
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,43 @@
+// Transactions that pools send ahead of their blocks. They are shared with the peers, and their
+// signatures are checked early, so that a typical block arrives small and validates in
+// milliseconds.
+#pragma once
+
+#include <deque>
+
+#include "slowpath/mesh.h"
+
+namespace tessera::slowpath {
+
+class Ahead {
+ public:
+  Ahead(Context& context, Mesh& mesh, transfer::Mempool& mempool)
+      : context_(context), mesh_(mesh), mempool_(mempool), receiver_(mempool) {}
+
+  wire::TxWant on_list(const fastpath::Sender& sender, const wire::TxList& list, Instant now);
+  void on_data(const fastpath::Sender& sender, const wire::TxData& data, Instant now);
+  void on_accepted(ledger::BlockPtr block, Instant now);
+  Instant advance(Instant now);
+
+ private:
+  struct Unchecked {
+    ledger::TxPtr transaction;
+    uint32_t tries = 0;
+  };
+  void precheck();
+  void on_prechecked(const std::vector<Unchecked>& batch,
+                     const std::vector<store::Precheck>& results, Instant now);
+
+  Context& context_;
+  Mesh& mesh_;
+  transfer::Mempool& mempool_;
+  transfer::GossipReceiver receiver_;
+  std::deque<Unchecked> unchecked_;
+  std::deque<Unchecked> orphans_;  // Their inputs were not known when they were tried.
+  Instant retry_at_ = kNever;
+  bool checking_ = false;
+  std::deque<ledger::BlockPtr> mined_;
+  Instant tidy_at_ = kNever;
+};
+
+}  // namespace tessera::slowpath

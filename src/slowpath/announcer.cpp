@@ -1,0 +1,62 @@
+#include "slowpath/announcer.h"
+
+namespace tessera::slowpath {
+namespace {
+
+constexpr Duration kRefreshPeriod = 250ms;
+
+}  // namespace
+
+void Announcer::fall_silent() {
+  const wire::Silence silence{floor_.work(), inventory_.tip().hash};
+  if (silence_ && silence_->floor == silence.floor && silence_->tip == silence.tip) return;
+  silence_ = silence;
+  current_.reset();
+  subscribers_.stop_telling();
+  context_.cache.fall_silent(silence);
+}
+
+void Announcer::sign(const wire::Holdings& holdings, Instant now) {
+  wire::Announcement next{.relay = context_.identity.id,
+                          .seq = floor_.next_seq(),
+                          .time_ms = context_.wall.time_since_epoch().count(),
+                          .heard = mesh_.heard_mask(),
+                          .roster_size = static_cast<uint8_t>(context_.roster().relays.size()),
+                          .holdings = holdings};
+  const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
+  const bool changed = new_blocks || current_->heard != next.heard || reissue_;
+  next.edition = changed ? context_.random() | 1 : current_->edition;
+  if (changed) context_.host.on_announced(next);
+
+  const ledger::Hash tip = holdings.tip.header.hash();
+  Bytes bytes = wire::sign(next, context_.roster().chain, context_.signing_key());
+  context_.cache.announce(bytes, next.edition, holdings.work, tip, now);
+  mesh_.on_announced(bytes, next.edition);
+  if (new_blocks) {
+    if (arrival_ && arrival_->parcel->hash() != tip) arrival_.reset();
+    subscribers_.tell(std::move(bytes), holdings.work, std::exchange(arrival_, std::nullopt));
+  }
+  current_ = std::move(next);
+  silence_.reset();
+  reissue_ = false;
+  refresh_at_ = now + kRefreshPeriod;
+}
+
+Instant Announcer::advance(Instant now) {
+  const wire::Holdings& holdings = inventory_.holdings();
+  if (resync_.done()) floor_.raise(holdings.work);
+  const bool covered = floor_.covers(holdings.work);
+  if (!resync_.done() || (!covered && !current_)) {
+    fall_silent();
+    return kNever;
+  }
+  // While the floor is being written, the last announcement stands.
+  const wire::Holdings announced = covered ? holdings : current_->holdings;
+  if (!current_ || now >= refresh_at_ || current_->holdings.inventory != announced.inventory ||
+      current_->heard != mesh_.heard_mask()) {
+    sign(announced, now);
+  }
+  return refresh_at_;
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,170 @@
+#include "slowpath/archive.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using ledger::Entry;
+using State = wire::RequestStatus::State;
+
+constexpr size_t kMostParcels = 256;
+constexpr size_t kMostParcelBytes = size_t{96} << 20;
+// Clients may keep the disk this busy. Peers have as much again.
+constexpr size_t kMostLoads = 64;
+constexpr size_t kMostWaitingPerLoad = 64;
+constexpr Duration kLoadTime = 8ms;  // read, check, parse and describe a full block
+// Old blocks get a quarter of the port, and no more than about a third of this thread can send.
+constexpr double kPortShare = 0.25;
+constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
+constexpr Duration kLongestQueue = 2s;
+constexpr int kHeaderDatagramsPerReply = 24;
+constexpr double kHeaderDatagramsPerSecond = 50'000;
+constexpr size_t kWarmBlocks = 4;
+
+uint16_t to_ms(Duration wait) { return static_cast<uint16_t>(std::min<Duration>(wait, 60s) / 1ms); }
+
+}  // namespace
+
+Archive::Archive(Context& context, Inventory& inventory, const Quarantine& quarantine,
+                 transfer::Dispatcher& to_peers, std::function<void()> on_damage)
+    : context_(context),
+      inventory_(inventory),
+      quarantine_(quarantine),
+      to_peers_(to_peers),
+      to_clients_(kMostRate, &context.port),
+      on_damage_(std::move(on_damage)),
+      header_budget_(kHeaderDatagramsPerSecond) {}
+
+void Archive::load(const ledger::Hash& hash, Loaded loaded) {
+  struct Result {
+    std::optional<store::ValidBlock> block;
+    transfer::ParcelPtr parcel;
+  };
+  const auto result = std::make_shared<Result>();
+  context_.host.run(
+      Host::Worker::archive,
+      [&chain = context_.chain, hash, result] {
+        result->block = chain.load(hash);
+        if (result->block)
+          result->parcel = std::make_shared<transfer::Parcel>(result->block->block());
+      },
+      [this, hash, result, loaded = std::move(loaded)](Instant /*now*/) {
+        if (!result->block) on_damage_();
+        if (result->block && loaded) loaded(*result->block, result->parcel);
+        on_loaded(hash, result->parcel);
+      });
+}
+
+void Archive::warm_cache() {
+  const auto& sides = inventory_.holdings().sides;
+  std::vector<ledger::Hash> hashes(sides.begin(), sides.end());
+  hashes.resize(std::min(hashes.size(), kWarmBlocks));
+  size_t depth = 0;
+  for (const Entry* at = &inventory_.tip(); at->parent != nullptr && depth++ < kWarmBlocks;
+       at = at->parent) {
+    hashes.insert(hashes.begin() + static_cast<ptrdiff_t>(depth - 1), at->hash);
+  }
+  for (const ledger::Hash& hash : hashes) {
+    load(hash, [this, hash](const store::ValidBlock& block, const transfer::ParcelPtr& parcel) {
+      context_.cache.publish(block, parcel->bytes(wire::Part::sketch),
+                             hash == inventory_.tip().hash);
+    });
+  }
+}
+
+void Archive::keep(transfer::ParcelPtr parcel) {
+  if (at_hand(parcel->hash())) return;
+  parcel_bytes_ += parcel->info().body_bytes;
+  parcels_.push_front(std::move(parcel));
+  while (parcels_.size() > kMostParcels || parcel_bytes_ > kMostParcelBytes) {
+    parcel_bytes_ -= parcels_.back()->info().body_bytes;
+    parcels_.pop_back();
+  }
+}
+
+transfer::ParcelPtr Archive::at_hand(const ledger::Hash& hash) {
+  const auto found = std::ranges::find(parcels_, hash, &transfer::Parcel::hash);
+  if (found == parcels_.end()) return nullptr;
+  parcels_.splice(parcels_.begin(), parcels_, found);
+  return parcels_.front();
+}
+
+void Archive::on_loaded(const ledger::Hash& hash, const transfer::ParcelPtr& parcel) {
+  if (parcel) keep(parcel);
+  const auto waiting = loading_.extract(hash);
+  if (waiting.empty()) return;
+  for (Waiting& one : waiting.mapped()) serve(one.channel, one.request, parcel);
+}
+
+void Archive::serve(wire::Channel& channel, const wire::Request& request,
+                    transfer::ParcelPtr parcel) {
+  transfer::ShipmentPtr shipment =
+      parcel ? transfer::shipment_for(request, std::move(parcel)) : nullptr;
+  if (!shipment) return channel.send(wire::RequestStatus{request.token, State::absent});
+  transfer::Dispatcher& dispatcher = channel.to_client ? to_clients_ : to_peers_;
+  const Duration wait = dispatcher.backlog();
+  if (wait > std::min<Duration>(request.patience_ms * 1ms, kLongestQueue)) {
+    return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(wait)});
+  }
+  if (wait > 5ms) channel.send(wire::RequestStatus{request.token, State::queued, to_ms(wait)});
+  dispatcher.enqueue(channel, std::move(shipment), request.token);
+}
+
+void Archive::on_request(wire::Channel& channel, const wire::Request& request) {
+  const Quarantine::Item* quarantined =
+      channel.to_client ? nullptr : quarantine_.find(request.block);
+  if (quarantined != nullptr) return serve(channel, request, quarantined->arrival.parcel);
+  if (transfer::ParcelPtr parcel = at_hand(request.block))
+    return serve(channel, request, std::move(parcel));
+  if (!inventory_.describe(request.block)) return serve(channel, request, nullptr);
+
+  const uint16_t wait_ms = to_ms(static_cast<int64_t>(loading_.size() + 1) * kLoadTime);
+  const auto found = loading_.find(request.block);
+  const size_t allowance = channel.to_client ? 1 : 2;
+  if (found != loading_.end() ? found->second.size() >= allowance * kMostWaitingPerLoad
+                              : loading_.size() >= allowance * kMostLoads) {
+    return channel.send(wire::RequestStatus{request.token, State::busy, wait_ms});
+  }
+  if (found == loading_.end()) load(request.block, nullptr);
+  channel.send(wire::RequestStatus{request.token, State::queued, wait_ms});
+  loading_[request.block].push_back({channel, request});
+  loading_[request.block].back().channel.counter = static_cast<uint32_t>(context_.random());
+  context_.count("archive_loads");
+}
+
+void Archive::on_get_headers(wire::Channel& channel, const wire::GetHeaders& request, Instant now) {
+  if (channel.to_client && header_budget_.free_at() > now + 250ms) return;
+  using Then = wire::Headers::Then;
+  const ledger::HeaderTree& tree = inventory_.tree();
+  wire::Headers reply{.from = request.from, .next = request.from, .then = Then::more_follow};
+  if (reply.next.height <= tree.root()->height) reply.next = {tree.root()->height + 1, 0};
+  for (int sent = 1; reply.then == Then::more_follow; ++sent) {
+    while (reply.headers.size() < reply.headers.capacity() && reply.then != Then::done) {
+      std::vector<const Entry*> level = tree.at_height(reply.next.height);
+      std::erase_if(level, [&](const Entry* entry) { return !inventory_.validated(*entry); });
+      if (level.empty()) reply.then = Then::done;
+      while (reply.next.skip < level.size() && reply.headers.size() < reply.headers.capacity()) {
+        reply.headers.push_back(level[reply.next.skip++]->header);
+      }
+      if (reply.next.skip >= level.size()) reply.next = {reply.next.height + 1, 0};
+    }
+    if (reply.then != Then::done && sent == kHeaderDatagramsPerReply) reply.then = Then::ask_again;
+    channel.send(reply);
+    header_budget_.charge(1, now);
+    reply.from = reply.next;
+    reply.headers.clear();
+  }
+}
+
+void Archive::on_describe(wire::Channel& channel, const wire::Describe& request) const {
+  const std::optional<wire::BlockInfo> info = inventory_.describe(request.block);
+  if (!info) return channel.send(wire::Description{.block = request.block});
+  channel.send(
+      wire::Description{request.block, true, inventory_.tree().find(request.block)->height, *info});
+}
+
+Instant Archive::advance(Instant now) {
+  to_clients_.set_rate(std::min(context_.port.rate() * kPortShare, kMostRate));
+  return to_clients_.advance(now);
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,53 @@
+// The most work that this relay may ever have announced, and whether its disk can be believed
+// about that. Both are written before they matter, on the validation worker, so in order with
+// the blocks.
+#pragma once
+
+#include "slowpath/context.h"
+
+namespace tessera::slowpath {
+
+class Floor {
+ public:
+  explicit Floor(Context& context);
+
+  const ledger::Work& work() const { return wanted_.work; }
+  // False for an empty or damaged disk, or one that a witness has contradicted.
+  bool trusted() const { return wanted_.trusted != 0; }
+  // Whether announcing this much work now would survive a power cut.
+  bool covers(const ledger::Work& work) const {
+    return trusted() && stored_.trusted != 0 && work <= stored_.work;
+  }
+
+  // Someone showed an announcement of this relay's. True if it is above the floor: the disk is then
+  // distrusted until restore_trust().
+  bool witness(const wire::Announcement& announcement);
+  void restore_trust() { wanted_.trusted = 1; }
+  void raise(const ledger::Work& work) { wanted_.work = std::max(wanted_.work, work); }
+  uint64_t next_seq() { return ++seq_; }
+
+  // A record that the store may write together with a block, and what to call once it has.
+  Bytes record_with(const ledger::Work& work) const;
+  void on_stored(ByteView record);
+
+  // Writes what has changed.
+  Instant advance(Instant now);
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  struct Record {
+    ledger::Work work{};
+    uint64_t seq = 0;
+    uint64_t trusted = 0;
+  };
+
+  Context& context_;
+  Record wanted_;
+  Record stored_;
+  uint64_t seq_ = 0;
+  bool writing_ = false;
+  Instant retry_at_ = kLongAgo;
+  std::string trouble_;
+};
+
+}  // namespace tessera::slowpath

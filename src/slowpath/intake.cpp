@@ -1,0 +1,256 @@
+#include "slowpath/intake.h"
+
+#include <fmt/format.h>
+
+namespace tessera::slowpath {
+namespace {
+
+using fastpath::SenderKind;
+using ledger::Entry;
+using ledger::Hash;
+using ledger::HeaderTree;
+using ledger::HeaderVerdict;
+using State = wire::OfferStatus::State;
+using Job = transfer::Fetcher::Job;
+
+// Bodies being collected at once, counted in 64 KB so that small blocks can be many.
+constexpr size_t kUnitBytes = 1 << 16;
+constexpr size_t kNodeUnits = 1024;
+constexpr size_t kPoolUnits = 2048;
+constexpr size_t kOffererUnits = 128;
+// A download must have had this long before it is pushed out for being slow.
+constexpr Duration kTrial = 500ms;
+constexpr size_t kMostOfferers = 1024;
+// Headers that nodes add without a body: 22 MB.
+constexpr size_t kMostLooseHeaders = 100'000;
+constexpr double kMeshLoss = 0.005;
+
+size_t units_of(const wire::BlockInfo& info) { return info.body_bytes / kUnitBytes + 4; }
+
+// Retargeting can divide the work by four at most.
+bool comparable_work(const ledger::Header& header, const Entry& tip) {
+  const ledger::Work work = ledger::work_of(header.bits);
+  return work + work + work + work >= ledger::work_of(tip.header.bits);
+}
+
+}  // namespace
+
+std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const Hash& hash,
+                                            bool member) {
+  const ledger::ChainParams& chain = context_.roster().chain;
+  if (!ledger::has_claimed_work(info.header, hash, chain)) {
+    context_.count("offers_without_work");
+    return Answer{State::rejected, std::string(to_string(HeaderVerdict::no_work))};
+  }
+  const Entry* validated = inventory_.find_validated(hash);
+  if (validated != nullptr && !inventory_.damaged(*validated)) return Answer{State::received};
+  if (quarantine_.verdict_on(info.header.parent) != nullptr) {
+    quarantine_.condemn(hash, fmt::format("its parent {} is invalid", info.header.parent.hex()));
+  }
+  if (const std::string* reason = quarantine_.verdict_on(hash))
+    return Answer{State::rejected, *reason};
+  if (const Quarantine::Item* item = quarantine_.find(hash)) {
+    return Answer{item->waits_because.empty() ? State::received : State::deferred,
+                  item->waits_because};
+  }
+  if (!transfer::plausible(info, chain)) {
+    return Answer{State::rejected,
+                  fmt::format("a block of {} bytes is outside the chain's limit of {}",
+                              info.body_bytes, chain.max_block_bytes)};
+  }
+  const HeaderVerdict verdict = inventory_.tree().check(info.header, context_.wall);
+  if (verdict == HeaderVerdict::too_early || verdict == HeaderVerdict::parent_unknown) {
+    if (comparable_work(info.header, inventory_.tip())) return std::nullopt;
+    return Answer{State::deferred, std::string(to_string(verdict))};
+  }
+  if (verdict != HeaderVerdict::ok && verdict != HeaderVerdict::known) {
+    return Answer{State::rejected, std::string(to_string(verdict))};
+  }
+  return validated != nullptr ? std::nullopt : judge_depth(info.header, hash, member);
+}
+
+// A deep fork is cheap to mine, so only its headers are taken until they show more work.
+std::optional<Intake::Answer> Intake::judge_depth(const ledger::Header& header, const Hash& hash,
+                                                  bool member) {
+  HeaderTree& tree = inventory_.tree();
+  const Entry& tip = inventory_.tip();
+  const Entry& parent = *tree.find(header.parent);
+  const bool in_window = parent.height + wire::kForkWindow >= tip.height;
+  if (in_window && inventory_.validated(parent)) return std::nullopt;
+  if (tree.find(hash) == nullptr && (member || loose_headers_ < kMostLooseHeaders)) {
+    tree.add(header, context_.wall);
+    loose_headers_ += member || in_window ? 0 : 1;
+  }
+  const Entry* entry = tree.find(hash);
+  if (entry != nullptr && entry->work > tip.work &&
+      HeaderTree::fork_point(entry, &tip)->height + wire::kForkWindow < tip.height) {
+    promising_ = entry;
+  }
+  if (in_window || (entry != nullptr && promising_ != nullptr && promising_->work > tip.work &&
+                    HeaderTree::ancestor(promising_, entry->height) == entry)) {
+    return std::nullopt;
+  }
+  return Answer{State::deferred,
+                fmt::format("it forks over {} blocks below the tip, and its branch shows less work",
+                            wire::kForkWindow)};
+}
+
+Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire::Channel& channel,
+                                     Instant now) {
+  const OffererKey key{sender.session.credential.id,
+                       wire::siphash({}, bytes_of(channel.path.remote))};
+  if (offerers_.size() >= kMostOfferers && !offerers_.contains(key)) {
+    const auto least = std::ranges::min_element(offerers_, {}, [](const auto& entry) {
+      const Offerer& offerer = entry.second;
+      return std::tuple(offerer.source.use_count() > 1, offerer.kind == SenderKind::pool,
+                        offerer.last_offer);
+    });
+    fetcher_.cancel_if([&](const Job& job) { return job.offerer == least->second.source; });
+    offerers_.erase(least);
+  }
+  Offerer& offerer = offerers_[key];
+  if (!offerer.source) {
+    offerer.source = std::make_shared<transfer::Source>(
+        transfer::Source{channel, std::make_shared<transfer::Link>()});
+  }
+  offerer.source->channel.session = channel.session;
+  // Requests are larger than offers, so they go only to a proven address.
+  offerer.source->usable |= sender.proven;
+  offerer.kind = sender.kind;
+  offerer.last_offer = now;
+  return offerer;
+}
+
+Intake::Offerer* Intake::find_offerer(const transfer::SourcePtr& source) {
+  if (!source) return nullptr;
+  const auto found = offerers_.find({source->channel.session.credential.id,
+                                     wire::siphash({}, bytes_of(source->channel.path.remote))});
+  return found != offerers_.end() ? &found->second : nullptr;
+}
+
+bool Intake::find_place(const Offerer& offerer, const Hash& hash, Instant now) {
+  size_t own_units = 0;
+  size_t kind_units = 0;
+  const transfer::Download* slowest = nullptr;
+  const auto speed = [&](const transfer::Download& download) {
+    return download.bytes_received() / to_seconds(now - download.started());
+  };
+  for (const Job& job : fetcher_.jobs()) {
+    const Offerer* other = find_offerer(job.offerer);
+    if (other == nullptr || other->kind != offerer.kind) continue;
+    const transfer::Download& download = *job.download;
+    if (other == &offerer && download.hash() == hash) return true;
+    kind_units += units_of(download.info());
+    own_units += other == &offerer ? units_of(download.info()) : 0;
+    if (now > download.started() + kTrial &&
+        (slowest == nullptr || speed(download) < speed(*slowest))) {
+      slowest = &download;
+    }
+  }
+  if (own_units >= kOffererUnits) {
+    fetcher_.cancel_if([&](const Job& job) {
+      return job.offerer == offerer.source && now > job.download->last_progress() + 2 * kTrial;
+    });
+    return false;
+  }
+  const size_t most = offerer.kind == SenderKind::pool ? kPoolUnits : kNodeUnits;
+  if (kind_units < most) return true;
+  fetcher_.cancel_if([&](const Job& job) { return job.download.get() == slowest; });
+  return slowest != nullptr && kind_units < most + kOffererUnits;
+}
+
+Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Channel& channel,
+                               const wire::Offer& offer, const Hash& hash, Instant now) {
+  Offerer& offerer = offerer_for(sender, channel, now);
+  if (offerer.fault != ledger::BodyFault::none && offerer.bad_info == offer.info) {
+    return {State::rejected, std::string(to_string(offerer.fault))};
+  }
+  const bool resting = sender.kind == SenderKind::node &&
+                       (now < offerer.rest_until || bad_bodies_.free_at() > now + 1s);
+  if (resting || !find_place(offerer, hash, now)) {
+    context_.count("offers_put_off");
+    return {State::fetching};
+  }
+  fetcher_.fetch_from_offerer(offer.info, hash, offerer.source, {offer.data_follows}, now);
+  return {State::fetching};
+}
+
+void Intake::on_client_offer(const fastpath::Sender& sender, wire::Channel& channel,
+                             const wire::Offer& offer, Instant now) {
+  const Hash hash = offer.info.header.hash();
+  std::optional<Answer> answer = judge(offer.info, hash, sender.kind == SenderKind::pool);
+  if (!answer) answer = collect(sender, channel, offer, hash, now);
+  if (!sender.proven) return;
+  send_status(channel, hash, answer->state, answer->reason);
+  if (answer->state != State::rejected) receipts_.ask(channel, sender.kind, hash, offer.nonce, now);
+}
+
+void Intake::on_peer_offer(Peer& peer, const wire::Offer& offer, Instant now) {
+  const Hash hash = offer.info.header.hash();
+  peer_offers_.push_back({hash, peer.id});
+  to_peers_.cancel_if([&](const wire::Channel& channel, const transfer::Parcel& parcel) {
+    return channel.path == peer.channel().path && parcel.hash() == hash;
+  });
+  size_t units = 0;
+  for (const Job& job : fetcher_.jobs()) units += job.offerer ? 0 : units_of(job.download->info());
+  if (judge(offer.info, hash, true) || units > kPoolUnits) return;
+  fetcher_.fetch_from_relay(offer.info, hash, peer.source, {offer.data_follows}, true, now);
+}
+
+// The relay that a block enters by sends each peer what it lacked itself. The others only say that
+// they have it, so that a dead link costs one hop. Each does so once, so nothing loops.
+void Intake::forward(const Arrival& arrival, bool with_data) {
+  const transfer::Parcel& parcel = *arrival.parcel;
+  std::shared_ptr<transfer::Shipment> shipment;
+  if (with_data) {
+    shipment = std::make_shared<transfer::Shipment>(arrival.parcel);
+    if (const uint32_t sketch_bytes = parcel.info().sketch_bytes) {
+      shipment->add_protected(wire::Part::sketch, {{0, sketch_bytes}}, kMeshLoss);
+    }
+    shipment->add_protected(wire::Part::body, arrival.novel.ranges(), kMeshLoss);
+  }
+  std::vector<Peer*> peers;
+  for (auto& [id, peer] : mesh_.peers()) {
+    if (peer.heard()) peers.push_back(&peer);
+  }
+  std::ranges::stable_sort(peers, std::greater(),
+                           [](const Peer* peer) { return peer->source->rtt; });
+  for (Peer* peer : peers) {  // the farthest first
+    const bool has_it =
+        std::ranges::find(peer_offers_, std::pair(parcel.hash(), peer->id)) != peer_offers_.end();
+    if (has_it || peer->holdings.tip.header == parcel.info().header) continue;
+    const wire::Offer offer{.info = parcel.info(), .data_follows = with_data};
+    to_peers_.enqueue(peer->channel(), shipment,
+                      transfer::push_token(peer->channel().session, parcel.hash()),
+                      [offer](wire::Channel& channel) { channel.send_twice(offer); });
+  }
+}
+
+void Intake::on_download_ended(const Job& job, Instant now) {
+  const transfer::Download& download = *job.download;
+  Offerer* offerer = find_offerer(job.offerer);
+  if (!download.block()) {
+    context_.count("bad_bodies");
+    if (offerer == nullptr) return;
+    offerer->bad_info = download.info();
+    offerer->fault = download.fault();
+    offerer->rest_until = now + 1s;
+    if (offerer->kind == SenderKind::node) bad_bodies_.charge(1, now);
+    if (job.offerer->usable) {
+      send_status(job.offerer->channel, download.hash(), State::rejected,
+                  to_string(download.fault()));
+    }
+    return;
+  }
+  const Hash& hash = download.hash();
+  context_.host.on_given(hash);
+  const Arrival arrival{std::make_shared<transfer::Parcel>(download.block()), download.novel()};
+  quarantine_.add(arrival, offerer != nullptr ? offerer->kind : SenderKind::peer, now);
+  const Quarantine::Item* item = quarantine_.find(hash);
+  if (item == nullptr || quarantine_.verdict_on(hash) != nullptr) return;
+  receipts_.tell(hash, item->waits_because.empty() ? State::received : State::deferred,
+                 item->waits_because);
+  if (job.urgent && inventory_.tree().find(hash) != nullptr) forward(arrival, offerer != nullptr);
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,70 @@
+// Takes offers of blocks from pools, nodes and peers, and passes whole blocks on to the peers.
+//
+// Work is checked before any memory is spent. Each offerer's body is collected apart from every
+// other's, and nodes have a few places of their own, so neither a stalled nor an altered body can
+// hold up a pool's. A body that is not its header's counts against the offerer, never the hash.
+#pragma once
+
+#include "slowpath/quarantine.h"
+#include "slowpath/receipts.h"
+
+namespace tessera::slowpath {
+
+class Intake {
+ public:
+  Intake(Context& context, Inventory& inventory, Mesh& mesh, Quarantine& quarantine,
+         Receipts& receipts, transfer::Fetcher& fetcher, transfer::Dispatcher& to_peers)
+      : context_(context),
+        inventory_(inventory),
+        mesh_(mesh),
+        quarantine_(quarantine),
+        receipts_(receipts),
+        fetcher_(fetcher),
+        to_peers_(to_peers) {}
+
+  void on_client_offer(const fastpath::Sender& sender, wire::Channel& channel,
+                       const wire::Offer& offer, Instant now);
+  void on_peer_offer(Peer& peer, const wire::Offer& offer, Instant now);
+  void on_download_ended(const transfer::Fetcher::Job& job, Instant now);
+
+ private:
+  struct Answer {
+    wire::OfferStatus::State state;
+    std::string reason;
+  };
+  struct Offerer {
+    transfer::SourcePtr source;
+    fastpath::SenderKind kind = fastpath::SenderKind::node;
+    Instant last_offer;
+    Instant rest_until = kLongAgo;  // after a bad body
+    wire::BlockInfo bad_info;
+    ledger::BodyFault fault = ledger::BodyFault::none;
+  };
+  using OffererKey = std::pair<uint64_t, uint64_t>;  // its credential, and a hash of its address
+
+  // Nothing if the body should be fetched.
+  std::optional<Answer> judge(const wire::BlockInfo& info, const ledger::Hash& hash, bool member);
+  std::optional<Answer> judge_depth(const ledger::Header& header, const ledger::Hash& hash,
+                                    bool member);
+  Answer collect(const fastpath::Sender& sender, const wire::Channel& channel,
+                 const wire::Offer& offer, const ledger::Hash& hash, Instant now);
+  Offerer& offerer_for(const fastpath::Sender& sender, const wire::Channel& channel, Instant now);
+  Offerer* find_offerer(const transfer::SourcePtr& source);
+  bool find_place(const Offerer& offerer, const ledger::Hash& hash, Instant now);
+  void forward(const Arrival& arrival, bool with_data);
+
+  Context& context_;
+  Inventory& inventory_;
+  Mesh& mesh_;
+  Quarantine& quarantine_;
+  Receipts& receipts_;
+  transfer::Fetcher& fetcher_;
+  transfer::Dispatcher& to_peers_;
+  std::map<OffererKey, Offerer> offerers_;
+  boost::circular_buffer<std::pair<ledger::Hash, wire::RelayId>> peer_offers_{256};
+  const ledger::Entry* promising_ = nullptr;  // the end of a deep fork whose headers show more work
+  size_t loose_headers_ = 0;
+  transfer::Pacer bad_bodies_{20};  // a second, from nodes; each costs about 5 ms
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,206 @@
+#include "slowpath/quarantine.h"
+
+#include <fmt/format.h>
+
+namespace tessera::slowpath {
+namespace {
+
+using ledger::Entry;
+using ledger::Hash;
+using ledger::HeaderVerdict;
+
+constexpr size_t kMostItems = 256;
+constexpr size_t kMostBytes = size_t{160} << 20;
+// Catching up may fill this share, which leaves room for what is on its way and for offers.
+constexpr size_t kCatchUpShare = 3;
+constexpr size_t kMostVerdicts = 1 << 14;
+constexpr Duration kRetry = 200ms;
+// A block that has waited this long is forgotten. If it matters, someone still has it.
+constexpr Duration kLongestWait = 3h;
+
+size_t size_of(const Quarantine::Item& item) { return item.arrival.parcel->info().body_bytes; }
+const Hash& parent_of(const Quarantine::Item& item) {
+  return item.arrival.parcel->info().header.parent;
+}
+
+}  // namespace
+
+const Quarantine::Item* Quarantine::find(const Hash& hash) const {
+  const auto found = items_.find(hash);
+  return found != items_.end() ? &found->second : nullptr;
+}
+
+const std::string* Quarantine::verdict_on(const Hash& hash) const {
+  const auto found = verdicts_.find(hash);
+  return found != verdicts_.end() ? &found->second : nullptr;
+}
+
+bool Quarantine::has_room_for(const Entry& entry) const {
+  return inventory_.validated(*entry.parent) ||
+         (items_.size() < kMostItems / kCatchUpShare && bytes_ < kMostBytes / kCatchUpShare &&
+          entry.height < inventory_.tip().height + kMostItems / kCatchUpShare);
+}
+
+void Quarantine::erase(Items::iterator item) {
+  bytes_ -= size_of(item->second);
+  items_.erase(item);
+}
+
+// Whether it and its waiting ancestors lead down to a validated block, none of them early.
+bool Quarantine::rooted(const Item& item) const {
+  for (const Item* at = &item; at != nullptr; at = find(parent_of(*at))) {
+    if (inventory_.tree().find(at->arrival.parcel->hash()) == nullptr || at->inconclusive) break;
+    if (inventory_.find_validated(parent_of(*at)) != nullptr) return true;
+  }
+  return false;
+}
+
+void Quarantine::make_room() {
+  while (items_.size() > kMostItems || bytes_ > kMostBytes) {
+    // Of blocks that can be validated the newest goes, as the others are its ancestors or ahead.
+    const auto worth = [&](const auto& entry) {
+      const Item& item = entry.second;
+      const bool sound = rooted(item);
+      return std::tuple(entry.first == validating_, sound, item.from != fastpath::SenderKind::node,
+                        sound ? -item.since.time_since_epoch() : item.since.time_since_epoch());
+    };
+    const auto least = std::ranges::min_element(items_, {}, worth);
+    const Hash hash = least->first;
+    erase(least);
+    context_.count("pushed_out");
+    owner_.on_lost(hash);
+  }
+}
+
+void Quarantine::add(Arrival arrival, fastpath::SenderKind from, Instant now) {
+  const Hash hash = arrival.parcel->hash();
+  const auto [item, added] = items_.try_emplace(hash, Item{std::move(arrival), from, now});
+  if (!added) return;
+  bytes_ += size_of(item->second);
+  due_ = kLongAgo;
+  ready_entry(hash, item->second, now);
+  make_room();
+}
+
+void Quarantine::condemn(const Hash& hash, const std::string& reason) {
+  if (!verdicts_.try_emplace(hash, reason).second) return;
+  verdict_order_.push_back(hash);
+  if (verdict_order_.size() > kMostVerdicts) {
+    verdicts_.erase(verdict_order_.front());
+    verdict_order_.pop_front();
+  }
+  due_ = kLongAgo;
+  context_.count("rejected");
+  context_.host.on_rejected(hash, reason);
+  owner_.on_invalid(hash, reason);
+}
+
+// The block's entry if it can be validated now. Otherwise it is condemned, or notes why it waits.
+const Entry* Quarantine::ready_entry(const Hash& hash, Item& item, Instant now) {
+  const ledger::Header& header = item.arrival.parcel->info().header;
+  if (verdict_on(header.parent) != nullptr) {
+    condemn(hash, fmt::format("its parent {} is invalid", header.parent.hex()));
+    return nullptr;
+  }
+  ledger::HeaderTree& tree = inventory_.tree();
+  const Entry* entry = tree.find(hash);
+  if (entry == nullptr) {
+    const HeaderVerdict verdict = tree.add(header, context_.wall);
+    if (verdict == HeaderVerdict::too_early || verdict == HeaderVerdict::parent_unknown) {
+      item.waits_because = to_string(verdict);
+      return nullptr;
+    }
+    if (verdict != HeaderVerdict::ok) {
+      condemn(hash, std::string(to_string(verdict)));
+      return nullptr;
+    }
+    entry = tree.find(hash);
+    item.waits_because.clear();
+    due_ = kLongAgo;  // Its children can now join the tree.
+  }
+  // An external validator judges the loser of a race only once it has been shown a child.
+  const Item* parent = find(header.parent);
+  const bool parent_done =
+      inventory_.validated(*entry->parent) || (parent != nullptr && parent->inconclusive);
+  if (!parent_done) {
+    item.waits_because = parent != nullptr ? parent->waits_because : "its parent block is missing";
+  }
+  return parent_done && now >= item.retry_at ? entry : nullptr;
+}
+
+void Quarantine::validate(const Entry& entry, const Item& item) {
+  validating_ = entry.hash;
+  const auto outcome = std::make_shared<store::Outcome>();
+  std::optional<Bytes> record;
+  if (owner_.announces() && entry.work > floor_.work()) record = floor_.record_with(entry.work);
+  const transfer::Parcel& parcel = *item.arrival.parcel;
+  context_.host.run(
+      Host::Worker::validation,
+      [&chain = context_.chain, block = parcel.block(), note = Inventory::note_for(parcel.info()),
+       record, outcome] { *outcome = chain.accept(block, note, record); },
+      [this, &entry, record, outcome](Instant now) {
+        if (record && outcome->kind == store::Outcome::Kind::accepted) floor_.on_stored(*record);
+        on_outcome(entry, *outcome, now);
+      });
+}
+
+void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, Instant now) {
+  const auto found = items_.find(entry.hash);
+  Item& item = found->second;
+  validating_.reset();
+  due_ = kLongAgo;
+  if (outcome.kind == store::Outcome::Kind::unavailable) {
+    item.waits_because = outcome.reason;
+    item.inconclusive = outcome.inconclusive;
+    item.retry_at =
+        now + (outcome.inconclusive && entry.work <= inventory_.tip().work ? 5 * kRetry : kRetry);
+    if (!outcome.inconclusive) held_back_because_ = outcome.reason;
+    for (const Entry* damaged : inventory_.find_damage()) owner_.on_lost(damaged->hash);
+    return;
+  }
+  held_back_because_.clear();
+  Arrival arrival = item.arrival;
+  erase(found);
+  if (outcome.kind == store::Outcome::Kind::invalid) return condemn(entry.hash, outcome.reason);
+
+  for (auto& [hash, other] : items_) {
+    if (parent_of(other) != entry.hash) continue;
+    other.retry_at = kLongAgo;
+    other.waits_because.clear();
+  }
+  inventory_.add(entry, arrival.parcel->info());
+  context_.cache.publish(*outcome.block, arrival.parcel->bytes(wire::Part::sketch),
+                         &entry == &inventory_.tip());
+  context_.count("accepted");
+  context_.host.on_held(entry);
+  owner_.on_accepted(entry, std::move(arrival), now);
+}
+
+Instant Quarantine::advance(Instant now) {
+  if (validating_) return kNever;
+  const Entry* best = nullptr;
+  while (now >= due_) {
+    due_ = items_.empty() ? kNever : now + kRetry;
+    best = nullptr;
+    for (auto it = items_.begin(); it != items_.end();) {
+      const auto current = it++;
+      Item& item = current->second;
+      const Entry* entry =
+          verdict_on(current->first) == nullptr ? ready_entry(current->first, item, now) : nullptr;
+      const bool outdated = item.inconclusive && entry != nullptr &&
+                            entry->height + wire::kForkWindow < inventory_.tip().height;
+      if (verdict_on(current->first) != nullptr || outdated || now > item.since + kLongestWait) {
+        erase(current);
+      } else if (entry != nullptr &&
+                 (best == nullptr || entry->work > best->work ||
+                  (entry->work == best->work && item.since < find(best->hash)->since))) {
+        best = entry;
+      }
+    }
+  }
+  if (items_.empty()) held_back_because_.clear();
+  if (best != nullptr) validate(*best, *find(best->hash));
+  return validating_ ? kNever : due_;
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,77 @@
+// Whole blocks that match their headers and are not yet judged. Peers may fetch them; clients can
+// neither see nor fetch them.
+//
+// One block is validated at a time, the one with most work first. A block whose parent is missing,
+// that is early by the local clock, or that the store cannot take now, waits and is tried again.
+// Memory is bounded: blocks that wait for a parent or the clock give way first, oldest first.
+#pragma once
+
+#include <deque>
+
+#include "slowpath/floor.h"
+#include "slowpath/inventory.h"
+#include "slowpath/subscribers.h"
+
+namespace tessera::slowpath {
+
+class Quarantine {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Whether the floor should rise with the next block, to save a second write.
+    virtual bool announces() const = 0;
+    // The block is in the inventory and the cache.
+    virtual void on_accepted(const ledger::Entry& entry, Arrival arrival, Instant now) = 0;
+    virtual void on_invalid(const ledger::Hash& hash, std::string_view reason) = 0;
+    // The store has found damage, or a block was pushed out. It may have to be fetched again.
+    virtual void on_lost(const ledger::Hash& hash) = 0;
+  };
+  struct Item {
+    Arrival arrival;
+    fastpath::SenderKind from = fastpath::SenderKind::node;
+    Instant since;
+    Instant retry_at = kLongAgo;
+    std::string waits_because;  // empty while only its turn is missing
+    bool inconclusive = false;  // An external validator would not judge it.
+  };
+
+  Quarantine(Context& context, Inventory& inventory, Floor& floor, Owner& owner)
+      : context_(context), inventory_(inventory), floor_(floor), owner_(owner) {}
+
+  void add(Arrival arrival, fastpath::SenderKind from, Instant now);
+  const Item* find(const ledger::Hash& hash) const;
+  // Why the block is invalid, if it is known to be.
+  const std::string* verdict_on(const ledger::Hash& hash) const;
+  void condemn(const ledger::Hash& hash, const std::string& reason);
+  bool has_room_for(const ledger::Entry& entry) const;
+  Instant advance(Instant now);
+
+  size_t size() const { return items_.size(); }
+  bool validating() const { return validating_.has_value(); }
+  const std::string& held_back_because() const { return held_back_because_; }
+
+ private:
+  using Items = std::map<ledger::Hash, Item>;
+
+  void erase(Items::iterator item);
+  void make_room();
+  bool rooted(const Item& item) const;
+  const ledger::Entry* ready_entry(const ledger::Hash& hash, Item& item, Instant now);
+  void validate(const ledger::Entry& entry, const Item& item);
+  void on_outcome(const ledger::Entry& entry, const store::Outcome& outcome, Instant now);
+
+  Context& context_;
+  Inventory& inventory_;
+  Floor& floor_;
+  Owner& owner_;
+  Items items_;
+  size_t bytes_ = 0;
+  std::optional<ledger::Hash> validating_;
+  Instant due_ = kNever;
+  std::map<ledger::Hash, std::string> verdicts_;
+  std::deque<ledger::Hash> verdict_order_;
+  std::string held_back_because_;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,276 @@
+#include "slowpath/slow_path.h"
+
+#include "slowpath/ahead.h"
+#include "slowpath/announcer.h"
+#include "slowpath/archive.h"
+#include "slowpath/intake.h"
+#include "wire/dispatch.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using fastpath::SenderKind;
+using ledger::Entry;
+using ledger::Hash;
+using wire::Type;
+
+// Longer than any stall under load. Whatever stopped the relay for this long may also have taken
+// it back in time, as a restored machine image does.
+constexpr Duration kLongPause = 3s;
+
+}  // namespace
+
+class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner, Quarantine::Owner {
+ public:
+  Impl(Setup setup, Instant now);
+
+  // Both return the reason for which the datagram was dropped, if it was.
+  std::string_view from_client(const wire::Path& path, ByteView datagram, Instant now);
+  std::string_view from_peer(ByteView datagram, bool by_detour, Instant now);
+  Instant advance(Instant now, WallTime wall);
+  void reload(Identity identity);
+  Report report(Instant now) const;
+
+  void count_drop(std::string_view reason) {
+    if (!reason.empty()) ++drops_[reason];
+  }
+
+ private:
+  bool from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
+                   wire::Channel& channel, Instant now);
+  void refetch_damaged();
+
+  void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override {
+    intake_.on_download_ended(job, now);
+    tracker_.poke();
+  }
+  bool wants(const Entry& entry) const override {
+    return (!inventory_.validated(entry) || inventory_.damaged(entry)) &&
+           quarantine_.verdict_on(entry.hash) == nullptr;
+  }
+  bool has_room_for(const Entry& entry) const override { return quarantine_.has_room_for(entry); }
+  bool has_arrived(const Entry& entry) const override {
+    return quarantine_.find(entry.hash) != nullptr;
+  }
+  void on_header(const Entry& /*entry*/) override { headers_came_ = true; }
+
+  bool announces() const override { return resync_.done(); }
+  void on_accepted(const Entry& entry, Arrival arrival, Instant now) override;
+  void on_invalid(const Hash& hash, std::string_view reason) override;
+  void on_lost(const Hash& hash) override {
+    if (const Entry* entry = inventory_.find_validated(hash)) tracker_.want(*entry);
+    tracker_.poke();
+  }
+
+  Context context_;
+  Inventory inventory_;
+  Floor floor_{context_};
+  transfer::Mempool mempool_;
+  transfer::Workshop workshop_{&mempool_};
+  transfer::Fetcher fetcher_{workshop_, *this, true};
+  transfer::Tracker tracker_{inventory_.tree(), fetcher_, *this, true};
+  transfer::Dispatcher to_peers_{context_.port.rate(), &context_.port};
+  Mesh mesh_{context_, inventory_, tracker_};
+  Resync resync_;
+  Subscribers subscribers_{context_};
+  Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, subscribers_};
+  Quarantine quarantine_{context_, inventory_, floor_, *this};
+  Receipts receipts_{context_, inventory_, mesh_};
+  Intake intake_{context_, inventory_, mesh_, quarantine_, receipts_, fetcher_, to_peers_};
+  Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
+  Ahead ahead_{context_, mesh_, mempool_};
+
+  Instant last_advance_;
+  Instant tip_moved_;
+  bool headers_came_ = false;
+  std::map<std::string_view, uint64_t> drops_;
+};
+
+SlowPath::Impl::Impl(Setup setup, Instant now)
+    : context_(std::move(setup)),
+      inventory_(context_.chain, context_.roster().chain),
+      resync_(context_, inventory_, mesh_, floor_, now),
+      last_advance_(now),
+      tip_moved_(now) {
+  announcer_.advance(now);  // Withdraws whatever the last run left in the cache.
+  archive_.warm_cache();
+}
+
+void SlowPath::Impl::refetch_damaged() {
+  for (const Entry* entry : inventory_.find_damage()) tracker_.want(*entry);
+}
+
+void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant now) {
+  archive_.keep(arrival.parcel);
+  ahead_.on_accepted(arrival.parcel->block(), now);
+  receipts_.on_held(entry.hash);
+  resync_.on_progress(now);
+  fetcher_.cancel_if(
+      [&](const transfer::Fetcher::Job& job) { return job.download->hash() == entry.hash; });
+  tracker_.poke();
+  if (&entry == &inventory_.tip()) {
+    tip_moved_ = now;
+    announcer_.on_new_tip(std::move(arrival));
+  }
+}
+
+void SlowPath::Impl::on_invalid(const Hash& hash, std::string_view reason) {
+  receipts_.tell(hash, wire::OfferStatus::State::rejected, reason);
+  tracker_.poke();
+}
+
+// The messages that peers and clients have in common.
+bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
+                                 wire::Channel& channel, Instant now) {
+  if (sealed.type() == Type::upload) return fetcher_.on_data(sealed.payload, now);
+  const bool member = sender.kind != SenderKind::node;
+  return wire::dispatch(
+      sealed,
+      [&](const wire::GetHeaders& request) { archive_.on_get_headers(channel, request, now); },
+      [&](const wire::Describe& request) { archive_.on_describe(channel, request); },
+      [&](const wire::Request& request) { archive_.on_request(channel, request); },
+      [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
+      [&](const wire::TxList& list) {
+        if (member && sender.proven) channel.send(ahead_.on_list(sender, list, now));
+      },
+      [&](const wire::TxData& data) {
+        if (member) ahead_.on_data(sender, data, now);
+      });
+}
+
+std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView datagram,
+                                             Instant now) {
+  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+  if (!sealed) return "malformed";
+  const std::optional<fastpath::Sender> sender = context_.keyring.open(*sealed, path.remote, now);
+  if (!sender || sender->kind == SenderKind::peer) return "forged";
+  const bool pool = sender->kind == SenderKind::pool;
+  if (!sender->proven && !(pool && wire::may_be_blind(sealed->type()))) return "unproven";
+
+  wire::Channel channel{.outbox = &context_.clients,
+                        .path = path,
+                        .session = sender->session,
+                        .to_client = true,
+                        .counter = sealed->envelope.counter};
+  const bool taken =
+      from_anyone(*sealed, *sender, channel, now) ||
+      wire::dispatch(
+          *sealed,
+          [&](const wire::Offer& offer) { intake_.on_client_offer(*sender, channel, offer, now); },
+          [&](const wire::Subscribe& terms) {
+            subscribers_.on_subscribe(channel, pool, terms, now);
+          },
+          [&](const wire::Witness& witness) { resync_.on_witness(witness.announcement, now); });
+  return taken ? "" : "unexpected";
+}
+
+std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, Instant now) {
+  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+  if (!sealed) return "malformed";
+  std::optional<fastpath::Sender> sender = context_.keyring.open(*sealed, {}, now);
+  if (!sender || sender->kind != SenderKind::peer) return "forged";
+  const auto found = mesh_.peers().find(static_cast<wire::RelayId>(sender->member));
+  if (found == mesh_.peers().end()) return "forged";
+  Peer& peer = found->second;
+  sender->proven = true;  // Replies go to its address in the roster.
+
+  const bool restarting = wire::dispatch(
+      *sealed, [&](const wire::Inquiry& inquiry) { resync_.on_inquiry(peer, inquiry, by_detour); },
+      [&](const wire::Testimony& testimony) { resync_.on_testimony(peer, testimony, now); });
+  if (restarting) return "";
+  if (by_detour || peer.paths.empty()) return "unexpected";
+  const bool taken =
+      from_anyone(*sealed, *sender, peer.channel(), now) ||
+      wire::dispatch(
+          *sealed,
+          [&](const wire::Heartbeat& heartbeat) { mesh_.on_heartbeat(peer, heartbeat, now); },
+          [&](const wire::Notice& notice) { Mesh::on_notice(peer, notice); },
+          [&](const wire::Offer& offer) { intake_.on_peer_offer(peer, offer, now); },
+          [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
+          [&](const wire::Description& answer) { tracker_.on_description(peer.id, answer, now); },
+          [&](const wire::AskReceipt& ask) {
+            receipts_.ask(peer.channel(), SenderKind::peer, ask.block, ask.nonce, now);
+          },
+          [&](const wire::SignedReceipt& message) { receipts_.on_peer_receipt(message.receipt); },
+          [&](const wire::TxWant& want) {
+            peer.gossip.on_want(want, peer.channel(), peer.source->rtt, now);
+          },
+          [&](const wire::Detour& detour) {
+            if (detour.to != context_.identity.id) return mesh_.pass_on(detour, peer.id);
+            count_drop(from_peer(detour.datagram, true, now));
+          });
+  return taken ? "" : "unexpected";
+}
+
+Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
+  context_.wall = wall;
+  if (now - std::exchange(last_advance_, now) > kLongPause) resync_.start_again(now);
+
+  // In the order of a block's way through the relay, so that each step follows in the same call.
+  tracker_.advance(now, wall);
+  Instant next = fetcher_.advance(now);
+  next = std::min(next, quarantine_.advance(now));
+  if (!resync_.done()) {
+    if (std::exchange(headers_came_, false) || quarantine_.validating()) resync_.on_progress(now);
+    for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
+      if (!job.offerer && job.download->bytes_received() > 0)
+        resync_.on_progress(job.download->last_progress());
+    }
+  }
+  to_peers_.set_rate(context_.port.rate());
+  next = std::min({next, to_peers_.advance(now), mesh_.advance(now), resync_.advance(now)});
+  floor_.advance(now);  // It takes its first seq from the clock.
+  next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
+  receipts_.advance(now);
+  return std::min({next, tracker_.advance(now, wall), archive_.advance(now), ahead_.advance(now)});
+}
+
+void SlowPath::Impl::reload(Identity identity) {
+  context_.identity = std::move(identity);
+  mesh_.reload();
+  announcer_.on_reload();
+}
+
+Report SlowPath::Impl::report(Instant now) const {
+  const Entry& tip = inventory_.tip();
+  Report report{.advertising = announcer_.advertising(),
+                .silent_because = resync_.silent_because(),
+                .held_back_because = quarantine_.held_back_because(),
+                .tip = tip.hash,
+                .height = tip.height,
+                .work = tip.work,
+                .tip_age = now - tip_moved_,
+                .node_subscribers = subscribers_.nodes(),
+                .pool_subscribers = subscribers_.pools(),
+                .mempool_transactions = mempool_.size(),
+                .quarantined_blocks = quarantine_.size(),
+                .events = context_.events,
+                .drops = drops_};
+  if (!report.advertising && resync_.done()) {
+    report.silent_because = "it is writing its work floor to disk " + floor_.trouble();
+  }
+  for (const auto& [id, peer] : mesh_.peers()) {
+    report.peers.push_back({id, peer.heard(), peer.source->rtt, peer.holdings.height});
+  }
+  report.events["requests"] = fetcher_.counters().requests;
+  report.events["request_timeouts"] = fetcher_.counters().timeouts;
+  return report;
+}
+
+SlowPath::SlowPath(Setup setup, Instant now)
+    : impl_(std::make_unique<Impl>(std::move(setup), now)) {}
+SlowPath::~SlowPath() = default;
+
+void SlowPath::receive_from_client(const wire::Path& path, ByteView datagram, Instant arrived) {
+  impl_->count_drop(impl_->from_client(path, datagram, arrived));
+}
+
+void SlowPath::receive_from_peer(const wire::Path& /*path*/, ByteView datagram, Instant arrived) {
+  impl_->count_drop(impl_->from_peer(datagram, false, arrived));
+}
+
+Instant SlowPath::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
+void SlowPath::reload(Identity identity, Instant /*now*/) { impl_->reload(std::move(identity)); }
+Report SlowPath::report(Instant now) const { return impl_->report(now); }
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,165 @@
+#include "slowpath/subscribers.h"
+
+#include "transfer/packer.h"
+#include "transfer/repair.h"
+#include "transfer/source.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using wire::Part;
+
+constexpr size_t kMostNodes = 1 << 16;
+constexpr uint64_t kProcessesPerPool = 16;
+constexpr uint16_t kMostNodeDatagrams = 54;
+constexpr uint16_t kMostPoolDatagrams = 216;
+// Pushes to nodes leave this much of the port to pools' requests and to polls.
+constexpr double kNodeShare = 0.85;
+// Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
+constexpr Duration kLongestWave = 150ms;
+constexpr double kExpectedLoss = 0.005;
+
+}  // namespace
+
+Subscribers::Subscribers(Context& context)
+    : context_(context),
+      to_pools_(context.port.rate(), &context.port),
+      to_nodes_(context.port.rate() * kNodeShare, &context.port) {}
+
+void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
+                               const wire::Subscribe& terms, Instant now) {
+  const wire::Credential& credential = channel.session.credential;
+  Subscriber subscriber{channel, terms, now + wire::kSubscriptionLife};
+  subscriber.terms.body_datagrams =
+      std::min(terms.body_datagrams, pool ? kMostPoolDatagrams : kMostNodeDatagrams);
+  if (pool) {
+    const uint64_t process = wire::siphash({}, bytes_of(channel.path.remote)) % kProcessesPerPool;
+    pools_.insert_or_assign(credential.id + process, subscriber);
+    return;
+  }
+  subscriber.terms.damaged_pieces = 0;
+  if (nodes_.contains(credential.id) ||
+      (nodes_.size() < kMostNodes && credential.admitted <= admitted_limit_)) {
+    nodes_.insert_or_assign(credential.id, subscriber);
+  }
+}
+
+void Subscribers::sweep(Instant now) {
+  const auto expired = [&](const auto& entry) { return entry.second.expires <= now; };
+  boost::unordered::erase_if(pools_, expired);
+  boost::unordered::erase_if(nodes_, expired);
+  if (nodes_.size() < kMostNodes / 2) admitted_limit_ = UINT32_MAX;
+  if (nodes_.size() < kMostNodes) return;
+  // The newest eighth makes room, which only older tickets may take.
+  const auto admitted = [](const auto& entry) {
+    return entry.second.channel.session.credential.admitted;
+  };
+  std::vector<uint32_t> times;
+  for (const auto& entry : nodes_) times.push_back(admitted(entry));
+  std::ranges::nth_element(times, times.begin() + kMostNodes * 7 / 8);
+  admitted_limit_ = times[kMostNodes * 7 / 8];
+  boost::unordered::erase_if(nodes_,
+                             [&](const auto& entry) { return admitted(entry) > admitted_limit_; });
+}
+
+transfer::ShipmentPtr Subscribers::shipment_for(const wire::Subscribe& terms) {
+  if (!news_->tip || (!terms.sketch && terms.body_datagrams == 0)) return nullptr;
+  transfer::ShipmentPtr& known =
+      news_->shipments[{terms.sketch, terms.body_datagrams, terms.damaged_pieces}];
+  if (known) return known;
+  const Arrival& tip = *news_->tip;
+  const wire::BlockInfo& info = tip.parcel->info();
+  const uint32_t budget = terms.body_datagrams * wire::kPieceBytes;
+  auto shipment = std::make_shared<transfer::Shipment>(tip.parcel);
+  if (!terms.sketch || info.sketch_bytes == 0) {
+    if (budget > 0) shipment->add(Part::body, {{0, std::min(budget, info.body_bytes)}});
+    return known = shipment;
+  }
+  shipment->add_protected(Part::sketch, {{0, info.sketch_bytes}}, kExpectedLoss);
+  // What few had sent to the relay, the client will lack too. If most of the block was news, that
+  // says more about the relay's mempool than about the client's.
+  if (tip.novel.bytes() < info.body_bytes / 2) {
+    shipment->add(Part::body, transfer::RangeSet(tip.novel).take_front(budget, SIZE_MAX));
+    shipment->add_repair(Part::body,
+                         transfer::RepairCode(info.body_bytes).symbols_for(terms.damaged_pieces));
+  }
+  return known = shipment;
+}
+
+void Subscribers::tell_one(Subscriber& subscriber, bool with_data,
+                           transfer::Dispatcher& dispatcher) {
+  if (subscriber.terms.heard_work > news_->work) return;
+  transfer::ShipmentPtr shipment = with_data ? shipment_for(subscriber.terms) : nullptr;
+  const uint32_t datagrams = shipment ? shipment->datagrams() : 0;
+  const uint64_t token =
+      shipment ? transfer::push_token(subscriber.channel.session, shipment->parcel().hash()) : 0;
+  const bool twice = subscriber.terms.sketch || subscriber.terms.body_datagrams > 0;
+  dispatcher.enqueue(
+      subscriber.channel, std::move(shipment), token,
+      [announcement = news_->announcement, datagrams, twice](wire::Channel& channel) {
+        const wire::Notice notice{datagrams > 0, *announcement};
+        twice ? channel.send_twice(notice) : channel.send(notice);
+      });
+}
+
+void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
+                       std::optional<Arrival> tip) {
+  // A wave for a new tip replaces all before it. One for a side block waits its turn, within
+  // reason.
+  if (tip || to_nodes_.size() > 2 * nodes_.size() || to_pools_.size() > 2 * pools_.size()) {
+    stop_telling();
+  } else if (news_) {
+    tell_nodes();
+  }
+  to_pools_.set_rate(context_.port.rate());
+  to_nodes_.set_rate(context_.port.rate() * kNodeShare);
+  news_ = News{std::make_shared<const Bytes>(std::move(signed_announcement)), work, std::move(tip)};
+  // A pool that is sent data asks for nothing more if that comes first.
+  for (const bool data : {true, false}) {
+    for (auto& [key, pool] : pools_) {
+      if ((pool.terms.body_datagrams > 0) == data) tell_one(pool, true, to_pools_);
+    }
+  }
+}
+
+void Subscribers::stop_telling() {
+  to_pools_.clear();
+  to_nodes_.clear();
+  news_.reset();
+}
+
+// Those who need the whole block start first, since they need longest.
+void Subscribers::tell_nodes() {
+  std::vector<std::pair<uint32_t, Subscriber*>> order;
+  order.reserve(nodes_.size());
+  for (auto& [id, node] : nodes_)
+    order.emplace_back(node.channel.session.credential.admitted, &node);
+  std::ranges::stable_sort(order, {}, &std::pair<uint32_t, Subscriber*>::first);
+  double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
+  std::array<std::vector<std::pair<Subscriber*, bool>>, 3> waves;
+  for (const auto& [admitted, node] : order) {
+    const transfer::ShipmentPtr shipment = shipment_for(node->terms);
+    if (shipment) budget -= shipment->datagrams();
+    const bool with_data = shipment && budget >= 0;
+    waves[!with_data ? 2 : node->terms.sketch ? 1 : 0].emplace_back(node, with_data);
+  }
+  for (const auto& wave : waves) {
+    for (const auto& [node, with_data] : wave) tell_one(*node, with_data, to_nodes_);
+  }
+  news_.reset();
+}
+
+Instant Subscribers::advance(Instant now) {
+  if (!to_pools_.idle()) {
+    const Instant next = to_pools_.advance(now);
+    return to_pools_.idle() ? now : next;
+  }
+  if (news_) tell_nodes();
+  if (now >= sweep_at_ && to_nodes_.idle()) {
+    sweep_at_ = now + 1s;
+    sweep(now);
+  }
+  return to_nodes_.advance(now);
+}
+
+}  // namespace tessera::slowpath
