@@ -1,0 +1,1 @@
+tessera_library(bridge tessera_runner tessera_validator spdlog::spdlog)

@@ -1,0 +1,56 @@
+// Joins unmodified full nodes to the relays, by being one more peer of each node.
+//
+// Nodes hear only of blocks that a relay has validated, and the relays hear of every block on a
+// node's best chain. The bridge stores no blocks and nothing about its nodes, so either side may
+// restart at any time. A node is trusted with the bridge's place at the relays, but not with its
+// memory: all that is kept for a node is bounded.
+#pragma once
+
+#include "bridge/protocol.h"
+#include "runner/runner.h"
+
+namespace tessera::bridge {
+
+inline constexpr std::string_view kDefaultListen = "127.0.0.1:8403";
+
+struct Options {
+  wire::Endpoint listen = *wire::parse_endpoint(kDefaultListen);
+  // Nodes to connect to, again and again.
+  std::vector<wire::Endpoint> connect;
+  // Default: Bitcoin's on regtest, and otherwise that of each node's first message.
+  std::optional<Magic> magic;
+  std::optional<wire::Endpoint> rpc;
+  std::filesystem::path rpc_credentials;
+  std::optional<wire::Endpoint> metrics;
+  // With a pool's key: also send ahead what a node has not announced.
+  bool send_all_transactions = false;
+};
+
+class Bridge {
+ public:
+  struct Ports {
+    uint16_t nodes = 0;
+    uint16_t rpc = 0;
+    uint16_t metrics = 0;
+  };
+
+  // Listens, or throws InputError.
+  Bridge(runner::Options client, const Options& options);
+  ~Bridge();
+
+  // Returns after stop(). Call it once.
+  void run();
+  // From any thread.
+  void stop();
+  // SIGINT and SIGTERM call stop().
+  void stop_on_signals();
+
+  // For addresses given with port 0.
+  Ports ports() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tessera::bridge

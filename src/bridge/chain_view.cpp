@@ -1,0 +1,66 @@
+#include "bridge/chain_view.h"
+
+namespace tessera::bridge {
+
+using ledger::Entry;
+using ledger::HeaderTree;
+
+ChainView::ChainView(const Entry& root) : root_(&root), tip_(&root) { learn(root); }
+
+bool ChainView::learn(const Entry& entry) {
+  const Entry* next = &entry;
+  while (next != nullptr && known_.emplace(next->hash, next).second) next = next->parent;
+  return next != &entry;
+}
+
+bool ChainView::add_block(ledger::BlockPtr block, const Entry& entry) {
+  // Old blocks that pass through for a lagging node must not push out the newest.
+  if (entry.height + kKeptBlocks > tip_->height && !body(entry.hash)) {
+    bodies_.push_back(std::move(block));
+    if (bodies_.size() > kKeptBlocks) bodies_.pop_front();
+  }
+  return learn(entry);
+}
+
+void ChainView::set_tip(const Entry& entry) {
+  learn(entry);
+  tip_ = &entry;
+}
+
+const Entry* ChainView::find(const ledger::Hash& hash) const {
+  const auto found = known_.find(hash);
+  return found == known_.end() ? nullptr : found->second;
+}
+
+ledger::BlockPtr ChainView::body(const ledger::Hash& hash) const {
+  const auto found = std::ranges::find(bodies_, hash, &ledger::Block::hash);
+  return found == bodies_.end() ? nullptr : *found;
+}
+
+std::vector<ledger::Hash> ChainView::locator() const {
+  constexpr size_t kDense = 10;
+  std::vector<ledger::Hash> hashes;
+  uint64_t step = 1;
+  for (uint64_t depth = 0; depth < tip_->height - root_->height; depth += step) {
+    hashes.push_back(HeaderTree::ancestor(tip_, tip_->height - depth)->hash);
+    if (hashes.size() >= kDense) step *= 2;
+  }
+  hashes.push_back(root_->hash);
+  return hashes;
+}
+
+std::vector<const Entry*> ChainView::after(const Locator& locator, size_t most) const {
+  const auto shared =
+      std::ranges::find_if(locator.hashes, [&](const auto& hash) { return find(hash); });
+  // The sender is on another chain, or below the root.
+  if (shared == locator.hashes.end()) return {};
+  std::vector<const Entry*> entries;
+  ledger::Height height = HeaderTree::fork_point(find(*shared), tip_)->height;
+  while (height < tip_->height && entries.size() < most) {
+    entries.push_back(HeaderTree::ancestor(tip_, ++height));
+    if (entries.back()->hash == locator.stop) break;
+  }
+  return entries;
+}
+
+}  // namespace tessera::bridge

@@ -1,0 +1,42 @@
+// The blocks that the relays have validated, as far as the bridge has heard: all that it will tell
+// a node about. It points into the client's headers, and holds the bodies of the newest few only.
+#pragma once
+
+#include <deque>
+
+#include "bridge/protocol.h"
+#include "ledger/header_tree.h"
+
+namespace tessera::bridge {
+
+class ChainView {
+ public:
+  // Enough for a node that restarts. Older blocks are fetched again when a node asks.
+  static constexpr size_t kKeptBlocks = 32;
+
+  explicit ChainView(const ledger::Entry& root);
+
+  // Both also learn the entry's ancestors. add_block returns whether the block is new.
+  bool add_block(ledger::BlockPtr block, const ledger::Entry& entry);
+  void set_tip(const ledger::Entry& entry);
+
+  const ledger::Entry& tip() const { return *tip_; }
+  const ledger::Entry* find(const ledger::Hash& hash) const;
+  // Null if the body is not kept.
+  ledger::BlockPtr body(const ledger::Hash& hash) const;
+
+  // Hashes from the tip to the root, ever more thinly.
+  std::vector<ledger::Hash> locator() const;
+  // The blocks of the tip's chain that the locator's sender lacks, oldest first, up to its stop.
+  std::vector<const ledger::Entry*> after(const Locator& locator, size_t most) const;
+
+ private:
+  bool learn(const ledger::Entry& entry);
+
+  const ledger::Entry* root_;
+  const ledger::Entry* tip_;
+  boost::unordered_flat_map<ledger::Hash, const ledger::Entry*, std::hash<ledger::Hash>> known_;
+  std::deque<ledger::BlockPtr> bodies_;
+};
+
+}  // namespace tessera::bridge

@@ -1,0 +1,144 @@
+#include "bridge/collector.h"
+
+#include <fmt/format.h>
+
+#include "runner/runner.h"
+
+namespace tessera::bridge {
+namespace {
+
+// Blocks asked of the node at a time.
+constexpr size_t kWindow = 16;
+// Lists overlap, and announcements come on top. What does not fit is found by a later comparison.
+constexpr size_t kMaxPending = 4 * kMaxHeaders;
+constexpr size_t kMaxRejected = 1024;
+
+}  // namespace
+
+bool Collector::is_new(const ledger::Hash& block) const {
+  return relays_.chain().find(block) == nullptr && !pending_.contains(block) &&
+         !rejected_.contains(block);
+}
+
+void Collector::want(const ledger::Hash& block) {
+  if (!is_new(block) || pending_.size() >= kMaxPending) return;
+  pending_.emplace(block, Pending{});
+  listed_.push_back(block);
+}
+
+void Collector::forget(const ledger::Hash& block) {
+  if (const auto pending = pending_.extract(block)) submitted_bytes_ -= pending.mapped().bytes;
+  std::erase(requested_, block);
+}
+
+void Collector::on_announced(const ledger::Hash& block) {
+  if (!relays_.in_step()) {
+    want(block);
+  } else if (is_new(block)) {
+    compare_now_ = true;
+  }
+}
+
+void Collector::on_headers(const std::vector<ledger::Header>& headers) {
+  for (const ledger::Header& header : headers) {
+    const ledger::Hash hash = header.hash();
+    if (!ledger::has_claimed_work(header, hash, relays_.params())) {
+      throw Hangup("its headers lack the work that the roster's chain demands");
+    }
+    if (rejected_.contains(header.parent)) return;
+    const bool connects = relays_.chain().find(header.parent) != nullptr ||
+                          pending_.contains(header.parent) || header.parent == last_listed_;
+    if (!connects && relays_.in_step()) {
+      // An announcement skipped blocks. If an answer does not connect, asking again is no use.
+      compare_now_ |= headers.size() < kMaxHeaders && hash != unconnected_;
+      unconnected_ = hash;
+      return;
+    }
+    if (rejected_.contains(hash)) return;
+    want(hash);
+    last_listed_ = hash;
+  }
+  more_to_list_ |= headers.size() == kMaxHeaders;
+}
+
+void Collector::on_block(Bytes bytes, Instant now) {
+  const ledger::ParsedBlock parsed = ledger::parse_block(std::move(bytes));
+  if (!parsed.block) {
+    throw Hangup(fmt::format("it sent a bad block: {}", to_string(parsed.fault)));
+  }
+  const ledger::Hash& hash = parsed.block->hash();
+  // Some nodes send a block that they mined without being asked.
+  if (is_new(hash) && has_room()) pending_[hash].stage = Stage::requested;
+  const auto pending = pending_.find(hash);
+  if (pending == pending_.end() || pending->second.stage != Stage::requested) return;
+  std::erase(requested_, hash);
+  progressed_ = now;
+  pending->second = {Stage::submitted, parsed.block->bytes().size()};
+  submitted_bytes_ += pending->second.bytes;
+  // Out of step, no relay may ever confirm the block before, so waiting for that would be for ever.
+  relays_.submit(parsed.block, relays_.in_step());
+}
+
+void Collector::on_missing(const ledger::Hash& block) {
+  if (std::ranges::find(requested_, block) != requested_.end()) forget(block);
+}
+
+void Collector::on_submitted(const client::SubmitResult& result, Instant now) {
+  forget(result.block);
+  if (result.state == client::SubmitResult::State::saved) return;
+  if (result.state == client::SubmitResult::State::rejected && rejected_.size() < kMaxRejected) {
+    rejected_[result.block] = now;
+  }
+  if (relays_.chain().find(result.block) != nullptr) return;
+  // What is listed probably builds on it. The next comparison starts over from the relays' tip.
+  for (const ledger::Hash& block : std::exchange(listed_, {})) pending_.erase(block);
+  last_listed_.reset();
+  more_to_list_ = false;
+}
+
+void Collector::advance(Instant now) {
+  std::erase_if(rejected_,
+                [&](const auto& each) { return now - each.second > kRetryRejectedAfter; });
+  if (now - progressed_ > kNodePatience) {
+    while (!requested_.empty()) forget(ledger::Hash(requested_.front()));
+  }
+  request_blocks(now);
+  if (!relays_.in_step()) {
+    compare_now_ = true;
+  } else if (listed_.empty() &&
+             (compare_now_ || more_to_list_ || now - compared_ >= kComparePeriod)) {
+    compare(now);
+  }
+}
+
+void Collector::compare(Instant now) {
+  Locator locator{relays_.chain().locator()};
+  if (more_to_list_ && last_listed_) locator.hashes.insert(locator.hashes.begin(), *last_listed_);
+  node_.send("getheaders", encode(locator));
+  more_to_list_ = compare_now_ = false;
+  compared_ = now;
+}
+
+bool Collector::has_room() const {
+  return pending_.size() - listed_.size() < runner::kMaxLaneBlocks &&
+         submitted_bytes_ < runner::kMaxLaneBytes;
+}
+
+void Collector::request_blocks(Instant now) {
+  if (requested_.empty()) progressed_ = now;
+  std::vector<Item> items;
+  while (!listed_.empty() && requested_.size() < kWindow && has_room()) {
+    const ledger::Hash block = listed_.front();
+    listed_.pop_front();
+    if (relays_.chain().find(block) != nullptr) {
+      pending_.erase(block);
+      continue;
+    }
+    pending_.at(block).stage = Stage::requested;
+    requested_.push_back(block);
+    items.push_back({Item::kBlock | Item::kWithWitnesses, block});
+  }
+  if (!items.empty()) node_.send("getdata", encode(items));
+}
+
+}  // namespace tessera::bridge

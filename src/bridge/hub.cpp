@@ -1,0 +1,284 @@
+#include "bridge/hub.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+#include "base/error.h"
+#include "bridge/link.h"
+
+namespace tessera::bridge {
+namespace {
+
+namespace asio = boost::asio;
+using State = client::SubmitResult::State;
+
+constexpr Duration kTick = 1s;
+// Nodes announce a transaction within seconds of each other; this is over ten minutes' worth.
+constexpr size_t kClaimsPerGeneration = 100'000;
+// Transactions go to the client in batches: one datagram lists 128 of them.
+constexpr Duration kBatchTime = 20ms;
+
+std::optional<Magic> magic_for(const ledger::ChainParams& chain, const Options& options) {
+  if (options.magic) return options.magic;
+  if (chain.genesis == ledger::ChainParams::regtest().genesis) return kRegtestMagic;
+  if (options.connect.empty()) return std::nullopt;
+  throw InputError(
+      "--connect needs --magic on the chain \"{}\": the four bytes that start the node's messages",
+      chain.name);
+}
+
+prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::string& name,
+                                     const std::string& help) {
+  return prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add(
+      {}, std::vector{0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0});
+}
+
+std::string name_of(const Socket& socket) {
+  boost::system::error_code ignored;
+  return (std::ostringstream() << "node " << socket.remote_endpoint(ignored)).str();
+}
+
+}  // namespace
+
+// One node's connection, and its side of the hub.
+class Hub::Node : public RelayPort {
+ public:
+  Node(Hub& hub, uint64_t id, Socket socket, Dialler* dialled_by)
+      : name(name_of(socket)),
+        dialler(dialled_by),
+        link(std::make_shared<Link>(
+            std::move(socket), hub.magic_,
+            std::max<size_t>(kMaxMessageBytes, hub.params().max_block_bytes))),
+        hub_(hub),
+        id_(id),
+        batch_timer_(hub.io_) {
+    peer.emplace(*link, *this,
+                 PeerOptions{dialler != nullptr, hub.send_all_transactions_, hub.nonce_},
+                 monotonic_now(), wall_now());
+  }
+  ~Node() override { link->close(); }
+
+  const ChainView& chain() const override { return hub_.chain_; }
+  const ledger::ChainParams& params() const override { return hub_.params(); }
+  bool in_step() const override { return hub_.in_step_; }
+  void fetch(const ledger::Hash& block) override { hub_.runner_.fetch(block); }
+  bool claim_transaction(const ledger::Hash& txid) override { return hub_.claim_transaction(txid); }
+  void record_delay(Duration delay) override { hub_.node_delay_.Observe(to_seconds(delay)); }
+
+  void submit(ledger::BlockPtr block, bool in_order) override {
+    auto done = [&hub = hub_, id = id_](const client::SubmitResult& result) {
+      hub.drive(id, [&](Peer& each) { each.on_submitted(result, monotonic_now()); });
+    };
+    hub_.submit_in(in_order ? id_ : ++hub_.last_id_, std::move(block), name, done);
+  }
+
+  void add_transaction(ledger::TxPtr transaction, bool announced) override {
+    if (hub_.is_pool_ && (announced || hub_.send_all_transactions_)) ahead_.push_back(transaction);
+    received_.push_back(std::move(transaction));
+    if (received_.size() > 1) return;
+    batch_timer_.expires_after(kBatchTime);
+    batch_timer_.async_wait([&hub = hub_, id = id_](boost::system::error_code) {
+      if (hub.nodes_.contains(id)) hub.nodes_.at(id)->hand_over_transactions();
+    });
+  }
+
+  const std::string name;
+  Dialler* const dialler;
+  const std::shared_ptr<Link> link;
+  std::optional<Peer> peer;
+
+ private:
+  void hand_over_transactions() {
+    hub_.transactions_ += received_.size();
+    hub_.sent_ahead_ += ahead_.size();
+    hub_.runner_.add_transactions(std::exchange(received_, {}));
+    if (!ahead_.empty()) hub_.runner_.send_ahead(std::exchange(ahead_, {}));
+  }
+
+  Hub& hub_;
+  const uint64_t id_;
+  asio::steady_timer batch_timer_;
+  std::vector<ledger::TxPtr> received_;
+  std::vector<ledger::TxPtr> ahead_;
+};
+
+Hub::Hub(asio::io_context& io, runner::Options client, const Options& options)
+    : io_(io),
+      ticker_(io),
+      roster_(client.roster),
+      magic_(magic_for(roster_->chain, options)),
+      is_pool_(client.pool_key.has_value()),
+      send_all_transactions_(options.send_all_transactions),
+      nonce_(Reader(wire::SecretKey::random_seed()).get<uint64_t>()),
+      runner_(std::move(client), *this, runner::Runner::Delivery::at_once),
+      chain_(runner_.root()),
+      node_delay_(add_histogram(registry_, "tessera_bridge_node_delay_seconds",
+                                "From the bridge holding a new tip to a node having processed it")),
+      save_time_(add_histogram(registry_, "tessera_bridge_save_seconds",
+                               "From the bridge holding a block to two relays having saved it")) {
+  tick();
+}
+
+Hub::~Hub() = default;
+
+void Hub::adopt(Socket socket, Dialler* dialler) {
+  if (dialler == nullptr && nodes_.size() >= kMaxNodes) {
+    return spdlog::warn("{} is refused: {} nodes are connected", name_of(socket), nodes_.size());
+  }
+  const uint64_t id = ++last_id_;
+  Node& node = *(nodes_[id] = std::make_unique<Node>(*this, id, std::move(socket), dialler));
+  const auto on_message = [this, id, name = node.name](std::string_view command, Bytes payload) {
+    drive(id, [&](Peer& peer) {
+      const bool was_ready = peer.ready();
+      peer.on_message(command, std::move(payload), monotonic_now(), wall_now());
+      if (peer.ready() == was_ready) return;
+      spdlog::info("{} is connected: {:?} at height {}", name, peer.version()->agent,
+                   peer.version()->height);
+      if (send_all_transactions_ && (peer.version()->services & Version::kAnswersMempool) == 0) {
+        spdlog::warn("{} does not list its mempool; only what it announces is sent ahead", name);
+      }
+    });
+  };
+  node.link->start({on_message, [this, id] { drive(id, {}); },
+                    [this, id](const std::string& reason) { drop(id, reason); }});
+}
+
+void Hub::drive(uint64_t node, const std::function<void(Peer&)>& action) {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return;
+  try {
+    Peer& peer = *found->second->peer;
+    if (action) action(peer);
+    peer.advance(monotonic_now());
+  } catch (const Hangup& hangup) {
+    drop(node, hangup.what());
+  }
+}
+
+void Hub::drive_all(const std::function<void(Peer&)>& action) {
+  for (auto next = nodes_.begin(); next != nodes_.end();) drive((next++)->first, action);
+}
+
+void Hub::drop(uint64_t node, const std::string& reason) {
+  const auto dropped = std::move(nodes_.extract(node).mapped());
+  spdlog::warn("{} is disconnected: {}", dropped->name, reason);
+  if (dropped->dialler != nullptr) dropped->dialler->redial();
+}
+
+void Hub::tick() {
+  drive_all({});
+  ticker_.expires_after(kTick);
+  ticker_.async_wait([this](boost::system::error_code) { tick(); });
+}
+
+void Hub::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
+  asio::post(io_, [this, block, &entry] {
+    const bool is_side = chain_.add_block(block, entry) && entry.work <= chain_.tip().work;
+    drive_all([&](Peer& peer) {
+      peer.on_block(block);
+      if (is_side) peer.on_side_block(entry);
+    });
+  });
+}
+
+void Hub::on_tip(const ledger::Entry& entry) {
+  asio::post(io_, [this, &entry, now = monotonic_now()] {
+    chain_.set_tip(entry);
+    update_in_step();
+    drive_all([&](Peer& peer) { peer.on_tip(now); });
+    spdlog::info("tip {} at height {}", entry.hash.hex(), entry.height);
+  });
+}
+
+void Hub::on_status(client::Status status) {
+  asio::post(io_, [this, status] {
+    status_ = status;
+    spdlog::log(fresh() ? spdlog::level::info : spdlog::level::warn, "status: {}",
+                to_string(status));
+    update_in_step();
+    drive_all({});
+  });
+}
+
+void Hub::on_announcement(const wire::Announcement& announcement) {
+  asio::post(io_, [this, relay = announcement.relay, work = announcement.holdings.work] {
+    announced_[relay] = work;
+    if (in_step_) return;
+    update_in_step();
+    drive_all({});
+  });
+}
+
+// In step from the moment when the tip has reached some relay's, for as long as relays answer.
+void Hub::update_in_step() {
+  const auto reached = [&](const auto& relay) { return relay.second <= chain_.tip().work; };
+  in_step_ = status_ && *status_ != client::Status::stale &&
+             (in_step_ || std::ranges::any_of(announced_, reached));
+}
+
+void Hub::submit(ledger::BlockPtr block, std::string source, runner::Runner::SubmitHandler done) {
+  submit_in(++last_id_, std::move(block), std::move(source), std::move(done));
+}
+
+void Hub::submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
+                    runner::Runner::SubmitHandler done) {
+  auto record = [this, source = std::move(source), done = std::move(done),
+                 since = monotonic_now()](const client::SubmitResult& result) {
+    done(result);
+    ++results_[result.state];
+    if (result.state == State::saved) {
+      save_time_.Observe(to_seconds(monotonic_now() - since));
+      spdlog::info("block {} from {} is saved", result.block.hex(), source);
+    } else {
+      spdlog::warn("block {} from {} is {}: {}", result.block.hex(), source,
+                   result.state == State::rejected ? "rejected" : "not saved", result.reason);
+    }
+  };
+  runner_.submit(
+      std::move(block),
+      [this, record](const auto& result) { asio::post(io_, [record, result] { record(result); }); },
+      {}, lane);
+}
+
+bool Hub::claim_transaction(const ledger::Hash& txid) {
+  auto& [newer, older] = claimed_;
+  if (newer.size() == kClaimsPerGeneration) older = std::exchange(newer, {});
+  return !older.contains(txid) && newer.insert(txid).second;
+}
+
+void Hub::write_metrics(monitor::Metrics& metrics) const {
+  const runner::Snapshot client = runner_.snapshot();
+  for (const auto each : {client::Status::fresh, client::Status::isolated, client::Status::stale}) {
+    metrics.gauge("tessera_bridge_status", "1 for the client's present state", status_ == each,
+                  {{"state", std::string(to_string(each))}});
+  }
+  metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", chain_.tip().height);
+  metrics.gauge(
+      "tessera_bridge_nodes", "Connected nodes",
+      std::ranges::count_if(nodes_, [](auto& node) { return node.second->peer->ready(); }));
+  for (const client::RelayView& relay : client.relays) {
+    const monitor::Metrics::Labels labels{{"relay", std::to_string(relay.id)}};
+    metrics.gauge("tessera_bridge_relay_reachable", "1 if the relay answered lately",
+                  relay.reachable, labels);
+    metrics.gauge("tessera_bridge_relay_round_trip_seconds", "Round trip to the relay",
+                  to_seconds(relay.rtt), labels);
+  }
+  for (const auto& [state, name] : {std::pair{State::saved, "saved"},
+                                    {State::rejected, "rejected"},
+                                    {State::timed_out, "timed_out"}}) {
+    metrics.counter("tessera_bridge_submitted_blocks_total", "Blocks given to the relays",
+                    results_.contains(state) ? results_.at(state) : 0, {{"result", name}});
+  }
+  metrics.counter("tessera_bridge_received_bytes_total", "Block data received from relays",
+                  client.counters.data_bytes);
+  metrics.counter("tessera_bridge_transactions_total", "Transactions received from nodes",
+                  transactions_);
+  metrics.counter("tessera_bridge_transactions_sent_ahead_total",
+                  "Transactions offered to the relays ahead of their block", sent_ahead_);
+  metrics.gauge("tessera_bridge_mempool_transactions", "Transactions held to fill in blocks",
+                client.mempool_transactions);
+  metrics.include(registry_.Collect());
+}
+
+}  // namespace tessera::bridge

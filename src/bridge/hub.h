@@ -1,0 +1,81 @@
+// What a bridge's nodes share: one client of the relays, one view of their chain, and the counts.
+// Everything happens on the thread of `io`; the client's own thread only posts there.
+#pragma once
+
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <unordered_set>
+
+#include "bridge/bridge.h"
+#include "bridge/doors.h"
+#include "bridge/peer.h"
+#include "monitor/metrics.h"
+
+namespace tessera::bridge {
+
+class Hub : private client::Listener {
+ public:
+  // More than any site runs. It bounds memory.
+  static constexpr size_t kMaxNodes = 64;
+
+  Hub(boost::asio::io_context& io, runner::Options client, const Options& options);
+  ~Hub() override;
+
+  runner::Runner& runner() { return runner_; }
+  const ledger::ChainParams& params() const { return roster_->chain; }
+  bool fresh() const { return status_ == client::Status::fresh; }
+
+  // `dialler` is null if the node made the connection.
+  void adopt(Socket socket, Dialler* dialler);
+  // Submits at once, behind no other block. `source` is for the log.
+  void submit(ledger::BlockPtr block, std::string source, runner::Runner::SubmitHandler done);
+
+  void write_metrics(monitor::Metrics& metrics) const;
+
+ private:
+  class Node;
+
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_tip(const ledger::Entry& entry) override;
+  void on_status(client::Status status) override;
+  void on_announcement(const wire::Announcement& announcement) override;
+
+  void submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
+                 runner::Runner::SubmitHandler done);
+  bool claim_transaction(const ledger::Hash& txid);
+  void update_in_step();
+  void tick();
+  // Applies `action` to the node's Peer and advances it. A Hangup drops the node.
+  void drive(uint64_t node, const std::function<void(Peer&)>& action);
+  void drive_all(const std::function<void(Peer&)>& action);
+  void drop(uint64_t node, const std::string& reason);
+
+  boost::asio::io_context& io_;
+  boost::asio::steady_timer ticker_;
+  const wire::RosterPtr roster_;
+  const std::optional<Magic> magic_;
+  const bool is_pool_;
+  const bool send_all_transactions_;
+  const uint64_t nonce_;
+  runner::Runner runner_;
+
+  ChainView chain_;
+  std::optional<client::Status> status_;
+  std::map<wire::RelayId, ledger::Work> announced_;
+  bool in_step_ = false;
+
+  uint64_t last_id_ = 0;  // Of nodes and lanes.
+  std::map<uint64_t, std::unique_ptr<Node>> nodes_;
+  // Two generations, so that forgetting the older bounds the memory.
+  std::array<std::unordered_set<ledger::Hash>, 2> claimed_;
+
+  prometheus::Registry registry_;
+  prometheus::Histogram& node_delay_;
+  prometheus::Histogram& save_time_;
+  std::map<client::SubmitResult::State, uint64_t> results_;
+  uint64_t transactions_ = 0;
+  uint64_t sent_ahead_ = 0;
+};
+
+}  // namespace tessera::bridge

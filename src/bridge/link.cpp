@@ -1,0 +1,81 @@
+#include "bridge/link.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <utility>
+
+namespace tessera::bridge {
+
+namespace asio = boost::asio;
+
+Link::Link(asio::ip::tcp::socket socket, std::optional<Magic> magic, size_t max_message_bytes)
+    : socket_(std::move(socket)), magic_(magic), max_message_bytes_(max_message_bytes) {}
+
+// The completion handler that calls the member `next` if all is well.
+template <class Next>
+auto Link::then(Next next) {
+  return [self = shared_from_this(), next](boost::system::error_code error, size_t /*size*/) {
+    if (!self->socket_.is_open()) return;
+    if (!error) return std::invoke(next, *self);
+    self->handlers_.on_failure(error == asio::error::eof ? "it hung up" : error.message());
+  };
+}
+
+void Link::start(Handlers handlers) {
+  handlers_ = std::move(handlers);
+  boost::system::error_code ignored;  // A dead socket fails the first read.
+  std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  read_frame();
+}
+
+void Link::close() {
+  boost::system::error_code ignored;
+  std::ignore = socket_.close(ignored);
+}
+
+void Link::read_frame() {
+  asio::async_read(socket_, asio::buffer(&frame_, sizeof frame_), then(&Link::read_payload));
+}
+
+void Link::read_payload() {
+  if (!magic_) magic_ = frame_.magic;
+  if (frame_.magic != *magic_) {
+    return handlers_.on_failure(
+        fmt::format("it is on another network: its messages start with {}, not {}",
+                    to_hex(frame_.magic), to_hex(*magic_)));
+  }
+  if (frame_.size > max_message_bytes_) {
+    return handlers_.on_failure(fmt::format("it sent a message of {} bytes, and the limit is {}",
+                                            frame_.size, max_message_bytes_));
+  }
+  payload_.resize(frame_.size);
+  asio::async_read(socket_, asio::buffer(payload_), then(&Link::deliver));
+}
+
+void Link::deliver() {
+  if (!frame_.matches(payload_)) return handlers_.on_failure("a message has a wrong checksum");
+  handlers_.on_message(frame_.command(), std::exchange(payload_, {}));
+  read_frame();
+}
+
+void Link::send(std::string_view command, ByteView payload) {
+  if (backlog() > kMaxBacklog) throw Hangup("it does not read what it asks for");
+  append_plain(waiting_, Frame::of(magic_.value(), command, payload));
+  append(waiting_, payload);
+  if (writing_.empty()) write();
+}
+
+void Link::write() {
+  writing_ = std::exchange(waiting_, {});
+  asio::async_write(socket_, asio::buffer(writing_), then(&Link::written));
+}
+
+void Link::written() {
+  writing_.clear();
+  if (!waiting_.empty()) write();
+  handlers_.on_sent();
+}
+
+}  // namespace tessera::bridge

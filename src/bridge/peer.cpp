@@ -1,0 +1,131 @@
+#include "bridge/peer.h"
+
+#include <fmt/format.h>
+
+namespace tessera::bridge {
+namespace {
+
+constexpr std::string_view kAgent = "/tessera-bridge/";
+
+template <class T>
+T or_hang_up(std::optional<T> parsed, std::string_view command) {
+  if (!parsed) throw Hangup(fmt::format("its {} message is malformed", command));
+  return std::move(*parsed);
+}
+
+}  // namespace
+
+Peer::Peer(NodePort& node, RelayPort& relays, const PeerOptions& options, Instant now,
+           WallTime wall)
+    : node_(node),
+      relays_(relays),
+      options_(options),
+      feeder_(node, relays),
+      collector_(node, relays),
+      started_(now),
+      heard_(now),
+      pinged_(now) {
+  if (options_.dialled) send_version(wall);
+}
+
+void Peer::on_message(std::string_view command, Bytes payload, Instant now, WallTime wall) {
+  heard_ = now;
+  if (command == "version") return on_version(or_hang_up(parse_version(payload), command), wall);
+  if (command == "verack") return on_verack();
+  if (command == "sendheaders") return feeder_.prefer_headers();
+  if (!ready_) return;
+
+  const auto items = [&] { return or_hang_up(parse_items(payload), command); };
+  const auto locator = [&] { return or_hang_up(parse_locator(payload), command); };
+  if (command == "ping") return node_.send("pong", payload);
+  if (command == "pong") return feeder_.on_pong(Reader(payload).get<uint64_t>(), now);
+  if (command == "getheaders") return feeder_.on_getheaders(locator());
+  if (command == "getblocks") return feeder_.on_getblocks(locator());
+  if (command == "getdata") return feeder_.on_getdata(items(), now);
+  if (command == "inv") return on_inventory(items());
+  if (command == "notfound") return on_missing(items());
+  if (command == "tx") return on_transaction(std::move(payload));
+  if (command == "block") return collector_.on_block(std::move(payload), now);
+  if (command == "headers") collector_.on_headers(or_hang_up(parse_headers(payload), command));
+  // The protocol grows by messages that older peers ignore.
+}
+
+void Peer::send_version(WallTime wall) {
+  node_.send("version",
+             encode(Version{Version::kServesBlocks | Version::kServesWitnesses, options_.nonce,
+                            std::string(kAgent), relays_.chain().tip().height},
+                    wall));
+}
+
+void Peer::on_version(const Version& version, WallTime wall) {
+  if (version_) throw Hangup("it sent its version twice");
+  if (version.nonce == options_.nonce) throw Hangup("it is this bridge itself");
+  version_ = version;
+  if (!options_.dialled) send_version(wall);
+  node_.send("verack", {});
+}
+
+void Peer::on_verack() {
+  if (!version_ || std::exchange(ready_, true)) return;
+  node_.send("sendheaders", {});
+  // A node that does not offer this hangs up on those who ask.
+  if (options_.ask_mempool && (version_->services & Version::kAnswersMempool) != 0) {
+    node_.send("mempool", {});
+  }
+  feeder_.announce_tip(std::nullopt);
+}
+
+void Peer::on_inventory(const std::vector<Item>& items) {
+  // A node need not answer, so this is bounded. Those forgotten merely count as unannounced.
+  if (asked_transactions_.size() > 4 * kMaxInventory) asked_transactions_.clear();
+  const bool has_witnesses = (version_->services & Version::kServesWitnesses) != 0;
+  std::vector<Item> wanted;
+  for (const Item& item : items) {
+    if (item.kind() == Item::kBlock) {
+      collector_.on_announced(item.hash);
+    } else if (item.kind() == Item::kTransaction && has_witnesses &&
+               relays_.claim_transaction(item.hash)) {
+      asked_transactions_.insert(item.hash);
+      wanted.push_back({Item::kTransaction | Item::kWithWitnesses, item.hash});
+    }
+  }
+  if (!wanted.empty()) node_.send("getdata", encode(wanted));
+}
+
+void Peer::on_missing(const std::vector<Item>& items) {
+  for (const Item& item : items) {
+    asked_transactions_.erase(item.hash);
+    collector_.on_missing(item.hash);
+  }
+}
+
+void Peer::on_transaction(Bytes bytes) {
+  ledger::TxPtr transaction = ledger::parse_transaction(std::move(bytes));
+  if (!transaction) throw Hangup("it sent a malformed transaction");
+  const bool announced = asked_transactions_.erase(transaction->txid()) > 0;
+  relays_.add_transaction(std::move(transaction), announced);
+}
+
+void Peer::on_tip(Instant now) {
+  if (ready_) feeder_.announce_tip(now);
+}
+
+void Peer::on_side_block(const ledger::Entry& entry) {
+  if (ready_) feeder_.announce_side_block(entry);
+}
+
+void Peer::advance(Instant now) {
+  if (!ready_) {
+    if (now - started_ > kHandshakeTime) throw Hangup("it did not finish the handshake");
+    return;
+  }
+  if (now - heard_ > kSilenceLimit) throw Hangup("it has fallen silent");
+  if (now - pinged_ >= kPingAfter) {
+    pinged_ = now;
+    node_.send("ping", bytes_of(options_.nonce));
+  }
+  feeder_.advance(now);
+  collector_.advance(now);
+}
+
+}  // namespace tessera::bridge

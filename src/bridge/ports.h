@@ -1,0 +1,46 @@
+// The two sides of the logic that serves one node. That logic does no I/O and reads no clock.
+// Neither side calls back before it returns.
+#pragma once
+
+#include <stdexcept>
+
+#include "bridge/chain_view.h"
+#include "client/client.h"
+
+namespace tessera::bridge {
+
+// Ends the connection to a node. It will connect again, and everything starts afresh.
+class Hangup : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class NodePort {
+ public:
+  virtual ~NodePort() = default;
+  virtual void send(std::string_view command, ByteView payload) = 0;
+  // Bytes given to send() that the node has not taken yet.
+  virtual size_t backlog() const = 0;
+};
+
+class RelayPort {
+ public:
+  virtual ~RelayPort() = default;
+  virtual const ChainView& chain() const = 0;
+  virtual const ledger::ChainParams& params() const = 0;
+  // Whether chain() is up to date, so that what it lacks, the relays lack too.
+  virtual bool in_step() const = 0;
+
+  // The body comes through Peer::on_block.
+  virtual void fetch(const ledger::Hash& block) = 0;
+  // The result comes through Peer::on_submitted. `in_order`: after this node's earlier blocks.
+  virtual void submit(ledger::BlockPtr block, bool in_order) = 0;
+  // Whether to ask the node for a transaction. Only one node is asked for each.
+  virtual bool claim_transaction(const ledger::Hash& txid) = 0;
+  // `announced`: the node offered it, as it does to any peer, so it is no secret.
+  virtual void add_transaction(ledger::TxPtr transaction, bool announced) = 0;
+  // The node has processed a new tip, this long after the bridge had it.
+  virtual void record_delay(Duration delay) = 0;
+};
+
+}  // namespace tessera::bridge

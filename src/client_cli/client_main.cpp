@@ -1,0 +1,235 @@
+// The program `tessera-client`: its command line.
+#include <CLI/CLI.hpp>
+
+#include "base/error.h"
+#include "bridge/bridge.h"
+#include "client_cli/follow.h"
+#include "client_cli/submit.h"
+#include "config/key_file.h"
+#include "config/roster_file.h"
+
+namespace tessera::client_cli {
+namespace {
+
+// A day of 30 s blocks.
+constexpr uint32_t kDefaultHistory = 2880;
+
+// What all commands take.
+class CommonFlags {
+ public:
+  void add_to(CLI::App& command) {
+    command.add_option("--roster", roster_, "The roster file")->required()->type_name("FILE");
+    command.add_option("--key", key_, "A pool's key file")->type_name("FILE");
+    command.add_option("--state", state_, "Keep headers, tip and tickets here across restarts")
+        ->type_name("DIR");
+    command.add_option("--bind", bind_, "A local address to use; may be repeated (default: any)")
+        ->type_name("ADDR")
+        ->allow_extra_args(false);
+  }
+
+  runner::Options load() const {
+    runner::Options options{.roster = config::load_roster(roster_), .state = state_};
+    if (!key_.empty()) options.pool_key = load_pool_key(*options.roster);
+    for (const std::string& text : bind_) {
+      const auto address = wire::parse_endpoint(text);
+      if (!address) {
+        throw InputError(
+            "--bind must be an address such as 192.0.2.1 or [2001:db8::1]:8400, not {:?}", text);
+      }
+      options.bind.push_back(*address);
+    }
+    return options;
+  }
+
+ private:
+  wire::SecretKey load_pool_key(const wire::Roster& roster) const {
+    const wire::SecretKey key = config::load_key(key_);
+    for (const wire::RosterPool& pool : roster.pools) {
+      if (std::ranges::count(pool.keys.all(), key.public_key()) > 0) return key;
+    }
+    throw InputError("{} holds the key {}, which belongs to no pool in {}", key_,
+                     config::to_text(key.public_key()), roster_);
+  }
+
+  std::string roster_;
+  std::string key_;
+  std::string state_;
+  std::vector<std::string> bind_;
+};
+
+class Command {
+ public:
+  Command(CLI::App& app, const std::string& name, const std::string& description)
+      : flags_(*app.add_subcommand(name, description)) {
+    common_.add_to(flags_);
+  }
+  explicit operator bool() const { return flags_.parsed(); }
+
+ protected:
+  CLI::App& flags_;
+  CommonFlags common_;
+};
+
+class FollowCommand : public Command {
+ public:
+  explicit FollowCommand(CLI::App& app)
+      : Command(app, "follow", "Follow the chain, and print events as JSON lines") {
+    flags_.add_option("--blocks", blocks_, "Write each block to DIR/HASH.raw")->type_name("DIR");
+    flags_
+        .add_option("--history", history_,
+                    "On a first start, also fetch N blocks below the tip (default: 2880 with "
+                    "--blocks, else 0)")
+        ->type_name("N");
+    flags_.add_flag("--announcements", follow_.announcements, "Also print each announcement");
+    flags_.add_flag("--block-events", follow_.block_events,
+                    "Also print each block, side blocks included");
+    flags_
+        .add_option("--mempool", follow_.mempool, "Known transactions, in hexadecimal, one a line")
+        ->type_name("FILE");
+    flags_
+        .add_option("--on-tip", follow_.on_tip,
+                    "Run for each tip, with TESSERA_HASH, _HEIGHT, _WORK and _BLOCK set")
+        ->type_name("CMD");
+    flags_
+        .add_option("--on-stale", follow_.on_stale,
+                    "Run when the client turns stale or isolated, with TESSERA_STATE set")
+        ->type_name("CMD");
+  }
+
+  int run() const {
+    runner::Options options = common_.load();
+    options.blocks = blocks_;
+    options.history = history_.value_or(blocks_.empty() ? 0 : kDefaultHistory);
+    follow(std::move(options), follow_);
+    return 0;
+  }
+
+ private:
+  std::string blocks_;
+  std::optional<uint32_t> history_;
+  FollowOptions follow_;
+};
+
+class SubmitCommand : public Command {
+ public:
+  explicit SubmitCommand(CLI::App& app)
+      : Command(app, "submit", "Submit blocks in order, and wait until they are saved") {
+    flags_.add_option("--relay", relay_, "Talk to this relay only")->type_name("I");
+    flags_.add_option("--timeout", timeout_s_, "Seconds to wait for each block to be saved")
+        ->type_name("S")
+        ->capture_default_str();
+    flags_.add_option("files", files_, "One block each, raw or in hexadecimal")
+        ->required()
+        ->type_name("FILE");
+    flags_.footer("Exit: 0 all saved, 1 one rejected, 2 bad input, 3 not saved in time.");
+  }
+
+  int run() const {
+    constexpr double kMaxTimeoutSeconds = 1e7;
+    if (!(timeout_s_ > 0 && timeout_s_ <= kMaxTimeoutSeconds)) {
+      throw InputError("--timeout must be above 0 and at most {:.0f} seconds, not {}",
+                       kMaxTimeoutSeconds, timeout_s_);
+    }
+    runner::Options options = common_.load();
+    client::SubmitOptions how{.timeout = from_seconds(timeout_s_)};
+    if (relay_) {
+      if (!std::in_range<wire::RelayId>(*relay_) || !options.roster->find(*relay_)) {
+        throw InputError("--relay {}: the roster has no such relay", *relay_);
+      }
+      how.first = {static_cast<wire::RelayId>(*relay_)};
+      how.only_first = true;
+    }
+    return submit(std::move(options), how, {files_.begin(), files_.end()});
+  }
+
+ private:
+  std::optional<int> relay_;
+  double timeout_s_ = to_seconds(client::SubmitOptions{}.timeout);
+  std::vector<std::string> files_;
+};
+
+// A port alone is on loopback.
+wire::Endpoint tcp_address(std::string_view flag, const std::string& text) {
+  const bool only_port = text.find_first_not_of("0123456789") == std::string::npos;
+  const auto address = wire::parse_endpoint(only_port ? "127.0.0.1:" + text : text);
+  if (!address || (address->port == 0 && !only_port && !text.ends_with(":0"))) {
+    throw InputError("{} must be a port, or an address such as 127.0.0.1:8333, not {:?}", flag,
+                     text);
+  }
+  return *address;
+}
+
+class BridgeCommand : public Command {
+ public:
+  explicit BridgeCommand(CLI::App& app)
+      : Command(app, "bridge", "Join unmodified full nodes to the relays") {
+    flags_.add_option("--listen", listen_, "Where nodes connect to the bridge")
+        ->type_name("ADDR")
+        ->capture_default_str();
+    flags_.add_option("--connect", connect_, "A node to connect to; may be repeated")
+        ->type_name("ADDR");
+    flags_.add_option("--magic", magic_, "The network's message start (default: the node's own)")
+        ->type_name("HEX");
+    flags_.add_option("--rpc", rpc_, "Take submitblock calls from pool software here")
+        ->type_name("ADDR");
+    flags_
+        .add_option("--rpc-credentials", bridge_.rpc_credentials,
+                    "Holds USER:PASSWORD for --rpc; needed beyond loopback")
+        ->type_name("FILE")
+        ->needs("--rpc");
+    flags_.add_option("--metrics", metrics_, "Serve /metrics and /ready here")->type_name("ADDR");
+    flags_
+        .add_flag("--send-all-transactions", bridge_.send_all_transactions,
+                  "Send ahead each node's whole mempool, not only what it announces")
+        ->needs("--key");
+    flags_.footer("For --listen, --connect, --rpc and --metrics, a port alone means loopback.");
+  }
+
+  int run() {
+    bridge_.listen = tcp_address("--listen", listen_);
+    for (const auto& text : connect_) bridge_.connect.push_back(tcp_address("--connect", text));
+    if (!rpc_.empty()) bridge_.rpc = tcp_address("--rpc", rpc_);
+    if (!metrics_.empty()) bridge_.metrics = tcp_address("--metrics", metrics_);
+    if (!magic_.empty()) {
+      const Bytes bytes = from_hex(magic_).value_or(Bytes{});
+      if (bytes.size() != sizeof(bridge::Magic)) {
+        throw InputError("--magic must be 8 hexadecimal digits such as fabfb5da, not {:?}", magic_);
+      }
+      bridge_.magic = Reader(bytes).get<bridge::Magic>();
+    }
+    bridge::Bridge bridge(common_.load(), bridge_);
+    bridge.stop_on_signals();
+    bridge.run();
+    return 0;
+  }
+
+ private:
+  std::string listen_{bridge::kDefaultListen};
+  std::vector<std::string> connect_;
+  std::string magic_;
+  std::string rpc_;
+  std::string metrics_;
+  bridge::Options bridge_;
+};
+
+int run(int argc, char** argv) {
+  CLI::App app("A client of the Tessera block relays", "tessera-client");
+  app.require_subcommand(1);
+  FollowCommand follow(app);
+  SubmitCommand submit(app);
+  BridgeCommand bridge(app);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitBadInput;
+  }
+  return follow ? follow.run() : submit ? submit.run() : bridge.run();
+}
+
+}  // namespace
+}  // namespace tessera::client_cli
+
+int main(int argc, char** argv) {
+  return tessera::run_program("tessera-client",
+                              [&] { return tessera::client_cli::run(argc, argv); });
+}

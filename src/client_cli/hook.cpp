@@ -1,0 +1,99 @@
+#include "client_cli/hook.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <cstring>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace tessera::client_cli {
+namespace {
+
+// Returns what went wrong, or nothing.
+std::string run_shell(const std::string& command, const Hook::Variables& variables) {
+  std::vector<std::string> settings;
+  for (const auto& [key, value] : variables) settings.push_back(fmt::format("{}={}", key, value));
+  std::vector<char*> environment;
+  for (char** inherited = environ; *inherited != nullptr; ++inherited) {
+    const std::string key(*inherited, std::strcspn(*inherited, "="));
+    if (!variables.contains(key)) environment.push_back(*inherited);
+  }
+  for (std::string& setting : settings) environment.push_back(setting.data());
+  environment.push_back(nullptr);
+
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
+  const char* arguments[] = {"sh", "-c", command.c_str(), nullptr};
+  pid_t child = 0;
+  const int error = posix_spawn(&child, "/bin/sh", &files, nullptr, const_cast<char**>(arguments),
+                                environment.data());
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) return fmt::format("cannot start: {}", std::strerror(error));
+
+  int status = 0;
+  TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
+  if (WIFSIGNALED(status)) return fmt::format("was ended by signal {}", WTERMSIG(status));
+  return status == 0 ? "" : fmt::format("exited with {}", WEXITSTATUS(status));
+}
+
+}  // namespace
+
+struct Hook::Shared {
+  std::string name;
+  std::string command;
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::deque<Variables> waiting;
+  bool closed = false;
+
+  void warn(std::string_view problem) const {
+    fmt::print(stderr, "tessera-client: the {} command {}\n", name, problem);
+  }
+
+  void work() {
+    std::unique_lock lock(mutex);
+    while (true) {
+      changed.wait(lock, [&] { return closed || !waiting.empty(); });
+      if (closed) return;
+      const Variables variables = std::move(waiting.front());
+      waiting.pop_front();
+      lock.unlock();
+      if (const std::string problem = run_shell(command, variables); !problem.empty())
+        warn(problem);
+      lock.lock();
+    }
+  }
+};
+
+Hook::Hook(std::string name, std::string command) : shared_(std::make_shared<Shared>()) {
+  shared_->name = std::move(name);
+  shared_->command = std::move(command);
+  std::thread([shared = shared_] { shared->work(); }).detach();
+}
+
+Hook::~Hook() {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->closed = true;
+  shared_->changed.notify_one();
+}
+
+void Hook::trigger(Variables variables) {
+  const std::scoped_lock lock(shared_->mutex);
+  if (shared_->waiting.size() == kMaxWaiting) {
+    shared_->waiting.pop_front();
+    shared_->warn("is too slow, and one run of it is skipped");
+  }
+  shared_->waiting.push_back(std::move(variables));
+  shared_->changed.notify_one();
+}
+
+}  // namespace tessera::client_cli

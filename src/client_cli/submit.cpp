@@ -1,0 +1,138 @@
+#include "client_cli/submit.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "base/error.h"
+#include "client_cli/block_file.h"
+
+namespace tessera::client_cli {
+namespace {
+
+using State = client::SubmitResult::State;
+
+struct Job {
+  std::filesystem::path path;
+  ledger::Hash hash;
+  size_t bytes = 0;
+  ledger::BlockPtr block;  // Null if it is to be read again, and once it is submitted.
+  std::optional<client::SubmitResult> result;
+};
+
+// Nothing if a block is rejected; each reason has then been printed.
+std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::path>& files,
+                                            const ledger::ChainParams& chain) {
+  std::vector<Job> jobs;
+  size_t total_bytes = 0;
+  for (const auto& path : files) {
+    BlockFile file = read_block(path, chain);
+    if (!file.block) {
+      fmt::print(stderr, "{}: rejected: {}\n", path.string(), file.rejection);
+      continue;
+    }
+    const size_t bytes = file.block->bytes().size();
+    total_bytes += bytes;
+    const bool keep = total_bytes <= runner::kMaxLaneBytes || !is_regular_file(path);
+    jobs.push_back({path, file.block->hash(), bytes, keep ? file.block : nullptr});
+  }
+  if (jobs.size() == files.size()) return jobs;
+  if (!jobs.empty()) fmt::print(stderr, "nothing was submitted\n");
+  return std::nullopt;
+}
+
+class Batch : public client::Listener {
+ public:
+  Batch(runner::Options options, client::SubmitOptions submit, std::vector<Job> jobs)
+      : roster_(options.roster),
+        submit_(std::move(submit)),
+        jobs_(std::move(jobs)),
+        runner_(std::move(options), *this) {}
+
+  int run() {
+    start_more();
+    runner_.run();
+    if (reported_ < jobs_.size()) {
+      fmt::print(stderr, "stopped before {} later file(s) were confirmed\n",
+                 jobs_.size() - reported_);
+    }
+    return exit_code_;
+  }
+
+  void on_delivered(const ledger::Hash& block) override { delivered_.insert(block); }
+
+ private:
+  void start_more() {
+    while (started_ < jobs_.size() && started_ - reported_ < runner::kMaxLaneBlocks &&
+           bytes_under_way_ < runner::kMaxLaneBytes) {
+      Job& job = jobs_[started_++];
+      if (!job.block) job.block = read_block(job.path, roster_->chain).block;
+      if (!job.block || job.block->hash() != job.hash) {
+        throw InputError("{} changed while the files were being submitted", job.path.string());
+      }
+      bytes_under_way_ += job.bytes;
+      runner_.submit(
+          std::move(job.block), [this, &job](const auto& result) { ended(job, result); }, submit_);
+    }
+  }
+
+  void ended(Job& job, const client::SubmitResult& result) {
+    job.result = result;
+    while (!finished_ && jobs_[reported_].result) {
+      const Job& next = jobs_[reported_++];
+      bytes_under_way_ -= next.bytes;
+      finished_ = !report(next) || reported_ == jobs_.size();
+    }
+    if (finished_) {
+      runner_.stop();
+    } else {
+      start_more();
+    }
+  }
+
+  // Returns whether later blocks are still worth sending.
+  bool report(const Job& job) {
+    const client::SubmitResult& result = *job.result;
+    const std::string name = job.path.string();
+    switch (result.state) {
+      case State::saved:
+        fmt::print("{}: saved {} on relays {}\n", name, job.hash.hex(),
+                   fmt::join(result.receipts, ", "));
+        std::fflush(stdout);
+        return true;
+      case State::rejected:
+        fmt::print(stderr, "{}: rejected {}: {}\n", name, job.hash.hex(), result.reason);
+        exit_code_ = kExitRejected;
+        return false;
+      case State::timed_out:
+        fmt::print(stderr, "{}: not confirmed as saved in {:g} s: {}\n", name,
+                   to_seconds(submit_.timeout), result.reason);
+        exit_code_ = kExitNotSaved;
+        return delivered_.contains(job.hash);
+    }
+    return false;
+  }
+
+  wire::RosterPtr roster_;
+  client::SubmitOptions submit_;
+  std::vector<Job> jobs_;
+  size_t started_ = 0;
+  size_t reported_ = 0;
+  size_t bytes_under_way_ = 0;
+  std::set<ledger::Hash> delivered_;
+  bool finished_ = false;
+  int exit_code_ = 0;
+  runner::Runner runner_;
+};
+
+}  // namespace
+
+int submit(runner::Options options, const client::SubmitOptions& submit,
+           const std::vector<std::filesystem::path>& files) {
+  auto jobs = check_files(files, options.roster->chain);
+  if (!jobs) return kExitRejected;
+  options.follow = false;
+  return Batch(std::move(options), submit, std::move(*jobs)).run();
+}
+
+}  // namespace tessera::client_cli

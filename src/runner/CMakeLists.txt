@@ -1,0 +1,1 @@
+tessera_library(runner tessera_client tessera_config tessera_net)

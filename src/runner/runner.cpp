@@ -1,0 +1,201 @@
+#include "runner/runner.h"
+
+#include <atomic>
+
+#include "runner/reporter.h"
+#include "runner/sockets.h"
+#include "runner/submit_queue.h"
+
+namespace tessera::runner {
+namespace {
+
+// How often the snapshot is taken, and the client's memory saved if it changed.
+constexpr Duration kHousekeepingPeriod = 1s;
+// A block's rivals and their children hold mostly the same transactions, so those stay in the
+// mempool until this many more blocks have come.
+constexpr size_t kRivalBlocks = 3;
+
+std::unique_ptr<State> open_state(const Options& options) {
+  return options.state.empty() ? nullptr : std::make_unique<State>(options.state, *options.roster);
+}
+
+}  // namespace
+
+class Runner::Impl : public Reporter {
+ public:
+  Impl(Options options, std::unique_ptr<State> state, client::Listener& listener, Delivery delivery)
+      : Reporter(state.get(), options.blocks, listener, delivery, [this] { stop(); }),
+        options_(std::move(options)),
+        state_(std::move(state)),
+        sockets_(options_.bind, *options_.roster),
+        mempool_(options_.mempool_bytes),
+        client_(client_options(), sockets_.outbox(), workshop_, *this, monotonic_now()),
+        root_(*client_.headers().root()) {}
+
+  void run() {
+    try {
+      report_remembered_tip();
+      while (!stopping_) step();
+    } catch (...) {
+      finish();  // The writing thread uses the client's entries.
+      throw;
+    }
+    keep_house();
+    finish();
+  }
+
+  void stop() noexcept {
+    stopping_ = true;
+    sockets_.wake();
+  }
+
+  void post(Worker::Task task) {
+    {
+      const std::scoped_lock lock(mutex_);
+      posted_.push_back(std::move(task));
+    }
+    sockets_.wake();
+  }
+
+  Snapshot snapshot() const {
+    const std::scoped_lock lock(mutex_);
+    return snapshot_;
+  }
+
+  const ledger::Entry& root() const { return root_; }
+  // For posted tasks.
+  client::Client& client() { return client_; }
+  transfer::Mempool& mempool() { return mempool_; }
+  SubmitQueue& submissions() { return submissions_; }
+
+ private:
+  client::Options client_options() const {
+    return {.roster = options_.roster,
+            .locals = sockets_.locals(),
+            .pool_key = options_.pool_key,
+            .randomness = wire::SecretKey::random_seed(),
+            .follow = options_.follow,
+            .history = options_.history,
+            .headers = state_ ? state_->headers() : nullptr,
+            .memory = state_ ? state_->memory() : client::Memory{}};
+  }
+
+  void report_remembered_tip() {
+    if (!state_ || !state_->memory().tip || !options_.follow) return;
+    const ledger::Entry& tip = *state_->headers()->find(*state_->memory().tip);
+    if (options_.blocks.empty() || exists(block_file(options_.blocks, tip.hash))) on_tip(tip);
+  }
+
+  void step() {
+    for (const auto& task : take_posted()) task();
+    sockets_.drain_into(client_);
+    Instant deadline;
+    do {
+      deadline = client_.advance(monotonic_now(), wall_now());
+    } while (start_submissions());
+    sockets_.outbox().flush();
+    if (monotonic_now() >= housekeeping_due_) keep_house();
+    flush();
+    for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front()) {
+      mempool_.remove_mined(*recent_blocks_.front());
+    }
+    sockets_.wait(std::min(deadline, housekeeping_due_));
+  }
+
+  std::vector<Worker::Task> take_posted() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(posted_, {});
+  }
+
+  bool start_submissions() {
+    bool started = false;
+    while (auto next = submissions_.next()) {
+      client_.submit(std::move(next->block), std::move(next->options), monotonic_now());
+      started = true;
+    }
+    return started;
+  }
+
+  void keep_house() {
+    const Instant now = monotonic_now();
+    housekeeping_due_ = now + kHousekeepingPeriod;
+    if (state_) {
+      client::Memory memory = client_.memory();
+      if (!options_.follow) memory.complete = state_->memory().complete;
+      remember(std::move(memory));
+    }
+    const std::scoped_lock lock(mutex_);
+    snapshot_ = {client_.status(), client_.relays(now), client_.counters(), mempool_.size()};
+  }
+
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override {
+    if (!mempool_.empty()) recent_blocks_.push_back(block);
+    Reporter::on_block(block, entry);
+  }
+
+  void on_delivered(const ledger::Hash& block) override {
+    submissions_.delivered(block);
+    Reporter::on_delivered(block);
+  }
+
+  void on_submitted(const client::SubmitResult& result) override {
+    Reporter::on_submitted(result);
+    for (auto& done : submissions_.ended(result.block)) {
+      if (done) later([done = std::move(done), result] { done(result); });
+    }
+  }
+
+  const Options options_;
+  const std::unique_ptr<State> state_;
+  Sockets sockets_;
+  transfer::Mempool mempool_;
+  transfer::Workshop workshop_{&mempool_};
+  std::deque<ledger::BlockPtr> recent_blocks_;
+  SubmitQueue submissions_;
+  client::Client client_;
+  const ledger::Entry& root_;
+  Instant housekeeping_due_ = kLongAgo;
+
+  std::atomic<bool> stopping_ = false;
+  mutable std::mutex mutex_;
+  std::vector<Worker::Task> posted_;
+  Snapshot snapshot_;
+};
+
+Runner::Runner(Options options, client::Listener& listener, Delivery delivery) {
+  auto state = open_state(options);
+  impl_ = std::make_unique<Impl>(std::move(options), std::move(state), listener, delivery);
+}
+
+Runner::~Runner() = default;
+
+void Runner::run() { impl_->run(); }
+void Runner::stop() noexcept { impl_->stop(); }
+Snapshot Runner::snapshot() const { return impl_->snapshot(); }
+const ledger::Entry& Runner::root() const { return impl_->root(); }
+
+void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options,
+                    uint64_t lane) {
+  SubmitQueue::Submission submission{std::move(block), std::move(options), std::move(done)};
+  impl_->post([impl = impl_.get(), lane, submission = std::move(submission)] {
+    impl->submissions().push(lane, submission);
+  });
+}
+
+void Runner::add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t source) {
+  impl_->post([impl = impl_.get(), source, transactions = std::move(transactions)] {
+    for (const ledger::TxPtr& transaction : transactions) impl->mempool().add(transaction, source);
+  });
+}
+
+void Runner::send_ahead(std::vector<ledger::TxPtr> transactions) {
+  impl_->post([impl = impl_.get(), transactions = std::move(transactions)] {
+    impl->client().send_ahead(transactions, monotonic_now());
+  });
+}
+
+void Runner::fetch(const ledger::Hash& block) {
+  impl_->post([impl = impl_.get(), block] { impl->client().fetch(block); });
+}
+
+}  // namespace tessera::runner

@@ -1,0 +1,93 @@
+// A client of the relays on real sockets and a real disk: the library's front door.
+//
+// run() receives on the calling thread. Disk writes and the listener run on a second thread, in
+// the order of events, so neither delays a datagram. Only when they fall kMaxBacklogBytes behind
+// does receiving wait for them: nothing is skipped, and memory stays bounded.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "client/client.h"
+
+namespace tessera::runner {
+
+inline constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
+// What a submitter with many blocks should keep under way in one lane. A relay judges a branch that
+// forks far below its tip only when it has seen enough of it, so the count is generous.
+inline constexpr size_t kMaxLaneBlocks = 512;
+inline constexpr size_t kMaxLaneBytes = size_t{256} << 20;
+
+struct Options {
+  wire::RosterPtr roster;
+  std::optional<wire::SecretKey> pool_key;
+  // Local addresses. Default: a wildcard of each family that the roster uses and the host has.
+  std::vector<wire::Endpoint> bind;
+  // Where headers, the tip and tickets are kept across restarts. Empty: nowhere.
+  std::filesystem::path state;
+  // Where each block is written, as HASH.raw. Empty: nowhere.
+  std::filesystem::path blocks;
+  // False: it only submits.
+  bool follow = true;
+  // On a first start, this many blocks below the tip are fetched as well.
+  uint32_t history = 0;
+  size_t mempool_bytes = transfer::Mempool::kDefaultBytes;
+};
+
+struct Snapshot {
+  std::optional<client::Status> status;
+  std::vector<client::RelayView> relays;
+  client::Counters counters;
+  size_t mempool_transactions = 0;
+};
+
+// Every member but run() may be called from any thread, from the listener too, and before run().
+class Runner {
+ public:
+  enum class Delivery : uint8_t {
+    // A block is in its file before on_block, and a tip is on disk before on_tip, so a restart
+    // never reports less work. The listener may block.
+    after_disk,
+    // On the receiving thread, ahead of the disk. The listener must not block.
+    at_once,
+  };
+  using SubmitHandler = std::function<void(const client::SubmitResult&)>;
+
+  // Opens the sockets and the directories, or throws with the cause. The listener's first on_tip is
+  // the tip of the last run, if there is one. Entries stay valid, with their ancestors, as long as
+  // the runner.
+  Runner(Options options, client::Listener& listener, Delivery delivery = Delivery::after_disk);
+  ~Runner();
+
+  // Returns after stop(), when all is on disk and delivered. Throws what the listener throws, and
+  // if the disk fails. Call it once.
+  void run();
+  // Also safe in a signal handler.
+  void stop() noexcept;
+
+  // Blocks of one lane start in order, each once a relay has the one before; lanes do not wait for
+  // each other. The timeout counts from that start. `done` is called where the listener is.
+  void submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options = {},
+              uint64_t lane = 0);
+  // Known transactions need not be fetched with their block. When the mempool is full, the `source`
+  // that gave most loses its oldest.
+  void add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t source = 0);
+  // Gives transactions to the relays before their block. Needs a pool's key.
+  void send_ahead(std::vector<ledger::TxPtr> transactions);
+  // Has on_block called, again if need be, for an ancestor of a block that was reported.
+  void fetch(const ledger::Hash& block);
+
+  // At most a second old.
+  Snapshot snapshot() const;
+  // The genesis block, or the roster's snapshot. No earlier block is known.
+  const ledger::Entry& root() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// Where Options::blocks has a block.
+std::filesystem::path block_file(const std::filesystem::path& directory, const ledger::Hash& block);
+
+}  // namespace tessera::runner

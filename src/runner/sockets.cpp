@@ -1,0 +1,86 @@
+#include "runner/sockets.h"
+
+#include <sys/eventfd.h>
+
+#include "base/error.h"
+
+namespace tessera::runner {
+namespace {
+
+constexpr net::SocketOptions kSocketOptions{.gro = true, .timestamps = true};
+constexpr size_t kMaxMessagesPerDrain = 16'384;
+
+std::vector<Descriptor> bind_wildcards(const wire::Roster& roster) {
+  std::vector<Descriptor> sockets;
+  std::exception_ptr failure;
+  for (const std::string_view text : {"0.0.0.0:0", "[::]:0"}) {
+    const wire::Endpoint wildcard = *wire::parse_endpoint(text);
+    const auto uses_family = [&](const wire::RosterRelay& relay) {
+      return std::ranges::count(relay.addresses, is_ipv4(wildcard), wire::is_ipv4) > 0;
+    };
+    try {
+      if (std::ranges::any_of(roster.relays, uses_family)) {
+        sockets.push_back(net::bind_udp(wildcard, kSocketOptions));
+      }
+    } catch (const InputError&) {
+      failure = std::current_exception();
+    }
+  }
+  if (sockets.empty() && failure) std::rethrow_exception(failure);
+  return sockets;
+}
+
+std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses) {
+  std::vector<Descriptor> sockets;
+  sockets.reserve(addresses.size());
+  for (const auto& address : addresses) sockets.push_back(net::bind_udp(address, kSocketOptions));
+  return sockets;
+}
+
+std::vector<int> numbers_of(const std::vector<Descriptor>& sockets) {
+  std::vector<int> numbers(sockets.size());
+  std::ranges::transform(sockets, numbers.begin(), &Descriptor::get);
+  return numbers;
+}
+
+}  // namespace
+
+Sockets::Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster)
+    : sockets_(addresses.empty() ? bind_wildcards(roster) : bind_all(addresses)),
+      waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
+      outbox_(numbers_of(sockets_)) {
+  for (const Descriptor& socket : sockets_) polled_.push_back({socket.get(), POLLIN});
+  polled_.push_back({waker_.get(), POLLIN});
+}
+
+std::vector<wire::Endpoint> Sockets::locals() const {
+  std::vector<wire::Endpoint> locals(sockets_.size());
+  std::ranges::transform(numbers_of(sockets_), locals.begin(), net::local_address);
+  return locals;
+}
+
+void Sockets::wait(Instant deadline) {
+  const Instant now = monotonic_now();
+  const Duration left = std::max(deadline, now) - now;
+  const timespec timeout{left / 1s, (left % 1s).count()};
+  if (ppoll(polled_.data(), polled_.size(), &timeout, nullptr) < 0 && errno != EINTR) {
+    throw_errno("cannot wait for datagrams");
+  }
+  eventfd_t wakes = 0;
+  if (polled_.back().revents != 0) eventfd_read(waker_.get(), &wakes);
+}
+
+void Sockets::wake() const noexcept { eventfd_write(waker_.get(), 1); }
+
+void Sockets::drain_into(client::Client& client) {
+  for (size_t local = 0; local < sockets_.size(); ++local) {
+    const auto take = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
+      client.receive({from, static_cast<uint16_t>(local)}, datagram, arrived);
+    };
+    for (size_t taken = 0; taken < kMaxMessagesPerDrain; taken += receiver_.batch()) {
+      if (receiver_.receive(sockets_[local].get(), take) < receiver_.batch()) break;
+    }
+  }
+}
+
+}  // namespace tessera::runner

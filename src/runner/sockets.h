@@ -1,0 +1,34 @@
+// A client's UDP sockets, and the one place where its thread sleeps.
+#pragma once
+
+#include <poll.h>
+
+#include "client/client.h"
+#include "net/udp.h"
+
+namespace tessera::runner {
+
+class Sockets {
+ public:
+  // Without addresses: a wildcard of each family that the roster uses and the host has.
+  Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster);
+
+  std::vector<wire::Endpoint> locals() const;
+  net::UdpOutbox& outbox() { return outbox_; }
+
+  // Returns at `deadline`, or earlier for a datagram or for wake().
+  void wait(Instant deadline);
+  // From any thread, or from a signal handler.
+  void wake() const noexcept;
+  // Passes on every waiting datagram. Under a flood it stops at a few times what a socket holds.
+  void drain_into(client::Client& client);
+
+ private:
+  std::vector<Descriptor> sockets_;
+  Descriptor waker_;
+  std::vector<pollfd> polled_;
+  net::Receiver receiver_{net::Receiver::Unit::trains};
+  net::UdpOutbox outbox_;
+};
+
+}  // namespace tessera::runner

@@ -1,0 +1,94 @@
+#include "runner/state.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "ledger/transaction.h"
+#include "runner/stored.h"
+
+namespace tessera::runner {
+namespace {
+
+namespace fs = std::filesystem;
+
+Descriptor lock_directory(const fs::path& directory) {
+  make_directory(directory);
+  const std::string doing = "cannot open the state directory " + directory.string();
+  Descriptor lock(checked(open(directory.c_str(), O_RDONLY | O_CLOEXEC), doing));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) throw_errno(doing);
+    throw InputError("another client is using the state directory {}; give each its own",
+                     directory.string());
+  }
+  return lock;
+}
+
+template <Plain T>
+void append_optional(Bytes& out, const std::optional<T>& value) {
+  out.push_back(value.has_value());
+  if (value) append_plain(out, *value);
+}
+
+template <Plain T>
+std::optional<T> read_optional(Reader& in) {
+  return in.get<uint8_t>() != 0 ? std::optional(in.get<T>()) : std::nullopt;
+}
+
+Bytes encode(const client::Memory& memory) {
+  Bytes out;
+  append_plain(out, FormatTag{});
+  append_optional(out, memory.complete);
+  append_plain(out, static_cast<uint64_t>(memory.downlink_bytes_per_s));
+  out.push_back(static_cast<uint8_t>(memory.relays.size()));
+  for (const auto& relay : memory.relays) {
+    out.push_back(relay.id);
+    append_optional(out, relay.ticket);
+    ledger::append_sized(out, relay.announcement);
+  }
+  append_plain(out, checksum(out));
+  return out;
+}
+
+client::Memory decode(ByteView bytes, const fs::path& path) {
+  Reader in(bytes);
+  read_format_tag(in, path);
+  client::Memory memory;
+  memory.complete = read_optional<ledger::Hash>(in);
+  memory.downlink_bytes_per_s = static_cast<double>(in.get<uint64_t>());
+  memory.relays.resize(in.get<uint8_t>());
+  for (auto& relay : memory.relays) {
+    relay.id = in.get<wire::RelayId>();
+    relay.ticket = read_optional<wire::Session>(in);
+    append(relay.announcement, ledger::read_sized(in));
+  }
+  in.get<Checksum>();
+  if (!in.finished() || !intact(bytes)) throw damaged(path);
+  return memory;
+}
+
+}  // namespace
+
+State::State(const fs::path& directory, const wire::Roster& roster)
+    : memory_path_(directory / "memory"),
+      lock_(lock_directory(directory)),
+      saved_(fs::exists(memory_path_) ? read_file(memory_path_) : encode({})),
+      memory_(decode(saved_, memory_path_)),
+      log_(directory / "headers", roster.chain,
+           roster.snapshot ? roster.snapshot->anchor : ledger::Anchor::genesis(roster.chain)) {
+  const auto& [headers, tip] = log_.content();
+  if (tip != headers->root()) memory_.tip = tip->hash;
+  // The log was started again from a newer snapshot.
+  if (memory_.complete && !headers->find(*memory_.complete))
+    memory_.complete = headers->root()->hash;
+  std::erase_if(memory_.relays, [&](const auto& relay) { return !roster.find(relay.id); });
+}
+
+void State::save(const client::Memory& memory) {
+  log_.flush();
+  Bytes bytes = encode(memory);
+  if (bytes == saved_) return;
+  write_file(memory_path_, bytes, 0600);
+  saved_ = std::move(bytes);
+}
+
+}  // namespace tessera::runner

@@ -1,0 +1,34 @@
+// A client's state directory: `headers` (see HeaderLog) and `memory`, which holds the tickets and
+// is therefore private. A power cut at any moment leaves both usable. One process uses it at a
+// time.
+#pragma once
+
+#include "client/client.h"
+#include "runner/header_log.h"
+
+namespace tessera::runner {
+
+class State {
+ public:
+  // Makes the directory if need be. Throws InputError if it is in use or cannot be understood.
+  State(const std::filesystem::path& directory, const wire::Roster& roster);
+
+  // As they were when it was opened.
+  const std::shared_ptr<const ledger::HeaderTree>& headers() const {
+    return log_.content().headers;
+  }
+  const client::Memory& memory() const { return memory_; }
+
+  HeaderLog& log() { return log_; }
+  // Flushes the log, and writes `memory` if it changed. The tip is the log's business.
+  void save(const client::Memory& memory);
+
+ private:
+  std::filesystem::path memory_path_;
+  Descriptor lock_;
+  Bytes saved_;
+  client::Memory memory_;
+  HeaderLog log_;
+};
+
+}  // namespace tessera::runner
