@@ -12,6 +12,7 @@ constexpr size_t kMaxAnnounced = 8;
 // Keeps the socket busy without queueing a new tip behind many old blocks.
 constexpr size_t kEnoughBacklog = size_t{1} << 20;
 constexpr size_t kMaxTimings = 16;
+constexpr Duration kRefetchAfter = 2s;
 
 // The ping that follows a block carries part of its hash.
 uint64_t nonce_for(const ledger::Hash& block) { return Reader(block.bytes).get<uint64_t>(); }
@@ -102,6 +103,11 @@ void Feeder::fill_window() {
 }
 
 void Feeder::advance(Instant now) {
+  // The client gives up on a block that no relay has at present.
+  if (now - std::max(progressed_, refetched_) >= kRefetchAfter) {
+    refetched_ = now;
+    std::erase_if(window_, [](const auto& slot) { return !slot.second; });
+  }
   while (!requested_.empty()) {
     fill_window();
     const Item item = requested_.front();

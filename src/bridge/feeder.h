@@ -55,6 +55,7 @@ class Feeder {
   std::deque<Item> requested_;
   std::map<ledger::Hash, ledger::BlockPtr> window_;  // Null while being fetched.
   Instant progressed_{};
+  Instant refetched_{};
   std::deque<Timing> timings_;
 };
 

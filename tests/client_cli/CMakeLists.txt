@@ -1,0 +1,2 @@
+tessera_tests(client_cli tessera_client_cli tessera_miner)
+add_dependencies(client_cli_tests programs)

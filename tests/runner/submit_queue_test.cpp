@@ -1,0 +1,43 @@
+#include "runner/submit_queue.h"
+
+#include "client_cli/rig.h"
+
+namespace tessera::runner {
+namespace {
+
+class SubmitQueueTest : public testing::Test {
+ protected:
+  ledger::BlockPtr next() {
+    const auto submission = queue.next();
+    return submission ? submission->block : nullptr;
+  }
+
+  std::vector<ledger::BlockPtr> chain = small_miner().prefix();
+  SubmitQueue queue;
+};
+
+TEST_F(SubmitQueueTest, ABlockWaitsForTheOneBeforeItInItsLaneOnly) {
+  for (size_t i = 0; i < 3; ++i) queue.push(0, {chain[i]});
+  EXPECT_EQ(next(), chain[0]);
+  EXPECT_EQ(next(), nullptr);
+  queue.push(1, {chain[9]});
+  EXPECT_EQ(next(), chain[9]);
+  queue.delivered(chain[0]->hash());
+  EXPECT_EQ(next(), chain[1]);
+  EXPECT_EQ(next(), nullptr);
+  queue.ended(chain[1]->hash());
+  EXPECT_EQ(next(), chain[2]);
+}
+
+TEST_F(SubmitQueueTest, ABlockUnderWayIsShared) {
+  queue.push(0, {chain[0]});
+  queue.push(1, {chain[0]});
+  queue.push(1, {chain[1]});
+  EXPECT_EQ(next(), chain[0]);
+  EXPECT_EQ(next(), nullptr);
+  EXPECT_EQ(queue.ended(chain[0]->hash()).size(), 2);
+  EXPECT_EQ(next(), chain[1]);
+}
+
+}  // namespace
+}  // namespace tessera::runner

@@ -1,0 +1,1 @@
+tessera_tests(validator tessera_validator tessera_miner)

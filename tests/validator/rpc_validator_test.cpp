@@ -1,0 +1,161 @@
+// The validator against a mock that answers as Bitcoin Core does.
+#include "validator/rpc_validator.h"
+
+#include <mutex>
+
+#include "client_cli/rig.h"
+#include "monitor/http.h"
+
+namespace tessera::validator {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+using Kind = store::Verdict::Kind;
+
+monitor::Response result(const json& value) {
+  return {200, json{{"result", value}, {"error", nullptr}}.dump()};
+}
+monitor::Response error(int code, std::string_view message) {
+  return {500, json{{"result", nullptr}, {"error", {{"code", code}, {"message", message}}}}.dump()};
+}
+
+class MockNode {
+ public:
+  // A method without an answer never gets one.
+  void answer(const std::string& method, monitor::Response response) {
+    const std::scoped_lock lock(mutex_);
+    answers_[method] = std::move(response);
+  }
+  std::vector<monitor::Request> submissions() {
+    const std::scoped_lock lock(mutex_);
+    return submissions_;
+  }
+  std::string url() const { return fmt::format("http://localhost:{}/", server_.port()); }
+
+ private:
+  void serve(const monitor::Request& request, const monitor::Reply& reply) {
+    const std::scoped_lock lock(mutex_);
+    const std::string method = json::parse(request.body).at("method");
+    if (method == "submitblock") submissions_.push_back(request);
+    if (answers_.contains(method)) reply(answers_[method]);
+  }
+
+  std::mutex mutex_;
+  std::map<std::string, monitor::Response> answers_;
+  std::vector<monitor::Request> submissions_;
+  monitor::Server server_{*wire::parse_endpoint("127.0.0.1"),
+                          std::bind_front(&MockNode::serve, this),
+                          {.reply_within = 60s}};
+};
+
+class RpcValidatorTest : public testing::Test {
+ protected:
+  RpcValidatorTest() {
+    node.answer("getblockheader", result({{"height", 1}, {"confirmations", 1}}));
+    place("valid-headers");
+  }
+  void place(std::string_view status) {
+    node.answer("getblockhash", result(status == "active" ? hash : ledger::Hash{}.hex()));
+    node.answer("getchaintips", result({{{"hash", "other"}, {"status", "valid-fork"}},
+                                        {{"hash", hash}, {"status", status}}}));
+  }
+  store::Verdict verdict_after(monitor::Response submitted) {
+    node.answer("submitblock", std::move(submitted));
+    return RpcValidator({node.url()}).verdict(*block);
+  }
+
+  MockNode node;
+  ledger::BlockPtr block = small_miner().prefix()[0];
+  std::string hash = block->hash().hex();
+};
+
+TEST_F(RpcValidatorTest, OnlyTheBlocksPlaceInTheNodeMakesItValid) {
+  for (const json& said : {json(), json("duplicate"), json("inconclusive"),
+                           json("duplicate-inconclusive"), json("rejected: duplicate")}) {
+    for (const auto& [status, kind] : {std::pair{"active", Kind::valid},
+                                       {"valid-fork", Kind::valid},
+                                       {"valid-headers", Kind::inconclusive},
+                                       {"headers-only", Kind::inconclusive},
+                                       {"invalid", Kind::invalid}}) {
+      place(status);
+      EXPECT_EQ(verdict_after(result(said)).kind, kind) << said << status;
+    }
+  }
+  EXPECT_EQ(json::parse(node.submissions()[0].body)["params"][0], to_hex(block->bytes()));
+}
+
+TEST_F(RpcValidatorTest, ARejectionIsFinalOnlyIfTimeCannotMendIt) {
+  const store::Verdict verdict = verdict_after(result("bad-cb-amount\x1b"));
+  EXPECT_EQ(verdict.kind, Kind::invalid);
+  EXPECT_THAT(verdict.reason, testing::EndsWith("bad-cb-amount?"));
+  EXPECT_EQ(verdict_after(result("duplicate-invalid")).kind, Kind::invalid);
+  EXPECT_EQ(verdict_after(error(-22, "Block decode failed")).kind, Kind::invalid);
+  for (const char* said : {"time-too-new", "prev-blk-not-found", "rejected: bad-prevblk"}) {
+    EXPECT_EQ(verdict_after(result(said)).kind, Kind::unavailable) << said;
+  }
+}
+
+TEST_F(RpcValidatorTest, NoOtherAnswerDecidesAndEachSaysWhy) {
+  place("active");
+  for (const auto& [response, reason] :
+       {std::pair{error(-28, "Loading block index"), "Loading block index"},
+        {{401, ""}, "refuses the credentials"},
+        {{503, "Work queue depth exceeded"}, "status 503"},
+        {{200, "{}"}, "not JSON-RPC"},
+        {result(true), "unexpected form"}}) {
+    const store::Verdict verdict = verdict_after(response);
+    EXPECT_EQ(verdict.kind, Kind::unavailable) << reason;
+    EXPECT_THAT(verdict.reason, HasSubstr(reason));
+  }
+  node.answer("getblockheader", error(-5, "Block not found"));
+  EXPECT_EQ(verdict_after(result(nullptr)).kind, Kind::unavailable);
+}
+
+TEST_F(RpcValidatorTest, ASilentOrAbsentNodeHoldsTheBlockBack) {
+  const std::string gone = MockNode().url();
+  for (const std::string& url : {node.url(), gone}) {
+    const store::Verdict verdict = RpcValidator({url}, 100ms).verdict(*block);
+    EXPECT_EQ(verdict.kind, Kind::unavailable);
+    EXPECT_THAT(verdict.reason, HasSubstr("did not answer submitblock"));
+  }
+}
+
+TEST_F(RpcValidatorTest, ALoserIsSentAgainOnlyIfTheNodeForgotItAndIsValidOnceItWins) {
+  node.answer("submitblock", result("inconclusive"));
+  RpcValidator validator({node.url()});
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);
+  EXPECT_EQ(node.submissions().size(), 1);
+  node.answer("getblockheader", error(-5, "Block not found"));
+  validator.verdict(*block);
+  EXPECT_EQ(node.submissions().size(), 2);
+  node.answer("getblockheader", result({{"height", 1}}));
+  place("active");
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::valid);
+}
+
+TEST_F(RpcValidatorTest, FollowsACookieFileThatComesAndChanges) {
+  const Scratch scratch;
+  node.answer("submitblock", result("bad"));
+  RpcValidator validator({node.url(), scratch / "cookie"});
+  EXPECT_THAT(validator.verdict(*block).reason, HasSubstr("cookie"));
+  scratch.write("cookie", "a:b");
+  validator.verdict(*block);
+  scratch.write("cookie", "\xEF\xBB\xBFuser:pass\r\n");
+  validator.verdict(*block);
+  ASSERT_EQ(node.submissions().size(), 2);
+  EXPECT_EQ(node.submissions()[0].authorization, "Basic YTpi");
+  EXPECT_EQ(node.submissions()[1].authorization, "Basic dXNlcjpwYXNz");
+}
+
+TEST(RpcValidator, RefusesABadUrl) {
+  for (const char* url : {"", "127.0.0.1:8332", "https://a:1", "http://a", "http://a:99999"}) {
+    EXPECT_THAT([&] { RpcValidator({url}); }, Refuses("must look like")) << url;
+  }
+  EXPECT_THAT([] { RpcValidator({"http://a:b@c:1"}); }, Refuses("credentials file"));
+  EXPECT_NO_THROW(RpcValidator({"http://[::1]:8332/wallet/a"}));
+}
+
+}  // namespace
+}  // namespace tessera::validator
