@@ -34,11 +34,13 @@ std::optional<T> read_optional(Reader& in) {
   return in.get<uint8_t>() != 0 ? std::optional(in.get<T>()) : std::nullopt;
 }
 
-Bytes encode(const client::Memory& memory) {
+}  // namespace
+
+Bytes encode_memory(const client::Memory& memory) {
   Bytes out;
   append_plain(out, FormatTag{});
   append_optional(out, memory.complete);
-  append_plain(out, static_cast<uint64_t>(memory.downlink_bytes_per_s));
+  append_plain(out, std::bit_cast<uint64_t>(memory.downlink_bytes_per_s));
   out.push_back(static_cast<uint8_t>(memory.relays.size()));
   for (const auto& relay : memory.relays) {
     out.push_back(relay.id);
@@ -49,12 +51,12 @@ Bytes encode(const client::Memory& memory) {
   return out;
 }
 
-client::Memory decode(ByteView bytes, const fs::path& path) {
+client::Memory decode_memory(ByteView bytes, const fs::path& path) {
   Reader in(bytes);
   read_format_tag(in, path);
   client::Memory memory;
   memory.complete = read_optional<ledger::Hash>(in);
-  memory.downlink_bytes_per_s = static_cast<double>(in.get<uint64_t>());
+  memory.downlink_bytes_per_s = std::bit_cast<double>(in.get<uint64_t>());
   memory.relays.resize(in.get<uint8_t>());
   for (auto& relay : memory.relays) {
     relay.id = in.get<wire::RelayId>();
@@ -66,13 +68,11 @@ client::Memory decode(ByteView bytes, const fs::path& path) {
   return memory;
 }
 
-}  // namespace
-
 State::State(const fs::path& directory, const wire::Roster& roster)
     : memory_path_(directory / "memory"),
       lock_(lock_directory(directory)),
-      saved_(fs::exists(memory_path_) ? read_file(memory_path_) : encode({})),
-      memory_(decode(saved_, memory_path_)),
+      saved_(fs::exists(memory_path_) ? read_file(memory_path_) : encode_memory({})),
+      memory_(decode_memory(saved_, memory_path_)),
       log_(directory / "headers", roster.chain,
            roster.snapshot ? roster.snapshot->anchor : ledger::Anchor::genesis(roster.chain)) {
   const auto& [headers, tip] = log_.content();
@@ -85,7 +85,7 @@ State::State(const fs::path& directory, const wire::Roster& roster)
 
 void State::save(const client::Memory& memory) {
   log_.flush();
-  Bytes bytes = encode(memory);
+  Bytes bytes = encode_memory(memory);
   if (bytes == saved_) return;
   write_file(memory_path_, bytes, 0600);
   saved_ = std::move(bytes);

@@ -8,6 +8,10 @@
 
 namespace tessera::runner {
 
+// The `memory` file's content. Decoding throws InputError, naming `path`.
+Bytes encode_memory(const client::Memory& memory);
+client::Memory decode_memory(ByteView bytes, const std::filesystem::path& path);
+
 class State {
  public:
   // Makes the directory if need be. Throws InputError if it is in use or cannot be understood.

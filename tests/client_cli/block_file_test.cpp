@@ -56,7 +56,8 @@ TEST_F(BlockFileTest, ReadsTransactionsOrNamesTheLine) {
   const Scratch scratch;
   const auto transactions = miner::loose_transactions(*mined.block);
   const std::string line = to_hex(transactions[0]->bytes());
-  const auto read = read_transactions(scratch.write("a", "\xEF\xBB\xBF" + line + "\r\n\r\n" + line));
+  const auto read =
+      read_transactions(scratch.write("a", "\xEF\xBB\xBF" + line + "\r\n\r\n" + line));
   ASSERT_EQ(read.size(), 2);
   EXPECT_EQ(read[1]->wtxid(), transactions[0]->wtxid());
   EXPECT_THAT([&] { read_transactions(scratch.write("b", line + "\n\n00\n")); },

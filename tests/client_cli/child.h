@@ -63,7 +63,8 @@ class Child {
     std::vector<nlohmann::json> found;
     std::istringstream lines(out());
     for (std::string line; std::getline(lines, line) && !lines.eof();) {
-      if (auto event = nlohmann::json::parse(line); event.at("event") == kind) found.push_back(event);
+      if (auto event = nlohmann::json::parse(line); event.at("event") == kind)
+        found.push_back(event);
     }
     return found;
   }

@@ -58,8 +58,8 @@ TEST_F(Commands, ALateFollowerWritesEveryBlockAndRunsItsHook) {
 
 TEST_F(Commands, AKilledFollowerResumesAndMissesNoBlock) {
   start_with_prefix();
-  const Words command = rig.client("follow", {"--state", rig.path("state"), "--blocks",
-                                              rig.path("blocks"), "--history", "0"});
+  const Words command = rig.client(
+      "follow", {"--state", rig.path("state"), "--blocks", rig.path("blocks"), "--history", "0"});
   const ledger::Hash old_tip = miner.tip();
   ASSERT_TRUE(reaches(Child(command), old_tip));
   const auto missed = mine_chain(miner, 20);
@@ -120,7 +120,8 @@ TEST_F(Commands, BadArgumentsAreNamed) {
   expect_exit(rig.client("follow", {"--bind", "here"}), 2, "--bind");
   expect_exit(rig.client("follow", {"--blocks", block}), 2, "cannot make the directory");
   expect_exit(rig.client("follow", {"--blokcs"}), 2, "--blokcs");
-  expect_exit(rig.client("bridge", {"--listen", "0", "--rpc", "0.0.0.0:0"}), 2, "--rpc-credentials");
+  expect_exit(rig.client("bridge", {"--listen", "0", "--rpc", "0.0.0.0:0"}), 2,
+              "--rpc-credentials");
 }
 
 }  // namespace

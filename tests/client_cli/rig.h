@@ -20,9 +20,10 @@ class Rig {
   explicit Rig(size_t relays, const std::string& settings = "")
       : deployment_(config::create_deployment(
             files_ / "relays",
-            {kRegtest, std::vector(relays, config::RelaySpec{.settings = "serving_threads = 1\n"
-                                                                         "validation_threads = 1\n" +
-                                                                         settings})})),
+            {kRegtest,
+             std::vector(relays, config::RelaySpec{.settings = "serving_threads = 1\n"
+                                                               "validation_threads = 1\n" +
+                                                               settings})})),
         relays_(relays) {}
 
   void start(size_t relay) {

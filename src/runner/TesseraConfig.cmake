@@ -1,0 +1,12 @@
+# What find_package(Tessera) reads. It defines the target Tessera::client.
+include(CMakeFindDependencyMacro)
+find_dependency(Boost 1.81)
+find_dependency(fmt)
+find_dependency(OpenSSL)
+find_dependency(PkgConfig)
+find_dependency(Threads)
+find_dependency(tomlplusplus)
+foreach(tessera_dependency isal secp256k1 sodium)
+  pkg_check_modules(${tessera_dependency} REQUIRED QUIET IMPORTED_TARGET lib${tessera_dependency})
+endforeach()
+include(${CMAKE_CURRENT_LIST_DIR}/TesseraTargets.cmake)

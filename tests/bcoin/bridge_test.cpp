@@ -1,0 +1,115 @@
+// Unmodified nodes whose only peer is a bridge, and real relays between the bridges.
+#include <regex>
+
+#include "bcoin/node.h"
+#include "monitor/http.h"
+
+namespace tessera {
+namespace {
+
+// A node with its bridge.
+class Site {
+ public:
+  explicit Site(const Rig& rig, const Words& flags = {})
+      : command_(rig.client(
+            "bridge",
+            {"--listen", node.peer_port(), "--rpc", rpc_.text(), "--metrics", metrics_.text()},
+            flags)) {}
+
+  void start_bridge() { bridge.emplace(command_); }
+
+  nlohmann::json submitblock(ByteView block) const {
+    return validator::JsonRpc({"http://127.0.0.1:" + rpc_.text()}, 60s)
+        .call("submitblock", nlohmann::json::array({to_hex(block)}))
+        .result;
+  }
+  double metric(const std::string& name) const {
+    const std::string page =
+        monitor::ask(*wire::parse_endpoint("127.0.0.1:" + metrics_.text()), {.target = "/metrics"})
+            .body;
+    std::smatch found;
+    std::regex_search(page, found, std::regex("\ntessera_bridge_" + name + " (\\S+)"));
+    return std::stod(found[1]);
+  }
+
+  Node node;
+  std::optional<Child> bridge;
+
+ private:
+  Port rpc_;
+  Port metrics_;
+  Words command_;
+};
+
+TEST(Bridge, TwoNodesStayOnOneChainThroughReorganisationsAndRestarts) {
+  Rig rig(2);
+  rig.start();
+  Site a(rig);
+  Site b(rig, {"--state", rig.path("state")});
+
+  SCOPED_TRACE("one node is far ahead of the relays, and then the other is far behind");
+  a.node.mine(520);
+  a.start_bridge();
+  const Child follower(rig.client("follow"));
+  ASSERT_TRUE(eventually([&] { return follower.last("tip", "hash") == a.node.tip(); }));
+  b.start_bridge();
+  ASSERT_TRUE(b.node.reaches(a.node.tip()));
+
+  ASSERT_TRUE(a.node.reaches(b.node.mine(1).back()));
+  ASSERT_TRUE(b.node.reaches(a.node.mine(3).back()));
+
+  // Forks within the relays' window of 100 blocks, and below it.
+  for (const size_t depth : {2, 110}) {
+    b.bridge.reset();
+    const std::string loser = a.node.mine(depth).back();
+    ASSERT_TRUE(eventually([&] { return follower.last("tip", "hash") == loser; }));
+    const std::string winner = b.node.mine(depth + 1).back();
+    b.start_bridge();
+    ASSERT_TRUE(a.node.reaches(winner)) << depth << b.bridge->err();
+  }
+
+  a.node.stop();
+  rig.stop();
+  const std::string mined_alone = b.node.mine(2).back();
+  rig.start();
+  a.node.start();
+  ASSERT_TRUE(a.node.reaches(mined_alone));
+  EXPECT_EQ(a.bridge->end(SIGTERM), 0);
+}
+
+TEST(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
+  Rig rig(2);
+  rig.start();
+  miner::Miner miner(kRegtest, {.block_bytes = 60'000, .min_prefix_blocks = Node::kWitnessHeight});
+  ASSERT_TRUE(rig.submit(rig.save(miner.prefix())));
+  Site site(rig, {"--key", rig.deployment().pool_key_file()});
+  site.start_bridge();
+  ASSERT_TRUE(site.node.reaches(miner.tip().hex()));
+  Site pool(rig);
+  pool.node.stop();
+  pool.start_bridge();
+
+  const miner::Mined forged = miner.mine({.bytes = 2000, .flaw = miner::Flaw::bad_signature});
+  const miner::Mined mined = miner.mine({.bytes = 60'000});
+  const auto transactions = miner::loose_transactions(*mined.block);
+  for (const auto& transaction : transactions) {
+    site.node.call("sendrawtransaction", nlohmann::json::array({to_hex(transaction->bytes())}));
+  }
+  ASSERT_TRUE(eventually([&] {
+    return site.metric("mempool_transactions") == transactions.size();
+  })) << site.metric("mempool_transactions")
+      << " of " << transactions.size() << site.node.log();
+  EXPECT_EQ(site.metric("transactions_sent_ahead_total"), transactions.size());
+
+  EXPECT_THAT(pool.submitblock(forged.bytes).dump(), testing::HasSubstr("signature"));
+  const double bytes_before = site.metric("received_bytes_total");
+  const double delays_before = site.metric("node_delay_seconds_count");
+  EXPECT_EQ(pool.submitblock(mined.bytes), nullptr);
+  ASSERT_TRUE(site.node.reaches(mined.hash.hex()));
+  ASSERT_TRUE(eventually([&] { return site.metric("received_bytes_total") > bytes_before; }));
+  EXPECT_LT(site.metric("received_bytes_total") - bytes_before, mined.bytes.size() / 4);
+  EXPECT_TRUE(eventually([&] { return site.metric("node_delay_seconds_count") > delays_before; }));
+}
+
+}  // namespace
+}  // namespace tessera

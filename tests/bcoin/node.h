@@ -1,0 +1,79 @@
+// A bcoin full node of one test's own.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "client_cli/rig.h"
+#include "validator/json_rpc.h"
+
+namespace tessera {
+
+// A loopback port that stays reserved for as long as this lives. A program that sets SO_REUSEADDR,
+// as servers do, can still listen on it.
+class Port {
+ public:
+  Port() {
+    socket_.set_option(boost::asio::socket_base::reuse_address(true));
+    socket_.bind({boost::asio::ip::address_v4::loopback(), 0});
+  }
+  std::string text() const { return std::to_string(socket_.local_endpoint().port()); }
+
+ private:
+  boost::asio::io_context io_;
+  boost::asio::ip::tcp::socket socket_{io_, boost::asio::ip::tcp::v4()};
+};
+
+class Node {
+ public:
+  using json = nlohmann::json;
+  // Blocks with witnesses are allowed from here on, if the earlier ones voted for it.
+  static constexpr ledger::Height kWitnessHeight = 432;
+
+  Node() { start(); }
+
+  // Always with an empty chain.
+  void start() {
+    child_.emplace(Words{TESSERA_SOURCE_DIR "/tests/bcoin/run-node", TESSERA_BCOIN_DIR,
+                         rpc_port_.text(), peer_port_.text()});
+    if (!eventually([&] { return child_->out().find("started\n") != std::string::npos; }, 300s)) {
+      throw std::runtime_error("bcoin did not start: " + child_->err());
+    }
+  }
+  void stop() { child_.reset(); }
+
+  // Where it looks for its only peer.
+  std::string peer_port() const { return peer_port_.text(); }
+  const config::ValidatorSettings& settings() const { return settings_; }
+  std::string log() const { return child_->out() + child_->err(); }
+
+  json call(std::string_view method, json params = json::array()) const {
+    validator::Answer answer = validator::JsonRpc(settings_, 300s).call(method, std::move(params));
+    if (answer.error) throw std::runtime_error(answer.error->message);
+    return std::move(answer.result);
+  }
+  json submit(ByteView block) const { return call("submitblock", json::array({to_hex(block)})); }
+  void submit(const std::vector<ledger::BlockPtr>& blocks) const {
+    for (const auto& block : blocks) ASSERT_EQ(submit(block->bytes()), nullptr);
+  }
+  // Returns the blocks' hashes.
+  Words mine(size_t count) const {
+    return call("generatetoaddress", {count, "rb1qw508d6qejxtdg4y5r3zarvary0c5xw7k4a2ew8"});
+  }
+  std::string tip() const { return call("getbestblockhash"); }
+
+  testing::AssertionResult reaches(const std::string& hash) const {
+    if (eventually([&] { return tip() == hash; })) return testing::AssertionSuccess();
+    return testing::AssertionFailure() << "at height " << call("getblockcount") << "\n" << log();
+  }
+
+ private:
+  Scratch files_;
+  Port rpc_port_;
+  Port peer_port_;
+  config::ValidatorSettings settings_{"http://127.0.0.1:" + rpc_port_.text(),
+                                      files_.write("credentials", "x:secret\n", 0600)};
+  std::optional<Child> child_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,72 @@
+// bcoin as the validator of a ledger with its own rules.
+#include "bcoin/node.h"
+#include "validator/rpc_validator.h"
+
+namespace tessera {
+namespace {
+
+using Kind = store::Verdict::Kind;
+
+class NodeAsValidator : public testing::Test {
+ protected:
+  NodeAsValidator() { node.submit(miner.prefix()); }
+
+  miner::Mined child_of(const ledger::Hash& parent, miner::Flaw flaw = miner::Flaw::none) {
+    return miner.mine({.parent = parent, .bytes = 2000, .flaw = flaw});
+  }
+
+  Node node;
+  miner::Miner miner = small_miner(1, Node::kWitnessHeight);
+  ledger::Hash fork = miner.tip();
+};
+
+TEST_F(NodeAsValidator, ALoserIsWithheldUntilTheNodeHasValidatedIt) {
+  validator::RpcValidator validator(node.settings());
+  const auto verdict = [&](const miner::Mined& mined) {
+    return validator.verdict(*mined.block).kind;
+  };
+  EXPECT_EQ(verdict(child_of(fork, miner::Flaw::bad_signature)), Kind::invalid);
+  const miner::Mined winner = child_of(fork);
+  EXPECT_EQ(verdict(winner), Kind::valid);
+  EXPECT_EQ(verdict(winner), Kind::valid);
+
+  // The node's own answer for such a block is the one for a valid block.
+  ASSERT_EQ(node.submit(child_of(fork, miner::Flaw::bad_signature).bytes), nullptr);
+  EXPECT_EQ(verdict(child_of(fork, miner::Flaw::bad_signature)), Kind::inconclusive);
+  const miner::Mined loser = child_of(fork);
+  EXPECT_EQ(verdict(loser), Kind::inconclusive);
+  EXPECT_EQ(verdict(child_of(loser.hash)), Kind::valid);
+  EXPECT_EQ(verdict(loser), Kind::valid);
+
+  const miner::Mined next = miner.mine();
+  node.stop();
+  EXPECT_EQ(verdict(next), Kind::unavailable);
+  node.start();
+  EXPECT_EQ(verdict(next), Kind::unavailable) << "it has lost its chain";
+}
+
+TEST_F(NodeAsValidator, RelaysServeWhatItValidatedAndFollowItsReorganisation) {
+  Rig rig(2, fmt::format("[validator]\nurl = {:?}\ncredentials_file = {:?}\n", node.settings().url,
+                         node.settings().credentials_file.string()));
+  rig.start();
+  ASSERT_TRUE(rig.submit(rig.save(miner.prefix())));
+  const Child follower(rig.client("follow", {"--block-events"}));
+  const auto submit = [&](const miner::Mined& mined, const std::string& timeout) {
+    return Child(rig.client("submit", {"--timeout", timeout, rig.save(mined.bytes)})).wait();
+  };
+  const miner::Mined forged = child_of(fork, miner::Flaw::bad_signature);
+  EXPECT_EQ(submit(forged, "60"), 1);
+  EXPECT_EQ(submit(child_of(fork), "60"), 0);
+  const miner::Mined forged_loser = child_of(fork, miner::Flaw::bad_signature);
+  EXPECT_EQ(submit(forged_loser, "1"), 3);
+
+  const auto branch = mine_chain(miner, 2, {.parent = fork, .bytes = 2000});
+  ASSERT_TRUE(rig.submit(rig.save(branch)));
+  ASSERT_TRUE(eventually([&] { return follower.last("tip", "hash") == branch[1]->hash().hex(); }));
+  for (const auto& unserved : {forged, forged_loser}) {
+    EXPECT_THAT(follower.out(), testing::Not(testing::HasSubstr(unserved.hash.hex())));
+  }
+}
+
+}  // namespace
+}  // namespace tessera

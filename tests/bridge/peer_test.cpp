@@ -1,0 +1,216 @@
+// One node's conversation, with the node played as Bitcoin Core behaves: headers first.
+#include "bridge/stage.h"
+#include "client_cli/rig.h"
+#include "runner/runner.h"
+
+namespace tessera::bridge {
+namespace {
+
+using State = client::SubmitResult::State;
+using Blocks = std::span<const ledger::BlockPtr>;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Bytes headers_of(Blocks blocks) {
+  std::vector<ledger::Header> headers(blocks.size());
+  std::ranges::transform(blocks, headers.begin(), &ledger::Block::header);
+  return encode(headers);
+}
+
+Bytes items_of(Blocks blocks, uint32_t type = Item::kBlock | Item::kWithWitnesses) {
+  std::vector<Item> items;
+  for (const auto& block : blocks) items.push_back({type, block->hash()});
+  return encode(items);
+}
+
+Bytes body_of(const ledger::BlockPtr& block) {
+  return {block->bytes().begin(), block->bytes().end()};
+}
+
+class PeerTest : public testing::Test, public Stage {
+ protected:
+  PeerTest() {
+    shake_hands();
+    sent.clear();
+  }
+  void relays_have(Blocks blocks) {
+    for (const auto& block : blocks) extend(block->header());
+  }
+  void new_tip(const ledger::BlockPtr& block) {
+    view.add_block(block, extend(block->header()));
+    peer.on_tip(now);
+  }
+  // Answers the bridge's requests for blocks until there are none.
+  void serve_blocks() {
+    while (!sent["getdata"].empty()) {
+      for (const Bytes& request : take("getdata")) {
+        const auto items = *parse_items(request);
+        for (const Item& item : items) {
+          say("block", (*std::ranges::find(all, item.hash, &ledger::Block::hash))->bytes());
+        }
+      }
+    }
+  }
+  void end_submission(const ledger::BlockPtr& block, State state) {
+    peer.on_submitted({block->hash(), state}, now);
+    peer.advance(now);
+  }
+
+  miner::Miner miner = small_miner(1, 2100);
+  Blocks all = miner.prefix();
+};
+
+TEST_F(PeerTest, ANodeFarBehindGetsHeadersThenBodiesInOrderAWindowAtATime) {
+  relays_have(all);
+  say("getheaders", encode(Locator{{ledger::Hash{{1}}, all[9]->hash(), all[0]->hash()}}));
+  EXPECT_THAT(take("headers"), ElementsAre(headers_of(all.subspan(10, kMaxHeaders))));
+
+  say("getdata", items_of(all.subspan(10, 100)));
+  EXPECT_EQ(fetched.size(), Feeder::kWindow);
+  peer.on_block(all[11]);
+  wait(0s);
+  EXPECT_THAT(take("block"), IsEmpty());
+  peer.on_block(all[10]);
+  unread_bytes = 10 << 20;
+  wait(0s);
+  EXPECT_THAT(take("block"), IsEmpty());
+  unread_bytes = 0;
+  wait(0s);
+  EXPECT_THAT(take("block"), ElementsAre(body_of(all[10]), body_of(all[11])));
+  EXPECT_EQ(fetched.size(), Feeder::kWindow + 2);
+
+  wait(5s);
+  EXPECT_EQ(std::ranges::count(fetched, all[12]->hash()), 2);
+  EXPECT_THROW(wait(Feeder::kFetchPatience), Hangup);
+}
+
+TEST_F(PeerTest, AReorganisationIsAnnouncedFromTheForkAndTheDelayIsMeasured) {
+  relays_have(all);
+  const ledger::Hash fork = miner.tip();
+  say("sendheaders");
+  new_tip(miner.mine().block);
+  const auto branch = mine_chain(miner, 2, {.parent = fork, .bytes = 2000});
+  tree.add(branch[0]->header(), WallTime::max());
+  view.add_block(branch[0], *tree.find(branch[0]->hash()));
+  new_tip(branch[1]);
+  EXPECT_THAT(take("headers"), ElementsAre(headers_of(branch)));
+
+  say("getdata", items_of(branch));
+  EXPECT_THAT(take("block"), ElementsAre(body_of(branch[0]), body_of(branch[1])));
+  EXPECT_THAT(fetched, IsEmpty());
+  now += 30ms;
+  say("pong", take("ping").at(0));
+  EXPECT_THAT(delays, ElementsAre(30ms));
+
+  say("getdata", items_of(Blocks(branch).first(1), Item::kBlock));
+  EXPECT_THAT(take("block"),
+              ElementsAre(*miner::mutate(*branch[0], miner::Mutation::stripped_witness)));
+}
+
+TEST_F(PeerTest, ABlockThatNoRelayValidatedIsNeverServed) {
+  say("headers", headers_of(all.first(1)));
+  serve_blocks();
+  tree.add(all[0]->header(), WallTime::max());
+  say("getdata", items_of(all.first(1)));
+  EXPECT_THAT(take("notfound"), ElementsAre(items_of(all.first(1))));
+  say("getheaders", encode(Locator{{}, all[0]->hash()}));
+  EXPECT_THAT(take("headers"), ElementsAre(headers_of({})));
+}
+
+TEST_F(PeerTest, ANodeFarAheadIsSubmittedInOrderWithABoundedNumberUnderWay) {
+  say("headers", headers_of(all.first(kMaxHeaders)));
+  serve_blocks();
+  ASSERT_EQ(submitted.size(), runner::kMaxLaneBlocks);
+  for (size_t i = 0; i < all.size(); ++i) {
+    for (const Bytes& locator : take("getheaders")) {
+      EXPECT_EQ(parse_locator(locator)->hashes[0], all[kMaxHeaders - 1]->hash());
+      say("headers", headers_of(all.subspan(kMaxHeaders)));
+    }
+    ASSERT_EQ(submitted.at(i).first->hash(), all[i]->hash());
+    ASSERT_TRUE(submitted[i].second);
+    end_submission(all[i], State::saved);
+    serve_blocks();
+  }
+  EXPECT_EQ(submitted.size(), all.size());
+}
+
+TEST_F(PeerTest, ABlockThatTimedOutIsTriedAgainAndARejectedOneIsNot) {
+  const auto offer = [&] {
+    wait(Collector::kComparePeriod);
+    EXPECT_EQ(take("getheaders").size(), 1);
+    say("headers", headers_of(all.first(1)));
+    serve_blocks();
+  };
+  offer();
+  offer();
+  EXPECT_EQ(submitted.size(), 1);
+  end_submission(all[0], State::timed_out);
+  offer();
+  EXPECT_EQ(submitted.size(), 2);
+  end_submission(all[0], State::rejected);
+  offer();
+  say("headers", headers_of(all.subspan(1, 1)));
+  EXPECT_THAT(take("getdata"), IsEmpty());
+  EXPECT_EQ(submitted.size(), 2);
+}
+
+TEST_F(PeerTest, AnAnnouncementThatSkipsBlocksStartsOneComparison) {
+  say("headers", headers_of(all.subspan(5, 1)));
+  EXPECT_EQ(take("getheaders").size(), 1);
+  say("headers", headers_of(all.subspan(5, 1)));
+  EXPECT_THAT(take("getheaders"), IsEmpty());
+  EXPECT_THAT(take("getdata"), IsEmpty());
+}
+
+TEST_F(PeerTest, OutOfStepOnlyNewBlocksAreSentAndEachAtOnce) {
+  is_in_step = false;
+  say("headers", headers_of(all.subspan(500, 1)));
+  say("inv", items_of(all.subspan(501, 1), Item::kBlock));
+  serve_blocks();
+  wait(10s);
+  EXPECT_THAT(take("getheaders"), IsEmpty());
+  ASSERT_EQ(submitted.size(), 2);
+  EXPECT_FALSE(submitted[1].second);
+  is_in_step = true;
+  wait(0s);
+  EXPECT_EQ(take("getheaders").size(), 1);
+}
+
+TEST_F(PeerTest, OnlyAnnouncedTransactionsCountAsPublic) {
+  const auto spare = miner.spare_transactions(5000);
+  const Bytes offer = encode(std::vector<Item>{{Item::kTransaction, spare[0]->txid()}});
+  say("inv", offer);
+  say("inv", offer);
+  EXPECT_THAT(take("getdata"),
+              ElementsAre(encode(std::vector<Item>{
+                  {Item::kTransaction | Item::kWithWitnesses, spare[0]->txid()}})));
+  say("tx", spare[0]->bytes());
+  say("tx", spare[1]->bytes());
+  EXPECT_TRUE(transactions.at(spare[0]->txid()));
+  EXPECT_FALSE(transactions.at(spare[1]->txid()));
+}
+
+TEST_F(PeerTest, MalformedMessagesEndTheConnectionAndUnknownOnesDoNot) {
+  const Bytes junk{0xfe, 0xff, 0xff, 0xff, 0x7f};
+  for (const char* command :
+       {"version", "inv", "getdata", "headers", "getheaders", "getblocks", "block", "tx"}) {
+    EXPECT_THROW(say(command, junk), Hangup) << command;
+  }
+  EXPECT_NO_THROW(say("sendcmpct", junk));
+  EXPECT_THROW(
+      say("headers", encode(std::vector{miner.mine({.flaw = miner::Flaw::no_work}).header})),
+      Hangup);
+}
+
+TEST(Peer, ASilentNodeIsDropped) {
+  Stage mute;
+  EXPECT_THROW(mute.wait(Peer::kHandshakeTime + 1s), Hangup);
+  Stage quiet;
+  quiet.shake_hands();
+  quiet.wait(Peer::kSilenceLimit);
+  EXPECT_EQ(quiet.take("ping").size(), 1);
+  EXPECT_THROW(quiet.wait(1s), Hangup);
+}
+
+}  // namespace
+}  // namespace tessera::bridge

@@ -1,0 +1,65 @@
+// Both ports of a Peer, played by a test.
+#pragma once
+
+#include <set>
+
+#include "bridge/peer.h"
+
+namespace tessera::bridge {
+
+struct Stage : NodePort, RelayPort {
+  void send(std::string_view command, ByteView payload) override {
+    sent[std::string(command)].emplace_back(payload.begin(), payload.end());
+  }
+  size_t backlog() const override { return unread_bytes; }
+
+  const ChainView& chain() const override { return view; }
+  const ledger::ChainParams& params() const override { return tree.params(); }
+  bool in_step() const override { return is_in_step; }
+  void fetch(const ledger::Hash& block) override { fetched.push_back(block); }
+  void submit(ledger::BlockPtr block, bool in_order) override {
+    submitted.emplace_back(std::move(block), in_order);
+  }
+  bool claim_transaction(const ledger::Hash& txid) override { return claimed.insert(txid).second; }
+  void add_transaction(ledger::TxPtr transaction, bool announced) override {
+    transactions[transaction->txid()] = announced;
+  }
+  void record_delay(Duration delay) override { delays.push_back(delay); }
+
+  // The relays' tip becomes this block, whose body the bridge does not hold.
+  const ledger::Entry& extend(const ledger::Header& header) {
+    tree.add(header, WallTime::max());
+    view.set_tip(*tree.find(header.hash()));
+    return view.tip();
+  }
+
+  // Passes a message to the peer, as the hub does.
+  void say(std::string_view command, ByteView payload = {}) {
+    peer.on_message(command, {payload.begin(), payload.end()}, now, {});
+    peer.advance(now);
+  }
+  void shake_hands() {
+    say("version", encode(Version{Version::kServesBlocks | Version::kServesWitnesses, 2}, {}));
+    say("verack");
+  }
+  void wait(Duration time) { peer.advance(now += time); }
+  // The payloads of this kind that the node was sent since the last call.
+  std::vector<Bytes> take(const std::string& command) { return std::exchange(sent[command], {}); }
+
+  ledger::HeaderTree tree{ledger::ChainParams::regtest()};
+  ChainView view{*tree.root()};
+  bool is_in_step = true;
+  size_t unread_bytes = 0;
+  Instant now{1h};
+
+  std::map<std::string, std::vector<Bytes>> sent;
+  std::vector<ledger::Hash> fetched;
+  std::vector<std::pair<ledger::BlockPtr, bool>> submitted;
+  std::set<ledger::Hash> claimed;
+  std::map<ledger::Hash, bool> transactions;
+  std::vector<Duration> delays;
+
+  Peer peer{*this, *this, {.nonce = 1}, now, {}};
+};
+
+}  // namespace tessera::bridge
