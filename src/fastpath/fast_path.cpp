@@ -163,6 +163,7 @@ class FastPath::Impl {
     const wire::Credential& credential = sender.session.credential;
     Reply reply{poll->nonce, keyring_.pass_for(visit.path.remote, credential.id, visit.now)};
     if (!sender.proven) {
+      if (!may_answer(credential, sizeof reply.nonce, visit.now)) return Verdict::over_budget;
       channel_to(sender.session, visit).send(reply);
       state_.events.add(Event::unproven_polls);
       return Verdict::accepted;

@@ -63,7 +63,8 @@ bool Scheduler::charge(const Job& job, int times, Instant now) {
                       .ceiling = kBlocksRemembered * block_bytes};
   const uint64_t clock =
       volume.total_bytes * 3 / 2 + now.time_since_epoch() / 1s * kTrickleBytesPerS;
-  return shares_.charge({job.session.credential.id, job.path.remote, job.realm}, tariff, clock);
+  return shares_.charge({job.session.credential.id, job.path.remote, job.realm, true}, tariff,
+                        clock);
 }
 
 void Scheduler::rank(Job& job, Sender::Kind kind, Instant now) {

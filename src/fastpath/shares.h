@@ -25,6 +25,7 @@ struct Payer {
   uint64_t id;
   wire::Endpoint from;
   uint8_t realm;
+  bool proven;  // An address that may be forged is not charged.
 };
 
 struct Tariff {
@@ -53,9 +54,9 @@ class Shares {
     const uint64_t address = ipv4 ? low : high;
     const uint64_t prefix = address & (ipv4 ? kFirstSevenBytes : kFirstSixBytes);
     const uint64_t realm = uint64_t{payer.realm} << 16;
-    return exceeds(payer.id, realm, tariff, clock) ||
-           exceeds(address, realm | kAddressShift, tariff, clock) ||
-           exceeds(prefix, realm | kPrefixShift, tariff, clock);
+    if (exceeds(payer.id, realm, tariff, clock)) return true;
+    return payer.proven && (exceeds(address, realm | kAddressShift, tariff, clock) ||
+                            exceeds(prefix, realm | kPrefixShift, tariff, clock));
   }
 
  private:

@@ -32,7 +32,6 @@ struct Claim {
   fastpath::Tariff tariff;
   Queue queue;
   Queue overflow;  // when over its share
-  bool proven;
 };
 
 // Each kind of datagram has accounts of its own.
@@ -55,7 +54,7 @@ void route(Claim& claim, Account account, bool pool, bool senior) {
     claim.queue = Queue::joins;
     claim.tariff = rate(1, 8);
   } else if (account == kUnproven) {
-    claim.queue = Queue::unproven;
+    claim.queue = senior ? Queue::unproven : Queue::juniors;
     claim.tariff = pool ? rate(320, 640) : rate(20, 40);
   } else if (account == kPolls) {
     claim.queue = senior ? Queue::polls : Queue::juniors;
@@ -83,12 +82,12 @@ Verdict read_claim(const Packet& packet, uint64_t now, Claim& claim) {
 
   claim.payer.from = packet.source();
   claim.payer.id = join ? envelope.pass : envelope.id;
-  claim.proven = wire::pass_is_valid(envelope.pass, state.pass_key, claim.payer.from,
-                                     join ? 0 : envelope.id, wire::tick_at(now));
+  claim.payer.proven = wire::pass_is_valid(envelope.pass, state.pass_key, claim.payer.from,
+                                           join ? 0 : envelope.id, wire::tick_at(now));
   const bool pool = !join && envelope.epoch == 0;
   const bool senior = pool || (!join && envelope.admitted < state.senior_before);
   Account account = kUnproven;
-  if (claim.proven) {
+  if (claim.payer.proven) {
     account = join ? kJoins : slow ? kSlow : type == Type::poll ? kPolls : kRequests;
   } else if (pool && wire::may_be_blind(type)) {
     account = kBlind;
@@ -196,7 +195,7 @@ Verdict judge_client(const Packet& packet) {
   uint64_t mac = 0;
   const Verdict genuine = authenticate(packet, claim.envelope, false, mac);
   if (genuine != Verdict::accepted) return genuine;
-  const Sighting sighting(mac, claim.proven);
+  const Sighting sighting(mac, claim.payer.proven);
   if (sighting.is_repeat()) return Verdict::repeated;
   const Verdict verdict = budgeted(charge(claim, now));
   // Only what is let in is recorded, or a flood with a real ticket could flush the table.

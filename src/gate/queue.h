@@ -11,7 +11,7 @@ enum class Queue : uint8_t {
   // The fast path reads these.
   hellos,
   joins,
-  unproven,    // authentic polls without a valid pass
+  unproven,    // polls of pools and senior nodes, without a valid pass
   polls,       // of pools and senior nodes
   requests,    // of pools and senior nodes
   juniors,     // polls and requests of the recently admitted

@@ -72,6 +72,7 @@ TEST(Cache, RefusesWhatCannotFitAndTellsReadersOfAnOverwrite) {
 TEST(Cache, ReadersSeeOnlyWholeEntriesWhileWritersAreKilled) {
   Mint mint;
   std::vector<store::ValidBlock> blocks;
+  blocks.reserve(9);
   for (size_t i = 0; i < 9; ++i) blocks.push_back(mint.next(5000 + 300 * i));
   const size_t size = Cache::memory_for(25'000);
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);

@@ -78,6 +78,7 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
   Duration time_to_all(std::vector<Caller>& callers, const std::function<void()>& meanwhile) {
     const Instant start = now;
     std::vector<uint64_t> open;
+    open.reserve(callers.size());
     for (Caller& caller : callers) open.push_back(ask(caller));
     while (!open.empty() && now < start + 20s) {
       run(1ms, meanwhile);

@@ -15,7 +15,6 @@ namespace {
 using fastpath::Caller;
 using fastpath::framed;
 using fastpath::Verdict;
-using wire::Type;
 
 struct Outcome {
   Verdict verdict;
@@ -170,6 +169,7 @@ TEST_P(GateTest, AgreesWithUserSpaceOnATableOfDatagrams) {
       {pool.seal(subscribe), into(Queue::slow_pools)},
       {without_pass(senior).seal(poll), into(Queue::unproven)},
       {without_pass(pool).seal(poll), into(Queue::unproven)},
+      {without_pass(junior).seal(poll), into(Queue::juniors)},
       {expired.seal(poll), into(Queue::unproven)},
       {without_pass(pool).seal(wire::Offer{}), into(Queue::slow_pools)},
       {without_pass(pool).seal(wire::TxData{}), into(Queue::slow_pools)},
