@@ -1,0 +1,1 @@
+tessera_library(adversary tessera_swarm tessera_miner)

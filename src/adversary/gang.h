@@ -1,0 +1,76 @@
+// Attackers with real addresses, who get admitted by each target as any client does, and keep
+// their tickets and passes fresh. What they then do is up to a Tactic. A gang has one thread.
+#pragma once
+
+#include "adversary/arena.h"
+#include "swarm/dice.h"
+#include "swarm/ports.h"
+#include "swarm/worker.h"
+
+namespace tessera::adversary {
+
+// One attacker's dealings with one relay.
+struct Contact {
+  uint32_t index = 0;  // member * targets + target
+  wire::Channel channel;
+  bool admitted = false;
+  std::optional<wire::BlockInfo> tip;
+  uint64_t edition = 0;
+  std::optional<wire::JoinSecret> join;
+  Instant next_poll = kLongAgo;
+};
+
+// Called on the gang's thread, and only with admitted contacts.
+class Tactic {
+ public:
+  virtual ~Tactic() = default;
+  // For each contact in turn, every Gang::kVisitGap if the thread keeps up.
+  virtual void visit(Contact& contact, Instant now) = 0;
+  virtual void on_sealed(Contact& /*contact*/, const wire::Sealed& /*sealed*/) {}
+  // The last datagram of a reply has come.
+  virtual void on_served(Contact& /*contact*/, uint64_t /*token*/) {}
+};
+
+class Gang final : wire::Outbox {
+ public:
+  static constexpr Duration kVisitGap = 100ms;
+
+  // Its members have the arena's addresses from number `first` on. `tactic` must outlive it.
+  Gang(const Arena& arena, uint32_t first, uint32_t members, Tactic& tactic);
+
+  void post(std::function<void()> order) { worker_.post(std::move(order)); }
+  void add_to(Tally& tally) const;
+
+  // For the gang's thread only.
+  std::span<Contact> contacts_of(uint32_t member);
+  const wire::Endpoint& address_of(const Contact& contact) const;
+
+ private:
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  bool step();
+  void visit(Contact& contact, Instant now);
+  void receive(swarm::Packet& packet);
+  void join(Contact& contact, const wire::Cookie& cookie);
+  void on_sealed(Contact& contact, const wire::Sealed& sealed);
+
+  Arena arena_;
+  Tactic& tactic_;
+  swarm::Dice dice_;
+  swarm::PacketPool pool_;
+  swarm::Ports ports_;
+  std::vector<swarm::Port> members_;
+  std::vector<Contact> contacts_;
+  size_t next_visit_ = 0;
+  Instant visit_due_ = monotonic_now();
+  std::atomic<uint64_t> sent_ = 0;
+  std::atomic<uint64_t> received_bytes_ = 0;
+  std::atomic<uint64_t> admitted_ = 0;
+  swarm::Log log_;
+  swarm::Worker worker_;
+};
+
+// A request for as much of a block as one may ask, from a random place, with every lie that might
+// get it served sooner.
+wire::Request grasping_request(const ledger::Hash& block, uint32_t body_bytes, uint64_t token);
+
+}  // namespace tessera::adversary

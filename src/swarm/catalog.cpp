@@ -1,0 +1,85 @@
+#include "swarm/catalog.h"
+
+#include "transfer/mempool.h"
+#include "transfer/parcel.h"
+
+namespace tessera::swarm {
+namespace {
+
+LooseTx tagged(const ledger::TxPtr& transaction) {
+  return {transaction, transfer::brief_id(transaction->wtxid())};
+}
+
+}  // namespace
+
+void Membership::add_share(std::span<const LooseTx> all, std::vector<ledger::TxPtr>& held) const {
+  for (const LooseTx& loose : all) {
+    if (holds(loose.tag)) held.push_back(loose.transaction);
+  }
+}
+
+Catalog::Catalog(uint64_t seed, std::span<const ledger::TxPtr> others) : seed_(seed) {
+  for (const ledger::TxPtr& transaction : others) others_.push_back(tagged(transaction));
+}
+
+void Catalog::add(const ledger::BlockPtr& block, double unseen) {
+  KnownBlock known{.block = block, .sketch = transfer::make_sketch(*block)};
+  const Membership only_the_miner(unseen, Dice(seed_, UINT64_MAX));
+  for (const ledger::BlockTx& tx : std::span(block->transactions()).subspan(1)) {
+    if (only_the_miner.holds(transfer::brief_id(tx.wtxid))) continue;
+    const ByteView bytes = block->bytes(tx);
+    known.seen.push_back(tagged(ledger::parse_transaction({bytes.begin(), bytes.end()})));
+  }
+  known.match =
+      match(transfer::describe_bytes(block->bytes(), known.sketch.size()), known.sketch, &known);
+  const std::scoped_lock lock(mutex_);
+  blocks_.try_emplace(block->hash(), std::move(known));
+}
+
+const KnownBlock* Catalog::find(const ledger::Hash& block) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = blocks_.find(block);
+  return found == blocks_.end() ? nullptr : &found->second;
+}
+
+std::vector<ledger::TxPtr> Catalog::mempool_of(const Membership& membership) const {
+  std::vector<ledger::TxPtr> held;
+  if (!membership.any()) return held;
+  for (const LooseTx& loose : others_) held.push_back(loose.transaction);
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [hash, known] : blocks_) membership.add_share(known.seen, held);
+  return held;
+}
+
+std::optional<SketchMatch> Catalog::match(const wire::BlockInfo& info, ByteView sketch,
+                                          const KnownBlock* known) const {
+  std::optional<transfer::Sketch> parsed = transfer::parse_sketch(info, sketch);
+  if (!parsed) return std::nullopt;
+  SketchMatch result{.prefix = std::move(parsed->prefix)};
+  boost::unordered_flat_map<uint64_t, size_t> slot_of;
+  for (const transfer::Sketch::Slot& slot : parsed->slots) {
+    slot_of.emplace(slot.short_id, result.slots.size());
+    result.slots.push_back({.range = slot.range});
+  }
+
+  const ledger::Hash hash = info.header.hash();
+  const ByteView truth = known != nullptr ? known->block->bytes() : ByteView();
+  const auto offer = [&](const LooseTx& loose, bool in_every_mempool) {
+    const auto found = slot_of.find(transfer::short_id(hash, loose.transaction->wtxid()));
+    if (found == slot_of.end()) return;
+    SketchMatch::Slot& slot = result.slots[found->second];
+    const ByteView bytes = loose.transaction->bytes();
+    if (bytes.size() != slot.range.size()) return;
+    slot = {slot.range, loose.transaction.get(), loose.tag, in_every_mempool,
+            slot.range.end <= truth.size() &&
+                std::ranges::equal(bytes, truth.subspan(slot.range.begin, bytes.size()))};
+  };
+  if (known != nullptr) {
+    for (const LooseTx& loose : known->seen) offer(loose, false);
+  }
+  // These come last, so a collision takes the wrong transaction, as it may in a real mempool.
+  for (const LooseTx& loose : others_) offer(loose, true);
+  return result;
+}
+
+}  // namespace tessera::swarm

@@ -1,0 +1,74 @@
+// The true bytes of a rehearsal's blocks, and which transactions each client holds.
+#pragma once
+
+#include <mutex>
+#include <unordered_map>
+
+#include "swarm/dice.h"
+#include "transfer/sketch.h"
+
+namespace tessera::swarm {
+
+// A transaction that mempools may hold.
+struct LooseTx {
+  ledger::TxPtr transaction;
+  uint64_t tag = 0;  // decides, with a client's salt, whether that client holds it
+};
+
+// One client's mempool, as a rule instead of a table.
+class Membership {
+ public:
+  Membership(double share, Dice dice) : share_(share), salt_(dice.roll()) {}
+
+  bool any() const { return share_.possible(); }
+  bool holds(uint64_t tag) const { return share_.happens(scramble(tag ^ salt_)); }
+  void add_share(std::span<const LooseTx> all, std::vector<ledger::TxPtr>& held) const;
+
+ private:
+  Chance share_;
+  uint64_t salt_;
+};
+
+// A sketch matched against every transaction that any client might hold.
+struct SketchMatch {
+  struct Slot {
+    wire::Range range;
+    const ledger::Transaction* transaction = nullptr;  // null: no one has it
+    uint64_t tag = 0;
+    bool in_every_mempool = false;
+    bool is_true = false;  // its bytes are the block's at this place
+  };
+  Bytes prefix;
+  std::vector<Slot> slots;
+};
+
+struct KnownBlock {
+  ledger::BlockPtr block;
+  Bytes sketch;
+  std::vector<LooseTx> seen;         // all but the coinbase and the unseen
+  std::optional<SketchMatch> match;  // of `sketch`
+};
+
+// Any thread may use it. What it returns lasts as long as it does.
+class Catalog {
+ public:
+  Catalog(uint64_t seed, std::span<const ledger::TxPtr> others);
+
+  void add(const ledger::BlockPtr& block, double unseen);
+  const KnownBlock* find(const ledger::Hash& block) const;
+  const std::vector<LooseTx>& others() const { return others_; }
+  // All that a client holds: the others, and its share of each block.
+  std::vector<ledger::TxPtr> mempool_of(const Membership& membership) const;
+
+  // Nothing if the sketch is malformed. `known` may be null.
+  std::optional<SketchMatch> match(const wire::BlockInfo& info, ByteView sketch,
+                                   const KnownBlock* known) const;
+
+ private:
+  uint64_t seed_;
+  std::vector<LooseTx> others_;
+  mutable std::mutex mutex_;
+  std::unordered_map<ledger::Hash, KnownBlock> blocks_;
+};
+
+}  // namespace tessera::swarm

@@ -1,0 +1,39 @@
+#include "swarm/link.h"
+
+#include <cmath>
+
+namespace tessera::swarm {
+
+Lane::Lane(const LinkSpec& spec, Direction direction, Dice dice, Counters& counters)
+    : mtu_(spec.mtu == 0 ? SIZE_MAX : spec.mtu),
+      loss_(spec.loss),
+      dice_(dice),
+      counters_(counters) {
+  const double mbit = direction == Direction::to_client ? spec.downlink_mbit : spec.uplink_mbit;
+  if (mbit > 0) ps_per_byte_ = static_cast<uint64_t>(std::ceil(8e6 / mbit));
+}
+
+void LinkQueue::push(Packet* packet) {
+  packet->next = nullptr;
+  if (front_ != nullptr) {
+    back_ = back_->next = packet;
+    return;
+  }
+  front_ = back_ = packet;
+  find_next();
+}
+
+void LinkQueue::find_next() {
+  while (front_ != nullptr) {
+    if (offset_ == 0) headers_ = header_bytes(front_->path.remote);
+    for (; offset_ < front_->size; offset_ += front_->stride) {
+      exit_ = lane_.carry(headers_ + front_->datagram_at(offset_).size(), front_->at);
+      if (exit_ != kNever) return;
+    }
+    pool_.give_back(std::exchange(front_, front_->next));
+    offset_ = 0;
+  }
+  exit_ = kNever;
+}
+
+}  // namespace tessera::swarm

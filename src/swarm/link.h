@@ -1,0 +1,78 @@
+// The narrow part of a client's link: its loss, MTU, rate and queue. It reads no clock.
+#pragma once
+
+#include "swarm/dice.h"
+#include "swarm/packet.h"
+#include "swarm/setup.h"
+
+namespace tessera::swarm {
+
+inline constexpr Duration kLinkQueue = 100ms;
+
+// The IP and UDP headers of a datagram to or from this address.
+inline size_t header_bytes(const wire::Endpoint& remote) { return wire::is_ipv4(remote) ? 28 : 48; }
+
+// One direction of a link.
+class Lane {
+ public:
+  Lane(const LinkSpec& spec, Direction direction, Dice dice, Counters& counters);
+
+  // When the last bit of an IP packet that enters at `at` comes out; kNever if it does not.
+  // Packets must be offered in the order in which they enter.
+  Instant carry(size_t ip_bytes, Instant at) {
+    if (ip_bytes > mtu_ || (loss_.possible() && loss_.happens(dice_.roll()))) {
+      ++counters_.lost;
+      return kNever;
+    }
+    if (ps_per_byte_ == 0) return at;
+    if (free_at_ - at > kLinkQueue) {
+      ++counters_.queue_drops;
+      return kNever;
+    }
+    free_at_ = std::max(free_at_, at) + Duration((ip_bytes * ps_per_byte_ + 999) / 1000);
+    return free_at_;
+  }
+
+ private:
+  size_t mtu_;
+  Chance loss_;
+  uint64_t ps_per_byte_ = 0;
+  Instant free_at_ = kLongAgo;
+  Dice dice_;
+  Counters& counters_;
+};
+
+// A lane with the trains that wait for it. Each datagram's fate is worked out when it reaches the
+// front, so a train needs no state for each of its datagrams.
+class LinkQueue {
+ public:
+  LinkQueue(const Lane& lane, PacketPool& pool) : lane_(lane), pool_(pool) {}
+
+  // Takes over a train that enters at packet->at.
+  void push(Packet* packet);
+  // When the next datagram comes out; kNever if none waits.
+  Instant next_exit() const { return exit_; }
+
+  // Calls `take(path, datagram, exit)` for each datagram that is out by `now`.
+  template <class Take>
+  void deliver(Instant now, Take take) {
+    while (exit_ <= now) {
+      take(front_->path, ByteView(front_->datagram_at(offset_)), exit_);
+      offset_ += front_->stride;
+      find_next();
+    }
+  }
+
+ private:
+  void find_next();
+
+  Lane lane_;
+  PacketPool& pool_;
+  Packet* front_ = nullptr;
+  Packet* back_ = nullptr;
+  uint32_t offset_ = 0;   // in front_, of the datagram that comes out next
+  uint32_t headers_ = 0;  // header_bytes() of front_
+  Instant exit_ = kNever;
+};
+
+}  // namespace tessera::swarm

@@ -1,0 +1,58 @@
+// Datagrams on their way through the swarm, in pooled memory.
+#pragma once
+
+#include <memory>
+
+#include "base/time.h"
+#include "wire/endpoint.h"
+
+namespace tessera::swarm {
+
+// A train: datagrams end to end, all but the last of `stride` bytes. They follow this header.
+struct alignas(64) Packet {
+  Packet* next = nullptr;  // in a link's queue, or in the pool
+  Instant at;              // when it arrived, or will reach the next stage
+  wire::Path path;
+  uint32_t owner = 0;  // what the receiving port was opened for
+  uint32_t relay = 0;
+  uint32_t size = 0;
+  uint32_t stride = 0;
+  uint32_t unread = 0;  // bytes that followed, and that Ports::skim() skipped
+  uint8_t size_class = 0;
+
+  ByteSpan bytes() { return {reinterpret_cast<uint8_t*>(this + 1), size}; }
+  ByteSpan datagram_at(size_t offset) {
+    return bytes().subspan(offset, std::min<size_t>(stride, size - offset));
+  }
+  uint32_t datagrams() const { return (size + stride - 1) / stride; }
+};
+
+// For one thread. It owns every packet, grows as needed and never shrinks. The packet given back
+// last is taken first, since it is the likeliest to be in the processor's cache.
+class PacketPool {
+ public:
+  static constexpr size_t kLargest = 65'536;
+
+  // A packet of one datagram of `size` bytes.
+  Packet* take(size_t size);
+  Packet* copy_of(ByteView bytes);
+  void give_back(Packet* packet);
+  // Touches memory now, so that the first block does not pay for the page faults.
+  void reserve(size_t bytes);
+
+ private:
+  static constexpr std::array<size_t, 6> kSizes{128, 1280, 5120, 16'384, 32'768, kLargest};
+  static constexpr size_t kSlabBytes = size_t{2} << 20;  // one huge page
+  struct Free {
+    void operator()(uint8_t* slab) const { std::free(slab); }
+  };
+
+  void add_slab();
+
+  std::array<Packet*, kSizes.size()> free_{};
+  std::vector<std::unique_ptr<uint8_t, Free>> slabs_;
+  size_t slabs_begun_ = 0;
+  ByteSpan uncut_;
+};
+
+}  // namespace tessera::swarm

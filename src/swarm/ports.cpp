@@ -1,0 +1,251 @@
+#include "swarm/ports.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace tessera::swarm {
+namespace {
+
+// Addresses are spread over this many sockets, because an unprivileged socket may hold only
+// net.core.rmem_max.
+constexpr uint32_t kSpread = 8;
+constexpr int kSocketBufferBytes = 256 << 20;
+constexpr size_t kSendBatch = 64;
+// A shorter train is copied out of its 64 KiB slot; a longer one keeps it.
+constexpr size_t kCopyUpTo = 16'384;
+constexpr size_t kLeastStride = 1024;
+
+void set_option(const Descriptor& socket, int level, int name, int value) {
+  checked(setsockopt(socket.get(), level, name, &value, sizeof value), "setting up a UDP socket");
+}
+
+int bind_to(const Descriptor& socket, const wire::Endpoint& address) {
+  sockaddr_in6 name = socket_address(address);
+  name.sin6_port = 0;
+  return bind(socket.get(), reinterpret_cast<sockaddr*>(&name), sizeof name);
+}
+
+template <class Value>
+Value control_value(const cmsghdr* control) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return value;
+}
+
+}  // namespace
+
+sockaddr_in6 socket_address(const wire::Endpoint& endpoint) {
+  sockaddr_in6 name{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
+  std::memcpy(&name.sin6_addr, endpoint.address, sizeof endpoint.address);
+  return name;
+}
+
+Descriptor udp_socket() {
+  Descriptor made(checked(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                          "opening a UDP socket (clients that share an address need one each)"));
+  set_option(made, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  return made;
+}
+
+bool is_local(const wire::Endpoint& address) { return bind_to(udp_socket(), address) == 0; }
+
+void set_source_and_stride(msghdr& header, const wire::Endpoint& source, size_t stride) {
+  header.msg_controllen = 0;
+  add_control(header, IPPROTO_IPV6, IPV6_PKTINFO,
+              in6_pktinfo{.ipi6_addr = socket_address(source).sin6_addr});
+  if (header.msg_iov->iov_len > stride) {
+    add_control(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(stride));
+  }
+}
+
+Ports::Key::Key(const void* bytes, uint32_t on_socket) : address{}, socket(on_socket) {
+  std::memcpy(address.data(), bytes, sizeof address);
+}
+
+msghdr Ports::Addressing::header() {
+  return {.msg_name = &remote,
+          .msg_namelen = sizeof remote,
+          .msg_iov = &bytes,
+          .msg_iovlen = 1,
+          .msg_control = control.data(),
+          .msg_controllen = control.size()};
+}
+
+Ports::Ports(PacketPool& pool, std::optional<wire::Endpoint> only)
+    : pool_(pool), only_(only), epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "making an epoll")) {
+  for (Packet*& slot : slots_) slot = pool_.take(PacketPool::kLargest);
+}
+
+Ports::Socket Ports::make_socket(uint32_t index) const {
+  Descriptor made = udp_socket();
+  set_option(made, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+  set_option(made, SOL_UDP, UDP_GRO, 1);
+  set_option(made, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(made, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  set_option(made, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  // Goes past the system's limit, for those who may.
+  setsockopt(made.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int));
+  checked(bind_to(made, only_.value_or(wire::Endpoint{})), "binding a client's port");
+  // Lets a rehearsed flood send in the clients' name. Before bind(), it could give two of these
+  // sockets one port.
+  set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
+
+  sockaddr_in6 name{};
+  socklen_t length = sizeof name;
+  checked(getsockname(made.get(), reinterpret_cast<sockaddr*>(&name), &length), "naming a socket");
+  epoll_event event{.events = EPOLLIN, .data = {.u32 = index}};
+  checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, made.get(), &event), "watching a socket");
+  return {std::move(made), ntohs(name.sin6_port)};
+}
+
+Port Ports::open(const wire::Endpoint& address, uint32_t owner, uint16_t local) {
+  const auto first = static_cast<uint32_t>(next_socket_.size() % kSpread);
+  const uint32_t index = next_socket_.try_emplace(Key(address.address, 0), first).first->second++;
+  if (!sockets_.contains(index)) sockets_.emplace(index, make_socket(index));
+  holders_.emplace(Key(address.address, index), Holder{owner, local});
+  Port port{address, index};
+  port.endpoint.port = sockets_.at(index).port;
+  return port;
+}
+
+void Ports::close(const Port& port) { holders_.erase(Key(port.endpoint.address, port.socket)); }
+
+void Ports::drain(const std::function<void(Packet*)>& take) {
+  std::array<epoll_event, 256> events;
+  // epoll goes round the ready sockets, so this many calls see them all.
+  for (size_t seen = 0; seen < sockets_.size(); seen += events.size()) {
+    const int ready = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    for (int i = 0; i < ready; ++i) drain_socket(events[i].data.u32, take);
+    if (ready < static_cast<int>(events.size())) return;
+  }
+}
+
+void Ports::drain_socket(uint32_t socket, const std::function<void(Packet*)>& take) {
+  const int descriptor = sockets_.at(socket).descriptor.get();
+  std::array<Addressing, kReceiveBatch> addressing;
+  std::array<mmsghdr, kReceiveBatch> messages;
+  const Instant began = monotonic_now();
+  for (bool more = true; more;) {
+    for (size_t i = 0; i < kReceiveBatch; ++i) {
+      addressing[i].bytes = {slots_[i]->bytes().data(), read_bytes_};
+      messages[i] = {addressing[i].header(), 0};
+    }
+    const int count = recvmmsg(descriptor, messages.data(), kReceiveBatch, MSG_TRUNC, nullptr);
+    if (count <= 0) return;
+    // Read in this order, an interruption between the two makes arrivals later, never earlier.
+    const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+    const Instant now = monotonic_now();
+    more = count == kReceiveBatch;
+    for (int i = 0; i < count; ++i) {
+      Packet* packet = unpack(socket, i, messages[i], now.time_since_epoch() - wall);
+      if (packet == nullptr) continue;
+      packet->at = std::min(packet->at, now);
+      // A sender that never pauses must not keep the other sockets waiting.
+      if (packet->at > began) more = false;
+      take(packet);
+    }
+  }
+}
+
+Packet* Ports::unpack(uint32_t socket, size_t slot, mmsghdr& message, Duration wall_to_monotonic) {
+  msghdr& header = message.msg_hdr;
+  in6_pktinfo destination{};
+  timespec stamp{};
+  uint32_t stride = message.msg_len;
+  for (cmsghdr* it = CMSG_FIRSTHDR(&header); it != nullptr; it = CMSG_NXTHDR(&header, it)) {
+    if (it->cmsg_level == IPPROTO_IPV6) destination = control_value<in6_pktinfo>(it);
+    if (it->cmsg_level == SOL_SOCKET) stamp = control_value<timespec>(it);
+    if (it->cmsg_level == SOL_UDP) stride = control_value<uint32_t>(it);
+  }
+  const auto holder = holders_.find(Key(&destination.ipi6_addr, socket));
+  if (holder == holders_.end() || message.msg_len == 0) return nullptr;
+
+  const auto size = std::min<uint32_t>(message.msg_len, read_bytes_);
+  Packet* packet = size <= kCopyUpTo
+                       ? pool_.copy_of(slots_[slot]->bytes().first(size))
+                       : std::exchange(slots_[slot], pool_.take(PacketPool::kLargest));
+  const auto& remote = *static_cast<const sockaddr_in6*>(header.msg_name);
+  std::memcpy(packet->path.remote.address, &remote.sin6_addr, sizeof remote.sin6_addr);
+  packet->path.remote.port = ntohs(remote.sin6_port);
+  packet->path.local = holder->second.local;
+  packet->owner = holder->second.owner;
+  packet->size = size;
+  packet->unread = message.msg_len - size;
+  packet->stride = stride;
+  packet->at =
+      Instant(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec) + wall_to_monotonic);
+  return packet;
+}
+
+// Only full datagrams of one type are joined into a train again, as their sender had them.
+bool Ports::extends(const Outgoing& train, ByteView datagram) const {
+  return train.stride >= kLeastStride && datagram.size() <= train.stride &&
+         train.size % train.stride == 0 && train.size + datagram.size() <= wire::kMaxTrainBytes &&
+         wire::type_of(datagram) == wire::type_of(ByteView(staged_).subspan(train.offset));
+}
+
+void Ports::send(const Port& from, const wire::Endpoint& to, ByteView datagram) {
+  Outgoing* last = outgoing_.empty() ? nullptr : &outgoing_.back();
+  if (last != nullptr && extends(*last, datagram) && last->to == to &&
+      last->from.endpoint == from.endpoint) {
+    last->size += datagram.size();
+  } else {
+    if (outgoing_.size() == kSendBatch) flush();
+    outgoing_.push_back({from, to, staged_.size(), datagram.size(), datagram.size()});
+  }
+  append(staged_, datagram);
+}
+
+msghdr Ports::describe(const Outgoing& outgoing, Addressing& addressing) {
+  addressing.remote = socket_address(outgoing.to);
+  addressing.bytes = {&staged_[outgoing.offset], outgoing.size};
+  msghdr header = addressing.header();
+  set_source_and_stride(header, outgoing.from.endpoint, outgoing.stride);
+  return header;
+}
+
+void Ports::flush() {
+  if (outgoing_.empty()) return;
+  std::ranges::sort(outgoing_, {}, [](const Outgoing& outgoing) {
+    return std::pair(outgoing.from.socket, outgoing.offset);
+  });
+  std::array<Addressing, kSendBatch> addressing;
+  std::array<mmsghdr, kSendBatch> messages;
+  for (size_t first = 0, i = 0; i < outgoing_.size(); ++i) {
+    messages[i] = {describe(outgoing_[i], addressing[i]), 0};
+    const uint32_t socket = outgoing_[i].from.socket;
+    if (i + 1 < outgoing_.size() && outgoing_[i + 1].from.socket == socket) continue;
+    send_all(socket, std::span(messages).subspan(first, i + 1 - first));
+    first = i + 1;
+  }
+  outgoing_.clear();
+  staged_.clear();
+}
+
+void Ports::send_all(uint32_t socket, std::span<mmsghdr> messages) {
+  const int descriptor = sockets_.at(socket).descriptor.get();
+  while (!messages.empty()) {
+    const int sent = sendmmsg(descriptor, messages.data(), messages.size(), 0);
+    if (sent < 0 && (errno == EAGAIN || errno == ENOBUFS)) ++unsent_;
+    messages = messages.subspan(std::max(sent, 1));
+  }
+}
+
+uint64_t Ports::drops() const {
+  uint64_t total = unsent_;
+  for (const auto& [index, socket] : sockets_) {
+    std::array<uint32_t, SK_MEMINFO_VARS> info{};
+    socklen_t length = sizeof info;
+    checked(getsockopt(socket.descriptor.get(), SOL_SOCKET, SO_MEMINFO, info.data(), &length),
+            "reading a socket's drops");
+    total += info[SK_MEMINFO_DROPS];
+  }
+  return total;
+}
+
+}  // namespace tessera::swarm

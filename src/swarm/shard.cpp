@@ -1,0 +1,335 @@
+#include "swarm/shard.h"
+
+#include "base/error.h"
+#include "swarm/follower.h"
+
+namespace tessera::swarm {
+namespace {
+
+// Clients run for this long before the sockets are read again, so that no timer sees a datagram
+// as lost that has waited much longer in a socket.
+constexpr Duration kSlice = 1ms;
+// Reading a backlog takes time, in which more arrives. This many passes catch up with any load
+// under about half of what the thread can read.
+constexpr int kMostPasses = 4;
+// A client whose link is busy gets its datagrams in batches this far apart.
+constexpr Duration kDeliveryGap = 1ms;
+// Eight 10 Gbit/s ports fill 1 GB of delay and queues: 70 KB for each of 14,350 clients.
+constexpr size_t kReservePerLink = 128 << 10;
+constexpr size_t kMostReserved = 128 << 20;
+
+Record announcement_record(const wire::Announcement& announcement) {
+  return {.kind = Record::Kind::announce,
+          .block = announcement.holdings.tip.header.hash(),
+          .work = announcement.holdings.work,
+          .relay = announcement.relay,
+          .time_ms = announcement.time_ms,
+          .seq = announcement.seq};
+}
+
+}  // namespace
+
+Shard::Station::Station(Shard& its_shard, ClientId its_id, bool process)
+    : shard(its_shard),
+      spec(shard.commons_.setup.clients[its_id]),
+      id(its_id),
+      index(shard.stations_.size()),
+      is_process(process),
+      downlink(Lane(spec.link, Direction::to_client, Dice(shard.commons_.setup.seed, 3 * id),
+                    shard.counters_),
+               shard.pool_),
+      uplink(spec.link, Direction::to_relay, Dice(shard.commons_.setup.seed, 3 * id + 1),
+             shard.counters_),
+      interceptor(Dice(shard.commons_.setup.seed, 3 * id + 2)) {}
+
+void Shard::Station::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  for (size_t offset = 0; offset < train.size(); offset += stride) {
+    shard.depart(*this, path, train.subspan(offset, std::min(stride, train.size() - offset)));
+  }
+}
+
+Shard::Shard(Commons& commons, std::optional<wire::Endpoint> only)
+    : commons_(commons),
+      ports_(pool_, only),
+      announcements_([&commons](const wire::Announcement& announcement) {
+        commons.log.add(announcement_record(announcement));
+      }) {
+  const auto& relays = commons.setup.roster->relays;
+  for (uint32_t relay = 0; relay < relays.size(); ++relay) {
+    for (const wire::Endpoint& address : relays[relay].addresses) {
+      relays_.emplace_back(address, relay);
+    }
+  }
+}
+
+void Shard::add(ClientId id, bool is_process) {
+  Station& station = stations_.emplace_back(*this, id, is_process);
+  for (const wire::Endpoint& address : station.spec.addresses) {
+    station.ports.push_back(ports_.open(address, station.index, station.ports.size()));
+  }
+  if (is_process) prepare_follower(commons_, id);
+}
+
+void Shard::reserve() {
+  const auto slow_links = std::ranges::count_if(stations_, [](const Station& station) {
+    return !station.spec.link.rtt.empty() || station.spec.link.downlink_mbit > 0;
+  });
+  pool_.reserve(std::min(kMostReserved, kReservePerLink * slow_links));
+}
+
+bool Shard::step() {
+  now_ = monotonic_now();
+  for (int pass = 0; pass < kMostPasses; ++pass) {
+    const Instant began = now_;
+    ports_.drain([this](Packet* packet) { arrive(packet); });
+    now_ = monotonic_now();
+    if (now_ - began < kSlice) break;
+  }
+  const Instant began = now_;
+  while (outbound_.next() <= began) transmit(outbound_.pop());
+  ports_.flush();
+  while (inbound_.next() <= began) {
+    Packet* packet = inbound_.pop();
+    enter_downlink(stations_[packet->owner], packet);
+  }
+  while (wakes_.next() <= began && now_ - began < kSlice) {
+    const Instant due = wakes_.next();
+    Station& station = *wakes_.pop();
+    if (station.wake == due) run(station);
+  }
+  ports_.flush();
+  return wakes_.next() > began;
+}
+
+std::optional<uint32_t> Shard::relay_at(const wire::Endpoint& remote) const {
+  for (const auto& [address, relay] : relays_) {
+    if (address == remote) return relay;
+  }
+  return std::nullopt;
+}
+
+void Shard::arrive(Packet* packet) {
+  Station& station = stations_[packet->owner];
+  const auto relay = relay_at(packet->path.remote);
+  if (!relay || !station.occupant) return pool_.give_back(packet);
+  packet->relay = *relay;
+  counters_.datagrams_in += packet->datagrams();
+  counters_.bytes_in += packet->size;
+  const Instant arrived = packet->at;
+  packet = travel(station, packet, Direction::to_client);
+  if (packet == nullptr) return;
+  if (packet->at > arrived || station.spec.link.downlink_mbit > 0) {
+    return inbound_.push(packet->at, packet);
+  }
+  // Nothing holds it up, so it is used while it is still in the processor's cache.
+  now_ = monotonic_now();
+  station.downlink.push(packet);
+  deliver(station);
+}
+
+void Shard::depart(Station& station, const wire::Path& path, ByteView datagram) {
+  const auto relay = relay_at(path.remote);
+  if (!relay) return;
+  ++counters_.datagrams_out;
+  const Instant exit = station.uplink.carry(header_bytes(path.remote) + datagram.size(), now_);
+  if (exit == kNever) return;
+  Packet* packet = pool_.copy_of(datagram);
+  packet->at = exit;
+  packet->path = path;
+  packet->owner = station.index;
+  packet->relay = *relay;
+  if (station.cut == Cut::replay) {
+    packet = replace(packet, station.interceptor.earlier_announcement(*packet));
+    if (packet != nullptr) inbound_.push(packet->at, packet);
+    return;
+  }
+  packet = travel(station, packet, Direction::to_relay);
+  if (packet == nullptr) return;
+  if (packet->at <= now_) return transmit(packet);
+  outbound_.push(packet->at, packet);
+}
+
+// Applies the path's fate and delay. Returns what comes out at the other end, if anything.
+Packet* Shard::travel(Station& station, Packet* packet, Direction direction) {
+  const LinkSpec& link = station.spec.link;
+  Fate fate = Fate::pass;
+  if (station.cut != Cut::none || (link.reachable >> packet->relay & 1) == 0) {
+    fate = Fate::drop;
+  } else if (fates_) {
+    fate = fates_(station.id, packet->path.local, packet->relay, direction);
+  }
+  if (!link.rtt.empty()) packet->at += link.rtt[packet->relay] / 2;
+  switch (fate) {
+    case Fate::pass:
+      if (commons_.setup.remember_traffic) station.interceptor.remember(*packet, direction);
+      break;
+    case Fate::delay:
+      packet->at += kHijackDelay;
+      break;
+    case Fate::tamper:
+      station.interceptor.tamper(*packet);
+      break;
+    case Fate::drop:
+      return replace(packet, {});
+    case Fate::replay:
+      return replace(packet, station.interceptor.earlier(*packet, direction));
+  }
+  return packet;
+}
+
+// Loses the packet, and returns one that holds `with` in its place, unless that is empty.
+Packet* Shard::replace(Packet* packet, ByteView with) {
+  counters_.lost += packet->datagrams();
+  Packet* other = nullptr;
+  if (!with.empty()) {
+    other = pool_.copy_of(with);
+    other->at = packet->at;
+    other->path = packet->path;
+    other->owner = packet->owner;
+    other->relay = packet->relay;
+  }
+  pool_.give_back(packet);
+  return other;
+}
+
+void Shard::transmit(Packet* packet) {
+  lag_.add(now_ - packet->at);
+  ports_.send(stations_[packet->owner].ports[packet->path.local], packet->path.remote,
+              packet->bytes());
+  pool_.give_back(packet);
+}
+
+void Shard::enter_downlink(Station& station, Packet* packet) {
+  const bool was_idle = station.downlink.next_exit() == kNever;
+  station.downlink.push(packet);
+  if (was_idle) wake_at(station, station.downlink.next_exit());
+}
+
+void Shard::deliver(Station& station) {
+  const Instant first = station.downlink.next_exit();
+  if (first > now_) return;
+  lag_.add(now_ - first);
+  station.downlink.deliver(now_, [&](const wire::Path& path, ByteView datagram, Instant exit) {
+    station.occupant->receive(path, datagram, exit);
+  });
+  advance_soon(station);
+}
+
+void Shard::run(Station& station) {
+  now_ = monotonic_now();
+  if (!station.occupant) {
+    station.occupant = station.is_process ? make_follower(commons_, station.id, station, pool_)
+                                          : make_resident(commons_, station.id, station,
+                                                          announcements_, counters_);
+    station.timer = now_ = monotonic_now();
+  }
+  deliver(station);
+  if (station.timer <= now_) {
+    lag_.add(now_ - station.timer);
+    station.timer = std::max(station.occupant->advance(now_), now_ + 1ns);
+  }
+  station.wake = kNever;
+  wake_at(station,
+          std::min(station.timer, std::max(station.downlink.next_exit(), now_ + kDeliveryGap)));
+}
+
+void Shard::wake_at(Station& station, Instant at) {
+  if (at >= station.wake) return;
+  station.wake = at;
+  wakes_.push(at, &station);
+}
+
+void Shard::advance_soon(Station& station) {
+  station.timer = std::min(station.timer, now_);
+  wake_at(station, now_);
+}
+
+void Shard::start(uint32_t index, Instant at) {
+  Station& station = stations_[index];
+  if (!std::exchange(station.started, true)) wake_at(station, at);
+}
+
+void Shard::submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions options) {
+  Station& station = stations_[index];
+  // A pool that was to join later cannot wait any longer.
+  station.started = true;
+  run(station);
+  commons_.log.add({.kind = Record::Kind::submit, .client = station.id, .block = block->hash()});
+  now_ = monotonic_now();
+  station.client()->submit(std::move(block), std::move(options), now_);
+  advance_soon(station);
+  run(station);
+  ports_.flush();
+}
+
+void Shard::send_ahead(std::span<const LooseTx> transactions) {
+  std::vector<ledger::TxPtr> held;
+  for (Station& station : stations_) {
+    if (!station.spec.pool_key || !station.occupant) continue;
+    held.clear();
+    commons_.membership_of(station.id).add_share(transactions, held);
+    now_ = monotonic_now();
+    station.client()->send_ahead(held, now_);
+    advance_soon(station);
+  }
+}
+
+void Shard::rebind(uint32_t index) {
+  std::vector<Port>& ports = stations_[index].ports;
+  for (size_t local = 0; local < ports.size(); ++local) {
+    ports_.close(ports[local]);
+    ports[local] = ports_.open(ports[local].endpoint, index, local);
+  }
+}
+
+void Shard::end_processes() {
+  for (Station& station : stations_) {
+    if (station.is_process) station.occupant.reset();
+  }
+}
+
+size_t Shard::unadmitted() const {
+  const uint64_t all = UINT64_MAX >> (64 - commons_.setup.roster->relays.size());
+  return std::ranges::count_if(stations_, [&](const Station& station) {
+    if (!station.occupant) return station.started;
+    return (all & station.spec.link.reachable & ~station.occupant->admitted_by(now_)) != 0;
+  });
+}
+
+size_t Shard::unsent_transactions() const {
+  size_t unsent = 0;
+  for (const Station& station : stations_) {
+    if (station.spec.pool_key && station.occupant)
+      unsent += station.client()->unsent_transactions();
+  }
+  return unsent;
+}
+
+std::vector<wire::Endpoint> Shard::endpoints() const {
+  std::vector<wire::Endpoint> endpoints;
+  for (const Station& station : stations_) {
+    if (station.started) endpoints.push_back(station.ports[0].endpoint);
+  }
+  return endpoints;
+}
+
+void Shard::add_counters(Counters& total) const {
+  for (const auto field :
+       {&Counters::datagrams_in, &Counters::bytes_in, &Counters::datagrams_out, &Counters::lost,
+        &Counters::queue_drops, &Counters::compared_bytes, &Counters::private_copies}) {
+    total.*field += counters_.*field;
+  }
+  total.socket_drops += ports_.drops();
+  for (const Station& station : stations_) {
+    if (station.client() == nullptr) continue;
+    using Own = client::Counters;
+    const Own own = station.client()->counters();
+    for (const auto field :
+         {&Own::datagrams, &Own::dropped, &Own::requests, &Own::timeouts, &Own::refusals,
+          &Own::data_bytes, &Own::duplicate_bytes, &Own::failed_checks}) {
+      total.clients.*field += own.*field;
+    }
+  }
+}
+
+}  // namespace tessera::swarm

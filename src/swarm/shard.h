@@ -1,0 +1,119 @@
+// One thread's clients, with their links, ports and timers. It shares no lock with other shards
+// on the way of a datagram.
+//
+// Towards a client, a train meets its fate, flies for the path's delay, and then queues for the
+// client's downlink. From a client, a datagram queues for the uplink, meets its fate, and flies.
+#pragma once
+
+#include <deque>
+#include <queue>
+
+#include "swarm/interceptor.h"
+#include "swarm/link.h"
+#include "swarm/occupant.h"
+#include "swarm/ports.h"
+
+namespace tessera::swarm {
+
+class Shard {
+ public:
+  // With `only`, all clients have that address.
+  Shard(Commons& commons, std::optional<wire::Endpoint> only);
+
+  // Clients are known here by the order in which they were added.
+  void add(ClientId id, bool is_process);
+  // Touches the memory that its links are likely to need.
+  void reserve();
+
+  // Reads the sockets, then does what is due, for a millisecond at most. False if more is due.
+  bool step();
+
+  void start(uint32_t index, Instant at);
+  void submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions options);
+  void send_ahead(std::span<const LooseTx> transactions);
+  void set_fates(Fates fates) { fates_ = std::move(fates); }
+  void cut(uint32_t index, Cut cut) { stations_[index].cut = cut; }
+  void rebind(uint32_t index);
+  void end_processes();
+
+  size_t unadmitted() const;
+  size_t unsent_transactions() const;
+  std::vector<wire::Endpoint> endpoints() const;
+  void add_counters(Counters& total) const;
+  LagHistogram take_lag() { return std::exchange(lag_, {}); }
+
+ private:
+  struct Station final : wire::Outbox {
+    Station(Shard& its_shard, ClientId its_id, bool process);
+    void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+    client::Client* client() const { return occupant ? occupant->client() : nullptr; }
+
+    Shard& shard;
+    const ClientSpec& spec;
+    ClientId id;
+    uint32_t index;
+    bool is_process;
+    bool started = false;
+    Cut cut = Cut::none;
+    Instant wake = kNever;   // its entry in wakes_; any other is out of date
+    Instant timer = kNever;  // when the occupant wants advance()
+    LinkQueue downlink;
+    Lane uplink;
+    std::vector<Port> ports;
+    Interceptor interceptor;
+    std::unique_ptr<Occupant> occupant;
+  };
+
+  // Earliest first; among equals, the first pushed.
+  template <class Item>
+  class Agenda {
+   public:
+    void push(Instant due, Item item) { heap_.push({due, pushed_++, item}); }
+    Instant next() const { return heap_.empty() ? kNever : heap_.top().due; }
+    Item pop() {
+      const Item item = heap_.top().item;
+      heap_.pop();
+      return item;
+    }
+
+   private:
+    struct Entry {
+      Instant due;
+      uint64_t order;
+      Item item;
+      bool operator<(const Entry& other) const {
+        return std::tie(due, order) > std::tie(other.due, other.order);
+      }
+    };
+    std::priority_queue<Entry> heap_;
+    uint64_t pushed_ = 0;
+  };
+
+  std::optional<uint32_t> relay_at(const wire::Endpoint& remote) const;
+  void arrive(Packet* packet);
+  void depart(Station& station, const wire::Path& path, ByteView datagram);
+  Packet* travel(Station& station, Packet* packet, Direction direction);
+  Packet* replace(Packet* packet, ByteView with);
+  void transmit(Packet* packet);
+  void enter_downlink(Station& station, Packet* packet);
+  void deliver(Station& station);
+  void run(Station& station);
+  void wake_at(Station& station, Instant at);
+  void advance_soon(Station& station);
+
+  Commons& commons_;
+  std::vector<std::pair<wire::Endpoint, uint32_t>> relays_;
+  Counters counters_;
+  LagHistogram lag_;
+  PacketPool pool_;
+  Ports ports_;
+  AnnouncementCache announcements_;
+  std::deque<Station> stations_;
+  Fates fates_;
+  Agenda<Packet*> inbound_;
+  Agenda<Packet*> outbound_;
+  Agenda<Station*> wakes_;
+  Instant now_;
+};
+
+}  // namespace tessera::swarm

@@ -1,0 +1,138 @@
+#include "swarm/shared_workshop.h"
+
+namespace tessera::swarm {
+namespace {
+
+using transfer::RangeSet;
+using wire::Range;
+
+// Eight relays sign about this many in two minutes.
+constexpr size_t kCachedAnnouncements = 4096;
+
+class ComparingCanvas final : public transfer::Canvas {
+ public:
+  // It is private from the start unless `truth` has `size` bytes.
+  ComparingCanvas(const KnownBlock* known, ByteView truth, uint32_t size, Counters& counters)
+      : known_(known), truth_(truth), size_(size), counters_(counters) {
+    if (truth.size() != size) make_private();
+  }
+
+  void write(uint32_t offset, ByteView bytes) override {
+    assert(offset + bytes.size() <= size_);
+    if (bytes.empty()) return;
+    if (!own_) {
+      counters_.compared_bytes += bytes.size();
+      if (std::memcmp(&truth_[offset], bytes.data(), bytes.size()) == 0) {
+        return mark_true({offset, offset + static_cast<uint32_t>(bytes.size())});
+      }
+      make_private();
+    }
+    std::ranges::copy(bytes, own_->begin() + offset);
+  }
+
+  ByteView bytes() override { return own_ ? ByteView(*own_) : truth_; }
+
+  const KnownBlock* known() const { return known_; }
+  bool shared() const { return !own_; }
+
+  // Notes that a range holds the true bytes. A run of neighbours costs one entry in the set.
+  void mark_true(Range range) {
+    if (range.begin != run_.end) {
+      close_run();
+      run_.begin = range.begin;
+    }
+    run_.end = range.end;
+  }
+
+  // Whether every byte was written and is true. If not, bytes() is from now on only what was.
+  bool settle() {
+    close_run();
+    if (!own_ && written_.bytes() != size_) make_private();
+    return !own_;
+  }
+
+ private:
+  void close_run() {
+    if (run_.size() > 0) written_.add(run_);
+    run_ = {};
+  }
+
+  void make_private() {
+    close_run();
+    ++counters_.private_copies;
+    own_.emplace(size_);
+    for (const Range& range : written_.ranges()) {
+      std::memcpy(&(*own_)[range.begin], &truth_[range.begin], range.size());
+    }
+  }
+
+  const KnownBlock* known_;
+  ByteView truth_;
+  uint32_t size_;
+  Range run_;
+  RangeSet written_;
+  std::optional<Bytes> own_;
+  Counters& counters_;
+};
+
+ComparingCanvas& ours(transfer::Canvas& canvas) { return dynamic_cast<ComparingCanvas&>(canvas); }
+
+}  // namespace
+
+std::optional<wire::Announcement> AnnouncementCache::verify(ByteView bytes,
+                                                            const wire::Roster& roster) {
+  if (bytes.size() < sizeof(wire::Signature)) return std::nullopt;
+  const auto key = Reader(bytes.last(sizeof(uint64_t))).get<uint64_t>();
+  const auto found = verified_.find(key);
+  if (found != verified_.end() && std::ranges::equal(found->second.bytes, bytes)) {
+    return found->second.announcement;
+  }
+  auto announcement = wire::verify<wire::Announcement>(bytes, roster);
+  if (!announcement) return std::nullopt;
+  if (verified_.size() == kCachedAnnouncements) verified_.clear();
+  verified_[key] = {{bytes.begin(), bytes.end()}, *announcement};
+  on_new_(*announcement);
+  return announcement;
+}
+
+std::unique_ptr<transfer::Canvas> SharedWorkshop::make_canvas(const wire::BlockInfo& info,
+                                                              wire::Part part) {
+  const KnownBlock* known = catalog_.find(info.header.hash());
+  const bool is_body = part == wire::Part::body;
+  ByteView truth;
+  if (known != nullptr) truth = is_body ? known->block->bytes() : ByteView(known->sketch);
+  return std::make_unique<ComparingCanvas>(
+      known, truth, is_body ? info.body_bytes : info.sketch_bytes, counters_);
+}
+
+RangeSet SharedWorkshop::fill(const wire::BlockInfo& info, transfer::Canvas& sketch,
+                              transfer::Canvas& body) {
+  ComparingCanvas& canvas = ours(body);
+  const KnownBlock* known = canvas.known();
+  const bool as_known = ours(sketch).settle() && known != nullptr && canvas.shared();
+  std::optional<SketchMatch> own_match;
+  if (!as_known) own_match = catalog_.match(info, sketch.bytes(), known);
+  const std::optional<SketchMatch>& match = as_known ? known->match : own_match;
+  if (!match) return RangeSet({0, info.body_bytes});
+
+  RangeSet missing;
+  canvas.write(0, match->prefix);
+  for (const SketchMatch::Slot& slot : match->slots) {
+    if (slot.transaction == nullptr || !(slot.in_every_mempool || membership_.holds(slot.tag))) {
+      missing.add(slot.range);
+    } else if (slot.is_true && canvas.shared()) {
+      canvas.mark_true(slot.range);
+    } else {
+      canvas.write(slot.range.begin, slot.transaction->bytes());
+    }
+  }
+  return missing;
+}
+
+ledger::ParsedBlock SharedWorkshop::finish(const wire::BlockInfo& info, transfer::Canvas& body) {
+  ComparingCanvas& canvas = ours(body);
+  if (canvas.settle() && canvas.known() != nullptr) return {canvas.known()->block};
+  return Workshop::finish(info, body);
+}
+
+}  // namespace tessera::swarm

@@ -1,0 +1,59 @@
+// Lets many clients share memory and checks, as long as what they received is identical.
+//
+// Every byte that a client writes is compared with the true one, and every offset must have been
+// written. Only then does the client get the true block without hashing it again. At the first
+// difference, or with a gap, it gets a copy of its own, and the real checks run on that.
+#pragma once
+
+#include "swarm/catalog.h"
+#include "swarm/setup.h"
+
+namespace tessera::swarm {
+
+// Checks the signature of each distinct announcement once. For one thread and one roster.
+class AnnouncementCache {
+ public:
+  // `on_new` is told of each valid announcement that is not in the cache.
+  explicit AnnouncementCache(std::function<void(const wire::Announcement&)> on_new)
+      : on_new_(std::move(on_new)) {}
+
+  std::optional<wire::Announcement> verify(ByteView bytes, const wire::Roster& roster);
+
+ private:
+  struct Verified {
+    Bytes bytes;
+    wire::Announcement announcement;
+  };
+
+  std::function<void(const wire::Announcement&)> on_new_;
+  boost::unordered_flat_map<uint64_t, Verified> verified_;  // by the signature's last bytes
+};
+
+class SharedWorkshop final : public transfer::Workshop {
+ public:
+  SharedWorkshop(const Catalog& catalog, const Membership& membership,
+                 AnnouncementCache& announcements, Counters& counters)
+      : catalog_(catalog),
+        membership_(membership),
+        announcements_(announcements),
+        counters_(counters) {}
+
+  bool knows_transactions() const override { return membership_.any(); }
+  std::unique_ptr<transfer::Canvas> make_canvas(const wire::BlockInfo& info,
+                                                wire::Part part) override;
+  transfer::RangeSet fill(const wire::BlockInfo& info, transfer::Canvas& sketch,
+                          transfer::Canvas& body) override;
+  ledger::ParsedBlock finish(const wire::BlockInfo& info, transfer::Canvas& body) override;
+  std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,
+                                                        const wire::Roster& roster) override {
+    return announcements_.verify(signed_announcement, roster);
+  }
+
+ private:
+  const Catalog& catalog_;
+  Membership membership_;
+  AnnouncementCache& announcements_;
+  Counters& counters_;
+};
+
+}  // namespace tessera::swarm

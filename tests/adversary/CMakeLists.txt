@@ -1,0 +1,1 @@
+tessera_tests(adversary tessera_adversary tessera_net)

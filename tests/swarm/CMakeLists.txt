@@ -1,0 +1,1 @@
+tessera_tests(swarm tessera_swarm tessera_miner tessera_net)
