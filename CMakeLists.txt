@@ -15,7 +15,9 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers
   # GCC 12 reports these inside its own library at -O2 (GCC bugs 105329, 105562, 107852).
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-array-bounds>"
-  "$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-stringop-overread>")
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-stringop-overread>"
+  # Clang reports this inside that library's std::stable_sort.
+  $<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 
 set(TESSERA_SANITIZE "" CACHE STRING "What to pass to -fsanitize=, such as address,undefined")
 if(TESSERA_SANITIZE)

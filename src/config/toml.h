@@ -107,7 +107,7 @@ class Table {
   template <class T>
   T get(std::string_view key, T fallback) const {
     const std::optional<Value> value = find(key);
-    return value ? value->as<T>() : fallback;
+    return value ? value->as<T>() : std::move(fallback);
   }
   template <class T>
   T get(std::string_view key, T fallback, T least, T most) const {

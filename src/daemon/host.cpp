@@ -64,6 +64,7 @@ void Host::trace(std::string_view event, const ledger::Hash& block,
                  const nlohmann::ordered_json& more) {
   if (trace_.get() < 0) return;
   nlohmann::ordered_json record{{"t_us", monotonic_now().time_since_epoch() / 1us},
+                                {"wall_us", std::chrono::system_clock::now().time_since_epoch() / 1us},
                                 {"event", event},
                                 {"relay", id_},
                                 {"block", block.hex()}};

@@ -31,8 +31,6 @@ constexpr Duration kWatchPeriod = 100ms;
 // Writing a large snapshot takes minutes.
 constexpr monitor::ServerLimits kControlLimits{.reply_within = 1h};
 
-const char* config_path = nullptr;
-
 Descriptor take_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -173,7 +171,7 @@ class SlowDaemon {
     const auto fresh = std::make_shared<config::RelayConfig>();
     host_.run(
         Host::Worker::archive,
-        [fresh, file = config_.file] { *fresh = config::load_relay_config(file); },
+        [fresh, file = inheritance_.config_file()] { *fresh = config::inherit_config(file); },
         [this, fresh](Instant now) {
           config_ = std::move(*fresh);
           if (logic_) logic_->reload(identity(), now);
@@ -246,7 +244,7 @@ class SlowDaemon {
   Descriptor signals_;
   relay::Inheritance inheritance_{relay::Inheritance::Heir::slow};
   relay::Board& board_ = inheritance_.board();
-  config::RelayConfig config_ = config::load_relay_config(config_path);
+  config::RelayConfig config_ = config::inherit_config(inheritance_.config_file());
   std::unique_ptr<store::Disk> disk_ = store::open_directory(config_.data_dir);
   store::Chain chain_{*disk_, config_.roster->chain, chain_options(config_)};
 
@@ -272,8 +270,7 @@ class SlowDaemon {
 
 }  // namespace
 
-int run_slow_path(const char* config_file) {
-  config_path = config_file;
+int run_slow_path() {
   Descriptor signals = take_signals();
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("slow"));
   SlowDaemon daemon(std::move(signals));

@@ -9,6 +9,6 @@ namespace tessera::daemon {
 
 // Returns 0 when asked to end, and 1 after a failure that a restart may mend. Throws if the relay
 // cannot start. Call it before any thread is started.
-int run_slow_path(const char* config_file);
+int run_slow_path();
 
 }  // namespace tessera::daemon
