@@ -1,6 +1,3 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/slowpath/CMakeLists.txt OR NOT EXISTS ${PROJECT_SOURCE_DIR}/src/validator/CMakeLists.txt)
-  return()
-endif()
 tessera_library(daemon tessera_config tessera_monitor tessera_relay tessera_slowpath tessera_snapshot
   tessera_validator nlohmann_json::nlohmann_json spdlog::spdlog)
 target_compile_definitions(tessera_daemon PUBLIC TESSERA_VERSION="${PROJECT_VERSION}")
