@@ -150,8 +150,8 @@ HeaderTree::Times HeaderTree::recent_times(const Entry* entry) const {
 uint32_t HeaderTree::median_time(const Entry* entry) const {
   Times times = recent_times(entry);
   const auto known = std::span(times).first(std::min(times.size(), size_t{entry->height} + 1));
-  std::ranges::sort(known);
-  return known[known.size() / 2];
+  std::ranges::sort(known, std::greater());  // They are nearly in this order already.
+  return known[(known.size() - 1) / 2];
 }
 
 uint32_t HeaderTree::period_start_time(const Entry* entry) const {

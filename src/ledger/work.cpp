@@ -44,20 +44,39 @@ std::optional<Work> Work::from_hex(std::string_view text) {
   return std::bit_cast<Work>(*hash);
 }
 
-Work operator+(const Work& a, const Work& b) { return narrow(widen(a) + widen(b)); }
+Work operator+(const Work& a, const Work& b) {
+  Work sum;
+  __uint128_t carry = 0;
+  for (size_t index = 0; index < sum.words.size(); ++index) {
+    carry = (carry >> 64) + a.words[index] + b.words[index];
+    sum.words[index] = static_cast<uint64_t>(carry);
+  }
+  return sum;
+}
+
 Work operator-(const Work& a, const Work& b) { return narrow(widen(a) - widen(b)); }
 
 std::optional<Work> target_of(uint32_t bits) {
   const uint32_t size = bits >> 24;
   if ((bits & kSignBit) != 0 || size > sizeof(Work) + kMantissaBytes) return std::nullopt;
-  const Wide target = (Wide(bits & (kSignBit - 1)) << (8 * size)) >> (8 * kMantissaBytes);
-  if (target == 0 || msb(target) >= 256) return std::nullopt;
-  return narrow(target);
+  // Byte by byte, with room below and above: this runs for every header, junk included.
+  std::array<uint8_t, sizeof(Work) + 2 * kMantissaBytes> shifted{};
+  std::memcpy(shifted.data() + size, &bits, kMantissaBytes);
+  Reader reader(ByteView(shifted).subspan(kMantissaBytes));
+  const auto target = reader.get<Work>();
+  const bool overflows = std::ranges::any_of(reader.rest(), std::identity());
+  if (overflows || target == Work{}) return std::nullopt;
+  return target;
 }
 
 Work work_of(uint32_t bits) {
-  const std::optional<Work> target = target_of(bits);
-  return target ? narrow((Wide(1) << 256) / (widen(*target) + 1)) : Work{};
+  // The division is the dearest step in adding a header, and neighbours have the same bits.
+  thread_local std::pair<uint32_t, Work> last;
+  if (last.first != bits) {
+    const std::optional<Work> target = target_of(bits);
+    last = {bits, target ? narrow((Wide(1) << 256) / (widen(*target) + 1)) : Work{}};
+  }
+  return last.second;
 }
 
 uint32_t scale_target(uint32_t bits, uint64_t numerator, uint64_t denominator,

@@ -181,6 +181,7 @@ Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optiona
   try {
     impl_->remove_damaged_base();
     Outcome outcome = impl_->accept(block, note, state);
+    impl_->housekeeper.return_to_tip();
     if (outcome.block) impl_->housekeeper.after_block(block->bytes().size());
     return outcome;
   } catch (const DiskError& error) {

@@ -10,7 +10,7 @@ using ledger::Entry;
 using ledger::HeaderTree;
 
 // About 1 MB each.
-constexpr size_t kRecentChanges = 8;
+constexpr size_t kRecentChanges = 16;
 
 }  // namespace
 
@@ -89,7 +89,7 @@ bool CoinState::step_back() {
 
 bool CoinState::step_forward(const Entry* child) {
   if (const CoinChange* change = recent_change(child)) {
-    advance(child, *change);
+    enter(child, *change);
     return true;
   }
   const ledger::BlockPtr block = held_.read_block(child);
@@ -106,13 +106,15 @@ bool CoinState::step_forward(const Entry* child) {
   return true;
 }
 
-void CoinState::advance(const Entry* child, CoinChange change) {
+void CoinState::enter(const Entry* child, const CoinChange& change) {
   assert(child->parent == at_);
-  {
-    const std::lock_guard lock(mutex_);
-    change.apply(coins_);
-    at_ = child;
-  }
+  const std::lock_guard lock(mutex_);
+  change.apply(coins_);
+  at_ = child;
+}
+
+void CoinState::advance(const Entry* child, CoinChange change) {
+  enter(child, change);
   recent_.emplace_front(child->hash, std::move(change));
   if (recent_.size() > kRecentChanges) recent_.pop_back();
 }

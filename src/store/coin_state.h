@@ -49,6 +49,7 @@ class CoinState {
 
  private:
   const ledger::CoinChange* recent_change(const Entry* entry) const;
+  void enter(const Entry* child, const ledger::CoinChange& change);
   bool step_back();
   bool step_forward(const Entry* child);
   bool retreat_towards(const Entry* target);

@@ -42,10 +42,13 @@ void Housekeeper::in_background(std::function<void()> job) {
   background_ = std::async(std::launch::async, try_to, std::move(job));
 }
 
+void Housekeeper::return_to_tip() {
+  try_to([&] { coins_.move_if_near(held_.best()); });
+}
+
 void Housekeeper::after_block(size_t block_bytes) {
   bytes_since_checkpoint_ += block_bytes + kReplayOverheadBytes;
-  // Prechecks and images are most useful at the tip.
-  try_to([&] { coins_.move_if_near(held_.best()); });
+
   if (background_.valid() && background_.wait_for(0s) != std::future_status::ready) return;
   wait();
   // Never more checkpoint than block is written.

@@ -16,6 +16,8 @@ class Housekeeper {
   Housekeeper(const Records& records, BlockLog& log, HeldBlocks& held, CoinState& coins,
               const Options& options);
 
+  // After a side block, valid or not: the next block and the prechecks need the tip's coins.
+  void return_to_tip();
   // Slow work goes to another thread, unless the options allow none.
   void after_block(size_t block_bytes);
   void wait();

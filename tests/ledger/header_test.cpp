@@ -75,6 +75,9 @@ TEST(Params, GenesisBlocksHaveWorkAndRewardsHalve) {
 
 TEST(HeaderTree, TimeRulesHoldToTheSecondAndEarlyIsNotForGood) {
   HeaderTree tree(ChainParams::regtest());
+  // Of an even number of times, the later of the middle two counts.
+  const Entry* first = extend(tree, tree.root(), 10);
+  EXPECT_EQ(tree.median_time(first), first->header.time);
   for (int count = 0; count < 20; ++count) extend(tree, tree.best(), 10);
   const uint32_t median = tree.best()->header.time - 50;
   EXPECT_EQ(tree.check(child_of(tree, tree.best(), median), kAnyTime), HeaderVerdict::too_old);

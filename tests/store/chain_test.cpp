@@ -168,6 +168,17 @@ TEST(Precheck, AGoodWitnessDoesNotVouchForAnotherWithTheSameTxid) {
   EXPECT_THAT(rig.chain->precheck({&twin, 1}), ElementsAre(Precheck::invalid));
 }
 
+TEST(Precheck, SeesTheTipsCoinsAfterASideBlock) {
+  for (const Flaw flaw : {Flaw::none, Flaw::overpay}) {
+    Rig rig;
+    const Hash fork = rig.grow(1);
+    rig.grow(4);
+    rig.chain->accept(rig.miner.mine({.parent = fork, .flaw = flaw}).block);
+    const auto next = miner::loose_transactions(*rig.miner.mine({.bytes = 3000}).block);
+    EXPECT_THAT(rig.chain->precheck(next), Each(Precheck::valid));
+  }
+}
+
 TEST(RecentSet, ForgetsTheOldest) {
   RecentSet<std::set<int>> recent(10);
   for (int value = 0; value < 100; ++value) recent.add(value);

@@ -1,0 +1,62 @@
+// The input is a list of harms to a stored chain. What opens is sound, and it can be made whole.
+#include "miner/miner.h"
+#include "store/chain.h"
+#include "store/memory_disk.h"
+#include "store/signature_cache.h"
+
+using namespace tessera;
+using namespace tessera::store;
+
+namespace {
+
+struct Stored {
+  Stored() {
+    params.maturity = 2;
+    miner::Miner miner(params, {.block_bytes = 1000});
+    blocks = miner.prefix();
+    for (size_t count = 0; count < 12; ++count) {
+      const ledger::Hash parent = blocks[count == 7 ? 3 : blocks.size() - 1]->hash();
+      blocks.push_back(miner.mine({.parent = parent, .bytes = 800}).block);
+    }
+    Chain chain(disk, params, options);
+    for (const ledger::BlockPtr& block : blocks) chain.accept(block);
+    digest = chain.write_snapshot(blocks.back()->hash()).digest;
+  }
+
+  ledger::ChainParams params = ledger::ChainParams::regtest();
+  Options options{.signature_cache = std::make_shared<SignatureCache>(),
+                  .segment_bytes = 4000,
+                  .checkpoint_bytes = 70'000};
+  std::vector<ledger::BlockPtr> blocks;
+  MemoryDisk disk;
+  ledger::Hash digest;
+};
+
+void harm(MemoryDisk& disk, Reader& script) {
+  const std::vector<std::string> names = disk.list();
+  if (names.empty()) return script.fail();
+  const std::string& name = names[script.get<uint8_t>() % names.size()];
+  const uint64_t offset = script.get<uint16_t>() % (disk.size(name) + 1);
+  const auto size = script.get<uint8_t>();
+  if (size == 0) return disk.truncate(name, offset);
+  if (size == UINT8_MAX) return disk.remove(name);
+  disk.write(name, offset, script.take(size));
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  static const Stored stored;
+  ledger::Anchor::from_text({reinterpret_cast<const char*>(data), size});
+  MemoryDisk disk = stored.disk;
+  for (Reader script({data, size}); !script.rest().empty();) harm(disk, script);
+
+  Chain chain(disk, stored.params, stored.options);
+  for (const ledger::BlockPtr& block : stored.blocks) {
+    const std::optional<ValidBlock> loaded = chain.load(block->hash());
+    assert(!loaded || std::ranges::equal((*loaded)->bytes(), block->bytes()));
+    assert(chain.accept(block).kind == Outcome::Kind::accepted);
+  }
+  assert(chain.write_snapshot(stored.blocks.back()->hash()).digest == stored.digest);
+  return 0;
+}
