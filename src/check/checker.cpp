@@ -97,13 +97,13 @@ class Checker {
     Spans can_give;
     Spans given;
     for (uint32_t relay = 0; relay < relays_; ++relay) {
-      const Spans& able = block.parent ? duties_.blocks[*block.parent].owed[relay] : duties_.live[relay];
+      const Spans& able =
+          block.parent ? duties_.blocks[*block.parent].owed[relay] : duties_.live[relay];
       can_give |= duties_.reach.path(client, relay) & able;
       if (!block.given[relay].empty()) given |= Span{block.given[relay][0]} & duties_.live[relay];
     }
-    const std::vector<Span> due =
-        duties_.deadlines(can_give & Span{block.submit->at},
-                          scenario::kSubmitDeadline + uplink_time(*block.submit));
+    const std::vector<Span> due = duties_.deadlines(
+        can_give & Span{block.submit->at}, scenario::kSubmitDeadline + uplink_time(*block.submit));
     const Duration done = first_from(given, -kForever);
     if (due.empty() || done <= due[0].end) return;
     broke(1, fmt::format("{} was late at the first relay", name(index)), due[0].end, "pool {}: {}",
@@ -162,8 +162,9 @@ class Checker {
   void check_receipts(const Record& saved) {
     const BlockFacts* block = facts_.find(saved.block);
     if (!block) return;
-    const auto holders = std::ranges::count_if(
-        scenario::members(saved.relays), [&](uint32_t relay) { return held_by(*block, relay, saved.at); });
+    const auto holders =
+        std::ranges::count_if(scenario::members(saved.relays),
+                              [&](uint32_t relay) { return held_by(*block, relay, saved.at); });
     if (holders >= 2) return;
     broke(3, "a block counted as saved before two relays held it", saved.at, "{}: held by {}",
           facts_.name(saved.block), holders);
@@ -176,8 +177,11 @@ class Checker {
     const bool by_client = record.kind == Kind::have || record.kind == Kind::tip;
     if (!by_relay && !by_client && record.kind != Kind::saved) return;
     if (!facts_.valid_work(record.block)) {
-      broke(5, by_relay ? "a relay held or announced an invalid block" : "a client took an invalid block",
-            record.at, "{} {}: {}", by_relay ? "relay" : "client", record.who, facts_.name(record.block));
+      broke(5,
+            by_relay ? "a relay held or announced an invalid block"
+                     : "a client took an invalid block",
+            record.at, "{} {}: {}", by_relay ? "relay" : "client", record.who,
+            facts_.name(record.block));
       return;
     }
     const BlockFacts* block = facts_.find(record.block);
@@ -195,7 +199,8 @@ class Checker {
         if (after.work < before.work) {
           broke(4, "a relay announced less work than before", after.at, "relay {}: {} after {}",
                 relay, facts_.name(after.block), facts_.name(before.block));
-        } else if (after.seq < before.seq || (after.seq == before.seq && after.block != before.block)) {
+        } else if (after.seq < before.seq ||
+                   (after.seq == before.seq && after.block != before.block)) {
           broke(4, "a relay's seq does not order its announcements", after.at,
                 "relay {}: {} after {}", relay, after.seq, before.seq);
         }
@@ -203,7 +208,8 @@ class Checker {
     };
     std::vector<const Record*> statements = facts_.statements[relay];
     for (const Record* statement : statements) {
-      if (facts_.valid_work(statement->block).value_or(statement->work) == statement->work) continue;
+      if (facts_.valid_work(statement->block).value_or(statement->work) == statement->work)
+        continue;
       broke(4, "a relay announced work that its tip does not have", statement->at, "relay {}: {}",
             relay, facts_.name(statement->block));
     }
@@ -229,7 +235,8 @@ class Checker {
   void check_resync(uint32_t relay) {
     for (const scenario::Event& event : plan_.scenario.events) {
       const auto* kill = event.as<scenario::Kill>();
-      if (!kill || kill->part == scenario::Part::fast || !scenario::has(event.relays, relay)) continue;
+      if (!kill || kill->part == scenario::Part::fast || !scenario::has(event.relays, relay))
+        continue;
       const Duration restart = event.when.end;
       const auto first = std::ranges::find_if(facts_.statements[relay], [&](const Record* record) {
         return record->kind == Kind::sign && record->at >= restart;
@@ -240,7 +247,9 @@ class Checker {
       for (uint32_t peer = 0; peer < relays_; ++peer) {
         if (peer == relay || (duties_.reach.slow_path_running(peer) & resync).empty()) continue;
         // A peer that may have answered and then gone sets no bar.
-        const bool steady = (duties_.reach.link(relay, peer) & duties_.reach.slow_path_running(peer)).covers(resync);
+        const bool steady =
+            (duties_.reach.link(relay, peer) & duties_.reach.slow_path_running(peer))
+                .covers(resync);
         const ledger::Work work = steady ? work_on_disk(peer, restart) : ledger::Work{};
         least = std::min(least.value_or(work), work);
       }
@@ -272,7 +281,8 @@ class Checker {
       if (clock && scenario::has(event.relays, announce.who)) ahead_s += std::abs(clock->skew_s);
     }
     const Duration claimed = (announce.time_ms - facts_.start_ms.value_or(0)) * 1ms;
-    const bool future = facts_.start_ms && claimed > announce.at + from_seconds(ahead_s) + kTimestampTolerance;
+    const bool future =
+        facts_.start_ms && claimed > announce.at + from_seconds(ahead_s) + kTimestampTolerance;
     if (announce.time_ms > 0 && !future) return;
     broke(8, "an announcement's time is missing or in the future", announce.at,
           "relay {}: time_ms {}", announce.who, announce.time_ms);

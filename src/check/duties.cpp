@@ -116,7 +116,7 @@ void Duties::form_cohorts() {
 
 std::vector<Span> Duties::deadlines(const Spans& owed, Duration allowed) const {
   std::vector<Span> due;
-  for (const Span& span : owed & plan.run) {
+  for (const Span& span : owed& plan.run) {
     if (span.length() >= allowed) due.push_back({span.begin, span.begin + allowed});
   }
   return due;

@@ -14,9 +14,9 @@ struct Cohort {
   std::vector<uint32_t> clients;
   std::vector<Spans> paths;  // By relay.
   Spans joined;
-  Spans served;    // There is a path to a live relay, and no flood keeps the client out.
-  Spans cut_off;   // There is no path to a live relay.
-  Spans unheard;   // There is none even to a relay that is still starting.
+  Spans served;   // There is a path to a live relay, and no flood keeps the client out.
+  Spans cut_off;  // There is no path to a live relay.
+  Spans unheard;  // There is none even to a relay that is still starting.
 
   // When some path is open to a relay at a moment that `by_relay` has for it.
   Spans through(const std::vector<Spans>& by_relay) const;

@@ -92,13 +92,16 @@ void Facts::note(const Record& record) {
     case Kind::start:
       start_ms = record.time_ms;
       break;
+    case Kind::egress:
+      egress_bytes += record.amount;
+      break;
     case Kind::process:
       client().process = true;
       break;
+    case Kind::inspected:
     case Kind::stored:
       member(statements, record.who, "relay");
-      inspected |= scenario::only(record.who);
-      if (block) block->stored |= scenario::only(record.who);
+      (block ? block->stored : inspected) |= scenario::only(record.who);
       break;
     default:
       break;
@@ -111,7 +114,8 @@ const BlockFacts* Facts::find(const ledger::Hash& hash) const {
 }
 
 std::optional<ledger::Work> Facts::valid_work(const ledger::Hash& hash) const {
-  if (const BlockFacts* block = find(hash); block && block->submit->valid) return block->submit->work;
+  if (const BlockFacts* block = find(hash); block && block->submit->valid)
+    return block->submit->work;
   if (const auto found = prefix.find(hash); found != prefix.end()) return found->second->work;
   return std::nullopt;
 }

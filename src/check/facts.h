@@ -53,6 +53,7 @@ struct Facts {
   std::unordered_map<ledger::Hash, const Record*> prefix;
   ledger::Work prefix_work;
   std::optional<int64_t> start_ms;
+  uint64_t egress_bytes = 0;
   scenario::RelaySet inspected = 0;  // The relays whose disks were read after the run.
 
  private:

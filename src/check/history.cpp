@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <unordered_set>
 
 #include "base/error.h"
 #include "scenario/scenario.h"
@@ -34,7 +35,7 @@ struct Layout {
 };
 
 // In the order of Record::Kind.
-constexpr std::array<Layout, 15> kLayouts{{
+constexpr std::array<Layout, 17> kLayouts{{
     {"submit", "pool", kBlock | kParent | kWork | kValid, "bytes"},
     {"given", "relay", kBlock},
     {"saved", nullptr, kBlock | kRelays},
@@ -47,8 +48,10 @@ constexpr std::array<Layout, 15> kLayouts{{
     {"prefix", nullptr, kBlock | kParent | kWork},
     {"process", "client"},
     {"sign", "relay", kBlock | kWork | kSeq},
+    {"inspected", "relay"},
     {"stored", "relay", kBlock},
     {"unsaved", nullptr, kBlock | kReason},
+    {"egress", nullptr, 0, "bytes"},
     {"lag", nullptr, kReason, "lag_us"},
 }};
 // In the order of client::Status.
@@ -120,10 +123,18 @@ std::optional<Record> parse_line(const std::string& line) {
 
 }  // namespace
 
-void sort_by_time(History& history) {
-  if (!std::ranges::is_sorted(history, {}, &Record::at)) {
-    std::ranges::stable_sort(history, {}, &Record::at);
+void tidy(History& history) {
+  using enum Record::Kind;
+  std::unordered_set<ledger::Hash> older;
+  for (const Record& record : history) {
+    if (record.kind == prefix) older.insert(record.block);
   }
+  std::erase_if(history, [&](const Record& record) {
+    const Record::Kind kind = record.kind;
+    return (kind == given || kind == held || kind == have || kind == stored) &&
+           older.contains(record.block);
+  });
+  std::ranges::stable_sort(history, {}, &Record::at);
 }
 
 void write_history(const std::filesystem::path& file, const History& history) {

@@ -11,21 +11,23 @@ namespace tessera::check {
 
 struct Record {
   enum class Kind : uint8_t {
-    submit,    // block, parent, work, valid, pool, bytes
-    given,     // relay, block
-    saved,     // block, relays
-    held,      // relay, block
-    announce,  // relay, block, work, time_ms, seq: a client first sees it
-    have,      // client, block
-    tip,       // client, block, work
-    status,    // client, state
-    start,     // time_ms: the wall clock at time 0
-    prefix,    // block, parent, work: part of the chain before the run
-    process,   // client: it is a separate process
-    sign,      // relay, block, work, seq: by the relay's own trace, whether or not anyone sees it
-    stored,    // relay, block: it is on the relay's disk after the run
-    unsaved,   // block, reason: the pool gave up, or was refused
-    lag,       // lag_us, reason: how late a part of the lab was at worst
+    submit,     // block, parent, work, valid, pool, bytes
+    given,      // relay, block
+    saved,      // block, relays
+    held,       // relay, block
+    announce,   // relay, block, work, time_ms, seq: a client first sees it
+    have,       // client, block
+    tip,        // client, block, work
+    status,     // client, state
+    start,      // time_ms: the wall clock at time 0
+    prefix,     // block, parent, work: part of the chain before the run
+    process,    // client: it is a separate process
+    sign,       // relay, block, work, seq: by the relay's own trace, whether or not anyone sees it
+    inspected,  // relay: its disk was read after the run
+    stored,     // relay, block: the block was on it
+    unsaved,    // block, reason: the pool gave up, or was refused
+    egress,     // bytes: of IP packets from relays to one swarm, from the first block on
+    lag,        // lag_us, reason: how late a part of the lab was at worst
   };
   Kind kind = Kind::have;
   bool valid = true;
@@ -44,8 +46,9 @@ struct Record {
 
 using History = std::vector<Record>;
 
-// Keeps the order of records with the same time.
-void sort_by_time(History& history);
+// Orders the records by time, and removes the copying and delivery of the prefix, which is no part
+// of the run.
+void tidy(History& history);
 void write_history(const std::filesystem::path& file, const History& history);
 // Appends a file's records, skipping events that it does not know. Throws InputError, with the
 // line, for a malformed one.

@@ -56,7 +56,8 @@ BlockTiming time_block(const Duties& duties, size_t index) {
   time_relays(duties, start, timing);
 
   // A block that no live relay was given is late for everyone who was waiting for it.
-  const std::vector<Spans> near = start < kForever ? near_origin(duties, index, start) : duties.live;
+  const std::vector<Spans> near =
+      start < kForever ? near_origin(duties, index, start) : duties.live;
   const uint32_t miner = plan.scenario.client_of_pool(block.submit->who);
   double hash_percent = 0;
   double weighted_ms = 0;
@@ -109,7 +110,7 @@ std::vector<CutOffStep> cut_off_steps(const Duties& duties) {
   const Span run = duties.plan.run;
   std::set<Duration> changes{run.begin};
   for (const Cohort& cohort : duties.cohorts) {
-    for (const Span& span : cohort.cut_off & run) changes.insert({span.begin, span.end});
+    for (const Span& span : cohort.cut_off& run) changes.insert({span.begin, span.end});
   }
   changes.erase(run.end);
   std::vector<CutOffStep> steps;

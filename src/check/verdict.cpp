@@ -15,8 +15,12 @@ Json ms_since(Duration start, Duration moment) {
 Json percentiles(const Waits& waits) {
   if (waits.empty()) return {{"count", 0}};
   Json result{{"count", waits.size()}};
-  for (const auto& [name, share] : {std::pair{"min", 0.0}, {"p10", 0.1}, {"p50", 0.5},
-                                    {"p90", 0.9}, {"p99", 0.99}, {"max", 1.0}}) {
+  for (const auto& [name, share] : {std::pair{"min", 0.0},
+                                    {"p10", 0.1},
+                                    {"p50", 0.5},
+                                    {"p90", 0.9},
+                                    {"p99", 0.99},
+                                    {"max", 1.0}}) {
     result[name] = rounded(waits.quantile(share));
   }
   return result;
@@ -59,16 +63,22 @@ Json describe_classes(const Verdict& verdict) {
   for (size_t i = 0; i < plan.scenario.classes.size(); ++i) {
     const scenario::ClientClass& group = plan.scenario.classes[i];
     double worst = 0;
-    for (const BlockTiming& timing : verdict.timings) worst = std::max(worst, timing.classes[i].worst());
-    Json entry{{"name", group.name}, {"pools", group.pool}, {"first_client", group.first},
-               {"count", group.count}, {"time_to_all_ms", rounded(worst)}};
+    for (const BlockTiming& timing : verdict.timings)
+      worst = std::max(worst, timing.classes[i].worst());
+    Json entry{{"name", group.name},
+               {"pools", group.pool},
+               {"first_client", group.first},
+               {"count", group.count},
+               {"time_to_all_ms", rounded(worst)}};
     if (group.join_at && group.count > 0) {
       Waits waits;
-      for (const ClientFacts& client : std::span(verdict.facts.clients).subspan(group.first, group.count)) {
+      for (const ClientFacts& client :
+           std::span(verdict.facts.clients).subspan(group.first, group.count)) {
         const Duration wait = client.admitted - *group.join_at;
         if (wait <= scenario::kAdmissionGoal) waits.add(wait);
       }
-      entry["admitted_within_10_s_percent"] = rounded(100.0 * static_cast<double>(waits.size()) / group.count);
+      entry["admitted_within_10_s_percent"] =
+          rounded(100.0 * static_cast<double>(waits.size()) / group.count);
       entry["admission_ms"] = percentiles(waits);
     }
     result.push_back(std::move(entry));
@@ -128,7 +138,8 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
                           {"t_us", violation.at / 1us},
                           {"example", violation.example}});
   }
-  const double deliveries = static_cast<double>(scenario.clients() * std::max<size_t>(1, blocks.size()));
+  const double deliveries =
+      static_cast<double>(scenario.clients() * std::max<size_t>(1, blocks.size()));
   Json summary{
       {"scenario", scenario.name},
       {"seed", scenario.seed},
@@ -141,7 +152,8 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
       {"pool_delay_ms", rounded(pool_delay / std::max(1.0, pool_delays))},
       {"mesh_ms", worst("mesh_ms")},
       {"announce_to_all_ms", worst("announce_to_all_ms")},
-      {"bytes_per_client", std::llround(measured.egress_bytes / deliveries)},
+      {"bytes_per_client",
+       std::llround(static_cast<double>(verdict.facts.egress_bytes) / deliveries)},
       {"cut_off_mining_percent",
        rounded(std::ranges::max(verdict.cut_off, {}, &CutOffStep::mining_percent).mining_percent)},
       {"cut_off_clients", std::ranges::max(verdict.cut_off, {}, &CutOffStep::clients).clients},
@@ -176,12 +188,14 @@ Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measu
   std::map<std::string, double> lags_ms;
   for (const Record& record : history) {
     if (record.kind != Record::Kind::lag) continue;
-    lags_ms[record.reason] = std::max(lags_ms[record.reason], static_cast<double>(record.amount) / 1000);
+    lags_ms[record.reason] =
+        std::max(lags_ms[record.reason], static_cast<double>(record.amount) / 1000);
   }
   for (const auto& [part, lag_ms] : lags_ms) {
     if (lag_ms <= to_ms(kLagLimit)) continue;
-    void_because.push_back(fmt::format("the lab's {} lagged by {:.0f} ms, over the limit of {:.0f} ms",
-                                       part, lag_ms, to_ms(kLagLimit)));
+    void_because.push_back(
+        fmt::format("the lab's {} lagged by {:.0f} ms, over the limit of {:.0f} ms", part, lag_ms,
+                    to_ms(kLagLimit)));
   }
   summary = summarise(*this, measured);
   summary["lag_ms"] = lags_ms;

@@ -17,9 +17,8 @@ inline constexpr double kLeastFloodShare = 0.95;
 
 // What only the host of a run can measure.
 struct Measurements {
-  double egress_bytes = 0;  // From relays to clients, from the first block on.
   double flood_packets_per_s = 0;
-  double flood_share = 1;  // Of the rate that was ordered.
+  double flood_share = 1;         // Of the rate that was ordered.
   Json details = Json::object();  // Copied into the summary.
 };
 

@@ -13,7 +13,16 @@ namespace tessera::scenario {
 // must draw the same plan.
 class Dice {
  public:
-  enum class Purpose : uint8_t { links, mesh, arrivals, miners, flaws, rebinds, mixture, mesh_fate };
+  enum class Purpose : uint8_t {
+    links,
+    mesh,
+    arrivals,
+    miners,
+    flaws,
+    rebinds,
+    mixture,
+    mesh_fate
+  };
 
   Dice(uint64_t seed, Purpose purpose, uint32_t index = 0) {
     std::seed_seq words{static_cast<uint32_t>(seed), static_cast<uint32_t>(seed >> 32),

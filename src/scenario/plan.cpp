@@ -50,7 +50,8 @@ void draw_mesh(Plan& plan) {
   plan.mesh.assign(scenario.relays, std::vector<MeshLink>(scenario.relays));
   for (uint32_t a = 0; a < scenario.relays; ++a) {
     for (uint32_t b = 0; b < a; ++b) {
-      plan.mesh[a][b] = {draw_rtt(dice, scenario.mesh_rtt_ms), dice.within(scenario.mesh_loss_percent)};
+      plan.mesh[a][b] = {draw_rtt(dice, scenario.mesh_rtt_ms),
+                         dice.within(scenario.mesh_loss_percent)};
       plan.mesh[b][a] = plan.mesh[a][b];
     }
   }
@@ -136,15 +137,10 @@ class BlockPlanner {
   }
 
   void add_fork(Duration at, const Fork& fork) {
-    int parent = -1;
-    size_t largest = 0;
-    for (int index = 0; index <= last(); ++index) {
-      const PlannedBlock& block = blocks_[index];
-      if (block.valid && block.at <= at && block.height > height_of(parent)) parent = index;
-      largest = std::max(largest, block.bytes);
-    }
+    int parent = plan_.tip_at(at);
     for (uint32_t replaced = 1; replaced < fork.depth; ++replaced) parent = parent_of(parent);
-    const size_t bytes = fork.bytes.value_or(std::min(largest / fork.depth, kForkBlockBytes));
+    const size_t bytes =
+        fork.bytes.value_or(std::min(plan_.largest_block() / fork.depth, kForkBlockBytes));
     const uint32_t pool = draw_miner();
     for (uint32_t made = 0; made < fork.depth; ++made) {
       add({.at = at, .bytes = bytes, .pool = pool, .parent = parent});
@@ -209,6 +205,23 @@ Span run_span(const Plan& plan) {
 }
 
 }  // namespace
+
+size_t Plan::largest_block() const {
+  size_t largest = 0;
+  for (const PlannedBlock& block : blocks) largest = std::max(largest, block.bytes);
+  return largest;
+}
+
+int Plan::tip_at(Duration moment) const {
+  int tip = -1;
+  int height = 0;
+  for (const PlannedBlock& block : blocks) {
+    if (!block.valid || block.at > moment || block.height <= height) continue;
+    tip = static_cast<int>(&block - blocks.data());
+    height = block.height;
+  }
+  return tip;
+}
 
 std::vector<uint32_t> Plan::rebound(size_t event) const {
   Dice dice(scenario.seed, Dice::Purpose::rebinds, event);

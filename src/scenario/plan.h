@@ -60,6 +60,9 @@ struct Plan {
   // From the first block, or an earlier event, to just after the last deadline.
   Span run;
 
+  size_t largest_block() const;
+  // The first valid block of the greatest height that is mined by then; -1 if there is none.
+  int tip_at(Duration moment) const;
   // The clients that a `rebind` event moves.
   std::vector<uint32_t> rebound(size_t event) const;
   // How long the pool's uplink needs for so many bytes of blocks.

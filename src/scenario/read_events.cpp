@@ -59,7 +59,8 @@ void read_hijack(const Table& table, const Scenario& /*scenario*/, Event& event)
       {table.get<uint32_t>("prefixes"), table.get("cut_mining_percent", 0.0, 0.0, 100.0)},
       read_choice(table, "mode", {"drop", "delay", "tamper", "replay"}, Hijack::Mode::drop)};
   event.action = hijack;
-  event.details = fmt::format("{} prefixes, {}", hijack.order.prefixes, text_of(table, "mode", "drop"));
+  event.details =
+      fmt::format("{} prefixes, {}", hijack.order.prefixes, text_of(table, "mode", "drop"));
 }
 
 void read_cut(const Table& table, const Scenario& scenario, Event& event) {
@@ -102,7 +103,8 @@ void read_partition(const Table& table, const Scenario& scenario, Event& event) 
     texts.push_back(fmt::format("{}", members(set)));
   }
   if (partition.sides.size() < 2) sides.fail("must have at least two sides");
-  event.details = fmt::format("{}", fmt::join(texts, partition.one_way ? " cannot send to " : " from "));
+  event.details =
+      fmt::format("{}", fmt::join(texts, partition.one_way ? " cannot send to " : " from "));
   event.action = partition;
 }
 

@@ -23,25 +23,24 @@ constexpr double kMostMbit = 1'000'000;
 constexpr double kShareTolerance = 0.015;
 
 config::Keys class_keys(config::Keys keys) {
-  keys.insert(keys.end(), {"name", "rtt_ms", "loss_percent", "downlink_mbit", "uplink_mbit", "mtu",
-                           "known_tx_percent", "relays", "clients_per_address", "addresses",
-                           "join_at_s"});
+  keys.insert(keys.end(),
+              {"name", "rtt_ms", "loss_percent", "downlink_mbit", "uplink_mbit", "mtu",
+               "known_tx_percent", "relays", "clients_per_address", "addresses", "join_at_s"});
   return keys;
 }
 
 ClientClass& add_class(const Table& table, Scenario& scenario, bool pool) {
-  ClientClass group{
-      .name = table.get("name", fmt::format("class {}", scenario.classes.size())),
-      .pool = pool,
-      .rtt_ms = read_range(table, "rtt_ms", 0, kLongestRttMs),
-      .loss_percent = read_range(table, "loss_percent", 0, 100),
-      .downlink_mbit = read_range(table, "downlink_mbit", kLeastMbit, kMostMbit),
-      .uplink_mbit = read_range(table, "uplink_mbit", kLeastMbit, kMostMbit),
-      .mtu = table.get("mtu", 0U, 68U, 65'535U),
-      .known_tx_percent = read_range(table, "known_tx_percent", 0, 100),
-      .relays = read_relays(table, scenario.relays),
-      .clients_per_address = table.get("clients_per_address", 1U, 1U, kMostNodes),
-      .addresses = table.get("addresses", 1U, 1U, kMostAddresses)};
+  ClientClass group{.name = table.get("name", fmt::format("class {}", scenario.classes.size())),
+                    .pool = pool,
+                    .rtt_ms = read_range(table, "rtt_ms", 0, kLongestRttMs),
+                    .loss_percent = read_range(table, "loss_percent", 0, 100),
+                    .downlink_mbit = read_range(table, "downlink_mbit", kLeastMbit, kMostMbit),
+                    .uplink_mbit = read_range(table, "uplink_mbit", kLeastMbit, kMostMbit),
+                    .mtu = table.get("mtu", 0U, 68U, 65'535U),
+                    .known_tx_percent = read_range(table, "known_tx_percent", 0, 100),
+                    .relays = read_relays(table, scenario.relays),
+                    .clients_per_address = table.get("clients_per_address", 1U, 1U, kMostNodes),
+                    .addresses = table.get("addresses", 1U, 1U, kMostAddresses)};
   if (const auto join = table.find("join_at_s")) group.join_at = read_seconds(*join);
   for (const ClientClass& other : scenario.classes) {
     if (other.name == group.name) table.fail(fmt::format("two classes are named {}", group.name));
@@ -79,7 +78,8 @@ void read_node_classes(const Table& top, Scenario& scenario) {
   std::vector<double> shares;
   for (const Table& table : tables) {
     add_class(table, scenario, false);
-    shares.push_back(tables.size() == 1 ? table.get("share", 1.0) : table.at("share").between(0.0, 1.0));
+    shares.push_back(tables.size() == 1 ? table.get("share", 1.0)
+                                        : table.at("share").between(0.0, 1.0));
   }
   const double whole = std::reduce(shares.begin(), shares.end());
   if (std::abs(whole - 1) > kShareTolerance) {
@@ -97,7 +97,8 @@ void share_hash_power(const Table& last, std::span<ClientClass> pools) {
     stated += group.hash_percent.value_or(0);
     if (!group.hash_percent) unstated_pools += group.count;
   }
-  if (std::ranges::none_of(pools, [](const auto& group) { return group.hash_percent.has_value(); })) return;
+  if (std::ranges::none_of(pools, [](const auto& group) { return group.hash_percent.has_value(); }))
+    return;
   const double excess = stated / 100 - 1;
   if (excess > kShareTolerance || (unstated_pools == 0 && excess < -kShareTolerance)) {
     last.fail(fmt::format("the pool classes' hash_percent add up to {:g}, not 100", stated));
@@ -112,14 +113,17 @@ void read_pool_classes(const Table& top, Scenario& scenario) {
   const std::vector<Table> tables = top.tables("pool_class", class_keys({"count", "hash_percent"}));
   if (tables.empty()) {
     scenario.pools = top.at("pools").between(1U, kMostPools);
-    scenario.classes.push_back(
-        {.name = "pools", .pool = true, .count = scenario.pools, .relays = all_of(scenario.relays)});
+    scenario.classes.push_back({.name = "pools",
+                                .pool = true,
+                                .count = scenario.pools,
+                                .relays = all_of(scenario.relays)});
     return;
   }
   for (const Table& table : tables) {
     ClientClass& group = add_class(table, scenario, true);
     group.count = table.at("count").between(1U, kMostPools);
-    if (const auto hash = table.find("hash_percent")) group.hash_percent = hash->between(0.0, 100.0);
+    if (const auto hash = table.find("hash_percent"))
+      group.hash_percent = hash->between(0.0, 100.0);
     scenario.pools += group.count;
   }
   if (const auto pools = top.find("pools"); pools && pools->as<uint32_t>() != scenario.pools) {
@@ -134,7 +138,8 @@ void read_uplinks(const Table& top, Scenario& scenario) {
   if (!value) return;
   const std::vector<Value> rates = value->list();
   if (value->is_list() && rates.size() != scenario.relays) {
-    value->fail(fmt::format("must be one number, or one for each of the {} relays", scenario.relays));
+    value->fail(
+        fmt::format("must be one number, or one for each of the {} relays", scenario.relays));
   }
   for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
     scenario.relay_uplink_mbit[relay] = rates[relay % rates.size()].between(kLeastMbit, kMostMbit);
@@ -208,9 +213,9 @@ void read_blocks(const Table& top, Scenario& scenario) {
 }  // namespace
 
 Scenario read_scenario(const std::filesystem::path& file) {
-  const Table top = Table::read(file, {"seed", "relays", "nodes", "pools", "relay_uplink_mbit",
-                                       "network", "client_class", "pool_class", "blocks", "block",
-                                       "event"});
+  const Table top =
+      Table::read(file, {"seed", "relays", "nodes", "pools", "relay_uplink_mbit", "network",
+                         "client_class", "pool_class", "blocks", "block", "event"});
   Scenario scenario{.name = file.stem(),
                     .seed = top.get<uint64_t>("seed", 0),
                     .relays = top.at("relays").between<uint32_t>(1, wire::kMaxRelays)};

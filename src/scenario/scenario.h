@@ -117,8 +117,8 @@ struct Fork {
 };
 
 struct Event {
-  using Action = std::variant<Flood, Greedy, Poison, Hijack, Cut, Kill, Pause, Partition, Clock,
-                              Rebind, Fork>;
+  using Action =
+      std::variant<Flood, Greedy, Poison, Hijack, Cut, Kill, Pause, Partition, Clock, Rebind, Fork>;
   Span when;  // Without `for_s` it ends at kForever.
   RelaySet relays = 0;
   Action action;

@@ -51,7 +51,8 @@ std::vector<miner::Flaw> read_flaws(const config::Value& value, std::string_view
     return {{*flaw}};
   };
   return value.parsed(
-      flaws, fmt::format("no-work, wrong-body, bad-signature, double-spend, overpay{} or mixed", also));
+      flaws,
+      fmt::format("no-work, wrong-body, bad-signature, double-spend, overpay{} or mixed", also));
 }
 
 }  // namespace tessera::scenario

@@ -1,0 +1,45 @@
+#include "lab/blocks.h"
+
+#include "lab/process.h"
+
+namespace tessera::lab {
+namespace {
+
+constexpr size_t kOtherBlocksInMempool = 3;
+
+size_t spare_bytes(const scenario::Plan& plan) {
+  const bool mempools = std::ranges::any_of(
+      plan.clients,
+      [](const scenario::PlannedClient& client) { return client.known_tx_percent > 0; });
+  return mempools ? kOtherBlocksInMempool * plan.largest_block() : 0;
+}
+
+}  // namespace
+
+Blocks::Blocks(const scenario::Plan& plan, const ledger::ChainParams& chain)
+    : plan_(plan),
+      miner_(chain, {.seed = plan.scenario.seed,
+                     .block_bytes = plan.largest_block(),
+                     .spare_bytes = spare_bytes(plan),
+                     .threads = usable_cores()}),
+      prefix_(miner_.prefix()) {
+  const int deepest = std::ranges::min(plan.blocks, {}, &scenario::PlannedBlock::parent).parent;
+  for (int depth = -1; depth > deepest; --depth) prefix_.push_back(miner_.mine().block);
+  for (const scenario::PlannedBlock& block : plan.blocks) {
+    planned_.push_back(
+        miner_.mine({.parent = hash_of(block.parent), .bytes = block.bytes, .flaw = block.flaw}));
+  }
+  if (const size_t bytes = spare_bytes(plan); bytes > 0) others_ = miner_.spare_transactions(bytes);
+}
+
+const ledger::Hash& Blocks::hash_of(int planned_parent) const {
+  if (planned_parent < 0) return prefix_.end()[planned_parent]->hash();
+  return planned_[planned_parent].hash;
+}
+
+Bytes Blocks::mine_poison(miner::Flaw flaw, size_t bytes, Duration at) {
+  const std::scoped_lock lock(mining_);
+  return miner_.mine({.parent = hash_of(plan_.tip_at(at)), .bytes = bytes, .flaw = flaw}).bytes;
+}
+
+}  // namespace tessera::lab

@@ -1,0 +1,96 @@
+#include "lab/console.h"
+
+#include <fmt/ranges.h>
+
+namespace tessera::lab {
+namespace {
+
+constexpr size_t kViolationsShown = 12;
+
+std::string ms(const check::Json& value) {
+  return grouped(std::llround(value.get<double>())) + " ms";
+}
+
+size_t count_blocks(const check::Verdict& verdict, bool (*test)(const check::BlockFacts&)) {
+  return std::ranges::count_if(verdict.facts.blocks, test);
+}
+
+}  // namespace
+
+std::string grouped(uint64_t number) { return fmt::format("{}", fmt::group_digits(number)); }
+
+void say(std::string_view text) {
+  fmt::print("{}\n", text);
+  std::fflush(stdout);
+}
+
+void say_at(Duration at, std::string_view text) {
+  say(fmt::format("{:7.1f} s  {}", to_seconds(at), text));
+}
+
+std::vector<PromiseRow> promise_rows(const check::Verdict& verdict) {
+  const check::Json& summary = verdict.summary;
+  const scenario::Scenario& scenario = verdict.duties.plan.scenario;
+  size_t statements = 0;
+  for (const auto& by_relay : verdict.facts.statements) statements += by_relay.size();
+  size_t tips = 0;
+  for (const check::ClientFacts& client : verdict.facts.clients) tips += client.tips.size();
+  const size_t saved =
+      count_blocks(verdict, [](const auto& block) { return block.saved < check::kForever; });
+  const size_t valid = verdict.timings.size();
+  const size_t invalid =
+      verdict.facts.blocks.size() - valid + summary.value("poison_blocks", size_t{0});
+  const auto flood = summary["flood_packets_per_s"].get<uint64_t>();
+
+  std::vector<PromiseRow> rows{
+      {"P1", "at every relay within 2 s", ms(summary["mesh_ms"])},
+      {"P2", "at every client within 5 s", ms(summary["time_to_all_ms"])},
+      {"P3", "saved blocks survive", fmt::format("{} of {} blocks saved", saved, valid)},
+      {"P4", "announced work never falls", grouped(statements) + " announcements"},
+      {"P5", "no invalid block is served", grouped(invalid) + " invalid blocks offered"},
+      {"P6", "tips only gain work", grouped(tips) + " moves"},
+      {"P7", "admitted clients keep P2 under flood",
+       scenario.during<scenario::Flood>().empty() ? "no flood" : grouped(flood) + " packets/s"},
+      {"P8", "cut-off clients say stale within 5 s",
+       grouped(summary["cut_off_clients"]) + " clients cut off"}};
+  for (size_t i = 0; i < rows.size(); ++i) rows[i].held = !verdict.broke(static_cast<int>(i) + 1);
+  return rows;
+}
+
+std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& verdict) {
+  const check::Json& summary = verdict.summary;
+  return {{"Time to all, worst block", ms(summary["time_to_all_ms"])},
+          {fmt::format("For the {} separate processes", summary["process_clients"].get<int>()),
+           ms(summary["processes_time_to_all_ms"])},
+          {"Pool delay, mean", ms(summary["pool_delay_ms"])},
+          {"Bytes for each client and block", grouped(summary["bytes_per_client"])},
+          {"Mining power cut off",
+           fmt::format("{:g}%", summary["cut_off_mining_percent"].get<double>())}};
+}
+
+std::string outcome(const check::Verdict& verdict) {
+  if (!verdict.void_because.empty()) {
+    return fmt::format("The run is void: {}.", fmt::join(verdict.void_because, "; "));
+  }
+  return verdict.violations.empty() ? "Every promise held." : "A promise was broken.";
+}
+
+void print_verdict(const check::Verdict& verdict) {
+  say(fmt::format("\n    {:<38}{:<32}", "Promised", "Measured"));
+  for (const PromiseRow& row : promise_rows(verdict)) {
+    say(fmt::format("{}  {:<38}{:<32}{}", row.name, row.promised, row.measured,
+                    row.held ? "held" : "BROKEN"));
+  }
+  say("");
+  for (const auto& [name, value] : figures(verdict)) say(fmt::format("    {:<38}{}", name, value));
+  say("");
+  for (const check::Violation& violation :
+       std::span(verdict.violations).first(std::min(verdict.violations.size(), kViolationsShown))) {
+    say(fmt::format("P{}  {} ({} times); first, {}", violation.promise, violation.rule,
+                    grouped(violation.count), violation.example));
+  }
+  if (verdict.violations.size() > kViolationsShown) say("    summary.json has more.");
+  say(outcome(verdict));
+}
+
+}  // namespace tessera::lab

@@ -1,0 +1,308 @@
+#include "lab/crowd.h"
+
+#include <thread>
+
+#include "lab/console.h"
+#include "lab/network.h"
+#include "lab/process.h"
+
+namespace tessera::lab {
+namespace {
+
+using Kind = check::Record::Kind;
+
+constexpr uint32_t kSeparateProcesses = 16;
+// On a real network a transaction is known for many seconds before it is mined. This is enough for
+// the relays to share and check a block's worth.
+constexpr Duration kSendAheadLead = 1500ms;
+constexpr Duration kCollectPeriod = 250ms;
+// A pool that has not sent its mempool by then is on a link that cannot carry it.
+constexpr Duration kMempoolPatience = 10s;
+constexpr double kIpAndUdpHeaderBytes = 28;
+
+bool replays(const scenario::Event& event) {
+  const auto* hijack = event.as<scenario::Hijack>();
+  const auto* cut = event.as<scenario::Cut>();
+  return (hijack && hijack->mode == scenario::Hijack::Mode::replay) || (cut && cut->replay);
+}
+
+swarm::Fate fate_of(scenario::Hijack::Mode mode) {
+  using enum swarm::Fate;
+  return std::array{drop, delay, tamper, replay}[static_cast<size_t>(mode)];
+}
+
+swarm::Setup describe(const scenario::Plan& plan, const Blocks& blocks,
+                      const CrowdOptions& options) {
+  const scenario::Scenario& scenario = plan.scenario;
+  swarm::Setup setup{.seed = scenario.seed + options.clients.front(),
+                     .roster = options.roster,
+                     .other_transactions = blocks.other_transactions(),
+                     .remember_traffic = std::ranges::any_of(scenario.events, replays),
+                     .threads = options.threads,
+                     .processes = kSeparateProcesses,
+                     .client_program = program("tessera-client"),
+                     .directory = options.scratch};
+  for (const ledger::BlockPtr& block : blocks.prefix()) setup.prefix.push_back(block->header());
+  uint32_t further_addresses = 0;
+  for (const uint32_t id : options.clients) {
+    const scenario::PlannedClient& client = plan.clients[id];
+    const scenario::ClientClass& group = scenario.classes[client.client_class];
+    swarm::ClientSpec spec{
+        .addresses = {options.host.value_or(public_address(client.address_owner))},
+        .link = {client.rtt, client.loss_percent / 100, client.downlink_mbit, client.uplink_mbit,
+                 group.mtu, group.relays},
+        .known_tx = client.known_tx_percent / 100,
+        .joins_later = group.join_at.has_value()};
+    while (spec.addresses.size() < client.addresses) {
+      spec.addresses.push_back(options.host.value_or(further_address(further_addresses++)));
+    }
+    if (group.pool) spec.pool_key = options.pool_keys.at(id - scenario.nodes);
+    setup.clients.push_back(std::move(spec));
+  }
+  return setup;
+}
+
+check::Json counted(const swarm::Counters& all) {
+  const client::Counters& own = all.clients;
+  return {{"datagrams_in", all.datagrams_in},
+          {"bytes_in", all.bytes_in},
+          {"datagrams_out", all.datagrams_out},
+          {"lost", all.lost},
+          {"queue_drops", all.queue_drops},
+          {"socket_drops", all.socket_drops},
+          {"compared_bytes", all.compared_bytes},
+          {"private_copies", all.private_copies},
+          {"dropped", own.dropped},
+          {"requests", own.requests},
+          {"timeouts", own.timeouts},
+          {"refusals", own.refusals},
+          {"data_bytes", own.data_bytes},
+          {"duplicate_bytes", own.duplicate_bytes},
+          {"failed_checks", own.failed_checks},
+          {"cpu_ms", all.cpu / 1ms}};
+}
+
+}  // namespace
+
+Crowd::Crowd(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
+             CrowdOptions options)
+    : plan_(plan),
+      blocks_(blocks),
+      clock_(clock),
+      clients_(options.clients),
+      chain_(options.roster->chain),
+      swarm_(describe(plan, blocks, options)) {
+  for (size_t index = 0; index < plan.blocks.size(); ++index) {
+    const miner::Mined& mined = blocks.planned(index);
+    const scenario::PlannedBlock& planned = plan.blocks[index];
+    index_[mined.hash] = index;
+    progress_.push_back({.submitted = planned.at, .shown = !planned.valid});
+    if (mined.valid) swarm_.make_known(mined.block, planned.unseen_tx_percent / 100);
+  }
+  swarm_.start();
+}
+
+size_t Crowd::settle(Instant limit, const std::function<void()>& meanwhile) {
+  size_t waiting = 0;
+  do {
+    waiting = swarm_.wait_for_admission(kCollectPeriod);
+    meanwhile();
+  } while (waiting > 0 && monotonic_now() < limit);
+  if (blocks_.other_transactions().empty()) return waiting;
+  swarm_.send_others_ahead();
+  const Instant patience = std::min(limit, monotonic_now() + kMempoolPatience);
+  do {
+    std::this_thread::sleep_for(50ms);
+  } while (swarm_.unsent_transactions() > 0 && monotonic_now() < patience);
+  return waiting;
+}
+
+std::optional<swarm::ClientId> Crowd::local_id(uint32_t client) const {
+  const auto found = std::ranges::lower_bound(clients_, client);
+  if (found == clients_.end() || *found != client) return std::nullopt;
+  return found - clients_.begin();
+}
+
+std::vector<swarm::ClientId> Crowd::members_of(const scenario::ClientClass& group) const {
+  std::vector<swarm::ClientId> members;
+  for (uint32_t client = group.first; client < group.first + group.count; ++client) {
+    if (const auto id = local_id(client)) members.push_back(*id);
+  }
+  return members;
+}
+
+void Crowd::schedule_faults(Timeline& timeline) {
+  const std::vector<scenario::Event>& events = plan_.scenario.events;
+  for (size_t index = 0; index < events.size(); ++index) {
+    const scenario::Event& event = events[index];
+    if (event.as<scenario::Hijack>()) {
+      timeline.add(event.when, [this](Duration at) { apply_hijacks(at); });
+    } else if (const auto* cut = event.as<scenario::Cut>()) {
+      timeline.add(event.when, [this, cut](Duration at) { apply_cut(cut->client_class, at); });
+    } else if (event.as<scenario::Rebind>()) {
+      std::vector<swarm::ClientId> moved;
+      for (const uint32_t client : plan_.rebound(index)) {
+        if (const auto id = local_id(client)) moved.push_back(*id);
+      }
+      timeline.add(event.when.begin, [this, moved] { swarm_.rebind(moved); });
+    }
+  }
+  for (const scenario::ClientClass& group : plan_.scenario.classes) {
+    if (group.join_at)
+      timeline.add(*group.join_at, [this, ids = members_of(group)] { swarm_.join(ids); });
+  }
+}
+
+void Crowd::apply_hijacks(Duration at) {
+  std::vector<std::pair<const routing::Hijack*, swarm::Fate>> active;
+  for (const auto& [index, hijack] : plan_.hijacks) {
+    const scenario::Event& event = plan_.scenario.events[index];
+    if (event.when.contains(at))
+      active.emplace_back(&hijack, fate_of(event.as<scenario::Hijack>()->mode));
+  }
+  swarm_.set_fates(
+      [this, active](swarm::ClientId id, uint32_t address, uint32_t relay, swarm::Direction way) {
+        for (const auto& [hijack, fate] : active) {
+          if (way == swarm::Direction::to_relay
+                  ? hijack->takes_to_relay(clients_[id], address, relay)
+                  : hijack->takes_to_client(clients_[id], address, relay)) {
+            return fate;
+          }
+        }
+        return swarm::Fate::pass;
+      });
+}
+
+void Crowd::apply_cut(uint32_t client_class, Duration at) {
+  swarm::Cut state = swarm::Cut::none;
+  for (const scenario::Event& event : plan_.scenario.events) {
+    const auto* cut = event.as<scenario::Cut>();
+    if (!cut || cut->client_class != client_class || !event.when.contains(at)) continue;
+    state = cut->replay ? swarm::Cut::replay : swarm::Cut::drop;
+  }
+  swarm_.cut(members_of(plan_.scenario.classes[client_class]), state);
+}
+
+void Crowd::schedule_blocks(Timeline& timeline) {
+  timeline.add(0s, [this] {
+    at_first_block_ = swarm_.counters();
+    swarm_.take_lag();
+  });
+  for (size_t index = 0; index < plan_.blocks.size(); ++index) {
+    const scenario::PlannedBlock& planned = plan_.blocks[index];
+    const miner::Mined& mined = blocks_.planned(index);
+    if (mined.valid && !blocks_.other_transactions().empty()) {
+      timeline.add(planned.at - kSendAheadLead, [this, &mined] { swarm_.send_ahead(mined.hash); });
+    }
+    if (const auto pool = local_id(plan_.scenario.client_of_pool(planned.pool))) {
+      timeline.add(planned.at, [this, index, pool] { submit(index, *pool); });
+    }
+  }
+  timeline.repeat({kCollectPeriod / 2, plan_.run.end}, kCollectPeriod, [this] {
+    collect();
+    show_progress();
+  });
+}
+
+void Crowd::submit(size_t index, swarm::ClientId pool) {
+  const miner::Mined& mined = blocks_.planned(index);
+  if (!mined.block) {
+    // No honest client can hold a body that does not match its header. An attacker sends it.
+    record({.kind = swarm::Record::Kind::submit,
+            .at = monotonic_now(),
+            .client = pool,
+            .block = mined.hash});
+    return;
+  }
+  const scenario::PlannedBlock& planned = plan_.blocks[index];
+  swarm_.submit(pool, mined.block,
+                {.first = {planned.via.begin(), planned.via.end()},
+                 .timeout = plan_.run.end - planned.at + 1s});
+}
+
+void Crowd::collect() {
+  for (const swarm::Record& seen : swarm_.take_records()) record(seen);
+}
+
+void Crowd::record(const swarm::Record& seen) {
+  // In the order of swarm::Record::Kind.
+  constexpr std::array kKinds{Kind::submit, Kind::saved, Kind::unsaved, Kind::announce,
+                              Kind::have,   Kind::tip,   Kind::status};
+  check::Record record{.kind = kKinds.at(static_cast<size_t>(seen.kind)),
+                       .state = seen.status,
+                       .who = clients_[seen.client],
+                       .at = clock_.at(seen.at),
+                       .block = seen.block,
+                       .work = seen.work,
+                       .time_ms = seen.time_ms,
+                       .seq = seen.seq,
+                       .reason = seen.reason};
+  for (const wire::RelayId relay : seen.receipts) record.relays |= scenario::only(relay);
+  if (record.kind == Kind::announce) record.who = seen.relay;
+  const auto planned = index_.find(seen.block);
+  if (record.kind == Kind::submit) {
+    const miner::Mined& mined = blocks_.planned(planned->second);
+    record.who -= plan_.scenario.nodes;
+    record.parent = mined.header.parent;
+    record.work = mined.work;
+    record.valid = mined.valid;
+    record.amount = mined.bytes.size();
+    progress_[planned->second].submitted = record.at;
+  } else if (record.kind == Kind::have && planned != index_.end()) {
+    Progress& progress = progress_[planned->second];
+    ++progress.clients;
+    progress.latest = std::max(progress.latest, record.at - progress.submitted);
+  }
+  history_.push_back(std::move(record));
+}
+
+void Crowd::show_progress() {
+  const Duration now = clock_.now();
+  for (size_t index = 0; index < progress_.size(); ++index) {
+    Progress& progress = progress_[index];
+    const bool overdue = now > progress.submitted + scenario::kClientDeadline;
+    if (progress.shown || (progress.clients < clients_.size() && !overdue)) continue;
+    progress.shown = true;
+    say_at(now, fmt::format("block {} ({} bytes, pool {}) reached {} of {} clients in {} ms", index,
+                            grouped(blocks_.planned(index).bytes.size()), plan_.blocks[index].pool,
+                            grouped(progress.clients), grouped(clients_.size()),
+                            grouped(progress.latest / 1ms)));
+  }
+}
+
+void Crowd::stop(check::History& history, check::Measurements& measured) {
+  const swarm::Lag lag = swarm_.take_lag();
+  const swarm::Counters totals = swarm_.counters();
+  swarm_.stop();
+  collect();
+
+  const WallTime start = wall_now() - clock_.now() / 1ms * 1ms;
+  history.push_back({.kind = Kind::start, .time_ms = start.time_since_epoch().count()});
+  history.push_back(lag_record(plan_.run.end, "swarm", lag.worst));
+  ledger::Work work = ledger::Anchor::genesis(chain_).work;
+  for (const ledger::BlockPtr& block : blocks_.prefix()) {
+    work = work + ledger::work_of(block->header().bits);
+    history.push_back({.kind = Kind::prefix,
+                       .block = block->hash(),
+                       .parent = block->header().parent,
+                       .work = work});
+  }
+  for (swarm::ClientId id = 0; id < clients_.size(); ++id) {
+    if (swarm_.is_process(id)) history.push_back({.kind = Kind::process, .who = clients_[id]});
+  }
+  std::ranges::move(std::exchange(history_, {}), std::back_inserter(history));
+
+  check::Json counts = counted(totals);
+  const check::Json earlier = counted(at_first_block_);
+  for (const auto& [name, count] : counts.items())
+    count = count.get<int64_t>() - earlier[name].get<int64_t>();
+  const double egress = counts["bytes_in"].get<double>() +
+                        kIpAndUdpHeaderBytes * counts["datagrams_in"].get<double>();
+  history.push_back(
+      {.kind = Kind::egress, .at = plan_.run.end, .amount = static_cast<uint64_t>(egress)});
+  counts["lag_median_us"] = lag.median / 1us;
+  counts["lag_p99_us"] = lag.p99 / 1us;
+  measured.details["swarm"] = std::move(counts);
+}
+
+}  // namespace tessera::lab

@@ -1,0 +1,68 @@
+// The honest clients of a plan, or some of them, and all that they do and suffer in a run.
+#pragma once
+
+#include "check/verdict.h"
+#include "lab/blocks.h"
+#include "lab/timeline.h"
+#include "swarm/swarm.h"
+
+namespace tessera::lab {
+
+struct CrowdOptions {
+  std::vector<uint32_t> clients;  // Of the plan, in ascending order.
+  wire::RosterPtr roster;
+  std::vector<wire::SecretKey> pool_keys;  // Needed if there are pools among the clients.
+  // The address of a real host, which all share. Default: the sandbox's ranges.
+  std::optional<wire::Endpoint> host;
+  std::filesystem::path scratch;
+  unsigned threads = 0;
+};
+
+class Crowd {
+ public:
+  // Starts the clients. The three references must outlive it.
+  Crowd(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
+        CrowdOptions options);
+
+  // Waits until the clients are admitted and the pools have sent their mempools ahead, calling
+  // `meanwhile` now and then. Returns how many clients some relay has not admitted by the limit.
+  size_t settle(Instant limit, const std::function<void()>& meanwhile);
+  // Adds joins, hijacks, cuts and rebinds.
+  void schedule_faults(Timeline& timeline);
+  // Adds the submissions of this crowd's pools, and the lines that show each block's progress.
+  void schedule_blocks(Timeline& timeline);
+  std::vector<wire::Endpoint> endpoints() { return swarm_.endpoints(); }
+
+  // Ends the clients, and adds what they recorded and counted.
+  void stop(check::History& history, check::Measurements& measured);
+
+ private:
+  struct Progress {
+    Duration submitted{};
+    size_t clients = 0;
+    Duration latest{};
+    bool shown = false;
+  };
+
+  std::optional<swarm::ClientId> local_id(uint32_t client) const;
+  std::vector<swarm::ClientId> members_of(const scenario::ClientClass& group) const;
+  void apply_hijacks(Duration at);
+  void apply_cut(uint32_t client_class, Duration at);
+  void submit(size_t index, swarm::ClientId pool);
+  void collect();
+  void record(const swarm::Record& seen);
+  void show_progress();
+
+  const scenario::Plan& plan_;
+  const Blocks& blocks_;
+  const RunClock& clock_;
+  std::vector<uint32_t> clients_;
+  ledger::ChainParams chain_;
+  swarm::Swarm swarm_;
+  std::unordered_map<ledger::Hash, size_t> index_;  // Of the planned blocks.
+  std::vector<Progress> progress_;                  // By planned block.
+  check::History history_;
+  swarm::Counters at_first_block_;
+};
+
+}  // namespace tessera::lab

@@ -1,0 +1,125 @@
+#include "lab/network.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <future>
+#include <sstream>
+
+#include "base/error.h"
+#include "lab/process.h"
+
+namespace tessera::lab {
+namespace {
+
+constexpr uint16_t kClientPort = 8400;
+constexpr uint16_t kMeshPort = 8401;
+constexpr uint16_t kMonitorPort = 8402;
+constexpr uint32_t kRangeSize = 1 << 22;
+constexpr uint32_t kPublicRange = 1 * kRangeSize;
+constexpr uint32_t kFurtherRange = 2 * kRangeSize;
+constexpr uint32_t kAttackRange = 3 * kRangeSize;
+
+// The port's bucket holds a millisecond of its rate, and at least a few packets.
+constexpr double kBurstSeconds = 0.001;
+constexpr double kLeastBurstBytes = 8'000;
+constexpr int kPortQueueMs = 100;
+
+// An address in 10.0.0.0/8.
+wire::Endpoint address(uint32_t host, uint16_t port = 0) {
+  return *wire::parse_endpoint(
+      fmt::format("10.{}.{}.{}:{}", host >> 16, host >> 8 & 0xff, host & 0xff, port));
+}
+
+wire::Endpoint scattered(uint32_t range, uint32_t number) {
+  constexpr uint32_t kPrefixes = kRangeSize / 256;
+  return address(range + number % kPrefixes * 256 + 1 + number / kPrefixes % 254);
+}
+
+Descriptor own_namespace() {
+  return Descriptor(checked(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC),
+                            "cannot open the network namespace"));
+}
+
+void enter(const Descriptor& space) {
+  checked(setns(space.get(), CLONE_NEWNET), "cannot enter a network namespace");
+}
+
+// On a thread of its own, which it leaves in the new namespace.
+Descriptor make_relay_namespace(uint32_t relay, double uplink_mbit) {
+  checked(unshare(CLONE_NEWNET), "cannot make a network namespace");
+  std::string commands = fmt::format(
+      "ip link set lo up\n"
+      "ip link add port type veth peer name relay{0} netns {1}\n"
+      "ip address add 10.0.{0}.2/24 dev port\n"
+      "ip link set port up\n"
+      "ip route add 10.0.0.0/8 via 10.0.{0}.1\n",
+      relay, getpid());
+  if (uplink_mbit > 0) {
+    const double bytes_per_s = uplink_mbit * 1e6 / 8;
+    commands += fmt::format(
+        "tc qdisc add dev port root tbf rate {:.0f}bit burst {:.0f} latency {}ms\n",
+        bytes_per_s * 8, std::max(bytes_per_s * kBurstSeconds, kLeastBurstBytes), kPortQueueMs);
+  }
+  shell(commands);
+  return own_namespace();
+}
+
+}  // namespace
+
+wire::Endpoint relay_address(uint32_t relay) { return address(relay * 256 + 2, kClientPort); }
+wire::Endpoint monitor_address(uint32_t relay) { return address(relay * 256 + 2, kMonitorPort); }
+wire::Endpoint mesh_listen_address(uint32_t relay) { return address(relay * 256 + 2, kMeshPort); }
+wire::Endpoint mesh_roster_address(uint32_t relay) { return address(relay * 256 + 1, kMeshPort); }
+wire::Endpoint public_address(uint32_t number) { return scattered(kPublicRange, number); }
+wire::Endpoint further_address(uint32_t number) { return scattered(kFurtherRange, number); }
+wire::Endpoint attack_address(size_t attack) {
+  return address(kAttackRange + attack * kAddressesPerAttack % kRangeSize);
+}
+
+Network::Network(const scenario::Scenario& scenario) : home_(own_namespace()) {
+  std::vector<std::future<Descriptor>> spaces;
+  std::string commands =
+      "ip link set lo up\n"
+      "ip route add local 10.64.0.0/10 dev lo\n"
+      "ip route add local 10.128.0.0/9 dev lo\n";
+  for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
+    spaces.push_back(std::async(std::launch::async, make_relay_namespace, relay,
+                                scenario.relay_uplink_mbit[relay]));
+    commands +=
+        fmt::format("ip address add 10.0.{0}.1/24 dev relay{0}\nip link set relay{0} up\n", relay);
+  }
+  for (std::future<Descriptor>& space : spaces) relays_.push_back(space.get());
+  shell(commands);
+}
+
+void Network::at_relay(uint32_t relay, const std::function<void()>& work) const {
+  enter(relays_[relay]);
+  try {
+    work();
+  } catch (...) {
+    enter(home_);
+    throw;
+  }
+  enter(home_);
+}
+
+uint64_t Network::datagrams_arrived(uint32_t relay) const {
+  std::ifstream counters;
+  at_relay(relay, [&] { counters.open("/proc/thread-self/net/snmp"); });
+  // The heading, "Udp: InDatagrams NoPorts InErrors ...", is followed by the numbers.
+  for (std::string line; std::getline(counters, line);) {
+    std::string label;
+    uint64_t read = 0;
+    uint64_t unwanted = 0;
+    uint64_t dropped = 0;
+    if (std::istringstream(line) >> label >> read >> unwanted >> dropped && label == "Udp:") {
+      return read + unwanted + dropped;
+    }
+  }
+  throw InputError("the kernel has no UDP counters in /proc/net/snmp");
+}
+
+}  // namespace tessera::lab

@@ -1,0 +1,46 @@
+// The network inside the sandbox. The caller's namespace holds the clients, the attackers and the
+// mesh's forwarder. Each relay has a namespace of its own, joined to it by one veth pair:
+//
+//   10.64.0.0/10   clients' public addresses
+//   10.128.0.0/10  their further addresses     10.0.I.1 <--veth, tbf-- 10.0.I.2  relay I
+//   10.192.0.0/10  attackers
+//
+// No namespace has a default route or any other interface.
+#pragma once
+
+#include <functional>
+
+#include "base/files.h"
+#include "scenario/scenario.h"
+#include "wire/endpoint.h"
+
+namespace tessera::lab {
+
+wire::Endpoint relay_address(uint32_t relay);
+wire::Endpoint monitor_address(uint32_t relay);
+// Where the relay takes mesh traffic, and where its peers send it: to the forwarder.
+wire::Endpoint mesh_listen_address(uint32_t relay);
+wire::Endpoint mesh_roster_address(uint32_t relay);
+
+// Neighbouring numbers are in different /24s, as clients on the Internet are.
+wire::Endpoint public_address(uint32_t number);
+wire::Endpoint further_address(uint32_t number);
+// The first of an attack's own addresses.
+inline constexpr uint32_t kAddressesPerAttack = 1 << 17;
+wire::Endpoint attack_address(size_t attack);
+
+class Network {
+ public:
+  explicit Network(const scenario::Scenario& scenario);
+
+  // Runs `work` with the calling thread in the relay's namespace.
+  void at_relay(uint32_t relay, const std::function<void()>& work) const;
+  // UDP datagrams that have arrived there by the kernel's count, whatever became of them.
+  uint64_t datagrams_arrived(uint32_t relay) const;
+
+ private:
+  Descriptor home_;
+  std::vector<Descriptor> relays_;
+};
+
+}  // namespace tessera::lab

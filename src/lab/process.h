@@ -1,0 +1,40 @@
+// Starting, finding and waiting for other programs.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tessera::lab {
+
+// One of Tessera's programs, which lie beside each other.
+std::filesystem::path program(std::string_view name);
+unsigned usable_cores();
+
+// Starts a program as the leader of a new process group, in the calling thread's network
+// namespace. With a `log`, its output is appended there.
+pid_t spawn(std::vector<std::string> command, const std::filesystem::path& log = {});
+// Runs a shell command, and throws with its output if it fails.
+void shell(const std::string& command);
+// The exit code of a status from waitpid(), as a shell would give it.
+int exit_code_of(int status);
+
+// Blocks the signals that end a command, and SIGCHLD, for next_signal().
+void hold_signals();
+void release_signals();
+int next_signal();
+
+struct ProcessInfo {
+  pid_t pid = 0;
+  pid_t group = 0;
+  std::string name;
+  double cpu_s = 0;
+  uint64_t resident_bytes = 0;
+};
+// Those in this PID namespace that have not exited.
+std::vector<ProcessInfo> list_processes();
+
+}  // namespace tessera::lab

@@ -1,0 +1,109 @@
+#include "lab/run.h"
+
+#include <numeric>
+
+#include "lab/attacks.h"
+#include "lab/console.h"
+#include "lab/mesh_links.h"
+#include "lab/meters.h"
+#include "lab/process.h"
+#include "lab/results.h"
+#include "lab/sandbox.h"
+
+namespace tessera::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Admission takes a second or two, and about 0.1 ms of a core for each pair of client and relay.
+constexpr Duration kAdmissionPatience = 15s;
+constexpr Duration kPatiencePerAdmission = 500us;
+// Relays favour tickets that are this old, and the scenario's clients are admitted long before.
+constexpr Duration kSeniority = 1500ms;
+constexpr Duration kWatchPeriod = 1s;
+
+void narrate(const scenario::Scenario& scenario, Timeline& timeline) {
+  for (const scenario::Event& event : scenario.events) {
+    timeline.add(event.when, [&event](Duration at) {
+      say_at(at, fmt::format("{}{}: {}", at == event.when.end ? "end of " : "", event.name,
+                             event.details));
+    });
+  }
+}
+
+void admit(const scenario::Scenario& scenario, Crowd& crowd, Relays& relays) {
+  const Duration patience = kAdmissionPatience + kPatiencePerAdmission * scenario.clients() *
+                                                     scenario.relays / usable_cores();
+  const size_t waiting = crowd.settle(monotonic_now() + patience, [&] { relays.check_running(); });
+  if (waiting == 0) return;
+  say(fmt::format(
+      "After {} s, {} clients still lack a relay. They are owed every block all the same.",
+      patience / 1s, grouped(waiting)));
+}
+
+int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
+             const fs::path& scratch) {
+  const Instant began = monotonic_now();
+  check::Measurements measured;
+  const auto step = [&](const char* done) {
+    measured.details["setup_ms"][done] = (monotonic_now() - began) / 1ms;
+  };
+  const scenario::Plan plan = scenario::draw_plan(scenario);
+  say(fmt::format("{}, seed {}: {} relays, {} nodes, {} pools, {} blocks, {:.0f} s, on {} cores",
+                  scenario.name, scenario.seed, scenario.relays, grouped(scenario.nodes),
+                  grouped(scenario.pools), plan.blocks.size(), to_seconds(plan.run.length()),
+                  usable_cores()));
+  step("planned");
+  RunClock clock;
+  const Network network(scenario);
+  MeshLinks mesh(plan, clock);
+  Relays relays(plan, network, scratch, options.out / "logs", options.relay_threads);
+  const config::Deployment& deployment = relays.deployment();
+  step("deployed");
+  Blocks blocks(plan, deployment.roster->chain);
+  step("mined");
+  relays.start(blocks.prefix());
+
+  say("The blocks are mined and the relays are starting. Admitting the clients.");
+  std::vector<uint32_t> everyone(scenario.clients());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  Crowd crowd(plan, blocks, clock,
+              {everyone, deployment.roster, deployment.pool_keys, std::nullopt, scratch / "clients",
+               options.swarm_threads});
+  step("started");
+  admit(scenario, crowd, relays);
+  step("admitted");
+
+  Timeline timeline;
+  Attacks attacks(plan, blocks, clock, deployment.roster);
+  relays.schedule(timeline);
+  crowd.schedule_faults(timeline);
+  attacks.schedule(timeline, crowd);
+  crowd.schedule_blocks(timeline);
+  narrate(scenario, timeline);
+  timeline.repeat({kWatchPeriod / 2, plan.run.end}, kWatchPeriod, [&] { relays.check_running(); });
+  clock.set_origin(monotonic_now() + std::max(kSeniority - plan.run.begin, -timeline.first()));
+  Meters meters(plan, network, clock);
+  check::History history{timeline.run(clock, plan.run.end)};
+
+  meters.stop(attacks.stop(measured), measured);
+  crowd.stop(history, measured);
+  history.push_back(mesh.stop());
+  measured.details["host"] = {{"cores", usable_cores()},
+                              {"serving_threads", relays.threads().serving},
+                              {"validation_threads", relays.threads().validation}};
+  measured.details["relay_metrics"] = relays.metrics();
+  std::ranges::move(relays.stop(clock), std::back_inserter(history));
+  return publish_results(options.out, plan, std::move(history), measured);
+}
+
+}  // namespace
+
+int run_scenario(const scenario::Scenario& scenario, const RunOptions& options) {
+  prepare_results(options.out);
+  return run_in_sandbox(options.out, options.keep, [&](const fs::path& scratch) {
+    return rehearse(scenario, options, scratch);
+  });
+}
+
+}  // namespace tessera::lab
