@@ -1,6 +1,8 @@
 // What a run prints.
 #pragma once
 
+#include <fmt/format.h>
+
 #include "check/verdict.h"
 
 namespace tessera::lab {

@@ -1,86 +1,147 @@
 // tessera-lab: runs relays and clients on one machine or several, and checks the promises.
 #include <CLI/CLI.hpp>
+#include <regex>
 
 #include "base/error.h"
+#include "lab/compare.h"
+#include "lab/hosts.h"
 #include "lab/local.h"
-#include "lab/run.h"
+#include "scenario/mixture.h"
 
 namespace tessera::lab {
 namespace {
 
-// Each command sets what is to be done once its arguments have been read.
-using Action = std::function<int()>;
-
-struct ScenarioArguments {
-  std::filesystem::path file;
-  std::optional<uint64_t> seed;
-
-  void add_to(CLI::App& command) {
-    command.add_option("scenario", file, "A scenario file")->required();
-    command.add_option("--seed", seed, "Replaces the scenario's seed");
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.require_subcommand(1);
+    add_local_commands();
+    add_run_commands();
+    add_host_commands();
   }
-  scenario::Scenario read() const {
-    scenario::Scenario scenario = scenario::read_scenario(file);
-    scenario.seed = seed.value_or(scenario.seed);
-    return scenario;
+
+  int run(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : kExitBadInput;
+    }
+    return action_();
   }
+
+ private:
+  using Action = std::function<int()>;
+
+  CLI::App* add(const char* name, const char* help, const Action& action) {
+    return app_.add_subcommand(name, help)->callback([this, action] { action_ = action; });
+  }
+
+  CLI::App* add_with_scenario(const char* name, const char* help,
+                              const std::function<int(const scenario::Scenario&)>& action) {
+    CLI::App* command = add(name, help, [this, action] {
+      scenario::Scenario scenario = scenario::read_scenario(scenario_file_);
+      scenario.seed = seed_.value_or(scenario.seed);
+      return action(scenario);
+    });
+    command->add_option("scenario", scenario_file_, "A scenario file")->required();
+    command->add_option("--seed", seed_, "Replaces the scenario's seed");
+    return command;
+  }
+
+  void add_local_commands() {
+    const auto init = [this] {
+      init_relays(local_);
+      return 0;
+    };
+    for (CLI::App* command : {add("init", "Write the files of relays on loopback", init),
+                              add("up", "The same, then run them until interrupted",
+                                  [this] { return run_relays(local_); })}) {
+      command->add_option("--dir", local_.dir, "The folder for their files")->required();
+      command->add_option("--relays", local_.relays, "How many")
+          ->required()
+          ->check(CLI::Range(size_t{1}, wire::kMaxRelays));
+      command->add_option("--chain", local_.chain, "Default: tessera")
+          ->check(CLI::IsMember({"tessera", "regtest"}));
+    }
+  }
+
+  void add_run_commands() {
+    for (CLI::App* command :
+         {add_with_scenario("run", "Run a scenario on real processes, and judge it",
+                            [this](const auto& scenario) { return run_scenario(scenario, run_); }),
+          add_with_scenario(
+              "compare", "Run a hijack against naive, safe and advised placement",
+              [this](const auto& scenario) { return compare_placements(scenario, run_); })}) {
+      command->add_option("--out", run_.out, "The folder for the results")->required();
+      command->add_flag("--keep", run_.keep, "Keep the relays' and clients' files there too");
+      command->add_option("--serving-threads", run_.relay_threads.serving, "For each relay");
+      command->add_option("--validation-threads", run_.relay_threads.validation, "For each relay");
+      command->add_option("--swarm-threads", run_.swarm_threads, "For the clients");
+    }
+    CLI::App* mix =
+        add_with_scenario("mix", "Print a scenario with random faults added",
+                          [this](const auto& scenario) { return print_mixture(scenario); });
+    mix->add_option("--events", mixed_events_, "How many")->capture_default_str();
+    mix->add_flag("--floods", mix_floods_, "Include floods and greedy clients");
+  }
+
+  int print_mixture(const scenario::Scenario& scenario) const {
+    static const std::regex seed_line(R"((^|\n)[ \t]*seed[ \t]*=.*)");
+    fmt::print("# {} with {} random faults.\nseed = {}\n{}{}", scenario_file_.filename().string(),
+               mixed_events_, scenario.seed,
+               std::regex_replace(read_text(scenario_file_), seed_line, ""),
+               scenario::draw_mixture(scenario, mixed_events_, mix_floods_));
+    return 0;
+  }
+
+  void add_host_commands() {
+    CLI::App* swarm =
+        add_with_scenario("swarm", "Run a scenario's nodes against relays elsewhere",
+                          [this](const auto& scenario) { return run_nodes(scenario, host_); });
+    swarm->add_option("--part", host_.part, "This host's number among the swarms, from 0");
+    swarm->add_option("--of", host_.parts, "How many swarms share the nodes");
+    CLI::App* mine =
+        add_with_scenario("mine", "Run its pools likewise, and submit its blocks",
+                          [this](const auto& scenario) { return run_pools(scenario, host_); });
+    mine->add_option("--keys", host_.keys, "The folder of pool.key, pool-1.key, ...")->required();
+    CLI::App* collect = add("collect", "Write the history of a relay that has stopped",
+                            [this] { return collect_relay(host_); });
+    collect->add_option("--config", host_.relay_config, "Its relay.toml")->required();
+    for (CLI::App* command : {swarm, mine}) {
+      command->add_option("--roster", host_.roster, "The roster file")->required();
+      command->add_option("--bind", host_.bind, "This host's address")->required();
+    }
+    for (CLI::App* command : {swarm, mine, collect}) {
+      command
+          ->add_option("--start", host_.start_s,
+                       "When the first block is mined, in seconds since 1970")
+          ->required()
+          ->check(CLI::Range(0.0, 9e9));
+      command->add_option("--out", host_.out, "The history file to write")->required();
+    }
+    CLI::App* check = add_with_scenario(
+        "check", "Merge histories, and judge them",
+        [this](const auto& scenario) { return check_histories(scenario, host_); });
+    check->add_option("histories", host_.histories, "History files")->required();
+    check->add_option("--faults", host_.faults, "A file of [[event]] tables: what else happened");
+    check->add_option("--out", host_.out, "The folder for the results")->required();
+  }
+
+  CLI::App app_{"Runs Tessera's relays and clients, and checks the promises.", "tessera-lab"};
+  Action action_;
+  std::filesystem::path scenario_file_;
+  std::optional<uint64_t> seed_;
+  LocalOptions local_;
+  RunOptions run_;
+  HostOptions host_;
+  uint32_t mixed_events_ = 8;
+  bool mix_floods_ = false;
 };
-
-void add_local_options(CLI::App& command, LocalOptions& options) {
-  command.add_option("--dir", options.dir, "The folder for their files")->required();
-  command.add_option("--relays", options.relays, "How many")
-      ->required()
-      ->check(CLI::Range(size_t{1}, wire::kMaxRelays));
-  command.add_option("--chain", options.chain, "Default: tessera")
-      ->check(CLI::IsMember({"tessera", "regtest"}));
-}
-
-void add_run_options(CLI::App& command, RunOptions& options) {
-  command.add_flag("--keep", options.keep, "Keep the relays' and clients' files in the folder");
-  command.add_option("--serving-threads", options.relay_threads.serving, "For each relay");
-  command.add_option("--validation-threads", options.relay_threads.validation, "For each relay");
-  command.add_option("--swarm-threads", options.swarm_threads, "For the clients");
-}
-
-int run(int argc, char** argv) {
-  CLI::App app("Runs Tessera's relays and clients, and checks the promises.", "tessera-lab");
-  app.require_subcommand(1);
-  Action action;
-  const auto add_command = [&](const char* name, const char* help,
-                               const Action& body) -> CLI::App& {
-    return *app.add_subcommand(name, help)->callback([&action, body] { action = body; });
-  };
-
-  LocalOptions local;
-  add_local_options(add_command("init", "Write the files of relays on loopback",
-                                [&] {
-                                  init_relays(local);
-                                  return 0;
-                                }),
-                    local);
-  add_local_options(add_command("up", "The same, then run them until interrupted",
-                                [&] { return run_relays(local); }),
-                    local);
-
-  ScenarioArguments scenario;
-  RunOptions options;
-  CLI::App& run = add_command("run", "Run a scenario on real processes, and judge it",
-                              [&] { return run_scenario(scenario.read(), options); });
-  scenario.add_to(run);
-  run.add_option("--out", options.out, "The folder for the results")->required();
-  add_run_options(run, options);
-
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kExitBadInput;
-  }
-  return action();
-}
 
 }  // namespace
 }  // namespace tessera::lab
 
 int main(int argc, char** argv) {
-  return tessera::run_program("tessera-lab", [&] { return tessera::lab::run(argc, argv); });
+  return tessera::run_program("tessera-lab",
+                              [&] { return tessera::lab::CommandLine().run(argc, argv); });
 }

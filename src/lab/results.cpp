@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "lab/console.h"
+#include "lab/report.h"
 
 namespace tessera::lab {
 
@@ -23,6 +24,7 @@ int publish_results(const fs::path& out, const scenario::Plan& plan, check::Hist
   const std::string summary =
       verdict.summary.dump(2, ' ', false, check::Json::error_handler_t::replace);
   write_file(out / "summary.json", bytes_of_text(summary + "\n"));
+  write_file(out / "report.html", bytes_of_text(render_report(verdict)));
   writing.get();
   print_verdict(verdict);
   say(fmt::format("The report is {}", (out / "report.html").string()));

@@ -63,24 +63,17 @@ int run_child(int signal, const std::function<int()>& body) {
   return WEXITSTATUS(status);
 }
 
-class Scratch {
- public:
-  Scratch(const fs::path& parent, bool keep)
-      : path_(fs::absolute(parent) / "work-XXXXXX"), keep_(keep) {
-    if (!mkdtemp(path_.data())) throw_errno(fmt::format("cannot write in {}", parent.string()));
-  }
-  ~Scratch() {
-    std::error_code ignored;
-    if (!keep_) fs::remove_all(path_, ignored);
-  }
-  fs::path path() const { return path_; }
-
- private:
-  std::string path_;
-  bool keep_;
-};
-
 }  // namespace
+
+WorkFolder::WorkFolder(const fs::path& parent, bool keep)
+    : path_(fs::absolute(parent) / "work-XXXXXX"), keep_(keep) {
+  if (!mkdtemp(path_.data())) throw_errno(fmt::format("cannot write in {}", parent.string()));
+}
+
+WorkFolder::~WorkFolder() {
+  std::error_code ignored;
+  if (!keep_) fs::remove_all(path_, ignored);
+}
 
 int run_in_sandbox(const fs::path& parent, bool keep,
                    const std::function<int(const fs::path&)>& body) {
@@ -88,7 +81,7 @@ int run_in_sandbox(const fs::path& parent, bool keep,
   const int code = run_child(SIGTERM, [&] {
     setsid();
     make_namespaces();
-    const Scratch scratch(parent, keep);
+    const WorkFolder scratch(parent, keep);
     return run_child(SIGKILL, [&] {
       release_signals();
       checked(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "cannot unshare mounts");

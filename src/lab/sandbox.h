@@ -10,6 +10,19 @@
 
 namespace tessera::lab {
 
+// A new folder inside `parent`, removed with this unless `keep`.
+class WorkFolder {
+ public:
+  WorkFolder(const std::filesystem::path& parent, bool keep);
+  WorkFolder(const WorkFolder&) = delete;
+  ~WorkFolder();
+  std::filesystem::path path() const { return path_; }
+
+ private:
+  std::string path_;
+  bool keep_;
+};
+
 // Runs `body` there, and gives it a new folder inside `parent`, which is removed afterwards unless
 // `keep`. Returns its exit code, or 128 plus the signal that interrupted it. Call it before any
 // thread is started. Without CAP_SYS_ADMIN it needs user namespaces, and says so if there are none.

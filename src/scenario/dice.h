@@ -41,6 +41,10 @@ class Dice {
     return list[below(list.size())];
   }
 
+  void shuffle(std::vector<uint32_t>& list) {
+    for (size_t left = list.size(); left > 1; --left) std::swap(list[left - 1], list[below(left)]);
+  }
+
  private:
   std::mt19937_64 engine_;
 };

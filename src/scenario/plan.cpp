@@ -228,7 +228,7 @@ std::vector<uint32_t> Plan::rebound(size_t event) const {
   std::vector<uint32_t> ids(scenario.clients());
   std::iota(ids.begin(), ids.end(), 0);
   const size_t count = std::lround(scenario.events[event].as<Rebind>()->share * scenario.clients());
-  for (size_t i = 0; i < count; ++i) std::swap(ids[i], ids[i + dice.below(ids.size() - i)]);
+  dice.shuffle(ids);
   ids.resize(count);
   return ids;
 }
