@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "config/deployment.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"

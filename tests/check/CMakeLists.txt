@@ -1,0 +1,1 @@
+tessera_tests(check tessera_check)

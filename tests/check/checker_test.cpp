@@ -1,0 +1,313 @@
+// Each test writes the history of a faultless run, spoils it in one way, and expects the checker
+// to blame the right promise; or excuses it by the scenario, and expects no blame.
+#include <set>
+
+#include "check/verdict.h"
+#include "scenario/text.h"
+
+namespace tessera::check {
+namespace {
+
+using enum Record::Kind;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+ledger::Hash hash(int block) { return ledger::sha256(bytes_of(block)); }
+ledger::Work work(int height) { return {{static_cast<uint64_t>(height) + 10}}; }
+
+// Three relays; clients 0 and 1 reach all of them, client 2 only relay 2, and 3 and 4 are pools.
+// Block 1 is mined at 0 s and block 2 at 10 s. Relays hold each after 0.2 s, client C after
+// 0.3 + C / 10 s.
+class Checker : public testing::Test {
+ protected:
+  Checker() {
+    add({.kind = start, .time_ms = kStartMs});
+    add({.kind = prefix, .block = hash(0), .work = work(0)});
+    for (const int block : {1, 2}) {
+      const Duration at = (block - 1) * 10s;
+      add({.kind = submit,
+           .at = at,
+           .block = hash(block),
+           .parent = hash(block - 1),
+           .work = work(block)});
+      for (uint32_t relay = 0; relay < 3; ++relay) {
+        add({.kind = given, .who = relay, .at = at + 100ms, .block = hash(block)});
+        hold(relay, block, at + 200ms);
+        state(announce, relay, block, at + 250ms, block);
+      }
+      add({.kind = saved, .at = at + 300ms, .block = hash(block), .relays = 0b011});
+      for (uint32_t client = 0; client < 5; ++client)
+        deliver(client, block, at + 300ms + client * 100ms);
+    }
+  }
+
+  void add(const Record& record) { history_.push_back(record); }
+  void hold(uint32_t relay, int block, Duration at) {
+    add({.kind = held, .who = relay, .at = at, .block = hash(block)});
+  }
+  void state(Record::Kind kind, uint32_t relay, int block, Duration at, uint64_t seq) {
+    add({.kind = kind,
+         .who = relay,
+         .at = at,
+         .block = hash(block),
+         .work = work(block),
+         .time_ms = kStartMs + at / 1ms,
+         .seq = seq});
+  }
+  void deliver(uint32_t client, int block, Duration at) {
+    for (const Record::Kind kind : {have, tip})
+      add({.kind = kind, .who = client, .at = at, .block = hash(block), .work = work(block)});
+  }
+  void say(uint32_t client, client::Status now, Duration at) {
+    add({.kind = status, .state = now, .who = client, .at = at});
+  }
+  void erase(std::set<Record::Kind> kinds, uint32_t who, int block) {
+    std::erase_if(history_, [&](const Record& r) {
+      return kinds.contains(r.kind) && r.who == who && r.block == hash(block);
+    });
+  }
+  void redeliver(uint32_t client, int block, Duration at) {
+    erase({have, tip}, client, block);
+    deliver(client, block, at);
+  }
+
+  std::set<int> broken(std::string_view events = "", const Measurements& measured = {}) {
+    const scenario::Plan plan = scenario::plan_of(fmt::format(
+        R"(relays = 3
+           nodes = 3
+           pools = 2
+           client_class = [{{name = "all", share = 0.67}}, {{name = "one", share = 0.33, relays = [2]{}}}]
+           block = [{{at_s = 0, pool = 0}}, {{at_s = 10, pool = 0}}]
+           event = [{}])",
+        more_keys_, events));
+    tidy(history_);
+    const Verdict verdict(plan, history_, measured);
+    summary_ = verdict.summary;
+    exit_code_ = verdict.exit_code();
+    std::set<int> promises;
+    for (const Violation& violation : verdict.violations) promises.insert(violation.promise);
+    return promises;
+  }
+
+  static constexpr int64_t kStartMs = 1'800'000'000'000;
+  History history_;
+  std::string more_keys_;
+  Json summary_;
+  int exit_code_ = -1;
+};
+
+TEST_F(Checker, PassesAndTimesAFaultlessRun) {
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_EQ(exit_code_, 0);
+  EXPECT_EQ(summary_["time_to_all_ms"], 700);
+  EXPECT_EQ(summary_["pool_delay_ms"], 700);  // The miner's 600 ms do not count.
+  EXPECT_EQ(summary_["mesh_ms"], 100);
+  EXPECT_EQ(summary_["cut_off_clients"], 0);
+}
+
+TEST_F(Checker, P1ARelayIsLate) {
+  erase({held, announce}, 2, 2);
+  hold(2, 2, 12101ms);
+  EXPECT_THAT(broken(), ElementsAre(1));
+  EXPECT_EQ(exit_code_, 1);
+  hold(2, 2, 12100ms);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, P1APoolWithAPathGetsNothingThrough) {
+  std::erase_if(history_, [](const Record& r) { return r.kind != submit && r.block == hash(2); });
+  EXPECT_THAT(broken(), ElementsAre(1));
+  EXPECT_GT(summary_["time_to_all_ms"], 7000);
+}
+
+TEST_F(Checker, APartitionExcusesTheFarSideUntilASecondAfterItHeals) {
+  constexpr auto kSplit = R"({at_s = 9, for_s = 4, do = "partition", sides = [[0, 1], [2]]})";
+  erase({given, held, announce}, 2, 2);
+  redeliver(2, 2, 19s);
+  EXPECT_THAT(broken(kSplit), ElementsAre(1, 3));
+  hold(2, 2, 16s);
+  EXPECT_THAT(broken(kSplit), IsEmpty());
+  EXPECT_EQ(summary_["time_to_all_ms"], 700);
+  redeliver(2, 2, 19001ms);
+  EXPECT_THAT(broken(kSplit), ElementsAre(2));
+}
+
+TEST_F(Checker, P2AClientIsLateOrNeverServed) {
+  redeliver(1, 2, 15100ms);
+  EXPECT_THAT(broken(), IsEmpty());
+  redeliver(1, 2, 15101ms);
+  EXPECT_THAT(broken(), ElementsAre(2));
+  erase({have, tip}, 1, 2);
+  EXPECT_THAT(broken(), ElementsAre(2));
+  EXPECT_EQ(summary_["blocks"][1]["missing_clients"], 1);
+}
+
+TEST_F(Checker, P2TheLoserOfARaceIsOwedToo) {
+  add({.kind = submit, .who = 1, .at = 10s, .block = hash(3), .parent = hash(1), .work = work(2)});
+  for (uint32_t relay = 0; relay < 3; ++relay) {
+    add({.kind = given, .who = relay, .at = 10500ms, .block = hash(3)});
+    hold(relay, 3, 10600ms);
+  }
+  EXPECT_THAT(broken(), ElementsAre(2));
+  for (uint32_t client = 0; client < 5; ++client)
+    add({.kind = have, .who = client, .at = 11s, .block = hash(3)});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, P2AJoinerIsOwedOnlyTheTip) {
+  more_keys_ = ", join_at_s = 11";
+  erase({have, tip}, 2, 1);
+  redeliver(2, 2, 16s);
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_EQ(summary_["time_to_all_ms"], 700);
+  redeliver(2, 2, 16001ms);
+  EXPECT_THAT(broken(), ElementsAre(2));
+}
+
+TEST_F(Checker, P3SavedNeedsTwoHolders) {
+  add({.kind = saved, .at = 1s, .block = hash(1), .relays = 0b100});
+  EXPECT_THAT(broken(), ElementsAre(3));
+}
+
+TEST_F(Checker, P3ALostDiskMustBeRefilled) {
+  constexpr auto kLoss = R"({at_s = 1, for_s = 1, do = "kill", relays = [0], disk = "empty"})";
+  EXPECT_THAT(broken(kLoss), ElementsAre(1, 3));
+  hold(0, 1, 7s);
+  EXPECT_THAT(broken(kLoss), IsEmpty());
+}
+
+TEST_F(Checker, P3ABlockMustStillBeOnDisk) {
+  add({.kind = inspected, .who = 1, .at = 20s});
+  add({.kind = stored, .who = 1, .at = 20s, .block = hash(1)});
+  EXPECT_THAT(broken(), ElementsAre(3));
+  add({.kind = stored, .who = 1, .at = 20s, .block = hash(2)});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, P4WorkIsOrderedBySeqNotByArrival) {
+  state(announce, 0, 1, 12s, 1);
+  EXPECT_THAT(broken(), IsEmpty());
+  state(announce, 0, 1, 12s, 3);
+  EXPECT_THAT(broken(), ElementsAre(4));
+}
+
+TEST_F(Checker, P4ARestartMustNotRewindSeq) {
+  state(sign, 0, 2, 11s, 9);
+  state(sign, 0, 2, 12s, 8);
+  EXPECT_THAT(broken(), ElementsAre(4));
+}
+
+TEST_F(Checker, P4ARestartedRelayMustResyncFirst) {
+  constexpr auto kAway = R"({at_s = 9, for_s = 2, do = "kill", relays = [0]})";
+  erase({given, held, announce}, 0, 2);
+  std::erase_if(history_, [](const Record& r) { return r.kind == saved; });
+  hold(0, 2, 12s);
+  state(sign, 0, 2, 12s, 6);
+  EXPECT_THAT(broken(kAway), IsEmpty());
+  state(sign, 0, 1, 11500ms, 5);
+  EXPECT_THAT(broken(kAway), ElementsAre(4));
+}
+
+TEST_F(Checker, P5NothingButValidBlocksIsHeldOrServed) {
+  add({.kind = submit,
+       .valid = false,
+       .at = 12s,
+       .block = hash(3),
+       .parent = hash(2),
+       .work = work(3)});
+  add({.kind = given, .at = 12s, .block = hash(3)});
+  EXPECT_THAT(broken(), IsEmpty());
+  const History clean = history_;
+  for (const int block : {3, 99}) {
+    for (const Record::Kind kind : {held, announce, have}) {
+      history_ = clean;
+      state(kind, 0, block, 13s, 7);
+      EXPECT_THAT(broken(), ElementsAre(5));
+    }
+  }
+}
+
+TEST_F(Checker, P5ValidationComesBeforeTheAnnouncement) {
+  state(announce, 0, 2, 10100ms, 2);
+  EXPECT_THAT(broken(), ElementsAre(5));
+}
+
+TEST_F(Checker, P6ATipMustGainWork) {
+  const History clean = history_;
+  for (const int block : {1, 2}) {
+    history_ = clean;
+    deliver(0, block, 12s);
+    EXPECT_THAT(broken(), ElementsAre(6));
+  }
+}
+
+TEST_F(Checker, P7AFloodExcusesNewcomersButNotAdmittedClients) {
+  constexpr auto kFlood = R"({at_s = 5, do = "flood", packets_per_s = 1000, relays = [2]})";
+  erase({have, tip}, 2, 2);
+  EXPECT_THAT(broken(kFlood), ElementsAre(2, 7));
+  erase({have, tip}, 2, 1);
+  more_keys_ = ", join_at_s = 6";
+  EXPECT_THAT(broken(kFlood), IsEmpty());
+  EXPECT_THAT(broken(), ElementsAre(2));
+}
+
+TEST_F(Checker, P8ACutOffClientMustSayStaleUntilItsPathReturns) {
+  constexpr auto kCut = R"({at_s = 2, for_s = 10, do = "cut", class = "one"})";
+  redeliver(2, 2, 13s);
+  say(2, client::Status::fresh, 13s);
+  say(2, client::Status::stale, 7001ms);
+  EXPECT_THAT(broken(kCut), ElementsAre(8));
+  say(2, client::Status::stale, 7s);
+  EXPECT_THAT(broken(kCut), IsEmpty());
+  EXPECT_EQ(summary_["cut_off_clients"], 1);
+  EXPECT_EQ(summary_["time_to_all_ms"], 700);
+  say(2, client::Status::fresh, 9s);
+  EXPECT_THAT(broken(kCut), ElementsAre(8));
+}
+
+TEST_F(Checker, P8SayingStaleForGoodDoesNotPass) {
+  say(0, client::Status::stale, 1s);
+  EXPECT_THAT(broken(), ElementsAre(8));
+}
+
+TEST_F(Checker, P8AnnouncementsCarryTheRelaysTime) {
+  add({.kind = announce,
+       .at = 11s,
+       .block = hash(2),
+       .work = work(2),
+       .time_ms = kStartMs + 70'000,
+       .seq = 3});
+  EXPECT_THAT(broken(), ElementsAre(8));
+  EXPECT_THAT(broken(R"({at_s = 1, do = "clock", skew_s = 60})"), IsEmpty());
+}
+
+TEST_F(Checker, AWeakFloodALateLabOrAMissingBlockVoidsTheRun) {
+  broken("", {.flood_share = 0.94});
+  EXPECT_EQ(exit_code_, 2);
+  EXPECT_EQ(summary_["promises_held"], false);
+  const History clean = history_;
+  add({.kind = lag, .amount = kLagLimit / 1us + 1'000, .reason = "swarm"});
+  broken();
+  EXPECT_EQ(exit_code_, 2);
+  history_ = clean;
+  std::erase_if(history_, [](const Record& r) { return r.block == hash(2); });
+  broken();
+  EXPECT_EQ(exit_code_, 2);
+}
+
+TEST_F(Checker, AHistoryReadsBackTheSame) {
+  say(0, client::Status::isolated, -1s);
+  add({.kind = unsaved, .block = hash(2), .reason = "a \"quoted\"\nreason"});
+  const Scratch folder;
+  write_history(folder / "a", history_);
+  History again;
+  read_history(folder / "a", again);
+  write_history(folder / "b", again);
+  EXPECT_EQ(again.size(), history_.size());
+  EXPECT_EQ(read_text(folder / "a"), read_text(folder / "b"));
+  EXPECT_THAT([&] { read_history(folder.write("c", "\n{\"event\":\"have\"}\n"), again); },
+              Refuses("c:2"));
+}
+
+}  // namespace
+}  // namespace tessera::check

@@ -1,0 +1,1 @@
+tessera_tests(scenario tessera_scenario)
