@@ -125,9 +125,10 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
     if (flight->train.received > 0 || flight->ranges.empty()) return true;
     source.note_wait(wait, arrived);
     const Link& link = *source.link;
-    flight->deadline = std::min(arrived + wait, flight->sent + source.rtt + flight->patience) +
-                       wait / 4 + link.time_for(link.in_flight()) + link.slack();
-    flight->deadline = std::min(flight->deadline, arrived + 2 * flight->patience + 1s);
+    // No promise counts for more than the patience that the request stated.
+    const Instant promised =
+        std::min(arrived + wait + wait / 4, flight->sent + source.rtt + flight->patience * 9 / 8);
+    flight->deadline = promised + link.time_for(link.in_flight()) + link.slack();
     return true;
   }
   ++counters_.refusals;

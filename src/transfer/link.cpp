@@ -62,6 +62,20 @@ void Link::on_request(uint32_t bytes, Instant now) {
 
 void Link::on_late_data() { slack_ = std::min(2 * slack_, kMostSlack); }
 
+void Link::take_sample(const Train& train) {
+  const auto bytes =
+      static_cast<double>((train.count_at_last - train.count_at_first) * kWireBytesPerDatagram);
+  const double seconds = to_seconds(train.last - train.first);
+  const double sample =
+      seconds > 0 ? std::clamp(bytes / seconds, kLeastRate, kMostRate) : kMostRate;
+  samples_[samples_taken_++ % samples_.size()] = static_cast<float>(sample);
+  // A pause at the sender makes a sample low, and is common; one high sample is passed over.
+  auto sorted = samples_;
+  std::ranges::sort(sorted, std::greater());
+  measured_ = sorted[samples_taken_ > 2 ? 1 : 0];
+  update_rate();
+}
+
 void Link::on_datagram(Train& train, Instant arrived) {
   ++datagrams_;
   ++train.received;
@@ -72,22 +86,15 @@ void Link::on_datagram(Train& train, Instant arrived) {
   }
   train.last = arrived;
   train.count_at_last = datagrams_;
+  // The assumed rate may be far too high, so the first measure does not wait for the train's end.
+  if (samples_taken_ == 0 && datagrams_ >= train.count_at_first + kLeastTrain) take_sample(train);
 }
 
 void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
   if (train.received == 0) return;
   slack_ = std::max(slack_ - slack_ / 16, kLeastSlack);
   if (train.received >= kLeastTrain / 2 && std::max(expected, train.received) >= kLeastTrain) {
-    const auto bytes =
-        static_cast<double>((train.count_at_last - train.count_at_first) * kWireBytesPerDatagram);
-    const double seconds = to_seconds(train.last - train.first);
-    const double sample =
-        seconds > 0 ? std::clamp(bytes / seconds, kLeastRate, kMostRate) : kMostRate;
-    samples_[samples_taken_++ % samples_.size()] = static_cast<float>(sample);
-    // A pause at the sender makes a sample low, and is common; one high sample is passed over.
-    auto sorted = samples_;
-    std::ranges::sort(sorted, std::greater());
-    measured_ = sorted[samples_taken_ > 2 ? 1 : 0];
+    take_sample(train);
   }
   if (expected >= kLeastTrain && train.received < (1 - kCongestedLoss) * expected) {
     if (now - backed_off_ > 50ms) {

@@ -43,6 +43,7 @@ class Link {
   void on_train_ended(const Train& train, uint32_t expected, Instant now);
 
  private:
+  void take_sample(const Train& train);
   void update_rate();
 
   Pacer pacer_;

@@ -15,7 +15,9 @@ struct Source {
   Duration rtt = 150ms;
   uint32_t misses = 0;  // requests in a row that went unanswered
 
-  void note_wait(Duration wait, Instant now) { queue_empty_at = now + wait; }
+  void note_wait(Duration wait, Instant now) {
+    queue_empty_at = now + std::min<Duration>(wait, 3s);
+  }
   // How long a request would queue there, if nobody has added to the queue since it last said.
   Duration expected_wait(Instant now) const { return std::max(queue_empty_at - now, Duration{}); }
   // One lost request should not send a client to a far relay. Three should.

@@ -1,0 +1,1 @@
+tessera_tests(transfer tessera_transfer tessera_miner)

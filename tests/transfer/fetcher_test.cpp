@@ -1,0 +1,178 @@
+// The fetch engine against scripted relays behind one rate-limited link, in virtual time.
+#include "transfer/fetcher.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "transfer/fixtures.h"
+#include "transfer/packer.h"
+
+namespace tessera::transfer {
+namespace {
+
+using wire::Part;
+
+class Fetching : public testing::Test, Fetcher::Owner {
+ protected:
+  struct Relay {
+    enum class Manner : uint8_t { honest, silent, tampering, busy, forever_queued };
+    Manner manner = Manner::honest;
+    Duration rtt = 40ms;
+    SourcePtr source;
+    size_t bytes_sent = 0;
+  };
+  using Manner = Relay::Manner;
+
+  void add_relay(Manner manner, Duration rtt) {
+    const wire::Channel channel{.outbox = &requests_,
+                                .path = {.local = static_cast<uint16_t>(relays_.size())},
+                                .session = {.secret = {relays_.size(), 1}}};
+    relays_.push_back({manner, rtt, std::make_shared<Source>(Source{channel, link_, true, rtt})});
+  }
+
+  // Returns how long the block took.
+  Duration fetch() {
+    for (const Relay& relay : relays_) {
+      fetcher_.fetch_from_relay(parcel_.info(), parcel_.hash(), relay.source, {}, true, now_);
+    }
+    while (!block_ && now_ < Instant{30s}) {
+      const Instant wake = fetcher_.advance(now_);
+      for (const auto& [path, datagram] : requests_.take()) answer(relays_[path.local], datagram);
+      if (block_) break;
+      now_ = std::min({wake, Instant{30s}, replies_.empty() ? kNever : replies_.begin()->first});
+      for (; !replies_.empty() && replies_.begin()->first <= now_;
+           replies_.erase(replies_.begin())) {
+        deliver(replies_.begin()->second);
+      }
+    }
+    EXPECT_TRUE(block_ && std::ranges::equal(block_->bytes(), parcel_.bytes(Part::body)));
+    return now_.time_since_epoch();
+  }
+
+  const Parcel& parcel_ = *sample_parcel();
+  Mempool mempool_;
+  Workshop workshop_{&mempool_};
+  Fetcher fetcher_{workshop_, *this, false};
+  std::vector<Relay> relays_;
+  Pacer downlink_{mbit_to_bytes_per_s(100)};
+  double loss_ = 0;
+
+ private:
+  void on_download_ended(const Fetcher::Job& job, Instant /*now*/) override {
+    block_ = job.download->block();
+  }
+
+  void answer(Relay& relay, const Bytes& datagram) {
+    using State = wire::RequestStatus::State;
+    const wire::Request request =
+        *wire::parse<wire::Request>(wire::Sealed::split(datagram)->payload);
+    if (relay.manner == Manner::silent || lost()) return;
+    Recorder out;
+    wire::Channel channel{.outbox = &out, .to_client = true};
+    if (relay.manner == Manner::busy || relay.manner == Manner::forever_queued) {
+      const State state = relay.manner == Manner::busy ? State::busy : State::queued;
+      channel.send(wire::RequestStatus{request.token, state, 60'000});
+    } else {
+      Bytes part(parcel_.bytes(request.part).begin(), parcel_.bytes(request.part).end());
+      if (relay.manner == Manner::tampering) part[part.size() / 2] ^= 1;
+      TrainBuffer buffer;
+      Packer packer({.part = request.part, .token = request.token}, part,
+                    {request.ranges.data(), request.ranges.size()});
+      while (!packer.done()) packer.send_train(channel, buffer);
+    }
+    const Instant at_link = now_ + relay.rtt;
+    for (auto& [path, reply] : out.take()) {
+      relay.bytes_sent += reply.size();
+      if (lost() || downlink_.free_at() > at_link + 100ms) continue;
+      downlink_.charge(reply.size() + 42, at_link);
+      replies_.emplace(downlink_.free_at(), std::move(reply));
+    }
+  }
+
+  void deliver(const Bytes& datagram) {
+    if (wire::type_of(datagram) == wire::Type::data) {
+      fetcher_.on_data(wire::unsealed_payload(datagram), now_);
+    } else {
+      fetcher_.on_status(*wire::parse<wire::RequestStatus>(wire::Sealed::split(datagram)->payload),
+                         now_);
+    }
+  }
+
+  bool lost() { return std::bernoulli_distribution(loss_)(random_); }
+
+  std::shared_ptr<Link> link_ = std::make_shared<Link>();
+  Recorder requests_;
+  std::multimap<Instant, Bytes> replies_;
+  std::mt19937 random_{5};
+  Instant now_{};
+  ledger::BlockPtr block_;
+};
+
+TEST_F(Fetching, TakesOneRoundTripAndTheLinksTimeFromTheNearestRelay) {
+  add_relay(Manner::honest, 150ms);
+  add_relay(Manner::honest, 40ms);
+  EXPECT_LT(fetch(), 100ms);
+  EXPECT_EQ(relays_[0].bytes_sent, 0U);
+  EXPECT_EQ(fetcher_.counters().duplicate_bytes, 0U);
+}
+
+TEST_F(Fetching, FitsItselfToASlowLink) {
+  downlink_.set_rate(mbit_to_bytes_per_s(3));
+  add_relay(Manner::honest, 40ms);
+  EXPECT_LT(fetch(), downlink_.time_for(parcel_.info().body_bytes) * 3 / 2);
+  EXPECT_LT(relays_[0].bytes_sent, 2 * parcel_.info().body_bytes);
+}
+
+TEST_F(Fetching, GetsThroughHeavyLoss) {
+  loss_ = 0.2;
+  add_relay(Manner::honest, 40ms);
+  EXPECT_LT(fetch(), 1s);
+}
+
+TEST_F(Fetching, AsksOnlyForWhatItLacks) {
+  const auto transactions = miner::loose_transactions(*parcel_.block());
+  for (size_t i = 0; i < transactions.size(); ++i) {
+    if (i % 50 != 0) mempool_.add(transactions[i]);
+  }
+  add_relay(Manner::honest, 40ms);
+  EXPECT_LT(fetch(), 90ms);
+  EXPECT_LT(relays_[0].bytes_sent, parcel_.info().body_bytes / 10);
+}
+
+TEST_F(Fetching, LeavesRelaysThatAreSilentBusyOrOnlyPromise) {
+  add_relay(Manner::silent, 10ms);
+  add_relay(Manner::busy, 11ms);
+  add_relay(Manner::forever_queued, 12ms);
+  add_relay(Manner::honest, 80ms);
+  EXPECT_LT(fetch(), 1s);
+}
+
+TEST_F(Fetching, TamperingCostsOnlyTheDamagedSegmentAgain) {
+  add_relay(Manner::tampering, 10ms);
+  add_relay(Manner::honest, 80ms);
+  EXPECT_LT(fetch(), 200ms);
+  EXPECT_EQ(fetcher_.counters().failed_checks, 1U);
+  EXPECT_LT(relays_[1].bytes_sent, parcel_.info().body_bytes / 8);
+}
+
+TEST_F(Fetching, DataWithoutTheTokenIsIgnored) {
+  add_relay(Manner::honest, 40ms);
+  fetcher_.fetch_from_relay(parcel_.info(), parcel_.hash(), relays_[0].source, {}, true, Instant{});
+  fetcher_.advance(Instant{});
+  Recorder out;
+  wire::Channel channel{.outbox = &out, .to_client = true};
+  const Bytes junk(1000, 0xee);
+  const std::array<Range, 1> all{{{0, 1000}}};
+  TrainBuffer buffer;
+  for (uint64_t token = 0; token < 1000; ++token)
+    Packer({.token = token}, junk, all).send_train(channel, buffer);
+  for (const auto& [path, datagram] : out.sent) {
+    EXPECT_FALSE(fetcher_.on_data(wire::unsealed_payload(datagram), Instant{}));
+  }
+  fetch();
+  EXPECT_EQ(fetcher_.counters().failed_checks, 0U);
+}
+
+}  // namespace
+}  // namespace tessera::transfer

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "miner/miner.h"
+#include "transfer/parcel.h"
+#include "wire/channel.h"
+
+namespace tessera::transfer {
+
+// A block of about 800 transactions, in two repair groups.
+inline const ParcelPtr& sample_parcel() {
+  static const ParcelPtr parcel = [] {
+    constexpr size_t kBytes = 300'000;
+    miner::Miner miner(ledger::ChainParams::tessera(), {.seed = 1, .block_bytes = kBytes});
+    return std::make_shared<Parcel>(miner.mine({.bytes = kBytes}).block);
+  }();
+  return parcel;
+}
+
+// Keeps what is sent, a datagram at a time.
+struct Recorder : wire::Outbox {
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override {
+    for (size_t at = 0; at < train.size(); at += stride) {
+      const ByteView datagram = train.subspan(at, std::min(stride, train.size() - at));
+      sent.emplace_back(path, Bytes(datagram.begin(), datagram.end()));
+    }
+  }
+  std::vector<std::pair<wire::Path, Bytes>> take() { return std::exchange(sent, {}); }
+
+  std::vector<std::pair<wire::Path, Bytes>> sent;
+};
+
+}  // namespace tessera::transfer

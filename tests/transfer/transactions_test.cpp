@@ -1,0 +1,125 @@
+// Sketches, the mempool, and sending transactions ahead.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "transfer/fixtures.h"
+#include "transfer/gossip.h"
+#include "transfer/sketch.h"
+#include "transfer/workshop.h"
+#include "wire/dispatch.h"
+
+namespace tessera::transfer {
+namespace {
+
+using wire::Part;
+
+TEST(Sketch, LeavesExactlyTheUnknownTransactions) {
+  const Parcel& parcel = *sample_parcel();
+  const auto transactions = miner::loose_transactions(*parcel.block());
+  Mempool mempool;
+  RangeSet expected;
+  for (size_t i = 0; i < transactions.size(); ++i) {
+    const ledger::BlockTx& place = parcel.block()->transactions()[i + 1];
+    if (i % 10 < 2) {
+      expected.add({place.offset, place.offset + place.size});
+    } else {
+      mempool.add(transactions[i]);
+    }
+  }
+  Workshop workshop(&mempool);
+  const auto sketch = workshop.make_canvas(parcel.info(), Part::sketch);
+  const auto body = workshop.make_canvas(parcel.info(), Part::body);
+  sketch->write(0, parcel.bytes(Part::sketch));
+  const RangeSet unknown = workshop.fill(parcel.info(), *sketch, *body);
+  ASSERT_EQ(unknown.ranges(), expected.ranges());
+  for (const Range& range : unknown.ranges()) {
+    body->write(range.begin, parcel.bytes(Part::body).subspan(range.begin, range.size()));
+  }
+  EXPECT_TRUE(workshop.finish(parcel.info(), *body).block);
+}
+
+TEST(Sketch, ADamagedOneIsRefusedOrStillTilesTheBody) {
+  const Parcel& parcel = *sample_parcel();
+  const ByteView sketch = parcel.bytes(Part::sketch);
+  std::mt19937 random(3);
+  int refused = 0;
+  for (int round = 0; round < 2000; ++round) {
+    Bytes damaged(sketch.begin(), sketch.end());
+    damaged[random() % (round % 2 ? damaged.size() : 8)] = static_cast<uint8_t>(random());
+    const std::optional<Sketch> parsed = parse_sketch(parcel.info(), damaged);
+    refused += parsed ? 0 : 1;
+    if (!parsed) continue;
+    size_t end = parsed->prefix.size();
+    for (const Sketch::Slot& slot : parsed->slots) {
+      ASSERT_EQ(std::exchange(end, slot.range.end), slot.range.begin);
+    }
+    ASSERT_EQ(end, parcel.info().body_bytes);
+  }
+  EXPECT_GT(refused, 0);
+  EXPECT_FALSE(parse_sketch(parcel.info(), sketch.first(sketch.size() - 1)));
+}
+
+TEST(Mempool, AFloodingSenderPushesOutOnlyItsOwn) {
+  const auto transactions = miner::loose_transactions(*sample_parcel()->block());
+  constexpr size_t kBytes = 100'000;
+  constexpr size_t kModest = 20;
+  Mempool mempool(kBytes);
+  for (size_t i = 0; i < transactions.size(); ++i) {
+    EXPECT_TRUE(mempool.add(transactions[i], i < kModest ? 1 : 2));
+    ASSERT_LE(mempool.bytes(), kBytes);
+  }
+  for (size_t i = 0; i < kModest; ++i)
+    EXPECT_TRUE(mempool.find(brief_id(transactions[i]->wtxid())));
+  EXPECT_FALSE(mempool.find(brief_id(transactions[kModest]->wtxid())));
+  EXPECT_FALSE(mempool.add(transactions.back(), 1));
+  mempool.remove_mined(*sample_parcel()->block());
+  EXPECT_EQ(mempool.bytes(), 0U);
+}
+
+TEST(Gossip, DeliversSmallAndHugeTransactionsThroughLoss) {
+  miner::Miner miner(ledger::ChainParams::tessera(), {.seed = 2, .block_bytes = 250'000});
+  auto transactions =
+      miner::loose_transactions(*miner.mine({.bytes = 250'000, .huge_transactions = true}).block);
+  std::ranges::copy(miner::loose_transactions(*sample_parcel()->block()),
+                    std::back_inserter(transactions));
+  Instant now{};
+  GossipSender sender(4);
+  for (const ledger::TxPtr& transaction : transactions) sender.add(transaction, now);
+  Mempool mempool;
+  GossipReceiver receiver(mempool);
+  Recorder outbox;
+  wire::Channel channel{.outbox = &outbox};
+  std::mt19937 random(4);
+  size_t confirmed = 0;
+  for (; sender.waiting() > 0 && now < Instant{60s}; now += 10ms) {
+    sender.advance(channel, 10ms, now);
+    for (const auto& [path, datagram] : outbox.take()) {
+      if (random() % 10 == 0) continue;
+      wire::dispatch(
+          *wire::Sealed::split(datagram),
+          [&](const wire::TxList& list) {
+            confirmed += sender.on_want(receiver.on_list(list, 1, now), channel, 10ms, now).size();
+          },
+          [&](const wire::TxData& data) {
+            for (const ledger::TxPtr& transaction : receiver.on_data(data, 1))
+              mempool.add(transaction);
+          });
+    }
+  }
+  EXPECT_EQ(confirmed, transactions.size());
+  EXPECT_EQ(mempool.size(), transactions.size());
+}
+
+TEST(Gossip, AsksOneSenderAtATime) {
+  const Mempool mempool;
+  GossipReceiver receiver(mempool);
+  const wire::TxList list{.batch = 1, .ids = {77}};
+  const Instant now{};
+  EXPECT_EQ(receiver.on_list(list, 1, now).wanted[0], 1U);
+  EXPECT_EQ(receiver.on_list(list, 2, now).wanted[0], 0U);
+  EXPECT_EQ(receiver.on_list(list, 2, now + 1s).wanted[0], 1U);
+}
+
+}  // namespace
+}  // namespace tessera::transfer

@@ -1,0 +1,1 @@
+tessera_tests(wire tessera_wire)
