@@ -109,6 +109,7 @@ Output AdviseCommand::run() const {
   const Clients pools = inputs.load_clients(graph, Weight::kHashPowerFirst);
   const Placement hosts = hosts_named(graph, relays);
   std::vector<PoolSite> sites;
+  sites.reserve(pools.known.size());
   for (const Client& pool : pools.known) sites.push_back(pool.site);
   const auto advice = advise(graph, hosts, sites, tolerated_percent / 100, progress_on_stderr());
 

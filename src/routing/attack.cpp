@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cassert>
 #include <tuple>
+#include <utility>
+
+#include "base/error.h"
 
 namespace tessera::routing {
 namespace {
@@ -103,7 +106,7 @@ std::vector<Route> more_specific_routes(const AsGraph& graph, const Attack& atta
 }  // namespace
 
 Forwarding::Forwarding(const AsGraph& graph, const Attack& attack, Ties ties,
-                       const Defences& defences)
+                       const Defences& defences, std::vector<AsId> leaked)
     : attacker_(attack.attacker) {
   assert(attack.victim != attack.attacker);
   Propagation covering(graph, attack.victim, ties, defences);
@@ -123,10 +126,9 @@ Forwarding::Forwarding(const AsGraph& graph, const Attack& attack, Ties ties,
       covering.announce_forged(attacker_, std::array{attack.victim});
       break;
     case AttackKind::kRouteLeak:
-      if (const auto leaked = path_behind(usual_routes(graph, attack.victim, defences), attacker_);
-          !leaked.empty()) {
-        covering.announce_forged(attacker_, leaked);
-      }
+      if (leaked.empty())
+        leaked = path_behind(usual_routes(graph, attack.victim, defences), attacker_);
+      if (!leaked.empty()) covering.announce_forged(attacker_, leaked);
       break;
     case AttackKind::kOnPath:
       covering.capture_at(attacker_);
@@ -152,11 +154,19 @@ std::vector<AsId> Forwarding::path(AsId as) const {
 
 std::vector<Outcome> outcomes(const AsGraph& graph, const Attack& attack,
                               const Defences& defences) {
-  const Forwarding worst(graph, attack, Ties::kToAttacker, defences);
-  const Forwarding best(graph, attack, Ties::kToVictim, defences);
-  std::vector<Outcome> result(graph.size());
-  for (AsId as = 0; as < graph.size(); ++as) {
-    result[as] = worst.outcome(as) == best.outcome(as) ? worst.outcome(as) : Outcome::kTie;
+  std::vector<std::vector<AsId>> leaks(1);
+  if (attack.kind == AttackKind::kRouteLeak) {
+    leaks = UsualRoutes(graph, attack.victim, defences).paths_from(attack.attacker);
+  }
+  std::vector<Outcome> result;
+  for (const std::vector<AsId>& leaked : leaks) {
+    for (const Ties ties : {Ties::kToAttacker, Ties::kToVictim}) {
+      const Forwarding forwarding(graph, attack, ties, defences, leaked);
+      for (AsId as = 0; as < graph.size(); ++as) {
+        if (as == result.size()) result.push_back(forwarding.outcome(as));
+        if (result[as] != forwarding.outcome(as)) result[as] = Outcome::kTie;
+      }
+    }
   }
   return result;
 }
@@ -164,25 +174,45 @@ std::vector<Outcome> outcomes(const AsGraph& graph, const Attack& attack,
 UsualRoutes::UsualRoutes(const AsGraph& graph, AsId origin, const Defences& defences)
     : graph_(graph), routes_(usual_routes(graph, origin, defences)) {}
 
+std::vector<AsId> UsualRoutes::next_hops(AsId as) const {
+  const Route& route = routes_[as];
+  std::vector<AsId> hops;
+  if (!route.exists() || route.source == Source::kOwn) return hops;
+  const bool upwards = route.source == Source::kProvider;
+  const auto others = route.source == Source::kPeer ? graph_.peers(as) : graph_.customers(as);
+  for (const AsId neighbour : upwards ? graph_.providers(as) : others) {
+    const Route& offered = routes_[neighbour];
+    const bool exported = upwards ? offered.exists() : exported_to_all(offered);
+    if (exported && offered.length + 1 == route.length) hops.push_back(neighbour);
+  }
+  return hops;
+}
+
 std::vector<AsId> UsualRoutes::crossed_from(AsId as) const {
   std::vector<AsId> crossed{as};
   for (size_t next = 0; next < crossed.size(); ++next) {
-    const AsId hop = crossed[next];
-    const Route& route = routes_[hop];
-    if (!route.exists() || route.source == Source::kOwn) continue;
-    const bool upwards = route.source == Source::kProvider;
-    const auto sideways = route.source == Source::kPeer ? graph_.peers(hop) : graph_.customers(hop);
-    for (const AsId neighbour : upwards ? graph_.providers(hop) : sideways) {
-      const Route& offered = routes_[neighbour];
-      if ((upwards ? offered.exists() : exported_to_all(offered)) &&
-          offered.length + 1 == route.length &&
-          std::ranges::find(crossed, neighbour) == crossed.end()) {
-        crossed.push_back(neighbour);
-      }
+    for (const AsId hop : next_hops(crossed[next])) {
+      if (std::ranges::find(crossed, hop) == crossed.end()) crossed.push_back(hop);
     }
   }
   std::ranges::sort(crossed);
   return crossed;
+}
+
+std::vector<std::vector<AsId>> UsualRoutes::paths_from(AsId as) const {
+  constexpr size_t kMostPaths = 10'000;  // A made-up graph can have exponentially many.
+  std::vector<std::vector<AsId>> paths(1);
+  for (uint32_t hops = 0; hops < routes_[as].length; ++hops) {
+    for (const std::vector<AsId>& path : std::exchange(paths, {})) {
+      for (const AsId hop : next_hops(path.empty() ? as : path.back())) {
+        paths.emplace_back(path).push_back(hop);
+      }
+    }
+    if (paths.size() > kMostPaths) {
+      throw InputError("AS{} has over {} equally good paths to leak", graph_.asn(as), kMostPaths);
+    }
+  }
+  return paths;
 }
 
 }  // namespace tessera::routing

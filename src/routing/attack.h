@@ -54,7 +54,10 @@ enum class Outcome { kVictim, kAttacker, kTie, kNone };
 // Every AS's forwarding towards the attacked addresses, with ties broken one way.
 class Forwarding {
  public:
-  Forwarding(const AsGraph& graph, const Attack& attack, Ties ties, const Defences& defences = {});
+  // A leak begins once routes have settled. `leaked` is the path behind the attacker, which must be
+  // one of its equally good ones. By default it is the one through the lowest AS numbers.
+  Forwarding(const AsGraph& graph, const Attack& attack, Ties ties, const Defences& defences = {},
+             std::vector<AsId> leaked = {});
 
   // The route with the longest prefix.
   const Route& route(AsId as) const {
@@ -70,7 +73,8 @@ class Forwarding {
   std::vector<Route> specific_;
 };
 
-// For each AS: its outcome if both ways of breaking ties agree, and otherwise kTie.
+// For each AS: its outcome if both ways of breaking ties agree, for every path that a leaker might
+// hold, and otherwise kTie. Throws InputError if there are over 10,000 such paths.
 std::vector<Outcome> outcomes(const AsGraph& graph, const Attack& attack,
                               const Defences& defences = {});
 
@@ -80,8 +84,12 @@ class UsualRoutes {
   UsualRoutes(const AsGraph& graph, AsId origin, const Defences& defences = {});
   // Every AS on any of the equally good paths from `as`, both ends included, in ascending order.
   std::vector<AsId> crossed_from(AsId as) const;
+  // Those paths, without `as`. With no route, the only one is empty.
+  std::vector<std::vector<AsId>> paths_from(AsId as) const;
 
  private:
+  std::vector<AsId> next_hops(AsId as) const;
+
   const AsGraph& graph_;
   std::vector<Route> routes_;
 };

@@ -201,6 +201,7 @@ CutOffClient Campaign::explain(const Group& group, AsId attacker, const Captures
 
 std::vector<HijackedPrefix> Campaign::announced() const {
   std::vector<HijackedPrefix> list;
+  list.reserve(relays_hijacked_ + prefixes_hijacked_.size());
   for (size_t relay = 0; relay < relays_hijacked_; ++relay) {
     list.push_back({fmt::format("relay {}", relay), world_.hosts[relay]});
   }

@@ -94,6 +94,7 @@ class Generator {
     }
     std::ranges::sort(drawn);
     std::vector<uint32_t> keen;
+    keen.reserve(drawn.size());
     for (const auto& [order, as] : drawn) keen.push_back(as);
     return keen;
   }

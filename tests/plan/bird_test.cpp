@@ -24,7 +24,9 @@ class Routers {
         "protocol static {{ ipv{} {{ import filter {{ {} accept; }}; }}; route {} blackhole; }}\n",
         prefix.find(':') == std::string::npos ? 4 : 6, path, prefix);
   }
-  void leak(Asn as, const std::string& prefix) { exports_[as] += match(prefix, "accept"); }
+  void leak(Asn as, const std::string& prefix) {
+    exports_[as] += fmt::format("\n# later: {}\n", match(prefix, "accept"));
+  }
   void filter(Asn as, const std::string& prefix) { imports_[as] += match(prefix, "reject"); }
   // Follows the emitted file's steps. Its sessions take the place of the ordinary ones among
   // `ases`.
@@ -33,7 +35,7 @@ class Routers {
     pinned_ = ases;
   }
 
-  const ScratchFolder& folder() const { return folder_; }
+  const Scratch& folder() const { return folder_; }
 
   void run() {
     for (AsId as = 0; as < graph_.size(); ++as) {
@@ -46,8 +48,7 @@ class Routers {
 
   // Walks the kernels' tables. `prefixes` are those that cover the address, longest first.
   std::vector<Asn> path(Asn as, const std::vector<std::string>& prefixes) const {
-    const auto routes =
-        nlohmann::json::parse(read_text(folder_.path() / fmt::format("{}.routes", as)));
+    const auto routes = nlohmann::json::parse(read_text(folder_ / fmt::format("{}.routes", as)));
     for (const std::string& prefix : prefixes) {
       for (const auto& route : routes) {
         if (route["dst"] != prefix) continue;
@@ -100,7 +101,7 @@ class Routers {
   }
 
   const AsGraph& graph_;
-  ScratchFolder folder_;
+  Scratch folder_;
   std::map<Asn, std::string> routes_;
   std::map<Asn, std::string> imports_;
   std::map<Asn, std::string> exports_;

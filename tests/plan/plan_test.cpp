@@ -31,7 +31,7 @@ class Plan : public testing::Test {
   }
 
   const std::string score_ = "score --topology graph --relays 10,AS12 --clients clients.csv";
-  ScratchFolder folder_;
+  Scratch folder_;
 };
 
 TEST_F(Plan, HijackCountsAses) {
@@ -58,8 +58,7 @@ TEST_F(Plan, PlaceFindsTheMeshAndScoresItAsScoreDoes) {
 TEST_F(Plan, ReadsClientsAsSpreadsheetsSaveThem) {
   const Json expected = json(score_);
   for (const char* text :
-       {"\xEF\xBB\xBF"
-        "asn,nodes\r\n20,3\r\n21,1\r\n999,2\r\n",
+       {"\uFEFFasn,nodes\r\n20,3\r\n21,1\r\n999,2\r\n",
         "Nodes, by AS;;\n;;\nASN;Nodes;\nAS20;3;\n;;\nas 21;1,0;\n999;2;",
         "sep=;\nnodes;AS number\n3;20\n1;21\n2;999\n", "asn\tnodes\r20\t2\r21\t1\r20\t1\r999\t2\r",
         "\"name\",\"asn\",\"nodes\"\n\"a, \"\"b\"\"\",20,3\n#1,21,1\n# note\n,999,2\n",
@@ -131,7 +130,7 @@ TEST_F(Plan, RoutersPinsOnlyTheNamedPeeringsAndWritesNothingOnBadInput) {
                           "pool,20,10.1.0.0/16,10.0.0.20,13", "pool,11,10.1.0.0/16,10.0.0.20"}) {
     folder_.write("sites.csv", sites + row);
     expect_refusal(routers, "sites.csv: line 4");
-    EXPECT_FALSE(std::filesystem::exists(folder_.path() / "pinned"));
+    EXPECT_FALSE(std::filesystem::exists(folder_ / "pinned"));
   }
   folder_.write("sites.csv", sites + "pool,20,10.1.0.0/16,10.0.0.20,AS11");
   const Json files = json(routers)["files"];

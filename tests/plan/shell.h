@@ -3,7 +3,7 @@
 
 #include <sys/wait.h>
 
-#include "routing/scratch_folder.h"
+#include "config/scratch.h"
 
 namespace tessera::plan {
 
@@ -13,14 +13,14 @@ struct Finished {
   std::string err;
 };
 
-inline Finished run_in(const ScratchFolder& folder, const std::string& command) {
-  const int status =
-      std::system(fmt::format("cd '{}' && {} >out 2>err", folder.path().string(), command).c_str());
-  return {WIFEXITED(status) ? WEXITSTATUS(status) : -1, read_text(folder.path() / "out"),
-          read_text(folder.path() / "err")};
+inline Finished run_in(const Scratch& folder, const std::string& command) {
+  const int status = std::system(
+      fmt::format("cd '{}' && {} >out 2>err", (folder / ".").string(), command).c_str());
+  return {WIFEXITED(status) ? WEXITSTATUS(status) : -1, read_text(folder / "out"),
+          read_text(folder / "err")};
 }
 
-inline Finished run_plan(const ScratchFolder& folder, const std::string& arguments) {
+inline Finished run_plan(const Scratch& folder, const std::string& arguments) {
   return run_in(folder, "'" TESSERA_BIN_DIR "/tessera-plan' " + arguments);
 }
 

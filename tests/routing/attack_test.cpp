@@ -80,6 +80,13 @@ TEST_F(SmallInternet, ValidatingDoesNotHelpBehindAHopThatDoesNot) {
   EXPECT_EQ(client_outcome(AttackKind::kMoreSpecific, {1}), Outcome::kVictim);
 }
 
+TEST(RouteLeak, IsATieWhereItDependsOnWhichEqualPathIsLeaked) {
+  const AsGraph graph = graph_of({sells(1, 3), sells(1, 4), sells(3, 66), sells(4, 66)});
+  const auto all = outcomes(graph, {AttackKind::kRouteLeak, graph.at(1), graph.at(66)});
+  EXPECT_EQ(all[graph.at(3)], Outcome::kTie);
+  EXPECT_EQ(all[graph.at(4)], Outcome::kTie);
+}
+
 TEST(RouteLeak, OutranksAPeersRouteAndPassesValidation) {
   const AsGraph graph =
       graph_of({sells(1, 10), peers(1, 2), sells(1, 66), sells(2, 66), sells(2, 20)});

@@ -4,9 +4,9 @@
 
 #include <set>
 
+#include "config/scratch.h"
 #include "routing/attack.h"
 #include "routing/caida.h"
-#include "routing/scratch_folder.h"
 #include "routing/synthetic.h"
 #include "routing/world.h"
 
@@ -29,7 +29,7 @@ class Rehearsing : public testing::Test {
     return result;
   }
 
-  ScratchFolder folder_;
+  Scratch folder_;
 };
 
 uint32_t working_relays(const Rehearsal& rehearsal, const Hijack& hijack, uint32_t client) {
@@ -100,8 +100,10 @@ TEST_F(Rehearsing, SpendsTheBudgetOnRelaysThenPoolsThenNodes) {
   ASSERT_EQ(report.prefixes.size(), 48);
   auto prefix = report.prefixes.begin();
   for (; prefix < report.prefixes.begin() + 8; ++prefix) EXPECT_FALSE(prefix->more_specific);
-  for (double percent = 0; percent < 40; percent += (prefix++)->mining_percent) {
+  double percent = 0;
+  while (percent < 40) {
     ASSERT_GE(prefix->mining_percent, 15);
+    percent += (prefix++)->mining_percent;
   }
   EXPECT_TRUE(std::ranges::is_sorted(prefix, report.prefixes.end(), std::greater{},
                                      &HijackedPrefix::nodes));

@@ -5,9 +5,9 @@
 #include <boost/iostreams/filter/gzip.hpp>
 #include <boost/iostreams/filtering_stream.hpp>
 
+#include "config/scratch.h"
 #include "routing/attack.h"
 #include "routing/caida.h"
-#include "routing/scratch_folder.h"
 #include "routing/synthetic.h"
 
 namespace tessera::routing {
@@ -23,21 +23,18 @@ std::string compress(std::string_view text) {
 }
 
 std::string reread(std::string_view content) {
-  return to_caida(read_caida(ScratchFolder().write("graph", content)));
+  return to_caida(read_caida(Scratch().write("graph", content)));
 }
 
 void expect_error(std::string_view content, const char* cause) {
-  EXPECT_THAT([&] { reread(content); },
-              testing::ThrowsMessage<InputError>(testing::HasSubstr(cause)));
+  EXPECT_THAT([&] { reread(content); }, Refuses(cause));
 }
 
 TEST(Caida, ReadsBothSerialsInEveryForm) {
   const std::string plain = "1|2|-1\n1|3|0\n";
   EXPECT_EQ(reread(plain), plain);
   EXPECT_EQ(reread("# source:topology|BGP\n3|1|0|bgp,mlp\n1|2|-1|bgp\n1|3|0|mlp"), plain);
-  EXPECT_EQ(reread("\xEF\xBB\xBF"
-                   "1|2|-1\r\n\r\n 1 | 3 | 0 \r\n"),
-            plain);
+  EXPECT_EQ(reread("\uFEFF1|2|-1\r\n\r\n 1 | 3 | 0 \r\n"), plain);
   EXPECT_EQ(reread(compress<io::gzip_compressor>(plain)), plain);
   EXPECT_EQ(reread(compress<io::bzip2_compressor>(plain)), plain);
   // As parallel compressors write it.
