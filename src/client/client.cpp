@@ -73,6 +73,10 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     freshness_.on_proof(entry.work, now);
     adopt_own_block(entry, now);
   }
+  // The local clock keeps the client from a real block, and its host must know.
+  void on_tip_early(const ledger::Work& work, Instant now) override {
+    freshness_.on_proof(work, now);
+  }
   void on_unavailable(const Entry& entry, Instant now) override {
     requested_.erase(entry.hash);
     progress_.on_unavailable(entry, now);
@@ -248,8 +252,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
     contacts_due_ = std::min(contacts_due_, review_at_);
   }
   const std::optional<Status> before = freshness_.status();
-  contacts_due_ =
-      std::min(contacts_due_, freshness_.update(contacts_, progress_.most_work_held(), now));
+  contacts_due_ = std::min(contacts_due_, freshness_.update(contacts_, progress_.tip().work, now));
   if (freshness_.status() != before) context_.listener.on_status(*freshness_.status());
   return contacts_due_;
 }

@@ -15,9 +15,9 @@
 
 namespace tessera::client {
 
-// How long a poll's reply proves anything. Three polls and their repeats can be lost within it, and
-// it leaves a second of the five in which a cut-off client must notice.
-inline constexpr Duration kProofLife = 4s;
+// How long a poll's reply proves anything. Two polls and their repeats can be lost within it. A
+// client must notice a cut within 5 s, and a fast path answers for 1.5 s after its slow path died.
+inline constexpr Duration kProofLife = 3400ms;
 
 // What all of a client's contacts share.
 struct Context {

@@ -25,7 +25,6 @@ class Progress {
   Instant advance(Instant now);
 
   const ledger::Entry& tip() const { return *tip_; }
-  const ledger::Work& most_work_held() const { return best_->work; }
   void save(Memory& memory) const;
 
  private:
