@@ -1,0 +1,6 @@
+tessera_library(sim tessera_client tessera_slowpath tessera_fastpath tessera_store tessera_miner)
+
+# A tool for developers, so it is not installed.
+add_executable(tessera-sim sim_main.cpp)
+target_link_libraries(tessera-sim PRIVATE tessera_sim CLI11::CLI11 Threads::Threads)
+add_dependencies(programs tessera-sim)

@@ -1,0 +1,158 @@
+#include "sim/client_host.h"
+
+#include "sim/world.h"
+
+namespace tessera::sim {
+
+ClientHost::ClientHost(World& world, size_t index, const ClientSpec& spec)
+    : transfer::Workshop(&mempool_),
+      clock{world.scheduler, world.random.between(1s, 1000h)},
+      world_(world),
+      index_(index),
+      spec_(spec),
+      host_(
+          world.network.add_host(fmt::format("{}{}", spec.pool_key ? 'p' : 'c', index), spec.line)),
+      port_(world.network, host_, {}),
+      process_(world.scheduler, clock,
+               [this] { return client_->advance(clock.now(), clock.wall()); }) {
+  while (port_.locals.size() < spec.addresses) port_.locals.push_back(world.new_endpoint());
+  listen();
+  forget();
+}
+
+const std::string& ClientHost::name() const { return world_.network.name(host_); }
+
+void ClientHost::listen() {
+  port_.listen([this](const wire::Path& path, const Packet& packet) {
+    process_.post_datagram([this, path, bytes = packet.bytes, arrived = clock.now()] {
+      client_->receive(path, bytes, arrived);
+    });
+  });
+}
+
+void ClientHost::forget() {
+  memory_ = {};
+  headers_.clear();
+  held_.clear();
+  tip_ = nullptr;
+  if (!spec_.knows_prefix) return;
+  for (const ledger::BlockPtr& block : world_.blocks.prefix()) headers_.push_back(block->header());
+}
+
+void ClientHost::start() {
+  if (process_.alive()) return;
+  world_.trace.event("{} starts", name());
+  auto headers = std::make_shared<ledger::HeaderTree>(world_.blocks.params());
+  for (const ledger::Header& header : headers_) headers->add(header, WallTime::max());
+  client::Options options{.roster = world_.roster,
+                          .locals = port_.locals,
+                          .randomness = world_.random.seed(),
+                          .headers = std::move(headers),
+                          .memory = memory_};
+  if (spec_.pool_key) options.pool_key = world_.pool_keys[*spec_.pool_key];
+  client_ = std::make_unique<client::Client>(std::move(options), port_,
+                                             static_cast<transfer::Workshop&>(*this),
+                                             static_cast<client::Listener&>(*this), clock.now());
+  process_.start();
+  world_.checker.review();
+}
+
+void ClientHost::stop(bool keep_state) {
+  if (!process_.alive()) return;
+  world_.trace.event("{} stops{}", name(), keep_state ? "" : " and loses its state");
+  memory_ = client_->memory();
+  process_.kill();
+  world_.checker.client_stopped(*this, keep_state);
+  client_.reset();
+  status_.reset();
+  if (!keep_state) forget();
+}
+
+void ClientHost::pause() {
+  world_.trace.event("{} pauses", name());
+  process_.pause();
+  world_.checker.review();
+}
+
+void ClientHost::resume() {
+  world_.trace.event("{} resumes", name());
+  process_.resume();
+  world_.checker.review();
+}
+
+void ClientHost::change_port() {
+  world_.trace.event("{} gets a new port", name());
+  for (wire::Endpoint& local : port_.locals) {
+    world_.network.unbind(local);
+    ++local.port;
+  }
+  listen();
+}
+
+void ClientHost::set_skew(Duration skew) {
+  world_.trace.event("{}'s clock is off by {} s", name(), skew / 1s);
+  clock.skew = skew;
+  world_.checker.review();
+}
+
+void ClientHost::submit(const Block& block, const client::SubmitOptions& options) {
+  if (!running()) return;
+  world_.trace.event("{} submits {} (height {}, {} bytes, on {}{})", name(), brief(block.hash),
+                     block.height, block.bytes.size(), brief(block.header.parent),
+                     block.valid ? "" : ", invalid");
+  results_.erase(block.hash);
+  world_.checker.submitted(*this, block, options);
+  process_.post([&] { client_->submit(block.block, options, clock.now()); });
+}
+
+void ClientHost::send_ahead(const std::vector<ledger::TxPtr>& transactions) {
+  if (running()) process_.post([&] { client_->send_ahead(transactions, clock.now()); });
+}
+
+void ClientHost::learn(const std::vector<ledger::TxPtr>& transactions) {
+  for (const ledger::TxPtr& transaction : transactions) mempool_.add(transaction);
+}
+
+const client::SubmitResult* ClientHost::result(const Block& block) const {
+  const auto found = results_.find(block.hash);
+  return found == results_.end() ? nullptr : &found->second;
+}
+
+void ClientHost::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
+  world_.trace.event("{} has {}", name(), brief(entry.hash));
+  world_.checker.client_has(*this, *block, entry);
+  held_.insert(entry.hash);
+}
+
+void ClientHost::on_tip(const ledger::Entry& entry) {
+  world_.trace.event("{} tip {} (height {})", name(), brief(entry.hash), entry.height);
+  world_.checker.client_tip(*this, entry);
+  tip_ = world_.blocks.find(entry.hash);
+}
+
+void ClientHost::on_status(client::Status status) {
+  world_.trace.event("{} is {}", name(), to_string(status));
+  world_.checker.review();
+  status_ = status;
+}
+
+void ClientHost::on_announcement(const wire::Announcement& announcement) {
+  world_.checker.client_heard(*this, announcement);
+}
+
+void ClientHost::on_submitted(const client::SubmitResult& result) {
+  constexpr std::array kStates{"saved", "rejected", "timed out"};
+  world_.trace.event("{} finds {} {} {}", name(), brief(result.block),
+                     kStates.at(static_cast<size_t>(result.state)), result.reason);
+  world_.checker.submission_ended(*this, result);
+  results_[result.block] = result;
+}
+
+std::optional<wire::Announcement> ClientHost::verify_announcement(ByteView bytes,
+                                                                  const wire::Roster& roster) {
+  const auto [entry, is_new] = world_.announcements.try_emplace({bytes.begin(), bytes.end()});
+  if (is_new) entry->second = Workshop::verify_announcement(bytes, roster);
+  return entry->second;
+}
+
+}  // namespace tessera::sim

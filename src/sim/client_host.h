@@ -1,0 +1,90 @@
+// A machine that runs the production client, and remembers for the checker what it was told.
+#pragma once
+
+#include <set>
+
+#include "client/client.h"
+#include "sim/blocks.h"
+#include "sim/network.h"
+#include "sim/process.h"
+
+namespace tessera::sim {
+
+class World;
+
+struct ClientSpec {
+  std::optional<size_t> pool_key;  // an index into the roster's pools
+  Line line;
+  size_t addresses = 1;
+  bool knows_prefix = true;  // starts with the prefix's headers, and not the genesis alone
+};
+
+// The verdict on each signed announcement seen so far.
+using AnnouncementMemo = std::map<Bytes, std::optional<wire::Announcement>>;
+
+class ClientHost final : client::Listener, transfer::Workshop {
+ public:
+  ClientHost(World& world, size_t index, const ClientSpec& spec);
+
+  void start();
+  // Without `keep_state` the next start is that of a new client.
+  void stop(bool keep_state = true);
+  void pause();
+  void resume();
+  // As a NAT does, and without telling the client.
+  void change_port();
+  void set_skew(Duration skew);
+
+  // These do nothing unless the client runs.
+  void submit(const Block& block, const client::SubmitOptions& options = {});
+  void send_ahead(const std::vector<ledger::TxPtr>& transactions);
+  // Puts them in its mempool.
+  void learn(const std::vector<ledger::TxPtr>& transactions);
+
+  size_t index() const { return index_; }
+  HostId host() const { return host_; }
+  const ClientSpec& spec() const { return spec_; }
+  bool running() const { return process_.running(); }
+  const client::Client& client() const { return *client_; }
+  std::optional<client::Status> status() const { return status_; }
+  bool holds(const Block& block) const { return held_.contains(block.hash); }
+  // The last one that it reported, across restarts that kept its state.
+  const Block* tip() const { return tip_; }
+  // Null until the submission has ended.
+  const client::SubmitResult* result(const Block& block) const;
+
+  Clock clock;
+
+ private:
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_tip(const ledger::Entry& entry) override;
+  void on_status(client::Status status) override;
+  void on_announcement(const wire::Announcement& announcement) override;
+  void on_submitted(const client::SubmitResult& result) override;
+  void on_header(const ledger::Entry& entry) override { headers_.push_back(entry.header); }
+  std::optional<wire::Announcement> verify_announcement(ByteView bytes,
+                                                        const wire::Roster& roster) override;
+
+  void forget();
+  void listen();
+  const std::string& name() const;
+
+  World& world_;
+  size_t index_;
+  ClientSpec spec_;
+  HostId host_;
+  Port port_;
+  Process process_;
+  transfer::Mempool mempool_;
+  std::unique_ptr<client::Client> client_;
+  std::optional<client::Status> status_;
+  std::map<ledger::Hash, client::SubmitResult> results_;
+
+  // What survives a restart.
+  client::Memory memory_;
+  std::vector<ledger::Header> headers_;
+  std::set<ledger::Hash> held_;
+  const Block* tip_ = nullptr;
+};
+
+}  // namespace tessera::sim

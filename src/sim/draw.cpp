@@ -1,0 +1,84 @@
+#include "sim/draw.h"
+
+namespace tessera::sim {
+namespace {
+
+// After the last fault, a relay resyncs, the mesh heals and the clients catch up.
+constexpr Duration kSettleTime = kResyncTime + kHealTime + kClientDeadline + 500ms;
+
+WorldOptions draw_options(uint64_t seed, const TraceOptions& trace) {
+  Random random(~seed);
+  WorldOptions options{.seed = seed,
+                       .relays = random.one_of<size_t>({2, 3, 3, 3, 3, 4, 4, 5}),
+                       .ipv6 = random.chance(0.3),
+                       .block_bytes = random.one_of<size_t>({1500, 4000, 4000, 8000, 25'000}),
+                       .trace = trace};
+  if (random.chance(0.02)) options.relays = random.one_of<size_t>({1, kMaxSimulatedRelays});
+  // Larger than one request, and a sketch of several datagrams.
+  if (random.chance(0.01)) options.block_bytes = wire::kMaxRequestBytes + 50'000;
+  return options;
+}
+
+Link draw_link(Random& random, Duration longest_delay, double most_loss) {
+  Link link{.delay = random.between(200us, longest_delay)};
+  if (random.chance(0.5)) link.jitter = random.between(0ms, 5ms);
+  if (random.chance(0.4)) link.loss = most_loss * random.one_of({0.1, 0.4, 1.0});
+  if (random.chance(0.2)) link.duplication = random.one_of({0.01, 0.2});
+  if (random.chance(0.2)) link.reordering = random.one_of({0.01, 0.2});
+  return link;
+}
+
+void draw_client(World& world, std::optional<size_t> pool_key) {
+  Random& random = world.random;
+  // The slowest line carries all the blocks of a run in about a second.
+  const double least_mbit = std::max(1.0, static_cast<double>(world.options.block_bytes) / 10'000);
+  ClientHost& client = world.add_client({.pool_key = pool_key,
+                                         .line = {least_mbit * random.one_of({1, 4, 20, 400}),
+                                                  least_mbit * random.one_of({1, 4, 20, 400})},
+                                         .addresses = random.one_of<size_t>({1, 1, 1, 2}),
+                                         .knows_prefix = random.chance(0.5)});
+  for (const RelayHost& relay : world.relays) {
+    world.network.link(client.host(), relay.host()) = draw_link(random, 150ms, 0.05);
+  }
+  const bool joins_late = client.index() > 0 && random.chance(0.15);
+  world.scheduler.at(random.between(0s, joins_late ? kLastEvent : 1s),
+                     [&client] { client.start(); });
+}
+
+void draw_machines(World& world) {
+  Random& random = world.random;
+  for (RelayHost& relay : world.relays) {
+    for (HostId peer = 0; peer < relay.host(); ++peer) {
+      world.network.link(peer, relay.host()) = draw_link(random, 100ms, 0.03);
+    }
+    relay.job_time = random.one_of<Duration>({200us, 2ms, 20ms});
+    if (random.chance(0.3)) relay.store_options.checkpoint_bytes = 2000;
+    world.scheduler.at(random.between(0ms, 300ms), [&relay] { relay.start(); });
+  }
+  for (size_t pool = 0, pools = random.between(1, 2); pool < pools; ++pool) {
+    draw_client(world, pool);
+  }
+  for (size_t nodes = random.between(1, 3); nodes > 0; --nodes) draw_client(world, std::nullopt);
+}
+
+}  // namespace
+
+Outcome run_seed(uint64_t seed, const TraceOptions& trace) {
+  World world(draw_options(seed, trace));
+  std::deque<Puppet> puppets;
+  Outcome outcome;
+  try {
+    draw_machines(world);
+    draw_blocks(world, puppets, outcome.tally);
+    world.run_for(std::max(draw_faults(world, outcome.tally), kLastEvent) + kSettleTime);
+    world.checker.review();
+  } catch (const std::exception& error) {
+    world.checker.fail("crash", "{}", error.what());
+  }
+  outcome.violation = world.checker.violation();
+  outcome.trace_hash = world.trace.hash();
+  outcome.tally.insert(world.checker.tally().begin(), world.checker.tally().end());
+  return outcome;
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,26 @@
+// Draws a whole run from a seed: the network, the blocks, the liars and the faults.
+#pragma once
+
+#include "sim/puppet.h"
+#include "sim/world.h"
+
+namespace tessera::sim {
+
+struct Outcome {
+  std::optional<Violation> violation;
+  uint64_t trace_hash = 0;
+  Tally tally;  // the checker's, and what was drawn
+};
+
+Outcome run_seed(uint64_t seed, const TraceOptions& trace = {});
+
+// The parts of a draw. Each schedules what it draws between these two times.
+inline constexpr Time kFirstEvent = 3s;
+inline constexpr Time kLastEvent = 12s;
+
+// `world` has its clients, and the first of them is a pool.
+void draw_blocks(World& world, std::deque<Puppet>& puppets, Tally& drawn);
+// Returns when the last fault that ends does so.
+Time draw_faults(World& world, Tally& drawn);
+
+}  // namespace tessera::sim

@@ -1,0 +1,245 @@
+// The faults of a run. They overlap freely: the checker reads the machines' state, not this plan.
+#include "sim/draw.h"
+#include "sim/taps.h"
+
+namespace tessera::sim {
+namespace {
+
+class FaultDraw {
+ public:
+  FaultDraw(World& world, Tally& drawn) : world_(world), random_(world.random), drawn_(drawn) {}
+
+  Time draw() {
+    using D = FaultDraw;
+    for (int count = random_.one_of({0, 1, 1, 2, 2, 3, 4, 6}); count > 0; --count) {
+      // Faults often come together, which is when they are dangerous.
+      if (begin_ == Time{} || random_.chance(0.6)) begin_ = random_.between(1s, kLastEvent);
+      begin_ += random_.between(0ms, 200ms);
+      end_ = begin_ + random_.between(10ms, random_.one_of<Duration>({300ms, 3s, 7s}));
+      if (random_.chance(0.1)) end_ = kForever;
+      (this->*random_.one_of(
+                  {&D::crash,          &D::crash,        &D::crash_at_a_write, &D::crash_at_a_write,
+                   &D::lose_disk,      &D::lose_disk,    &D::lose_disk,        &D::fill_disk,
+                   &D::pause_relay,    &D::step_clock,   &D::partition,        &D::partition,
+                   &D::cut_mesh_link,  &D::cut_client,   &D::cut_client,       &D::blind_pool,
+                   &D::restart_client, &D::pause_client, &D::change_port,      &D::echo,
+                   &D::relay_lies,     &D::client_lies}))();
+    }
+    return last_;
+  }
+
+ private:
+  RelayHost& any_relay() { return world_.relay(random_.below(world_.relays.size())); }
+  ClientHost& any_client() { return world_.clients[random_.below(world_.clients.size())]; }
+  Part any_part() { return random_.one_of({Part::all, Part::all, Part::fast, Part::slow}); }
+  // Never empty.
+  Hosts some_relays() { return {random_.between(1, (uint64_t{1} << world_.relays.size()) - 1)}; }
+
+  void schedule(std::string_view kind, Scheduler::Action begin, Scheduler::Action end = [] {}) {
+    ++drawn_[kind];
+    last_ = std::max(last_, end_ == kForever ? begin_ : end_);
+    world_.scheduler.at(begin_, std::move(begin));
+    world_.scheduler.at(end_, std::move(end));
+  }
+
+  // `make` is called when the fault begins.
+  void schedule_taps(std::string_view kind, const std::function<std::vector<Tap>()>& make) {
+    auto ids = std::make_shared<std::vector<TapId>>();
+    schedule(
+        kind,
+        [&world = world_, kind, make, ids] {
+          for (const Tap& tap : make()) {
+            world.trace.event("{} begins: hosts {:b} to {:b}", kind, tap.from.to_ulong(),
+                              tap.to.to_ulong());
+            ids->push_back(world.network.add_tap(tap));
+          }
+        },
+        [&world = world_, kind, ids] {
+          world.trace.event("{} ends", kind);
+          for (const TapId id : *ids) world.network.remove_tap(id);
+        });
+  }
+
+  // Breaks the way between two groups, in one direction or both, in any of an attacker's ways.
+  void sever(Hosts a, Hosts b) {
+    const bool one_way = random_.chance(0.4);
+    if (random_.chance(0.5)) std::swap(a, b);
+    const auto apply = [&](std::string_view kind, const std::function<Tap()>& make) {
+      if (one_way) ++drawn_["one-way faults"];
+      schedule_taps(kind, [=] { return one_way ? std::vector{make()} : both_ways(make()); });
+    };
+    World& world = world_;
+    switch (random_.below(8)) {
+      case 0:
+        return apply("tampering", [=, &world] { return tamper(world, a, b); });
+      case 1:
+        return apply("long delay", [=, &world, by = random_.one_of<Duration>({1s, 4s, 11s})] {
+          return delay(world, a, b, by);
+        });
+      case 2:
+        return apply("heavy loss", [=, &world] { return heavy_loss(world, a, b, 0.5); });
+      case 3:
+        return apply("bodies blocked", [=] { return block_bodies(a, b); });
+      case 4:
+        return apply("replay", [=, &world, recording = record(world, a | b, a | b)] {
+          return replay(world, a, b, recording, true);
+        });
+      default:
+        return apply("cut", [=] { return cut(a, b); });
+    }
+  }
+
+  void crash() {
+    const Hosts victims = random_.chance(0.25) ? some_relays() : only(any_relay().host());
+    for (RelayHost& relay : world_.relays) {
+      if (!victims[relay.host()]) continue;
+      const auto restart = [&relay] { relay.start(); };
+      if (random_.chance(0.4)) {
+        schedule("power cuts", [&relay] { relay.cut_power(); }, restart);
+      } else {
+        schedule("kills", [&relay, part = any_part()] { relay.kill(part); }, restart);
+      }
+    }
+  }
+
+  void crash_at_a_write() {
+    RelayHost& relay = any_relay();
+    schedule("power cuts between writes",
+             [&relay, changes = random_.below(8), outage = end_ - begin_] {
+               relay.cut_power_after(changes, outage);
+             });
+  }
+
+  void lose_disk() {
+    RelayHost& relay = any_relay();
+    const auto fault =
+        random_.one_of({DiskFault::empty, DiskFault::empty, DiskFault::old, DiskFault::old,
+                        DiskFault::flipped_byte, DiskFault::cut_file});
+    world_.scheduler.at(random_.between(begin_ / 4, begin_), [&relay] { relay.back_up_disk(); });
+    constexpr std::array kKinds{"empty disks", "old disks", "damaged disks", "damaged disks"};
+    schedule(
+        kKinds.at(static_cast<size_t>(fault)),
+        [&relay, fault, part = random_.one_of({Part::all, Part::all, Part::slow})] {
+          relay.kill(part);
+          relay.harm_disk(fault);
+        },
+        [&relay] { relay.start(); });
+    // Distrust must survive a second crash in the middle of the resync.
+    if (end_ == kForever || !random_.chance(0.3)) return;
+    begin_ = end_ + random_.between(0ms, 2s);
+    end_ = begin_ + random_.between(10ms, 500ms);
+    schedule(
+        "crashes during a resync", [&relay] { relay.cut_power(); }, [&relay] { relay.start(); });
+  }
+
+  void fill_disk() {
+    RelayHost& relay = any_relay();
+    schedule(
+        "full disks",
+        [&relay, spare = random_.one_of<uint64_t>({0, 100, 3000})] { relay.fill_disk(spare); },
+        [&relay] { relay.fill_disk(std::nullopt); });
+  }
+
+  void pause_relay() {
+    RelayHost& relay = any_relay();
+    const Part part = any_part();
+    schedule(
+        "relay pauses", [&relay, part] { relay.pause(part); },
+        [&relay, part] { relay.resume(part); });
+  }
+
+  void step_clock() {
+    const Duration skew =
+        random_.one_of<Duration>({3s, 10min, 3h, 24h * 400}) * random_.one_of({-1, 1});
+    if (random_.chance(0.6)) {
+      RelayHost& relay = any_relay();
+      return schedule(
+          "relay clock steps", [&relay, skew] { relay.set_skew(skew); },
+          [&relay] { relay.set_skew({}); });
+    }
+    ClientHost& client = any_client();
+    schedule(
+        "client clock steps", [&client, skew] { client.set_skew(skew); },
+        [&client] { client.set_skew({}); });
+  }
+
+  void partition() {
+    ++drawn_["partitions"];
+    const Hosts side = some_relays();
+    // Relays on neither side reach everyone.
+    sever(side, ~side & (random_.chance(0.7) ? world_.relay_hosts() : some_relays()));
+  }
+
+  void cut_mesh_link() {
+    const Hosts one = only(any_relay().host());
+    sever(one, only(any_relay().host()) & ~one);
+  }
+
+  void cut_client() {
+    ++drawn_["clients cut off"];
+    const Hosts clients = random_.chance(0.2) ? world_.client_hosts() : only(any_client().host());
+    sever(clients, random_.chance(0.6) ? world_.relay_hosts() : some_relays());
+  }
+
+  void blind_pool() {
+    if (random_.chance(0.5)) begin_ = {};
+    schedule_taps("blind pool", [from = world_.relay_hosts(), to = world_.clients[0].host()] {
+      return std::vector{cut(from, only(to))};
+    });
+  }
+
+  void restart_client() {
+    ClientHost& client = any_client();
+    schedule(
+        "client restarts", [&client, keep = random_.chance(0.8)] { client.stop(keep); },
+        [&client] { client.start(); });
+  }
+
+  void pause_client() {
+    ClientHost& client = any_client();
+    schedule("client pauses", [&client] { client.pause(); }, [&client] { client.resume(); });
+  }
+
+  void change_port() {
+    schedule("port changes", [&client = any_client()] { client.change_port(); });
+  }
+
+  // Old datagrams arrive beside the new ones, which excuses nothing.
+  void echo() {
+    const Hosts from = only(random_.below(world_.relays.size() + world_.clients.size()));
+    const Hosts to = ~from;
+    const Recording recording = record(world_, ~Hosts{}, ~Hosts{});
+    schedule_taps("replay beside the traffic", [=, &world = world_] {
+      return both_ways(replay(world, from, to, recording, false));
+    });
+  }
+
+  // A relay that has signed a lie is never again one that a client is owed anything by.
+  void relay_lies() {
+    end_ = kForever;
+    schedule_taps(
+        "lying relay", [&world = world_, relay = any_relay().id(), lie = random_.below(kLies + 1)] {
+          return std::vector{lie < kLies ? lying_relay(world, relay, Lie(lie))
+                                         : garble(world, only(relay), ~world.relay_hosts(), 0.3)};
+        });
+  }
+
+  void client_lies() {
+    schedule_taps("garbling client", [&world = world_, client = any_client().host()] {
+      return std::vector{garble(world, only(client), world.relay_hosts(), 0.3)};
+    });
+  }
+
+  World& world_;
+  Random& random_;
+  Tally& drawn_;
+  Time begin_{};
+  Time end_{};
+  Time last_{};
+};
+
+}  // namespace
+
+Time draw_faults(World& world, Tally& drawn) { return FaultDraw(world, drawn).draw(); }
+
+}  // namespace tessera::sim

@@ -1,0 +1,103 @@
+#include "sim/liveness.h"
+
+#include "sim/world.h"
+
+namespace tessera::sim {
+
+bool clock_is_usable(Duration skew, const ledger::ChainParams& params) {
+  return skew > -std::chrono::seconds(params.max_future_s) + 1min;
+}
+
+void Liveness::update() {
+  const size_t count = world_.relays.size();
+  for (size_t relay = 0; relay < count; ++relay) update_hearing(relay);
+  for (size_t relay = 0; relay < count; ++relay) update_live(relay);
+  for (size_t relay = 0; relay < count; ++relay) update_connected(relay);
+  for (size_t client = 0; client < world_.clients.size(); ++client) update_client(client);
+}
+
+void Liveness::update_hearing(size_t relay) {
+  const size_t count = world_.relays.size();
+  size_t surely = 0;
+  size_t perhaps = 0;
+  for (size_t peer = 0; peer < count; ++peer) {
+    const bool running = world_.relay(relay).slow_running() && world_.relay(peer).slow_running();
+    const Harm harm = peer == relay ? Harm::none : world_.network.round_trip_harm(relay, peer);
+    relays[relay].hears[peer].update(running && harm == Harm::none, world_.now());
+    surely += running && harm == Harm::none;
+    perhaps += running && harm != Harm::severs;
+  }
+  relays[relay].hears_half.update(2 * surely >= count, world_.now());
+  relays[relay].hears_less.update(2 * perhaps < count, world_.now());
+}
+
+bool Liveness::can_resync(size_t relay) const {
+  const Relay& self = relays[relay];
+  const size_t count = world_.relays.size();
+  size_t heard = 0;
+  bool live_peer = false;
+  bool blocks_exist = false;
+  for (size_t peer = 0; peer < count; ++peer) {
+    if (!self.hears[peer]) continue;
+    ++heard;
+    live_peer |= peer != relay && relays[peer].live;
+    blocks_exist |= relays[peer].held >= self.announced;
+  }
+  const bool half = heard >= 2 && 2 * heard >= count;
+  return blocks_exist && (heard == count || (!self.distrusted && (live_peer || half)));
+}
+
+void Liveness::update_live(size_t relay) {
+  const RelayHost& host = world_.relay(relay);
+  Relay& self = relays[relay];
+  const Time now = world_.now();
+  const bool sound = host.fast_running() && host.slow_running() && !host.disk_full() &&
+                     clock_is_usable(host.clock().skew, world_.blocks.params());
+  self.able_to_resync.update(sound && (self.live || can_resync(relay)), now);
+  const Time live_at = self.able_to_resync.time() + kResyncTime;
+  self.live.update(now >= live_at, live_at);
+  if (self.live) self.distrusted = false;
+}
+
+void Liveness::update_connected(size_t relay) {
+  const size_t count = world_.relays.size();
+  std::bitset<kMaxSimulatedRelays> reached;
+  const auto visit = [&](const auto& recurse, size_t at) -> void {
+    if (reached[at] || !relays[at].live) return;
+    reached.set(at);
+    for (size_t peer = 0; peer < count; ++peer) {
+      if (relays[at].hears[peer]) recurse(recurse, peer);
+    }
+  };
+  visit(visit, relay);
+  for (size_t peer = 0; peer < count; ++peer) {
+    // Linked all the while that one of them resynced: no split has healed.
+    const Time both_live = std::max(relays[relay].live.time(), relays[peer].live.time());
+    const bool linked_long = relays[relay].hears[peer].time() + kHealTime <= both_live;
+    relays[relay].connected[peer].update(reached[peer],
+                                         linked_long ? both_live : world_.now() + kHealTime);
+  }
+}
+
+void Liveness::update_client(size_t client) {
+  const ClientHost& host = world_.clients[client];
+  Client& self = clients[client];
+  const Time now = world_.now();
+  const bool sound = host.running() && clock_is_usable(host.clock.skew, world_.blocks.params());
+  bool may_hear = false;
+  bool may_hear_half = false;
+  for (const RelayHost& relay : world_.relays) {
+    const Harm harm = world_.network.round_trip_harm(host.host(), relay.host());
+    self.path[relay.id()].update(
+        sound && relay.fast_running() && relay.slow_running() && harm == Harm::none, now);
+    // A slow path alone still pushes announcements. A fast path alone has nothing new to say.
+    const bool audible = relay.slow_running() && harm != Harm::severs;
+    may_hear |= audible;
+    may_hear_half |= audible && !relays[relay.id()].hears_less;
+  }
+  self.running.update(host.running(), now);
+  self.cut_off.update(host.running() && !may_hear, now);
+  self.isolated.update(host.running() && !may_hear_half, now);
+}
+
+}  // namespace tessera::sim

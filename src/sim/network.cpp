@@ -1,0 +1,121 @@
+#include "sim/network.h"
+
+#include "transfer/pacer.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr size_t kFramingBytes = 42;  // Ethernet, IPv4 and UDP
+
+}  // namespace
+
+Network::Network(Scheduler& scheduler, Trace& trace, uint64_t seed, std::function<void()> on_change)
+    : scheduler_(scheduler), trace_(trace), random_(seed), on_change_(std::move(on_change)) {}
+
+HostId Network::add_host(std::string name, Line line) {
+  assert(hosts_.size() < kMaxHosts);
+  hosts_.push_back({std::move(name), line});
+  return hosts_.size() - 1;
+}
+
+void Network::bind(HostId host, const wire::Endpoint& endpoint, Receiver receiver) {
+  sockets_[endpoint] = {host, std::move(receiver)};
+}
+
+void Network::unbind(const wire::Endpoint& endpoint) { sockets_.erase(endpoint); }
+
+void Network::send(HostId from, const wire::Endpoint& source, const wire::Endpoint& destination,
+                   ByteView datagram) {
+  assert(datagram.size() <= wire::kMaxDatagram);
+  const auto socket = sockets_.find(destination);
+  if (socket == sockets_.end()) return;
+  Packet packet{from, socket->second.host, source, destination, {datagram.begin(), datagram.end()}};
+  Host& sender = hosts_[from];
+  if (!enqueue(sender.up_free_at, sender.line.up_mbit, packet)) return note(packet, "OVERFLOWS");
+  if (!passes_taps(packet)) return note(packet, "TAPPED");
+  const Link& way = link(from, packet.to);
+  if (random_.chance(way.loss)) return note(packet, "LOST");
+
+  const auto launch = [&](Packet copy) {
+    Duration delay = way.delay + random_.between(0ns, way.jitter);
+    if (random_.chance(way.reordering)) delay += random_.between(0ns, kReorderDelay);
+    scheduler_.at(sender.up_free_at + delay,
+                  [this, copy = std::move(copy)]() mutable { arrive(std::move(copy)); });
+  };
+  note(packet, "sends");
+  if (random_.chance(way.duplication)) launch(packet);
+  launch(std::move(packet));
+}
+
+bool Network::enqueue(Time& free_at, double mbit, const Packet& packet) const {
+  if (free_at > scheduler_.now() + kLineQueue) return false;
+  const auto bytes = static_cast<double>(packet.bytes.size() + kFramingBytes);
+  free_at = std::max(free_at, scheduler_.now()) +
+            from_seconds(bytes / transfer::mbit_to_bytes_per_s(mbit));
+  return true;
+}
+
+bool Network::passes_taps(Packet& packet) {
+  return std::ranges::all_of(taps_, [&](auto& entry) {
+    Tap& tap = entry.second;
+    return !tap.from[packet.from] || !tap.to[packet.to] || tap.pass(packet);
+  });
+}
+
+void Network::arrive(Packet packet) {
+  Host& receiver = hosts_[packet.to];
+  if (!enqueue(receiver.down_free_at, receiver.line.down_mbit, packet)) {
+    return note(packet, "OVERFLOWS");
+  }
+  inject(std::move(packet), receiver.down_free_at - scheduler_.now());
+}
+
+void Network::inject(Packet packet, Duration delay) {
+  scheduler_.after(delay, [this, packet = std::move(packet)] {
+    const auto socket = sockets_.find(packet.destination);
+    if (socket == sockets_.end()) return;
+    note(packet, "arrives");
+    socket->second.receiver(packet);
+  });
+}
+
+void Network::note(const Packet& packet, std::string_view fate) {
+  trace_.packet(name(packet.from), name(packet.to), packet.bytes, fate);
+}
+
+TapId Network::add_tap(Tap tap) {
+  taps_.emplace(next_tap_, std::move(tap));
+  on_change_();
+  return next_tap_++;
+}
+
+void Network::remove_tap(TapId id) {
+  taps_.erase(id);
+  on_change_();
+}
+
+Harm Network::harm(HostId from, HostId to) const {
+  Harm worst = Harm::none;
+  for (const auto& [id, tap] : taps_) {
+    if (tap.from[from] && tap.to[to]) worst = std::max(worst, tap.harm);
+  }
+  return worst;
+}
+
+void Port::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  assert(train.size() <= wire::kMaxTrainBytes);
+  for (size_t at = 0; at < train.size(); at += stride) {
+    network_.send(host_, locals.at(path.local), path.remote,
+                  train.subspan(at, std::min(stride, train.size() - at)));
+  }
+}
+
+void Port::listen(const std::function<void(const wire::Path&, const Packet&)>& receiver) {
+  for (size_t local = 0; local < locals.size(); ++local) {
+    network_.bind(host_, locals[local], [local, receiver](const Packet& packet) {
+      receiver({packet.source, static_cast<uint16_t>(local)}, packet);
+    });
+  }
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,140 @@
+// Datagrams between simulated machines. No socket is opened: addresses are only names here.
+//
+// Links have lasting qualities (delay, loss, duplication, reordering, a rate). Everything that
+// comes and goes, from a cut cable to a lying relay, is a Tap. The checker learns from the taps,
+// never from the traffic, who could reach whom.
+#pragma once
+
+#include <bitset>
+#include <map>
+
+#include "sim/random.h"
+#include "sim/trace.h"
+#include "wire/endpoint.h"
+
+namespace tessera::sim {
+
+using HostId = size_t;
+inline constexpr size_t kMaxHosts = 32;
+using Hosts = std::bitset<kMaxHosts>;
+inline Hosts only(HostId host) { return Hosts{}.set(host); }
+
+struct Packet {
+  HostId from = 0;
+  HostId to = 0;
+  wire::Endpoint source{};
+  wire::Endpoint destination{};
+  Bytes bytes;
+  bool tampered = false;  // its seal is broken
+};
+
+// The same in both directions.
+struct Link {
+  Duration delay = 10ms;
+  Duration jitter{};
+  double loss = 0;
+  double duplication = 0;
+  double reordering = 0;  // the share of datagrams held back by up to kReorderDelay
+};
+inline constexpr Duration kReorderDelay = 30ms;
+
+// A machine's own line. Each direction queues kLineQueue of traffic and drops the rest.
+struct Line {
+  double down_mbit = 1000;
+  double up_mbit = 1000;
+};
+inline constexpr Duration kLineQueue = 100ms;
+
+// What a tap does to the promises that depend on its path.
+enum class Harm : uint8_t {
+  none,     // They stand.
+  impairs,  // Some things get through: no delivery is owed, and no staleness.
+  severs,   // Nothing new gets through in time: a client must notice.
+};
+
+struct Tap {
+  Hosts from;
+  Hosts to;
+  Harm harm = Harm::severs;
+  // May change the packet. False drops it.
+  std::function<bool(Packet&)> pass = [](Packet&) { return false; };
+};
+using TapId = uint64_t;
+
+class Network {
+ public:
+  using Receiver = std::function<void(const Packet&)>;
+
+  // `on_change` is called after each tap that is added or removed.
+  Network(Scheduler& scheduler, Trace& trace, uint64_t seed, std::function<void()> on_change);
+
+  HostId add_host(std::string name, Line line);
+  const std::string& name(HostId host) const { return hosts_[host].name; }
+  const Line& line(HostId host) const { return hosts_[host].line; }
+  Link& link(HostId a, HostId b) { return links_[std::min(a, b)][std::max(a, b)]; }
+
+  void bind(HostId host, const wire::Endpoint& endpoint, Receiver receiver);
+  void unbind(const wire::Endpoint& endpoint);
+
+  void send(HostId from, const wire::Endpoint& source, const wire::Endpoint& destination,
+            ByteView datagram);
+  // Delivers a packet past all taps and losses, as an attacker on the path can.
+  void inject(Packet packet, Duration delay);
+
+  TapId add_tap(Tap tap);
+  void remove_tap(TapId id);
+  // The worst of the taps on this direction, and on both.
+  Harm harm(HostId from, HostId to) const;
+  Harm round_trip_harm(HostId a, HostId b) const { return std::max(harm(a, b), harm(b, a)); }
+
+ private:
+  struct Host {
+    std::string name;
+    Line line;
+    Time up_free_at{};
+    Time down_free_at{};
+  };
+  struct Socket {
+    HostId host = 0;
+    Receiver receiver;
+  };
+  struct ByBytes {
+    bool operator()(const wire::Endpoint& a, const wire::Endpoint& b) const {
+      return std::memcmp(&a, &b, sizeof a) < 0;
+    }
+  };
+
+  bool enqueue(Time& free_at, double mbit, const Packet& packet) const;
+  bool passes_taps(Packet& packet);
+  void arrive(Packet packet);
+  void note(const Packet& packet, std::string_view fate);
+
+  Scheduler& scheduler_;
+  Trace& trace_;
+  Random random_;
+  std::function<void()> on_change_;
+  std::vector<Host> hosts_;
+  std::array<std::array<Link, kMaxHosts>, kMaxHosts> links_;
+  std::map<wire::Endpoint, Socket, ByBytes> sockets_;
+  std::map<TapId, Tap> taps_;
+  TapId next_tap_ = 0;
+};
+
+// The way out of a machine's sockets. Path::local indexes `locals`.
+class Port final : public wire::Outbox {
+ public:
+  Port(Network& network, HostId host, std::vector<wire::Endpoint> addresses)
+      : locals(std::move(addresses)), network_(network), host_(host) {}
+
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  // Binds every local address.
+  void listen(const std::function<void(const wire::Path&, const Packet&)>& receiver);
+
+  std::vector<wire::Endpoint> locals;
+
+ private:
+  Network& network_;
+  HostId host_;
+};
+
+}  // namespace tessera::sim

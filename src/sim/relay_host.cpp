@@ -1,0 +1,234 @@
+#include "sim/relay_host.h"
+
+#include <utility>
+
+#include "sim/world.h"
+#include "slowpath/inventory.h"
+#include "transfer/parcel.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr Line kRelayLine{10'000, 10'000};
+
+// Room for a handful of blocks, so that old ones come from the store as they do in production.
+size_t cache_bytes(const World& world) { return 8 * world.options.block_bytes + 20'000; }
+
+}  // namespace
+
+// What the two processes share. It lasts until both have died.
+struct RelayHost::Memory {
+  Memory(World& world, wire::RelayId id)
+      : bytes(fastpath::Cache::memory_for(cache_bytes(world))),
+        keyring({world.random.next(), world.random.next()}) {
+    keyring.load(*world.roster, id, std::span(&world.relay_keys[id], 1));
+  }
+
+  Bytes bytes;
+  fastpath::Cache cache{bytes};
+  fastpath::Keyring keyring;
+  fastpath::State state;
+  transfer::Pacer port{transfer::mbit_to_bytes_per_s(kRelayLine.up_mbit)};
+};
+
+RelayHost::RelayHost(World& world, const wire::RosterRelay& listed)
+    : store_options{.signature_cache = world.signatures},
+      world_(world),
+      id_(listed.id),
+      host_(world.network.add_host(fmt::format("r{}", id_), kRelayLine)),
+      clock_{world.scheduler, world.random.between(1s, 1000h)},
+      clients_(world.network, host_, listed.addresses),
+      mesh_(world.network, host_, listed.mesh_addresses),
+      fast_process_(world.scheduler, clock_,
+                    [this] { return fast_->advance(clock_.now(), clients_); }),
+      slow_process_(
+          world.scheduler, clock_, [this] { return slow_->advance(clock_.now(), clock_.wall()); },
+          [this] { cut_power(); }) {
+  clients_.listen(std::bind_front(&RelayHost::receive_from_client, this));
+  mesh_.listen(std::bind_front(&RelayHost::receive_from_peer, this));
+  preload();
+}
+
+RelayHost::~RelayHost() { end_slow_path(); }
+
+void RelayHost::preload() {
+  {
+    store::Chain chain(disk_, world_.blocks.params(), store_options);
+    for (const Block& block : world_.blocks.all()) {
+      chain.accept(block.block, slowpath::Inventory::note_for(transfer::Parcel(block.block).info()));
+    }
+  }
+  back_up_disk();
+}
+
+void RelayHost::receive_from_client(const wire::Path& path, const Packet& packet) {
+  if (fastpath::is_for_slow_path(packet.bytes)) {
+    slow_process_.post_datagram([this, path, bytes = packet.bytes, arrived = clock_.now()] {
+      slow_->receive_from_client(path, bytes, arrived);
+    });
+  } else {
+    fast_process_.post_datagram([this, path, bytes = packet.bytes] {
+      fast_->receive(path, bytes, clock_.now(), clients_);
+    });
+  }
+}
+
+void RelayHost::receive_from_peer(const wire::Path& path, const Packet& packet) {
+  slow_process_.post_datagram([this, path, packet, arrived = clock_.now()] {
+    world_.checker.peer_received(*this, packet);
+    slow_->receive_from_peer(path, packet.bytes, arrived);
+  });
+}
+
+void RelayHost::start() {
+  if (!memory_) memory_ = std::make_unique<Memory>(world_, id_);
+  if (!fast_) start_fast();
+  try {
+    if (!slow_) start_slow();
+  } catch (const store::PowerCut&) {
+    return cut_power();
+  } catch (const store::DiskError& error) {
+    // Its supervisor tries again.
+    world_.trace.event("r{} cannot start: {}", id_, error.what());
+    end_slow_path();
+    world_.scheduler.after(1s, [this] { start(); });
+  }
+  world_.checker.review();
+}
+
+void RelayHost::start_fast() {
+  world_.trace.event("r{} starts its fast path", id_);
+  fast_ = std::make_unique<fastpath::FastPath>(
+      fastpath::Setup{memory_->keyring, memory_->cache, memory_->port, memory_->state,
+                      fastpath::kSmallSizes},
+      clock_.now(), clock_.wall());
+  fast_process_.start();
+}
+
+void RelayHost::start_slow() {
+  world_.trace.event("r{} starts its slow path", id_);
+  chain_ = std::make_unique<store::Chain>(disk_, world_.blocks.params(), store_options);
+  world_.checker.relay_started(*this);
+  worker_free_at_ = {};
+  slow_process_.start();
+  slow_ = std::make_unique<slowpath::SlowPath>(
+      slowpath::Setup{.identity = {world_.roster, id_, {world_.relay_keys[id_]}},
+                      .chain = *chain_,
+                      .cache = memory_->cache,
+                      .keyring = memory_->keyring,
+                      .port = memory_->port,
+                      .clients = clients_,
+                      .mesh = mesh_,
+                      .host = *this,
+                      .seed = world_.random.next()},
+      clock_.now());
+}
+
+// A killed process runs no destructor, so whatever they write is undone.
+void RelayHost::end_slow_path() {
+  slow_process_.kill();
+  if (!chain_) return;
+  const store::MemoryDisk at_death = disk_;
+  disk_.crash(0);
+  slow_.reset();
+  chain_.reset();
+  disk_ = at_death;
+}
+
+void RelayHost::kill(Part part) {
+  for_part(part, "is killed", &Process::kill);
+  if (part != Part::slow) fast_.reset();
+  if (part != Part::fast) {
+    end_slow_path();
+    world_.checker.relay_stopped(*this);
+  }
+  if (!fast_ && !slow_) memory_.reset();
+}
+
+void RelayHost::cut_power() {
+  world_.trace.event("r{} loses power", id_);
+  kill();
+  disk_.crash(world_.random.next());
+  clock_.uptime_at_zero = 10s - world_.now();
+  if (const auto outage = std::exchange(outage_, std::nullopt)) {
+    world_.scheduler.after(*outage, [this] { start(); });
+  }
+}
+
+void RelayHost::cut_power_after(uint64_t changes, Duration outage) {
+  disk_.cut_power_after(changes);
+  outage_ = outage;
+}
+
+void RelayHost::pause(Part part) { for_part(part, "pauses", &Process::pause); }
+void RelayHost::resume(Part part) { for_part(part, "resumes", &Process::resume); }
+
+void RelayHost::for_part(Part part, std::string_view verb, void (Process::*change)()) {
+  constexpr std::array kParts{"", "'s fast path", "'s slow path"};
+  world_.trace.event("r{}{} {}", id_, kParts.at(static_cast<size_t>(part)), verb);
+  if (part != Part::slow) (fast_process_.*change)();
+  if (part != Part::fast) (slow_process_.*change)();
+  world_.checker.review();
+}
+
+void RelayHost::harm_disk(DiskFault fault) {
+  constexpr std::array kFaults{"emptied", "rolled back", "damaged", "cut short"};
+  kill(Part::slow);
+  world_.trace.event("r{}'s disk is {}", id_, kFaults.at(static_cast<size_t>(fault)));
+  if (fault == DiskFault::empty) disk_ = {};
+  if (fault == DiskFault::old) disk_ = backup_;
+  if (fault == DiskFault::flipped_byte) disk_.flip_byte(world_.random.next());
+  if (fault == DiskFault::cut_file) disk_.cut_file(world_.random.next());
+  world_.checker.disk_harmed(*this);
+  if (!disk_full_) disk_.set_capacity(store::MemoryDisk::kUnlimited);
+}
+
+void RelayHost::fill_disk(std::optional<uint64_t> spare_bytes) {
+  world_.trace.event("r{}'s disk {}", id_, spare_bytes ? "fills up" : "has room again");
+  disk_full_ = spare_bytes.has_value();
+  disk_.set_capacity(spare_bytes ? disk_.used() + *spare_bytes : store::MemoryDisk::kUnlimited);
+  world_.checker.review();
+}
+
+void RelayHost::set_skew(Duration skew) {
+  world_.trace.event("r{}'s clock is off by {} s", id_, skew / 1s);
+  clock_.skew = skew;
+  world_.checker.review();
+}
+
+const fastpath::Cache& RelayHost::cache() const { return memory_->cache; }
+
+// The work takes effect at a drawn moment and is reported later, so a crash can fall in between.
+void RelayHost::run(Worker worker, std::function<void()> work, std::function<void(Instant)> done) {
+  Time& free_at = worker_free_at_.at(static_cast<size_t>(worker));
+  const Time effect = std::max(free_at, world_.now()) + world_.random.between(1us, job_time / 2);
+  free_at = effect + world_.random.between(1us, job_time / 2);
+  slow_process_.post_after(effect - world_.now(), std::move(work));
+  slow_process_.post_after(free_at - world_.now(),
+                           [this, done = std::move(done)] { done(clock_.now()); });
+}
+
+void RelayHost::on_given(const ledger::Hash& block) {
+  world_.trace.event("r{} is given {}", id_, brief(block));
+  world_.checker.given(*this, block);
+}
+
+void RelayHost::on_held(const ledger::Entry& entry) {
+  world_.trace.event("r{} holds {} (height {})", id_, brief(entry.hash), entry.height);
+  world_.checker.held(*this, entry);
+}
+
+void RelayHost::on_rejected(const ledger::Hash& block, std::string_view reason) {
+  world_.trace.event("r{} rejects {}: {}", id_, brief(block), reason);
+  world_.checker.rejected(*this, block, reason);
+}
+
+void RelayHost::on_announced(const wire::Announcement& announcement) {
+  const wire::Holdings& holdings = announcement.holdings;
+  world_.trace.event("r{} announces {} (height {}, {} sides, hears {:b})", id_,
+                     brief(holdings.tip.header.hash()), holdings.height, holdings.side_count,
+                     announcement.heard);
+  world_.checker.announced(*this, announcement);
+}
+
+}  // namespace tessera::sim

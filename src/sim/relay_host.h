@@ -1,0 +1,97 @@
+// A machine that runs a relay: the production fast path and slow path as two processes around one
+// cache, and the production store on a disk in memory.
+#pragma once
+
+#include "fastpath/fast_path.h"
+#include "sim/blocks.h"
+#include "sim/network.h"
+#include "sim/process.h"
+#include "slowpath/slow_path.h"
+#include "store/memory_disk.h"
+
+namespace tessera::sim {
+
+class World;
+
+enum class Part : uint8_t { all, fast, slow };
+enum class DiskFault : uint8_t { empty, old, flipped_byte, cut_file };
+
+class RelayHost final : slowpath::Host {
+ public:
+  RelayHost(World& world, const wire::RosterRelay& listed);
+  ~RelayHost() override;
+
+  // Starts whichever of its processes is not alive.
+  void start();
+  // The disk keeps what was written. The cache lasts while either process does.
+  void kill(Part part = Part::all);
+  // Kills both, loses or tears what was not synced, and restarts the monotonic clock.
+  void cut_power();
+  // The same in the middle of the disk's work, after `changes` more. It starts again after
+  // `outage`.
+  void cut_power_after(uint64_t changes, Duration outage);
+  void pause(Part part = Part::all);
+  void resume(Part part = Part::all);
+
+  // Puts every block mined so far on the disk and on the backup, before the first start.
+  void preload();
+  // DiskFault::old returns to the last backup: at first, the prefix alone.
+  void back_up_disk() { backup_ = disk_; }
+  // Kills the slow path first.
+  void harm_disk(DiskFault fault);
+  // Leaves `spare_bytes` free, or with nothing lifts the limit.
+  void fill_disk(std::optional<uint64_t> spare_bytes);
+  void set_skew(Duration skew);
+
+  wire::RelayId id() const { return id_; }
+  HostId host() const { return host_; }
+  const Clock& clock() const { return clock_; }
+  bool fast_running() const { return fast_process_.running(); }
+  bool slow_running() const { return slow_process_.running(); }
+  bool disk_full() const { return disk_full_; }
+  // These three need a slow path that is alive.
+  bool holds(const Block& block) const { return chain_ && chain_->holds(block.hash); }
+  bool advertising() const { return slow_ && report().advertising; }
+  slowpath::Report report() const { return slow_->report(clock_.now()); }
+  const fastpath::Cache& cache() const;
+
+  // The longest that a job takes on a worker.
+  Duration job_time = 2ms;
+  store::Options store_options;
+
+ private:
+  struct Memory;
+
+  void run(Worker worker, std::function<void()> work, std::function<void(Instant)> done) override;
+  void on_given(const ledger::Hash& block) override;
+  void on_held(const ledger::Entry& entry) override;
+  void on_rejected(const ledger::Hash& block, std::string_view reason) override;
+  void on_announced(const wire::Announcement& announcement) override;
+
+  void start_fast();
+  void start_slow();
+  void end_slow_path();
+  void receive_from_client(const wire::Path& path, const Packet& packet);
+  void receive_from_peer(const wire::Path& path, const Packet& packet);
+  void for_part(Part part, std::string_view verb, void (Process::*change)());
+
+  World& world_;
+  wire::RelayId id_;
+  HostId host_;
+  Clock clock_;
+  Port clients_;
+  Port mesh_;
+  store::MemoryDisk disk_;
+  store::MemoryDisk backup_;
+  bool disk_full_ = false;
+  std::optional<Duration> outage_;
+  std::unique_ptr<Memory> memory_;
+  std::unique_ptr<fastpath::FastPath> fast_;
+  std::unique_ptr<store::Chain> chain_;
+  std::unique_ptr<slowpath::SlowPath> slow_;
+  Process fast_process_;
+  Process slow_process_;
+  std::array<Time, 3> worker_free_at_{};
+};
+
+}  // namespace tessera::sim

@@ -1,0 +1,190 @@
+#include "sim/taps.h"
+
+#include <utility>
+
+#include "sim/forger.h"
+#include "sim/world.h"
+#include "transfer/parcel.h"
+
+namespace tessera::sim {
+namespace {
+
+bool carries_data(const Packet& packet) {
+  const auto type = wire::type_of(packet.bytes);
+  return type == wire::Type::data || type == wire::Type::upload;
+}
+
+void alter(Random& random, Bytes& payload) {
+  if (payload.empty() || random.chance(0.1)) {
+    payload.resize(random.below(2 * payload.size() + 40));
+    return;
+  }
+  // Most fields that steer the receiver lie near the start.
+  const size_t reach = random.chance(0.5) ? std::min<size_t>(payload.size(), 64) : payload.size();
+  for (uint64_t count = random.between(1, 3); count > 0; --count) {
+    payload[random.below(reach)] =
+        random.one_of<uint8_t>({0, 1, 0x7f, 0xff, static_cast<uint8_t>(random.next())});
+  }
+}
+
+// Turns a relay's announcements into false ones on their way out.
+class FalseAnnouncer {
+ public:
+  FalseAnnouncer(World& world, wire::RelayId relay, Lie lie)
+      : world_(world), forger_(world), key_(world.relay_keys[relay]), lie_(lie) {}
+
+  bool operator()(Packet& packet) {
+    if (auto notice = sealed_message<wire::Notice>(packet)) {
+      notice->announcement = falsify(notice->announcement);
+      forger_.reseal(packet, wire::Type::notice, encoded(*notice));
+    } else if (auto reply = sealed_message<wire::PollReply>(packet)) {
+      reply->rest = falsify(reply->rest);
+      forger_.reseal(packet, wire::Type::poll_reply, encoded(*reply));
+    }
+    return true;
+  }
+
+ private:
+  ByteView falsify(ByteView truth) {
+    auto said = wire::peek<wire::Announcement>(truth);
+    if (!said) return truth;
+    Bytes& signed_lie = lies_[said->seq];
+    if (signed_lie.empty()) {
+      falsify(said->holdings);
+      signed_lie = wire::sign(*said, world_.blocks.params(), key_);
+    }
+    return signed_lie;
+  }
+
+  void falsify(wire::Holdings& holdings) {
+    const Block* tip = world_.blocks.find(holdings.tip.header.hash());
+    if (tip == nullptr) return;
+    switch (lie_) {
+      case Lie::wrong_digests:
+        return world_.random.fill(
+            {reinterpret_cast<uint8_t*>(holdings.tip.digests.data()), sizeof holdings.tip.digests});
+      case Lie::wrong_size:
+        holdings.tip.body_bytes = world_.random.one_of<uint32_t>(
+            {0, 81, holdings.tip.body_bytes - 1, holdings.tip.body_bytes + 1, 300'000, UINT32_MAX});
+        return;
+      case Lie::inflated_work:
+        holdings.work = holdings.work + ledger::Work{{uint64_t{1} << 40}};
+        return;
+      case Lie::withheld_tip:
+        return name_as_tip(withheld_child(*tip), holdings);
+      default:
+        return name_as_tip(world_.blocks.prefix_tip(), holdings);
+    }
+  }
+
+  const Block& withheld_child(const Block& parent) {
+    const Block*& child = withheld_[parent.index];
+    if (child == nullptr) child = &world_.blocks.mine({.parent = parent.hash});
+    return *child;
+  }
+
+  static void name_as_tip(const Block& block, wire::Holdings& holdings) {
+    holdings.tip = transfer::Parcel(block.block).info();
+    holdings.height = block.height;
+    holdings.work = block.work;
+  }
+
+  World& world_;
+  Forger forger_;
+  const wire::SecretKey& key_;
+  Lie lie_;
+  std::map<uint64_t, Bytes> lies_;           // by seq
+  std::map<size_t, const Block*> withheld_;  // by the parent's index
+};
+
+}  // namespace
+
+Tap cut(Hosts from, Hosts to) { return {from, to}; }
+
+Tap heavy_loss(World& world, Hosts from, Hosts to, double loss) {
+  return {from, to, Harm::impairs, [&world, loss](Packet&) { return !world.random.chance(loss); }};
+}
+
+Tap delay(World& world, Hosts from, Hosts to, Duration by) {
+  const Harm harm = by > 2 * kStaleDeadline ? Harm::severs : Harm::impairs;
+  return {from, to, harm, [&world, by](Packet& packet) {
+            world.network.inject(packet, by);
+            return false;
+          }};
+}
+
+Tap tamper(World& world, Hosts from, Hosts to) {
+  return {from, to, Harm::severs, [&world](Packet& packet) {
+            packet.bytes[world.random.below(packet.bytes.size())] ^= 1 << world.random.below(8);
+            packet.tampered = true;
+            return true;
+          }};
+}
+
+Tap block_bodies(Hosts from, Hosts to) {
+  return {from, to, Harm::impairs, [](Packet& packet) { return !carries_data(packet); }};
+}
+
+Tap garble(World& world, Hosts from, Hosts to, double share) {
+  world.checker.expect_lies_from(from);
+  return {from, to, Harm::impairs, [&world, share, forger = Forger(world)](Packet& packet) mutable {
+            const auto sealed = wire::Sealed::split(packet.bytes);
+            if (!sealed || !world.random.chance(share)) return true;
+            Bytes payload(sealed->payload.begin(), sealed->payload.end());
+            alter(world.random, payload);
+            forger.reseal(packet, sealed->type(), payload);
+            return true;
+          }};
+}
+
+Recording record(World& world, Hosts from, Hosts to) {
+  auto recording = std::make_shared<std::vector<Packet>>();
+  world.network.add_tap({from, to, Harm::none, [recording](Packet& packet) {
+                           recording->push_back(packet);
+                           return true;
+                         }});
+  return recording;
+}
+
+Tap replay(World& world, Hosts from, Hosts to, const Recording& recording, bool instead) {
+  // Only what is older than the attack: a fresh datagram sent on is no replay.
+  const auto old = std::make_shared<std::map<std::pair<HostId, HostId>, std::vector<Packet>>>();
+  for (const Packet& packet : *recording) (*old)[{packet.from, packet.to}].push_back(packet);
+  return {from, to, instead ? Harm::severs : Harm::none, [&world, old, instead](Packet& packet) {
+            const std::vector<Packet>& choices = (*old)[{packet.from, packet.to}];
+            if (!choices.empty()) world.network.inject(world.random.one_of(choices), 1ms);
+            return !instead;
+          }};
+}
+
+Tap lying_relay(World& world, wire::RelayId relay, Lie lie) {
+  world.checker.expect_lies_from(only(relay));
+  // It takes no notice when it is shown its own lies.
+  world.network.add_tap({~Hosts{}, only(relay), Harm::none, [](Packet& packet) {
+                           return wire::type_of(packet.bytes) != wire::Type::witness;
+                         }});
+  Tap tap{only(relay), ~world.relay_hosts(), Harm::impairs, FalseAnnouncer(world, relay, lie)};
+  if (lie == Lie::corrupt_data) {
+    tap.pass = [](Packet& packet) {
+      constexpr size_t kFirstByte = 2 + wire::kDataHeaderBytes + wire::kChunkHeaderBytes;
+      if (carries_data(packet) && packet.bytes.size() > kFirstByte) packet.bytes[kFirstByte] ^= 1;
+      return true;
+    };
+  }
+  return tap;
+}
+
+Tap reversed(Tap tap) {
+  std::swap(tap.from, tap.to);
+  return tap;
+}
+
+Interference::Interference(Network& network, const std::vector<Tap>& taps) : network_(network) {
+  for (const Tap& tap : taps) taps_.push_back(network.add_tap(tap));
+}
+
+void Interference::lift() {
+  for (const TapId tap : std::exchange(taps_, {})) network_.remove_tap(tap);
+}
+
+}  // namespace tessera::sim

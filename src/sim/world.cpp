@@ -1,0 +1,85 @@
+#include "sim/world.h"
+
+#include "store/signature_cache.h"
+
+namespace tessera::sim {
+
+ledger::ChainParams simulated_chain() {
+  ledger::ChainParams params = ledger::ChainParams::regtest();
+  params.name = "simulated";
+  params.genesis.time = block_time(-25h);
+  params.max_block_weight = 0;
+  params.halving_interval = 0;
+  params.block_interval_s = 30;
+  params.maturity = 2;
+  return params;
+}
+
+World::World(const WorldOptions& world_options)
+    : options(world_options),
+      trace(scheduler, options.trace),
+      random(options.seed),
+      network(scheduler, trace, random.next(), [this] { checker.review(); }),
+      blocks(simulated_chain(), {.seed = options.seed,
+                                 .block_bytes = options.block_bytes,
+                                 .min_prefix_blocks = options.prefix_blocks}),
+      signatures(std::make_shared<store::SignatureCache>()),
+      checker(*this) {
+  roster = make_roster();
+  for (const wire::RosterRelay& listed : roster->relays) relays.emplace_back(*this, listed);
+  checker.begin();
+}
+
+wire::RosterPtr World::make_roster() {
+  auto made = std::make_shared<wire::Roster>();
+  made->chain = blocks.params();
+  for (size_t id = 0; id < options.relays; ++id) {
+    const wire::SecretKey& key = relay_keys.emplace_back(random.seed());
+    made->relays.push_back({.id = static_cast<wire::RelayId>(id),
+                            .keys = {key.public_key()},
+                            .addresses = {new_endpoint()},
+                            .mesh_addresses = {new_endpoint()}});
+  }
+  for (size_t index = 0; index < options.pool_keys; ++index) {
+    const wire::SecretKey& key = pool_keys.emplace_back(random.seed());
+    made->pools.push_back({fmt::format("pool-{}", index), {key.public_key()}});
+  }
+  return made;
+}
+
+wire::Endpoint World::new_endpoint() {
+  const uint32_t number = ++endpoints_;
+  return *wire::parse_endpoint(options.ipv6 ? fmt::format("[2001:db8:{:x}::1]:8400", number)
+                                            : fmt::format("10.{}.0.1:8400", number));
+}
+
+ClientHost& World::add_client(const ClientSpec& spec) {
+  return clients.emplace_back(*this, clients.size(), spec);
+}
+
+void World::start_all() {
+  for (RelayHost& each : relays) each.start();
+  for (ClientHost& each : clients) each.start();
+}
+
+bool World::run_until(const std::function<bool()>& done, Duration limit) {
+  constexpr Duration kStep = 5ms;
+  for (const Time end = now() + limit; !done(); run_for(kStep)) {
+    if (now() >= end || scheduler.stopped()) return false;
+  }
+  return true;
+}
+
+Hosts World::relay_hosts() const {
+  Hosts hosts;
+  for (const RelayHost& each : relays) hosts.set(each.host());
+  return hosts;
+}
+
+Hosts World::client_hosts() const {
+  Hosts hosts;
+  for (const ClientHost& each : clients) hosts.set(each.host());
+  return hosts;
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,72 @@
+// One simulated network: relays and clients that run the production code, a miner, and the checker
+// that watches them. Given the same options and calls, every run is the same.
+#pragma once
+
+#include "sim/blocks.h"
+#include "sim/checker.h"
+#include "sim/client_host.h"
+#include "sim/relay_host.h"
+
+namespace tessera::sim {
+
+struct WorldOptions {
+  uint64_t seed = 1;
+  size_t relays = 3;
+  size_t pool_keys = 4;
+  bool ipv6 = false;
+  // The size of the largest block that will be mined.
+  size_t block_bytes = 4000;
+  // The chain that every relay holds at the start is at least this long.
+  ledger::Height prefix_blocks = 0;
+  TraceOptions trace;
+};
+
+// Easy work and quick maturity, so that a run spends its time on the protocol.
+ledger::ChainParams simulated_chain();
+
+class World {
+ public:
+  // The relays start with the prefix on their disks, on perfect links, and are not running yet.
+  explicit World(const WorldOptions& options);
+
+  // It is not running yet.
+  ClientHost& add_client(const ClientSpec& spec = {});
+  // A new address, of the world's family.
+  wire::Endpoint new_endpoint();
+  // Starts every relay and client that is not running.
+  void start_all();
+
+  Time now() const { return scheduler.now(); }
+  // Stops at the first broken promise.
+  void run_for(Duration duration) { scheduler.run_until(now() + duration); }
+  // False if `done` has not come true within `limit`.
+  bool run_until(const std::function<bool()>& done, Duration limit);
+
+  RelayHost& relay(size_t index) { return relays[index]; }
+  Hosts relay_hosts() const;
+  Hosts client_hosts() const;
+
+  const WorldOptions options;
+  Scheduler scheduler;
+  Trace trace;
+  Random random;
+  Network network;
+  Blocks blocks;
+  std::vector<wire::SecretKey> relay_keys;
+  std::vector<wire::SecretKey> pool_keys;
+  wire::RosterPtr roster;
+  // Shared, so that each signature is checked once.
+  std::shared_ptr<store::SignatureCache> signatures;
+  AnnouncementMemo announcements;
+  // Relay I is host I.
+  std::deque<RelayHost> relays;
+  std::deque<ClientHost> clients;
+  Checker checker;
+
+ private:
+  wire::RosterPtr make_roster();
+
+  uint32_t endpoints_ = 0;
+};
+
+}  // namespace tessera::sim

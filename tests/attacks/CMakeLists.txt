@@ -1,0 +1,1 @@
+tessera_tests(attacks tessera_sim)

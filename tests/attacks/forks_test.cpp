@@ -1,0 +1,131 @@
+// Races, branches, early blocks and catching up.
+#include "attacks/story.h"
+
+namespace tessera::sim {
+namespace {
+
+using Forks = Story;
+
+TEST_F(Forks, ABlockThatWasEarlyByTheLocalClockIsTakenOnceTheClockIsRight) {
+  const Block& parent = publish(mine());
+  world.relay(0).set_skew(-3h);
+  node.set_skew(-3h);
+  const Block& block = mine_on(parent);
+  pool.submit(block);
+  world.run_for(10s);
+  EXPECT_FALSE(world.relay(0).holds(block));
+  EXPECT_FALSE(node.holds(block));
+
+  world.relay(0).set_skew({});
+  node.set_skew({});
+  EXPECT_TRUE(arrives(block, kClientDeadline));
+}
+
+TEST_F(Forks, ARestartDoesNotFlipBetweenEqualTips) {
+  for (int round = 0; round < 4; ++round) {
+    const Block& parent = world.blocks.best();
+    const Block& first = publish(mine_on(parent));
+    publish(mine_on(parent));
+
+    for (RelayHost& relay : world.relays) relay.cut_power();
+    node.stop();
+    world.start_all();
+    world.run_for(5s);
+
+    for (const RelayHost& relay : world.relays) EXPECT_EQ(relay.report().tip, first.hash);
+    EXPECT_EQ(node.client().tip().hash, first.hash);
+  }
+}
+
+TEST_F(Forks, BothSidesOfASplitLeaveTheLosingBranchAndKeepItsBlocks) {
+  const Block& fork = publish(mine());
+  ClientHost& rival = world.add_client({.pool_key = 1});
+  rival.start();
+  const Hosts minority = only(0) | only(node.host()) | only(rival.host());
+  auto split = separate(minority, ~minority);
+  const auto losing = world.blocks.mine_branch(fork, 3, 1000);
+  const auto winning = world.blocks.mine_branch(fork, 4, 1000);
+  for (const Block* block : losing) rival.submit(*block);
+  for (const Block* block : winning) pool.submit(*block);
+  world.run_for(8s);
+  EXPECT_EQ(node.tip(), losing.back());
+  EXPECT_EQ(node.status(), Status::isolated);
+
+  split.lift();
+  for (const Block* block : winning) EXPECT_TRUE(arrives(*block, kClientDeadline));
+  for (const Block* block : losing) EXPECT_TRUE(arrives(*block, kClientDeadline));
+  world.run_for(3s);
+  EXPECT_EQ(node.tip(), winning.back());
+  EXPECT_EQ(world.relay(0).report().tip, winning.back()->hash);
+}
+
+TEST_F(Forks, ABranchWithMoreWorkIsTakenAtAnyDepth) {
+  const Block& fork = publish(mine());
+  for (const Block* block : world.blocks.mine_branch(fork, 2 * wire::kForkWindow)) publish(*block);
+
+  const auto branch = world.blocks.mine_branch(fork, 2 * wire::kForkWindow + 1);
+  for (const Block* block : branch) pool.submit(*block);
+  EXPECT_TRUE(world.run_until([&] { return node.tip() == branch.back(); }, 20s));
+  EXPECT_TRUE(arrives(*branch.front(), kClientDeadline));
+}
+
+TEST_F(Forks, ALostDiskGetsItsSideBlocksBack) {
+  const Block& fork = publish(mine());
+  for (const Block* block : world.blocks.mine_branch(fork, 3, 1000)) publish(*block);
+  // More side branches than one announcement names.
+  std::vector<const Block*> sides;
+  while (sides.size() < 12) sides.push_back(&publish(mine_on(fork)));
+
+  world.relay(1).kill();
+  world.relay(1).harm_disk(DiskFault::empty);
+  world.relay(1).start();
+  for (const Block* side : sides) EXPECT_TRUE(arrives(*side, kResyncTime));
+}
+
+TEST_F(Forks, ASavedBlockSurvivesTheLossOfOneOfItsTwoDisks) {
+  world.relay(2).kill();
+  const Block& block = publish(mine());
+  pool.stop();
+  node.stop();
+  world.relay(0).cut_power();
+  world.relay(0).harm_disk(DiskFault::empty);
+  world.relay(1).cut_power();
+
+  for (RelayHost& relay : world.relays) relay.start();
+  EXPECT_TRUE(arrives(block, kResyncTime + kMeshDeadline));
+}
+
+TEST_F(Forks, AClientCarriesABlockAcrossASplitMesh) {
+  const auto split = separate(only(0), relays());
+  const auto pool_sees_one = separate(only(pool.host()), relays() & ~only(0));
+  world.run_for(3s);
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(arrives(block, 10s));
+}
+
+TEST_F(Forks, AClientAwayForAThousandBlocksCatchesUpWithoutEvictingTheTip) {
+  publish(mine());
+  node.stop();
+  pool.stop();
+  for (RelayHost& relay : world.relays) relay.kill();
+  const auto missed = world.blocks.mine_branch(world.blocks.best(), 1000, 600);
+  for (RelayHost& relay : world.relays) {
+    relay.preload();
+    relay.start();
+  }
+  world.run_for(kResyncTime);
+
+  node.start();
+  const auto caught_up = [&] {
+    for (const RelayHost& relay : world.relays) {
+      EXPECT_TRUE(relay.cache().find(missed.back()->hash));
+    }
+    return std::ranges::all_of(missed, [&](const Block* block) { return node.holds(*block); });
+  };
+  EXPECT_TRUE(world.run_until(caught_up, 30s));
+  EXPECT_EQ(node.tip(), missed.back());
+}
+
+}  // namespace
+}  // namespace tessera::sim

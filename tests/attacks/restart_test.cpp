@@ -1,0 +1,160 @@
+// Each step of the restart rule, in a story that goes wrong without it. The checker fails any of
+// them in which the relay announces less than before.
+#include "attacks/story.h"
+
+namespace tessera::sim {
+namespace {
+
+class Restart : public Story {
+ protected:
+  bool advertises_within(Duration limit) {
+    return world.run_until([&] { return relay.advertising(); }, limit);
+  }
+  // Relay 0 announces a block that no peer has or hears of. Only the clients know.
+  const Block& announce_to_clients_alone() {
+    const auto split = separate(only(0), relays());
+    const auto one_relay = separate(world.client_hosts(), peers());
+    const Block& block = mine();
+    pool.submit(block);
+    EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 3s));
+    relay.kill();
+    pool.stop(false);
+    return block;
+  }
+  Hosts peers() const { return relays() & ~only(0); }
+
+  RelayHost& relay = world.relay(0);
+};
+
+TEST_F(Restart, TheAnnouncedWorkIsOnDiskBeforeAnyoneHearsIt) {
+  const Block& block = announce_to_clients_alone();
+  node.stop(false);
+  relay.cut_power();
+  relay.start();
+  ASSERT_TRUE(advertises_within(kResyncTime));
+  EXPECT_EQ(relay.report().tip, block.hash);
+}
+
+TEST_F(Restart, PeersAreAskedAfreshAndTheirOldAnswersDoNotCount) {
+  const Recording recording = record(world, peers(), only(0));
+  relay.kill();
+  relay.start();
+  ASSERT_TRUE(advertises_within(kResyncTime));
+  publish(mine());
+
+  relay.kill();
+  relay.harm_disk(DiskFault::old);
+  auto attack = apply({cut(peers(), only(0)), cut(world.client_hosts(), only(0))});
+  relay.start();
+  for (const Packet& packet : *recording) world.network.inject(packet, 100ms);
+  EXPECT_FALSE(advertises_within(10s));
+
+  attack.lift();
+  EXPECT_TRUE(advertises_within(kResyncTime));
+}
+
+TEST_F(Restart, APeerRemembersWhatARolledBackDiskForgot) {
+  // The peers hear the announcement, but never get the block.
+  auto no_bodies = apply({block_bodies(~Hosts{}, peers())});
+  const Block& block = mine();
+  pool.submit(block);
+  world.run_for(2s);
+  pool.stop(false);
+  node.stop(false);
+  relay.kill();
+  relay.harm_disk(DiskFault::old);
+  no_bodies.lift();
+
+  relay.start();
+  EXPECT_FALSE(advertises_within(10s));
+  pool.start();
+  pool.submit(block);
+  EXPECT_TRUE(advertises_within(5s));
+}
+
+TEST_F(Restart, ItListensForAPollPeriodSoThatAClientCanShowWhatItAnnounced) {
+  const Block& block = announce_to_clients_alone();
+  const auto one_relay = separate(only(node.host()), peers());
+  relay.harm_disk(DiskFault::old);
+  relay.start();
+
+  // The client also has the block to give back.
+  ASSERT_TRUE(advertises_within(10s));
+  EXPECT_EQ(relay.report().tip, block.hash);
+}
+
+TEST_F(Restart, ATrustedDiskDoesNotWaitForADeadPeer) {
+  publish(mine());
+  world.relay(2).kill();
+  relay.cut_power();
+  relay.start();
+  EXPECT_TRUE(advertises_within(kResyncTime));
+}
+
+TEST_F(Restart, EvenATrustedDiskWaitsForOnePeer) {
+  for (RelayHost& each : world.relays) each.kill();
+  relay.start();
+  EXPECT_FALSE(advertises_within(10s));
+  world.relay(1).start();
+  EXPECT_TRUE(advertises_within(kResyncTime));
+}
+
+TEST_F(Restart, AnEmptyDiskWaitsForEveryPeerEvenAfterASecondCrash) {
+  publish(mine());
+  world.relay(2).kill();
+  relay.kill();
+  relay.harm_disk(DiskFault::empty);
+  relay.start();
+  EXPECT_FALSE(advertises_within(10s));
+  EXPECT_TRUE(relay.holds(world.blocks.best()));
+
+  // Its disk now looks whole.
+  relay.cut_power();
+  relay.start();
+  EXPECT_FALSE(advertises_within(10s));
+
+  world.relay(2).start();
+  EXPECT_TRUE(advertises_within(kResyncTime));
+}
+
+TEST_F(Restart, ItValidatesWhatItsPeersGainedBeforeItSpeaks) {
+  relay.kill();
+  for (int count = 0; count < 5; ++count) publish(mine());
+  relay.job_time = 800ms;
+  relay.start();
+  ASSERT_TRUE(advertises_within(kResyncTime));
+  EXPECT_EQ(relay.report().tip, world.blocks.best().hash);
+}
+
+TEST_F(Restart, ALongPauseCountsAsARestart) {
+  relay.pause();
+  world.run_for(10s);
+  const Block& block = publish(mine());
+  const auto cut_off = separate(only(0), ~Hosts{});
+  relay.resume();
+  world.run_for(10ms);
+  EXPECT_FALSE(advertises_within(5s));
+  EXPECT_EQ(node.tip(), &block);
+}
+
+TEST_F(Restart, AClientIsNeverAnsweredWithLessThanItHeard) {
+  // The one case that no rule can cover: every witness is out of reach.
+  const Block& block = announce_to_clients_alone();
+  auto away = separate(only(node.host()), relays());
+  relay.harm_disk(DiskFault::old);
+  relay.start();
+  ASSERT_TRUE(advertises_within(kResyncTime));
+  EXPECT_NE(relay.report().tip, block.hash);
+
+  const auto watch = apply({{only(0), only(node.host()), Harm::none, [&](Packet& packet) {
+                               if (const auto said = announcement_in(packet)) {
+                                 EXPECT_GE(said->holdings.work, block.work);
+                               }
+                               return true;
+                             }}});
+  away.lift();
+  EXPECT_TRUE(world.run_until([&] { return relay.advertising() && everywhere(block); }, 10s));
+}
+
+}  // namespace
+}  // namespace tessera::sim

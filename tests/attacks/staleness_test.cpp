@@ -1,0 +1,90 @@
+// A client knows when it is cut off, whatever it is shown, and recovers by itself.
+#include "attacks/story.h"
+
+namespace tessera::sim {
+namespace {
+
+class Staleness : public Story {
+ protected:
+  void goes_stale_and_recovers(const std::vector<Tap>& taps) {
+    auto attack = apply(taps);
+    EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+    EXPECT_FALSE(world.run_until([&] { return node.status() != Status::stale; }, 30s));
+    attack.lift();
+    EXPECT_TRUE(becomes(node, Status::fresh, 3s));
+  }
+  Hosts victim() const { return only(node.host()); }
+};
+
+TEST_F(Staleness, AQuietSpellIsNotStale) {
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 2min));
+}
+
+TEST_F(Staleness, ACutInEitherDirectionIsNoticed) {
+  goes_stale_and_recovers({cut(relays(), victim())});
+  goes_stale_and_recovers({cut(victim(), relays())});
+}
+
+TEST_F(Staleness, ReplayedAnswersDoNotKeepAClientFresh) {
+  const Recording recording = record(world, relays(), victim());
+  publish(mine());
+  world.run_for(3s);
+  goes_stale_and_recovers({replay(world, relays(), victim(), recording, true)});
+}
+
+TEST_F(Staleness, NorDoTheyWhenItsClockIsSetBackToMatchThem) {
+  const Recording recording = record(world, relays(), victim());
+  world.run_for(20s);
+  node.set_skew(-20s);
+  goes_stale_and_recovers({replay(world, relays(), victim(), recording, true)});
+}
+
+TEST_F(Staleness, NorDoAnswersThatComeTwentySecondsLate) {
+  goes_stale_and_recovers({delay(world, relays(), victim())});
+}
+
+TEST_F(Staleness, AWrongClockAloneIsNotStale) {
+  for (const Duration skew : {Duration(1h), Duration(-1h), Duration(24h * 400)}) {
+    node.set_skew(skew);
+    world.relay(0).set_skew(-skew);
+    EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 10s));
+  }
+}
+
+TEST_F(Staleness, AnnouncementsWithoutBodiesAreStale) {
+  auto attack = apply({block_bodies(relays(), victim())});
+  // A new tip every two seconds must not restart the count.
+  for (int count = 0; count < 3; ++count) {
+    pool.submit(mine());
+    world.run_for(1750ms);
+  }
+  EXPECT_EQ(node.status(), Status::stale);
+
+  attack.lift();
+  EXPECT_TRUE(becomes(node, Status::fresh, kClientDeadline));
+  EXPECT_EQ(node.tip(), &world.blocks.best());
+}
+
+TEST_F(Staleness, FastPathsThatOutliveTheirSlowPathsDoNotKeepAClientFresh) {
+  for (RelayHost& relay : world.relays) relay.kill(Part::slow);
+  EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+}
+
+class LyingRelay : public Story, public testing::WithParamInterface<size_t> {};
+
+TEST_P(LyingRelay, DoesNotKeepBlocksFromAClientThoughItIsTheNearest) {
+  world.network.link(node.host(), 0).delay = 1ms;
+  const auto lies = apply({lying_relay(world, 0, Lie(GetParam()))});
+  for (int count = 0; count < 4; ++count) {
+    world.run_for(2s);
+    const Block& block = mine_on(*node.tip());
+    pool.submit(block);
+    EXPECT_TRUE(arrives(block, 2s));
+    world.run_for(100ms);
+    EXPECT_EQ(node.tip(), &block);
+  }
+}
+INSTANTIATE_TEST_SUITE_P(EachLie, LyingRelay, testing::Range<size_t>(0, kLies));
+
+}  // namespace
+}  // namespace tessera::sim

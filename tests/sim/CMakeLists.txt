@@ -1,0 +1,5 @@
+tessera_tests(sim tessera_sim)
+add_dependencies(sim_tests tessera-sim)
+if(TESSERA_SANITIZE)
+  target_compile_definitions(sim_tests PRIVATE TESSERA_SANITIZED)
+endif()

@@ -1,0 +1,70 @@
+// The checker must be able to fail. Here the network does one thing and tells it another.
+// scripts/mutation-check shows the same with safeguards taken out of the product.
+#include <gtest/gtest.h>
+
+#include "sim/taps.h"
+#include "sim/world.h"
+
+namespace tessera::sim {
+namespace {
+
+class Deceived : public testing::Test {
+ protected:
+  Deceived() {
+    world.start_all();
+    world.run_for(5s);
+  }
+
+  void secretly(Tap tap) {
+    tap.harm = Harm::none;
+    world.network.add_tap(std::move(tap));
+  }
+  void expect_broken(std::string_view promise, Duration after) {
+    const Time start = world.now();
+    world.run_for(20s);
+    ASSERT_TRUE(world.checker.violation());
+    const Violation& violation = *world.checker.violation();
+    EXPECT_EQ(violation.promise, promise) << violation;
+    EXPECT_GT(violation.time, start + after) << violation;
+    EXPECT_LT(violation.time, start + after + 400ms) << violation;
+  }
+
+  World world{{}};
+  ClientHost& pool = world.add_client({.pool_key = 0});
+  ClientHost& node = world.add_client();
+};
+
+TEST_F(Deceived, ARelayThatGetsNoBodyBreaksP1) {
+  secretly(block_bodies(~Hosts{}, only(2)));
+  pool.submit(world.blocks.mine({.bytes = 4000}));
+  expect_broken("P1", kMeshDeadline);
+}
+
+TEST_F(Deceived, APoolWhoseBlockReachesNoRelayBreaksP1) {
+  secretly(block_bodies(only(pool.host()), ~Hosts{}));
+  pool.submit(world.blocks.mine({.bytes = 4000}));
+  expect_broken("P1", kMeshDeadline);
+}
+
+TEST_F(Deceived, AClientThatGetsNoBodyBreaksP2) {
+  secretly(block_bodies(~Hosts{}, only(node.host())));
+  pool.submit(world.blocks.mine({.bytes = 4000}));
+  expect_broken("P2", kClientDeadline);
+}
+
+TEST_F(Deceived, AClientThatStaysFreshWhileCutOffBreaksP8) {
+  world.network.add_tap({~Hosts{}, only(node.host()), Harm::severs, [](Packet&) { return true; }});
+  expect_broken("P8", kStaleDeadline);
+}
+
+TEST_F(Deceived, NothingIsOwedAcrossACutThatItKnowsOf) {
+  world.network.add_tap(cut(~Hosts{}, only(2) | only(node.host())));
+  const Block& block = world.blocks.mine({.bytes = 4000});
+  pool.submit(block);
+  world.run_for(20s);
+  EXPECT_FALSE(world.checker.violation());
+  EXPECT_FALSE(world.relay(2).holds(block) || node.holds(block));
+}
+
+}  // namespace
+}  // namespace tessera::sim

@@ -1,0 +1,57 @@
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "sim/draw.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr uint64_t kBatches = 20;
+#ifdef TESSERA_SANITIZED
+constexpr uint64_t kSeedsPerBatch = 10;
+#else
+constexpr uint64_t kSeedsPerBatch = 100;
+#endif
+
+class Seeds : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(Seeds, KeepEveryPromise) {
+  const uint64_t first = GetParam() * kSeedsPerBatch;
+  for (uint64_t seed = first; seed < first + kSeedsPerBatch; ++seed) {
+    if (const auto violation = run_seed(seed).violation) {
+      ADD_FAILURE() << *violation << "\nTo see why: tessera-sim --packets --seed " << seed;
+    }
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
+
+TEST(Replay, ASeedGivesTheSameRunAgainAndAnotherSeedDoesNot) {
+  std::set<uint64_t> hashes;
+  for (uint64_t seed = 0; seed < kSeedsPerBatch / 2; ++seed) {
+    const uint64_t hash = run_seed(seed).trace_hash;
+    EXPECT_EQ(run_seed(seed).trace_hash, hash) << "seed " << seed;
+    EXPECT_TRUE(hashes.insert(hash).second) << "seed " << seed;
+  }
+}
+
+// Hash tables are keyed anew in each process, so this catches any reliance on their order.
+TEST(Replay, AnotherProcessPrintsTheSameTrace) {
+  constexpr uint64_t kSeeds = 10;
+  std::ostringstream here;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) run_seed(seed, {&here, true});
+
+  const std::string command =
+      fmt::format("'{}/tessera-sim' --packets --count {}", TESSERA_BIN_DIR, kSeeds);
+  FILE* program = popen(command.c_str(), "r");
+  ASSERT_NE(program, nullptr);
+  std::string there;
+  for (int byte = 0; (byte = fgetc(program)) != EOF;) there.push_back(static_cast<char>(byte));
+  EXPECT_EQ(pclose(program), 0);
+
+  EXPECT_THAT(here.str(), testing::HasSubstr("poll-reply changed"));
+  EXPECT_TRUE(there.starts_with(here.str()));
+}
+
+}  // namespace
+}  // namespace tessera::sim
