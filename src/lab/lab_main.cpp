@@ -1,8 +1,8 @@
 // tessera-lab: runs relays and clients on one machine or several, and checks the promises.
 #include <CLI/CLI.hpp>
-#include <regex>
 
 #include "base/error.h"
+#include "config/toml.h"
 #include "lab/compare.h"
 #include "lab/hosts.h"
 #include "lab/local.h"
@@ -79,18 +79,21 @@ class CommandLine {
       command->add_option("--swarm-threads", run_.swarm_threads, "For the clients");
     }
     CLI::App* mix =
-        add_with_scenario("mix", "Print a scenario with random faults added",
-                          [this](const auto& scenario) { return print_mixture(scenario); });
+        add_with_scenario("mix", "Write a scenario with random faults added",
+                          [this](const auto& scenario) { return write_mixture(scenario); });
+    mix->add_option("--out", run_.out, "The scenario file to write")->required();
     mix->add_option("--events", mixed_events_, "How many")->capture_default_str();
     mix->add_flag("--floods", mix_floods_, "Include floods and greedy clients");
   }
 
-  int print_mixture(const scenario::Scenario& scenario) const {
-    static const std::regex seed_line(R"((^|\n)[ \t]*seed[ \t]*=.*)");
-    fmt::print("# {} with {} random faults.\nseed = {}\n{}{}", scenario_file_.filename().string(),
-               mixed_events_, scenario.seed,
-               std::regex_replace(read_text(scenario_file_), seed_line, ""),
-               scenario::draw_mixture(scenario, mixed_events_, mix_floods_));
+  int write_mixture(const scenario::Scenario& scenario) const {
+    namespace fs = std::filesystem;
+    if (fs::exists(run_.out)) throw InputError("{} exists already", run_.out.string());
+    const fs::path base = fs::relative(scenario_file_, fs::absolute(run_.out).parent_path());
+    write_file(run_.out, bytes_of_text(fmt::format(
+                             "# {} faults, drawn by `tessera-lab mix`.\nbase = {}\nseed = {}\n{}",
+                             mixed_events_, config::quoted(base.string()), scenario.seed,
+                             scenario::draw_mixture(scenario, mixed_events_, mix_floods_))));
     return 0;
   }
 

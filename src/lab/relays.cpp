@@ -12,7 +12,8 @@
 #include "lab/process.h"
 #include "lab/relay_records.h"
 #include "monitor/http.h"
-#include "store/chain.h"
+#include "slowpath/inventory.h"
+#include "transfer/parcel.h"
 
 namespace tessera::lab {
 namespace {
@@ -80,7 +81,8 @@ void Relays::start(const std::vector<ledger::BlockPtr>& prefix) {
     const std::unique_ptr<store::Disk> disk = store::open_directory(deployment_.data_dir(0));
     store::Chain chain(*disk, deployment_.roster->chain);
     for (const ledger::BlockPtr& block : prefix) {
-      const store::Outcome outcome = chain.accept(block);
+      const store::Outcome outcome =
+          chain.accept(block, slowpath::Inventory::note_for(transfer::Parcel(block).info()));
       if (!outcome.block) throw InputError("cannot store the first blocks: {}", outcome.reason);
     }
   }

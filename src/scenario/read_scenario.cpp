@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/files.h"
 #include "scenario/values.h"
 #include "wire/roster.h"
 
@@ -16,6 +17,7 @@ constexpr uint32_t kMostNodes = 2'000'000;
 constexpr uint32_t kMostPools = 10'000;
 constexpr uint32_t kMostBlocks = 100'000;
 constexpr uint32_t kMostAddresses = 8;
+constexpr int kMostBases = 8;
 constexpr double kLongestRttMs = 60'000;
 constexpr double kLeastMbit = 0.001;
 constexpr double kMostMbit = 1'000'000;
@@ -210,15 +212,10 @@ void read_blocks(const Table& top, Scenario& scenario) {
   }
 }
 
-}  // namespace
-
-Scenario read_scenario(const std::filesystem::path& file) {
-  const Table top =
-      Table::read(file, {"seed", "relays", "nodes", "pools", "relay_uplink_mbit", "network",
-                         "client_class", "pool_class", "blocks", "block", "event"});
-  Scenario scenario{.name = file.stem(),
-                    .seed = top.get<uint64_t>("seed", 0),
-                    .relays = top.at("relays").between<uint32_t>(1, wire::kMaxRelays)};
+Scenario read_whole(const Table& top) {
+  top.allow_only({"seed", "relays", "nodes", "pools", "relay_uplink_mbit", "network",
+                  "client_class", "pool_class", "blocks", "block", "event"});
+  Scenario scenario{.relays = top.at("relays").between<uint32_t>(1, wire::kMaxRelays)};
   read_uplinks(top, scenario);
   read_network(top, scenario);
   read_node_classes(top, scenario);
@@ -228,9 +225,29 @@ Scenario read_scenario(const std::filesystem::path& file) {
     group.first = std::exchange(next_client, next_client + group.count);
   }
   read_blocks(top, scenario);
+  return scenario;
+}
+
+Scenario read_layer(const std::filesystem::path& file, int depth) {
+  const Table top = Table::parse(read_text(file), file);
+  Scenario scenario;
+  if (const std::optional<Value> base = top.find("base")) {
+    top.allow_only({"base", "seed", "blocks", "block", "event"});
+    if (depth == kMostBases) base->fail("leads through too many files; do they name each other?");
+    scenario = read_layer(base->as<std::filesystem::path>(), depth + 1);
+    if (top.find("blocks") || top.find("block")) read_blocks(top, scenario);
+  } else {
+    scenario = read_whole(top);
+  }
+  scenario.name = file.stem();
+  scenario.seed = top.get("seed", scenario.seed);
   read_events(top, scenario);
   return scenario;
 }
+
+}  // namespace
+
+Scenario read_scenario(const std::filesystem::path& file) { return read_layer(file, 0); }
 
 void add_events(Scenario& scenario, const std::filesystem::path& file) {
   read_events(Table::read(file, {"event"}), scenario);

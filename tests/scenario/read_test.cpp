@@ -68,6 +68,19 @@ TEST(ReadScenario, NamesWhatIsWrong) {
   EXPECT_THAT([] { scenario_of(kSizes); }, Refuses("no blocks"));
 }
 
+TEST(ReadScenario, ABaseGivesAllButWhatIsAdded) {
+  const Scratch folder;
+  folder.write("base.toml", with(R"(event = [{at_s = 0, do = "rebind"}])"));
+  const Scenario scenario = read_scenario(folder.write("more.toml", R"(base = "base.toml"
+      seed = 7
+      event = [{at_s = 1, do = "pause"}])"));
+  EXPECT_EQ(scenario.nodes, 10U);
+  EXPECT_EQ(scenario.seed, 7U);
+  EXPECT_EQ(scenario.events.size(), 2U);
+  EXPECT_THAT([&] { read_scenario(folder.write("loop.toml", R"(base = "loop.toml")")); },
+              Refuses("name each other"));
+}
+
 TEST(Mixture, IsAValidScenarioThatFollowsFromTheSeed) {
   std::set<std::string> verbs;
   std::set<std::string> texts;
