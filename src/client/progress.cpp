@@ -36,7 +36,7 @@ bool Progress::below_complete(const Entry& entry) const {
 
 bool Progress::lacks(const Entry& entry) const {
   return complete_ != nullptr && !marks_.contains({entry.height, entry.hash}) &&
-         !below_complete(entry);
+         (!below_complete(entry) || (entry.work > tip_->work && lesser_tips_.contains(&entry)));
 }
 
 bool Progress::rooted(const Entry& entry) const {
@@ -45,7 +45,10 @@ bool Progress::rooted(const Entry& entry) const {
 }
 
 void Progress::on_tip_heard(const Entry& entry) {
-  if (complete_ != nullptr) return;
+  if (complete_ != nullptr) {
+    if (entry.work > tip_->work && below_complete(entry)) lesser_tips_.insert(&entry);
+    return;
+  }
   const uint64_t depth = uint64_t{history_} + 1;
   const bool all = entry.height - tree_.root()->height <= depth;
   complete_ = all ? tree_.root() : HeaderTree::ancestor(&entry, entry.height - history_ - 1);

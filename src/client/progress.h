@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/client.h"
 
@@ -47,6 +48,8 @@ class Progress {
   const ledger::Entry* best_;      // the held block with most work
   const ledger::Entry* complete_;  // null until the first tip is heard
   std::map<Place, Mark> marks_;
+  // Other relays' tips below the first that was heard of, whose block may never come.
+  std::set<const ledger::Entry*> lesser_tips_;
   Instant jump_at_ = kNever;
 };
 

@@ -15,6 +15,8 @@ constexpr size_t kMostConsidered = 512;
 // A download that has stood still for this long is described again, by another relay.
 constexpr Duration kStalled = 700ms;
 constexpr Duration kRetry = 250ms;
+// One reply's worth, so that a lost or late page costs one round trip and not one for each page.
+constexpr size_t kMostPagesAhead = 24;
 
 Duration reply_time(const Source& path) { return path.rtt * 5 / 4 + 2 * path.link->slack(); }
 
@@ -148,7 +150,19 @@ bool Tracker::scanning(wire::RelayId relay) const { return holders_.at(relay).sc
 
 void Tracker::on_headers(wire::RelayId relay, const wire::Headers& headers, Instant now) {
   Holder& holder = holders_.at(relay);
-  if (!holder.scan || headers.from != holder.scan->cursor) return;
+  if (!holder.scan || headers.from < holder.scan->cursor) return;
+  holder.scan->ahead.try_emplace(headers.from, headers);
+  while (holder.scan) {
+    auto& ahead = holder.scan->ahead;
+    ahead.erase(ahead.begin(), ahead.lower_bound(holder.scan->cursor));
+    if (ahead.size() > kMostPagesAhead) ahead.erase(std::prev(ahead.end()));
+    const auto page = ahead.extract(holder.scan->cursor);
+    if (page.empty()) return;
+    take_page(holder, page.mapped(), now);
+  }
+}
+
+void Tracker::take_page(Holder& holder, const wire::Headers& headers, Instant now) {
   const ledger::Height their_height = holder.holdings ? holder.holdings->height : 0;
   bool connects = false;
   for (const ledger::Header& header : headers.headers) {

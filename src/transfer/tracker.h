@@ -59,6 +59,7 @@ class Tracker {
     ledger::Height from = 0;
     wire::Cursor cursor;
     Instant ask_at;
+    std::map<wire::Cursor, wire::Headers> ahead;  // pages that overtook the one at the cursor
   };
   struct Holder {
     std::vector<SourcePtr> paths;
@@ -85,6 +86,7 @@ class Tracker {
   void resolve(Holder& holder, const SourcePtr& pushed_on, Instant now);
   void scan_deeper(Holder& holder, ledger::Height below, Instant now);
   void start_scan(Holder& holder, ledger::Height from, Instant now);
+  void take_page(Holder& holder, const wire::Headers& headers, Instant now);
   void advance_scan(Holder& holder, Instant now);
   void advance_wanted(Instant now);
   void ask_description(Wanted& wanted, Instant now);

@@ -41,6 +41,7 @@ TEST_F(Forks, BothSidesOfASplitLeaveTheLosingBranchAndKeepItsBlocks) {
   const Block& fork = publish(mine());
   ClientHost& rival = world.add_client({.pool_key = 1});
   rival.start();
+  world.run_for(1s);
   const Hosts minority = only(0) | only(node.host()) | only(rival.host());
   auto split = separate(minority, ~minority);
   const auto losing = world.blocks.mine_branch(fork, 3, 1000);
@@ -67,6 +68,16 @@ TEST_F(Forks, ABranchWithMoreWorkIsTakenAtAnyDepth) {
   for (const Block* block : branch) pool.submit(*block);
   EXPECT_TRUE(world.run_until([&] { return node.tip() == branch.back(); }, 20s));
   EXPECT_TRUE(arrives(*branch.front(), kClientDeadline));
+}
+
+TEST_F(Forks, ReorderedPagesOfHeadersCostNoRoundTrips) {
+  for (const Block* block : world.blocks.mine_branch(world.blocks.best(), 300)) publish(*block);
+  ClientHost& joiner = world.add_client();
+  for (const RelayHost& relay : world.relays) {
+    world.network.link(joiner.host(), relay.host()) = {.delay = 150ms, .jitter = 5ms};
+  }
+  joiner.start();
+  EXPECT_TRUE(world.run_until([&] { return joiner.tip() == &world.blocks.best(); }, 2500ms));
 }
 
 TEST_F(Forks, ALostDiskGetsItsSideBlocksBack) {

@@ -70,6 +70,15 @@ TEST_F(Staleness, FastPathsThatOutliveTheirSlowPathsDoNotKeepAClientFresh) {
   EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline));
 }
 
+TEST_F(Staleness, ANewClientGetsATipThoughTheFirstThatItHearsOfNeverComes) {
+  const Block& tip = publish(mine());
+  ClientHost& joiner = world.add_client();
+  world.network.link(joiner.host(), 0).delay = 1ms;
+  const auto lies = apply({lying_relay(world, 0, Lie::withheld_tip)});
+  joiner.start();
+  EXPECT_TRUE(world.run_until([&] { return joiner.tip() == &tip; }, 2s));
+}
+
 class LyingRelay : public Story, public testing::WithParamInterface<size_t> {};
 
 TEST_P(LyingRelay, DoesNotKeepBlocksFromAClientThoughItIsTheNearest) {
