@@ -16,6 +16,8 @@ class RelayHost;
 inline constexpr Duration kMeshDeadline = 2s;
 inline constexpr Duration kClientDeadline = 5s;
 inline constexpr Duration kStaleDeadline = 5s;
+// Twice what the slowest simulated relay takes to validate one.
+inline constexpr Duration kCatchUpPerBlock = 40ms;
 
 struct Violation {
   std::string promise;  // "P1" to "P8", or "crash"
@@ -57,6 +59,11 @@ class Checker {
 
   // What these hosts sign and seal may be false from now on.
   void expect_lies_from(Hosts hosts) { liars_ |= hosts; }
+
+  // This many blocks will come at once. The deadlines are for one block, and grow to match.
+  void expect_backlog(size_t blocks) {
+    liveness_.catch_up = kCatchUpPerBlock * static_cast<int64_t>(blocks);
+  }
 
   template <class... Args>
   void fail(std::string_view promise, fmt::format_string<Args...> format, Args&&... args) {
@@ -112,6 +119,7 @@ class Checker {
   void check_not_less(const RelayHost& relay, const ledger::Work& work);
   std::optional<std::string> reachable_witness(const RelayHost& relay, const ledger::Work& work);
 
+  bool overdue(Time since, Duration allowed) const;
   void update_sources();
   bool in_fork_window(const Block& block) const;
   Time owed_since(const Block& block, size_t relay);

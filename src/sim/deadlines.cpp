@@ -33,6 +33,10 @@ void Checker::review() {
   for (const ClientHost& client : world_.clients) check_freshness(client);
 }
 
+bool Checker::overdue(Time since, Duration allowed) const {
+  return world_.now() > since + allowed + liveness_.catch_up;
+}
+
 void Checker::update_sources() {
   for (const Block& block : world_.blocks.all()) {
     BlockState& self = state(block);
@@ -71,7 +75,7 @@ void Checker::check_relays_hold(const Block& block) {
   for (size_t relay = 0; relay < world_.relays.size(); ++relay) {
     if (state(block).held[relay]) continue;
     const Time since = owed_since(block, relay);
-    if (world_.now() <= since + kMeshDeadline || !in_fork_window(block)) continue;
+    if (!overdue(since, kMeshDeadline) || !in_fork_window(block)) continue;
     fail("P1", "r{} lacks {}, owed since {:.3f} s", relay, brief(block.hash), to_seconds(since));
   }
 }
@@ -86,7 +90,7 @@ void Checker::check_client_holds(const ClientHost& client, const Block& block) {
   for (size_t relay = 0; relay < world_.relays.size(); ++relay) {
     const Time since =
         std::max(owed_since(block, relay), liveness_.clients[client.index()].path[relay].time());
-    if (world_.now() <= since + kClientDeadline || !in_fork_window(block)) continue;
+    if (!overdue(since, kClientDeadline) || !in_fork_window(block)) continue;
     fail("P2", "{} lacks {}{}, owed through r{} since {:.3f} s", name(client),
          lacks_work ? "the work of " : "", brief(block.hash), relay, to_seconds(since));
   }
@@ -115,7 +119,7 @@ void Checker::check_submission(const Submission& submission) {
     const Time since = std::max({submission.time, liveness_.relays[relay].live.time(),
                                  liveness_.clients[client.index()].path[relay].time(),
                                  state(*block.parent).source[relay].time()});
-    if (world_.now() <= since + kMeshDeadline + uplink) continue;
+    if (!overdue(since, kMeshDeadline + uplink)) continue;
     // If the only relay that had it has died, the pool must first find that out.
     if (world_.now() > state(block).arrived + kSavedDeadline && in_fork_window(block)) {
       fail("P1", "no relay was given {}, though {} could give it to r{} since {:.3f} s",
@@ -130,7 +134,7 @@ void Checker::check_saved(const Submission& submission, size_t relay, Time path_
   for (size_t peer = 0; peer < world_.relays.size(); ++peer) {
     const Time since = std::max({path_since, liveness_.relays[relay].hears[peer].time(),
                                  owed_since(block, relay), owed_since(block, peer)});
-    if (peer == relay || world_.now() <= since + kSavedDeadline || !in_fork_window(block)) continue;
+    if (peer == relay || !overdue(since, kSavedDeadline) || !in_fork_window(block)) continue;
     fail("P3", "{} has not been told that {} is saved, which r{} and r{} could say since {:.3f} s",
          name(*submission.client), brief(block.hash), relay, peer, to_seconds(since));
   }
@@ -180,7 +184,7 @@ void Checker::check_freshness(const ClientHost& client) {
                         });
     const Time since = std::max({model.live.time(), model.hears_half.time(),
                                  liveness_.clients[client.index()].path[relay.id()].time()});
-    if (behind || world_.now() <= since + kFreshDeadline) continue;
+    if (behind || !overdue(since, kFreshDeadline)) continue;
     fail("P8", "{} does not say fresh, though r{} could serve it since {:.3f} s", name(client),
          relay.id(), to_seconds(since));
   }

@@ -70,7 +70,8 @@ Outcome run_seed(uint64_t seed, const TraceOptions& trace) {
   try {
     draw_machines(world);
     draw_blocks(world, puppets, outcome.tally);
-    world.run_for(std::max(draw_faults(world, outcome.tally), kLastEvent) + kSettleTime);
+    world.run_for(std::max(draw_faults(world, outcome.tally), kLastEvent) + kSettleTime +
+                  2 * world.checker.liveness().catch_up);
     world.checker.review();
   } catch (const std::exception& error) {
     world.checker.fail("crash", "{}", error.what());

@@ -31,15 +31,29 @@ void Liveness::update_hearing(size_t relay) {
   relays[relay].hears_less.update(2 * perhaps < count, world_.now());
 }
 
+Liveness::Relays Liveness::reach(size_t from, const std::function<bool(size_t)>& counts) const {
+  Relays reached;
+  const auto visit = [&](const auto& recurse, size_t at) -> void {
+    if (reached[at] || !counts(at)) return;
+    reached.set(at);
+    for (size_t peer = 0; peer < world_.relays.size(); ++peer) {
+      if (relays[at].hears[peer]) recurse(recurse, peer);
+    }
+  };
+  visit(visit, from);
+  return reached;
+}
+
 bool Liveness::can_resync(size_t relay) const {
   const Relay& self = relays[relay];
   const size_t count = world_.relays.size();
-  size_t heard = 0;
+  // Questions and answers go round a dead link. Blocks come from direct peers.
+  const Relays answering = reach(relay, [&](size_t at) { return world_.relay(at).slow_running(); });
+  const size_t heard = answering.count();
   bool live_peer = false;
   bool blocks_exist = false;
   for (size_t peer = 0; peer < count; ++peer) {
     if (!self.hears[peer]) continue;
-    ++heard;
     live_peer |= peer != relay && relays[peer].live;
     blocks_exist |= relays[peer].held >= self.announced;
   }
@@ -54,22 +68,14 @@ void Liveness::update_live(size_t relay) {
   const bool sound = host.fast_running() && host.slow_running() && !host.disk_full() &&
                      clock_is_usable(host.clock().skew, world_.blocks.params());
   self.able_to_resync.update(sound && (self.live || can_resync(relay)), now);
-  const Time live_at = self.able_to_resync.time() + kResyncTime;
+  const Time live_at = self.able_to_resync.time() + kResyncTime + catch_up;
   self.live.update(now >= live_at, live_at);
   if (self.live) self.distrusted = false;
 }
 
 void Liveness::update_connected(size_t relay) {
   const size_t count = world_.relays.size();
-  std::bitset<kMaxSimulatedRelays> reached;
-  const auto visit = [&](const auto& recurse, size_t at) -> void {
-    if (reached[at] || !relays[at].live) return;
-    reached.set(at);
-    for (size_t peer = 0; peer < count; ++peer) {
-      if (relays[at].hears[peer]) recurse(recurse, peer);
-    }
-  };
-  visit(visit, relay);
+  const Relays reached = reach(relay, [&](size_t at) { return bool{relays[at].live}; });
   for (size_t peer = 0; peer < count; ++peer) {
     // Linked all the while that one of them resynced: no split has healed.
     const Time both_live = std::max(relays[relay].live.time(), relays[peer].live.time());

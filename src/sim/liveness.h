@@ -33,8 +33,8 @@ class Liveness {
   struct Relay {
     // The checker sets these three.
     bool distrusted = true;  // its disk is new or was harmed, and it has not resynced since
-    ledger::Work announced;   // the most, ever
-    ledger::Work held;        // the most on its disk
+    ledger::Work announced;  // the most, ever
+    ledger::Work held;       // the most on its disk
 
     Since able_to_resync;
     Since live;
@@ -54,10 +54,16 @@ class Liveness {
 
   void update();
 
+  // Added to every deadline, in a run that has a long chain to move at once.
+  Duration catch_up{};
   PerRelay<Relay> relays;
   std::array<Client, kMaxHosts> clients;
 
  private:
+  using Relays = std::bitset<kMaxSimulatedRelays>;
+
+  // Those that can be reached through relays that count.
+  Relays reach(size_t from, const std::function<bool(size_t)>& counts) const;
   void update_hearing(size_t relay);
   bool can_resync(size_t relay) const;
   void update_live(size_t relay);
