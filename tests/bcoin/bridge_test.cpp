@@ -4,23 +4,23 @@
 #include "bcoin/node.h"
 #include "monitor/http.h"
 
-namespace tessera {
+namespace tessera::e2e {
 namespace {
+
+using Bridge = Rig;
 
 // A node with its bridge.
 class Site {
  public:
-  explicit Site(const Rig& rig, const Words& flags = {})
-      : command_(rig.client(
-            "bridge",
-            {"--listen", node.peer_port(), "--rpc", rpc_.text(), "--metrics", metrics_.text()},
-            flags)) {}
+  explicit Site(const Command& bridge_command)
+      : command_(bridge_command + Command{"--listen", node.peer_port(), "--rpc", rpc_.text(),
+                                          "--metrics", metrics_.text()}) {}
 
   void start_bridge() { bridge.emplace(command_); }
 
-  nlohmann::json submitblock(ByteView block) const {
+  Json submitblock(ByteView block) const {
     return validator::JsonRpc({"http://127.0.0.1:" + rpc_.text()}, 60s)
-        .call("submitblock", nlohmann::json::array({to_hex(block)}))
+        .call("submitblock", Json::array({to_hex(block)}))
         .result;
   }
   double metric(const std::string& name) const {
@@ -33,25 +33,24 @@ class Site {
   }
 
   Node node;
-  std::optional<Child> bridge;
+  std::optional<Process> bridge;
 
  private:
   Port rpc_;
   Port metrics_;
-  Words command_;
+  Command command_;
 };
 
-TEST(Bridge, TwoNodesStayOnOneChainThroughReorganisationsAndRestarts) {
-  Rig rig(2);
-  rig.start();
-  Site a(rig);
-  Site b(rig, {"--state", rig.path("state")});
+TEST_F(Bridge, TwoNodesStayOnOneChainThroughReorganisationsAndRestarts) {
+  start_relays();
+  Site a(client("bridge"));
+  Site b(client("bridge", {"--state", scratch_ / "state"}));
 
-  SCOPED_TRACE("one node is far ahead of the relays, and then the other is far behind");
+  // One node is far ahead of the relays, and then the other is far behind.
   a.node.mine(520);
   a.start_bridge();
-  const Child follower(rig.client("follow"));
-  ASSERT_TRUE(eventually([&] { return follower.last("tip", "hash") == a.node.tip(); }));
+  const Process follower(client("follow"));
+  ASSERT_TRUE(reaches(follower, a.node.tip()));
   b.start_bridge();
   ASSERT_TRUE(b.node.reaches(a.node.tip()));
 
@@ -62,30 +61,29 @@ TEST(Bridge, TwoNodesStayOnOneChainThroughReorganisationsAndRestarts) {
   for (const size_t depth : {2, 110}) {
     b.bridge.reset();
     const std::string loser = a.node.mine(depth).back();
-    ASSERT_TRUE(eventually([&] { return follower.last("tip", "hash") == loser; }));
+    ASSERT_TRUE(reaches(follower, loser));
     const std::string winner = b.node.mine(depth + 1).back();
     b.start_bridge();
-    ASSERT_TRUE(a.node.reaches(winner)) << depth << b.bridge->err();
+    ASSERT_TRUE(a.node.reaches(winner)) << depth;
   }
 
   a.node.stop();
-  rig.stop();
+  stop_relays();
   const std::string mined_alone = b.node.mine(2).back();
-  rig.start();
+  start_relays();
   a.node.start();
   ASSERT_TRUE(a.node.reaches(mined_alone));
-  EXPECT_EQ(a.bridge->end(SIGTERM), 0);
+  EXPECT_EQ(a.bridge->stop().code, 0);
 }
 
-TEST(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
-  Rig rig(2);
-  rig.start();
+TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
+  start_relays();
   miner::Miner miner(kRegtest, {.block_bytes = 60'000, .min_prefix_blocks = Node::kWitnessHeight});
-  ASSERT_TRUE(rig.submit(rig.save(miner.prefix())));
-  Site site(rig, {"--key", rig.deployment().pool_key_file()});
+  ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
+  Site site(client("bridge", {"--key", files_.pool_key_file()}));
   site.start_bridge();
   ASSERT_TRUE(site.node.reaches(miner.tip().hex()));
-  Site pool(rig);
+  Site pool(client("bridge"));
   pool.node.stop();
   pool.start_bridge();
 
@@ -93,12 +91,12 @@ TEST(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   const miner::Mined mined = miner.mine({.bytes = 60'000});
   const auto transactions = miner::loose_transactions(*mined.block);
   for (const auto& transaction : transactions) {
-    site.node.call("sendrawtransaction", nlohmann::json::array({to_hex(transaction->bytes())}));
+    site.node.call("sendrawtransaction", Json::array({to_hex(transaction->bytes())}));
   }
   ASSERT_TRUE(eventually([&] {
     return site.metric("mempool_transactions") == transactions.size();
   })) << site.metric("mempool_transactions")
-      << " of " << transactions.size() << site.node.log();
+      << " of " << transactions.size();
   EXPECT_EQ(site.metric("transactions_sent_ahead_total"), transactions.size());
 
   EXPECT_THAT(pool.submitblock(forged.bytes).dump(), testing::HasSubstr("signature"));
@@ -112,4 +110,4 @@ TEST(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
 }
 
 }  // namespace
-}  // namespace tessera
+}  // namespace tessera::e2e

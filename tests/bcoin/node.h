@@ -7,7 +7,7 @@
 #include "client_cli/rig.h"
 #include "validator/json_rpc.h"
 
-namespace tessera {
+namespace tessera::e2e {
 
 // A loopback port that stays reserved for as long as this lives. A program that sets SO_REUSEADDR,
 // as servers do, can still listen on it.
@@ -26,7 +26,6 @@ class Port {
 
 class Node {
  public:
-  using json = nlohmann::json;
   // Blocks with witnesses are allowed from here on, if the earlier ones voted for it.
   static constexpr ledger::Height kWitnessHeight = 432;
 
@@ -34,9 +33,9 @@ class Node {
 
   // Always with an empty chain.
   void start() {
-    child_.emplace(Words{TESSERA_SOURCE_DIR "/tests/bcoin/run-node", TESSERA_BCOIN_DIR,
-                         rpc_port_.text(), peer_port_.text()});
-    if (!eventually([&] { return child_->out().find("started\n") != std::string::npos; }, 300s)) {
+    child_.emplace(Command{foreign(TESSERA_SOURCE_DIR "/tests/bcoin/run-node"), TESSERA_BCOIN_DIR,
+                           rpc_port_.text(), peer_port_.text()});
+    if (!eventually([&] { return child_->out().find("started\n") != std::string::npos; })) {
       throw std::runtime_error("bcoin did not start: " + child_->err());
     }
   }
@@ -45,26 +44,25 @@ class Node {
   // Where it looks for its only peer.
   std::string peer_port() const { return peer_port_.text(); }
   const config::ValidatorSettings& settings() const { return settings_; }
-  std::string log() const { return child_->out() + child_->err(); }
 
-  json call(std::string_view method, json params = json::array()) const {
+  Json call(std::string_view method, Json params = Json::array()) const {
     validator::Answer answer = validator::JsonRpc(settings_, 300s).call(method, std::move(params));
     if (answer.error) throw std::runtime_error(answer.error->message);
     return std::move(answer.result);
   }
-  json submit(ByteView block) const { return call("submitblock", json::array({to_hex(block)})); }
+  Json submit(ByteView block) const { return call("submitblock", Json::array({to_hex(block)})); }
   void submit(const std::vector<ledger::BlockPtr>& blocks) const {
     for (const auto& block : blocks) ASSERT_EQ(submit(block->bytes()), nullptr);
   }
   // Returns the blocks' hashes.
-  Words mine(size_t count) const {
+  Command mine(size_t count) const {
     return call("generatetoaddress", {count, "rb1qw508d6qejxtdg4y5r3zarvary0c5xw7k4a2ew8"});
   }
   std::string tip() const { return call("getbestblockhash"); }
 
   testing::AssertionResult reaches(const std::string& hash) const {
     if (eventually([&] { return tip() == hash; })) return testing::AssertionSuccess();
-    return testing::AssertionFailure() << "at height " << call("getblockcount") << "\n" << log();
+    return testing::AssertionFailure() << "at height " << call("getblockcount");
   }
 
  private:
@@ -73,7 +71,7 @@ class Node {
   Port peer_port_;
   config::ValidatorSettings settings_{"http://127.0.0.1:" + rpc_port_.text(),
                                       files_.write("credentials", "x:secret\n", 0600)};
-  std::optional<Child> child_;
+  std::optional<Process> child_;
 };
 
-}  // namespace tessera
+}  // namespace tessera::e2e

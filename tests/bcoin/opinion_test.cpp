@@ -3,12 +3,13 @@
 
 #include "bcoin/node.h"
 
-namespace tessera {
+namespace tessera::e2e {
 namespace {
 
 using miner::Flaw;
+using SecondOpinion = Rig;
 
-TEST(SecondOpinion, BcoinTakesTheMinersValidBlocksAndRejectsEachFlawForItsReason) {
+TEST_F(SecondOpinion, BcoinTakesTheMinersValidBlocksAndRejectsEachFlawForItsReason) {
   const std::map<Flaw, std::string> reasons{
       {Flaw::no_work, "high-hash"},
       {Flaw::bad_bits, "bad-diffbits"},
@@ -51,20 +52,19 @@ TEST(SecondOpinion, BcoinTakesTheMinersValidBlocksAndRejectsEachFlawForItsReason
   EXPECT_EQ(node.tip(), miner.tip().hex());
 }
 
-TEST(SecondOpinion, TheRelaysTakeBcoinsBlocksFromBeforeAndAfterWitnessesBegan) {
-  Rig rig(2);
-  rig.start();
+TEST_F(SecondOpinion, TheRelaysTakeBcoinsBlocksFromBeforeAndAfterWitnessesBegan) {
+  start_relays();
   const Node node;
-  Words files;
+  Command files;
   for (const std::string& hash : node.mine(Node::kWitnessHeight + 10)) {
     const std::string hex = node.call("getblock", {hash, false});
-    files.push_back(rig.save(bytes_of_text(hex + "\n")));
+    files.push_back(block_file(bytes_of_text(hex + "\n")));
   }
-  ASSERT_TRUE(rig.submit(files));
-  const Child follower(rig.client("follow"));
-  ASSERT_TRUE(eventually([&] { return follower.last("tip", "hash") == node.tip(); }));
-  EXPECT_EQ(follower.last("tip", "work"), node.call("getblockheader", {node.tip()})["chainwork"]);
+  ASSERT_THAT(run(client("submit", files)), Succeeds());
+  const Process follower(client("follow"));
+  ASSERT_TRUE(reaches(follower, node.tip()));
+  EXPECT_EQ(last(follower, "tip", "work"), node.call("getblockheader", {node.tip()})["chainwork"]);
 }
 
 }  // namespace
-}  // namespace tessera
+}  // namespace tessera::e2e

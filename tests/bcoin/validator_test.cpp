@@ -2,12 +2,12 @@
 #include "bcoin/node.h"
 #include "validator/rpc_validator.h"
 
-namespace tessera {
+namespace tessera::e2e {
 namespace {
 
 using Kind = store::Verdict::Kind;
 
-class NodeAsValidator : public testing::Test {
+class NodeAsValidator : public Rig {
  protected:
   NodeAsValidator() { node.submit(miner.prefix()); }
 
@@ -46,27 +46,26 @@ TEST_F(NodeAsValidator, ALoserIsWithheldUntilTheNodeHasValidatedIt) {
 }
 
 TEST_F(NodeAsValidator, RelaysServeWhatItValidatedAndFollowItsReorganisation) {
-  Rig rig(2, fmt::format("[validator]\nurl = {:?}\ncredentials_file = {:?}\n", node.settings().url,
-                         node.settings().credentials_file.string()));
-  rig.start();
-  ASSERT_TRUE(rig.submit(rig.save(miner.prefix())));
-  const Child follower(rig.client("follow", {"--block-events"}));
-  const auto submit = [&](const miner::Mined& mined, const std::string& timeout) {
-    return Child(rig.client("submit", {"--timeout", timeout, rig.save(mined.bytes)})).wait();
+  start_relays(fmt::format("[validator]\nurl = {:?}\ncredentials_file = {:?}\n",
+                           node.settings().url, node.settings().credentials_file.string()));
+  ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
+  const Process follower(client("follow", {"--block-events"}));
+  const auto exit_code = [&](const miner::Mined& mined, const std::string& timeout) {
+    return submit({mined.bytes}, {"--timeout", timeout}).code;
   };
   const miner::Mined forged = child_of(fork, miner::Flaw::bad_signature);
-  EXPECT_EQ(submit(forged, "60"), 1);
-  EXPECT_EQ(submit(child_of(fork), "60"), 0);
+  EXPECT_EQ(exit_code(forged, "60"), 1);
+  EXPECT_EQ(exit_code(child_of(fork), "60"), 0);
   const miner::Mined forged_loser = child_of(fork, miner::Flaw::bad_signature);
-  EXPECT_EQ(submit(forged_loser, "1"), 3);
+  EXPECT_EQ(exit_code(forged_loser, "1"), 3);
 
   const auto branch = mine_chain(miner, 2, {.parent = fork, .bytes = 2000});
-  ASSERT_TRUE(rig.submit(rig.save(branch)));
-  ASSERT_TRUE(eventually([&] { return follower.last("tip", "hash") == branch[1]->hash().hex(); }));
+  ASSERT_THAT(submit_all(branch), Succeeds());
+  ASSERT_TRUE(reaches(follower, branch[1]->hash().hex()));
   for (const auto& unserved : {forged, forged_loser}) {
     EXPECT_THAT(follower.out(), testing::Not(testing::HasSubstr(unserved.hash.hex())));
   }
 }
 
 }  // namespace
-}  // namespace tessera
+}  // namespace tessera::e2e

@@ -1,10 +1,12 @@
 // The bridge's TCP side, against a node played over a real socket. No relay runs.
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <thread>
 
 #include "bridge/bridge.h"
 #include "bridge/doors.h"
-#include "client_cli/rig.h"
+#include "config/deployment.h"
+#include "runner/chains.h"
 
 namespace tessera::bridge {
 namespace {
@@ -36,11 +38,11 @@ class LinkTest : public testing::Test {
                                    asio::buffer(payload.data(), payload.size())});
   }
 
-  Rig rig{1};
+  Scratch scratch;
   asio::io_context io;
   asio::ip::tcp::acceptor node{io, {asio::ip::address_v4::loopback(), 0}};
   Socket socket{io};
-  Bridge bridge{{.roster = rig.deployment().roster},
+  Bridge bridge{{.roster = config::create_deployment(scratch / "relays", {kRegtest, {{}}}).roster},
                 {.listen = *wire::parse_endpoint("127.0.0.1"),
                  .connect = {*wire::parse_endpoint(
                      fmt::format("127.0.0.1:{}", node.local_endpoint().port()))}}};

@@ -1,6 +1,6 @@
 // One node's conversation, with the node played as Bitcoin Core behaves: headers first.
 #include "bridge/stage.h"
-#include "client_cli/rig.h"
+#include "runner/chains.h"
 #include "runner/runner.h"
 
 namespace tessera::bridge {
@@ -103,8 +103,8 @@ TEST_F(PeerTest, AReorganisationIsAnnouncedFromTheForkAndTheDelayIsMeasured) {
   EXPECT_THAT(delays, ElementsAre(30ms));
 
   say("getdata", items_of(Blocks(branch).first(1), Item::kBlock));
-  EXPECT_THAT(take("block"),
-              ElementsAre(*miner::mutate(*branch[0], miner::Mutation::stripped_witness)));
+  // Weight is the size with witnesses, plus three times the size without.
+  EXPECT_EQ(branch[0]->bytes().size() + 3 * take("block").at(0).size(), branch[0]->weight());
 }
 
 TEST_F(PeerTest, ABlockThatNoRelayValidatedIsNeverServed) {

@@ -1,6 +1,6 @@
 #include "bridge/pool_rpc.h"
 
-#include "client_cli/rig.h"
+#include "runner/chains.h"
 
 namespace tessera::bridge {
 namespace {

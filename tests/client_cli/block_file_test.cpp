@@ -2,7 +2,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "client_cli/rig.h"
+#include "runner/chains.h"
 
 namespace tessera::client_cli {
 namespace {

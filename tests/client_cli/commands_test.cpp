@@ -2,127 +2,112 @@
 #include "client_cli/rig.h"
 #include "runner/runner.h"
 
-namespace tessera {
+namespace tessera::e2e {
 namespace {
 
-using testing::HasSubstr;
-
-testing::AssertionResult reaches(const Child& follower, const ledger::Hash& tip) {
-  if (eventually([&] { return follower.last("tip", "hash") == tip.hex(); })) {
-    return testing::AssertionSuccess();
-  }
-  return testing::AssertionFailure() << follower.out() << follower.err();
+bool turns(const Process& follower, std::string_view state) {
+  return eventually([&] { return last(follower, "status", "state") == state; });
 }
 
-bool turns(const Child& follower, std::string_view state) {
-  return eventually([&] { return follower.last("status", "state") == state; });
-}
-
-void expect_exit(const Words& command, int code, const std::string& message) {
-  Child child(command);
-  EXPECT_EQ(child.wait(), code) << message;
-  EXPECT_THAT(child.err(), HasSubstr(message));
-}
-
-class Commands : public testing::Test {
+class Commands : public Rig {
  protected:
   void start_with_prefix() {
-    rig.start();
-    ASSERT_TRUE(rig.submit(rig.save(miner.prefix())));
+    start_relays();
+    ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
   }
 
-  Rig rig{2};
   miner::Miner miner = small_miner();
 };
 
 TEST_F(Commands, ALateFollowerWritesEveryBlockAndRunsItsHook) {
   start_with_prefix();
   const std::string hook =
-      R"sh(test -s "$TESSERA_BLOCK" && echo "$TESSERA_HEIGHT $TESSERA_HASH" | tee )sh" +
-      rig.path("hook");
-  Child follower(rig.client("follow", {"--blocks", rig.path("blocks"), "--on-tip", hook}));
-  ASSERT_TRUE(reaches(follower, miner.tip()));
+      R"sh(test -s "$TESSERA_BLOCK" && echo "$TESSERA_HEIGHT $TESSERA_HASH")sh";
+  Process follower(client("follow", {"--blocks", scratch_ / "blocks", "--on-tip", hook}));
+  ASSERT_TRUE(reaches(follower, miner.tip().hex()));
   const miner::Mined mined = miner.mine({.bytes = 300'000});
-  ASSERT_TRUE(rig.submit({rig.save(mined.bytes)}, {"--key", rig.deployment().pool_key_file()}));
-  ASSERT_TRUE(reaches(follower, mined.hash));
+  ASSERT_THAT(submit({mined.bytes}, {"--key", files_.pool_key_file()}), Succeeds());
+  ASSERT_TRUE(reaches(follower, mined.hash.hex()));
 
-  EXPECT_EQ(follower.last("tip", "work"), mined.work.hex());
-  EXPECT_EQ(read_file(runner::block_file(rig.path("blocks"), mined.hash)), mined.bytes);
+  EXPECT_EQ(last(follower, "tip", "work"), mined.work.hex());
+  EXPECT_EQ(read_file(runner::block_file(scratch_ / "blocks", mined.hash)), mined.bytes);
   for (const auto& block : miner.prefix()) {
-    EXPECT_TRUE(exists(runner::block_file(rig.path("blocks"), block->hash())));
+    EXPECT_TRUE(exists(runner::block_file(scratch_ / "blocks", block->hash())));
   }
   const std::string line = fmt::format("{} {}\n", mined.height, mined.hash.hex());
   EXPECT_TRUE(eventually([&] { return follower.err().ends_with(line); }));
-  EXPECT_EQ(follower.end(SIGTERM), 0);
+  EXPECT_EQ(follower.stop().code, 0);
 }
 
 TEST_F(Commands, AKilledFollowerResumesAndMissesNoBlock) {
   start_with_prefix();
-  const Words command = rig.client(
-      "follow", {"--state", rig.path("state"), "--blocks", rig.path("blocks"), "--history", "0"});
+  const Command command = client(
+      "follow", {"--state", scratch_ / "state", "--blocks", scratch_ / "blocks", "--history", "0"});
   const ledger::Hash old_tip = miner.tip();
-  ASSERT_TRUE(reaches(Child(command), old_tip));
+  ASSERT_TRUE(reaches(Process(command), old_tip.hex()));
   const auto missed = mine_chain(miner, 20);
-  ASSERT_TRUE(rig.submit(rig.save(missed)));
+  ASSERT_THAT(submit_all(missed), Succeeds());
 
-  const Child follower(command);
-  ASSERT_TRUE(reaches(follower, miner.tip()));
+  const Process follower(command);
+  ASSERT_TRUE(reaches(follower, miner.tip().hex()));
   EXPECT_EQ(follower.events("tip")[0]["hash"], old_tip.hex());
   for (const auto& block : missed) {
-    const auto file = runner::block_file(rig.path("blocks"), block->hash());
+    const auto file = runner::block_file(scratch_ / "blocks", block->hash());
     EXPECT_TRUE(eventually([&] { return exists(file); }));
   }
 }
 
 TEST_F(Commands, ACutOffFollowerSaysSoAndRecovers) {
-  rig.start();
-  const Child follower(
-      rig.client("follow", {"--announcements", "--on-stale", R"(echo "it is $TESSERA_STATE")"}));
+  start_relays();
+  const Process follower(
+      client("follow", {"--announcements", "--on-stale", R"(echo "it is $TESSERA_STATE")"}));
   ASSERT_TRUE(turns(follower, "fresh"));
-  EXPECT_EQ(follower.last("announce", "hash"), kRegtest.genesis.hash().hex());
-  rig.stop();
+  EXPECT_EQ(last(follower, "announce", "hash"), kRegtest.genesis.hash().hex());
+  stop_relays();
   ASSERT_TRUE(turns(follower, "stale"));
   EXPECT_TRUE(eventually([&] { return follower.err().ends_with("it is stale\n"); }));
-  rig.start();
+  start_relays();
   EXPECT_TRUE(turns(follower, "fresh"));
 }
 
 TEST_F(Commands, SubmitChecksEveryFileBeforeItSendsAny) {
   start_with_prefix();
   const ledger::Hash tip = miner.tip();
-  const std::string good = rig.save(miner.mine().bytes);
+  const std::string good = block_file(miner.mine().bytes);
   const auto flawed = [&](miner::Flaw flaw) {
-    return rig.save(miner.mine({.parent = tip, .bytes = 2000, .flaw = flaw}).bytes);
+    return block_file(miner.mine({.parent = tip, .bytes = 2000, .flaw = flaw}).bytes);
   };
-  expect_exit(rig.client("submit", {good, rig.path("absent")}), 2, "absent");
-  expect_exit(rig.client("submit", {good, rig.deployment().roster_file()}), 2, "roster.toml");
-  expect_exit(rig.client("submit", {good, flawed(miner::Flaw::no_work)}), 1, "proof of work");
-  expect_exit(rig.client("submit", {flawed(miner::Flaw::bad_signature)}), 1, "signature");
-  EXPECT_TRUE(reaches(Child(rig.client("follow")), tip));
+  EXPECT_THAT(run(client("submit", {good, scratch_ / "absent"})), Exits(2, "absent"));
+  EXPECT_THAT(run(client("submit", {good, files_.roster_file()})), Exits(2, "roster.toml"));
+  EXPECT_THAT(run(client("submit", {good, flawed(miner::Flaw::no_work)})),
+              Exits(1, "proof of work"));
+  EXPECT_THAT(run(client("submit", {flawed(miner::Flaw::bad_signature)})), Exits(1, "signature"));
+  EXPECT_TRUE(reaches(Process(client("follow")), tip.hex()));
 }
 
 TEST_F(Commands, OneRelayAloneTakesEveryBlockButSavesNone) {
   start_with_prefix();
-  rig.stop(1);
-  const Words files = rig.save(mine_chain(miner, 5));
-  expect_exit(rig.client("submit", {"--relay", "1", "--timeout", "0.5"}, files), 3,
-              "no relay answered");
-  expect_exit(rig.client("submit", {"--relay", "0", "--timeout", "3"}, files), 3, "only relay 0");
-  EXPECT_TRUE(reaches(Child(rig.client("follow")), miner.tip()));
+  crash(1);
+  const auto blocks = mine_chain(miner, 5);
+  EXPECT_THAT(submit_all(blocks, {"--relay", "1", "--timeout", "0.5"}),
+              Exits(3, "no relay answered"));
+  EXPECT_THAT(submit_all(blocks, {"--relay", "0", "--timeout", "3"}), Exits(3, "only relay 0"));
+  EXPECT_TRUE(reaches(Process(client("follow")), miner.tip().hex()));
 }
 
 TEST_F(Commands, BadArgumentsAreNamed) {
-  const std::string block = rig.save(miner.mine().bytes);
-  const std::string relay_key = rig.deployment().relay_dir(0) / "relay.key";
-  expect_exit(rig.client("submit", {"--relay", "2", block}), 2, "no such relay");
-  expect_exit(rig.client("submit", {"--timeout", "-1", block}), 2, "--timeout");
-  expect_exit(rig.client("submit", {"--key", relay_key, block}), 2, "belongs to no pool");
-  expect_exit(rig.client("follow", {"--bind", "here"}), 2, "--bind");
-  expect_exit(rig.client("follow", {"--blocks", block}), 2, "cannot make the directory");
-  expect_exit(rig.client("follow", {"--blokcs"}), 2, "--blokcs");
-  expect_exit(rig.client("bridge", {"--listen", "0", "--rpc", "0.0.0.0:0"}), 2,
-              "--rpc-credentials");
+  create(2, "", kRegtest);
+  const std::string block = block_file(miner.mine().bytes);
+  const std::string relay_key = files_.relay_dir(0) / "relay.key";
+  EXPECT_THAT(run(client("submit", {"--relay", "2", block})), Exits(2, "no such relay"));
+  EXPECT_THAT(run(client("submit", {"--timeout", "-1", block})), Exits(2, "--timeout"));
+  EXPECT_THAT(run(client("submit", {"--key", relay_key, block})), Exits(2, "belongs to no pool"));
+  EXPECT_THAT(run(client("follow", {"--bind", "here"})), Exits(2, "--bind"));
+  EXPECT_THAT(run(client("follow", {"--blocks", block})), Exits(2, "cannot make the directory"));
+  EXPECT_THAT(run(client("follow", {"--blokcs"})), Exits(2, "--blokcs"));
+  EXPECT_THAT(run(client("bridge", {"--listen", "0", "--rpc", "0.0.0.0:0"})),
+              Exits(2, "--rpc-credentials"));
 }
 
 }  // namespace
-}  // namespace tessera
+}  // namespace tessera::e2e

@@ -1,6 +1,6 @@
 #include "client_cli/hook.h"
 
-#include "client_cli/child.h"
+#include "e2e/process.h"
 
 namespace tessera::client_cli {
 namespace {
@@ -11,7 +11,8 @@ TEST(Hook, RunsInOrderAfterAFailureAndValuesStayText) {
   Hook hook("test", R"(printf '%s\n' "$HOME" >>"$FILE"; exit 1)");
   hook.trigger({{"FILE", file}, {"HOME", "$(echo a); `echo b` 'c'"}});
   hook.trigger({{"FILE", file}, {"HOME", "second"}});
-  EXPECT_TRUE(eventually([&] { return read_text(file) == "$(echo a); `echo b` 'c'\nsecond\n"; }));
+  EXPECT_TRUE(
+      e2e::eventually([&] { return read_text(file) == "$(echo a); `echo b` 'c'\nsecond\n"; }));
 }
 
 }  // namespace

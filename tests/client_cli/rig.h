@@ -1,94 +1,43 @@
-// Real relays on loopback, and `tessera-client` pointed at them.
+// Two real relays on regtest, and `tessera-client` pointed at them.
 #pragma once
 
-#include <deque>
-#include <fstream>
+#include "e2e/network.h"
+#include "runner/chains.h"
 
-#include "client_cli/child.h"
-#include "config/deployment.h"
-#include "miner/miner.h"
+namespace tessera::e2e {
 
-namespace tessera {
-
-using Words = std::vector<std::string>;
-
-inline const ledger::ChainParams kRegtest = ledger::ChainParams::regtest();
-
-class Rig {
- public:
-  // The relays do not run yet. `settings` ends each one's relay.toml.
-  explicit Rig(size_t relays, const std::string& settings = "")
-      : deployment_(config::create_deployment(
-            files_ / "relays",
-            {kRegtest,
-             std::vector(relays, config::RelaySpec{.settings = "serving_threads = 1\n"
-                                                               "validation_threads = 1\n" +
-                                                               settings})})),
-        relays_(relays) {}
-
-  void start(size_t relay) {
-    relays_[relay].emplace(
-        Words{TESSERA_BIN_DIR "/tessera-relay", "run", "--config", deployment_.relay_file(relay)});
+class Rig : public Network {
+ protected:
+  // `settings` end each relay.toml.
+  void start_relays(const std::string& settings = "") {
+    if (!files_.roster) create(2, settings, kRegtest);
+    for (const size_t relay : {0, 1}) start(relay);
   }
-  void start() {
-    for (size_t relay = 0; relay < relays_.size(); ++relay) start(relay);
-  }
-  void stop(size_t relay) { relays_[relay].reset(); }
-  void stop() {
-    for (auto& relay : relays_) relay.reset();
-  }
+  void stop_relays() { relays_.clear(); }
 
-  // The command line of `tessera-client COMMAND`.
-  Words client(const std::string& command, const Words& flags = {}, const Words& files = {}) const {
-    Words words{TESSERA_BIN_DIR "/tessera-client", command, "--roster", deployment_.roster_file()};
-    words.insert(words.end(), flags.begin(), flags.end());
-    words.insert(words.end(), files.begin(), files.end());
-    return words;
+  Command client(const std::string& verb, const Command& more = {}) const {
+    return Command{"tessera-client", verb, "--roster", files_.roster_file()} + more;
   }
-
-  std::string save(ByteView block) {
-    const auto path = files_ / fmt::format("block-{}", saved_++);
-    std::ofstream(path, std::ios::binary) << std::string(block.begin(), block.end());
-    return path;
+  Finished submit_all(const std::vector<ledger::BlockPtr>& blocks, const Command& more = {}) {
+    std::vector<ByteView> bytes(blocks.size());
+    std::ranges::transform(blocks, bytes.begin(), [](const auto& block) { return block->bytes(); });
+    return submit(bytes, more);
   }
-  Words save(const std::vector<ledger::BlockPtr>& blocks) {
-    Words paths;
-    for (const auto& block : blocks) paths.push_back(save(block->bytes()));
-    return paths;
-  }
-
-  testing::AssertionResult submit(const Words& files, const Words& flags = {}) const {
-    Child child(client("submit", flags, files));
-    if (child.wait() == 0) return testing::AssertionSuccess();
-    return testing::AssertionFailure() << "exit " << child.wait() << ": " << child.err();
-  }
-
-  std::string path(std::string_view name) const { return files_ / name; }
-  const config::Deployment& deployment() const { return deployment_; }
-
- private:
-  Scratch files_;
-  config::Deployment deployment_;
-  std::deque<std::optional<Child>> relays_;
-  size_t saved_ = 0;
 };
 
-// A miner that is cheap to make. Its prefix has about a hundred blocks.
-inline miner::Miner small_miner(uint64_t seed = 1, ledger::Height min_prefix_blocks = 0) {
-  return miner::Miner(kRegtest, {.seed = seed,
-                                 .block_bytes = 20'000,
-                                 .spare_bytes = 20'000,
-                                 .min_prefix_blocks = min_prefix_blocks});
+// The name by which a Process finds a program that is not the project's.
+inline std::string foreign(const std::filesystem::path& program) {
+  return relative(program, TESSERA_BIN_DIR);
 }
 
-inline std::vector<ledger::BlockPtr> mine_chain(miner::Miner& miner, size_t count,
-                                                miner::BlockSpec spec = {}) {
-  std::vector<ledger::BlockPtr> blocks;
-  while (blocks.size() < count) {
-    blocks.push_back(miner.mine(spec).block);
-    spec.parent = blocks.back()->hash();
-  }
-  return blocks;
+// A field of the last line of this kind that `follow` has printed, or null.
+inline Json last(const Process& follower, std::string_view event, const std::string& field) {
+  const auto events = follower.events(event);
+  return events.empty() ? nullptr : events.back().at(field);
 }
 
-}  // namespace tessera
+inline bool reaches(const Process& follower, const std::string& tip) {
+  return eventually([&] { return last(follower, "tip", "hash") == tip; });
+}
+
+}  // namespace tessera::e2e

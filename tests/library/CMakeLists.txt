@@ -4,3 +4,4 @@ target_compile_definitions(library_tests PRIVATE
   TESSERA_CMAKE="${CMAKE_COMMAND}" TESSERA_BUILD_DIR="${CMAKE_BINARY_DIR}"
   TESSERA_COMPILER="${CMAKE_CXX_COMPILER}"
   TESSERA_FLAGS="$<$<BOOL:${TESSERA_SANITIZE}>:-fsanitize=${TESSERA_SANITIZE}>")
+target_sources(library_tests PRIVATE ../e2e/network.cpp ../e2e/process.cpp)

@@ -1,1 +1,1 @@
-tessera_tests(runner tessera_runner tessera_miner nlohmann_json::nlohmann_json)
+tessera_tests(runner tessera_runner tessera_miner)

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "client_cli/rig.h"
+#include "runner/chains.h"
 
 namespace tessera::runner {
 namespace {

@@ -1,6 +1,6 @@
 #include "runner/state.h"
 
-#include "client_cli/rig.h"
+#include "runner/chains.h"
 #include "runner/stored.h"
 
 namespace tessera::runner {

@@ -1,6 +1,6 @@
 #include "runner/submit_queue.h"
 
-#include "client_cli/rig.h"
+#include "runner/chains.h"
 
 namespace tessera::runner {
 namespace {

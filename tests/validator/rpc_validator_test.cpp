@@ -3,8 +3,8 @@
 
 #include <mutex>
 
-#include "client_cli/rig.h"
 #include "monitor/http.h"
+#include "runner/chains.h"
 
 namespace tessera::validator {
 namespace {
@@ -46,7 +46,7 @@ class MockNode {
   std::vector<monitor::Request> submissions_;
   monitor::Server server_{*wire::parse_endpoint("127.0.0.1"),
                           std::bind_front(&MockNode::serve, this),
-                          {.reply_within = 60s}};
+                          {.body_bytes = 1 << 20, .reply_within = 60s}};
 };
 
 class RpcValidatorTest : public testing::Test {

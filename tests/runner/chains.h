@@ -1,0 +1,29 @@
+// Small regtest chains for the tests of the client's programs.
+#pragma once
+
+#include "config/scratch.h"
+#include "miner/miner.h"
+
+namespace tessera {
+
+inline const ledger::ChainParams kRegtest = ledger::ChainParams::regtest();
+
+// A miner that is cheap to make. Its prefix has about a hundred blocks.
+inline miner::Miner small_miner(uint64_t seed = 1, ledger::Height min_prefix_blocks = 0) {
+  return miner::Miner(kRegtest, {.seed = seed,
+                                 .block_bytes = 20'000,
+                                 .spare_bytes = 20'000,
+                                 .min_prefix_blocks = min_prefix_blocks});
+}
+
+inline std::vector<ledger::BlockPtr> mine_chain(miner::Miner& miner, size_t count,
+                                                miner::BlockSpec spec = {}) {
+  std::vector<ledger::BlockPtr> blocks;
+  while (blocks.size() < count) {
+    blocks.push_back(miner.mine(spec).block);
+    spec.parent = blocks.back()->hash();
+  }
+  return blocks;
+}
+
+}  // namespace tessera
