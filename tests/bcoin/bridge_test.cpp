@@ -78,7 +78,9 @@ TEST_F(Bridge, TwoNodesStayOnOneChainThroughReorganisationsAndRestarts) {
 
 TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   start_relays();
-  miner::Miner miner(kRegtest, {.block_bytes = 60'000, .min_prefix_blocks = Node::kWitnessHeight});
+  miner::Miner miner(
+      kRegtest,
+      {.block_bytes = 60'000, .start_time = kStartTime, .min_prefix_blocks = Node::kWitnessHeight});
   ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
   Site site(client("bridge", {"--key", files_.pool_key_file()}));
   site.start_bridge();

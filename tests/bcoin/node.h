@@ -56,7 +56,7 @@ class Node {
   }
   // Returns the blocks' hashes.
   Command mine(size_t count) const {
-    return call("generatetoaddress", {count, "rb1qw508d6qejxtdg4y5r3zarvary0c5xw7k4a2ew8"});
+    return call("generatetoaddress", {count, "R9NVxTj2ewfiTUzAfn7FSsq9kxNt6fjaaZ"});
   }
   std::string tip() const { return call("getbestblockhash"); }
 

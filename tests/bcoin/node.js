@@ -22,7 +22,7 @@ async function start(rpcPort, peerPort) {
     httpHost: '127.0.0.1',
     httpPort: rpcPort,
     apiKey: 'secret',
-    logLevel: 'info',
+    logLevel: 'warning',
     logConsole: true,
     listen: false, // A listening node also looks up its public address.
     only: [`127.0.0.1:${peerPort}`],
