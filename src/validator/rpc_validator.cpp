@@ -41,6 +41,13 @@ Verdict rejected(std::string_view reason) {
   return {Kind::invalid, "the validating node rejects it: " + printable(reason)};
 }
 
+// What the node said to `submitblock`. Empty for null.
+std::string reason_in(const Answer& answer) {
+  constexpr std::string_view kPrefix = "rejected: ";  // bcoin's
+  const auto reason = answer.result.is_null() ? "" : answer.result.get<std::string>();
+  return reason.starts_with(kPrefix) ? reason.substr(kPrefix.size()) : reason;
+}
+
 // Nothing for the errors that mean "there is no such thing".
 std::optional<json> look_up(const JsonRpc& node, std::string_view method, json params) {
   Answer answer = node.call(method, std::move(params));
@@ -62,7 +69,7 @@ Verdict RpcValidator::verdict(const ledger::Block& block) try {
   if (!verdict) verdict = submit(block);
   if (!verdict) verdict = standing(block.hash());
   inconclusive_.erase(block.hash());
-  if (!verdict) return {Kind::unavailable, "the validating node has not kept the block"};
+  if (!verdict) return verdict_on_dropped(block);
   if (verdict->kind == Kind::inconclusive) {
     if (inconclusive_.size() == kMaxRemembered) inconclusive_.clear();
     inconclusive_.insert(block.hash());
@@ -75,18 +82,29 @@ Verdict RpcValidator::verdict(const ledger::Block& block) try {
           "the validating node's answer has an unexpected form: " + printable(error.what())};
 }
 
+// bcoin gives its reason for a rejection once, perhaps to another peer, and from then on says
+// "duplicate" and keeps nothing. It does the same while it lacks the parent, and any node may lose
+// a block in a restart. So this takes a known parent, and a second try that ends the same way.
+Verdict RpcValidator::verdict_on_dropped(const ledger::Block& block) const {
+  if (look_up(node_, "getblockheader", json::array({block.header().parent.hex()})) &&
+      reason_in(send(block)) == "duplicate" && !standing(block.hash())) {
+    return rejected("it has judged it before, and discarded it");
+  }
+  return {Kind::unavailable, "the validating node has not kept the block"};
+}
+
+Answer RpcValidator::send(const ledger::Block& block) const {
+  return node_.call("submitblock", json::array({to_hex(block.bytes())}));
+}
+
 std::optional<Verdict> RpcValidator::submit(const ledger::Block& block) const {
-  const Answer answer = node_.call("submitblock", json::array({to_hex(block.bytes())}));
+  const Answer answer = send(block);
   if (answer.error) {
     if (answer.error->code == kUndecodable) return rejected(answer.error->message);
     throw NoAnswer("the validating node fails submitblock: " + printable(answer.error->message));
   }
-  if (answer.result.is_null()) return std::nullopt;
-  auto reason = answer.result.get<std::string_view>();
-  if (constexpr std::string_view kPrefix = "rejected: "; reason.starts_with(kPrefix)) {
-    reason.remove_prefix(kPrefix.size());
-  }
-  if (is_one_of(reason, kTaken)) return std::nullopt;
+  const std::string reason = reason_in(answer);
+  if (reason.empty() || is_one_of(reason, kTaken)) return std::nullopt;
   if (is_one_of(reason, kParentMissing)) {
     return Verdict{
         Kind::unavailable,

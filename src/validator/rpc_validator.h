@@ -32,10 +32,13 @@ class RpcValidator : public store::Validator {
   store::Verdict verdict(const ledger::Block& block) override;
 
  private:
+  Answer send(const ledger::Block& block) const;
   // Nothing if the node took the block or had it already.
   std::optional<store::Verdict> submit(const ledger::Block& block) const;
   // Nothing if the node does not know the block.
   std::optional<store::Verdict> standing(const ledger::Hash& block) const;
+  // For a block that the node took without complaint, and does not know.
+  store::Verdict verdict_on_dropped(const ledger::Block& block) const;
 
   JsonRpc node_;
   std::unordered_set<ledger::Hash>

@@ -31,6 +31,14 @@ class Site {
     std::regex_search(page, found, std::regex("\ntessera_bridge_" + name + " (\\S+)"));
     return std::stod(found[1]);
   }
+  // Gives the node transactions, and waits until the bridge has them.
+  bool learns(const std::vector<ledger::TxPtr>& transactions) {
+    for (const auto& transaction : transactions) {
+      node.call("sendrawtransaction", Json::array({to_hex(transaction->bytes())}));
+      ++transactions_;
+    }
+    return eventually([&] { return metric("mempool_transactions") == transactions_; });
+  }
 
   Node node;
   std::optional<Process> bridge;
@@ -39,6 +47,7 @@ class Site {
   Port rpc_;
   Port metrics_;
   Command command_;
+  double transactions_ = 0;
 };
 
 TEST_F(Bridge, TwoNodesStayOnOneChainThroughReorganisationsAndRestarts) {
@@ -78,9 +87,10 @@ TEST_F(Bridge, TwoNodesStayOnOneChainThroughReorganisationsAndRestarts) {
 
 TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   start_relays();
-  miner::Miner miner(
-      kRegtest,
-      {.block_bytes = 60'000, .start_time = kStartTime, .min_prefix_blocks = Node::kWitnessHeight});
+  miner::Miner miner(kRegtest, {.block_bytes = 60'000,
+                                .spare_bytes = 1000,
+                                .start_time = kStartTime,
+                                .min_prefix_blocks = Node::kWitnessHeight});
   ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
   Site site(client("bridge", {"--key", files_.pool_key_file()}));
   site.start_bridge();
@@ -91,15 +101,10 @@ TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
 
   const miner::Mined forged = miner.mine({.bytes = 2000, .flaw = miner::Flaw::bad_signature});
   const miner::Mined mined = miner.mine({.bytes = 60'000});
-  const auto transactions = miner::loose_transactions(*mined.block);
-  for (const auto& transaction : transactions) {
-    site.node.call("sendrawtransaction", Json::array({to_hex(transaction->bytes())}));
-  }
-  ASSERT_TRUE(eventually([&] {
-    return site.metric("mempool_transactions") == transactions.size();
-  })) << site.metric("mempool_transactions")
-      << " of " << transactions.size();
-  EXPECT_EQ(site.metric("transactions_sent_ahead_total"), transactions.size());
+  // A bridge without transactions asks to be sent small blocks whole.
+  ASSERT_TRUE(site.learns(miner.spare_transactions(1000)));
+  ASSERT_TRUE(site.learns(miner::loose_transactions(*mined.block)));
+  EXPECT_EQ(site.metric("transactions_sent_ahead_total"), site.metric("mempool_transactions"));
 
   EXPECT_THAT(pool.submitblock(forged.bytes).dump(), testing::HasSubstr("signature"));
   const double bytes_before = site.metric("received_bytes_total");

@@ -25,7 +25,9 @@ TEST_F(NodeAsValidator, ALoserIsWithheldUntilTheNodeHasValidatedIt) {
   const auto verdict = [&](const miner::Mined& mined) {
     return validator.verdict(*mined.block).kind;
   };
-  EXPECT_EQ(verdict(child_of(fork, miner::Flaw::bad_signature)), Kind::invalid);
+  const miner::Mined forged = child_of(fork, miner::Flaw::bad_signature);
+  EXPECT_EQ(verdict(forged), Kind::invalid);
+  EXPECT_EQ(verdict(forged), Kind::invalid) << "the node now says only that it is a duplicate";
   const miner::Mined winner = child_of(fork);
   EXPECT_EQ(verdict(winner), Kind::valid);
   EXPECT_EQ(verdict(winner), Kind::valid);
@@ -43,6 +45,7 @@ TEST_F(NodeAsValidator, ALoserIsWithheldUntilTheNodeHasValidatedIt) {
   EXPECT_EQ(verdict(next), Kind::unavailable);
   node.start();
   EXPECT_EQ(verdict(next), Kind::unavailable) << "it has lost its chain";
+  EXPECT_EQ(verdict(next), Kind::unavailable) << "an orphan is a duplicate too";
 }
 
 TEST_F(NodeAsValidator, RelaysServeWhatItValidatedAndFollowItsReorganisation) {
