@@ -1,1 +1,1 @@
-tessera_library(miner tessera_ledger TBB::tbb)
+tessera_library(miner tessera_store)

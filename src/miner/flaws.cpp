@@ -58,10 +58,6 @@ bool spoil_payment(Draft& draft, Flaw flaw, const OwnCoin& parents_reward) {
       coin = parents_reward;
       draft.outputs[0].value = coin.value;
       return true;
-    // About a year, in units of 512 s.
-    case Flaw::sequence_locked:
-      draft.sequence = 0x0040'ffff;
-      return true;
     case Flaw::unsupported_spend:
       draft.input_script = {0};
       return true;
@@ -110,6 +106,13 @@ std::vector<Bytes> flawed_transactions(Flaw flaw, Wallet& wallet, const OwnCoin&
     Draft again = draft;
     again.outputs.push_back({0, {kOpReturn}});
     return {draft.sign(), again.sign()};
+  }
+  if (flaw == Flaw::sequence_locked) {
+    // It must wait one block for a coin that this block makes.
+    Draft hasty = draft;
+    hasty.inputs[0].at = {draft.txid(), 0};
+    hasty.sequence = 1;
+    return {draft.sign(), hasty.sign()};
   }
   if (!spoil_payment(draft, flaw, parents_reward)) return {};
   return {draft.sign()};

@@ -14,8 +14,15 @@ constexpr size_t kListedFor = 16;
 }  // namespace
 
 Inventory::Inventory(const store::Chain& chain, const ledger::ChainParams& params)
-    : chain_(chain), tree_(params, chain.base()), tip_(tree_.root()) {
+    : chain_(chain), tree_(params) {
+  const store::OldHeaders old = chain.old_headers();
+  tree_ = ledger::HeaderTree(params, old.start);
+  tip_ = tree_.root();
   notes_[tip_] = {};
+  for (const ledger::Header& header : old.headers) {
+    tree_.add(header, WallTime::max());
+    insert(*tree_.best(), {});
+  }
   for (const store::HeldBlock& held : chain.held()) {
     tree_.add(held.header, WallTime::max());
     insert(*tree_.find(held.header.hash()), Reader(held.note).get<Note>());

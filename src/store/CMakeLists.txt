@@ -1,1 +1,1 @@
-tessera_library(store tessera_ledger PkgConfig::isal TBB::tbb)
+tessera_library(store tessera_ledger PkgConfig::isal)

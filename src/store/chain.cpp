@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "store/housekeeper.h"
+#include "store/old_headers.h"
 #include "store/signature_checker.h"
 
 namespace tessera::store {
@@ -168,6 +169,7 @@ Chain::~Chain() = default;
 
 Opened Chain::opened() const { return impl_->opened; }
 ledger::Anchor Chain::base() const { return impl_->held.tree().anchor_at(impl_->held.base()); }
+OldHeaders Chain::old_headers() const { return read_old_headers(impl_->records, base()); }
 std::vector<HeldBlock> Chain::held() const { return impl_->held.list(); }
 std::vector<ledger::Hash> Chain::damaged() const { return impl_->held.damaged(); }
 StoredState Chain::read_state() const { return impl_->log.state(); }

@@ -60,6 +60,12 @@ struct HeldBlock {
   Bytes note;
 };
 
+// The chain below the held blocks, without bodies.
+struct OldHeaders {
+  ledger::Anchor start;
+  std::vector<ledger::Header> headers;  // From the start's child to the base itself.
+};
+
 struct StoredState {
   enum class Status : uint8_t { absent, intact, damaged };
   Status status = Status::absent;
@@ -105,6 +111,8 @@ class Chain {
   Opened opened() const;
   // Where the held blocks start: the genesis, a snapshot, or the oldest retained block's parent.
   ledger::Anchor base() const;
+  // Empty unless blocks were pruned. It starts where the chain did, or later if a file is damaged.
+  OldHeaders old_headers() const;
   // Parents first, in order of first acceptance; without the base.
   std::vector<HeldBlock> held() const;
   // Any thread.

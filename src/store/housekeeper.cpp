@@ -1,5 +1,7 @@
 #include "store/housekeeper.h"
 
+#include "store/old_headers.h"
+
 namespace tessera::store {
 namespace {
 
@@ -95,6 +97,7 @@ void Housekeeper::prune() {
     prune_at_ = base->height + options_.retain_blocks;
     return;
   }
+  save_old_headers(records_, held_.tree().anchor_at(held_.base()), base);
   records_.disk().rename(kNextBaseFile, kBaseFile);
   held_.move_base(base);
   in_background([this, files = log_.release_before(held_.oldest_segment().value())] {

@@ -10,7 +10,17 @@ namespace tessera::store {
 
 inline constexpr uint16_t kFormatVersion = 1;
 
-enum class RecordKind : uint16_t { mark, status, body, undo, commit, index, coins, snapshot };
+enum class RecordKind : uint16_t {
+  mark,
+  status,
+  body,
+  undo,
+  commit,
+  index,
+  coins,
+  snapshot,
+  headers
+};
 
 struct Frame {
   std::array<char, 4> magic{'T', 'S', 'R', 'A'};

@@ -1,36 +1,28 @@
-// Spreads a loop over a fixed number of threads, which sleep between loops.
+// Spreads a loop over a fixed number of threads, which sleep between loops and never spin.
 #pragma once
 
-#include <tbb/parallel_for.h>
-#include <tbb/task_arena.h>
+#include <functional>
+#include <memory>
 
-#include <optional>
+namespace boost::asio {
+class thread_pool;
+}
 
 namespace tessera::store {
 
 class Workers {
  public:
   // `threads` includes the caller. With 0 or 1, loops run in order on the caller alone.
-  explicit Workers(unsigned threads) {
-    const int usable = std::min(static_cast<int>(threads), tbb::info::default_concurrency());
-    if (usable > 1) arena_.emplace(usable);
-  }
+  explicit Workers(unsigned threads);
+  ~Workers();
 
-  // Calls body(0) to body(count - 1). Loops may nest.
-  template <class Body>
-  void for_each(size_t count, const Body& body) {
-    if (arena_ && count >= kFewestToShare) {
-      arena_->execute([&] { tbb::parallel_for(size_t{0}, count, body); });
-    } else {
-      for (size_t index = 0; index < count; ++index) body(index);
-    }
-  }
+  // Calls body(0) to body(count - 1), which must not throw. The caller always takes part, so loops
+  // may nest or run side by side, and none waits for a thread to come free.
+  void for_each(size_t count, const std::function<void(size_t)>& body);
 
  private:
-  // Waking a thread costs about as much as checking a few signatures.
-  static constexpr size_t kFewestToShare = 8;
-
-  std::optional<tbb::task_arena> arena_;
+  size_t helpers_;
+  std::unique_ptr<boost::asio::thread_pool> pool_;
 };
 
 }  // namespace tessera::store

@@ -71,6 +71,14 @@ TEST(Miner, EachFlawBreaksItsOwnRuleAndIsNeverHeld) {
   EXPECT_FALSE(flaw_named("mixed"));
 }
 
+TEST(Miner, FlawsDoNotDependOnTheDate) {
+  store::Rig rig({}, ChainParams::tessera());
+  for (int count = 0; count < 12; ++count) {
+    ASSERT_THAT(rig.chain->accept(rig.miner.mine({.time = 4'000'000'000}).block), IsAccepted());
+  }
+  for (const Flaw flaw : all_flaws(rig.params)) expect_refusal(rig, flaw, 0);
+}
+
 TEST(Miner, BlocksHaveExactlyTheSizeAskedFor) {
   store::Rig rig{store::Options{}};
   for (size_t bytes = 200; bytes < 100'000; bytes += 1 + bytes / 20) {

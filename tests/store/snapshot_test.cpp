@@ -17,6 +17,16 @@ Options retaining(ledger::Height blocks) {
   return options;
 }
 
+// Every header of the rig's one branch, from the pruned ones and the held ones.
+void expect_all_headers(const Rig& rig) {
+  const OldHeaders old = rig.chain->old_headers();
+  EXPECT_EQ(old.start, ledger::Anchor::genesis(rig.params));
+  std::vector<Hash> hashes(old.headers.size());
+  std::ranges::transform(old.headers, hashes.begin(), &ledger::Header::hash);
+  std::ranges::copy(held_by(*rig.chain), std::back_inserter(hashes));
+  EXPECT_EQ(hashes, hashes_of(rig.blocks));
+}
+
 TEST(Snapshot, StartsAnotherChainThatThenValidatesAlone) {
   Rig rig;
   const Hash at = rig.grow(15);
@@ -63,6 +73,7 @@ TEST(Retention, BoundsTheDiskAndKeepsTheRecentBlocks) {
   }
   EXPECT_LT(most_used, 200 * Rig::kBlockBytes / 2);
   EXPECT_FALSE(rig.chain->load(rig.blocks[5]->hash()));
+  expect_all_headers(rig);
   rig.grow(12, rig.chain->base().header.hash(), 1);
 }
 
@@ -88,6 +99,7 @@ TEST(Retention, SurvivesACrashAtAnyWrite) {
     rig.disk.crash(cut);
     ASSERT_EQ(rig.reopen().opened(), Opened::intact);
     play();
+    expect_all_headers(rig);
     ASSERT_EQ(rig.chain->write_snapshot(tip).digest, digest);
   }
 }

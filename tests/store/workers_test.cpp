@@ -1,0 +1,26 @@
+#include "store/workers.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace tessera::store {
+namespace {
+
+TEST(Workers, NestedAndConcurrentLoopsTakeEachStepOnce) {
+  Workers workers(4);
+  const auto count_steps = [&] {
+    for (size_t size = 0; size < 100; ++size) {
+      std::vector<int> visits(size * size);
+      workers.for_each(size, [&](size_t row) {
+        workers.for_each(size, [&](size_t column) { ++visits[row * size + column]; });
+      });
+      ASSERT_EQ(visits, std::vector(size * size, 1));
+    }
+  };
+  const std::jthread other(count_steps);
+  count_steps();
+}
+
+}  // namespace
+}  // namespace tessera::store
