@@ -60,6 +60,9 @@ class CommandLine {
       command->add_option("--relays", local_.relays, "How many")
           ->required()
           ->check(CLI::Range(size_t{1}, wire::kMaxRelays));
+      command->add_option("--pools", local_.pools, "How many pool keys")
+          ->check(CLI::Range(1, 10'000));
+      command->add_flag("--trace", local_.trace, "Have the relays record what `collect` needs");
       command->add_option("--chain", local_.chain, "Default: tessera")
           ->check(CLI::IsMember({"tessera", "regtest"}));
     }

@@ -15,10 +15,12 @@
 namespace tessera::lab {
 
 void init_relays(const LocalOptions& options) {
+  const config::RelaySpec relay{.settings =
+                                    options.trace ? "[lab]\ntrace = \"trace.jsonl\"\n" : ""};
   const config::Deployment deployment = config::create_deployment(
       options.dir,
-      {.chain = ledger::ChainParams::preset(options.chain).value_or(ledger::ChainParams::tessera()),
-       .relays = std::vector<config::RelaySpec>(options.relays)});
+      {ledger::ChainParams::preset(options.chain).value_or(ledger::ChainParams::tessera()),
+       std::vector(options.relays, relay), options.pools});
   say(fmt::format("Wrote {}, {} and the files of {} relays.", deployment.roster_file().string(),
                   deployment.pool_key_file().string(), options.relays));
 }

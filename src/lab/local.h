@@ -9,6 +9,8 @@ struct LocalOptions {
   std::filesystem::path dir;
   unsigned relays = 0;
   std::string chain;  // A preset's name. Empty: "tessera", or what the folder has.
+  size_t pools = 1;
+  bool trace = false;  // For `tessera-lab collect`.
 };
 
 void init_relays(const LocalOptions& options);
