@@ -98,7 +98,8 @@ Json describe_hijacks(const scenario::Plan& plan) {
                       {"cut_off_mining_percent", rounded(report.cut_off_mining_percent)},
                       {"cut_off_mining_percent_without_relays",
                        rounded(report.cut_off_mining_percent_without_relays)},
-                      {"diverted_mesh_paths", report.diverted_mesh_paths}});
+                      {"diverted_mesh_paths", report.diverted_mesh_paths},
+                      {"mesh_parts", report.mesh_parts}});
   }
   return result;
 }

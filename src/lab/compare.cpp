@@ -51,12 +51,12 @@ int compare_placements(scenario::Scenario scenario, const RunOptions& options) {
     const check::Json& unprotected = hijack["cut_off_mining_percent_without_relays"];
     if (without_relays.is_null() || unprotected < without_relays) without_relays = unprotected;
     rows += row({one.title, percent(hijack["cut_off_mining_percent"]),
-                 grouped(hijack["cut_off_nodes"]), grouped(hijack["diverted_mesh_paths"]),
+                 grouped(hijack["cut_off_nodes"]), grouped(hijack["mesh_parts"]),
                  fmt::format("{:.0f} ms", summary["time_to_all_ms"].get<double>()),
                  std::array{"held", "BROKEN", "void"}[code]});
     say("");
   }
-  say(row({"Left with no path", "Mining power", "Nodes", "Mesh paths", "Time to all", "Promises"}) +
+  say(row({"Left with no path", "Mining power", "Nodes", "Mesh parts", "Time to all", "Promises"}) +
       row({"No relays", percent(without_relays)}) + rows);
   return worst;
 }

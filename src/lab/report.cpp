@@ -142,17 +142,17 @@ std::string hijack(const scenario::Plan& plan, const scenario::Event& event,
                         percent(prefix.mining_percent)});
   }
   return fmt::format(
-      "<h3>The hijack at {:g} s</h3><p>AS{}, the worst of {} attackers tried, announces {} "
-      "prefixes. "
-      "Without relays that cuts off {} of the mining power. With the relays in AS{}, it cuts off "
-      "{} of the "
-      "mining power ({} pools) and {} nodes, and diverts {} mesh paths.</p>{}"
-      "<details><summary>The announced prefixes</summary>{}</details>",
+      R"(<h3>The hijack at {:g} s</h3>
+<p>AS{}, the worst of {} attackers tried, announces {} prefixes. Without relays that cuts off {} of
+the mining power. With the relays in AS{}, it cuts off {} of the mining power ({} pools) and {}
+nodes. It diverts {} mesh paths, which leaves the mesh in {}.</p>{}
+<details><summary>The announced prefixes</summary>{}</details>)",
       to_seconds(event.when.begin), report.attacker, report.attackers_tried, report.prefixes.size(),
       percent(report.cut_off_mining_percent_without_relays), fmt::join(plan.relay_ases, ", AS"),
       percent(report.cut_off_mining_percent), grouped(report.cut_off_pools),
-      grouped(report.cut_off_nodes), report.diverted_mesh_paths, diverted_routes(plan, report),
-      table(prefixes));
+      grouped(report.cut_off_nodes), report.diverted_mesh_paths,
+      report.mesh_parts == 1 ? "one piece" : fmt::format("{} parts", report.mesh_parts),
+      diverted_routes(plan, report), table(prefixes));
 }
 
 std::string cut_off(const check::Verdict& verdict) {

@@ -79,7 +79,7 @@ int run_in_sandbox(const fs::path& parent, bool keep,
                    const std::function<int(const fs::path&)>& body) {
   hold_signals();
   const int code = run_child(SIGTERM, [&] {
-    setsid();
+    setpgid(0, 0);
     make_namespaces();
     const WorkFolder scratch(parent, keep);
     return run_child(SIGKILL, [&] {

@@ -124,7 +124,7 @@ TEST_F(Lab, APartitionAndAKilledPartKeepABlockAway) {
       pool_class = [{count = 1, relays = [0]}]
       block = [{at_s = 0.5, bytes = 9000}]
       event = [{at_s = 0, for_s = 2, do = "partition", sides = [[0, 2], [1]], one_way = true},
-               {at_s = 0, for_s = 3, do = "kill", relays = [2], part = "fast"}])")),
+               {at_s = 0, for_s = 3, do = "kill", relays = [2], part = "slow"}])")),
               Succeeds());
   EXPECT_GE(first_s({{"event", "held"}, {"relay", 1}}), 2);
   EXPECT_GE(first_s({{"event", "have"}, {"client", 0}}), 3);
