@@ -70,12 +70,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_header(const Entry& entry) override;
   void on_tip_heard(const Entry& entry, Instant now) override {
     progress_.on_tip_heard(entry);
-    freshness_.on_proof(entry.work, now);
     adopt_own_block(entry, now);
-  }
-  // The local clock keeps the client from a real block, and its host must know.
-  void on_tip_early(const ledger::Work& work, Instant now) override {
-    freshness_.on_proof(work, now);
   }
   void on_unavailable(const Entry& entry, Instant now) override {
     requested_.erase(entry.hash);
@@ -108,7 +103,7 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Workshop& wo
       context_(make_context(options_, outbox, workshop, listener)),
       tree_(starting_tree(options_)),
       progress_(tree_, options_, listener),
-      freshness_(options_.roster->relays.size(), now),
+      freshness_(tree_, options_.roster->relays.size(), now),
       fetcher_(workshop, *this, options_.pool_key.has_value()),
       tracker_(tree_, fetcher_, *this, false),
       subscriptions_(context_),
@@ -180,7 +175,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
 void Client::Impl::on_announced(size_t index, const transfer::SourcePtr& pushed_on, Instant now) {
   if (!options_.follow) return;
   const wire::Announcement& announcement = *contacts_[index].announcement();
-  freshness_.on_claim(index, announcement.holdings.work, now);
+  freshness_.on_announced(index, announcement.holdings, now);
   tracker_.on_holdings(announcement.relay, announcement.holdings, pushed_on, now);
   contacts_due_ = kLongAgo;
 }
@@ -207,7 +202,10 @@ void Client::Impl::on_receipt(ByteView signed_receipt, Instant now) {
   }
 }
 
-void Client::Impl::on_header(const Entry& entry) { context_.listener.on_header(entry); }
+void Client::Impl::on_header(const Entry& entry) {
+  context_.listener.on_header(entry);
+  contacts_due_ = kLongAgo;  // It may prove an overdue tip.
+}
 
 void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
   if (!progress_.lacks(entry)) return;

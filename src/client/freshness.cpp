@@ -14,33 +14,41 @@ std::string_view to_string(Status status) {
   return kNames.at(static_cast<size_t>(status));
 }
 
-void Freshness::Debts::add(const ledger::Work& work, Instant now) {
-  if (!owed_.empty() && work <= owed_.back().first) return;
-  if (owed_.size() == kMostDebts) {
-    owed_.back().first = work;
+void Freshness::on_announced(size_t contact, const wire::Holdings& holdings, Instant now) {
+  std::vector<Debt>& debts = debts_[contact];
+  if (!debts.empty() && holdings.work <= debts.back().work) return;
+  if (debts.size() == kMostDebts) {
+    debts.back() = {holdings.tip.header, holdings.work, debts.back().overdue_at};
   } else {
-    owed_.emplace_back(work, now);
+    debts.push_back({holdings.tip.header, holdings.work, now + kOverdue});
   }
 }
 
-Instant Freshness::Debts::overdue_at(const ledger::Work& held) {
-  std::erase_if(owed_, [&](const auto& debt) { return debt.first <= held; });
-  return owed_.empty() ? kNever : owed_.front().second + kOverdue;
-}
-
-void Freshness::on_claim(size_t contact, const ledger::Work& work, Instant now) {
-  claims_[contact].add(work, now);
+// Whatever the local clock says: if that keeps the client from a real block, its host must know.
+bool Freshness::proves_more(const ledger::Header& header, const ledger::Work& held) const {
+  const ledger::Entry* parent = tree_.find(header.parent);
+  if (parent == nullptr || parent->work + ledger::work_of(header.bits) <= held) return false;
+  const ledger::HeaderVerdict verdict = tree_.check(header, WallTime::max());
+  return verdict == ledger::HeaderVerdict::ok || verdict == ledger::HeaderVerdict::known;
 }
 
 Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Work& held,
                           Instant now) {
+  Instant behind_at = kNever;  // or when to look again whether it is
+  for (std::vector<Debt>& debts : debts_) {
+    std::erase_if(debts, [&](const Debt& debt) { return debt.work <= held; });
+    for (const Debt& debt : debts) {
+      if (now < debt.overdue_at || proves_more(debt.header, held)) {
+        behind_at = std::min(behind_at, debt.overdue_at);
+      }
+    }
+  }
   Instant fresh_until = kLongAgo;
   Instant answered_until = kLongAgo;
-  const Instant overdue_at = proven_.overdue_at(held);
   for (size_t i = 0; i < contacts.size(); ++i) {
     if (!contacts[i].announcement()) continue;
-    const Instant until =
-        std::min({contacts[i].proven_until(), claims_[i].overdue_at(held), overdue_at});
+    const Instant overdue_at = debts_[i].empty() ? kNever : debts_[i].front().overdue_at;
+    const Instant until = std::min({contacts[i].proven_until(), overdue_at, behind_at});
     answered_until = std::max(answered_until, until);
     if (contacts[i].announcement()->hears_half()) fresh_until = std::max(fresh_until, until);
   }

@@ -1,4 +1,7 @@
 // Decides whether a client is fresh, isolated or stale. Every age is on the monotonic clock.
+//
+// A tip that is announced and does not come counts against the relay that announced it. It counts
+// against all of them only if its header proves the work, since a bare claim may be a lie.
 #pragma once
 
 #include <deque>
@@ -9,32 +12,27 @@ namespace tessera::client {
 
 class Freshness {
  public:
-  Freshness(size_t contacts, Instant now) : claims_(contacts), started_(now) {}
+  Freshness(const ledger::HeaderTree& tree, size_t contacts, Instant now)
+      : tree_(tree), debts_(contacts), started_(now) {}
 
-  // A relay announced this much work, which the client may or may not be able to check yet.
-  void on_claim(size_t contact, const ledger::Work& work, Instant now);
-  // A relay announced a tip whose headers prove this much work.
-  void on_proof(const ledger::Work& work, Instant now) { proven_.add(work, now); }
+  void on_announced(size_t contact, const wire::Holdings& holdings, Instant now);
 
   // Returns when it must be called again, if nothing else changes.
   Instant update(const std::deque<Contact>& contacts, const ledger::Work& held, Instant now);
   std::optional<Status> status() const { return status_; }
 
  private:
-  // Announced work that the client does not hold yet, the oldest first.
-  class Debts {
-   public:
-    void add(const ledger::Work& work, Instant now);
-    // Drops what is paid, and returns when the rest becomes overdue.
-    Instant overdue_at(const ledger::Work& held);
-
-   private:
-    std::vector<std::pair<ledger::Work, Instant>> owed_;
+  // An announced tip above the client's.
+  struct Debt {
+    ledger::Header header;
+    ledger::Work work;  // as claimed
+    Instant overdue_at;
   };
 
-  // A claim alone counts only against the relay that made it, since it may be a lie.
-  std::vector<Debts> claims_;
-  Debts proven_;
+  bool proves_more(const ledger::Header& header, const ledger::Work& held) const;
+
+  const ledger::HeaderTree& tree_;
+  std::vector<std::vector<Debt>> debts_;  // of each contact, the oldest first
   Instant started_;
   std::optional<Status> status_;
 };

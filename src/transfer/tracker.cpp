@@ -89,11 +89,7 @@ void Tracker::resolve(Holder& holder, const SourcePtr& pushed_on, Instant now) {
     wake_at(holder.resolve_at);
   };
   if (tip == nullptr) {
-    if (verdict == HeaderVerdict::too_early) {
-      const ledger::Header& header = holdings.tip.header;
-      owner_.on_tip_early(tree_.find(header.parent)->work + ledger::work_of(header.bits), now);
-      again_in(wall_ == WallTime{} ? 0ms : kRetry);
-    }
+    if (verdict == HeaderVerdict::too_early) again_in(wall_ == WallTime{} ? 0ms : kRetry);
     if (verdict == HeaderVerdict::parent_unknown) scan_deeper(holder, holdings.height, now);
     return;
   }

@@ -27,8 +27,6 @@ class Tracker {
     virtual void on_header(const ledger::Entry& /*entry*/) {}
     // A relay's tip, before wants() is asked about it.
     virtual void on_tip_heard(const ledger::Entry& /*entry*/, Instant /*now*/) {}
-    // A relay's tip proves this much work, but lies in the future of the local clock.
-    virtual void on_tip_early(const ledger::Work& /*work*/, Instant /*now*/) {}
     // It is old, and no relay has it any more.
     virtual void on_unavailable(const ledger::Entry& /*entry*/, Instant /*now*/) {}
   };

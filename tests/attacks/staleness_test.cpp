@@ -65,6 +65,25 @@ TEST_F(Staleness, AnnouncementsWithoutBodiesAreStale) {
   EXPECT_EQ(node.tip(), &world.blocks.best());
 }
 
+TEST_F(Staleness, AClockThatMakesEveryNewBlockEarlyIsStale) {
+  node.set_skew(-3h);
+  world.run_for(1s);
+  pool.submit(mine());
+  EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+}
+
+TEST_F(Staleness, AnnouncementsWithoutHeadersAreStale) {
+  auto away = separate(victim(), relays());
+  for (const Block* block : world.blocks.mine_branch(world.blocks.best(), 3)) pool.submit(*block);
+  world.run_for(500ms);
+  const auto no_headers = apply({{relays(), victim(), Harm::impairs, [](Packet& packet) {
+                                    return wire::type_of(packet.bytes) != wire::Type::headers;
+                                  }}});
+  away.lift();
+  // Each relay's claim counts against that relay alone, from its next poll.
+  EXPECT_TRUE(becomes(node, Status::stale, 1s + kStaleDeadline));
+}
+
 TEST_F(Staleness, FastPathsThatOutliveTheirSlowPathsDoNotKeepAClientFresh) {
   for (RelayHost& relay : world.relays) relay.kill(Part::slow);
   EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline));
