@@ -310,7 +310,7 @@ void Checker::client_tip(const ClientHost& client, const ledger::Entry& entry) {
   review();
   ClientState& self = clients_[client.index()];
   self.first_tip = std::min(self.first_tip, world_.now());
-  self.announced.erase(self.announced.begin(), self.announced.upper_bound(tip->work));
+  std::erase_if(self.announced, [&](const auto& each) { return each.first->work <= tip->work; });
 }
 
 void Checker::client_heard(const ClientHost& client, const wire::Announcement& announcement) {
@@ -320,7 +320,8 @@ void Checker::client_heard(const ClientHost& client, const wire::Announcement& a
   Seen& seen = self.seen[announcement.relay];
   if (work > seen.work) seen = {work, world_.now()};
   if (client.tip() != nullptr && work > client.tip()->work) {
-    self.announced.try_emplace(work, world_.now());
+    self.announced.emplace_back(world_.blocks.find(announcement.holdings.tip.header.hash()),
+                                world_.now());
   }
 }
 

@@ -100,7 +100,7 @@ class Checker {
   struct ClientState {
     Time first_tip = kForever;
     PerRelay<Seen> seen;
-    std::map<ledger::Work, Time> announced;  // when each tip above its own was first announced
+    std::vector<std::pair<const Block*, Time>> announced;  // tips above its own, and when
   };
   struct Submission {
     const ClientHost* client = nullptr;

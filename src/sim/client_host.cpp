@@ -36,14 +36,15 @@ void ClientHost::forget() {
   held_.clear();
   tip_ = nullptr;
   if (!spec_.knows_prefix) return;
-  for (const ledger::BlockPtr& block : world_.blocks.prefix()) headers_.push_back(block->header());
+  for (const ledger::BlockPtr& block : world_.blocks.prefix())
+    headers_.emplace_back(block->header(), Time{});
 }
 
 void ClientHost::start() {
   if (process_.alive()) return;
   world_.trace.event("{} starts", name());
   auto headers = std::make_shared<ledger::HeaderTree>(world_.blocks.params());
-  for (const ledger::Header& header : headers_) headers->add(header, WallTime::max());
+  for (const auto& [header, came] : headers_) headers->add(header, WallTime::max());
   client::Options options{.roster = world_.roster,
                           .locals = port_.locals,
                           .randomness = world_.random.seed(),
@@ -116,6 +117,16 @@ void ClientHost::learn(const std::vector<ledger::TxPtr>& transactions) {
 const client::SubmitResult* ClientHost::result(const Block& block) const {
   const auto found = results_.find(block.hash);
   return found == results_.end() ? nullptr : &found->second;
+}
+
+Time ClientHost::knows_header_since(const Block& block) const {
+  const auto found =
+      std::ranges::find(headers_, block.header, &std::pair<ledger::Header, Time>::first);
+  return found == headers_.end() ? kForever : found->second;
+}
+
+void ClientHost::on_header(const ledger::Entry& entry) {
+  headers_.emplace_back(entry.header, world_.now());
 }
 
 void ClientHost::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {

@@ -48,6 +48,7 @@ class ClientHost final : client::Listener, transfer::Workshop {
   const client::Client& client() const { return *client_; }
   std::optional<client::Status> status() const { return status_; }
   bool holds(const Block& block) const { return held_.contains(block.hash); }
+  Time knows_header_since(const Block& block) const;  // kForever if it does not
   // The last one that it reported, across restarts that kept its state.
   const Block* tip() const { return tip_; }
   // Null until the submission has ended.
@@ -61,7 +62,7 @@ class ClientHost final : client::Listener, transfer::Workshop {
   void on_status(client::Status status) override;
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
-  void on_header(const ledger::Entry& entry) override { headers_.push_back(entry.header); }
+  void on_header(const ledger::Entry& entry) override;
   std::optional<wire::Announcement> verify_announcement(ByteView bytes,
                                                         const wire::Roster& roster) override;
 
@@ -82,7 +83,7 @@ class ClientHost final : client::Listener, transfer::Workshop {
 
   // What survives a restart.
   client::Memory memory_;
-  std::vector<ledger::Header> headers_;
+  std::vector<std::pair<ledger::Header, Time>> headers_;  // and when each came
   std::set<ledger::Hash> held_;
   const Block* tip_ = nullptr;
 };

@@ -7,11 +7,9 @@
 namespace tessera::sim {
 namespace {
 
-// No promise names these three. They keep "never" from passing for "not yet".
+// No promise names these two. They keep "never" from passing for "not yet".
 constexpr Duration kSavedDeadline = 5s;
 constexpr Duration kFreshDeadline = 6s;
-// A relay needs up to this long to notice that a peer has gone, before its clients can.
-constexpr Duration kIsolatedDeadline = kStaleDeadline + 3s;
 
 // The client's own timer fires at the deadline, and its process needs a turn.
 constexpr Duration kTimerSlack = 1ms;
@@ -159,13 +157,14 @@ void Checker::check_staleness(const ClientHost& client) {
          to_seconds(model.cut_off.time()));
   }
   if (client.status() != client::Status::fresh) return;
-  if (liars_.none() && now > model.isolated.time() + kIsolatedDeadline) {
+  if (liars_.none() && now > model.isolated.time() + kStaleDeadline) {
     fail("P8", "{} says fresh, but reaches no relay that hears half of the roster", name(client));
   }
   // A client that was paused gets one turn to notice.
   if (model.running.time() > now) return;
-  for (const auto& [work, heard] : clients_[client.index()].announced) {
-    if (now <= heard + kStaleDeadline) continue;
+  for (const auto& [tip, heard] : clients_[client.index()].announced) {
+    // Until its header connects, a tip is only one relay's claim.
+    if (now <= heard + kStaleDeadline || now <= client.knows_header_since(*tip->parent)) continue;
     fail("P8", "{} says fresh, but lacks a tip announced at {:.3f} s", name(client),
          to_seconds(heard));
   }

@@ -69,9 +69,9 @@ Outcome run_seed(uint64_t seed, const TraceOptions& trace) {
   Outcome outcome;
   try {
     draw_machines(world);
-    draw_blocks(world, puppets, outcome.tally);
-    world.run_for(std::max(draw_faults(world, outcome.tally), kLastEvent) + kSettleTime +
-                  2 * world.checker.liveness().catch_up);
+    const std::vector<Time> block_times = draw_blocks(world, puppets, outcome.tally);
+    world.run_for(std::max(draw_faults(world, block_times, outcome.tally), kLastEvent) +
+                  kSettleTime + 2 * world.checker.liveness().catch_up);
     world.checker.review();
   } catch (const std::exception& error) {
     world.checker.fail("crash", "{}", error.what());

@@ -18,9 +18,9 @@ Outcome run_seed(uint64_t seed, const TraceOptions& trace = {});
 inline constexpr Time kFirstEvent = 3s;
 inline constexpr Time kLastEvent = 12s;
 
-// `world` has its clients, and the first of them is a pool.
-void draw_blocks(World& world, std::deque<Puppet>& puppets, Tally& drawn);
+// `world` has its clients, and the first of them is a pool. Returns when blocks are submitted.
+std::vector<Time> draw_blocks(World& world, std::deque<Puppet>& puppets, Tally& drawn);
 // Returns when the last fault that ends does so.
-Time draw_faults(World& world, Tally& drawn);
+Time draw_faults(World& world, const std::vector<Time>& block_times, Tally& drawn);
 
 }  // namespace tessera::sim

@@ -12,7 +12,7 @@ class BlockDraw {
   BlockDraw(World& world, std::deque<Puppet>& puppets, Tally& drawn)
       : world_(world), random_(world.random), puppets_(puppets), drawn_(drawn) {}
 
-  void draw() {
+  std::vector<Time> draw() {
     if (random_.chance(0.5)) {
       const size_t unused_key = world_.pool_keys.size() - 1;
       puppets_.emplace_back(world_, random_.chance(0.3) ? std::optional(unused_key) : std::nullopt);
@@ -20,12 +20,16 @@ class BlockDraw {
     std::vector<Time> times(random_.between(2, 5));
     for (Time& time : times) time = random_.between(kFirstEvent, kLastEvent);
     std::ranges::sort(times);
-    if (random_.chance(0.01)) return deep_reorganisation(times.front());
+    if (random_.chance(0.01)) {
+      deep_reorganisation(times.front());
+      return {times.front()};
+    }
     for (const Time time : times) {
       (this->*random_.one_of({&BlockDraw::extension, &BlockDraw::extension, &BlockDraw::extension,
                               &BlockDraw::race, &BlockDraw::reorganisation,
                               &BlockDraw::children_first, &BlockDraw::poison}))(time);
     }
+    return times;
   }
 
  private:
@@ -177,8 +181,8 @@ class BlockDraw {
 
 }  // namespace
 
-void draw_blocks(World& world, std::deque<Puppet>& puppets, Tally& drawn) {
-  BlockDraw(world, puppets, drawn).draw();
+std::vector<Time> draw_blocks(World& world, std::deque<Puppet>& puppets, Tally& drawn) {
+  return BlockDraw(world, puppets, drawn).draw();
 }
 
 }  // namespace tessera::sim

@@ -9,12 +9,17 @@ class FaultDraw {
  public:
   FaultDraw(World& world, Tally& drawn) : world_(world), random_(world.random), drawn_(drawn) {}
 
-  Time draw() {
+  Time draw(const std::vector<Time>& block_times) {
     using D = FaultDraw;
+    if (random_.chance(0.15)) amnesia(random_.one_of(block_times));
     for (int count = random_.one_of({0, 1, 1, 2, 2, 3, 4, 6}); count > 0; --count) {
       // Faults often come together, which is when they are dangerous.
-      if (begin_ == Time{} || random_.chance(0.6)) begin_ = random_.between(1s, kLastEvent);
-      begin_ += random_.between(0ms, 200ms);
+      if (begin_ == Time{} || random_.chance(0.6)) {
+        // So is the moment when a block is on its way.
+        begin_ =
+            random_.chance(0.5) ? random_.one_of(block_times) : random_.between(1s, kLastEvent);
+      }
+      begin_ += random_.between(0ms, random_.one_of<Duration>({20ms, 300ms}));
       end_ = begin_ + random_.between(10ms, random_.one_of<Duration>({300ms, 3s, 7s}));
       if (random_.chance(0.1)) end_ = kForever;
       (this->*random_.one_of(
@@ -110,8 +115,31 @@ class FaultDraw {
              });
   }
 
-  void lose_disk() {
+  // A relay announces a block that few others have, and then loses it. Chance alone seldom does it.
+  void amnesia(Time block_time) {
+    ++drawn_["lost disks after a lone announcement"];
     RelayHost& relay = any_relay();
+    const Hosts others = world_.relay_hosts() & ~only(relay.host());
+    const Hosts deprived = random_.chance(0.7) ? others : others & some_relays();
+    const Time loss = block_time + random_.between(200ms, 1500ms);
+    begin_ = block_time - 1ms;
+    end_ = loss + random_.between(0s, random_.one_of<Duration>({100ms, 6s}));
+    schedule_taps("relays kept from a block", [deprived, deaf = random_.chance(0.5)] {
+      return std::vector{deaf ? cut(~deprived, deprived) : block_bodies(~deprived, deprived)};
+    });
+    begin_ = loss;
+    end_ = begin_ + random_.between(10ms, 2s);
+    for (size_t index = 0; index < 2; ++index) {
+      ClientHost& pool = world_.clients[index];
+      if (random_.chance(0.5)) continue;
+      schedule("client restarts", [&pool] { pool.stop(); }, [&pool] { pool.start(); });
+    }
+    harm_disk(relay);
+  }
+
+  void lose_disk() { harm_disk(any_relay()); }
+
+  void harm_disk(RelayHost& relay) {
     const auto fault =
         random_.one_of({DiskFault::empty, DiskFault::empty, DiskFault::old, DiskFault::old,
                         DiskFault::flipped_byte, DiskFault::cut_file});
@@ -240,6 +268,8 @@ class FaultDraw {
 
 }  // namespace
 
-Time draw_faults(World& world, Tally& drawn) { return FaultDraw(world, drawn).draw(); }
+Time draw_faults(World& world, const std::vector<Time>& block_times, Tally& drawn) {
+  return FaultDraw(world, drawn).draw(block_times);
+}
 
 }  // namespace tessera::sim

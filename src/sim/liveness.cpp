@@ -99,7 +99,7 @@ void Liveness::update_client(size_t client) {
     // A slow path alone still pushes announcements. A fast path alone has nothing new to say.
     const bool audible = relay.slow_running() && harm != Harm::severs;
     may_hear |= audible;
-    may_hear_half |= audible && !relays[relay.id()].hears_less;
+    may_hear_half |= audible && now < relays[relay.id()].hears_less.time() + kNoticeTime;
   }
   self.running.update(host.running(), now);
   self.cut_off.update(host.running() && !may_hear, now);

@@ -27,6 +27,8 @@ using PerRelay = std::array<T, kMaxSimulatedRelays>;
 
 inline constexpr Duration kResyncTime = 3s;
 inline constexpr Duration kHealTime = 1s;
+// A relay has this long to notice that a peer has gone, before its clients must.
+inline constexpr Duration kNoticeTime = 3s;
 
 class Liveness {
  public:
