@@ -1,10 +1,15 @@
 #include "daemon/commands.h"
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include "config/addresses.h"
 #include "config/key_file.h"
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
+#include "daemon/change_log.h"
 #include "daemon/status.h"
+#include "relay/supervisor.h"
 #include "validator/rpc_validator.h"
 
 namespace tessera::daemon {
@@ -36,6 +41,12 @@ std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed
 }
 
 }  // namespace
+
+int run_relay(const fs::path& config_file) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("supervisor"));
+  spdlog::set_pattern(log_pattern("supervisor"));
+  return relay::supervise(config_file);
+}
 
 int check(const fs::path& config_file) {
   const config::RelayConfig config = config::load_relay_config(config_file);

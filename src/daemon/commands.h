@@ -1,4 +1,4 @@
-// The operator's commands that look at a relay. Each returns its exit code, or throws.
+// The operator's commands that run a relay or look at one. Each returns its exit code, or throws.
 #pragma once
 
 #include <filesystem>
@@ -10,6 +10,9 @@ namespace tessera::daemon {
 
 inline constexpr int kExitSilent = 1;
 inline constexpr int kExitNotRunning = 3;
+
+// Call it before any thread is started.
+int run_relay(const std::filesystem::path& config_file);
 
 // Reads every file that `run` would, and touches no data and no port.
 int check(const std::filesystem::path& config_file);

@@ -63,11 +63,12 @@ void Host::on_announced(const wire::Announcement& announcement) {
 void Host::trace(std::string_view event, const ledger::Hash& block,
                  const nlohmann::ordered_json& more) {
   if (trace_.get() < 0) return;
-  nlohmann::ordered_json record{{"t_us", monotonic_now().time_since_epoch() / 1us},
-                                {"wall_us", std::chrono::system_clock::now().time_since_epoch() / 1us},
-                                {"event", event},
-                                {"relay", id_},
-                                {"block", block.hex()}};
+  nlohmann::ordered_json record{
+      {"t_us", monotonic_now().time_since_epoch() / 1us},
+      {"wall_us", std::chrono::system_clock::now().time_since_epoch() / 1us},
+      {"event", event},
+      {"relay", id_},
+      {"block", block.hex()}};
   if (more.is_object()) record.update(more);
   // One write, so that the line is whole whenever the process is killed.
   const std::string line =

@@ -5,7 +5,6 @@
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
 #include "daemon/commands.h"
-#include "relay/supervisor.h"
 #include "wire/statements.h"
 
 namespace tessera::daemon {
@@ -58,7 +57,7 @@ void add_relay_commands(CLI::App& app, Arguments& args) {
     added->add_option("--config", args.config, "The relay's settings")->capture_default_str();
     return added->callback([&args, action = std::move(action)] { args.exit_code = action(); });
   };
-  command("run", "Run a relay in the foreground", [&] { return relay::supervise(args.config); });
+  command("run", "Run a relay in the foreground", [&] { return run_relay(args.config); });
   command("check", "Check the settings, the roster and the keys",
           [&] { return check(args.config); });
   command("status", "Show a running relay's tip, peers, clients and drops", [&] {

@@ -52,7 +52,7 @@ store::Options chain_options(const config::RelayConfig& config) {
 class SlowDaemon {
  public:
   explicit SlowDaemon(Descriptor signals) : signals_(std::move(signals)) {
-    spdlog::set_pattern(fmt::format("%Y-%m-%d %T.%e relay {} %l: %v", config_.id));
+    spdlog::set_pattern(log_pattern(fmt::format("relay {}", config_.id)));
     if (chain_.opened() == store::Opened::damaged) {
       spdlog::warn("{} is damaged; what is missing will come from peers",
                    config_.data_dir.string());

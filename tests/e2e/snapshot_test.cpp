@@ -44,6 +44,36 @@ TEST_F(Snapshot, ANewRelayStartsFromItAndValidatesOnTop) {
   EXPECT_TRUE(Follower(files_.roster_file()).reaches(block));
 }
 
+using Retention = Network;
+
+TEST_F(Retention, ARelayThatLostItsDiskRejoinsPeersThatDroppedOldBlocks) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));
+  const Follower witness(files_.roster_file());
+  const miner::Mined tip = extend(350, 1000);
+  ASSERT_TRUE(witness.hears_from(1, tip.hash));
+  ASSERT_TRUE(advertises(0, tip.hash));
+  ASSERT_THAT(operate("snapshot", 0, {"--update-roster"}), Succeeds());
+  crash(1);
+  std::filesystem::remove_all(files_.data_dir(1));
+  start(1);
+  EXPECT_TRUE(advertises(1, tip.hash));
+  const miner::Mined next = extend(1, 3000, {"--relay", "1"});
+  EXPECT_TRUE(witness.reaches(next));
+  EXPECT_TRUE(Follower(files_.roster_file()).reaches(next));
+}
+
+TEST_F(Retention, AFollowerThatWasAwayForLongerStillReachesTheTip) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));
+  const Command with_state{"--state", scratch_ / "state"};
+  ASSERT_TRUE(Follower(files_.roster_file(), with_state).reaches(extend()));
+  const miner::Mined tip = extend(350, 1000);
+  for (const size_t relay : {0, 1}) {
+    crash(relay);
+    start(relay);
+  }
+  EXPECT_TRUE(Follower(files_.roster_file(), with_state).reaches(tip));
+}
+
 TEST_F(Snapshot, IsTheSameOnEveryRelay) {
   const wire::RosterSnapshot named = config::load_roster(files_.roster_file())->snapshot.value();
   ASSERT_TRUE(advertises(1, miner_->tip()));
