@@ -9,6 +9,8 @@ set(CPACK_PACKAGE_NAME tessera)
 set(CPACK_PACKAGE_CONTACT "The Tessera project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "block relay that withstands floods and route hijacks")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "The relay, its clients, the placement planner and the lab.")
+# Everything but the component "library".
+set(CPACK_INSTALL_CMAKE_PROJECTS "${PROJECT_BINARY_DIR};Tessera;Unspecified;/")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)

@@ -62,7 +62,7 @@ TEST_F(Retention, ARelayThatLostItsDiskRejoinsPeersThatDroppedOldBlocks) {
   EXPECT_TRUE(Follower(files_.roster_file()).reaches(next));
 }
 
-TEST_F(Retention, AFollowerThatWasAwayForLongerStillReachesTheTip) {
+TEST_F(Retention, AFollowerThatWasAwayForLongerResumesFromTheRostersSnapshot) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));
   const Command with_state{"--state", scratch_ / "state"};
   ASSERT_TRUE(Follower(files_.roster_file(), with_state).reaches(extend()));
@@ -71,6 +71,8 @@ TEST_F(Retention, AFollowerThatWasAwayForLongerStillReachesTheTip) {
     crash(relay);
     start(relay);
   }
+  ASSERT_TRUE(advertises(0, tip.hash));
+  ASSERT_THAT(operate("snapshot", 0, {"--update-roster"}), Succeeds());
   EXPECT_TRUE(Follower(files_.roster_file(), with_state).reaches(tip));
 }
 
