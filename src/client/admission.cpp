@@ -50,6 +50,11 @@ void Admission::on_answered(const wire::Sealed& sealed) {
 
 bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
   if ((cookie.nonce & ~kPathMask) != hello_nonce_) return false;
+  if (joining_ && joining_->message.epoch == cookie.epoch &&
+      std::exchange(joining_->message.cookie, cookie.cookie) != cookie.cookie) {
+    joining_->path = cookie.nonce & kPathMask;
+    send_at_ = now;
+  }
   if (joining_ || is_pool_) return true;
   if (session_ && (session_->credential.epoch == cookie.epoch || ++doubts_ < 3)) return true;
   for (const wire::PublicKey& key : relay_.keys.all()) {
@@ -82,7 +87,11 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
   if (now < send_at_) return send_at_;
   wire::DatagramBuffer buffer;
   if (joining_ && joining_->tries++ < kJoinTries) {
-    outbox.send(paths[joining_->path % paths.size()], wire::frame(buffer, joining_->message));
+    const size_t path = joining_->path % paths.size();
+    outbox.send(paths[path], wire::frame(buffer, joining_->message));
+    // The cookie may be the trouble: it was altered, the port changed, or the relay restarted.
+    if (joining_->tries > 1)
+      outbox.send(paths[path], wire::frame(buffer, wire::Hello{hello_nonce_ | path}));
     return send_at_ = now + kRetry + entropy_.below(kRetry);
   }
   joining_.reset();

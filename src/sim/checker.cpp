@@ -318,6 +318,7 @@ void Checker::client_heard(const ClientHost& client, const wire::Announcement& a
   const ledger::Work& work = announcement.holdings.work;
   ClientState& self = clients_[client.index()];
   Seen& seen = self.seen[announcement.relay];
+  if (work < seen.work) return;  // It was overtaken on the way.
   if (work > seen.work) seen = {work, world_.now()};
   if (client.tip() != nullptr && work > client.tip()->work) {
     self.announced.emplace_back(world_.blocks.find(announcement.holdings.tip.header.hash()),

@@ -98,6 +98,19 @@ TEST_F(Staleness, ANewClientGetsATipThoughTheFirstThatItHearsOfNeverComes) {
   EXPECT_TRUE(world.run_until([&] { return joiner.tip() == &tip; }, 2s));
 }
 
+TEST_F(Staleness, ANewClientWhosePortChangesInTheMiddleOfAJoinIsSoonAdmitted) {
+  ClientHost& joiner = world.add_client();
+  bool joins = false;
+  const auto watch = apply({{only(joiner.host()), relays(), Harm::none, [&](Packet& packet) {
+                               joins |= wire::type_of(packet.bytes) == wire::Type::join;
+                               return true;
+                             }}});
+  joiner.start();
+  ASSERT_TRUE(world.run_until([&] { return joins; }, 1s));
+  joiner.change_port();
+  EXPECT_TRUE(becomes(joiner, Status::fresh, 1500ms));
+}
+
 class LyingRelay : public Story, public testing::WithParamInterface<size_t> {};
 
 TEST_P(LyingRelay, DoesNotKeepBlocksFromAClientThoughItIsTheNearest) {
