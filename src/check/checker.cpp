@@ -39,7 +39,7 @@ class Checker {
         relays_(plan_.scenario.relays),
         starved_(facts_.clients.size()) {}
 
-  std::vector<Violation> run(const History& history) {
+  Findings run(const History& history) {
     for (size_t block = 0; block < facts_.blocks.size(); ++block) {
       if (!facts_.blocks[block].submit->valid) continue;
       check_submission(block);
@@ -58,10 +58,9 @@ class Checker {
     for (uint32_t client = 0; client < facts_.clients.size(); ++client) check_tips(client);
     for (const Cohort& cohort : duties_.cohorts) check_staleness(cohort);
 
-    std::vector<Violation> all;
-    for (auto& [key, violation] : found_) all.push_back(std::move(violation));
-    std::ranges::stable_sort(all, {}, &Violation::at);
-    return all;
+    for (auto& [key, violation] : found_) findings_.violations.push_back(std::move(violation));
+    std::ranges::stable_sort(findings_.violations, {}, &Violation::at);
+    return findings_;
   }
 
  private:
@@ -72,6 +71,10 @@ class Checker {
     if (violation.count++ > 0 && violation.at <= at) return;
     violation = {promise, rule, at, fmt::format(example, std::forward<Args>(args)...),
                  violation.count};
+  }
+
+  void note_wait(Duration& longest, Duration since, Duration done) const {
+    longest = std::max(longest, std::min(done, plan_.run.end) - since);
   }
 
   std::string name(size_t block) const { return facts_.name(facts_.blocks[block].submit->block); }
@@ -115,6 +118,7 @@ class Checker {
     const Spans& on_disk = duties_.blocks[index].on_disk[relay];
     for (const Span& due : duties_.deadlines(duties_.blocks[index].owed[relay], kMeshDeadline)) {
       const Duration done = first_from(on_disk, due.begin);
+      note_wait(findings_.relay_wait, due.begin, done);
       if (done <= due.end) continue;
       broke(1, fmt::format("{} was late at a relay", name(index)), due.end, "relay {}: {}", relay,
             lateness(due, done));
@@ -139,10 +143,11 @@ class Checker {
       for (const uint32_t client : cohort.clients) {
         Duration done = facts_.clients[client].reached(block.submit->work);
         std::string_view what = "tip";
-        if (block.have[client] > due.end && !duties_.predates(block, client)) {
+        if (block.have[client] >= done && !duties_.predates(block, client)) {
           done = block.have[client];
           what = "bytes";
         }
+        note_wait(findings_.client_wait, due.begin, done);
         if (done <= due.end) continue;
         starved_[client] = true;
         for (const int promise : under_attack ? std::vector{2, 7} : std::vector{2}) {
@@ -293,6 +298,10 @@ class Checker {
     for (const uint32_t client : cohort.clients) {
       const Spans& stale = facts_.clients[client].stale;
       const std::string& group = plan_.scenario.class_of(client).name;
+      for (const Span& span : must_be_stale) {
+        const Duration cut = span.begin - kStaleDeadline;
+        note_wait(findings_.stale_wait, cut, first_from(stale, cut));
+      }
       for (const Span& span : must_be_stale & ~stale) {
         broke(8, "a cut-off client did not say stale", span.begin,
               "client {} ({}): cut off {}, stale {}", client, group,
@@ -313,11 +322,12 @@ class Checker {
   uint32_t relays_;
   std::vector<bool> starved_;  // By client: it missed a deadline.
   std::map<std::pair<int, std::string>, Violation> found_;
+  Findings findings_;
 };
 
 }  // namespace
 
-std::vector<Violation> find_violations(const Duties& duties, const History& history) {
+Findings judge(const Duties& duties, const History& history) {
   return Checker(duties).run(history);
 }
 

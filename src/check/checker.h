@@ -17,7 +17,15 @@ struct Violation {
   size_t count = 0;
 };
 
-// In order of time. The history is the one that the duties were made from.
-std::vector<Violation> find_violations(const Duties& duties, const History& history);
+struct Findings {
+  std::vector<Violation> violations;  // In order of time.
+  // The longest waits from when a deadline started, which after a fault is not the first byte.
+  Duration relay_wait{};
+  Duration client_wait{};
+  Duration stale_wait{};
+};
+
+// The history is the one that the duties were made from.
+Findings judge(const Duties& duties, const History& history);
 
 }  // namespace tessera::check

@@ -132,7 +132,7 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
     return most;
   };
   Json violations = Json::array();
-  for (const Violation& violation : verdict.violations) {
+  for (const Violation& violation : verdict.findings.violations) {
     violations.push_back({{"promise", fmt::format("P{}", violation.promise)},
                           {"rule", violation.rule},
                           {"count", violation.count},
@@ -153,6 +153,9 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
       {"pool_delay_ms", rounded(pool_delay / std::max(1.0, pool_delays))},
       {"mesh_ms", worst("mesh_ms")},
       {"announce_to_all_ms", worst("announce_to_all_ms")},
+      {"relay_wait_ms", to_ms(verdict.findings.relay_wait)},
+      {"client_wait_ms", to_ms(verdict.findings.client_wait)},
+      {"stale_wait_ms", to_ms(verdict.findings.stale_wait)},
       {"bytes_per_client",
        std::llround(static_cast<double>(verdict.facts.egress_bytes) / deliveries)},
       {"cut_off_mining_percent",
@@ -175,7 +178,7 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
 Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measurements& measured)
     : facts(plan.scenario, history),
       duties(plan, facts),
-      violations(find_violations(duties, history)),
+      findings(judge(duties, history)),
       timings(time_blocks(duties)),
       cut_off(cut_off_steps(duties)) {
   if (facts.blocks.size() != plan.blocks.size()) {
@@ -204,12 +207,12 @@ Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measu
 }
 
 bool Verdict::broke(int promise) const {
-  return std::ranges::count(violations, promise, &Violation::promise) > 0;
+  return std::ranges::count(findings.violations, promise, &Violation::promise) > 0;
 }
 
 int Verdict::exit_code() const {
   if (!void_because.empty()) return kExitBadInput;
-  return violations.empty() ? 0 : 1;
+  return findings.violations.empty() ? 0 : 1;
 }
 
 }  // namespace tessera::check

@@ -33,7 +33,7 @@ struct Verdict {
 
   Facts facts;
   Duties duties;
-  std::vector<Violation> violations;
+  Findings findings;
   std::vector<BlockTiming> timings;
   std::vector<CutOffStep> cut_off;
   std::vector<std::string> void_because;

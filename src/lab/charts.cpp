@@ -95,10 +95,10 @@ std::string timeline_chart(const check::Verdict& verdict) {
     svg += bar(x(event.when.begin), x(momentary ? event.when.begin : event.when.end), top, kBar,
                "fault", text);
   }
-  if (!verdict.violations.empty()) {
+  if (!verdict.findings.violations.empty()) {
     top += kRow;
     name_row("Broken promises");
-    for (const check::Violation& violation : verdict.violations) {
+    for (const check::Violation& violation : verdict.findings.violations) {
       svg += bar(x(violation.at), 0, top, kBar, "breach", violation.rule);
     }
   }

@@ -43,8 +43,8 @@ std::vector<PromiseRow> promise_rows(const check::Verdict& verdict) {
   const auto flood = summary["flood_packets_per_s"].get<uint64_t>();
 
   std::vector<PromiseRow> rows{
-      {"P1", "at every relay within 2 s", ms(summary["mesh_ms"])},
-      {"P2", "at every client within 5 s", ms(summary["time_to_all_ms"])},
+      {"P1", "at every relay within 2 s", ms(summary["relay_wait_ms"])},
+      {"P2", "at every client within 5 s", ms(summary["client_wait_ms"])},
       {"P3", "saved blocks survive", fmt::format("{} of {} blocks saved", saved, valid)},
       {"P4", "announced work never falls", grouped(statements) + " announcements"},
       {"P5", "no invalid block is served", grouped(invalid) + " invalid blocks offered"},
@@ -52,7 +52,7 @@ std::vector<PromiseRow> promise_rows(const check::Verdict& verdict) {
       {"P7", "admitted clients keep P2 under flood",
        scenario.during<scenario::Flood>().empty() ? "no flood" : grouped(flood) + " packets/s"},
       {"P8", "cut-off clients say stale within 5 s",
-       grouped(summary["cut_off_clients"]) + " clients cut off"}};
+       summary["stale_wait_ms"] == 0 ? "none was cut off for 5 s" : ms(summary["stale_wait_ms"])}};
   for (size_t i = 0; i < rows.size(); ++i) rows[i].held = !verdict.broke(static_cast<int>(i) + 1);
   return rows;
 }
@@ -64,6 +64,7 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
            ms(summary["processes_time_to_all_ms"])},
           {"Pool delay, mean", ms(summary["pool_delay_ms"])},
           {"Bytes for each client and block", grouped(summary["bytes_per_client"])},
+          {"Clients cut off", grouped(summary["cut_off_clients"])},
           {"Mining power cut off",
            fmt::format("{:g}%", summary["cut_off_mining_percent"].get<double>())}};
 }
@@ -72,11 +73,11 @@ std::string outcome(const check::Verdict& verdict) {
   if (!verdict.void_because.empty()) {
     return fmt::format("The run is void: {}.", fmt::join(verdict.void_because, "; "));
   }
-  return verdict.violations.empty() ? "Every promise held." : "A promise was broken.";
+  return verdict.findings.violations.empty() ? "Every promise held." : "A promise was broken.";
 }
 
 void print_verdict(const check::Verdict& verdict) {
-  say(fmt::format("\n    {:<38}{:<32}", "Promised", "Measured"));
+  say(fmt::format("\n    {:<38}{}", "Promised", "Measured"));
   for (const PromiseRow& row : promise_rows(verdict)) {
     say(fmt::format("{}  {:<38}{:<32}{}", row.name, row.promised, row.measured,
                     row.held ? "held" : "BROKEN"));
@@ -85,11 +86,12 @@ void print_verdict(const check::Verdict& verdict) {
   for (const auto& [name, value] : figures(verdict)) say(fmt::format("    {:<38}{}", name, value));
   say("");
   for (const check::Violation& violation :
-       std::span(verdict.violations).first(std::min(verdict.violations.size(), kViolationsShown))) {
+       std::span(verdict.findings.violations)
+           .first(std::min(verdict.findings.violations.size(), kViolationsShown))) {
     say(fmt::format("P{}  {} ({} times); first, {}", violation.promise, violation.rule,
                     grouped(violation.count), violation.example));
   }
-  if (verdict.violations.size() > kViolationsShown) say("    summary.json has more.");
+  if (verdict.findings.violations.size() > kViolationsShown) say("    summary.json has more.");
   say(outcome(verdict));
 }
 

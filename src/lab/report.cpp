@@ -59,9 +59,9 @@ std::string promises(const check::Verdict& verdict) {
   Rows headline{{"Figure", "Measured"}};
   for (const auto& [name, value] : figures(verdict)) headline.push_back({name, value});
   std::string html = table(rows) + table(headline);
-  if (verdict.violations.empty()) return html;
+  if (verdict.findings.violations.empty()) return html;
   Rows broken{{"", "What went wrong", "Times", "The first"}};
-  for (const check::Violation& violation : verdict.violations) {
+  for (const check::Violation& violation : verdict.findings.violations) {
     broken.push_back({fmt::format("P{}", violation.promise), violation.rule,
                       grouped(violation.count), violation.example});
   }

@@ -1,8 +1,8 @@
 // The place where a run happens: network, process and mount namespaces with no way out.
 //
 // The run is the first process of its namespace, so when it ends, the kernel ends every relay and
-// client and removes every interface. A keeper in a process group of its own outlives even a SIGKILL of
-// the command for long enough to end the run and remove its files.
+// client and removes every interface. A keeper in a process group of its own outlives even a
+// SIGKILL of the command for long enough to end the run and remove its files.
 #pragma once
 
 #include <filesystem>

@@ -85,7 +85,8 @@ class Checker : public testing::Test {
     summary_ = verdict.summary;
     exit_code_ = verdict.exit_code();
     std::set<int> promises;
-    for (const Violation& violation : verdict.violations) promises.insert(violation.promise);
+    for (const Violation& violation : verdict.findings.violations)
+      promises.insert(violation.promise);
     return promises;
   }
 
