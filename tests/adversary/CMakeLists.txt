@@ -1,1 +1,3 @@
-tessera_tests(adversary tessera_adversary tessera_net)
+tessera_tests(adversary tessera_adversary tessera_monitor tessera_net)
+target_sources(adversary_tests PRIVATE ../e2e/network.cpp ../e2e/process.cpp)
+add_dependencies(adversary_tests programs)
