@@ -84,6 +84,8 @@ Ports::Ports(PacketPool& pool, std::optional<wire::Endpoint> only)
 Ports::Socket Ports::make_socket(uint32_t index) const {
   Descriptor made = udp_socket();
   set_option(made, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+  // Datagrams that may not be fragmented need no IP id from the table that all cores share.
+  set_option(made, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   set_option(made, SOL_UDP, UDP_GRO, 1);
   set_option(made, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(made, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);

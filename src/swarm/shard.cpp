@@ -29,18 +29,23 @@ Record announcement_record(const wire::Announcement& announcement) {
 
 }  // namespace
 
-Shard::Station::Station(Shard& its_shard, ClientId its_id, bool process)
+Shard::Station::Station(Shard& its_shard, ClientId its_id, const ClientSpec& its_spec, bool process)
     : shard(its_shard),
-      spec(shard.commons_.setup.clients[its_id]),
+      reachable(its_spec.link.reachable),
       id(its_id),
-      index(shard.stations_.size()),
+      index(shard.wake_of_.size()),
+      capped(its_spec.link.downlink_mbit > 0),
       is_process(process),
-      downlink(Lane(spec.link, Direction::to_client, Dice(shard.commons_.setup.seed, 3 * id),
+      delays(shard.commons_.setup.roster->relays.size()),
+      downlink(Lane(its_spec.link, Direction::to_client, Dice(shard.commons_.setup.seed, 3 * id),
                     shard.counters_),
                shard.pool_),
-      uplink(spec.link, Direction::to_relay, Dice(shard.commons_.setup.seed, 3 * id + 1),
+      uplink(its_spec.link, Direction::to_relay, Dice(shard.commons_.setup.seed, 3 * id + 1),
              shard.counters_),
-      interceptor(Dice(shard.commons_.setup.seed, 3 * id + 2)) {}
+      spec(its_spec),
+      interceptor(Dice(shard.commons_.setup.seed, 3 * id + 2)) {
+  std::ranges::transform(spec.link.rtt, delays.begin(), [](Duration rtt) { return rtt / 2; });
+}
 
 void Shard::Station::send_train(const wire::Path& path, ByteView train, size_t stride) {
   for (size_t offset = 0; offset < train.size(); offset += stride) {
@@ -63,7 +68,8 @@ Shard::Shard(Commons& commons, std::optional<wire::Endpoint> only)
 }
 
 void Shard::add(ClientId id, bool is_process) {
-  Station& station = stations_.emplace_back(*this, id, is_process);
+  Station& station = stations_.emplace_back(*this, id, commons_.setup.clients[id], is_process);
+  wake_of_.push_back(kNever);
   for (const wire::Endpoint& address : station.spec.addresses) {
     station.ports.push_back(ports_.open(address, station.index, station.ports.size()));
   }
@@ -72,7 +78,7 @@ void Shard::add(ClientId id, bool is_process) {
 
 void Shard::reserve() {
   const auto slow_links = std::ranges::count_if(stations_, [](const Station& station) {
-    return !station.spec.link.rtt.empty() || station.spec.link.downlink_mbit > 0;
+    return !station.spec.link.rtt.empty() || station.capped;
   });
   pool_.reserve(std::min(kMostReserved, kReservePerLink * slow_links));
 }
@@ -94,8 +100,8 @@ bool Shard::step() {
   }
   while (wakes_.next() <= began && now_ - began < kSlice) {
     const Instant due = wakes_.next();
-    Station& station = *wakes_.pop();
-    if (station.wake == due) run(station);
+    const uint32_t index = wakes_.pop();
+    if (wake_of_[index] == due) run(stations_[index]);
   }
   ports_.flush();
   return wakes_.next() > began;
@@ -118,7 +124,7 @@ void Shard::arrive(Packet* packet) {
   const Instant arrived = packet->at;
   packet = travel(station, packet, Direction::to_client);
   if (packet == nullptr) return;
-  if (packet->at > arrived || station.spec.link.downlink_mbit > 0) {
+  if (packet->at > arrived || station.capped) {
     return inbound_.push(packet->at, packet);
   }
   // Nothing holds it up, so it is used while it is still in the processor's cache.
@@ -151,14 +157,13 @@ void Shard::depart(Station& station, const wire::Path& path, ByteView datagram) 
 
 // Applies the path's fate and delay. Returns what comes out at the other end, if anything.
 Packet* Shard::travel(Station& station, Packet* packet, Direction direction) {
-  const LinkSpec& link = station.spec.link;
   Fate fate = Fate::pass;
-  if (station.cut != Cut::none || (link.reachable >> packet->relay & 1) == 0) {
+  if (station.cut != Cut::none || (station.reachable >> packet->relay & 1) == 0) {
     fate = Fate::drop;
   } else if (fates_) {
     fate = fates_(station.id, packet->path.local, packet->relay, direction);
   }
-  if (!link.rtt.empty()) packet->at += link.rtt[packet->relay] / 2;
+  packet->at += station.delays[packet->relay];
   switch (fate) {
     case Fate::pass:
       if (commons_.setup.remember_traffic) station.interceptor.remember(*packet, direction);
@@ -228,15 +233,15 @@ void Shard::run(Station& station) {
     lag_.add(now_ - station.timer);
     station.timer = std::max(station.occupant->advance(now_), now_ + 1ns);
   }
-  station.wake = kNever;
+  wake_of_[station.index] = kNever;
   wake_at(station,
           std::min(station.timer, std::max(station.downlink.next_exit(), now_ + kDeliveryGap)));
 }
 
 void Shard::wake_at(Station& station, Instant at) {
-  if (at >= station.wake) return;
-  station.wake = at;
-  wakes_.push(at, &station);
+  if (at >= wake_of_[station.index]) return;
+  wake_of_[station.index] = at;
+  wakes_.push(at, station.index);
 }
 
 void Shard::advance_soon(Station& station) {
@@ -275,7 +280,7 @@ void Shard::send_ahead(std::span<const LooseTx> transactions) {
 }
 
 void Shard::rebind(uint32_t index) {
-  std::vector<Port>& ports = stations_[index].ports;
+  auto& ports = stations_[index].ports;
   for (size_t local = 0; local < ports.size(); ++local) {
     ports_.close(ports[local]);
     ports[local] = ports_.open(ports[local].endpoint, index, local);
@@ -292,7 +297,7 @@ size_t Shard::unadmitted() const {
   const uint64_t all = UINT64_MAX >> (64 - commons_.setup.roster->relays.size());
   return std::ranges::count_if(stations_, [&](const Station& station) {
     if (!station.occupant) return station.started;
-    return (all & station.spec.link.reachable & ~station.occupant->admitted_by(now_)) != 0;
+    return (all & station.reachable & ~station.occupant->admitted_by(now_)) != 0;
   });
 }
 

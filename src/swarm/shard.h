@@ -5,6 +5,7 @@
 // client's downlink. From a client, a datagram queues for the uplink, meets its fate, and flies.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <queue>
 
@@ -44,24 +45,29 @@ class Shard {
 
  private:
   struct Station final : wire::Outbox {
-    Station(Shard& its_shard, ClientId its_id, bool process);
+    Station(Shard& its_shard, ClientId its_id, const ClientSpec& its_spec, bool process);
     void send_train(const wire::Path& path, ByteView train, size_t stride) override;
     client::Client* client() const { return occupant ? occupant->client() : nullptr; }
 
+    // With thousands of stations, each datagram finds its own out of the cache. So all that a
+    // datagram needs is held here, next to each other, and not looked up in `spec`.
     Shard& shard;
-    const ClientSpec& spec;
+    std::unique_ptr<Occupant> occupant;
+    Instant timer = kNever;  // when the occupant wants advance()
+    uint64_t reachable;
     ClientId id;
     uint32_t index;
+    Cut cut = Cut::none;
+    bool capped;
     bool is_process;
     bool started = false;
-    Cut cut = Cut::none;
-    Instant wake = kNever;   // its entry in wakes_; any other is out of date
-    Instant timer = kNever;  // when the occupant wants advance()
+    boost::container::small_vector<Duration, 8> delays;  // by relay
     LinkQueue downlink;
     Lane uplink;
-    std::vector<Port> ports;
+    boost::container::small_vector<Port, 2> ports;
+
+    const ClientSpec& spec;
     Interceptor interceptor;
-    std::unique_ptr<Occupant> occupant;
   };
 
   // Earliest first; among equals, the first pushed.
@@ -112,7 +118,8 @@ class Shard {
   Fates fates_;
   Agenda<Packet*> inbound_;
   Agenda<Packet*> outbound_;
-  Agenda<Station*> wakes_;
+  Agenda<uint32_t> wakes_;
+  std::vector<Instant> wake_of_;  // by station: its entry in wakes_; any other is out of date
   Instant now_;
 };
 

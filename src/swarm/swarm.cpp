@@ -13,16 +13,34 @@ namespace {
 // A client's admission costs a key exchange with each relay, about 1 ms of CPU on either side.
 // Starts are spread, so that this takes a few cores, and so that polls do not come in step.
 constexpr Duration kStartGap = 150us;
-constexpr size_t kLeastClientsPerThread = 64;
+// Until the threads run out. One thread reads a 1.5 MB block for this many in about 30 ms.
+constexpr size_t kClientsPerThread = 96;
 constexpr Duration kAdmissionPoll = 50ms;
 
-unsigned thread_count(const Setup& setup) {
+unsigned most_threads(const Setup& setup) {
   if (setup.threads > 0) return setup.threads;
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof cores, &cores), "counting the cores");
   // Receiving a byte costs about as much as sending it, so the relays get the other half.
-  const size_t most = std::max(1, CPU_COUNT(&cores) / 2);
-  return std::clamp<size_t>(setup.clients.size() / kLeastClientsPerThread, 1, most);
+  return std::max(1, CPU_COUNT(&cores) / 2);
+}
+
+// The clients of each thread. Pools and processes are timed as groups of their own, so they get
+// threads of their own, where they never wait while the nodes' share of a block is read.
+std::vector<std::vector<ClientId>> divide(const Setup& setup, const std::vector<bool>& is_process) {
+  std::array<std::vector<ClientId>, 2> groups;
+  for (ClientId id = 0; id < setup.clients.size(); ++id) {
+    groups[setup.clients[id].pool_key || is_process[id] ? 1 : 0].push_back(id);
+  }
+  std::vector<std::vector<ClientId>> shards;
+  for (const std::vector<ClientId>& group : groups) {
+    const size_t first = shards.size();
+    const size_t threads = std::min<size_t>(
+        (group.size() + kClientsPerThread - 1) / kClientsPerThread, most_threads(setup));
+    shards.resize(first + threads);
+    for (size_t i = 0; i < group.size(); ++i) shards[first + i % threads].push_back(group[i]);
+  }
+  return shards;
 }
 
 std::vector<bool> choose_processes(const Setup& setup) {
@@ -79,9 +97,10 @@ class Swarm::Impl {
     Worker worker;
   };
 
-  // Client I is number I / N of shard I % N.
-  Crew& crew_of(ClientId client) { return crews.at(client % crews.size()); }
-  uint32_t index_of(ClientId client) const { return client / crews.size(); }
+  struct Seat {
+    Crew* crew = nullptr;
+    uint32_t index = 0;  // in its shard
+  };
 
   template <class Order>
   void post_to_all(const Order& order) {
@@ -90,8 +109,8 @@ class Swarm::Impl {
   template <class Order>
   void post_for_each(std::span<const ClientId> clients, const Order& order) {
     for (const ClientId client : clients) {
-      Crew& crew = crew_of(client);
-      crew.worker.post([order, &crew, index = index_of(client)] { order(crew.shard, index); });
+      const Seat seat = seats.at(client);
+      seat.crew->worker.post([order, seat] { order(seat.crew->shard, seat.index); });
     }
   }
   // One shard at a time, so `question` needs no lock.
@@ -103,6 +122,7 @@ class Swarm::Impl {
   Commons commons;
   std::vector<bool> is_process;
   std::deque<Crew> crews;
+  std::vector<Seat> seats;  // by client
 };
 
 Swarm::Swarm(Setup setup) : impl_(std::make_unique<Impl>(std::move(setup))) {}
@@ -116,13 +136,12 @@ void Swarm::start() {
   const Setup& setup = impl_->commons.setup;
   raise_file_limit();
   const std::optional<wire::Endpoint> only = only_address(setup);
-  const unsigned threads = thread_count(setup);
-  for (unsigned first = 0; first < threads; ++first) {
+  impl_->seats.resize(setup.clients.size());
+  for (const std::vector<ClientId>& clients : divide(setup, impl_->is_process)) {
     Impl::Crew& crew = impl_->crews.emplace_back(impl_->commons, only);
-    crew.worker.post([this, &setup, &crew, first, threads] {
-      for (ClientId id = first; id < setup.clients.size(); id += threads) {
-        crew.shard.add(id, impl_->is_process[id]);
-      }
+    for (uint32_t i = 0; i < clients.size(); ++i) impl_->seats[clients[i]] = {&crew, i};
+    crew.worker.post([this, &crew, clients] {
+      for (const ClientId id : clients) crew.shard.add(id, impl_->is_process[id]);
       crew.shard.reserve();
     });
   }
