@@ -58,7 +58,8 @@ TEST_F(Delivery, ALoneRelayServesABlockButDoesNotCallItSaved) {
 }
 
 TEST_F(Delivery, EachFlawIsRejectedWithItsReasonAndNoFollowerHearsOfIt) {
-  const ledger::ChainParams chain = ledger::ChainParams::regtest();  // It can have every flaw.
+  ledger::ChainParams chain = ledger::ChainParams::regtest();  // It can have every flaw.
+  chain.max_block_bytes = 2'000'000;
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "", chain));
   const Follower follower(files_.roster_file(), {"--block-events"});
   ASSERT_TRUE(follower.becomes("fresh"));
@@ -67,14 +68,18 @@ TEST_F(Delivery, EachFlawIsRejectedWithItsReasonAndNoFollowerHearsOfIt) {
   store::MemoryDisk disk;
   store::Chain judge(disk, chain);
   for (const ledger::BlockPtr& block : miner_->prefix()) judge.accept(block);
+  // The submitter's roster allows more, so that the relays must refuse the size themselves.
+  replace_in(files_.roster_file(), "max_block_bytes = 2000000", "");
   std::vector<ledger::Hash> flawed;
   for (const Flaw flaw : miner::all_flaws(chain)) {
     const miner::Mined block = miner_->mine({.bytes = 3000, .flaw = flaw});
     flawed.push_back(block.hash);
-    const std::string reason = block.block
-                                   ? judge.accept(block.block).reason
-                                   : std::string(to_string(ledger::parse_block(block.bytes).fault));
+    std::string reason = block.block
+                             ? judge.accept(block.block).reason
+                             : std::string(to_string(ledger::parse_block(block.bytes).fault));
     ASSERT_FALSE(reason.empty());
+    // This one is refused from its offer, before any chain sees it.
+    if (flaw == Flaw::too_large) reason = "outside the chain's limit of 2000000";
     EXPECT_THAT(submit({block.bytes}, {"--key", files_.pool_key_file()}), Exits(1, reason))
         << to_string(flaw);
   }
