@@ -63,7 +63,12 @@ class SlowDaemon {
       add_inputs(inheritance_.client_sockets(relay::kSlowQueues[i]), kClientBatches[i], false);
     }
     control_.emplace(config_.control_socket, on_loop(&SlowDaemon::control), kControlLimits);
-    if (config_.monitor) monitor_.emplace(*config_.monitor, on_loop(&SlowDaemon::show));
+    try {
+      if (config_.monitor) monitor_.emplace(*config_.monitor, on_loop(&SlowDaemon::show));
+    } catch (const InputError& error) {
+      throw InputError("{}; set `monitor` in {} to another address, or to \"off\"", error.what(),
+                       config_.file.string());
+    }
   }
   ~SlowDaemon() { host_.stop_workers(); }
 
