@@ -137,8 +137,10 @@ class Bridge::Impl {
   std::optional<monitor::Server> metrics_;
 };
 
-Bridge::Bridge(runner::Options client, const Options& options)
-    : impl_(std::make_unique<Impl>(std::move(client), options)) {}
+Bridge::Bridge(runner::Options client, const Options& options) {
+  client.catch_up = false;  // Old blocks are fetched only if a node asks for them.
+  impl_ = std::make_unique<Impl>(std::move(client), options);
+}
 Bridge::~Bridge() = default;
 void Bridge::run() { impl_->run(); }
 void Bridge::stop() { impl_->stop(); }

@@ -98,7 +98,8 @@ void Feeder::fill_window() {
   for (size_t i = 0; i < std::min(requested_.size(), kWindow); ++i) {
     const ledger::Hash& hash = requested_[i].hash;
     if (window_.contains(hash)) continue;
-    if (!(window_[hash] = relays_.chain().body(hash))) relays_.fetch(hash);
+    window_[hash] = relays_.chain().body(hash);
+    if (!window_[hash]) relays_.fetch(hash);
   }
 }
 

@@ -64,6 +64,7 @@ class Hub::Node : public RelayPort {
   bool in_step() const override { return hub_.in_step_; }
   void fetch(const ledger::Hash& block) override { hub_.runner_.fetch(block); }
   bool claim_transaction(const ledger::Hash& txid) override { return hub_.claim_transaction(txid); }
+  void warn(std::string_view problem) override { spdlog::warn("{} {}", name, problem); }
   void record_delay(Duration delay) override { hub_.node_delay_.Observe(to_seconds(delay)); }
 
   void submit(ledger::BlockPtr block, bool in_order) override {

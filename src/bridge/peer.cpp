@@ -36,7 +36,7 @@ void Peer::on_message(std::string_view command, Bytes payload, Instant now, Wall
   if (!ready_) return;
 
   const auto items = [&] { return or_hang_up(parse_items(payload), command); };
-  const auto locator = [&] { return or_hang_up(parse_locator(payload), command); };
+  const auto locator = [&] { return checked_chain(or_hang_up(parse_locator(payload), command)); };
   if (command == "ping") return node_.send("pong", payload);
   if (command == "pong") return feeder_.on_pong(Reader(payload).get<uint64_t>(), now);
   if (command == "getheaders") return feeder_.on_getheaders(locator());
@@ -73,6 +73,18 @@ void Peer::on_verack() {
     node_.send("mempool", {});
   }
   feeder_.announce_tip(std::nullopt);
+}
+
+// A node's locator reaches back to its genesis block.
+Locator Peer::checked_chain(Locator locator) {
+  const auto is_known = [&](const ledger::Hash& hash) { return relays_.chain().find(hash); };
+  if (!locator.hashes.empty() && std::ranges::none_of(locator.hashes, is_known) &&
+      !std::exchange(warned_of_chain_, true)) {
+    relays_.warn(
+        "shares no block with the relays: it is on another chain than the roster's, or has not "
+        "reached the roster's snapshot");
+  }
+  return locator;
 }
 
 void Peer::on_inventory(const std::vector<Item>& items) {

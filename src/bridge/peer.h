@@ -47,6 +47,7 @@ class Peer {
   void send_version(WallTime wall);
   void on_version(const Version& version, WallTime wall);
   void on_verack();
+  Locator checked_chain(Locator locator);
   void on_inventory(const std::vector<Item>& items);
   void on_missing(const std::vector<Item>& items);
   void on_transaction(Bytes bytes);
@@ -59,6 +60,7 @@ class Peer {
 
   std::optional<Version> version_;
   bool ready_ = false;
+  bool warned_of_chain_ = false;
   const Instant started_;
   Instant heard_;
   Instant pinged_;

@@ -41,6 +41,8 @@ class RelayPort {
   virtual void add_transaction(ledger::TxPtr transaction, bool announced) = 0;
   // The node has processed a new tip, this long after the bridge had it.
   virtual void record_delay(Duration delay) = 0;
+  // For the operator. `problem` follows the node's name.
+  virtual void warn(std::string_view problem) = 0;
 };
 
 }  // namespace tessera::bridge

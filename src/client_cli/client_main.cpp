@@ -1,4 +1,7 @@
 // The program `tessera-client`: its command line.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 
 #include "base/error.h"
@@ -197,6 +200,7 @@ class BridgeCommand : public Command {
       }
       bridge_.magic = Reader(bytes).get<bridge::Magic>();
     }
+    spdlog::set_default_logger(spdlog::stderr_logger_mt("bridge"));
     bridge::Bridge bridge(common_.load(), bridge_);
     bridge.stop_on_signals();
     bridge.run();

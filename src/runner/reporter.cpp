@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <future>
+
 #include "runner/stored.h"
 
 namespace tessera::runner {
@@ -9,6 +11,23 @@ namespace {
 
 // About what a waiting call or header holds.
 constexpr size_t kEventBytes = 256;
+// A file costs two flushes, and the file system merges those that wait at the same time.
+constexpr size_t kFileWriters = 16;
+
+void write_blocks(const std::filesystem::path& directory,
+                  std::span<const ledger::BlockPtr> blocks) {
+  const auto write_share = [&](size_t first) {
+    for (size_t i = first; i < blocks.size(); i += kFileWriters) {
+      write_file(block_file(directory, blocks[i]->hash()), blocks[i]->bytes());
+    }
+  };
+  std::vector<std::future<void>> helpers;
+  for (size_t first = 1; first < std::min(blocks.size(), kFileWriters); ++first) {
+    helpers.push_back(std::async(std::launch::async, write_share, first));
+  }
+  write_share(0);
+  for (auto& helper : helpers) helper.get();
+}
 
 }  // namespace
 
@@ -48,7 +67,7 @@ void Reporter::on_announcement(const wire::Announcement& announcement) {
 }
 
 void Reporter::on_submitted(const client::SubmitResult& result) {
-  later([this, result] { listener_.on_submitted(result); });
+  later([this, result = result] { listener_.on_submitted(result); });
 }
 
 void Reporter::on_delivered(const ledger::Hash& block) {
@@ -68,7 +87,11 @@ void Reporter::flush() {
   if (delivery_ == Runner::Delivery::at_once) {
     for (const auto& call : std::exchange(batch.calls, {})) call();
   }
-  writer_.post([this, batch = std::move(batch)] { carry_out(batch); }, weight);
+  {
+    const std::scoped_lock lock(mutex_);
+    ended_.push_back(std::move(batch));
+  }
+  writer_.post([this] { carry_out(take_ended()); }, weight);
 }
 
 void Reporter::finish() {
@@ -76,12 +99,23 @@ void Reporter::finish() {
   writer_.drain();
 }
 
-void Reporter::carry_out(const Batch& batch) const {
-  if (!blocks_.empty()) {
-    for (const auto& block : batch.blocks) {
-      write_file(block_file(blocks_, block->hash()), block->bytes());
-    }
+Reporter::Batch Reporter::take_ended() {
+  std::unique_lock lock(mutex_);
+  std::vector<Batch> batches = std::exchange(ended_, {});
+  lock.unlock();
+  Batch all;
+  for (Batch& batch : batches) {
+    std::ranges::move(batch.blocks, std::back_inserter(all.blocks));
+    std::ranges::move(batch.headers, std::back_inserter(all.headers));
+    std::ranges::move(batch.calls, std::back_inserter(all.calls));
+    if (batch.tip != nullptr) all.tip = batch.tip;
+    if (batch.memory) all.memory = std::move(batch.memory);
   }
+  return all;
+}
+
+void Reporter::carry_out(const Batch& batch) const {
+  if (!blocks_.empty()) write_blocks(blocks_, batch.blocks);
   if (state_ != nullptr) {
     for (const ledger::Entry* entry : batch.headers) state_->log().add(entry->header);
     if (batch.tip != nullptr) {

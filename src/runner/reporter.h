@@ -40,6 +40,8 @@ class Reporter : public client::Listener {
     std::vector<Worker::Task> calls;
     std::optional<client::Memory> memory;
   };
+  // All that wait, as one: the further behind the disk is, the fewer flushes each block costs.
+  Batch take_ended();
   void carry_out(const Batch& batch) const;
 
   State* const state_;
@@ -47,6 +49,8 @@ class Reporter : public client::Listener {
   client::Listener& listener_;
   const Runner::Delivery delivery_;
   Batch batch_;
+  std::mutex mutex_;
+  std::vector<Batch> ended_;
   Worker writer_;
 };
 

@@ -70,6 +70,8 @@ class Runner::Impl : public Reporter {
 
  private:
   client::Options client_options() const {
+    client::Memory memory = state_ ? state_->memory() : client::Memory{};
+    if (!options_.catch_up) memory.tip = memory.complete = std::nullopt;
     return {.roster = options_.roster,
             .locals = sockets_.locals(),
             .pool_key = options_.pool_key,
@@ -77,13 +79,14 @@ class Runner::Impl : public Reporter {
             .follow = options_.follow,
             .history = options_.history,
             .headers = state_ ? state_->headers() : nullptr,
-            .memory = state_ ? state_->memory() : client::Memory{}};
+            .memory = std::move(memory)};
   }
 
   void report_remembered_tip() {
     if (!state_ || !state_->memory().tip || !options_.follow) return;
     const ledger::Entry& tip = *state_->headers()->find(*state_->memory().tip);
     if (options_.blocks.empty() || exists(block_file(options_.blocks, tip.hash))) on_tip(tip);
+    tip_work_ = tip.work;
   }
 
   void step() {
@@ -133,6 +136,13 @@ class Runner::Impl : public Reporter {
     Reporter::on_block(block, entry);
   }
 
+  // A client that does not catch up has not been told its last tip.
+  void on_tip(const ledger::Entry& entry) override {
+    if (entry.work <= tip_work_) return;
+    tip_work_ = entry.work;
+    Reporter::on_tip(entry);
+  }
+
   void on_delivered(const ledger::Hash& block) override {
     submissions_.delivered(block);
     Reporter::on_delivered(block);
@@ -141,7 +151,7 @@ class Runner::Impl : public Reporter {
   void on_submitted(const client::SubmitResult& result) override {
     Reporter::on_submitted(result);
     for (auto& done : submissions_.ended(result.block)) {
-      if (done) later([done = std::move(done), result] { done(result); });
+      if (done) later([done = std::move(done), result = result] { done(result); });
     }
   }
 
@@ -154,6 +164,7 @@ class Runner::Impl : public Reporter {
   SubmitQueue submissions_;
   client::Client client_;
   const ledger::Entry& root_;
+  ledger::Work tip_work_;
   Instant housekeeping_due_ = kLongAgo;
 
   std::atomic<bool> stopping_ = false;

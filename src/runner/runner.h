@@ -31,6 +31,8 @@ struct Options {
   bool follow = true;
   // On a first start, this many blocks below the tip are fetched as well.
   uint32_t history = 0;
+  // False: a later start, too, skips to the tip, instead of fetching all that was missed.
+  bool catch_up = true;
   size_t mempool_bytes = transfer::Mempool::kDefaultBytes;
 };
 

@@ -2,7 +2,6 @@
 
 #include <sodium.h>
 
-#include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/error.h"
@@ -11,7 +10,8 @@
 namespace tessera::validator {
 
 std::string read_authorization(const std::filesystem::path& file) {
-  const std::string line = boost::trim_copy_if(read_text(file), boost::is_any_of("\r\n"));
+  const std::string line =
+      boost::trim_copy_if(read_text(file), [](char c) { return c == '\r' || c == '\n'; });
   if (line.find(':') == std::string::npos || line.find('\n') != std::string::npos) {
     throw InputError("{} must hold one line, USER:PASSWORD", file.string());
   }

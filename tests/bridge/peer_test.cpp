@@ -176,6 +176,15 @@ TEST_F(PeerTest, OutOfStepOnlyNewBlocksAreSentAndEachAtOnce) {
   EXPECT_EQ(take("getheaders").size(), 1);
 }
 
+TEST_F(PeerTest, ANodeOnAnotherChainIsToldNothingAndItsOperatorOnce) {
+  relays_have(all);
+  const Bytes locator = encode(Locator{{ledger::ChainParams::tessera().genesis.hash()}});
+  say("getblocks", locator);
+  say("getblocks", locator);
+  EXPECT_THAT(take("inv"), IsEmpty());
+  EXPECT_THAT(warnings, ElementsAre(testing::HasSubstr("another chain")));
+}
+
 TEST_F(PeerTest, OnlyAnnouncedTransactionsCountAsPublic) {
   const auto spare = miner.spare_transactions(5000);
   const Bytes offer = encode(std::vector<Item>{{Item::kTransaction, spare[0]->txid()}});

@@ -24,6 +24,7 @@ struct Stage : NodePort, RelayPort {
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
     transactions[transaction->txid()] = announced;
   }
+  void warn(std::string_view problem) override { warnings.emplace_back(problem); }
   void record_delay(Duration delay) override { delays.push_back(delay); }
 
   // The relays' tip becomes this block, whose body the bridge does not hold.
@@ -58,6 +59,7 @@ struct Stage : NodePort, RelayPort {
   std::set<ledger::Hash> claimed;
   std::map<ledger::Hash, bool> transactions;
   std::vector<Duration> delays;
+  std::vector<std::string> warnings;
 
   Peer peer{*this, *this, {.nonce = 1}, now, {}};
 };

@@ -37,7 +37,7 @@ TEST_F(ReporterTest, TheBlockAndTheTipAreOnDiskBeforeTheListenerHearsAndItDelays
     // What a restart at this moment would find.
     write_file(scratch / "copy", read_file(scratch / "state/headers"));
     const HeaderLog log(scratch / "copy", kRegtest, ledger::Anchor::genesis(kRegtest));
-    EXPECT_EQ(log.content().tip->hash, entry.hash);
+    EXPECT_GE(log.content().tip->work, entry.work);
   };
   Reporter reporter(&state, scratch / "blocks", *this, Runner::Delivery::after_disk, {});
   for (size_t i = 0; i < 5; ++i) report(reporter, chain[i]);

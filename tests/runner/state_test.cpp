@@ -50,7 +50,8 @@ TEST_F(StateTest, KeepsEverythingAndKeepsTicketsPrivate) {
   ASSERT_EQ(state.memory().relays.size(), 1) << "relay 4 is not on the roster";
   EXPECT_EQ(state.memory().relays[0].ticket->secret.k1, 11);
   EXPECT_EQ(state.memory().relays[0].announcement, (Bytes{1, 2, 3}));
-  EXPECT_EQ(status(directory / "memory").permissions(), std::filesystem::perms{0600});
+  EXPECT_EQ(status(directory / "memory").permissions(),
+            std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
 }
 
 TEST_F(StateTest, AWriteTornAnywhereLosesOnlyItself) {
