@@ -152,12 +152,12 @@ void Checker::check_advertising(const RelayHost& relay) {
 void Checker::check_staleness(const ClientHost& client) {
   const Liveness::Client& model = liveness_.clients[client.index()];
   const Time now = world_.now() - kTimerSlack;
-  if (now > model.cut_off.time() + kStaleDeadline && client.status() != client::Status::stale) {
+  if (now > model.cut_off_since + kStaleDeadline && client.status() != client::Status::stale) {
     fail("P8", "{} is cut off since {:.3f} s and does not say stale", name(client),
-         to_seconds(model.cut_off.time()));
+         to_seconds(model.cut_off_since));
   }
   if (client.status() != client::Status::fresh) return;
-  if (liars_.none() && now > model.isolated.time() + kStaleDeadline) {
+  if (liars_.none() && now > model.isolated_since + kStaleDeadline) {
     fail("P8", "{} says fresh, but reaches no relay that hears half of the roster", name(client));
   }
   // A client that was paused gets one turn to notice.

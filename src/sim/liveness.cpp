@@ -23,7 +23,12 @@ void Liveness::update_hearing(size_t relay) {
   for (size_t peer = 0; peer < count; ++peer) {
     const bool running = world_.relay(relay).slow_running() && world_.relay(peer).slow_running();
     const Harm harm = peer == relay ? Harm::none : world_.network.round_trip_harm(relay, peer);
-    relays[relay].hears[peer].update(running && harm == Harm::none, world_.now());
+    Relay& self = relays[relay];
+    const bool heard_before{self.hears[peer]};
+    self.hears[peer].update(running && harm == Harm::none, world_.now());
+    // A peer may have named a tip that it now cannot deliver, and that takes time to find out.
+    const bool fails = !self.hears[peer] && (heard_before || (running && harm == Harm::impairs));
+    if (fails && !self.live && relays[peer].held > self.held) self.able_to_resync = {};
     surely += running && harm == Harm::none;
     perhaps += running && harm != Harm::severs;
   }
@@ -65,6 +70,7 @@ void Liveness::update_live(size_t relay) {
   const RelayHost& host = world_.relay(relay);
   Relay& self = relays[relay];
   const Time now = world_.now();
+  self.slow_stopped.update(!host.slow_running(), now);
   const bool sound = host.fast_running() && host.slow_running() && !host.disk_full() &&
                      clock_is_usable(host.clock().skew, world_.blocks.params());
   self.able_to_resync.update(sound && (self.live || can_resync(relay)), now);
@@ -90,20 +96,20 @@ void Liveness::update_client(size_t client) {
   Client& self = clients[client];
   const Time now = world_.now();
   const bool sound = host.running() && clock_is_usable(host.clock.skew, world_.blocks.params());
-  bool may_hear = false;
-  bool may_hear_half = false;
-  for (const RelayHost& relay : world_.relays) {
-    const Harm harm = world_.network.round_trip_harm(host.host(), relay.host());
-    self.path[relay.id()].update(
-        sound && relay.fast_running() && relay.slow_running() && harm == Harm::none, now);
-    // A slow path alone still pushes announcements. A fast path alone has nothing new to say.
-    const bool audible = relay.slow_running() && harm != Harm::severs;
-    may_hear |= audible;
-    may_hear_half |= audible && now < relays[relay.id()].hears_less.time() + kNoticeTime;
-  }
   self.running.update(host.running(), now);
-  self.cut_off.update(host.running() && !may_hear, now);
-  self.isolated.update(host.running() && !may_hear_half, now);
+  self.cut_off_since = self.isolated_since = self.running.time();
+  for (const RelayHost& relay : world_.relays) {
+    const size_t id = relay.id();
+    const Harm harm = world_.network.round_trip_harm(host.host(), relay.host());
+    self.path[id].update(
+        sound && relay.fast_running() && relay.slow_running() && harm == Harm::none, now);
+    self.severed[id].update(harm == Harm::severs, now);
+    // A slow path alone still pushes announcements. A fast path alone has nothing new to say.
+    const Time silent = std::min(self.severed[id].time(), relays[id].slow_stopped.time());
+    self.cut_off_since = std::max(self.cut_off_since, silent);
+    self.isolated_since =
+        std::max(self.isolated_since, std::min(silent, relays[id].hears_less.time() + kNoticeTime));
+  }
 }
 
 }  // namespace tessera::sim

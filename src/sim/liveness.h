@@ -38,6 +38,7 @@ class Liveness {
     ledger::Work announced;  // the most, ever
     ledger::Work held;       // the most on its disk
 
+    Since slow_stopped;
     Since able_to_resync;
     Since live;
     PerRelay<Since> hears;      // a direct link, with both slow paths running
@@ -48,8 +49,9 @@ class Liveness {
   struct Client {
     Since running;
     PerRelay<Since> path;  // both ways and unharmed, to a running relay
-    Since cut_off;         // nothing new can come from any relay
-    Since isolated;        // nor from any that may hear half of the roster
+    PerRelay<Since> severed;
+    Time cut_off_since = kForever;   // nothing new can come from any relay
+    Time isolated_since = kForever;  // nor from any that may hear half of the roster
   };
 
   explicit Liveness(World& world) : world_(world) {}

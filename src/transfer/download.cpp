@@ -51,7 +51,7 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   flights_.push_back({.feed = static_cast<uint32_t>(&feed - feeds_.data()),
                       .token = feed.push_token,
                       .sent = now,
-                      .deadline = now + source->link->slack(),
+                      .deadline = now + std::min(source->link->slack(), kLongestPush),
                       .limit = now + kLongestPush});
 }
 
@@ -71,6 +71,7 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   counters_.duplicate_bytes += all - fresh;
   if (fresh == 0) return;
   feed.contributed = true;
+  feed.silences = 0;
   bytes_received_ += fresh;
   last_progress_ = std::max(last_progress_, arrived);
 }
@@ -104,7 +105,9 @@ bool Download::on_late_data(const wire::DataHeader& header, Reader chunks, Insta
     const bool pushed = feed.push_token != 0 && header.token == feed.push_token;
     if (!pushed && (feed.token == 0 || (header.token & ~kRequestNumberMask) != feed.token))
       continue;
-    if (!pushed && std::exchange(last_late_token_, header.token) != header.token) {
+    // A repeated or overtaken datagram says nothing about how long to wait.
+    if (header.token == feed.expired_token) {
+      feed.expired_token = 0;
       feed.source->link->on_late_data();
     }
     take_chunks(feed, header.part, chunks, arrived);
@@ -175,9 +178,12 @@ void Download::expire_flights(Instant now) {
   for (size_t i = flights_.size(); i-- > 0;) {
     const Flight& flight = flights_[i];
     if (now < flight.deadline) continue;
+    Feed& feed = feeds_[flight.feed];
+    if (!flight.ranges.empty()) feed.expired_token = flight.token;
     if (flight.train.received == 0 && !flight.ranges.empty()) {
       ++counters_.timeouts;
-      ++feeds_[flight.feed].source->misses;
+      ++feed.source->misses;
+      ++feed.silences;
     }
     end_flight(i, now);
   }

@@ -65,6 +65,10 @@ class Download {
     SourcePtr source;
     uint64_t token = 0;
     uint64_t push_token = 0;
+    uint64_t expired_token = 0;  // of the last request that ran out of time
+    // Unanswered requests since it last brought anything. Source::misses forgives a path that
+    // answers polls or heartbeats, but one that carries those may still carry no blocks.
+    uint32_t silences = 0;
     Instant not_before = kLongAgo;
     uint8_t absences = 0;
     uint8_t strikes = 0;
@@ -125,7 +129,6 @@ class Download {
   bool lost_some_ = false;
   bool slow_link_ = false;
   uint16_t next_request_ = 0;
-  uint64_t last_late_token_ = 0;
 
   bool careful_ = false;
   std::optional<uint32_t> sole_feed_;  // when careful

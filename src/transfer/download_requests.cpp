@@ -14,13 +14,15 @@ constexpr Duration kMeshSpread = 150ms;
 constexpr uint32_t kHedgedBytes = 6 * wire::kPieceBytes;
 // A link that needs this long for the block asks to be served early, and so finishes with the rest.
 constexpr Duration kSlowLink = 100ms;
+// Two unanswered requests outweigh most differences of distance.
+constexpr Duration kSilenceCost = 100ms;
 
 }  // namespace
 
 Duration Download::cost_of(const Feed& feed, Instant now) const {
   const bool doubtful = !feed.claimed && (now - started_ < kMeshSpread || feed.absences > 0);
   return feed.source->cost(now) + (doubtful ? feed.source->rtt + 30ms : 0ms) +
-         (feed.archive ? 50ms : 0ms) + feed.strikes * 1s;
+         (feed.archive ? 50ms : 0ms) + feed.strikes * 1s + feed.silences * kSilenceCost;
 }
 
 Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* except) {

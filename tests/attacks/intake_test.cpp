@@ -110,6 +110,15 @@ TEST_F(Intake, ForwardersDoNotLoop) {
   EXPECT_EQ(mesh_bytes + offers, 0);
 }
 
+TEST_F(Intake, ANearPeerThatCarriesHeartbeatsButNoBodiesDoesNotHideAFarOne) {
+  world.network.link(0, 1).delay = 100ms;
+  world.run_for(3s);
+  const auto no_bodies = apply({block_bodies(only(2) | world.client_hosts(), only(0))});
+  const Block& block = mine();
+  pool.submit(block, {.first = {2}, .only_first = true});
+  EXPECT_TRUE(arrives(block, kPrompt));
+}
+
 TEST_F(Intake, ABlindPoolStillGetsItsBlockOut) {
   const auto deaf = apply({cut(relays(), only(pool.host()))});
   ASSERT_TRUE(becomes(pool, Status::stale, kStaleDeadline));
