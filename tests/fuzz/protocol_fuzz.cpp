@@ -3,8 +3,6 @@
 // Two relays, a pool and a node pass a few blocks around. The input is a list of edits to their
 // datagrams: each waits for one of a given type, and then patches it or replaces it with any
 // message. Patching keeps the tokens and nonces right, so it reaches what lies behind them.
-#include <fuzzer/FuzzedDataProvider.h>
-
 #include <iostream>
 
 #include "sim/forger.h"
@@ -27,16 +25,18 @@ struct Edit {
   Bytes bytes;
 };
 
-std::vector<Edit> read_edits(FuzzedDataProvider input) {
+std::vector<Edit> read_edits(Reader input) {
   std::vector<Edit> edits;
-  while (input.remaining_bytes() > 0 && edits.size() < kMaxEdits) {
+  while (!input.rest().empty() && edits.size() < kMaxEdits) {
     Edit& edit = edits.emplace_back();
-    edit.victim_type = input.ConsumeIntegral<uint8_t>();
-    edit.skip = input.ConsumeIntegralInRange<uint8_t>(0, 15);
-    edit.times = input.ConsumeIntegralInRange<uint8_t>(1, 8);
-    if (input.ConsumeBool()) edit.new_type = wire::Type(input.ConsumeIntegral<uint8_t>() & 0x7f);
-    edit.offset = input.ConsumeIntegral<uint16_t>();
-    const std::string bytes = input.ConsumeRandomLengthString(wire::kMaxPayload);
+    edit.victim_type = input.get<uint8_t>();
+    edit.skip = input.get<uint8_t>() % 16;
+    edit.times = input.get<uint8_t>() % 8 + 1;
+    if (const auto type = input.get<uint8_t>(); type >= 0x80)
+      edit.new_type = wire::Type(type - 0x80);
+    edit.offset = input.get<uint16_t>();
+    const size_t size = input.get<uint16_t>() % wire::kMaxPayload;
+    const ByteView bytes = input.take(std::min(size, input.rest().size()));
     edit.bytes.assign(bytes.begin(), bytes.end());
   }
   return edits;
@@ -90,7 +90,7 @@ void play(World& world) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  std::vector<Edit> edits = read_edits({data, size});
+  std::vector<Edit> edits = read_edits(Reader({data, size}));
   World world({.relays = 2, .pool_keys = 1, .block_bytes = kBlockBytes});
   Forger forger(world);
   world.checker.expect_lies_from(~Hosts{});
