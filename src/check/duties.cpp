@@ -93,9 +93,9 @@ void Duties::form_cohorts() {
   // By the time of joining, of admission, and the paths.
   std::map<std::tuple<Duration, Duration, std::vector<Spans>>, std::vector<uint32_t>> alike;
   for (uint32_t client = 0; client < scenario.clients(); ++client) {
-    std::vector<Spans> paths;
+    std::vector<Spans> paths(scenario.relays);
     for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-      paths.push_back(reach.path(client, relay));
+      paths[relay] = reach.path(client, relay);
     }
     const std::optional<Duration> join = scenario.class_of(client).join_at;
     const Duration admitted = join && any_flood ? facts.clients[client].admitted : -kForever;

@@ -60,7 +60,7 @@ constexpr std::array<std::string_view, 3> kStates{"fresh", "isolated", "stale"};
 // By hand, because a run has millions of lines.
 void format_line(const Record& record, std::string& line) {
   const Layout& layout = kLayouts[static_cast<size_t>(record.kind)];
-  const auto number = [&](std::string_view key, auto value) {
+  const auto number = [&](std::string_view key, const auto& value) {
     line += fmt::format(FMT_COMPILE(",\"{}\":{}"), key, value);
   };
   const auto word = [&](std::string_view key, std::string_view value) {

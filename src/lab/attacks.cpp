@@ -57,9 +57,9 @@ void Attacks::schedule(Timeline& timeline, Crowd& crowd) {
       timeline.add(attack.event->when.begin, [&] { launch(attack, crowd); });
     }
   }
-  for (size_t index = 0; index < plan_.blocks.size(); ++index) {
-    const miner::Mined& mined = blocks_.planned(index);
-    if (!mined.block) timeline.add(plan_.blocks[index].at, [&] { forger_->offer(mined.bytes); });
+  for (size_t index = 0; const scenario::PlannedBlock& planned : plan_.blocks) {
+    const miner::Mined& mined = blocks_.planned(index++);
+    if (!mined.block) timeline.add(planned.at, [&] { forger_->offer(mined.bytes); });
   }
 }
 

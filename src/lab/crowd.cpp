@@ -85,7 +85,7 @@ check::Json counted(const swarm::Counters& all) {
 }  // namespace
 
 Crowd::Crowd(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
-             CrowdOptions options)
+             const CrowdOptions& options)
     : plan_(plan),
       blocks_(blocks),
       clock_(clock),

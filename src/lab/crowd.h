@@ -22,7 +22,7 @@ class Crowd {
  public:
   // Starts the clients. The three references must outlive it.
   Crowd(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
-        CrowdOptions options);
+        const CrowdOptions& options);
 
   // Waits until the clients are admitted and the pools have sent their mempools ahead, calling
   // `meanwhile` now and then. Returns how many clients some relay has not admitted by the limit.

@@ -249,14 +249,14 @@ std::vector<std::map<std::string, double>> Relays::metrics() const {
 }
 
 check::History Relays::stop(const RunClock& clock) {
-  std::vector<std::future<check::History>> parts;
+  std::vector<std::future<check::History>> parts(relays_.size());
   for (uint32_t id = 0; id < relays_.size(); ++id) {
-    parts.push_back(std::async(std::launch::async, [&, id] {
+    parts[id] = std::async(std::launch::async, [&, id] {
       reap(id);
       swap_disk(id);
       return relay_records(config::load_relay_config(deployment_.relay_file(id)),
                            {.at = clock.instant(0s).time_since_epoch()}, plan_.run.end);
-    }));
+    });
   }
   check::History history;
   for (auto& part : parts) std::ranges::move(part.get(), std::back_inserter(history));

@@ -17,7 +17,7 @@ namespace tessera::scenario {
 using RelaySet = uint64_t;
 constexpr bool has(RelaySet set, uint32_t relay) { return (set >> relay & 1) != 0; }
 constexpr RelaySet only(uint32_t relay) { return RelaySet{1} << relay; }
-constexpr RelaySet all_of(uint32_t relays) { return ~RelaySet{0} >> (64 - relays); }
+constexpr RelaySet all_of(uint32_t relays) { return relays < 64 ? only(relays) - 1 : ~RelaySet{0}; }
 std::vector<uint32_t> members(RelaySet set);
 
 // A plain number has both ends equal.
