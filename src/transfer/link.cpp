@@ -69,16 +69,17 @@ void Link::take_sample(const Train& train) {
   const double sample =
       seconds > 0 ? std::clamp(bytes / seconds, kLeastRate, kMostRate) : kMostRate;
   samples_[samples_taken_++ % samples_.size()] = static_cast<float>(sample);
-  // A pause at the sender makes a sample low, and is common; one high sample is passed over.
+  // A pause on the way stretches a train, and a busy hop bunches it up. The median minds neither.
   auto sorted = samples_;
   std::ranges::sort(sorted, std::greater());
-  measured_ = sorted[samples_taken_ > 2 ? 1 : 0];
+  measured_ = sorted[std::min<size_t>(samples_taken_, sorted.size()) / 2];
   update_rate();
 }
 
 void Link::on_datagram(Train& train, Instant arrived) {
   ++datagrams_;
-  ++train.received;
+  // A longer reply is several bursts, and other clients' may come between them.
+  if (++train.received > kFullTrain) return;
   // Datagrams that the kernel coalesced have one time; the clock starts after all of them.
   if (train.first == kNever || arrived == train.first) {
     train.first = arrived;

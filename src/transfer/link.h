@@ -49,7 +49,7 @@ class Link {
   Pacer pacer_;
   double measured_;
   double backoff_ = 1;
-  std::array<float, 6> samples_{};
+  std::array<float, 7> samples_{};
   uint32_t samples_taken_ = 0;
   uint64_t datagrams_ = 0;
   uint32_t in_flight_ = 0;
