@@ -56,7 +56,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
 
   bool receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed,
                       Instant now);
-  void on_announced(size_t index, const transfer::SourcePtr& pushed_on, Instant now);
+  void on_announced(size_t index, const transfer::Tracker::Push& push, Instant now);
   void on_offer_status(Contact& contact, const wire::OfferStatus& status, Instant now);
   void on_receipt(ByteView signed_receipt, Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
@@ -151,14 +151,14 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       },
       [&](const wire::PollReply& reply) {
         const bool was_usable = source->usable;
-        if (contact.on_poll_reply(sealed, reply, now)) on_announced(index, nullptr, now);
+        if (contact.on_poll_reply(sealed, reply, now)) on_announced(index, {}, now);
         if (source->usable && !was_usable) review_at_ = std::min(review_at_, now + 50ms);
         contacts_due_ = kLongAgo;
       },
       [&](const wire::Notice& notice) {
         const bool changed = contact.on_notice(notice, now);
         if (changed || (notice.data_follows && contact.announcement())) {
-          on_announced(index, notice.data_follows ? source : nullptr, now);
+          on_announced(index, {notice.data_follows ? source : nullptr, notice.tail_bytes}, now);
         }
       },
       [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
@@ -172,11 +172,11 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       [&](const wire::TxWant& want) { forwarder_.on_want(want, *source, now); });
 }
 
-void Client::Impl::on_announced(size_t index, const transfer::SourcePtr& pushed_on, Instant now) {
+void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& push, Instant now) {
   if (!options_.follow) return;
   const wire::Announcement& announcement = *contacts_[index].announcement();
   freshness_.on_announced(index, announcement.holdings, now);
-  tracker_.on_holdings(announcement.relay, announcement.holdings, pushed_on, now);
+  tracker_.on_holdings(announcement.relay, announcement.holdings, push, now);
   contacts_due_ = kLongAgo;
 }
 

@@ -10,10 +10,11 @@ constexpr size_t kNodePushes = 1;
 constexpr size_t kPoolPushes = 2;
 
 // Data sent unasked comes as one burst, which must fit the link's queue.
-constexpr Duration kLongestBurst = 40ms;
+constexpr Duration kLongestBurst = 60ms;
 constexpr size_t kTypicalSketchBytes = 40'000;
-constexpr uint16_t kNodeDatagrams = 54;
-constexpr uint16_t kPoolDatagrams = 216;
+constexpr size_t kTypicalBlockBytes = 1'500'000;
+constexpr int64_t kTrainDatagrams = 54;
+constexpr int64_t kPoolDatagrams = 4 * kTrainDatagrams;
 // Restoring more than this takes longer than asking for it.
 constexpr double kMostDamagedPieces = 250;
 
@@ -29,10 +30,16 @@ void Subscriptions::on_gaps(const transfer::RangeSet& unknown) {
 wire::Subscribe Subscriptions::pushed_terms(Duration rtt) const {
   const transfer::Link& link = *context_.downlink;
   const bool pool = context_.options.pool_key.has_value();
-  const auto fit = kLongestBurst / std::max(link.time_for(wire::kPieceBytes), Duration(1));
-  wire::Subscribe terms{.sketch = context_.workshop.knows_transactions(),
-                        .body_datagrams = static_cast<uint16_t>(
-                            std::min<int64_t>(fit, pool ? kPoolDatagrams : kNodeDatagrams))};
+  const auto datagrams_in = [&](Duration time) {
+    const int64_t count = time / std::max(link.time_for(wire::kPieceBytes), Duration(1));
+    return count < kTrainDatagrams ? count / 8 * 8 : count / kTrainDatagrams * kTrainDatagrams;
+  };
+  wire::Subscribe terms{.sketch = context_.workshop.knows_transactions()};
+  int64_t wanted = pool ? kPoolDatagrams : kTrainDatagrams;
+  // A slow link that needs the whole block should not stand idle for the first round trip.
+  if (!terms.sketch && link.time_for(kTypicalBlockBytes) > 100ms)
+    wanted = std::max(wanted, datagrams_in(rtt));
+  terms.body_datagrams = static_cast<uint16_t>(std::min(wanted, datagrams_in(kLongestBurst)));
   if (terms.sketch && link.time_for(kTypicalSketchBytes) > kLongestBurst) return {};
   // Repair data is several times the size of what it restores: worth it for a pool, if it comes
   // sooner than the answer to a request would.

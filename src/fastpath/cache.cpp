@@ -14,8 +14,9 @@ struct Cache::Slot {
   uint64_t offset;
   uint32_t body_bytes;
   uint32_t sketch_bytes;
+  uint32_t repair_bytes;
 
-  uint64_t end() const { return offset + body_bytes + sketch_bytes; }
+  uint64_t end() const { return offset + body_bytes + sketch_bytes + repair_bytes; }
   bool overlaps(uint64_t start, uint64_t size) const {
     return serial != 0 && offset < start + size && start < end();
   }
@@ -70,11 +71,11 @@ Cache::Slot& Cache::evict_for(uint64_t offset, uint64_t size) {
   return oldest;
 }
 
-bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip) {
+bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip, ByteView repair) {
   Slot* slot = slot_of(block->hash());
   if (slot == nullptr) {
     const ByteView body = block->bytes();
-    const uint64_t size = body.size() + sketch.size();
+    const uint64_t size = body.size() + sketch.size() + repair.size();
     const std::optional<uint64_t> offset = find_room(size);
     if (!offset) return false;
     slot = &evict_for(*offset, size);
@@ -82,7 +83,9 @@ bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip
     slot->offset = *offset;
     slot->body_bytes = body.size();
     slot->sketch_bytes = sketch.size();
-    std::ranges::copy(sketch, std::ranges::copy(body, arena_.data() + *offset).out);
+    slot->repair_bytes = repair.size();
+    uint8_t* out = arena_.data() + *offset;
+    for (const ByteView part : {body, sketch, repair}) out = std::ranges::copy(part, out).out;
     index_->cursor = slot->end();
     index_->total_bytes += size;
     // A large block is forgotten by an eighth with each later one.
@@ -114,9 +117,11 @@ std::optional<Cache::Found> Cache::find(const ledger::Hash& block) const {
   const uint64_t offset = slot->offset;
   const uint32_t body_bytes = slot->body_bytes;
   const uint32_t sketch_bytes = slot->sketch_bytes;
+  const uint32_t repair_bytes = slot->repair_bytes;
   if (!same_block || found.serial == 0 || !intact(found)) return std::nullopt;
   found.body = arena_.subspan(offset, body_bytes);
   found.sketch = arena_.subspan(offset + body_bytes, sketch_bytes);
+  found.repair = arena_.subspan(offset + body_bytes + sketch_bytes, repair_bytes);
   return found;
 }
 

@@ -40,7 +40,7 @@ class Cache {
   // The writer's side.
 
   // Copies the block in, unless it is there. False if it is too large for this cache.
-  bool publish(const store::ValidBlock& block, ByteView sketch, bool is_tip);
+  bool publish(const store::ValidBlock& block, ByteView sketch, bool is_tip, ByteView repair = {});
   void announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
                 const ledger::Hash& tip, Instant now);
   void fall_silent(const wire::Silence& silence);
@@ -51,11 +51,12 @@ class Cache {
   struct Found {
     ByteView body;
     ByteView sketch;
+    ByteView repair;  // of the body
     size_t slot = 0;
     uint64_t serial = 0;
 
-    // Nothing for the repair parts, which are not cached.
     ByteView part(wire::Part which) const {
+      if (which == wire::Part::body_repair) return repair;
       return which == wire::Part::body ? body : which == wire::Part::sketch ? sketch : ByteView{};
     }
   };

@@ -66,7 +66,7 @@ void Archive::warm_cache() {
   for (const ledger::Hash& hash : hashes) {
     load(hash, [this, hash](const store::ValidBlock& block, const transfer::ParcelPtr& parcel) {
       context_.cache.publish(block, parcel->bytes(wire::Part::sketch),
-                             hash == inventory_.tip().hash);
+                             hash == inventory_.tip().hash, parcel->bytes(wire::Part::body_repair));
     });
   }
 }

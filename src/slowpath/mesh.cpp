@@ -108,7 +108,7 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant ar
     source.channel.send(wire::Notice{.announcement = announcement_});
   }
   peer.holdings = heartbeat.holdings;
-  tracker_.on_holdings(peer.id, heartbeat.holdings, nullptr, arrived);
+  tracker_.on_holdings(peer.id, heartbeat.holdings, {}, arrived);
   audit(peer, arrived);
 }
 

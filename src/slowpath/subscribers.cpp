@@ -11,13 +11,19 @@ using wire::Part;
 
 constexpr size_t kMostNodes = 1 << 16;
 constexpr uint64_t kProcessesPerPool = 16;
-constexpr uint16_t kMostNodeDatagrams = 54;
-constexpr uint16_t kMostPoolDatagrams = 216;
+constexpr uint16_t kMostNodeDatagrams = 324;
+constexpr uint16_t kMostPoolDatagrams = 1296;
 // Pushes to nodes leave this much of the port to pools' requests and to polls.
 constexpr double kNodeShare = 0.85;
 // Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
 constexpr Duration kLongestWave = 150ms;
 constexpr double kExpectedLoss = 0.005;
+
+// A client asks for a body from its start, so its end can be sent unasked without overlap.
+uint32_t tail_bytes(const wire::Subscribe& terms, const wire::BlockInfo& info) {
+  if (terms.sketch && info.sketch_bytes > 0) return 0;
+  return std::min(terms.body_datagrams * wire::kPieceBytes, info.body_bytes);
+}
 
 }  // namespace
 
@@ -72,7 +78,8 @@ transfer::ShipmentPtr Subscribers::shipment_for(const wire::Subscribe& terms) {
   const uint32_t budget = terms.body_datagrams * wire::kPieceBytes;
   auto shipment = std::make_shared<transfer::Shipment>(tip.parcel);
   if (!terms.sketch || info.sketch_bytes == 0) {
-    if (budget > 0) shipment->add(Part::body, {{0, std::min(budget, info.body_bytes)}});
+    if (budget > 0)
+      shipment->add(Part::body, {{info.body_bytes - tail_bytes(terms, info), info.body_bytes}});
     return known = shipment;
   }
   shipment->add_protected(Part::sketch, {{0, info.sketch_bytes}}, kExpectedLoss);
@@ -93,11 +100,12 @@ void Subscribers::tell_one(Subscriber& subscriber, bool with_data,
   const uint32_t datagrams = shipment ? shipment->datagrams() : 0;
   const uint64_t token =
       shipment ? transfer::push_token(subscriber.channel.session, shipment->parcel().hash()) : 0;
+  const uint32_t tail = shipment ? tail_bytes(subscriber.terms, shipment->parcel().info()) : 0;
   const bool twice = subscriber.terms.sketch || subscriber.terms.body_datagrams > 0;
   dispatcher.enqueue(
       subscriber.channel, std::move(shipment), token,
-      [announcement = news_->announcement, datagrams, twice](wire::Channel& channel) {
-        const wire::Notice notice{datagrams > 0, *announcement};
+      [announcement = news_->announcement, datagrams, tail, twice](wire::Channel& channel) {
+        const wire::Notice notice{datagrams > 0, tail, *announcement};
         twice ? channel.send_twice(notice) : channel.send(notice);
       });
 }

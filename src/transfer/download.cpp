@@ -48,11 +48,17 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   if (!std::exchange(feed.claimed, true)) feed.not_before = kLongAgo;
   if (!claim.data_follows || feed.push_token != 0 || feed.dropped) return;
   feed.push_token = push_token(source->channel.session, hash_);
-  flights_.push_back({.feed = static_cast<uint32_t>(&feed - feeds_.data()),
-                      .token = feed.push_token,
-                      .sent = now,
-                      .deadline = now + std::min(source->link->slack(), kLongestPush),
-                      .limit = now + kLongestPush});
+  Flight& flight =
+      flights_.emplace_back(Flight{.feed = static_cast<uint32_t>(&feed - feeds_.data()),
+                                   .token = feed.push_token,
+                                   .pushed = true,
+                                   .sent = now,
+                                   .deadline = now + std::min(source->link->slack(), kLongestPush),
+                                   .limit = now + kLongestPush});
+  if (claim.tail_bytes == 0 || claim.tail_bytes > info_.body_bytes) return;
+  flight.ranges = {{info_.body_bytes - claim.tail_bytes, info_.body_bytes}};
+  flight.datagrams = count_datagrams(flight.ranges);
+  unasked_is_stale_ = true;
 }
 
 void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived) {
@@ -76,21 +82,34 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   last_progress_ = std::max(last_progress_, arrived);
 }
 
+void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
+  Feed& feed = feeds_[flight.feed];
+  Source& source = *feed.source;
+  feed.reported_wait = wait;
+  source.note_wait(wait, arrived);
+  source.rtt = std::clamp<Duration>(arrived - flight.sent, source.rtt / 2, source.rtt);
+  flight.limit =
+      arrived + 3 * (source.link->time_for(source.link->in_flight()) + source.link->slack());
+  // A source answers in order, so an earlier request of which nothing has been heard was lost.
+  for (Flight& earlier : flights_) {
+    if (&earlier == &flight) break;
+    if (earlier.feed == flight.feed && earlier.train.received == 0 && !earlier.acknowledged) {
+      earlier.deadline = std::min(earlier.deadline, arrived + source.link->slack());
+    }
+  }
+}
+
 bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant arrived) {
   const auto flight = std::ranges::find(flights_, header.token, &Flight::token);
   if (flight == flights_.end()) return on_late_data(header, chunks, arrived);
   Feed& feed = feeds_[flight->feed];
-  Source& source = *feed.source;
-  Link& link = *source.link;
-  const bool pushed = flight->ranges.empty();
-  if (flight->train.received == 0 && !pushed) {
-    source.note_wait(std::chrono::milliseconds(header.wait_ms), arrived);
-    source.rtt = std::clamp<Duration>(arrived - flight->sent, source.rtt / 2, source.rtt);
-    flight->limit = arrived + 3 * (link.time_for(link.in_flight()) + link.slack());
+  Link& link = *feed.source->link;
+  if (flight->train.received == 0 && !flight->pushed) {
+    on_first_data(*flight, std::chrono::milliseconds(header.wait_ms), arrived);
   }
   link.on_datagram(flight->train, arrived);
   take_chunks(feed, header.part, chunks, arrived);
-  unasked_is_stale_ |= pushed;
+  unasked_is_stale_ |= flight->ranges.empty();
   if (header.left == 0) {
     end_flight(static_cast<size_t>(flight - flights_.begin()), arrived);
   } else {
@@ -125,7 +144,9 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   Source& source = *feed.source;
   const Duration wait = std::chrono::milliseconds(status.wait_ms);
   if (status.state == Answer::queued) {
-    if (flight->train.received > 0 || flight->ranges.empty()) return true;
+    if (flight->train.received > 0 || flight->pushed) return true;
+    flight->acknowledged = true;
+    feed.reported_wait = wait;
     source.note_wait(wait, arrived);
     const Link& link = *source.link;
     // No promise counts for more than the patience that the request stated.
@@ -135,7 +156,9 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
     return true;
   }
   ++counters_.refusals;
+  flight->acknowledged = true;
   if (status.state == Answer::busy) {
+    feed.reported_wait = wait;
     source.note_wait(wait, arrived);
     feed.not_before = arrived + std::clamp<Duration>(wait / 8, 10ms, 200ms);
   } else if (status.state == Answer::uncached && (feed.claimed || feed.absences >= 2)) {
@@ -157,14 +180,15 @@ void Download::end_flight(size_t index, Instant now) {
   source.link->on_request_ended(flight.bytes);
   source.link->on_train_ended(flight.train, flight.datagrams, now);
 
+  if (flight.part == Part::body_repair) return;
   const Gather* gather = flight.part == Part::body ? &body_ : sketch_ ? &*sketch_ : nullptr;
   uint32_t undelivered = 0;
   for (const Range& range : gather != nullptr ? std::span(flight.ranges) : std::span<Range>()) {
     gather->missing().for_each_within(range, [&](Range gap) { undelivered += gap.size(); });
   }
   unasked_is_stale_ |= undelivered > 0 || flight.ranges.empty();
-  lost_some_ |= undelivered > 0;
-  if (flight.train.received == 0 || flight.ranges.empty()) return;
+  lost_some_ |= undelivered > 0 && (flight.train.received > 0 || !flight.acknowledged);
+  if (flight.train.received == 0 || flight.pushed) return;
   // Datagrams that bring little of what was asked for are no better than silence.
   source.misses = 4 * undelivered > 3 * flight.bytes ? source.misses + 1 : 0;
 }
@@ -179,8 +203,8 @@ void Download::expire_flights(Instant now) {
     const Flight& flight = flights_[i];
     if (now < flight.deadline) continue;
     Feed& feed = feeds_[flight.feed];
-    if (!flight.ranges.empty()) feed.expired_token = flight.token;
-    if (flight.train.received == 0 && !flight.ranges.empty()) {
+    if (!flight.pushed) feed.expired_token = flight.token;
+    if (flight.train.received == 0 && !flight.pushed) {
       ++counters_.timeouts;
       ++feed.source->misses;
       ++feed.silences;

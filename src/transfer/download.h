@@ -27,6 +27,7 @@ struct FetchCounters {
 // A source's word that it holds the block as described.
 struct Claim {
   bool data_follows = false;  // It is sending some unasked.
+  uint32_t tail_bytes = 0;    // If not 0, that is just this much of the end of the body.
 };
 
 class Download {
@@ -70,6 +71,7 @@ class Download {
     // answers polls or heartbeats, but one that carries those may still carry no blocks.
     uint32_t silences = 0;
     Instant not_before = kLongAgo;
+    Duration reported_wait{};
     uint8_t absences = 0;
     uint8_t strikes = 0;
     bool claimed = false;
@@ -82,7 +84,9 @@ class Download {
     uint32_t feed = 0;
     uint64_t token = 0;
     wire::Part part = wire::Part::body;
-    std::vector<Range> ranges;  // none for a push
+    std::vector<Range> ranges;  // none for a push of unknown content
+    bool pushed = false;
+    bool acknowledged = false;  // by a status
     uint32_t bytes = 0;
     uint32_t datagrams = 0;
     Instant sent;
@@ -95,6 +99,7 @@ class Download {
   Feed& feed_of(const SourcePtr& source);
   void take_chunks(Feed& feed, wire::Part part, Reader chunks, Instant arrived);
   bool on_late_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
+  void on_first_data(Flight& flight, Duration wait, Instant arrived);
   void end_flight(size_t index, Instant now);
   void end_all_flights(Instant now);
   void expire_flights(Instant now);
@@ -106,7 +111,10 @@ class Download {
   Duration cost_of(const Feed& feed, Instant now) const;
   Feed* best_feed(Instant now, Instant& retry_at, const Feed* except = nullptr);
   uint32_t most_in_flight(const Feed& feed, Instant now) const;
-  void send_request(Feed& feed, std::vector<Range> ranges, Instant now);
+  Duration patience_for(const Feed& feed, Instant now) const;
+  void note_urgency(const Feed& feed, uint32_t missing_bytes);
+  void send_request(Feed& feed, wire::Part part, std::vector<Range> ranges, Instant now);
+  void request_repair(Feed& feed, Instant now);
 
   wire::BlockInfo info_;
   ledger::Hash hash_;
@@ -128,6 +136,8 @@ class Download {
   bool unasked_is_stale_ = true;
   bool lost_some_ = false;
   bool slow_link_ = false;
+  bool early_ = false;
+  bool repair_asked_ = false;
   uint16_t next_request_ = 0;
 
   bool careful_ = false;

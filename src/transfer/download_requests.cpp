@@ -12,8 +12,11 @@ using std::chrono::milliseconds;
 constexpr Duration kMeshSpread = 150ms;
 // After a loss, a rest this small is asked of two sources, so that a second loss costs nothing.
 constexpr uint32_t kHedgedBytes = 6 * wire::kPieceBytes;
-// A link that needs this long for the block asks to be served early, and so finishes with the rest.
-constexpr Duration kSlowLink = 100ms;
+// A receiver that needs this long, for its link and for two round trips, asks to be served early.
+// It then has time to make good a loss, and finishes with the rest.
+constexpr Duration kLongToFinish = 100ms;
+// Below this, asking again for a lost datagram is cheaper than repair data.
+constexpr Duration kRepairRtt = 30ms;
 // Two unanswered requests outweigh most differences of distance.
 constexpr Duration kSilenceCost = 100ms;
 
@@ -55,7 +58,45 @@ uint32_t Download::most_in_flight(const Feed& feed, Instant now) const {
   return bytes_received_ < wire::kMaxRequestBytes ? 2 * wire::kMaxRequestBytes : UINT32_MAX;
 }
 
-void Download::send_request(Feed& feed, std::vector<Range> ranges, Instant now) {
+// Long enough for the shortest queue that any source has, so that a request is refused only if it
+// would do better elsewhere.
+Duration Download::patience_for(const Feed& feed, Instant now) const {
+  Duration shortest = feed.reported_wait;
+  for (const Feed& other : feeds_) {
+    if (other.source->usable && !other.dropped && other.absences == 0 &&
+        other.source->misses == 0) {
+      shortest = std::min(shortest, other.reported_wait);
+    }
+  }
+  return std::min<Duration>(std::max(shortest, feed.source->expected_wait(now)) * 3 / 2 + 250ms,
+                            5s);
+}
+
+void Download::note_urgency(const Feed& feed, uint32_t missing_bytes) {
+  const Link& link = *feed.source->link;
+  const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
+  const auto choices =
+      std::ranges::count_if(feeds_, [](const Feed& f) { return f.source->usable; });
+  slow_link_ |= transfer > kLongToFinish;
+  // Others can go elsewhere, so one who cannot goes first.
+  early_ |= transfer + 2 * feed.source->rtt > kLongToFinish || 3 * choices < std::ssize(feeds_);
+}
+
+// What is lost in the last round trip of a long download would cost one more.
+void Download::request_repair(Feed& feed, Instant now) {
+  const Link& link = *feed.source->link;
+  if (sketch_ || filled_ || careful_ || feed.source->rtt < kRepairRtt ||
+      std::exchange(repair_asked_, true)) {
+    return;
+  }
+  const RepairCode code(info_.body_bytes);
+  const double damaged = link.loss() * link.in_flight() / wire::kPieceBytes;
+  const uint32_t symbols = std::min(code.symbols_for(damaged), code.requestable_symbols());
+  if (damaged < 0.05 || symbols == 0) return;
+  send_request(feed, wire::Part::body_repair, {{0, symbols * wire::kPieceBytes}}, now);
+}
+
+void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> ranges, Instant now) {
   Source& source = *feed.source;
   Link& link = *source.link;
   if (feed.token == 0) {
@@ -65,21 +106,21 @@ void Download::send_request(Feed& feed, std::vector<Range> ranges, Instant now) 
   }
   Flight flight{.feed = static_cast<uint32_t>(&feed - feeds_.data()),
                 .token = feed.token | (next_request_++ % kRequestNumberMask),
-                .part = sketch_ ? wire::Part::sketch : wire::Part::body,
+                .part = part,
                 .datagrams = count_datagrams(ranges),
                 .sent = now,
-                .patience = std::min<Duration>(source.expected_wait(now) * 5 / 4 + 250ms, 60s)};
+                .patience = patience_for(feed, now)};
   for (const Range& range : ranges) flight.bytes += range.size();
   link.on_request(flight.bytes, now);
   const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
-  flight.deadline =
-      now + source.rtt * 9 / 8 + link.time_for(link.in_flight()) + link.slack() * (1 << doublings);
+  flight.deadline = now + std::max(source.rtt * 9 / 8, link.time_for(link.in_flight())) +
+                    link.slack() * (1 << doublings);
 
   const wire::Request request{
       .block = hash_,
       .token = flight.token,
       .part = flight.part,
-      .slow_link = slow_link_,
+      .slow_link = early_,
       .patience_ms = static_cast<uint16_t>(flight.patience / milliseconds(1)),
       .ranges = {ranges.begin(), ranges.end()}};
   source.channel.send(request, feed.archive ? wire::Type::archive_request : wire::Type::request);
@@ -105,7 +146,7 @@ Instant Download::request_more(Instant now) {
     Feed* feed = best_feed(now, retry_at);
     if (feed == nullptr) return retry_at;
     const Link& link = *feed->source->link;
-    slow_link_ |= link.measured_rate() > 0 && link.time_for(missing.bytes()) > kSlowLink;
+    note_urgency(*feed, missing.bytes());
     const uint32_t bytes = std::min(unasked_.bytes(), link.request_bytes());
     const bool hedge = lost_some_ && !careful_ && unasked_.bytes() <= kHedgedBytes;
     const Instant ready = link.ready_at(bytes, feed->source->rtt, most_in_flight(*feed, now));
@@ -115,9 +156,10 @@ Instant Download::request_more(Instant now) {
     if (hedge) {
       Feed* second = best_feed(now, retry_at, feed);
       const bool near = second != nullptr && cost_of(*second, now) < 2 * cost_of(*feed, now);
-      send_request(near ? *second : *feed, ranges, now);
+      send_request(near ? *second : *feed, part, ranges, now);
     }
-    send_request(*feed, std::move(ranges), now);
+    send_request(*feed, part, std::move(ranges), now);
+    if (unasked_.empty()) request_repair(*feed, now);
   }
   return kNever;
 }

@@ -25,6 +25,7 @@ constexpr Duration kMostSlack = 800ms;
 
 // An overflowing queue loses more of a burst than this; a poor line loses less.
 constexpr double kCongestedLoss = 0.35;
+constexpr double kLossMemory = 5000;  // datagrams
 
 }  // namespace
 
@@ -104,6 +105,9 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
     }
   } else {
     backoff_ = std::min(backoff_ * 1.2, 1.0);
+    const double kept = std::max(1 - expected / kLossMemory, 0.0);
+    lost_ = lost_ * kept + (expected - std::min(train.received, expected));
+    sent_ = sent_ * kept + expected;
   }
   update_rate();
 }

@@ -21,6 +21,9 @@ class Link {
   // Added to every expected time before data counts as lost.
   Duration slack() const { return slack_; }
 
+  // The share of datagrams lost lately, overflowing queues aside.
+  double loss() const { return lost_ / sent_; }
+
   uint32_t request_bytes() const;
   uint32_t in_flight() const { return in_flight_; }
   // When `bytes` more may be asked of a source this far away; kNever until replies make room.
@@ -49,6 +52,8 @@ class Link {
   Pacer pacer_;
   double measured_;
   double backoff_ = 1;
+  double lost_ = 0.5;  // A guess, soon outweighed.
+  double sent_ = 200;
   std::array<float, 7> samples_{};
   uint32_t samples_taken_ = 0;
   uint64_t datagrams_ = 0;

@@ -32,6 +32,9 @@ Parcel::Parcel(ledger::BlockPtr block)
 
 ByteView Parcel::bytes(wire::Part part) const {
   if (part == wire::Part::body) return block_->bytes();
+  if (part == wire::Part::body_repair) {
+    return repair(wire::Part::body, RepairCode(info_.body_bytes).requestable_symbols());
+  }
   return part == wire::Part::sketch ? ByteView(sketch_) : ByteView();
 }
 

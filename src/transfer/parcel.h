@@ -22,7 +22,7 @@ class Parcel {
   const ledger::Hash& hash() const { return block_->hash(); }
   const wire::BlockInfo& info() const { return info_; }
 
-  // The body or the sketch; nothing for any other part.
+  // What a request for this part may ask of.
   ByteView bytes(wire::Part part) const;
   // The first `symbols` repair symbols of the body or the sketch, or as many as the code has.
   // The view lasts as long as the parcel.

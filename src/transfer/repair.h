@@ -20,6 +20,10 @@ class RepairCode {
 
   uint32_t groups() const { return groups_; }
   uint32_t max_symbols() const { return groups_ * kRows; }
+  // How many every holder keeps ready. They cover the last round trip of a lossy line.
+  uint32_t requestable_symbols() const {
+    return groups_ * std::min(kRequestableRows, pieces_ / 32);
+  }
   // Enough symbols that `damaged` pieces, placed at random, are nearly always restored.
   uint32_t symbols_for(double damaged) const;
 
@@ -33,6 +37,7 @@ class RepairCode {
   // Together at most the 256 elements of the field.
   static constexpr uint32_t kColumns = 192;
   static constexpr uint32_t kRows = 64;
+  static constexpr uint32_t kRequestableRows = 5;
 
   Range piece_range(uint32_t piece) const;
   // A whole symbol's worth of the piece. The last piece is copied to `padded`.

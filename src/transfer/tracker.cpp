@@ -55,7 +55,7 @@ void Tracker::want(const Entry& entry) {
 }
 
 void Tracker::fetch(const Holder& holder, const wire::BlockInfo& info, const Entry& entry,
-                    const SourcePtr& pushed_on, Instant now) {
+                    const Push& push, Instant now) {
   want(entry);
   if (!owner_.wants(entry) || owner_.has_arrived(entry) || !owner_.has_room_for(entry) ||
       !plausible(info, tree_.params())) {
@@ -63,22 +63,22 @@ void Tracker::fetch(const Holder& holder, const wire::BlockInfo& info, const Ent
   }
   const bool urgent = &entry == holder.tip && entry.work >= tree_.best()->work;
   for (const SourcePtr& path : holder.paths) {
-    fetcher_.fetch_from_relay(info, entry.hash, path, {.data_follows = path == pushed_on}, urgent,
+    fetcher_.fetch_from_relay(info, entry.hash, path, {path == push.path, push.tail_bytes}, urgent,
                               now);
   }
 }
 
-void Tracker::on_holdings(wire::RelayId relay, const wire::Holdings& holdings,
-                          const SourcePtr& pushed_on, Instant now) {
+void Tracker::on_holdings(wire::RelayId relay, const wire::Holdings& holdings, const Push& push,
+                          Instant now) {
   Holder& holder = holders_.at(relay);
   const bool same = holder.holdings && holder.holdings->inventory == holdings.inventory &&
                     holder.holdings->tip == holdings.tip;
-  if (same && !pushed_on) return;
+  if (same && !push.path) return;
   holder.holdings = holdings;
-  resolve(holder, pushed_on, now);
+  resolve(holder, push, now);
 }
 
-void Tracker::resolve(Holder& holder, const SourcePtr& pushed_on, Instant now) {
+void Tracker::resolve(Holder& holder, const Push& push, Instant now) {
   const wire::Holdings& holdings = *holder.holdings;
   const ledger::Hash hash = holdings.tip.header.hash();
   const HeaderVerdict verdict = add_header(holdings.tip.header, hash);
@@ -95,7 +95,7 @@ void Tracker::resolve(Holder& holder, const SourcePtr& pushed_on, Instant now) {
   }
   holder.tip = tip;
   owner_.on_tip_heard(*tip, now);
-  fetch(holder, holdings.tip, *tip, pushed_on, now);
+  fetch(holder, holdings.tip, *tip, push, now);
 
   Source* path = best_path(holder, now);
   for (const ledger::Hash& side : holdings.sides) {
@@ -195,7 +195,7 @@ void Tracker::on_description(wire::RelayId relay, const wire::Description& descr
   if (entry == nullptr) return;
   const auto wanted = wanted_.find({entry->height, entry->hash});
   if (sound && (listed || wanted != wanted_.end())) {
-    fetch(holder, description.info, *entry, nullptr, now);
+    fetch(holder, description.info, *entry, {}, now);
   } else if (wanted != wanted_.end()) {
     const bool all_denied = ++wanted->second.denials % holders_.size() == 0;
     wanted->second.ask_at = all_denied ? now + kRetry : now;
@@ -283,7 +283,7 @@ Instant Tracker::advance(Instant now, WallTime wall) {
   wall_ = wall;
   if (now < due_) return due_;
   for (auto& [relay, holder] : holders_) {
-    if (now >= holder.resolve_at) resolve(holder, nullptr, now);
+    if (now >= holder.resolve_at) resolve(holder, {}, now);
   }
   due_ = kNever;
   for (auto& [relay, holder] : holders_) {

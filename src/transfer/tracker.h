@@ -37,8 +37,12 @@ class Tracker {
 
   void set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& paths);
 
-  // `pushed_on`: the path on which some of the tip follows unasked, if any.
-  void on_holdings(wire::RelayId relay, const wire::Holdings& holdings, const SourcePtr& pushed_on,
+  // Some of the tip follows unasked, if `path` is set.
+  struct Push {
+    SourcePtr path;
+    uint32_t tail_bytes = 0;
+  };
+  void on_holdings(wire::RelayId relay, const wire::Holdings& holdings, const Push& push,
                    Instant now);
   void on_headers(wire::RelayId relay, const wire::Headers& headers, Instant now);
   void on_description(wire::RelayId relay, const wire::Description& description, Instant now);
@@ -80,8 +84,8 @@ class Tracker {
   static Source* best_path(const Holder& holder, Instant now);
   ledger::HeaderVerdict add_header(const ledger::Header& header, const ledger::Hash& hash);
   void fetch(const Holder& holder, const wire::BlockInfo& info, const ledger::Entry& entry,
-             const SourcePtr& pushed_on, Instant now);
-  void resolve(Holder& holder, const SourcePtr& pushed_on, Instant now);
+             const Push& push, Instant now);
+  void resolve(Holder& holder, const Push& push, Instant now);
   void scan_deeper(Holder& holder, ledger::Height below, Instant now);
   void start_scan(Holder& holder, ledger::Height from, Instant now);
   void take_page(Holder& holder, const wire::Headers& headers, Instant now);

@@ -88,8 +88,9 @@ inline constexpr Duration kSubscriptionLife = 10s;
 struct Notice {
   static constexpr Type kType = Type::notice;
   bool data_follows = false;
+  uint32_t tail_bytes = 0;  // If not 0, the data is just this much of the end of the body.
   ByteView announcement;
-  TESSERA_FIELDS(data_follows, announcement)
+  TESSERA_FIELDS(data_follows, tail_bytes, announcement)
 };
 
 // Shows a relay an announcement of its own that it seems to have forgotten.
@@ -159,7 +160,7 @@ struct Request {
   ledger::Hash block{};
   uint64_t token = 0;  // the reply echoes it
   Part part = Part::body;
-  bool slow_link = false;    // the asker's own link will take long, so serve it early
+  bool slow_link = false;    // the asker will take long to finish, so serve it early
   uint16_t patience_ms = 0;  // refuse rather than queue for longer
   List<Range, kMaxRanges> ranges;
   TESSERA_FIELDS(block, token, part, slow_link, patience_ms, ranges)
