@@ -38,9 +38,9 @@ train hard enough to count as congestion.
 
 At 1 Gbit/s with 1% loss, 50 MB take 7.9 s, start-up included, with 1.05 bytes sent per byte.
 
-## What is still missing
+## Pruning and clients
 
-Pruning drops headers with their blocks. An end-to-end test in which every relay kept 100 blocks and a
-follower was away for 350 showed that the follower never reached a tip, since it could not link the
-headers. A roster with a recent snapshot gets it going again, and that is what the test now checks.
-Keeping pruned blocks' headers (84 MB a year) would remove the limit.
+Pruning first dropped headers with their blocks. An end-to-end test in which every relay kept 100
+blocks and a follower was away for 350 showed that the follower never reached a tip, since it could
+not link the headers. A roster with a recent snapshot got it going again, but would have had to reach
+every client within each retention period. The store now keeps those headers (84 MB a year).

@@ -62,7 +62,7 @@ TEST_F(Retention, ARelayThatLostItsDiskRejoinsPeersThatDroppedOldBlocks) {
   EXPECT_TRUE(Follower(files_.roster_file()).reaches(next));
 }
 
-TEST_F(Retention, AFollowerThatWasAwayForLongerResumesFromTheRostersSnapshot) {
+TEST_F(Retention, FollowersThatAreNewOrWereAwayForLongerStillReachTheTip) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));
   const Command with_state{"--state", scratch_ / "state"};
   ASSERT_TRUE(Follower(files_.roster_file(), with_state).reaches(extend()));
@@ -71,9 +71,15 @@ TEST_F(Retention, AFollowerThatWasAwayForLongerResumesFromTheRostersSnapshot) {
     crash(relay);
     start(relay);
   }
-  ASSERT_TRUE(advertises(0, tip.hash));
-  ASSERT_THAT(operate("snapshot", 0, {"--update-roster"}), Succeeds());
-  EXPECT_TRUE(Follower(files_.roster_file(), with_state).reaches(tip));
+  const Follower returned(files_.roster_file(), with_state);
+  const Follower newcomer(files_.roster_file());
+  EXPECT_TRUE(returned.reaches(tip));
+  EXPECT_TRUE(newcomer.reaches(tip));
+  const miner::Mined next = extend();
+  for (const Follower* follower : {&returned, &newcomer}) {
+    EXPECT_TRUE(follower->reaches(next));
+    EXPECT_TRUE(follower->becomes("fresh"));
+  }
 }
 
 TEST_F(Snapshot, IsTheSameOnEveryRelay) {
