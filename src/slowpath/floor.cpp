@@ -3,7 +3,7 @@
 namespace tessera::slowpath {
 namespace {
 
-// More than a relay signs between two blocks: three days of refreshes.
+// A record on disk covers this many signatures after its seq: three days of refreshes.
 constexpr uint64_t kSeqMargin = 1 << 20;
 
 }  // namespace
@@ -17,6 +17,11 @@ Floor::Floor(Context& context) : context_(context) {
     wanted_.trusted = 0;
   }
   seq_ = stored_.seq + kSeqMargin;
+}
+
+bool Floor::covers(const ledger::Work& work) const {
+  return trusted() && stored_.trusted != 0 && work <= stored_.work &&
+         seq_ < stored_.seq + kSeqMargin;
 }
 
 bool Floor::witness(const wire::Announcement& announcement) {
@@ -44,8 +49,9 @@ Instant Floor::advance(Instant now) {
     const int64_t wall_ms = std::max<int64_t>(context_.wall.time_since_epoch().count(), 0);
     seq_ = std::max(seq_, static_cast<uint64_t>(wall_ms) * 1000);
   }
-  if (writing_ || (wanted_.work == stored_.work && wanted_.trusted == stored_.trusted))
-    return kNever;
+  const bool changed = wanted_.work != stored_.work || wanted_.trusted != stored_.trusted ||
+                       (trusted() && seq_ >= stored_.seq + kSeqMargin / 2);
+  if (writing_ || !changed) return kNever;
   if (now < retry_at_) return retry_at_;
   writing_ = true;
   const auto error = std::make_shared<std::string>();

@@ -14,10 +14,8 @@ class Floor {
   const ledger::Work& work() const { return wanted_.work; }
   // False for an empty or damaged disk, or one that a witness has contradicted.
   bool trusted() const { return wanted_.trusted != 0; }
-  // Whether announcing this much work now would survive a power cut.
-  bool covers(const ledger::Work& work) const {
-    return trusted() && stored_.trusted != 0 && work <= stored_.work;
-  }
+  // Whether announcing this much work with the next seq would survive a power cut.
+  bool covers(const ledger::Work& work) const;
 
   // Someone showed an announcement of this relay's. True if it is above the floor: the disk is then
   // distrusted until restore_trust().

@@ -126,6 +126,19 @@ TEST_F(Restart, ItValidatesWhatItsPeersGainedBeforeItSpeaks) {
   EXPECT_EQ(relay.report().tip, world.blocks.best().hash);
 }
 
+// The checker compares each announcement's seq with the last.
+TEST_F(Restart, SeqGrowsThoughEveryRelayRestartsAndTheClockGoesBack) {
+  for (const Duration skew : {1h, -1h, -1h}) {
+    for (RelayHost& each : world.relays) each.cut_power();
+    node.stop(false);
+    pool.stop(false);
+    relay.set_skew(skew);
+    world.run_for(100ms);  // No announcement is still on its way.
+    world.start_all();
+    EXPECT_TRUE(advertises_within(kResyncTime));
+  }
+}
+
 TEST_F(Restart, ALongPauseCountsAsARestart) {
   relay.pause();
   world.run_for(10s);
