@@ -87,9 +87,12 @@ void Checker::relay_started(const RelayHost& relay) {
   RelayState& self = relays_[id];
   ledger::Work& most = liveness_.relays[id].held;
   most = {};
+  self.ever_harmed |= self.just_harmed;
+  const auto unreadable = self.ever_harmed ? relay.unreadable_blocks() : std::set<ledger::Hash>{};
   for (const Block& block : world_.blocks.all()) {
     const bool holds = relay.holds(block);
     if (holds) valid_block(block.hash, relay_name(relay), "found on its disk");
+    state(block).rotten[id] = unreadable.contains(block.hash);
     if (holds) most = std::max(most, block.work);
     if (holds && state(block).released == kForever) state(block).released = {};
     if (state(block).held[id] && !holds && !self.just_harmed) {
@@ -100,6 +103,8 @@ void Checker::relay_started(const RelayHost& relay) {
     state(block).held[id] = holds;
   }
   self.started = world_.now();
+  tally_["starts on a harmed disk"] += self.just_harmed;
+  self.started_harmed = self.just_harmed;
   self.just_harmed = self.announced_since_start = false;
   for (size_t peer = 0; peer < world_.relays.size(); ++peer) {
     self.peer_held_at_start[peer] = liveness_.relays[peer].held;
@@ -112,7 +117,8 @@ void Checker::relay_stopped(const RelayHost& relay) {
   relays_[relay.id()].seen = {};
 }
 
-void Checker::disk_harmed(const RelayHost& relay) {
+void Checker::disk_harmed(const RelayHost& relay, bool emptied) {
+  relays_[relay.id()].emptied = emptied;
   relays_[relay.id()].disk_harmed = relays_[relay.id()].just_harmed = true;
   liveness_.relays[relay.id()].distrusted = true;
   ++tally_["disks harmed"];
@@ -133,6 +139,7 @@ void Checker::held(const RelayHost& relay, const ledger::Entry& entry) {
   if (block == nullptr) return;
   review();
   state(*block).held[relay.id()] = true;
+  state(*block).rotten[relay.id()] = false;
   ledger::Work& most = liveness_.relays[relay.id()].held;
   most = std::max(most, block->work);
   last_release_ = world_.now();
@@ -168,6 +175,11 @@ void Checker::announced(const RelayHost& relay, const wire::Announcement& announ
   }
   check_not_less(relay, holdings.work);
   if (!self.announced_since_start) check_resynced(relay, holdings.work);
+  if (!self.announced_since_start && self.started_harmed) {
+    tally_["starts on a harmed disk that advertise within 3 s"] +=
+        world_.now() <= self.started + kResyncTime;
+  }
+  self.emptied = false;
   self.announced_since_start = true;
   self.last_seq = announcement.seq;
   self.last_work = holdings.work;
@@ -218,8 +230,10 @@ std::optional<std::string> Checker::reachable_witness(const RelayHost& relay,
   const size_t id = relay.id();
   const Time started = relays_[id].started;
   for (const RelayHost& peer : world_.relays) {
-    if (relays_[peer.id()].seen[id].work > work &&
-        liveness_.relays[id].hears[peer.id()].time() <= started) {
+    // A relay that finds its disk empty must wait for every peer, however long that takes.
+    const bool waited_for =
+        relays_[id].emptied || liveness_.relays[id].hears[peer.id()].time() <= started;
+    if (relays_[peer.id()].seen[id].work > work && waited_for) {
       return relay_name(peer);
     }
   }

@@ -42,7 +42,7 @@ class Checker {
   // From the relays.
   void relay_started(const RelayHost& relay);
   void relay_stopped(const RelayHost& relay);
-  void disk_harmed(const RelayHost& relay);
+  void disk_harmed(const RelayHost& relay, bool emptied);
   void given(const RelayHost& relay, const ledger::Hash& hash);
   void held(const RelayHost& relay, const ledger::Entry& entry);
   void rejected(const RelayHost& relay, const ledger::Hash& hash, std::string_view reason);
@@ -78,6 +78,7 @@ class Checker {
     Time released = kForever;    // when it was first submitted or given
     Time arrived = -kForever;    // when a submitter last found it at a relay
     PerRelay<bool> held{};       // validated and on disk
+    PerRelay<bool> rotten{};     // but damaged since, unknown to the relay
     PerRelay<bool> given{};      // to the slow path that runs now
     PerRelay<Since> source;      // held or given, and so are all its ancestors
     PerRelay<Time> last_held{};  // when a disk that held it was harmed
@@ -91,6 +92,9 @@ class Checker {
     Time checked_live_since = kForever;
     bool announced_since_start = false;
     bool disk_harmed = false;  // and it has not announced its old work again
+    bool emptied = false;      // by the last harm, so that it must know
+    bool ever_harmed = false;
+    bool started_harmed = false;
     bool just_harmed = false;  // and it has not started since
     ledger::Work last_work;
     uint64_t last_seq = 0;

@@ -40,7 +40,8 @@ void Checker::update_sources() {
     BlockState& self = state(block);
     for (size_t relay = 0; relay < world_.relays.size(); ++relay) {
       const bool rooted = block.parent == nullptr || state(*block.parent).source[relay];
-      self.source[relay].update(rooted && (self.held[relay] || self.given[relay]), world_.now());
+      self.source[relay].update(
+          rooted && ((self.held[relay] && !self.rotten[relay]) || self.given[relay]), world_.now());
     }
   }
 }

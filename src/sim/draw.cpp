@@ -53,6 +53,8 @@ void draw_machines(World& world) {
     }
     relay.job_time = random.one_of<Duration>({200us, 2ms, 20ms});
     if (random.chance(0.3)) relay.store_options.checkpoint_bytes = 2000;
+    // Damage to an older segment is found only when the block is read.
+    if (random.chance(0.3)) relay.store_options.segment_bytes = 1000;
     world.scheduler.at(random.between(0ms, 300ms), [&relay] { relay.start(); });
   }
   for (size_t pool = 0, pools = random.between(1, 2); pool < pools; ++pool) {

@@ -134,6 +134,15 @@ class FaultDraw {
       if (random_.chance(0.5)) continue;
       schedule("client restarts", [&pool] { pool.stop(); }, [&pool] { pool.start(); });
     }
+    const Time restart = end_;
+    if (random_.chance(0.4)) {
+      // Some who remember are out of reach when it comes back.
+      end_ += random_.between(2s, 5s);
+      const Hosts away =
+          (others & some_relays()) | (random_.chance(0.7) ? world_.client_hosts() : Hosts{});
+      schedule_taps("witnesses cut off", [away] { return both_ways(cut(away, ~away)); });
+    }
+    end_ = restart;
     harm_disk(relay);
   }
 

@@ -55,13 +55,15 @@ void RelayHost::preload() {
   {
     store::Chain chain(disk_, world_.blocks.params(), store_options);
     for (const Block& block : world_.blocks.all()) {
-      chain.accept(block.block, slowpath::Inventory::note_for(transfer::Parcel(block.block).info()));
+      chain.accept(block.block,
+                   slowpath::Inventory::note_for(transfer::Parcel(block.block).info()));
     }
   }
   back_up_disk();
 }
 
 void RelayHost::receive_from_client(const wire::Path& path, const Packet& packet) {
+  if (!heeds_clients && wire::type_of(packet.bytes) == wire::Type::witness) return;
   if (fastpath::is_for_slow_path(packet.bytes)) {
     slow_process_.post_datagram([this, path, bytes = packet.bytes, arrived = clock_.now()] {
       slow_->receive_from_client(path, bytes, arrived);
@@ -179,8 +181,20 @@ void RelayHost::harm_disk(DiskFault fault) {
   if (fault == DiskFault::old) disk_ = backup_;
   if (fault == DiskFault::flipped_byte) disk_.flip_byte(world_.random.next());
   if (fault == DiskFault::cut_file) disk_.cut_file(world_.random.next());
-  world_.checker.disk_harmed(*this);
+  world_.checker.disk_harmed(*this, fault == DiskFault::empty);
   if (!disk_full_) disk_.set_capacity(store::MemoryDisk::kUnlimited);
+}
+
+std::set<ledger::Hash> RelayHost::unreadable_blocks() const {
+  store::MemoryDisk copy = disk_;
+  copy.crash(0);
+  copy.set_capacity(store::MemoryDisk::kUnlimited);
+  const store::Chain chain(copy, world_.blocks.params(), store_options);
+  std::set<ledger::Hash> unreadable;
+  for (const Block& block : world_.blocks.all()) {
+    if (holds(block) && !chain.load(block.hash)) unreadable.insert(block.hash);
+  }
+  return unreadable;
 }
 
 void RelayHost::fill_disk(std::optional<uint64_t> spare_bytes) {
@@ -225,9 +239,9 @@ void RelayHost::on_rejected(const ledger::Hash& block, std::string_view reason) 
 
 void RelayHost::on_announced(const wire::Announcement& announcement) {
   const wire::Holdings& holdings = announcement.holdings;
-  world_.trace.event("r{} announces {} (height {}, {} sides, hears {:b})", id_,
+  world_.trace.event("r{} announces {} (height {}, {} sides, hears {:b}, seq {})", id_,
                      brief(holdings.tip.header.hash()), holdings.height, holdings.side_count,
-                     announcement.heard);
+                     announcement.heard, announcement.seq);
   world_.checker.announced(*this, announcement);
 }
 

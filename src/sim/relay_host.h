@@ -2,6 +2,8 @@
 // cache, and the production store on a disk in memory.
 #pragma once
 
+#include <set>
+
 #include "fastpath/fast_path.h"
 #include "sim/blocks.h"
 #include "sim/network.h"
@@ -53,10 +55,14 @@ class RelayHost final : slowpath::Host {
   bool holds(const Block& block) const { return chain_ && chain_->holds(block.hash); }
   bool advertising() const { return slow_ && report().advertising; }
   slowpath::Report report() const { return slow_->report(clock_.now()); }
+  // Those that it counts as held, and will find damaged only when it reads them.
+  std::set<ledger::Hash> unreadable_blocks() const;
   const fastpath::Cache& cache() const;
 
   // The longest that a job takes on a worker.
   Duration job_time = 2ms;
+  // A liar takes no notice when clients show it its own announcements.
+  bool heeds_clients = true;
   store::Options store_options;
 
  private:

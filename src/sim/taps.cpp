@@ -159,10 +159,7 @@ Tap replay(World& world, Hosts from, Hosts to, const Recording& recording, bool 
 
 Tap lying_relay(World& world, wire::RelayId relay, Lie lie) {
   world.checker.expect_lies_from(only(relay));
-  // It takes no notice when it is shown its own lies.
-  world.network.add_tap({~Hosts{}, only(relay), Harm::none, [](Packet& packet) {
-                           return wire::type_of(packet.bytes) != wire::Type::witness;
-                         }});
+  world.relay(relay).heeds_clients = false;
   Tap tap{only(relay), ~world.relay_hosts(), Harm::impairs, FalseAnnouncer(world, relay, lie)};
   if (lie == Lie::corrupt_data) {
     tap.pass = [](Packet& packet) {
