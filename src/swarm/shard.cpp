@@ -18,6 +18,13 @@ constexpr Duration kDeliveryGap = 1ms;
 constexpr size_t kReservePerLink = 128 << 10;
 constexpr size_t kMostReserved = 128 << 20;
 
+template <class Object>
+void prefetch(const Object& object) {
+  for (size_t offset = 0; offset < sizeof object; offset += 64) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
+  }
+}
+
 Record announcement_record(const wire::Announcement& announcement) {
   return {.kind = Record::Kind::announce,
           .block = announcement.holdings.tip.header.hash(),
@@ -33,7 +40,7 @@ Shard::Station::Station(Shard& its_shard, ClientId its_id, const ClientSpec& its
     : shard(its_shard),
       reachable(its_spec.link.reachable),
       id(its_id),
-      index(shard.wake_of_.size()),
+      index(shard.alarms_.size()),
       capped(its_spec.link.downlink_mbit > 0),
       is_process(process),
       delays(shard.commons_.setup.roster->relays.size()),
@@ -69,7 +76,7 @@ Shard::Shard(Commons& commons, std::optional<wire::Endpoint> only)
 
 void Shard::add(ClientId id, bool is_process) {
   Station& station = stations_.emplace_back(*this, id, commons_.setup.clients[id], is_process);
-  wake_of_.push_back(kNever);
+  alarms_.emplace_back();
   for (const wire::Endpoint& address : station.spec.addresses) {
     station.ports.push_back(ports_.open(address, station.index, station.ports.size()));
   }
@@ -98,13 +105,22 @@ bool Shard::step() {
     Packet* packet = inbound_.pop();
     enter_downlink(stations_[packet->owner], packet);
   }
-  while (wakes_.next() <= began && now_ - began < kSlice) {
+  while (wakes_.next() <= began) {
     const Instant due = wakes_.next();
     const uint32_t index = wakes_.pop();
-    if (wake_of_[index] == due) run(stations_[index]);
+    if (alarms_[index].wake != due) continue;
+    alarms_[index].wake = kNever;
+    make_ready(index);
+  }
+  while (!ready_.empty() && now_ - began < kSlice) {
+    const uint32_t index = ready_.front();
+    ready_.pop_front();
+    if (!ready_.empty()) prefetch(stations_[ready_.front()]);
+    run(stations_[index]);
+    alarms_[index].ready = false;
   }
   ports_.flush();
-  return wakes_.next() > began;
+  return ready_.empty();
 }
 
 std::optional<uint32_t> Shard::relay_at(const wire::Endpoint& remote) const {
@@ -233,15 +249,21 @@ void Shard::run(Station& station) {
     lag_.add(now_ - station.timer);
     station.timer = std::max(station.occupant->advance(now_), now_ + 1ns);
   }
-  wake_of_[station.index] = kNever;
-  wake_at(station,
-          std::min(station.timer, std::max(station.downlink.next_exit(), now_ + kDeliveryGap)));
+  set_alarm(station.index,
+            std::min(station.timer, std::max(station.downlink.next_exit(), now_ + kDeliveryGap)));
+}
+
+void Shard::set_alarm(uint32_t index, Instant at) {
+  if (std::exchange(alarms_[index].wake, at) != at && at != kNever) wakes_.push(at, index);
+}
+
+void Shard::make_ready(uint32_t index) {
+  if (!std::exchange(alarms_[index].ready, true)) ready_.push_back(index);
 }
 
 void Shard::wake_at(Station& station, Instant at) {
-  if (at >= wake_of_[station.index]) return;
-  wake_of_[station.index] = at;
-  wakes_.push(at, station.index);
+  if (at <= now_) return make_ready(station.index);
+  if (at < alarms_[station.index].wake) set_alarm(station.index, at);
 }
 
 void Shard::advance_soon(Station& station) {

@@ -70,6 +70,11 @@ class Shard {
     Interceptor interceptor;
   };
 
+  struct Alarm {
+    Instant wake = kNever;  // the station's entry in wakes_; any other is out of date
+    bool ready = false;     // it is in ready_
+  };
+
   // Earliest first; among equals, the first pushed.
   template <class Item>
   class Agenda {
@@ -104,6 +109,8 @@ class Shard {
   void enter_downlink(Station& station, Packet* packet);
   void deliver(Station& station);
   void run(Station& station);
+  void set_alarm(uint32_t index, Instant at);
+  void make_ready(uint32_t index);
   void wake_at(Station& station, Instant at);
   void advance_soon(Station& station);
 
@@ -119,7 +126,8 @@ class Shard {
   Agenda<Packet*> inbound_;
   Agenda<Packet*> outbound_;
   Agenda<uint32_t> wakes_;
-  std::vector<Instant> wake_of_;  // by station: its entry in wakes_; any other is out of date
+  std::vector<Alarm> alarms_;  // by station
+  std::deque<uint32_t> ready_;
   Instant now_;
 };
 
