@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "lab/console.h"
 #include "lab/network.h"
 #include "lab/process.h"
 
@@ -91,13 +90,12 @@ Crowd::Crowd(const scenario::Plan& plan, const Blocks& blocks, const RunClock& c
       clock_(clock),
       clients_(options.clients),
       chain_(options.roster->chain),
-      swarm_(describe(plan, blocks, options)) {
+      swarm_(describe(plan, blocks, options)),
+      progress_(plan, clients_) {
   for (size_t index = 0; index < plan.blocks.size(); ++index) {
     const miner::Mined& mined = blocks.planned(index);
-    const scenario::PlannedBlock& planned = plan.blocks[index];
     index_[mined.hash] = index;
-    progress_.push_back({.submitted = planned.at, .shown = !planned.valid});
-    if (mined.valid) swarm_.make_known(mined.block, planned.unseen_tx_percent / 100);
+    if (mined.valid) swarm_.make_known(mined.block, plan.blocks[index].unseen_tx_percent / 100);
   }
   swarm_.start();
 }
@@ -200,7 +198,7 @@ void Crowd::schedule_blocks(Timeline& timeline) {
   }
   timeline.repeat({kCollectPeriod / 2, plan_.run.end}, kCollectPeriod, [this] {
     collect();
-    show_progress();
+    progress_.show(clock_.now());
   });
 }
 
@@ -247,27 +245,11 @@ void Crowd::record(const swarm::Record& seen) {
     record.work = mined.work;
     record.valid = mined.valid;
     record.amount = mined.bytes.size();
-    progress_[planned->second].submitted = record.at;
+
   } else if (record.kind == Kind::have && planned != index_.end()) {
-    Progress& progress = progress_[planned->second];
-    ++progress.clients;
-    progress.latest = std::max(progress.latest, record.at - progress.submitted);
+    progress_.count(planned->second, record.who, record.at);
   }
   history_.push_back(std::move(record));
-}
-
-void Crowd::show_progress() {
-  const Duration now = clock_.now();
-  for (size_t index = 0; index < progress_.size(); ++index) {
-    Progress& progress = progress_[index];
-    const bool overdue = now > progress.submitted + scenario::kClientDeadline;
-    if (progress.shown || (progress.clients < clients_.size() && !overdue)) continue;
-    progress.shown = true;
-    say_at(now, fmt::format("block {} ({} bytes, pool {}) reached {} of {} clients in {} ms", index,
-                            grouped(blocks_.planned(index).bytes.size()), plan_.blocks[index].pool,
-                            grouped(progress.clients), grouped(clients_.size()),
-                            grouped(progress.latest / 1ms)));
-  }
 }
 
 void Crowd::stop(check::History& history, check::Measurements& measured) {

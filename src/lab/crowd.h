@@ -3,6 +3,7 @@
 
 #include "check/verdict.h"
 #include "lab/blocks.h"
+#include "lab/progress.h"
 #include "lab/timeline.h"
 #include "swarm/swarm.h"
 
@@ -37,13 +38,6 @@ class Crowd {
   void stop(check::History& history, check::Measurements& measured);
 
  private:
-  struct Progress {
-    Duration submitted{};
-    size_t clients = 0;
-    Duration latest{};
-    bool shown = false;
-  };
-
   std::optional<swarm::ClientId> local_id(uint32_t client) const;
   std::vector<swarm::ClientId> members_of(const scenario::ClientClass& group) const;
   void apply_hijacks(Duration at);
@@ -51,7 +45,6 @@ class Crowd {
   void submit(size_t index, swarm::ClientId pool);
   void collect();
   void record(const swarm::Record& seen);
-  void show_progress();
 
   const scenario::Plan& plan_;
   const Blocks& blocks_;
@@ -60,7 +53,7 @@ class Crowd {
   ledger::ChainParams chain_;
   swarm::Swarm swarm_;
   std::unordered_map<ledger::Hash, size_t> index_;  // Of the planned blocks.
-  std::vector<Progress> progress_;                  // By planned block.
+  Progress progress_;
   check::History history_;
   swarm::Counters at_first_block_;
 };
