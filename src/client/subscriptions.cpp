@@ -15,6 +15,8 @@ constexpr size_t kTypicalSketchBytes = 40'000;
 constexpr size_t kTypicalBlockBytes = 1'500'000;
 constexpr int64_t kTrainDatagrams = 54;
 constexpr int64_t kPoolDatagrams = 4 * kTrainDatagrams;
+// More than any difference of distance.
+constexpr Duration kHandicap = 300ms;
 // Restoring more than this takes longer than asking for it.
 constexpr double kMostDamagedPieces = 250;
 
@@ -50,7 +52,25 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt) const {
   return terms;
 }
 
+// A node counts each relay as one of its own with a chance in proportion to that relay's port, and
+// turns to the others only when its own are busy. Load then follows port size with no feedback that
+// could oscillate. Pools are served first everywhere, and take the nearest.
+void Subscriptions::spare_small_ports(std::deque<Contact>& contacts, Instant now) const {
+  const auto port_of = [&](const Contact& contact) {
+    return contact.view(now).advertising ? contact.announcement()->port_mbit : 0.0;
+  };
+  double largest = 0;
+  for (const Contact& contact : contacts) largest = std::max(largest, port_of(contact));
+  for (const Contact& contact : contacts) {
+    const auto draw = static_cast<double>(wire::siphash({lot_, 0}, bytes_of(contact.id())) % 1000);
+    const bool own = draw * largest <= 1000 * port_of(contact);
+    for (const transfer::SourcePtr& source : contact.sources())
+      source->handicap = own ? 0ms : kHandicap;
+  }
+}
+
 void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
+  if (!context_.options.pool_key) spare_small_ports(contacts, now);
   wire::List<std::pair<Duration, Contact*>, wire::kMaxRelays> ranked;
   for (Contact& contact : contacts) {
     const transfer::Source* source = contact.best_source(now);
@@ -59,7 +79,7 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
       continue;
     }
     // The relay that is first stays first until another is clearly better.
-    const Duration distance = source->rtt + (source->misses > 1 ? 1s : 0s);
+    const Duration distance = source->rtt + source->handicap + (source->misses > 1 ? 1s : 0s);
     ranked.emplace_back(contact.id() == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
   }
   if (ranked.empty()) return;

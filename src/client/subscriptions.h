@@ -9,16 +9,18 @@ namespace tessera::client {
 
 class Subscriptions {
  public:
-  explicit Subscriptions(Context& context) : context_(context) {}
+  explicit Subscriptions(Context& context) : context_(context), lot_(context.entropy.word()) {}
 
   // A sketch left these parts of a block unknown. The next block will be much the same.
   void on_gaps(const transfer::RangeSet& unknown);
   void renew(std::deque<Contact>& contacts, Instant now);
 
  private:
+  void spare_small_ports(std::deque<Contact>& contacts, Instant now) const;
   wire::Subscribe pushed_terms(Duration rtt) const;
 
   Context& context_;
+  uint64_t lot_;
   double damaged_pieces_ = 0;
   std::optional<wire::RelayId> nearest_;
 };

@@ -85,7 +85,7 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
 void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
   Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
-  feed.reported_wait = wait;
+  last_wait_ = wait;
   source.note_wait(wait, arrived);
   source.rtt = std::clamp<Duration>(arrived - flight.sent, source.rtt / 2, source.rtt);
   flight.limit =
@@ -146,7 +146,7 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   if (status.state == Answer::queued) {
     if (flight->train.received > 0 || flight->pushed) return true;
     flight->acknowledged = true;
-    feed.reported_wait = wait;
+    last_wait_ = wait;
     source.note_wait(wait, arrived);
     const Link& link = *source.link;
     // No promise counts for more than the patience that the request stated.
@@ -158,7 +158,7 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   ++counters_.refusals;
   flight->acknowledged = true;
   if (status.state == Answer::busy) {
-    feed.reported_wait = wait;
+    last_wait_ = wait;
     source.note_wait(wait, arrived);
     feed.not_before = arrived + std::clamp<Duration>(wait / 8, 10ms, 200ms);
   } else if (status.state == Answer::uncached && (feed.claimed || feed.absences >= 2)) {

@@ -71,7 +71,7 @@ class Download {
     // answers polls or heartbeats, but one that carries those may still carry no blocks.
     uint32_t silences = 0;
     Instant not_before = kLongAgo;
-    Duration reported_wait{};
+
     uint8_t absences = 0;
     uint8_t strikes = 0;
     bool claimed = false;
@@ -110,9 +110,9 @@ class Download {
   Instant request_more(Instant now);
   Duration cost_of(const Feed& feed, Instant now) const;
   Feed* best_feed(Instant now, Instant& retry_at, const Feed* except = nullptr);
-  uint32_t most_in_flight(const Feed& feed, Instant now) const;
-  Duration patience_for(const Feed& feed, Instant now) const;
-  void note_urgency(const Feed& feed, uint32_t missing_bytes);
+  uint32_t most_in_flight() const;
+
+  void note_urgency(const Link& link, uint32_t missing_bytes);
   void send_request(Feed& feed, wire::Part part, std::vector<Range> ranges, Instant now);
   void request_repair(Feed& feed, Instant now);
 
@@ -137,6 +137,8 @@ class Download {
   bool lost_some_ = false;
   bool slow_link_ = false;
   bool early_ = false;
+  bool lone_ = false;
+  std::optional<Duration> last_wait_;  // that any source reported
   bool repair_asked_ = false;
   uint16_t next_request_ = 0;
 

@@ -15,6 +15,11 @@ constexpr uint32_t kHedgedBytes = 6 * wire::kPieceBytes;
 // A receiver that needs this long, for its link and for two round trips, asks to be served early.
 // It then has time to make good a loss, and finishes with the rest.
 constexpr Duration kLongToFinish = 100ms;
+// A request that would queue for longer is refused, and tried elsewhere. That keeps the relays'
+// queues level, so that all ports finish together. With no other choice it may as well wait.
+constexpr Duration kPatience = 250ms;
+constexpr Duration kLonePatience = 1500ms;
+constexpr uint32_t kCrowdedBytes = 108 * wire::kPieceBytes;
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
 // Two unanswered requests outweigh most differences of distance.
@@ -52,34 +57,25 @@ Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* 
 
 // When everyone wants the block, more outstanding only lengthens the relays' queues, and commits
 // bytes to a relay before its load is known.
-uint32_t Download::most_in_flight(const Feed& feed, Instant now) const {
+uint32_t Download::most_in_flight() const {
   if (eager_ || slow_link_) return UINT32_MAX;
-  if (feed.source->expected_wait(now) > 30ms) return wire::kMaxRequestBytes;
-  return bytes_received_ < wire::kMaxRequestBytes ? 2 * wire::kMaxRequestBytes : UINT32_MAX;
+  if (!last_wait_) return wire::kMaxRequestBytes;
+  return *last_wait_ > 20ms ? kCrowdedBytes : UINT32_MAX;
 }
 
-// Long enough for the shortest queue that any source has, so that a request is refused only if it
-// would do better elsewhere.
-Duration Download::patience_for(const Feed& feed, Instant now) const {
-  Duration shortest = feed.reported_wait;
-  for (const Feed& other : feeds_) {
-    if (other.source->usable && !other.dropped && other.absences == 0 &&
-        other.source->misses == 0) {
-      shortest = std::min(shortest, other.reported_wait);
-    }
+void Download::note_urgency(const Link& link, uint32_t missing_bytes) {
+  Duration nearest = Duration::max();
+  size_t choices = 0;
+  for (const Feed& feed : feeds_) {
+    if (!feed.source->usable) continue;
+    nearest = std::min(nearest, feed.source->rtt);
+    ++choices;
   }
-  return std::min<Duration>(std::max(shortest, feed.source->expected_wait(now)) * 3 / 2 + 250ms,
-                            5s);
-}
-
-void Download::note_urgency(const Feed& feed, uint32_t missing_bytes) {
-  const Link& link = *feed.source->link;
   const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
-  const auto choices =
-      std::ranges::count_if(feeds_, [](const Feed& f) { return f.source->usable; });
+  lone_ = choices == 1;
   slow_link_ |= transfer > kLongToFinish;
   // Others can go elsewhere, so one who cannot goes first.
-  early_ |= transfer + 2 * feed.source->rtt > kLongToFinish || 3 * choices < std::ssize(feeds_);
+  early_ |= transfer + 2 * nearest > kLongToFinish || 3 * choices < feeds_.size();
 }
 
 // What is lost in the last round trip of a long download would cost one more.
@@ -109,7 +105,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
                 .part = part,
                 .datagrams = count_datagrams(ranges),
                 .sent = now,
-                .patience = patience_for(feed, now)};
+                .patience = lone_ ? kLonePatience : kPatience};
   for (const Range& range : ranges) flight.bytes += range.size();
   link.on_request(flight.bytes, now);
   const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
@@ -146,10 +142,10 @@ Instant Download::request_more(Instant now) {
     Feed* feed = best_feed(now, retry_at);
     if (feed == nullptr) return retry_at;
     const Link& link = *feed->source->link;
-    note_urgency(*feed, missing.bytes());
-    const uint32_t bytes = std::min(unasked_.bytes(), link.request_bytes());
+    note_urgency(link, missing.bytes());
+    const uint32_t bytes = std::min({unasked_.bytes(), link.request_bytes(), most_in_flight()});
     const bool hedge = lost_some_ && !careful_ && unasked_.bytes() <= kHedgedBytes;
-    const Instant ready = link.ready_at(bytes, feed->source->rtt, most_in_flight(*feed, now));
+    const Instant ready = link.ready_at(bytes, feed->source->rtt, most_in_flight());
     if (ready > now && !hedge) return ready;
 
     std::vector<Range> ranges = unasked_.take_front(bytes, wire::Request::kMaxRanges);

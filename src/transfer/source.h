@@ -13,6 +13,7 @@ struct Source {
   std::shared_ptr<Link> link;
   bool usable = false;  // Its owner says that it can be asked now.
   Duration rtt = 150ms;
+  Duration handicap{};  // Its owner would rather it were spared.
   uint32_t misses = 0;  // requests in a row that went unanswered
 
   void note_wait(Duration wait, Instant now) {
@@ -23,7 +24,7 @@ struct Source {
   // One lost request should not send a client to a far relay. Three should.
   Duration cost(Instant now) const {
     const uint32_t counted = std::min<uint32_t>(misses, 8);
-    return rtt + expected_wait(now) + counted * counted * 30ms;
+    return rtt + handicap + expected_wait(now) + counted * counted * 30ms;
   }
 
   Instant queue_empty_at = kLongAgo;

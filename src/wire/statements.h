@@ -49,8 +49,9 @@ struct Announcement {
   int64_t time_ms = 0;   // the relay's wall clock
   uint64_t heard = 0;    // bit I: it hears relay I; its own bit is set
   uint8_t roster_size = 0;
+  uint32_t port_mbit = 0;  // clients spread themselves in proportion
   Holdings holdings;
-  TESSERA_FIELDS(relay, seq, edition, time_ms, heard, roster_size, holdings)
+  TESSERA_FIELDS(relay, seq, edition, time_ms, heard, roster_size, port_mbit, holdings)
 
   bool hears_half() const { return 2 * std::popcount(heard) >= roster_size; }
 };
