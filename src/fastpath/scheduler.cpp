@@ -19,6 +19,7 @@ enum Realm : uint8_t { kPools, kSeniors, kJuniors };
 
 // No request is worth keeping beyond the deadline for the whole block.
 constexpr Duration kLongestPatience = 5s;
+constexpr Duration kAskersSlack = 20ms;
 
 // A share is every block once and a half, and a trickle. Three blocks may be taken at once, and a
 // debt is remembered for about six blocks more, so a new block does not clean a greedy slate.
@@ -136,11 +137,16 @@ void Scheduler::admit(Job& job, Sender::Kind kind, Instant now, Words& words) {
   lanes_.push(job);
 }
 
+void Scheduler::check_promise(const Job& job, Instant now) {
+  if (now > job.promised + kAskersSlack) state_.events.add(Event::promises_missed);
+}
+
 // Gives word to those whose promised time has passed.
 void Scheduler::sweep(Instant now, Words& words) {
   const auto no_room = [&] { return words.size() == Words::static_capacity; };
   lanes_.sweep([&](Job& job, const Load& ahead) {
     if (job.promised > now || no_room()) return true;
+    check_promise(job, now);
     const Duration wait = wait_behind(ahead, now);
     if (now + wait > job.expires + kAtOnce) {
       evict(job, wait, now, words);
@@ -168,6 +174,7 @@ Scheduler::Turn Scheduler::take(Instant now, Words& words) {
     const Job& job = turn.job.emplace(lanes_.pop_first());
     turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), now));
     port_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
+    check_promise(job, now);
     measure(job, now);
     seniority_.note_service(time_for(job.load()), job.rank <= node_rank(kSeniorAge, false));
   }

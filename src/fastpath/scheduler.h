@@ -54,6 +54,7 @@ class Scheduler {
   void evict(const Job& job, Duration wait, Instant now, Words& words);
   void promise(Job& job, Duration wait, Instant now, Words& words);
   void sweep(Instant now, Words& words);
+  void check_promise(const Job& job, Instant now);
   void measure(const Job& job, Instant now);
 
   const Cache& cache_;

@@ -20,6 +20,7 @@ enum class Event : uint8_t {
   requests,
   requests_served,
   requests_queued,  // told to wait
+  promises_missed,  // data or word came so late that the asker may have asked again
   requests_busy,
   requests_uncached,
   requests_absent,
@@ -29,8 +30,8 @@ enum class Event : uint8_t {
 };
 inline constexpr auto kEventNames = std::to_array<std::string_view>(
     {"cookies", "joins", "renewals", "polls", "unproven_polls", "requests", "requests_served",
-     "requests_queued", "requests_busy", "requests_uncached", "requests_absent", "requests_junior",
-     "requests_over_share", "data_bytes"});
+     "requests_queued", "promises_missed", "requests_busy", "requests_uncached", "requests_absent",
+     "requests_junior", "requests_over_share", "data_bytes"});
 
 // Counts that only grow, one for each value of an enumeration.
 template <class Name, size_t Size>
