@@ -21,8 +21,8 @@ enum Realm : uint8_t { kPools, kSeniors, kJuniors };
 constexpr Duration kLongestPatience = 5s;
 constexpr Duration kAskersSlack = 20ms;
 
-// A share is every block once and a half, and a trickle. Three blocks may be taken at once, and a
-// debt is remembered for about six blocks more, so a new block does not clean a greedy slate.
+// A share is every block once and a quarter, and a trickle. Three blocks may be taken at once, and a
+// debt is remembered for about seven blocks more, so a new block does not clean a greedy slate.
 constexpr uint64_t kTrickleBytesPerS = 16'000;
 constexpr uint64_t kLeastBlockBytes = 100'000;
 constexpr uint64_t kBlocksAllowed = 3;
@@ -63,7 +63,7 @@ bool Scheduler::charge(const Job& job, int times, Instant now) {
                       .allowance = kBlocksAllowed * block_bytes,
                       .ceiling = kBlocksRemembered * block_bytes};
   const uint64_t clock =
-      volume.total_bytes * 3 / 2 + now.time_since_epoch() / 1s * kTrickleBytesPerS;
+      volume.total_bytes * 5 / 4 + now.time_since_epoch() / 1s * kTrickleBytesPerS;
   return shares_.charge({job.session.credential.id, job.path.remote, job.realm, true}, tariff,
                         clock);
 }
@@ -120,9 +120,10 @@ void Scheduler::admit(Job& job, Sender::Kind kind, Instant now, Words& words) {
   rank(job, kind, now);
   const Duration wait = wait_behind(lanes_.ahead_of(job.rank), now);
   const bool fits = now + wait <= job.expires && (!lanes_.full() || lanes_.last_rank() > job.rank);
-  // Whoever is over a share pays for asking, and so stays over it while going on asking.
-  if (fits || job.rank == kOverShareRank) charge(job, 1, now);
   if (!fits) return refuse(job, wait, words);
+  // A good place is paid for in advance, so that one asker cannot take many. A place over the share
+  // is paid for when served, so that an honest client that is starved there works its debt off.
+  if (job.rank != kOverShareRank) charge(job, 1, now);
 
   if (lanes_.full()) {
     const Duration longest = wait_behind(lanes_.ahead_of(kOverShareRank), now);
@@ -174,6 +175,7 @@ Scheduler::Turn Scheduler::take(Instant now, Words& words) {
     const Job& job = turn.job.emplace(lanes_.pop_first());
     turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), now));
     port_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
+    if (job.rank == kOverShareRank) charge(job, 1, now);
     check_promise(job, now);
     measure(job, now);
     seniority_.note_service(time_for(job.load()), job.rank <= node_rank(kSeniorAge, false));

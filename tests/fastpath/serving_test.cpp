@@ -237,6 +237,16 @@ TEST_F(Serving, AFewGreedySeniorsFallBehindEvenLaterJoiners) {
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
+TEST_F(Serving, AClientThatIsStarvedOverItsShareWorksItsDebtOff) {
+  std::vector<Caller> behind = admit_many(1);
+  run(2s);
+  for (int i = 0; i < 4; ++i) time_to_all(behind, [] {});
+  std::vector<Caller> crowd = admit_many(1500);
+  const auto attack = greed(crowd);
+  run(100ms, attack);
+  EXPECT_THAT(time_to_all(behind, attack), testing::AllOf(testing::Gt(1s), testing::Lt(10s)));
+}
+
 TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
   std::vector<Caller> honest = admit_many(50);
   run(2s);
