@@ -141,12 +141,9 @@ class Checker {
          duties_.deadlines(cohort.through(duties_.blocks[index].owed), kClientDeadline)) {
       const bool under_attack = !(attacked & due).empty();
       for (const uint32_t client : cohort.clients) {
-        Duration done = facts_.clients[client].reached(block.submit->work);
-        std::string_view what = "tip";
-        if (block.have[client] >= done && !duties_.predates(block, client)) {
-          done = block.have[client];
-          what = "bytes";
-        }
+        const Duration bytes = duties_.predates(block, client) ? due.begin : block.have[client];
+        const Duration done = std::max(bytes, facts_.clients[client].reached(block.submit->work));
+        const std::string_view what = bytes > due.end ? "bytes" : "tip";
         note_wait(findings_.client_wait, due.begin, done);
         if (done <= due.end) continue;
         starved_[client] = true;

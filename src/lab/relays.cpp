@@ -92,16 +92,17 @@ void Relays::start(const std::vector<ledger::BlockPtr>& prefix) {
   for (uint32_t id = 0; id < relays_.size(); ++id) bring_to(id, {.dead = false});
 }
 
-void Relays::check_running() {
+std::optional<std::string> Relays::take_exit() {
   for (uint32_t id = 0; id < relays_.size(); ++id) {
     int status = 0;
     if (relays_[id].condition.dead || waitpid(relays_[id].supervisor, &status, WNOHANG) <= 0)
       continue;
     const std::string log = read_text(log_file(id));
-    throw InputError("relay {} exited with code {}. Its log, {}, ends:\n{}", id,
-                     exit_code_of(status), log_file(id).string(),
-                     log.substr(log.size() - std::min(log.size(), kQuotedLogBytes)));
+    return fmt::format("relay {} exited with code {}. Its log, {}, ends:\n{}", id,
+                       exit_code_of(status), log_file(id).string(),
+                       log.substr(log.size() - std::min(log.size(), kQuotedLogBytes)));
   }
+  return std::nullopt;
 }
 
 void Relays::schedule(Timeline& timeline) {

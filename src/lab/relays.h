@@ -26,8 +26,8 @@ class Relays {
 
   // Starts them all, with these blocks on their disks.
   void start(const std::vector<ledger::BlockPtr>& prefix);
-  // Throws, with the end of its log, if a relay has exited by itself.
-  void check_running();
+  // If a relay has exited by itself since the last call: a message with the end of its log.
+  std::optional<std::string> take_exit();
   // Takes the copies for `disk = "old"`, and adds the `kill`, `pause` and `clock` events.
   void schedule(Timeline& timeline);
   // Each relay's Prometheus counters and gauges. Empty for one that does not answer.

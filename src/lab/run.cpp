@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/error.h"
 #include "lab/attacks.h"
 #include "lab/console.h"
 #include "lab/mesh_links.h"
@@ -34,7 +35,9 @@ void narrate(const scenario::Scenario& scenario, Timeline& timeline) {
 void admit(const scenario::Scenario& scenario, Crowd& crowd, Relays& relays) {
   const Duration patience = kAdmissionPatience + kPatiencePerAdmission * scenario.clients() *
                                                      scenario.relays / usable_cores();
-  const size_t waiting = crowd.settle(monotonic_now() + patience, [&] { relays.check_running(); });
+  const size_t waiting = crowd.settle(monotonic_now() + patience, [&] {
+    if (const auto exit = relays.take_exit()) throw InputError("{}", *exit);
+  });
   if (waiting == 0) return;
   say(fmt::format(
       "After {} s, {} clients still lack a relay. They are owed every block all the same.",
@@ -81,7 +84,11 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   attacks.schedule(timeline, crowd);
   crowd.schedule_blocks(timeline);
   narrate(scenario, timeline);
-  timeline.repeat({kWatchPeriod / 2, plan.run.end}, kWatchPeriod, [&] { relays.check_running(); });
+  // From here on, a relay that gives up is the checker's business: the scenario says that it is
+  // live.
+  timeline.repeat({kWatchPeriod / 2, plan.run.end}, kWatchPeriod, [&] {
+    if (const auto exit = relays.take_exit()) say_at(clock.now(), *exit);
+  });
   clock.set_origin(monotonic_now() + std::max(kSeniority - plan.run.begin, -timeline.first()));
   Meters meters(plan, network, clock);
   check::History history{timeline.run(clock, plan.run.end)};
