@@ -25,7 +25,11 @@ Duration ClientFacts::reached(const ledger::Work& work) const {
 Facts::Facts(const scenario::Scenario& scenario, const History& history)
     : clients(scenario.clients()), statements(scenario.relays) {
   index_blocks(scenario, history);
-  for (const Record& record : history) note(record);
+  size_t submitted = 0;
+  for (const Record& record : history) {
+    if (record.kind == Kind::submit) blocks[index_.at(record.block)].number = submitted++;
+    note(record);
+  }
 }
 
 void Facts::index_blocks(const scenario::Scenario& scenario, const History& history) {
@@ -124,7 +128,7 @@ std::string Facts::name(const ledger::Hash& hash) const {
   const std::string digits = hash.hex().substr(0, 12);
   const BlockFacts* block = find(hash);
   if (!block) return fmt::format("block {}", digits);
-  return fmt::format("block {} ({})", block - blocks.data(), digits);
+  return fmt::format("block {} ({})", block->number, digits);
 }
 
 }  // namespace tessera::check

@@ -15,6 +15,7 @@ using scenario::Spans;
 // A block that a pool submitted. A time of kForever means never.
 struct BlockFacts {
   const Record* submit = nullptr;
+  size_t number = 0;             // For people: in order of submission.
   std::optional<size_t> parent;  // Nothing: its parent is older than the run.
   uint32_t height = 0;
   std::vector<std::vector<Duration>> given;  // By relay: every time.

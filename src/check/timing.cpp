@@ -103,6 +103,9 @@ std::vector<BlockTiming> time_blocks(const Duties& duties) {
   for (size_t index = 0; index < duties.blocks.size(); ++index) {
     if (duties.facts.blocks[index].submit->valid) timings.push_back(time_block(duties, index));
   }
+  std::ranges::sort(timings, {}, [&](const BlockTiming& timing) {
+    return duties.facts.blocks[timing.block].number;
+  });
   return timings;
 }
 

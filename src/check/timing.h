@@ -35,7 +35,7 @@ struct BlockTiming {
   std::optional<double> pool_delay_ms;  // By hash power, without the miner.
 };
 
-// One for each valid block.
+// One for each valid block, in order of submission.
 std::vector<BlockTiming> time_blocks(const Duties& duties);
 
 // Those with no path to a live relay, from `at` until the next step.

@@ -31,7 +31,7 @@ Json describe_block(const Verdict& verdict, const BlockTiming& timing) {
   const Record& submit = *block.submit;
   const bool announced = block.announced < kForever;
   Json result{
-      {"index", timing.block},
+      {"index", block.number},
       {"block", submit.block.hex()},
       {"at_ms", to_ms(submit.at)},
       {"bytes", submit.amount},

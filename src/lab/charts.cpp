@@ -79,9 +79,10 @@ std::string timeline_chart(const check::Verdict& verdict) {
 
   name_row("Blocks, from the first byte to the last client");
   for (const check::BlockTiming& timing : verdict.timings) {
-    const double at = to_seconds(verdict.facts.blocks[timing.block].submit->at);
+    const check::BlockFacts& block = verdict.facts.blocks[timing.block];
+    const double at = to_seconds(block.submit->at);
     svg += bar(x(at), x(at + timing.clients.worst() / 1000), top, kBar, "block",
-               fmt::format("Block {}: {:.0f} ms", timing.block, timing.clients.worst()));
+               fmt::format("Block {}: {:.0f} ms", block.number, timing.clients.worst()));
   }
   for (const check::BlockFacts& block : verdict.facts.blocks) {
     if (!block.submit->valid)

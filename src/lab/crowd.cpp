@@ -182,7 +182,8 @@ void Crowd::apply_cut(uint32_t client_class, Duration at) {
 }
 
 void Crowd::schedule_blocks(Timeline& timeline) {
-  timeline.add(0s, [this] {
+  // A little early, because reading the counters takes a few milliseconds.
+  timeline.add(-kCollectPeriod, [this] {
     at_first_block_ = swarm_.counters();
     swarm_.take_lag();
   });

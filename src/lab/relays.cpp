@@ -25,6 +25,10 @@ using scenario::Part;
 constexpr std::array<std::string_view, 2> kPartNames{"tessera-fast", "tessera-slow"};
 constexpr size_t kSlow = 1;
 constexpr Duration kPartPatience = 5s;
+// Checking a backlog takes a whole core, and keeping subscribers a small part of one.
+constexpr double kCalmLoad = 0.4;
+constexpr Duration kCalmPeriod = 200ms;
+constexpr Duration kCalmPatience = 10s;
 constexpr size_t kQuotedLogBytes = 1000;
 
 // Clients cost as much as the relays that serve them, and validation comes before either.
@@ -103,6 +107,24 @@ std::optional<std::string> Relays::take_exit() {
                        log.substr(log.size() - std::min(log.size(), kQuotedLogBytes)));
   }
   return std::nullopt;
+}
+
+void Relays::wait_until_calm() const {
+  const auto slow_cpu_s = [] {
+    double total = 0;
+    for (const ProcessInfo& process : list_processes()) {
+      if (process.name == kPartNames[kSlow]) total += process.cpu_s;
+    }
+    return total;
+  };
+  const double workers = std::min<unsigned>(relays_.size(), usable_cores());
+  const Instant limit = monotonic_now() + kCalmPatience;
+  for (double before = slow_cpu_s(); monotonic_now() < limit;) {
+    std::this_thread::sleep_for(kCalmPeriod);
+    const double used = slow_cpu_s() - before;
+    if (used < kCalmLoad * workers * to_seconds(kCalmPeriod)) return;
+    before += used;
+  }
 }
 
 void Relays::schedule(Timeline& timeline) {

@@ -28,6 +28,8 @@ class Relays {
   void start(const std::vector<ledger::BlockPtr>& prefix);
   // If a relay has exited by itself since the last call: a message with the end of its log.
   std::optional<std::string> take_exit();
+  // Waits, for a while, until they have checked the transactions that were sent ahead.
+  void wait_until_calm() const;
   // Takes the copies for `disk = "old"`, and adds the `kill`, `pause` and `clock` events.
   void schedule(Timeline& timeline);
   // Each relay's Prometheus counters and gauges. Empty for one that does not answer.

@@ -80,7 +80,8 @@ std::string arrivals(const check::Verdict& verdict) {
   html += "</p><div class=\"curves\">";
   const double longest_ms = std::max(1.0, verdict.summary["time_to_all_ms"].get<double>() * 1.05);
   for (const check::BlockTiming& timing : verdict.timings) {
-    const check::Record& submit = *verdict.facts.blocks[timing.block].submit;
+    const check::BlockFacts& block = verdict.facts.blocks[timing.block];
+    const check::Record& submit = *block.submit;
     std::string result =
         fmt::format("{} clients in {} ms", grouped(timing.clients.size() - timing.missing),
                     grouped(std::llround(timing.clients.worst())));
@@ -89,7 +90,7 @@ std::string arrivals(const check::Verdict& verdict) {
     html += fmt::format(
         "<figure><figcaption><b>Block {}</b> at {:.1f} s, {} bytes, pool "
         "{}<br>{}</figcaption>{}</figure>\n",
-        timing.block, to_seconds(submit.at), grouped(submit.amount), submit.who, result,
+        block.number, to_seconds(submit.at), grouped(submit.amount), submit.who, result,
         arrival_chart(verdict, timing, longest_ms));
   }
   return html + "</div>";

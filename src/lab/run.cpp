@@ -76,6 +76,8 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   step("started");
   admit(scenario, crowd, relays);
   step("admitted");
+  relays.wait_until_calm();
+  step("calm");
 
   Timeline timeline;
   Attacks attacks(plan, blocks, clock, deployment.roster);
