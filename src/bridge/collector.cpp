@@ -20,9 +20,18 @@ bool Collector::is_new(const ledger::Hash& block) const {
          !rejected_.contains(block);
 }
 
-void Collector::want(const ledger::Hash& block) {
+std::optional<ledger::Work> Collector::work_at(const ledger::Hash& block) const {
+  if (const ledger::Entry* entry = relays_.chain().find(block)) return entry->work;
+  if (const auto pending = pending_.find(block); pending != pending_.end()) {
+    return pending->second.work;
+  }
+  if (last_listed_ && last_listed_->hash == block) return last_listed_->work;
+  return std::nullopt;
+}
+
+void Collector::want(const ledger::Hash& block, const ledger::Work& work) {
   if (!is_new(block) || pending_.size() >= kMaxPending) return;
-  pending_.emplace(block, Pending{});
+  pending_.emplace(block, Pending{.work = work});
   listed_.push_back(block);
 }
 
@@ -33,7 +42,7 @@ void Collector::forget(const ledger::Hash& block) {
 
 void Collector::on_announced(const ledger::Hash& block) {
   if (!relays_.in_step()) {
-    want(block);
+    want(block, {});
   } else if (is_new(block)) {
     compare_now_ = true;
   }
@@ -46,17 +55,16 @@ void Collector::on_headers(const std::vector<ledger::Header>& headers) {
       throw Hangup("its headers lack the work that the roster's chain demands");
     }
     if (rejected_.contains(header.parent)) return;
-    const bool connects = relays_.chain().find(header.parent) != nullptr ||
-                          pending_.contains(header.parent) || header.parent == last_listed_;
-    if (!connects && relays_.in_step()) {
+    const std::optional<ledger::Work> parent_work = work_at(header.parent);
+    if (!parent_work && relays_.in_step()) {
       // An announcement skipped blocks. If an answer does not connect, asking again is no use.
       compare_now_ |= headers.size() < kMaxHeaders && hash != unconnected_;
       unconnected_ = hash;
       return;
     }
     if (rejected_.contains(hash)) return;
-    want(hash);
-    last_listed_ = hash;
+    last_listed_ = {hash, parent_work.value_or(ledger::Work{}) + ledger::work_of(header.bits)};
+    want(hash, last_listed_->work);
   }
   more_to_list_ |= headers.size() == kMaxHeaders;
 }
@@ -73,7 +81,8 @@ void Collector::on_block(Bytes bytes, Instant now) {
   if (pending == pending_.end() || pending->second.stage != Stage::requested) return;
   std::erase(requested_, hash);
   progressed_ = now;
-  pending->second = {Stage::submitted, parsed.block->bytes().size()};
+  pending->second.stage = Stage::submitted;
+  pending->second.bytes = parsed.block->bytes().size();
   submitted_bytes_ += pending->second.bytes;
   // Out of step, no relay may ever confirm the block before, so waiting for that would be for ever.
   relays_.submit(parsed.block, relays_.in_step());
@@ -84,12 +93,15 @@ void Collector::on_missing(const ledger::Hash& block) {
 }
 
 void Collector::on_submitted(const client::SubmitResult& result, Instant now) {
+  const ledger::Work work = work_at(result.block).value_or(ledger::Work{});
   forget(result.block);
   if (result.state == client::SubmitResult::State::saved) return;
   if (result.state == client::SubmitResult::State::rejected && rejected_.size() < kMaxRejected) {
     rejected_[result.block] = now;
   }
   if (relays_.chain().find(result.block) != nullptr) return;
+  // Relays leave a deep fork unjudged until they have seen it overtake their tip, so it must go on.
+  if (!rejected_.contains(result.block) && work <= relays_.chain().tip().work) return;
   // What is listed probably builds on it. The next comparison starts over from the relays' tip.
   for (const ledger::Hash& block : std::exchange(listed_, {})) pending_.erase(block);
   last_listed_.reset();
@@ -113,7 +125,8 @@ void Collector::advance(Instant now) {
 
 void Collector::compare(Instant now) {
   Locator locator{relays_.chain().locator()};
-  if (more_to_list_ && last_listed_) locator.hashes.insert(locator.hashes.begin(), *last_listed_);
+  if (more_to_list_ && last_listed_)
+    locator.hashes.insert(locator.hashes.begin(), last_listed_->hash);
   node_.send("getheaders", encode(locator));
   more_to_list_ = compare_now_ = false;
   compared_ = now;

@@ -37,11 +37,18 @@ class Collector {
   struct Pending {
     Stage stage = Stage::listed;
     size_t bytes = 0;
+    ledger::Work work;  // Cumulative, or less if its ancestors are unknown.
+  };
+  struct Listed {
+    ledger::Hash hash;
+    ledger::Work work;
   };
 
   bool is_new(const ledger::Hash& block) const;
   bool has_room() const;
-  void want(const ledger::Hash& block);
+  // Nothing if the block is unknown.
+  std::optional<ledger::Work> work_at(const ledger::Hash& block) const;
+  void want(const ledger::Hash& block, const ledger::Work& work);
   void forget(const ledger::Hash& block);
   void compare(Instant now);
   void request_blocks(Instant now);
@@ -56,7 +63,7 @@ class Collector {
   Instant progressed_{};
 
   // The last header that the node listed. A comparison goes on from it while there is more.
-  std::optional<ledger::Hash> last_listed_;
+  std::optional<Listed> last_listed_;
   std::optional<ledger::Hash> unconnected_;  // The last header whose parent was unknown.
   bool more_to_list_ = false;
   bool compare_now_ = true;

@@ -63,7 +63,9 @@ void Reporter::on_status(client::Status status) {
 }
 
 void Reporter::on_announcement(const wire::Announcement& announcement) {
-  later([this, announcement] { listener_.on_announcement(announcement); });
+  later([this, copy = std::make_shared<wire::Announcement>(announcement)] {
+    listener_.on_announcement(*copy);
+  });
 }
 
 void Reporter::on_submitted(const client::SubmitResult& result) {

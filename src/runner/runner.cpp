@@ -16,7 +16,8 @@ constexpr Duration kHousekeepingPeriod = 1s;
 constexpr size_t kRivalBlocks = 3;
 
 std::unique_ptr<State> open_state(const Options& options) {
-  return options.state.empty() ? nullptr : std::make_unique<State>(options.state, *options.roster);
+  if (options.state.empty()) return nullptr;
+  return std::make_unique<State>(options.state, *options.roster);
 }
 
 }  // namespace

@@ -19,7 +19,8 @@ class LinkTest : public testing::Test {
 
   // Accepts the bridge's next connection, and returns the command with which it opens.
   std::string accept() {
-    socket = node.accept();
+    socket.close();
+    node.accept(socket);
     return receive();
   }
   // Empty if the bridge hung up.

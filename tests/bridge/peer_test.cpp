@@ -134,6 +134,21 @@ TEST_F(PeerTest, ANodeFarAheadIsSubmittedInOrderWithABoundedNumberUnderWay) {
   EXPECT_EQ(submitted.size(), all.size());
 }
 
+TEST_F(PeerTest, ADeepForkGoesOnPastTimeoutsUntilItOvertakesAndThenStartsOver) {
+  constexpr size_t kDepth = runner::kMaxLaneBlocks + 10;
+  relays_have(Blocks(small_miner(2, kDepth).prefix()).first(kDepth));
+  say("headers", headers_of(all.first(kMaxHeaders - 1)));
+  serve_blocks();
+  for (size_t i = 0; i <= kDepth; ++i) {
+    EXPECT_THAT(take("getheaders"), IsEmpty());
+    end_submission(submitted.at(i).first, State::timed_out);
+    serve_blocks();
+  }
+  EXPECT_EQ(submitted.size(), kDepth + runner::kMaxLaneBlocks);
+  wait(Collector::kComparePeriod);
+  EXPECT_EQ(take("getheaders").size(), 1);
+}
+
 TEST_F(PeerTest, ABlockThatTimedOutIsTriedAgainAndARejectedOneIsNot) {
   const auto offer = [&] {
     wait(Collector::kComparePeriod);
