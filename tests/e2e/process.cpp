@@ -30,8 +30,10 @@ Process::Process(Command command) : command_(std::move(command)) {
   std::vector<char*> argv;
   for (std::string& word : command_) argv.push_back(word.data());
   argv.push_back(nullptr);
-  const Descriptor out(open(files_.write("out", "").c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  const Descriptor err(open(files_.write("err", "").c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  const Descriptor out(
+      checked(open(files_.write("out", "").c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), "open"));
+  const Descriptor err(
+      checked(open(files_.write("err", "").c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), "open"));
   pid_ = checked(fork(), "fork");
   setpgid(pid_, pid_);  // In both processes, so that neither depends on which runs first.
   if (pid_ != 0) return;
