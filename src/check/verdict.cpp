@@ -195,15 +195,17 @@ Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measu
     lags_ms[record.reason] =
         std::max(lags_ms[record.reason], static_cast<double>(record.amount) / 1000);
   }
+  std::map<std::string, double> limits_ms;
   for (const auto& [part, lag_ms] : lags_ms) {
-    if (lag_ms <= to_ms(kLagLimit)) continue;
-    void_because.push_back(
-        fmt::format("the lab's {} lagged by {:.0f} ms, over the limit of {:.0f} ms", part, lag_ms,
-                    to_ms(kLagLimit)));
+    const double limit_ms = limits_ms[part] =
+        to_ms(part == kSwarmPart ? kSwarmLagLimit : kLagLimit);
+    if (lag_ms <= limit_ms) continue;
+    void_because.push_back(fmt::format(
+        "the lab's {} lagged by {:.0f} ms, over the limit of {:.0f} ms", part, lag_ms, limit_ms));
   }
   summary = summarise(*this, measured);
   summary["lag_ms"] = lags_ms;
-  summary["lag_limit_ms"] = to_ms(kLagLimit);
+  summary["lag_limit_ms"] = limits_ms;
 }
 
 bool Verdict::broke(int promise) const {

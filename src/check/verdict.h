@@ -10,9 +10,11 @@ namespace tessera::check {
 
 using Json = nlohmann::ordered_json;
 
-// Lag can only make times longer and faults later. Beyond a fifth of the clients' deadline, a
-// verdict would say more about the host than about the relays.
-inline constexpr Duration kLagLimit = 1s;
+// Beyond these, a verdict would say more about the host than about the relays. A herd queues work
+// in the swarm even on an idle host, but that can only make the measured times longer.
+inline constexpr Duration kSwarmLagLimit = 2s;
+inline constexpr Duration kLagLimit = 1s;  // For faults and the mesh.
+inline constexpr std::string_view kSwarmPart = "swarm";
 inline constexpr double kLeastFloodShare = 0.95;
 
 // What only the host of a run can measure.

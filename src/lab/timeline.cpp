@@ -4,11 +4,11 @@
 
 namespace tessera::lab {
 
-check::Record lag_record(Duration at, std::string part, Duration lag) {
+check::Record lag_record(Duration at, std::string_view part, Duration lag) {
   return {.kind = check::Record::Kind::lag,
           .at = at,
           .amount = static_cast<uint64_t>(lag / 1us),
-          .reason = std::move(part)};
+          .reason = std::string(part)};
 }
 
 void Timeline::add(scenario::Span span, const std::function<void(Duration)>& action) {

@@ -23,7 +23,7 @@ class RunClock {
   std::atomic<Instant> origin_{monotonic_now() + scenario::kForever / 2};
 };
 
-check::Record lag_record(Duration at, std::string part, Duration lag);
+check::Record lag_record(Duration at, std::string_view part, Duration lag);
 
 class Timeline {
  public:

@@ -287,7 +287,7 @@ TEST_F(Checker, AWeakFloodALateLabOrAMissingBlockVoidsTheRun) {
   EXPECT_EQ(exit_code_, 2);
   EXPECT_EQ(summary_["promises_held"], false);
   const History clean = history_;
-  add({.kind = lag, .amount = kLagLimit / 1us + 1'000, .reason = "swarm"});
+  add({.kind = lag, .amount = kSwarmLagLimit / 1us + 1'000, .reason = "swarm"});
   broken();
   EXPECT_EQ(exit_code_, 2);
   history_ = clean;
