@@ -14,9 +14,11 @@ constexpr Duration kSlice = 1ms;
 constexpr int kMostPasses = 4;
 // A client whose link is busy gets its datagrams in batches this far apart.
 constexpr Duration kDeliveryGap = 1ms;
-// Eight 10 Gbit/s ports fill 1 GB of delay and queues: 70 KB for each of 14,350 clients.
-constexpr size_t kReservePerLink = 128 << 10;
-constexpr size_t kMostReserved = 128 << 20;
+// Eight 10 Gbit/s ports fill 1 GB of delay and queues: 70 KB for each of 14,350 clients. With
+// more clients, it is the pushed sketch that all of them have in flight at once.
+constexpr size_t kReservePerLink = 96 << 10;
+// Pools are pushed the whole block at once, and upload through the same memory.
+constexpr size_t kReservePerPool = 1 << 20;
 
 template <class Object>
 void prefetch(const Object& object) {
@@ -84,10 +86,12 @@ void Shard::add(ClientId id, bool is_process) {
 }
 
 void Shard::reserve() {
-  const auto slow_links = std::ranges::count_if(stations_, [](const Station& station) {
-    return !station.spec.link.rtt.empty() || station.capped;
-  });
-  pool_.reserve(std::min(kMostReserved, kReservePerLink * slow_links));
+  size_t bytes = 0;
+  for (const Station& station : stations_) {
+    if (station.spec.link.rtt.empty() && !station.capped) continue;
+    bytes += station.spec.pool_key ? kReservePerPool : kReservePerLink;
+  }
+  pool_.reserve(bytes);
 }
 
 bool Shard::step() {
