@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kTrainDatagrams = 64;
 constexpr size_t kGarbageBytes = 64;
 // A thread can do about twice this, so it keeps the rate on a host that is busy with a block.
-constexpr double kPacketsPerThread = 1e6;
+constexpr double kPacketsPerThread = 5e5;
 // A thread that has fallen further behind forgets the rest, and the flood is then short.
 constexpr Duration kLongestCatchUp = 200ms;
 // Sockets that send from another's port are bound here, where they take none of its datagrams.
