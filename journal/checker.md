@@ -32,7 +32,7 @@ Three rules are there only to close ways of passing by doing nothing:
   now 3.4 s.
 - The same runs showed an emptied relay stuck at height 0. That was the lab's fault: it had preloaded
   the first blocks without the descriptions that peers need to fetch them.
-- The closing table first showed time-to-all beside P2. In 9 of 48 random mixtures that was over 5 s
+- The closing table first showed time-to-all beside P2. In 8 of 48 random mixtures that was over 5 s
   while P2 held, since time-to-all counts from the pool's first byte and the deadline from when a
   live relay has the block and its ancestors. The table now shows the wait under the deadline.
 - A test assumed that a client gets no block while its relay's fast path is dead. It had the block
