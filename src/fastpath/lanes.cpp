@@ -4,9 +4,9 @@
 
 namespace tessera::fastpath {
 
-Lanes::Lanes(size_t capacity) : nodes_(capacity) {
+Lanes::Lanes(size_t capacity, size_t ranks) : nodes_(capacity) {
   for (Node& node : nodes_) free_.push_back(node);
-  lanes_.reserve(kMaxLanes + 1);
+  lanes_.reserve(ranks);
 }
 
 Load Lanes::ahead_of(Rank rank) const {
@@ -20,34 +20,46 @@ Load Lanes::ahead_of(Rank rank) const {
 
 void Lanes::push(const Job& job) {
   assert(!full());
+  auto lane = std::ranges::lower_bound(lanes_, job.rank, {}, &Lane::rank);
+  if (lane == lanes_.end() || lane->rank != job.rank) {
+    assert(lanes_.size() < lanes_.capacity());
+    lane = lanes_.insert(lane, {job.rank});
+  }
   Node& node = free_.front();
   free_.pop_front();
   node.job = job;
-
-  auto lane = std::ranges::lower_bound(lanes_, job.rank, {}, &Lane::rank);
-  if (lane == lanes_.end() || lane->rank != job.rank) lane = lanes_.insert(lane, {job.rank});
+  node.mark = lane->entered;
   lane->jobs.push_back(node);
   lane->load += job.load();
-
-  if (lanes_.size() > kMaxLanes) {
-    Lane& merged = lanes_[kMaxLanes - 1];
-    merged.jobs.splice_after(merged.jobs.last(), lanes_.back().jobs);
-    merged.load += lanes_.back().load;
-    lanes_.pop_back();
-  }
+  lane->entered += job.load();
+  by_promise_.insert(by_promise_.end(), node);
 }
 
-Job Lanes::pop(std::vector<Lane>::iterator lane) {
-  Node& node = lane->jobs.front();
-  lane->jobs.pop_front();
-  release(*lane, node);
+Load Lanes::ahead_of_most_due() const {
+  const Node& node = *by_promise_.begin();
+  const Lane& lane = *std::ranges::lower_bound(lanes_, node.job.rank, {}, &Lane::rank);
+  Load in_lane = node.mark;
+  in_lane -= lane.jobs.front().mark;
+  Load ahead = ahead_of(lane.rank);
+  if (in_lane.requests < lane.load.requests) (ahead -= lane.load) += in_lane;
+  return ahead;
+}
+
+void Lanes::postpone_most_due(Instant promised) {
+  Node& node = *by_promise_.begin();
+  by_promise_.erase(by_promise_.begin());
+  node.job.promised = promised;
+  by_promise_.insert(node);
+}
+
+Job Lanes::remove(Node& node) {
+  const auto lane = std::ranges::lower_bound(lanes_, node.job.rank, {}, &Lane::rank);
+  lane->jobs.erase(List::s_iterator_to(node));
+  lane->load -= node.job.load();
   if (lane->jobs.empty()) lanes_.erase(lane);
-  return node.job;
-}
-
-void Lanes::release(Lane& lane, Node& node) {
-  lane.load -= node.job.load();
+  by_promise_.erase(by_promise_.iterator_to(node));
   free_.push_front(node);  // The node used last is the likeliest to be in the CPU's cache.
+  return node.job;
 }
 
 }  // namespace tessera::fastpath

@@ -1,14 +1,15 @@
 // Requests that wait for the port, in fixed memory: one first-in, first-out lane for each rank,
-// the lowest rank first. For one thread at a time.
+// the lowest rank first. No operation walks the requests. For one thread at a time.
 #pragma once
 
-#include <boost/intrusive/slist.hpp>
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 
 #include "wire/messages.h"
 
 namespace tessera::fastpath {
 
-using Rank = uint64_t;
+using Rank = uint32_t;
 
 struct Load {
   uint64_t datagrams = 0;
@@ -28,6 +29,7 @@ struct Job {
   Rank rank = 0;
   uint8_t realm = 0;  // of the shares that it was charged to
   uint32_t datagrams = 0;
+  Instant arrived{};
   Instant promised{};  // its asker expects data or word by then
   Instant expires{};   // its asker would rather be refused than wait longer
   wire::Request request;
@@ -37,56 +39,50 @@ struct Job {
 
 class Lanes {
  public:
-  // With more ranks than this, the last two lanes become one.
-  static constexpr size_t kMaxLanes = 256;
+  // `ranks` is how many different ranks jobs can have.
+  Lanes(size_t capacity, size_t ranks);
 
-  explicit Lanes(size_t capacity);
-
-  size_t size() const { return nodes_.size() - free_.size(); }
+  size_t size() const { return by_promise_.size(); }
   bool full() const { return free_.empty(); }
   // All that a new request of this rank would wait for.
   Load ahead_of(Rank rank) const;
-  // These three need a request to be waiting.
-  Rank last_rank() const { return lanes_.back().rank; }
-  Job pop_first() { return pop(lanes_.begin()); }
-  Job pop_from_last_lane() { return pop(lanes_.end() - 1); }
 
   // There must be room.
   void push(const Job& job);
 
-  // Calls `keep(job, load ahead of it)` for each request in order, and removes those it declines.
-  template <class Keep>
-  void sweep(Keep keep) {
-    Load ahead;
-    for (Lane& lane : lanes_) {
-      lane.jobs.remove_and_dispose_if(
-          [&](const Node& node) {
-            if (!keep(node.job, ahead)) return true;
-            ahead += node.job.load();
-            return false;
-          },
-          [&](Node* node) { release(lane, *node); });
-    }
-    std::erase_if(lanes_, [](const Lane& lane) { return lane.jobs.empty(); });
-  }
+  // The rest need a request to be waiting.
+
+  Rank last_rank() const { return lanes_.back().rank; }
+  Job pop_first() { return remove(lanes_.front().jobs.front()); }
+  Job pop_last() { return remove(lanes_.back().jobs.back()); }
+
+  // The request whose promised time comes first.
+  const Job& most_due() const { return by_promise_.begin()->job; }
+  // It may still count requests that have left the middle of the lane.
+  Load ahead_of_most_due() const;
+  void postpone_most_due(Instant promised);
+  Job pop_most_due() { return remove(*by_promise_.begin()); }
 
  private:
-  struct Node : boost::intrusive::slist_base_hook<> {
-    mutable Job job;
+  struct Node : boost::intrusive::list_base_hook<>, boost::intrusive::set_base_hook<> {
+    Load mark;  // all that had entered its lane before it
+    Job job;
+
+    bool operator<(const Node& other) const { return job.promised < other.job.promised; }
   };
-  using List = boost::intrusive::slist<Node, boost::intrusive::cache_last<true>,
-                                       boost::intrusive::linear<true>>;
+  using List = boost::intrusive::list<Node>;
   struct Lane {
     Rank rank = 0;
     Load load;
+    Load entered;
     List jobs;  // never empty
   };
-  Job pop(std::vector<Lane>::iterator lane);
-  void release(Lane& lane, Node& node);
+  Job remove(Node& node);
 
   std::vector<Node> nodes_;
   List free_;
   std::vector<Lane> lanes_;
+  boost::intrusive::multiset<Node> by_promise_;
 };
 
 }  // namespace tessera::fastpath

@@ -8,12 +8,10 @@ namespace {
 using Status = wire::RequestStatus::State;
 
 constexpr Rank kPoolRank = 0;
-// A senior ranks like a junior admitted at this time, before any real one.
-constexpr uint32_t kSeniorAge = 1;
-constexpr Rank kOverShareRank = UINT64_MAX;
-constexpr Rank node_rank(uint32_t admitted, bool slow_link) {
-  return Rank{admitted} * 2 + (slow_link ? 0 : 1);
+constexpr Rank node_rank(uint32_t place, bool slow_link) {
+  return 1 + 2 * place + (slow_link ? 0 : 1);
 }
+constexpr Rank kOverShareRank = node_rank(Seniority::kPlaces, true);
 
 enum Realm : uint8_t { kPools, kSeniors, kJuniors };
 
@@ -21,8 +19,8 @@ enum Realm : uint8_t { kPools, kSeniors, kJuniors };
 constexpr Duration kLongestPatience = 5s;
 constexpr Duration kAskersSlack = 20ms;
 
-// A share is every block once and a quarter, and a trickle. Three blocks may be taken at once, and a
-// debt is remembered for about seven blocks more, so a new block does not clean a greedy slate.
+// A share is every block once and a quarter, and a trickle. Three blocks may be taken at once, and
+// a debt is remembered for about seven blocks more, so a new block does not clean a greedy slate.
 constexpr uint64_t kTrickleBytesPerS = 16'000;
 constexpr uint64_t kLeastBlockBytes = 100'000;
 constexpr uint64_t kBlocksAllowed = 3;
@@ -51,7 +49,7 @@ Scheduler::Scheduler(const Setup& setup, Seniority& seniority)
       seniority_(seniority),
       share_lines_(setup.sizes.share_lines),
       shares_(share_lines_.data(), share_lines_.size(), setup.keyring.pass_key()),
-      lanes_(setup.sizes.waiting_requests),
+      lanes_(setup.sizes.waiting_requests, kOverShareRank + 1),
       seconds_per_effort_(kFirstSecondsPerEffort) {}
 
 // Returns whether the job's asker is over a share after paying for it `times` times.
@@ -75,8 +73,7 @@ void Scheduler::rank(Job& job, Sender::Kind kind, Instant now) {
     job.rank = kPoolRank;
   } else {
     job.realm = seniority_.is_senior(admitted) ? kSeniors : kJuniors;
-    job.rank =
-        node_rank(seniority_.ranks_by_age(admitted) ? admitted : kSeniorAge, job.request.slow_link);
+    job.rank = node_rank(seniority_.place_of(admitted), job.request.slow_link);
     if (job.realm == kJuniors) state_.events.add(Event::requests_junior);
   }
   if (charge(job, 0, now)) {
@@ -105,12 +102,12 @@ void Scheduler::evict(const Job& job, Duration wait, Instant now, Words& words) 
   refuse(job, wait, words);
 }
 
-void Scheduler::promise(Job& job, Duration wait, Instant now, Words& words) {
+Instant Scheduler::promise(const Job& job, Duration wait, Instant now, Words& words) {
   // The pace wavers, and being a little early costs nothing.
   wait = std::max(std::min(wait + wait / 8, job.expires - now), kAtOnce);
-  job.promised = now + wait;
   state_.events.add(Event::requests_queued);
   words.push_back({job.path, job.session, {job.request.token, Status::queued, to_wire_ms(wait)}});
+  return now + wait;
 }
 
 void Scheduler::admit(Job& job, Sender::Kind kind, Instant now, Words& words) {
@@ -127,14 +124,11 @@ void Scheduler::admit(Job& job, Sender::Kind kind, Instant now, Words& words) {
 
   if (lanes_.full()) {
     const Duration longest = wait_behind(lanes_.ahead_of(kOverShareRank), now);
-    evict(lanes_.pop_from_last_lane(), longest, now, words);
+    evict(lanes_.pop_last(), longest, now, words);
   }
-  job.promised = now + kAtOnce;
-  if (wait > kAtOnce) promise(job, wait, now, words);
-  if (lanes_.size() == 0) {
-    measured_to_ = now;
-    sweep_at_ = now + kSweepEvery;
-  }
+  job.arrived = now;
+  job.promised = wait > kAtOnce ? promise(job, wait, now, words) : now + kAtOnce;
+  if (lanes_.size() == 0) measured_to_ = now;
   lanes_.push(job);
 }
 
@@ -143,20 +137,19 @@ void Scheduler::check_promise(const Job& job, Instant now) {
 }
 
 // Gives word to those whose promised time has passed.
-void Scheduler::sweep(Instant now, Words& words) {
-  const auto no_room = [&] { return words.size() == Words::static_capacity; };
-  lanes_.sweep([&](Job& job, const Load& ahead) {
-    if (job.promised > now || no_room()) return true;
+void Scheduler::renew_promises(Instant now, Words& words) {
+  while (lanes_.size() > 0 && lanes_.most_due().promised <= now &&
+         words.size() < Words::static_capacity) {
+    const Job& job = lanes_.most_due();
     check_promise(job, now);
-    const Duration wait = wait_behind(ahead, now);
+    const Duration wait = wait_behind(lanes_.ahead_of_most_due(), now);
     if (now + wait > job.expires + kAtOnce) {
-      evict(job, wait, now, words);
-      return false;
+      evict(lanes_.pop_most_due(), wait, now, words);
+    } else {
+      // It has been overtaken, and the longer that has gone on, the longer it will.
+      lanes_.postpone_most_due(promise(job, std::max(wait, (now - job.arrived) / 2), now, words));
     }
-    promise(job, wait, now, words);
-    return true;
-  });
-  sweep_at_ = no_room() ? now : now + kSweepEvery;
+  }
 }
 
 void Scheduler::measure(const Job& job, Instant now) {
@@ -178,12 +171,13 @@ Scheduler::Turn Scheduler::take(Instant now, Words& words) {
     if (job.rank == kOverShareRank) charge(job, 1, now);
     check_promise(job, now);
     measure(job, now);
-    seniority_.note_service(time_for(job.load()), job.rank <= node_rank(kSeniorAge, false));
+    seniority_.note_service(time_for(job.load()), job.rank <= node_rank(0, false));
   }
-  if (now >= sweep_at_) sweep(now, words);
+  renew_promises(now, words);
   if (lanes_.size() > 0) {
     const Instant free_at = port_.free_at();
-    turn.next = free_at <= now + kLead ? now : std::min(free_at - kLead / 2, sweep_at_);
+    turn.next =
+        free_at <= now + kLead ? now : std::min(free_at - kLead / 2, lanes_.most_due().promised);
   }
   return turn;
 }

@@ -2,8 +2,8 @@
 //
 // The order is: pools; senior nodes on slow links; senior nodes; junior nodes, oldest first; anyone
 // over a share. Shares only set the order, so an idle port serves everybody. A request is served,
-// or refused within its asker's patience; and before a promised time has passed by more than
-// kSweepEvery, its asker gets data or a new promise.
+// or refused within its asker's patience; and by each promised time its asker gets data or a new
+// promise.
 //
 // For one thread at a time. It sends nothing: callers do that after leaving their lock.
 #pragma once
@@ -26,7 +26,6 @@ class Scheduler {
  public:
   // A request that will start sooner gets no word.
   static constexpr Duration kAtOnce = 10ms;
-  static constexpr Duration kSweepEvery = 5ms;
   // How far ahead of the port sending may run. It covers a late wake-up, and is all that a pool's
   // data or a poll's reply finds in the kernel's queue.
   static constexpr Duration kLead = 4ms;
@@ -52,8 +51,8 @@ class Scheduler {
   Duration wait_behind(const Load& ahead, Instant now) const;
   void refuse(const Job& job, Duration wait, Words& words);
   void evict(const Job& job, Duration wait, Instant now, Words& words);
-  void promise(Job& job, Duration wait, Instant now, Words& words);
-  void sweep(Instant now, Words& words);
+  Instant promise(const Job& job, Duration wait, Instant now, Words& words);
+  void renew_promises(Instant now, Words& words);
   void check_promise(const Job& job, Instant now);
   void measure(const Job& job, Instant now);
 
@@ -64,7 +63,6 @@ class Scheduler {
   std::vector<ShareLine> share_lines_;
   Shares shares_;
   Lanes lanes_;
-  Instant sweep_at_ = kLongAgo;
 
   // The pace at which requests really leave while some wait, whatever limits it.
   double seconds_per_effort_;

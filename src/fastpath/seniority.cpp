@@ -1,6 +1,7 @@
 #include "fastpath/seniority.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace tessera::fastpath {
@@ -16,6 +17,15 @@ constexpr double kCalmBelow = 0.25;
 constexpr double kFullAbove = 0.75;
 
 int64_t units(Instant now) { return now.time_since_epoch() / kAdmissionUnit; }
+
+// Keeps the order of distances, in 272 steps.
+constexpr uint32_t coarsen(uint32_t distance) {
+  if (distance < 64) return distance;
+  const int octave = std::bit_width(distance) - 7;
+  return 64 + 8 * octave + (distance >> (octave + 3)) % 8;
+}
+constexpr uint32_t kSteps = coarsen(UINT32_MAX) + 1;
+static_assert(Seniority::kPlaces == 2 * kSteps + 1);
 
 }  // namespace
 
@@ -37,6 +47,12 @@ void Seniority::witness(uint32_t admitted, Instant now) {
   while (needed > offset + 1 &&
          !state_.admission_offset.compare_exchange_weak(offset, needed + 1)) {
   }
+}
+
+uint32_t Seniority::place_of(uint32_t admitted) const {
+  const uint32_t boundary = state_.senior_before;
+  if (admitted >= boundary) return kSteps + 1 + coarsen(admitted - boundary);
+  return state_.strict_order ? kSteps - coarsen(boundary - admitted - 1) : 0;
 }
 
 void Seniority::note_service(Duration port_time, bool senior) {

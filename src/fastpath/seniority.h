@@ -21,6 +21,8 @@ class Seniority {
   // Pressure builds up to this, and calm removes it twice as fast.
   static constexpr Duration kMostPressure = 60s;
 
+  static constexpr uint32_t kPlaces = 545;
+
   Seniority(State& state, Instant now, WallTime wall);
 
   // Any thread may call these four.
@@ -37,7 +39,10 @@ class Seniority {
 
   // One thread at a time may call the rest.
 
-  bool ranks_by_age(uint32_t admitted) const { return state_.strict_order || !is_senior(admitted); }
+  // A ticket's place in the order of service, below kPlaces. 0 is that of equal seniors. Places are
+  // exact within 16 s of when seniority ends, where a crowd begins, and within an eighth further
+  // off.
+  uint32_t place_of(uint32_t admitted) const;
   void note_service(Duration port_time, bool senior);
   void review(Instant now);
 

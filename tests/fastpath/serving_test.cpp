@@ -164,7 +164,7 @@ TEST_F(Serving, ServesPoolsThenSlowLinksThenSeniorsThenJuniorsByAge) {
   ask(pool);
   run(100ms);
   EXPECT_THAT(order, ElementsAre(5, 4, 2, 3, 1, 0));
-  EXPECT_LE(worst_overrun, Scheduler::kSweepEvery);
+  EXPECT_LE(worst_overrun, 1ms);
 }
 
 TEST_F(Serving, KeepsThePortsPaceAndItsPromisesAndRefusesBeyondPatience) {
@@ -206,7 +206,7 @@ TEST_F(Serving, AnOvertakenRequestHearsNewsUntilItsPatienceEnds) {
     if (++turn % 10 == 0) ask(seniors[turn / 10 + 1]);
   });
   EXPECT_EQ(fates[token].refusal, Status::busy);
-  EXPECT_LE(worst_overrun, Scheduler::kSweepEvery);
+  EXPECT_LE(worst_overrun, 1ms);
 }
 
 class FewPlaces : public Serving {
@@ -220,8 +220,8 @@ TEST_F(FewPlaces, ABetterRequestTakesThePlaceOfAWorseOne) {
   for (Caller& node : nodes) ask(node);
   ask(pool);
   run(100ms);
-  EXPECT_THAT(order, ElementsAre(3, 1));
-  EXPECT_EQ(fates[0].refusal, Status::busy);
+  EXPECT_THAT(order, ElementsAre(3, 0));
+  EXPECT_EQ(fates[1].refusal, Status::busy);
   EXPECT_EQ(fates[2].refusal, Status::busy);
 }
 
@@ -292,18 +292,19 @@ TEST_F(Serving, TwoHundredBehindOneAddressAreWithinTheirShareAndThousandsAreNot)
   EXPECT_EQ(order.size(), callers.size());
 }
 
-TEST(Lanes, MoreRanksThanLanesLoseNothingAndKeepTheBestInOrder) {
-  constexpr Rank kRanks = 2 * Lanes::kMaxLanes;
-  Lanes lanes(kRanks);
-  for (Rank i = 0; i < kRanks; ++i) lanes.push({.rank = i * 77 % kRanks, .datagrams = 3});
-  EXPECT_TRUE(lanes.full());
-  EXPECT_EQ(lanes.ahead_of(9).datagrams, 30);
-  EXPECT_EQ(lanes.ahead_of(kRanks).requests, kRanks);
-  for (Rank i = 0; i < kRanks; ++i) {
-    const Rank rank = lanes.pop_first().rank;
-    EXPECT_TRUE(rank == i || i >= 100) << i;
+TEST(Seniority, PlacesKeepTheOrderOfAdmission) {
+  State state;
+  const Seniority seniority(state, Instant{}, Rig::kWall);
+  state.strict_order = true;
+  const uint32_t boundary = state.senior_before;
+  uint32_t last = 0;
+  for (int64_t admitted = 0; admitted <= UINT32_MAX;
+       admitted += 1 + std::abs(admitted - boundary) / 100) {
+    const uint32_t place = seniority.place_of(admitted);
+    ASSERT_GE(place, last + (std::abs(admitted - boundary) < 60 ? 1 : 0));
+    ASSERT_LT(place, Seniority::kPlaces);
+    last = place;
   }
-  EXPECT_EQ(lanes.size(), 0);
 }
 
 }  // namespace
