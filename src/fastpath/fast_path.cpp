@@ -88,7 +88,7 @@ class FastPath::Impl {
     state_.verdicts.add(verdict);
     if (seniority_.review_due(visit.now)) {
       const std::scoped_lock lock(mutex_);
-      seniority_.review(visit.now);
+      seniority_.review(visit.now, cache_.volume().total_bytes);
     }
     return verdict;
   }
@@ -143,7 +143,7 @@ class FastPath::Impl {
     if (!keyring_.accepts(join->cookie, visit.path.remote, 0, visit.now)) return Verdict::unproven;
     const std::optional<wire::Session> carrier = keyring_.join(join->epoch, join->one_time_public);
     if (!carrier) return Verdict::forged;
-    welcome(*carrier, seniority_.admission_time(visit.now), visit);
+    welcome(*carrier, seniority_.admit(visit.now), visit);
     state_.events.add(Event::joins);
     return Verdict::accepted;
   }

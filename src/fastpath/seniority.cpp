@@ -14,7 +14,10 @@ constexpr int64_t kEarliestStart = 1000;
 constexpr int64_t kLatestStart = INT32_MAX;
 // Shares of the port's time.
 constexpr double kCalmBelow = 0.25;
-constexpr double kFullAbove = 0.75;
+constexpr double kFullAbove = 0.6;
+// More than 20 admissions a second, beyond a burst of 300, are an influx.
+constexpr Duration kUsualAdmissionGap = 50ms;
+constexpr Duration kUsualInflux = 300 * kUsualAdmissionGap;
 
 int64_t units(Instant now) { return now.time_since_epoch() / kAdmissionUnit; }
 
@@ -40,6 +43,13 @@ uint32_t Seniority::admission_time(Instant now) const {
   return static_cast<uint32_t>(units(now) + state_.admission_offset);
 }
 
+uint32_t Seniority::admit(Instant now) {
+  const uint32_t time = admission_time(now);
+  if (time < first_admission_) first_admission_ = time;
+  ++admissions_;
+  return time;
+}
+
 void Seniority::witness(uint32_t admitted, Instant now) {
   // Another thread may have issued the ticket just after this one read the time.
   const int64_t needed = int64_t{admitted} - units(now);
@@ -60,11 +70,23 @@ void Seniority::note_service(Duration port_time, bool senior) {
   if (senior) served_to_seniors_ += port_time;
 }
 
-void Seniority::review(Instant now) {
+Duration Seniority::probation(Duration span, uint64_t published_bytes) {
+  const bool new_block = std::exchange(published_bytes_, published_bytes) != published_bytes;
+  const uint32_t admissions = admissions_.exchange(0);
+  const Duration added = state_.founded ? admissions * kUsualAdmissionGap : 0s;
+  if (new_block && is_senior(first_admission_)) state_.founded = true;
+  state_.influx = std::min(std::max(state_.influx.load() - span, Duration{}) + added,
+                           kUsualInflux + kLongProbation);
+  return state_.influx.load() > kUsualInflux ? kLongProbation : kProbation;
+}
+
+void Seniority::review(Instant now, uint64_t published_bytes) {
   if (!review_due(now)) return;
   const Duration span = now - reviewed_.exchange(now);
   const bool calm = std::exchange(served_, {}) < span * kCalmBelow;
-  herd_ = std::exchange(served_to_seniors_, {}) > span * kFullAbove ? herd_ + span : 0s;
+  const bool full = std::exchange(served_to_seniors_, {}) > span * kFullAbove;
+  herd_ = std::max(herd_ + (full ? span : -2 * span), Duration{});
+  const uint32_t promoted = admission_time(now - probation(span, published_bytes));
 
   const Duration pressure = state_.pressure.load() + (calm ? -2 * span : span);
   state_.pressure = std::clamp(pressure, Duration{}, kMostPressure);
@@ -73,7 +95,7 @@ void Seniority::review(Instant now) {
     state_.pressure = kMostPressure;
   } else if (pressure <= 0s) {
     state_.strict_order = false;
-    state_.senior_before = admission_time(now - kProbation);
+    state_.senior_before = std::max(state_.senior_before.load(), promoted);
   }
 }
 

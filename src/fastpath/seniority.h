@@ -1,10 +1,16 @@
 // The admission clock, and the rule that keeps a crowd of newcomers from delaying earlier clients.
 //
-// Shares cannot do that job: each of 15,000 greedy tickets gets too little to look greedy. But a
-// crowd that takes the port keeps it busy. So tickets admitted before the port was last calm are
-// senior and equal, and all later ones wait behind them, oldest first. If the seniors alone keep
-// the port full for longer than a block should take, some of them lay in wait, and everyone is
-// served oldest first until the port has been calm for a while.
+// Shares cannot do that job: each of 15,000 greedy tickets gets too little to look greedy. So
+// seniors are equal, and juniors wait behind them, oldest first. A ticket becomes senior after a
+// second, except:
+//
+// - While the port is in demand. A crowd that takes the port stays junior.
+// - Within a minute of an influx of tickets, which gives a crowd time to show what it wants. The
+//   clients that a relay admits before its first block are no influx: they have no one to push
+//   aside.
+//
+// If the seniors alone keep the port full for longer than a block should take, some of them lay in
+// wait, and everyone is served oldest first until the port has been calm for a while.
 #pragma once
 
 #include "fastpath/state.h"
@@ -13,8 +19,8 @@ namespace tessera::fastpath {
 
 class Seniority {
  public:
-  // A ticket is junior for at least this long. A crowd shows itself well within it.
   static constexpr Duration kProbation = 1s;
+  static constexpr Duration kLongProbation = 60s;
   static constexpr Duration kReviewEvery = 250ms;
   // A whole block for everyone takes 2.3 s on the reference ports, and 3.1 s with two relays down.
   static constexpr Duration kLongestHerd = 3500ms;
@@ -25,11 +31,13 @@ class Seniority {
 
   Seniority(State& state, Instant now, WallTime wall);
 
-  // Any thread may call these four.
+  // Any thread may call these five.
 
   // The admission clock. It reads the wall clock once in a relay's life and then follows the
   // monotonic one, so no step of the wall clock touches it.
   uint32_t admission_time(Instant now) const;
+  // The same, for a new ticket.
+  uint32_t admit(Instant now);
   // A genuine ticket from the future shows that the wall clock was behind at the start. The
   // admission clock moves up to it, or newcomers would pass for the oldest.
   void witness(uint32_t admitted, Instant now);
@@ -44,14 +52,20 @@ class Seniority {
   // off.
   uint32_t place_of(uint32_t admitted) const;
   void note_service(Duration port_time, bool senior);
-  void review(Instant now);
+  // `published_bytes` grows with each new block.
+  void review(Instant now, uint64_t published_bytes);
 
  private:
+  Duration probation(Duration span, uint64_t published_bytes);
+
   State& state_;
+  std::atomic<uint32_t> first_admission_{UINT32_MAX};
+  std::atomic<uint32_t> admissions_{0};  // since the last review
+  uint64_t published_bytes_ = 0;
   std::atomic<Instant> reviewed_;
   Duration served_{};  // since the last review
   Duration served_to_seniors_{};
-  Duration herd_{};  // how long seniors have filled the port without a break
+  Duration herd_{};  // how long seniors have lately filled the port
 };
 
 }  // namespace tessera::fastpath

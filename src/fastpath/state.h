@@ -59,9 +59,11 @@ struct State {
   std::atomic<int64_t> admission_offset{0};
   // Tickets admitted before this time are senior.
   std::atomic<uint32_t> senior_before{0};
-  // How long the port has lately been in demand. See Seniority.
+  // The rest is Seniority's own.
   std::atomic<Duration> pressure{};
+  std::atomic<Duration> influx{};
   std::atomic<bool> strict_order{false};
+  std::atomic<bool> founded{false};
 };
 
 }  // namespace tessera::fastpath

@@ -263,6 +263,25 @@ TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
+TEST_F(Serving, AnInfluxStaysJuniorForAMinuteThoughItAsksForNothing) {
+  const auto is_senior = [&](const Caller& caller) {
+    return caller.session.credential.admitted < state.senior_before;
+  };
+  const std::vector<Caller> founders = admit_many(1500);
+  run(2s);
+  EXPECT_TRUE(is_senior(founders.back()));
+  cache.publish(Mint().next(1000), {}, false);
+  run(1s);
+  const std::vector<Caller> few = admit_many(100);
+  run(2s);
+  EXPECT_TRUE(is_senior(few.back()));
+  const std::vector<Caller> crowd = admit_many(1500);
+  run(55s);
+  EXPECT_FALSE(is_senior(crowd.front()));
+  run(10s);
+  EXPECT_TRUE(is_senior(crowd.back()));
+}
+
 TEST_F(Serving, ACrowdThatLayInWaitLosesItsSeniority) {
   std::vector<Caller> honest = admit_many(100);
   run(1s);
