@@ -19,7 +19,7 @@ namespace {
 using ledger::Entry;
 using wire::Type;
 
-constexpr Duration kReviewPeriod = 500ms;
+constexpr Duration kReviewPeriod = 700ms;
 
 ledger::HeaderTree starting_tree(const Options& options) {
   if (options.headers) return ledger::HeaderTree(options.headers);
@@ -237,9 +237,10 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
 Instant Client::Impl::advance_contacts(Instant now) {
   if (now < contacts_due_) return contacts_due_;
   const bool alone = freshness_.status().value_or(Status::stale) == Status::stale;
+  const Contact* near = options_.pool_key || alone ? nullptr : subscriptions_.nearest();
   contacts_due_ = kNever;
   for (Contact& contact : contacts_) {
-    contacts_due_ = std::min(contacts_due_, contact.advance(alone, now));
+    contacts_due_ = std::min(contacts_due_, contact.advance(alone, near, now));
   }
   // Reviews ride on polls, so that an idle client wakes for nothing else.
   if (options_.follow && now >= review_at_) {

@@ -4,10 +4,12 @@ namespace tessera::client {
 namespace {
 
 constexpr Duration kPollPeriod = 1s;
+// Only a relay that lies about its peers makes a client wait for these, and P2 still holds then.
+constexpr int kCoveredPeriods = 3;
 // An unanswered poll is repeated at once this many times. After that, once a period.
 constexpr uint32_t kQuickRepeats = 4;
-// A path that has not answered for this long is not asked for data. Its pass lasts twice as long.
-constexpr Duration kPathLife = 3s;
+// A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
+constexpr Duration kPathLife = 5s;
 constexpr size_t kMostPaths = 16;
 
 bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
@@ -58,7 +60,20 @@ void Contact::adopt_session() {
 }
 
 bool Contact::answers(size_t path, Instant now) const {
-  return now < polling_[path].answered + kPathLife;
+  return now < polling_[path].answered + kPathLife && polling_[path].unanswered <= kQuickRepeats + 1;
+}
+
+// It is advertising, and no poll of it has just gone unanswered.
+bool Contact::steady() const {
+  const auto answering = [](const Polling& polling) { return polling.unanswered <= 1 && polling.unproven == 0; };
+  return announcement_ && silent_since_ == kNever && std::ranges::any_of(polling_, answering);
+}
+
+// Then this relay's blocks reach `near` over the mesh; and should it forget what it announced, it
+// will catch up with `near` before it announces again, with no need of this client's witness.
+bool Contact::covered_by(const Contact& near) const {
+  return &near != this && steady() && near.steady() && (near.announcement_->heard >> id() & 1) != 0 &&
+         heard_work_ <= near.heard_work_;
 }
 
 transfer::Source* Contact::best_source(Instant now) const {
@@ -199,12 +214,19 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
   subscribe_at_ = now + (renewals_++ == 0 ? 400ms : wire::kSubscriptionLife / 4);
 }
 
+Instant Contact::next_poll(size_t path) const {
+  const Polling& polling = polling_[path];
+  const bool regular = polling.poll_at == polling.phase;
+  return polling.poll_at + (covered_ && regular ? (kCoveredPeriods - 1) * kPollPeriod : 0s);
+}
+
 void Contact::poll(size_t path, Instant now) {
   Polling& polling = polling_[path];
   transfer::Source& source = *sources_[path];
   const wire::Poll message{context_.stamps.make(now, static_cast<uint8_t>(path)),
                            announcement_ ? announcement_->edition : 0, heard_work_};
   source.channel.send(message);
+  
   if (admission_.is_pool() && admission_.other_session() && polling.unanswered >= 2) {
     wire::Channel other = source.channel;
     other.session = *admission_.other_session();
@@ -218,14 +240,15 @@ void Contact::poll(size_t path, Instant now) {
       repeat ? std::min(polling.phase, now + source.rtt * 3 / 2 + 100ms) : polling.phase;
 }
 
-Instant Contact::advance(bool alone, Instant now) {
-  if (now < due_) return due_;
+Instant Contact::advance(bool alone, const Contact* near, Instant now) {
+  const bool covered = near != nullptr && covered_by(*near);
+  if (std::exchange(covered_, covered) == covered && now < due_) return due_;
   due_ = kNever;
   if (paths_.empty()) return due_;
   bool ignored = true;
   for (size_t path = 0; path < paths_.size() && has_session(); ++path) {
-    if (now >= polling_[path].poll_at) poll(path, now);
-    due_ = std::min(due_, polling_[path].poll_at);
+    if (now >= next_poll(path)) poll(path, now);
+    due_ = std::min(due_, next_poll(path));
     ignored &= polling_[path].unanswered > kQuickRepeats;
     if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
   }
@@ -235,11 +258,11 @@ Instant Contact::advance(bool alone, Instant now) {
 
 RelayView Contact::view(Instant now) const {
   const transfer::Source* source = best_source(now);
-  const auto ever = [](const Polling& polling) { return polling.answered != kLongAgo; };
+  
   return {.id = id(),
-          .admitted = std::ranges::any_of(polling_, ever),
+          .admitted = last_answered() != kLongAgo,
           .reachable = source != nullptr,
-          .advertising = source != nullptr && silent_since_ == kNever && now < proven_until(),
+          .advertising = source != nullptr && silent_since_ == kNever && announcement_,
           .rtt = source != nullptr ? source->rtt : Duration{}};
 }
 

@@ -1,8 +1,8 @@
 // A client's standing with one relay: its paths, its polls, its subscription, and what the relay
 // last said.
 //
-// Every path (a local address and a relay address of one family) is polled once a second, so a
-// spare one is known to work before it is needed. A poll's reply echoes a stamp under the session's
+// Every path (a local address and a relay address of one family) is polled, so a spare one is known
+// to work before it is needed: once a second, or every third while another relay covers this one. A poll's reply echoes a stamp under the session's
 // secret: that, and never a signed time, is what proves the relay's word recent.
 #pragma once
 
@@ -51,23 +51,23 @@ class Contact {
 
   // Nothing ends the subscription.
   void subscribe(const std::optional<wire::Subscribe>& terms, Instant now);
-  // `alone`: no relay answers.
-  Instant advance(bool alone, Instant now);
-  Instant due() const { return due_; }
+  // `alone`: no relay answers. `near`: the relay that this client relies on, if any.
+  Instant advance(bool alone, const Contact* near, Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
   // Until when it is proven to be advertising that announcement.
   Instant proven_until() const { return proven_ + kProofLife; }
-  // The best block that the relay holds, as far as is known, and since when it has been silent.
+  // The best block that the relay holds, and when it last said so.
   const ledger::Hash& held_tip() const { return held_tip_; }
-  Instant silent_since() const { return silent_since_; }
+  Instant last_answered() const { return std::ranges::max(polling_, {}, &Polling::answered).answered; }
   RelayView view(Instant now) const;
   Memory::Relay memory() const;
 
  private:
   struct Polling {
     Instant poll_at;
-    Instant phase;                // of the regular polls
+    Instant phase;  // of the regular polls
+    
     Instant answered = kLongAgo;  // when the last poll that was answered in full was sent
     Instant replied = kLongAgo;   // likewise for any reply
     uint32_t unanswered = 0;
@@ -76,7 +76,10 @@ class Contact {
   };
 
   bool answers(size_t path, Instant now) const;
+  bool steady() const;
+  bool covered_by(const Contact& near) const;
   void adopt_session();
+  Instant next_poll(size_t path) const;
   void poll(size_t path, Instant now);
   void on_silence(const wire::Silence& silence, size_t path, Instant now);
   bool take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived);
@@ -88,6 +91,7 @@ class Contact {
   std::vector<transfer::SourcePtr> sources_;
   std::vector<Polling> polling_;
   Instant due_ = kLongAgo;
+  bool covered_ = false;
 
   std::optional<wire::Announcement> announcement_;
   Instant announcement_arrived_ = kLongAgo;

@@ -37,12 +37,16 @@ Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Wor
   Instant behind_at = kNever;  // or when to look again whether it is
   for (std::vector<Debt>& debts : debts_) {
     std::erase_if(debts, [&](const Debt& debt) { return debt.work <= held; });
-    for (const Debt& debt : debts) {
+    for (Debt& debt : debts) {
+      // A client that fell behind is fresh again when it has caught up, not at each block on the
+      // way.
+      if (behind_ && now < debt.overdue_at && proves_more(debt.header, held)) debt.overdue_at = now;
       if (now < debt.overdue_at || proves_more(debt.header, held)) {
         behind_at = std::min(behind_at, debt.overdue_at);
       }
     }
   }
+  behind_ = behind_at <= now;
   Instant fresh_until = kLongAgo;
   Instant answered_until = kLongAgo;
   for (size_t i = 0; i < contacts.size(); ++i) {

@@ -34,6 +34,7 @@ class Freshness {
   const ledger::HeaderTree& tree_;
   std::vector<std::vector<Debt>> debts_;  // of each contact, the oldest first
   Instant started_;
+  bool behind_ = false;
   std::optional<Status> status_;
 };
 

@@ -63,6 +63,7 @@ void Progress::move_tip(const Entry& entry) {
 
 void Progress::mark(const Entry& entry, bool held, Instant now) {
   if (!lacks(entry)) return;
+  
   if (held && entry.work > best_->work) {
     best_ = &entry;
     jump_at_ = std::min(jump_at_, now + kWaitForAncestors);
@@ -75,8 +76,12 @@ void Progress::mark(const Entry& entry, bool held, Instant now) {
     if (next.rooted && next.entry->work > complete_->work) complete_ = next.entry;
     if (next.held && (next.rooted || next.entry->parent == tip_)) move_tip(*next.entry);
   }
-  while (marks_.begin()->first.first + 2 * wire::kForkWindow < complete_->height) {
-    marks_.erase(marks_.begin());
+  // Only what `complete_` stands for is forgotten. A side block is one in a hundred, and a mark is
+  // smaller than its header.
+  forgotten_ = std::max(forgotten_, marks_.begin()->first.first);
+  for (; forgotten_ + 2 * wire::kForkWindow < complete_->height; ++forgotten_) {
+    const Entry* old = HeaderTree::ancestor(complete_, forgotten_);
+    if (old != nullptr) marks_.erase({old->height, old->hash});
   }
 }
 

@@ -50,6 +50,7 @@ class Progress {
   std::map<Place, Mark> marks_;
   // Other relays' tips below the first that was heard of, whose block may never come.
   std::set<const ledger::Entry*> lesser_tips_;
+  ledger::Height forgotten_ = 0;  // Marks of the chain below this height have been dropped.
   Instant jump_at_ = kNever;
 };
 

@@ -18,7 +18,7 @@ void Spreader::look(std::deque<Contact>& contacts, const ledger::Entry& tip, Ins
     }
     Lag& lag = lags_[contact.id()];
     if (lag.tip != theirs->hash) lag = {theirs->hash, now + context_.entropy.below(kScatter)};
-    if (now >= lag.since + kLeastLag) offer_next(contact, lag, tip, now);
+    if (contact.last_answered() >= lag.since + kLeastLag) offer_next(contact, lag, tip, now);
   }
 }
 

@@ -80,12 +80,12 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
     }
     // The relay that is first stays first until another is clearly better.
     const Duration distance = source->rtt + source->handicap + (source->misses > 1 ? 1s : 0s);
-    ranked.emplace_back(contact.id() == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
+    ranked.emplace_back(&contact == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
   }
   if (ranked.empty()) return;
   std::ranges::sort(ranked, {},
                     [](const auto& entry) { return std::pair(entry.first, entry.second->id()); });
-  nearest_ = ranked.front().second->id();
+  nearest_ = ranked.front().second;
   const bool pool = context_.options.pool_key.has_value();
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     std::optional<wire::Subscribe> terms;

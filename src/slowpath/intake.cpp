@@ -27,6 +27,10 @@ constexpr double kMeshLoss = 0.005;
 
 size_t units_of(const wire::BlockInfo& info) { return info.body_bytes / kUnitBytes + 4; }
 
+transfer::Claim claim_of(const wire::Offer& offer, const fastpath::Sender& sender, const Hash& hash) {
+  return {offer.data_follows ? transfer::push_token(sender.session, hash) : 0};
+}
+
 // Retargeting can divide the work by four at most.
 bool comparable_work(const ledger::Header& header, const Entry& tip) {
   const ledger::Work work = ledger::work_of(header.bits);
@@ -171,7 +175,7 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
     context_.count("offers_put_off");
     return {State::fetching};
   }
-  fetcher_.fetch_from_offerer(offer.info, hash, offerer.source, {offer.data_follows}, now);
+  fetcher_.fetch_from_offerer(offer.info, hash, offerer.source, claim_of(offer, sender, hash), now);
   return {State::fetching};
 }
 
@@ -185,7 +189,7 @@ void Intake::on_client_offer(const fastpath::Sender& sender, wire::Channel& chan
   if (answer->state != State::rejected) receipts_.ask(channel, sender.kind, hash, offer.nonce, now);
 }
 
-void Intake::on_peer_offer(Peer& peer, const wire::Offer& offer, Instant now) {
+void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::Offer& offer, Instant now) {
   const Hash hash = offer.info.header.hash();
   peer_offers_.push_back({hash, peer.id});
   to_peers_.cancel_if([&](const wire::Channel& channel, const transfer::Parcel& parcel) {
@@ -194,7 +198,7 @@ void Intake::on_peer_offer(Peer& peer, const wire::Offer& offer, Instant now) {
   size_t units = 0;
   for (const Job& job : fetcher_.jobs()) units += job.offerer ? 0 : units_of(job.download->info());
   if (judge(offer.info, hash, true) || units > kPoolUnits) return;
-  fetcher_.fetch_from_relay(offer.info, hash, peer.source, {offer.data_follows}, true, now);
+  fetcher_.fetch_from_relay(offer.info, hash, peer.source, claim_of(offer, sender, hash), true, now);
 }
 
 // The relay that a block enters by sends each peer what it lacked itself. The others only say that

@@ -46,8 +46,8 @@ void Download::add_source(const SourcePtr& source) { feed_of(source); }
 void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   Feed& feed = feed_of(source);
   if (!std::exchange(feed.claimed, true)) feed.not_before = kLongAgo;
-  if (!claim.data_follows || feed.push_token != 0 || feed.dropped) return;
-  feed.push_token = push_token(source->channel.session, hash_);
+  if (claim.push_token == 0 || feed.push_token != 0 || feed.dropped) return;
+  feed.push_token = claim.push_token;
   Flight& flight =
       flights_.emplace_back(Flight{.feed = static_cast<uint32_t>(&feed - feeds_.data()),
                                    .token = feed.push_token,
@@ -77,6 +77,7 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   counters_.duplicate_bytes += all - fresh;
   if (fresh == 0) return;
   feed.contributed = true;
+  futile_requests_ = 0;
   feed.silences = 0;
   bytes_received_ += fresh;
   last_progress_ = std::max(last_progress_, arrived);
@@ -157,6 +158,7 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   }
   ++counters_.refusals;
   flight->acknowledged = true;
+  if (status.state == Answer::absent) ++futile_requests_;
   if (status.state == Answer::busy) {
     last_wait_ = wait;
     source.note_wait(wait, arrived);
@@ -206,6 +208,7 @@ void Download::expire_flights(Instant now) {
     if (!flight.pushed) feed.expired_token = flight.token;
     if (flight.train.received == 0 && !flight.pushed) {
       ++counters_.timeouts;
+      ++futile_requests_;
       ++feed.source->misses;
       ++feed.silences;
     }

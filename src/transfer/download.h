@@ -26,8 +26,8 @@ struct FetchCounters {
 
 // A source's word that it holds the block as described.
 struct Claim {
-  bool data_follows = false;  // It is sending some unasked.
-  uint32_t tail_bytes = 0;    // If not 0, that is just this much of the end of the body.
+  uint64_t push_token = 0;  // If not 0, it is sending some unasked, under this token.
+  uint32_t tail_bytes = 0;  // If not 0, that is just this much of the end of the body.
 };
 
 class Download {
@@ -140,6 +140,7 @@ class Download {
   bool lone_ = false;
   std::optional<Duration> last_wait_;  // that any source reported
   bool repair_asked_ = false;
+  uint32_t futile_requests_ = 0;  // since the last new byte
   uint16_t next_request_ = 0;
 
   bool careful_ = false;

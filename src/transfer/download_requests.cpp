@@ -18,7 +18,10 @@ constexpr Duration kLongToFinish = 100ms;
 // A request that would queue for longer is refused, and tried elsewhere. That keeps the relays'
 // queues level, so that all ports finish together. With no other choice it may as well wait.
 constexpr Duration kPatience = 250ms;
-constexpr Duration kLonePatience = 1500ms;
+constexpr Duration kLonePatience = 3s;
+// A download that gets nothing, as one of a false description does, must leave the link to others.
+constexpr uint32_t kFutileRequests = 4;
+constexpr uint32_t kFutileBytes = 2 * wire::kPieceBytes;
 constexpr uint32_t kCrowdedBytes = 108 * wire::kPieceBytes;
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
@@ -58,21 +61,22 @@ Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* 
 // When everyone wants the block, more outstanding only lengthens the relays' queues, and commits
 // bytes to a relay before its load is known.
 uint32_t Download::most_in_flight() const {
+  if (futile_requests_ >= kFutileRequests) return kFutileBytes;
   if (eager_ || slow_link_) return UINT32_MAX;
   if (!last_wait_) return wire::kMaxRequestBytes;
   return *last_wait_ > 20ms ? kCrowdedBytes : UINT32_MAX;
 }
 
 void Download::note_urgency(const Link& link, uint32_t missing_bytes) {
-  Duration nearest = Duration::max();
+  Duration nearest = 1h;
   size_t choices = 0;
   for (const Feed& feed : feeds_) {
-    if (!feed.source->usable) continue;
+    if (!feed.source->usable || feed.source->seems_dead()) continue;
     nearest = std::min(nearest, feed.source->rtt);
     ++choices;
   }
   const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
-  lone_ = choices == 1;
+  lone_ = choices <= 1;
   slow_link_ |= transfer > kLongToFinish;
   // Others can go elsewhere, so one who cannot goes first.
   early_ |= transfer + 2 * nearest > kLongToFinish || 3 * choices < feeds_.size();
@@ -105,7 +109,9 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
                 .part = part,
                 .datagrams = count_datagrams(ranges),
                 .sent = now,
-                .patience = lone_ ? kLonePatience : kPatience};
+                .patience = lone_        ? kLonePatience
+                            : slow_link_ ? 2 * kPatience
+                                         : kPatience};
   for (const Range& range : ranges) flight.bytes += range.size();
   link.on_request(flight.bytes, now);
   const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
@@ -144,9 +150,11 @@ Instant Download::request_more(Instant now) {
     const Link& link = *feed->source->link;
     note_urgency(link, missing.bytes());
     const uint32_t bytes = std::min({unasked_.bytes(), link.request_bytes(), most_in_flight()});
+    const bool probing = futile_requests_ >= kFutileRequests;
+    if (probing && !flights_.empty()) return kNever;
     const bool hedge = lost_some_ && !careful_ && unasked_.bytes() <= kHedgedBytes;
     const Instant ready = link.ready_at(bytes, feed->source->rtt, most_in_flight());
-    if (ready > now && !hedge) return ready;
+    if (ready > now && !hedge && !probing) return ready;
 
     std::vector<Range> ranges = unasked_.take_front(bytes, wire::Request::kMaxRanges);
     if (hedge) {

@@ -20,6 +20,9 @@ constexpr uint32_t kFullTrain = 54;
 // A request is this much of the link's time: a fifth of a 100 ms queue.
 constexpr double kRequestSeconds = 0.02;
 
+// With two requests, this rides out a delay at the sender and still fits that queue.
+constexpr Duration kWindowMargin = 40ms;
+
 constexpr Duration kLeastSlack = 25ms;
 constexpr Duration kMostSlack = 800ms;
 
@@ -50,7 +53,7 @@ uint32_t Link::request_bytes() const {
 }
 
 Instant Link::ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const {
-  const double window = pacer_.rate() * to_seconds(rtt) * 1.25 + 2.0 * request_bytes();
+  const double window = pacer_.rate() * to_seconds(rtt + kWindowMargin) + 2.0 * request_bytes();
   if (in_flight_ > 0 && in_flight_ + bytes > std::min<double>(window, most_in_flight))
     return kNever;
   return pacer_.free_at() - 2ms;  // Hosts wake about once a millisecond.

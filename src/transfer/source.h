@@ -21,10 +21,11 @@ struct Source {
   }
   // How long a request would queue there, if nobody has added to the queue since it last said.
   Duration expected_wait(Instant now) const { return std::max(queue_empty_at - now, Duration{}); }
-  // One lost request should not send a client to a far relay. Three should.
+  // One lost request should not send a client to a far relay. After three, any queue is better.
+  bool seems_dead() const { return misses >= 3; }
   Duration cost(Instant now) const {
-    const uint32_t counted = std::min<uint32_t>(misses, 8);
-    return rtt + handicap + expected_wait(now) + counted * counted * 30ms;
+    const Duration doubt = seems_dead() ? misses * 2s : misses * misses * 40ms;
+    return rtt + handicap + expected_wait(now) + doubt;
   }
 
   Instant queue_empty_at = kLongAgo;
@@ -34,7 +35,7 @@ using SourcePtr = std::shared_ptr<Source>;
 // A token's low 16 bits number the request. The rest is secret from anyone off the path.
 inline constexpr uint64_t kRequestNumberMask = 0xffff;
 
-// The token of data that is sent unasked. Both ends of the session can work it out.
+// The token of data that is sent unasked, from the session in which its sender speaks.
 inline uint64_t push_token(const wire::Session& session, const ledger::Hash& block) {
   return wire::siphash(session.secret, block.bytes) | kRequestNumberMask;
 }

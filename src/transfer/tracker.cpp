@@ -15,6 +15,7 @@ constexpr size_t kMostConsidered = 512;
 // A download that has stood still for this long is described again, by another relay.
 constexpr Duration kStalled = 700ms;
 constexpr Duration kRetry = 250ms;
+constexpr uint32_t kFruitlessScans = 4;
 // One reply's worth, so that a lost or late page costs one round trip and not one for each page.
 constexpr size_t kMostPagesAhead = 24;
 
@@ -63,8 +64,8 @@ void Tracker::fetch(const Holder& holder, const wire::BlockInfo& info, const Ent
   }
   const bool urgent = &entry == holder.tip && entry.work >= tree_.best()->work;
   for (const SourcePtr& path : holder.paths) {
-    fetcher_.fetch_from_relay(info, entry.hash, path, {path == push.path, push.tail_bytes}, urgent,
-                              now);
+    const uint64_t token = path == push.path ? push_token(path->channel.session, entry.hash) : 0;
+    fetcher_.fetch_from_relay(info, entry.hash, path, {token, push.tail_bytes}, urgent, now);
   }
 }
 
@@ -106,7 +107,7 @@ void Tracker::resolve(Holder& holder, const Push& push, Instant now) {
       again_in(path != nullptr ? std::max(reply_time(*path), kRetry) : kRetry);
     }
   }
-  if (holder.resolve_at == kNever) holder.depth = 0;
+  if (holder.resolve_at == kNever) holder.depth = holder.fruitless_scans = 0;
   if (holdings.side_count > holdings.sides.size() &&
       holder.scanned_inventory != holdings.inventory) {
     start_scan(holder, tip->height - std::min(tip->height, wire::kForkWindow), now);
@@ -117,13 +118,15 @@ void Tracker::resolve(Holder& holder, const Push& push, Instant now) {
 void Tracker::scan_deeper(Holder& holder, ledger::Height below, Instant now) {
   if (holder.scan) return;
   const ledger::Height top = std::min(below, tree_.best()->height + 1);
-  if (holder.depth / 8 > top) {  // Even the whole chain did not connect it.
-    holder.depth = 0;
+  // A relay whose whole chain connects nothing, time after time, is not worth reading at full
+  // speed.
+  if (holder.depth > top && ++holder.fruitless_scans > kFruitlessScans) {
+    holder.fruitless_scans = 0;
     holder.resolve_at = now + 10 * kRetry;
     return wake_at(holder.resolve_at);
   }
   start_scan(holder, top - std::min(top, holder.depth), now);
-  holder.depth = std::max<uint32_t>(8 * std::min(holder.depth, UINT32_MAX / 8), 8);
+  if (holder.depth <= top) holder.depth = std::max<uint32_t>(8 * holder.depth, 8);
 }
 
 void Tracker::start_scan(Holder& holder, ledger::Height from, Instant now) {
@@ -163,7 +166,9 @@ void Tracker::take_page(Holder& holder, const wire::Headers& headers, Instant no
   bool connects = false;
   for (const ledger::Header& header : headers.headers) {
     const ledger::Hash hash = header.hash();
-    if (add_header(header, hash) == HeaderVerdict::too_early) holder.scanned_inventory = 0;
+    const HeaderVerdict verdict = add_header(header, hash);
+    if (verdict == HeaderVerdict::too_early) holder.scanned_inventory = 0;
+    if (verdict == HeaderVerdict::ok) holder.fruitless_scans = 0;
     const Entry* entry = tree_.find(hash);
     if (entry == nullptr) continue;
     connects = true;
@@ -197,8 +202,8 @@ void Tracker::on_description(wire::RelayId relay, const wire::Description& descr
   if (sound && (listed || wanted != wanted_.end())) {
     fetch(holder, description.info, *entry, {}, now);
   } else if (wanted != wanted_.end()) {
-    const bool all_denied = ++wanted->second.denials % holders_.size() == 0;
-    wanted->second.ask_at = all_denied ? now + kRetry : now;
+    ++wanted->second.denials;
+    if (wanted->second.tries <= 1) wanted->second.ask_at = now;
     wanted->second.asked = kLongAgo;
     poke();
   }
@@ -218,7 +223,7 @@ bool Tracker::beyond_window(const Entry& entry) const {
   return entry.height + wire::kForkWindow < tree_.best()->height;
 }
 
-// Asks the relays in turn: first those whose tip descends from the block, nearest first.
+// Asks the nearest relay that should have the block. If that comes to nothing, it asks them all.
 void Tracker::ask_description(Wanted& wanted, Instant now) {
   const Entry* entry = wanted.entry;
   std::vector<std::pair<Duration, Source*>> choices;
@@ -233,13 +238,14 @@ void Tracker::ask_description(Wanted& wanted, Instant now) {
   }
   wanted.ask_at = now + kRetry;
   if (choices.empty()) return;
-  std::ranges::stable_sort(choices, {}, &std::pair<Duration, Source*>::first);
-  // Every other try goes to the best choice, since one datagram lost says little.
-  const uint32_t turn = wanted.tries++;
-  Source& path = *choices[turn % 2 == 0 ? 0 : (turn / 2 + 1) % choices.size()].second;
-  path.channel.send(wire::Describe{entry->hash});
+  const Source* best =
+      std::ranges::min_element(choices, {}, &std::pair<Duration, Source*>::first)->second;
+  for (const auto& [cost, path] : choices) {
+    if (path == best || wanted.tries > 0) path->channel.send(wire::Describe{entry->hash});
+  }
+  ++wanted.tries;
   wanted.asked = now;
-  wanted.ask_at = now + reply_time(path);
+  wanted.ask_at = now + reply_time(*best) + (wanted.tries > 2 ? kRetry : 0ms);
 }
 
 void Tracker::advance_wanted(Instant now) {

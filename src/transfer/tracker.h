@@ -70,6 +70,7 @@ class Tracker {
     Instant resolve_at = kNever;         // while some of its holdings are not in the tree
     std::optional<Scan> scan;
     uint32_t depth = 0;  // how far below the known headers the next scan starts
+    uint32_t fruitless_scans = 0;
     uint64_t scanned_inventory = 0;
   };
   struct Wanted {

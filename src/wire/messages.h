@@ -83,7 +83,7 @@ struct Subscribe {
   uint16_t damaged_pieces = 0;  // repair data to restore about this many
   TESSERA_FIELDS(heard_work, sketch, body_datagrams, damaged_pieces)
 };
-inline constexpr Duration kSubscriptionLife = 10s;
+inline constexpr Duration kSubscriptionLife = 30s;
 
 struct Notice {
   static constexpr Type kType = Type::notice;

@@ -10,6 +10,7 @@ TEST_F(Forks, ABlockThatWasEarlyByTheLocalClockIsTakenOnceTheClockIsRight) {
   const Block& parent = publish(mine());
   world.relay(0).set_skew(-3h);
   node.set_skew(-3h);
+  world.run_for(1s);  // A client reads its clock when it wakes, which is once a second at least.
   const Block& block = mine_on(parent);
   pool.submit(block);
   world.run_for(10s);
@@ -68,6 +69,19 @@ TEST_F(Forks, ABranchWithMoreWorkIsTakenAtAnyDepth) {
   for (const Block* block : branch) pool.submit(*block);
   EXPECT_TRUE(world.run_until([&] { return node.tip() == branch.back(); }, 20s));
   EXPECT_TRUE(arrives(*branch.front(), kClientDeadline));
+}
+
+TEST_F(Forks, AVeryDeepBranchIsFetchedOnce) {
+  const Block& fork = publish(mine());
+  for (const Block* block : world.blocks.mine_branch(fork, 3 * wire::kForkWindow)) publish(*block);
+
+  const auto branch = world.blocks.mine_branch(fork, 3 * wire::kForkWindow + 1);
+  for (const Block* block : branch) pool.submit(*block);
+  EXPECT_TRUE(world.run_until([&] { return node.tip() == branch.back(); }, 30s));
+  world.run_for(5s);
+  const uint64_t requests = node.client().counters().requests;
+  world.run_for(3s);
+  EXPECT_EQ(node.client().counters().requests, requests);
 }
 
 TEST_F(Forks, ReorderedPagesOfHeadersCostNoRoundTrips) {

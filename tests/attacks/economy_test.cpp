@@ -1,0 +1,37 @@
+// What the protocol saves when nothing goes wrong. No promise notices if these savings are lost.
+#include "attacks/story.h"
+
+namespace tessera::sim {
+namespace {
+
+using Economy = Story;
+
+TEST_F(Economy, ABlockCrossesEveryHopUnasked) {
+  world.run_for(1s);
+  int pushed_whole = 0;
+  for (wire::RelayId entry = 0; entry < 3; ++entry) {
+    const uint64_t requests = node.client().counters().requests;
+    pool.submit(mine(), {.first = {entry}, .only_first = true});
+    EXPECT_TRUE(arrives(world.blocks.best(), 100ms));
+    pushed_whole += node.client().counters().requests == requests ? 1 : 0;
+    world.run_for(1s);
+  }
+  for (RelayHost& relay : world.relays) EXPECT_EQ(relay.report().events["requests"], 0U);
+  // The node asks only when it hears of a block before the relay that pushes to it has it.
+  EXPECT_GE(pushed_whole, 1);
+}
+
+TEST_F(Economy, ANodePollsCoveredRelaysLessUntilTheMeshSplits) {
+  const auto replies_in_30s = [&] {
+    world.run_for(4s);
+    const uint64_t before = node.client().counters().datagrams;
+    world.run_for(30s);
+    return static_cast<double>(node.client().counters().datagrams - before);
+  };
+  EXPECT_NEAR(replies_in_30s(), 30 + 10 + 10, 3);
+  const Interference split = separate(relays(), relays());
+  EXPECT_NEAR(replies_in_30s(), 3 * 30, 3);
+}
+
+}  // namespace
+}  // namespace tessera::sim
