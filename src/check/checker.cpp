@@ -79,19 +79,16 @@ class Checker {
 
   std::string name(size_t block) const { return facts_.name(facts_.blocks[block].submit->block); }
 
-  // The uplink's time includes the pool's earlier blocks that cannot have left yet.
-  Duration uplink_time(const Record& submit) const {
-    std::multimap<Duration, size_t> queue;
+  // The pool's bytes that no relay had been given by then: its uplink must carry them all.
+  size_t backlog(uint32_t pool, Duration moment) const {
+    size_t bytes = 0;
     for (const BlockFacts& block : facts_.blocks) {
-      if (block.submit->who == submit.who && block.submit->at <= submit.at + kClockTolerance) {
-        queue.emplace(block.submit->at, block.submit->amount);
-      }
+      if (block.submit->who != pool || block.submit->at > moment + kClockTolerance) continue;
+      const bool given = std::ranges::any_of(
+          block.given, [&](const auto& times) { return !times.empty() && times[0] <= moment; });
+      if (!given) bytes += block.submit->amount;
     }
-    Duration free = -kForever;
-    for (const auto& [at, bytes] : queue) {
-      free = std::max(free, at) + plan_.uplink_time(submit.who, bytes);
-    }
-    return free - submit.at;
+    return bytes;
   }
 
   void check_submission(size_t index) {
