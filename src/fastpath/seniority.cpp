@@ -12,9 +12,8 @@ constexpr WallTime kAdmissionOrigin{std::chrono::sys_days{std::chrono::year{2025
 // A wall clock before 2025 or after 2042 is wrong; the clock must still have years to run.
 constexpr int64_t kEarliestStart = 1000;
 constexpr int64_t kLatestStart = INT32_MAX;
-// Shares of the port's time.
+// A share of the port's time.
 constexpr double kCalmBelow = 0.25;
-constexpr double kFullAbove = 0.6;
 // More than 20 admissions a second, beyond a burst of 300, are an influx.
 constexpr Duration kUsualAdmissionGap = 50ms;
 constexpr Duration kUsualInflux = 300 * kUsualAdmissionGap;
@@ -84,8 +83,7 @@ void Seniority::review(Instant now, uint64_t published_bytes) {
   if (!review_due(now)) return;
   const Duration span = now - reviewed_.exchange(now);
   const bool calm = std::exchange(served_, {}) < span * kCalmBelow;
-  const bool full = std::exchange(served_to_seniors_, {}) > span * kFullAbove;
-  herd_ = std::max(herd_ + (full ? span : -2 * span), Duration{});
+  herd_ = std::exchange(served_to_seniors_, {}) < span * kCalmBelow ? 0s : herd_ + span;
   const uint32_t promoted = admission_time(now - probation(span, published_bytes));
 
   const Duration pressure = state_.pressure.load() + (calm ? -2 * span : span);

@@ -22,8 +22,9 @@ class Seniority {
   static constexpr Duration kProbation = 1s;
   static constexpr Duration kLongProbation = 60s;
   static constexpr Duration kReviewEvery = 250ms;
-  // A whole block for everyone takes 2.3 s on the reference ports, and 3.1 s with two relays down.
-  static constexpr Duration kLongestHerd = 3500ms;
+  // The deadline for a block. Before that it may be an honest herd, which the order of age would
+  // harm, since it ignores slow links.
+  static constexpr Duration kLongestHerd = 5s;
   // Pressure builds up to this, and calm removes it twice as fast.
   static constexpr Duration kMostPressure = 60s;
 
@@ -65,7 +66,7 @@ class Seniority {
   std::atomic<Instant> reviewed_;
   Duration served_{};  // since the last review
   Duration served_to_seniors_{};
-  Duration herd_{};  // how long seniors have lately filled the port
+  Duration herd_{};  // how long seniors have used the port without a break
 };
 
 }  // namespace tessera::fastpath
