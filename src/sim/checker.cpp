@@ -159,7 +159,7 @@ void Checker::announced(const RelayHost& relay, const wire::Announcement& announ
   const wire::Holdings& holdings = announcement.holdings;
   const std::string who = relay_name(relay);
   const Block* tip = valid_block(holdings.tip.header.hash(), who, "announced");
-  if (tip != nullptr && (!relay.holds(*tip) || tip->work != holdings.work)) {
+  if (tip != nullptr && (!state(*tip).held[relay.id()] || tip->work != holdings.work)) {
     fail("P5", "{} announced {} without holding it, or with wrong work", who,
          sim::brief(tip->hash));
   }

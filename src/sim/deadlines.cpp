@@ -100,7 +100,7 @@ void Checker::check_client_holds(const ClientHost& client, const Block& block) {
 void Checker::check_submission(const Submission& submission) {
   const Block& block = *submission.block;
   const ClientHost& client = *submission.client;
-  if (!block.valid) return;
+  if (!block.valid || liars_[client.host()]) return;
   const bool arrived = std::ranges::any_of(world_.relays, [&](const RelayHost& relay) {
     return state(block).held[relay.id()] || state(block).given[relay.id()];
   });

@@ -120,7 +120,7 @@ class FaultDraw {
     ++drawn_["lost disks after a lone announcement"];
     RelayHost& relay = any_relay();
     const Hosts others = world_.relay_hosts() & ~only(relay.host());
-    const Hosts deprived = random_.chance(0.7) ? others : others & some_relays();
+    const Hosts deprived = random_.chance(0.5) ? others : others & some_relays();
     const Time loss = block_time + random_.between(200ms, 1500ms);
     begin_ = block_time - 1ms;
     end_ = loss + random_.between(0s, random_.one_of<Duration>({100ms, 6s}));
@@ -135,11 +135,11 @@ class FaultDraw {
       schedule("client restarts", [&pool] { pool.stop(); }, [&pool] { pool.start(); });
     }
     const Time restart = end_;
-    if (random_.chance(0.4)) {
+    if (random_.chance(0.5)) {
       // Some who remember are out of reach when it comes back.
       end_ += random_.between(2s, 5s);
-      const Hosts away =
-          (others & some_relays()) | (random_.chance(0.7) ? world_.client_hosts() : Hosts{});
+      const Hosts away = (others & (random_.chance(0.7) ? ~deprived : some_relays())) |
+                         (random_.chance(0.7) ? world_.client_hosts() : Hosts{});
       schedule_taps("witnesses cut off", [away] { return both_ways(cut(away, ~away)); });
     }
     end_ = restart;
