@@ -67,6 +67,9 @@ class FalseAnnouncer {
         holdings.tip.body_bytes = world_.random.one_of<uint32_t>(
             {0, 81, holdings.tip.body_bytes - 1, holdings.tip.body_bytes + 1, 300'000, UINT32_MAX});
         return;
+      case Lie::huge_size:
+        holdings.tip.body_bytes = world_.blocks.params().max_block_bytes;
+        return;
       case Lie::inflated_work:
         holdings.work = holdings.work + ledger::Work{{uint64_t{1} << 40}};
         return;

@@ -33,11 +33,12 @@ enum class Lie : uint8_t {
   corrupt_data,   // every piece of every block is wrong
   wrong_digests,  // it announces true tips with false digests
   wrong_size,     // or with a false size
+  huge_size,      // or with the largest size allowed
   inflated_work,  // or with more work than they have
   withheld_tip,   // it announces a block with real work that no one is ever given
   old_tip,        // it announces the end of the prefix, however far the chain has got
 };
-inline constexpr size_t kLies = 6;
+inline constexpr size_t kLies = 7;
 Tap lying_relay(World& world, wire::RelayId relay, Lie lie);
 
 // The same tap with its directions swapped.

@@ -111,6 +111,18 @@ TEST_F(Staleness, ANewClientWhosePortChangesInTheMiddleOfAJoinIsSoonAdmitted) {
   EXPECT_TRUE(becomes(joiner, Status::fresh, 1500ms));
 }
 
+TEST_F(Staleness, AFalseDescriptionOfAHugeBlockDoesNotTakeTheWholeLink) {
+  ClientHost& home = world.add_client({.line = {.down_mbit = 5}});
+  world.network.link(home.host(), 0).delay = 1ms;
+  world.network.link(home.host(), 1).delay = world.network.link(home.host(), 2).delay = 100ms;
+  home.start();
+  world.run_for(2s);
+  const auto lies = apply({lying_relay(world, 0, Lie::huge_size)});
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(arrives(block, 2s));
+}
+
 class LyingRelay : public Story, public testing::WithParamInterface<size_t> {};
 
 TEST_P(LyingRelay, DoesNotKeepBlocksFromAClientThoughItIsTheNearest) {

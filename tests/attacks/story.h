@@ -52,7 +52,7 @@ class Story : public testing::Test {
   const Block& publish(const Block& block) {
     pool.submit(block);
     EXPECT_TRUE(world.run_until([&] { return saved(block) && everywhere(block); }, 5s));
-    return block;
+    return *world.blocks.find(block.hash);
   }
   bool saved(const Block& block) const {
     return pool.result(block) != nullptr && pool.result(block)->state == Submitted::saved;
