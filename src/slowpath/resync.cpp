@@ -105,7 +105,11 @@ std::string Resync::obstacle(Instant now) const {
                        tip.height);
   }
   for (const auto& [id, answer] : answers_) {
-    if (tip.work < answer.work && now < last_progress_ + kNoProgress) {
+    // It may have lost that tip since it answered.
+    const auto peer = mesh_.peers().find(id);
+    if (peer == mesh_.peers().end()) continue;
+    const bool still_ahead = !peer->second.heard() || tip.work < peer->second.holdings.work;
+    if (tip.work < answer.work && still_ahead && now < last_progress_ + kNoProgress) {
       return fmt::format("it is at height {}, catching up with relay {}", tip.height, id);
     }
   }

@@ -126,6 +126,20 @@ TEST_F(Restart, ItValidatesWhatItsPeersGainedBeforeItSpeaks) {
   EXPECT_EQ(relay.report().tip, world.blocks.best().hash);
 }
 
+TEST_F(Restart, ItStopsWaitingForATipThatItsPeerNoLongerHas) {
+  relay.kill();
+  const auto no_bodies = apply({block_bodies(~Hosts{}, relays() & ~only(1))});
+  pool.submit(mine());
+  world.run_for(1s);
+  relay.start();
+  world.run_for(100ms);
+  world.relay(1).harm_disk(DiskFault::old);
+  pool.stop(false);
+  node.stop(false);
+  world.relay(1).start();
+  EXPECT_TRUE(advertises_within(1700ms));
+}
+
 // The checker compares each announcement's seq with the last.
 TEST_F(Restart, SeqGrowsThoughEveryRelayRestartsAndTheClockGoesBack) {
   for (const Duration skew : {1h, -1h, -1h}) {
