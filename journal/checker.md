@@ -22,7 +22,7 @@ relay had announced still exists.
 Three rules are there only to close ways of passing by doing nothing:
 
 - Anything that is not a known valid block breaks P5, so poison needs no records to be caught.
-- A client that stays `stale` with a path breaks P8. Otherwise "always stale" would pass.
+- A client that stays `stale` with a path and the best tip breaks P8. Otherwise "always stale" would pass.
 - A client that never gets a block is timed to the end of the run, not left out.
 
 ## What it found, and what was wrong with it
@@ -35,5 +35,9 @@ Three rules are there only to close ways of passing by doing nothing:
 - The closing table first showed time-to-all beside P2. In 8 of 48 random mixtures that was over 5 s
   while P2 held, since time-to-all counts from the pool's first byte and the deadline from when a
   live relay has the block and its ancestors. The table now shows the wait under the deadline.
+- 80 mixtures on harsher links (3 relays, 10 Mbit/s, 3% loss) showed three rules that asked for more
+  than the promises do. A client whose path returned just after a relay's slow path died got one
+  true proof of freshness, and was blamed for it. A client that was `stale` while it caught up was
+  blamed for that. And a pool's uplink time left out the blocks that had piled up during its cut.
 - A test assumed that a client gets no block while its relay's fast path is dead. It had the block
   in 34 ms: the slow path pushes small blocks to subscribers by itself.

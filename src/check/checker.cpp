@@ -33,11 +33,7 @@ Duration first_from(const Spans& spans, Duration moment) {
 class Checker {
  public:
   explicit Checker(const Duties& duties)
-      : duties_(duties),
-        plan_(duties.plan),
-        facts_(duties.facts),
-        relays_(plan_.scenario.relays),
-        starved_(facts_.clients.size()) {}
+      : duties_(duties), plan_(duties.plan), facts_(duties.facts), relays_(plan_.scenario.relays) {}
 
   Findings run(const History& history) {
     for (size_t block = 0; block < facts_.blocks.size(); ++block) {
@@ -102,12 +98,16 @@ class Checker {
       can_give |= duties_.reach.path(client, relay) & able;
       if (!block.given[relay].empty()) given |= Span{block.given[relay][0]} & duties_.live[relay];
     }
-    const std::vector<Span> due = duties_.deadlines(
-        can_give & Span{block.submit->at}, scenario::kSubmitDeadline + uplink_time(*block.submit));
+    const uint32_t pool = block.submit->who;
     const Duration done = first_from(given, -kForever);
-    if (due.empty() || done <= due[0].end) return;
-    broke(1, fmt::format("{} was late at the first relay", name(index)), due[0].end, "pool {}: {}",
-          block.submit->who, lateness(due[0], done));
+    for (const Span& chance : can_give& Span{block.submit->at}) {
+      const Duration allowed =
+          scenario::kSubmitDeadline + plan_.uplink_time(pool, backlog(pool, chance.begin));
+      const std::vector<Span> due = duties_.deadlines(chance, allowed);
+      if (due.empty() || done <= due[0].end) continue;
+      broke(1, fmt::format("{} was late at the first relay", name(index)), due[0].end,
+            "pool {}: {}", pool, lateness(due[0], done));
+    }
   }
 
   void check_mesh(size_t index, uint32_t relay) {
@@ -143,7 +143,7 @@ class Checker {
         const std::string_view what = bytes > due.end ? "bytes" : "tip";
         note_wait(findings_.client_wait, due.begin, done);
         if (done <= due.end) continue;
-        starved_[client] = true;
+
         for (const int promise : under_attack ? std::vector{2, 7} : std::vector{2}) {
           broke(promise, fmt::format("{} was late at a client", name(index)), due.end,
                 "client {} ({}), {}: {}", client, plan_.scenario.class_of(client).name, what,
@@ -287,6 +287,16 @@ class Checker {
           "relay {}: time_ms {}", announce.who, announce.time_ms);
   }
 
+  // When some valid block had more work than the client's tip.
+  Spans behind(uint32_t client) const {
+    Spans spans;
+    for (const BlockFacts& block : facts_.blocks) {
+      if (block.submit->valid)
+        spans |= Span{block.submit->at, facts_.clients[client].reached(block.submit->work)};
+    }
+    return spans;
+  }
+
   void check_staleness(const Cohort& cohort) {
     const Spans must_be_stale = (cohort.unheard & plan_.run).settled(kStaleDeadline);
     for (const uint32_t client : cohort.clients) {
@@ -302,8 +312,9 @@ class Checker {
               when(cohort.unheard.around(span.begin)->begin), when(first_from(stale, span.begin)));
       }
       // Otherwise a client that always said stale would pass. One that lacks a block is right to.
-      if (starved_[client]) continue;
-      for (const Span& due : duties_.deadlines(stale & cohort.served, kStaleDeadline)) {
+      if (stale.empty()) continue;
+      for (const Span& due :
+           duties_.deadlines(stale & cohort.served & ~behind(client), kStaleDeadline)) {
         broke(8, "a client with a path stayed stale", due.end, "client {} ({}): {}", client, group,
               lateness(due, first_from(~stale, due.begin)));
       }
@@ -314,7 +325,7 @@ class Checker {
   const scenario::Plan& plan_;
   const Facts& facts_;
   uint32_t relays_;
-  std::vector<bool> starved_;  // By client: it missed a deadline.
+
   std::map<std::pair<int, std::string>, Violation> found_;
   Findings findings_;
 };

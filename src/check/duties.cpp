@@ -47,6 +47,20 @@ std::vector<bool> too_deep(const Facts& facts) {
   return refused;
 }
 
+// A relay's last announcement stays current for a moment after its slow path has stopped. A client
+// whose path returns in that moment hears it, so its 5 s start again.
+Spans last_words(const std::vector<Spans>& paths, const std::vector<Spans>& running) {
+  constexpr Duration kLingering = 2s;
+  Spans moments;
+  for (size_t relay = 0; relay < paths.size(); ++relay) {
+    for (const Span& path : paths[relay]) {
+      if ((running[relay] & Span{path.begin - kLingering, path.begin}).empty()) continue;
+      moments |= Span{path.begin, path.begin + 1ns};
+    }
+  }
+  return moments;
+}
+
 }  // namespace
 
 Spans Cohort::through(const std::vector<Spans>& by_relay) const {
@@ -105,7 +119,7 @@ void Duties::form_cohorts() {
     const auto& [join, admitted, paths] = key;
     Cohort cohort{.clients = std::move(clients), .paths = paths, .joined = Span{join}};
     cohort.cut_off = cohort.joined & ~cohort.through(live);
-    cohort.unheard = cohort.joined & ~cohort.through(running);
+    cohort.unheard = cohort.joined & ~cohort.through(running) & ~last_words(paths, running);
     for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
       cohort.paths[relay] = paths[relay] & ~(flooded[relay] & Span{-kForever, admitted});
     }

@@ -266,6 +266,17 @@ TEST_F(Checker, P8ACutOffClientMustSayStaleUntilItsPathReturns) {
   EXPECT_THAT(broken(kCut), ElementsAre(8));
 }
 
+TEST_F(Checker, P8APathThatReturnsToADyingRelayStartsTheTimeAgain) {
+  say(2, client::Status::stale, 17s);
+  const auto cut_until = [&](int end_s) {
+    return broken(fmt::format(R"({{at_s = 11, for_s = {}, do = "cut", class = "one"}},
+        {{at_s = 12, do = "kill", relays = [2], part = "slow"}})",
+                              end_s - 11));
+  };
+  EXPECT_THAT(cut_until(13), IsEmpty());
+  EXPECT_THAT(cut_until(17), ElementsAre(8));
+}
+
 TEST_F(Checker, P8SayingStaleForGoodDoesNotPass) {
   say(0, client::Status::stale, 1s);
   EXPECT_THAT(broken(), ElementsAre(8));
