@@ -77,7 +77,7 @@ void Gang::send_train(const wire::Path& path, ByteView train, size_t stride) {
 }
 
 bool Gang::step() {
-  ports_.drain([this](swarm::Packet* packet) {
+  const bool drained = ports_.drain([this](swarm::Packet* packet) {
     receive(*packet);
     pool_.give_back(packet);
   });
@@ -89,7 +89,7 @@ bool Gang::step() {
     visit_due_ += kVisitGap / contacts_.size();
   }
   ports_.flush();
-  return true;
+  return drained;
 }
 
 void Gang::visit(Contact& contact, Instant now) {

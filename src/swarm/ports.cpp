@@ -15,9 +15,11 @@ namespace {
 // net.core.rmem_max.
 constexpr uint32_t kSpread = 8;
 constexpr int kSocketBufferBytes = 256 << 20;
+// Of one socket in one turn: 2 MB at most.
+constexpr int kBatchesPerTurn = 4;
 constexpr size_t kSendBatch = 64;
 // A shorter train is copied out of its 64 KiB slot; a longer one keeps it.
-constexpr size_t kCopyUpTo = 16'384;
+constexpr size_t kCopyUpTo = 32'768;
 constexpr size_t kLeastStride = 1024;
 
 void set_option(const Descriptor& socket, int level, int name, int value) {
@@ -117,41 +119,38 @@ Port Ports::open(const wire::Endpoint& address, uint32_t owner, uint16_t local) 
 
 void Ports::close(const Port& port) { holders_.erase(Key(port.endpoint.address, port.socket)); }
 
-void Ports::drain(const std::function<void(Packet*)>& take) {
-  std::array<epoll_event, 256> events;
-  // epoll goes round the ready sockets, so this many calls see them all.
-  for (size_t seen = 0; seen < sockets_.size(); seen += events.size()) {
-    const int ready = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-    for (int i = 0; i < ready; ++i) drain_socket(events[i].data.u32, take);
-    if (ready < static_cast<int>(events.size())) return;
+bool Ports::drain(const std::function<void(Packet*)>& take) {
+  std::array<epoll_event, 64> events;
+  const int ready = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  bool drained = ready < static_cast<int>(events.size());
+  for (int i = 0; i < ready; ++i) {
+    int batches = 0;
+    while (batches < kBatchesPerTurn && read_batch(events[i].data.u32, take)) ++batches;
+    drained &= batches < kBatchesPerTurn;
   }
+  return drained;
 }
 
-void Ports::drain_socket(uint32_t socket, const std::function<void(Packet*)>& take) {
-  const int descriptor = sockets_.at(socket).descriptor.get();
+// True if the batch was full.
+bool Ports::read_batch(uint32_t socket, const std::function<void(Packet*)>& take) {
   std::array<Addressing, kReceiveBatch> addressing;
   std::array<mmsghdr, kReceiveBatch> messages;
-  const Instant began = monotonic_now();
-  for (bool more = true; more;) {
-    for (size_t i = 0; i < kReceiveBatch; ++i) {
-      addressing[i].bytes = {slots_[i]->bytes().data(), read_bytes_};
-      messages[i] = {addressing[i].header(), 0};
-    }
-    const int count = recvmmsg(descriptor, messages.data(), kReceiveBatch, MSG_TRUNC, nullptr);
-    if (count <= 0) return;
-    // Read in this order, an interruption between the two makes arrivals later, never earlier.
-    const Duration wall = std::chrono::system_clock::now().time_since_epoch();
-    const Instant now = monotonic_now();
-    more = count == kReceiveBatch;
-    for (int i = 0; i < count; ++i) {
-      Packet* packet = unpack(socket, i, messages[i], now.time_since_epoch() - wall);
-      if (packet == nullptr) continue;
-      packet->at = std::min(packet->at, now);
-      // A sender that never pauses must not keep the other sockets waiting.
-      if (packet->at > began) more = false;
-      take(packet);
-    }
+  for (size_t i = 0; i < kReceiveBatch; ++i) {
+    addressing[i].bytes = {slots_[i]->bytes().data(), read_bytes_};
+    messages[i] = {addressing[i].header(), 0};
   }
+  const int count = recvmmsg(sockets_.at(socket).descriptor.get(), messages.data(), kReceiveBatch,
+                             MSG_TRUNC, nullptr);
+  // Read in this order, an interruption between the two makes arrivals later, never earlier.
+  const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+  const Instant now = monotonic_now();
+  for (int i = 0; i < count; ++i) {
+    Packet* packet = unpack(socket, i, messages[i], now.time_since_epoch() - wall);
+    if (packet == nullptr) continue;
+    packet->at = std::min(packet->at, now);
+    take(packet);
+  }
+  return count == kReceiveBatch;
 }
 
 Packet* Ports::unpack(uint32_t socket, size_t slot, mmsghdr& message, Duration wall_to_monotonic) {

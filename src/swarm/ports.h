@@ -36,8 +36,9 @@ class Ports {
   // From now on, only the start of each train is read: its first datagram at least.
   void skim() { read_bytes_ = wire::kMaxDatagram; }
 
-  // Reads until every socket has been empty once. `take` must give each packet back to the pool.
-  void drain(const std::function<void(Packet*)>& take);
+  // Reads a few batches from each socket; `take` must give each packet back to the pool. False if
+  // more may be waiting.
+  bool drain(const std::function<void(Packet*)>& take);
 
   // Copies the datagram; it leaves with the next flush() at the latest.
   void send(const Port& from, const wire::Endpoint& to, ByteView datagram);
@@ -85,7 +86,7 @@ class Ports {
   };
 
   Socket make_socket(uint32_t index) const;
-  void drain_socket(uint32_t socket, const std::function<void(Packet*)>& take);
+  bool read_batch(uint32_t socket, const std::function<void(Packet*)>& take);
   Packet* unpack(uint32_t socket, size_t slot, mmsghdr& message, Duration wall_to_monotonic);
   bool extends(const Outgoing& train, ByteView datagram) const;
   msghdr describe(const Outgoing& outgoing, Addressing& addressing);

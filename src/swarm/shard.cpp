@@ -9,14 +9,14 @@ namespace {
 // Clients run for this long before the sockets are read again, so that no timer sees a datagram
 // as lost that has waited much longer in a socket.
 constexpr Duration kSlice = 1ms;
-// Reading a backlog takes time, in which more arrives. This many passes catch up with any load
-// under about half of what the thread can read.
-constexpr int kMostPasses = 4;
+// Timers wait until a backlog in the sockets has been read: otherwise clients ask again for what
+// waits there, and the backlog feeds itself. The limit only keeps the thread's orders coming.
+constexpr Duration kLongestCatchUp = 1s;
 // A client whose link is busy gets its datagrams in batches this far apart.
 constexpr Duration kDeliveryGap = 1ms;
 // Eight 10 Gbit/s ports fill 1 GB of delay and queues: 70 KB for each of 14,350 clients. With
 // more clients, it is the pushed sketch that all of them have in flight at once.
-constexpr size_t kReservePerLink = 96 << 10;
+constexpr size_t kReservePerLink = 128 << 10;
 // Pools are pushed the whole block at once, and upload through the same memory.
 constexpr size_t kReservePerPool = 1 << 20;
 
@@ -94,29 +94,37 @@ void Shard::reserve() {
   pool_.reserve(bytes);
 }
 
-bool Shard::step() {
+// Reads from the sockets and moves on whatever is due. False if the sockets hold more.
+bool Shard::move_packets() {
+  const bool drained = ports_.drain([this](Packet* packet) { arrive(packet); });
   now_ = monotonic_now();
-  for (int pass = 0; pass < kMostPasses; ++pass) {
-    const Instant began = now_;
-    ports_.drain([this](Packet* packet) { arrive(packet); });
-    now_ = monotonic_now();
-    if (now_ - began < kSlice) break;
-  }
-  const Instant began = now_;
-  while (outbound_.next() <= began) transmit(outbound_.pop());
+  while (outbound_.next() <= now_) transmit(outbound_.pop());
   ports_.flush();
-  while (inbound_.next() <= began) {
+  while (inbound_.next() <= now_) {
     Packet* packet = inbound_.pop();
     enter_downlink(stations_[packet->owner], packet);
   }
-  while (wakes_.next() <= began) {
+  while (wakes_.next() <= now_) {
     const Instant due = wakes_.next();
     const uint32_t index = wakes_.pop();
     if (alarms_[index].wake != due) continue;
     alarms_[index].wake = kNever;
     make_ready(index);
   }
-  while (!ready_.empty() && now_ - began < kSlice) {
+  return drained;
+}
+
+bool Shard::step() {
+  // A backlog is delivered as it is read. Reading it all first would need fresh memory, and page
+  // faults are slower than the relays.
+  bool drained = move_packets();
+  const Instant first = now_;
+  while (!drained && now_ - first < kLongestCatchUp) {
+    for (const uint32_t index : ready_) deliver(stations_[index]);
+    drained = move_packets();
+  }
+  const Instant end = now_ + kSlice;
+  while (!ready_.empty() && now_ < end) {
     const uint32_t index = ready_.front();
     ready_.pop_front();
     if (!ready_.empty()) prefetch(stations_[ready_.front()]);
@@ -124,7 +132,7 @@ bool Shard::step() {
     alarms_[index].ready = false;
   }
   ports_.flush();
-  return ready_.empty();
+  return drained && ready_.empty();
 }
 
 std::optional<uint32_t> Shard::relay_at(const wire::Endpoint& remote) const {

@@ -26,7 +26,7 @@ class Shard {
   // Touches the memory that its links are likely to need.
   void reserve();
 
-  // Reads the sockets, then does what is due, for a millisecond at most. False if more is due.
+  // Reads the sockets, then does some of what is due. False if more is due.
   bool step();
 
   void start(uint32_t index, Instant at);
@@ -101,6 +101,7 @@ class Shard {
   };
 
   std::optional<uint32_t> relay_at(const wire::Endpoint& remote) const;
+  bool move_packets();
   void arrive(Packet* packet);
   void depart(Station& station, const wire::Path& path, ByteView datagram);
   Packet* travel(Station& station, Packet* packet, Direction direction);
