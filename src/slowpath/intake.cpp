@@ -27,7 +27,8 @@ constexpr double kMeshLoss = 0.005;
 
 size_t units_of(const wire::BlockInfo& info) { return info.body_bytes / kUnitBytes + 4; }
 
-transfer::Claim claim_of(const wire::Offer& offer, const fastpath::Sender& sender, const Hash& hash) {
+transfer::Claim claim_of(const wire::Offer& offer, const fastpath::Sender& sender,
+                         const Hash& hash) {
   return {offer.data_follows ? transfer::push_token(sender.session, hash) : 0};
 }
 
@@ -132,6 +133,12 @@ Intake::Offerer* Intake::find_offerer(const transfer::SourcePtr& source) {
   return found != offerers_.end() ? &found->second : nullptr;
 }
 
+bool Intake::under_way(const Offerer& offerer, const wire::BlockInfo& info) const {
+  return std::ranges::any_of(fetcher_.jobs(), [&](const Job& job) {
+    return job.offerer == offerer.source && job.download->info() == info;
+  });
+}
+
 bool Intake::find_place(const Offerer& offerer, const Hash& hash, Instant now) {
   size_t own_units = 0;
   size_t kind_units = 0;
@@ -169,12 +176,14 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
   if (offerer.fault != ledger::BodyFault::none && offerer.bad_info == offer.info) {
     return {State::rejected, std::string(to_string(offerer.fault))};
   }
-  const bool resting = sender.kind == SenderKind::node &&
-                       (now < offerer.rest_until || bad_bodies_.free_at() > now + 1s);
-  if (resting || !find_place(offerer, hash, now)) {
+  const bool rationed = sender.kind == SenderKind::node && !under_way(offerer, offer.info);
+  const Instant free_at =
+      std::max({offerer.rest_until, bad_bodies_.free_at() - 1s, started_bytes_.free_at() - 1s});
+  if ((rationed && now < free_at) || !find_place(offerer, hash, now)) {
     context_.count("offers_put_off");
     return {State::fetching};
   }
+  if (rationed) started_bytes_.charge(offer.info.body_bytes, now);
   fetcher_.fetch_from_offerer(offer.info, hash, offerer.source, claim_of(offer, sender, hash), now);
   return {State::fetching};
 }
@@ -189,7 +198,8 @@ void Intake::on_client_offer(const fastpath::Sender& sender, wire::Channel& chan
   if (answer->state != State::rejected) receipts_.ask(channel, sender.kind, hash, offer.nonce, now);
 }
 
-void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::Offer& offer, Instant now) {
+void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::Offer& offer,
+                           Instant now) {
   const Hash hash = offer.info.header.hash();
   peer_offers_.push_back({hash, peer.id});
   to_peers_.cancel_if([&](const wire::Channel& channel, const transfer::Parcel& parcel) {
@@ -198,7 +208,8 @@ void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wir
   size_t units = 0;
   for (const Job& job : fetcher_.jobs()) units += job.offerer ? 0 : units_of(job.download->info());
   if (judge(offer.info, hash, true) || units > kPoolUnits) return;
-  fetcher_.fetch_from_relay(offer.info, hash, peer.source, claim_of(offer, sender, hash), true, now);
+  fetcher_.fetch_from_relay(offer.info, hash, peer.source, claim_of(offer, sender, hash), true,
+                            now);
 }
 
 // The relay that a block enters by sends each peer what it lacked itself. The others only say that

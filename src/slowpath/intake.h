@@ -24,7 +24,8 @@ class Intake {
 
   void on_client_offer(const fastpath::Sender& sender, wire::Channel& channel,
                        const wire::Offer& offer, Instant now);
-  void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::Offer& offer, Instant now);
+  void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::Offer& offer,
+                     Instant now);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now);
 
  private:
@@ -50,6 +51,7 @@ class Intake {
                  const wire::Offer& offer, const ledger::Hash& hash, Instant now);
   Offerer& offerer_for(const fastpath::Sender& sender, const wire::Channel& channel, Instant now);
   Offerer* find_offerer(const transfer::SourcePtr& source);
+  bool under_way(const Offerer& offerer, const wire::BlockInfo& info) const;
   bool find_place(const Offerer& offerer, const ledger::Hash& hash, Instant now);
   void forward(const Arrival& arrival, bool with_data);
 
@@ -64,7 +66,8 @@ class Intake {
   boost::circular_buffer<std::pair<ledger::Hash, wire::RelayId>> peer_offers_{256};
   const ledger::Entry* promising_ = nullptr;  // the end of a deep fork whose headers show more work
   size_t loose_headers_ = 0;
-  transfer::Pacer bad_bodies_{20};  // a second, from nodes; each costs about 5 ms
+  transfer::Pacer bad_bodies_{20};        // a second, from nodes; each costs about 5 ms
+  transfer::Pacer started_bytes_{256e6};  // likewise; clearing that much memory takes 5% of a core
 };
 
 }  // namespace tessera::slowpath

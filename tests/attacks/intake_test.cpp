@@ -90,6 +90,22 @@ TEST_F(Intake, ACrowdOfStallingSourcesLeavesRoomForThePool) {
   EXPECT_TRUE(arrives(block, kPrompt));
 }
 
+TEST_F(Intake, EverChangingDescriptionsCannotMakeARelayClearMemoryWithoutEnd) {
+  const Block& block = mine();
+  Puppet attacker(world);
+  world.run_for(100ms);
+  wire::BlockInfo info = Goods::of(block.bytes).info;
+  info.body_bytes = simulated_chain().max_block_bytes;
+  constexpr uint64_t kOffers = 200;
+  for (uint64_t offer = 0; offer < kOffers; ++offer) {
+    info.digests[0] = offer;
+    attacker.send(0, wire::Offer{info});
+  }
+  pool.submit(block);
+  EXPECT_TRUE(arrives(block, kPrompt));
+  EXPECT_GT(world.relay(0).report().events["offers_put_off"], kOffers / 2);
+}
+
 TEST_F(Intake, ForwardersDoNotLoop) {
   const Block& block = mine();
   size_t mesh_bytes = 0;
