@@ -262,7 +262,10 @@ void Crowd::stop(check::History& history, check::Measurements& measured) {
   const WallTime start = wall_now() - clock_.now() / 1ms * 1ms;
   history.push_back({.kind = Kind::start, .time_ms = start.time_since_epoch().count()});
   history.push_back(lag_record(plan_.run.end, check::kSwarmPart, lag.worst));
-  ledger::Work work = ledger::Anchor::genesis(chain_).work;
+  // A relay announces the genesis block until it is given another.
+  const ledger::Anchor genesis = ledger::Anchor::genesis(chain_);
+  ledger::Work work = genesis.work;
+  history.push_back({.kind = Kind::prefix, .block = genesis.header.hash(), .work = work});
   for (const ledger::BlockPtr& block : blocks_.prefix()) {
     work = work + ledger::work_of(block->header().bits);
     history.push_back({.kind = Kind::prefix,

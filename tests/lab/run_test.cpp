@@ -176,6 +176,10 @@ TEST_F(Lab, SeparateCommandsMakeOneHistory) {
   ASSERT_THAT(run({"tessera-lab", "init", "--dir", folder_ / "d", "--relays", "2", "--trace"}),
               Succeeds());
   Process relays({"tessera-lab", "up", "--dir", folder_ / "d", "--relays", "2"});
+  // On real hosts the relays are up long before the pools, and announce the genesis block.
+  ASSERT_TRUE(eventually([&] {
+    return run({"tessera-relay", "status", "--config", folder_ / "d/relay-0/relay.toml"}).code == 0;
+  }));
   const std::string start = std::to_string(time(nullptr) + 12);
   Command check{"tessera-lab", "check", scenario, "--out", folder_ / "out"};
   const auto on_host = [&](Command words) {
