@@ -14,6 +14,9 @@ constexpr size_t kMostActiveBytes = size_t{24} << 20;
 constexpr size_t kMostConsidered = 512;
 // A download that has stood still for this long is described again, by another relay.
 constexpr Duration kStalled = 700ms;
+// One that creeps along may be of a false description. The others are asked after 1, 2, 4... s.
+constexpr Duration kSecondOpinion = 1s;
+constexpr uint32_t kMostOpinions = 8;
 constexpr Duration kRetry = 250ms;
 constexpr uint32_t kFruitlessScans = 4;
 // One reply's worth, so that a lost or late page costs one round trip and not one for each page.
@@ -248,6 +251,20 @@ void Tracker::ask_description(Wanted& wanted, Instant now) {
   wanted.ask_at = now + reply_time(*best) + (wanted.tries > 2 ? kRetry : 0ms);
 }
 
+void Tracker::ask_second_opinions(Wanted& wanted, Instant now) {
+  if (wanted.opinions == kMostOpinions) return;
+  wanted.fetched_since = std::min(wanted.fetched_since, now);
+  if (now >= wanted.fetched_since + kSecondOpinion * (1 << wanted.opinions)) {
+    ++wanted.opinions;
+    for (const auto& [relay, holder] : holders_) {
+      // A relay whose tip it is has described it already.
+      Source* path = holder.tip != wanted.entry ? best_path(holder, now) : nullptr;
+      if (path != nullptr) path->channel.send(wire::Describe{wanted.entry->hash});
+    }
+  }
+  wake_at(wanted.fetched_since + kSecondOpinion * (1 << wanted.opinions));
+}
+
 void Tracker::advance_wanted(Instant now) {
   size_t active = 0;
   size_t bytes = 0;
@@ -271,6 +288,7 @@ void Tracker::advance_wanted(Instant now) {
     ++considered;
     if (owner_.has_arrived(entry)) continue;
     const std::optional<Instant> progress = fetcher_.last_progress(entry.hash);
+    if (progress) ask_second_opinions(wanted, now);
     const Instant ask_at = std::max(wanted.ask_at, progress.value_or(kLongAgo) + kStalled);
     if (now < ask_at) {
       wake_at(ask_at);

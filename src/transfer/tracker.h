@@ -77,6 +77,8 @@ class Tracker {
     const ledger::Entry* entry = nullptr;
     Instant ask_at = kLongAgo;
     Instant asked = kLongAgo;
+    Instant fetched_since = kNever;
+    uint32_t opinions = 0;  // rounds of them
     uint32_t tries = 0;
     uint32_t denials = 0;
   };
@@ -93,6 +95,7 @@ class Tracker {
   void advance_scan(Holder& holder, Instant now);
   void advance_wanted(Instant now);
   void ask_description(Wanted& wanted, Instant now);
+  void ask_second_opinions(Wanted& wanted, Instant now);
   bool beyond_window(const ledger::Entry& entry) const;
   void wake_at(Instant when) { due_ = std::min(due_, when); }
 
