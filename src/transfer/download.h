@@ -112,7 +112,8 @@ class Download {
   Feed* best_feed(Instant now, Instant& retry_at, const Feed* except = nullptr);
   uint32_t most_in_flight() const;
 
-  void note_urgency(const Link& link, uint32_t missing_bytes);
+  Duration patience(Instant now) const;
+  void note_urgency(const Link& link, uint32_t missing_bytes, Instant now);
   void send_request(Feed& feed, wire::Part part, std::vector<Range> ranges, Instant now);
   void request_repair(Feed& feed, Instant now);
 

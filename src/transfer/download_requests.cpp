@@ -18,10 +18,13 @@ constexpr Duration kLongToFinish = 100ms;
 // A request that would queue for longer is refused, and tried elsewhere. That keeps the relays'
 // queues level, so that all ports finish together. With no other choice it may as well wait.
 constexpr Duration kPatience = 250ms;
-constexpr Duration kLonePatience = 3s;
+// Halfway to the deadline, a download asks to go ahead of the next block's crowd.
+constexpr Duration kGettingLate = 2500ms;
 // A download that gets nothing, as one of a false description does, must leave the link to others.
 constexpr uint32_t kFutileRequests = 4;
 constexpr uint32_t kFutileBytes = 2 * wire::kPieceBytes;
+// Behind a queue this long, not even a slow link is what limits a download.
+constexpr Duration kLongQueue = 400ms;
 constexpr uint32_t kCrowdedBytes = 108 * wire::kPieceBytes;
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
@@ -62,12 +65,18 @@ Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* 
 // bytes to a relay before its load is known.
 uint32_t Download::most_in_flight() const {
   if (futile_requests_ >= kFutileRequests) return kFutileBytes;
-  if (eager_ || slow_link_) return UINT32_MAX;
+  if (eager_ || (slow_link_ && last_wait_.value_or(0s) < kLongQueue)) return UINT32_MAX;
   if (!last_wait_) return wire::kMaxRequestBytes;
   return *last_wait_ > 20ms ? kCrowdedBytes : UINT32_MAX;
 }
 
-void Download::note_urgency(const Link& link, uint32_t missing_bytes) {
+Duration Download::patience(Instant now) const {
+  const Duration usual = slow_link_ ? 2 * kPatience : kPatience;
+  if (!lone_) return usual;
+  return early_ ? kGettingLate : std::max(started_ + kGettingLate - now, usual);
+}
+
+void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant now) {
   Duration nearest = 1h;
   size_t choices = 0;
   for (const Feed& feed : feeds_) {
@@ -78,8 +87,8 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes) {
   const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
   lone_ = choices <= 1;
   slow_link_ |= transfer > kLongToFinish;
-  // Others can go elsewhere, so one who cannot goes first.
-  early_ |= transfer + 2 * nearest > kLongToFinish || 3 * choices < feeds_.size();
+  early_ |= now > started_ + kGettingLate || transfer + 2 * nearest > kLongToFinish ||
+            (lost_some_ && missing_bytes <= kHedgedBytes);
 }
 
 // What is lost in the last round trip of a long download would cost one more.
@@ -109,9 +118,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
                 .part = part,
                 .datagrams = count_datagrams(ranges),
                 .sent = now,
-                .patience = lone_        ? kLonePatience
-                            : slow_link_ ? 2 * kPatience
-                                         : kPatience};
+                .patience = patience(now)};
   for (const Range& range : ranges) flight.bytes += range.size();
   link.on_request(flight.bytes, now);
   const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
@@ -122,7 +129,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
       .block = hash_,
       .token = flight.token,
       .part = flight.part,
-      .slow_link = early_,
+      .slow_link = early_ || source.scarce,
       .patience_ms = static_cast<uint16_t>(flight.patience / milliseconds(1)),
       .ranges = {ranges.begin(), ranges.end()}};
   source.channel.send(request, feed.archive ? wire::Type::archive_request : wire::Type::request);
@@ -148,7 +155,7 @@ Instant Download::request_more(Instant now) {
     Feed* feed = best_feed(now, retry_at);
     if (feed == nullptr) return retry_at;
     const Link& link = *feed->source->link;
-    note_urgency(link, missing.bytes());
+    note_urgency(link, missing.bytes(), now);
     const uint32_t bytes = std::min({unasked_.bytes(), link.request_bytes(), most_in_flight()});
     const bool probing = futile_requests_ >= kFutileRequests;
     if (probing && !flights_.empty()) return kNever;

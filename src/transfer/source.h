@@ -13,6 +13,7 @@ struct Source {
   std::shared_ptr<Link> link;
   bool usable = false;  // Its owner says that it can be asked now.
   Duration rtt = 150ms;
+  bool scarce = false;  // Others can go elsewhere, and this receiver cannot, so it goes first.
   Duration handicap{};  // Its owner would rather it were spared.
   uint32_t misses = 0;  // requests in a row that went unanswered
 
