@@ -89,8 +89,7 @@ void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
   last_wait_ = wait;
   source.note_wait(wait, arrived);
   source.rtt = std::clamp<Duration>(arrived - flight.sent, source.rtt / 2, source.rtt);
-  flight.limit =
-      arrived + 3 * (source.link->time_for(source.link->in_flight()) + source.link->slack());
+  flight.limit = arrived + 3 * (source.link->drain_time(source.rtt) + source.link->slack());
   // A source answers in order, so an earlier request of which nothing has been heard was lost.
   for (Flight& earlier : flights_) {
     if (&earlier == &flight) break;
@@ -114,7 +113,9 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
   if (header.left == 0) {
     end_flight(static_cast<size_t>(flight - flights_.begin()), arrived);
   } else {
-    const Duration rest = link.time_for(size_t{header.left} * wire::kPieceBytes);
+    // A reply too large for the link's queue loses its end, and the link would idle while it waits.
+    const Duration rest =
+        link.time_for(std::min(header.left * wire::kPieceBytes, link.oversize_bytes()));
     flight->deadline = std::min(arrived + rest + link.slack(), flight->limit);
   }
   return true;
@@ -153,7 +154,7 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
     // No promise counts for more than the patience that the request stated.
     const Instant promised =
         std::min(arrived + wait + wait / 4, flight->sent + source.rtt + flight->patience * 9 / 8);
-    flight->deadline = promised + link.time_for(link.in_flight()) + link.slack();
+    flight->deadline = promised + link.drain_time(source.rtt) + link.slack();
     return true;
   }
   ++counters_.refusals;

@@ -122,7 +122,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
   for (const Range& range : ranges) flight.bytes += range.size();
   link.on_request(flight.bytes, now);
   const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
-  flight.deadline = now + std::max(source.rtt * 9 / 8, link.time_for(link.in_flight())) +
+  flight.deadline = now + std::max(source.rtt * 9 / 8, link.drain_time(source.rtt)) +
                     link.slack() * (1 << doublings);
 
   const wire::Request request{

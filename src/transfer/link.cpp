@@ -52,9 +52,18 @@ uint32_t Link::request_bytes() const {
                   wire::kMaxRequestBytes);
 }
 
+double Link::window(Duration rtt) const {
+  return pacer_.rate() * to_seconds(rtt + kWindowMargin) + 2.0 * request_bytes();
+}
+
+// When the rate falls, far more than a window is in flight. No queue holds that: the excess is
+// either lost or comes faster than the new rate says.
+Duration Link::drain_time(Duration rtt) const {
+  return time_for(std::min<size_t>(in_flight_, static_cast<size_t>(2 * window(rtt))));
+}
+
 Instant Link::ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const {
-  const double window = pacer_.rate() * to_seconds(rtt + kWindowMargin) + 2.0 * request_bytes();
-  if (in_flight_ > 0 && in_flight_ + bytes > std::min<double>(window, most_in_flight))
+  if (in_flight_ > 0 && in_flight_ + bytes > std::min<double>(window(rtt), most_in_flight))
     return kNever;
   return pacer_.free_at() - 2ms;  // Hosts wake about once a millisecond.
 }
@@ -102,7 +111,8 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
     take_sample(train);
   }
   if (expected >= kLeastTrain && train.received < (1 - kCongestedLoss) * expected) {
-    if (now - backed_off_ > 50ms) {
+    // The loss of an oversize reply says nothing against the rate that has since been measured.
+    if (now - backed_off_ > 50ms && expected * wire::kPieceBytes <= oversize_bytes()) {
       backoff_ = std::max(backoff_ * 0.7, 1.0 / 256);
       backed_off_ = now;
     }

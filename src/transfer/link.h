@@ -25,7 +25,11 @@ class Link {
   double loss() const { return lost_ / sent_; }
 
   uint32_t request_bytes() const;
+  // A larger reply was asked for, or pushed, before the link was known to be this slow.
+  uint32_t oversize_bytes() const { return 2 * request_bytes(); }
   uint32_t in_flight() const { return in_flight_; }
+  // How long all that is in flight from a source this far away may take to arrive.
+  Duration drain_time(Duration rtt) const;
   // When `bytes` more may be asked of a source this far away; kNever until replies make room.
   Instant ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const;
 
@@ -46,6 +50,7 @@ class Link {
   void on_train_ended(const Train& train, uint32_t expected, Instant now);
 
  private:
+  double window(Duration rtt) const;
   void take_sample(const Train& train);
   void update_rate();
 
