@@ -124,6 +124,7 @@ void Submission::on_status(wire::RelayId relay, const wire::OfferStatus& status,
       std::ranges::find(targets_, relay, [](const Target& t) { return t.contact->id(); });
   if (target == targets_.end() || result_) return;
   note_answer(now);
+  if (!target->state) uploads_.on_first_answer(parcel_->hash(), relay, now);
   target->state = status.state;
   if (status.state == State::deferred) deferred_because_ = printable(status.reason);
   if (status.state == State::received || status.state == State::deferred) note_delivered();

@@ -7,6 +7,8 @@ namespace {
 
 // Enough to bring a relay over a split of a few minutes.
 constexpr size_t kKeptBlocks = 16;
+// Longer than a relay waits for a push, or for a reply that a full uplink queue has dropped.
+constexpr Duration kReceiverPause = 400ms;
 
 }  // namespace
 
@@ -44,11 +46,18 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay, wire
     item->receiver = relay;
     for (const wire::Range& range : ranges) item->receiver_bytes += range.size();
     // A relay that keeps asking beyond the block's size does not keep the others waiting.
-    if (item->receiver_bytes < 2 * part.size()) item->receiver_until = now + rtt + 60ms;
+    if (item->receiver_bytes < 3 * part.size()) item->receiver_until = now + rtt + kReceiverPause;
   }
   thread_local transfer::TrainBuffer buffer;
   transfer::Packer packer({.part = request.part, .token = request.token}, part, ranges);
   while (!packer.done()) packer.send_train(channel, buffer);
+}
+
+void Uploads::on_first_answer(const ledger::Hash& hash, wire::RelayId relay, Instant now) {
+  Item* item = find(hash);
+  if (item != nullptr && item->receiver == relay && item->receiver_until != kLongAgo) {
+    item->receiver_until = std::max(item->receiver_until, now + kReceiverPause);
+  }
 }
 
 void Uploads::on_received(const ledger::Hash& hash, wire::RelayId relay) {

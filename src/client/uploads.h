@@ -29,6 +29,8 @@ class Uploads {
 
   void on_request(const wire::Request& request, wire::RelayId relay, wire::Channel& channel,
                   Duration rtt, Instant now);
+  // The relay is alive, so if it is the receiver it keeps its turn while it takes in the push.
+  void on_first_answer(const ledger::Hash& hash, wire::RelayId relay, Instant now);
   void on_received(const ledger::Hash& hash, wire::RelayId relay);
 
  private:
