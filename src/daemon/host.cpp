@@ -41,7 +41,9 @@ void Host::stop_workers() {
   for (daemon::Worker& worker : workers_) worker.stop();
 }
 
-void Host::on_given(const ledger::Hash& block) { trace("given", block, {}); }
+void Host::on_given(const ledger::Hash& block, Instant last_byte) {
+  trace("given", block, {}, monotonic_now() - last_byte);
+}
 
 void Host::on_held(const ledger::Entry& entry) {
   trace("held", entry.hash, {});
@@ -61,11 +63,11 @@ void Host::on_announced(const wire::Announcement& announcement) {
 }
 
 void Host::trace(std::string_view event, const ledger::Hash& block,
-                 const nlohmann::ordered_json& more) {
+                 const nlohmann::ordered_json& more, Duration ago) {
   if (trace_.get() < 0) return;
   nlohmann::ordered_json record{
-      {"t_us", monotonic_now().time_since_epoch() / 1us},
-      {"wall_us", std::chrono::system_clock::now().time_since_epoch() / 1us},
+      {"t_us", (monotonic_now() - ago).time_since_epoch() / 1us},
+      {"wall_us", (std::chrono::system_clock::now() - ago).time_since_epoch() / 1us},
       {"event", event},
       {"relay", id_},
       {"block", block.hex()}};

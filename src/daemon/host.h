@@ -19,13 +19,14 @@ class Host final : public slowpath::Host {
   // Call it before destroying anything that a job refers to.
   void stop_workers();
 
-  void on_given(const ledger::Hash& block) override;
+  void on_given(const ledger::Hash& block, Instant last_byte) override;
   void on_held(const ledger::Entry& entry) override;
   void on_rejected(const ledger::Hash& block, std::string_view reason) override;
   void on_announced(const wire::Announcement& announcement) override;
 
  private:
-  void trace(std::string_view event, const ledger::Hash& block, const nlohmann::ordered_json& more);
+  void trace(std::string_view event, const ledger::Hash& block, const nlohmann::ordered_json& more,
+             Duration ago = {});
   // Senders decide how often blocks arrive, so their lines are rationed.
   bool may_log();
 

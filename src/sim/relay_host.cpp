@@ -222,7 +222,7 @@ void RelayHost::run(Worker worker, std::function<void()> work, std::function<voi
                            [this, done = std::move(done)] { done(clock_.now()); });
 }
 
-void RelayHost::on_given(const ledger::Hash& block) {
+void RelayHost::on_given(const ledger::Hash& block, Instant /*last_byte*/) {
   world_.trace.event("r{} is given {}", id_, brief(block));
   world_.checker.given(*this, block);
 }

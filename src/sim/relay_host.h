@@ -69,7 +69,7 @@ class RelayHost final : slowpath::Host {
   struct Memory;
 
   void run(Worker worker, std::function<void()> work, std::function<void(Instant)> done) override;
-  void on_given(const ledger::Hash& block) override;
+  void on_given(const ledger::Hash& block, Instant last_byte) override;
   void on_held(const ledger::Entry& entry) override;
   void on_rejected(const ledger::Hash& block, std::string_view reason) override;
   void on_announced(const wire::Announcement& announcement) override;

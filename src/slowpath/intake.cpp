@@ -258,7 +258,7 @@ void Intake::on_download_ended(const Job& job, Instant now) {
     return;
   }
   const Hash& hash = download.hash();
-  context_.host.on_given(hash);
+  context_.host.on_given(hash, download.last_progress());
   const Arrival arrival{std::make_shared<transfer::Parcel>(download.block()), download.novel()};
   quarantine_.add(arrival, offerer != nullptr ? offerer->kind : SenderKind::peer, now);
   const Quarantine::Item* item = quarantine_.find(hash);

@@ -28,7 +28,7 @@ class Host {
                    std::function<void(Instant now)> done) = 0;
 
   // Milestones, for logs, traces and checkers.
-  virtual void on_given(const ledger::Hash& /*block*/) {}
+  virtual void on_given(const ledger::Hash& /*block*/, Instant /*last_byte*/) {}
   virtual void on_held(const ledger::Entry& /*entry*/) {}
   virtual void on_rejected(const ledger::Hash& /*block*/, std::string_view /*reason*/) {}
   // Each new edition, before anyone can see it.
