@@ -92,7 +92,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Forwarder forwarder_;
   std::list<Submission> submissions_;
   std::set<ledger::Hash> requested_;
-  Counters counters_;
+  uint64_t datagrams_ = 0;
+  uint64_t dropped_ = 0;
   Instant contacts_due_ = kLongAgo;
   Instant review_at_ = kLongAgo;
 };
@@ -287,8 +288,8 @@ Client::Client(Options options, wire::Outbox& outbox, transfer::Workshop& worksh
 Client::~Client() = default;
 
 void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
-  ++impl_->counters_.datagrams;
-  if (!impl_->receive(path, datagram, arrived)) ++impl_->counters_.dropped;
+  ++impl_->datagrams_;
+  if (!impl_->receive(path, datagram, arrived)) ++impl_->dropped_;
 }
 
 Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
@@ -324,10 +325,7 @@ std::vector<RelayView> Client::relays(Instant now) const {
 }
 
 Counters Client::counters() const {
-  const transfer::FetchCounters& fetched = impl_->fetcher_.counters();
-  return {impl_->counters_.datagrams, impl_->counters_.dropped, fetched.requests,
-          fetched.timeouts,           fetched.refusals,         fetched.data_bytes,
-          fetched.duplicate_bytes,    fetched.failed_checks};
+  return {impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_};
 }
 
 Memory Client::memory() const {

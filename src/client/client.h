@@ -11,7 +11,7 @@
 
 #include <memory>
 
-#include "transfer/workshop.h"
+#include "transfer/download.h"
 #include "wire/channel.h"
 
 namespace tessera::client {
@@ -98,15 +98,9 @@ struct RelayView {
   Duration rtt{};
 };
 
-struct Counters {
+struct Counters : transfer::FetchCounters {
   uint64_t datagrams = 0;
   uint64_t dropped = 0;  // malformed, forged or late
-  uint64_t requests = 0;
-  uint64_t timeouts = 0;
-  uint64_t refusals = 0;
-  uint64_t data_bytes = 0;
-  uint64_t duplicate_bytes = 0;
-  uint64_t failed_checks = 0;
 };
 
 class Client {
