@@ -353,9 +353,9 @@ std::vector<wire::Endpoint> Shard::endpoints() const {
 }
 
 void Shard::add_counters(Counters& total) const {
-  for (const auto field : std::initializer_list<uint64_t client::Counters::*>{
-           &Counters::datagrams_in, &Counters::bytes_in, &Counters::datagrams_out, &Counters::lost,
-           &Counters::queue_drops, &Counters::compared_bytes, &Counters::private_copies}) {
+  for (const auto field :
+       {&Counters::datagrams_in, &Counters::bytes_in, &Counters::datagrams_out, &Counters::lost,
+        &Counters::queue_drops, &Counters::compared_bytes, &Counters::private_copies}) {
     total.*field += counters_.*field;
   }
   total.socket_drops += ports_.drops();
@@ -363,9 +363,9 @@ void Shard::add_counters(Counters& total) const {
     if (station.client() == nullptr) continue;
     using Own = client::Counters;
     const Own own = station.client()->counters();
-    for (const auto field :
-         {&Own::datagrams, &Own::dropped, &Own::requests, &Own::timeouts, &Own::refusals,
-          &Own::data_bytes, &Own::duplicate_bytes, &Own::failed_checks}) {
+    for (const auto field : std::initializer_list<uint64_t Own::*>{
+             &Own::datagrams, &Own::dropped, &Own::requests, &Own::timeouts, &Own::refusals,
+             &Own::data_bytes, &Own::duplicate_bytes, &Own::failed_checks}) {
       total.clients.*field += own.*field;
     }
   }
