@@ -37,7 +37,8 @@ Three rules are there only to close ways of passing by doing nothing:
   live relay has the block and its ancestors. The table now shows the wait under the deadline.
 - 80 mixtures on harsher links (3 relays, 10 Mbit/s, 3% loss) showed three rules that asked for more
   than the promises do. A client whose path returned just after a relay's slow path died got one
-  true proof of freshness, and was blamed for it. A client that was `stale` while it caught up was
+  true proof of freshness, and was blamed for it; so
+  was one whose poll waited in a paused relay's socket. A client that was `stale` while it caught up was
   blamed for that. And a pool's uplink time left out the blocks that had piled up during its cut.
 - A test assumed that a client gets no block while its relay's fast path is dead. It had the block
   in 34 ms: the slow path pushes small blocks to subscribers by itself.

@@ -47,15 +47,19 @@ std::vector<bool> too_deep(const Facts& facts) {
   return refused;
 }
 
-// A relay's last announcement stays current for a moment after its slow path has stopped. A client
-// whose path returns in that moment hears it, so its 5 s start again.
+// A client can get one true answer though its path and the relay were never up together, and its
+// 5 s then start again. The path may return while a stopped relay's last announcement is still
+// current; or a poll may wait in the socket of a relay that resumes after the path has gone.
 Spans last_words(const std::vector<Spans>& paths, const std::vector<Spans>& running) {
   constexpr Duration kLingering = 2s;
   Spans moments;
+  const auto add_if_running = [&](size_t relay, Span near, Duration moment) {
+    if (!(running[relay] & near).empty()) moments |= Span{moment - 1ns, moment};
+  };
   for (size_t relay = 0; relay < paths.size(); ++relay) {
     for (const Span& path : paths[relay]) {
-      if ((running[relay] & Span{path.begin - kLingering, path.begin}).empty()) continue;
-      moments |= Span{path.begin, path.begin + 1ns};
+      add_if_running(relay, {path.begin - kLingering, path.begin}, path.begin);
+      add_if_running(relay, {path.end, path.end + scenario::kStaleDeadline}, path.end);
     }
   }
   return moments;

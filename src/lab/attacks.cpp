@@ -64,10 +64,10 @@ void Attacks::schedule(Timeline& timeline, Crowd& crowd) {
 }
 
 void Attacks::race_blocks(Running& attack, Timeline& timeline) {
-  for (size_t index = 0; index < plan_.blocks.size(); ++index) {
-    const scenario::PlannedBlock& planned = plan_.blocks[index];
+  for (size_t index = 0; const scenario::PlannedBlock& planned : plan_.blocks) {
+    const ledger::BlockPtr& block = blocks_.planned(index++).block;
     if (!planned.valid || !attack.event->when.contains(planned.at)) continue;
-    timeline.add(planned.at, [&attack, block = blocks_.planned(index).block] {
+    timeline.add(planned.at, [&attack, &block] {
       ++attack.blocks;
       if (attack.event->as<Poison>()->kind == Poison::Kind::mutant) {
         attack.poisoner->offer_mutant(*block);

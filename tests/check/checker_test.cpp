@@ -277,6 +277,17 @@ TEST_F(Checker, P8APathThatReturnsToADyingRelayStartsTheTimeAgain) {
   EXPECT_THAT(cut_until(17), ElementsAre(8));
 }
 
+TEST_F(Checker, P8SoDoesAPollThatWaitsForAPausedRelay) {
+  say(2, client::Status::stale, 18s);
+  const auto paused_for = [&](int seconds) {
+    return broken(fmt::format(R"({{at_s = 11, for_s = {}, do = "pause", relays = [2]}},
+        {{at_s = 13, do = "cut", class = "one"}})",
+                              seconds));
+  };
+  EXPECT_THAT(paused_for(3), IsEmpty());
+  EXPECT_THAT(paused_for(8), ElementsAre(8));
+}
+
 TEST_F(Checker, P8SayingStaleForGoodDoesNotPass) {
   say(0, client::Status::stale, 1s);
   EXPECT_THAT(broken(), ElementsAre(8));
