@@ -238,7 +238,9 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
 Instant Client::Impl::advance_contacts(Instant now) {
   if (now < contacts_due_) return contacts_due_;
   const bool alone = freshness_.status().value_or(Status::stale) == Status::stale;
-  const Contact* near = options_.pool_key || alone ? nullptr : subscriptions_.nearest();
+  Contact* near = options_.pool_key || alone ? nullptr : subscriptions_.nearest();
+  // Its news decides how the others are polled, so it goes first.
+  if (near != nullptr) near->advance(alone, nullptr, now);
   contacts_due_ = kNever;
   for (Contact& contact : contacts_) {
     contacts_due_ = std::min(contacts_due_, contact.advance(alone, near, now));

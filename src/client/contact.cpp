@@ -6,10 +6,14 @@ namespace {
 constexpr Duration kPollPeriod = 1s;
 // Only a relay that lies about its peers makes a client wait for these, and P2 still holds then.
 constexpr int kCoveredPeriods = 3;
+// With ten times the clients, polls cost a relay more than blocks do. One such liar is then still
+// caught at once by the client's second subscription.
+constexpr int kCrowdedPeriods = 7;
 // An unanswered poll is repeated at once this many times. After that, once a period.
 constexpr uint32_t kQuickRepeats = 4;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
-constexpr Duration kPathLife = 5s;
+constexpr Duration kPathLife = 8500ms;
+constexpr Duration kReplyLife = 3s;
 constexpr size_t kMostPaths = 16;
 
 bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
@@ -60,19 +64,21 @@ void Contact::adopt_session() {
 }
 
 bool Contact::answers(size_t path, Instant now) const {
-  return now < polling_[path].answered + kPathLife && polling_[path].unanswered <= kQuickRepeats + 1;
+  return now < polling_[path].answered + kPathLife &&
+         polling_[path].unanswered <= kQuickRepeats + 1;
 }
 
-// It is advertising, and no poll of it has just gone unanswered.
-bool Contact::steady() const {
-  const auto answering = [](const Polling& polling) { return polling.unanswered <= 1 && polling.unproven == 0; };
-  return announcement_ && silent_since_ == kNever && std::ranges::any_of(polling_, answering);
+void Contact::update_steady() {
+  const auto answering = [](const Polling& polling) {
+    return polling.unanswered <= 1 && polling.unproven == 0;
+  };
+  steady_ = announcement_ && silent_since_ == kNever && std::ranges::any_of(polling_, answering);
 }
 
 // Then this relay's blocks reach `near` over the mesh; and should it forget what it announced, it
 // will catch up with `near` before it announces again, with no need of this client's witness.
 bool Contact::covered_by(const Contact& near) const {
-  return &near != this && steady() && near.steady() && (near.announcement_->heard >> id() & 1) != 0 &&
+  return &near != this && steady_ && near.steady_ && (near.announcement_->heard >> id() & 1) != 0 &&
          heard_work_ <= near.heard_work_;
 }
 
@@ -118,7 +124,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
                             Instant arrived) {
   using State = wire::PollReply::State;
   const size_t path = context_.stamps.tag_of(reply.nonce);
-  const std::optional<Instant> sent = context_.stamps.made_within(reply.nonce, kPathLife, arrived);
+  const std::optional<Instant> sent = context_.stamps.made_within(reply.nonce, kReplyLife, arrived);
   if (!sent || path >= paths_.size() || *sent <= polling_[path].replied) {
     return reply.state == State::changed && take_announcement(reply.rest, std::nullopt, arrived);
   }
@@ -217,7 +223,9 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
 Instant Contact::next_poll(size_t path) const {
   const Polling& polling = polling_[path];
   const bool regular = polling.poll_at == polling.phase;
-  return polling.poll_at + (covered_ && regular ? (kCoveredPeriods - 1) * kPollPeriod : 0s);
+  if (!covered_ || !regular) return polling.poll_at;
+  return polling.poll_at +
+         ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
 }
 
 void Contact::poll(size_t path, Instant now) {
@@ -226,7 +234,7 @@ void Contact::poll(size_t path, Instant now) {
   const wire::Poll message{context_.stamps.make(now, static_cast<uint8_t>(path)),
                            announcement_ ? announcement_->edition : 0, heard_work_};
   source.channel.send(message);
-  
+
   if (admission_.is_pool() && admission_.other_session() && polling.unanswered >= 2) {
     wire::Channel other = source.channel;
     other.session = *admission_.other_session();
@@ -241,6 +249,7 @@ void Contact::poll(size_t path, Instant now) {
 }
 
 Instant Contact::advance(bool alone, const Contact* near, Instant now) {
+  if (now >= due_) update_steady();
   const bool covered = near != nullptr && covered_by(*near);
   if (std::exchange(covered_, covered) == covered && now < due_) return due_;
   due_ = kNever;
@@ -252,13 +261,14 @@ Instant Contact::advance(bool alone, const Contact* near, Instant now) {
     ignored &= polling_[path].unanswered > kQuickRepeats;
     if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
   }
+  update_steady();
   if (ignored) due_ = std::min(due_, admission_.advance(context_.outbox, paths_, alone, now));
   return due_;
 }
 
 RelayView Contact::view(Instant now) const {
   const transfer::Source* source = best_source(now);
-  
+
   return {.id = id(),
           .admitted = last_answered() != kLongAgo,
           .reachable = source != nullptr,

@@ -2,8 +2,9 @@
 // last said.
 //
 // Every path (a local address and a relay address of one family) is polled, so a spare one is known
-// to work before it is needed: once a second, or every third while another relay covers this one. A poll's reply echoes a stamp under the session's
-// secret: that, and never a signed time, is what proves the relay's word recent.
+// to work before it is needed: once a second, or every third while another relay covers this one. A
+// poll's reply echoes a stamp under the session's secret: that, and never a signed time, is what
+// proves the relay's word recent.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -59,7 +60,9 @@ class Contact {
   Instant proven_until() const { return proven_ + kProofLife; }
   // The best block that the relay holds, and when it last said so.
   const ledger::Hash& held_tip() const { return held_tip_; }
-  Instant last_answered() const { return std::ranges::max(polling_, {}, &Polling::answered).answered; }
+  Instant last_answered() const {
+    return std::ranges::max(polling_, {}, &Polling::answered).answered;
+  }
   RelayView view(Instant now) const;
   Memory::Relay memory() const;
 
@@ -67,7 +70,7 @@ class Contact {
   struct Polling {
     Instant poll_at;
     Instant phase;  // of the regular polls
-    
+
     Instant answered = kLongAgo;  // when the last poll that was answered in full was sent
     Instant replied = kLongAgo;   // likewise for any reply
     uint32_t unanswered = 0;
@@ -76,7 +79,7 @@ class Contact {
   };
 
   bool answers(size_t path, Instant now) const;
-  bool steady() const;
+  void update_steady();
   bool covered_by(const Contact& near) const;
   void adopt_session();
   Instant next_poll(size_t path) const;
@@ -91,6 +94,7 @@ class Contact {
   std::vector<transfer::SourcePtr> sources_;
   std::vector<Polling> polling_;
   Instant due_ = kLongAgo;
+  bool steady_ = false;  // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;
 
   std::optional<wire::Announcement> announcement_;

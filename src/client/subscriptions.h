@@ -15,7 +15,7 @@ class Subscriptions {
   void on_gaps(const transfer::RangeSet& unknown);
   void renew(std::deque<Contact>& contacts, Instant now);
   // The relay that pushes first; null until there is one.
-  const Contact* nearest() const { return nearest_; }
+  Contact* nearest() const { return nearest_; }
 
  private:
   void spare_small_ports(std::deque<Contact>& contacts, Instant now) const;
@@ -24,7 +24,7 @@ class Subscriptions {
   Context& context_;
   uint64_t lot_;
   double damaged_pieces_ = 0;
-  const Contact* nearest_ = nullptr;
+  Contact* nearest_ = nullptr;
 };
 
 }  // namespace tessera::client

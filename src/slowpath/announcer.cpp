@@ -4,6 +4,8 @@ namespace tessera::slowpath {
 namespace {
 
 constexpr Duration kRefreshPeriod = 250ms;
+// More subscribers than the whole reference network has nodes.
+constexpr size_t kCrowd = 1 << 14;
 
 }  // namespace
 
@@ -24,9 +26,11 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
       .heard = mesh_.heard_mask(),
       .roster_size = static_cast<uint8_t>(context_.roster().relays.size()),
       .port_mbit = static_cast<uint32_t>(context_.port.rate() / transfer::mbit_to_bytes_per_s(1)),
+      .crowded = subscribers_.nodes() > kCrowd,
       .holdings = holdings};
   const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
-  const bool changed = new_blocks || current_->heard != next.heard || reissue_;
+  const bool changed =
+      new_blocks || current_->heard != next.heard || current_->crowded != next.crowded || reissue_;
   next.edition = changed ? context_.random() | 1 : current_->edition;
   if (changed) context_.host.on_announced(next);
 

@@ -163,7 +163,7 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   if (status.state == Answer::busy) {
     last_wait_ = wait;
     source.note_wait(wait, arrived);
-    feed.not_before = arrived + std::clamp<Duration>(wait / 8, 10ms, 200ms);
+    feed.not_before = arrived + std::clamp<Duration>(wait / 3, 10ms, 1s);
   } else if (status.state == Answer::uncached && (feed.claimed || feed.absences >= 2)) {
     feed.archive = true;
   } else if (arrived >= feed.not_before) {
