@@ -1,0 +1,2 @@
+add_executable(transfer_bench transfer_bench.cpp)
+target_link_libraries(transfer_bench PRIVATE tessera_transfer tessera_miner benchmark::benchmark)

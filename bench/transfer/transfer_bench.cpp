@@ -1,0 +1,67 @@
+// What each step of sending and receiving a 1.5 MB block costs on one core.
+#include <benchmark/benchmark.h>
+
+#include "miner/miner.h"
+#include "transfer/gather.h"
+#include "transfer/parcel.h"
+
+namespace tessera::transfer {
+namespace {
+
+using wire::Part;
+
+const ledger::BlockPtr& full_block() {
+  static const ledger::BlockPtr block =
+      miner::Miner(ledger::ChainParams::tessera(), {.threads = 4}).mine({.bytes = 1'500'000}).block;
+  return block;
+}
+
+// Knows all but one transaction in `one_in`.
+Mempool mempool_lacking(int64_t one_in) {
+  Mempool mempool;
+  for (int64_t i = 0; const ledger::TxPtr& transaction : miner::loose_transactions(*full_block())) {
+    if (++i % one_in != 0) mempool.add(transaction);
+  }
+  return mempool;
+}
+
+void make_parcel(benchmark::State& state) {
+  const ledger::BlockPtr& block = full_block();
+  while (state.KeepRunning())
+    benchmark::DoNotOptimize(Parcel(block).bytes(Part::body_repair).size());
+}
+BENCHMARK(make_parcel)->Unit(benchmark::kMillisecond);
+
+// From the sketch and repair data to a whole body. With `timed` 0 the filling is timed, else the
+// rest.
+void rebuild(benchmark::State& state) {
+  const Parcel parcel(full_block());
+  const Mempool mempool = mempool_lacking(state.range(0));
+  Workshop workshop(&mempool);
+  const auto sketch = workshop.make_canvas(parcel.info(), Part::sketch);
+  sketch->write(0, parcel.bytes(Part::sketch));
+  const ByteView repair = parcel.repair(Part::body, UINT16_MAX);
+  while (state.KeepRunning()) {
+    const Instant start = monotonic_now();
+    Gather body(workshop, parcel.info(), Part::body);
+    body.keep_missing_only(workshop.fill(parcel.info(), *sketch, body.canvas()));
+    const Instant filled = monotonic_now();
+    for (uint32_t at = 0; at < repair.size(); at += wire::kPieceBytes) {
+      body.write_repair(at, repair.subspan(at, wire::kPieceBytes));
+    }
+    body.restore();
+    state.SetIterationTime(
+        to_seconds(state.range(1) == 0 ? filled - start : monotonic_now() - filled));
+    if (!std::ranges::equal(body.canvas().bytes(), parcel.bytes(Part::body)))
+      state.SkipWithError("wrong body");
+  }
+}
+BENCHMARK(rebuild)
+    ->ArgNames({"lacks_one_in", "timed"})
+    ->ArgsProduct({{100, 50}, {0, 1}})
+    ->UseManualTime()
+    ->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace tessera::transfer
+BENCHMARK_MAIN();
