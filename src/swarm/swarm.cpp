@@ -15,6 +15,10 @@ namespace {
 constexpr Duration kStartGap = 150us;
 // Until the threads run out. One thread reads a 1.5 MB block for this many in about 30 ms.
 constexpr size_t kClientsPerThread = 96;
+// A pool spends about 1.5 ms restoring a block from repair data, and on one thread they take turns.
+constexpr size_t kPoolsPerThread = 24;
+// With this many clients to a core, their timers and polls outweigh the bytes.
+constexpr size_t kManyClientsPerCore = 1500;
 constexpr Duration kAdmissionPoll = 50ms;
 
 unsigned most_threads(const Setup& setup) {
@@ -22,7 +26,9 @@ unsigned most_threads(const Setup& setup) {
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof cores, &cores), "counting the cores");
   // Receiving a byte costs about as much as sending it, so the relays get the other half.
-  return std::max(1, CPU_COUNT(&cores) / 2);
+  const size_t count = CPU_COUNT(&cores);
+  const bool many = setup.clients.size() > kManyClientsPerCore * count;
+  return std::max<size_t>(1, many ? count * 3 / 4 : count / 2);
 }
 
 // The clients of each thread. Pools and processes are timed as groups of their own, so they get
@@ -35,8 +41,8 @@ std::vector<std::vector<ClientId>> divide(const Setup& setup, const std::vector<
   std::vector<std::vector<ClientId>> shards;
   for (const std::vector<ClientId>& group : groups) {
     const size_t first = shards.size();
-    const size_t threads = std::min<size_t>(
-        (group.size() + kClientsPerThread - 1) / kClientsPerThread, most_threads(setup));
+    const size_t each = &group == &groups.back() ? kPoolsPerThread : kClientsPerThread;
+    const size_t threads = std::min<size_t>((group.size() + each - 1) / each, most_threads(setup));
     shards.resize(first + threads);
     for (size_t i = 0; i < group.size(); ++i) shards[first + i % threads].push_back(group[i]);
   }
