@@ -54,7 +54,7 @@ monitor::Response metrics_of(const Status& status) {
         {{"relay", status["relay"].dump()}, {"version", status["version"]}});
   gauge("advertising", "1 once it has resynced and announces its tip.", status["advertising"]);
   gauge("holding_back", "1 while the disk or the validator keeps it from accepting blocks.",
-        status["held_back_because"] != "");
+        !status["held_back_because"].get<std::string>().empty());
   gauge("gate_loaded", "1 if the kernel gate filters its ports.", status["gate_loaded"]);
   gauge("tip_height", "The height of its best block.", status["tip"]["height"]);
   gauge("tip_age_seconds", "Since its tip last moved.", status["tip"]["age_s"]);
