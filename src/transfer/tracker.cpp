@@ -14,6 +14,8 @@ constexpr size_t kMostActiveBytes = size_t{24} << 20;
 constexpr size_t kMostConsidered = 512;
 // A download that has stood still for this long is described again, by another relay.
 constexpr Duration kStalled = 700ms;
+// That wait doubles each time: behind full ports every client's downloads stand still at once.
+constexpr uint32_t kMostStallDoublings = 4;
 // One that creeps along may be of a false description. The others are asked after 1, 2, 4... s.
 constexpr Duration kSecondOpinion = 1s;
 constexpr uint32_t kMostOpinions = 8;
@@ -294,7 +296,9 @@ void Tracker::advance_wanted(Instant now) {
       wake_at(ask_at);
     } else if (progress || (bytes < kMostActiveBytes && owner_.has_room_for(entry))) {
       ask_description(wanted, now);
-      if (progress) wanted.ask_at = now + kStalled;
+      if (progress) {
+        wanted.ask_at = now + kStalled * (1 << std::min(++wanted.stalls, kMostStallDoublings));
+      }
       wake_at(wanted.ask_at);
     } else {
       wake_at(now + kRetry);

@@ -79,6 +79,7 @@ class Tracker {
     Instant asked = kLongAgo;
     Instant fetched_since = kNever;
     uint32_t opinions = 0;  // rounds of them
+    uint32_t stalls = 0;
     uint32_t tries = 0;
     uint32_t denials = 0;
   };
