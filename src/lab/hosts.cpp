@@ -83,9 +83,12 @@ int run_crowd(const scenario::Scenario& scenario, const HostOptions& options,
   check_time();
 
   Crowd crowd(plan, blocks, clock, setting);
-  const size_t waiting = crowd.settle(ready_by, [] {});
-  say_at(clock.now(), fmt::format("{} clients run here; {} still lack a relay",
-                                  grouped(setting.clients.size()), grouped(waiting)));
+  // A process that is still starting would later be judged as a client that missed its blocks.
+  if (const size_t waiting = crowd.settle(ready_by, [] {}); waiting > 0) {
+    throw InputError("{} clients still lack a relay: check that all relays run, or delay --start",
+                     grouped(waiting));
+  }
+  say_at(clock.now(), fmt::format("{} clients run here", grouped(setting.clients.size())));
   Timeline timeline;
   crowd.schedule_faults(timeline);
   crowd.schedule_blocks(timeline);
