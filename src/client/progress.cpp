@@ -63,7 +63,7 @@ void Progress::move_tip(const Entry& entry) {
 
 void Progress::mark(const Entry& entry, bool held, Instant now) {
   if (!lacks(entry)) return;
-  
+
   if (held && entry.work > best_->work) {
     best_ = &entry;
     jump_at_ = std::min(jump_at_, now + kWaitForAncestors);

@@ -186,8 +186,10 @@ void Download::end_flight(size_t index, Instant now) {
   if (flight.part == Part::body_repair) return;
   const Gather* gather = flight.part == Part::body ? &body_ : sketch_ ? &*sketch_ : nullptr;
   uint32_t undelivered = 0;
-  for (const Range& range : gather != nullptr ? std::span(flight.ranges) : std::span<Range>()) {
-    gather->missing().for_each_within(range, [&](Range gap) { undelivered += gap.size(); });
+  if (gather != nullptr) {
+    for (const Range& range : flight.ranges) {
+      gather->missing().for_each_within(range, [&](Range gap) { undelivered += gap.size(); });
+    }
   }
   unasked_is_stale_ |= undelivered > 0 || flight.ranges.empty();
   lost_some_ |= undelivered > 0 && (flight.train.received > 0 || !flight.acknowledged);
