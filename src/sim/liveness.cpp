@@ -60,7 +60,7 @@ bool Liveness::can_resync(size_t relay) const {
   for (size_t peer = 0; peer < count; ++peer) {
     if (!self.hears[peer]) continue;
     live_peer |= peer != relay && relays[peer].live;
-    blocks_exist |= relays[peer].held >= self.announced;
+    blocks_exist |= relays[peer].held >= self.ever_held;
   }
   const bool half = heard >= 2 && 2 * heard >= count;
   return blocks_exist && (heard == count || (!self.distrusted && (live_peer || half)));
@@ -70,6 +70,7 @@ void Liveness::update_live(size_t relay) {
   const RelayHost& host = world_.relay(relay);
   Relay& self = relays[relay];
   const Time now = world_.now();
+  self.ever_held = std::max(self.ever_held, self.held);
   self.slow_stopped.update(!host.slow_running(), now);
   const bool sound = host.fast_running() && host.slow_running() && !host.disk_full() &&
                      clock_is_usable(host.clock().skew, world_.blocks.params());

@@ -38,6 +38,8 @@ class Liveness {
     ledger::Work announced;  // the most, ever
     ledger::Work held;       // the most on its disk
 
+    // It writes down what it is about to announce, and cannot know later whether it did.
+    ledger::Work ever_held;
     Since slow_stopped;
     Since able_to_resync;
     Since live;

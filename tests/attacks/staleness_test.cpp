@@ -128,24 +128,10 @@ TEST_F(Staleness, AFalseDescriptionThatCreepsAlongIsNotTheOnlyOneTried) {
   world.network.link(node.host(), 1).delay = world.network.link(node.host(), 2).delay = 150ms;
   world.run_for(3s);
   const auto lies = apply({lying_relay(world, 0, Lie::huge_size)});
-  // The liar sends ten true bytes now and then.
-  Time next_piece{};
-  const auto creep = apply(
-      {{victim(), only(0), Harm::impairs, [&, forger = Forger(world)](Packet& packet) mutable {
-          auto request = sealed_message<wire::Request>(packet);
-          if (!request) return true;
-          if (world.now() < next_piece) return false;
-          next_piece = world.now() + 100ms;
-          request->ranges = {{request->ranges[0].begin, request->ranges[0].begin + 10}};
-          return forger.reseal(packet, wire::Type::request, encoded(*request));
-        }}});
-  const auto no_push =
-      apply({{only(0), victim(), Harm::impairs, [](Packet& packet) {
-                return wire::type_of(packet.bytes) != wire::Type::data || packet.bytes.size() < 100;
-              }}});
+  const auto no_data = apply({block_bodies(only(0), victim())});
   // The honest relays' word on the first block is lost, and by their next it is not the tip.
   auto deaf = apply({cut(relays() & ~only(0), victim())});
-  const Block& block = mine();
+  const Block& block = mine({.bytes = 10 * kBlockBytes});
   pool.submit(block);
   world.run_for(100ms);
   pool.submit(mine_on(block));
