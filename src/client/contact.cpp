@@ -14,6 +14,8 @@ constexpr uint32_t kQuickRepeats = 4;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
 constexpr Duration kPathLife = 8500ms;
 constexpr Duration kReplyLife = 3s;
+// A submitter has 2 s from the return of its path, in which a poll or two may be lost.
+constexpr Duration kHurriedPeriod = 250ms;
 constexpr size_t kMostPaths = 16;
 
 bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
@@ -263,6 +265,15 @@ Instant Contact::advance(bool alone, const Contact* near, Instant now) {
   }
   update_steady();
   if (ignored) due_ = std::min(due_, admission_.advance(context_.outbox, paths_, alone, now));
+  return due_;
+}
+
+Instant Contact::hurry(Instant now) {
+  for (Polling& polling : polling_) {
+    if (polling.unanswered <= kQuickRepeats) continue;
+    polling.poll_at = std::min(polling.poll_at, now + kHurriedPeriod);
+    due_ = std::min(due_, polling.poll_at);
+  }
   return due_;
 }
 

@@ -54,6 +54,8 @@ class Contact {
   void subscribe(const std::optional<wire::Subscribe>& terms, Instant now);
   // `alone`: no relay answers. `near`: the relay that this client relies on, if any.
   Instant advance(bool alone, const Contact* near, Instant now);
+  // Something waits for a path, so unanswered polls are repeated soon. Returns when it is due.
+  Instant hurry(Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
   // Until when it is proven to be advertising that announcement.

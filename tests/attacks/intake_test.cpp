@@ -157,6 +157,18 @@ TEST_F(Intake, APoolThatNeverHeardARelayGetsItsBlockOutThroughLoss) {
   EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
 }
 
+TEST_F(Intake, ANodeWithABlockToSubmitSoonNoticesThatItsPathIsBack) {
+  for (int round = 0; round < 5; ++round) {
+    auto away = separate(only(node.host()), only(0));
+    world.run_for(4s);
+    const Block& block = mine({.bytes = 1000});
+    node.submit(block, {.first = {0}, .only_first = true});
+    world.run_for(1s + round * 200ms);
+    away.lift();
+    EXPECT_TRUE(arrives(block, 500ms));
+  }
+}
+
 TEST_F(Intake, ALoneRelayServesABlockButDoesNotCallItSaved) {
   world.relay(1).kill();
   world.relay(2).kill();
