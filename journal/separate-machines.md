@@ -1,0 +1,108 @@
+# The promises on separate machines
+
+One host cannot show a power cut, a stepped clock, or a kernel that handles each 1,500-byte packet.
+So the relays were run on machines of their own, and judged twice.
+
+## Method
+
+Virtual machines with AMD EPYC cores: 8 relays (8 cores each, kernel gate loaded), 8 or 15 swarm
+hosts (4 cores), one host for the pools (8 cores), and two witnesses running plain
+`tessera-client follow`. They stood at four sites, 70 to 200 ms apart with 0.2% loss each way, and
+20 ms within a site. The MTU was 1,500. The classes are those of `scenarios/typical.toml`, with the
+network's delays in place of `rtt_ms`; their loss and caps were added on top.
+
+All traffic passes a user-space tunnel that has one core on each machine, and carries 1.0 to
+1.5 Gbit/s. Speeds vary between runs, and up to twofold between machines. A power cut drops unsynced
+writes but tears no 4 KiB block, and an `fsync` takes under a millisecond. All clients of a host
+share its address.
+
+Fault times were measured: a probe beside each relay, killed and frozen with it, sent 50 datagrams a
+second to the others, and its gaps became the faults file. Besides `tessera-lab check`, a throwaway
+checker written from the promises alone read the same records, the relays' traces and the witnesses'
+output. With the record spoiled on purpose, it reported each of P1 to P6 and P8. P7 was not tested.
+
+## Faults
+
+1,200 nodes, 30 pools and the two witnesses. A 1.5 MB block every 3 s for 150 s: 54 valid blocks, of
+which 4 lost a race and 7 had only unseen transactions, and 3 invalid ones. `uplink_mbit` was 1,000,
+so that an unseen block needs 2 s of the eight ports; more clients would leave no room for a fault.
+
+In order: a power cut; SIGKILL; a pause of 8 s; a split of four against four for 12 s; a one-way
+split for 9 s; a power cut and an emptied disk; clocks stepped by -1 h and +3 h; power cuts of two
+relays, one with its clock still wrong; a witness cut off for 10 s, and a pause; a power cut of all
+eight for 6 s.
+
+Afterwards all eight lost power again. New followers then fetched the chain from all relays, and
+from each relay alone. Every file's header hash, merkle root and witness commitment were recomputed,
+and its bytes compared with the copy that a witness got during the run.
+
+| Run | Build, seed | Longest wait: P1, P2, P8 | Restart to announcement | Saved and fetched again | Verdict |
+|---|---|---|---|---|---|
+| 1 | `af07d8b`, 1 | 0.87, 4.02, 3.39 s | 2.3 s | 54 of 54 | Held; but see the first failure |
+| 2 | `1e8db67`, 2 | 0.31, **12.9**, 3.35 s | 2.3 s | 54 of 54 | **P2 broken**: the second failure |
+| 3 | `1e8db67` and the back-off, 2 | 0.42, 3.98, 3.38 s | 2.5 s | 54 of 54 | Held, once clock drift was taken out: the third failure |
+
+In run 1 an ordinary block reached everyone in 0.6 to 0.8 s, and in up to 1.2 s during a split.
+Unseen blocks took 2.9 to 4.1 s; the slowest lost a relay on its way and was overtaken by a race.
+
+## The typical run
+
+Eight blocks, 3 s apart, with one pool for 40 nodes. Every run is listed, except one at 13,475
+clients that lacked a swarm host and could not be judged; its blocks took 2.7 to over 5 s.
+
+| Clients | Swarm hosts | `uplink_mbit` | Build, seed | Time-to-all | Pool delay | Mesh | Verdict |
+|---|---|---|---|---|---|---|---|
+| 2,050 | 8 | 1,000 | `af07d8b`, 1 | 0.84 s | 137 ms | 131 ms | Held |
+| 8,200 | 8 | 1,500 | `af07d8b`, 1 | 2.64 s | 289 ms | 110 ms | Held |
+| 10,250 | 8 | 1,500 | `af07d8b` (newer processes), 11 | 3.70 s | 327 ms | 114 ms | Held |
+| **10,250** | 15 | 1,200 | `c0f3d56`, 11 | 2.89 s | 403 ms | 120 ms | Held |
+| **10,250** | 15 | 1,200 | `c0f3d56`, 12 | 2.85 s | 323 ms | 107 ms | Held |
+| **10,250** | 15 | 1,200 | `c0f3d56`, 13 | 2.91 s | 353 ms | 115 ms | Held |
+| 14,350 | 8 | 1,500 | `af07d8b`, 1 | over 28 s | 469 ms | 326 ms | P2 broken |
+| 14,350 | 15 | 1,500 | `c0f3d56`, 11 | over 28 s | 810 ms | 4.7 s | P1, P2 broken |
+| 14,350 | 15 | 1,000 | `c0f3d56`, 11 | over 28 s | 1,452 ms | 6.0 s | P1, P2 broken |
+| 14,350 | 15 | 1,000 | `1e8db67` and the back-off, 11 | over 28 s | 615 ms | 2.5 s | P1, P2 broken |
+| 14,350 | 15 | 1,000 | `6877625`, 11 | over 28 s | 969 ms | 5.5 s | P1, P2 broken |
+
+The relays' network is the limit. At 10,250 clients a block is 247 KB each, or 20 Gbit: 2.1 s of
+eight 1.2 Gbit/s ports. Each relay's tunnel then used its whole core, while the machine used 3 to 5
+of 8. A block takes nearly the 3 s until the next, so little more fits; no size between this and
+13,475 was tried. Nearly doubling the swarm hosts did not help 14,350 clients, whose 29 Gbit a block
+exceed what the ports carry in 3 s.
+
+## What failed
+
+**The lab called the genesis block invalid.** Relays that are up before the pools announce it. The
+lab reported P5 broken in run 1, and the second checker did not. The record now lists that block.
+
+**The lab judged clients that had not started.** In run 2, both checkers found P2 broken for the
+first three blocks, before any fault. Only separate processes on two slow hosts were late. Sixteen
+on each host were still reading their mempools, with all four cores busy, and some printed their
+first status 8 s into the run. The swarm had said that clients lacked a relay, and gone on. It now
+refuses to. Run 3 has the same seed, blocks and faults, with 60 s to prepare in place of 35. In run 1
+the same thing made the first block take 1.6 s.
+
+**The clocks drifted.** For run 3 the lab first reported 22 announcements made before validation.
+They seemed up to 53 ms early, and it allows 50. The probes showed two relays' clocks 56 and 65 ms
+ahead of the median, after half an hour without synchronisation. With each relay's measured offset
+taken out, the same record passes. On the relays' own clocks, none of 670 signatures came before its
+block was held. The last run at 14,350 drew a P5 report too, and its traces are as clean. Times in
+the later runs are uncertain by about that much.
+
+**Overload feeds itself.** Beyond the ports' capacity P2 must break, but P1 need not, and useful
+throughput should not fall. The first guess was that `uplink_mbit` stood above the true rate. That
+was wrong: at 1,000 it was worse. Clients sent 17 M datagrams in 28 s, of which requests and polls
+explained about half. A client asked every relay to describe each stalled block every 700 ms, and
+behind full ports all downloads stall. That wait now doubles, up to 11 s. One run each, at 14,350
+clients and 1,000 Mbit/s, on builds that also differ in other commits:
+
+| | Before | With the back-off | Later (`6877625`) |
+|---|---|---|---|
+| Datagrams from clients | 17.2 M | 11.2 M | 13.5 M |
+| Block data that they received | 11.0 GB | 15.9 GB | 11.8 GB |
+| Slowest relay | 6.0 s | 2.5 s | 5.5 s |
+
+So clients send less, but no gain in throughput is shown, and this is not cured: the ports could have
+carried 28 GB, and P1 still breaks. Over 4 M requests remain, most of them refused as busy; even at
+10,250 clients three in four are. Each small packet costs this
+tunnel far more than it costs a real port, so real servers should suffer less; that is unmeasured.
