@@ -64,6 +64,18 @@ half the swarm's time, so there the swarm's reading is the limit, not the relays
 Pools first shared sockets with nodes, and their mean delay on loopback was 529 ms, against 303 ms
 in a later run with threads of their own. A real pool does not wait for other clients' reads.
 
+## Ten times the clients
+
+`typical.toml` with 143,500 clients, no whole-block class and a block every 3 s broke P2 in all three
+runs, which were void: the swarm lagged by 6 to 8 s with every core busy. In the same runs the
+separate processes had each block within 1 s, so the relays kept up with what they were asked. The
+profile is flat, at 0.6 to 0.9 million datagrams a second from the clients. This size needs the
+swarm on more hosts, or fewer datagrams.
+
+Delivering each train as it enters the link, instead of with its client's next turn, did not help
+there. In `typical.toml` it gave 0.96 to 1.17 s against an earlier 0.84 to 1.06 s, on a busier
+machine. It was dropped.
+
 ## Flood
 
 One thread for each million packets a second fell short (61 to 100% of the rate) on the busy machine.
