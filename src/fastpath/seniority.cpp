@@ -23,7 +23,7 @@ int64_t units(Instant now) { return now.time_since_epoch() / kAdmissionUnit; }
 // Keeps the order of distances, in 272 steps.
 constexpr uint32_t coarsen(uint32_t distance) {
   if (distance < 64) return distance;
-  const int octave = std::bit_width(distance) - 7;
+  const auto octave = static_cast<uint32_t>(std::bit_width(distance) - 7);
   return 64 + 8 * octave + (distance >> (octave + 3)) % 8;
 }
 constexpr uint32_t kSteps = coarsen(UINT32_MAX) + 1;

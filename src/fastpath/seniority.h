@@ -9,7 +9,7 @@
 //   clients that a relay admits before its first block are no influx: they have no one to push
 //   aside.
 //
-// If the seniors alone keep the port full for longer than a block should take, some of them lay in
+// If the seniors alone keep the port busy for longer than a block should take, some of them lay in
 // wait, and everyone is served oldest first until the port has been calm for a while.
 #pragma once
 

@@ -15,7 +15,7 @@ enum class Event : uint8_t {
   cookies,
   joins,
   renewals,
-  polls,  // proven ones: about one a second for each client
+  polls,  // proven ones
   unproven_polls,
   requests,
   requests_served,

@@ -45,8 +45,8 @@ Verdict read_envelope(const Packet& packet, wire::Envelope& envelope) {
   return sound ? Verdict::accepted : Verdict::malformed;
 }
 
-// An honest client joins once, polls once a second, and makes six to a hundred requests a block.
-// One pool key may serve sixteen machines, and upload the largest block four times at once.
+// An honest client joins once, polls at most once a second, and makes six to a hundred requests a
+// block. One pool key may serve sixteen machines, and upload the largest block four times at once.
 void route(Claim& claim, Account account, bool pool, bool senior) {
   claim.payer.realm = account * 4 + pool * 2 + senior;
   claim.overflow = Queue::over_share;

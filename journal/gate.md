@@ -1,0 +1,39 @@
+# The gate
+
+**Problem.** A check in user space comes too late: the flood has already filled the socket's queue.
+In a probe it lost 45% of admitted requests at 2.5 million packets a second.
+
+## Two programs
+
+A socket filter can drop but cannot choose a queue. A reuseport program chooses, but from veth or
+loopback it sees a GSO train once, before it is cut up. So the steering program only reads what a
+datagram claims, and looks at shares without charging them; the filter does everything that must be
+true of each datagram. The filter does not know its own socket. It charges the budget of the queue
+that the datagram deserves, so one program serves all ten.
+
+XDP was no faster in the probe, needs a device and more privileges, and cannot sort into sockets.
+
+## One block of memory
+
+All state is one global struct that the supervisor maps. There are no BPF maps to declare, no BTF
+for C++ types, and no system call after privileges are gone. The key table and the shares are the
+same code as in user space. Two things had to be found out: libbpf 1.1 crashed on the sections that
+clang makes for inline functions which it does not inline, hence the inlining threshold; and without
+BTF it does not make `.bss` mappable, hence the flag set by hand. The three programs load in 0.13 s.
+
+## Shares
+
+A count-min sketch was the first design, and was dropped on arithmetic. With both of a key's cells
+in one cache line and 15,000 heavy senders, about 1.4% of honest tickets would look over their
+share; with separate lines, 0.3%. Each would be served last. A set-associative table with whole
+tags costs the same one cache miss, and when full it forgets the lightest sender instead.
+
+## Cost
+
+Under a mixed flood on a busy machine a datagram cost its sender's CPU about 0.8 us, the whole way
+from the generator to the drop. In the profile the gate's program and its helpers were about 15% of
+that; most of the rest is the kernel cutting trains into datagrams and freeing them.
+
+Hellos cannot be told from a flood, so they get a budget. A newcomer sends 200 in 10 s, and nine in
+ten get in if 1.15% pass, which is 35,000 a second out of 3 million. The budget is 100,000, and in
+`newcomers.toml` the last of 280 got in after 2.5 s.

@@ -1,0 +1,56 @@
+# Who waits when the port is full
+
+**Problem.** 15,000 newcomers with real addresses, who ask without end, must not make an earlier
+client miss 5 s. Shares cannot see them: on a 10 Gbit/s port each gets 83 KB/s, which is less than
+an honest client takes when blocks come every 5 s. Only the age of a ticket tells them apart.
+
+All runs are `scenarios/flood/crowd.toml`, on a 32-core machine that other work shared. Without the
+crowd a block takes 3.0 to 3.6 s there.
+
+## Options that were reasoned out, and not built
+
+- **Seniors are the oldest tickets, as many as the ports can serve in 2.5 s.** That is 16,667 with
+  eight ports, so 2,300 of the crowd would be senior. They can ask every relay for the whole block,
+  which adds 2.8 s. With fewer honest clients it is worse, and with more than the count, honest
+  clients share the junior lane with the crowd.
+- **Everyone strictly by age.** Safe, but a 3 Mbit/s client needs 4 s by itself and cannot wait its
+  turn. It became the fallback.
+
+## What was built
+
+Seniors are equal, juniors go strictly by age, and the boundary moves only when the port is calm.
+The point of the mixture is that a boundary set too early is harmless: honest juniors are still
+older than the crowd. It needs no count of clients and no sketch.
+
+| Version | Worst block | What it showed |
+|---|---|---|
+| Senior after 1 s of calm | over 22 s | The ports averaged about 60%, and 80% of honest requests timed out. |
+| Promises kept in an ordered set (558d780) | over 22 s | The port was full and timeouts fell from 3.7 to 0.9 million, but the crowd was served as senior. |
+| An influx stays junior for 60 s (fd5d916) | 5.08 s | The last two blocks had the pattern of the fallback: clients with one relay lost their early place. |
+| Fallback only after 5 s without a break (103d56e) | under 5 s; see `docs/flood.md` | Every promise held. |
+
+The client changed between these runs too, so the steps are not exact.
+
+**Wrong guesses.**
+
+- The first version found overdue promises by walking every lane each 5 ms, under the lock. That
+  was sized for a few thousand requests. A crowd that states a long patience can keep 24,000 waiting.
+- It assumed that a crowd shows its greed within a second of admission. The lab's crowd takes
+  seconds to get in, and began to ask only after the calm between two blocks had promoted it. A
+  minute's probation for everyone would put slow joiners last for no reason, so it applies only after
+  an influx. A relay's first clients are an influx too, so those before its first block are exempt.
+- The fallback first fired at 3.5 s, and remembered part of the last herd. An honest herd of 3.6 s
+  then set it off, and the order of age made the next blocks slower.
+- A client over its share paid for refused requests too, so that a greedy one would stay over it.
+  In an overloaded run honest clients that had fallen three blocks behind went over their share, and
+  under that rule could never have come back. Such requests are now paid for when served.
+
+**Left open.** A crowd that waits a minute before it strikes is senior, and can cost one block its
+deadline before the fallback takes over.
+
+## Promises
+
+An overtaken request gets a new promise, and is refused only beyond its patience. Dropping it at the
+promised time would mostly drop requests at the head of their lane. Estimates do not foresee
+overtaking, so in a whole-block herd, where slow links take the first second, about 40% of requests
+are refused and asked again.
