@@ -64,4 +64,5 @@ These failures were the checker's. Each is now a condition in `docs/promises.md`
   meet the 3 s more often, but would let a short stall pass for an unfetchable tip. Safety won.
 - A relay records a tip before it announces it. If it dies in between and then loses the block, it
   waits for work that it never announced.
+- A peer cannot supply a block that has rotted on its disk, though it still counts it as held.
 - A client that garbles its own upload is not owed that block's delivery.

@@ -36,12 +36,15 @@ bool Checker::overdue(Time since, Duration allowed) const {
 }
 
 void Checker::update_sources() {
+  for (Liveness::Relay& relay : liveness_.relays) relay.intact = {};
   for (const Block& block : world_.blocks.all()) {
     BlockState& self = state(block);
     for (size_t relay = 0; relay < world_.relays.size(); ++relay) {
       const bool rooted = block.parent == nullptr || state(*block.parent).source[relay];
       self.source[relay].update(
           rooted && ((self.held[relay] && !self.rotten[relay]) || self.given[relay]), world_.now());
+      ledger::Work& intact = liveness_.relays[relay].intact;
+      if (self.source[relay] && self.held[relay]) intact = std::max(intact, block.work);
     }
   }
 }

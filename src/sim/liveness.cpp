@@ -60,7 +60,7 @@ bool Liveness::can_resync(size_t relay) const {
   for (size_t peer = 0; peer < count; ++peer) {
     if (!self.hears[peer]) continue;
     live_peer |= peer != relay && relays[peer].live;
-    blocks_exist |= relays[peer].held >= self.ever_held;
+    blocks_exist |= (peer == relay ? self.held : relays[peer].intact) >= self.ever_held;
   }
   const bool half = heard >= 2 && 2 * heard >= count;
   return blocks_exist && (heard == count || (!self.distrusted && (live_peer || half)));

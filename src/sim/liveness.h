@@ -33,10 +33,11 @@ inline constexpr Duration kNoticeTime = 3s;
 class Liveness {
  public:
   struct Relay {
-    // The checker sets these three.
+    // The checker sets these four.
     bool distrusted = true;  // its disk is new or was harmed, and it has not resynced since
     ledger::Work announced;  // the most, ever
     ledger::Work held;       // the most on its disk
+    ledger::Work intact;     // the most that it can serve with all its ancestors
 
     // It writes down what it is about to announce, and cannot know later whether it did.
     ledger::Work ever_held;

@@ -142,8 +142,10 @@ Tap garble(World& world, Hosts from, Hosts to, double share) {
 
 Recording record(World& world, Hosts from, Hosts to) {
   auto recording = std::make_shared<std::vector<Packet>>();
-  world.network.add_tap({from, to, Harm::none, [recording](Packet& packet) {
-                           recording->push_back(packet);
+  world.network.add_tap({from, to, Harm::none, [&world, recording](Packet& packet) {
+                           // To deliver one that never arrived would be a delay, and no replay.
+                           if (world.network.harm(packet.from, packet.to) == Harm::none)
+                             recording->push_back(packet);
                            return true;
                          }});
   return recording;

@@ -22,7 +22,7 @@ Tap garble(World& world, Hosts from, Hosts to, double share);
 
 // Datagrams that an attacker has copied down.
 using Recording = std::shared_ptr<std::vector<Packet>>;
-// Copies from now on.
+// Copies, from now on, what travels unharmed.
 Recording record(World& world, Hosts from, Hosts to);
 // For each datagram, delivers copies of ones that went the same way earlier: `instead` of it, or
 // beside it.
