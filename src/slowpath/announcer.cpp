@@ -4,6 +4,7 @@ namespace tessera::slowpath {
 namespace {
 
 constexpr Duration kRefreshPeriod = 250ms;
+constexpr Duration kSideWaveGap = 200ms;
 // More subscribers than the whole reference network has nodes.
 constexpr size_t kCrowd = 1 << 14;
 
@@ -38,14 +39,19 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   Bytes bytes = wire::sign(next, context_.roster().chain, context_.signing_key());
   context_.cache.announce(bytes, next.edition, holdings.work, tip, now);
   mesh_.on_announced(bytes, next.edition);
-  if (new_blocks) {
+  // Side blocks come in runs, and each wave costs every client a wake-up, so they share one.
+  untold_ |= new_blocks;
+  const bool new_tip = !current_ || current_->holdings.work != holdings.work;
+  if (untold_ && (new_tip || now >= told_at_ + kSideWaveGap)) {
     if (arrival_ && arrival_->parcel->hash() != tip) arrival_.reset();
     subscribers_.tell(std::move(bytes), holdings.work, std::exchange(arrival_, std::nullopt));
+    untold_ = false;
+    told_at_ = now;
   }
   current_ = std::move(next);
   silence_.reset();
   reissue_ = false;
-  refresh_at_ = now + kRefreshPeriod;
+  refresh_at_ = untold_ ? told_at_ + kSideWaveGap : now + kRefreshPeriod;
 }
 
 Instant Announcer::advance(Instant now) {

@@ -39,6 +39,8 @@ class Announcer {
   std::optional<wire::Silence> silence_;
   std::optional<Arrival> arrival_;
   Instant refresh_at_ = kLongAgo;
+  Instant told_at_ = kLongAgo;
+  bool untold_ = false;
   bool reissue_ = false;
 };
 

@@ -12,13 +12,12 @@ constexpr size_t kMostActive = 32;
 constexpr size_t kMostActiveBytes = size_t{24} << 20;
 // Blocks that nobody can supply just now are looked past, up to this many.
 constexpr size_t kMostConsidered = 512;
-// A download that has stood still for this long is described again, by another relay.
+// A download that has stood still for this long does not count against those bytes.
 constexpr Duration kStalled = 700ms;
-// That wait doubles each time: behind full ports every client's downloads stand still at once.
-constexpr uint32_t kMostStallDoublings = 4;
-// One that creeps along may be of a false description. The others are asked after 1, 2, 4... s.
-constexpr Duration kSecondOpinion = 1s;
-constexpr uint32_t kMostOpinions = 8;
+constexpr Duration kSecondOpinion = 700ms;
+// That wait doubles each time: behind full ports every client's downloads last long at once.
+constexpr uint32_t kMostDoublings = 4;
+constexpr size_t kFewWanted = 3;
 constexpr Duration kRetry = 250ms;
 constexpr uint32_t kFruitlessScans = 4;
 // One reply's worth, so that a lost or late page costs one round trip and not one for each page.
@@ -112,7 +111,10 @@ void Tracker::resolve(Holder& holder, const Push& push, Instant now) {
       again_in(path != nullptr ? std::max(reply_time(*path), kRetry) : kRetry);
     }
   }
-  if (holder.resolve_at == kNever) holder.depth = holder.fruitless_scans = 0;
+  if (holder.resolve_at == kNever) {
+    holder.depth = holder.fruitless_scans = 0;
+    holder.gave_way = false;
+  }
   if (holdings.side_count > holdings.sides.size() &&
       holder.scanned_inventory != holdings.inventory) {
     start_scan(holder, tip->height - std::min(tip->height, wire::kForkWindow), now);
@@ -122,6 +124,12 @@ void Tracker::resolve(Holder& holder, const Push& push, Instant now) {
 // Reads headers from below `below`, further down each time that those before did not connect.
 void Tracker::scan_deeper(Holder& holder, ledger::Height below, Instant now) {
   if (holder.scan) return;
+  // Relays announce the same blocks, so another's headers will probably do. It gets one chance.
+  const auto scans = [](const auto& other) { return other.second.scan.has_value(); };
+  if (std::ranges::any_of(holders_, scans) && !std::exchange(holder.gave_way, true)) {
+    holder.resolve_at = now + kRetry;
+    return wake_at(holder.resolve_at);
+  }
   const ledger::Height top = std::min(below, tree_.best()->height + 1);
   // A relay whose whole chain connects nothing, time after time, is not worth reading at full
   // speed.
@@ -208,7 +216,7 @@ void Tracker::on_description(wire::RelayId relay, const wire::Description& descr
     fetch(holder, description.info, *entry, {}, now);
   } else if (wanted != wanted_.end()) {
     ++wanted->second.denials;
-    if (wanted->second.tries <= 1) wanted->second.ask_at = now;
+    if (wanted->second.tries < holders_.size()) wanted->second.ask_at = now;
     wanted->second.asked = kLongAgo;
     poke();
   }
@@ -228,43 +236,51 @@ bool Tracker::beyond_window(const Entry& entry) const {
   return entry.height + wire::kForkWindow < tree_.best()->height;
 }
 
-// Asks the nearest relay that should have the block. If that comes to nothing, it asks them all.
-void Tracker::ask_description(Wanted& wanted, Instant now) {
-  const Entry* entry = wanted.entry;
+// The relays that can be asked: those that should have the block first, and then the nearest.
+std::vector<Source*> Tracker::describers(const Entry& entry, Instant now) const {
   std::vector<std::pair<Duration, Source*>> choices;
   for (const auto& [relay, holder] : holders_) {
     Source* path = best_path(holder, now);
     if (path == nullptr || !holder.holdings) continue;
     const auto& sides = holder.holdings->sides;
     const bool likely =
-        (holder.tip != nullptr && HeaderTree::ancestor(holder.tip, entry->height) == entry) ||
-        std::ranges::find(sides, entry->hash) != sides.end();
+        (holder.tip != nullptr && HeaderTree::ancestor(holder.tip, entry.height) == &entry) ||
+        std::ranges::find(sides, entry.hash) != sides.end();
     choices.emplace_back(path->cost(now) + (likely ? 0s : 60s), path);
   }
-  wanted.ask_at = now + kRetry;
-  if (choices.empty()) return;
-  const Source* best =
-      std::ranges::min_element(choices, {}, &std::pair<Duration, Source*>::first)->second;
-  for (const auto& [cost, path] : choices) {
-    if (path == best || wanted.tries > 0) path->channel.send(wire::Describe{entry->hash});
-  }
-  ++wanted.tries;
-  wanted.asked = now;
-  wanted.ask_at = now + reply_time(*best) + (wanted.tries > 2 ? kRetry : 0ms);
+  std::ranges::stable_sort(choices, {}, &std::pair<Duration, Source*>::first);
+  std::vector<Source*> paths;
+  paths.reserve(choices.size());
+  for (const auto& [cost, path] : choices) paths.push_back(path);
+  return paths;
 }
 
-void Tracker::ask_second_opinions(Wanted& wanted, Instant now) {
-  if (wanted.opinions == kMostOpinions) return;
-  wanted.fetched_since = std::min(wanted.fetched_since, now);
-  if (now >= wanted.fetched_since + kSecondOpinion * (1 << wanted.opinions)) {
-    ++wanted.opinions;
-    for (const auto& [relay, holder] : holders_) {
-      // A relay whose tip it is has described it already.
-      Source* path = holder.tip != wanted.entry ? best_path(holder, now) : nullptr;
-      if (path != nullptr) path->channel.send(wire::Describe{wanted.entry->hash});
+// Silence may mean that everyone is asking at once, so each try waits longer. With few blocks
+// wanted a repeat goes to every relay; with many, that would be the very load that silences them.
+void Tracker::ask_description(Wanted& wanted, Instant now) {
+  const std::vector<Source*> paths = describers(*wanted.entry, now);
+  wanted.ask_at = now + kRetry;
+  if (paths.empty()) return;
+  const uint32_t turn = wanted.tries++;
+  for (size_t i = 0; i < paths.size(); ++i) {
+    if (i == turn % paths.size() || (turn > 0 && wanted_.size() <= kFewWanted)) {
+      paths[i]->channel.send(wire::Describe{wanted.entry->hash});
     }
   }
-  wake_at(wanted.fetched_since + kSecondOpinion * (1 << wanted.opinions));
+  wanted.asked = now;
+  wanted.ask_at =
+      now + reply_time(*paths[turn % paths.size()]) + std::min<uint32_t>(turn, 4) * 100ms;
+}
+
+// A download that lasts may be of a false description, so another is asked for, ever more rarely.
+void Tracker::ask_second_opinion(Wanted& wanted, Instant now) {
+  if (wanted.opinion_at == kNever) wanted.opinion_at = now + kSecondOpinion;
+  if (now >= wanted.opinion_at) {
+    wanted.tries = std::max<uint32_t>(wanted.tries, 1);
+    ask_description(wanted, now);
+    wanted.opinion_at = now + kSecondOpinion * (1 << std::min(wanted.opinions++, kMostDoublings));
+  }
+  wake_at(wanted.opinion_at);
 }
 
 void Tracker::advance_wanted(Instant now) {
@@ -290,15 +306,12 @@ void Tracker::advance_wanted(Instant now) {
     ++considered;
     if (owner_.has_arrived(entry)) continue;
     const std::optional<Instant> progress = fetcher_.last_progress(entry.hash);
-    if (progress) ask_second_opinions(wanted, now);
-    const Instant ask_at = std::max(wanted.ask_at, progress.value_or(kLongAgo) + kStalled);
-    if (now < ask_at) {
-      wake_at(ask_at);
-    } else if (progress || (bytes < kMostActiveBytes && owner_.has_room_for(entry))) {
+    if (progress) {
+      ask_second_opinion(wanted, now);
+    } else if (now < wanted.ask_at) {
+      wake_at(wanted.ask_at);
+    } else if (bytes < kMostActiveBytes && owner_.has_room_for(entry)) {
       ask_description(wanted, now);
-      if (progress) {
-        wanted.ask_at = now + kStalled * (1 << std::min(++wanted.stalls, kMostStallDoublings));
-      }
       wake_at(wanted.ask_at);
     } else {
       wake_at(now + kRetry);

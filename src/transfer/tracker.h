@@ -71,15 +71,16 @@ class Tracker {
     std::optional<Scan> scan;
     uint32_t depth = 0;  // how far below the known headers the next scan starts
     uint32_t fruitless_scans = 0;
+    bool gave_way = false;
     uint64_t scanned_inventory = 0;
   };
   struct Wanted {
     const ledger::Entry* entry = nullptr;
     Instant ask_at = kLongAgo;
     Instant asked = kLongAgo;
-    Instant fetched_since = kNever;
+    Instant opinion_at = kNever;
     uint32_t opinions = 0;  // rounds of them
-    uint32_t stalls = 0;
+    
     uint32_t tries = 0;
     uint32_t denials = 0;
   };
@@ -96,7 +97,8 @@ class Tracker {
   void advance_scan(Holder& holder, Instant now);
   void advance_wanted(Instant now);
   void ask_description(Wanted& wanted, Instant now);
-  void ask_second_opinions(Wanted& wanted, Instant now);
+  std::vector<Source*> describers(const ledger::Entry& entry, Instant now) const;
+  void ask_second_opinion(Wanted& wanted, Instant now);
   bool beyond_window(const ledger::Entry& entry) const;
   void wake_at(Instant when) { due_ = std::min(due_, when); }
 
