@@ -83,7 +83,7 @@ void Puppet::pry(const Block& block, Duration duration) {
                                    .ranges = {{0, size}}},
                      type);
       }
-      channel.send(wire::Describe{block.hash});
+      channel.send(wire::Describe{{block.hash}});
       channel.send(wire::GetHeaders{{block.height, 0}});
     }
   });

@@ -75,7 +75,9 @@ std::string describe_transfer(Type type, ByteView payload) {
                            as_text(m.reason));
       });
     case Type::describe:
-      return say<Describe>("describe", payload, [](const auto& m) { return brief(m.block); });
+      return say<Describe>("describe", payload, [](const auto& m) {
+        return m.blocks.empty() ? "" : brief(m.blocks.front());
+      });
     case Type::description:
       return say<Description>("description", payload, [](const auto& m) {
         return brief(m.block) + (m.held ? " held" : " not held");

@@ -156,10 +156,14 @@ void Archive::on_get_headers(wire::Channel& channel, const wire::GetHeaders& req
 }
 
 void Archive::on_describe(wire::Channel& channel, const wire::Describe& request) const {
-  const std::optional<wire::BlockInfo> info = inventory_.describe(request.block);
-  if (!info) return channel.send(wire::Description{.block = request.block});
-  channel.send(
-      wire::Description{request.block, true, inventory_.tree().find(request.block)->height, *info});
+  wire::List<wire::Description, decltype(request.blocks)::static_capacity> answers;
+  for (const ledger::Hash& block : request.blocks) {
+    const std::optional<wire::BlockInfo> info = inventory_.describe(block);
+    answers.push_back(
+        info ? wire::Description{block, true, inventory_.tree().find(block)->height, *info}
+             : wire::Description{block});
+  }
+  channel.send_all(answers);
 }
 
 Instant Archive::advance(Instant now) {

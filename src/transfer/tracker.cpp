@@ -17,7 +17,7 @@ constexpr Duration kStalled = 700ms;
 constexpr Duration kSecondOpinion = 700ms;
 // That wait doubles each time: behind full ports every client's downloads last long at once.
 constexpr uint32_t kMostDoublings = 4;
-constexpr size_t kFewWanted = 3;
+constexpr uint32_t kOpinionsSkipped = 2;
 constexpr Duration kRetry = 250ms;
 constexpr uint32_t kFruitlessScans = 4;
 // One reply's worth, so that a lost or late page costs one round trip and not one for each page.
@@ -31,6 +31,7 @@ void Tracker::set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& 
   std::erase_if(holders_, [&](const auto& holder) { return !paths.contains(holder.first); });
   std::vector<SourcePtr> all;
   for (const auto& [relay, sources] : paths) {
+    holders_[relay].bit = uint64_t{1} << relay;
     holders_[relay].paths = sources;
     all.insert(all.end(), sources.begin(), sources.end());
   }
@@ -66,6 +67,7 @@ void Tracker::fetch(const Holder& holder, const wire::BlockInfo& info, const Ent
       !plausible(info, tree_.params())) {
     return;
   }
+  wanted_.at({entry.height, entry.hash}).described_by |= holder.bit;
   const bool urgent = &entry == holder.tip && entry.work >= tree_.best()->work;
   for (const SourcePtr& path : holder.paths) {
     const uint64_t token = path == push.path ? push_token(path->channel.session, entry.hash) : 0;
@@ -107,10 +109,11 @@ void Tracker::resolve(Holder& holder, const Push& push, Instant now) {
     if (const Entry* entry = tree_.find(side)) {
       want(*entry);
     } else {
-      if (path != nullptr && !holder.scan) path->channel.send(wire::Describe{side});
+      if (!holder.scan) holder.questions.push_back(side);
       again_in(path != nullptr ? std::max(reply_time(*path), kRetry) : kRetry);
     }
   }
+  send_questions(holder, now);
   if (holder.resolve_at == kNever) {
     holder.depth = holder.fruitless_scans = 0;
     holder.gave_way = false;
@@ -236,48 +239,62 @@ bool Tracker::beyond_window(const Entry& entry) const {
   return entry.height + wire::kForkWindow < tree_.best()->height;
 }
 
-// The relays that can be asked: those that should have the block first, and then the nearest.
-std::vector<Source*> Tracker::describers(const Entry& entry, Instant now) const {
-  std::vector<std::pair<Duration, Source*>> choices;
-  for (const auto& [relay, holder] : holders_) {
-    Source* path = best_path(holder, now);
-    if (path == nullptr || !holder.holdings) continue;
-    const auto& sides = holder.holdings->sides;
-    const bool likely =
-        (holder.tip != nullptr && HeaderTree::ancestor(holder.tip, entry.height) == &entry) ||
-        std::ranges::find(sides, entry.hash) != sides.end();
-    choices.emplace_back(path->cost(now) + (likely ? 0s : 60s), path);
+void Tracker::send_questions(Holder& holder, Instant now) {
+  if (holder.questions.empty()) return;
+  Source* path = best_path(holder, now);
+  wire::Describe message;
+  for (const ledger::Hash& block : holder.questions) {
+    message.blocks.push_back(block);
+    if (message.blocks.size() < message.blocks.capacity() && &block != &holder.questions.back())
+      continue;
+    if (path != nullptr) path->channel.send(message);
+    message.blocks.clear();
   }
-  std::ranges::stable_sort(choices, {}, &std::pair<Duration, Source*>::first);
-  std::vector<Source*> paths;
-  paths.reserve(choices.size());
-  for (const auto& [cost, path] : choices) paths.push_back(path);
-  return paths;
+  holder.questions.clear();
 }
 
-// Silence may mean that everyone is asking at once, so each try waits longer. With few blocks
-// wanted a repeat goes to every relay; with many, that would be the very load that silences them.
-void Tracker::ask_description(Wanted& wanted, Instant now) {
-  const std::vector<Source*> paths = describers(*wanted.entry, now);
-  wanted.ask_at = now + kRetry;
-  if (paths.empty()) return;
-  const uint32_t turn = wanted.tries++;
-  for (size_t i = 0; i < paths.size(); ++i) {
-    if (i == turn % paths.size() || (turn > 0 && wanted_.size() <= kFewWanted)) {
-      paths[i]->channel.send(wire::Describe{wanted.entry->hash});
+// The relays that have not described the block: first those that should have it, then the nearest.
+std::vector<Tracker::Holder*> Tracker::describers(const Wanted& wanted, Instant now) {
+  const Entry& entry = *wanted.entry;
+  std::vector<Holder*> choices;
+  for (auto& [relay, holder] : holders_) {
+    if (holder.holdings && (wanted.described_by & holder.bit) == 0 &&
+        best_path(holder, now) != nullptr) {
+      choices.push_back(&holder);
     }
   }
-  wanted.asked = now;
-  wanted.ask_at =
-      now + reply_time(*paths[turn % paths.size()]) + std::min<uint32_t>(turn, 4) * 100ms;
+  std::ranges::stable_sort(choices, {}, [&](const Holder* holder) {
+    const auto& sides = holder->holdings->sides;
+    const bool likely =
+        (holder->tip != nullptr && HeaderTree::ancestor(holder->tip, entry.height) == &entry) ||
+        std::ranges::find(sides, entry.hash) != sides.end();
+    return std::pair(!likely, best_path(*holder, now)->cost(now));
+  });
+  return choices;
 }
 
-// A download that lasts may be of a false description, so another is asked for, ever more rarely.
+// Silence may mean that everyone is asking at once, so each try waits longer.
+void Tracker::ask_description(Wanted& wanted, Instant now) {
+  const std::vector<Holder*> choices = describers(wanted, now);
+  wanted.ask_at = now + kRetry;
+  if (choices.empty()) return;
+  const uint32_t turn = wanted.tries++;
+  Holder& holder = *choices[turn % choices.size()];
+  holder.questions.push_back(wanted.entry->hash);
+  if (turn > 0 && &holder != choices.front())
+    choices.front()->questions.push_back(wanted.entry->hash);
+  wanted.asked = now;
+  wanted.ask_at = now + reply_time(*best_path(holder, now)) + std::min<uint32_t>(turn, 4) * 100ms;
+}
+
+// A download that lasts may be of a false description, so others are asked for theirs, ever more
+// rarely. Once two relays have described the block, only a conspiracy is left to fear.
 void Tracker::ask_second_opinion(Wanted& wanted, Instant now) {
   if (wanted.opinion_at == kNever) wanted.opinion_at = now + kSecondOpinion;
   if (now >= wanted.opinion_at) {
-    wanted.tries = std::max<uint32_t>(wanted.tries, 1);
-    ask_description(wanted, now);
+    if (std::popcount(wanted.described_by) < 2 || wanted.opinions >= kOpinionsSkipped) {
+      ask_description(wanted, now);
+    }
     wanted.opinion_at = now + kSecondOpinion * (1 << std::min(wanted.opinions++, kMostDoublings));
   }
   wake_at(wanted.opinion_at);
@@ -311,6 +328,7 @@ void Tracker::advance_wanted(Instant now) {
     } else if (now < wanted.ask_at) {
       wake_at(wanted.ask_at);
     } else if (bytes < kMostActiveBytes && owner_.has_room_for(entry)) {
+      wanted.described_by = 0;  // Whatever they said led nowhere.
       ask_description(wanted, now);
       wake_at(wanted.ask_at);
     } else {
@@ -332,6 +350,7 @@ Instant Tracker::advance(Instant now, WallTime wall) {
     if (holder.scan) advance_scan(holder, now);
   }
   advance_wanted(now);
+  for (auto& [relay, holder] : holders_) send_questions(holder, now);
   return due_;
 }
 

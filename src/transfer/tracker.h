@@ -64,7 +64,9 @@ class Tracker {
     std::map<wire::Cursor, wire::Headers> ahead;  // pages that overtook the one at the cursor
   };
   struct Holder {
+    uint64_t bit = 0;
     std::vector<SourcePtr> paths;
+    std::vector<ledger::Hash> questions;  // not sent yet
     std::optional<wire::Holdings> holdings;
     const ledger::Entry* tip = nullptr;  // the last that connected
     Instant resolve_at = kNever;         // while some of its holdings are not in the tree
@@ -79,8 +81,9 @@ class Tracker {
     Instant ask_at = kLongAgo;
     Instant asked = kLongAgo;
     Instant opinion_at = kNever;
-    uint32_t opinions = 0;  // rounds of them
-    
+    uint64_t described_by = 0;  // holders' bits
+    uint32_t opinions = 0;      // rounds of them
+
     uint32_t tries = 0;
     uint32_t denials = 0;
   };
@@ -97,7 +100,9 @@ class Tracker {
   void advance_scan(Holder& holder, Instant now);
   void advance_wanted(Instant now);
   void ask_description(Wanted& wanted, Instant now);
-  std::vector<Source*> describers(const ledger::Entry& entry, Instant now) const;
+  std::vector<Holder*> describers(const Wanted& wanted, Instant now);
+
+  static void send_questions(Holder& holder, Instant now);
   void ask_second_opinion(Wanted& wanted, Instant now);
   bool beyond_window(const ledger::Entry& entry) const;
   void wake_at(Instant when) { due_ = std::min(due_, when); }

@@ -61,13 +61,19 @@ struct Channel {
     DatagramBuffer buffer;
     outbox->send(path, seal(buffer, message, type));
   }
-  // For a message whose loss would waste the data behind it. Both copies take one system call.
+  // Messages that are all of one size, as one train.
+  template <class Message, size_t Most>
+  void send_all(const List<Message, Most>& messages) {
+    std::array<uint8_t, Most * kMaxDatagram> buffer;
+    size_t size = 0;
+    for (const Message& message : messages)
+      size += seal(ByteSpan(buffer).subspan(size), message).size();
+    if (size > 0) outbox->send_train(path, ByteView(buffer).first(size), size / messages.size());
+  }
+  // For a message whose loss would waste the data behind it.
   template <class Message>
   void send_twice(const Message& message) {
-    std::array<uint8_t, 2 * kMaxDatagram> buffer;
-    const size_t size = seal(buffer, message).size();
-    seal(ByteSpan(buffer).subspan(size), message);
-    outbox->send_train(path, ByteView(buffer).first(2 * size), size);
+    send_all(List<Message, 2>{message, message});
   }
   template <class Message>
   ByteView seal(ByteSpan buffer, const Message& message, Type type = Message::kType) {

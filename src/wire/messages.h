@@ -125,10 +125,11 @@ struct Headers {
   TESSERA_FIELDS(from, next, then, headers)
 };
 
+// Answered by a Description of each block.
 struct Describe {
   static constexpr Type kType = Type::describe;
-  ledger::Hash block{};
-  TESSERA_FIELDS(block)
+  List<ledger::Hash, 32> blocks;
+  TESSERA_FIELDS(blocks)
 };
 
 struct Description {
