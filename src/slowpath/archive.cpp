@@ -14,6 +14,10 @@ constexpr size_t kMostWaitingPerLoad = 64;
 constexpr Duration kLoadTime = 8ms;  // read, check, parse and describe a full block
 // Old blocks get a quarter of the port, and no more than about a third of this thread can send.
 constexpr double kPortShare = 0.25;
+// While the fast path has a queue it runs further ahead of the port than this, and new blocks
+// matter more.
+constexpr Duration kPortBusy = 2500us;
+constexpr double kContendedPortShare = 0.03;
 constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
 constexpr Duration kLongestQueue = 2s;
 constexpr int kHeaderDatagramsPerReply = 24;
@@ -167,7 +171,9 @@ void Archive::on_describe(wire::Channel& channel, const wire::Describe& request)
 }
 
 Instant Archive::advance(Instant now) {
-  to_clients_.set_rate(std::min(context_.port.rate() * kPortShare, kMostRate));
+  const bool contended = context_.port.free_at() > now + kPortBusy;
+  const double share = contended ? kContendedPortShare : kPortShare;
+  to_clients_.set_rate(std::min(context_.port.rate() * share, kMostRate));
   return to_clients_.advance(now);
 }
 
