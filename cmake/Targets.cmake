@@ -34,14 +34,18 @@ function(tessera_program name source)
   install(TARGETS ${name})
 endfunction()
 
-# tessera_tests(NAME DEPENDENCY...): this folder's sources as the GoogleTest program NAME_tests.
+# tessera_tests(NAME DEPENDENCY... [PROPERTIES ...]): this folder's sources as the GoogleTest
+# program NAME_tests. The properties are ctest's, and apply to each test.
 function(tessera_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" PROPERTIES)
   tessera_folder_sources(sources)
   add_executable(${name}_tests ${sources})
-  set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests
+    CROSSCOMPILING_EMULATOR ${PROJECT_SOURCE_DIR}/tests/in-own-network)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_tests PRIVATE
     TESSERA_BIN_DIR="${CMAKE_BINARY_DIR}/bin" TESSERA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-  target_link_libraries(${name}_tests PRIVATE GTest::gmock_main ${ARGN})
-  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name} TIMEOUT 900)
+  target_link_libraries(${name}_tests PRIVATE GTest::gmock_main ${arg_UNPARSED_ARGUMENTS})
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    PROPERTIES LABELS ${name} TIMEOUT 900 ${arg_PROPERTIES})
 endfunction()

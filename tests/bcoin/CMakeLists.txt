@@ -1,5 +1,7 @@
-# Tests against a real full node. The first to run installs it, with npm, into the build folder.
-tessera_tests(bcoin tessera_validator tessera_miner)
+# Tests against a real full node. Before them, ctest installs it with npm into the build folder.
+add_test(NAME InstallBcoin COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run-node ${CMAKE_BINARY_DIR}/bcoin)
+set_tests_properties(InstallBcoin PROPERTIES FIXTURES_SETUP bcoin TIMEOUT 900)
+tessera_tests(bcoin tessera_validator tessera_miner PROPERTIES FIXTURES_REQUIRED bcoin)
 add_dependencies(bcoin_tests programs)
 target_compile_definitions(bcoin_tests PRIVATE TESSERA_BCOIN_DIR="${CMAKE_BINARY_DIR}/bcoin")
 target_sources(bcoin_tests PRIVATE ../e2e/network.cpp ../e2e/process.cpp)
