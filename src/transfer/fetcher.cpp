@@ -41,9 +41,9 @@ Fetcher::Job& Fetcher::job_for(const wire::BlockInfo& info, const ledger::Hash& 
     jobs_.erase(idlest);
   }
   const auto place = urgent ? std::ranges::find(jobs_, false, &Job::urgent) : jobs_.end();
-  Job& job = *jobs_.insert(
-      place,
-      {std::make_unique<Download>(info, hash, workshop_, counters_, eager_, now), offerer, urgent});
+  auto download = std::make_unique<Download>(info, hash, workshop_, counters_, eager_, now);
+  Job& job = *jobs_.insert(place, {nullptr, offerer, urgent});
+  job.download = std::move(download);
   if (!offerer) {
     for (const SourcePtr& relay : relays_) job.download->add_source(relay);
   }
