@@ -15,6 +15,7 @@ using State = client::SubmitResult::State;
 struct Job {
   std::filesystem::path path;
   ledger::Hash hash;
+  ledger::Hash parent;
   size_t bytes = 0;
   ledger::BlockPtr block;  // Null if it is to be read again, and once it is submitted.
   std::optional<client::SubmitResult> result;
@@ -34,7 +35,8 @@ std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::p
     const size_t bytes = file.block->bytes().size();
     total_bytes += bytes;
     const bool keep = total_bytes <= runner::kMaxLaneBytes || !is_regular_file(path);
-    jobs.push_back({path, file.block->hash(), bytes, keep ? file.block : nullptr});
+    jobs.push_back({path, file.block->hash(), file.block->header().parent, bytes,
+                    keep ? file.block : nullptr});
   }
   if (jobs.size() == files.size()) return jobs;
   if (!jobs.empty()) fmt::print(stderr, "nothing was submitted\n");
@@ -76,8 +78,22 @@ class Batch : public client::Listener {
     }
   }
 
+  // Relays that saved a block have saved its ancestors. Those with a retention may since have
+  // dropped them, and would then never give their receipts.
+  void save_ancestors(const Job& saved) {
+    ledger::Hash parent = saved.parent;
+    for (auto index = static_cast<size_t>(&saved - jobs_.data()); index-- > reported_;) {
+      Job& job = jobs_[index];
+      if (job.hash != parent) continue;
+      if (!job.result) job.result = saved.result;
+      parent = job.parent;
+    }
+  }
+
   void ended(Job& job, const client::SubmitResult& result) {
+    if (job.result) return;
     job.result = result;
+    if (result.state == State::saved) save_ancestors(job);
     while (!finished_ && jobs_[reported_].result) {
       const Job& next = jobs_[reported_++];
       bytes_under_way_ -= next.bytes;

@@ -62,6 +62,21 @@ TEST_F(Retention, ARelayThatLostItsDiskRejoinsPeersThatDroppedOldBlocks) {
   EXPECT_TRUE(Follower(files_.roster_file()).reaches(next));
 }
 
+TEST_F(Retention, BlocksThatWereDroppedCountAsSavedOnceADescendantIs) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));
+  Command submit_all{"tessera-client", "submit", "--roster", files_.roster_file()};
+  for (int i = 0; i < 350; ++i)
+    submit_all.push_back(block_file(miner_->mine({.bytes = 1000}).bytes));
+  ASSERT_THAT(run(submit_all), Succeeds());
+  for (const size_t relay : {0, 1}) {
+    crash(relay);
+    start(relay);
+    ASSERT_TRUE(advertises(relay, miner_->tip()));
+  }
+  ASSERT_THAT(operate("snapshot", 0, {"--depth", "340"}), Exits(2, "no block is held"));
+  EXPECT_THAT(run(submit_all), Succeeds());
+}
+
 TEST_F(Retention, FollowersThatAreNewOrWereAwayForLongerStillReachTheTip) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));
   const Command with_state{"--state", scratch_ / "state"};
