@@ -140,6 +140,47 @@ TEST_F(Staleness, AFalseDescriptionThatCreepsAlongIsNotTheOnlyOneTried) {
   EXPECT_TRUE(arrives(block, 3s));
 }
 
+class EightRelays : public Story {
+ protected:
+  EightRelays() : Story({.relays = 8, .block_bytes = kBlockBytes}) {}
+};
+
+// A node polls the other relays less while its nearest says that it hears them.
+TEST_F(EightRelays, OneHonestRelayIsEnoughThoughItIsTheFarthest) {
+  world.network.link(node.host(), 7).delay = 150ms;
+  world.run_for(20s);
+  std::vector<Tap> taps;
+  for (wire::RelayId relay = 0; relay < 7; ++relay)
+    taps.push_back(lying_relay(world, relay, Lie::old_tip));
+  const auto lies = apply(taps);
+  for (int round = 0; round < 8; ++round) {
+    world.run_for(1400ms);
+    const Block& block = mine();
+    pool.submit(block);
+    EXPECT_TRUE(arrives(block, kClientDeadline));
+  }
+}
+
+TEST_F(EightRelays, ANodeThatAloneSawAnAnnouncementStillShowsItInTime) {
+  world.network.link(node.host(), 7).delay = 100ms;
+  for (int round = 0; round < 6; ++round) {
+    world.run_for(5s + round * 450ms);
+    world.relay(7).back_up_disk();
+    auto alone =
+        apply({cut(only(7), relays()), block_bodies(world.client_hosts(), relays() & ~only(7))});
+    const Block& block = mine();
+    pool.submit(block);
+    ASSERT_TRUE(world.run_until([&] { return node.holds(block); }, kClientDeadline));
+    pool.stop(false);
+    world.relay(7).harm_disk(DiskFault::old);
+    alone.lift();
+    world.relay(7).start();
+    // The checker fails the story if it announces less.
+    EXPECT_TRUE(arrives(block, 15s));
+    pool.start();
+  }
+}
+
 class LyingRelay : public Story, public testing::WithParamInterface<size_t> {};
 
 TEST_P(LyingRelay, DoesNotKeepBlocksFromAClientThoughItIsTheNearest) {
