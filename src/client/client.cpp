@@ -238,7 +238,9 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
 Instant Client::Impl::advance_contacts(Instant now) {
   if (now < contacts_due_) return contacts_due_;
   const bool alone = freshness_.status().value_or(Status::stale) == Status::stale;
-  Contact* near = options_.pool_key || alone ? nullptr : subscriptions_.nearest();
+  // A submitter needs a valid pass at every relay, also just after its port has changed.
+  const bool needs_all = options_.pool_key || alone || !submissions_.empty();
+  Contact* near = needs_all ? nullptr : subscriptions_.nearest();
   // Its news decides how the others are polled, so it goes first.
   if (near != nullptr) near->advance(alone, nullptr, now);
   contacts_due_ = kNever;
@@ -299,6 +301,7 @@ void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived)
 Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
 
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
+  impl_->contacts_due_ = kLongAgo;
   const transfer::RangeSet unconfirmed = impl_->forwarder_.unconfirmed(*block);
   impl_->submissions_.emplace_back(std::make_shared<transfer::Parcel>(std::move(block)),
                                    unconfirmed, std::move(options), impl_->context_,

@@ -119,6 +119,7 @@ void Checker::relay_stopped(const RelayHost& relay) {
 
 void Checker::disk_harmed(const RelayHost& relay, bool emptied) {
   relays_[relay.id()].emptied = emptied;
+  liveness_.relays[relay.id()].held = {};  // until it starts again
   relays_[relay.id()].disk_harmed = relays_[relay.id()].just_harmed = true;
   liveness_.relays[relay.id()].distrusted = true;
   ++tally_["disks harmed"];

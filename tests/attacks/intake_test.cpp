@@ -169,6 +169,18 @@ TEST_F(Intake, ANodeWithABlockToSubmitSoonNoticesThatItsPathIsBack) {
   }
 }
 
+TEST_F(Intake, ANodeWhosePortJustChangedSubmitsToAFarRelayInTime) {
+  world.network.link(node.host(), 2).delay = 50ms;
+  for (int round = 0; round < 8; ++round) {
+    world.run_for(4s + round * 370ms);
+    node.change_port();
+    world.run_for(1100ms);
+    const Block& block = mine({.bytes = 1000});
+    node.submit(block, {.first = {2}, .only_first = true});
+    EXPECT_TRUE(arrives(block, kPrompt));
+  }
+}
+
 TEST_F(Intake, ALoneRelayServesABlockButDoesNotCallItSaved) {
   world.relay(1).kill();
   world.relay(2).kill();
