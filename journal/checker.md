@@ -42,3 +42,28 @@ Three rules are there only to close ways of passing by doing nothing:
   blamed for that. And a pool's uplink time left out the blocks that had piled up during its cut.
 - A test assumed that a client gets no block while its relay's fast path is dead. It had the block
   in 34 ms: the slow path pushes small blocks to subscribers by itself.
+
+## A second review of the relaxed rules
+
+Four rules and the lag limit were relaxed after runs had failed, which is when a checker's author is
+least to be trusted. This review was made independently, by a model that wrote none of them. It
+held each against the promises as first specified, and judged the 80 stored histories again.
+
+| Relaxation | Verdict |
+|---|---|
+| P8's 5 s start again when a path returns within 2 s of a relay's stop | **Undone.** The promise is that a cut-off client says `stale` within 5 s, and it has no such exception. The excuse also applied to a relay that was killed whole and could answer nothing. |
+| The same when a path ends within 5 s before a relay resumes | **Undone**, for the same reason. It gave a client up to 10 s, even if its cut lost both directions. |
+| A client may be `stale` while it lacks the best tip | **Kept.** No promise forbids it, the design requires it after 5 s, and a late block breaks P2 anyway. |
+| A pool's uplink time covers all that it has yet to deliver | **Narrowed** to the block and the pool's earlier ones. Those must cross the uplink first. Later blocks need not, and an invalid block that no relay took had counted for ever. |
+| 2 s of lag for the swarm | **Kept.** The requirement is a stated limit, and this one is stated. The lag is inside the measured times, so a higher limit turns void runs into judged ones and no late client into a punctual one. |
+
+The review found one more gap, which was there from the start. Any running relay excused a client
+from saying `stale`, even one that stayed silent for good. With every disk emptied, 22 clients were cut
+off for 10 s and the table said that none was. A relay now counts only if it is live or has begun to
+announce. Those clients had said `stale` after 3.4 s.
+
+Three of the 80 histories that had passed now break P8, and the narrower uplink time fails no further
+run. In all three the path returned 0.5 to 1.1 s after the relay's slow path had stopped, and the client took
+the fast path's last announcement as proof. That is not fixed, and `docs/promises.md` states it. A fast
+path cannot tell a paused signer from a busy one, so a shorter life for announcements would only
+narrow the window, and would silence healthy relays under load.

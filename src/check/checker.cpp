@@ -75,14 +75,18 @@ class Checker {
 
   std::string name(size_t block) const { return facts_.name(facts_.blocks[block].submit->block); }
 
-  // The pool's bytes that no relay had been given by then: its uplink must carry them all.
-  size_t backlog(uint32_t pool, Duration moment) const {
-    size_t bytes = 0;
+  // What the pool's uplink must carry from `moment` on to deliver a block: that one, and its
+  // earlier ones that are still to reach a relay. Later blocks earn it no time.
+  size_t backlog(const BlockFacts& last, Duration moment) const {
+    size_t bytes = last.submit->amount;
     for (const BlockFacts& block : facts_.blocks) {
-      if (block.submit->who != pool || block.submit->at > moment + kClockTolerance) continue;
-      const bool given = std::ranges::any_of(
-          block.given, [&](const auto& times) { return !times.empty() && times[0] <= moment; });
-      if (!given) bytes += block.submit->amount;
+      if (block.submit->who != last.submit->who || block.number >= last.number) continue;
+      Duration given = kForever;
+      for (const auto& times : block.given) {
+        if (!times.empty()) given = std::min(given, times[0]);
+      }
+      const bool refused = given == kForever && !block.submit->valid;
+      if (given > moment && !refused) bytes += block.submit->amount;
     }
     return bytes;
   }
@@ -102,7 +106,7 @@ class Checker {
     const Duration done = first_from(given, -kForever);
     for (const Span& chance : can_give& Span{block.submit->at}) {
       const Duration allowed =
-          scenario::kSubmitDeadline + plan_.uplink_time(pool, backlog(pool, chance.begin));
+          scenario::kSubmitDeadline + plan_.uplink_time(pool, backlog(block, chance.begin));
       const std::vector<Span> due = duties_.deadlines(chance, allowed);
       if (due.empty() || done <= due[0].end) continue;
       broke(1, fmt::format("{} was late at the first relay", name(index)), due[0].end,
@@ -325,7 +329,6 @@ class Checker {
   const scenario::Plan& plan_;
   const Facts& facts_;
   uint32_t relays_;
-
   std::map<std::pair<int, std::string>, Violation> found_;
   Findings findings_;
 };

@@ -47,22 +47,20 @@ std::vector<bool> too_deep(const Facts& facts) {
   return refused;
 }
 
-// A client can get one true answer though its path and the relay were never up together, and its
-// 5 s then start again. The path may return while a stopped relay's last announcement is still
-// current; or a poll may wait in the socket of a relay that resumes after the path has gone.
-Spans last_words(const std::vector<Spans>& paths, const std::vector<Spans>& running) {
-  constexpr Duration kLingering = 2s;
-  Spans moments;
-  const auto add_if_running = [&](size_t relay, Span near, Duration moment) {
-    if (!(running[relay] & near).empty()) moments |= Span{moment - 1ns, moment};
-  };
-  for (size_t relay = 0; relay < paths.size(); ++relay) {
-    for (const Span& path : paths[relay]) {
-      add_if_running(relay, {path.begin - kLingering, path.begin}, path.begin);
-      add_if_running(relay, {path.end, path.end + scenario::kStaleDeadline}, path.end);
+// When a client may hear the relay: it is live, or runs and has begun to announce. One that only
+// waits for its peers leaves its clients cut off.
+Spans audible(const Reach& reach, const Facts& facts, uint32_t relay) {
+  // A resumed fast path gives out the last announcement before the next is signed.
+  constexpr Duration kLead = 1s;
+  Spans spans = reach.live(relay);
+  for (const Span& run : reach.running(relay)) {
+    Duration first = kForever;
+    for (const Record* statement : facts.statements[relay]) {
+      if (statement->at >= run.begin) first = std::min(first, statement->at);
     }
+    spans |= Spans{run} & Span{first - kLead};
   }
-  return moments;
+  return spans;
 }
 
 }  // namespace
@@ -101,10 +99,10 @@ void Duties::find_sources() {
 
 void Duties::form_cohorts() {
   const scenario::Scenario& scenario = plan.scenario;
-  std::vector<Spans> running;
+  std::vector<Spans> heard;
   std::vector<Spans> flooded;
   for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-    running.push_back(reach.running(relay));
+    heard.push_back(audible(reach, facts, relay));
     flooded.push_back(scenario.during<scenario::Flood>(scenario::only(relay)));
   }
   const bool any_flood = !scenario.during<scenario::Flood>().empty();
@@ -123,7 +121,7 @@ void Duties::form_cohorts() {
     const auto& [join, admitted, paths] = key;
     Cohort cohort{.clients = std::move(clients), .paths = paths, .joined = Span{join}};
     cohort.cut_off = cohort.joined & ~cohort.through(live);
-    cohort.unheard = cohort.joined & ~cohort.through(running) & ~last_words(paths, running);
+    cohort.unheard = cohort.joined & ~cohort.through(heard);
     for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
       cohort.paths[relay] = paths[relay] & ~(flooded[relay] & Span{-kForever, admitted});
     }

@@ -16,7 +16,7 @@ struct Cohort {
   Spans joined;
   Spans served;   // There is a path to a live relay, and no flood keeps the client out.
   Spans cut_off;  // There is no path to a live relay.
-  Spans unheard;  // There is none even to a relay that is still starting.
+  Spans unheard;  // There is none even to a relay that announces before it is live.
 
   // When some path is open to a relay at a moment that `by_relay` has for it.
   Spans through(const std::vector<Spans>& by_relay) const;

@@ -77,6 +77,7 @@ class Checker : public testing::Test {
            nodes = 3
            pools = 2
            client_class = [{{name = "all", share = 0.67}}, {{name = "one", share = 0.33, relays = [2]{}}}]
+           pool_class = [{{name = "pools", count = 2, uplink_mbit = 8}}]
            block = [{{at_s = 0, pool = 0}}, {{at_s = 10, pool = 0}}]
            event = [{}])",
         more_keys_, events));
@@ -119,6 +120,19 @@ TEST_F(Checker, P1APoolWithAPathGetsNothingThrough) {
   std::erase_if(history_, [](const Record& r) { return r.kind != submit && r.block == hash(2); });
   EXPECT_THAT(broken(), ElementsAre(1));
   EXPECT_GT(summary_["time_to_all_ms"], 7000);
+}
+
+TEST_F(Checker, P1APoolGetsTimeForItsEarlierBlocksOnly) {
+  // Both blocks pile up until 11 s, and each takes the uplink a little over 1 s.
+  const auto given_at = [&](Duration first, Duration second) {
+    for (Record& record : history_) {
+      if (record.kind == submit) record.amount = 1'000'000;
+      if (record.kind == given) record.at = record.block == hash(1) ? first : second;
+    }
+    return broken(R"({at_s = -1, for_s = 12, do = "cut", class = "pools"})").contains(1);
+  };
+  EXPECT_FALSE(given_at(14s, 15s));
+  EXPECT_TRUE(given_at(15s, 15s));
 }
 
 TEST_F(Checker, APartitionExcusesTheFarSideUntilASecondAfterItHeals) {
@@ -266,26 +280,34 @@ TEST_F(Checker, P8ACutOffClientMustSayStaleUntilItsPathReturns) {
   EXPECT_THAT(broken(kCut), ElementsAre(8));
 }
 
-TEST_F(Checker, P8APathThatReturnsToADyingRelayStartsTheTimeAgain) {
+TEST_F(Checker, P8APathThatReturnsToADyingRelayIsNoExcuse) {
   say(2, client::Status::stale, 17s);
   const auto cut_until = [&](int end_s) {
     return broken(fmt::format(R"({{at_s = 11, for_s = {}, do = "cut", class = "one"}},
         {{at_s = 12, do = "kill", relays = [2], part = "slow"}})",
                               end_s - 11));
   };
-  EXPECT_THAT(cut_until(13), IsEmpty());
+  EXPECT_THAT(cut_until(13), ElementsAre(8));
   EXPECT_THAT(cut_until(17), ElementsAre(8));
 }
 
-TEST_F(Checker, P8SoDoesAPollThatWaitsForAPausedRelay) {
+TEST_F(Checker, P8NorIsAPollThatWaitsForAPausedRelay) {
   say(2, client::Status::stale, 18s);
   const auto paused_for = [&](int seconds) {
     return broken(fmt::format(R"({{at_s = 11, for_s = {}, do = "pause", relays = [2]}},
         {{at_s = 13, do = "cut", class = "one"}})",
                               seconds));
   };
-  EXPECT_THAT(paused_for(3), IsEmpty());
+  EXPECT_THAT(paused_for(3), ElementsAre(8));
   EXPECT_THAT(paused_for(8), ElementsAre(8));
+}
+
+TEST_F(Checker, P8ARelayThatRunsButStaysSilentIsNoExcuse) {
+  constexpr auto kWaitsForADeadPeer = R"({at_s = 11, do = "kill", relays = [0]},
+      {at_s = 11, for_s = 1, do = "kill", relays = [2], disk = "empty"})";
+  EXPECT_THAT(broken(kWaitsForADeadPeer), ElementsAre(8));
+  say(2, client::Status::stale, 16s);
+  EXPECT_THAT(broken(kWaitsForADeadPeer), IsEmpty());
 }
 
 TEST_F(Checker, P8SayingStaleForGoodDoesNotPass) {
