@@ -1,5 +1,6 @@
 #include "ledger/block.h"
 
+#include <cstring>
 #include <future>
 
 #include "ledger/merkle.h"
@@ -12,6 +13,10 @@ constexpr size_t kSmallestTransaction = 51;
 
 // From here on, hashing takes several times longer than starting a thread.
 constexpr size_t kBytesWorthAThread = 200'000;
+
+bool same_bytes(ByteView a, ByteView b) {
+  return a.size() == b.size() && std::memcmp(a.data(), b.data(), a.size()) == 0;
+}
 
 // The last commitment counts.
 std::optional<Hash> find_commitment(const TxFields& coinbase) {
@@ -48,13 +53,13 @@ std::string_view to_string(BodyFault fault) {
   return "unknown fault";
 }
 
-ParsedBlock parse_block(Bytes bytes) {
+ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely) {
   Block block(std::move(bytes));
-  if (const BodyFault fault = block.read(); fault != BodyFault::none) return {nullptr, fault};
+  if (const BodyFault fault = block.read(likely); fault != BodyFault::none) return {nullptr, fault};
   return {std::make_shared<const Block>(std::move(block))};
 }
 
-BodyFault Block::read() {
+BodyFault Block::read(std::span<const TxPtr> likely) {
   Reader reader(bytes_);
   header_ = reader.get<Header>();
   hash_ = header_.hash();
@@ -69,21 +74,30 @@ BodyFault Block::read() {
   if (!reader.finished()) return BodyFault::malformed;
 
   transactions_.reserve(count);
-  for (const TxEncoding& tx : encodings) {
+  std::vector<Hash> txids(count);
+  std::vector<size_t> unknown;
+  for (size_t index = 0; index < count; ++index) {
+    const TxEncoding& tx = encodings[index];
     transactions_.push_back({static_cast<uint32_t>(tx.whole.data() - bytes_.data()),
                              static_cast<uint32_t>(tx.whole.size())});
     witness_bytes_ += tx.whole.size() - tx.stripped_size();
+    const Transaction* guess = index < likely.size() ? likely[index].get() : nullptr;
+    if (guess != nullptr && same_bytes(guess->bytes(), tx.whole)) {
+      txids[index] = guess->txid();
+      transactions_[index].wtxid = guess->wtxid();
+    } else {
+      unknown.push_back(index);
+    }
   }
 
   // The two trees are independent, and take about as long as each other.
   const TxFields first = fields_of(encodings[0].whole);
-  std::vector<Hash> txids(count);
   std::future<MerkleRoot> hashing = std::async(
       bytes_.size() >= kBytesWorthAThread ? std::launch::async : std::launch::deferred, [&] {
-        std::ranges::transform(encodings, txids.begin(), &TxEncoding::txid);
+        for (const size_t index : unknown) txids[index] = encodings[index].txid();
         return merkle_root(txids);
       });
-  for (BlockTx& tx : transactions_) tx.wtxid = sha256d(bytes(tx));
+  for (const size_t index : unknown) transactions_[index].wtxid = sha256d(encodings[index].whole);
   const BodyFault witness_fault = check_witnesses(first);
   const MerkleRoot merkle = hashing.get();
   for (size_t index = 0; index < count; ++index) transactions_[index].txid = txids[index];

@@ -34,8 +34,9 @@ struct ParsedBlock {
   BlockPtr block;  // Null exactly if there is a fault.
   BodyFault fault = BodyFault::none;
 };
-// Uses a second thread for a large block.
-ParsedBlock parse_block(Bytes bytes);
+// Uses a second thread for a large block. `likely` has, by position in the block, a guess or null.
+// A transaction with the very bytes of its guess is not hashed again; a wrong guess does no harm.
+ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely = {});
 
 class Block {
  public:
@@ -49,10 +50,10 @@ class Block {
   uint64_t weight() const { return 4 * uint64_t{bytes_.size()} - 3 * witness_bytes_; }
 
  private:
-  friend ParsedBlock parse_block(Bytes bytes);
+  friend ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely);
   explicit Block(Bytes bytes) : bytes_(std::move(bytes)) {}
 
-  BodyFault read();
+  BodyFault read(std::span<const TxPtr> likely);
   BodyFault check_witnesses(const TxFields& first) const;
 
   Bytes bytes_;

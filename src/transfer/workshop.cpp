@@ -21,13 +21,13 @@ class OwnCanvas final : public Canvas {
 
 // For each slot, the one known transaction that has its short id and its size, if there is just
 // one.
-std::vector<const ledger::Transaction*> match(const Sketch& sketch, const ledger::Hash& block,
-                                              const Mempool& mempool) {
+std::vector<ledger::TxPtr> match(const Sketch& sketch, const ledger::Hash& block,
+                                 const Mempool& mempool) {
   boost::unordered_flat_map<uint64_t, uint32_t> slot_of;
   slot_of.reserve(sketch.slots.size());
   for (uint32_t i = 0; i < sketch.slots.size(); ++i) slot_of.emplace(sketch.slots[i].short_id, i);
 
-  std::vector<const ledger::Transaction*> matches(sketch.slots.size());
+  std::vector<ledger::TxPtr> matches(sketch.slots.size());
   std::vector<uint32_t> ambiguous;
   mempool.for_each([&](const ledger::Hash& wtxid, const ledger::TxPtr& transaction) {
     const auto found = slot_of.find(short_id(block, wtxid));
@@ -35,7 +35,7 @@ std::vector<const ledger::Transaction*> match(const Sketch& sketch, const ledger
     const uint32_t slot = found->second;
     if (transaction->bytes().size() != sketch.slots[slot].range.size()) return;
     if (matches[slot] != nullptr) ambiguous.push_back(slot);
-    matches[slot] = transaction.get();
+    matches[slot] = transaction;
   });
   for (const uint32_t slot : ambiguous) matches[slot] = nullptr;
   return matches;
@@ -52,7 +52,7 @@ RangeSet Workshop::fill(const wire::BlockInfo& info, Canvas& sketch, Canvas& bod
   const std::optional<Sketch> parsed = parse_sketch(info, sketch.bytes());
   if (!parsed || mempool_ == nullptr) return RangeSet({0, info.body_bytes});
   body.write(0, parsed->prefix);
-  const auto matches = match(*parsed, info.header.hash(), *mempool_);
+  auto matches = match(*parsed, info.header.hash(), *mempool_);
   RangeSet unknown;
   for (size_t i = 0; i < matches.size(); ++i) {
     const Range range = parsed->slots[i].range;
@@ -62,12 +62,14 @@ RangeSet Workshop::fill(const wire::BlockInfo& info, Canvas& sketch, Canvas& bod
       body.write(range.begin, matches[i]->bytes());
     }
   }
+  matches.insert(matches.begin(), nullptr);  // the coinbase
+  body.filled_from = std::move(matches);
   return unknown;
 }
 
 ledger::ParsedBlock Workshop::finish(const wire::BlockInfo& /*info*/, Canvas& body) {
   const ByteView bytes = body.bytes();
-  return ledger::parse_block(Bytes(bytes.begin(), bytes.end()));
+  return ledger::parse_block(Bytes(bytes.begin(), bytes.end()), body.filled_from);
 }
 
 std::optional<wire::Announcement> Workshop::verify_announcement(ByteView signed_announcement,

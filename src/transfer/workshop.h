@@ -19,6 +19,9 @@ class Canvas {
   virtual void write(uint32_t offset, ByteView bytes) = 0;
   // The whole part. Bytes not yet written have no particular value.
   virtual ByteView bytes() = 0;
+
+  // What a sketch put into this body, by position in the block. It saves hashing them again.
+  std::vector<ledger::TxPtr> filled_from;
 };
 
 // This class does every step itself, in memory of its own.

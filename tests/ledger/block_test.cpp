@@ -34,6 +34,25 @@ TEST_F(Body, TransactionsTileTheBlockAndEncodeToTheSameBytes) {
   EXPECT_EQ(block->weight(), 3 * stripped + offset);
 }
 
+TEST_F(Body, GuessesAtItsTransactionsChangeNoResult) {
+  const miner::Mined mined = mine(10'000);
+  std::vector<TxPtr> likely = miner::loose_transactions(*mined.block);
+  likely.insert(likely.begin(), nullptr);
+  std::swap(likely[1], likely[2]);
+  likely.pop_back();
+
+  const BlockPtr block = parse_block(mined.bytes, likely).block;
+  ASSERT_TRUE(block);
+  for (const auto id : {&BlockTx::txid, &BlockTx::wtxid}) {
+    EXPECT_TRUE(std::ranges::equal(block->transactions(), mined.block->transactions(), {}, id, id));
+  }
+  for (size_t index = sizeof(Header); index < mined.bytes.size(); index += 7) {
+    Bytes changed = mined.bytes;
+    changed[index] ^= 1;
+    ASSERT_FALSE(parse_block(changed, likely).block) << index;
+  }
+}
+
 TEST_F(Body, NoChangeToAnyByteAfterTheHeaderPasses) {
   for (const size_t size : {0, 1500}) {
     const Bytes bytes = mine(size).bytes;
