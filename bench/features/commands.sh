@@ -47,9 +47,11 @@ follow_until() {
 printed() { grep -q "$1" "$work/follow.out"; }
 printed_blocks() { (($(grep -c '"event":"block"' "$work/follow.out") >= $1)); }
 same_files() {
-  local file
-  for file in "$chain/$1"/*; do
-    cmp -s "$file" "$work/blocks/${file##*-}" || fail "follow wrote another ${file##*/}"
+  local group files
+  for group; do
+    files=("$chain/$group"/*)
+    cmp <(cat "${files[@]}") <(cd "$work/blocks" && cat "${files[@]##*-}") ||
+      fail "follow wrote other bytes for $group"
   done
 }
 
@@ -63,6 +65,10 @@ restart_until_announced() {
   rm "$net/relay-2/trace.jsonl"
   start_relay 2
   await announces 2 "$1"
+}
+cache_misses() {
+  for id in 0 1 2; do tessera-relay status --config "$net/relay-$id/relay.toml" --json; done |
+    jq -s '[.. | .requests_uncached? | numbers] | add // 0'
 }
 cpu_ticks() {
   local pid
@@ -106,20 +112,23 @@ commands() {
   timed "submit: 4 MB" submit largest
   timed "submit: 1.5 MB in transactions of 100 KB" submit huge
   deaf_pool
+  local keep=(--state "$work/state" --blocks "$work/blocks" --block-events --history 0)
+  follow_until printed "$(newest deaf)" -- "${keep[@]}"
   timed "submit: $small_blocks blocks of 1 KB" submit small
-  local keep=(--state "$work/state" --blocks "$work/blocks" --block-events)
-  timed "follow: to the first tip, and 2,880 small blocks on disk" \
-    follow_until printed_blocks 2881 -- "${keep[@]}"
   timed "submit: $full_blocks blocks of 1.5 MB" submit full
 
   local tip
   tip=$(newest full)
+  for id in 0 1 2; do await announces "$id" "$tip"; done
+  timed "follow: catching up with both, to disk" \
+    follow_until printed_blocks $((small_blocks + full_blocks)) -- "${keep[@]}"
+  same_files small full
+  local misses
+  misses=$(cache_misses)
+  ((misses > 0)) || fail "the catch-up did not reach beyond the caches"
   timed "follow: start to first tip, 1.5 MB" follow_until printed "$tip" --
-  timed "follow: $full_blocks missed blocks of 1.5 MB on disk" \
-    follow_until printed_blocks "$full_blocks" -- "${keep[@]}"
-  same_files full
+  (($(cache_misses) == misses)) || fail "the tip has left a cache"
 
-  await announces 2 "$tip"
   stop_relay 2
   timed "a relay with that chain: start to announcement" restart_until_announced "$tip"
   stop_relay 2
