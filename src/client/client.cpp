@@ -266,7 +266,7 @@ Instant Client::Impl::advance_submissions(Instant now) {
   for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
   Instant next = kNever;
   for (auto it = submissions_.begin(); it != submissions_.end();) {
-    next = std::min(next, it->advance(now));
+    next = std::min(next, it->advance(now, submissions_.size()));
     if (it->result()) {
       context_.listener.on_submitted(*it->result());
       it = submissions_.erase(it);

@@ -15,6 +15,9 @@ constexpr Duration kReceiptLife = 1500ms;
 // Relays named as first have this long to themselves.
 constexpr Duration kHeadStart = 500ms;
 constexpr Duration kBlindAfter = 500ms;
+// With more under way, each repeats itself less often. Otherwise the repeats fill a slow uplink,
+// no answer comes, and that calls for more repeats.
+constexpr size_t kSubmissionsAtFullPace = 32;
 constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
 constexpr double kFirstPushRate = transfer::mbit_to_bytes_per_s(10'000);
@@ -112,7 +115,7 @@ void Submission::offer(Target& target, Instant now) {
       other->channel.send(wire::Offer{parcel_->info(), context_.stamps.make(now)});
     }
   }
-  target.offer_at = now + std::min<Duration>(source->rtt + target.offers * 40ms, 500ms);
+  target.offer_at = now + std::min<Duration>(source->rtt + target.offers * 40ms, 500ms) * patience_;
 }
 
 void Submission::note_delivered() {
@@ -184,7 +187,7 @@ Instant Submission::advance_blind(Instant now) {
       }
     }
     ++blind_rounds_;
-    blind_at_ = now + kBlindAfter;
+    blind_at_ = now + kBlindAfter * patience_ * patience_;
   }
   const Instant next = blind_pushes_.advance(now);
   return blind_pushes_.idle() ? blind_at_ : next;
@@ -192,10 +195,11 @@ Instant Submission::advance_blind(Instant now) {
 
 void Submission::note_answer(Instant now) {
   blind_pushes_.clear();
-  blind_at_ = now + 3 * kBlindAfter;
+  blind_at_ = now + 3 * kBlindAfter * patience_;
 }
 
-Instant Submission::advance(Instant now) {
+Instant Submission::advance(Instant now, size_t under_way) {
+  patience_ = static_cast<int>(1 + under_way / kSubmissionsAtFullPace);
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
   if (result_) return kNever;
   Instant next = deadline_;

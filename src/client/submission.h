@@ -26,7 +26,8 @@ class Submission {
   void on_status(wire::RelayId relay, const wire::OfferStatus& status, Instant now);
   // `receipt` has been verified.
   void on_receipt(const wire::Receipt& receipt, Instant now);
-  Instant advance(Instant now);
+  // `under_way` counts all of the client's submissions.
+  Instant advance(Instant now, size_t under_way);
 
   // Set once it has ended.
   const std::optional<SubmitResult>& result() const { return result_; }
@@ -58,6 +59,7 @@ class Submission {
   std::vector<Target> targets_;  // the nearest first
   transfer::Dispatcher first_pushes_;
   transfer::Dispatcher blind_pushes_;
+  int patience_ = 1;  // multiplies the time between repeats
   uint32_t blind_rounds_ = 0;
   Instant blind_at_;
   bool has_receiver_ = false;

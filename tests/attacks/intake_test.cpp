@@ -181,6 +181,26 @@ TEST_F(Intake, ANodeWhosePortJustChangedSubmitsToAFarRelayInTime) {
   }
 }
 
+TEST_F(Intake, ManySubmissionsAtOnceDoNotJamAPoolsOwnUplink) {
+  ClientHost& slow_pool = world.add_client({.pool_key = 1, .line = {.up_mbit = 1.5}});
+  slow_pool.start();
+  world.run_for(2s);
+  // Their parent never comes, so all of them stay under way.
+  const Block& missing = mine({.bytes = 0});
+  for (const Block* block : world.blocks.mine_branch(missing, 100)) slow_pool.submit(*block);
+  auto deaf = apply({cut(relays(), only(slow_pool.host()))});
+  world.run_for(6s);
+  deaf.lift();
+  size_t uploads = 0;
+  world.run_for(3s);
+  const auto count = apply({{only(slow_pool.host()), relays(), Harm::none, [&](Packet& packet) {
+                               uploads += wire::type_of(packet.bytes) == wire::Type::upload;
+                               return true;
+                             }}});
+  EXPECT_FALSE(world.run_until([&] { return slow_pool.status() != Status::fresh; }, 10s));
+  EXPECT_LT(uploads, 500);
+}
+
 TEST_F(Intake, ALoneRelayServesABlockButDoesNotCallItSaved) {
   world.relay(1).kill();
   world.relay(2).kill();
