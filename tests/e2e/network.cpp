@@ -110,9 +110,8 @@ void Network::start(size_t relay) {
 }
 
 void Network::crash(size_t relay) {
-  relays_.at(relay).signal_group(SIGKILL);
-  relays_.at(relay).wait();
-  EXPECT_TRUE(eventually([&] { return operate("status", relay).code == 3; }));
+  relays_.at(relay).kill_group();
+  EXPECT_EQ(operate("status", relay).code, 3);
 }
 
 Finished Network::operate(const std::string& verb, size_t relay, const Command& more) const {

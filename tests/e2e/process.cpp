@@ -34,6 +34,7 @@ Process::Process(Command command) : command_(std::move(command)) {
       checked(open(files_.write("out", "").c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), "open"));
   const Descriptor err(
       checked(open(files_.write("err", "").c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), "open"));
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // So that kill_group() can wait for its children.
   pid_ = checked(fork(), "fork");
   setpgid(pid_, pid_);  // In both processes, so that neither depends on which runs first.
   if (pid_ != 0) return;
@@ -45,7 +46,7 @@ Process::Process(Command command) : command_(std::move(command)) {
 }
 
 Process::~Process() {
-  if (running()) signal_group(SIGKILL);
+  kill_group();
   const Finished finished = wait();
   // A relay restarts a child that a sanitizer ended, so only the log shows it.
   EXPECT_THAT(
@@ -59,6 +60,14 @@ Process::~Process() {
 
 void Process::signal(int number) const { kill(pid_, number); }
 void Process::signal_group(int number) const { kill(-pid_, number); }
+
+void Process::kill_group() {
+  if (!running()) return;
+  signal_group(SIGKILL);
+  wait();
+  while (waitpid(-pid_, nullptr, 0) > 0) {
+  }
+}
 
 bool Process::running() {
   int status = 0;

@@ -35,6 +35,8 @@ class Process {
 
   void signal(int number) const;
   void signal_group(int number) const;
+  // Returns once every process of the group is gone, and so has let go of its ports and locks.
+  void kill_group();
   bool running();
   Finished wait();
   Finished stop(int signal_number = SIGTERM);
