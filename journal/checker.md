@@ -59,11 +59,12 @@ held each against the promises as first specified, and judged the 80 stored hist
 
 The review found one more gap, which was there from the start. Any running relay excused a client
 from saying `stale`, even one that stayed silent for good. With every disk emptied, 22 clients were cut
-off for 10 s and the table said that none was. A relay now counts only if it is live or has begun to
-announce. Those clients had said `stale` after 3.4 s.
+off for 10 s and the table said that none was. A restarted relay now counts only once it is live or
+has announced. Those clients had said `stale` after 3.4 s. A first version applied this to pauses too,
+and blamed clients wrongly: a relay that resumes with the same tip leaves no record of announcing.
 
-Three of the 80 histories that had passed now break P8, and the narrower uplink time fails no further
-run. In all three the path returned 0.5 to 1.1 s after the relay's slow path had stopped, and the client took
+Four more of the 80 histories now break P8, three of which had passed, and the narrower uplink time
+fails no further run. In all four the path returned 0.1 to 1.1 s after the relay's slow path had stopped, and the client took
 the fast path's last announcement as proof. That is not fixed, and `docs/promises.md` states it. A fast
 path cannot tell a paused signer from a busy one, so a shorter life for announcements would only
 narrow the window, and would silence healthy relays under load.

@@ -47,20 +47,21 @@ std::vector<bool> too_deep(const Facts& facts) {
   return refused;
 }
 
-// When a client may hear the relay: it is live, or runs and has begun to announce. One that only
-// waits for its peers leaves its clients cut off.
-Spans audible(const Reach& reach, const Facts& facts, uint32_t relay) {
-  // A resumed fast path gives out the last announcement before the next is signed.
-  constexpr Duration kLead = 1s;
-  Spans spans = reach.live(relay);
-  for (const Span& run : reach.running(relay)) {
+// When a client may hear the relay: it runs, and is live or has announced since its last restart.
+// One that only waits for its peers leaves its clients cut off.
+Spans audible(const scenario::Plan& plan, const Reach& reach, const Facts& facts, uint32_t relay) {
+  Spans silent;
+  for (const scenario::Event& event : plan.scenario.events) {
+    const auto* kill = event.as<scenario::Kill>();
+    if (!kill || kill->part == scenario::Part::fast || !scenario::has(event.relays, relay))
+      continue;
     Duration first = kForever;
     for (const Record* statement : facts.statements[relay]) {
-      if (statement->at >= run.begin) first = std::min(first, statement->at);
+      if (statement->at >= event.when.end) first = std::min(first, statement->at);
     }
-    spans |= Spans{run} & Span{first - kLead};
+    silent |= Span{event.when.end, first};
   }
-  return spans;
+  return reach.live(relay) | (reach.running(relay) & ~silent);
 }
 
 }  // namespace
@@ -102,7 +103,7 @@ void Duties::form_cohorts() {
   std::vector<Spans> heard;
   std::vector<Spans> flooded;
   for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-    heard.push_back(audible(reach, facts, relay));
+    heard.push_back(audible(plan, reach, facts, relay));
     flooded.push_back(scenario.during<scenario::Flood>(scenario::only(relay)));
   }
   const bool any_flood = !scenario.during<scenario::Flood>().empty();

@@ -310,6 +310,10 @@ TEST_F(Checker, P8ARelayThatRunsButStaysSilentIsNoExcuse) {
   EXPECT_THAT(broken(kWaitsForADeadPeer), IsEmpty());
 }
 
+TEST_F(Checker, P8AResumedRelayIsHeardBeforeItIsLive) {
+  EXPECT_THAT(broken(R"({at_s = 11, for_s = 2.5, do = "pause", relays = [2]})"), IsEmpty());
+}
+
 TEST_F(Checker, P8SayingStaleForGoodDoesNotPass) {
   say(0, client::Status::stale, 1s);
   EXPECT_THAT(broken(), ElementsAre(8));
