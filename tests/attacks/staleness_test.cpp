@@ -145,21 +145,21 @@ class EightRelays : public Story {
   EightRelays() : Story({.relays = 8, .block_bytes = kBlockBytes}) {}
 };
 
+class AtEachPhase : public EightRelays, public testing::WithParamInterface<int> {};
+
 // A node polls the other relays less while its nearest says that it hears them.
-TEST_F(EightRelays, OneHonestRelayIsEnoughThoughItIsTheFarthest) {
+TEST_P(AtEachPhase, OneHonestRelayIsEnoughThoughItIsTheFarthest) {
   world.network.link(node.host(), 7).delay = 150ms;
-  world.run_for(20s);
+  world.run_for(wire::kSubscriptionLife + 10s + GetParam() * 1s);  // It no longer pushes.
   std::vector<Tap> taps;
   for (wire::RelayId relay = 0; relay < 7; ++relay)
     taps.push_back(lying_relay(world, relay, Lie::old_tip));
   const auto lies = apply(taps);
-  for (int round = 0; round < 8; ++round) {
-    world.run_for(1400ms);
-    const Block& block = mine();
-    pool.submit(block);
-    EXPECT_TRUE(arrives(block, kClientDeadline));
-  }
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(arrives(block, kClientDeadline));
 }
+INSTANTIATE_TEST_SUITE_P(OfItsPolls, AtEachPhase, testing::Range(0, 7));
 
 TEST_F(EightRelays, ANodeThatAloneSawAnAnnouncementStillShowsItInTime) {
   world.network.link(node.host(), 7).delay = 100ms;
