@@ -30,7 +30,7 @@ the peers that remembered. The mutation check is what showed that the draws were
 
 ## Faults in the product
 
-Each has a story in `tests/attacks/`.
+Unless it says otherwise, each is fixed and has a story in `tests/attacks/`.
 
 | Fault | Promise | Found by |
 |---|---|---|
@@ -46,6 +46,9 @@ Each has a story in `tests/attacks/`.
 | A false description that made a little progress was never compared with another. | P2 | 1 seed in 5,000 |
 | A restarted relay kept waiting for a tip that its peer had since lost. | P4 | 1 seed in 8,000 |
 | After an outage, one lost poll cost a submitting node a second of its two. | P1 | 1 seed in 20,000 |
+| A node whose port had changed kept a dead pass at the relays that it polls less, and they dropped its offers. | P1 | 3 seeds in 54,000 |
+| A hundred submissions at once filled a slow uplink with their repeats. | P8 | 1 seed in 54,000 |
+| With two lying relays, second opinions on a block had backed off to 5 s, and one was lost. Not fixed: capping the wait at 1.4 s passes the seed, but asks 21 times in 30 s instead of 5, which overloaded relays cannot afford. | P2 | 1 seed |
 | Two restarts with no block between them and the clock set back made `seq` fall. | P4 | reading the code; no seed had found it |
 
 No seed found a wrong answer (an invalid block served, a saved block lost, a tip moved back). Every
@@ -65,4 +68,6 @@ These failures were the checker's. Each is now a condition in `docs/promises.md`
 - A relay records a tip before it announces it. If it dies in between and then loses the block, it
   waits for work that it never announced.
 - A peer cannot supply a block that has rotted on its disk, though it still counts it as held.
+- Delivering a recent datagram that had been dropped is a delay and no replay, so it may keep a
+  client fresh.
 - A client that garbles its own upload is not owed that block's delivery.

@@ -110,8 +110,10 @@ Tap heavy_loss(World& world, Hosts from, Hosts to, double loss) {
 
 Tap delay(World& world, Hosts from, Hosts to, Duration by) {
   const Harm harm = by > 2 * kStaleDeadline ? Harm::severs : Harm::impairs;
-  return {from, to, harm, [&world, by](Packet& packet) {
-            world.network.inject(packet, by);
+  return {from, to, harm, [&world, by, harm](Packet& packet) {
+            // What is injected passes no other tap, so a worse one must win here.
+            if (world.network.harm(packet.from, packet.to) == harm)
+              world.network.inject(packet, by);
             return false;
           }};
 }
