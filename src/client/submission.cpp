@@ -18,6 +18,7 @@ constexpr Duration kBlindAfter = 500ms;
 // With more under way, each repeats itself less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
+constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
 constexpr double kFirstPushRate = transfer::mbit_to_bytes_per_s(10'000);
 // 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the uplink.
@@ -74,10 +75,10 @@ Submission::~Submission() { --uploads_.find(parcel_->hash())->submissions; }
 transfer::ShipmentPtr Submission::first_shipment(bool with_body) const {
   auto shipment = std::make_shared<transfer::Shipment>(parcel_);
   if (const uint32_t sketch_bytes = parcel_->info().sketch_bytes) {
-    shipment->add(Part::sketch, {{0, sketch_bytes}});
+    shipment->add_protected(Part::sketch, {{0, sketch_bytes}}, kExpectedLoss);
   }
   if (unconfirmed_.bytes() <= kSharedUploadBytes) {
-    shipment->add(Part::body, unconfirmed_.ranges());
+    shipment->add_protected(Part::body, unconfirmed_.ranges(), kExpectedLoss);
   } else if (with_body) {
     shipment->add(Part::body,
                   transfer::RangeSet(unconfirmed_).take_front(kSharedUploadBytes, SIZE_MAX));

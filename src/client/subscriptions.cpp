@@ -43,6 +43,12 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt) const {
     wanted = std::max(wanted, datagrams_in(rtt));
   terms.body_datagrams = static_cast<uint16_t>(std::min(wanted, datagrams_in(kLongestBurst)));
   if (terms.sketch && link.time_for(kTypicalSketchBytes) > kLongestBurst) return {};
+  // Repair data is several times the size of what it restores: worth it for a pool, if it comes
+  // sooner than the answer to a request would.
+  const auto repair_bytes = static_cast<size_t>(2 * damaged_pieces_ * wire::kPieceBytes);
+  if (pool && terms.sketch && link.time_for(repair_bytes) + 2ms < std::min(rtt, kLongestBurst)) {
+    terms.damaged_pieces = static_cast<uint16_t>((static_cast<int>(damaged_pieces_) + 7) / 8 * 8);
+  }
   return terms;
 }
 

@@ -23,6 +23,7 @@ constexpr Duration kTrial = 500ms;
 constexpr size_t kMostOfferers = 1024;
 // Headers that nodes add without a body: 22 MB.
 constexpr size_t kMostLooseHeaders = 100'000;
+constexpr double kMeshLoss = 0.005;
 
 size_t units_of(const wire::BlockInfo& info) { return info.body_bytes / kUnitBytes + 4; }
 
@@ -219,9 +220,9 @@ void Intake::forward(const Arrival& arrival, bool with_data) {
   if (with_data) {
     shipment = std::make_shared<transfer::Shipment>(arrival.parcel);
     if (const uint32_t sketch_bytes = parcel.info().sketch_bytes) {
-      shipment->add(wire::Part::sketch, {{0, sketch_bytes}});
+      shipment->add_protected(wire::Part::sketch, {{0, sketch_bytes}}, kMeshLoss);
     }
-    shipment->add(wire::Part::body, arrival.novel.ranges());
+    shipment->add_protected(wire::Part::body, arrival.novel.ranges(), kMeshLoss);
   }
   std::vector<Peer*> peers;
   for (auto& [id, peer] : mesh_.peers()) {

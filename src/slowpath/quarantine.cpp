@@ -170,7 +170,8 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
   }
   inventory_.add(entry, arrival.parcel->info());
   context_.cache.publish(*outcome.block, arrival.parcel->bytes(wire::Part::sketch),
-                         &entry == &inventory_.tip());
+                         &entry == &inventory_.tip(),
+                         arrival.parcel->bytes(wire::Part::body_repair));
   context_.count("accepted");
   context_.host.on_held(entry);
   owner_.on_accepted(entry, std::move(arrival), now);

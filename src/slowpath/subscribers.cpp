@@ -17,6 +17,7 @@ constexpr uint16_t kMostPoolDatagrams = 1296;
 constexpr double kNodeShare = 0.85;
 // Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
 constexpr Duration kLongestWave = 150ms;
+constexpr double kExpectedLoss = 0.005;
 
 // A client asks for a body from its start, so its end can be sent unasked without overlap.
 uint32_t tail_bytes(const wire::Subscribe& terms, const wire::BlockInfo& info) {
@@ -81,11 +82,13 @@ transfer::ShipmentPtr Subscribers::shipment_for(const wire::Subscribe& terms) {
       shipment->add(Part::body, {{info.body_bytes - tail_bytes(terms, info), info.body_bytes}});
     return known = shipment;
   }
-  shipment->add(Part::sketch, {{0, info.sketch_bytes}});
+  shipment->add_protected(Part::sketch, {{0, info.sketch_bytes}}, kExpectedLoss);
   // What few had sent to the relay, the client will lack too. If most of the block was news, that
   // says more about the relay's mempool than about the client's.
   if (tip.novel.bytes() < info.body_bytes / 2) {
     shipment->add(Part::body, transfer::RangeSet(tip.novel).take_front(budget, SIZE_MAX));
+    shipment->add_repair(Part::body,
+                         transfer::RepairCode(info.body_bytes).symbols_for(terms.damaged_pieces));
   }
   return known = shipment;
 }

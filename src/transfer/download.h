@@ -115,6 +115,7 @@ class Download {
   Duration patience(Instant now) const;
   void note_urgency(const Link& link, uint32_t missing_bytes, Instant now);
   void send_request(Feed& feed, wire::Part part, std::vector<Range> ranges, Instant now);
+  void request_repair(Feed& feed, Instant now);
 
   wire::BlockInfo info_;
   ledger::Hash hash_;
@@ -139,6 +140,7 @@ class Download {
   bool early_ = false;
   bool lone_ = false;
   std::optional<Duration> last_wait_;  // that any source reported
+  bool repair_asked_ = false;
   uint32_t futile_requests_ = 0;  // since the last new byte
   uint16_t next_request_ = 0;
 

@@ -26,6 +26,8 @@ constexpr uint32_t kFutileBytes = 2 * wire::kPieceBytes;
 // Behind a queue this long, not even a slow link is what limits a download.
 constexpr Duration kLongQueue = 400ms;
 constexpr uint32_t kCrowdedBytes = 108 * wire::kPieceBytes;
+// Below this, asking again for a lost datagram is cheaper than repair data.
+constexpr Duration kRepairRtt = 30ms;
 // Two unanswered requests outweigh most differences of distance.
 constexpr Duration kSilenceCost = 100ms;
 
@@ -87,6 +89,20 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
   slow_link_ |= transfer > kLongToFinish;
   early_ |= now > started_ + kGettingLate || transfer + 2 * nearest > kLongToFinish ||
             (lost_some_ && missing_bytes <= kHedgedBytes);
+}
+
+// What is lost in the last round trip of a long download would cost one more.
+void Download::request_repair(Feed& feed, Instant now) {
+  const Link& link = *feed.source->link;
+  if (sketch_ || filled_ || careful_ || feed.source->rtt < kRepairRtt ||
+      std::exchange(repair_asked_, true)) {
+    return;
+  }
+  const RepairCode code(info_.body_bytes);
+  const double damaged = link.loss() * link.in_flight() / wire::kPieceBytes;
+  const uint32_t symbols = std::min(code.symbols_for(damaged), code.requestable_symbols());
+  if (damaged < 0.05 || symbols == 0) return;
+  send_request(feed, wire::Part::body_repair, {{0, symbols * wire::kPieceBytes}}, now);
 }
 
 void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> ranges, Instant now) {
@@ -154,6 +170,7 @@ Instant Download::request_more(Instant now) {
       send_request(near ? *second : *feed, part, ranges, now);
     }
     send_request(*feed, part, std::move(ranges), now);
+    if (unasked_.empty()) request_repair(*feed, now);
   }
   return kNever;
 }
