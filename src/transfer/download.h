@@ -109,7 +109,6 @@ class Download {
 
   Instant request_more(Instant now);
   Duration cost_of(const Feed& feed, Instant now) const;
-  Feed* nearest_feed();
   Feed* best_feed(Instant now, Instant& retry_at, const Feed* except = nullptr);
   uint32_t most_in_flight() const;
 

@@ -39,20 +39,6 @@ Duration Download::cost_of(const Feed& feed, Instant now) const {
          (feed.archive ? 50ms : 0ms) + feed.strikes * 1s + feed.silences * kSilenceCost;
 }
 
-// A node stays with its nearest relay whatever the queue, and leaves only one that fails it.
-Download::Feed* Download::nearest_feed() {
-  Feed* nearest = nullptr;
-  Duration least = Duration::max();
-  for (Feed& feed : feeds_) {
-    if (feed.dropped || !feed.source->usable) continue;
-    const uint32_t failures = feed.source->misses / 2 + feed.silences / 2 + feed.strikes +
-                              (!feed.claimed && feed.absences >= 4 ? 1 : 0);
-    const Duration cost = feed.source->rtt + feed.source->handicap + failures * 1s;
-    if (cost < least) std::tie(nearest, least) = std::pair(&feed, cost);
-  }
-  return nearest;
-}
-
 Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* except) {
   const auto available = [&](const Feed& feed) {
     if (feed.dropped || !feed.source->usable || &feed == except) return false;
@@ -63,10 +49,6 @@ Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* 
     Feed& sole = feeds_[*sole_feed_];
     if (available(sole) && sole.source->misses < 3) return &sole;
     if (!flights_.empty()) return nullptr;
-  }
-  if (!eager_ && !careful_) {
-    Feed* nearest = nearest_feed();
-    return nearest != nullptr && available(*nearest) ? nearest : nullptr;
   }
   Feed* best = nullptr;
   Duration least = Duration::max();
@@ -103,7 +85,7 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
     ++choices;
   }
   const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
-  lone_ = choices <= 1 || !eager_;
+  lone_ = choices <= 1;
   slow_link_ |= transfer > kLongToFinish;
   early_ |= now > started_ + kGettingLate || transfer + 2 * nearest > kLongToFinish ||
             (lost_some_ && missing_bytes <= kHedgedBytes);
