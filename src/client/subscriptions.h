@@ -24,6 +24,7 @@ class Subscriptions {
   Context& context_;
   uint64_t lot_;
   double damaged_pieces_ = 0;
+  size_t lacking_bytes_ = 45'000;  // A guess, soon outweighed.
   Contact* nearest_ = nullptr;
 };
 

@@ -173,7 +173,9 @@ class FastPath::Impl {
     if (!bulletin.advertising(visit.now) || poll->heard_work > bulletin.silence.floor) {
       reply.state = Reply::State::silent;
       reply.rest = bytes_of(bulletin.silence);
-    } else if (poll->edition == bulletin.edition) {
+    } else if (poll->edition == bulletin.edition ||
+               (sender.kind == Sender::Kind::node && poll->edition != 0 &&
+                poll->heard_work < bulletin.silence.floor && cache_.withholds(visit.now))) {
       reply.state = Reply::State::unchanged;
     } else {
       reply.state = Reply::State::changed;
