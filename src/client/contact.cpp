@@ -19,8 +19,8 @@ constexpr Duration kHurriedPeriod = 250ms;
 constexpr size_t kMostPaths = 16;
 
 bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
-  return std::tie(a.sketch, a.body_datagrams, a.damaged_pieces, a.lacking_permille, a.finish_ms) ==
-         std::tie(b.sketch, b.body_datagrams, b.damaged_pieces, b.lacking_permille, b.finish_ms);
+  return std::tie(a.sketch, a.body_datagrams, a.damaged_pieces) ==
+         std::tie(b.sketch, b.body_datagrams, b.damaged_pieces);
 }
 
 const Memory::Relay& remembered(const Options& options, wire::RelayId id) {

@@ -3,8 +3,9 @@
 namespace tessera::client {
 namespace {
 
-// A node hears from its nearest relay alone, which chooses when. Pools are few, and hear from all.
-constexpr size_t kNodeNotices = 1;
+// A node hears from its nearest relays, so that no one relay's delay or loss matters. Pools are
+// few, and hear from all.
+constexpr size_t kNodeNotices = 2;
 constexpr size_t kNodePushes = 1;
 constexpr size_t kPoolPushes = 2;
 
@@ -24,7 +25,6 @@ constexpr double kMostDamagedPieces = 250;
 void Subscriptions::on_gaps(const transfer::RangeSet& unknown) {
   const double damaged = static_cast<double>(unknown.ranges().size()) +
                          static_cast<double>(unknown.bytes()) / wire::kPieceBytes;
-  lacking_bytes_ = (lacking_bytes_ + 3 * size_t{unknown.bytes()}) / 4;
   if (damaged > kMostDamagedPieces) return;
   damaged_pieces_ = damaged_pieces_ == 0 ? damaged : (damaged_pieces_ + damaged) / 2;
 }
@@ -37,11 +37,6 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt) const {
     return count < kTrainDatagrams ? count / 8 * 8 : count / kTrainDatagrams * kTrainDatagrams;
   };
   wire::Subscribe terms{.sketch = context_.workshop.knows_transactions()};
-  const size_t lacking =
-      terms.sketch ? std::min(lacking_bytes_, kTypicalBlockBytes) : kTypicalBlockBytes;
-  terms.lacking_permille = static_cast<uint16_t>((200 * lacking / kTypicalBlockBytes) * 5);
-  const Duration finish = std::min<Duration>(link.time_for(lacking) + 2 * rtt, 10s);
-  terms.finish_ms = static_cast<uint16_t>(finish / 20ms * 20);
   int64_t wanted = pool ? kPoolDatagrams : kTrainDatagrams;
   // A slow link that needs the whole block should not stand idle for the first round trip.
   if (!terms.sketch && link.time_for(kTypicalBlockBytes) > 100ms)

@@ -24,7 +24,6 @@ class Subscriptions {
   Context& context_;
   uint64_t lot_;
   double damaged_pieces_ = 0;
-  size_t lacking_bytes_ = 45'000;  // A guess, soon outweighed.
   Contact* nearest_ = nullptr;
 };
 

@@ -24,7 +24,6 @@ struct Cache::Slot {
 
 struct Cache::Index {
   Published<Bulletin> bulletin;
-  std::atomic<Instant> withheld_until;
   std::atomic<uint64_t> total_bytes;
   std::atomic<uint64_t> largest_bytes;
   // Only the writer uses these three.
@@ -109,9 +108,6 @@ void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledge
 void Cache::fall_silent(const wire::Silence& silence) {
   index_->bulletin.write([&](Bulletin& next) { next = {.silence = silence}; });
 }
-
-void Cache::withhold(Instant until) { index_->withheld_until = until; }
-bool Cache::withholds(Instant now) const { return now < index_->withheld_until.load(); }
 
 std::optional<Cache::Found> Cache::find(const ledger::Hash& block) const {
   const Slot* slot = slot_of(block);

@@ -44,8 +44,6 @@ class Cache {
   void announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
                 const ledger::Hash& tip, Instant now);
   void fall_silent(const wire::Silence& silence);
-  // Until then, nodes that have not heard of the announced work are not told of it by polls.
-  void withhold(Instant until);
 
   // The readers' side.
 
@@ -66,7 +64,6 @@ class Cache {
   bool intact(const Found& found) const;
 
   Bulletin bulletin() const;
-  bool withholds(Instant now) const;
 
   // What a client that fetches everything once would take: the measure of a fair share.
   struct Volume {

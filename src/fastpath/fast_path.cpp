@@ -173,9 +173,7 @@ class FastPath::Impl {
     if (!bulletin.advertising(visit.now) || poll->heard_work > bulletin.silence.floor) {
       reply.state = Reply::State::silent;
       reply.rest = bytes_of(bulletin.silence);
-    } else if (poll->edition == bulletin.edition ||
-               (sender.kind == Sender::Kind::node && poll->edition != 0 &&
-                poll->heard_work < bulletin.silence.floor && cache_.withholds(visit.now))) {
+    } else if (poll->edition == bulletin.edition) {
       reply.state = Reply::State::unchanged;
     } else {
       reply.state = Reply::State::changed;

@@ -37,7 +37,6 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
 
   const ledger::Hash tip = holdings.tip.header.hash();
   Bytes bytes = wire::sign(next, context_.roster().chain, context_.signing_key());
-  if (new_blocks) subscribers_.withhold_from_polls(now);
   context_.cache.announce(bytes, next.edition, holdings.work, tip, now);
   mesh_.on_announced(bytes, next.edition);
   // Side blocks come in runs, and each wave costs every client a wake-up, so they share one.

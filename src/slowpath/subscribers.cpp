@@ -15,10 +15,8 @@ constexpr uint16_t kMostNodeDatagrams = 324;
 constexpr uint16_t kMostPoolDatagrams = 1296;
 // Pushes to nodes leave this much of the port to pools' requests and to polls.
 constexpr double kNodeShare = 0.85;
-// The wave runs this far ahead of the port, so that slow links and round trips leave it no gaps.
-constexpr Duration kLead = 120ms;
-// Polls show the new tip this long after the wave was last seen to be under way.
-constexpr Duration kWithholding = 30ms;
+// Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
+constexpr Duration kLongestWave = 150ms;
 constexpr double kExpectedLoss = 0.005;
 
 // A client asks for a body from its start, so its end can be sent unasked without overlap.
@@ -138,36 +136,28 @@ void Subscribers::stop_telling() {
   news_.reset();
 }
 
-// Those who need longest start first, each when the port should have room for it.
+// Those who need the whole block start first, since they need longest.
 void Subscribers::tell_nodes() {
-  std::vector<Subscriber*> order;
+  std::vector<std::pair<uint32_t, Subscriber*>> order;
   order.reserve(nodes_.size());
-  for (auto& [id, node] : nodes_) order.push_back(&node);
-  std::ranges::sort(order, std::greater(),
-                    [](const Subscriber* node) { return node->terms.finish_ms; });
-  double lead = context_.port.rate() * to_seconds(kLead);
-  for (Subscriber* node : order) {
-    const size_t queued = to_nodes_.size();
-    tell_one(*node, true, to_nodes_);
+  for (auto& [id, node] : nodes_)
+    order.emplace_back(node.channel.session.credential.admitted, &node);
+  std::ranges::stable_sort(order, {}, &std::pair<uint32_t, Subscriber*>::first);
+  double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
+  std::array<std::vector<std::pair<Subscriber*, bool>>, 3> waves;
+  for (const auto& [admitted, node] : order) {
     const transfer::ShipmentPtr shipment = shipment_for(node->terms);
-    if (!shipment || to_nodes_.size() == queued) continue;
-    const wire::BlockInfo& info = shipment->parcel().info();
-    const double lacking = std::min(node->terms.lacking_permille / 1000.0, 1.0) * info.body_bytes;
-    const double pushed = shipment->datagrams() * transfer::kWireBytesPerDatagram;
-    const double expected = (lacking + (node->terms.sketch ? info.sketch_bytes : 0)) /
-                            wire::kPieceBytes * transfer::kWireBytesPerDatagram;
-    // The dispatcher runs at kNodeShare of the port, and the wave at all of it.
-    const double room = std::max(expected * kNodeShare - pushed, 0.0);
-    lead -= room / kNodeShare;
-    if (lead < 0) to_nodes_.reserve(static_cast<size_t>(room));
+    if (shipment) budget -= shipment->datagrams();
+    const bool with_data = shipment && budget >= 0;
+    waves[!with_data ? 2 : node->terms.sketch ? 1 : 0].emplace_back(node, with_data);
+  }
+  for (const auto& wave : waves) {
+    for (const auto& [node, with_data] : wave) tell_one(*node, with_data, to_nodes_);
   }
   news_.reset();
 }
 
-void Subscribers::withhold_from_polls(Instant now) { context_.cache.withhold(now + kWithholding); }
-
 Instant Subscribers::advance(Instant now) {
-  if (news_ || !to_nodes_.idle()) withhold_from_polls(now);
   if (!to_pools_.idle()) {
     const Instant next = to_pools_.advance(now);
     return to_pools_.idle() ? now : next;

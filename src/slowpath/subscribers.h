@@ -25,8 +25,6 @@ class Subscribers {
   // `tip` is set if the tip is new and its block at hand.
   void tell(Bytes signed_announcement, const ledger::Work& work, std::optional<Arrival> tip);
   void stop_telling();
-  // A poll must not let a node jump the wave.
-  void withhold_from_polls(Instant now);
   Instant advance(Instant now);
 
   size_t pools() const { return pools_.size(); }

@@ -56,7 +56,6 @@ struct Dispatcher::Job {
   uint32_t datagrams_left = 0;
   size_t next_stretch = 0;
   std::optional<Packer> packer;
-  size_t reserved_bytes = 0;
 };
 
 Dispatcher::Dispatcher(double bytes_per_s, Pacer* port) : pacer_(bytes_per_s), port_(port) {}
@@ -69,8 +68,6 @@ void Dispatcher::enqueue(wire::Channel& channel, ShipmentPtr shipment, uint64_t 
   datagrams_waiting_ += datagrams;
   channel.counter += datagrams + 4;  // The job's copy uses these.
 }
-
-void Dispatcher::reserve(size_t bytes) { jobs_.back().reserved_bytes = bytes; }
 
 void Dispatcher::cancel_if(
     const std::function<bool(const wire::Channel&, const Parcel&)>& predicate) {
@@ -115,9 +112,7 @@ Instant Dispatcher::advance(Instant now) {
     const size_t bytes = opening_bytes + size_t{send_some(job)} * kWireBytesPerDatagram;
     pacer_.charge(bytes, now);
     if (port_ != nullptr) port_->charge(bytes, now);
-    if (job.datagrams_left > 0) continue;
-    pacer_.charge(job.reserved_bytes, now);
-    jobs_.pop_front();
+    if (job.datagrams_left == 0) jobs_.pop_front();
   }
   return idle() ? kNever : now;
 }

@@ -54,8 +54,6 @@ class Dispatcher {
   // `opening`, if given, sends what must go just before the data. `shipment` may be null.
   void enqueue(wire::Channel& channel, ShipmentPtr shipment, uint64_t token,
                std::function<void(wire::Channel&)> opening = nullptr);
-  // Leaves room after the last job for this much that its receiver will ask for.
-  void reserve(size_t bytes);
   void cancel_if(const std::function<bool(const wire::Channel&, const Parcel&)>& predicate);
   void clear();
   // Sends a bounded amount, so that its caller keeps reading.

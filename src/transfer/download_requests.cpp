@@ -23,6 +23,9 @@ constexpr Duration kGettingLate = 2500ms;
 // A download that gets nothing, as one of a false description does, must leave the link to others.
 constexpr uint32_t kFutileRequests = 4;
 constexpr uint32_t kFutileBytes = 2 * wire::kPieceBytes;
+// Behind a queue this long, not even a slow link is what limits a download.
+constexpr Duration kLongQueue = 400ms;
+constexpr uint32_t kCrowdedBytes = 108 * wire::kPieceBytes;
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
 // Two unanswered requests outweigh most differences of distance.
@@ -58,9 +61,13 @@ Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* 
   return best;
 }
 
+// When everyone wants the block, more outstanding only lengthens the relays' queues, and commits
+// bytes to a relay before its load is known.
 uint32_t Download::most_in_flight() const {
   if (futile_requests_ >= kFutileRequests) return kFutileBytes;
-  return UINT32_MAX;
+  if (eager_ || (slow_link_ && last_wait_.value_or(0s) < kLongQueue)) return UINT32_MAX;
+  if (!last_wait_) return wire::kMaxRequestBytes;
+  return *last_wait_ > 20ms ? kCrowdedBytes : UINT32_MAX;
 }
 
 Duration Download::patience(Instant now) const {
@@ -70,15 +77,18 @@ Duration Download::patience(Instant now) const {
 }
 
 void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant now) {
+  Duration nearest = 1h;
   size_t choices = 0;
   for (const Feed& feed : feeds_) {
     if (!feed.source->usable || feed.source->seems_dead()) continue;
+    nearest = std::min(nearest, feed.source->rtt);
     ++choices;
   }
   const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
   lone_ = choices <= 1;
   slow_link_ |= transfer > kLongToFinish;
-  early_ |= now > started_ + kGettingLate || (lost_some_ && missing_bytes <= kHedgedBytes);
+  early_ |= now > started_ + kGettingLate || transfer + 2 * nearest > kLongToFinish ||
+            (lost_some_ && missing_bytes <= kHedgedBytes);
 }
 
 // What is lost in the last round trip of a long download would cost one more.

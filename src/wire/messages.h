@@ -81,10 +81,7 @@ struct Subscribe {
   bool sketch = false;
   uint16_t body_datagrams = 0;  // with a sketch, only transactions that were news to the relay
   uint16_t damaged_pieces = 0;  // repair data to restore about this many
-  // For the order and pace of the relay's wave.
-  uint16_t lacking_permille = 1000;  // of a block's body, as a rule
-  uint16_t finish_ms = 0;            // how long that takes the client, given a free port
-  TESSERA_FIELDS(heard_work, sketch, body_datagrams, damaged_pieces, lacking_permille, finish_ms)
+  TESSERA_FIELDS(heard_work, sketch, body_datagrams, damaged_pieces)
 };
 inline constexpr Duration kSubscriptionLife = 30s;
 
