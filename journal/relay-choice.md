@@ -1,0 +1,49 @@
+# Several relays for a fetch, or one
+
+## The problem
+
+A herd ends when the busiest port drains. Clients that move between relays can level the ports, but each move costs a round trip and rests on an old report of a queue.
+
+## The designs
+
+**Several.** Each request goes to the relay with the least round trip plus reported queue. One that would wait over 250 ms is refused and tried elsewhere.
+
+**One** (commit `e31148f`). A node stays with its nearest relay and waits in its queue for up to 3 s. It leaves only a relay that stops answering or never gets the block. Nodes still spread themselves by port size, and pools still use any relay.
+
+## Measurements
+
+Both were built on `bb34c63` and run as [the repair trials](repair.md#method) were. The named commit is the same change carried over to later code. Figures are for seeds 11, 12 and 13, as far as each was run.
+
+| | Several | One |
+|---|---|---|
+| `typical`, worst block, ms | 740, 852, 927 | 910, 696, 701 |
+| pool delay, ms | 127, 115, 125 | 111, 107, 125 |
+| KB per client | 245, 247, 247 | 245, 245, 247 |
+| `herd-wan`, worst block, ms | 3,328, 3,139, 3,153 | 2,849, 2,819, 2,819 |
+| pool delay, ms | 396, 382, 466 | 366, 343, 445 |
+| KB per client | 1,646, 1,619, 1,623 | 1,590, 1,591, 1,591 |
+| refusals, thousands | 230, 287, 297 | 1.2, 2.6, 2.7 |
+| timeouts, thousands | 65, 35, 36 | 2.7, 2.9, 3.0 |
+| `typical` with ports of 10, 10, 10, 10, 20, 20, 1 and 1 Gbit/s, worst block, ms | 808, 871 | 1,302, 1,401 |
+| pool delay, ms | 112, 118 | 132, 123 |
+| KB per client | 249, 249 | 249, 250 |
+| `herd-wan` with a tenth of the nodes bound to relay 0, worst block, ms | 3,042 | 4,120 |
+| data sent by relay 0, GB (the others' mean) | 8.8 (7.7) | 12.8 (7.0) |
+
+One relay wins the plain herd by 12%, on every seed. That scenario draws each round trip at random, so every relay is nearest to an eighth of the clients and there is nothing to level. Moving then only costs. The last scenario was added to see what happens when demand is not level.
+
+## Two variations that failed
+
+- **One relay, with no window.** If nobody moves, the 127 KB window seemed needless. Without it `herd-wan` took 2,923 ms against 2,849, with 1.35 GB of duplicates against 0.51 (seed 11).
+- **The nearest until it refuses,** with 600 ms of patience, and 200 ms added to a relay's distance for each refusal. It was meant to have the best of both. It took 3,242 ms under uneven demand, but 4,917 and 3,734 ms in the plain herd, where one relay ended up sending 10.2 and 8.6 GB against about 7.5 for the rest.
+
+## The choice
+
+Several. They cost about 380 ms when load is perfectly even, and save 500 to 1,100 ms when ports or demand are not. Real clients will not be spread evenly. The uneven cases rest on three pairs of runs, and the price is real: a rule that levels ports without a quarter of a million refusals is still to be found.
+
+## Earlier steps
+
+These are single runs at an eighth of the size: 1,795 clients, 1,250 Mbit/s ports, one 8-core machine.
+
+- A patience of twice the shortest reported queue plus 500 ms cut refusals from 435,000 to 53,000, but let the queues grow uneven: 3,667 and 3,988 ms, against 3,188 and 3,465 ms with about 250 ms. Short patience was kept, with a 127 KB window under load (126,000 refusals).
+- With ports ten times apart, `typical` took 1,304 ms until nodes spread themselves by port size, and 678 ms after. The first run had the long patience and the second the short, so the spreading may not deserve all of the gain.
