@@ -68,3 +68,7 @@ fails no further run. In all four the path returned 0.1 to 1.1 s after the relay
 the fast path's last announcement as proof. That is not fixed, and `docs/promises.md` states it. A fast
 path cannot tell a paused signer from a busy one, so a shorter life for announcements would only
 narrow the window, and would silence healthy relays under load.
+
+Running eleven of the failing mixtures again on the current programs showed the other case too. A
+client had said `stale`, and then `isolated` for 0.75 s, on a poll that had waited 2.3 s for a dead
+fast path. An answer that is over a second later than usual can now no longer end a stale spell.

@@ -14,6 +14,9 @@ constexpr uint32_t kQuickRepeats = 4;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
 constexpr Duration kPathLife = 8500ms;
 constexpr Duration kReplyLife = 3s;
+// A poll that took this much longer than usual has waited at a relay that was stopped. Its answer
+// does not show that the way there is still open, so it cannot end a stale spell.
+constexpr Duration kHeldUp = 1s;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.
 constexpr Duration kHurriedPeriod = 250ms;
 constexpr size_t kMostPaths = 16;
@@ -138,6 +141,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   // Queues only ever add to a round trip, so a lower sample is believed at once.
   const Duration sample = arrived - *sent;
   const bool first = !std::exchange(polling.timed, true);
+  const bool held_up = !first && sample > source.rtt + kHeldUp;
   source.rtt = first ? sample : std::min(sample, source.rtt + (sample - source.rtt) / 8);
   source.misses /= 2;
   polling.replied = *sent;
@@ -161,7 +165,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
       reply.state == State::changed && take_announcement(reply.rest, sent, arrived);
   if (announcement_ &&
       (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
-    proven_ = std::max(proven_, *sent);
+    if (!held_up || arrived < proven_until()) proven_ = std::max(proven_, *sent);
     silent_since_ = kNever;
     source.usable = true;
   }

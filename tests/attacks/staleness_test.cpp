@@ -43,6 +43,25 @@ TEST_F(Staleness, NorDoAnswersThatComeTwentySecondsLate) {
   goes_stale_and_recovers({delay(world, relays(), victim())});
 }
 
+TEST_F(Staleness, AHeldUpAnswerDoesNotEndAStaleSpell) {
+  auto outage = apply({cut(victim(), relays())});
+  ASSERT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+  // For a moment its polls get through, but wait 2 s to be answered.
+  const auto queue = apply({delay(world, relays(), victim(), 2s)});
+  outage.lift();
+  world.run_for(1200ms);
+  const auto next_outage = apply({cut(victim(), relays())});
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::stale; }, 5s));
+}
+
+TEST_F(Staleness, AClientOnAVerySlowPathIsFreshOnceItKnowsTheRoundTrip) {
+  auto outage = apply({cut(victim(), relays())});
+  ASSERT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+  const auto queue = apply({delay(world, relays(), victim(), 1500ms)});
+  outage.lift();
+  EXPECT_TRUE(becomes(node, Status::fresh, 10s));
+}
+
 TEST_F(Staleness, AWrongClockAloneIsNotStale) {
   for (const Duration skew : {Duration(1h), Duration(-1h), Duration(24h * 400)}) {
     node.set_skew(skew);
