@@ -53,7 +53,7 @@ held each against the promises as first specified, and judged the 80 stored hist
 |---|---|
 | P8's 5 s start again when a path returns within 2 s of a relay's stop | **Undone.** The promise is that a cut-off client says `stale` within 5 s, and it has no such exception. The excuse also applied to a relay that was killed whole and could answer nothing. |
 | The same when a path ends within 5 s before a relay resumes | **Undone**, for the same reason. It gave a client up to 10 s, even if its cut lost both directions. |
-| A client may be `stale` while it lacks the best tip | **Kept.** No promise forbids it, the design requires it after 5 s, and a late block breaks P2 anyway. |
+| A client may be `stale` while it lacks the best tip | **Kept.** No promise forbids it, a client that lacks an announced block for 5 s must say so, and a late block breaks P2 anyway. |
 | A pool's uplink time covers all that it has yet to deliver | **Narrowed** to the block and the pool's earlier ones. Those must cross the uplink first. Later blocks need not, and an invalid block that no relay took had counted for ever. |
 | 2 s of lag for the swarm | **Kept.** The requirement is a stated limit, and this one is stated. The lag is inside the measured times, so a higher limit turns void runs into judged ones and no late client into a punctual one. |
 

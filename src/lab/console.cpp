@@ -59,10 +59,13 @@ std::vector<PromiseRow> promise_rows(const check::Verdict& verdict) {
 
 std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& verdict) {
   const check::Json& summary = verdict.summary;
-  return {{"Time to all, worst block", ms(summary["time_to_all_ms"])},
+  const auto timed = [&](const char* key) {
+    return summary[key] == 0 ? std::string("none was timed") : ms(summary[key]);
+  };
+  return {{"Time to all, worst block", timed("time_to_all_ms")},
           {fmt::format("For the {} separate processes", summary["process_clients"].get<int>()),
-           ms(summary["processes_time_to_all_ms"])},
-          {"Pool delay, mean", ms(summary["pool_delay_ms"])},
+           timed("processes_time_to_all_ms")},
+          {"Pool delay, mean", timed("pool_delay_ms")},
           {"Bytes for each client and block", grouped(summary["bytes_per_client"])},
           {"Clients cut off", grouped(summary["cut_off_clients"])},
           {"Mining power cut off",

@@ -171,6 +171,7 @@ TEST_P(AtEachPhase, OneHonestRelayIsEnoughThoughItIsTheFarthest) {
   world.network.link(node.host(), 7).delay = 150ms;
   world.run_for(wire::kSubscriptionLife + 10s + GetParam() * 1s);  // It no longer pushes.
   std::vector<Tap> taps;
+  taps.reserve(7);
   for (wire::RelayId relay = 0; relay < 7; ++relay)
     taps.push_back(lying_relay(world, relay, Lie::old_tip));
   const auto lies = apply(taps);
