@@ -48,7 +48,7 @@ Unless it says otherwise, each is fixed and has a story in `tests/attacks/`.
 | After an outage, one lost poll cost a submitting node a second of its two. | P1 | 1 seed in 20,000 |
 | A node whose port had changed kept a dead pass at the relays that it polls less, and they dropped its offers. | P1 | 3 seeds in 54,000 |
 | A hundred submissions at once filled a slow uplink with their repeats. | P8 | 1 seed in 54,000 |
-| With two lying relays, second opinions on a block had backed off to 5 s, and one was lost. Not fixed: capping the wait at 1.4 s passes the seed, but asks 21 times in 30 s instead of 5, which overloaded relays cannot afford. | P2 | 1 seed |
+| After a lying relay gave a false size, second opinions on a block had backed off to 5 s, and one was lost. Not fixed: capping the wait at 1.4 s passes the seed, but asks 21 times in 30 s instead of 5, which overloaded relays cannot afford. | P2 | 2 seeds in 100,000 |
 | Two restarts with no block between them and the clock set back made `seq` fall. | P4 | reading the code; no seed had found it |
 
 No seed found a wrong answer (an invalid block served, a saved block lost, a tip moved back). Every
@@ -56,6 +56,12 @@ finding but the last was a missed deadline or a late `stale`.
 
 The first fix for the third fault added a second kind of debt for early headers. The next seeds
 showed the same fault for unconnected ones, and one list of debts then replaced both.
+
+## The last long run
+
+Seeds 2,000,000 to 2,099,999 at commit 9b5884e took 7 min 13 s on 16 threads of a busy machine. Three
+failed. 2011095 and 2090787 are the unfixed fault above. 2048890 was the simulator's: a short delay
+let datagrams past a later fault on the same path.
 
 ## Where the checker asked too much
 
