@@ -72,3 +72,5 @@ narrow the window, and would silence healthy relays under load.
 Running eleven of the failing mixtures again on the current programs showed the other case too. A
 client had said `stale`, and then `isolated` for 0.75 s, on a poll that had waited 2.3 s for a dead
 fast path. An answer that is over a second later than usual can now no longer end a stale spell.
+That mixture then held; five others still broke P8. One remedy was not built: count a poll as proof
+only once a later reply shows that the signer has run since. It needs a counter in the reply.
