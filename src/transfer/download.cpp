@@ -87,6 +87,7 @@ void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
   Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
   last_wait_ = wait;
+  feed.reported = arrived;
   source.note_wait(wait, arrived);
   source.rtt = std::clamp<Duration>(arrived - flight.sent, source.rtt / 2, source.rtt);
   flight.limit = arrived + 3 * (source.link->drain_time(source.rtt) + source.link->slack());
@@ -149,6 +150,7 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
     if (flight->train.received > 0 || flight->pushed) return true;
     flight->acknowledged = true;
     last_wait_ = wait;
+    feed.reported = arrived;
     source.note_wait(wait, arrived);
     const Link& link = *source.link;
     // No promise counts for more than the patience that the request stated.
@@ -162,6 +164,7 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   if (status.state == Answer::absent) ++futile_requests_;
   if (status.state == Answer::busy) {
     last_wait_ = wait;
+    feed.reported = arrived;
     source.note_wait(wait, arrived);
     feed.not_before = arrived + std::clamp<Duration>(wait / 3, 10ms, 1s);
   } else if (status.state == Answer::uncached && (feed.claimed || feed.absences >= 2)) {

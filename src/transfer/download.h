@@ -71,6 +71,7 @@ class Download {
     // answers polls or heartbeats, but one that carries those may still carry no blocks.
     uint32_t silences = 0;
     Instant not_before = kLongAgo;
+    Instant reported = kLongAgo;  // when it last told its queue
 
     uint8_t absences = 0;
     uint8_t strikes = 0;

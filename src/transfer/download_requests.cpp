@@ -17,7 +17,8 @@ constexpr uint32_t kHedgedBytes = 6 * wire::kPieceBytes;
 constexpr Duration kLongToFinish = 100ms;
 // A request that would queue for longer is refused, and tried elsewhere. That keeps the relays'
 // queues level, so that all ports finish together. With no other choice it may as well wait.
-constexpr Duration kPatience = 250ms;
+constexpr Duration kPatience = 600ms;
+constexpr Duration kReportLife = 100ms;
 // Halfway to the deadline, a download asks to go ahead of the next block's crowd.
 constexpr Duration kGettingLate = 2500ms;
 // A download that gets nothing, as one of a false description does, must leave the link to others.
@@ -35,8 +36,13 @@ constexpr Duration kSilenceCost = 100ms;
 
 Duration Download::cost_of(const Feed& feed, Instant now) const {
   const bool doubtful = !feed.claimed && (now - started_ < kMeshSpread || feed.absences > 0);
-  return feed.source->cost(now) + (doubtful ? feed.source->rtt + 30ms : 0ms) +
-         (feed.archive ? 50ms : 0ms) + feed.strikes * 1s + feed.silences * kSilenceCost;
+  // When one relay has a queue, so most likely have those that have not been heard from.
+  const Duration known = feed.source->expected_wait(now);
+  const Duration guessed =
+      now < feed.reported + kReportLife ? known : last_wait_.value_or(0s) * 3 / 4;
+  return feed.source->cost(now) + std::max(guessed - known, Duration{}) +
+         (doubtful ? feed.source->rtt + 30ms : 0ms) + (feed.archive ? 50ms : 0ms) +
+         feed.strikes * 1s + feed.silences * kSilenceCost;
 }
 
 Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* except) {
@@ -71,9 +77,8 @@ uint32_t Download::most_in_flight() const {
 }
 
 Duration Download::patience(Instant now) const {
-  const Duration usual = slow_link_ ? 2 * kPatience : kPatience;
-  if (!lone_) return usual;
-  return early_ ? kGettingLate : std::max(started_ + kGettingLate - now, usual);
+  if (!lone_) return kPatience;
+  return early_ ? kGettingLate : std::max(started_ + kGettingLate - now, kPatience);
 }
 
 void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant now) {
