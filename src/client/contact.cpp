@@ -165,7 +165,8 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
       reply.state == State::changed && take_announcement(reply.rest, sent, arrived);
   if (announcement_ &&
       (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
-    if (!held_up || arrived < proven_until()) proven_ = std::max(proven_, *sent);
+    if (!reply.overdue && (!held_up || arrived < proven_until()))
+      proven_ = std::max(proven_, *sent);
     silent_since_ = kNever;
     source.usable = true;
   }

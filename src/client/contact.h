@@ -17,7 +17,8 @@
 namespace tessera::client {
 
 // How long a poll's reply proves anything. Two polls and their repeats can be lost within it. A
-// client must notice a cut within 5 s, and a fast path answers for 1.5 s after its slow path died.
+// client must notice a cut within 5 s, and a fast path vouches for its slow path a little after
+// that died.
 inline constexpr Duration kProofLife = 3400ms;
 
 // What all of a client's contacts share.

@@ -146,7 +146,11 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   Feed& feed = feeds_[flight->feed];
   Source& source = *feed.source;
   const Duration wait = std::chrono::milliseconds(status.wait_ms);
-  if (status.state == Answer::queued) {
+  // A relay refuses what it cannot serve in time. A promise far beyond that is a refusal too.
+  const bool busy =
+      status.state == Answer::busy ||
+      (status.state == Answer::queued && wait > 2 * flight->patience && !flight->pushed);
+  if (status.state == Answer::queued && !busy) {
     if (flight->train.received > 0 || flight->pushed) return true;
     flight->acknowledged = true;
     last_wait_ = wait;
@@ -161,8 +165,11 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   }
   ++counters_.refusals;
   flight->acknowledged = true;
-  if (status.state == Answer::absent) ++futile_requests_;
-  if (status.state == Answer::busy) {
+  if (status.state == Answer::absent) {
+    ++futile_requests_;
+    contradicted_ = true;
+  }
+  if (busy) {
     last_wait_ = wait;
     feed.reported = arrived;
     source.note_wait(wait, arrived);

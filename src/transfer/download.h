@@ -55,6 +55,8 @@ class Download {
   Instant started() const { return started_; }
   Instant last_progress() const { return last_progress_; }
   uint32_t bytes_received() const { return bytes_received_; }
+  // A source has said that it holds no such bytes, so the description may be false.
+  bool contradicted() const { return contradicted_; }
   // When done: the block, and the part of it that known transactions did not give.
   const ledger::BlockPtr& block() const { return block_; }
   const RangeSet& novel() const { return novel_; }
@@ -136,6 +138,7 @@ class Download {
   std::vector<Flight> flights_;
   RangeSet unasked_;
   bool unasked_is_stale_ = true;
+  bool contradicted_ = false;
   bool lost_some_ = false;
   bool slow_link_ = false;
   bool early_ = false;

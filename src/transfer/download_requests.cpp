@@ -38,8 +38,9 @@ Duration Download::cost_of(const Feed& feed, Instant now) const {
   const bool doubtful = !feed.claimed && (now - started_ < kMeshSpread || feed.absences > 0);
   // When one relay has a queue, so most likely have those that have not been heard from.
   const Duration known = feed.source->expected_wait(now);
-  const Duration guessed =
-      now < feed.reported + kReportLife ? known : last_wait_.value_or(0s) * 3 / 4;
+  const Duration guessed = now < feed.reported + kReportLife
+                               ? known
+                               : std::min(last_wait_.value_or(0s) * 3 / 4, kPatience);
   return feed.source->cost(now) + std::max(guessed - known, Duration{}) +
          (doubtful ? feed.source->rtt + 30ms : 0ms) + (feed.archive ? 50ms : 0ms) +
          feed.strikes * 1s + feed.silences * kSilenceCost;

@@ -293,10 +293,16 @@ void Tracker::ask_description(Wanted& wanted, Instant now) {
 void Tracker::ask_second_opinion(Wanted& wanted, Instant now) {
   if (wanted.opinion_at == kNever) wanted.opinion_at = now + kSecondOpinion;
   if (now >= wanted.opinion_at) {
-    if (std::popcount(wanted.described_by) < 2 || wanted.opinions >= kOpinionsSkipped) {
+    // A full port never makes a relay deny the bytes, so then there is no reason to hold back.
+    const bool doubted = std::ranges::any_of(fetcher_.jobs(), [&](const Fetcher::Job& job) {
+      return !job.offerer && job.download->hash() == wanted.entry->hash &&
+             job.download->contradicted();
+    });
+    if (doubted || std::popcount(wanted.described_by) < 2 || wanted.opinions >= kOpinionsSkipped) {
       ask_description(wanted, now);
     }
-    wanted.opinion_at = now + kSecondOpinion * (1 << std::min(wanted.opinions++, kMostDoublings));
+    const uint32_t doublings = doubted ? 0 : std::min(wanted.opinions++, kMostDoublings);
+    wanted.opinion_at = now + kSecondOpinion * (1 << doublings);
   }
   wake_at(wanted.opinion_at);
 }

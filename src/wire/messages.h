@@ -63,8 +63,9 @@ struct PollReply {
   uint64_t nonce = 0;
   Pass pass = 0;
   State state = State::unproven;
+  bool overdue = false;  // The announcement has missed a refresh, so it proves nothing fresh.
   ByteView rest;
-  TESSERA_FIELDS(nonce, pass, state, rest)
+  TESSERA_FIELDS(nonce, pass, state, overdue, rest)
 };
 
 struct Silence {
