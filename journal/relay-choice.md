@@ -47,3 +47,21 @@ These are single runs at an eighth of the size: 1,795 clients, 1,250 Mbit/s port
 
 - A patience of twice the shortest reported queue plus 500 ms cut refusals from 435,000 to 53,000, but let the queues grow uneven: 3,667 and 3,988 ms, against 3,188 and 3,465 ms with about 250 ms. Short patience was kept, with a 127 KB window under load (126,000 refusals).
 - With ports ten times apart, `typical` took 1,304 ms until nodes spread themselves by port size, and 678 ms after. The first run had the long patience and the second the short, so the spreading may not deserve all of the gain.
+
+## Afterwards: guessing the other queues
+
+One relay beat several on the even herd because clients kept moving. A relay that had not been asked
+lately counted as idle, so every refusal sent a client further away, to the same queue. Two changes
+closed the gap. A relay that has not reported for 100 ms is assumed to have three quarters of the last
+queue heard of, and patience is 600 ms. Worst block in ms on a quiet 32-core machine, with two blocks a
+run (five in `typical`), seeds 41 to 43:
+
+| | `herd-wan` | Refusals in it | A tenth bound to relay 0 | `typical` |
+|---|---|---|---|---|
+| Guess, 600 ms (kept) | 2842, 2793, 2730 | 26,000 to 43,000 | 3069, 3278 | 752, 860, 788 |
+| Guess, 350 ms, and no repair data for pools' missing transactions | 2876 | 69,000 | 3264 | 776; with 24 swarm threads 826, 753, 717 |
+
+The first row's `herd-wan` runs had 16 validation threads a relay instead of 4; when relays held the
+block did not change visibly. Pool delay in `typical` was 86, 84 and 94 ms in the first row and 100,
+102, 90 and 100 ms in the second, so that repair data stays, at 8 KB a client. Uneven ports were not
+measured again.

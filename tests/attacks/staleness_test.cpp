@@ -20,6 +20,15 @@ TEST_F(Staleness, AQuietSpellIsNotStale) {
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 2min));
 }
 
+TEST_F(Staleness, AFastPathDoesNotVouchForASlowPathThatHasStopped) {
+  auto attack = apply({cut(relays(), victim())});
+  ASSERT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+  for (RelayHost& relay : world.relays) relay.pause(Part::slow);
+  world.run_for(450ms);
+  attack.lift();
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::stale; }, 5s));
+}
+
 TEST_F(Staleness, ACutInEitherDirectionIsNoticed) {
   goes_stale_and_recovers({cut(relays(), victim())});
   goes_stale_and_recovers({cut(victim(), relays())});

@@ -26,6 +26,13 @@ TEST_P(Seeds, KeepEveryPromise) {
 }
 INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 
+// A false description, and then a lost second opinion.
+TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
+  for (const uint64_t seed : {2011095, 2090787}) {
+    if (const auto violation = run_seed(seed).violation) ADD_FAILURE() << *violation;
+  }
+}
+
 TEST(Replay, ASeedGivesTheSameRunAgainAndAnotherSeedDoesNot) {
   std::set<uint64_t> hashes;
   for (uint64_t seed = 0; seed < kSeedsPerBatch / 2; ++seed) {
