@@ -219,6 +219,11 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
   }
   terms_ = terms;
   if (source == nullptr || now < subscribe_at_ || (!terms && !changed)) return;
+  // A relay takes each address of a pool for another process, and would push to the old one too.
+  transfer::Source* former = std::exchange(last_subscribed_on_, source);
+  if (context_.options.pool_key && former != nullptr && former != source) {
+    former->channel.send(wire::Subscribe{.heard_work = heard_work_});
+  }
   wire::Subscribe message = terms.value_or(wire::Subscribe{});
   message.heard_work = heard_work_;
   source->channel.send(message);

@@ -111,6 +111,7 @@ class Contact {
 
   std::optional<wire::Subscribe> terms_;
   const transfer::Source* subscribed_on_ = nullptr;
+  transfer::Source* last_subscribed_on_ = nullptr;  // even if the relay may have forgotten it
   Instant subscribe_at_ = kNever;
   uint32_t renewals_ = 0;
 };

@@ -21,6 +21,33 @@ TEST_F(Economy, ABlockCrossesEveryHopUnasked) {
   EXPECT_GE(pushed_whole, 1);
 }
 
+TEST_F(Economy, APoolThatChangesPathIsNoLongerSentBlocksOnTheOldOne) {
+  pool.stop();
+  ClientHost& mover = world.add_client({.pool_key = 0, .addresses = 2});
+  mover.start();
+  std::set<std::string> sent_data;
+  std::optional<wire::Endpoint> in_use;
+  std::optional<wire::Endpoint> deaf;
+  const Interference tap =
+      apply({{relays(), only(mover.host()), Harm::impairs, [&](Packet& packet) {
+                if (wire::type_of(packet.bytes) == wire::Type::data) {
+                  sent_data.insert(to_string(packet.destination));
+                  in_use = packet.destination;
+                }
+                return packet.destination != deaf;
+              }}});
+  const auto addresses_sent_a_block = [&] {
+    world.run_for(6s);
+    sent_data.clear();
+    node.submit(mine());
+    EXPECT_TRUE(arrives(world.blocks.best(), 1s));
+    return sent_data.size();
+  };
+  ASSERT_EQ(addresses_sent_a_block(), 1U);
+  deaf = in_use;
+  EXPECT_EQ(addresses_sent_a_block(), 1U);
+}
+
 TEST_F(Economy, ANodePollsCoveredRelaysLessUntilTheMeshSplits) {
   const auto replies_in_30s = [&] {
     world.run_for(4s);
