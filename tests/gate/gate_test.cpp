@@ -207,6 +207,8 @@ TEST_P(GateTest, AgreesWithUserSpaceOnATableOfDatagrams) {
 TEST_P(GateTest, ChecksTheMacAtEveryLength) {
   Caller pool = member(pool_key, here);
   for (size_t size = 0; size <= wire::kMaxPayload; ++size) {
+    now = monotonic_now();
+    prove(pool);  // On a slow host the loop outlasts a pass.
     const Bytes payload(size, static_cast<uint8_t>(size | 1));
     Bytes datagram = pool.seal(wire::Witness{payload});
     ASSERT_EQ(offer(datagram), into(Queue::slow_pools)) << size;
