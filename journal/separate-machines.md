@@ -106,3 +106,22 @@ So clients send less, but no gain in throughput is shown, and this is not cured:
 carried 28 GB, and P1 still breaks. Over 4 M requests remain, most of them refused as busy; even at
 10,250 clients three in four are. Each small packet costs this
 tunnel far more than it costs a real port, so real servers should suffer less; that is unmeasured.
+
+## The fault run, repeated
+
+The fault run was made once more, on build `6b521f5` with seed 3 and fresh machines. The workload,
+faults, limits and timing were those of run 3. **Both checkers found that every tested promise held.**
+The relays' measured clock offsets, 12 ms at most, were taken out as before.
+
+| Promise | Limit | `tessera-lab check` | Second checker |
+|---|---|---|---|
+| P1, longest wait | 2 s | 0.49 s | 0.50 s |
+| P2, longest wait | 5 s | 4.34 s | 4.35 s |
+| P8, longest wait | 5 s | 3.40 s | 3.40 s |
+| P3 | | 54 of 54 saved | All 54 fetched again from each relay, after the last power cut |
+| P4 | | Held in 27,446 announcements | Held; restart to announcement took at most 2.46 s |
+| P5 | | None of 3 invalid blocks served | Held |
+| P6 | | Held in 61,163 moves | Held; all 1,232 clients ended on the best tip |
+
+There was no flood, so P7 was not tested. P2 has the least room: its longest wait was 0.4 s above
+run 3's. One run with another seed cannot say whether the build or chance caused that.
