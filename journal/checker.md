@@ -74,3 +74,7 @@ client had said `stale`, and then `isolated` for 0.75 s, on a poll that had wait
 fast path. An answer that is over a second later than usual can now no longer end a stale spell.
 That mixture then held; five others still broke P8. One remedy was not built: count a poll as proof
 only once a later reply shows that the signer has run since. It needs a counter in the reply.
+
+Since then a poll's reply says when the announcement has missed a refresh, and such a reply proves
+nothing. That narrows the first case from 1.5 s after a slow path's stop to 0.4 s. Of the five mixtures,
+four then held, in one run each.

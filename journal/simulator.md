@@ -48,7 +48,7 @@ Unless it says otherwise, each is fixed and has a story in `tests/attacks/`.
 | After an outage, one lost poll cost a submitting node a second of its two. | P1 | 1 seed in 20,000 |
 | A node whose port had changed kept a dead pass at the relays that it polls less, and they dropped its offers. | P1 | 3 seeds in 54,000 |
 | A hundred submissions at once filled a slow uplink with their repeats. | P8 | 1 seed in 54,000 |
-| After a lying relay gave a false size, second opinions on a block had backed off to 5 s, and one was lost. Not fixed: capping the wait at 1.4 s passes the seed, but asks 21 times in 30 s instead of 5, which overloaded relays cannot afford. | P2 | 2 seeds in 100,000 |
+| After a lying relay gave a false size, second opinions on a block had backed off to 5 s, and one was lost. Capping the wait at 1.4 s passes the seed, but asks 21 times in 30 s instead of 5, which overloaded relays cannot afford. The wait now stays short only once a relay has answered `absent`, which a full port never causes. | P2 | 2 seeds in 100,000 |
 | Two restarts with no block between them and the clock set back made `seq` fall. | P4 | reading the code; no seed had found it |
 
 No seed found a wrong answer (an invalid block served, a saved block lost, a tip moved back). Every
