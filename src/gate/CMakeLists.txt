@@ -1,13 +1,17 @@
 # The gate is compiled for the kernel's BPF machine, and the object is embedded in the library.
-# Calls are inlined wherever possible: BPF has no calling convention for most of C++.
+# All of the C++ is inlined into the C shells: BPF has no calling convention for most of C++.
 find_program(TESSERA_BPF_COMPILER clang++-19 REQUIRED)
 set(object ${CMAKE_CURRENT_BINARY_DIR}/gate.bpf.o)
+set(compile ${TESSERA_BPF_COMPILER} -target bpf -mcpu=v3 -O2 -Wall -Wextra -Werror -ffreestanding
+  -mllvm -inline-threshold=100000 -mllvm -inline-cold-callsite-threshold=100000
+  -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE})
 add_custom_command(OUTPUT ${object}
-  COMMAND ${TESSERA_BPF_COMPILER} -target bpf -mcpu=v3 -std=c++20 -O2 -Wall -Wextra -Werror
-    -mllvm -inline-threshold=100000 -ffreestanding -fno-exceptions -fno-rtti -I${PROJECT_SOURCE_DIR}/src
-    -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
-    -MD -MF ${object}.d -c ${CMAKE_CURRENT_SOURCE_DIR}/gate.bpf.cpp -o ${object}
-  DEPENDS gate.bpf.cpp
+  COMMAND ${compile} -std=c++20 -fno-exceptions -fno-rtti -I${PROJECT_SOURCE_DIR}/src
+    -emit-llvm -Xclang -disable-llvm-passes -MD -MF ${object}.d -MT ${object}
+    -c ${CMAKE_CURRENT_SOURCE_DIR}/gate.bpf.cpp -o ${object}.bc
+  COMMAND ${compile} -g -Xclang -mlink-builtin-bitcode -Xclang ${object}.bc
+    -x c -c ${CMAKE_CURRENT_SOURCE_DIR}/entries.bpf.c -o ${object}
+  DEPENDS gate.bpf.cpp entries.bpf.c
   DEPFILE ${object}.d)
 
 tessera_library(gate tessera_fastpath PkgConfig::bpf)

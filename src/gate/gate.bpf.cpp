@@ -8,7 +8,7 @@
 #include "gate/packet.bpf.h"
 #include "gate/state.h"
 
-tessera::gate::State state;
+[[gnu::used]] tessera::gate::State state;
 
 namespace tessera::gate {
 namespace {
@@ -98,32 +98,57 @@ Verdict read_claim(const Packet& packet, uint64_t now, Claim& claim) {
   return Verdict::accepted;
 }
 
-// The sender's secret, and what kind of sender it is. False if the key is unknown.
-bool find_secret(const wire::Envelope& envelope, wire::Secret& secret, SenderKind& kind) {
-  const fastpath::KeyTable& keys = state.keys[state.current_keys & 1];
-  if (envelope.epoch == 0) {
-    const fastpath::KeyTable::Member* member = keys.member(envelope.id);
-    if (member == nullptr) return false;
-    secret = member->secret;
-    kind = member->kind;
-    return true;
-  }
-  const fastpath::KeyTable::Master* master = keys.master(envelope.epoch);
-  if (master == nullptr) return false;
-  secret = wire::derive_secret(master->secret, {envelope.id, envelope.admitted, envelope.epoch, 0});
-  kind = SenderKind::node;
-  return true;
+}  // namespace
+
+// entries.bpf.c defines these three round the bodies below, and has the reason.
+extern "C" {
+
+uint64_t checked_mac(__sk_buff* buffer, uint64_t k0, uint64_t k1);
+int over_share(const fastpath::Payer* payer, const fastpath::Tariff* tariff, uint64_t now);
+int find_sender(const wire::Envelope* envelope, wire::Secret* secret);
+static_assert(sizeof(fastpath::Payer) == 32 && sizeof(fastpath::Tariff) == 24 &&
+              sizeof(wire::Envelope) == 24);
+
+[[gnu::always_inline]] uint64_t checked_mac_body(__sk_buff* buffer, uint64_t k0, uint64_t k1) {
+  return Packet(buffer, Packet::kUdpHeaderBytes).checked_mac({k0, k1});
 }
+
+[[gnu::always_inline]] int over_share_body(const fastpath::Payer* payer,
+                                           const fastpath::Tariff* tariff, uint64_t now) {
+  const fastpath::Shares shares(state.shares, State::kShareLines, state.pass_key);
+  return shares.charge(*payer, *tariff, now) ? 1 : 0;
+}
+
+// The sender's kind, or -1 if the key is unknown.
+[[gnu::always_inline]] int find_sender_body(const wire::Envelope* envelope, wire::Secret* secret) {
+  const fastpath::KeyTable& keys = state.keys[state.current_keys & 1];
+  if (envelope->epoch == 0) {
+    const fastpath::KeyTable::Member* member = keys.member(envelope->id);
+    if (member == nullptr) return -1;
+    *secret = member->secret;
+    return static_cast<int>(member->kind);
+  }
+  const fastpath::KeyTable::Master* master = keys.master(envelope->epoch);
+  if (master == nullptr) return -1;
+  *secret =
+      wire::derive_secret(master->secret, {envelope->id, envelope->admitted, envelope->epoch, 0});
+  return static_cast<int>(SenderKind::node);
+}
+
+}  // extern "C"
+
+namespace {
 
 // `mac` is set if the datagram is genuine and from the kind of sender that this port takes.
 Verdict authenticate(const Packet& packet, const wire::Envelope& envelope, bool mesh,
                      uint64_t& mac) {
   wire::Secret secret{};
-  SenderKind kind{};
-  if (!find_secret(envelope, secret, kind)) return Verdict::forged;
-  mac = packet.checked_mac(secret);
+  const int kind = find_sender(&envelope, &secret);
+  if (kind < 0) return Verdict::forged;
+  mac = checked_mac(packet.buffer(), secret.k0, secret.k1);
   if (mac == 0) return Verdict::forged;
-  return (kind == SenderKind::peer) == mesh ? Verdict::accepted : Verdict::misdirected;
+  return (kind == static_cast<int>(SenderKind::peer)) == mesh ? Verdict::accepted
+                                                              : Verdict::misdirected;
 }
 
 // The place of a datagram in the table of those seen. The hash is keyed, so that nobody can look
@@ -143,8 +168,7 @@ class Sighting {
 };
 
 Queue charge(const Claim& claim, uint64_t now) {
-  const fastpath::Shares shares(state.shares, State::kShareLines, state.pass_key);
-  return shares.charge(claim.payer, claim.tariff, now) ? claim.overflow : claim.queue;
+  return over_share(&claim.payer, &claim.tariff, now) != 0 ? claim.overflow : claim.queue;
 }
 
 template <Queue Which>
@@ -229,7 +253,7 @@ int enforce(Verdict verdict, const __sk_buff* buffer) {
 
 extern "C" {
 
-[[gnu::section("socket")]] int steer(__sk_buff* buffer) {
+[[gnu::always_inline]] int steer_body(__sk_buff* buffer) {
   const uint64_t now = now_ns();
   Claim claim{};
   const Verdict form = read_claim(Packet(buffer, 0), now, claim);
@@ -240,11 +264,11 @@ extern "C" {
   return static_cast<int>(charge(claim, now));
 }
 
-[[gnu::section("socket")]] int guard_clients(__sk_buff* buffer) {
+[[gnu::always_inline]] int guard_clients_body(__sk_buff* buffer) {
   return enforce(judge_client(Packet(buffer, Packet::kUdpHeaderBytes)), buffer);
 }
 
-[[gnu::section("socket")]] int guard_mesh(__sk_buff* buffer) {
+[[gnu::always_inline]] int guard_mesh_body(__sk_buff* buffer) {
   return enforce(judge_peer(Packet(buffer, Packet::kUdpHeaderBytes)), buffer);
 }
 

@@ -20,6 +20,7 @@ class Packet {
   // The payload starts at `start`: a socket filter is shown the UDP header, a steering program not.
   Packet(__sk_buff* buffer, uint32_t start) : buffer_(buffer), start_(start) {}
 
+  __sk_buff* buffer() const { return buffer_; }
   uint32_t size() const { return buffer_->len - start_; }
 
   template <class T>

@@ -1,0 +1,41 @@
+// The gate's programs and global functions, as the kernel sees them. Each is only a shell round its
+// body in gate.bpf.cpp: the kernel needs their types, and rejects type information made from C++.
+//
+// The verifier checks a global function once, on its own. Inlined, the three here multiply the
+// paths through a program beyond what Linux 6 will follow.
+#include <linux/bpf.h>
+
+// Stand-ins that tell the verifier how much memory an argument points to.
+struct two_words {
+  __u64 of[2];
+};
+struct three_words {
+  __u64 of[3];
+};
+struct four_words {
+  __u64 of[4];
+};
+
+__u64 checked_mac_body(void* buffer, __u64 k0, __u64 k1);
+int over_share_body(void* payer, void* tariff, __u64 now);
+int find_sender_body(void* envelope, void* secret);
+int steer_body(void* buffer);
+int guard_clients_body(void* buffer);
+int guard_mesh_body(void* buffer);
+
+#define GLOBAL __attribute__((noinline))
+#define PROGRAM __attribute__((section("socket")))
+
+GLOBAL __u64 checked_mac(struct __sk_buff* buffer, __u64 k0, __u64 k1) {
+  return checked_mac_body(buffer, k0, k1);
+}
+GLOBAL int over_share(struct four_words* payer, struct three_words* tariff, __u64 now) {
+  return payer && tariff ? over_share_body(payer, tariff, now) : 1;
+}
+GLOBAL int find_sender(struct three_words* envelope, struct two_words* secret) {
+  return envelope && secret ? find_sender_body(envelope, secret) : -1;
+}
+
+PROGRAM int steer(struct __sk_buff* buffer) { return steer_body(buffer); }
+PROGRAM int guard_clients(struct __sk_buff* buffer) { return guard_clients_body(buffer); }
+PROGRAM int guard_mesh(struct __sk_buff* buffer) { return guard_mesh_body(buffer); }
