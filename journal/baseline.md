@@ -28,4 +28,4 @@ unless there is a flood, so no other scenario had noticed, and the figures above
 
 Making the three loops global functions, which the verifier checks once each, needs type information,
 and the kernel rejects what clang makes of C++ (static members). So the entry points are now shells in
-C, with the C++ linked in as bitcode and inlined.
+C, with the C++ linked in as bitcode and inlined. The gate then loads on both kernels.
