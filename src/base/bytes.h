@@ -34,6 +34,13 @@ inline ByteView bytes_of_text(std::string_view text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
 }
 
+// Returns the rest of `to`. GCC 12 makes a loop over single bytes of std::ranges::copy from a view.
+inline ByteSpan copy_bytes(ByteView from, ByteSpan to) {
+  assert(from.size() <= to.size());
+  if (!from.empty()) std::memcpy(to.data(), from.data(), from.size());
+  return to.subspan(from.size());
+}
+
 std::string to_hex(ByteView bytes);
 // Accepts either case. Returns nothing for an odd length or a character that is not a digit.
 std::optional<Bytes> from_hex(std::string_view text);
@@ -91,8 +98,7 @@ class Writer {
   explicit Writer(ByteSpan buffer) : buffer_(buffer) {}
 
   void write(ByteView bytes) {
-    assert(bytes.size() <= room());
-    if (!bytes.empty()) std::memcpy(buffer_.data() + size_, bytes.data(), bytes.size());
+    copy_bytes(bytes, buffer_.subspan(size_));
     size_ += bytes.size();
   }
   template <Plain T>

@@ -84,8 +84,8 @@ bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip
     slot->body_bytes = body.size();
     slot->sketch_bytes = sketch.size();
     slot->repair_bytes = repair.size();
-    uint8_t* out = arena_.data() + *offset;
-    for (const ByteView part : {body, sketch, repair}) out = std::ranges::copy(part, out).out;
+    ByteSpan out = arena_.subspan(*offset);
+    for (const ByteView part : {body, sketch, repair}) out = copy_bytes(part, out);
     index_->cursor = slot->end();
     index_->total_bytes += size;
     // A large block is forgotten by an eighth with each later one.
@@ -98,10 +98,9 @@ bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip
 
 void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
                      const ledger::Hash& tip, Instant now) {
-  assert(signed_announcement.size() <= wire::kMaxStatementBytes);
   index_->bulletin.write([&](Bulletin& next) {
     next = {now, edition, {work, tip}, static_cast<uint32_t>(signed_announcement.size())};
-    std::ranges::copy(signed_announcement, next.bytes.begin());
+    copy_bytes(signed_announcement, next.bytes);
   });
 }
 

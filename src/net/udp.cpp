@@ -161,7 +161,7 @@ void UdpOutbox::hold(const wire::Path& path, ByteView datagram) {
   if (held_ == slots_.size() || path.local != held_local_) flush();
   held_local_ = path.local;
   Slot& slot = slots_[held_];
-  std::ranges::copy(datagram, slot.bytes.begin());
+  copy_bytes(datagram, slot.bytes);
   slot.to = SocketAddress::of(path.remote);
   slot.data = {slot.bytes.data(), datagram.size()};
   headers_[held_++].msg_hdr = {

@@ -47,7 +47,7 @@ void Download::receive(const Piece& piece, Instant now) {
       piece.bytes.size() != std::min(kPieceBytes, total_bytes_ - offset)) {
     return;
   }
-  std::ranges::copy(piece.bytes, bytes_.data() + offset);
+  copy_bytes(piece.bytes, ByteSpan(bytes_).subspan(offset));
   heard_ = now;
   flight->second.missing &= ~bit;
   if (flight->second.missing != 0) return;

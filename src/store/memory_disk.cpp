@@ -8,7 +8,7 @@ namespace tessera::store {
 
 void MemoryDisk::Change::apply(Bytes& content) const {
   content.resize(bytes ? std::max<uint64_t>(content.size(), offset + bytes->size()) : offset);
-  if (bytes) std::ranges::copy(*bytes, std::span(content).subspan(offset).begin());
+  if (bytes) copy_bytes(*bytes, ByteSpan(content).subspan(offset));
 }
 
 MemoryDisk& MemoryDisk::operator=(const MemoryDisk& other) {

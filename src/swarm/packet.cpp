@@ -42,7 +42,7 @@ Packet* PacketPool::take(size_t size) {
 
 Packet* PacketPool::copy_of(ByteView bytes) {
   Packet* packet = take(bytes.size());
-  std::ranges::copy(bytes, packet->bytes().begin());
+  copy_bytes(bytes, packet->bytes());
   return packet;
 }
 

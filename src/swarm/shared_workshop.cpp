@@ -27,7 +27,7 @@ class ComparingCanvas final : public transfer::Canvas {
       }
       make_private();
     }
-    std::ranges::copy(bytes, own_->begin() + offset);
+    copy_bytes(bytes, ByteSpan(*own_).subspan(offset));
   }
 
   ByteView bytes() override { return own_ ? ByteView(*own_) : truth_; }

@@ -26,7 +26,7 @@ uint32_t Gather::write_repair(uint32_t offset, ByteView bytes) {
       index >= code_.max_symbols() || symbols_.contains(index)) {
     return 0;
   }
-  std::ranges::copy(bytes, symbols_[index].begin());
+  copy_bytes(bytes, symbols_[index]);
   changed_ = true;
   return wire::kPieceBytes;
 }

@@ -146,7 +146,7 @@ std::vector<ledger::TxPtr> GossipReceiver::on_data(const wire::TxData& data, uin
     partials_.push_front({sender, data.stream, Bytes(data.total), RangeSet({0, data.total})});
   }
   Partial& partial = partials_.front();
-  std::ranges::copy(data.bytes, partial.bytes.begin() + data.offset);
+  copy_bytes(data.bytes, ByteSpan(partial.bytes).subspan(data.offset));
   partial.missing.remove({data.offset, data.offset + static_cast<uint32_t>(data.bytes.size())});
   if (!partial.missing.empty()) return {};
   std::vector<ledger::TxPtr> transactions = parse_stream(partial.bytes);

@@ -53,7 +53,7 @@ const uint8_t* RepairCode::piece_bytes(ByteView part, uint32_t piece, Symbol& pa
   const Range range = piece_range(piece);
   if (range.size() == kPieceBytes) return part.data() + range.begin;
   padded = {};
-  std::ranges::copy(part.subspan(range.begin), padded.begin());
+  copy_bytes(part.subspan(range.begin), padded);
   return padded.data();
 }
 

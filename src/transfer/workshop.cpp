@@ -11,7 +11,7 @@ class OwnCanvas final : public Canvas {
 
   void write(uint32_t offset, ByteView bytes) override {
     assert(offset + bytes.size() <= bytes_.size());
-    std::ranges::copy(bytes, bytes_.begin() + offset);
+    copy_bytes(bytes, ByteSpan(bytes_).subspan(offset));
   }
   ByteView bytes() override { return bytes_; }
 
