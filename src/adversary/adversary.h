@@ -43,9 +43,9 @@ struct FloodOrder {
 std::unique_ptr<Attack> flood(const Arena& arena, FloodOrder order);
 
 // Clients with an address each that get admitted, then ask for the tip and for `old_blocks`, poll
-// and subscribe, without end.
+// and subscribe, without end. Until `strike` they only poll as honest clients do.
 std::unique_ptr<Attack> greedy(const Arena& arena, uint32_t clients,
-                               std::vector<ledger::BlockPtr> old_blocks);
+                               std::vector<ledger::BlockPtr> old_blocks, Instant strike = kLongAgo);
 
 // Admitted attackers who offer bad blocks to every target, and upload what the relay asks for.
 // Make it a second before its first use, so that they are admitted by then.

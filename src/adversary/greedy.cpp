@@ -22,10 +22,11 @@ struct OldBlock {
 
 class Greed final : public Tactic {
  public:
-  Greed(size_t contacts, std::vector<OldBlock> old_blocks)
-      : appetites_(contacts), old_blocks_(std::move(old_blocks)) {}
+  Greed(size_t contacts, std::vector<OldBlock> old_blocks, Instant strike)
+      : appetites_(contacts), old_blocks_(std::move(old_blocks)), strike_(strike) {}
 
   void visit(Contact& contact, Instant now) override {
+    if (now < strike_) return;
     Appetite& appetite = appetites_[contact.index];
     for (uint32_t slot = 0; slot < kOpenRequests; ++slot) {
       if (now >= appetite.ask_again[slot]) ask(contact, slot, now);
@@ -71,15 +72,17 @@ class Greed final : public Tactic {
 
   std::vector<Appetite> appetites_;
   std::vector<OldBlock> old_blocks_;
+  Instant strike_;
   uint64_t requests_ = 0;
 };
 
 class Greedy final : public Attack {
  public:
-  Greedy(const Arena& arena, uint32_t clients, const std::vector<OldBlock>& old_blocks) {
+  Greedy(const Arena& arena, uint32_t clients, const std::vector<OldBlock>& old_blocks,
+         Instant strike) {
     for (uint32_t first = 0; first < clients; first += kClientsPerThread) {
       const uint32_t members = std::min(kClientsPerThread, clients - first);
-      Greed& greed = tactics_.emplace_back(members * arena.relays.size(), old_blocks);
+      Greed& greed = tactics_.emplace_back(members * arena.relays.size(), old_blocks, strike);
       gangs_.emplace_back(arena, first, members, greed);
     }
   }
@@ -98,13 +101,13 @@ class Greedy final : public Attack {
 }  // namespace
 
 std::unique_ptr<Attack> greedy(const Arena& arena, uint32_t clients,
-                               std::vector<ledger::BlockPtr> old_blocks) {
+                               std::vector<ledger::BlockPtr> old_blocks, Instant strike) {
   check_enclosed(arena);
   std::vector<OldBlock> old(old_blocks.size());
   std::ranges::transform(old_blocks, old.begin(), [](const ledger::BlockPtr& block) {
     return OldBlock{block->hash(), static_cast<uint32_t>(block->bytes().size())};
   });
-  return std::make_unique<Greedy>(arena, clients, old);
+  return std::make_unique<Greedy>(arena, clients, old, strike);
 }
 
 }  // namespace tessera::adversary

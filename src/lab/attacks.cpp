@@ -88,11 +88,12 @@ void Attacks::launch(Running& attack, Crowd& crowd) {
     if (attack.poisoner) return send_flawed_blocks(attack);
     using enum adversary::FloodKind;
     constexpr std::array kKinds{hello, request, garbage, mixed, replay};
+    const auto* greedy = event.as<scenario::Greedy>();
     const std::unique_ptr<adversary::Attack> running =
         flood ? adversary::flood(arena(&event), {kKinds[static_cast<size_t>(flood->kind)],
                                                  flood->packets_per_s, spoof})
-              : adversary::greedy(arena(&event), event.as<scenario::Greedy>()->clients,
-                                  blocks_.prefix());
+              : adversary::greedy(arena(&event), greedy->clients, blocks_.prefix(),
+                                  clock_.instant(event.when.begin + greedy->quiet));
     wait_until(std::min(event.when.end, plan_.run.end));
     return running->tally();
   });

@@ -35,7 +35,8 @@ void read_flood(const Table& table, const Scenario& /*scenario*/, Event& event) 
 }
 
 void read_greedy(const Table& table, const Scenario& /*scenario*/, Event& event) {
-  const Greedy greedy{table.at("clients").between(1U, kMostGreedyClients)};
+  Greedy greedy{table.at("clients").between(1U, kMostGreedyClients)};
+  if (const auto quiet = table.find("quiet_s")) greedy.quiet = read_seconds(*quiet);
   event.action = greedy;
   event.details = fmt::format("{} clients", greedy.clients);
 }
@@ -135,7 +136,7 @@ struct Verb {
 
 std::vector<Verb> verbs() {
   return {{"flood", {"relays", "kind", "packets_per_s", "spoof"}, read_flood},
-          {"greedy", {"relays", "clients"}, read_greedy},
+          {"greedy", {"relays", "clients", "quiet_s"}, read_greedy},
           {"poison", {"relays", "kind", "per_s", "bytes"}, read_poison},
           {"hijack", {"prefixes", "cut_mining_percent", "mode"}, read_hijack},
           {"cut", {"class", "mode"}, read_cut},

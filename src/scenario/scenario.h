@@ -74,6 +74,7 @@ struct Flood {
 };
 struct Greedy {
   uint32_t clients = 0;
+  Duration quiet{};  // For this long they only poll.
 };
 struct Poison {
   enum class Kind : uint8_t { flawed, mutant, stall };
