@@ -8,9 +8,6 @@
 namespace tessera::store {
 namespace {
 
-// Waking a thread costs about as much as checking a few signatures.
-constexpr size_t kStepsPerThread = 8;
-
 // A helper may start after the loop has ended. It then finds no step left, and never uses `body`.
 struct Loop {
   Loop(size_t steps, const std::function<void(size_t)>& step)
@@ -39,7 +36,7 @@ Workers::~Workers() = default;
 
 void Workers::for_each(size_t count, const std::function<void(size_t)>& body) {
   const auto loop = std::make_shared<Loop>(count, body);
-  for (size_t helper = 0; helper < std::min(helpers_, count / kStepsPerThread); ++helper) {
+  for (size_t thread = 1; thread < std::min(helpers_ + 1, count); ++thread) {
     boost::asio::post(*pool_, [loop] { loop->work(); });
   }
   loop->work();
