@@ -14,9 +14,6 @@ constexpr uint32_t kQuickRepeats = 4;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
 constexpr Duration kPathLife = 8500ms;
 constexpr Duration kReplyLife = 3s;
-// A poll that took this much longer than usual has waited at a relay that was stopped. Its answer
-// does not show that the way there is still open, so it cannot end a stale spell.
-constexpr Duration kHeldUp = 1s;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.
 constexpr Duration kHurriedPeriod = 250ms;
 constexpr size_t kMostPaths = 16;
@@ -38,7 +35,8 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
     : relay_(relay),
       context_(context),
       admission_(relay, context.options.pool_key, remembered(context.options, relay.id).ticket,
-                 context.entropy) {
+                 context.entropy),
+      proof_(now) {
   const std::vector<wire::Endpoint>& locals = context.options.locals;
   for (size_t local = 0; local < locals.size(); ++local) {
     for (const wire::Endpoint& remote : relay.addresses) {
@@ -77,14 +75,17 @@ void Contact::update_steady() {
   const auto answering = [](const Polling& polling) {
     return polling.unanswered <= 1 && polling.unproven == 0;
   };
-  steady_ = announcement_ && silent_since_ == kNever && std::ranges::any_of(polling_, answering);
+  steady_ = announcement_ && silent_since_ == kNever && overdue_replies_ <= 1 &&
+            std::ranges::any_of(polling_, answering);
 }
 
 // Then this relay's blocks reach `near` over the mesh; and should it forget what it announced, it
 // will catch up with `near` before it announces again, with no need of this client's witness.
+// Its rare polls then confirm nothing recent, so `near` must be as good a proof of freshness.
 bool Contact::covered_by(const Contact& near) const {
   return &near != this && steady_ && near.steady_ && (near.announcement_->heard >> id() & 1) != 0 &&
-         heard_work_ <= near.heard_work_;
+         heard_work_ <= near.heard_work_ &&
+         (near.announcement_->hears_half() || !announcement_->hears_half());
 }
 
 transfer::Source* Contact::best_source(Instant now) const {
@@ -141,7 +142,6 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   // Queues only ever add to a round trip, so a lower sample is believed at once.
   const Duration sample = arrived - *sent;
   const bool first = !std::exchange(polling.timed, true);
-  const bool held_up = !first && sample > source.rtt + kHeldUp;
   source.rtt = first ? sample : std::min(sample, source.rtt + (sample - source.rtt) / 8);
   source.misses /= 2;
   polling.replied = *sent;
@@ -165,8 +165,9 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
       reply.state == State::changed && take_announcement(reply.rest, sent, arrived);
   if (announcement_ &&
       (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
-    if (!reply.overdue && (!held_up || arrived < proven_until()))
-      proven_ = std::max(proven_, *sent);
+    overdue_replies_ = reply.overdue ? overdue_replies_ + 1 : 0;
+    const Instant confirm_at = reply.overdue ? kNever : proof_.on_answer(*sent, arrived);
+    if (!covered_) polling.poll_at = std::min(polling.poll_at, confirm_at);
     silent_since_ = kNever;
     source.usable = true;
   }

@@ -11,15 +11,11 @@
 
 #include "client/admission.h"
 #include "client/client.h"
+#include "client/proof.h"
 #include "transfer/source.h"
 #include "wire/stamps.h"
 
 namespace tessera::client {
-
-// How long a poll's reply proves anything. Two polls and their repeats can be lost within it. A
-// client must notice a cut within 5 s, and a fast path vouches for its slow path a little after
-// that died.
-inline constexpr Duration kProofLife = 3400ms;
 
 // What all of a client's contacts share.
 struct Context {
@@ -59,8 +55,8 @@ class Contact {
   Instant hurry(Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
-  // Until when it is proven to be advertising that announcement.
-  Instant proven_until() const { return proven_ + kProofLife; }
+  // That it is advertising that announcement.
+  const Proof& proof() const { return proof_; }
   // The best block that the relay holds, and when it last said so.
   const ledger::Hash& held_tip() const { return held_tip_; }
   Instant last_answered() const {
@@ -105,7 +101,8 @@ class Contact {
   boost::circular_buffer<uint64_t> seen_editions_{8};
   Bytes highest_;  // the signed announcement with most work
   ledger::Work heard_work_{};
-  Instant proven_ = kLongAgo;
+  Proof proof_;
+  uint32_t overdue_replies_ = 0;  // in a row
   Instant silent_since_ = kNever;
   ledger::Hash held_tip_;
 

@@ -7,6 +7,21 @@ namespace {
 constexpr Duration kOverdue = 4500ms;
 constexpr size_t kMostDebts = 16;
 
+// What some relays prove together. One of them may answer while another confirms, since a relay
+// that is polled seldom has no recent confirmation of its own.
+class Support {
+ public:
+  void add(const Proof& proof, Instant overdue_at) {
+    answered_until_ = std::max(answered_until_, std::min(proof.answered_until(), overdue_at));
+    confirmed_until_ = std::max(confirmed_until_, proof.confirmed_until());
+  }
+  Instant until() const { return std::min(answered_until_, confirmed_until_); }
+
+ private:
+  Instant answered_until_ = kLongAgo;
+  Instant confirmed_until_ = kLongAgo;
+};
+
 }  // namespace
 
 std::string_view to_string(Status status) {
@@ -47,15 +62,17 @@ Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Wor
     }
   }
   behind_ = behind_at <= now;
-  Instant fresh_until = kLongAgo;
-  Instant answered_until = kLongAgo;
+  Support any;
+  Support well_connected;
   for (size_t i = 0; i < contacts.size(); ++i) {
     if (!contacts[i].announcement()) continue;
     const Instant overdue_at = debts_[i].empty() ? kNever : debts_[i].front().overdue_at;
-    const Instant until = std::min({contacts[i].proven_until(), overdue_at, behind_at});
-    answered_until = std::max(answered_until, until);
-    if (contacts[i].announcement()->hears_half()) fresh_until = std::max(fresh_until, until);
+    any.add(contacts[i].proof(), overdue_at);
+    if (contacts[i].announcement()->hears_half())
+      well_connected.add(contacts[i].proof(), overdue_at);
   }
+  const Instant fresh_until = std::min(well_connected.until(), behind_at);
+  const Instant answered_until = std::min(any.until(), behind_at);
   if (now < fresh_until) {
     status_ = Status::fresh;
     return fresh_until;

@@ -12,8 +12,6 @@
 
 namespace tessera::fastpath {
 
-// The slow path refreshes the announcement every 250 ms. Past this, it may have stopped.
-inline constexpr Duration kRefreshDue = 400ms;
 // An announcement that the slow path has not refreshed for this long is withheld.
 inline constexpr Duration kAnnouncementLife = 1500ms;
 

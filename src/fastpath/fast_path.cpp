@@ -170,7 +170,7 @@ class FastPath::Impl {
     }
 
     const Bulletin bulletin = cache_.bulletin();
-    reply.overdue = visit.now - bulletin.refreshed > kRefreshDue;
+    reply.overdue = visit.now - bulletin.refreshed > wire::kRefreshDue;
     if (!bulletin.advertising(visit.now) || poll->heard_work > bulletin.silence.floor) {
       reply.state = Reply::State::silent;
       reply.rest = bytes_of(bulletin.silence);

@@ -105,7 +105,7 @@ void Checker::relay_started(const RelayHost& relay) {
   self.started = world_.now();
   tally_["starts on a harmed disk"] += self.just_harmed;
   self.started_harmed = self.just_harmed;
-  self.just_harmed = self.announced_since_start = false;
+  self.just_harmed = liveness_.relays[relay.id()].announced_since_start = false;
   for (size_t peer = 0; peer < world_.relays.size(); ++peer) {
     self.peer_held_at_start[peer] = liveness_.relays[peer].held;
   }
@@ -171,20 +171,20 @@ void Checker::announced(const RelayHost& relay, const wire::Announcement& announ
   }
 
   RelayState& self = relays_[relay.id()];
+  Liveness::Relay& model = liveness_.relays[relay.id()];
   if (!self.disk_harmed && announcement.seq <= self.last_seq) {
     fail("P4", "{} signed seq {} after {}", who, announcement.seq, self.last_seq);
   }
   check_not_less(relay, holdings.work);
-  if (!self.announced_since_start) check_resynced(relay, holdings.work);
-  if (!self.announced_since_start && self.started_harmed) {
+  if (!model.announced_since_start) check_resynced(relay, holdings.work);
+  if (!model.announced_since_start && self.started_harmed) {
     tally_["starts on a harmed disk that advertise within 3 s"] +=
         world_.now() <= self.started + kResyncTime;
   }
   self.emptied = false;
-  self.announced_since_start = true;
+  model.announced_since_start = true;
   self.last_seq = announcement.seq;
   self.last_work = holdings.work;
-  Liveness::Relay& model = liveness_.relays[relay.id()];
   if (holdings.work >= model.announced) {
     model.announced = holdings.work;
     self.disk_harmed = model.distrusted = false;
@@ -212,12 +212,13 @@ void Checker::check_resynced(const RelayHost& relay, const ledger::Work& work) {
 // P4, second half.
 void Checker::check_not_less(const RelayHost& relay, const ledger::Work& work) {
   const RelayState& self = relays_[relay.id()];
-  const ledger::Work& most = liveness_.relays[relay.id()].announced;
+  const Liveness::Relay& model = liveness_.relays[relay.id()];
+  const ledger::Work& most = model.announced;
   if (work >= most) return;
-  if (!self.disk_harmed || (self.announced_since_start && work < self.last_work)) {
+  if (!self.disk_harmed || (model.announced_since_start && work < self.last_work)) {
     return fail("P4", "r{} announced work {} after {}", relay.id(), brief(work), brief(most));
   }
-  if (self.announced_since_start) return;
+  if (model.announced_since_start) return;
   if (const auto witness = reachable_witness(relay, work)) {
     return fail("P4", "r{} announced work {} after {}, which {} could have shown it", relay.id(),
                 brief(work), brief(most), *witness);

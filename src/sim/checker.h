@@ -90,7 +90,6 @@ class Checker {
   struct RelayState {
     Time started{};
     Time checked_live_since = kForever;
-    bool announced_since_start = false;
     bool disk_harmed = false;  // and it has not announced its old work again
     bool emptied = false;      // by the last harm, so that it must know
     bool ever_harmed = false;

@@ -30,6 +30,8 @@ class FaultDraw {
                    &D::restart_client, &D::pause_client, &D::change_port,      &D::echo,
                    &D::relay_lies,     &D::client_lies}))();
     }
+    // Decided apart, so that a seed without one is the same run as before these were drawn.
+    if (Random(world_.options.seed).below(20) == 0) hand_over();
     return last_;
   }
 
@@ -179,7 +181,10 @@ class FaultDraw {
 
   void pause_relay() {
     RelayHost& relay = any_relay();
-    const Part part = any_part();
+    pause(relay, any_part());
+  }
+
+  void pause(RelayHost& relay, Part part) {
     schedule(
         "relay pauses", [&relay, part] { relay.pause(part); },
         [&relay, part] { relay.resume(part); });
@@ -216,6 +221,24 @@ class FaultDraw {
     ++drawn_["clients cut off"];
     const Hosts clients = random_.chance(0.2) ? world_.client_hosts() : only(any_client().host());
     sever(clients, random_.chance(0.6) ? world_.relay_hosts() : some_relays());
+  }
+
+  // A client is cut off first by the network and then by the relays' stopping, or the other way
+  // round. The two overlap by so little that a poll may be answered in between.
+  void hand_over() {
+    ++drawn_["cuts that hand over to stops"];
+    const Time change = random_.between(4s, kLastEvent);
+    std::array<std::pair<Time, Time>, 2> spells{
+        {{change - random_.between(1s, 4s), change + random_.between(1ms, 1s)},
+         {change, change + random_.between(3s, 7s)}}};
+    if (random_.chance(0.5)) std::swap(spells[0], spells[1]);
+    std::tie(begin_, end_) = spells[0];
+    schedule_taps("cut", [from = world_.client_hosts(), to = world_.relay_hosts()] {
+      return std::vector{cut(from, to)};
+    });
+    std::tie(begin_, end_) = spells[1];
+    const Part part = any_part();
+    for (RelayHost& relay : world_.relays) pause(relay, part);
   }
 
   void blind_pool() {

@@ -71,7 +71,6 @@ void Liveness::update_live(size_t relay) {
   Relay& self = relays[relay];
   const Time now = world_.now();
   self.ever_held = std::max(self.ever_held, self.held);
-  self.slow_stopped.update(!host.slow_running(), now);
   const bool sound = host.fast_running() && host.slow_running() && !host.disk_full() &&
                      clock_is_usable(host.clock().skew, world_.blocks.params());
   self.able_to_resync.update(sound && (self.live || can_resync(relay)), now);
@@ -104,9 +103,10 @@ void Liveness::update_client(size_t client) {
     const Harm harm = world_.network.round_trip_harm(host.host(), relay.host());
     self.path[id].update(
         sound && relay.fast_running() && relay.slow_running() && harm == Harm::none, now);
-    self.severed[id].update(harm == Harm::severs, now);
-    // A slow path alone still pushes announcements. A fast path alone has nothing new to say.
-    const Time silent = std::min(self.severed[id].time(), relays[id].slow_stopped.time());
+    const bool speaks =
+        relay.fast_running() && relay.slow_running() && relays[id].announced_since_start;
+    self.silent[id].update(harm == Harm::severs || !speaks, now);
+    const Time silent = self.silent[id].time();
     self.cut_off_since = std::max(self.cut_off_since, silent);
     self.isolated_since =
         std::max(self.isolated_since, std::min(silent, relays[id].hears_less.time() + kNoticeTime));

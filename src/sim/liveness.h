@@ -33,7 +33,8 @@ inline constexpr Duration kNoticeTime = 3s;
 class Liveness {
  public:
   struct Relay {
-    // The checker sets these four.
+    // The checker sets these five.
+    bool announced_since_start = false;
     bool distrusted = true;  // its disk is new or was harmed, and it has not resynced since
     ledger::Work announced;  // the most, ever
     ledger::Work held;       // the most on its disk
@@ -41,7 +42,6 @@ class Liveness {
 
     // It writes down what it is about to announce, and cannot know later whether it did.
     ledger::Work ever_held;
-    Since slow_stopped;
     Since able_to_resync;
     Since live;
     PerRelay<Since> hears;      // a direct link, with both slow paths running
@@ -51,8 +51,8 @@ class Liveness {
   };
   struct Client {
     Since running;
-    PerRelay<Since> path;  // both ways and unharmed, to a running relay
-    PerRelay<Since> severed;
+    PerRelay<Since> path;            // both ways and unharmed, to a running relay
+    PerRelay<Since> silent;          // for whatever reasons, one after another
     Time cut_off_since = kForever;   // nothing new can come from any relay
     Time isolated_since = kForever;  // nor from any that may hear half of the roster
   };

@@ -52,6 +52,9 @@ struct Poll {
   TESSERA_FIELDS(nonce, edition, heard_work)
 };
 
+// A slow path refreshes its announcement every 250 ms. Past this, it may have stopped.
+inline constexpr Duration kRefreshDue = 400ms;
+
 struct PollReply {
   static constexpr Type kType = Type::poll_reply;
   enum class State : uint8_t {

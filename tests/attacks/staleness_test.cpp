@@ -20,13 +20,50 @@ TEST_F(Staleness, AQuietSpellIsNotStale) {
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 2min));
 }
 
-TEST_F(Staleness, AFastPathDoesNotVouchForASlowPathThatHasStopped) {
+// One cause of silence hands over to another, at each phase of the client's polls. The checker
+// holds the client to 5 s from the first.
+class Handover : public Staleness, public testing::WithParamInterface<int> {
+ protected:
+  static Duration first_spell() { return 1s + GetParam() * 430ms; }
+};
+
+TEST_P(Handover, AFastPathDoesNotVouchForASlowPathThatHasStopped) {
   auto attack = apply({cut(relays(), victim())});
-  ASSERT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+  world.run_for(first_spell());
   for (RelayHost& relay : world.relays) relay.pause(Part::slow);
-  world.run_for(450ms);
+  world.run_for(10ms);
   attack.lift();
-  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::stale; }, 5s));
+  world.run_for(kStaleDeadline);
+  EXPECT_EQ(node.status(), Status::stale);
+}
+
+TEST_P(Handover, APollThatWaitedInAStoppedRelayDoesNotPutOffStale) {
+  for (RelayHost& relay : world.relays) relay.pause(Part::fast);
+  world.run_for(first_spell());
+  const auto attack = apply({cut(victim(), relays())});
+  for (RelayHost& relay : world.relays) relay.resume(Part::fast);
+  world.run_for(kStaleDeadline);
+  EXPECT_EQ(node.status(), Status::stale);
+}
+
+TEST_P(Handover, AClientStaysFreshWhenOnlyItsNearestRelayStops) {
+  for (const RelayHost& relay : world.relays) {
+    world.network.link(node.host(), relay.id()).delay = relay.id() == 0 ? 1ms : 150ms;
+  }
+  world.run_for(10s + first_spell());
+  world.relay(0).pause(GetParam() % 2 == 0 ? Part::slow : Part::fast);
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 10s));
+}
+INSTANTIATE_TEST_SUITE_P(AtEachPhase, Handover, testing::Range(0, 12));
+
+TEST_F(Staleness, SlowPathsThatOftenMissARefreshDoNotMakeAClientStale) {
+  const auto wavers = [&] { return node.status() != Status::fresh; };
+  for (int stall = 0; stall < 50; ++stall) {
+    for (RelayHost& relay : world.relays) relay.pause(Part::slow);
+    ASSERT_FALSE(world.run_until(wavers, 600ms));
+    for (RelayHost& relay : world.relays) relay.resume(Part::slow);
+    ASSERT_FALSE(world.run_until(wavers, 830ms));
+  }
 }
 
 TEST_F(Staleness, ACutInEitherDirectionIsNoticed) {

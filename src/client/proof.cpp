@@ -1,0 +1,24 @@
+#include "client/proof.h"
+
+namespace tessera::client {
+namespace {
+
+// Longer than a poll period with its quick repeats.
+constexpr Duration kGap = 2s;
+
+}  // namespace
+
+Instant Proof::on_answer(Instant sent, Instant arrived) {
+  const bool ends_gap = sent > std::max(answered_, confirmed_) + kGap;
+  answered_ = std::max(answered_, sent);
+  while (!unconfirmed_.empty() && sent >= unconfirmed_.front().confirmable) {
+    confirmed_ = std::max(confirmed_, unconfirmed_.front().sent);
+    unconfirmed_.erase(unconfirmed_.begin());
+  }
+  const Instant confirmable = arrived + wire::kRefreshDue;
+  if (unconfirmed_.size() < unconfirmed_.capacity()) unconfirmed_.push_back({sent, confirmable});
+  // A stamp rounds its time down a little.
+  return ends_gap ? confirmable + 1ms : kNever;
+}
+
+}  // namespace tessera::client

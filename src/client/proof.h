@@ -1,0 +1,41 @@
+// How recently a relay is proven to have been able to tell this client something new.
+//
+// One answer to a poll does not prove it. A fast path answers for a moment after its signer has
+// stopped, and a poll can wait in a stopped relay until the way there has closed. So an answer is
+// confirmed only by that of a later poll, which left so long after the first answer came that the
+// signer must have run in between. The regular polls confirm each other.
+#pragma once
+
+#include "wire/messages.h"
+
+namespace tessera::client {
+
+// How long a poll's reply proves anything. Two polls and their repeats can be lost within it.
+inline constexpr Duration kProofLife = 3400ms;
+// A client must notice a cut within 5 s, and the signer may have stopped a little before an answer.
+inline constexpr Duration kConfirmationLife = 4900ms - wire::kRefreshDue;
+
+class Proof {
+ public:
+  // A client that has just started has not been cut off for long, which is all that it must know.
+  explicit Proof(Instant started) : confirmed_(started) {}
+
+  // For an answer that is not overdue. If it ends a gap, returns the first moment at which a poll
+  // could confirm it; otherwise kNever, as the regular polls will do.
+  Instant on_answer(Instant sent, Instant arrived);
+
+  Instant answered_until() const { return answered_ + kProofLife; }
+  Instant confirmed_until() const { return confirmed_ + kConfirmationLife; }
+
+ private:
+  struct Answer {
+    Instant sent;
+    Instant confirmable;
+  };
+
+  wire::List<Answer, 3> unconfirmed_;  // the oldest first; enough for a round trip of 1.5 s
+  Instant answered_ = kLongAgo;        // when those polls were sent
+  Instant confirmed_;
+};
+
+}  // namespace tessera::client
