@@ -147,10 +147,10 @@ class SlowDaemon {
 
   void start_logic() {
     std::random_device random;
-    logic_.emplace(
-        slowpath::Setup{identity(), chain_, inheritance_.cache(), inheritance_.keyring(),
-                        board_.port, clients_, mesh_, host_, uint64_t{random()} << 32 | random()},
-        monotonic_now());
+    logic_.emplace(slowpath::Setup{identity(), chain_, inheritance_.cache(), inheritance_.keyring(),
+                                   board_.fast, board_.port, clients_, mesh_, host_,
+                                   uint64_t{random()} << 32 | random()},
+                   monotonic_now());
   }
 
   slowpath::Report report() const {

@@ -11,6 +11,7 @@ constexpr Rank kPoolRank = 0;
 constexpr Rank node_rank(uint32_t place, bool slow_link) {
   return 1 + 2 * place + (slow_link ? 0 : 1);
 }
+constexpr uint32_t place_in(Rank rank) { return rank == kPoolRank ? 0 : (rank - 1) / 2; }
 constexpr Rank kOverShareRank = node_rank(Seniority::kPlaces, true);
 
 enum Realm : uint8_t { kPools, kSeniors, kJuniors };
@@ -73,7 +74,10 @@ void Scheduler::rank(Job& job, Sender::Kind kind, Instant now) {
     job.rank = kPoolRank;
   } else {
     job.realm = seniority_.is_senior(admitted) ? kSeniors : kJuniors;
-    job.rank = node_rank(seniority_.place_of(admitted), job.request.slow_link);
+    const uint32_t place = job.request.slow_link
+                               ? seniority_.early_place_of(admitted, time_for(job.load()), now)
+                               : seniority_.place_of(admitted);
+    job.rank = node_rank(place, job.request.slow_link);
     if (job.realm == kJuniors) state_.events.add(Event::requests_junior);
   }
   if (charge(job, 0, now)) {
@@ -171,7 +175,7 @@ Scheduler::Turn Scheduler::take(Instant now, Words& words) {
     if (job.rank == kOverShareRank) charge(job, 1, now);
     check_promise(job, now);
     measure(job, now);
-    seniority_.note_service(time_for(job.load()), job.rank <= node_rank(0, false));
+    seniority_.note_service(time_for(job.load()), place_in(job.rank));
   }
   renew_promises(now, words);
   if (lanes_.size() > 0) {

@@ -17,6 +17,15 @@ constexpr double kCalmBelow = 0.25;
 // More than 20 admissions a second, beyond a burst of 300, are an influx.
 constexpr Duration kUsualAdmissionGap = 50ms;
 constexpr Duration kUsualInflux = 300 * kUsualAdmissionGap;
+// After such a pause, further admissions are another influx.
+constexpr Duration kLull = 750ms;
+// A younger generation is never merged, or a series of influxes could hide a crowd among its
+// elders.
+constexpr Duration kEarliestMerger = 24h;
+// Later generations' slow links may go first for a tenth of the port's time, and for 0.3 s at once.
+// A crowd can claim to be slow, so that is also what it can take from earlier clients.
+constexpr int kEarlyOneIn = 10;
+constexpr Duration kEarlyBurst = 300ms;
 
 int64_t units(Instant now) { return now.time_since_epoch() / kAdmissionUnit; }
 
@@ -27,7 +36,7 @@ constexpr uint32_t coarsen(uint32_t distance) {
   return 64 + 8 * octave + (distance >> (octave + 3)) % 8;
 }
 constexpr uint32_t kSteps = coarsen(UINT32_MAX) + 1;
-static_assert(Seniority::kPlaces == 2 * kSteps + 1);
+static_assert(Seniority::kPlaces == Generations::kMost + 2 * kSteps);
 
 }  // namespace
 
@@ -50,6 +59,7 @@ uint32_t Seniority::admit(Instant now) {
 }
 
 void Seniority::witness(uint32_t admitted, Instant now) {
+  if (admitted != 0 && admitted < oldest_seen_) oldest_seen_ = admitted;
   // Another thread may have issued the ticket just after this one read the time.
   const int64_t needed = int64_t{admitted} - units(now);
   int64_t offset = state_.admission_offset;
@@ -59,19 +69,28 @@ void Seniority::witness(uint32_t admitted, Instant now) {
 }
 
 uint32_t Seniority::place_of(uint32_t admitted) const {
+  constexpr uint32_t kFirstJunior = Generations::kMost + kSteps;
   const uint32_t boundary = state_.senior_before;
-  if (admitted >= boundary) return kSteps + 1 + coarsen(admitted - boundary);
-  return state_.strict_order ? kSteps - coarsen(boundary - admitted - 1) : 0;
+  if (admitted >= boundary) return kFirstJunior + coarsen(admitted - boundary);
+  return state_.strict_order ? kFirstJunior - 1 - coarsen(boundary - admitted - 1)
+                             : state_.generations.of(admitted);
 }
 
-void Seniority::note_service(Duration port_time, bool senior) {
+uint32_t Seniority::early_place_of(uint32_t admitted, Duration port_time, Instant now) {
+  const uint32_t place = place_of(admitted);
+  if (place == 0 || place >= Generations::kMost) return place;
+  if (early_spent_to_ > now + kEarlyOneIn * kEarlyBurst) return place;
+  early_spent_to_ = std::max(early_spent_to_, now) + kEarlyOneIn * port_time;
+  return 0;
+}
+
+void Seniority::note_service(Duration port_time, uint32_t place) {
   served_ += port_time;
-  if (senior) served_to_seniors_ += port_time;
+  if (place < served_to_.size()) served_to_[place] += port_time;
 }
 
-Duration Seniority::probation(Duration span, uint64_t published_bytes) {
+Duration Seniority::probation(Duration span, uint32_t admissions, uint64_t published_bytes) {
   const bool new_block = std::exchange(published_bytes_, published_bytes) != published_bytes;
-  const uint32_t admissions = admissions_.exchange(0);
   const Duration added = state_.founded ? admissions * kUsualAdmissionGap : 0s;
   if (new_block && is_senior(first_admission_)) state_.founded = true;
   state_.influx = std::min(std::max(state_.influx.load() - span, Duration{}) + added,
@@ -79,22 +98,50 @@ Duration Seniority::probation(Duration span, uint64_t published_bytes) {
   return state_.influx.load() > kUsualInflux ? kLongProbation : kProbation;
 }
 
+void Seniority::watch_for_influx(Instant now, Duration span, uint32_t admissions) {
+  const Duration gain = admissions * kUsualAdmissionGap - span;
+  if (wave_.excess <= 0s || wave_.lull >= kLull) {
+    // The excess is kept, or a crowd could come in bursts that are each too small to count.
+    wave_ = {admission_time(now - span), wave_.counted ? 0s : std::max(wave_.excess, Duration{})};
+  }
+  wave_.excess += gain;
+  wave_.lull = gain > 0s ? 0s : wave_.lull + span;
+  if (wave_.excess <= kUsualInflux || std::exchange(wave_.counted, true)) return;
+  // There may be no one to protect from it.
+  if (std::min(first_admission_.load(), oldest_seen_.load()) >= wave_.start) return;
+  state_.generations.begin(
+      wave_.start, wave_.start - std::min<uint32_t>(wave_.start, kEarliestMerger / kAdmissionUnit));
+}
+
+void Seniority::watch_for_endless_herds(Duration span) {
+  for (uint32_t generation = 0; generation < herds_.size(); ++generation) {
+    Duration& herd = herds_[generation];
+    herd = std::exchange(served_to_[generation], {}) < span * kCalmBelow ? 0s : herd + span;
+    if (herd <= kLongestHerd) continue;
+    state_.pressure = kMostPressure;
+    if (generation == 0) {
+      state_.strict_order = true;
+    } else {
+      state_.senior_before =
+          std::min(state_.senior_before.load(), state_.generations.start_of(generation));
+    }
+  }
+}
+
 void Seniority::review(Instant now, uint64_t published_bytes) {
   if (!review_due(now)) return;
   const Duration span = now - reviewed_.exchange(now);
-  const bool calm = std::exchange(served_, {}) < span * kCalmBelow;
-  herd_ = std::exchange(served_to_seniors_, {}) < span * kCalmBelow ? 0s : herd_ + span;
-  const uint32_t promoted = admission_time(now - probation(span, published_bytes));
+  const uint32_t admissions = admissions_.exchange(0);
+  watch_for_influx(now, span, admissions);
+  const uint32_t promoted = admission_time(now - probation(span, admissions, published_bytes));
 
-  const Duration pressure = state_.pressure.load() + (calm ? -2 * span : span);
-  state_.pressure = std::clamp(pressure, Duration{}, kMostPressure);
-  if (herd_ > kLongestHerd) {
-    state_.strict_order = true;
-    state_.pressure = kMostPressure;
-  } else if (pressure <= 0s) {
-    state_.strict_order = false;
-    state_.senior_before = std::max(state_.senior_before.load(), promoted);
-  }
+  const bool calm = std::exchange(served_, {}) < span * kCalmBelow;
+  state_.pressure =
+      std::clamp(state_.pressure.load() + (calm ? -2 * span : span), Duration{}, kMostPressure);
+  watch_for_endless_herds(span);
+  if (state_.pressure.load() > 0s) return;
+  state_.strict_order = false;
+  state_.senior_before = std::max(state_.senior_before.load(), promoted);
 }
 
 }  // namespace tessera::fastpath

@@ -9,8 +9,10 @@
 //   clients that a relay admits before its first block are no influx: they have no one to push
 //   aside.
 //
-// If the seniors alone keep the port busy for longer than a block should take, some of them lay in
-// wait, and everyone is served oldest first until the port has been calm for a while.
+// A crowd may lie in wait until it is senior. So seniors are equal only within a generation, and a
+// later generation passes an earlier one only with the small part of the port that is kept for slow
+// links. A generation that keeps the port busy for longer than a block should take is served oldest
+// first until the port has been calm for a while; unless it is the first, it is junior again too.
 #pragma once
 
 #include "fastpath/state.h"
@@ -28,7 +30,7 @@ class Seniority {
   // Pressure builds up to this, and calm removes it twice as fast.
   static constexpr Duration kMostPressure = 60s;
 
-  static constexpr uint32_t kPlaces = 545;
+  static constexpr uint32_t kPlaces = Generations::kMost + 544;
 
   Seniority(State& state, Instant now, WallTime wall);
 
@@ -48,25 +50,41 @@ class Seniority {
 
   // One thread at a time may call the rest.
 
-  // A ticket's place in the order of service, below kPlaces. 0 is that of equal seniors. Places are
-  // exact within 16 s of when seniority ends, where a crowd begins, and within an eighth further
-  // off.
+  // A ticket's place in the order of service, below kPlaces. The first are those of the
+  // generations. The others are exact within 16 s of when seniority ends, where a crowd begins, and
+  // within an eighth further off.
   uint32_t place_of(uint32_t admitted) const;
-  void note_service(Duration port_time, bool senior);
+  // The same for a request that a slow link makes, and that takes the port this long.
+  uint32_t early_place_of(uint32_t admitted, Duration port_time, Instant now);
+  void note_service(Duration port_time, uint32_t place);
   // `published_bytes` grows with each new block.
   void review(Instant now, uint64_t published_bytes);
 
  private:
-  Duration probation(Duration span, uint64_t published_bytes);
+  // Admissions that may turn out to be an influx.
+  struct Wave {
+    uint32_t start = 0;
+    Duration excess{};  // by how much they are ahead of the usual pace
+    Duration lull{};    // since they last were faster than it
+    bool counted = false;
+  };
+
+  Duration probation(Duration span, uint32_t admissions, uint64_t published_bytes);
+  void watch_for_influx(Instant now, Duration span, uint32_t admissions);
+  void watch_for_endless_herds(Duration span);
 
   State& state_;
   std::atomic<uint32_t> first_admission_{UINT32_MAX};
-  std::atomic<uint32_t> admissions_{0};  // since the last review
+  std::atomic<uint32_t> oldest_seen_{UINT32_MAX};  // of nodes' tickets
+  std::atomic<uint32_t> admissions_{0};            // since the last review
+  Wave wave_;
+  Instant early_spent_to_ = kLongAgo;
   uint64_t published_bytes_ = 0;
   std::atomic<Instant> reviewed_;
   Duration served_{};  // since the last review
-  Duration served_to_seniors_{};
-  Duration herd_{};  // how long seniors have used the port without a break
+  std::array<Duration, Generations::kMost> served_to_{};
+  std::array<Duration, Generations::kMost>
+      herds_{};  // how long each has used the port without a break
 };
 
 }  // namespace tessera::fastpath

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "fastpath/generations.h"
 #include "fastpath/verdict.h"
 
 namespace tessera::fastpath {
@@ -53,12 +54,19 @@ class Counters {
 using VerdictCounters = Counters<Verdict, kVerdicts>;
 
 struct State {
+  // Who goes first, the lowest first: each generation of seniors, then juniors.
+  static constexpr uint32_t kJunior = Generations::kMost;
+  uint32_t standing_of(uint32_t admitted) const {
+    return admitted < senior_before ? generations.of(admitted) : kJunior;
+  }
+
   Counters<Event, kEventNames.size()> events;
   VerdictCounters verdicts;
   // The admission clock less the monotonic clock, in quarter seconds. 0: not set yet.
   std::atomic<int64_t> admission_offset{0};
   // Tickets admitted before this time are senior.
   std::atomic<uint32_t> senior_before{0};
+  Generations generations;
   // The rest is Seniority's own.
   std::atomic<Duration> pressure{};
   std::atomic<Duration> influx{};

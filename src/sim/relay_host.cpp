@@ -118,6 +118,7 @@ void RelayHost::start_slow() {
                       .chain = *chain_,
                       .cache = memory_->cache,
                       .keyring = memory_->keyring,
+                      .fast = memory_->state,
                       .port = memory_->port,
                       .clients = clients_,
                       .mesh = mesh_,

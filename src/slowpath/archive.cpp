@@ -8,9 +8,10 @@ using State = wire::RequestStatus::State;
 
 constexpr size_t kMostParcels = 256;
 constexpr size_t kMostParcelBytes = size_t{96} << 20;
-// Clients may keep the disk this busy. Peers have as much again.
-constexpr size_t kMostLoads = 64;
-constexpr size_t kMostWaitingPerLoad = 64;
+// Juniors and clients over a share may keep the disk this busy; seniors twice, and peers four
+// times.
+constexpr size_t kMostLoads = 32;
+constexpr size_t kMostWaitingPerLoad = 32;
 constexpr Duration kLoadTime = 8ms;  // read, check, parse and describe a full block
 // Old blocks get a quarter of the port, and no more than about a third of this thread can send.
 constexpr double kPortShare = 0.25;
@@ -18,11 +19,29 @@ constexpr double kPortShare = 0.25;
 // matter more.
 constexpr Duration kPortBusy = 2500us;
 constexpr double kContendedPortShare = 0.03;
+constexpr double kContendedJuniorShare = 0.01;
 constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
 constexpr Duration kLongestQueue = 2s;
 constexpr int kHeaderDatagramsPerReply = 24;
 constexpr double kHeaderDatagramsPerSecond = 50'000;
+// How far ahead of that rate juniors and clients over a share may run. Seniors may run twice as
+// far.
+constexpr Duration kHeaderBurst = 250ms;
 constexpr size_t kWarmBlocks = 4;
+
+constexpr uint32_t kJunior = fastpath::State::kJunior;
+constexpr uint32_t kOverShare = kJunior + 1;
+// A share is about three full blocks at once, and one more every 15 s.
+constexpr uint64_t kShareDatagrams = 4000;
+constexpr uint64_t kShareDatagramsPerS = 80;
+constexpr size_t kShareLines = 1 << 13;
+
+// The ranges have not been checked yet.
+uint64_t datagrams_in(const wire::Request& request) {
+  uint64_t bytes = 0;
+  for (const wire::Range& range : request.ranges) bytes += range.end - range.begin;
+  return 1 + std::min<uint64_t>(bytes, wire::kMaxRequestBytes) / wire::kPieceBytes;
+}
 
 uint16_t to_ms(Duration wait) { return static_cast<uint16_t>(std::min<Duration>(wait, 60s) / 1ms); }
 
@@ -34,9 +53,12 @@ Archive::Archive(Context& context, Inventory& inventory, const Quarantine& quara
       inventory_(inventory),
       quarantine_(quarantine),
       to_peers_(to_peers),
-      to_clients_(kMostRate, &context.port),
+      share_lines_(kShareLines),
+      shares_(share_lines_.data(), kShareLines, context.keyring.pass_key()),
       on_damage_(std::move(on_damage)),
-      header_budget_(kHeaderDatagramsPerSecond) {}
+      header_budget_(kHeaderDatagramsPerSecond) {
+  while (to_clients_.size() <= kOverShare) to_clients_.emplace_back(kMostRate, &context.port);
+}
 
 void Archive::load(const ledger::Hash& hash, Loaded loaded) {
   struct Result {
@@ -96,16 +118,37 @@ void Archive::on_loaded(const ledger::Hash& hash, const transfer::ParcelPtr& par
   if (parcel) keep(parcel);
   const auto waiting = loading_.extract(hash);
   if (waiting.empty()) return;
-  for (Waiting& one : waiting.mapped()) serve(one.channel, one.request, parcel);
+  for (Waiting& one : waiting.mapped()) serve(one.channel, one.request, one.standing, parcel);
 }
 
-void Archive::serve(wire::Channel& channel, const wire::Request& request,
+// Returns the client's standing after the charge.
+uint32_t Archive::charge(const wire::Channel& client, uint64_t datagrams, Instant now) const {
+  // Accounts count fractions of a datagram, since an address is charged a small part of each.
+  constexpr uint64_t kUnits = uint64_t{1} << fastpath::Shares::kPrefixShift;
+  const wire::Credential& credential = client.session.credential;
+  const uint32_t standing = context_.fast.standing_of(credential.admitted);
+  const bool over =
+      shares_.charge({credential.id, client.path.remote, static_cast<uint8_t>(standing), true},
+                     {.cost = static_cast<int64_t>(datagrams * kUnits),
+                      .allowance = kShareDatagrams * kUnits,
+                      .ceiling = 2 * kShareDatagrams * kUnits},
+                     now.time_since_epoch() / 1s * kShareDatagramsPerS * kUnits);
+  return over ? kOverShare : standing;
+}
+
+Duration Archive::wait_of(uint32_t standing) const {
+  Duration wait{};
+  for (uint32_t ahead = 0; ahead <= standing; ++ahead) wait += to_clients_[ahead].backlog();
+  return wait;
+}
+
+void Archive::serve(wire::Channel& channel, const wire::Request& request, uint32_t standing,
                     transfer::ParcelPtr parcel) {
   transfer::ShipmentPtr shipment =
       parcel ? transfer::shipment_for(request, std::move(parcel)) : nullptr;
   if (!shipment) return channel.send(wire::RequestStatus{request.token, State::absent});
-  transfer::Dispatcher& dispatcher = channel.to_client ? to_clients_ : to_peers_;
-  const Duration wait = dispatcher.backlog();
+  transfer::Dispatcher& dispatcher = channel.to_client ? to_clients_[standing] : to_peers_;
+  const Duration wait = channel.to_client ? wait_of(standing) : to_peers_.backlog();
   if (wait > std::min<Duration>(request.patience_ms * 1ms, kLongestQueue)) {
     return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(wait)});
   }
@@ -113,30 +156,34 @@ void Archive::serve(wire::Channel& channel, const wire::Request& request,
   dispatcher.enqueue(channel, std::move(shipment), request.token);
 }
 
-void Archive::on_request(wire::Channel& channel, const wire::Request& request) {
+void Archive::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {
+  const uint32_t standing = channel.to_client ? charge(channel, datagrams_in(request), now) : 0;
   const Quarantine::Item* quarantined =
       channel.to_client ? nullptr : quarantine_.find(request.block);
-  if (quarantined != nullptr) return serve(channel, request, quarantined->arrival.parcel);
+  if (quarantined != nullptr) return serve(channel, request, standing, quarantined->arrival.parcel);
   if (transfer::ParcelPtr parcel = at_hand(request.block))
-    return serve(channel, request, std::move(parcel));
-  if (!inventory_.describe(request.block)) return serve(channel, request, nullptr);
+    return serve(channel, request, standing, std::move(parcel));
+  if (!inventory_.describe(request.block)) return serve(channel, request, standing, nullptr);
 
   const uint16_t wait_ms = to_ms(static_cast<int64_t>(loading_.size() + 1) * kLoadTime);
   const auto found = loading_.find(request.block);
-  const size_t allowance = channel.to_client ? 1 : 2;
+  const size_t allowance = !channel.to_client ? 4 : standing < kJunior ? 2 : 1;
   if (found != loading_.end() ? found->second.size() >= allowance * kMostWaitingPerLoad
                               : loading_.size() >= allowance * kMostLoads) {
     return channel.send(wire::RequestStatus{request.token, State::busy, wait_ms});
   }
   if (found == loading_.end()) load(request.block, nullptr);
   channel.send(wire::RequestStatus{request.token, State::queued, wait_ms});
-  loading_[request.block].push_back({channel, request});
+  loading_[request.block].push_back({channel, request, standing});
   loading_[request.block].back().channel.counter = static_cast<uint32_t>(context_.random());
   context_.count("archive_loads");
 }
 
 void Archive::on_get_headers(wire::Channel& channel, const wire::GetHeaders& request, Instant now) {
-  if (channel.to_client && header_budget_.free_at() > now + 250ms) return;
+  if (channel.to_client) {
+    const Duration burst = charge(channel, 0, now) < kJunior ? 2 * kHeaderBurst : kHeaderBurst;
+    if (header_budget_.free_at() > now + burst) return;
+  }
   using Then = wire::Headers::Then;
   const ledger::HeaderTree& tree = inventory_.tree();
   wire::Headers reply{.from = request.from, .next = request.from, .then = Then::more_follow};
@@ -154,6 +201,7 @@ void Archive::on_get_headers(wire::Channel& channel, const wire::GetHeaders& req
     if (reply.then != Then::done && sent == kHeaderDatagramsPerReply) reply.then = Then::ask_again;
     channel.send(reply);
     header_budget_.charge(1, now);
+    if (channel.to_client) charge(channel, 1, now);
     reply.from = reply.next;
     reply.headers.clear();
   }
@@ -172,9 +220,15 @@ void Archive::on_describe(wire::Channel& channel, const wire::Describe& request)
 
 Instant Archive::advance(Instant now) {
   const bool contended = context_.port.free_at() > now + kPortBusy;
-  const double share = contended ? kContendedPortShare : kPortShare;
-  to_clients_.set_rate(std::min(context_.port.rate() * share, kMostRate));
-  return to_clients_.advance(now);
+  for (uint32_t standing = 0; standing <= kOverShare; ++standing) {
+    const double contended_share = standing < kJunior ? kContendedPortShare : kContendedJuniorShare;
+    const double share = contended ? contended_share : kPortShare;
+    to_clients_[standing].set_rate(std::min(context_.port.rate() * share, kMostRate));
+  }
+  for (transfer::Dispatcher& dispatcher : to_clients_) {
+    if (const Instant next = dispatcher.advance(now); next != kNever) return next;
+  }
+  return kNever;
 }
 
 }  // namespace tessera::slowpath

@@ -2,11 +2,15 @@
 // store.
 //
 // Old blocks pass through a few places of their own and leave at a part of the port's rate, so no
-// one who catches up can push the tip out of the cache or make another client late.
+// one who catches up can push the tip out of the cache or make another client late. Clients are
+// served by generation, then juniors, then those over a share of bytes, so that a client that has
+// missed a block or two does not wait behind one that asks without end.
 #pragma once
 
+#include <deque>
 #include <list>
 
+#include "fastpath/shares.h"
 #include "slowpath/quarantine.h"
 
 namespace tessera::slowpath {
@@ -23,26 +27,32 @@ class Archive {
 
   void on_get_headers(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
   void on_describe(wire::Channel& channel, const wire::Describe& request) const;
-  void on_request(wire::Channel& channel, const wire::Request& request);
+  void on_request(wire::Channel& channel, const wire::Request& request, Instant now);
   Instant advance(Instant now);
 
  private:
   struct Waiting {
     wire::Channel channel;
     wire::Request request;
+    uint32_t standing = 0;  // of a client
   };
   using Loaded = std::function<void(const store::ValidBlock&, const transfer::ParcelPtr&)>;
 
   void load(const ledger::Hash& hash, Loaded loaded);
   void on_loaded(const ledger::Hash& hash, const transfer::ParcelPtr& parcel);
   transfer::ParcelPtr at_hand(const ledger::Hash& hash);
-  void serve(wire::Channel& channel, const wire::Request& request, transfer::ParcelPtr parcel);
+  uint32_t charge(const wire::Channel& client, uint64_t datagrams, Instant now) const;
+  void serve(wire::Channel& channel, const wire::Request& request, uint32_t standing,
+             transfer::ParcelPtr parcel);
+  Duration wait_of(uint32_t standing) const;
 
   Context& context_;
   Inventory& inventory_;
   const Quarantine& quarantine_;
   transfer::Dispatcher& to_peers_;
-  transfer::Dispatcher to_clients_;
+  std::deque<transfer::Dispatcher> to_clients_;  // by standing
+  std::vector<fastpath::ShareLine> share_lines_;
+  fastpath::Shares shares_;
   std::function<void()> on_damage_;
   std::list<transfer::ParcelPtr> parcels_;  // the latest used first
   size_t parcel_bytes_ = 0;

@@ -128,7 +128,7 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       sealed,
       [&](const wire::GetHeaders& request) { archive_.on_get_headers(channel, request, now); },
       [&](const wire::Describe& request) { archive_.on_describe(channel, request); },
-      [&](const wire::Request& request) { archive_.on_request(channel, request); },
+      [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
       [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
       [&](const wire::TxList& list) {
         if (member && sender.proven) channel.send(ahead_.on_list(sender, list, now));

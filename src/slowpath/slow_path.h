@@ -10,6 +10,7 @@
 
 #include "fastpath/cache.h"
 #include "fastpath/keyring.h"
+#include "fastpath/state.h"
 #include "store/chain.h"
 #include "transfer/pacer.h"
 #include "wire/channel.h"
@@ -49,6 +50,7 @@ struct Setup {
   store::Chain& chain;
   fastpath::Cache& cache;
   const fastpath::Keyring& keyring;
+  const fastpath::State& fast;
   transfer::Pacer& port;  // shared with the fast path
   wire::Outbox& clients;  // Path::local indexes the relay's client addresses
   wire::Outbox& mesh;     // Path::local indexes its mesh addresses

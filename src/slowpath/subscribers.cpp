@@ -17,6 +17,9 @@ constexpr uint16_t kMostPoolDatagrams = 1296;
 constexpr double kNodeShare = 0.85;
 // Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
 constexpr Duration kLongestWave = 150ms;
+// Pushes go ahead of requests. So what a generation takes counts this many times against later
+// ones, and a crowd gets little where earlier clients need the port.
+constexpr double kEldersWeight = 4;
 constexpr double kExpectedLoss = 0.005;
 
 // A client asks for a body from its start, so its end can be sent unasked without overlap.
@@ -136,7 +139,7 @@ void Subscribers::stop_telling() {
   news_.reset();
 }
 
-// Those who need the whole block start first, since they need longest.
+// Within a generation, those who need the whole block start first, since they need longest.
 void Subscribers::tell_nodes() {
   std::vector<std::pair<uint32_t, Subscriber*>> order;
   order.reserve(nodes_.size());
@@ -144,12 +147,21 @@ void Subscribers::tell_nodes() {
     order.emplace_back(node.channel.session.credential.admitted, &node);
   std::ranges::stable_sort(order, {}, &std::pair<uint32_t, Subscriber*>::first);
   double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
-  std::array<std::vector<std::pair<Subscriber*, bool>>, 3> waves;
+  std::array<std::vector<std::pair<Subscriber*, bool>>, 3 * (fastpath::State::kJunior + 1)> waves;
+  uint32_t standing = 0;
+  double for_generation = budget;
   for (const auto& [admitted, node] : order) {
+    if (const uint32_t next = context_.fast.standing_of(admitted); next > standing) {
+      standing = next;
+      budget = for_generation -= kEldersWeight * (for_generation - budget);
+    }
     const transfer::ShipmentPtr shipment = shipment_for(node->terms);
     if (shipment) budget -= shipment->datagrams();
     const bool with_data = shipment && budget >= 0;
-    waves[!with_data ? 2 : node->terms.sketch ? 1 : 0].emplace_back(node, with_data);
+    waves[3 * standing + (!with_data           ? 2
+                          : node->terms.sketch ? 1
+                                               : 0)]
+        .emplace_back(node, with_data);
   }
   for (const auto& wave : waves) {
     for (const auto& [node, with_data] : wave) tell_one(*node, with_data, to_nodes_);

@@ -282,11 +282,46 @@ TEST_F(Serving, AnInfluxStaysJuniorForAMinuteThoughItAsksForNothing) {
   EXPECT_TRUE(is_senior(crowd.back()));
 }
 
-TEST_F(Serving, ACrowdThatLayInWaitLosesItsSeniority) {
+TEST_F(Serving, ACrowdThatLayInWaitTakesLittleFromItsEldersAndLosesItsSeniority) {
   std::vector<Caller> honest = admit_many(100);
   run(1s);
   std::vector<Caller> crowd = admit_many(1500);
   run(5s);
+  restart(kWall);
+  ASSERT_EQ(state.standing_of(crowd.back().session.credential.admitted), 1);
+  const auto attack = greed(crowd);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime + 400ms);
+  run(Seniority::kLongestHerd + 2 * Seniority::kReviewEvery, attack);
+  EXPECT_EQ(state.standing_of(crowd.front().session.credential.admitted), State::kJunior);
+  EXPECT_EQ(state.standing_of(honest.back().session.credential.admitted), 0);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime);
+}
+
+TEST_F(Serving, EachInfluxIsAGenerationWhoseSlowLinksStillGoFirst) {
+  std::vector<std::vector<Caller>> generations;
+  for (int i = 0; i < 3; ++i) {
+    generations.push_back(admit_many(400));
+    run(1500ms);
+  }
+  ask(generations[2][0]);
+  ask(generations[1][399]);
+  ask(generations[1][0]);
+  ask(generations[0][0]);
+  ask(generations[2][1], 2000, true);
+  run(100ms);
+  EXPECT_THAT(order, ElementsAre(4, 3, 1, 2, 0));
+}
+
+TEST_F(Serving, ACrowdThatCameInDropsIsServedByAgeOnceItHasHeldThePort) {
+  std::vector<Caller> honest = admit_many(100);
+  run(30s);
+  std::vector<Caller> crowd;
+  while (crowd.size() < 1500) {
+    run(1s);
+    for (const Caller& member : admit_many(15)) crowd.push_back(member);
+  }
+  run(2s);
+  ASSERT_EQ(state.standing_of(crowd.back().session.credential.admitted), 0);
   const auto attack = greed(crowd);
   run(Seniority::kLongestHerd + 1500ms, attack);
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
@@ -309,6 +344,18 @@ TEST_F(Serving, TwoHundredBehindOneAddressAreWithinTheirShareAndThousandsAreNot)
   run(1s, one_after_another);
   EXPECT_GT(state.events[Event::requests_over_share], 0);
   EXPECT_EQ(order.size(), callers.size());
+}
+
+TEST(Generations, OnlyOldOnesAreMergedToMakeRoom) {
+  Generations generations;
+  for (uint32_t start = 100; start <= 3000; start += 100) generations.begin(start, 100);
+  EXPECT_EQ(generations.of(99), 0);
+  EXPECT_EQ(generations.of(100), 1);
+  EXPECT_EQ(generations.of(1500), generations.of(3000));
+  generations.begin(4000, 101);
+  EXPECT_EQ(generations.of(100), 0);
+  EXPECT_EQ(generations.of(3999), Generations::kMost - 2);
+  EXPECT_EQ(generations.of(4000), Generations::kMost - 1);
 }
 
 TEST(Seniority, PlacesKeepTheOrderOfAdmission) {

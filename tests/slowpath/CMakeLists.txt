@@ -1,0 +1,1 @@
+tessera_tests(slowpath tessera_slowpath tessera_miner)

@@ -1,0 +1,144 @@
+// Pushes and old blocks bypass the fast path's lanes, so the slow path must keep the order itself.
+#include <gmock/gmock.h>
+
+#include "fastpath/rig.h"
+#include "slowpath/inventory.h"
+#include "slowpath/subscribers.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using fastpath::address_number;
+using fastpath::Caller;
+using testing::AllOf;
+using testing::Gt;
+using testing::Lt;
+
+constexpr uint16_t kBlockDatagrams = 100;
+constexpr uint32_t kBlockBytes = kBlockDatagrams * wire::kPieceBytes;
+// The port sends one block in a millisecond.
+constexpr double kPortBytesPerS = 1000.0 * kBlockDatagrams * transfer::kWireBytesPerDatagram;
+
+// Times of admission.
+constexpr uint32_t kElder = 1000;
+constexpr uint32_t kLaterGeneration = 2000;
+constexpr uint32_t kJunior = 3000;
+
+class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::Rig, Host {
+ protected:
+  Precedence() : Rig(kPortBytesPerS) {
+    roster.chain = params;
+    state.generations.begin(kLaterGeneration, 0);
+    state.senior_before = kJunior;
+    std::vector<ledger::BlockPtr> blocks = miner.prefix();
+    blocks.push_back(block);
+    for (const ledger::BlockPtr& each : blocks) {
+      chain.accept(each, Inventory::note_for(transfer::Parcel(each).info()));
+    }
+  }
+
+  slowpath::Setup setup() {
+    return {{std::make_shared<wire::Roster>(roster), 0, {relay_key}},
+            chain,
+            cache,
+            *keyring,
+            state,
+            port,
+            sent,
+            to_peers,
+            *this};
+  }
+
+  Caller caller(uint32_t admitted) {
+    const auto [ticket, secret] = keyring->issue(++callers, admitted);
+    return {address_number(callers), {ticket, secret}};
+  }
+
+  void run(Worker /*worker*/, std::function<void()> work,
+           std::function<void(Instant)> done) override {
+    jobs.emplace_back(std::move(work), std::move(done));
+  }
+
+  void ask(SlowPath& slow, Caller& asker) {
+    prove(asker);
+    const wire::Request request{block->hash(), 1, {}, true, UINT16_MAX, {{0, kBlockBytes}}};
+    slow.receive_from_client({asker.address}, asker.seal(request, wire::Type::archive_request),
+                             now);
+  }
+
+  // Returns how many datagrams of data left for `watched` in the next millisecond.
+  size_t step(SlowPath& slow, const Caller& watched) {
+    now += 1ms;
+    for (const auto& [work, done] : std::exchange(jobs, {})) {
+      work();
+      done(now);
+    }
+    slow.advance(now, kWall);
+    return std::ranges::count_if(std::exchange(sent.items, {}), [&](const auto& item) {
+      return item.to == watched.address && wire::type_of(item.bytes) == wire::Type::data;
+    });
+  }
+
+  // How long `honest` waits for the block after `greedy` have asked for it for 2 s.
+  Duration wait_among(std::vector<Caller>& greedy, Caller& honest) {
+    SlowPath slow(setup(), now);
+    for (size_t turn = 0; turn < 2000; ++turn) {
+      ask(slow, greedy[turn % greedy.size()]);
+      step(slow, honest);
+    }
+    const Instant asked = now;
+    ask(slow, honest);
+    for (size_t got = 0; got < kBlockDatagrams && now < asked + 3s;) got += step(slow, honest);
+    return now - asked;
+  }
+
+  ledger::ChainParams params = ledger::ChainParams::tessera();
+  store::MemoryDisk disk;
+  store::Chain chain{disk, params};
+  miner::Miner miner{params, {.block_bytes = 20'000}};
+  ledger::BlockPtr block = miner.mine({.bytes = kBlockBytes, .huge_transactions = true}).block;
+  fastpath::Tray sent;
+  fastpath::Tray to_peers;
+  std::vector<std::pair<std::function<void()>, std::function<void(Instant)>>> jobs;
+  uint32_t callers = 0;
+};
+
+TEST_P(Precedence, AnEldersOldBlockPassesThoseOfACrowd) {
+  std::vector<Caller> crowd;
+  while (crowd.size() < 2000) crowd.push_back(caller(GetParam()));
+  Caller honest = caller(kElder);
+  EXPECT_LE(wait_among(crowd, honest), 10ms);
+}
+
+TEST_P(Precedence, ANewcomersOldBlockPassesThoseOfEldersOverTheirShare) {
+  std::vector<Caller> greedy{caller(kElder), caller(kElder)};
+  Caller honest = caller(GetParam());
+  EXPECT_LE(wait_among(greedy, honest), 10ms);
+}
+
+TEST_P(Precedence, ACrowdIsToldAfterItsEldersAndGetsLittleData) {
+  Context context(setup());
+  Subscribers subscribers(context);
+  std::vector<wire::Endpoint> elders;
+  for (int i = 0; i < 1000; ++i) {
+    // 30 elders want data, which takes a fifth of a wave, and 30 only a notice.
+    const Caller node = caller(i < 60 ? kElder : GetParam());
+    if (i < 60) elders.push_back(node.address);
+    subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
+                             {.body_datagrams = i < 30 ? uint16_t{0} : kBlockDatagrams}, now);
+  }
+  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::Parcel>(block)});
+  for (Instant next = now; next != kNever; next = subscribers.advance(now)) now = next;
+
+  const auto to_elder = [&](const auto& item) { return std::ranges::count(elders, item.to) > 0; };
+  EXPECT_TRUE(std::ranges::is_partitioned(sent.items, to_elder));
+  const auto to_elders = std::ranges::count_if(sent.items, to_elder);
+  EXPECT_GT(to_elders, 30 * kBlockDatagrams);
+  const auto notices = 2 * (1000 - 60);
+  EXPECT_THAT(std::ssize(sent.items) - to_elders - notices, AllOf(Gt(0), Lt(to_elders + 1)));
+}
+
+INSTANTIATE_TEST_SUITE_P(, Precedence, testing::Values(kLaterGeneration, kJunior));
+
+}  // namespace
+}  // namespace tessera::slowpath
