@@ -7,7 +7,7 @@ def rounded($steps): . * $steps | round / $steps;
 | (if $calm then ($times | max) / $calm else null end) as $ratio
 | [$run.classes[] | select(.admission_ms)] as $joiners
 | [
-    (.[] | select(.promises_held | not) | "\(.scenario):\([.violations[].promise] | unique | join("+"))"),
+    (.[] | select(.violations != []) | "\(.scenario):\([.violations[].promise] | unique | join("+"))"),
     (.[] | select(.void != []) | "\(.scenario):void"),
     (select($bound > 0 and $ratio > $bound) | "slow"),
     (select($run.fast_path_growth_bytes > 0) | "grew"),

@@ -39,7 +39,9 @@ struct FloodOrder {
   FloodKind kind = FloodKind::mixed;
   double packets_per_s = 0;           // over all targets
   std::vector<wire::Endpoint> spoof;  // Swarm::endpoints(); empty: the arena's addresses
+  Instant start = kLongAgo;
 };
+// A replay must first be admitted and record a request, so make it a second before its start.
 std::unique_ptr<Attack> flood(const Arena& arena, FloodOrder order);
 
 // Clients with an address each that get admitted, then ask for the tip and for `old_blocks`, poll

@@ -167,7 +167,7 @@ class Nozzle {
   const FloodOrder& order_;
   const Recorder* recorder_;
   Duration train_gap_;
-  Instant due_ = monotonic_now();
+  Instant due_ = std::max(order_.start, monotonic_now());
   uint64_t trains_ = 0;
   swarm::Dice dice_;
   Bytes request_payload_ = any_request();

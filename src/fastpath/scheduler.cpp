@@ -74,9 +74,9 @@ void Scheduler::rank(Job& job, Sender::Kind kind, Instant now) {
     job.rank = kPoolRank;
   } else {
     job.realm = seniority_.is_senior(admitted) ? kSeniors : kJuniors;
-    const uint32_t place = job.request.slow_link
-                               ? seniority_.early_place_of(admitted, time_for(job.load()), now)
-                               : seniority_.place_of(admitted);
+    const Duration port_time = port_.time_for(job.datagrams * transfer::kWireBytesPerDatagram);
+    const uint32_t place =
+        seniority_.place_request(admitted, job.request.slow_link, port_time, now);
     job.rank = node_rank(place, job.request.slow_link);
     if (job.realm == kJuniors) state_.events.add(Event::requests_junior);
   }

@@ -26,6 +26,11 @@ constexpr Duration kEarliestMerger = 24h;
 // A crowd can claim to be slow, so that is also what it can take from earlier clients.
 constexpr int kEarlyOneIn = 10;
 constexpr Duration kEarlyBurst = 300ms;
+// Seniors share the gate's queues and their readers. So a later generation is junior again at once
+// if it sends over 100,000 datagrams a second, which is most of what a reader can take, or asks for
+// this much more than the port can send. An honest herd with its repeats asks for under half of it.
+constexpr Duration kLeastDatagramGap = 10us;
+constexpr Duration kMostOverreach = 2 * Seniority::kLongestHerd;
 
 int64_t units(Instant now) { return now.time_since_epoch() / kAdmissionUnit; }
 
@@ -60,6 +65,8 @@ uint32_t Seniority::admit(Instant now) {
 
 void Seniority::witness(uint32_t admitted, Instant now) {
   if (admitted != 0 && admitted < oldest_seen_) oldest_seen_ = admitted;
+  const uint32_t standing = state_.standing_of(admitted);
+  if (standing != 0 && standing != State::kJunior) ++conduct_[standing].datagrams;
   // Another thread may have issued the ticket just after this one read the time.
   const int64_t needed = int64_t{admitted} - units(now);
   int64_t offset = state_.admission_offset;
@@ -76,17 +83,19 @@ uint32_t Seniority::place_of(uint32_t admitted) const {
                              : state_.generations.of(admitted);
 }
 
-uint32_t Seniority::early_place_of(uint32_t admitted, Duration port_time, Instant now) {
+uint32_t Seniority::place_request(uint32_t admitted, bool slow_link, Duration port_time,
+                                  Instant now) {
   const uint32_t place = place_of(admitted);
-  if (place == 0 || place >= Generations::kMost) return place;
-  if (early_spent_to_ > now + kEarlyOneIn * kEarlyBurst) return place;
+  if (place == 0 || place >= conduct_.size()) return place;
+  conduct_[place].overreach += port_time;
+  if (!slow_link || early_spent_to_ > now + kEarlyOneIn * kEarlyBurst) return place;
   early_spent_to_ = std::max(early_spent_to_, now) + kEarlyOneIn * port_time;
   return 0;
 }
 
 void Seniority::note_service(Duration port_time, uint32_t place) {
   served_ += port_time;
-  if (place < served_to_.size()) served_to_[place] += port_time;
+  if (place < conduct_.size()) conduct_[place].served += port_time;
 }
 
 Duration Seniority::probation(Duration span, uint32_t admissions, uint64_t published_bytes) {
@@ -113,18 +122,19 @@ void Seniority::watch_for_influx(Instant now, Duration span, uint32_t admissions
       wave_.start, wave_.start - std::min<uint32_t>(wave_.start, kEarliestMerger / kAdmissionUnit));
 }
 
-void Seniority::watch_for_endless_herds(Duration span) {
-  for (uint32_t generation = 0; generation < herds_.size(); ++generation) {
-    Duration& herd = herds_[generation];
-    herd = std::exchange(served_to_[generation], {}) < span * kCalmBelow ? 0s : herd + span;
-    if (herd <= kLongestHerd) continue;
-    state_.pressure = kMostPressure;
-    if (generation == 0) {
-      state_.strict_order = true;
-    } else {
-      state_.senior_before =
-          std::min(state_.senior_before.load(), state_.generations.start_of(generation));
-    }
+void Seniority::judge_generation(uint32_t generation, Duration span) {
+  Conduct& conduct = conduct_[generation];
+  conduct.herd = std::exchange(conduct.served, {}) < span * kCalmBelow ? 0s : conduct.herd + span;
+  conduct.overreach = std::max(conduct.overreach - span, Duration{});
+  const bool swamping = conduct.datagrams.exchange(0) * kLeastDatagramGap > span;
+  if (conduct.herd <= kLongestHerd && conduct.overreach <= kMostOverreach && !swamping) return;
+  conduct.overreach = {};
+  state_.pressure = kMostPressure;
+  if (generation == 0) {
+    state_.strict_order = true;
+  } else {
+    state_.senior_before =
+        std::min(state_.senior_before.load(), state_.generations.start_of(generation));
   }
 }
 
@@ -138,7 +148,8 @@ void Seniority::review(Instant now, uint64_t published_bytes) {
   const bool calm = std::exchange(served_, {}) < span * kCalmBelow;
   state_.pressure =
       std::clamp(state_.pressure.load() + (calm ? -2 * span : span), Duration{}, kMostPressure);
-  watch_for_endless_herds(span);
+  for (uint32_t generation = 0; generation < conduct_.size(); ++generation)
+    judge_generation(generation, span);
   if (state_.pressure.load() > 0s) return;
   state_.strict_order = false;
   state_.senior_before = std::max(state_.senior_before.load(), promoted);

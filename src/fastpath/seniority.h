@@ -11,8 +11,9 @@
 //
 // A crowd may lie in wait until it is senior. So seniors are equal only within a generation, and a
 // later generation passes an earlier one only with the small part of the port that is kept for slow
-// links. A generation that keeps the port busy for longer than a block should take is served oldest
-// first until the port has been calm for a while; unless it is the first, it is junior again too.
+// links. A later generation that asks or sends far more than an honest one is junior again, and so
+// is one that keeps the port busy for longer than a block should take. If the first generation does
+// the latter, everyone is served oldest first. Both last until the port has been calm for a while.
 #pragma once
 
 #include "fastpath/state.h"
@@ -41,8 +42,8 @@ class Seniority {
   uint32_t admission_time(Instant now) const;
   // The same, for a new ticket.
   uint32_t admit(Instant now);
-  // A genuine ticket from the future shows that the wall clock was behind at the start. The
-  // admission clock moves up to it, or newcomers would pass for the oldest.
+  // Called for each genuine datagram. A ticket from the future shows that the wall clock was behind
+  // at the start. The admission clock moves up to it, or newcomers would pass for the oldest.
   void witness(uint32_t admitted, Instant now);
   // Pools count as admitted at time 0, and so are senior.
   bool is_senior(uint32_t admitted) const { return admitted < state_.senior_before; }
@@ -54,8 +55,8 @@ class Seniority {
   // generations. The others are exact within 16 s of when seniority ends, where a crowd begins, and
   // within an eighth further off.
   uint32_t place_of(uint32_t admitted) const;
-  // The same for a request that a slow link makes, and that takes the port this long.
-  uint32_t early_place_of(uint32_t admitted, Duration port_time, Instant now);
+  // The same for a request that would take the port this long, which counts against its generation.
+  uint32_t place_request(uint32_t admitted, bool slow_link, Duration port_time, Instant now);
   void note_service(Duration port_time, uint32_t place);
   // `published_bytes` grows with each new block.
   void review(Instant now, uint64_t published_bytes);
@@ -68,10 +69,18 @@ class Seniority {
     Duration lull{};    // since they last were faster than it
     bool counted = false;
   };
+  // Of one generation's seniors.
+  struct Conduct {
+    Duration served{};  // since the last review
+    Duration herd{};    // how long they have used the port without a break
+    // These two are not kept for the first generation, which has no elders to harm.
+    Duration overreach{};                // what they have asked for, less the time that has passed
+    std::atomic<uint32_t> datagrams{0};  // since the last review
+  };
 
   Duration probation(Duration span, uint32_t admissions, uint64_t published_bytes);
   void watch_for_influx(Instant now, Duration span, uint32_t admissions);
-  void watch_for_endless_herds(Duration span);
+  void judge_generation(uint32_t generation, Duration span);
 
   State& state_;
   std::atomic<uint32_t> first_admission_{UINT32_MAX};
@@ -82,9 +91,7 @@ class Seniority {
   uint64_t published_bytes_ = 0;
   std::atomic<Instant> reviewed_;
   Duration served_{};  // since the last review
-  std::array<Duration, Generations::kMost> served_to_{};
-  std::array<Duration, Generations::kMost>
-      herds_{};  // how long each has used the port without a break
+  std::array<Conduct, Generations::kMost> conduct_;
 };
 
 }  // namespace tessera::fastpath

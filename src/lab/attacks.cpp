@@ -15,6 +15,8 @@ constexpr double kPoisonBytesPerS = 1'500'000;
 constexpr size_t kLeastPoisonBytes = 1'000;
 // Poison builds on a block that the relays have had time to get, so that they must validate it.
 constexpr Duration kPoisonParentAge = 500ms;
+// A flood is set up this long before it starts, so that it has its full rate from the first moment.
+constexpr Duration kFloodLead = 1s;
 
 }  // namespace
 
@@ -54,7 +56,8 @@ void Attacks::schedule(Timeline& timeline, Crowd& crowd) {
     if (poison && poison->kind != Poison::Kind::flawed) {
       race_blocks(attack, timeline);
     } else {
-      timeline.add(attack.event->when.begin, [&] { launch(attack, crowd); });
+      const Duration lead = attack.event->as<scenario::Flood>() ? kFloodLead : 0s;
+      timeline.add(attack.event->when.begin - lead, [&] { launch(attack, crowd); });
     }
   }
   for (size_t index = 0; const scenario::PlannedBlock& planned : plan_.blocks) {
@@ -90,8 +93,9 @@ void Attacks::launch(Running& attack, Crowd& crowd) {
     constexpr std::array kKinds{hello, request, garbage, mixed, replay};
     const auto* greedy = event.as<scenario::Greedy>();
     const std::unique_ptr<adversary::Attack> running =
-        flood ? adversary::flood(arena(&event), {kKinds[static_cast<size_t>(flood->kind)],
-                                                 flood->packets_per_s, spoof})
+        flood ? adversary::flood(arena(&event),
+                                 {kKinds[static_cast<size_t>(flood->kind)], flood->packets_per_s,
+                                  spoof, clock_.instant(event.when.begin)})
               : adversary::greedy(arena(&event), greedy->clients, blocks_.prefix(),
                                   clock_.instant(event.when.begin + greedy->quiet));
     wait_until(std::min(event.when.end, plan_.run.end));

@@ -291,10 +291,27 @@ TEST_F(Serving, ACrowdThatLayInWaitTakesLittleFromItsEldersAndLosesItsSeniority)
   ASSERT_EQ(state.standing_of(crowd.back().session.credential.admitted), 1);
   const auto attack = greed(crowd);
   EXPECT_LE(time_to_all(honest, attack), kOnTime + 400ms);
-  run(Seniority::kLongestHerd + 2 * Seniority::kReviewEvery, attack);
   EXPECT_EQ(state.standing_of(crowd.front().session.credential.admitted), State::kJunior);
   EXPECT_EQ(state.standing_of(honest.back().session.credential.admitted), 0);
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
+}
+
+TEST_F(Serving, ALaterGenerationThatSwampsTheRelayWithPollsIsJuniorAtOnce) {
+  const std::vector<Caller> honest = admit_many(1);
+  run(1s);
+  std::vector<Caller> crowd = admit_many(400);
+  run(2s);
+  const auto standing_after = [&](size_t polls_per_ms) {
+    run(2 * Seniority::kReviewEvery, [&] {
+      for (Caller& member : std::span(crowd).first(polls_per_ms)) {
+        tell(member.address, member.seal(wire::Poll{}));
+      }
+    });
+    return state.standing_of(crowd.front().session.credential.admitted);
+  };
+  EXPECT_EQ(standing_after(50), 1);
+  EXPECT_EQ(standing_after(150), State::kJunior);
+  EXPECT_EQ(state.standing_of(honest.front().session.credential.admitted), 0);
 }
 
 TEST_F(Serving, EachInfluxIsAGenerationWhoseSlowLinksStillGoFirst) {
