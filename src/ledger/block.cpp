@@ -55,7 +55,9 @@ std::string_view to_string(BodyFault fault) {
 
 ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely) {
   Block block(std::move(bytes));
-  if (const BodyFault fault = block.read(likely); fault != BodyFault::none) return {nullptr, fault};
+  if (const BodyFault fault = block.read(likely); fault != BodyFault::none) {
+    return {nullptr, fault, std::move(block.bytes_)};
+  }
   return {std::make_shared<const Block>(std::move(block))};
 }
 
@@ -76,6 +78,7 @@ BodyFault Block::read(std::span<const TxPtr> likely) {
   transactions_.reserve(count);
   std::vector<Hash> txids(count);
   std::vector<size_t> unknown;
+  size_t unknown_bytes = 0;
   for (size_t index = 0; index < count; ++index) {
     const TxEncoding& tx = encodings[index];
     transactions_.push_back({static_cast<uint32_t>(tx.whole.data() - bytes_.data()),
@@ -87,13 +90,14 @@ BodyFault Block::read(std::span<const TxPtr> likely) {
       transactions_[index].wtxid = guess->wtxid();
     } else {
       unknown.push_back(index);
+      unknown_bytes += tx.whole.size();
     }
   }
 
   // The two trees are independent, and take about as long as each other.
   const TxFields first = fields_of(encodings[0].whole);
   std::future<MerkleRoot> hashing = std::async(
-      bytes_.size() >= kBytesWorthAThread ? std::launch::async : std::launch::deferred, [&] {
+      unknown_bytes >= kBytesWorthAThread ? std::launch::async : std::launch::deferred, [&] {
         for (const size_t index : unknown) txids[index] = encodings[index].txid();
         return merkle_root(txids);
       });

@@ -33,9 +33,11 @@ using BlockPtr = std::shared_ptr<const Block>;
 struct ParsedBlock {
   BlockPtr block;  // Null exactly if there is a fault.
   BodyFault fault = BodyFault::none;
+  Bytes refused;  // If there is a fault: the bytes, handed back.
 };
-// Uses a second thread for a large block. `likely` has, by position in the block, a guess or null.
-// A transaction with the very bytes of its guess is not hashed again; a wrong guess does no harm.
+// Uses a second thread if there is much to hash. `likely` has, by position in the block, a guess or
+// null. A transaction with the very bytes of its guess is not hashed again; a wrong guess does no
+// harm.
 ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely = {});
 
 class Block {

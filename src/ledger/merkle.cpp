@@ -9,7 +9,7 @@ MerkleRoot merkle_root(std::vector<Hash> leaves) {
     for (size_t left = 0; left < size; left += 2) {
       const size_t right = std::min(left + 1, size - 1);
       ambiguous |= left != right && leaves[left] == leaves[right];
-      leaves[left / 2] = sha256d({bytes_of(leaves[left]), bytes_of(leaves[right])});
+      leaves[left / 2] = merkle_parent(leaves[left], leaves[right]);
     }
   }
   return {leaves[0], ambiguous};

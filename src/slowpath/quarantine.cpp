@@ -178,7 +178,12 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
 }
 
 Instant Quarantine::advance(Instant now) {
-  if (validating_) return kNever;
+  if (validating_) {
+    // The cache will want the repair data. It is made in this later call, once the forwards are
+    // out.
+    find(*validating_)->arrival.parcel->bytes(wire::Part::body_repair);
+    return kNever;
+  }
   const Entry* best = nullptr;
   while (now >= due_) {
     due_ = items_.empty() ? kNever : now + kRetry;
@@ -201,7 +206,7 @@ Instant Quarantine::advance(Instant now) {
   }
   if (items_.empty()) held_back_because_.clear();
   if (best != nullptr) validate(*best, *find(best->hash));
-  return validating_ ? kNever : due_;
+  return validating_ ? now : due_;
 }
 
 }  // namespace tessera::slowpath

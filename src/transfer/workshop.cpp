@@ -14,6 +14,11 @@ class OwnCanvas final : public Canvas {
     copy_bytes(bytes, ByteSpan(bytes_).subspan(offset));
   }
   ByteView bytes() override { return bytes_; }
+  ledger::ParsedBlock parse() override {
+    ledger::ParsedBlock parsed = ledger::parse_block(std::move(bytes_), filled_from);
+    bytes_ = std::move(parsed.refused);
+    return parsed;
+  }
 
  private:
   Bytes bytes_;
@@ -27,21 +32,35 @@ std::vector<ledger::TxPtr> match(const Sketch& sketch, const ledger::Hash& block
   slot_of.reserve(sketch.slots.size());
   for (uint32_t i = 0; i < sketch.slots.size(); ++i) slot_of.emplace(sketch.slots[i].short_id, i);
 
-  std::vector<ledger::TxPtr> matches(sketch.slots.size());
-  std::vector<uint32_t> ambiguous;
+  // The transactions are cold, so they are asked for here and read only once all are on their way.
+  std::vector<std::pair<uint32_t, const ledger::TxPtr*>> candidates;
+  candidates.reserve(sketch.slots.size());
   mempool.for_each([&](const ledger::Hash& wtxid, const ledger::TxPtr& transaction) {
     const auto found = slot_of.find(short_id(block, wtxid));
     if (found == slot_of.end()) return;
-    const uint32_t slot = found->second;
-    if (transaction->bytes().size() != sketch.slots[slot].range.size()) return;
-    if (matches[slot] != nullptr) ambiguous.push_back(slot);
-    matches[slot] = transaction;
+    __builtin_prefetch(transaction.get());
+    candidates.emplace_back(found->second, &transaction);
   });
+
+  std::vector<ledger::TxPtr> matches(sketch.slots.size());
+  std::vector<uint32_t> ambiguous;
+  for (const auto& [slot, transaction] : candidates) {
+    const ByteView bytes = (*transaction)->bytes();
+    if (bytes.size() != sketch.slots[slot].range.size()) continue;
+    __builtin_prefetch(bytes.data());
+    if (matches[slot] != nullptr) ambiguous.push_back(slot);
+    matches[slot] = *transaction;
+  }
   for (const uint32_t slot : ambiguous) matches[slot] = nullptr;
   return matches;
 }
 
 }  // namespace
+
+ledger::ParsedBlock Canvas::parse() {
+  const ByteView part = bytes();
+  return ledger::parse_block(Bytes(part.begin(), part.end()), filled_from);
+}
 
 std::unique_ptr<Canvas> Workshop::make_canvas(const wire::BlockInfo& info, wire::Part part) {
   return std::make_unique<OwnCanvas>(part == wire::Part::body ? info.body_bytes
@@ -67,9 +86,11 @@ RangeSet Workshop::fill(const wire::BlockInfo& info, Canvas& sketch, Canvas& bod
   return unknown;
 }
 
-ledger::ParsedBlock Workshop::finish(const wire::BlockInfo& /*info*/, Canvas& body) {
-  const ByteView bytes = body.bytes();
-  return ledger::parse_block(Bytes(bytes.begin(), bytes.end()), body.filled_from);
+ledger::ParsedBlock Workshop::finish(const wire::BlockInfo& info, Canvas& body) {
+  if (Reader(body.bytes()).get<ledger::Header>() != info.header) {
+    return {nullptr, ledger::BodyFault::malformed};
+  }
+  return body.parse();
 }
 
 std::optional<wire::Announcement> Workshop::verify_announcement(ByteView signed_announcement,

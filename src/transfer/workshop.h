@@ -19,6 +19,8 @@ class Canvas {
   virtual void write(uint32_t offset, ByteView bytes) = 0;
   // The whole part. Bytes not yet written have no particular value.
   virtual ByteView bytes() = 0;
+  // Parses the part as a block. A canvas may give its bytes up to a block that parses.
+  virtual ledger::ParsedBlock parse();
 
   // What a sketch put into this body, by position in the block. It saves hashing them again.
   std::vector<ledger::TxPtr> filled_from;
@@ -40,7 +42,7 @@ class Workshop {
   // not give: all of the body if the sketch is malformed.
   virtual RangeSet fill(const wire::BlockInfo& info, Canvas& sketch, Canvas& body);
 
-  // Checks a body of which every byte has been written.
+  // Checks a body of which every byte has been written. After a success the canvas is spent.
   virtual ledger::ParsedBlock finish(const wire::BlockInfo& info, Canvas& body);
 
   virtual std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,
