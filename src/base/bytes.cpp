@@ -22,9 +22,7 @@ std::optional<Bytes> from_hex(std::string_view text) {
   return bytes;
 }
 
-uint64_t Reader::compact_size() {
-  const auto first = get<uint8_t>();
-  if (first < 0xfd) return first;
+uint64_t Reader::long_compact_size(uint8_t first) {
   const uint64_t value = first == 0xfd   ? get<uint16_t>()
                          : first == 0xfe ? get<uint32_t>()
                                          : get<uint64_t>();

@@ -68,7 +68,10 @@ class Reader {
     return taken;
   }
   // Bitcoin's CompactSize. A longer encoding than needed fails.
-  uint64_t compact_size();
+  uint64_t compact_size() {
+    const auto first = get<uint8_t>();
+    return first < 0xfd ? first : long_compact_size(first);
+  }
 
   void fail() {
     ok_ = false;
@@ -79,6 +82,8 @@ class Reader {
   bool finished() const { return ok_ && rest_.empty(); }
 
  private:
+  uint64_t long_compact_size(uint8_t first);
+
   ByteView rest_;
   bool ok_ = true;
 };

@@ -41,7 +41,8 @@ class Chain::Impl {
         log(records, options.segment_bytes),
         held(log, params, read_base(params)),
         coins(records, held),
-        signatures(options.threads, options.signature_cache),
+        workers(options.threads),
+        signatures(workers, options.signature_cache),
         opened(recover()),
         housekeeper(records, log, held, coins, options) {}
 
@@ -103,6 +104,7 @@ class Chain::Impl {
   bool base_is_damaged = false;
   HeldBlocks held;
   CoinState coins;
+  Workers workers;
   SignatureChecker signatures;
   Opened opened;
   Housekeeper housekeeper;  // Last, so that its thread ends first.
@@ -138,11 +140,16 @@ class Chain::Impl {
 
   Outcome validate_and_store(const ledger::BlockPtr& block, const Entry* parent, ByteView note,
                              std::optional<ByteView> state) {
-    log.begin_block(block->bytes());
     move_coins_to(parent);
-    ledger::CheckedBlock checked = ledger::check_spending(*block, held.context_after(parent),
-                                                          held.tree().params(), coins.coins());
-    if (checked.violation == Violation::none) checked.violation = signatures.check(*block, checked);
+    ledger::CheckedBlock checked;
+    workers.both(
+        [&] {
+          checked = ledger::check_spending(*block, held.context_after(parent), held.tree().params(),
+                                           coins.coins());
+          if (checked.violation == Violation::none)
+            checked.violation = signatures.check(*block, checked);
+        },
+        [&] { log.begin_block(block->bytes()); });
     if (checked.violation != Violation::none) {
       log.abandon();
       return invalid(to_string(checked.violation));

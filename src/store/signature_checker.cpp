@@ -7,8 +7,8 @@ namespace tessera::store {
 using ledger::Coin;
 using ledger::Violation;
 
-SignatureChecker::SignatureChecker(unsigned threads, std::shared_ptr<SignatureCache> cache)
-    : workers_(threads), cache_(cache ? std::move(cache) : std::make_shared<SignatureCache>()) {}
+SignatureChecker::SignatureChecker(Workers& workers, std::shared_ptr<SignatureCache> cache)
+    : workers_(workers), cache_(cache ? std::move(cache) : std::make_shared<SignatureCache>()) {}
 
 // One transaction whose signatures are to be checked. Several threads may share its inputs.
 struct SignatureChecker::Job {

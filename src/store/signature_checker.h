@@ -12,7 +12,7 @@ namespace tessera::store {
 
 class SignatureChecker {
  public:
-  SignatureChecker(unsigned threads, std::shared_ptr<SignatureCache> cache);
+  SignatureChecker(Workers& workers, std::shared_ptr<SignatureCache> cache);
 
   // While one exists, precheck() starts no further batch of signatures.
   class Priority {
@@ -49,7 +49,7 @@ class SignatureChecker {
   // The outputs of 14 blocks' worth of loose transactions, in at most 18 MB.
   static constexpr size_t kLooseCoins = 100'000;
 
-  Workers workers_;
+  Workers& workers_;
   std::shared_ptr<SignatureCache> cache_;
   std::atomic<bool> urgent_ = false;
   std::mutex precheck_mutex_;

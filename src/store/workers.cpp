@@ -3,6 +3,7 @@
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <future>
 #include <latch>
 
 namespace tessera::store {
@@ -41,6 +42,12 @@ void Workers::for_each(size_t count, const std::function<void(size_t)>& body) {
   }
   loop->work();
   loop->unfinished.wait();
+}
+
+void Workers::both(const std::function<void()>& first, const std::function<void()>& second) {
+  std::array tasks{std::packaged_task<void()>(first), std::packaged_task<void()>(second)};
+  for_each(tasks.size(), [&](size_t index) { tasks[index](); });
+  for (auto& task : tasks) task.get_future().get();
 }
 
 }  // namespace tessera::store

@@ -17,7 +17,9 @@ bool Mempool::add(ledger::TxPtr transaction, uint64_t sender) {
   share.bytes += cost_of(*transaction);
   bytes_ += cost_of(*transaction);
   const auto place = share.oldest_first.insert(share.oldest_first.end(), wtxid);
-  held_.emplace(brief_id(wtxid), Held{wtxid, std::move(transaction), sender, place});
+  held_.emplace(brief_id(wtxid), Held{wtxids_.size(), sender, place});
+  wtxids_.push_back(wtxid);
+  transactions_.push_back(std::move(transaction));
   while (bytes_ > max_bytes_) {
     const auto largest =
         std::ranges::max_element(shares_, {}, [](const auto& entry) { return entry.second.bytes; });
@@ -31,10 +33,16 @@ void Mempool::remove(const ledger::Hash& wtxid) {
   if (found == held_.end()) return;
   const Held& held = found->second;
   Share& share = shares_.at(held.sender);
-  share.bytes -= cost_of(*held.transaction);
-  bytes_ -= cost_of(*held.transaction);
+  share.bytes -= cost_of(*transactions_[held.index]);
+  bytes_ -= cost_of(*transactions_[held.index]);
   share.oldest_first.erase(held.place);
   if (share.oldest_first.empty()) shares_.erase(held.sender);
+  // The last takes its place.
+  held_.at(brief_id(wtxids_.back())).index = held.index;
+  wtxids_[held.index] = wtxids_.back();
+  transactions_[held.index].swap(transactions_.back());
+  wtxids_.pop_back();
+  transactions_.pop_back();
   held_.erase(found);
 }
 
@@ -44,7 +52,7 @@ void Mempool::remove_mined(const ledger::Block& block) {
 
 ledger::TxPtr Mempool::find(uint64_t id) const {
   const auto found = held_.find(id);
-  return found == held_.end() ? nullptr : found->second.transaction;
+  return found == held_.end() ? nullptr : transactions_[found->second.index];
 }
 
 }  // namespace tessera::transfer

@@ -33,11 +33,9 @@ class Mempool {
   size_t size() const { return held_.size(); }
   size_t bytes() const { return bytes_; }
 
-  // Calls `visit(wtxid, transaction)` for each, in no particular order.
-  template <class Visit>
-  void for_each(Visit visit) const {
-    for (const auto& [id, held] : held_) visit(held.wtxid, held.transaction);
-  }
+  // Both in the same, arbitrary order. Matching a sketch reads all of the first.
+  std::span<const ledger::Hash> wtxids() const { return wtxids_; }
+  std::span<const ledger::TxPtr> transactions() const { return transactions_; }
 
  private:
   struct Share {
@@ -45,14 +43,15 @@ class Mempool {
     std::list<ledger::Hash> oldest_first;
   };
   struct Held {
-    ledger::Hash wtxid;  // a copy, so that matching a sketch reads the table alone
-    ledger::TxPtr transaction;
+    size_t index = 0;  // in the two lists
     uint64_t sender = 0;
     std::list<ledger::Hash>::iterator place;
   };
 
   size_t max_bytes_;
   size_t bytes_ = 0;
+  std::vector<ledger::Hash> wtxids_;
+  std::vector<ledger::TxPtr> transactions_;
   boost::unordered_flat_map<uint64_t, Held> held_;
   std::map<uint64_t, Share> shares_;
 };

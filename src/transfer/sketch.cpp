@@ -1,6 +1,6 @@
 #include "transfer/sketch.h"
 
-#include "wire/channel.h"
+#include "wire/envelope.h"
 
 namespace tessera::transfer {
 namespace {
@@ -9,11 +9,48 @@ constexpr size_t kShortIdBytes = 6;
 // A block this small goes whole with its announcement.
 constexpr size_t kLeastBodyBytes = 4 * wire::kPieceBytes;
 
+// With AVX-512 the compiler does this loop eight at a time.
+[[gnu::always_inline]] inline void find_ids(wire::Secret key, std::span<const ledger::Hash> wtxids,
+                                            uint64_t* ids) {
+  const wire::SipHash start(key);
+  for (size_t i = 0; i < wtxids.size(); ++i) {
+    wire::SipHash hash = start;
+    for (size_t at = 0; at < sizeof(ledger::Hash); at += sizeof(uint64_t)) {
+      uint64_t word = 0;
+      std::memcpy(&word, &wtxids[i].bytes[at], sizeof word);
+      hash.add(word);
+    }
+    ids[i] = hash.finish(sizeof(ledger::Hash)) >> (64 - 8 * kShortIdBytes);
+  }
+}
+
+#ifdef __x86_64__
+[[gnu::target("avx512f")]] void find_ids_wide(wire::Secret key,
+                                              std::span<const ledger::Hash> wtxids, uint64_t* ids) {
+  find_ids(key, wtxids, ids);
+}
+#endif
+
+wire::Secret salt_of(const ledger::Hash& block) { return Reader(block.bytes).get<wire::Secret>(); }
+
 }  // namespace
 
 uint64_t short_id(const ledger::Hash& block, const ledger::Hash& wtxid) {
-  return wire::siphash(Reader(block.bytes).get<wire::Secret>(), wtxid.bytes) >>
-         (64 - 8 * kShortIdBytes);
+  uint64_t id = 0;
+  find_ids(salt_of(block), {&wtxid, 1}, &id);
+  return id;
+}
+
+std::vector<uint64_t> short_ids(const ledger::Hash& block, std::span<const ledger::Hash> wtxids) {
+  std::vector<uint64_t> ids(wtxids.size());
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512f")) {
+    find_ids_wide(salt_of(block), wtxids, ids.data());
+    return ids;
+  }
+#endif
+  find_ids(salt_of(block), wtxids, ids.data());
+  return ids;
 }
 
 Bytes make_sketch(const ledger::Block& block) {

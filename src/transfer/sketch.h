@@ -11,6 +11,8 @@
 namespace tessera::transfer {
 
 uint64_t short_id(const ledger::Hash& block, const ledger::Hash& wtxid);
+// The same for many, and faster.
+std::vector<uint64_t> short_ids(const ledger::Hash& block, std::span<const ledger::Hash> wtxids);
 
 // Empty if a sketch would not pay: the block is tiny, or mostly coinbase.
 Bytes make_sketch(const ledger::Block& block);

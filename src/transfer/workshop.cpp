@@ -35,12 +35,14 @@ std::vector<ledger::TxPtr> match(const Sketch& sketch, const ledger::Hash& block
   // The transactions are cold, so they are asked for here and read only once all are on their way.
   std::vector<std::pair<uint32_t, const ledger::TxPtr*>> candidates;
   candidates.reserve(sketch.slots.size());
-  mempool.for_each([&](const ledger::Hash& wtxid, const ledger::TxPtr& transaction) {
-    const auto found = slot_of.find(short_id(block, wtxid));
-    if (found == slot_of.end()) return;
+  const std::vector<uint64_t> ids = short_ids(block, mempool.wtxids());
+  for (size_t i = 0; i < ids.size(); ++i) {
+    const auto found = slot_of.find(ids[i]);
+    if (found == slot_of.end()) continue;
+    const ledger::TxPtr& transaction = mempool.transactions()[i];
     __builtin_prefetch(transaction.get());
     candidates.emplace_back(found->second, &transaction);
-  });
+  }
 
   std::vector<ledger::TxPtr> matches(sketch.slots.size());
   std::vector<uint32_t> ambiguous;
