@@ -47,9 +47,9 @@ rehearsals() {
   figure uplinks "to a relay from 5 and 20 Mbit/s, sent ahead (ms)" \
     '[.blocks[2:][].given_ms.min | round] | @sh'
 
-  figure replay "replay of 30 full blocks over the mesh, from the start (ms)" '.blocks[29].block as
+  figure replay "replay of 50 full blocks over the mesh, from the start (ms)" '.blocks[49].block as
     $b | last($history[] | select(.event == "held" and .relay == 2 and .block == $b)).t_us / 1000 -
-    12000 | round'
+    20000 | round'
   figure replay "to all 300 clients, worst block before it and after (ms)" \
-    '[(.blocks[:28], .blocks[30:]) | map(.time_to_all_ms) | max | round] | @sh'
+    '[(.blocks[:48], .blocks[50:]) | map(.time_to_all_ms) | max | round] | @sh'
 }

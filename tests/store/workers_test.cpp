@@ -22,5 +22,16 @@ TEST(Workers, NestedAndConcurrentLoopsTakeEachStepOnce) {
   count_steps();
 }
 
+TEST(Workers, BothRunEvenIfOneThrows) {
+  for (const unsigned threads : {0, 2}) {
+    Workers workers(threads);
+    int runs = 0;
+    const auto fail = [] { throw std::out_of_range("no"); };
+    EXPECT_THROW(workers.both(fail, [&] { ++runs; }), std::out_of_range);
+    EXPECT_THROW(workers.both([&] { ++runs; }, fail), std::out_of_range);
+    EXPECT_EQ(runs, 2);
+  }
+}
+
 }  // namespace
 }  // namespace tessera::store

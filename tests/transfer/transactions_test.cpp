@@ -60,6 +60,38 @@ TEST(Sketch, ADamagedOneIsRefusedOrStillTilesTheBody) {
   EXPECT_FALSE(parse_sketch(parcel.info(), sketch.first(sketch.size() - 1)));
 }
 
+TEST(Sketch, ShortIdsAreSipHashWhetherOneOrMany) {
+  const ledger::Block& block = *sample_parcel()->block();
+  std::vector<ledger::Hash> wtxids;
+  std::vector<uint64_t> expected;
+  for (const ledger::BlockTx& tx : std::span(block.transactions()).first(40)) {
+    wtxids.push_back(tx.wtxid);
+    expected.push_back(
+        wire::siphash(Reader(block.hash().bytes).get<wire::Secret>(), tx.wtxid.bytes) >> 16);
+    EXPECT_EQ(short_id(block.hash(), tx.wtxid), expected.back());
+    EXPECT_EQ(short_ids(block.hash(), wtxids), expected);
+  }
+}
+
+TEST(Mempool, RemovingInAnyOrderLeavesTheOthersInPlace) {
+  auto held = miner::loose_transactions(*sample_parcel()->block());
+  held.resize(100);
+  Mempool mempool;
+  for (const ledger::TxPtr& transaction : held) mempool.add(transaction);
+  std::ranges::shuffle(held, std::mt19937(1));
+  while (!held.empty()) {
+    mempool.remove(held.back()->wtxid());
+    EXPECT_EQ(mempool.find(brief_id(held.back()->wtxid())), nullptr);
+    held.pop_back();
+    ASSERT_EQ(mempool.wtxids().size(), held.size());
+    for (size_t i = 0; i < held.size(); ++i) {
+      ASSERT_EQ(mempool.find(brief_id(held[i]->wtxid())), held[i]);
+      ASSERT_EQ(mempool.transactions()[i]->wtxid(), mempool.wtxids()[i]);
+    }
+  }
+  EXPECT_EQ(mempool.bytes(), 0);
+}
+
 TEST(Mempool, AFloodingSenderPushesOutOnlyItsOwn) {
   const auto transactions = miner::loose_transactions(*sample_parcel()->block());
   constexpr size_t kBytes = 100'000;
