@@ -1,5 +1,7 @@
 #include "ledger/signature.h"
 
+#include <secp256k1.h>
+
 namespace tessera::ledger {
 namespace {
 
@@ -16,6 +18,21 @@ Hash hash_outputs(std::span<const TxOutput> outputs) {
   Bytes bytes;
   for (const TxOutput& output : outputs) append_output(bytes, output);
   return sha256d(bytes);
+}
+
+// The library's parser refuses every encoding that BIP66 does, except negative or oversized
+// numbers, and those never verify.
+bool ecdsa_verifies(ByteView der, ByteView public_key, const Hash& digest) {
+  const secp256k1_context* context = secp256k1_context_static;
+  secp256k1_pubkey key;
+  secp256k1_ecdsa_signature signature;
+  if (!secp256k1_ec_pubkey_parse(context, &key, public_key.data(), public_key.size()) ||
+      !secp256k1_ecdsa_signature_parse_der(context, &signature, der.data(), der.size())) {
+    return false;
+  }
+  // Blocks may hold either of the two values of S.
+  secp256k1_ecdsa_signature_normalize(context, &signature, &signature);
+  return secp256k1_ecdsa_verify(context, &signature, digest.bytes.data(), &key) == 1;
 }
 
 }  // namespace
@@ -46,19 +63,18 @@ Hash TxSignatures::digest(size_t input, const Coin& coin, uint8_t hash_type) con
                   bytes_of(tx_.lock_time), bytes_of(uint32_t{hash_type})});
 }
 
-Violation TxSignatures::gather(size_t input, const Coin& coin,
-                               std::vector<SignedDigest>& batch) const {
+Violation TxSignatures::verify(size_t input, const Coin& coin) const {
   Reader witness(tx_.inputs[input].witness);
   const uint64_t items = witness.compact_size();
   const ByteView signature = read_sized(witness);
   const ByteView key = read_sized(witness);
   if (items != 2 || !tx_.inputs[input].script.empty()) return Violation::unsupported_spend;
   if (hash160(key) != coin.owner) return Violation::wrong_key;
-  if (signature.empty()) return Violation::bad_signature;
   // The signature's last byte is its hash type.
-  batch.push_back(
-      {signature.first(signature.size() - 1), key, digest(input, coin, signature.back())});
-  return Violation::none;
+  const bool right =
+      !signature.empty() && ecdsa_verifies(signature.first(signature.size() - 1), key,
+                                           digest(input, coin, signature.back()));
+  return right ? Violation::none : Violation::bad_signature;
 }
 
 }  // namespace tessera::ledger

@@ -4,7 +4,6 @@
 // alone, and can be remembered by wtxid.
 #pragma once
 
-#include "ledger/ecdsa.h"
 #include "ledger/rules.h"
 
 namespace tessera::ledger {
@@ -18,9 +17,8 @@ class TxSignatures {
 
   // What the owner of `coin` signs to spend it in this input.
   Hash digest(size_t input, const Coin& coin, uint8_t hash_type) const;
-  // `unsupported_spend`, `wrong_key` or `bad_signature`; or else `none`, and the input is right if
-  // what was appended to `batch` verifies.
-  Violation gather(size_t input, const Coin& coin, std::vector<SignedDigest>& batch) const;
+  // `none`, `unsupported_spend`, `wrong_key` or `bad_signature`.
+  Violation verify(size_t input, const Coin& coin) const;
 
  private:
   TxFields tx_;

@@ -10,84 +10,45 @@ using ledger::Violation;
 SignatureChecker::SignatureChecker(Workers& workers, std::shared_ptr<SignatureCache> cache)
     : workers_(workers), cache_(cache ? std::move(cache) : std::make_shared<SignatureCache>()) {}
 
-// One transaction whose signatures are to be checked. Several threads may share its inputs.
-struct SignatureChecker::Job {
-  Job(ByteView transaction, const ledger::Hash& id, std::span<const Coin> coins)
-      : bytes(transaction), wtxid(id), spent(coins) {}
-
-  const ledger::TxSignatures& signatures() {
-    std::call_once(hashed_, [this] { signatures_.emplace(ledger::fields_of(bytes)); });
-    return *signatures_;
-  }
-  bool right() const { return passed == spent.size(); }
-
-  ByteView bytes;
-  ledger::Hash wtxid;
-  std::span<const Coin> spent;
-  std::atomic<size_t> passed = 0;
+// Nothing if it was stopped before it knew.
+std::optional<Violation> SignatureChecker::verify(ByteView tx, const ledger::Hash& wtxid,
+                                                  std::span<const Coin> spent,
+                                                  const std::atomic<bool>& stop) {
+  if (stop) return std::nullopt;
+  const ledger::TxSignatures signatures(ledger::fields_of(tx));
   std::atomic<Violation> fault = Violation::none;
-
- private:
-  std::once_flag hashed_;
-  std::optional<ledger::TxSignatures> signatures_;
-};
-
-bool SignatureChecker::verify_batch(std::span<const Input> inputs) {
-  std::vector<ledger::SignedDigest> batch;
-  std::vector<Job*> owners;
-  for (const auto& [job, input] : inputs) {
-    if (job->fault != Violation::none) continue;
-    const Violation violation = job->signatures().gather(input, job->spent[input], batch);
+  std::atomic<size_t> passed = 0;
+  workers_.for_each(spent.size(), [&](size_t input) {
+    if (stop || fault != Violation::none) return;
+    const Violation violation = signatures.verify(input, spent[input]);
     if (violation == Violation::none) {
-      owners.push_back(job);
+      ++passed;
     } else {
-      job->fault = violation;
+      fault = violation;
     }
-  }
-  const std::vector<bool> right = ledger::verify_ecdsa(batch);
-  for (size_t i = 0; i < owners.size(); ++i) {
-    if (right[i]) {
-      ++owners[i]->passed;
-    } else {
-      owners[i]->fault = Violation::bad_signature;
-    }
-  }
-  return std::ranges::count(right, true) == std::ssize(inputs);
-}
-
-void SignatureChecker::verify(std::deque<Job>& jobs,
-                              const std::function<void(std::span<const Input>)>& take_batch) {
-  std::vector<Input> inputs;
-  for (Job& job : jobs) {
-    for (size_t input = 0; input < job.spent.size(); ++input) inputs.push_back({&job, input});
-  }
-  constexpr size_t kBatch = ledger::kEcdsaBatch;
-  workers_.for_each((inputs.size() + kBatch - 1) / kBatch, [&](size_t batch) {
-    const auto rest = std::span(inputs).subspan(batch * kBatch);
-    take_batch(rest.first(std::min(kBatch, rest.size())));
   });
-  for (const Job& job : jobs) {
-    if (job.right()) cache_->add(job.wtxid);
-  }
+  if (fault != Violation::none) return fault;
+  if (passed != spent.size()) return std::nullopt;
+  cache_->add(wtxid);
+  return Violation::none;
 }
 
 Violation SignatureChecker::check(const ledger::Block& block, const ledger::CheckedBlock& checked) {
   const std::vector<ledger::BlockTx>& transactions = block.transactions();
-  std::deque<Job> jobs;
+  std::vector<size_t> unseen;
   for (size_t index = 1; index < transactions.size(); ++index) {
-    const ledger::BlockTx& tx = transactions[index];
-    if (cache_->contains(tx.wtxid)) continue;
-    jobs.emplace_back(block.bytes(tx), tx.wtxid, checked.spent_by(index));
+    if (!cache_->contains(transactions[index].wtxid)) unseen.push_back(index);
   }
-  std::atomic<bool> failed = false;
-  verify(jobs, [&](std::span<const Input> batch) {
-    if (!failed && !verify_batch(batch)) failed = true;
+  std::atomic<Violation> fault = Violation::none;
+  std::atomic<bool> stop = false;
+  workers_.for_each(unseen.size(), [&](size_t job) {
+    const ledger::BlockTx& tx = transactions[unseen[job]];
+    const auto violation = verify(block.bytes(tx), tx.wtxid, checked.spent_by(unseen[job]), stop);
+    if (violation.value_or(Violation::none) == Violation::none) return;
+    fault = *violation;
+    stop = true;
   });
-  for (const Job& job : jobs) {
-    if (job.fault != Violation::none) return job.fault;
-  }
-  assert(std::ranges::all_of(jobs, &Job::right));
-  return Violation::none;
+  return fault;
 }
 
 // Gives the result if it does not depend on signatures. A txid fixes its outputs, so these are
@@ -114,33 +75,34 @@ std::optional<Precheck> SignatureChecker::gather_inputs(const ledger::Transactio
 
 std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> transactions,
                                                  const CoinState& coins) {
+  struct Job {
+    size_t index;
+    std::vector<Coin> spent;
+    bool done = false;
+  };
   const std::lock_guard lock(precheck_mutex_);
   std::vector<Precheck> results(transactions.size(), Precheck::unknown_input);
-  std::vector<std::vector<Coin>> spent(transactions.size());
-  std::vector<size_t> open;
+  std::vector<Job> jobs;
   for (size_t index = 0; index < transactions.size(); ++index) {
     urgent_.wait(true);
-    if (const auto result = gather_inputs(*transactions[index], coins, spent[index])) {
+    Job job{index};
+    if (const auto result = gather_inputs(*transactions[index], coins, job.spent)) {
       results[index] = *result;
     } else {
-      open.push_back(index);
+      jobs.push_back(std::move(job));
     }
   }
-  // A worker that waited inside a loop would be lost to the block, so jobs are dropped and redone.
-  while (!open.empty()) {
+  // A worker that waited inside a job would be lost to the block, so jobs are dropped and redone.
+  while (!jobs.empty()) {
     urgent_.wait(true);
-    std::deque<Job> jobs;
-    for (const size_t index : open) {
-      jobs.emplace_back(transactions[index]->bytes(), transactions[index]->wtxid(), spent[index]);
-    }
-    verify(jobs, [&](std::span<const Input> batch) {
-      if (!urgent_) verify_batch(batch);
+    workers_.for_each(jobs.size(), [&](size_t number) {
+      Job& job = jobs[number];
+      const ledger::Transaction& tx = *transactions[job.index];
+      const auto violation = verify(tx.bytes(), tx.wtxid(), job.spent, urgent_);
+      job.done = violation.has_value();
+      results[job.index] = violation == Violation::none ? Precheck::valid : Precheck::invalid;
     });
-    for (size_t i = 0; i < jobs.size(); ++i) {
-      if (jobs[i].right()) results[open[i]] = Precheck::valid;
-      if (jobs[i].fault != Violation::none) results[open[i]] = Precheck::invalid;
-    }
-    std::erase_if(open, [&](size_t index) { return results[index] != Precheck::unknown_input; });
+    std::erase_if(jobs, [](const Job& job) { return job.done; });
   }
   return results;
 }

@@ -14,7 +14,7 @@ class SignatureChecker {
  public:
   SignatureChecker(Workers& workers, std::shared_ptr<SignatureCache> cache);
 
-  // While one exists, precheck() starts no further batch of signatures.
+  // While one exists, precheck() starts no further signature.
   class Priority {
    public:
     explicit Priority(SignatureChecker& checker) : urgent_(checker.urgent_) { urgent_ = true; }
@@ -34,15 +34,9 @@ class SignatureChecker {
                                  const CoinState& coins);
 
  private:
-  struct Job;
-  struct Input {
-    Job* job;
-    size_t index;
-  };
-  // Notes each verdict in its job, and returns whether all were right.
-  static bool verify_batch(std::span<const Input> inputs);
-  // Deals the jobs' inputs to the threads in batches, and remembers the jobs that end up right.
-  void verify(std::deque<Job>& jobs, const std::function<void(std::span<const Input>)>& take_batch);
+  std::optional<ledger::Violation> verify(ByteView tx, const ledger::Hash& wtxid,
+                                          std::span<const ledger::Coin> spent,
+                                          const std::atomic<bool>& stop);
   std::optional<Precheck> gather_inputs(const ledger::Transaction& tx, const CoinState& coins,
                                         std::vector<ledger::Coin>& spent);
 

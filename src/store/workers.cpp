@@ -9,6 +9,9 @@
 namespace tessera::store {
 namespace {
 
+// Waking a thread costs about as much as checking a few signatures.
+constexpr size_t kStepsPerThread = 8;
+
 // A helper may start after the loop has ended. It then finds no step left, and never uses `body`.
 struct Loop {
   Loop(size_t steps, const std::function<void(size_t)>& step)
@@ -36,8 +39,12 @@ Workers::Workers(unsigned threads) : helpers_(std::max(threads, 1U) - 1) {
 Workers::~Workers() = default;
 
 void Workers::for_each(size_t count, const std::function<void(size_t)>& body) {
+  run(count, count / kStepsPerThread, body);
+}
+
+void Workers::run(size_t count, size_t helpers, const std::function<void(size_t)>& body) {
   const auto loop = std::make_shared<Loop>(count, body);
-  for (size_t thread = 1; thread < std::min(helpers_ + 1, count); ++thread) {
+  for (size_t helper = 0; helper < std::min(helpers_, helpers); ++helper) {
     boost::asio::post(*pool_, [loop] { loop->work(); });
   }
   loop->work();
@@ -46,7 +53,7 @@ void Workers::for_each(size_t count, const std::function<void(size_t)>& body) {
 
 void Workers::both(const std::function<void()>& first, const std::function<void()>& second) {
   std::array tasks{std::packaged_task<void()>(first), std::packaged_task<void()>(second)};
-  for_each(tasks.size(), [&](size_t index) { tasks[index](); });
+  run(tasks.size(), 1, [&](size_t index) { tasks[index](); });
   for (auto& task : tasks) task.get_future().get();
 }
 

@@ -23,6 +23,8 @@ class Workers {
   void both(const std::function<void()>& first, const std::function<void()>& second);
 
  private:
+  void run(size_t count, size_t helpers, const std::function<void(size_t)>& body);
+
   size_t helpers_;
   std::unique_ptr<boost::asio::thread_pool> pool_;
 };

@@ -11,15 +11,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   assert(std::ranges::equal(encode(fields), tx->bytes()));
 
   const TxSignatures signatures(fields);
-  std::vector<SignedDigest> batch;
   for (size_t input = 0; input < fields.inputs.size(); ++input) {
     // The coin belongs to whatever key the witness names.
     Reader witness(fields.inputs[input].witness);
     witness.compact_size();
     read_sized(witness);
-    signatures.gather(input, {.owner = hash160(read_sized(witness))}, batch);
+    assert(signatures.verify(input, {.owner = hash160(read_sized(witness))}) != Violation::none);
   }
-  assert(std::ranges::count(confirm_in_lanes(batch), true) == 0);
-  assert(std::ranges::none_of(batch, library_verifies));
   return 0;
 }

@@ -29,12 +29,7 @@ Violation verify_with(const std::vector<std::string>& items, const Coin& coin = 
   for (const std::string& item : items) append_sized(witness, hex(item));
   TxFields tx = fields_of(kNative);
   tx.inputs[1].witness = witness;
-  std::vector<SignedDigest> batch;
-  const Violation violation = TxSignatures(tx).gather(1, coin, batch);
-  if (violation != Violation::none) return violation;
-  const bool right = library_verifies(batch.at(0));
-  EXPECT_EQ(verify_ecdsa(std::vector(8, batch[0])), std::vector(8, right));
-  return right ? Violation::none : Violation::bad_signature;
+  return TxSignatures(tx).verify(1, coin);
 }
 
 TEST(Signature, DigestsMatchBip143) {
