@@ -57,11 +57,13 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   bool receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed,
                       Instant now);
   void on_announced(size_t index, const transfer::Tracker::Push& push, Instant now);
-  void on_offer_status(Contact& contact, const wire::OfferStatus& status, Instant now);
+  void on_offer_status(Contact& contact, const transfer::Source& source,
+                       const wire::OfferStatus& status, Instant now);
   void on_receipt(ByteView signed_receipt, Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
   Instant advance_contacts(Instant now);
   Instant advance_submissions(Instant now);
+  Instant advance_uplink(Instant now);
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
   bool wants(const Entry& entry) const override {
@@ -87,6 +89,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   transfer::Fetcher fetcher_;
   transfer::Tracker tracker_;
   Subscriptions subscriptions_;
+  Gauge gauge_;
   Uploads uploads_;
   Spreader spreader_;
   Forwarder forwarder_;
@@ -108,6 +111,7 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Workshop& wo
       fetcher_(workshop, *this, options_.pool_key.has_value()),
       tracker_(tree_, fetcher_, *this, false),
       subscriptions_(context_),
+      uploads_(gauge_),
       spreader_(context_, tree_, uploads_) {
   std::map<wire::RelayId, std::vector<transfer::SourcePtr>> paths;
   for (const wire::RosterRelay& relay : options_.roster->relays) {
@@ -151,6 +155,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         contacts_due_ = kLongAgo;
       },
       [&](const wire::PollReply& reply) {
+        gauge_.on_poll_reply(reply.nonce, now);
         const bool was_usable = source->usable;
         if (contact.on_poll_reply(sealed, reply, now)) on_announced(index, {}, now);
         if (source->usable && !was_usable) review_at_ = std::min(review_at_, now + 50ms);
@@ -166,11 +171,11 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
       [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
       [&](const wire::Request& request) {
-        uploads_.on_request(request, contact.id(), source->channel, source->rtt, now);
+        uploads_.on_request(request, contact.id(), *source, now);
       },
-      [&](const wire::OfferStatus& status) { on_offer_status(contact, status, now); },
+      [&](const wire::OfferStatus& status) { on_offer_status(contact, *source, status, now); },
       [&](const wire::SignedReceipt& message) { on_receipt(message.receipt, now); },
-      [&](const wire::TxWant& want) { forwarder_.on_want(want, *source, now); });
+      [&](const wire::TxWant& want) { forwarder_.on_want(want, *source); });
 }
 
 void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& push, Instant now) {
@@ -181,9 +186,10 @@ void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& pus
   contacts_due_ = kLongAgo;
 }
 
-void Client::Impl::on_offer_status(Contact& contact, const wire::OfferStatus& status, Instant now) {
+void Client::Impl::on_offer_status(Contact& contact, const transfer::Source& source,
+                                   const wire::OfferStatus& status, Instant now) {
   if (status.state != wire::OfferStatus::State::fetching) {
-    uploads_.on_received(status.block, contact.id());
+    uploads_.on_received(status.block, contact.id(), source);
   }
   if (status.state == wire::OfferStatus::State::received) {
     spreader_.on_received(contact, status.block, progress_.tip(), now);
@@ -277,14 +283,24 @@ Instant Client::Impl::advance_submissions(Instant now) {
   return next;
 }
 
-Instant Client::Impl::advance(Instant now, WallTime wall) {
+// Blocks go first. Probes and transactions have the uplink in between.
+Instant Client::Impl::advance_uplink(Instant now) {
   Instant next = advance_submissions(now);
+  next = std::min(next, uploads_.advance(now));
+  if (!options_.pool_key) return next;
+  const bool busy = now < uploads_.busy_until();
+  next = std::min(next, busy ? uploads_.busy_until() : gauge_.advance(contacts_, context_, now));
+  if (busy && gauge_.thin()) return next;
+  return std::min(next, forwarder_.advance(contacts_, gauge_, now));
+}
+
+Instant Client::Impl::advance(Instant now, WallTime wall) {
+  Instant next = advance_uplink(now);
   tracker_.advance(now, wall);
   next = std::min(next, fetcher_.advance(now));
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, wall));
-  return std::min(
-      {next, progress_.advance(now), advance_contacts(now), forwarder_.advance(contacts_, now)});
+  return std::min({next, progress_.advance(now), advance_contacts(now)});
 }
 
 Client::Client(Options options, wire::Outbox& outbox, transfer::Workshop& workshop,

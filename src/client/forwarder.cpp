@@ -5,6 +5,10 @@ namespace {
 
 // About as many as a relay's mempool holds.
 constexpr size_t kRemembered = 100'000;
+// The rest is for headers and polls.
+constexpr double kUplinkShare = 0.8;
+// A block that comes finds no more than this in the uplink's queue.
+constexpr Duration kBurst = 5ms;
 
 }  // namespace
 
@@ -12,14 +16,45 @@ void Forwarder::add(std::span<const ledger::TxPtr> transactions, Instant now) {
   for (const ledger::TxPtr& transaction : transactions) sender_.add(transaction, now);
 }
 
-void Forwarder::on_want(const wire::TxWant& want, transfer::Source& source, Instant now) {
-  for (const ledger::TxPtr& transaction : sender_.on_want(want, source.channel, source.rtt, now)) {
+void Forwarder::on_want(const wire::TxWant& want, transfer::Source& source) {
+  // A batch that goes unanswered is listed again.
+  if (wants_.size() == wants_.capacity()) wants_.erase(wants_.begin());
+  wants_.emplace_back(want, &source);
+}
+
+void Forwarder::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  held_.push_back({path, {train.begin(), train.end()}, stride});
+}
+
+Instant Forwarder::send_held(Instant now) {
+  for (; !held_.empty(); held_.pop_front()) {
+    const Train& train = held_.front();
+    if (pacer_.free_at() > now + kBurst) return pacer_.free_at();
+    pacer_.charge(train.bytes.size(), now);
+    outbox_->send_train(train.path, train.bytes, train.stride);
+  }
+  return kNever;
+}
+
+void Forwarder::answer(const wire::TxWant& want, transfer::Source& source, Instant now) {
+  outbox_ = std::exchange(source.channel.outbox, static_cast<wire::Outbox*>(this));
+  const auto arrived = sender_.on_want(want, source.channel, source.rtt, now);
+  source.channel.outbox = outbox_;
+  for (const ledger::TxPtr& transaction : arrived) {
     if (confirmed_.size() == kRemembered) confirmed_earlier_ = std::exchange(confirmed_, {});
     confirmed_.insert(transfer::brief_id(transaction->wtxid()));
   }
 }
 
-Instant Forwarder::advance(const std::deque<Contact>& contacts, Instant now) {
+Instant Forwarder::advance(const std::deque<Contact>& contacts, const Gauge& gauge, Instant now) {
+  if (waiting() == 0 && held_.empty()) return kNever;
+  pacer_.set_rate(gauge.thin() ? *gauge.rate() * kUplinkShare : kUnpaced);
+  for (;;) {
+    if (const Instant next = send_held(now); next != kNever) return next;
+    if (wants_.empty()) break;
+    answer(wants_.front().first, *wants_.front().second, now);
+    wants_.erase(wants_.begin());
+  }
   if (waiting() == 0) return kNever;
   transfer::Source* nearest = nullptr;
   for (const Contact& contact : contacts) {

@@ -38,7 +38,7 @@ void Spreader::offer_next(Contact& contact, const Lag& lag, const ledger::Entry&
       HeaderTree::ancestor(&tip, HeaderTree::fork_point(&tip, theirs)->height + 1);
   const Uploads::Item* item = next != nullptr ? uploads_.find(next->hash) : nullptr;
   transfer::Source* source = contact.best_source(now);
-  if (item != nullptr && source != nullptr) source->channel.send(wire::Offer{item->info});
+  if (item != nullptr && source != nullptr) source->channel.send(offer_of(item->info, *source));
 }
 
 }  // namespace tessera::client

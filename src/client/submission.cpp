@@ -20,7 +20,6 @@ constexpr Duration kBlindAfter = 500ms;
 constexpr size_t kSubmissionsAtFullPace = 32;
 constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
-constexpr double kFirstPushRate = transfer::mbit_to_bytes_per_s(10'000);
 // 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the uplink.
 constexpr double kBlindRate = transfer::mbit_to_bytes_per_s(200);
 constexpr uint32_t kBlindRates = 8;
@@ -45,7 +44,6 @@ Submission::Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unc
       context_(context),
       uploads_(uploads),
       deadline_(now + options.timeout),
-      first_pushes_(kFirstPushRate),
       blind_pushes_(kBlindRate),
       blind_at_(now) {
   Uploads::Item& item = uploads.keep(parcel_->block(), parcel_->info());
@@ -86,12 +84,27 @@ transfer::ShipmentPtr Submission::first_shipment(bool with_body) const {
   return shipment;
 }
 
-void Submission::push(transfer::Source& source, transfer::ShipmentPtr shipment,
-                      transfer::Dispatcher& dispatcher, Instant now) {
-  const wire::Offer message{parcel_->info(), context_.stamps.make(now), shipment->datagrams() > 0};
-  dispatcher.enqueue(source.channel, std::move(shipment),
-                     transfer::push_token(source.channel.session, parcel_->hash()),
-                     [message](wire::Channel& channel) { channel.send_twice(message); });
+std::function<void(wire::Channel&)> Submission::opening(const transfer::Source& source,
+                                                        const transfer::Shipment& shipment,
+                                                        Instant now) const {
+  wire::Offer message = offer_of(parcel_->info(), source, context_.stamps.make(now));
+  message.data_follows = shipment.datagrams() > 0;
+  return [message](wire::Channel& channel) { channel.send_twice(message); };
+}
+
+void Submission::first_push(const Contact& contact, transfer::Source& source, Instant now) {
+  const bool nearest = !std::exchange(has_receiver_, true);
+  const bool large = unconfirmed_.bytes() > kSharedUploadBytes;
+  const Gauge& gauge = uploads_.gauge();
+  // An unmeasured uplink gets one burst. What overflows it is the end, which matters least.
+  bool at_once = gauge.rate() ? gauge.wide() : nearest || just_begun_;
+  transfer::ShipmentPtr shipment = first_shipment(nearest);
+  if (!at_once && !nearest && (large || !uploads_.has_room(shipment->datagrams()))) {
+    shipment = std::make_shared<transfer::Shipment>(parcel_);
+    at_once = true;
+  }
+  uploads_.push(source, shipment, opening(source, *shipment, now), at_once, now);
+  if (nearest && large) uploads_.give_turn(parcel_->hash(), contact.id(), source, now);
 }
 
 void Submission::offer(Target& target, Instant now) {
@@ -100,19 +113,12 @@ void Submission::offer(Target& target, Instant now) {
   target.offer_at = now + 20ms;
   if (source == nullptr) return;
   if (target.offers++ == 0) {
-    const bool receiver = !std::exchange(has_receiver_, true);
-    push(*source, first_shipment(receiver), first_pushes_, now);
-    Uploads::Item& item = *uploads_.find(parcel_->hash());
-    if (receiver && unconfirmed_.bytes() > kSharedUploadBytes) {
-      item.receiver = contact.id();
-      item.receiver_bytes = kSharedUploadBytes + 1;
-      item.receiver_until = now + source->rtt + 60ms;
-    }
+    first_push(contact, *source, now);
   } else {
     // Until the relay says something, the path that was best may be the one that failed.
     for (const transfer::SourcePtr& other : contact.sources()) {
       if (target.state && other.get() != source) continue;
-      other->channel.send(wire::Offer{parcel_->info(), context_.stamps.make(now)});
+      other->channel.send(offer_of(parcel_->info(), *other, context_.stamps.make(now)));
     }
   }
   target.offer_at = now + std::min<Duration>(source->rtt + target.offers * 40ms, 500ms) * patience_;
@@ -178,12 +184,15 @@ Instant Submission::advance_blind(Instant now) {
       auto whole = std::make_shared<transfer::Shipment>(parcel_);
       whole->add_protected(Part::body, {{0, parcel_->info().body_bytes}}, kBlindLoss);
       shipment = whole;
-      blind_pushes_.set_rate(kBlindRate / (1 << ((blind_rounds_ - 1) % kBlindRates)));
     }
+    const double rate = kBlindRate / (1 << ((std::max(blind_rounds_, 1U) - 1) % kBlindRates));
+    blind_pushes_.set_rate(std::min(rate, uploads_.gauge().rate().value_or(rate)));
     for (const Target& target : targets_) {
       if (now < target.starts) continue;
       for (const transfer::SourcePtr& source : target.contact->sources()) {
-        push(*source, shipment, blind_pushes_, now);
+        blind_pushes_.enqueue(source->channel, shipment,
+                              transfer::push_token(source->channel.session, parcel_->hash()),
+                              opening(*source, *shipment, now));
       }
     }
     ++blind_rounds_;
@@ -207,7 +216,8 @@ Instant Submission::advance(Instant now, size_t under_way) {
     if (now >= target.offer_at) offer(target, now);
     next = std::min(next, target.offer_at);
   }
-  return std::min({next, first_pushes_.advance(now), advance_blind(now)});
+  just_begun_ = false;
+  return std::min(next, advance_blind(now));
 }
 
 }  // namespace tessera::client

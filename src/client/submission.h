@@ -4,6 +4,9 @@
 // transactions that were not sent ahead, so a typical block needs no round trip. Offers are
 // repeated until two relays give recent receipts. A pool that hears nothing sends the whole block
 // with repair data down every path, again and again, more slowly each time.
+//
+// On a thin uplink the pushes are paced, and a relay for which there is no room gets only the
+// offer.
 #pragma once
 
 #include <deque>
@@ -42,8 +45,10 @@ class Submission {
   };
 
   transfer::ShipmentPtr first_shipment(bool with_body) const;
-  void push(transfer::Source& source, transfer::ShipmentPtr shipment,
-            transfer::Dispatcher& dispatcher, Instant now);
+  std::function<void(wire::Channel&)> opening(const transfer::Source& source,
+                                              const transfer::Shipment& shipment,
+                                              Instant now) const;
+  void first_push(const Contact& contact, transfer::Source& source, Instant now);
   void offer(Target& target, Instant now);
   Instant advance_blind(Instant now);
   void note_answer(Instant now);
@@ -56,8 +61,8 @@ class Submission {
   Context& context_;
   Uploads& uploads_;
   Instant deadline_;
+  bool just_begun_ = true;
   std::vector<Target> targets_;  // the nearest first
-  transfer::Dispatcher first_pushes_;
   transfer::Dispatcher blind_pushes_;
   int patience_ = 1;  // multiplies the time between repeats
   uint32_t blind_rounds_ = 0;

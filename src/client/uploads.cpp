@@ -5,12 +5,49 @@
 namespace tessera::client {
 namespace {
 
+using State = wire::RequestStatus::State;
+
 // Enough to bring a relay over a split of a few minutes.
 constexpr size_t kKeptBlocks = 16;
 // Longer than a relay waits for a push, or for a reply that a full uplink queue has dropped.
-constexpr Duration kReceiverPause = 400ms;
+constexpr Duration kTurnPause = 400ms;
+// A relay gives data up for lost 25 ms after it was due, at the soonest.
+constexpr Duration kShowMargin = 20ms;
+// A relay asks again after a third of this.
+constexpr uint16_t kBusyMs = 200;
+
+constexpr double kUnpacedRate = transfer::mbit_to_bytes_per_s(10'000);
+constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1);
+// The rest is for offers and polls.
+constexpr double kDataShare = 0.9;
+// The next block's first push may have to wait this long.
+constexpr Duration kLongestQueue = 400ms;
+// Enough to show whether data gets there, and for the relay to measure the link.
+constexpr uint32_t kSampleBytes = 8 * wire::kPieceBytes;
+
+// Passes the turn on, and renews it. `starved`: what the source was sent has not arrived.
+void update_turn(Uploads::Turn& turn, const Uploads::Turn& fresh, bool progress, bool starved,
+                 Instant now) {
+  const bool own = turn.source == fresh.source;
+  if (starved) {
+    if (own) turn.until = kLongAgo;
+  } else if (!own && now >= turn.until) {
+    turn = fresh;
+  } else if (own && progress) {
+    turn.until = fresh.until;
+  }
+}
 
 }  // namespace
+
+wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& source, uint64_t nonce) {
+  return {.info = info, .nonce = nonce, .rtt_ms = static_cast<uint16_t>(source.rtt / 1ms)};
+}
+
+Uploads::Uploads(const Gauge& gauge)
+    : gauge_(gauge), unpaced_(kUnpacedRate), paced_(paced_rate()) {}
+
+double Uploads::paced_rate() const { return gauge_.rate().value_or(kAssumedRate) * kDataShare; }
 
 Uploads::Item* Uploads::find(const ledger::Hash& hash) {
   const auto found =
@@ -26,43 +63,114 @@ Uploads::Item& Uploads::keep(const ledger::BlockPtr& block, const wire::BlockInf
   return items_.emplace_back(Item{block, info});
 }
 
-void Uploads::on_request(const wire::Request& request, wire::RelayId relay, wire::Channel& channel,
-                         Duration rtt, Instant now) {
-  using State = wire::RequestStatus::State;
+bool Uploads::has_room(uint32_t datagrams) const {
+  const double bytes = static_cast<double>(datagrams) * transfer::kWireBytesPerDatagram;
+  return paced_.backlog() + from_seconds(bytes / paced_rate()) <= kLongestQueue;
+}
+
+void Uploads::send(transfer::Source& source, transfer::ShipmentPtr shipment, uint64_t token,
+                   std::function<void(wire::Channel&)> opening, bool at_once, Instant now) {
+  transfer::Dispatcher& dispatcher = at_once ? unpaced_ : paced_;
+  Taker& taker = find(shipment->parcel().hash())->takers[&source];
+  if (shipment->datagrams() > 0) {
+    const Instant shown_by = now + dispatcher.backlog() + source.rtt + kShowMargin;
+    taker.shown_by = std::min(taker.shown_by, shown_by);
+  }
+  dispatcher.enqueue(source.channel, std::move(shipment), token, std::move(opening));
+  taker.queued_until = now + dispatcher.backlog();
+  busy_until_ = std::max(busy_until_, taker.queued_until + source.rtt + kTurnPause);
+}
+
+void Uploads::push(transfer::Source& source, transfer::ShipmentPtr shipment,
+                   std::function<void(wire::Channel&)> opening, bool at_once, Instant now) {
+  const uint64_t token = transfer::push_token(source.channel.session, shipment->parcel().hash());
+  send(source, std::move(shipment), token, std::move(opening), at_once, now);
+}
+
+void Uploads::give_turn(const ledger::Hash& hash, wire::RelayId relay,
+                        const transfer::Source& source, Instant now) {
+  find(hash)->turn = {relay, &source, 0, now + source.rtt + 60ms, true};
+}
+
+void Uploads::cancel_queued(const Item& item, const transfer::Source* only) {
+  paced_.cancel_if([&](const wire::Channel& channel, const transfer::Parcel& parcel) {
+    return &parcel == item.parcel.get() && (only == nullptr || channel.path == only->channel.path);
+  });
+}
+
+void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
+                         transfer::Source& source, Instant now) {
   Item* item = find(request.block);
   if (item != nullptr && !item->parcel)
     item->parcel = std::make_shared<transfer::Parcel>(item->block);
-  const ByteView part = item != nullptr ? item->parcel->bytes(request.part) : ByteView();
   const std::span<const wire::Range> ranges(request.ranges.data(), request.ranges.size());
-  if (item == nullptr || !transfer::ranges_fit(ranges, part.size())) {
-    return channel.send(wire::RequestStatus{request.token, State::absent});
+  if (item == nullptr || !transfer::ranges_fit(ranges, item->parcel->bytes(request.part).size())) {
+    return source.channel.send(wire::RequestStatus{request.token, State::absent});
   }
-  if (request.part == wire::Part::body) {
-    const bool taken = now < item->receiver_until && item->receiver_bytes > kSharedUploadBytes;
-    if (item->receiver != relay && taken) {
-      return channel.send(wire::RequestStatus{request.token, State::busy, 200});
-    }
-    if (item->receiver != relay) item->receiver_bytes = 0;
-    item->receiver = relay;
-    for (const wire::Range& range : ranges) item->receiver_bytes += range.size();
-    // A relay that keeps asking beyond the block's size does not keep the others waiting.
-    if (item->receiver_bytes < 3 * part.size()) item->receiver_until = now + rtt + kReceiverPause;
+  Taker& taker = item->takers[&source];
+  Turn& turn = item->turn;
+  const bool progress = std::exchange(taker.received, request.received) != request.received;
+  if (progress) taker.shown_by = kNever;
+  const bool starved = now >= taker.shown_by;
+  if (!std::exchange(taker.starved, starved) && starved) {
+    cancel_queued(*item, &source);
+    taker.queued_until = now;
   }
-  thread_local transfer::TrainBuffer buffer;
-  transfer::Packer packer({.part = request.part, .token = request.token}, part, ranges);
-  while (!packer.done()) packer.send_train(channel, buffer);
+  // A relay that keeps asking beyond the block's size does not keep the others waiting.
+  if (turn.source != &source || turn.bytes < 3 * item->info.body_bytes) {
+    update_turn(turn, {relay, &source, 0, now + source.rtt + kTurnPause}, progress, starved, now);
+  }
+  const bool has_turn = turn.source == &source;
+  const bool at_once = gauge_.wide() || (has_turn && !starved && taker.received > kSampleBytes / 2);
+  // On a wide uplink a sketch costs little, and may spare the relay the body.
+  const bool yields = now < turn.until && !has_turn && turn.exclusive &&
+                      (request.part == wire::Part::body || !gauge_.wide());
+  if (yields || (!at_once && (now < taker.queued_until || !has_room(0)))) {
+    return source.channel.send(wire::RequestStatus{request.token, State::busy, kBusyMs});
+  }
+  answer(*item, request, source, at_once, at_once && !starved ? UINT32_MAX : kSampleBytes, now);
+}
+
+void Uploads::answer(Item& item, const wire::Request& request, transfer::Source& source,
+                     bool at_once, uint32_t most_bytes, Instant now) {
+  transfer::RangeSet asked;
+  for (const wire::Range& range : request.ranges) asked.add(range);
+  if (Turn& turn = item.turn; turn.source == &source) {
+    turn.bytes += std::min(asked.bytes(), most_bytes);
+    // A relay that paces itself to a thin uplink leaves no room for the queue.
+    turn.exclusive |= turn.bytes > kSharedUploadBytes || (at_once && !gauge_.wide());
+  }
+  auto shipment = std::make_shared<transfer::Shipment>(item.parcel);
+  shipment->add(request.part, asked.take_front(most_bytes, SIZE_MAX));
+  if (at_once) {
+    cancel_queued(item);
+  } else if (!paced_.idle()) {
+    const auto wait_ms = static_cast<uint16_t>(paced_.backlog() / 1ms);
+    source.channel.send(wire::RequestStatus{request.token, State::queued, wait_ms});
+  }
+  send(source, std::move(shipment), request.token, nullptr, at_once, now);
 }
 
 void Uploads::on_first_answer(const ledger::Hash& hash, wire::RelayId relay, Instant now) {
   Item* item = find(hash);
-  if (item != nullptr && item->receiver == relay && item->receiver_until != kLongAgo) {
-    item->receiver_until = std::max(item->receiver_until, now + kReceiverPause);
+  if (item != nullptr && item->turn.relay == relay && item->turn.until != kLongAgo) {
+    item->turn.until = std::max(item->turn.until, now + kTurnPause);
   }
 }
 
-void Uploads::on_received(const ledger::Hash& hash, wire::RelayId relay) {
+void Uploads::on_received(const ledger::Hash& hash, wire::RelayId relay,
+                          const transfer::Source& source) {
   Item* item = find(hash);
-  if (item != nullptr && item->receiver == relay) item->receiver_until = kLongAgo;
+  if (item == nullptr) return;
+  cancel_queued(*item, &source);
+  item->takers.erase(&source);
+  if (item->turn.relay == relay) item->turn = {};
+}
+
+Instant Uploads::advance(Instant now) {
+  paced_.set_rate(paced_rate());
+  const Instant next = unpaced_.advance(now);
+  return std::min(next, paced_.advance(now));
 }
 
 }  // namespace tessera::client

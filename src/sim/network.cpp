@@ -31,7 +31,10 @@ void Network::send(HostId from, const wire::Endpoint& source, const wire::Endpoi
   if (socket == sockets_.end()) return;
   Packet packet{from, socket->second.host, source, destination, {datagram.begin(), datagram.end()}};
   Host& sender = hosts_[from];
-  if (!enqueue(sender.up_free_at, sender.line.up_mbit, packet)) return note(packet, "OVERFLOWS");
+  if (!enqueue(sender.up_free_at, sender.line.up_mbit, packet)) {
+    ++sender.up_overflows;
+    return note(packet, "OVERFLOWS");
+  }
   if (!passes_taps(packet)) return note(packet, "TAPPED");
   const Link& way = link(from, packet.to);
   if (random_.chance(way.loss)) return note(packet, "LOST");

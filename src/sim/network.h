@@ -71,6 +71,8 @@ class Network {
   HostId add_host(std::string name, Line line);
   const std::string& name(HostId host) const { return hosts_[host].name; }
   const Line& line(HostId host) const { return hosts_[host].line; }
+  // The datagrams that its own uplink has dropped.
+  uint64_t uplink_overflows(HostId host) const { return hosts_[host].up_overflows; }
   Link& link(HostId a, HostId b) { return links_[std::min(a, b)][std::max(a, b)]; }
 
   void bind(HostId host, const wire::Endpoint& endpoint, Receiver receiver);
@@ -93,6 +95,7 @@ class Network {
     Line line;
     Time up_free_at{};
     Time down_free_at{};
+    uint64_t up_overflows = 0;
   };
   struct Socket {
     HostId host = 0;

@@ -173,6 +173,9 @@ bool Intake::find_place(const Offerer& offerer, const Hash& hash, Instant now) {
 Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Channel& channel,
                                const wire::Offer& offer, const Hash& hash, Instant now) {
   Offerer& offerer = offerer_for(sender, channel, now);
+  // Otherwise a far submitter would be asked for everything twice.
+  offerer.source->rtt =
+      std::max<Duration>(offerer.source->rtt, std::min<Duration>(offer.rtt_ms * 1ms, 1s));
   if (offerer.fault != ledger::BodyFault::none && offerer.bad_info == offer.info) {
     return {State::rejected, std::string(to_string(offerer.fault))};
   }

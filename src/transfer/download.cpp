@@ -132,6 +132,12 @@ bool Download::on_late_data(const wire::DataHeader& header, Reader chunks, Insta
       feed.expired_token = 0;
       feed.source->link->on_late_data();
     }
+    // Replies may be late because the link is far slower than assumed, so a late one measures too.
+    if (Link& link = *feed.source->link; link.measured_rate() == 0) {
+      if (std::exchange(feed.late_token, header.token) != header.token) feed.late_train = {};
+      link.on_datagram(feed.late_train, arrived);
+      if (header.left == 0) link.on_train_ended(feed.late_train, 0, arrived);
+    }
     take_chunks(feed, header.part, chunks, arrived);
     unasked_is_stale_ = true;
     return true;

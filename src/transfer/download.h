@@ -69,6 +69,8 @@ class Download {
     uint64_t token = 0;
     uint64_t push_token = 0;
     uint64_t expired_token = 0;  // of the last request that ran out of time
+    uint64_t late_token = 0;
+    Link::Train late_train;
     // Unanswered requests since it last brought anything. Source::misses forgives a path that
     // answers polls or heartbeats, but one that carries those may still carry no blocks.
     uint32_t silences = 0;

@@ -137,7 +137,8 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
       .part = flight.part,
       .slow_link = early_ || source.scarce,
       .patience_ms = static_cast<uint16_t>(flight.patience / milliseconds(1)),
-      .ranges = {ranges.begin(), ranges.end()}};
+      .ranges = {ranges.begin(), ranges.end()},
+      .received = bytes_received_};
   source.channel.send(request, feed.archive ? wire::Type::archive_request : wire::Type::request);
   ++counters_.requests;
   flight.ranges = std::move(ranges);

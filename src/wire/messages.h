@@ -168,7 +168,8 @@ struct Request {
   bool slow_link = false;    // the asker will take long to finish, so serve it early
   uint16_t patience_ms = 0;  // refuse rather than queue for longer
   List<Range, kMaxRanges> ranges;
-  TESSERA_FIELDS(block, token, part, slow_link, patience_ms, ranges)
+  uint32_t received = 0;  // new bytes of this block so far, so a submitter knows who hears it
+  TESSERA_FIELDS(block, token, part, slow_link, patience_ms, ranges, received)
 };
 
 // Sent when a request's data does not leave at once.
@@ -210,7 +211,8 @@ struct Offer {
   BlockInfo info;
   uint64_t nonce = 0;  // for receipts; 0 asks for none
   bool data_follows = false;
-  TESSERA_FIELDS(info, nonce, data_follows)
+  uint16_t rtt_ms = 0;  // as a submitter has measured it, which a relay cannot before it must ask
+  TESSERA_FIELDS(info, nonce, data_follows, rtt_ms)
 };
 
 struct OfferStatus {

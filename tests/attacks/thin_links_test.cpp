@@ -46,5 +46,43 @@ TEST_F(ThinLinks, TransactionsOnTheirWayAheadMakeWayForABlock) {
   EXPECT_TRUE(arrives(block, 3500ms));
 }
 
+// Relays ask again and again for what never reaches them. The one that it does reach is farthest.
+class SwallowedUploads : public ThinLinks,
+                         public testing::WithParamInterface<std::tuple<bool, double, size_t>> {};
+
+TEST_P(SwallowedUploads, LeaveTheUplinkToTheRelayThatGetsThem) {
+  const auto [is_pool, mbit, bytes] = GetParam();
+  ClientHost& thin = settle(
+      {.pool_key = is_pool ? std::optional<size_t>(1) : std::nullopt, .line = {.up_mbit = mbit}},
+      10ms);
+  world.network.link(thin.host(), 2).delay = 100ms;
+  world.run_for(20s);
+  const auto attack = apply({block_bodies(only(thin.host()), only(0) | only(1))});
+  const Block& block = mine({.bytes = bytes});
+  thin.submit(block);
+  const Duration uplink = from_seconds(static_cast<double>(bytes) * 8e-6 / mbit);
+  EXPECT_TRUE(world.run_until([&] { return world.relay(2).holds(block); }, kMeshDeadline + uplink));
+}
+INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, SwallowedUploads,
+                         testing::Combine(testing::Bool(), testing::Values(1, 10, 1000),
+                                          testing::Values(7000, 100'000, 600'000)));
+
+class ThinUplink : public ThinLinks, public testing::WithParamInterface<double> {
+ protected:
+  ClientHost& thin = world.add_client({.pool_key = 1, .line = {.up_mbit = GetParam()}});
+};
+
+TEST_P(ThinUplink, IsNotOverrunByAPoolsPushesOrItsTransactions) {
+  world.run_for(1s);
+  const Block& block = mine({.bytes = 100'000});
+  thin.send_ahead(miner::loose_transactions(*mine({.bytes = 300'000}).block));
+  world.run_for(100ms);
+  thin.submit(block);
+  EXPECT_TRUE(arrives(block, 1500ms));
+  world.run_for(5s);
+  EXPECT_EQ(world.network.uplink_overflows(thin.host()), 0);
+}
+INSTANTIATE_TEST_SUITE_P(InMbit, ThinUplink, testing::Values(1, 3, 10, 50));
+
 }  // namespace
 }  // namespace tessera::sim

@@ -26,9 +26,9 @@ TEST_P(Seeds, KeepEveryPromise) {
 }
 INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 
-// A false description, and then a lost second opinion.
+// A false description, and then a lost second opinion (two); a pool that overran its uplink.
 TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
-  for (const uint64_t seed : {2011095, 2090787}) {
+  for (const uint64_t seed : {2011095, 2090787, 3064497}) {
     if (const auto violation = run_seed(seed).violation) ADD_FAILURE() << *violation;
   }
 }
