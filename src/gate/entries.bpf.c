@@ -4,6 +4,8 @@
 // The verifier checks a global function once, on its own. Inlined, the three here multiply the
 // paths through a program beyond what Linux 6 will follow.
 #include <linux/bpf.h>
+// It needs the types above.
+#include <bpf/bpf_helpers.h>
 
 // Stand-ins that tell the verifier how much memory an argument points to.
 struct two_words {
@@ -36,6 +38,26 @@ GLOBAL int find_sender(struct three_words* envelope, struct two_words* secret) {
   return envelope && secret ? find_sender_body(envelope, secret) : -1;
 }
 
-PROGRAM int steer(struct __sk_buff* buffer) { return steer_body(buffer); }
-PROGRAM int guard_clients(struct __sk_buff* buffer) { return guard_clients_body(buffer); }
-PROGRAM int guard_mesh(struct __sk_buff* buffer) { return guard_mesh_body(buffer); }
+PROGRAM int steer_in_full(struct __sk_buff* buffer) { return steer_body(buffer); }
+PROGRAM int guard_clients_in_full(struct __sk_buff* buffer) { return guard_clients_body(buffer); }
+PROGRAM int guard_mesh_in_full(struct __sk_buff* buffer) { return guard_mesh_body(buffer); }
+
+// A program's size counts against its socket's net.core.optmem_max, which is 20 KB before Linux 6.9.
+// So what is attached only jumps to the programs above. With nothing to jump to, it drops.
+enum { STEER, GUARD_CLIENTS, GUARD_MESH, PROGRAMS };
+struct {
+  __uint(type, BPF_MAP_TYPE_PROG_ARRAY);
+  __uint(max_entries, PROGRAMS);
+  __type(key, __u32);
+  __array(values, int(void*));
+} programs SEC(".maps") = {.values = {[STEER] = (void*)steer_in_full,
+                                      [GUARD_CLIENTS] = (void*)guard_clients_in_full,
+                                      [GUARD_MESH] = (void*)guard_mesh_in_full}};
+
+static int jump(struct __sk_buff* buffer, __u32 program) {
+  bpf_tail_call(buffer, &programs, program);
+  return 0;
+}
+PROGRAM int steer(struct __sk_buff* buffer) { return jump(buffer, STEER); }
+PROGRAM int guard_clients(struct __sk_buff* buffer) { return jump(buffer, GUARD_CLIENTS); }
+PROGRAM int guard_mesh(struct __sk_buff* buffer) { return jump(buffer, GUARD_MESH); }

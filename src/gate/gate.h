@@ -1,5 +1,5 @@
 // Loads the kernel gate (gate.bpf.cpp) and puts it in front of sockets. Only the constructor needs
-// privileges. The gate stays on a socket for as long as that is open.
+// privileges. A guarded socket that outlives the Gate takes no more datagrams.
 #pragma once
 
 #include <memory>
