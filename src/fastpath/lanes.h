@@ -53,6 +53,7 @@ class Lanes {
   // The rest need a request to be waiting.
 
   Rank last_rank() const { return lanes_.back().rank; }
+  const Job& first() const { return lanes_.front().jobs.front().job; }
   Job pop_first() { return remove(lanes_.front().jobs.front()); }
   Job pop_last() { return remove(lanes_.back().jobs.back()); }
 

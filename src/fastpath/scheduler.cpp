@@ -166,9 +166,23 @@ void Scheduler::measure(const Job& job, Instant now) {
   seconds_per_effort_ += kSampleWeight * (sample - seconds_per_effort_);
 }
 
+// A request must be waiting.
+Instant Scheduler::next_start(Instant now) {
+  const Job& next = lanes_.first();
+  const Instant hushed_to =
+      hush_.start_of(next, place_in(next.rank), cache_.volume().total_bytes, now);
+  if (hushed_to <= std::max(now, port_.free_at())) return port_.free_at();
+  // This wait says nothing about the pace, and is no calm that could make a crowd senior.
+  if (now > measured_to_) {
+    seniority_.note_service(now - std::exchange(measured_to_, now), Seniority::kPlaces);
+  }
+  // A better request may come at any time.
+  return std::min(hushed_to, std::max(port_.free_at(), now + kLead + 1ns));
+}
+
 Scheduler::Turn Scheduler::take(Instant now, Words& words) {
   Turn turn;
-  if (lanes_.size() > 0 && port_.free_at() <= now + kLead) {
+  if (lanes_.size() > 0 && next_start(now) <= now + kLead) {
     const Job& job = turn.job.emplace(lanes_.pop_first());
     turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), now));
     port_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
@@ -176,10 +190,11 @@ Scheduler::Turn Scheduler::take(Instant now, Words& words) {
     check_promise(job, now);
     measure(job, now);
     seniority_.note_service(time_for(job.load()), place_in(job.rank));
+    hush_.note_service(job, place_in(job.rank), now);
   }
   renew_promises(now, words);
   if (lanes_.size() > 0) {
-    const Instant free_at = port_.free_at();
+    const Instant free_at = next_start(now);
     turn.next =
         free_at <= now + kLead ? now : std::min(free_at - kLead / 2, lanes_.most_due().promised);
   }

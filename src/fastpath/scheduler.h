@@ -9,6 +9,7 @@
 #pragma once
 
 #include "fastpath/fast_path.h"
+#include "fastpath/hush.h"
 #include "fastpath/lanes.h"
 #include "fastpath/seniority.h"
 #include "fastpath/shares.h"
@@ -55,6 +56,7 @@ class Scheduler {
   void renew_promises(Instant now, Words& words);
   void check_promise(const Job& job, Instant now);
   void measure(const Job& job, Instant now);
+  Instant next_start(Instant now);
 
   const Cache& cache_;
   transfer::Pacer& port_;
@@ -63,6 +65,7 @@ class Scheduler {
   std::vector<ShareLine> share_lines_;
   Shares shares_;
   Lanes lanes_;
+  Hush hush_{state_, port_};
 
   // The pace at which requests really leave while some wait, whatever limits it.
   double seconds_per_effort_;

@@ -22,10 +22,10 @@ constexpr Duration kLull = 750ms;
 // A younger generation is never merged, or a series of influxes could hide a crowd among its
 // elders.
 constexpr Duration kEarliestMerger = 24h;
-// Later generations' slow links may go first for a tenth of the port's time, and for 0.3 s at once.
+// Later generations' slow links may go first for a tenth of the port's time, and for 20 ms at once.
 // A crowd can claim to be slow, so that is also what it can take from earlier clients.
 constexpr int kEarlyOneIn = 10;
-constexpr Duration kEarlyBurst = 300ms;
+constexpr Duration kEarlyBurst = 20ms;
 // Seniors share the gate's queues and their readers. So a later generation is junior again at once
 // if it sends over 100,000 datagrams a second, which is most of what a reader can take, or asks for
 // this much more than the port can send. An honest herd with its repeats asks for under half of it.

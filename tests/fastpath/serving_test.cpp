@@ -263,6 +263,39 @@ TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
+TEST_F(Serving, ACrowdThatHoldsThePortIsQuietedWhileItsEldersFetchANewBlock) {
+  std::vector<Caller> elders = admit_many(100);
+  run(2s);
+  std::vector<Caller> crowd = admit_many(200);
+  const auto attack = greed(crowd);
+  size_t asked = 0;
+  size_t turn = 0;
+  const auto elders_too = [&] {
+    attack();
+    if (++turn % 40 == 0) ask(elders[asked++]);
+  };
+  const auto served_in = [&](Duration span, const std::function<void()>& meanwhile) {
+    const size_t before = order.size() - asked;
+    run(span, meanwhile);
+    return order.size() - asked - before;
+  };
+  Mint mint;
+  EXPECT_NEAR(served_in(1s, attack), 100, 10);
+  cache.publish(mint.next(1000), {}, false);
+  EXPECT_NEAR(served_in(Hush::kLongest, elders_too), 10, 2);
+  EXPECT_NEAR(served_in(1s, elders_too), 75, 10);
+  EXPECT_EQ(state.standing_of(crowd.front().session.credential.admitted), State::kJunior);
+  // Without elders, little of the port's time is lost.
+  cache.publish(mint.next(1000), {}, false);
+  EXPECT_NEAR(served_in(1s, attack), 80, 10);
+}
+
+TEST_F(Serving, JuniorsWhoAskOnlyForANewBlockAreNotQuieted) {
+  std::vector<Caller> juniors = admit_many(100);
+  cache.publish(Mint().next(1000), {}, false);
+  EXPECT_LE(time_to_all(juniors, [] {}), kOnTime);
+}
+
 TEST_F(Serving, AnInfluxStaysJuniorForAMinuteThoughItAsksForNothing) {
   const auto is_senior = [&](const Caller& caller) {
     return caller.session.credential.admitted < state.senior_before;
@@ -290,7 +323,7 @@ TEST_F(Serving, ACrowdThatLayInWaitTakesLittleFromItsEldersAndLosesItsSeniority)
   restart(kWall);
   ASSERT_EQ(state.standing_of(crowd.back().session.credential.admitted), 1);
   const auto attack = greed(crowd);
-  EXPECT_LE(time_to_all(honest, attack), kOnTime + 400ms);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime + 100ms);
   EXPECT_EQ(state.standing_of(crowd.front().session.credential.admitted), State::kJunior);
   EXPECT_EQ(state.standing_of(honest.back().session.credential.admitted), 0);
   EXPECT_LE(time_to_all(honest, attack), kOnTime);

@@ -2,6 +2,8 @@
 #include "gate/gate.h"
 
 #include <gmock/gmock.h>
+#include <linux/sock_diag.h>
+#include <sys/socket.h>
 
 #include <map>
 #include <thread>
@@ -241,6 +243,14 @@ TEST_P(GateTest, WhatIsOverAShareGoesToALowerQueueAndHarmsNoNeighbour) {
   EXPECT_GT(found[Queue::over_share], found[Queue::polls]);
   EXPECT_EQ(offer(senior.seal(wire::Request{})), into(Queue::requests));
   EXPECT_EQ(offer(neighbour.seal(wire::Poll{})), into(Queue::polls));
+}
+
+TEST_P(GateTest, FitsInTheSocketMemoryThatOlderKernelsAllow) {
+  std::array<uint32_t, SK_MEMINFO_VARS> used{};
+  socklen_t size = sizeof used;
+  ASSERT_EQ(getsockopt(door.group.front(), SOL_SOCKET, SO_MEMINFO, used.data(), &size), 0);
+  // Half of net.core.optmem_max before Linux 6.9; sends need some too.
+  EXPECT_THAT(used[SK_MEMINFO_OPTMEM], testing::AllOf(testing::Gt(0), testing::Lt(10'240)));
 }
 
 TEST_P(GateTest, JudgesEachDatagramOfATrain) {
