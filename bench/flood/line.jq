@@ -3,7 +3,8 @@ def rounded($steps): . * $steps | round / $steps;
 
 . as [$run, $base]
 | [$run.blocks[].time_to_all_ms | round] as $times
-| (if $base then [$base.blocks[:$times | length][].time_to_all_ms] | max else null end) as $calm
+| [$base.blocks[:$times | length][]?.time_to_all_ms] as $calm_times
+| ($calm_times | max) as $calm
 | (if $calm then ($times | max) / $calm else null end) as $ratio
 | [$run.classes[] | select(.admission_ms)] as $joiners
 | [
@@ -18,6 +19,7 @@ def rounded($steps): . * $steps | round / $steps;
     $run.scenario,
     "\($times | join("/"))ms",
     (select($calm) | "calm=\($calm | round) x\($ratio | rounded(100))"),
+    (select($calm) | "mean=x\(($times | add) / ($calm_times | add) | rounded(100))"),
     "wait=\($run.client_wait_ms | round)",
     ($run.flood_packets_per_s | select(. > 0) | "\(. / 1e6 | rounded(100))M/s"),
     "\($run.fast_path_resident_bytes / 1e6 | round)MB+\($run.fast_path_growth_bytes)",
