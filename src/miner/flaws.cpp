@@ -3,44 +3,53 @@
 namespace tessera::miner {
 namespace {
 
-// In the order of the enumeration.
-constexpr auto kNames = std::to_array<std::string_view>({"none",
-                                                         "no-work",
-                                                         "bad-version",
-                                                         "bad-bits",
-                                                         "too-old",
-                                                         "wrong-body",
-                                                         "wrong-commitment",
-                                                         "uncommitted-witness",
-                                                         "too-large",
-                                                         "too-heavy",
-                                                         "no-coinbase",
-                                                         "second-coinbase",
-                                                         "bad-coinbase-size",
-                                                         "bad-coinbase-height",
-                                                         "no-outputs",
-                                                         "bad-amount",
-                                                         "not-final",
-                                                         "too-many-sigops",
-                                                         "missing-input",
-                                                         "double-spend",
-                                                         "immature-spend",
-                                                         "sequence-locked",
-                                                         "unsupported-spend",
-                                                         "overspend",
-                                                         "overpay",
-                                                         "wrong-key",
-                                                         "bad-signature"});
-static_assert(kNames.size() == static_cast<size_t>(Flaw::bad_signature) + 1);
+struct Named {
+  Flaw flaw;
+  std::string_view name;  // in scenario files
+};
+constexpr auto kFlaws = std::to_array<Named>({
+    {Flaw::none, "none"},
+    {Flaw::no_work, "no-work"},
+    {Flaw::bad_version, "bad-version"},
+    {Flaw::bad_bits, "bad-bits"},
+    {Flaw::too_old, "too-old"},
+    {Flaw::wrong_body, "wrong-body"},
+    {Flaw::wrong_commitment, "wrong-commitment"},
+    {Flaw::uncommitted_witness, "uncommitted-witness"},
+    {Flaw::too_large, "too-large"},
+    {Flaw::too_heavy, "too-heavy"},
+    {Flaw::no_coinbase, "no-coinbase"},
+    {Flaw::second_coinbase, "second-coinbase"},
+    {Flaw::bad_coinbase_size, "bad-coinbase-size"},
+    {Flaw::bad_coinbase_height, "bad-coinbase-height"},
+    {Flaw::no_outputs, "no-outputs"},
+    {Flaw::bad_amount, "bad-amount"},
+    {Flaw::not_final, "not-final"},
+    {Flaw::too_many_sigops, "too-many-sigops"},
+    {Flaw::missing_input, "missing-input"},
+    {Flaw::double_spend, "double-spend"},
+    {Flaw::immature_spend, "immature-spend"},
+    {Flaw::sequence_locked, "sequence-locked"},
+    {Flaw::unsupported_spend, "unsupported-spend"},
+    {Flaw::overspend, "overspend"},
+    {Flaw::overpay, "overpay"},
+    {Flaw::wrong_key, "wrong-key"},
+    {Flaw::bad_signature, "bad-signature"},
+});
 
 constexpr uint8_t kOpCheckMultisig = 0xae;
 // Each costs 80 of a block's 80,000.
 constexpr size_t kTooManyMultisigs = 1001;
 
+ledger::Violation violation_of(Flaw flaw) {
+  const auto* violation = std::get_if<ledger::Violation>(&flaw.rule);
+  return violation != nullptr ? *violation : Flaw::none;
+}
+
 // Changes a valid payment. Returns false for the flaws that lie elsewhere.
 bool spoil_payment(Draft& draft, Flaw flaw, const OwnCoin& parents_reward) {
   OwnCoin& coin = draft.inputs[0];
-  switch (flaw) {
+  switch (violation_of(flaw)) {
     case Flaw::no_outputs:
       draft.outputs.clear();
       return true;
@@ -78,17 +87,23 @@ bool spoil_payment(Draft& draft, Flaw flaw, const OwnCoin& parents_reward) {
 
 }  // namespace
 
-std::string_view to_string(Flaw flaw) { return kNames.at(static_cast<size_t>(flaw)); }
+std::string_view Flaw::reason() const {
+  return std::visit([](auto broken) { return ledger::to_string(broken); }, rule);
+}
+
+std::string_view to_string(Flaw flaw) {
+  const auto found = std::ranges::find(kFlaws, flaw, &Named::flaw);
+  return found != kFlaws.end() ? found->name : flaw.reason();
+}
 
 std::optional<Flaw> flaw_named(std::string_view name) {
-  const auto found = std::ranges::find(kNames, name);
-  if (found == kNames.end()) return std::nullopt;
-  return static_cast<Flaw>(found - kNames.begin());
+  const auto found = std::ranges::find(kFlaws, name, &Named::name);
+  return found != kFlaws.end() ? std::optional(found->flaw) : std::nullopt;
 }
 
 std::vector<Flaw> all_flaws(const ledger::ChainParams& params) {
   std::vector<Flaw> flaws;
-  for (size_t index = 1; index < kNames.size(); ++index) flaws.push_back(static_cast<Flaw>(index));
+  for (const Named& named : std::span(kFlaws).subspan(1)) flaws.push_back(named.flaw);
   if (params.max_block_weight == 0) std::erase(flaws, Flaw::too_heavy);
   if (params.maturity < 2) std::erase(flaws, Flaw::immature_spend);
   return flaws;
@@ -120,16 +135,10 @@ std::vector<Bytes> flawed_transactions(Flaw flaw, Wallet& wallet, const OwnCoin&
 
 void spoil(BlockParts& parts, Flaw flaw, const ledger::ChainParams& params, uint32_t median_time) {
   Draft& coinbase = parts.coinbase;
-  switch (flaw) {
-    case Flaw::bad_version:
-      parts.header.version = params.min_version - 1;
-      break;
-    case Flaw::bad_bits:
-      --parts.header.bits;
-      break;
-    case Flaw::too_old:
-      parts.header.time = median_time;
-      break;
+  if (flaw == Flaw::bad_version) parts.header.version = params.min_version - 1;
+  if (flaw == Flaw::bad_bits) --parts.header.bits;
+  if (flaw == Flaw::too_old) parts.header.time = median_time;
+  switch (violation_of(flaw)) {
     case Flaw::too_large:
       parts.bytes = params.max_block_bytes + 1;
       break;

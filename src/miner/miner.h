@@ -5,43 +5,33 @@
 // keeps 48 bytes for each coin made (0.3 MB for a 1.5 MB block) and does not keep the blocks.
 #pragma once
 
-#include "ledger/block.h"
+#include <variant>
+
 #include "ledger/header_tree.h"
+#include "ledger/rules.h"
 
 namespace tessera::miner {
 
-// One way to break one rule. All but no_work carry real proof of work.
-enum class Flaw : uint8_t {
-  none,
-  // Found in the header.
-  no_work,
-  bad_version,
-  bad_bits,
-  too_old,
-  // Found by parse_block.
-  wrong_body,
-  wrong_commitment,
-  uncommitted_witness,
-  // Found by validation.
-  too_large,
-  too_heavy,  // Only on a chain with a weight limit.
-  no_coinbase,
-  second_coinbase,
-  bad_coinbase_size,
-  bad_coinbase_height,
-  no_outputs,
-  bad_amount,
-  not_final,
-  too_many_sigops,
-  missing_input,
-  double_spend,
-  immature_spend,
-  sequence_locked,
-  unsupported_spend,
-  overspend,
-  overpay,
-  wrong_key,
-  bad_signature,
+// The one rule that a block breaks, by the ledger's name for it. All but no_work carry real proof
+// of work. too_heavy needs a chain with a weight limit.
+struct Flaw {
+  using enum ledger::Violation;
+  using ledger::BodyFault::uncommitted_witness;
+  using ledger::HeaderVerdict::bad_bits, ledger::HeaderVerdict::bad_version;
+  using ledger::HeaderVerdict::no_work, ledger::HeaderVerdict::too_old;
+  static constexpr auto wrong_body = ledger::BodyFault::wrong_merkle_root;
+  static constexpr auto wrong_commitment = ledger::BodyFault::wrong_witness_commitment;
+
+  using Rule = std::variant<ledger::Violation, ledger::HeaderVerdict, ledger::BodyFault>;
+
+  constexpr Flaw() = default;
+  constexpr Flaw(std::convertible_to<Rule> auto broken) : rule(broken) {}  // NOLINT(*-explicit-*)
+  auto operator<=>(const Flaw&) const = default;
+
+  // What the ledger says of such a block.
+  std::string_view reason() const;
+
+  Rule rule;
 };
 // Names have hyphens: "no-work", "wrong-body", "bad-signature", "double-spend", "overpay", ...
 std::string_view to_string(Flaw flaw);

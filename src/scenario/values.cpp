@@ -42,9 +42,11 @@ std::optional<size_t> read_block_bytes(const config::Table& table) {
 }
 
 std::vector<miner::Flaw> read_flaws(const config::Value& value, std::string_view also) {
-  using enum miner::Flaw;
+  using miner::Flaw;
   const auto flaws = [](std::string_view kind) -> std::optional<std::vector<miner::Flaw>> {
-    if (kind == "mixed") return {{no_work, wrong_body, bad_signature, double_spend, overpay}};
+    if (kind == "mixed")
+      return {{Flaw::no_work, Flaw::wrong_body, Flaw::bad_signature, Flaw::double_spend,
+               Flaw::overpay}};
     const std::optional<miner::Flaw> flaw = miner::flaw_named(kind);
     const std::vector<miner::Flaw> known = miner::all_flaws(ledger::ChainParams::tessera());
     if (!flaw || std::ranges::find(known, *flaw) == known.end()) return std::nullopt;

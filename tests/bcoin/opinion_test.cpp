@@ -36,7 +36,8 @@ TEST_F(SecondOpinion, BcoinTakesTheMinersValidBlocksAndRejectsEachFlawForItsReas
       {Flaw::bad_signature, "script-verify-flag-failed"},
   };
   // bcoin's regtest lacks the first two rules. The third is ours alone: Bitcoin allows more spends.
-  const std::set unchecked{Flaw::bad_version, Flaw::bad_coinbase_height, Flaw::unsupported_spend};
+  const std::set<Flaw> unchecked{Flaw::bad_version, Flaw::bad_coinbase_height,
+                                 Flaw::unsupported_spend};
 
   const Node node;
   miner::Miner miner = small_miner(1, Node::kWitnessHeight);

@@ -7,40 +7,8 @@
 namespace tessera::miner {
 namespace {
 
-using ledger::BodyFault;
 using ledger::ChainParams;
-using ledger::HeaderVerdict;
-using ledger::Violation;
 using store::IsAccepted;
-
-const std::map<Flaw, std::string_view> kExpectedReasons{
-    {Flaw::no_work, to_string(HeaderVerdict::no_work)},
-    {Flaw::bad_version, to_string(HeaderVerdict::bad_version)},
-    {Flaw::bad_bits, to_string(HeaderVerdict::bad_bits)},
-    {Flaw::too_old, to_string(HeaderVerdict::too_old)},
-    {Flaw::wrong_body, to_string(BodyFault::wrong_merkle_root)},
-    {Flaw::wrong_commitment, to_string(BodyFault::wrong_witness_commitment)},
-    {Flaw::uncommitted_witness, to_string(BodyFault::uncommitted_witness)},
-    {Flaw::too_large, to_string(Violation::too_large)},
-    {Flaw::too_heavy, to_string(Violation::too_heavy)},
-    {Flaw::no_coinbase, to_string(Violation::no_coinbase)},
-    {Flaw::second_coinbase, to_string(Violation::second_coinbase)},
-    {Flaw::bad_coinbase_size, to_string(Violation::bad_coinbase_size)},
-    {Flaw::bad_coinbase_height, to_string(Violation::bad_coinbase_height)},
-    {Flaw::no_outputs, to_string(Violation::no_outputs)},
-    {Flaw::bad_amount, to_string(Violation::bad_amount)},
-    {Flaw::not_final, to_string(Violation::not_final)},
-    {Flaw::too_many_sigops, to_string(Violation::too_many_sigops)},
-    {Flaw::missing_input, to_string(Violation::missing_input)},
-    {Flaw::double_spend, to_string(Violation::double_spend)},
-    {Flaw::immature_spend, to_string(Violation::immature_spend)},
-    {Flaw::sequence_locked, to_string(Violation::sequence_locked)},
-    {Flaw::unsupported_spend, to_string(Violation::unsupported_spend)},
-    {Flaw::overspend, to_string(Violation::overspend)},
-    {Flaw::overpay, to_string(Violation::overpay)},
-    {Flaw::wrong_key, to_string(Violation::wrong_key)},
-    {Flaw::bad_signature, to_string(Violation::bad_signature)},
-};
 
 void expect_refusal(store::Rig& rig, Flaw flaw, size_t bytes) {
   SCOPED_TRACE(fmt::format("{} {} {}", rig.params.name, to_string(flaw), bytes));
@@ -48,9 +16,9 @@ void expect_refusal(store::Rig& rig, Flaw flaw, size_t bytes) {
   EXPECT_FALSE(mined.valid);
   EXPECT_EQ(has_claimed_work(mined.header, mined.hash, rig.params), flaw != Flaw::no_work);
   if (mined.block) {
-    EXPECT_THAT(rig.chain->accept(mined.block), store::IsInvalid(kExpectedReasons.at(flaw)));
+    EXPECT_THAT(rig.chain->accept(mined.block), store::IsInvalid(flaw.reason()));
   } else {
-    EXPECT_EQ(to_string(ledger::parse_block(mined.bytes).fault), kExpectedReasons.at(flaw));
+    EXPECT_EQ(to_string(ledger::parse_block(mined.bytes).fault), flaw.reason());
   }
   const Mined child = rig.miner.mine({.parent = mined.hash, .bytes = bytes});
   EXPECT_FALSE(child.valid);
@@ -67,7 +35,7 @@ TEST(Miner, EachFlawBreaksItsOwnRuleAndIsNeverHeld) {
     }
     EXPECT_EQ(held_by(rig.reopen()), store::hashes_of(rig.blocks));
   }
-  EXPECT_EQ(all_flaws(ChainParams::regtest()).size(), kExpectedReasons.size());
+  EXPECT_EQ(all_flaws(ChainParams::regtest()).size(), 26);
   EXPECT_FALSE(flaw_named("mixed"));
 }
 
