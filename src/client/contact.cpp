@@ -16,6 +16,7 @@ constexpr Duration kPathLife = 8500ms;
 constexpr Duration kReplyLife = 3s;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.
 constexpr Duration kHurriedPeriod = 250ms;
+constexpr Duration kHurriedMargin = 100ms;
 constexpr size_t kMostPaths = 16;
 
 bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
@@ -275,14 +276,19 @@ Instant Contact::advance(bool alone, const Contact* near, Instant now) {
     if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
   }
   update_steady();
-  if (ignored) due_ = std::min(due_, admission_.advance(context_.outbox, paths_, alone, now));
+  if (!ignored) return due_;
+  proof_.on_cut();
+  due_ = std::min(due_, admission_.advance(context_.outbox, paths_, alone, now));
   return due_;
 }
 
 Instant Contact::hurry(Instant now) {
-  for (Polling& polling : polling_) {
-    if (polling.unanswered <= kQuickRepeats) continue;
-    polling.poll_at = std::min(polling.poll_at, now + kHurriedPeriod);
+  for (size_t path = 0; path < paths_.size(); ++path) {
+    Polling& polling = polling_[path];
+    if (polling.unanswered == 0) continue;
+    const Duration wait =
+        polling.unanswered > kQuickRepeats ? kHurriedPeriod : sources_[path]->rtt + kHurriedMargin;
+    polling.poll_at = std::min(polling.poll_at, now + wait);
     due_ = std::min(due_, polling.poll_at);
   }
   return due_;

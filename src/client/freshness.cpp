@@ -7,21 +7,6 @@ namespace {
 constexpr Duration kOverdue = 4500ms;
 constexpr size_t kMostDebts = 16;
 
-// What some relays prove together. One of them may answer while another confirms, since a relay
-// that is polled seldom has no recent confirmation of its own.
-class Support {
- public:
-  void add(const Proof& proof, Instant overdue_at) {
-    answered_until_ = std::max(answered_until_, std::min(proof.answered_until(), overdue_at));
-    confirmed_until_ = std::max(confirmed_until_, proof.confirmed_until());
-  }
-  Instant until() const { return std::min(answered_until_, confirmed_until_); }
-
- private:
-  Instant answered_until_ = kLongAgo;
-  Instant confirmed_until_ = kLongAgo;
-};
-
 }  // namespace
 
 std::string_view to_string(Status status) {
@@ -62,17 +47,24 @@ Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Wor
     }
   }
   behind_ = behind_at <= now;
-  Support any;
-  Support well_connected;
+  // One relay may answer while another confirms, since one that is polled seldom has no recent
+  // confirmation of its own.
+  Instant fresh_until = kLongAgo;
+  Instant answered_until = kLongAgo;
+  Instant confirmed_until = kLongAgo;
   for (size_t i = 0; i < contacts.size(); ++i) {
     if (!contacts[i].announcement()) continue;
+    const Proof& proof = contacts[i].proof();
     const Instant overdue_at = debts_[i].empty() ? kNever : debts_[i].front().overdue_at;
-    any.add(contacts[i].proof(), overdue_at);
-    if (contacts[i].announcement()->hears_half())
-      well_connected.add(contacts[i].proof(), overdue_at);
+    const Instant until = std::min({proof.answered_until(), overdue_at, behind_at});
+    answered_until = std::max(answered_until, until);
+    confirmed_until = std::max(confirmed_until, proof.confirmed_until());
+    if (!contacts[i].announcement()->hears_half()) continue;
+    fresh_until = std::max(fresh_until, until);
+    well_confirmed_until_ = std::max(well_confirmed_until_, proof.confirmed_until());
   }
-  const Instant fresh_until = std::min(well_connected.until(), behind_at);
-  const Instant answered_until = std::min(any.until(), behind_at);
+  fresh_until = std::min(fresh_until, well_confirmed_until_);
+  answered_until = std::min(answered_until, confirmed_until);
   if (now < fresh_until) {
     status_ = Status::fresh;
     return fresh_until;

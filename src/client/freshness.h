@@ -34,6 +34,8 @@ class Freshness {
   const ledger::HeaderTree& tree_;
   std::vector<std::vector<Debt>> debts_;  // of each contact, the oldest first
   Instant started_;
+  // By a relay that heard half of the roster at the time, though it may not now.
+  Instant well_confirmed_until_ = kLongAgo;
   bool behind_ = false;
   std::optional<Status> status_;
 };

@@ -9,7 +9,7 @@ constexpr Duration kGap = 2s;
 }  // namespace
 
 Instant Proof::on_answer(Instant sent, Instant arrived) {
-  const bool ends_gap = sent > std::max(answered_, confirmed_) + kGap;
+  const bool ends_gap = std::exchange(cut_, false) || sent > std::max(answered_, confirmed_) + kGap;
   answered_ = std::max(answered_, sent);
   while (!unconfirmed_.empty() && sent >= unconfirmed_.front().confirmable) {
     confirmed_ = std::max(confirmed_, unconfirmed_.front().sent);
@@ -19,6 +19,11 @@ Instant Proof::on_answer(Instant sent, Instant arrived) {
   if (unconfirmed_.size() < unconfirmed_.capacity()) unconfirmed_.push_back({sent, confirmable});
   // A stamp rounds its time down a little.
   return ends_gap ? confirmable + 1ms : kNever;
+}
+
+void Proof::on_cut() {
+  cut_ |= !unconfirmed_.empty();
+  unconfirmed_.clear();
 }
 
 }  // namespace tessera::client

@@ -23,6 +23,8 @@ class Proof {
   // For an answer that is not overdue. If it ends a gap, returns the first moment at which a poll
   // could confirm it; otherwise kNever, as the regular polls will do.
   Instant on_answer(Instant sent, Instant arrived);
+  // The path has been closed since the last answer, so no later one can confirm it.
+  void on_cut();
 
   Instant answered_until() const { return answered_ + kProofLife; }
   Instant confirmed_until() const { return confirmed_ + kConfirmationLife; }
@@ -36,6 +38,7 @@ class Proof {
   wire::List<Answer, 3> unconfirmed_;  // the oldest first; enough for a round trip of 1.5 s
   Instant answered_ = kLongAgo;        // when those polls were sent
   Instant confirmed_;
+  bool cut_ = false;
 };
 
 }  // namespace tessera::client

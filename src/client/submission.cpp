@@ -112,6 +112,7 @@ void Submission::offer(Target& target, Instant now) {
   transfer::Source* source = contact.best_source(now);
   target.offer_at = now + 20ms;
   if (source == nullptr) return;
+  target.pass = source->channel.pass;
   if (target.offers++ == 0) {
     first_push(contact, *source, now);
   } else {
@@ -213,6 +214,11 @@ Instant Submission::advance(Instant now, size_t under_way) {
   if (result_) return kNever;
   Instant next = deadline_;
   for (Target& target : targets_) {
+    // The relay may have dropped the offers so far for their pass, as after a change of port.
+    if (target.offers > 0 && !target.state) {
+      const transfer::Source* source = target.contact->best_source(now);
+      if (source != nullptr && source->channel.pass != target.pass) target.offer_at = now;
+    }
     if (now >= target.offer_at) offer(target, now);
     next = std::min(next, target.offer_at);
   }

@@ -41,6 +41,7 @@ class Submission {
     Instant starts;
     Instant offer_at;
     uint32_t offers = 0;
+    wire::Pass pass = 0;  // of the last offer
     std::optional<wire::OfferStatus::State> state;
   };
 
