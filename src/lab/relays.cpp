@@ -31,11 +31,12 @@ constexpr Duration kCalmPeriod = 200ms;
 constexpr Duration kCalmPatience = 10s;
 constexpr size_t kQuotedLogBytes = 1000;
 
-// Clients cost as much as the relays that serve them, and validation comes before either.
+// Clients cost as much as the relays that serve them. Validation comes before either, and relays
+// get a block at different moments, so each may use the cores that the others leave idle.
 RelayThreads sized(RelayThreads threads, uint32_t relays) {
   const unsigned share = usable_cores() / relays;
   if (threads.serving == 0) threads.serving = std::clamp(share / 2, 1U, 4U);
-  if (threads.validation == 0) threads.validation = std::clamp(share, 1U, 8U);
+  if (threads.validation == 0) threads.validation = usable_cores();
   return threads;
 }
 

@@ -5,6 +5,11 @@ namespace {
 
 // Stands where the input count would, and says that witnesses follow the outputs.
 constexpr std::array<uint8_t, 2> kWitnessMarker{0, 1};
+// The same after the high bytes of any version below 256.
+constexpr std::array<uint8_t, 5> kLikelyStart{0, 0, 0, 0, 1};
+// Together these bound the time that hostile bytes can waste to about 0.1 s.
+constexpr size_t kLargestFound = 256 << 10;
+constexpr size_t kMostFalseStarts = 1000;
 
 // What the reader has consumed since `rest()` was `before`.
 ByteView consumed(ByteView before, const Reader& reader) {
@@ -107,6 +112,25 @@ TxPtr parse_transaction(Bytes bytes) {
   transaction.wtxid_ = sha256d(bytes);
   transaction.bytes_ = std::move(bytes);
   return std::make_shared<const Transaction>(std::move(transaction));
+}
+
+std::vector<TxPtr> find_transactions(ByteView bytes) {
+  std::vector<TxPtr> found;
+  TxFields fields;
+  for (size_t false_starts = 0; !bytes.empty() && false_starts < kMostFalseStarts;) {
+    const auto match = std::ranges::search(bytes.subspan(1), kLikelyStart);
+    if (match.empty()) break;
+    bytes = {match.begin() - 1, bytes.end()};
+    Reader reader(bytes.first(std::min(bytes.size(), kLargestFound)));
+    const ByteView whole = read_transaction(reader, fields).whole;
+    if (reader.ok()) {
+      found.push_back(parse_transaction({whole.begin(), whole.end()}));
+    } else {
+      ++false_starts;
+    }
+    bytes = bytes.subspan(reader.ok() ? whole.size() : 1);
+  }
+  return found;
 }
 
 }  // namespace tessera::ledger

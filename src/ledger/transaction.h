@@ -68,6 +68,10 @@ using TxPtr = std::shared_ptr<const Transaction>;
 // Null unless the bytes are exactly one well-formed transaction.
 TxPtr parse_transaction(Bytes bytes);
 
+// Picks transactions with witnesses out of pieces of a block that may start and end anywhere. It
+// is a guess: it may miss some, and may find some that were never there.
+std::vector<TxPtr> find_transactions(ByteView bytes);
+
 // A well-formed transaction outside any block. It may still be invalid.
 class Transaction {
  public:

@@ -133,6 +133,11 @@ Intake::Offerer* Intake::find_offerer(const transfer::SourcePtr& source) {
   return found != offerers_.end() ? &found->second : nullptr;
 }
 
+bool Intake::is_from_member(const Job& job) {
+  const Offerer* offerer = find_offerer(job.offerer);
+  return offerer != nullptr ? offerer->kind == SenderKind::pool : !job.offerer;
+}
+
 bool Intake::under_way(const Offerer& offerer, const wire::BlockInfo& info) const {
   return std::ranges::any_of(fetcher_.jobs(), [&](const Job& job) {
     return job.offerer == offerer.source && job.download->info() == info;

@@ -27,6 +27,8 @@ class Intake {
   void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::Offer& offer,
                      Instant now);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now);
+  // Whether its bytes come from a pool or from peers.
+  bool is_from_member(const transfer::Fetcher::Job& job);
 
  private:
   struct Answer {

@@ -30,6 +30,14 @@ const Quarantine::Item* Quarantine::find(const Hash& hash) const {
   return found != items_.end() ? &found->second : nullptr;
 }
 
+const Quarantine::Item* Quarantine::next_in_line() const {
+  if (!validating_) return nullptr;
+  for (const auto& [hash, item] : items_) {
+    if (parent_of(item) == *validating_) return &item;
+  }
+  return nullptr;
+}
+
 const std::string* Quarantine::verdict_on(const Hash& hash) const {
   const auto found = verdicts_.find(hash);
   return found != verdicts_.end() ? &found->second : nullptr;

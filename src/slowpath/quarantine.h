@@ -41,6 +41,8 @@ class Quarantine {
 
   void add(Arrival arrival, fastpath::SenderKind from, Instant now);
   const Item* find(const ledger::Hash& hash) const;
+  // A child of the block that is being validated, if one waits.
+  const Item* next_in_line() const;
   // Why the block is invalid, if it is known to be.
   const std::string* verdict_on(const ledger::Hash& hash) const;
   void condemn(const ledger::Hash& hash, const std::string& reason);

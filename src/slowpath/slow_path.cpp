@@ -3,7 +3,7 @@
 #include "slowpath/ahead.h"
 #include "slowpath/announcer.h"
 #include "slowpath/archive.h"
-#include "slowpath/intake.h"
+#include "slowpath/lookahead.h"
 #include "wire/dispatch.h"
 
 namespace tessera::slowpath {
@@ -77,6 +77,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Quarantine quarantine_{context_, inventory_, floor_, *this};
   Receipts receipts_{context_, inventory_, mesh_};
   Intake intake_{context_, inventory_, mesh_, quarantine_, receipts_, fetcher_, to_peers_};
+  Lookahead lookahead_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
   Ahead ahead_{context_, mesh_, mempool_};
 
@@ -208,6 +209,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
 
   // In the order of a block's way through the relay, so that each step follows in the same call.
   tracker_.advance(now, wall);
+  lookahead_.advance();
   Instant next = fetcher_.advance(now);
   next = std::min(next, quarantine_.advance(now));
   if (!resync_.done()) {

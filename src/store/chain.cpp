@@ -106,6 +106,7 @@ class Chain::Impl {
   CoinState coins;
   Workers workers;
   SignatureChecker signatures;
+  Busy accepting;
   Opened opened;
   Housekeeper housekeeper;  // Last, so that its thread ends first.
 
@@ -186,7 +187,7 @@ bool Chain::holds(const ledger::Hash& hash) const {
 }
 
 Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state) {
-  const SignatureChecker::Priority priority(impl_->signatures);
+  const Busy::Spell accepting(impl_->accepting);
   try {
     impl_->remove_damaged_base();
     Outcome outcome = impl_->accept(block, note, state);
@@ -212,7 +213,12 @@ std::optional<ValidBlock> Chain::load(const ledger::Hash& hash) const {
 
 std::vector<Precheck> Chain::precheck(std::span<const ledger::TxPtr> transactions) {
   if (impl_->options.validator) return std::vector(transactions.size(), Precheck::unknown_input);
-  return impl_->signatures.precheck(transactions, impl_->coins);
+  return impl_->signatures.precheck(transactions, impl_->coins, impl_->accepting);
+}
+
+void Chain::check_early(ByteView pieces) {
+  if (impl_->options.validator) return;
+  impl_->signatures.check_early(ledger::find_transactions(pieces), impl_->coins);
 }
 
 void Chain::write_state(ByteView state) {

@@ -137,6 +137,9 @@ class Chain {
   // Any thread. Checks signatures ahead of the block, in bounded memory, and pauses while
   // accept() runs. Inputs come from the coin set or from transactions prechecked before.
   std::vector<Precheck> precheck(std::span<const ledger::TxPtr> transactions);
+  // Any thread. The same for whatever transactions can be found in pieces of a block that is about
+  // to be accepted. It stops when accept() next checks signatures itself.
+  void check_early(ByteView pieces);
 
   // One small record of the caller's.
   StoredState read_state() const;

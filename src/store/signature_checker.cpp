@@ -15,6 +15,7 @@ std::optional<Violation> SignatureChecker::verify(ByteView tx, const ledger::Has
                                                   std::span<const Coin> spent,
                                                   const std::atomic<bool>& stop) {
   if (stop) return std::nullopt;
+  if (cache_->contains(wtxid)) return Violation::none;  // A block and a precheck may share it.
   const ledger::TxSignatures signatures(ledger::fields_of(tx));
   std::atomic<Violation> fault = Violation::none;
   std::atomic<size_t> passed = 0;
@@ -34,6 +35,7 @@ std::optional<Violation> SignatureChecker::verify(ByteView tx, const ledger::Has
 }
 
 Violation SignatureChecker::check(const ledger::Block& block, const ledger::CheckedBlock& checked) {
+  const Busy::Spell spell(checking_);
   const std::vector<ledger::BlockTx>& transactions = block.transactions();
   std::vector<size_t> unseen;
   for (size_t index = 1; index < transactions.size(); ++index) {
@@ -73,38 +75,47 @@ std::optional<Precheck> SignatureChecker::gather_inputs(const ledger::Transactio
   return std::nullopt;
 }
 
-std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> transactions,
-                                                 const CoinState& coins) {
-  struct Job {
-    size_t index;
-    std::vector<Coin> spent;
-    bool done = false;
-  };
-  const std::lock_guard lock(precheck_mutex_);
-  std::vector<Precheck> results(transactions.size(), Precheck::unknown_input);
-  std::vector<Job> jobs;
-  for (size_t index = 0; index < transactions.size(); ++index) {
-    urgent_.wait(true);
-    Job job{index};
-    if (const auto result = gather_inputs(*transactions[index], coins, job.spent)) {
-      results[index] = *result;
-    } else {
-      jobs.push_back(std::move(job));
-    }
+std::vector<SignatureChecker::Job> SignatureChecker::prepare(
+    std::span<const ledger::TxPtr> transactions, const CoinState& coins) {
+  const std::lock_guard lock(loose_mutex_);
+  std::vector<Job> jobs(transactions.size());
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    Job& job = jobs[index];
+    job.tx = transactions[index].get();
+    job.result = gather_inputs(*job.tx, coins, job.spent);
   }
-  // A worker that waited inside a job would be lost to the block, so jobs are dropped and redone.
-  while (!jobs.empty()) {
-    urgent_.wait(true);
-    workers_.for_each(jobs.size(), [&](size_t number) {
-      Job& job = jobs[number];
-      const ledger::Transaction& tx = *transactions[job.index];
-      const auto violation = verify(tx.bytes(), tx.wtxid(), job.spent, urgent_);
-      job.done = violation.has_value();
-      results[job.index] = violation == Violation::none ? Precheck::valid : Precheck::invalid;
-    });
-    std::erase_if(jobs, [](const Job& job) { return job.done; });
+  return jobs;
+}
+
+// A worker that waited inside a job would be lost to the block, so jobs are dropped instead.
+void SignatureChecker::work_in_a_pause(std::span<Job> jobs, const Busy& urgent,
+                                       size_t most_helpers) {
+  urgent.wait(true);
+  const auto work = [&](size_t index) {
+    Job& job = jobs[index];
+    if (job.result) return;
+    if (const auto violation = verify(job.tx->bytes(), job.tx->wtxid(), job.spent, urgent)) {
+      job.result = violation == Violation::none ? Precheck::valid : Precheck::invalid;
+    }
+  };
+  workers_.for_each(jobs.size(), work, most_helpers);
+}
+
+std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> transactions,
+                                                 const CoinState& coins, const Busy& urgent) {
+  std::vector<Job> jobs = prepare(transactions, coins);
+  std::vector<Precheck> results;
+  for (const Job& job : jobs) {
+    while (!job.result) work_in_a_pause(jobs, urgent, kPrecheckHelpers);
+    results.push_back(*job.result);
   }
   return results;
+}
+
+void SignatureChecker::check_early(std::span<const ledger::TxPtr> transactions,
+                                   const CoinState& coins) {
+  std::vector<Job> jobs = prepare(transactions, coins);
+  work_in_a_pause(jobs, checking_, SIZE_MAX);
 }
 
 }  // namespace tessera::store

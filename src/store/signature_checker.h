@@ -10,43 +10,56 @@
 
 namespace tessera::store {
 
+// Says that something more urgent than a precheck is under way.
+struct Busy : std::atomic<bool> {
+  class Spell {
+   public:
+    explicit Spell(Busy& busy) : busy_(busy) { busy_.store(true); }
+    ~Spell() {
+      busy_.store(false);
+      busy_.notify_all();
+    }
+
+   private:
+    Busy& busy_;
+  };
+};
+
 class SignatureChecker {
  public:
   SignatureChecker(Workers& workers, std::shared_ptr<SignatureCache> cache);
 
-  // While one exists, precheck() starts no further signature.
-  class Priority {
-   public:
-    explicit Priority(SignatureChecker& checker) : urgent_(checker.urgent_) { urgent_ = true; }
-    ~Priority() {
-      urgent_ = false;
-      urgent_.notify_all();
-    }
-
-   private:
-    std::atomic<bool>& urgent_;
-  };
-
   // Stops at the first fault that any thread finds.
   ledger::Violation check(const ledger::Block& block, const ledger::CheckedBlock& checked);
-  // Any thread; calls run one after the other.
+  // Any thread. Starts no signature while `urgent` is set.
   std::vector<Precheck> precheck(std::span<const ledger::TxPtr> transactions,
-                                 const CoinState& coins);
+                                 const CoinState& coins, const Busy& urgent);
+  // Any thread. Waits for a check() that is under way, and leaves what remains to the next.
+  void check_early(std::span<const ledger::TxPtr> transactions, const CoinState& coins);
 
  private:
+  struct Job {
+    const ledger::Transaction* tx = nullptr;
+    std::vector<ledger::Coin> spent;
+    std::optional<Precheck> result;
+  };
+  std::vector<Job> prepare(std::span<const ledger::TxPtr> transactions, const CoinState& coins);
+  void work_in_a_pause(std::span<Job> jobs, const Busy& urgent, size_t most_helpers);
   std::optional<ledger::Violation> verify(ByteView tx, const ledger::Hash& wtxid,
                                           std::span<const ledger::Coin> spent,
                                           const std::atomic<bool>& stop);
   std::optional<Precheck> gather_inputs(const ledger::Transaction& tx, const CoinState& coins,
                                         std::vector<ledger::Coin>& spent);
 
+  // Four threads check a block's worth in 0.1 s. More would only take cores from serving.
+  static constexpr size_t kPrecheckHelpers = 3;
   // The outputs of 14 blocks' worth of loose transactions, in at most 18 MB.
   static constexpr size_t kLooseCoins = 100'000;
 
   Workers& workers_;
   std::shared_ptr<SignatureCache> cache_;
-  std::atomic<bool> urgent_ = false;
-  std::mutex precheck_mutex_;
+  Busy checking_;
+  std::mutex loose_mutex_;
   RecentSet<ledger::CoinSet> loose_coins_{kLooseCoins};
 };
 

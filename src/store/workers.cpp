@@ -38,8 +38,8 @@ Workers::Workers(unsigned threads) : helpers_(std::max(threads, 1U) - 1) {
 
 Workers::~Workers() = default;
 
-void Workers::for_each(size_t count, const std::function<void(size_t)>& body) {
-  run(count, count / kStepsPerThread, body);
+void Workers::for_each(size_t count, const std::function<void(size_t)>& body, size_t most_helpers) {
+  run(count, std::min(most_helpers, count / kStepsPerThread), body);
 }
 
 void Workers::run(size_t count, size_t helpers, const std::function<void(size_t)>& body) {

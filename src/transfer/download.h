@@ -57,6 +57,9 @@ class Download {
   uint32_t bytes_received() const { return bytes_received_; }
   // A source has said that it holds no such bytes, so the description may be false.
   bool contradicted() const { return contradicted_; }
+  // While running: the body so far, and what it lacks.
+  ByteView body() { return body_.canvas().bytes(); }
+  const RangeSet& missing() const { return body_.missing(); }
   // When done: the block, and the part of it that known transactions did not give.
   const ledger::BlockPtr& block() const { return block_; }
   const RangeSet& novel() const { return novel_; }

@@ -5,6 +5,7 @@ using namespace tessera;
 using namespace tessera::ledger;
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  for (const TxPtr& found : find_transactions({data, size})) assert(found);
   const TxPtr tx = parse_transaction({data, data + size});
   if (!tx) return 0;
   const TxFields fields = fields_of(tx->bytes());

@@ -34,6 +34,20 @@ TEST_F(Body, TransactionsTileTheBlockAndEncodeToTheSameBytes) {
   EXPECT_EQ(block->weight(), 3 * stripped + offset);
 }
 
+TEST_F(Body, EveryWholeTransactionIsFoundInAPiece) {
+  const BlockPtr block = mine(10'000).block;
+  for (uint32_t start = 0; start < 7000; start += 97) {
+    std::set<Hash> found;
+    for (const TxPtr& tx : find_transactions(block->bytes().subspan(start, 3000))) {
+      found.insert(tx->wtxid());
+    }
+    for (const BlockTx& tx : block->transactions()) {
+      const bool whole = tx.offset >= start && tx.offset + tx.size <= start + 3000;
+      EXPECT_EQ(found.contains(tx.wtxid), whole) << start;
+    }
+  }
+}
+
 TEST_F(Body, GuessesAtItsTransactionsChangeNoResult) {
   const miner::Mined mined = mine(10'000);
   std::vector<TxPtr> likely = miner::loose_transactions(*mined.block);

@@ -179,6 +179,19 @@ TEST(Precheck, SeesTheTipsCoinsAfterASideBlock) {
   }
 }
 
+TEST(CheckEarly, FindsTransactionsInAPieceAndVouchesForNoOthers) {
+  const auto cache = std::make_shared<SignatureCache>();
+  Rig rig({.signature_cache = cache});
+  const BlockPtr block = rig.miner.mine({.bytes = 5000, .flaw = Flaw::bad_signature}).block;
+  const std::vector<ledger::BlockTx>& transactions = block->transactions();
+  rig.chain->check_early(block->bytes().subspan(transactions[1].offset + 10));
+
+  EXPECT_FALSE(cache->contains(transactions[1].wtxid));
+  EXPECT_TRUE(cache->contains(transactions[2].wtxid));
+  EXPECT_FALSE(cache->contains(transactions.back().wtxid));
+  EXPECT_THAT(rig.chain->accept(block), IsInvalid("bad signature"));
+}
+
 TEST(RecentSet, ForgetsTheOldest) {
   RecentSet<std::set<int>> recent(10);
   for (int value = 0; value < 100; ++value) recent.add(value);
@@ -199,9 +212,13 @@ TEST(Chain, LoadsAndPrechecksWhileItAccepts) {
   });
   for (const bool huge : {false, true, false, true}) {
     const miner::BlockSpec spec{.bytes = 50'000, .huge_transactions = huge};
-    EXPECT_THAT(rig.chain->accept(rig.miner.mine(spec).block), IsAccepted());
-    const miner::BlockSpec bad{.bytes = 50'000, .flaw = Flaw::bad_signature};
-    EXPECT_THAT(rig.chain->accept(rig.miner.mine(bad).block), IsInvalid("bad signature"));
+    const BlockPtr good = rig.miner.mine(spec).block;
+    const BlockPtr bad = rig.miner.mine({.bytes = 50'000, .flaw = Flaw::bad_signature}).block;
+    const std::jthread early([&] {
+      for (const BlockPtr& block : {good, bad}) rig.chain->check_early(block->bytes());
+    });
+    EXPECT_THAT(rig.chain->accept(good), IsAccepted());
+    EXPECT_THAT(rig.chain->accept(bad), IsInvalid("bad signature"));
   }
 }
 
