@@ -11,6 +11,8 @@ using wire::Part;
 
 // Requests wait for pushed data no longer than this, however steadily it trickles.
 constexpr Duration kLongestPush = 300ms;
+// A dropped source is tried again when no other has brought anything for this long.
+constexpr Duration kForgiveAfter = 1s;
 
 }  // namespace
 
@@ -288,12 +290,21 @@ void Download::recover_from_bad_body(Instant now) {
   end_all_flights(now);
 }
 
+// The path may have been at fault and not the source, and it may be the only one in reach.
+Instant Download::forgive(Instant now) {
+  if (!careful_ || std::ranges::none_of(feeds_, &Feed::dropped)) return kNever;
+  if (now < last_progress_ + kForgiveAfter) return last_progress_ + kForgiveAfter;
+  for (Feed& feed : feeds_) feed.dropped = false;
+  return kNever;
+}
+
 Instant Download::advance(Instant now) {
   if (state_ != State::running) return kNever;
   assemble(now);
   if (state_ != State::running) return kNever;
   expire_flights(now);
-  Instant next = request_more(now);
+  Instant next = forgive(now);
+  next = std::min(next, request_more(now));
   for (const Flight& flight : flights_) next = std::min(next, flight.deadline);
   return next;
 }

@@ -111,6 +111,7 @@ class Download {
   void end_flight(size_t index, Instant now);
   void end_all_flights(Instant now);
   void expire_flights(Instant now);
+  Instant forgive(Instant now);
   void assemble(Instant now);
   void check_body(Instant now);
   void recover_from_bad_body(Instant now);

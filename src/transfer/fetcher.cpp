@@ -3,8 +3,6 @@
 namespace tessera::transfer {
 namespace {
 
-// A download that brings nothing for this long is forgotten. Others never wait for it.
-constexpr Duration kIdleLimit = 10s;
 // Each relay could describe a block in its own way. Beyond this many, the idlest gives way.
 constexpr ptrdiff_t kDescriptionsPerBlock = 3;
 

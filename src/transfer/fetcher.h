@@ -26,6 +26,9 @@ class Fetcher {
     virtual void on_download_ended(const Job& job, Instant now) = 0;
   };
 
+  // A download that brings nothing for this long is forgotten. Others never wait for it.
+  static constexpr Duration kIdleLimit = 10s;
+
   Fetcher(Workshop& workshop, Owner& owner, bool eager)
       : workshop_(workshop), owner_(owner), eager_(eager) {}
 

@@ -332,6 +332,7 @@ void Tracker::advance_wanted(Instant now) {
     const std::optional<Instant> progress = fetcher_.last_progress(entry.hash);
     if (progress) {
       ask_second_opinion(wanted, now);
+      wake_at(*progress + Fetcher::kIdleLimit);  // to start afresh
     } else if (now < wanted.ask_at) {
       wake_at(wanted.ask_at);
     } else if (bytes < kMostActiveBytes && owner_.has_room_for(entry)) {

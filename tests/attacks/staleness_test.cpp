@@ -205,6 +205,23 @@ TEST_F(Staleness, AFalseDescriptionThatCreepsAlongIsNotTheOnlyOneTried) {
   EXPECT_TRUE(arrives(block, 3s));
 }
 
+TEST_F(Staleness, AMomentOfTamperingDoesNotCostAClientItsOnlyRelay) {
+  const auto away = separate(victim(), relays() & ~only(0));
+  world.run_for(10s);
+  const Block& block = mine({.bytes = 10 * kBlockBytes});
+  bool spoiled = false;
+  const auto once =
+      apply({{only(0), victim(), Harm::none, [&](Packet& packet) {
+                const bool is_body = wire::type_of(packet.bytes) == wire::Type::data;
+                if (is_body && packet.bytes.size() > 1000 && !std::exchange(spoiled, true))
+                  packet.bytes[500] ^= 1;
+                return true;
+              }}});
+  pool.submit(block);
+  EXPECT_TRUE(arrives(block, 2500ms));
+  EXPECT_EQ(node.client().counters().failed_checks, 1);
+}
+
 class EightRelays : public Story {
  protected:
   EightRelays() : Story({.relays = 8, .block_bytes = kBlockBytes}) {}

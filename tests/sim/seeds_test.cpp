@@ -27,9 +27,10 @@ TEST_P(Seeds, KeepEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 
 // In turn: a false description and a lost second opinion (two); an overrun uplink; a new port and
-// three lost polls; a nearest relay that became isolated; two stray answers around a cut.
+// three lost polls; a nearest relay that became isolated; two stray answers around a cut; the only
+// source blamed for tampering.
 TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
-  for (const uint64_t seed : {2011095, 2090787, 3064497, 4009508, 4026663, 4035955}) {
+  for (const uint64_t seed : {2011095, 2090787, 3064497, 4009508, 4026663, 4035955, 5006529}) {
     if (const auto violation = run_seed(seed).violation) ADD_FAILURE() << *violation;
   }
 }
