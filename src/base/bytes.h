@@ -110,6 +110,11 @@ class Writer {
   void put(const T& value) {
     write(bytes_of(value));
   }
+  void pad(size_t zeroes) {
+    assert(zeroes <= room());
+    std::memset(buffer_.data() + size_, 0, zeroes);
+    size_ += zeroes;
+  }
 
   size_t room() const { return buffer_.size() - size_; }
   ByteSpan written() const { return buffer_.first(size_); }

@@ -20,8 +20,8 @@ constexpr Duration kHurriedMargin = 100ms;
 constexpr size_t kMostPaths = 16;
 
 bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
-  return std::tie(a.sketch, a.body_datagrams, a.damaged_pieces) ==
-         std::tie(b.sketch, b.body_datagrams, b.damaged_pieces);
+  return std::tie(a.sketch, a.body_datagrams, a.damaged_pieces, a.backup) ==
+         std::tie(b.sketch, b.body_datagrams, b.damaged_pieces, b.backup);
 }
 
 const Memory::Relay& remembered(const Options& options, wire::RelayId id) {
@@ -212,7 +212,7 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
 }
 
 void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now) {
-  const bool pushes = terms_ && !same_terms(*terms_, {});
+  const bool pushes = terms_ && (terms_->sketch || terms_->body_datagrams > 0);
   const bool changed = terms ? !terms_ || !same_terms(*terms, *terms_) : pushes;
   transfer::Source* source = best_source(now);
   if (changed || source != subscribed_on_) {
@@ -226,7 +226,7 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
   if (context_.options.pool_key && former != nullptr && former != source) {
     former->channel.send(wire::Subscribe{.heard_work = heard_work_});
   }
-  wire::Subscribe message = terms.value_or(wire::Subscribe{});
+  wire::Subscribe message = terms.value_or(wire::Subscribe{.backup = true});
   message.heard_work = heard_work_;
   source->channel.send(message);
   subscribed_on_ = source;

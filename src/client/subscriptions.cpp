@@ -94,7 +94,7 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
   const bool pool = context_.options.pool_key.has_value();
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     std::optional<wire::Subscribe> terms;
-    if (pool || rank < kNodeNotices) terms.emplace();
+    if (pool || rank < kNodeNotices) terms = {.backup = !pool};
     if (rank < (pool ? kPoolPushes : kNodePushes)) terms = pushed_terms(ranked[rank].first);
     ranked[rank].second->subscribe(terms, now);
   }

@@ -7,6 +7,7 @@
 namespace tessera::fastpath {
 namespace {
 
+using transfer::kFramingBytes;
 using wire::Type;
 using Status = wire::RequestStatus::State;
 
@@ -16,9 +17,6 @@ struct Visit {
   Instant now;
   wire::Outbox& outbox;
 };
-
-// Ethernet, IPv4 and UDP headers.
-constexpr size_t kFramingBytes = transfer::kWireBytesPerDatagram - 1200;
 
 // Charges the port for the small replies that pass through it, so that data makes room for them.
 class MeteredOutbox final : public wire::Outbox {

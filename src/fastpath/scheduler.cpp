@@ -8,11 +8,12 @@ namespace {
 using Status = wire::RequestStatus::State;
 
 constexpr Rank kPoolRank = 0;
-constexpr Rank node_rank(uint32_t place, bool slow_link) {
-  return 1 + 2 * place + (slow_link ? 0 : 1);
+constexpr Rank kHastes = 3;
+constexpr Rank node_rank(uint32_t place, wire::Haste haste) {
+  return kHastes * (place + 1) - std::min(static_cast<Rank>(haste), kHastes - 1);
 }
-constexpr uint32_t place_in(Rank rank) { return rank == kPoolRank ? 0 : (rank - 1) / 2; }
-constexpr Rank kOverShareRank = node_rank(Seniority::kPlaces, true);
+constexpr uint32_t place_in(Rank rank) { return rank == kPoolRank ? 0 : (rank - 1) / kHastes; }
+constexpr Rank kOverShareRank = node_rank(Seniority::kPlaces, wire::Haste::finishing);
 
 enum Realm : uint8_t { kPools, kSeniors, kJuniors };
 
@@ -75,9 +76,9 @@ void Scheduler::rank(Job& job, Sender::Kind kind, Instant now) {
   } else {
     job.realm = seniority_.is_senior(admitted) ? kSeniors : kJuniors;
     const Duration port_time = port_.time_for(job.datagrams * transfer::kWireBytesPerDatagram);
-    const uint32_t place =
-        seniority_.place_request(admitted, job.request.slow_link, port_time, now);
-    job.rank = node_rank(place, job.request.slow_link);
+    const uint32_t place = seniority_.place_request(
+        admitted, job.request.haste != wire::Haste::ordinary, port_time, now);
+    job.rank = node_rank(place, job.request.haste);
     if (job.realm == kJuniors) state_.events.add(Event::requests_junior);
   }
   if (charge(job, 0, now)) {

@@ -1,6 +1,6 @@
 // Decides which request the port serves next, and what to tell those that wait.
 //
-// The order is: pools; senior nodes on slow links; senior nodes; the same for each later
+// The order is: pools; senior nodes, by their haste; the same for each later
 // generation; junior nodes, oldest first; anyone over a share. Shares only set the order, so an
 // idle port serves everybody. A request is served, or refused within its asker's patience; and by
 // each promised time its asker gets data or a new promise.

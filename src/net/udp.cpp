@@ -77,6 +77,9 @@ Descriptor bind_udp(const wire::Endpoint& address, const SocketOptions& options)
   set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF, options.buffer_bytes);
   set_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
   if (local.any.sa_family == AF_INET6) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  // No datagram needs fragmenting. So a forged ICMP message cannot shrink a path's MTU below a
+  // train's stride, and none needs an IP id from the table that all cores share.
+  set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   if (options.gro) set_option(fd, SOL_UDP, UDP_GRO, 1);
   if (options.timestamps) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (options.reuse_port) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);

@@ -23,13 +23,10 @@ struct Desk {
   Duration nap;
 };
 constexpr std::array kDesks{
-    Desk{Queue::hellos, "hellos", 5, 1ms},   Desk{Queue::unproven, "unproven", 0, 1ms},
-    Desk{Queue::polls, "polls", 0, 1ms},     Desk{Queue::requests, "requests", 0, 0us},
-    Desk{Queue::juniors, "juniors", 2, 0us}, Desk{Queue::over_share, "over-share", 10, 1ms},
+    Desk{Queue::hellos, "hellos", 5, 1ms},     Desk{Queue::unproven, "unproven", 0, 1ms},
+    Desk{Queue::polls, "polls", 0, 1ms},       Desk{Queue::requests, "requests", 0, 400us},
+    Desk{Queue::juniors, "juniors", 2, 400us}, Desk{Queue::over_share, "over-share", 10, 1ms},
 };
-// While this many requests wait, new ones are in no hurry to be read.
-constexpr size_t kLongLine = 64;
-constexpr Duration kBusyNap = 400us;
 // A join is 50 us of arithmetic, so this desk has as many threads as serving has.
 constexpr Desk kJoinDesk{Queue::joins, "joins", 5, 0us};
 
@@ -62,9 +59,7 @@ class FastServer {
           });
       if (path_.waiting() > 0) ring();
       outbox.flush();
-      if (count == receiver.batch()) continue;
-      std::this_thread::sleep_for(path_.waiting() > kLongLine ? std::max(desk.nap, kBusyNap)
-                                                              : desk.nap);
+      if (count < receiver.batch()) std::this_thread::sleep_for(desk.nap);
     }
   }
 

@@ -20,6 +20,9 @@ constexpr Duration kLongestWave = 150ms;
 // Pushes go ahead of requests. So what a generation takes counts this many times against later
 // ones, and a crowd gets little where earlier clients need the port.
 constexpr double kEldersWeight = 4;
+// By then a node's first relay has told it, unless that one has failed. A node that hears from its
+// second relay first asks for what is about to be pushed to it.
+constexpr Duration kBackupDelay = 250ms;
 constexpr double kExpectedLoss = 0.005;
 
 // A client asks for a body from its start, so its end can be sent unasked without overlap.
@@ -104,11 +107,14 @@ void Subscribers::tell_one(Subscriber& subscriber, bool with_data,
   const uint64_t token =
       shipment ? transfer::push_token(subscriber.channel.session, shipment->parcel().hash()) : 0;
   const uint32_t tail = shipment ? tail_bytes(subscriber.terms, shipment->parcel().info()) : 0;
-  const bool twice = subscriber.terms.sketch || subscriber.terms.body_datagrams > 0;
+  // Where one relay is the first to tell, a lost notice would cost most.
+  const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.backup : datagrams > 0;
   dispatcher.enqueue(
       subscriber.channel, std::move(shipment), token,
       [announcement = news_->announcement, datagrams, tail, twice](wire::Channel& channel) {
-        const wire::Notice notice{datagrams > 0, tail, *announcement};
+        const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
+        const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
+        const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
         twice ? channel.send_twice(notice) : channel.send(notice);
       });
 }
@@ -119,8 +125,8 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   // reason.
   if (tip || to_nodes_.size() > 2 * nodes_.size() || to_pools_.size() > 2 * pools_.size()) {
     stop_telling();
-  } else if (news_) {
-    tell_nodes();
+  } else if (news_ && !news_->nodes_told) {
+    tell_nodes(false);
   }
   to_pools_.set_rate(context_.port.rate());
   to_nodes_.set_rate(context_.port.rate() * kNodeShare);
@@ -140,11 +146,13 @@ void Subscribers::stop_telling() {
 }
 
 // Within a generation, those who need the whole block start first, since they need longest.
-void Subscribers::tell_nodes() {
+void Subscribers::tell_nodes(bool backups) {
   std::vector<std::pair<uint32_t, Subscriber*>> order;
   order.reserve(nodes_.size());
-  for (auto& [id, node] : nodes_)
-    order.emplace_back(node.channel.session.credential.admitted, &node);
+  for (auto& [id, node] : nodes_) {
+    if (node.terms.backup == backups)
+      order.emplace_back(node.channel.session.credential.admitted, &node);
+  }
   std::ranges::stable_sort(order, {}, &std::pair<uint32_t, Subscriber*>::first);
   double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
   std::array<std::vector<std::pair<Subscriber*, bool>>, 3 * (fastpath::State::kJunior + 1)> waves;
@@ -166,7 +174,9 @@ void Subscribers::tell_nodes() {
   for (const auto& wave : waves) {
     for (const auto& [node, with_data] : wave) tell_one(*node, with_data, to_nodes_);
   }
-  news_.reset();
+  news_->tip.reset();
+  news_->shipments.clear();
+  news_->nodes_told = true;
 }
 
 Instant Subscribers::advance(Instant now) {
@@ -174,12 +184,19 @@ Instant Subscribers::advance(Instant now) {
     const Instant next = to_pools_.advance(now);
     return to_pools_.idle() ? now : next;
   }
-  if (news_) tell_nodes();
+  if (news_ && !news_->nodes_told) {
+    tell_nodes(false);
+    backups_at_ = std::min(backups_at_, now + kBackupDelay);
+  }
+  if (now >= backups_at_) {
+    backups_at_ = kNever;
+    if (news_) tell_nodes(true);
+  }
   if (now >= sweep_at_ && to_nodes_.idle()) {
     sweep_at_ = now + 1s;
     sweep(now);
   }
-  return to_nodes_.advance(now);
+  return std::min(to_nodes_.advance(now), backups_at_);
 }
 
 }  // namespace tessera::slowpath

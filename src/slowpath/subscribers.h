@@ -42,11 +42,12 @@ class Subscribers {
     ledger::Work work;
     std::optional<Arrival> tip;
     std::map<std::tuple<bool, uint16_t, uint16_t>, transfer::ShipmentPtr> shipments;
+    bool nodes_told = false;
   };
 
   transfer::ShipmentPtr shipment_for(const wire::Subscribe& terms);
   void tell_one(Subscriber& subscriber, bool with_data, transfer::Dispatcher& dispatcher);
-  void tell_nodes();
+  void tell_nodes(bool backups);
   void sweep(Instant now);
 
   Context& context_;
@@ -55,7 +56,8 @@ class Subscribers {
   uint32_t admitted_limit_ = UINT32_MAX;  // Later nodes found the table full.
   transfer::Dispatcher to_pools_;
   transfer::Dispatcher to_nodes_;
-  std::optional<News> news_;  // until the nodes have been queued
+  std::optional<News> news_;
+  Instant backups_at_ = kNever;
   Instant sweep_at_ = kLongAgo;
 };
 

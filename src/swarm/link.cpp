@@ -23,6 +23,12 @@ void LinkQueue::push(Packet* packet) {
   find_next();
 }
 
+Instant LinkQueue::train_exit() const {
+  if (front_ == nullptr) return kNever;
+  const uint32_t behind = front_->datagrams() - offset_ / front_->stride - 1;
+  return exit_ + behind * lane_.time_for(headers_ + front_->stride);
+}
+
 void LinkQueue::find_next() {
   while (front_ != nullptr) {
     if (offset_ == 0) headers_ = header_bytes(front_->path.remote);

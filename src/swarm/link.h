@@ -29,8 +29,11 @@ class Lane {
       ++counters_.queue_drops;
       return kNever;
     }
-    free_at_ = std::max(free_at_, at) + Duration((ip_bytes * ps_per_byte_ + 999) / 1000);
+    free_at_ = std::max(free_at_, at) + time_for(ip_bytes);
     return free_at_;
+  }
+  Duration time_for(size_t ip_bytes) const {
+    return Duration((ip_bytes * ps_per_byte_ + 999) / 1000);
   }
 
  private:
@@ -52,6 +55,8 @@ class LinkQueue {
   void push(Packet* packet);
   // When the next datagram comes out; kNever if none waits.
   Instant next_exit() const { return exit_; }
+  // When the rest of that datagram's train is out, at the latest.
+  Instant train_exit() const;
 
   // Calls `take(path, datagram, exit)` for each datagram that is out by `now`.
   template <class Take>

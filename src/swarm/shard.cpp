@@ -12,8 +12,9 @@ constexpr Duration kSlice = 1ms;
 // Timers wait until a backlog in the sockets has been read: otherwise clients ask again for what
 // waits there, and the backlog feeds itself. The limit only keeps the thread's orders coming.
 constexpr Duration kLongestCatchUp = 1s;
-// A client whose link is busy gets its datagrams in batches this far apart.
-constexpr Duration kDeliveryGap = 1ms;
+// A client is woken for each train, as a host that coalesces them is, or this long after a part of
+// one has come. Waking for fewer datagrams costs more than reading them.
+constexpr Duration kLongestBatch = 12ms;
 // Eight 10 Gbit/s ports fill 1 GB of delay and queues: 70 KB for each of 14,350 clients. With
 // more clients, it is the pushed sketch that all of them have in flight at once.
 constexpr size_t kReservePerLink = 128 << 10;
@@ -25,6 +26,11 @@ void prefetch(const Object& object) {
   for (size_t offset = 0; offset < sizeof object; offset += 64) {
     __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
   }
+}
+
+Instant next_delivery(const LinkQueue& downlink) {
+  const Instant first = downlink.next_exit();
+  return first == kNever ? kNever : std::min(downlink.train_exit(), first + kLongestBatch);
 }
 
 Record announcement_record(const wire::Announcement& announcement) {
@@ -235,13 +241,12 @@ void Shard::transmit(Packet* packet) {
 void Shard::enter_downlink(Station& station, Packet* packet) {
   const bool was_idle = station.downlink.next_exit() == kNever;
   station.downlink.push(packet);
-  if (was_idle) wake_at(station, station.downlink.next_exit());
+  if (was_idle) wake_at(station, next_delivery(station.downlink));
 }
 
 void Shard::deliver(Station& station) {
-  const Instant first = station.downlink.next_exit();
-  if (first > now_) return;
-  lag_.add(now_ - first);
+  if (station.downlink.next_exit() > now_) return;
+  lag_.add(std::max(now_ - next_delivery(station.downlink), Duration{}));
   station.downlink.deliver(now_, [&](const wire::Path& path, ByteView datagram, Instant exit) {
     station.occupant->receive(path, datagram, exit);
   });
@@ -261,8 +266,7 @@ void Shard::run(Station& station) {
     lag_.add(now_ - station.timer);
     station.timer = std::max(station.occupant->advance(now_), now_ + 1ns);
   }
-  set_alarm(station.index,
-            std::min(station.timer, std::max(station.downlink.next_exit(), now_ + kDeliveryGap)));
+  set_alarm(station.index, std::min(station.timer, next_delivery(station.downlink)));
 }
 
 void Shard::set_alarm(uint32_t index, Instant at) {

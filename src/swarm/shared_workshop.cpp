@@ -35,13 +35,11 @@ class ComparingCanvas final : public transfer::Canvas {
   const KnownBlock* known() const { return known_; }
   bool shared() const { return !own_; }
 
-  // Notes that a range holds the true bytes. A run of neighbours costs one entry in the set.
-  void mark_true(Range range) {
-    if (range.begin != run_.end) {
-      close_run();
-      run_.begin = range.begin;
-    }
-    run_.end = range.end;
+  // Writes the true bytes of this range, if the block is known.
+  void write_true(Range range) {
+    if (range.size() == 0) return;
+    if (!own_) return mark_true(range);
+    write(range.begin, known_->block->bytes().subspan(range.begin, range.size()));
   }
 
   // Whether every byte was written and is true. If not, bytes() is from now on only what was.
@@ -52,6 +50,15 @@ class ComparingCanvas final : public transfer::Canvas {
   }
 
  private:
+  // A run of neighbours costs one entry in the set.
+  void mark_true(Range range) {
+    if (range.begin != run_.end) {
+      close_run();
+      run_.begin = range.begin;
+    }
+    run_.end = range.end;
+  }
+
   void close_run() {
     if (run_.size() > 0) written_.add(run_);
     run_ = {};
@@ -117,15 +124,20 @@ RangeSet SharedWorkshop::fill(const wire::BlockInfo& info, transfer::Canvas& ske
 
   RangeSet missing;
   canvas.write(0, match->prefix);
+  const Membership membership = membership_;               // A copy stays in registers.
+  auto run = static_cast<uint32_t>(match->prefix.size());  // From here on, all were held and true.
   for (const SketchMatch::Slot& slot : match->slots) {
-    if (slot.transaction == nullptr || !(slot.in_every_mempool || membership_.holds(slot.tag))) {
-      missing.add(slot.range);
-    } else if (slot.is_true && canvas.shared()) {
-      canvas.mark_true(slot.range);
-    } else {
+    const bool held =
+        slot.transaction != nullptr && (slot.in_every_mempool || membership.holds(slot.tag));
+    if (held && slot.is_true) continue;
+    canvas.write_true({std::exchange(run, slot.range.end), slot.range.begin});
+    if (held) {
       canvas.write(slot.range.begin, slot.transaction->bytes());
+    } else {
+      missing.add(slot.range);
     }
   }
+  if (!match->slots.empty()) canvas.write_true({run, match->slots.back().range.end});
   return missing;
 }
 

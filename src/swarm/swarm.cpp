@@ -17,18 +17,14 @@ constexpr Duration kStartGap = 150us;
 constexpr size_t kClientsPerThread = 96;
 // A pool spends about 1.5 ms restoring a block from repair data, and on one thread they take turns.
 constexpr size_t kPoolsPerThread = 24;
-// With this many clients to a core, their timers and polls outweigh the bytes.
-constexpr size_t kManyClientsPerCore = 1500;
 constexpr Duration kAdmissionPoll = 50ms;
 
 unsigned most_threads(const Setup& setup) {
   if (setup.threads > 0) return setup.threads;
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof cores, &cores), "counting the cores");
-  // Receiving a byte costs about as much as sending it, so the relays get the other half.
-  const size_t count = CPU_COUNT(&cores);
-  const bool many = setup.clients.size() > kManyClientsPerCore * count;
-  return std::max<size_t>(1, many ? count * 3 / 4 : count / 2);
+  // The clients' side of a block costs about twice the relays'.
+  return std::max(1, CPU_COUNT(&cores) * 3 / 4);
 }
 
 // The clients of each thread. Pools and processes are timed as groups of their own, so they get

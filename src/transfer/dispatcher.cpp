@@ -87,29 +87,35 @@ Duration Dispatcher::backlog() const {
   return pacer_.time_for(datagrams_waiting_ * kWireBytesPerDatagram);
 }
 
-uint32_t Dispatcher::send_some(Job& job) {
+size_t Dispatcher::send_some(Job& job) {
+  wire::Outbox* const outbox = job.channel.outbox;
+  Coupler coupler(*outbox, job.channel.path);
+  job.channel.outbox = &coupler;
   if (job.opening) std::exchange(job.opening, nullptr)(job.channel);
-  if (job.datagrams_left == 0) return 0;
-  if (!job.packer || job.packer->done()) {
-    const Shipment::Stretch& stretch = job.shipment->stretches()[job.next_stretch++];
-    job.packer.emplace(wire::DataHeader{.part = stretch.part, .token = job.token}, stretch.bytes,
-                       stretch.ranges, job.datagrams_left - stretch.datagrams);
-  }
-  thread_local TrainBuffer buffer;
   const double in_a_burst = pacer_.rate() * to_seconds(kBurst) / kWireBytesPerDatagram;
-  const auto most = static_cast<uint32_t>(std::clamp(in_a_burst, 8.0, 64.0));
-  const uint32_t sent = job.packer->send_train(job.channel, buffer, most);
-  job.datagrams_left -= sent;
-  datagrams_waiting_ -= sent;
-  return sent;
+  auto room = static_cast<uint32_t>(
+      std::clamp<double>(in_a_burst, 8, wire::kMaxTrainBytes / stride_of(job.channel)));
+  thread_local TrainBuffer buffer;
+  while (room > 0 && job.datagrams_left > 0) {
+    if (!job.packer || job.packer->done()) {
+      const Shipment::Stretch& stretch = job.shipment->stretches()[job.next_stretch++];
+      job.packer.emplace(wire::DataHeader{.part = stretch.part, .token = job.token}, stretch.bytes,
+                         stretch.ranges, job.datagrams_left - stretch.datagrams);
+    }
+    const uint32_t sent = job.packer->send_train(job.channel, buffer, room);
+    room -= sent;
+    job.datagrams_left -= sent;
+    datagrams_waiting_ -= sent;
+  }
+  job.channel.outbox = outbox;
+  return coupler.wire_bytes();
 }
 
 Instant Dispatcher::advance(Instant now) {
   for (int sends = 0; sends < kSendsPerAdvance && !idle(); ++sends) {
     if (pacer_.free_at() > now + kBurst) return pacer_.free_at() - kBurst / 2;
     Job& job = jobs_.front();
-    const size_t opening_bytes = job.opening ? kWireBytesPerDatagram / 2 : 0;
-    const size_t bytes = opening_bytes + size_t{send_some(job)} * kWireBytesPerDatagram;
+    const size_t bytes = send_some(job);
     pacer_.charge(bytes, now);
     if (port_ != nullptr) port_->charge(bytes, now);
     if (job.datagrams_left == 0) jobs_.pop_front();

@@ -67,8 +67,8 @@ class Dispatcher {
 
  private:
   struct Job;
-  // Returns how many datagrams it sent.
-  uint32_t send_some(Job& job);
+  // Sends about a train. Returns how much of the port that takes.
+  size_t send_some(Job& job);
 
   Pacer pacer_;
   Pacer* port_;

@@ -34,7 +34,7 @@ Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Worksh
 
 Download::~Download() {
   for (const Flight& flight : flights_) {
-    feeds_[flight.feed].source->link->on_request_ended(flight.bytes);
+    feeds_[flight.feed].source->link->on_settled(flight.bytes_due);
   }
 }
 
@@ -93,11 +93,18 @@ void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
   source.note_wait(wait, arrived);
   source.rtt = std::clamp<Duration>(arrived - flight.sent, source.rtt / 2, source.rtt);
   flight.limit = arrived + 3 * (source.link->drain_time(source.rtt) + source.link->slack());
-  // A source answers in order, so an earlier request of which nothing has been heard was lost.
+  on_answer(flight, arrived);
+}
+
+// A source answers in order, so an earlier request of which nothing has been heard was lost. It
+// gets a moment, in case it was only overtaken.
+void Download::on_answer(const Flight& flight, Instant arrived) {
+  const Duration moment = feeds_[flight.feed].source->link->slack() / 4;
   for (Flight& earlier : flights_) {
     if (&earlier == &flight) break;
-    if (earlier.feed == flight.feed && earlier.train.received == 0 && !earlier.acknowledged) {
-      earlier.deadline = std::min(earlier.deadline, arrived + source.link->slack());
+    if (earlier.feed == flight.feed && earlier.train.received == 0 && !earlier.acknowledged &&
+        !earlier.pushed) {
+      earlier.deadline = std::min(earlier.deadline, arrived + moment);
     }
   }
 }
@@ -111,6 +118,7 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
     on_first_data(*flight, std::chrono::milliseconds(header.wait_ms), arrived);
   }
   link.on_datagram(flight->train, arrived);
+  flight->expect_at_most(header.left * wire::kPieceBytes, link);
   take_chunks(feed, header.part, chunks, arrived);
   unasked_is_stale_ |= flight->ranges.empty();
   if (header.left == 0) {
@@ -198,7 +206,7 @@ void Download::end_flight(size_t index, Instant now) {
   const Flight flight = std::move(flights_[index]);
   flights_.erase(flights_.begin() + static_cast<ptrdiff_t>(index));
   Source& source = *feeds_[flight.feed].source;
-  source.link->on_request_ended(flight.bytes);
+  source.link->on_settled(flight.bytes_due);
   source.link->on_train_ended(flight.train, flight.datagrams, now);
 
   if (flight.part == Part::body_repair) return;
@@ -223,9 +231,11 @@ void Download::end_all_flights(Instant now) {
 
 void Download::expire_flights(Instant now) {
   for (size_t i = flights_.size(); i-- > 0;) {
-    const Flight& flight = flights_[i];
-    if (now < flight.deadline) continue;
+    Flight& flight = flights_[i];
     Feed& feed = feeds_[flight.feed];
+    // It may have been asked for before the link was known to be this slow.
+    flight.expect_at_most(feed.source->link->oversize_bytes(), *feed.source->link);
+    if (now < flight.deadline) continue;
     if (!flight.pushed) feed.expired_token = flight.token;
     if (flight.train.received == 0 && !flight.pushed) {
       ++counters_.timeouts;
@@ -244,6 +254,10 @@ void Download::assemble(Instant now) {
     novel_ = workshop_.fill(info_, sketch_->canvas(), body_.canvas());
     body_.keep_missing_only(novel_);
     sketch_.reset();
+    // A request for it may wait in some relay's queue, and must not hold up those for the rest.
+    for (size_t i = flights_.size(); i-- > 0;) {
+      if (flights_[i].part == Part::sketch && flights_[i].train.received == 0) end_flight(i, now);
+    }
     filled_ = true;
     unasked_is_stale_ = true;
   }

@@ -96,18 +96,25 @@ class Download {
     bool pushed = false;
     bool acknowledged = false;  // by a status
     uint32_t bytes = 0;
+    uint32_t bytes_due = 0;
     uint32_t datagrams = 0;
     Instant sent;
     Instant deadline;
     Instant limit = kNever;  // A trickle of data does not move the deadline past this.
     Duration patience{};
     Link::Train train;
+
+    void expect_at_most(uint32_t most_bytes, Link& link) {
+      if (bytes_due > most_bytes)
+        link.on_settled(std::exchange(bytes_due, most_bytes) - most_bytes);
+    }
   };
 
   Feed& feed_of(const SourcePtr& source);
   void take_chunks(Feed& feed, wire::Part part, Reader chunks, Instant arrived);
   bool on_late_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
   void on_first_data(Flight& flight, Duration wait, Instant arrived);
+  void on_answer(const Flight& flight, Instant arrived);
   void end_flight(size_t index, Instant now);
   void end_all_flights(Instant now);
   void expire_flights(Instant now);
@@ -122,6 +129,7 @@ class Download {
   uint32_t most_in_flight() const;
 
   Duration patience(Instant now) const;
+  wire::Haste haste(const Source& source) const;
   void note_urgency(const Link& link, uint32_t missing_bytes, Instant now);
   void send_request(Feed& feed, wire::Part part, std::vector<Range> ranges, Instant now);
   void request_repair(Feed& feed, Instant now);

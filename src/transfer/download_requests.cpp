@@ -12,9 +12,12 @@ using std::chrono::milliseconds;
 constexpr Duration kMeshSpread = 150ms;
 // After a loss, a rest this small is asked of two sources, so that a second loss costs nothing.
 constexpr uint32_t kHedgedBytes = 6 * wire::kPieceBytes;
+constexpr Duration kLongestHedge = 12ms;  // of the link's time
 // A receiver that needs this long, for its link and for two round trips, asks to be served early.
 // It then has time to make good a loss, and finishes with the rest.
 constexpr Duration kLongToFinish = 100ms;
+// A sketch, a tenth of a block's transactions, or the end of a whole block.
+constexpr uint32_t kFinishingBytes = 160'000;
 // A request that would queue for longer is refused, and tried elsewhere. That keeps the relays'
 // queues level, so that all ports finish together. With no other choice it may as well wait.
 constexpr Duration kPatience = 600ms;
@@ -93,8 +96,13 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
   const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
   lone_ = choices <= 1;
   slow_link_ |= transfer > kLongToFinish;
-  early_ |= now > started_ + kGettingLate || transfer + 2 * nearest > kLongToFinish ||
-            (lost_some_ && missing_bytes <= kHedgedBytes);
+  early_ |= now > started_ + kGettingLate || transfer + 2 * nearest > kLongToFinish;
+}
+
+wire::Haste Download::haste(const Source& source) const {
+  if ((sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes)
+    return wire::Haste::finishing;
+  return early_ || source.scarce ? wire::Haste::early : wire::Haste::ordinary;
 }
 
 // What is lost in the last round trip of a long download would cost one more.
@@ -126,6 +134,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
                 .sent = now,
                 .patience = patience(now)};
   for (const Range& range : ranges) flight.bytes += range.size();
+  flight.bytes_due = flight.bytes;
   link.on_request(flight.bytes, now);
   const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
   flight.deadline = now + std::max(source.rtt * 9 / 8, link.drain_time(source.rtt)) +
@@ -135,7 +144,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
       .block = hash_,
       .token = flight.token,
       .part = flight.part,
-      .slow_link = early_ || source.scarce,
+      .haste = haste(source),
       .patience_ms = static_cast<uint16_t>(flight.patience / milliseconds(1)),
       .ranges = {ranges.begin(), ranges.end()},
       .received = bytes_received_};
@@ -166,12 +175,14 @@ Instant Download::request_more(Instant now) {
     const uint32_t bytes = std::min({unasked_.bytes(), link.request_bytes(), most_in_flight()});
     const bool probing = futile_requests_ >= kFutileRequests;
     if (probing && !flights_.empty()) return kNever;
-    const bool hedge = lost_some_ && !careful_ && unasked_.bytes() <= kHedgedBytes;
+    const bool hedge = lost_some_ && !careful_ && unasked_.bytes() <= kHedgedBytes &&
+                       link.time_for(unasked_.bytes()) <= kLongestHedge;
     const Instant ready = link.ready_at(bytes, feed->source->rtt, most_in_flight());
     if (ready > now && !hedge && !probing) return ready;
 
     std::vector<Range> ranges = unasked_.take_front(bytes, wire::Request::kMaxRanges);
-    if (hedge) {
+    // Repair data that is on its way is a second chance already.
+    if (hedge && std::ranges::count(flights_, wire::Part::body_repair, &Flight::part) == 0) {
       Feed* second = best_feed(now, retry_at, feed);
       const bool near = second != nullptr && cost_of(*second, now) < 2 * cost_of(*feed, now);
       send_request(near ? *second : *feed, part, ranges, now);

@@ -15,13 +15,15 @@ constexpr double kPayloadShare = double{wire::kPieceBytes} / kWireBytesPerDatagr
 // Ask a little faster than the link runs, so that it never idles. The window bounds the queue.
 constexpr double kPacingGain = 1.1;
 
-constexpr uint32_t kLeastTrain = 8;  // datagrams; fewer measure nothing
+// Fewer datagrams measure nothing; but half as many do on a link whose queue these would fill.
+constexpr uint32_t kLeastTrain = 8;
 constexpr uint32_t kFullTrain = 54;
 // A request is this much of the link's time: a fifth of a 100 ms queue.
 constexpr double kRequestSeconds = 0.02;
 
-// With two requests, this rides out a delay at the sender and still fits that queue.
-constexpr Duration kWindowMargin = 40ms;
+// What is outstanding beyond a round trip's worth rides out a delay at the sender. It stands in the
+// link's queue, which is taken to hold 100 ms.
+constexpr Duration kWindowMargin = 70ms;
 
 constexpr Duration kLeastSlack = 25ms;
 constexpr Duration kMostSlack = 800ms;
@@ -43,17 +45,17 @@ Link::Link(double bytes_per_s)
 
 void Link::update_rate() {
   pacer_.set_rate(std::max(measured_ * backoff_, kLeastRate) * kPayloadShare);
-}
-
-uint32_t Link::request_bytes() const {
   double pieces = pacer_.rate() * kRequestSeconds / wire::kPieceBytes;
   if (pieces > kFullTrain) pieces = std::round(pieces / kFullTrain) * kFullTrain;
-  return std::min(std::max(static_cast<uint32_t>(pieces), kLeastTrain) * wire::kPieceBytes,
-                  wire::kMaxRequestBytes);
+  least_train_ =
+      static_cast<uint32_t>(std::clamp<double>(2 * pieces, kLeastTrain / 2, kLeastTrain));
+  request_bytes_ =
+      std::min(std::max(static_cast<uint32_t>(pieces), least_train_) * wire::kPieceBytes,
+               wire::kMaxRequestBytes);
 }
 
 double Link::window(Duration rtt) const {
-  return pacer_.rate() * to_seconds(rtt + kWindowMargin) + 2.0 * request_bytes();
+  return pacer_.rate() * to_seconds(rtt + std::max(kWindowMargin, time_for(request_bytes())));
 }
 
 // When the rate falls, far more than a window is in flight. No queue holds that: the excess is
@@ -107,10 +109,10 @@ void Link::on_datagram(Train& train, Instant arrived) {
 void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
   if (train.received == 0) return;
   slack_ = std::max(slack_ - slack_ / 16, kLeastSlack);
-  if (train.received >= kLeastTrain / 2 && std::max(expected, train.received) >= kLeastTrain) {
+  if (train.received >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
     take_sample(train);
   }
-  if (expected >= kLeastTrain && train.received < (1 - kCongestedLoss) * expected) {
+  if (expected >= least_train_ && train.received < (1 - kCongestedLoss) * expected) {
     // The loss of an oversize reply says nothing against the rate that has since been measured.
     if (now - backed_off_ > 50ms && expected * wire::kPieceBytes <= oversize_bytes()) {
       backoff_ = std::max(backoff_ * 0.7, 1.0 / 256);

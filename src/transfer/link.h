@@ -24,7 +24,7 @@ class Link {
   // The share of datagrams lost lately, overflowing queues aside.
   double loss() const { return lost_ / sent_; }
 
-  uint32_t request_bytes() const;
+  uint32_t request_bytes() const { return request_bytes_; }
   // A larger reply was asked for, or pushed, before the link was known to be this slow.
   uint32_t oversize_bytes() const { return 2 * request_bytes(); }
   uint32_t in_flight() const { return in_flight_; }
@@ -34,7 +34,8 @@ class Link {
   Instant ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const;
 
   void on_request(uint32_t bytes, Instant now);
-  void on_request_ended(uint32_t bytes) { in_flight_ -= bytes; }
+  // They have come, or never will.
+  void on_settled(uint32_t bytes) { in_flight_ -= bytes; }
   // Data came after it was given up for lost.
   void on_late_data();
 
@@ -63,6 +64,8 @@ class Link {
   uint32_t samples_taken_ = 0;
   uint64_t datagrams_ = 0;
   uint32_t in_flight_ = 0;
+  uint32_t request_bytes_ = 0;
+  uint32_t least_train_ = 0;
   Duration slack_;
   Instant backed_off_ = kLongAgo;
 };

@@ -8,12 +8,15 @@ namespace {
 using wire::kChunkHeaderBytes;
 
 constexpr uint32_t kChunkRoom = kChunkHeaderBytes + wire::kPieceBytes;
-constexpr size_t kDataBytes = 2 + wire::kDataHeaderBytes + kChunkRoom;
 constexpr size_t kUploadBytes =
     sizeof(wire::Envelope) + wire::kDataHeaderBytes + kChunkRoom + wire::kMacBytes;
 static_assert(kUploadBytes <= wire::kMaxDatagram);
 
 }  // namespace
+
+size_t stride_of(const wire::Channel& channel) {
+  return channel.to_client ? wire::kDataBytes : kUploadBytes;
+}
 
 bool ranges_fit(std::span<const wire::Range> ranges, size_t part_bytes) {
   uint64_t total = 0;
@@ -46,7 +49,7 @@ Packer::Packer(const wire::DataHeader& header, ByteView part, std::span<const wi
                uint32_t more)
     : header_(header), part_(part), ranges_(ranges), left_(count_datagrams(ranges)), more_(more) {}
 
-void Packer::pack_payload(Writer& out) {
+void Packer::pack_payload(Writer& out, bool pad_last) {
   --left_;
   header_.left = static_cast<uint8_t>(std::min<uint32_t>(left_ + more_, UINT8_MAX));
   wire::encode(out, header_);
@@ -65,12 +68,12 @@ void Packer::pack_payload(Writer& out) {
       done_in_range_ = 0;
     }
   }
-  // A train's datagrams must have one size, so room too small for a chunk is padded.
-  for (; left_ > 0 && room > 0; --room) out.put(uint8_t{0});
+  // All but the last of a train's datagrams must have one size.
+  if (left_ > 0 || pad_last) out.pad(room);
 }
 
 Packer::Train Packer::pack_train(wire::Channel& channel, TrainBuffer& buffer, uint32_t most) {
-  Train train{.stride = channel.to_client ? kDataBytes : kUploadBytes};
+  Train train{.stride = stride_of(channel)};
   size_t size = 0;
   for (; !done() && train.datagrams < most && size + train.stride <= buffer.size();
        ++train.datagrams) {
@@ -78,10 +81,11 @@ Packer::Train Packer::pack_train(wire::Channel& channel, TrainBuffer& buffer, ui
     if (channel.to_client) {
       out.put(wire::kVersion);
       out.put(wire::Type::data);
-      pack_payload(out);
+      // A relay sends to thousands, and saves sends where it can. An uplink needs the room more.
+      pack_payload(out, more_ > 0);
     } else {
       channel.begin(out, wire::Type::upload);
-      pack_payload(out);
+      pack_payload(out, false);
       channel.end(out);
     }
     size += out.written().size();
@@ -94,6 +98,19 @@ uint32_t Packer::send_train(wire::Channel& channel, TrainBuffer& buffer, uint32_
   const Train train = pack_train(channel, buffer, most);
   if (train.datagrams > 0) channel.outbox->send_train(channel.path, train.bytes, train.stride);
   return train.datagrams;
+}
+
+void Coupler::send_train(const wire::Path& /*path*/, ByteView train, size_t stride) {
+  wire_bytes_ += train.size() + (train.size() + stride - 1) / stride * kFramingBytes;
+  if (stride != stride_ || size_ % stride != 0 || size_ + train.size() > buffer_.size()) flush();
+  copy_bytes(train, ByteSpan(buffer_).subspan(size_));
+  size_ += train.size();
+  stride_ = stride;
+}
+
+void Coupler::flush() {
+  if (size_ > 0) outbox_.send_train(path_, ByteView(buffer_).first(size_), stride_);
+  size_ = 0;
 }
 
 }  // namespace tessera::transfer

@@ -12,8 +12,13 @@ bool ranges_fit(std::span<const wire::Range> ranges, size_t part_bytes);
 // The datagrams that Packer makes of these ranges.
 uint32_t count_datagrams(std::span<const wire::Range> ranges);
 
-// What a full data datagram occupies on an Ethernet port with IPv4.
-inline constexpr uint32_t kWireBytesPerDatagram = 1242;
+// Ethernet, IPv4 and UDP headers.
+inline constexpr uint32_t kFramingBytes = 42;
+// What a full data datagram occupies on a port.
+inline constexpr uint32_t kWireBytesPerDatagram = kFramingBytes + wire::kDataBytes;
+
+// The size of a full datagram of data in the channel's direction.
+size_t stride_of(const wire::Channel& channel);
 
 using TrainBuffer = std::array<uint8_t, wire::kMaxTrainBytes>;
 
@@ -37,7 +42,7 @@ class Packer {
   uint32_t send_train(wire::Channel& channel, TrainBuffer& buffer, uint32_t most = UINT32_MAX);
 
  private:
-  void pack_payload(Writer& out);
+  void pack_payload(Writer& out, bool pad_last);
 
   wire::DataHeader header_;
   ByteView part_;
@@ -47,6 +52,29 @@ class Packer {
   uint32_t more_;
 };
 
+// Joins what is sent through it into as few trains as can be, for one path. A send costs the
+// kernel about as much for one datagram as for fifty.
+class Coupler final : public wire::Outbox {
+ public:
+  Coupler(wire::Outbox& outbox, const wire::Path& path) : outbox_(outbox), path_(path) {}
+  Coupler(const Coupler&) = delete;
+  ~Coupler() override { flush(); }
+
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  // What it has taken occupies this much of a port.
+  size_t wire_bytes() const { return wire_bytes_; }
+
+ private:
+  void flush();
+
+  wire::Outbox& outbox_;
+  wire::Path path_;
+  size_t wire_bytes_ = 0;
+  size_t size_ = 0;
+  size_t stride_ = 0;
+  TrainBuffer buffer_;
+};
+
 // Calls `take(offset, bytes)` for each chunk. Returns false if they are malformed.
 template <class Take>
 bool for_each_chunk(Reader chunks, Take take) {
@@ -54,6 +82,7 @@ bool for_each_chunk(Reader chunks, Take take) {
     const auto offset = chunks.get<uint32_t>();
     const ByteView bytes = chunks.take(chunks.get<uint16_t>());
     if (!chunks.ok()) return false;
+    if (bytes.empty()) break;  // The rest is padding.
     take(offset, bytes);
   }
   return true;

@@ -1,8 +1,8 @@
 // Turns messages into bytes and back. A message lists its fields once, in `fields`, and that list
 // serves both directions. Neither direction allocates.
 //
-// A field is a Plain value, a bool, another message, a List (a count byte, then the items), or,
-// last of all, a ByteView that takes the rest.
+// A field is a Plain value, a bool, another message, a List (a count byte, then the items),
+// Padding, or, last of all, a ByteView that takes the rest.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -14,6 +14,11 @@ namespace tessera::wire {
 
 template <class T, size_t Capacity>
 using List = boost::container::static_vector<T, Capacity>;
+
+// A 16-bit count, then that many bytes that mean nothing.
+struct Padding {
+  uint16_t bytes = 0;
+};
 
 template <class T>
 concept Record = requires(T& record) { T::fields(record); };
@@ -33,6 +38,9 @@ void encode(Writer& out, const T& value) {
     out.write(value);
   } else if constexpr (std::is_same_v<T, bool>) {
     out.put(static_cast<uint8_t>(value));
+  } else if constexpr (std::is_same_v<T, Padding>) {
+    out.put(value.bytes);
+    out.pad(value.bytes);
   } else if constexpr (requires { T::static_capacity; }) {
     out.put(static_cast<uint8_t>(value.size()));
     for (const auto& item : value) encode(out, item);
@@ -49,6 +57,9 @@ void decode(Reader& in, T& value) {
     value = in.take(in.rest().size());
   } else if constexpr (std::is_same_v<T, bool>) {
     value = in.get<uint8_t>() != 0;
+  } else if constexpr (std::is_same_v<T, Padding>) {
+    value.bytes = in.get<uint16_t>();
+    in.take(value.bytes);
   } else if constexpr (requires { T::static_capacity; }) {
     const auto count = in.get<uint8_t>();
     if (count > T::static_capacity) return in.fail();

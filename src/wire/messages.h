@@ -85,7 +85,8 @@ struct Subscribe {
   bool sketch = false;
   uint16_t body_datagrams = 0;  // with a sketch, only transactions that were news to the relay
   uint16_t damaged_pieces = 0;  // repair data to restore about this many
-  TESSERA_FIELDS(heard_work, sketch, body_datagrams, damaged_pieces)
+  bool backup = false;          // Another relay should tell this client first.
+  TESSERA_FIELDS(heard_work, sketch, body_datagrams, damaged_pieces, backup)
 };
 inline constexpr Duration kSubscriptionLife = 30s;
 
@@ -93,9 +94,11 @@ struct Notice {
   static constexpr Type kType = Type::notice;
   bool data_follows = false;
   uint32_t tail_bytes = 0;  // If not 0, the data is just this much of the end of the body.
+  Padding padding;          // to the size of a data datagram, so that it can lead their train
   ByteView announcement;
-  TESSERA_FIELDS(data_follows, tail_bytes, announcement)
+  TESSERA_FIELDS(data_follows, tail_bytes, padding, announcement)
 };
+inline constexpr size_t kBareNoticeBytes = sizeof(Envelope) + 7 + kMacBytes;
 
 // Shows a relay an announcement of its own that it seems to have forgotten.
 struct Witness {
@@ -157,6 +160,13 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
+// Among askers of one standing, the higher goes first.
+enum class Haste : uint8_t {
+  ordinary,
+  early,      // The asker needs long to finish, whatever the relay does.
+  finishing,  // It lacks so little that serving it first costs the others almost nothing.
+};
+
 // Asks for bytes of a block's body or sketch. Sent as Type::request it goes to a relay's cache, and
 // as Type::archive_request to its store; pools and peers take either.
 struct Request {
@@ -165,11 +175,11 @@ struct Request {
   ledger::Hash block{};
   uint64_t token = 0;  // the reply echoes it
   Part part = Part::body;
-  bool slow_link = false;    // the asker will take long to finish, so serve it early
+  Haste haste = Haste::ordinary;
   uint16_t patience_ms = 0;  // refuse rather than queue for longer
   List<Range, kMaxRanges> ranges;
   uint32_t received = 0;  // new bytes of this block so far, so a submitter knows who hears it
-  TESSERA_FIELDS(block, token, part, slow_link, patience_ms, ranges, received)
+  TESSERA_FIELDS(block, token, part, haste, patience_ms, ranges, received)
 };
 
 // Sent when a request's data does not leave at once.
@@ -201,6 +211,7 @@ inline constexpr size_t kDataHeaderBytes = 12;
 inline constexpr size_t kChunkHeaderBytes = 6;
 // The most bytes of a part in one datagram. A data datagram then has 1,200 bytes, an upload 1,230.
 inline constexpr uint32_t kPieceBytes = 1180;
+inline constexpr size_t kDataBytes = 2 + kDataHeaderBytes + kChunkHeaderBytes + kPieceBytes;
 // The most that one request may ask for: four trains.
 inline constexpr uint32_t kMaxRequestBytes = 4 * 54 * kPieceBytes;
 

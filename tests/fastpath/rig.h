@@ -18,12 +18,14 @@ struct Tray final : wire::Outbox {
     Bytes bytes;
   };
   void send_train(const wire::Path& path, ByteView train, size_t stride) override {
+    ++trains;
     for (size_t at = 0; at < train.size(); at += stride) {
       const ByteView datagram = train.subspan(at, std::min(stride, train.size() - at));
       items.push_back({path.remote, {datagram.begin(), datagram.end()}});
     }
   }
   std::vector<Item> items;
+  size_t trains = 0;
 };
 
 inline wire::SecretKey key_number(uint8_t number) { return wire::SecretKey(wire::Seed{number}); }

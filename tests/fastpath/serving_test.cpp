@@ -8,6 +8,7 @@
 namespace tessera::fastpath {
 namespace {
 
+using wire::Haste;
 using Status = wire::RequestStatus::State;
 using testing::ElementsAre;
 
@@ -43,12 +44,12 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
     return callers;
   }
 
-  uint64_t ask(Caller& caller, uint16_t patience_ms = 2000, bool slow_link = false) {
+  uint64_t ask(Caller& caller, uint16_t patience_ms = 2000, Haste haste = Haste::ordinary) {
     fates.push_back({&caller, now, now + Scheduler::kAtOnce});
     const uint64_t token = fates.size() - 1;
     prove(caller);
-    const wire::Request request{the_block()->hash(), token,       {},
-                                slow_link,           patience_ms, {{0, kBlockBytes}}};
+    const wire::Request request{the_block()->hash(), token, {}, haste, patience_ms,
+                                {{0, kBlockBytes}}};
     path->receive({caller.address}, caller.seal(request), now, *this);
     return token;
   }
@@ -63,13 +64,12 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
   }
 
   // Keeps one request of each caller waiting.
-  std::function<void()> greed(std::vector<Caller>& callers, bool slow_link = true) {
-    return [this, &callers, slow_link, open = std::vector<uint64_t>(), turn = size_t{0}]() mutable {
-      while (open.size() < callers.size())
-        open.push_back(ask(callers[open.size()], 1000, slow_link));
+  std::function<void()> greed(std::vector<Caller>& callers, Haste haste = Haste::finishing) {
+    return [this, &callers, haste, open = std::vector<uint64_t>(), turn = size_t{0}]() mutable {
+      while (open.size() < callers.size()) open.push_back(ask(callers[open.size()], 1000, haste));
       turn = (turn + 1) % callers.size();
       if (fates[open[turn]].over() || now > fates[open[turn]].promised + 100ms) {
-        open[turn] = ask(callers[turn], 1000, slow_link);
+        open[turn] = ask(callers[turn], 1000, haste);
       }
     };
   }
@@ -140,7 +140,7 @@ TEST_F(Serving, SaysWhyItCannotAnswer) {
   Caller client = admit(address_number(1));
   const auto answer = [&](const ledger::Hash& block, wire::Part part, wire::Range range) {
     const auto items =
-        tell(client.address, client.seal(wire::Request{block, 1, part, false, 0, {range}}));
+        tell(client.address, client.seal(wire::Request{block, 1, part, {}, 0, {range}}));
     return client.open<wire::RequestStatus>(items.at(0).bytes).value().state;
   };
   EXPECT_EQ(answer({}, wire::Part::body, {0, 1}), Status::uncached);
@@ -156,15 +156,27 @@ TEST_F(Serving, ServesPoolsThenSlowLinksThenSeniorsThenJuniorsByAge) {
   run(250ms);
   Caller newest = admit(address_number(101));
   Caller pool = member(pool_key, address_number(102));
-  ask(newest, 2000, true);
+  ask(newest, 2000, Haste::early);
   ask(junior);
   ask(seniors[1]);
   ask(seniors[0]);
-  ask(seniors[2], 2000, true);
+  ask(seniors[2], 2000, Haste::early);
   ask(pool);
   run(100ms);
   EXPECT_THAT(order, ElementsAre(5, 4, 2, 3, 1, 0));
   EXPECT_LE(worst_overrun, 1ms);
+}
+
+TEST_F(Serving, ThoseWhoLackLittleGoFirstAndAnUnknownHasteGainsNothingMore) {
+  std::vector<Caller> seniors;
+  for (uint32_t i = 0; i < 4; ++i) seniors.push_back(admit(address_number(i + 1)));
+  run(3s);
+  ask(seniors[0]);
+  ask(seniors[1], 2000, Haste::early);
+  ask(seniors[2], 2000, Haste::finishing);
+  ask(seniors[3], 2000, std::bit_cast<Haste>(uint8_t{255}));
+  run(100ms);
+  EXPECT_THAT(order, ElementsAre(2, 3, 1, 0));
 }
 
 TEST_F(Serving, KeepsThePortsPaceAndItsPromisesAndRefusesBeyondPatience) {
@@ -357,7 +369,7 @@ TEST_F(Serving, EachInfluxIsAGenerationWhoseSlowLinksStillGoFirst) {
   ask(generations[1][399]);
   ask(generations[1][0]);
   ask(generations[0][0]);
-  ask(generations[2][1], 2000, true);
+  ask(generations[2][1], 2000, Haste::early);
   run(100ms);
   EXPECT_THAT(order, ElementsAre(4, 3, 1, 2, 0));
 }

@@ -61,7 +61,8 @@ class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::
 
   void ask(SlowPath& slow, Caller& asker) {
     prove(asker);
-    const wire::Request request{block->hash(), 1, {}, true, UINT16_MAX, {{0, kBlockBytes}}};
+    const wire::Request request{block->hash(),          1,          {},
+                                wire::Haste::finishing, UINT16_MAX, {{0, kBlockBytes}}};
     slow.receive_from_client({asker.address}, asker.seal(request, wire::Type::archive_request),
                              now);
   }
@@ -114,6 +115,41 @@ TEST_P(Precedence, ANewcomersOldBlockPassesThoseOfEldersOverTheirShare) {
   std::vector<Caller> greedy{caller(kElder), caller(kElder)};
   Caller honest = caller(GetParam());
   EXPECT_LE(wait_among(greedy, honest), 10ms);
+}
+
+TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
+  Context context(setup());
+  Subscribers subscribers(context);
+  const std::array nodes{caller(GetParam()), caller(kElder)};
+  for (const Caller& node : nodes) {
+    subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
+                             {.backup = &node == &nodes.back()}, now);
+  }
+  const Instant start = now;
+  std::array<Instant, 2> told{kNever, kNever};
+  for (; now < start + 1s; now += 50ms) {
+    subscribers.tell({}, {}, Arrival{std::make_shared<transfer::Parcel>(block)});
+    while (subscribers.advance(now) <= now) {
+    }
+    for (const auto& item : std::exchange(sent.items, {})) {
+      Instant& first = told[item.to == nodes.back().address ? 1 : 0];
+      first = std::min(first, now);
+    }
+  }
+  EXPECT_THAT(told, testing::ElementsAre(start, start + 250ms));
+}
+
+TEST_P(Precedence, ANoticeAndItsDataLeaveAsOneTrain) {
+  Context context(setup());
+  Subscribers subscribers(context);
+  const Caller node = caller(GetParam());
+  subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
+                           {.body_datagrams = 4}, now);
+  subscribers.tell(Bytes(300), {}, Arrival{std::make_shared<transfer::Parcel>(block)});
+  for (Instant next = now; next != kNever; next = subscribers.advance(now)) now = next;
+  EXPECT_EQ(sent.trains, 1U);
+  ASSERT_EQ(sent.items.size(), 2U + 4);
+  EXPECT_EQ(node.open<wire::Notice>(sent.items[1].bytes).value().announcement.size(), 300U);
 }
 
 TEST_P(Precedence, ACrowdIsToldAfterItsEldersAndGetsLittleData) {
