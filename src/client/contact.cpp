@@ -167,8 +167,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   if (announcement_ &&
       (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
     overdue_replies_ = reply.overdue ? overdue_replies_ + 1 : 0;
-    const Instant confirm_at = reply.overdue ? kNever : proof_.on_answer(*sent, arrived);
-    if (!covered_) polling.poll_at = std::min(polling.poll_at, confirm_at);
+    if (!reply.overdue) proof_.on_answer(*sent, arrived);
     silent_since_ = kNever;
     source.usable = true;
   }
@@ -237,6 +236,9 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
 Instant Contact::next_poll(size_t path) const {
   const Polling& polling = polling_[path];
   const bool regular = polling.poll_at == polling.phase;
+  if (!covered_ && polling.polled < proof_.confirm_at()) {
+    return std::min(polling.poll_at, proof_.confirm_at());
+  }
   if (!covered_ || !regular) return polling.poll_at;
   return polling.poll_at +
          ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
@@ -248,6 +250,7 @@ void Contact::poll(size_t path, Instant now) {
   const wire::Poll message{context_.stamps.make(now, static_cast<uint8_t>(path)),
                            announcement_ ? announcement_->edition : 0, heard_work_};
   source.channel.send(message);
+  polling.polled = now;
 
   if (admission_.is_pool() && admission_.other_session() && polling.unanswered >= 2) {
     wire::Channel other = source.channel;

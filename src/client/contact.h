@@ -69,7 +69,7 @@ class Contact {
   struct Polling {
     Instant poll_at;
     Instant phase;  // of the regular polls
-
+    Instant polled = kLongAgo;
     Instant answered = kLongAgo;  // when the last poll that was answered in full was sent
     Instant replied = kLongAgo;   // likewise for any reply
     uint32_t unanswered = 0;

@@ -8,7 +8,7 @@ constexpr Duration kGap = 2s;
 
 }  // namespace
 
-Instant Proof::on_answer(Instant sent, Instant arrived) {
+void Proof::on_answer(Instant sent, Instant arrived) {
   const bool ends_gap = std::exchange(cut_, false) || sent > std::max(answered_, confirmed_) + kGap;
   answered_ = std::max(answered_, sent);
   while (!unconfirmed_.empty() && sent >= unconfirmed_.front().confirmable) {
@@ -18,7 +18,7 @@ Instant Proof::on_answer(Instant sent, Instant arrived) {
   const Instant confirmable = arrived + wire::kRefreshDue;
   if (unconfirmed_.size() < unconfirmed_.capacity()) unconfirmed_.push_back({sent, confirmable});
   // A stamp rounds its time down a little.
-  return ends_gap ? confirmable + 1ms : kNever;
+  if (ends_gap) confirm_at_ = confirmable + 1ms;
 }
 
 void Proof::on_cut() {

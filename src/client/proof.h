@@ -12,20 +12,21 @@ namespace tessera::client {
 
 // How long a poll's reply proves anything. Two polls and their repeats can be lost within it.
 inline constexpr Duration kProofLife = 3400ms;
-// A client must notice a cut within 5 s, and the signer may have stopped a little before an answer.
-inline constexpr Duration kConfirmationLife = 4900ms - wire::kRefreshDue;
+// A client must notice a cut within 5 s, also if its timer is a little late.
+inline constexpr Duration kConfirmationLife = 4700ms;
 
 class Proof {
  public:
   // A client that has just started has not been cut off for long, which is all that it must know.
   explicit Proof(Instant started) : confirmed_(started) {}
 
-  // For an answer that is not overdue. If it ends a gap, returns the first moment at which a poll
-  // could confirm it; otherwise kNever, as the regular polls will do.
-  Instant on_answer(Instant sent, Instant arrived);
+  // For an answer that is not overdue.
+  void on_answer(Instant sent, Instant arrived);
   // The path has been closed since the last answer, so no later one can confirm it.
   void on_cut();
 
+  // An answer that ended a gap should not wait for the regular polls. A poll could confirm it then.
+  Instant confirm_at() const { return confirm_at_; }
   Instant answered_until() const { return answered_ + kProofLife; }
   Instant confirmed_until() const { return confirmed_ + kConfirmationLife; }
 
@@ -38,6 +39,7 @@ class Proof {
   wire::List<Answer, 3> unconfirmed_;  // the oldest first; enough for a round trip of 1.5 s
   Instant answered_ = kLongAgo;        // when those polls were sent
   Instant confirmed_;
+  Instant confirm_at_ = kLongAgo;
   bool cut_ = false;
 };
 

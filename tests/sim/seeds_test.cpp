@@ -28,9 +28,10 @@ INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 
 // In turn: a false description and a lost second opinion (two); an overrun uplink; a new port and
 // three lost polls; a nearest relay that became isolated; two stray answers around a cut; the only
-// source blamed for tampering.
+// source blamed for tampering; a confirmation left to the regular polls.
 TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
-  for (const uint64_t seed : {2011095, 2090787, 3064497, 4009508, 4026663, 4035955, 5006529}) {
+  for (const uint64_t seed :
+       {2011095, 2090787, 3064497, 4009508, 4026663, 4035955, 5006529, 5008480}) {
     if (const auto violation = run_seed(seed).violation) ADD_FAILURE() << *violation;
   }
 }
