@@ -65,16 +65,15 @@ and blamed clients wrongly: a relay that resumes with the same tip leaves no rec
 
 Four more of the 80 histories now break P8, three of which had passed, and the narrower uplink time
 fails no further run. In all four the path returned 0.1 to 1.1 s after the relay's slow path had stopped, and the client took
-the fast path's last announcement as proof. That is not fixed, and `docs/promises.md` states it. A fast
+the fast path's last announcement as proof. A fast
 path cannot tell a paused signer from a busy one, so a shorter life for announcements would only
 narrow the window, and would silence healthy relays under load.
 
 Running eleven of the failing mixtures again on the current programs showed the other case too. A
 client had said `stale`, and then `isolated` for 0.75 s, on a poll that had waited 2.3 s for a dead
 fast path. An answer that is over a second later than usual can now no longer end a stale spell.
-That mixture then held; five others still broke P8. One remedy was not built: count a poll as proof
-only once a later reply shows that the signer has run since. It needs a counter in the reply.
+That mixture then held; five others still broke P8.
 
 Since then a poll's reply says when the announcement has missed a refresh, and such a reply proves
 nothing. That narrows the first case from 1.5 s after a slow path's stop to 0.4 s. Of the five mixtures,
-four then held, in one run each.
+four then held, in one run each. [freshness.md](freshness.md) tells how both cases were closed.

@@ -49,6 +49,9 @@ Unless it says otherwise, each is fixed and has a story in `tests/attacks/`.
 | A node whose port had changed kept a dead pass at the relays that it polls less, and they dropped its offers. | P1 | 3 seeds in 54,000 |
 | A hundred submissions at once filled a slow uplink with their repeats. | P8 | 1 seed in 54,000 |
 | After a lying relay gave a false size, second opinions on a block had backed off to 5 s, and one was lost. Capping the wait at 1.4 s passes the seed, but asks 21 times in 30 s instead of 5, which overloaded relays cannot afford. The wait now stays short only once a relay has answered `absent`, which a full port never causes. | P2 | 2 seeds in 100,000 |
+| A pool overran its own thin uplink while relays swallowed its uploads. See [uplink.md](uplink.md). | P1 | seed 3064497 |
+| After a change of port, three lost polls and then a wait for the next offer took a submitter's 2 s. It now repeats polls sooner, and offers as soon as it has a new pass. | P1 | seed 4009508 |
+| One tampered datagram made a client drop the only relay that could give it a block. The download was forgotten after 10 s, and restarted later still. | P2 | a lab mixture, then seed 5006529 |
 | Two restarts with no block between them and the clock set back made `seq` fall. | P4 | reading the code; no seed had found it |
 
 No seed found a wrong answer (an invalid block served, a saved block lost, a tip moved back). Every
