@@ -2,7 +2,7 @@
 # The figures of `tessera-relay` and `tessera-client` themselves: three relays on loopback.
 
 full_blocks=${FULL_BLOCKS:-100}
-small_blocks=3000
+small_blocks=3000 live_blocks=4
 net=$work/net chain=$work/chain
 declare -A relay_pid
 
@@ -98,10 +98,35 @@ deaf_pool() {
   ((code == 3)) || fail "a pool that heard nothing exited with $code"
 }
 
+# While a client that was away catches up, new blocks must reach one that was not within 5 s.
+catch_up() {
+  local start away current block given times=() overlapped=0
+  tessera-client follow --roster "$net/roster.toml" >"$work/current.out" &
+  current=$!
+  await grep -q "$(newest full)" "$work/current.out"
+  start=$(now_ms)
+  tessera-client follow --roster "$net/roster.toml" "$@" >"$work/follow.out" &
+  away=$!
+  for block in "$chain"/live/*; do
+    printed_blocks $((small_blocks + full_blocks)) || overlapped=$((overlapped + 1))
+    given=$(now_ms)
+    tessera-client submit --roster "$net/roster.toml" "$block" >/dev/null
+    await grep -q "$(basename "$block" .raw | cut -d- -f2)" "$work/current.out"
+    times+=($(($(now_ms) - given)))
+    ((times[-1] < 5000)) || fail "a new block took ${times[-1]} ms during the catch-up"
+    await printed_blocks $((small_blocks + full_blocks * ${#times[@]} / (live_blocks + 1)))
+  done
+  await printed_blocks $((small_blocks + full_blocks + live_blocks))
+  show "follow: catching up with both, to disk (ms)" $(($(now_ms) - start))
+  show "  new blocks to another client, $overlapped of them meanwhile (ms)" "${times[*]}"
+  kill $away $current
+  wait $away $current || true
+}
+
 commands() {
   write_chain "$chain" --group empty 1 0 --group one 1 1500000 --group largest 1 4000000 \
     --group huge 1 1500000 --group deaf 1 1500000 --group small $small_blocks 1000 \
-    --group full "$full_blocks" 1500000
+    --group full "$full_blocks" 1500000 --group live $live_blocks 1500000
   tessera-lab init --dir "$net" --relays 3 --trace >/dev/null
   timed "three new relays and follow, started together, to fresh" first_start
   idle_load "an idle relay"
@@ -117,12 +142,11 @@ commands() {
   timed "submit: $small_blocks blocks of 1 KB" submit small
   timed "submit: $full_blocks blocks of 1.5 MB" submit full
 
+  for id in 0 1 2; do await announces "$id" "$(newest full)"; done
+  catch_up "${keep[@]}"
+  same_files small full live
   local tip
-  tip=$(newest full)
-  for id in 0 1 2; do await announces "$id" "$tip"; done
-  timed "follow: catching up with both, to disk" \
-    follow_until printed_blocks $((small_blocks + full_blocks)) -- "${keep[@]}"
-  same_files small full
+  tip=$(newest live)
   local misses
   misses=$(cache_misses)
   ((misses > 0)) || fail "the catch-up did not reach beyond the caches"

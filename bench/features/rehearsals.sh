@@ -13,27 +13,28 @@ figure() {
   show "$2" "$(jq -r --slurpfile history "$work/$1/history.jsonl" "$3" "$work/$1/summary.json")"
 }
 
-rehearsals() {
-  local name runs=() run
-  for name in links sizes uplinks; do
-    rehearse $name &
-    runs+=($!)
-  done
-  for run in "${runs[@]}"; do wait "$run"; done
-  rehearse replay
-  rehearse one-relay taskset -c 0-3
-
+figures_one_relay() {
+  rehearse one-relay taskset -c "${FOUR_CORES:-0-3}"
   local own_time='.block as $b | [$history[] | select(.block == $b)] |
     (first(.[] | select(.event == "sign")).t_us - first(.[] | select(.event == "given")).t_us) /
     100 | round / 10'
   figure one-relay "last byte to announcement, sent ahead (ms)" "[.blocks[:3][] | $own_time] | @sh"
   figure one-relay "last byte to announcement, unseen (ms)" "[.blocks[3:][] | $own_time] | @sh"
+  figure one-relay "first byte to announcement, unseen (ms)" \
+    "[.blocks[3:][] | .given_ms.min + ($own_time) | round] | @sh"
+}
 
+figures_links() {
+  local name
+  rehearse links
   for name in $(jq -r '.classes[] | select(.pools | not).name' "$work/links/summary.json"); do
     figure links "to all clients of class $name, each block (ms)" \
       "[.blocks[].have_ms_by_class[\"$name\"].max | round] | @sh"
   done
+}
 
+figures_sizes() {
+  rehearse sizes
   local last='map(.at_ms + .time_to_all_ms) | max' first='map(.at_ms) | min'
   local span="($last) - ($first) | round"
   figure sizes "to all: empty block (ms)" ".blocks[0:1] | $span"
@@ -41,12 +42,18 @@ rehearsals() {
   figure sizes "to all: 4 MB, unseen (ms)" ".blocks[2:3] | $span"
   figure sizes "to all: 20 small blocks at once (ms)" ".blocks[3:23] | $span"
   figure sizes "to all: 5 full blocks at once (ms)" ".blocks[23:] | $span"
+}
 
+figures_uplinks() {
+  rehearse uplinks
   figure uplinks "to a relay from 5 and 20 Mbit/s, unseen (ms)" \
     '[.blocks[:2][].given_ms.min | round] | @sh'
   figure uplinks "to a relay from 5 and 20 Mbit/s, sent ahead (ms)" \
     '[.blocks[2:][].given_ms.min | round] | @sh'
+}
 
+figures_replay() {
+  rehearse replay
   figure replay "replay of 50 full blocks over the mesh, from the start (ms)" '.blocks[49].block as
     $b | last($history[] | select(.event == "held" and .relay == 2 and .block == $b)).t_us / 1000 -
     20000 | round'
