@@ -13,8 +13,6 @@ namespace {
 
 constexpr size_t kBlocksTracedAtStart = 300;
 constexpr unsigned kLinesPerSecond = 10;
-// Checking transactions ahead must not take a core from a block that has arrived.
-constexpr int kPrecheckNiceness = 10;
 
 }  // namespace
 
@@ -22,7 +20,7 @@ Host::Host(const config::RelayConfig& config, const store::Chain& chain, Mailbox
     : id_(config.id),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
-                {"precheck", kPrecheckNiceness, mailbox}}} {
+                {"precheck", store::kBackgroundNiceness, mailbox}}} {
   if (config.lab.trace.empty()) return;
   trace_ = Descriptor(
       checked(open(config.lab.trace.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),

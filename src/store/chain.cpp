@@ -42,7 +42,8 @@ class Chain::Impl {
         held(log, params, read_base(params)),
         coins(records, held),
         workers(options.threads),
-        signatures(workers, options.signature_cache),
+        background(options.threads, kBackgroundNiceness),
+        signatures(workers, background, options.signature_cache),
         opened(recover()),
         housekeeper(records, log, held, coins, options) {}
 
@@ -105,6 +106,7 @@ class Chain::Impl {
   HeldBlocks held;
   CoinState coins;
   Workers workers;
+  Workers background;
   SignatureChecker signatures;
   Busy accepting;
   Opened opened;
@@ -143,21 +145,25 @@ class Chain::Impl {
                              std::optional<ByteView> state) {
     move_coins_to(parent);
     ledger::CheckedBlock checked;
+    std::vector<size_t> unseen;
     workers.both(
         [&] {
           checked = ledger::check_spending(*block, held.context_after(parent), held.tree().params(),
                                            coins.coins());
-          if (checked.violation == Violation::none)
-            checked.violation = signatures.check(*block, checked);
         },
-        [&] { log.begin_block(block->bytes()); });
+        [&] {
+          log.begin_block(block->bytes());
+          unseen = signatures.unseen(*block);
+        });
+    if (checked.violation == Violation::none)
+      checked.violation = signatures.check(*block, checked, unseen);
     if (checked.violation != Violation::none) {
       log.abandon();
       return invalid(to_string(checked.violation));
     }
-    const Entry* entry = commit(*block, note, checked.change.undo_record(), state);
-    coins.advance(entry, std::move(checked.change));
-    return accepted(block, entry);
+    const Bytes undo = checked.change.undo_record();
+    const auto store = [&] { return commit(*block, note, undo, state); };
+    return accepted(block, coins.advance_while(store, std::move(checked.change), workers));
   }
 
   const Entry* commit(const ledger::Block& block, ByteView note, std::optional<ByteView> undo,

@@ -19,6 +19,9 @@ namespace tessera::store {
 
 class SignatureCache;
 
+// For threads that check signatures early. They must not take a core from receiving or serving.
+inline constexpr int kBackgroundNiceness = 10;
+
 // Proof that a block passed validation: only a Chain can make one.
 class ValidBlock {
  public:

@@ -102,7 +102,8 @@ bool CoinState::step_forward(const Entry* child) {
   }
   ++replayed_.blocks;
   replayed_.bytes += block->bytes().size();
-  advance(child, std::move(checked.change));
+  enter(child, checked.change);
+  remember(child, std::move(checked.change));
   return true;
 }
 
@@ -113,9 +114,24 @@ void CoinState::enter(const Entry* child, const CoinChange& change) {
   at_ = child;
 }
 
-void CoinState::advance(const Entry* child, CoinChange change) {
-  enter(child, change);
-  recent_.emplace_front(child->hash, std::move(change));
+const Entry* CoinState::advance_while(const std::function<const Entry*()>& store, CoinChange change,
+                                      Workers& workers) {
+  const std::lock_guard lock(mutex_);
+  const Entry* child = nullptr;
+  try {
+    workers.both([&] { child = store(); }, [&] { change.apply(coins_); });
+  } catch (const DiskError&) {
+    change.revert(coins_);
+    throw;
+  }
+  assert(child->parent == at_);
+  at_ = child;
+  remember(child, std::move(change));
+  return child;
+}
+
+void CoinState::remember(const Entry* entry, CoinChange change) {
+  recent_.emplace_front(entry->hash, std::move(change));
   if (recent_.size() > kRecentChanges) recent_.pop_back();
 }
 

@@ -9,6 +9,7 @@
 
 #include "store/coin_image.h"
 #include "store/held_blocks.h"
+#include "store/workers.h"
 
 namespace tessera::store {
 
@@ -31,8 +32,10 @@ class CoinState {
   const Entry* move_to(const Entry* target);
   // The same, if it is only a few steps away, as the tip is after the loser of a race.
   void move_if_near(const Entry* target);
-  // Steps to a child of the present block.
-  void advance(const Entry* child, ledger::CoinChange change);
+  // Steps to a child of the present block while `store` makes it durable and returns its entry.
+  // If that throws, the step is taken back. No other thread sees the coins in between.
+  const Entry* advance_while(const std::function<const Entry*()>& store, ledger::CoinChange change,
+                             Workers& workers);
   // The next move starts from disk.
   void forget_position();
 
@@ -50,6 +53,7 @@ class CoinState {
  private:
   const ledger::CoinChange* recent_change(const Entry* entry) const;
   void enter(const Entry* child, const ledger::CoinChange& change);
+  void remember(const Entry* entry, ledger::CoinChange change);
   bool step_back();
   bool step_forward(const Entry* child);
   bool retreat_towards(const Entry* target);

@@ -7,11 +7,15 @@ namespace tessera::store {
 using ledger::Coin;
 using ledger::Violation;
 
-SignatureChecker::SignatureChecker(Workers& workers, std::shared_ptr<SignatureCache> cache)
-    : workers_(workers), cache_(cache ? std::move(cache) : std::make_shared<SignatureCache>()) {}
+SignatureChecker::SignatureChecker(Workers& workers, Workers& background,
+                                   std::shared_ptr<SignatureCache> cache)
+    : workers_(workers),
+      background_(background),
+      cache_(cache ? std::move(cache) : std::make_shared<SignatureCache>()) {}
 
 // Nothing if it was stopped before it knew.
-std::optional<Violation> SignatureChecker::verify(ByteView tx, const ledger::Hash& wtxid,
+std::optional<Violation> SignatureChecker::verify(Workers& workers, ByteView tx,
+                                                  const ledger::Hash& wtxid,
                                                   std::span<const Coin> spent,
                                                   const std::atomic<bool>& stop) {
   if (stop) return std::nullopt;
@@ -19,7 +23,7 @@ std::optional<Violation> SignatureChecker::verify(ByteView tx, const ledger::Has
   const ledger::TxSignatures signatures(ledger::fields_of(tx));
   std::atomic<Violation> fault = Violation::none;
   std::atomic<size_t> passed = 0;
-  workers_.for_each(spent.size(), [&](size_t input) {
+  workers.for_each(spent.size(), [&](size_t input) {
     if (stop || fault != Violation::none) return;
     const Violation violation = signatures.verify(input, spent[input]);
     if (violation == Violation::none) {
@@ -34,18 +38,24 @@ std::optional<Violation> SignatureChecker::verify(ByteView tx, const ledger::Has
   return Violation::none;
 }
 
-Violation SignatureChecker::check(const ledger::Block& block, const ledger::CheckedBlock& checked) {
-  const Busy::Spell spell(checking_);
+std::vector<size_t> SignatureChecker::unseen(const ledger::Block& block) const {
   const std::vector<ledger::BlockTx>& transactions = block.transactions();
   std::vector<size_t> unseen;
   for (size_t index = 1; index < transactions.size(); ++index) {
     if (!cache_->contains(transactions[index].wtxid)) unseen.push_back(index);
   }
+  return unseen;
+}
+
+Violation SignatureChecker::check(const ledger::Block& block, const ledger::CheckedBlock& checked,
+                                  std::span<const size_t> unseen) {
+  const Busy::Spell spell(checking_);
   std::atomic<Violation> fault = Violation::none;
   std::atomic<bool> stop = false;
   workers_.for_each(unseen.size(), [&](size_t job) {
-    const ledger::BlockTx& tx = transactions[unseen[job]];
-    const auto violation = verify(block.bytes(tx), tx.wtxid, checked.spent_by(unseen[job]), stop);
+    const ledger::BlockTx& tx = block.transactions()[unseen[job]];
+    const auto violation =
+        verify(workers_, block.bytes(tx), tx.wtxid, checked.spent_by(unseen[job]), stop);
     if (violation.value_or(Violation::none) == Violation::none) return;
     fault = *violation;
     stop = true;
@@ -87,18 +97,17 @@ std::vector<SignatureChecker::Job> SignatureChecker::prepare(
   return jobs;
 }
 
-// A worker that waited inside a job would be lost to the block, so jobs are dropped instead.
-void SignatureChecker::work_in_a_pause(std::span<Job> jobs, const Busy& urgent,
-                                       size_t most_helpers) {
+// Jobs that are interrupted keep no result.
+void SignatureChecker::work_in_a_pause(std::span<Job> jobs, const Busy& urgent) {
   urgent.wait(true);
-  const auto work = [&](size_t index) {
+  background_.for_each(jobs.size(), [&](size_t index) {
     Job& job = jobs[index];
     if (job.result) return;
-    if (const auto violation = verify(job.tx->bytes(), job.tx->wtxid(), job.spent, urgent)) {
+    if (const auto violation =
+            verify(background_, job.tx->bytes(), job.tx->wtxid(), job.spent, urgent)) {
       job.result = violation == Violation::none ? Precheck::valid : Precheck::invalid;
     }
-  };
-  workers_.for_each(jobs.size(), work, most_helpers);
+  });
 }
 
 std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> transactions,
@@ -106,7 +115,7 @@ std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> 
   std::vector<Job> jobs = prepare(transactions, coins);
   std::vector<Precheck> results;
   for (const Job& job : jobs) {
-    while (!job.result) work_in_a_pause(jobs, urgent, kPrecheckHelpers);
+    while (!job.result) work_in_a_pause(jobs, urgent);
     results.push_back(*job.result);
   }
   return results;
@@ -115,7 +124,7 @@ std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> 
 void SignatureChecker::check_early(std::span<const ledger::TxPtr> transactions,
                                    const CoinState& coins) {
   std::vector<Job> jobs = prepare(transactions, coins);
-  work_in_a_pause(jobs, checking_, SIZE_MAX);
+  work_in_a_pause(jobs, checking_);
 }
 
 }  // namespace tessera::store

@@ -1,4 +1,4 @@
-// Checks signatures on all given threads: a block's at once, loose transactions' in between.
+// Checks signatures: a block's at once on `workers`, and others in between on `background`.
 #pragma once
 
 #include <atomic>
@@ -27,10 +27,13 @@ struct Busy : std::atomic<bool> {
 
 class SignatureChecker {
  public:
-  SignatureChecker(Workers& workers, std::shared_ptr<SignatureCache> cache);
+  SignatureChecker(Workers& workers, Workers& background, std::shared_ptr<SignatureCache> cache);
 
-  // Stops at the first fault that any thread finds.
-  ledger::Violation check(const ledger::Block& block, const ledger::CheckedBlock& checked);
+  // The positions of the transactions whose signatures are not known to be right.
+  std::vector<size_t> unseen(const ledger::Block& block) const;
+  // Checks those. Stops at the first fault that any thread finds.
+  ledger::Violation check(const ledger::Block& block, const ledger::CheckedBlock& checked,
+                          std::span<const size_t> unseen);
   // Any thread. Starts no signature while `urgent` is set.
   std::vector<Precheck> precheck(std::span<const ledger::TxPtr> transactions,
                                  const CoinState& coins, const Busy& urgent);
@@ -44,19 +47,18 @@ class SignatureChecker {
     std::optional<Precheck> result;
   };
   std::vector<Job> prepare(std::span<const ledger::TxPtr> transactions, const CoinState& coins);
-  void work_in_a_pause(std::span<Job> jobs, const Busy& urgent, size_t most_helpers);
-  std::optional<ledger::Violation> verify(ByteView tx, const ledger::Hash& wtxid,
+  void work_in_a_pause(std::span<Job> jobs, const Busy& urgent);
+  std::optional<ledger::Violation> verify(Workers& workers, ByteView tx, const ledger::Hash& wtxid,
                                           std::span<const ledger::Coin> spent,
                                           const std::atomic<bool>& stop);
   std::optional<Precheck> gather_inputs(const ledger::Transaction& tx, const CoinState& coins,
                                         std::vector<ledger::Coin>& spent);
 
-  // Four threads check a block's worth in 0.1 s. More would only take cores from serving.
-  static constexpr size_t kPrecheckHelpers = 3;
   // The outputs of 14 blocks' worth of loose transactions, in at most 18 MB.
   static constexpr size_t kLooseCoins = 100'000;
 
   Workers& workers_;
+  Workers& background_;
   std::shared_ptr<SignatureCache> cache_;
   Busy checking_;
   std::mutex loose_mutex_;

@@ -1,8 +1,11 @@
 #include "store/workers.h"
 
+#include <unistd.h>
+
 #include <atomic>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <future>
 #include <latch>
 
@@ -32,20 +35,29 @@ struct Loop {
 
 }  // namespace
 
-Workers::Workers(unsigned threads) : helpers_(std::max(threads, 1U) - 1) {
-  if (helpers_ > 0) pool_ = std::make_unique<boost::asio::thread_pool>(helpers_);
+Workers::Workers(unsigned threads, int niceness) {
+  if (threads > 1) queue_ = std::make_unique<boost::asio::io_context>();
+  for (unsigned helper = 1; helper < threads; ++helper) {
+    helpers_.emplace_back([this, niceness] {
+      [[maybe_unused]] const int now_at = nice(niceness);  // On Linux, of this thread alone.
+      const auto even_when_empty = boost::asio::make_work_guard(*queue_);
+      queue_->run();
+    });
+  }
 }
 
-Workers::~Workers() = default;
+Workers::~Workers() {
+  if (queue_) queue_->stop();
+}
 
-void Workers::for_each(size_t count, const std::function<void(size_t)>& body, size_t most_helpers) {
-  run(count, std::min(most_helpers, count / kStepsPerThread), body);
+void Workers::for_each(size_t count, const std::function<void(size_t)>& body) {
+  run(count, count / kStepsPerThread, body);
 }
 
 void Workers::run(size_t count, size_t helpers, const std::function<void(size_t)>& body) {
   const auto loop = std::make_shared<Loop>(count, body);
-  for (size_t helper = 0; helper < std::min(helpers_, helpers); ++helper) {
-    boost::asio::post(*pool_, [loop] { loop->work(); });
+  for (size_t helper = 0; helper < std::min(helpers_.size(), helpers); ++helper) {
+    boost::asio::post(*queue_, [loop] { loop->work(); });
   }
   loop->work();
   loop->unfinished.wait();

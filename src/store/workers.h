@@ -3,31 +3,33 @@
 
 #include <functional>
 #include <memory>
+#include <thread>
+#include <vector>
 
 namespace boost::asio {
-class thread_pool;
+class io_context;
 }
 
 namespace tessera::store {
 
 class Workers {
  public:
-  // `threads` includes the caller. With 0 or 1, loops run in order on the caller alone.
-  explicit Workers(unsigned threads);
+  // `threads` includes the caller. With 0 or 1, loops run in order on the caller alone. Those
+  // of a higher `niceness` give way to other threads.
+  explicit Workers(unsigned threads, int niceness = 0);
   ~Workers();
 
   // Calls body(0) to body(count - 1), which must not throw. The caller always takes part, so loops
   // may nest or run side by side, and none waits for a thread to come free.
-  void for_each(size_t count, const std::function<void(size_t)>& body,
-                size_t most_helpers = SIZE_MAX);
+  void for_each(size_t count, const std::function<void(size_t)>& body);
   // Runs both, side by side if a thread is free. Then throws what either threw.
   void both(const std::function<void()>& first, const std::function<void()>& second);
 
  private:
   void run(size_t count, size_t helpers, const std::function<void(size_t)>& body);
 
-  size_t helpers_;
-  std::unique_ptr<boost::asio::thread_pool> pool_;
+  std::unique_ptr<boost::asio::io_context> queue_;
+  std::vector<std::jthread> helpers_;
 };
 
 }  // namespace tessera::store
