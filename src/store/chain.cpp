@@ -42,7 +42,7 @@ class Chain::Impl {
         held(log, params, read_base(params)),
         coins(records, held),
         workers(options.threads),
-        background(options.threads, kBackgroundNiceness),
+        background(std::max(options.threads, 1U) - 1, kBackgroundNiceness),
         signatures(workers, background, options.signature_cache),
         opened(recover()),
         housekeeper(records, log, held, coins, options) {}
@@ -106,6 +106,7 @@ class Chain::Impl {
   HeldBlocks held;
   CoinState coins;
   Workers workers;
+  // One thread fewer: even behind a nice thread, one that wakes for a datagram waits milliseconds.
   Workers background;
   SignatureChecker signatures;
   Busy accepting;
