@@ -4,7 +4,7 @@
 rehearse() {
   local name=$1
   shift
-  "$@" tessera-lab run "scenarios/edges/$name.toml" --out "$work/$name" >"$work/$name.log" 2>&1 ||
+  tessera-lab run "scenarios/edges/$name.toml" --out "$work/$name" "$@" >"$work/$name.log" 2>&1 ||
     fail "$name: $(tail -n 25 "$work/$name.log")"
 }
 
@@ -13,8 +13,16 @@ figure() {
   show "$2" "$(jq -r --slurpfile history "$work/$1/history.jsonl" "$3" "$work/$1/summary.json")"
 }
 
+# The relay alone is confined. A pool that shared its cores would send more slowly while it validates.
 figures_one_relay() {
-  rehearse one-relay taskset -c "${FOUR_CORES:-0-3}"
+  rehearse one-relay --validation-threads 4 --serving-threads 2 &
+  local lab=$! pid
+  await pgrep -x tessera-slow >/dev/null
+  sleep 1 # for its threads to start; the first block is later
+  for pid in $(pgrep -x 'tessera-(relay|fast|slow)'); do
+    taskset --all-tasks --pid --cpu-list "${FOUR_CORES:-0-3}" "$pid" >/dev/null
+  done
+  wait $lab
   local own_time='.block as $b | [$history[] | select(.block == $b)] |
     (first(.[] | select(.event == "sign")).t_us - first(.[] | select(.event == "given")).t_us) /
     100 | round / 10'
