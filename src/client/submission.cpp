@@ -18,6 +18,8 @@ constexpr Duration kBlindAfter = 500ms;
 // With more under way, each repeats itself less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
+// A relay waits a little longer than this for a push to end, and then asks for the rest.
+constexpr Duration kLongestPush = 200ms;
 constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
 // 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the uplink.
@@ -70,16 +72,17 @@ Submission::Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unc
 
 Submission::~Submission() { --uploads_.find(parcel_->hash())->submissions; }
 
-transfer::ShipmentPtr Submission::first_shipment(bool with_body) const {
+// Of a large body, it holds the first `most_bytes`.
+transfer::ShipmentPtr Submission::first_shipment(uint32_t most_bytes) const {
   auto shipment = std::make_shared<transfer::Shipment>(parcel_);
   if (const uint32_t sketch_bytes = parcel_->info().sketch_bytes) {
     shipment->add_protected(Part::sketch, {{0, sketch_bytes}}, kExpectedLoss);
   }
-  if (unconfirmed_.bytes() <= kSharedUploadBytes) {
-    shipment->add_protected(Part::body, unconfirmed_.ranges(), kExpectedLoss);
-  } else if (with_body) {
+  if (unconfirmed_.bytes() <= std::max(kSharedUploadBytes, most_bytes)) {
+ shipment->add_protected(Part::body, unconfirmed_.ranges(), kExpectedLoss);
+  } else {
     shipment->add(Part::body,
-                  transfer::RangeSet(unconfirmed_).take_front(kSharedUploadBytes, SIZE_MAX));
+                  transfer::RangeSet(unconfirmed_).take_front(most_bytes, SIZE_MAX));
   }
   return shipment;
 }
@@ -98,7 +101,13 @@ void Submission::first_push(const Contact& contact, transfer::Source& source, In
   const Gauge& gauge = uploads_.gauge();
   // An unmeasured uplink gets one burst. What overflows it is the end, which matters least.
   bool at_once = gauge.rate() ? gauge.wide() : nearest || just_begun_;
-  transfer::ShipmentPtr shipment = first_shipment(nearest);
+  uint32_t body_bytes = nearest ? kSharedUploadBytes : 0;
+  // A wide uplink need not wait a round trip to be asked. The others' sketches overtake the body.
+  if (nearest && large && gauge.wide()) {
+    body_bytes = static_cast<uint32_t>(std::min<double>(*gauge.rate() * to_seconds(kLongestPush), UINT32_MAX));
+    at_once = false;
+  }
+  transfer::ShipmentPtr shipment = first_shipment(body_bytes);
   if (!at_once && !nearest && (large || !uploads_.has_room(shipment->datagrams()))) {
     shipment = std::make_shared<transfer::Shipment>(parcel_);
     at_once = true;
@@ -180,7 +189,7 @@ Instant Submission::advance_blind(Instant now) {
   if (!context_.options.pool_key) return kNever;
   if (blind_pushes_.idle() && now >= blind_at_) {
     // The first round is short, since an answer may only be slow.
-    transfer::ShipmentPtr shipment = first_shipment(false);
+    transfer::ShipmentPtr shipment = first_shipment(0);
     if (blind_rounds_ > 0) {
       auto whole = std::make_shared<transfer::Shipment>(parcel_);
       whole->add_protected(Part::body, {{0, parcel_->info().body_bytes}}, kBlindLoss);

@@ -45,7 +45,7 @@ class Submission {
     std::optional<wire::OfferStatus::State> state;
   };
 
-  transfer::ShipmentPtr first_shipment(bool with_body) const;
+  transfer::ShipmentPtr first_shipment(uint32_t most_bytes) const;
   std::function<void(wire::Channel&)> opening(const transfer::Source& source,
                                               const transfer::Shipment& shipment,
                                               Instant now) const;

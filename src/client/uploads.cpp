@@ -20,6 +20,9 @@ constexpr double kUnpacedRate = transfer::mbit_to_bytes_per_s(10'000);
 constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1);
 // The rest is for offers and polls.
 constexpr double kDataShare = 0.9;
+// A wide uplink is measured only roughly. All that is paced on it is a push of 200 ms at most, so
+// its queue holds the excess.
+constexpr double kWideGain = 1.5;
 // The next block's first push may have to wait this long.
 constexpr Duration kLongestQueue = 400ms;
 // Enough to show whether data gets there, and for the relay to measure the link.
@@ -47,7 +50,9 @@ wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& source
 Uploads::Uploads(const Gauge& gauge)
     : gauge_(gauge), unpaced_(kUnpacedRate), paced_(paced_rate()) {}
 
-double Uploads::paced_rate() const { return gauge_.rate().value_or(kAssumedRate) * kDataShare; }
+double Uploads::paced_rate() const {
+  return gauge_.rate().value_or(kAssumedRate) * (gauge_.wide() ? kWideGain : kDataShare);
+}
 
 Uploads::Item* Uploads::find(const ledger::Hash& hash) {
   const auto found =
@@ -89,7 +94,8 @@ void Uploads::push(transfer::Source& source, transfer::ShipmentPtr shipment,
 
 void Uploads::give_turn(const ledger::Hash& hash, wire::RelayId relay,
                         const transfer::Source& source, Instant now) {
-  find(hash)->turn = {relay, &source, 0, now + source.rtt + 60ms, true};
+  const Duration pushing = gauge_.wide() ? paced_.backlog() : 0s;
+  find(hash)->turn = {relay, &source, 0, now + pushing + source.rtt + 60ms, true};
 }
 
 void Uploads::cancel_queued(const Item& item, const transfer::Source* only) {

@@ -15,6 +15,9 @@ constexpr uint16_t kMostNodeDatagrams = 324;
 constexpr uint16_t kMostPoolDatagrams = 1296;
 // Pushes to nodes leave this much of the port to pools' requests and to polls.
 constexpr double kNodeShare = 0.85;
+// Pushes run no further ahead of the port than this. It is more than the fast path's lead, so they
+// go first; and little enough that no answer waits long in the kernel's queue behind them.
+constexpr Duration kLead = 7ms;
 // Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
 constexpr Duration kLongestWave = 150ms;
 // Pushes go ahead of requests. So what a generation takes counts this many times against later
@@ -180,6 +183,8 @@ void Subscribers::tell_nodes(bool backups) {
 }
 
 Instant Subscribers::advance(Instant now) {
+  const Instant port_ready = context_.port.free_at() - kLead;
+  if (port_ready > now && !(to_pools_.idle() && to_nodes_.idle())) return port_ready;
   if (!to_pools_.idle()) {
     const Instant next = to_pools_.advance(now);
     return to_pools_.idle() ? now : next;

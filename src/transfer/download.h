@@ -67,11 +67,14 @@ class Download {
   ledger::BodyFault fault() const { return fault_; }
 
  private:
+  using Answer = wire::RequestStatus::State;
+
   struct Feed {
     SourcePtr source;
     uint64_t token = 0;
     uint64_t push_token = 0;
-    uint64_t expired_token = 0;  // of the last request that ran out of time
+    Instant timed_out = kLongAgo;
+    std::optional<uint64_t> expired_token;  // of the request that ran out of time then
     uint64_t late_token = 0;
     Link::Train late_train;
     // Unanswered requests since it last brought anything. Source::misses forgives a path that
@@ -86,6 +89,11 @@ class Download {
     bool archive = false;
     bool contributed = false;  // to the body as it now stands
     bool dropped = false;
+
+    void on_late_answer() {
+      expired_token.reset();
+      source->link->on_late_answer();
+    }
   };
   // A request that is outstanding, or a push that is under way.
   struct Flight {
@@ -113,10 +121,12 @@ class Download {
   Feed& feed_of(const SourcePtr& source);
   void take_chunks(Feed& feed, wire::Part part, Reader chunks, Instant arrived);
   bool on_late_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
+  void note_wait(Feed& feed, Duration wait, Instant arrived);
+  void on_refusal(Feed& feed, Answer answer, Duration wait, Instant arrived);
   void on_first_data(Flight& flight, Duration wait, Instant arrived);
-  void on_answer(const Flight& flight, Instant arrived);
   void end_flight(size_t index, Instant now);
   void end_all_flights(Instant now);
+  void on_timeout(const Flight& flight, Instant now);
   void expire_flights(Instant now);
   Instant forgive(Instant now);
   void assemble(Instant now);
@@ -157,6 +167,7 @@ class Download {
   bool slow_link_ = false;
   bool early_ = false;
   bool lone_ = false;
+  Duration nearest_{};                 // round trip
   std::optional<Duration> last_wait_;  // that any source reported
   bool repair_asked_ = false;
   uint32_t futile_requests_ = 0;  // since the last new byte

@@ -29,7 +29,8 @@ constexpr uint32_t kFutileRequests = 4;
 constexpr uint32_t kFutileBytes = 2 * wire::kPieceBytes;
 // Behind a queue this long, not even a slow link is what limits a download.
 constexpr Duration kLongQueue = 400ms;
-constexpr uint32_t kCrowdedBytes = 108 * wire::kPieceBytes;
+constexpr int64_t kCrowdedTrains = 2;
+constexpr Duration kDistancePerTrain = 15ms;
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
 // Two unanswered requests outweigh most differences of distance.
@@ -77,7 +78,11 @@ uint32_t Download::most_in_flight() const {
   if (futile_requests_ >= kFutileRequests) return kFutileBytes;
   if (eager_ || (slow_link_ && last_wait_.value_or(0s) < kLongQueue)) return UINT32_MAX;
   if (!last_wait_) return wire::kMaxRequestBytes;
-  return *last_wait_ > 20ms ? kCrowdedBytes : UINT32_MAX;
+  if (*last_wait_ <= 20ms) return UINT32_MAX;
+  // The last to finish need a round trip or two with the ports idle. So let those be the nearest.
+  const int64_t trains = kCrowdedTrains + nearest_ / kDistancePerTrain;
+  return static_cast<uint32_t>(
+      std::min<int64_t>(trains * 54 * wire::kPieceBytes, wire::kMaxRequestBytes));
 }
 
 Duration Download::patience(Instant now) const {
@@ -86,17 +91,17 @@ Duration Download::patience(Instant now) const {
 }
 
 void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant now) {
-  Duration nearest = 1h;
+  nearest_ = 1h;
   size_t choices = 0;
   for (const Feed& feed : feeds_) {
     if (!feed.source->usable || feed.source->seems_dead()) continue;
-    nearest = std::min(nearest, feed.source->rtt);
+    nearest_ = std::min(nearest_, feed.source->rtt);
     ++choices;
   }
   const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
   lone_ = choices <= 1;
   slow_link_ |= transfer > kLongToFinish;
-  early_ |= now > started_ + kGettingLate || transfer + 2 * nearest > kLongToFinish;
+  early_ |= now > started_ + kGettingLate || transfer + 2 * nearest_ > kLongToFinish;
 }
 
 wire::Haste Download::haste(const Source& source) const {
@@ -136,9 +141,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
   for (const Range& range : ranges) flight.bytes += range.size();
   flight.bytes_due = flight.bytes;
   link.on_request(flight.bytes, now);
-  const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
-  flight.deadline = now + std::max(source.rtt * 9 / 8, link.drain_time(source.rtt)) +
-                    link.slack() * (1 << doublings);
+  flight.deadline = now + std::max(source.rtt * 9 / 8, link.drain_time(source.rtt)) + link.slack();
 
   const wire::Request request{
       .block = hash_,

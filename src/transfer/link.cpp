@@ -75,7 +75,7 @@ void Link::on_request(uint32_t bytes, Instant now) {
   pacer_.charge(static_cast<size_t>(bytes / kPacingGain), now);
 }
 
-void Link::on_late_data() { slack_ = std::min(2 * slack_, kMostSlack); }
+void Link::on_late_answer() { slack_ = std::min(2 * slack_, kMostSlack); }
 
 void Link::take_sample(const Train& train) {
   const auto bytes =

@@ -36,8 +36,8 @@ class Link {
   void on_request(uint32_t bytes, Instant now);
   // They have come, or never will.
   void on_settled(uint32_t bytes) { in_flight_ -= bytes; }
-  // Data came after it was given up for lost.
-  void on_late_data();
+  // An answer came after it was given up for lost.
+  void on_late_answer();
 
   // Times one reply. Other replies' datagrams in between count too, as they shared the link.
   struct Train {

@@ -275,8 +275,10 @@ std::vector<Tracker::Holder*> Tracker::describers(const Wanted& wanted, Instant 
 
 // Silence may mean that everyone is asking at once, so each try waits longer.
 void Tracker::ask_description(Wanted& wanted, Instant now) {
-  if (describers(wanted, now).empty()) wanted.described_by = 0;  // All have spoken; start afresh.
-  const std::vector<Holder*> choices = describers(wanted, now);
+  std::vector<Holder*> choices = describers(wanted, now);
+  // All have spoken; start afresh.
+  if (choices.empty() && std::exchange(wanted.described_by, 0) != 0)
+    choices = describers(wanted, now);
   wanted.ask_at = now + kRetry;
   if (choices.empty()) return;
   const uint32_t turn = wanted.tries++;

@@ -148,6 +148,24 @@ TEST_F(Fetching, LeavesRelaysThatAreSilentBusyOrOnlyPromise) {
   EXPECT_LT(fetch(), 1s);
 }
 
+TEST_F(Fetching, ARelayThatSeemsDeadKeepsNoBytesFromTheOthers) {
+  add_relay(Manner::silent, 40ms);
+  add_relay(Manner::honest, 40ms);
+  // Stalls have made the link patient, and both relays look bad.
+  for (int stall = 0; stall < 3; ++stall) relays_[0].source->link->on_late_answer();
+  relays_[0].source->misses = 5;
+  relays_[1].source->misses = 5;
+  EXPECT_LT(fetch(), 500ms);
+}
+
+TEST_F(Fetching, OneStallDoesNotMakeARelaySeemDead) {
+  add_relay(Manner::silent, 100ms);
+  fetcher_.fetch_from_relay(parcel_.info(), parcel_.hash(), relays_[0].source, {}, true, Instant{});
+  for (Instant now{}; now < Instant{200ms}; now += 1ms) fetcher_.advance(now);
+  EXPECT_GE(fetcher_.counters().timeouts, 2U);
+  EXPECT_EQ(relays_[0].source->misses, 1U);
+}
+
 TEST_F(Fetching, TamperingCostsOnlyTheDamagedSegmentAgain) {
   add_relay(Manner::tampering, 10ms);
   add_relay(Manner::honest, 80ms);
