@@ -37,3 +37,15 @@ that; most of the rest is the kernel cutting trains into datagrams and freeing t
 Hellos cannot be told from a flood, so they get a budget. A newcomer sends 200 in 10 s, and nine in
 ten get in if 1.15% pass, which is 35,000 a second out of 3 million. The budget is 100,000, and in
 `newcomers.toml` the last of 280 got in after 2.5 s.
+
+## Debian 12's own kernel
+
+The gate was first tried on Linux 6.1 late, in QEMU with an initramfs that held `gate_tests`. The
+worry was the verifier, which accepted it. Attaching failed instead, with ENOMEM: a filter's size
+counts against the socket's `optmem_max`, which is 20 KB there, and the client filter has 37 KB. A
+relay could not have started on the system that it is packaged for. Raising the limit would need a
+setting on every host, and halving the program would leave no room. So the attached programs are
+now a tail call each. All 13 tests then passed on 6.1.0-61. The jump is about 1% of a flood's profile.
+
+A cheaper generator was looked for and not found: its own code is under 1% of that profile, and
+most of the rest is the kernel cutting trains up.

@@ -45,8 +45,42 @@ The client changed between these runs too, so the steps are not exact.
   In an overloaded run honest clients that had fallen three blocks behind went over their share, and
   under that rule could never have come back. Such requests are now paid for when served.
 
-**Left open.** A crowd that waits a minute before it strikes is senior, and can cost one block its
-deadline before the fallback takes over.
+## A crowd that lies in wait
+
+A crowd that waited until it was senior had the port for 5 s before the fallback took over.
+
+Reasoned out, and not built:
+
+- **An earlier fallback, or always by age.** Clients with one relay then lose their early place, and
+  older clients who could go elsewhere see no reason to. The 5.08 s above is that pattern.
+- **Move the boundary by demand.** An honest herd needs about 3 s of the port, so a crowd that asks
+  no faster than the port sends could always take that much first.
+
+Only the time of admission tells the two apart, and honest clients must stay equal among themselves.
+So each influx starts a generation. Runs below had a 32-core machine to themselves, except the pair
+marked *, which had two relays and 1,500 nodes on a shared one.
+
+| Version | Case | Worst block | What it showed |
+|---|---|---|---|
+| Generations | `ambush` | 4.88 s | It held, narrowly. |
+| | `crowd-on-one` | 13.7 s; 10.0 s * | The order on the port was right, but the crowd shared the seniors' queues in the gate, and honest requests timed out. It was never demoted, since each block broke its herd. |
+| Demotion by datagrams and by demand | `ambush` | 4.11 s | |
+| | `crowd-on-one` | 3.48 s; 2.18 s * | Calm: 3.30 s. |
+
+## Being last is not enough
+
+With sketches a block takes 0.7 s, and 1,000 greedy juniors made that 1.22, 1.26 and 1.33 times as
+long although they were served last. Sending them 80 Gbit/s took about six of the host's cores, and
+a block needs them all. Most of that is the lab, where clients and relays share cores, but a relay's
+own pushes compete in the same way. Holding such a crowd to a tenth of the port for a second gave
+1.07 and 1.01. A fixed second would waste the port when an honest later generation is still fetching
+the block before, so the hush now ends when the elders stop asking.
+
+Greedy clients who came just before the first block were senior, and still cost 1.26 and 1.53 times.
+They claim slow links, and slow links could pass their elders for 300 ms at once. That became 20 ms.
+
+The hush first looked only at who was first in the lanes when the block came, so one honest request
+at that instant switched it off. It also made the port look calm, which could have promoted the crowd.
 
 ## Promises
 
