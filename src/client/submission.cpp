@@ -25,6 +25,8 @@ constexpr double kBlindLoss = 0.05;
 // 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the uplink.
 constexpr double kBlindRate = transfer::mbit_to_bytes_per_s(200);
 constexpr uint32_t kBlindRates = 8;
+// Of the uplink, for all submissions together. Polls must get out, to find the way open again.
+constexpr double kBlindShare = 0.8;
 
 // A relay's words end up on terminals and in logs.
 std::string printable(ByteView text) {
@@ -47,6 +49,7 @@ Submission::Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unc
       uploads_(uploads),
       deadline_(now + options.timeout),
       blind_pushes_(kBlindRate),
+      blind_rate_(kBlindRate),
       blind_at_(now) {
   Uploads::Item& item = uploads.keep(parcel_->block(), parcel_->info());
   item.parcel = parcel_;
@@ -79,10 +82,9 @@ transfer::ShipmentPtr Submission::first_shipment(uint32_t most_bytes) const {
     shipment->add_protected(Part::sketch, {{0, sketch_bytes}}, kExpectedLoss);
   }
   if (unconfirmed_.bytes() <= std::max(kSharedUploadBytes, most_bytes)) {
- shipment->add_protected(Part::body, unconfirmed_.ranges(), kExpectedLoss);
+    shipment->add_protected(Part::body, unconfirmed_.ranges(), kExpectedLoss);
   } else {
-    shipment->add(Part::body,
-                  transfer::RangeSet(unconfirmed_).take_front(most_bytes, SIZE_MAX));
+    shipment->add(Part::body, transfer::RangeSet(unconfirmed_).take_front(most_bytes, SIZE_MAX));
   }
   return shipment;
 }
@@ -104,7 +106,8 @@ void Submission::first_push(const Contact& contact, transfer::Source& source, In
   uint32_t body_bytes = nearest ? kSharedUploadBytes : 0;
   // A wide uplink need not wait a round trip to be asked. The others' sketches overtake the body.
   if (nearest && large && gauge.wide()) {
-    body_bytes = static_cast<uint32_t>(std::min<double>(*gauge.rate() * to_seconds(kLongestPush), UINT32_MAX));
+    body_bytes = static_cast<uint32_t>(
+        std::min<double>(*gauge.rate() * to_seconds(kLongestPush), UINT32_MAX));
     at_once = false;
   }
   transfer::ShipmentPtr shipment = first_shipment(body_bytes);
@@ -185,7 +188,7 @@ std::string Submission::progress_so_far() const {
   return delivered_ ? "a relay has it but gave no receipt" : "the upload did not finish";
 }
 
-Instant Submission::advance_blind(Instant now) {
+Instant Submission::advance_blind(Instant now, size_t under_way) {
   if (!context_.options.pool_key) return kNever;
   if (blind_pushes_.idle() && now >= blind_at_) {
     // The first round is short, since an answer may only be slow.
@@ -195,8 +198,7 @@ Instant Submission::advance_blind(Instant now) {
       whole->add_protected(Part::body, {{0, parcel_->info().body_bytes}}, kBlindLoss);
       shipment = whole;
     }
-    const double rate = kBlindRate / (1 << ((std::max(blind_rounds_, 1U) - 1) % kBlindRates));
-    blind_pushes_.set_rate(std::min(rate, uploads_.gauge().rate().value_or(rate)));
+    blind_rate_ = kBlindRate / (1 << ((std::max(blind_rounds_, 1U) - 1) % kBlindRates));
     for (const Target& target : targets_) {
       if (now < target.starts) continue;
       for (const transfer::SourcePtr& source : target.contact->sources()) {
@@ -208,6 +210,9 @@ Instant Submission::advance_blind(Instant now) {
     ++blind_rounds_;
     blind_at_ = now + kBlindAfter * patience_ * patience_;
   }
+  const double uplink = uploads_.gauge().rate().value_or(kBlindRate / kBlindShare);
+  blind_pushes_.set_rate(
+      std::min(blind_rate_, uplink * kBlindShare / static_cast<double>(under_way)));
   const Instant next = blind_pushes_.advance(now);
   return blind_pushes_.idle() ? blind_at_ : next;
 }
@@ -232,7 +237,7 @@ Instant Submission::advance(Instant now, size_t under_way) {
     next = std::min(next, target.offer_at);
   }
   just_begun_ = false;
-  return std::min(next, advance_blind(now));
+  return std::min(next, advance_blind(now, under_way));
 }
 
 }  // namespace tessera::client

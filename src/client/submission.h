@@ -51,7 +51,7 @@ class Submission {
                                               Instant now) const;
   void first_push(const Contact& contact, transfer::Source& source, Instant now);
   void offer(Target& target, Instant now);
-  Instant advance_blind(Instant now);
+  Instant advance_blind(Instant now, size_t under_way);
   void note_answer(Instant now);
   void note_delivered();
   void end(SubmitResult::State state, std::string reason);
@@ -65,6 +65,7 @@ class Submission {
   bool just_begun_ = true;
   std::vector<Target> targets_;  // the nearest first
   transfer::Dispatcher blind_pushes_;
+  double blind_rate_;
   int patience_ = 1;  // multiplies the time between repeats
   uint32_t blind_rounds_ = 0;
   Instant blind_at_;

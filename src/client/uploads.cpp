@@ -28,6 +28,10 @@ constexpr Duration kLongestQueue = 400ms;
 // Enough to show whether data gets there, and for the relay to measure the link.
 constexpr uint32_t kSampleBytes = 8 * wire::kPieceBytes;
 
+void refuse(const wire::Request& request, transfer::Source& source) {
+  source.channel.send(wire::RequestStatus{request.token, State::busy, kBusyMs});
+}
+
 // Passes the turn on, and renews it. `starved`: what the source was sent has not arrived.
 void update_turn(Uploads::Turn& turn, const Uploads::Turn& fresh, bool progress, bool starved,
                  Instant now) {
@@ -46,6 +50,8 @@ void update_turn(Uploads::Turn& turn, const Uploads::Turn& fresh, bool progress,
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& source, uint64_t nonce) {
   return {.info = info, .nonce = nonce, .rtt_ms = static_cast<uint16_t>(source.rtt / 1ms)};
 }
+
+bool Uploads::Taker::has_measured() const { return received > kSampleBytes / 2; }
 
 Uploads::Uploads(const Gauge& gauge)
     : gauge_(gauge), unpaced_(kUnpacedRate), paced_(paced_rate()) {}
@@ -104,6 +110,19 @@ void Uploads::cancel_queued(const Item& item, const transfer::Source* only) {
   });
 }
 
+// Blocks that have piled up cross a thin uplink to one relay, which paces them together. It is the
+// one that is taking in the oldest.
+const transfer::Source* Uploads::leader(Instant now) const {
+  if (gauge_.wide()) return nullptr;
+  const auto found = std::ranges::find_if(items_, [&](const Item& item) {
+    if (item.submissions == 0 || item.delivered || !item.turn.exclusive || now >= item.turn.until)
+      return false;
+    const auto taker = item.takers.find(item.turn.source);
+    return taker != item.takers.end() && taker->second.has_measured();
+  });
+  return found != items_.end() ? found->turn.source : nullptr;
+}
+
 void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
                          transfer::Source& source, Instant now) {
   Item* item = find(request.block);
@@ -122,17 +141,21 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
     cancel_queued(*item, &source);
     taker.queued_until = now;
   }
+  const transfer::Source* first = leader(now);
+  if (first != nullptr && first != &source) return refuse(request, source);
+  if (first != nullptr && turn.source != first) turn = {};
   // A relay that keeps asking beyond the block's size does not keep the others waiting.
   if (turn.source != &source || turn.bytes < 3 * item->info.body_bytes) {
     update_turn(turn, {relay, &source, 0, now + source.rtt + kTurnPause}, progress, starved, now);
   }
   const bool has_turn = turn.source == &source;
-  const bool at_once = gauge_.wide() || (has_turn && !starved && taker.received > kSampleBytes / 2);
+  const bool at_once =
+      gauge_.wide() || (has_turn && !starved && (first != nullptr || taker.has_measured()));
   // On a wide uplink a sketch costs little, and may spare the relay the body.
   const bool yields = now < turn.until && !has_turn && turn.exclusive &&
                       (request.part == wire::Part::body || !gauge_.wide());
   if (yields || (!at_once && (now < taker.queued_until || !has_room(0)))) {
-    return source.channel.send(wire::RequestStatus{request.token, State::busy, kBusyMs});
+    return refuse(request, source);
   }
   answer(*item, request, source, at_once, at_once && !starved ? UINT32_MAX : kSampleBytes, now);
 }
@@ -170,6 +193,7 @@ void Uploads::on_received(const ledger::Hash& hash, wire::RelayId relay,
   if (item == nullptr) return;
   cancel_queued(*item, &source);
   item->takers.erase(&source);
+  item->delivered = true;
   if (item->turn.relay == relay) item->turn = {};
 }
 

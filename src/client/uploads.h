@@ -31,6 +31,9 @@ class Uploads {
     Instant queued_until = kLongAgo;
     Instant shown_by = kNever;  // A later request should show more.
     bool starved = false;       // The last one did not.
+
+    // Enough has arrived for the relay to know the rate.
+    bool has_measured() const;
   };
   struct Turn {
     wire::RelayId relay = 0;
@@ -44,6 +47,7 @@ class Uploads {
     wire::BlockInfo info;
     transfer::ParcelPtr parcel;  // made when first needed
     uint32_t submissions = 0;    // It is kept while any is under way.
+    bool delivered = false;      // to some relay
     Turn turn;
     std::map<const transfer::Source*, Taker> takers;
   };
@@ -75,6 +79,7 @@ class Uploads {
 
  private:
   double paced_rate() const;
+  const transfer::Source* leader(Instant now) const;
   void send(transfer::Source& source, transfer::ShipmentPtr shipment, uint64_t token,
             std::function<void(wire::Channel&)> opening, bool at_once, Instant now);
   void cancel_queued(const Item& item, const transfer::Source* only = nullptr);

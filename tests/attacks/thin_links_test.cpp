@@ -46,6 +46,26 @@ TEST_F(ThinLinks, TransactionsOnTheirWayAheadMakeWayForABlock) {
   EXPECT_TRUE(arrives(block, 3500ms));
 }
 
+TEST_F(ThinLinks, BlocksThatPiledUpDuringACutLeaveOldestFirst) {
+  ClientHost& thin = settle({.pool_key = 1, .line = {.up_mbit = 10}}, 50ms);
+  auto away = separate(only(thin.host()), relays());
+  std::vector<const Block*> blocks;
+  for (int count = 0; count < 9; ++count) {
+    thin.submit(*blocks.emplace_back(&mine({.bytes = 200'000})));
+    world.run_for(500ms);
+  }
+  away.lift();
+  // The uplink needs 0.16 s for each.
+  const Time healed = world.now();
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    const auto held = [&](const RelayHost& relay) { return relay.holds(*blocks[i]); };
+    const Time due = healed + kMeshDeadline + 160ms * static_cast<int>(i + 1);
+    EXPECT_TRUE(
+        world.run_until([&] { return std::ranges::any_of(world.relays, held); }, due - world.now()))
+        << i;
+  }
+}
+
 // Relays ask again and again for what never reaches them. The one that it does reach is farthest.
 class SwallowedUploads : public ThinLinks,
                          public testing::WithParamInterface<std::tuple<bool, double, size_t>> {};
