@@ -50,6 +50,8 @@ void Admission::on_answered(const wire::Sealed& sealed) {
 
 bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
   if ((cookie.nonce & ~kPathMask) != hello_nonce_) return false;
+  // Otherwise old cookies, replayed in turn, would each call for another join at once.
+  hello_nonce_ = entropy_.word() & ~kPathMask;
   if (joining_ && joining_->message.epoch == cookie.epoch &&
       std::exchange(joining_->message.cookie, cookie.cookie) != cookie.cookie) {
     joining_->path = cookie.nonce & kPathMask;

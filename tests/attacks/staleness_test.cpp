@@ -176,6 +176,26 @@ TEST_F(Staleness, ANewClientWhosePortChangesInTheMiddleOfAJoinIsSoonAdmitted) {
   EXPECT_TRUE(becomes(joiner, Status::fresh, 1500ms));
 }
 
+TEST_F(Staleness, ReplayedCookiesDoNotMakeAClientFloodItsOwnLink) {
+  ClientHost& joiner = world.add_client();
+  const Recording recording = record(world, relays(), only(joiner.host()));
+  int joins = 0;
+  const auto no_joins = apply({{only(joiner.host()), relays(), Harm::impairs, [&](Packet& packet) {
+                                  const bool is_join =
+                                      wire::type_of(packet.bytes) == wire::Type::join;
+                                  joins += is_join;
+                                  return !is_join;
+                                }}});
+  joiner.start();
+  world.run_for(15s);  // Cookies change every few seconds.
+  joins = 0;
+  for (const Packet& old : std::vector(*recording)) {
+    world.network.inject(old, 0ms);
+    world.run_for(100us);
+  }
+  EXPECT_LE(joins, world.relays.size());
+}
+
 TEST_F(Staleness, AFalseDescriptionOfAHugeBlockDoesNotTakeTheWholeLink) {
   ClientHost& home = world.add_client({.line = {.down_mbit = 5}});
   world.network.link(home.host(), 0).delay = 1ms;
