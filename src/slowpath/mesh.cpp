@@ -82,7 +82,9 @@ void Mesh::beat(Peer& peer, Instant now) {
 
 void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant arrived) {
   const std::optional<Instant> echoed = stamps_.made_within(heartbeat.echo, kHeardFor, arrived);
-  if (echoed || !peer.heard() || arrived - peer.stamp_arrived > kBeatPeriod) {
+  // When a delay ends, the heartbeats that it held come among the new ones for as long again.
+  const bool overtaken = wire::Stamps::precedes(heartbeat.stamp, peer.stamp);
+  if (echoed || (!overtaken && (!peer.heard() || arrived - peer.stamp_arrived > kBeatPeriod))) {
     peer.stamp = heartbeat.stamp;
     peer.stamp_arrived = arrived;
   }

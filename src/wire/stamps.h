@@ -25,6 +25,11 @@ class Stamps {
     if (made < now - most || made > now + 10ms) return std::nullopt;
     return std::min(made, now);
   }
+  // Whether one run made both, `earlier` at least a millisecond and at most an hour before `later`.
+  static bool precedes(uint64_t earlier, uint64_t later) {
+    const Duration gap(static_cast<int64_t>(later - earlier));
+    return gap >= 1ms && gap <= 1h;
+  }
 
  private:
   static constexpr uint64_t kTagMask = 0xff;
