@@ -165,6 +165,8 @@ void Relays::bring_to(uint32_t id, const Condition& wanted) {
     write_file(
         deployment_.relay_file(id),
         bytes_of_text(fmt::format("{}clock_skew_s = {:f}\n", relay.settings, wanted.skew_s)));
+    // A supervisor that was launched a moment ago would die of the signal.
+    if (!before.dead && !before.killed[kSlow]) wait_for_part(id, kSlow, true);
     if (!before.dead) kill(relay.supervisor, SIGHUP);
   }
   if (wanted.dead) {
