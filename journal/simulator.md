@@ -52,6 +52,8 @@ Unless it says otherwise, each is fixed and has a story in `tests/attacks/`.
 | A pool overran its own thin uplink while relays swallowed its uploads. See [uplink.md](uplink.md). | P1 | seed 3064497 |
 | After a change of port, three lost polls and then a wait for the next offer took a submitter's 2 s. It now repeats polls sooner, and offers as soon as it has a new pass. | P1 | seed 4009508 |
 | One tampered datagram made a client drop the only relay that could give it a block. The download was forgotten after 10 s, and restarted later still. | P2 | a lab mixture, then seed 5006529 |
+| Replayed cookies each called for a join and a hello at once, which filled a thin link. | P1 | 2 seeds in 200,000 |
+| When a long delay ended, the heartbeats that it had held displaced the new ones, and two relays did not hear each other for as long again. (No story of its own.) | P4 | seed 8160729 |
 | Two restarts with no block between them and the clock set back made `seq` fall. | P4 | reading the code; no seed had found it |
 
 No seed found a wrong answer (an invalid block served, a saved block lost, a tip moved back). Every
@@ -60,11 +62,29 @@ finding but the last was a missed deadline or a late `stale`.
 The first fix for the third fault added a second kind of debt for early headers. The next seeds
 showed the same fault for unconnected ones, and one list of debts then replaced both.
 
-## The last long run
+## Long runs
 
-Seeds 2,000,000 to 2,099,999 at commit 9b5884e took 7 min 13 s on 16 threads of a busy machine. Three
-failed. 2011095 and 2090787 are the unfixed fault above. 2048890 was the simulator's: a short delay
-let datagrams past a later fault on the same path.
+| Seeds | Commit | Failed |
+|---|---|---|
+| 2,000,000 to 2,099,999 | 9b5884e | 3. Two were the second opinion above. In 2048890 the simulator let datagrams past a later fault on the same path. |
+| 7,000,000 to 7,099,999 | 4d0899c | 0 |
+| 200,000 from 8,000,000 up | 4d0899c | 4: replayed cookies (two), delayed heartbeats, and 8161289 below |
+| 9,000,000 to 9,099,999 | just before 5485a01 | 2 |
+| 10,000,000 to 10,099,999 | 5485a01 | 2 |
+
+A clean run of 100,000 says little about faults that come once in 50,000: the next run found four.
+At 5485a01, all 80 harsh lab mixtures and 10 new ones held every promise, in one run each on quiet
+8-core machines. An earlier build at the lowest priority on a busy machine missed P1 or P2 in 8 of them.
+
+These seeds are not mended:
+
+| Seed | Promise | What happens |
+|---|---|---|
+| 9098070 | P1 | After its requests were swallowed, a relay waits 2 s to ask a node again, and is 19 ms late. |
+| 10088736 | P1 | A node tells a good relay `busy` for over a second, and its block is 53 ms late. Why was not traced. |
+| 9029912 | P4 | A restarted relay is still waiting for the tip of a peer that died 3.4 s before. It announces nothing wrong. |
+| 10026856 | P8 | Five polls in a row to the only relay are lost. The client is `stale` for 0.2 s while it confirms the next answer. |
+| 4012084, 6025862, 8161289 | P4 | A relay dies between writing a block and reporting it, and its disk is then harmed. It waits for that work, as the promise allows, but the checker never learned that the disk had it. Only for the first was the disk inspected. |
 
 ## Where the checker asked too much
 

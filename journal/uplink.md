@@ -56,6 +56,9 @@ in its own queue at 1, 3 and 10 Mbit/s. It now loses none.
   one's reply came after its request had expired, and was not timed. Offers now carry the round trip,
   and a late reply gives the first measure.
 - That the queue could run beside the relay with the turn. On a thin link the two overflowed it together.
+- That one block at a time is all there is. Nine that piled up during a cut each had their own turn and
+  blind pushes, and a lab mixture missed P1 by 54 ms. Strictly one after another, each 200 KB took
+  0.5 s in place of 0.16 s. They now all go to one relay, which paces them together.
 
 ## What is left
 
