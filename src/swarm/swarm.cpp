@@ -17,7 +17,6 @@ constexpr Duration kStartGap = 150us;
 constexpr size_t kClientsPerThread = 96;
 // A pool spends about 1.5 ms restoring a block from repair data, and on one thread they take turns.
 constexpr size_t kPoolsPerThread = 24;
-constexpr int kNodeNiceness = 5;
 constexpr Duration kAdmissionPoll = 50ms;
 
 unsigned most_threads(const Setup& setup) {
@@ -28,16 +27,12 @@ unsigned most_threads(const Setup& setup) {
   return std::max(1, CPU_COUNT(&cores) * 3 / 4);
 }
 
-bool timed_apart(const Setup& setup, const std::vector<bool>& is_process, ClientId id) {
-  return setup.clients[id].pool_key || is_process[id];
-}
-
 // The clients of each thread. Pools and processes are timed as groups of their own, so they get
 // threads of their own, where they never wait while the nodes' share of a block is read.
 std::vector<std::vector<ClientId>> divide(const Setup& setup, const std::vector<bool>& is_process) {
   std::array<std::vector<ClientId>, 2> groups;
   for (ClientId id = 0; id < setup.clients.size(); ++id) {
-    groups[timed_apart(setup, is_process, id) ? 1 : 0].push_back(id);
+    groups[setup.clients[id].pool_key || is_process[id] ? 1 : 0].push_back(id);
   }
   std::vector<std::vector<ClientId>> shards;
   for (const std::vector<ClientId>& group : groups) {
@@ -82,10 +77,6 @@ std::optional<wire::Endpoint> only_address(const Setup& setup) {
   }
   return several ? std::nullopt : last;
 }
-
-// Real relays and pools have cores of their own, and do not wait while nodes read a block. On Linux
-// this is of the calling thread alone.
-void give_way() { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNodeNiceness); }
 
 void raise_file_limit() {
   rlimit files{};
@@ -154,7 +145,6 @@ void Swarm::start() {
     crew.worker.post([this, &crew, clients] {
       for (const ClientId id : clients) crew.shard.add(id, impl_->is_process[id]);
       crew.shard.reserve();
-      if (!timed_apart(impl_->commons.setup, impl_->is_process, clients.front())) give_way();
     });
   }
   impl_->ask_all([](const Shard& /*ready*/) {});
