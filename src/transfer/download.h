@@ -83,6 +83,7 @@ class Download {
     Instant not_before = kLongAgo;
     Instant reported = kLongAgo;  // when it last told its queue
 
+    uint8_t excuses = 2;  // Single requests that may be lost without counting as silence.
     uint8_t absences = 0;
     uint8_t strikes = 0;
     bool claimed = false;
@@ -103,6 +104,7 @@ class Download {
     std::vector<Range> ranges;  // none for a push of unknown content
     bool pushed = false;
     bool acknowledged = false;  // by a status
+    bool overtaken = false;     // by the answer to a later one
     uint32_t bytes = 0;
     uint32_t bytes_due = 0;
     uint32_t datagrams = 0;

@@ -42,6 +42,7 @@ void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
     if (earlier.feed == flight.feed && earlier.train.received == 0 && !earlier.acknowledged &&
         !earlier.pushed) {
       earlier.deadline = std::min(earlier.deadline, arrived + moment);
+      earlier.overtaken = true;
     }
   }
 }
@@ -181,6 +182,11 @@ void Download::on_timeout(const Flight& flight, Instant now) {
   }
   if (flight.train.received > 0) return;
   ++counters_.timeouts;
+  // The source is alive, and any other would be further away.
+  if (flight.overtaken && feed.excuses > 0) {
+    --feed.excuses;
+    return;
+  }
   ++futile_requests_;
   ++feed.silences;
   if (news) ++source.misses;

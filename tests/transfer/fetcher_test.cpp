@@ -57,6 +57,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
   std::vector<Relay> relays_;
   Pacer downlink_{mbit_to_bytes_per_s(100)};
   double loss_ = 0;
+  std::optional<uint32_t> lost_request_;
 
  private:
   void on_download_ended(const Fetcher::Job& job, Instant /*now*/) override {
@@ -67,7 +68,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
     using State = wire::RequestStatus::State;
     const wire::Request request =
         *wire::parse<wire::Request>(wire::Sealed::split(datagram)->payload);
-    if (relay.manner == Manner::silent || lost()) return;
+    if (relay.manner == Manner::silent || lost() || requests_seen_++ == lost_request_) return;
     Recorder out;
     wire::Channel channel{.outbox = &out, .to_client = true};
     if (relay.manner == Manner::busy || relay.manner == Manner::forever_queued) {
@@ -103,6 +104,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
 
   std::shared_ptr<Link> link_ = std::make_shared<Link>();
   Recorder requests_;
+  uint32_t requests_seen_ = 0;
   std::multimap<Instant, Bytes> replies_;
   std::mt19937 random_{5};
   Instant now_{};
@@ -156,6 +158,14 @@ TEST_F(Fetching, ARelayThatSeemsDeadKeepsNoBytesFromTheOthers) {
   relays_[0].source->misses = 5;
   relays_[1].source->misses = 5;
   EXPECT_LT(fetch(), 500ms);
+}
+
+TEST_F(Fetching, OneLostRequestDoesNotSendAClientToAFarRelay) {
+  lost_request_ = 0;
+  add_relay(Manner::honest, 40ms);
+  add_relay(Manner::honest, 70ms);
+  EXPECT_LT(fetch(), 150ms);
+  EXPECT_EQ(relays_[1].bytes_sent, 0U);
 }
 
 TEST_F(Fetching, OneStallDoesNotMakeARelaySeemDead) {
