@@ -88,3 +88,11 @@ An overtaken request gets a new promise, and is refused only beyond its patience
 promised time would mostly drop requests at the head of their lane. Estimates do not foresee
 overtaking, so in a whole-block herd, where slow links take the first second, about 40% of requests
 are refused and asked again.
+
+## Runs that are left out of the figures
+
+The machine for the figures is virtual. During seeds 811 and 812, and the first run of 813, its host
+withheld up to 44% of the cores' time: calm runs broke P2, most floods fell short, and runs with
+sketches that were not void took up to 2.9 times as long as their calm twins. The script has shown
+stolen time since. Seed 804, which has the three worst ratios for 1,000 greedy clients, lost 2% and
+is kept. A run of seed 801 was void because a replay flood began late; floods are now set up ahead.
