@@ -37,8 +37,9 @@ present rate", so a lost request could be waited for that long. They now count t
 The stall did not return. It has no deterministic test.
 
 After that fix the scenario, then with 50 full blocks to replay, still missed P1 by 0.9 s: validation
-takes about 70 ms a block, and the checker counts a relay as live 3 s after it starts. That is a limit
-and not a fault, so the scenario now has 30 blocks and the limit is in the docs.
+takes about 70 ms a block, and the checker counts a relay as live 3 s after it starts. The scenario was
+cut to 30 blocks for a while. It has 50 again since relays [check ahead and on every
+core](validation.md#checking-before-the-last-byte).
 
 ## Last byte to announcement
 
@@ -55,4 +56,26 @@ arrival of the last datagram. Medians of 20 blocks sent ahead, in ms:
 | glibc's mmap and trim thresholds; huge pages | No gain above the noise. |
 | Prefetching matched transactions | No gain above the noise. Dropped. |
 
-Matching takes 2.5 ms with a small mempool, and grows with it.
+A second round stamped each step inside a running relay, on a host with a load of 10 to 20. Typical
+values in ms, for the first blocks of a run:
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Match the sketch, small mempool | 2.2 | 0.8 | Wtxids lie in one list, which the compiler hashes eight at a time; matches are prefetched. |
+| The same after 25 blocks, 0.4 s apart | 5 to 9 | 0.8 | |
+| Copy the body into the block | 1.2 | 0 | It is moved. |
+| Both merkle trees | 2.8 | 1.5 | No thread is started when all ids are known, and nodes skip OpenSSL's buffering (0.9 to 0.67 ms a tree). |
+| Digests | 1.5 | 1.4 | |
+| Write, spending rules, signature cache | 4.7 and more | about 2.5 | They run side by side. Coins are looked up 32 transactions at a time, as half of the rules' time was one cache miss. |
+| Sync, then apply the coins | 2.0 | about 1.1 | Side by side; a failed sync takes the coins back. |
+| Repair data and cache | 0.6 to 1.6 | 0.2 | Repair data is made during validation. |
+
+The two "about" values are the longer of the steps that now overlap, and were not stamped again.
+
+| Also tried | Result |
+|---|---|
+| SHA-256 of 16 messages at once, with AVX-512 | Digests 1.2 to 0.6 ms, but a merkle tree only 1.0 to 0.9, and 4,000 wtxids 1.8 to 1.5. Not worth 170 lines. |
+| Huge pages for the heap, by `GLIBC_TUNABLES` | The first 13 blocks took 8 to 12 ms, and later ones up to 32, against 9 to 17 without. Presumably this virtual machine hands free huge pages back to its host. Dropped. |
+
+The sync stays on the path: it also writes the work floor, which must be on disk before the
+announcement. Clearing fresh memory for the body, before the sketch is read, takes about 1.2 ms more.

@@ -22,7 +22,7 @@ The price is memory and opening time, which both grow with the coins. A chain wi
 
 With the coins in memory, all that is left to store is appended. `Disk` is therefore a flat directory, and `MemoryDisk` can lose or tear any write that was not synced. The tests cut the power at each write of a history with a reorganisation and invalid blocks, then again during recovery.
 
-The body is written, and its writeback started, before validation. The record that commits it follows validation, so an invalid block is never held after a crash. Starting the writeback early gave medians of 5.2, 5.7 and 4.9 ms, against 8.5, 6.5 and 5.5 ms without it, in alternating runs on a busy machine. At a higher load the difference vanished in the noise.
+The body is written, and its writeback started, while the spending rules are checked. The record that commits it follows validation, so an invalid block is never held after a crash. Starting the writeback early gave medians of 5.2, 5.7 and 4.9 ms, against 8.5, 6.5 and 5.5 ms without it, in alternating runs on a busy machine. At a higher load the difference vanished in the noise.
 
 To see that the tests can fail, three safeguards were removed in turn: the sync, the comparison with the mark, and the undoing of some blocks. Each broke at least two tests.
 
