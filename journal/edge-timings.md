@@ -76,6 +76,7 @@ The two "about" values are the longer of the steps that now overlap, and were no
 |---|---|
 | SHA-256 of 16 messages at once, with AVX-512 | Digests 1.2 to 0.6 ms, but a merkle tree only 1.0 to 0.9, and 4,000 wtxids 1.8 to 1.5. Not worth 170 lines. |
 | Huge pages for the heap, by `GLIBC_TUNABLES` | The first 13 blocks took 8 to 12 ms, and later ones up to 32, against 9 to 17 without. Presumably this virtual machine hands free huge pages back to its host. Dropped. |
+| Lending the validating threads to the merkle trees and the digests | Nine blocks took 10.5 to 17.5 ms, against 7.6 to 16.2 without. Dropped. |
 
 The sync stays on the path: it also writes the work floor, which must be on disk before the
 announcement. Clearing fresh memory for the body, before the sketch is read, takes about 1.2 ms more.
