@@ -2,10 +2,13 @@
 // framing it. Two other threads receive with GRO. Compare the CPU column.
 #include <benchmark/benchmark.h>
 #include <netinet/udp.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
 
 #include <random>
 #include <thread>
 
+#include "base/error.h"
 #include "net/udp.h"
 #include "transfer/packer.h"
 
@@ -122,11 +125,32 @@ void send_without_a_token(benchmark::State& state) {
   });
 }
 
+// As a web server sends: no copy, and so no token either. A call names the receiver first.
+void send_a_file_of_frames(benchmark::State& state) {
+  constexpr off_t kSlotBytes = 65'536;
+  Bench bench;
+  const Descriptor file(checked(memfd_create("frames", MFD_CLOEXEC), "making a file in memory"));
+  for (uint32_t train = 0; train < kTrains; ++train) {
+    const ByteView frames = bench.pack(train, 0);
+    checked(pwrite(file.get(), frames.data(), frames.size(), train * kSlotBytes), "writing frames");
+  }
+  const int socket = bench.socket.get();
+  const int stride = kStride;
+  setsockopt(socket, SOL_UDP, UDP_SEGMENT, &stride, sizeof stride);
+  bench.run(state, [&](const wire::Path& path, uint32_t train, uint64_t /*token*/) {
+    const net::SocketAddress to = net::SocketAddress::of(path.remote);
+    checked(sendto(socket, nullptr, 0, MSG_MORE, &to.any, to.size()), "naming the receiver");
+    off_t offset = train * kSlotBytes;
+    checked(sendfile(socket, file.get(), &offset, kPieces * kStride), "sending frames");
+  });
+}
+
 BENCHMARK(copy_into_a_train);
 BENCHMARK(copy_without_sending);
 BENCHMARK(gather_by_iovec);
 BENCHMARK(patch_frames_made_ahead);
 BENCHMARK(send_without_a_token);
+BENCHMARK(send_a_file_of_frames);
 
 }  // namespace
 }  // namespace tessera

@@ -183,10 +183,12 @@ void Subscribers::tell_nodes(bool backups) {
 }
 
 Instant Subscribers::advance(Instant now) {
-  const Instant port_ready = context_.port.free_at() - kLead;
-  if (port_ready > now && !(to_pools_.idle() && to_nodes_.idle())) return port_ready;
+  const auto send = [&](transfer::Dispatcher& dispatcher) {
+    const Instant port_ready = context_.port.free_at() - kLead;
+    return port_ready > now && !dispatcher.idle() ? port_ready : dispatcher.advance(now);
+  };
   if (!to_pools_.idle()) {
-    const Instant next = to_pools_.advance(now);
+    const Instant next = send(to_pools_);
     return to_pools_.idle() ? now : next;
   }
   if (news_ && !news_->nodes_told) {
@@ -201,7 +203,7 @@ Instant Subscribers::advance(Instant now) {
     sweep_at_ = now + 1s;
     sweep(now);
   }
-  return std::min(to_nodes_.advance(now), backups_at_);
+  return std::min(send(to_nodes_), backups_at_);
 }
 
 }  // namespace tessera::slowpath

@@ -38,6 +38,27 @@ TEST_F(ThinLinks, APoolUploadsItsBlockOnce) {
   EXPECT_TRUE(arrives(block, 3500ms));
 }
 
+// The datagrams alone take 65 ms, and a request would add 200.
+TEST_F(ThinLinks, AWideUplinkDoesNotWaitToBeAskedForAnUnseenBlock) {
+  ClientHost& wide = settle({.pool_key = 1, .line = {.up_mbit = 200}}, 100ms);
+  const Block& block = mine({.bytes = kFullBytes});
+  wide.submit(block);
+  const auto given = [&] {
+    return std::ranges::any_of(world.relays,
+                               [&](const auto& relay) { return relay.holds(block); });
+  };
+  EXPECT_TRUE(world.run_until(given, 300ms));
+}
+
+TEST_F(ThinLinks, AFarSlowLinksQueueIsNotOverrun) {
+  settle({.line = {.down_mbit = 3}}, 150ms);
+  for (int blocks = 0; blocks < 2; ++blocks) {
+    const Block& block = mine({.bytes = kFullBytes});
+    pool.submit(block);
+    EXPECT_TRUE(arrives(block, 4900ms));
+  }
+}
+
 TEST_F(ThinLinks, TransactionsOnTheirWayAheadMakeWayForABlock) {
   ClientHost& thin = settle({.pool_key = 1, .line = {.up_mbit = 5}}, 20ms);
   const Block& block = mine({.bytes = kFullBytes});

@@ -139,6 +139,19 @@ TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
   EXPECT_THAT(told, testing::ElementsAre(start, start + 250ms));
 }
 
+TEST_P(Precedence, PushesWaitWhileOthersHaveFilledThePort) {
+  Context context(setup());
+  Subscribers subscribers(context);
+  const Caller node = caller(GetParam());
+  subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
+                           {.body_datagrams = kBlockDatagrams}, now);
+  port.charge(static_cast<size_t>(kPortBytesPerS / 10), now);
+  const Instant free_at = port.free_at();
+  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::Parcel>(block)});
+  for (Instant next = now; sent.items.empty(); next = subscribers.advance(now)) now = next;
+  EXPECT_THAT(free_at - now, AllOf(Gt(0ms), Lt(10ms)));
+}
+
 TEST_P(Precedence, ANoticeAndItsDataLeaveAsOneTrain) {
   Context context(setup());
   Subscribers subscribers(context);
