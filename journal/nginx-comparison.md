@@ -39,3 +39,30 @@ from one cached file, in large reads. Tessera copies each byte three times (pack
 receiving) and handles 18 million datagrams singly: about 12 CPU-seconds a block, or 0.37 s of 32
 cores. Its time also includes the wait for seven relays that are still validating at the first
 announcement, the polls that go on meanwhile, and a swarm that reads on 16 threads.
+
+## Why half is out of reach
+
+Half of nginx's 0.45 s is 7.2 core-seconds on 32 cores. A profile of one block shows 21: 8.5 in the
+serving threads, 10.5 in the swarm, and the rest in reading requests and in validation. The parts that no
+design of ours avoids are already over the budget:
+
+| For 330,000 trains | Core-seconds |
+|---|---|
+| Sending, at the 10.6 us of `sendfile` with no token ([serving](serving.md)) | 3.5 |
+| The kernel's copy to the receiver | 2.8 |
+| Comparing every byte | 1.0 |
+| Seven more relays checking signatures, which nginx does not do | 2.6 |
+
+I expected the gigabytes queued in the swarm's sockets to be the trouble, since they leave the cache. With
+one serving thread a relay there is no backlog, and the CPU time was the same (46 s against 47), so they
+are not. Mean time-to-all of four blocks, one run each, beside some other work:
+
+| Swarm + serving threads | Priority | ms |
+|---|---|---|
+| 24 + 16 | equal | 1,027 |
+| 24 + 16 | both below validation | 917 |
+| 24 + 16 | serving below the swarm | 962 |
+| 24 + 8 | equal | 1,160 |
+| 32 + 32 | serving below the swarm | 929 |
+
+On a real port none of this shows: two threads fill 10 Gbit/s, and `herd-wan` keeps all eight ports 99% busy.
