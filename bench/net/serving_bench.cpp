@@ -15,7 +15,7 @@
 namespace tessera {
 namespace {
 
-constexpr uint32_t kPieces = 54;
+constexpr uint32_t kPieces = wire::kTrainPieces;
 constexpr uint32_t kTrainPayload = kPieces * wire::kPieceBytes;
 constexpr uint32_t kTrains = 24;
 constexpr size_t kHeaderBytes = 2 + wire::kDataHeaderBytes + wire::kChunkHeaderBytes;

@@ -13,7 +13,7 @@ constexpr size_t kPoolPushes = 2;
 constexpr Duration kLongestBurst = 60ms;
 constexpr size_t kTypicalSketchBytes = 40'000;
 constexpr size_t kTypicalBlockBytes = 1'500'000;
-constexpr int64_t kTrainDatagrams = 54;
+constexpr int64_t kTrainDatagrams = wire::kTrainPieces;
 constexpr int64_t kPoolDatagrams = 4 * kTrainDatagrams;
 // More than any difference of distance.
 constexpr Duration kHandicap = 300ms;

@@ -3,7 +3,6 @@
 namespace tessera::slowpath {
 namespace {
 
-constexpr Duration kRefreshPeriod = 250ms;
 constexpr Duration kSideWaveGap = 200ms;
 // More subscribers than the whole reference network has nodes.
 constexpr size_t kCrowd = 1 << 14;
@@ -51,7 +50,7 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   current_ = std::move(next);
   silence_.reset();
   reissue_ = false;
-  refresh_at_ = untold_ ? told_at_ + kSideWaveGap : now + kRefreshPeriod;
+  refresh_at_ = untold_ ? told_at_ + kSideWaveGap : now + wire::kRefreshPeriod;
 }
 
 Instant Announcer::advance(Instant now) {

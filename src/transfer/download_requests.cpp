@@ -82,7 +82,7 @@ uint32_t Download::most_in_flight() const {
   // The last to finish need a round trip or two with the ports idle. So let those be the nearest.
   const int64_t trains = kCrowdedTrains + nearest_ / kDistancePerTrain;
   return static_cast<uint32_t>(
-      std::min<int64_t>(trains * 54 * wire::kPieceBytes, wire::kMaxRequestBytes));
+      std::min<int64_t>(trains * wire::kTrainPieces * wire::kPieceBytes, wire::kMaxRequestBytes));
 }
 
 Duration Download::patience(Instant now) const {

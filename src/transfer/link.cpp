@@ -17,7 +17,6 @@ constexpr double kPacingGain = 1.1;
 
 // Fewer datagrams measure nothing; but half as many do on a link whose queue these would fill.
 constexpr uint32_t kLeastTrain = 8;
-constexpr uint32_t kFullTrain = 54;
 // A request is this much of the link's time: a fifth of a 100 ms queue.
 constexpr double kRequestSeconds = 0.02;
 
@@ -46,7 +45,8 @@ Link::Link(double bytes_per_s)
 void Link::update_rate() {
   pacer_.set_rate(std::max(measured_ * backoff_, kLeastRate) * kPayloadShare);
   double pieces = pacer_.rate() * kRequestSeconds / wire::kPieceBytes;
-  if (pieces > kFullTrain) pieces = std::round(pieces / kFullTrain) * kFullTrain;
+  if (pieces > wire::kTrainPieces)
+    pieces = std::round(pieces / wire::kTrainPieces) * wire::kTrainPieces;
   least_train_ =
       static_cast<uint32_t>(std::clamp<double>(2 * pieces, kLeastTrain / 2, kLeastTrain));
   request_bytes_ =
@@ -94,7 +94,7 @@ void Link::take_sample(const Train& train) {
 void Link::on_datagram(Train& train, Instant arrived) {
   ++datagrams_;
   // A longer reply is several bursts, and other clients' may come between them.
-  if (++train.received > kFullTrain) return;
+  if (++train.received > wire::kTrainPieces) return;
   // Datagrams that the kernel coalesced have one time; the clock starts after all of them.
   if (train.first == kNever || arrived == train.first) {
     train.first = arrived;

@@ -1,6 +1,7 @@
 // Every message of the protocol. docs/protocol.md tells how they are used together.
 #pragma once
 
+#include "wire/endpoint.h"
 #include "wire/statements.h"
 
 namespace tessera::wire {
@@ -52,8 +53,9 @@ struct Poll {
   TESSERA_FIELDS(nonce, edition, heard_work)
 };
 
-// A slow path refreshes its announcement every 250 ms. Past this, it may have stopped.
-inline constexpr Duration kRefreshDue = 400ms;
+// A slow path refreshes its announcement once a period. When that is past due, it may have stopped.
+inline constexpr Duration kRefreshPeriod = 250ms;
+inline constexpr Duration kRefreshDue = kRefreshPeriod + 150ms;
 
 struct PollReply {
   static constexpr Type kType = Type::poll_reply;
@@ -98,7 +100,9 @@ struct Notice {
   ByteView announcement;
   TESSERA_FIELDS(data_follows, tail_bytes, padding, announcement)
 };
-inline constexpr size_t kBareNoticeBytes = sizeof(Envelope) + 7 + kMacBytes;
+// Sealed, with no padding and no announcement.
+inline constexpr size_t kBareNoticeBytes =
+    sizeof(Envelope) + sizeof(bool) + sizeof(Notice::tail_bytes) + sizeof(Padding) + kMacBytes;
 
 // Shows a relay an announcement of its own that it seems to have forgotten.
 struct Witness {
@@ -212,8 +216,11 @@ inline constexpr size_t kChunkHeaderBytes = 6;
 // The most bytes of a part in one datagram. A data datagram then has 1,200 bytes, an upload 1,230.
 inline constexpr uint32_t kPieceBytes = 1180;
 inline constexpr size_t kDataBytes = 2 + kDataHeaderBytes + kChunkHeaderBytes + kPieceBytes;
-// The most that one request may ask for: four trains.
-inline constexpr uint32_t kMaxRequestBytes = 4 * 54 * kPieceBytes;
+static_assert(kBareNoticeBytes + kMaxStatementBytes <= kDataBytes, "a notice is padded up to it");
+// Of a full train of data datagrams.
+inline constexpr uint32_t kTrainPieces = kMaxTrainBytes / kDataBytes;
+// The most that one request may ask for.
+inline constexpr uint32_t kMaxRequestBytes = 4 * kTrainPieces * kPieceBytes;
 
 // Submitting.
 
