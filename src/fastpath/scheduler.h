@@ -1,9 +1,9 @@
 // Decides which request the port serves next, and what to tell those that wait.
 //
-// The order is: pools; senior nodes, by their haste; the same for each later
-// generation; junior nodes, oldest first; anyone over a share. Shares only set the order, so an
-// idle port serves everybody. A request is served, or refused within its asker's patience; and by
-// each promised time its asker gets data or a new promise.
+// The order is: pools; senior nodes, by generation and then by haste; junior nodes, oldest first;
+// anyone over a share. Shares only set the order, so an idle port serves everybody. A request is
+// served, or refused within its asker's patience; and by each promised time its asker gets data or
+// a new promise.
 //
 // For one thread at a time. It sends nothing: callers do that after leaving their lock.
 #pragma once

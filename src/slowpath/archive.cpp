@@ -8,8 +8,7 @@ using State = wire::RequestStatus::State;
 
 constexpr size_t kMostParcels = 256;
 constexpr size_t kMostParcelBytes = size_t{96} << 20;
-// Juniors and clients over a share may keep the disk this busy; seniors twice, and peers four
-// times.
+// The allowance of juniors and clients over a share. Seniors have two of these, and peers four.
 constexpr size_t kMostLoads = 32;
 constexpr size_t kMostWaitingPerLoad = 32;
 constexpr Duration kLoadTime = 8ms;  // read, check, parse and describe a full block
@@ -24,8 +23,7 @@ constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
 constexpr Duration kLongestQueue = 2s;
 constexpr int kHeaderDatagramsPerReply = 24;
 constexpr double kHeaderDatagramsPerSecond = 50'000;
-// How far ahead of that rate juniors and clients over a share may run. Seniors may run twice as
-// far.
+// How far juniors and clients over a share may run ahead of that rate. Seniors go twice as far.
 constexpr Duration kHeaderBurst = 250ms;
 constexpr size_t kWarmBlocks = 4;
 

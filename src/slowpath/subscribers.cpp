@@ -28,6 +28,9 @@ constexpr double kEldersWeight = 4;
 constexpr Duration kBackupDelay = 250ms;
 constexpr double kExpectedLoss = 0.005;
 
+// What a node is pushed.
+enum Wave : uint8_t { kBody, kSketch, kNoticeOnly, kWaves };
+
 // A client asks for a body from its start, so its end can be sent unasked without overlap.
 uint32_t tail_bytes(const wire::Subscribe& terms, const wire::BlockInfo& info) {
   if (terms.sketch && info.sketch_bytes > 0) return 0;
@@ -158,24 +161,25 @@ void Subscribers::tell_nodes(bool backups) {
   }
   std::ranges::stable_sort(order, {}, &std::pair<uint32_t, Subscriber*>::first);
   double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
-  std::array<std::vector<std::pair<Subscriber*, bool>>, 3 * (fastpath::State::kJunior + 1)> waves;
+  std::array<std::array<std::vector<Subscriber*>, kWaves>, fastpath::State::kJunior + 1> waves;
   uint32_t standing = 0;
   double for_generation = budget;
   for (const auto& [admitted, node] : order) {
     if (const uint32_t next = context_.fast.standing_of(admitted); next > standing) {
       standing = next;
-      budget = for_generation -= kEldersWeight * (for_generation - budget);
+      for_generation -= kEldersWeight * (for_generation - budget);
+      budget = for_generation;
     }
     const transfer::ShipmentPtr shipment = shipment_for(node->terms);
     if (shipment) budget -= shipment->datagrams();
     const bool with_data = shipment && budget >= 0;
-    waves[3 * standing + (!with_data           ? 2
-                          : node->terms.sketch ? 1
-                                               : 0)]
-        .emplace_back(node, with_data);
+    const Wave data_wave = node->terms.sketch ? kSketch : kBody;
+    waves[standing][with_data ? data_wave : kNoticeOnly].push_back(node);
   }
-  for (const auto& wave : waves) {
-    for (const auto& [node, with_data] : wave) tell_one(*node, with_data, to_nodes_);
+  for (const auto& generation : waves) {
+    for (const Wave wave : {kBody, kSketch, kNoticeOnly}) {
+      for (Subscriber* node : generation[wave]) tell_one(*node, wave != kNoticeOnly, to_nodes_);
+    }
   }
   news_->tip.reset();
   news_->shipments.clear();

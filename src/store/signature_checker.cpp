@@ -64,7 +64,8 @@ Violation SignatureChecker::check(const ledger::Block& block, const ledger::Chec
 }
 
 // Gives the result if it does not depend on signatures. A txid fixes its outputs, so these are
-// safe to remember whatever becomes of the transaction.
+// safe to remember whatever becomes of the transaction. For the same reason a wtxid fixes the
+// amounts and owners that are spent, and a verdict on its signatures holds on every branch.
 std::optional<Precheck> SignatureChecker::gather_inputs(const ledger::Transaction& tx,
                                                         const CoinState& coins,
                                                         std::vector<Coin>& spent) {
