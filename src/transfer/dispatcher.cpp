@@ -11,7 +11,7 @@ constexpr int kSendsPerAdvance = 96;
 // How far ahead of the rate it may run, since hosts wake about once a millisecond.
 constexpr Duration kBurst = 2ms;
 // A shorter train tells a receiver little about its link.
-constexpr double kLeastTrain = 8;
+constexpr uint32_t kLeastTrain = 8;
 
 }  // namespace
 
@@ -95,8 +95,8 @@ size_t Dispatcher::send_some(Job& job) {
   job.channel.outbox = &coupler;
   if (job.opening) std::exchange(job.opening, nullptr)(job.channel);
   const double in_a_burst = pacer_.rate() * to_seconds(kBurst) / kWireBytesPerDatagram;
-  auto room = static_cast<uint32_t>(
-      std::clamp<double>(in_a_burst, kLeastTrain, wire::kMaxTrainBytes / stride_of(job.channel)));
+  const auto full_train = static_cast<uint32_t>(wire::kMaxTrainBytes / stride_of(job.channel));
+  auto room = static_cast<uint32_t>(std::clamp<double>(in_a_burst, kLeastTrain, full_train));
   thread_local TrainBuffer buffer;
   while (room > 0 && job.datagrams_left > 0) {
     if (!job.packer || job.packer->done()) {

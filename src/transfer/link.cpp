@@ -48,7 +48,7 @@ void Link::update_rate() {
   if (pieces > wire::kTrainPieces)
     pieces = std::round(pieces / wire::kTrainPieces) * wire::kTrainPieces;
   least_train_ =
-      static_cast<uint32_t>(std::clamp<double>(2 * pieces, kLeastTrain / 2, kLeastTrain));
+      static_cast<uint32_t>(std::clamp<double>(2 * pieces, kLeastTrain / 2.0, kLeastTrain));
   request_bytes_ =
       std::min(std::max(static_cast<uint32_t>(pieces), least_train_) * wire::kPieceBytes,
                wire::kMaxRequestBytes);

@@ -168,8 +168,7 @@ TEST_F(Serving, ServesPoolsThenSlowLinksThenSeniorsThenJuniorsByAge) {
 }
 
 TEST_F(Serving, ThoseWhoLackLittleGoFirstAndAnUnknownHasteGainsNothingMore) {
-  std::vector<Caller> seniors;
-  for (uint32_t i = 0; i < 4; ++i) seniors.push_back(admit(address_number(i + 1)));
+  std::vector<Caller> seniors = admit_many(4);
   run(3s);
   ask(seniors[0]);
   ask(seniors[1], 2000, Haste::early);
