@@ -44,8 +44,7 @@ TEST_F(ThinLinks, AWideUplinkDoesNotWaitToBeAskedForAnUnseenBlock) {
   const Block& block = mine({.bytes = kFullBytes});
   wide.submit(block);
   const auto given = [&] {
-    return std::ranges::any_of(world.relays,
-                               [&](const auto& relay) { return relay.holds(block); });
+    return std::ranges::any_of(world.relays, [&](const auto& relay) { return relay.holds(block); });
   };
   EXPECT_TRUE(world.run_until(given, 300ms));
 }
