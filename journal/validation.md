@@ -39,6 +39,8 @@ Two things misled:
 - With the pool and the relay on the same four cores, "last byte to announcement" fell as low as 14 ms, but only because the upload now took up to 300 ms instead of 13. A profile showed the pool idle for most of that, so the link's measured rate had presumably dropped after a delay. Neither a lower priority nor a spare core cured it. The benchmark now confines only the relay, and also prints the time from the first byte.
 - The replay was thought to be bound by syncs or by fetching. A profile put four fifths of the slow paths' CPU in libsecp256k1, and the lab allowed a relay only 8 threads. Most of the gain from 62 ms a block is from letting it use every core, as a deployed relay always did.
 
+Every core for every relay made `herd-wan.toml` slower, where eight relays share the host: the worst blocks of two seeds took 2,916 and 2,851 ms, against 2,848 and 2,759 with four threads each. Pool delay, noted for the second seed, was 28 ms shorter on average. So the lab lifts its limit only in scenarios that kill relays.
+
 ## The miner
 
 Each block spends the oldest coins of a queue and adds about as many, so one prefix of 10 blocks funds any number of 1.5 MB blocks. A txid does not cover witnesses, so a block is planned in order and then signed in parallel.

@@ -31,12 +31,15 @@ constexpr Duration kCalmPeriod = 200ms;
 constexpr Duration kCalmPatience = 10s;
 constexpr size_t kQuotedLogBytes = 1000;
 
-// Clients cost as much as the relays that serve them. Validation comes before either, and relays
-// get a block at different moments, so each may use the cores that the others leave idle.
-RelayThreads sized(RelayThreads threads, uint32_t relays) {
-  const unsigned share = usable_cores() / relays;
+// Clients cost as much as the relays that serve them, and validation comes before either. Relays
+// that validate at once on more than their share starve the serving threads. One that replays after
+// a restart does so alone, and may use every core, as it would on a machine of its own.
+RelayThreads sized(RelayThreads threads, const scenario::Scenario& scenario) {
+  const unsigned share = usable_cores() / scenario.relays;
+  const bool restarts = !scenario.during<scenario::Kill>().empty();
   if (threads.serving == 0) threads.serving = std::clamp(share / 2, 1U, 4U);
-  if (threads.validation == 0) threads.validation = usable_cores();
+  if (threads.validation == 0)
+    threads.validation = restarts ? usable_cores() : std::clamp(share, 1U, 8U);
   return threads;
 }
 
@@ -68,7 +71,7 @@ Relays::Relays(const scenario::Plan& plan, const Network& network, const fs::pat
     : plan_(plan),
       network_(network),
       logs_(std::move(logs)),
-      threads_(sized(threads, plan.scenario.relays)),
+      threads_(sized(threads, plan.scenario)),
       deployment_(config::create_deployment(scratch, specify(plan.scenario, threads_))),
       relays_(plan.scenario.relays) {
   fs::create_directories(logs_);
