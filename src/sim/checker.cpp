@@ -117,6 +117,14 @@ void Checker::relay_stopped(const RelayHost& relay) {
   relays_[relay.id()].seen = {};
 }
 
+void Checker::found_on_disk(const RelayHost& relay, const ledger::Work& work) {
+  ledger::Work& ever_held = liveness_.relays[relay.id()].ever_held;
+  if (work <= ever_held) return;
+  world_.trace.event("r{} had written work {} without reporting it", relay.id(), brief(work));
+  ever_held = work;
+  ++tally_["blocks found on a disk that were never reported"];
+}
+
 void Checker::disk_harmed(const RelayHost& relay, bool emptied) {
   relays_[relay.id()].emptied = emptied;
   liveness_.relays[relay.id()].held = {};  // until it starts again

@@ -42,6 +42,7 @@ class Checker {
   // From the relays.
   void relay_started(const RelayHost& relay);
   void relay_stopped(const RelayHost& relay);
+  void found_on_disk(const RelayHost& relay, const ledger::Work& work);
   void disk_harmed(const RelayHost& relay, bool emptied);
   void given(const RelayHost& relay, const ledger::Hash& hash);
   void held(const RelayHost& relay, const ledger::Entry& entry);

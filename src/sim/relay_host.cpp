@@ -178,6 +178,10 @@ void RelayHost::harm_disk(DiskFault fault) {
   constexpr std::array kFaults{"emptied", "rolled back", "damaged", "cut short"};
   kill(Part::slow);
   world_.trace.event("r{}'s disk is {}", id_, kFaults.at(static_cast<size_t>(fault)));
+  // Damage may spare the record of a tip that was written, but not reported before the relay died.
+  if (fault == DiskFault::flipped_byte || fault == DiskFault::cut_file) {
+    world_.checker.found_on_disk(*this, most_work_on_disk());
+  }
   if (fault == DiskFault::empty) disk_ = {};
   if (fault == DiskFault::old) disk_ = backup_;
   if (fault == DiskFault::flipped_byte) disk_.flip_byte(world_.random.next());
@@ -186,10 +190,25 @@ void RelayHost::harm_disk(DiskFault fault) {
   if (!disk_full_) disk_.set_capacity(store::MemoryDisk::kUnlimited);
 }
 
-std::set<ledger::Hash> RelayHost::unreadable_blocks() const {
+store::MemoryDisk RelayHost::copy_of_disk() const {
   store::MemoryDisk copy = disk_;
   copy.crash(0);
   copy.set_capacity(store::MemoryDisk::kUnlimited);
+  return copy;
+}
+
+ledger::Work RelayHost::most_work_on_disk() const {
+  store::MemoryDisk copy = copy_of_disk();
+  const store::Chain chain(copy, world_.blocks.params(), store_options);
+  ledger::Work most{};
+  for (const Block& block : world_.blocks.all()) {
+    if (block.valid && chain.holds(block.hash)) most = std::max(most, block.work);
+  }
+  return most;
+}
+
+std::set<ledger::Hash> RelayHost::unreadable_blocks() const {
+  store::MemoryDisk copy = copy_of_disk();
   const store::Chain chain(copy, world_.blocks.params(), store_options);
   std::set<ledger::Hash> unreadable;
   for (const Block& block : world_.blocks.all()) {

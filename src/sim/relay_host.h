@@ -74,6 +74,8 @@ class RelayHost final : slowpath::Host {
   void on_rejected(const ledger::Hash& block, std::string_view reason) override;
   void on_announced(const wire::Announcement& announcement) override;
 
+  store::MemoryDisk copy_of_disk() const;
+  ledger::Work most_work_on_disk() const;
   void start_fast();
   void start_slow();
   void end_slow_path();

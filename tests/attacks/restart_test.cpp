@@ -140,6 +140,26 @@ TEST_F(Restart, ItStopsWaitingForATipThatItsPeerNoLongerHas) {
   EXPECT_TRUE(advertises_within(1700ms));
 }
 
+// It cannot know that it never announced the block. The checker must not expect it to speak.
+TEST_F(Restart, ItWaitsForATipThatItWroteJustBeforeItDied) {
+  auto no_bodies = apply({block_bodies(~Hosts{}, peers())});
+  relay.job_time = 200ms;
+  const Block& block = mine({});
+  pool.submit(block);
+  ASSERT_TRUE(world.run_until([&] { return relay.holds(block); }, 1s));
+  pool.stop(false);
+  for (int harms = 0; harms < 20 && relay.holds(block); ++harms) {
+    relay.harm_disk(DiskFault::flipped_byte);
+    relay.start();
+  }
+  no_bodies.lift();
+  EXPECT_FALSE(advertises_within(10s));
+
+  pool.start();
+  pool.submit(block);
+  EXPECT_TRUE(advertises_within(5s));
+}
+
 // The checker compares each announcement's seq with the last.
 TEST_F(Restart, SeqGrowsThoughEveryRelayRestartsAndTheClockGoesBack) {
   for (const Duration skew : {1h, -1h, -1h}) {
