@@ -54,7 +54,7 @@ void Resync::on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour
 void Resync::on_testimony(const Peer& peer, const wire::Testimony& testimony, Instant now) {
   on_witness(testimony.announcement, now);
   if (testimony.nonce != nonce_) return;
-  const auto [answer, first] = answers_.try_emplace(peer.id, Answer{.work = testimony.work});
+  const auto [answer, first] = answers_.try_emplace(peer.id, Answer{false, testimony.work, now});
   answer->second.advertising |= testimony.advertising;
   if (first && testimony.work > inventory_.tip().work) on_progress(now);
 }
@@ -109,15 +109,24 @@ std::string Resync::obstacle(Instant now) const {
     const auto peer = mesh_.peers().find(id);
     if (peer == mesh_.peers().end()) continue;
     const bool still_ahead = !peer->second.heard() || tip.work < peer->second.holdings.work;
-    if (tip.work < answer.work && still_ahead && now < last_progress_ + kNoProgress) {
+    const Instant progress = may_get_more() ? last_progress_ : answer.arrived;
+    if (tip.work < answer.work && still_ahead && now < progress + kNoProgress) {
       return fmt::format("it is at height {}, catching up with relay {}", tip.height, id);
     }
   }
   return "";
 }
 
-Instant Resync::advance(Instant now) {
+// Otherwise what comes in is from clients, and is no sign that a vanished peer's tip will follow.
+bool Resync::may_get_more() const {
+  return validating_ || std::ranges::any_of(mesh_.peers(), [&](const auto& entry) {
+           return entry.second.heard() && inventory_.tip().work < entry.second.holdings.work;
+         });
+}
+
+Instant Resync::advance(bool validating, Instant now) {
   if (done()) return kNever;
+  validating_ = validating;
   if (now >= inquire_at_) inquire(now);
   silent_because_ = obstacle(now);
   if (done()) {

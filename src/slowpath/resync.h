@@ -26,15 +26,17 @@ class Resync {
   void on_testimony(const Peer& peer, const wire::Testimony& testimony, Instant now);
   // Headers or blocks are coming in or being validated.
   void on_progress(Instant when) { last_progress_ = std::max(last_progress_, when); }
-  Instant advance(Instant now);
+  Instant advance(bool validating, Instant now);
 
  private:
   struct Answer {
     bool advertising = false;
     ledger::Work work;
+    Instant arrived;
   };
   void inquire(Instant now);
   std::string obstacle(Instant now) const;
+  bool may_get_more() const;
   std::string missing_answers() const;
 
   Context& context_;
@@ -45,6 +47,7 @@ class Resync {
   Instant started_;
   Instant inquire_at_;
   Instant last_progress_;
+  bool validating_ = false;
   std::map<wire::RelayId, Answer> answers_;
   std::string silent_because_;
 };

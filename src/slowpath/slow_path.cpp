@@ -220,7 +220,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
     }
   }
   to_peers_.set_rate(context_.port.rate());
-  next = std::min({next, to_peers_.advance(now), mesh_.advance(now), resync_.advance(now)});
+  next = std::min({next, to_peers_.advance(now), mesh_.advance(now)});
+  next = std::min(next, resync_.advance(quarantine_.validating(), now));
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
   receipts_.advance(now);

@@ -140,6 +140,25 @@ TEST_F(Restart, ItStopsWaitingForATipThatItsPeerNoLongerHas) {
   EXPECT_TRUE(advertises_within(1700ms));
 }
 
+TEST_F(Restart, BlocksFromClientsDoNotKeepItWaitingForADeadPeersTip) {
+  relay.kill();
+  auto no_bodies = apply({block_bodies(~Hosts{}, ~only(1))});
+  const auto blocks = world.blocks.mine_branch(world.blocks.best(), 5);
+  for (const Block* block : blocks) pool.submit(*block);
+  world.run_for(1s);
+  pool.stop(false);
+  relay.start();
+  world.run_for(100ms);
+  world.relay(1).kill();
+  no_bodies.lift();
+  for (const Block* block : std::span(blocks).first(3)) {
+    node.submit(*block);
+    world.run_for(800ms);
+  }
+  EXPECT_TRUE(relay.holds(*blocks[2]));
+  EXPECT_TRUE(relay.advertising());
+}
+
 // It cannot know that it never announced the block. The checker must not expect it to speak.
 TEST_F(Restart, ItWaitsForATipThatItWroteJustBeforeItDied) {
   auto no_bodies = apply({block_bodies(~Hosts{}, peers())});
