@@ -247,11 +247,13 @@ Instant Client::Impl::advance_contacts(Instant now) {
   // A submitter needs a valid pass at every relay, also just after its port has changed.
   const bool needs_all = options_.pool_key || alone || !submissions_.empty();
   Contact* near = needs_all ? nullptr : subscriptions_.nearest();
+  const bool one_serves = std::ranges::count_if(contacts_, &Contact::serves) == 1;
   // Its news decides how the others are polled, so it goes first.
-  if (near != nullptr) near->advance(alone, nullptr, now);
+  if (near != nullptr) near->advance(alone, one_serves && near->serves(), nullptr, now);
   contacts_due_ = kNever;
   for (Contact& contact : contacts_) {
-    contacts_due_ = std::min(contacts_due_, contact.advance(alone, near, now));
+    const bool sole = one_serves && contact.serves();
+    contacts_due_ = std::min(contacts_due_, contact.advance(alone, sole, near, now));
   }
   // Reviews ride on polls, so that an idle client wakes for nothing else.
   if (options_.follow && now >= review_at_) {

@@ -11,6 +11,8 @@ constexpr int kCoveredPeriods = 3;
 constexpr int kCrowdedPeriods = 7;
 // An unanswered poll is repeated at once this many times. After that, once a period.
 constexpr uint32_t kQuickRepeats = 4;
+// Four polls lost in a row can make a client with one relay stale, so the last two go out twice.
+constexpr uint32_t kSinglePolls = 2;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
 constexpr Duration kPathLife = 8500ms;
 constexpr Duration kReplyLife = 3s;
@@ -244,12 +246,15 @@ Instant Contact::next_poll(size_t path) const {
          ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
 }
 
-void Contact::poll(size_t path, Instant now) {
+void Contact::poll(size_t path, bool sole, Instant now) {
   Polling& polling = polling_[path];
   transfer::Source& source = *sources_[path];
   const wire::Poll message{context_.stamps.make(now, static_cast<uint8_t>(path)),
                            announcement_ ? announcement_->edition : 0, heard_work_};
   source.channel.send(message);
+  if (sole && polling.unanswered >= kSinglePolls && polling.unanswered < kQuickRepeats) {
+    source.channel.send(message);
+  }
   polling.polled = now;
 
   if (admission_.is_pool() && admission_.other_session() && polling.unanswered >= 2) {
@@ -265,19 +270,22 @@ void Contact::poll(size_t path, Instant now) {
       repeat ? std::min(polling.phase, now + source.rtt * 3 / 2 + 100ms) : polling.phase;
 }
 
-Instant Contact::advance(bool alone, const Contact* near, Instant now) {
+Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now) {
   if (now >= due_) update_steady();
   const bool covered = near != nullptr && covered_by(*near);
   if (std::exchange(covered_, covered) == covered && now < due_) return due_;
   due_ = kNever;
   if (paths_.empty()) return due_;
   bool ignored = true;
+  serves_ = false;
   for (size_t path = 0; path < paths_.size() && has_session(); ++path) {
-    if (now >= next_poll(path)) poll(path, now);
+    if (now >= next_poll(path)) poll(path, sole, now);
     due_ = std::min(due_, next_poll(path));
     ignored &= polling_[path].unanswered > kQuickRepeats;
     if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
+    serves_ |= sources_[path]->usable;
   }
+  serves_ &= announcement_ && announcement_->hears_half();
   update_steady();
   if (!ignored) return due_;
   proof_.on_cut();

@@ -49,8 +49,11 @@ class Contact {
 
   // Nothing ends the subscription.
   void subscribe(const std::optional<wire::Subscribe>& terms, Instant now);
-  // `alone`: no relay answers. `near`: the relay that this client relies on, if any.
-  Instant advance(bool alone, const Contact* near, Instant now);
+  // `alone`: no relay answers. `sole`: no other relay serves this client. `near`: the relay that
+  // this client relies on, if any.
+  Instant advance(bool alone, bool sole, const Contact* near, Instant now);
+  // As of the last advance(), it answers, advertises and hears half of the roster.
+  bool serves() const { return serves_; }
   // Something waits for a path, so unanswered polls are repeated soon. Returns when it is due.
   Instant hurry(Instant now);
 
@@ -82,7 +85,7 @@ class Contact {
   bool covered_by(const Contact& near) const;
   void adopt_session();
   Instant next_poll(size_t path) const;
-  void poll(size_t path, Instant now);
+  void poll(size_t path, bool sole, Instant now);
   void on_silence(const wire::Silence& silence, size_t path, Instant now);
   bool take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived);
 
@@ -95,6 +98,7 @@ class Contact {
   Instant due_ = kLongAgo;
   bool steady_ = false;  // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;
+  bool serves_ = false;
 
   std::optional<wire::Announcement> announcement_;
   Instant announcement_arrived_ = kLongAgo;

@@ -66,6 +66,18 @@ TEST_F(Staleness, SlowPathsThatOftenMissARefreshDoNotMakeAClientStale) {
   }
 }
 
+TEST_F(Staleness, FiveLostPollsDoNotMakeAClientWithOneRelayStale) {
+  world.network.link(node.host(), 0).delay = 125ms;
+  const auto away = separate(victim(), relays() & ~only(0));
+  world.run_for(30s);
+  int polls = 0;
+  const auto loss = apply({{victim(), only(0), Harm::none, [&](Packet& packet) {
+                              return wire::type_of(packet.bytes) != wire::Type::poll || ++polls > 5;
+                            }}});
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 10s));
+  EXPECT_LE(polls, 16);  // One a second, the five, and one to confirm.
+}
+
 TEST_F(Staleness, ACutInEitherDirectionIsNoticed) {
   goes_stale_and_recovers({cut(relays(), victim())});
   goes_stale_and_recovers({cut(victim(), relays())});
