@@ -123,6 +123,15 @@ const transfer::Source* Uploads::leader(Instant now) const {
   return found != items_.end() ? found->turn.source : nullptr;
 }
 
+// Otherwise the turn goes round relays whose samples still wait in the queue, which carries the
+// start of the block to all of them and the end to none. A measured uplink is left alone: the queue
+// fills it, and a second sender would overflow it.
+bool Uploads::overtakes(const Item& item, const Taker& taker) const {
+  if (gauge_.rate() || item.turn.exclusive || taker.overtook || taker.starved) return false;
+  const auto holder = item.takers.find(item.turn.source);
+  return taker.has_measured() && holder != item.takers.end() && !holder->second.has_measured();
+}
+
 void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
                          transfer::Source& source, Instant now) {
   Item* item = find(request.block);
@@ -144,6 +153,10 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
   const transfer::Source* first = leader(now);
   if (first != nullptr && first != &source) return refuse(request, source);
   if (first != nullptr && turn.source != first) turn = {};
+  if (now < turn.until && overtakes(*item, taker)) {
+    taker.overtook = true;
+    turn = {};
+  }
   // A relay that keeps asking beyond the block's size does not keep the others waiting.
   if (turn.source != &source || turn.bytes < 3 * item->info.body_bytes) {
     update_turn(turn, {relay, &source, 0, now + source.rtt + kTurnPause}, progress, starved, now);

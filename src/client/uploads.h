@@ -31,6 +31,7 @@ class Uploads {
     Instant queued_until = kLongAgo;
     Instant shown_by = kNever;  // A later request should show more.
     bool starved = false;       // The last one did not.
+    bool overtook = false;      // It has taken the turn from another, which it may do once.
 
     // Enough has arrived for the relay to know the rate.
     bool has_measured() const;
@@ -80,6 +81,7 @@ class Uploads {
  private:
   double paced_rate() const;
   const transfer::Source* leader(Instant now) const;
+  bool overtakes(const Item& item, const Taker& taker) const;
   void send(transfer::Source& source, transfer::ShipmentPtr shipment, uint64_t token,
             std::function<void(wire::Channel&)> opening, bool at_once, Instant now);
   void cancel_queued(const Item& item, const transfer::Source* only = nullptr);

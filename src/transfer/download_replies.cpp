@@ -6,6 +6,11 @@ namespace tessera::transfer {
 
 using wire::Part;
 
+// One stall at a source can raise the link's slack to 0.8 s. Its rest must still leave time to ask
+// again within a relay's deadline of 2 s, or a node's of 5 s.
+constexpr Duration kLongestEagerRest = 200ms;
+constexpr Duration kLongestRest = 2s;
+
 void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived) {
   if (feed.dropped || (careful_ && sole_feed_ != &feed - feeds_.data())) return;
   const bool for_sketch = part == Part::sketch || part == Part::sketch_repair;
@@ -193,7 +198,9 @@ void Download::on_timeout(const Flight& flight, Instant now) {
   // A source that seems dead is asked ever more rarely. Its requests are not given longer, since
   // what they ask for could then be asked of no one else.
   const int doublings = std::clamp(static_cast<int>(source.misses) - 2, 0, 3);
-  feed.not_before = std::max(feed.not_before, now + source.link->slack() * ((1 << doublings) - 1));
+  const Duration rest = std::min(source.link->slack() * ((1 << doublings) - 1),
+                                 eager_ ? kLongestEagerRest : kLongestRest);
+  feed.not_before = std::max(feed.not_before, now + rest);
 }
 
 void Download::expire_flights(Instant now) {

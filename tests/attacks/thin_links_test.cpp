@@ -107,6 +107,48 @@ INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, SwallowedUploads,
                          testing::Combine(testing::Bool(), testing::Values(1, 10, 1000),
                                           testing::Values(7000, 100'000, 600'000)));
 
+class StalledSubmitter : public ThinLinks, public testing::WithParamInterface<int> {};
+
+// Its late answers make the relay expect more of them. The checker holds it to P1 all the same.
+TEST_P(StalledSubmitter, IsSoonAskedAgainForWhatWasSwallowed) {
+  ClientHost& stalled = settle({}, 120ms);
+  const auto away = separate(only(stalled.host()), relays() & ~only(0));
+  auto attack = apply({block_bodies(only(stalled.host()), only(0))});
+  const auto blocks = world.blocks.mine_branch(world.blocks.best(), 6);
+  for (const Block* block : blocks) stalled.submit(*block);
+  world.run_for(1s);
+  stalled.pause();
+  world.run_for(2500ms);
+  stalled.resume();
+  world.run_for(GetParam() * 400ms);
+  attack.lift();
+  EXPECT_TRUE(arrives(*blocks.front(), kMeshDeadline));
+}
+INSTANTIATE_TEST_SUITE_P(AtEachPhase, StalledSubmitter, testing::Range(0, 6));
+
+class ManyAskers : public Story, public testing::WithParamInterface<int> {
+ protected:
+  ManyAskers() : Story({.relays = 8, .block_bytes = 60'000}) {}
+};
+
+// The first push is lost, so every relay asks, on each of two paths.
+TEST_P(ManyAskers, LeaveANodesUplinkToTheFirstThatGetsData) {
+  ClientHost& submitter = world.add_client({.addresses = 2});
+  for (const RelayHost& relay : world.relays) {
+    world.network.link(submitter.host(), relay.id()).delay = 100ms + relay.id() * 7ms;
+  }
+  submitter.start();
+  world.run_for(3s);
+  auto attack = apply({block_bodies(only(submitter.host()), relays())});
+  const Block& block = mine({.bytes = 60'000});
+  submitter.submit(block);
+  world.run_for(GetParam() * 150ms);
+  attack.lift();
+  const auto held = [&](const RelayHost& relay) { return relay.holds(block); };
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::any_of(world.relays, held); }, 1s));
+}
+INSTANTIATE_TEST_SUITE_P(AtEachPhase, ManyAskers, testing::Range(1, 13));
+
 class ThinUplink : public ThinLinks, public testing::WithParamInterface<double> {
  protected:
   ClientHost& thin = world.add_client({.pool_key = 1, .line = {.up_mbit = GetParam()}});
