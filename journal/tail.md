@@ -68,7 +68,7 @@ deliveries fell from 5.24 s to 4.78 s.
 
 - **Asking 42 ms ahead of the link**, to ride out a late wake-up. A relay that was held up then answered
   several requests at once, the link's queue overflowed, and the mean of the last clients rose from 633 to
-  938 ms.
+  938 ms (676 on another seed).
 - **A lower priority for the swarm's threads**, so that validation goes first. It seemed to gain 100 ms in
   `herd-wan`, but the two runs had different other work. In `typical` it cost 60 ms, unless serving was lowered
   too, and then it changed nothing.
