@@ -87,6 +87,8 @@ TEST_F(Commands, SubmitChecksEveryFileBeforeItSendsAny) {
 
 TEST_F(Commands, OneRelayAloneTakesEveryBlockButSavesNone) {
   start_with_prefix();
+  // Until then its disk is new, and it would rightly wait for its peer.
+  ASSERT_TRUE(becomes_ready(0));
   crash(1);
   const auto blocks = mine_chain(miner, 5);
   EXPECT_THAT(submit_all(blocks, {"--relay", "1", "--timeout", "0.5"}),
