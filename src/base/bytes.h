@@ -110,10 +110,10 @@ class Writer {
   void put(const T& value) {
     write(bytes_of(value));
   }
-  void pad(size_t zeroes) {
-    assert(zeroes <= room());
-    std::memset(buffer_.data() + size_, 0, zeroes);
-    size_ += zeroes;
+  void pad(size_t count, uint8_t filler = 0) {
+    assert(count <= room());
+    std::memset(buffer_.data() + size_, filler, count);
+    size_ += count;
   }
 
   size_t room() const { return buffer_.size() - size_; }

@@ -143,7 +143,8 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
   }
   Taker& taker = item->takers[&source];
   Turn& turn = item->turn;
-  const bool progress = std::exchange(taker.received, request.received) != request.received;
+  const uint32_t received = request.received.value_or(0);
+  const bool progress = std::exchange(taker.received, received) != received;
   if (progress) taker.shown_by = kNever;
   const bool starved = now >= taker.shown_by;
   if (!std::exchange(taker.starved, starved) && starved) {

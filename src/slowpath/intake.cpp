@@ -180,7 +180,8 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
   Offerer& offerer = offerer_for(sender, channel, now);
   // Otherwise a far submitter would be asked for everything twice.
   offerer.source->rtt =
-      std::max<Duration>(offerer.source->rtt, std::min<Duration>(offer.rtt_ms * 1ms, 1s));
+      std::max(offerer.source->rtt, std::min<Duration>(offer.rtt_ms.value_or(0) * 1ms, 1s));
+  offerer.source->wants_progress = offer.rtt_ms.has_value();
   if (offerer.fault != ledger::BodyFault::none && offerer.bad_info == offer.info) {
     return {State::rejected, std::string(to_string(offerer.fault))};
   }

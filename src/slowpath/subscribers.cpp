@@ -114,12 +114,13 @@ void Subscribers::tell_one(Subscriber& subscriber, bool with_data,
       shipment ? transfer::push_token(subscriber.channel.session, shipment->parcel().hash()) : 0;
   const uint32_t tail = shipment ? tail_bytes(subscriber.terms, shipment->parcel().info()) : 0;
   // Where one relay is the first to tell, a lost notice would cost most.
-  const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.backup : datagrams > 0;
+  const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.is_backup() : datagrams > 0;
+  const bool padded = datagrams > 0 && subscriber.terms.takes_padding();
   dispatcher.enqueue(
       subscriber.channel, std::move(shipment), token,
-      [announcement = news_->announcement, datagrams, tail, twice](wire::Channel& channel) {
+      [announcement = news_->announcement, datagrams, tail, twice, padded](wire::Channel& channel) {
         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
-        const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
+        const wire::Padding padding{static_cast<uint16_t>(padded ? spare : 0)};
         const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
         twice ? channel.send_twice(notice) : channel.send(notice);
       });
@@ -156,7 +157,7 @@ void Subscribers::tell_nodes(bool backups) {
   std::vector<std::pair<uint32_t, Subscriber*>> order;
   order.reserve(nodes_.size());
   for (auto& [id, node] : nodes_) {
-    if (node.terms.backup == backups)
+    if (node.terms.is_backup() == backups)
       order.emplace_back(node.channel.session.credential.admitted, &node);
   }
   std::ranges::stable_sort(order, {}, &std::pair<uint32_t, Subscriber*>::first);

@@ -150,7 +150,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
       .haste = haste(source),
       .patience_ms = static_cast<uint16_t>(flight.patience / milliseconds(1)),
       .ranges = {ranges.begin(), ranges.end()},
-      .received = bytes_received_};
+      .received = source.wants_progress ? std::optional(bytes_received_) : std::nullopt};
   source.channel.send(request, feed.archive ? wire::Type::archive_request : wire::Type::request);
   ++counters_.requests;
   flight.ranges = std::move(ranges);

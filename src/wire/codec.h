@@ -2,9 +2,13 @@
 // serves both directions. Neither direction allocates.
 //
 // A field is a Plain value, a bool, another message, a List (a count byte, then the items),
-// Padding, or, last of all, a ByteView that takes the rest.
+// Padding, or, last of all, a ByteView that takes the rest or an optional that may be left off.
+//
+// A message grows only by such an optional, and a relay sends it only to a client that has shown
+// that it knows it. So relays can be upgraded one at a time, ahead of their clients.
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <tuple>
 
@@ -15,8 +19,9 @@ namespace tessera::wire {
 template <class T, size_t Capacity>
 using List = boost::container::static_vector<T, Capacity>;
 
-// A 16-bit count, then that many bytes that mean nothing.
+// A run of kFiller, which may be empty. What follows must not start with that byte.
 struct Padding {
+  static constexpr uint8_t kFiller = 0xff;
   uint16_t bytes = 0;
 };
 
@@ -39,8 +44,9 @@ void encode(Writer& out, const T& value) {
   } else if constexpr (std::is_same_v<T, bool>) {
     out.put(static_cast<uint8_t>(value));
   } else if constexpr (std::is_same_v<T, Padding>) {
-    out.put(value.bytes);
-    out.pad(value.bytes);
+    out.pad(value.bytes, Padding::kFiller);
+  } else if constexpr (requires { value.has_value(); }) {
+    if (value) encode(out, *value);
   } else if constexpr (requires { T::static_capacity; }) {
     out.put(static_cast<uint8_t>(value.size()));
     for (const auto& item : value) encode(out, item);
@@ -58,8 +64,11 @@ void decode(Reader& in, T& value) {
   } else if constexpr (std::is_same_v<T, bool>) {
     value = in.get<uint8_t>() != 0;
   } else if constexpr (std::is_same_v<T, Padding>) {
-    value.bytes = in.get<uint16_t>();
-    in.take(value.bytes);
+    const ByteView rest = in.rest();
+    const auto end = std::ranges::find_if(rest, [](uint8_t b) { return b != Padding::kFiller; });
+    value.bytes = static_cast<uint16_t>(in.take(end - rest.begin()).size());
+  } else if constexpr (requires { value.has_value(); }) {
+    if (!in.rest().empty()) decode(in, value.emplace());
   } else if constexpr (requires { T::static_capacity; }) {
     const auto count = in.get<uint8_t>();
     if (count > T::static_capacity) return in.fail();

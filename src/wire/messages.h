@@ -87,8 +87,11 @@ struct Subscribe {
   bool sketch = false;
   uint16_t body_datagrams = 0;  // with a sketch, only transactions that were news to the relay
   uint16_t damaged_pieces = 0;  // repair data to restore about this many
-  bool backup = false;          // Another relay should tell this client first.
+  std::optional<bool> backup;   // Another relay should tell this client first. Not in 0.1.0.
   TESSERA_FIELDS(heard_work, sketch, body_datagrams, damaged_pieces, backup)
+
+  bool is_backup() const { return backup.value_or(false); }
+  bool takes_padding() const { return backup.has_value(); }
 };
 inline constexpr Duration kSubscriptionLife = 30s;
 
@@ -100,9 +103,10 @@ struct Notice {
   ByteView announcement;
   TESSERA_FIELDS(data_follows, tail_bytes, padding, announcement)
 };
+static_assert(kMaxRelays <= Padding::kFiller, "an announcement starts with its relay's number");
 // Sealed, with no padding and no announcement.
 inline constexpr size_t kBareNoticeBytes =
-    sizeof(Envelope) + sizeof(bool) + sizeof(Notice::tail_bytes) + sizeof(Padding) + kMacBytes;
+    sizeof(Envelope) + sizeof(bool) + sizeof(Notice::tail_bytes) + kMacBytes;
 
 // Shows a relay an announcement of its own that it seems to have forgotten.
 struct Witness {
@@ -182,7 +186,9 @@ struct Request {
   Haste haste = Haste::ordinary;
   uint16_t patience_ms = 0;  // refuse rather than queue for longer
   List<Range, kMaxRanges> ranges;
-  uint32_t received = 0;  // new bytes of this block so far, so a submitter knows who hears it
+  // New bytes of this block so far, so that a submitter knows who hears it. Only for one whose
+  // offer stated its round trip.
+  std::optional<uint32_t> received;
   TESSERA_FIELDS(block, token, part, haste, patience_ms, ranges, received)
 };
 
@@ -229,7 +235,8 @@ struct Offer {
   BlockInfo info;
   uint64_t nonce = 0;  // for receipts; 0 asks for none
   bool data_follows = false;
-  uint16_t rtt_ms = 0;  // as a submitter has measured it, which a relay cannot before it must ask
+  // As a submitter has measured it, which a relay cannot before it must ask. Not in 0.1.0.
+  std::optional<uint16_t> rtt_ms;
   TESSERA_FIELDS(info, nonce, data_follows, rtt_ms)
 };
 

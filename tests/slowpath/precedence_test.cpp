@@ -157,7 +157,7 @@ TEST_P(Precedence, ANoticeAndItsDataLeaveAsOneTrain) {
   Subscribers subscribers(context);
   const Caller node = caller(GetParam());
   subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
-                           {.body_datagrams = 4}, now);
+                           {.body_datagrams = 4, .backup = false}, now);
   subscribers.tell(Bytes(300), {}, Arrival{std::make_shared<transfer::Parcel>(block)});
   for (Instant next = now; next != kNever; next = subscribers.advance(now)) now = next;
   EXPECT_EQ(sent.trains, 1U);

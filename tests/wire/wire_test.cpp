@@ -64,6 +64,26 @@ TEST(Pass, LastsThreeTicksAtOneAddressForOneTicket) {
   EXPECT_FALSE(pass_is_valid(pass, key, *parse_endpoint("192.0.2.2:1000"), 7, 100));
 }
 
+// The payloads are those of release 0.1.0.
+TEST(Codec, AMessageWithoutItsLaterFieldsKeepsItsFirstLayout) {
+  const auto payload_of = [](const auto& message) {
+    return to_hex(Sealed::split(sealed(message))->payload);
+  };
+  const auto zeroes = [](size_t bytes) { return std::string(2 * bytes, '0'); };
+  EXPECT_EQ(payload_of(Subscribe{{}, true, 2, 3}), zeroes(32) + "0102000300");
+  EXPECT_EQ(payload_of(Notice{true, 2, {}, Bytes{7}}), "010200000007");
+  EXPECT_EQ(payload_of(Request{{}, 5, Part::body, Haste::early, 6, {{1, 2}}}),
+            zeroes(32) + "050000000000000000010600010100000002000000");
+  EXPECT_EQ(payload_of(Offer{{}, 5, true}), zeroes(216) + "050000000000000001");
+}
+
+TEST(Codec, PaddingIsSkipped) {
+  const Bytes announcement{kMaxRelays - 1, Padding::kFiller};
+  const Bytes datagram = sealed(Notice{.padding = {500}, .announcement = announcement});
+  EXPECT_EQ(datagram.size(), kBareNoticeBytes + 500 + announcement.size());
+  EXPECT_EQ(to_hex(parse<Notice>(Sealed::split(datagram)->payload).value().announcement), "3fff");
+}
+
 TEST(Codec, TakesExactlyOneMessage) {
   const Request request{.token = 5, .part = Part::sketch, .ranges = {{1, 2}, {3, 9}}};
   const Bytes datagram = sealed(request);
