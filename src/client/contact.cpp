@@ -250,8 +250,7 @@ Instant Contact::next_poll(size_t path) const {
 void Contact::poll(size_t path, bool sole, Instant now) {
   Polling& polling = polling_[path];
   transfer::Source& source = *sources_[path];
-  const wire::Poll message{context_.stamps.make(now, static_cast<uint8_t>(path)),
-                           announcement_ ? announcement_->edition : 0, heard_work_};
+  const wire::Poll message = poll_with(context_.stamps.make(now, static_cast<uint8_t>(path)));
   source.channel.send(message);
   if (sole && polling.unanswered >= kSinglePolls && polling.unanswered < kQuickRepeats) {
     source.channel.send(message);

@@ -58,6 +58,10 @@ class Contact {
   Instant hurry(Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
+  // Every poll is made here, so that none can be answered with less work than was heard.
+  wire::Poll poll_with(uint64_t nonce) const {
+    return {nonce, announcement_ ? announcement_->edition : 0, heard_work_};
+  }
   // That it is advertising that announcement.
   const Proof& proof() const { return proof_; }
   // The best block that the relay holds, and when it last said so.

@@ -53,12 +53,11 @@ Instant Gauge::advance(const std::deque<Contact>& contacts, Context& context, In
 }
 
 void Gauge::probe(const Contact& contact, transfer::Source& source, Context& context, Instant now) {
-  const uint64_t edition = contact.announcement() ? contact.announcement()->edition : 0;
   marks_ = {{{context.stamps.make(now, kFirstTag)}, {context.stamps.make(now, kFirstTag + 1)}}};
   train_ = std::max(train_, kLeastTrain);
-  source.channel.send(wire::Poll{marks_[0].nonce, edition});
+  source.channel.send(contact.poll_with(marks_[0].nonce));
   for (uint32_t i = 0; i < train_; ++i) send_filler(source.channel);
-  source.channel.send(wire::Poll{marks_[1].nonce, edition});
+  source.channel.send(contact.poll_with(marks_[1].nonce));
   awaited_ = true;
   ++futile_probes_;  // until it gives a sample
   probe_at_ = now + source.rtt + kReplyWait;

@@ -203,6 +203,18 @@ TEST_F(Restart, ALongPauseCountsAsARestart) {
   EXPECT_EQ(node.tip(), &block);
 }
 
+TEST_F(Restart, EveryPollStatesTheWorkThatItsClientHasHeard) {
+  const Block& block = publish(mine());
+  world.run_for(4s);  // A node polls some relays only every third second.
+  const auto watch = apply({{world.client_hosts(), relays(), Harm::none, [&](Packet& packet) {
+                               if (const auto poll = sealed_message<wire::Poll>(packet)) {
+                                 EXPECT_EQ(poll->heard_work, block.work);
+                               }
+                               return true;
+                             }}});
+  world.run_for(3min);  // A pool probes its uplink in this time.
+}
+
 TEST_F(Restart, AClientIsNeverAnsweredWithLessThanItHeard) {
   // The one case that no rule can cover: every witness is out of reach.
   const Block& block = announce_to_clients_alone();
