@@ -60,6 +60,10 @@ in its own queue at 1, 3 and 10 Mbit/s. It now loses none.
   blind pushes, and a lab mixture missed P1 by 54 ms. Strictly one after another, each 200 KB took
   0.5 s in place of 0.16 s. They now all go to one relay, which paces them together.
 
+- That any progress should renew a turn. A path that let a datagram through now and then kept it, and
+  so did two old requests replayed in turn: no relay had the block in time in 8 of the 12 `HeldTurn`
+  stories. Only a new highest count is progress now, and each byte earns the turn a little time.
+
 ## What is left
 
 A node's first pushes are one burst, and so are those of a pool that submits as it starts; a thin

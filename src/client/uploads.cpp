@@ -11,6 +11,12 @@ using State = wire::RequestStatus::State;
 constexpr size_t kKeptBlocks = 16;
 // Longer than a relay waits for a push, or for a reply that a full uplink queue has dropped.
 constexpr Duration kTurnPause = 400ms;
+// For the round trips in which a relay measures the link.
+constexpr Duration kTurnGrace = 600ms;
+// A turn may take this many times as long as the uplink needs. That doubles with each turn that is
+// too slow, so a link that is slower than it seems does not go from relay to relay for ever.
+constexpr double kTurnLeeway = 3;
+constexpr uint32_t kMostDoublings = 6;
 // A relay gives data up for lost 25 ms after it was due, at the soonest.
 constexpr Duration kShowMargin = 20ms;
 // A relay asks again after a third of this.
@@ -18,6 +24,8 @@ constexpr uint16_t kBusyMs = 200;
 
 constexpr double kUnpacedRate = transfer::mbit_to_bytes_per_s(10'000);
 constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1);
+// No path is taken to be faster than this, however wide the uplink.
+constexpr double kMostExpectedRate = transfer::mbit_to_bytes_per_s(50);
 // The rest is for offers and polls.
 constexpr double kDataShare = 0.9;
 // A wide uplink is measured only roughly. All that is paced on it is a push of 200 ms at most, so
@@ -32,23 +40,21 @@ void refuse(const wire::Request& request, transfer::Source& source) {
   source.channel.send(wire::RequestStatus{request.token, State::busy, kBusyMs});
 }
 
-// Passes the turn on, and renews it. `starved`: what the source was sent has not arrived.
-void update_turn(Uploads::Turn& turn, const Uploads::Turn& fresh, bool progress, bool starved,
-                 Instant now) {
-  const bool own = turn.source == fresh.source;
-  if (starved) {
-    if (own) turn.until = kLongAgo;
-  } else if (!own && now >= turn.until) {
-    turn = fresh;
-  } else if (own && progress) {
-    turn.until = fresh.until;
-  }
+Uploads::Turn new_turn(wire::RelayId relay, const transfer::Source& source, Instant until) {
+  return {.relay = relay, .source = &source, .until = until, .earned = until + kTurnGrace};
 }
 
 }  // namespace
 
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& source, uint64_t nonce) {
   return {.info = info, .nonce = nonce, .rtt_ms = static_cast<uint16_t>(source.rtt / 1ms)};
+}
+
+uint32_t Uploads::Taker::note_progress(const wire::Request& request) {
+  const uint64_t its_download = request.token & ~transfer::kRequestNumberMask;
+  if (std::exchange(download, its_download) != its_download) received = 0;
+  const uint32_t before = std::exchange(received, std::max(received, request.received.value_or(0)));
+  return received - before;
 }
 
 bool Uploads::Taker::has_measured() const { return received > kSampleBytes / 2; }
@@ -101,7 +107,8 @@ void Uploads::push(transfer::Source& source, transfer::ShipmentPtr shipment,
 void Uploads::give_turn(const ledger::Hash& hash, wire::RelayId relay,
                         const transfer::Source& source, Instant now) {
   const Duration pushing = gauge_.wide() ? paced_.backlog() : 0s;
-  find(hash)->turn = {relay, &source, 0, now + pushing + source.rtt + 60ms, true};
+  Turn& turn = find(hash)->turn = new_turn(relay, source, now + pushing + source.rtt + 60ms);
+  turn.exclusive = true;
 }
 
 void Uploads::cancel_queued(const Item& item, const transfer::Source* only) {
@@ -121,6 +128,31 @@ const transfer::Source* Uploads::leader(Instant now) const {
     return taker != item.takers.end() && taker->second.has_measured();
   });
   return found != items_.end() ? found->turn.source : nullptr;
+}
+
+Duration Uploads::time_earned(const Item& item, uint32_t bytes) const {
+  const auto sharing = std::ranges::count_if(items_, [&](const Item& each) {
+    return &each == &item || (each.submissions > 0 && !each.delivered);
+  });
+  const double rate = std::min(paced_rate(), kMostExpectedRate) / static_cast<double>(sharing);
+  const double leeway = kTurnLeeway * (1 << std::min(item.slow_turns, kMostDoublings));
+  return from_seconds(leeway * std::min(bytes, item.info.body_bytes) / rate);
+}
+
+// Passes the turn on, and renews it. `starved`: what the source was sent has not arrived.
+void Uploads::update_turn(Item& item, const Turn& fresh, uint32_t progress, bool starved,
+                          Instant now) const {
+  Turn& turn = item.turn;
+  const bool own = turn.source == fresh.source;
+  if (starved) {
+    if (own) turn.until = kLongAgo;
+  } else if (!own && now >= turn.until) {
+    item.slow_turns += turn.source != nullptr && turn.until == turn.earned;
+    turn = fresh;
+  } else if (own && progress > 0) {
+    turn.earned += time_earned(item, progress);
+    turn.until = std::min(fresh.until, turn.earned);
+  }
 }
 
 // Otherwise the turn goes round relays whose samples still wait in the queue, which carries the
@@ -143,9 +175,8 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
   }
   Taker& taker = item->takers[&source];
   Turn& turn = item->turn;
-  const uint32_t received = request.received.value_or(0);
-  const bool progress = std::exchange(taker.received, received) != received;
-  if (progress) taker.shown_by = kNever;
+  const uint32_t progress = taker.note_progress(request);
+  if (progress > 0) taker.shown_by = kNever;
   const bool starved = now >= taker.shown_by;
   if (!std::exchange(taker.starved, starved) && starved) {
     cancel_queued(*item, &source);
@@ -160,7 +191,8 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
   }
   // A relay that keeps asking beyond the block's size does not keep the others waiting.
   if (turn.source != &source || turn.bytes < 3 * item->info.body_bytes) {
-    update_turn(turn, {relay, &source, 0, now + source.rtt + kTurnPause}, progress, starved, now);
+    update_turn(*item, new_turn(relay, source, now + source.rtt + kTurnPause), progress, starved,
+                now);
   }
   const bool has_turn = turn.source == &source;
   const bool at_once =

@@ -2,7 +2,7 @@
 //
 // An uplink shared by eight relays finishes late for all of them. So a large body goes to one relay
 // at a time; the others are told to wait, and usually get it from that relay first. A relay keeps
-// its turn only while its requests show that data reaches it.
+// its turn only while its requests show that data reaches it, at a fair part of the uplink's rate.
 //
 // That relay measures the uplink from a sample, and then paces its requests to it. Unless the
 // uplink is known to be wide, all other data waits in one short queue here, which is paced to the
@@ -27,12 +27,15 @@ class Uploads {
  public:
   // What has become of a block's data on one path.
   struct Taker {
-    uint32_t received = 0;  // by its last request
+    uint64_t download = 0;  // the secret part of its requests' tokens
+    uint32_t received = 0;  // the most that any of them has shown
     Instant queued_until = kLongAgo;
     Instant shown_by = kNever;  // A later request should show more.
     bool starved = false;       // The last one did not.
     bool overtook = false;      // It has taken the turn from another, which it may do once.
 
+    // Returns the bytes that the request shows for the first time. A replayed one shows none.
+    uint32_t note_progress(const wire::Request& request);
     // Enough has arrived for the relay to know the rate.
     bool has_measured() const;
   };
@@ -41,7 +44,8 @@ class Uploads {
     const transfer::Source* source = nullptr;
     uint32_t bytes = 0;
     Instant until = kLongAgo;
-    bool exclusive = false;  // The other relays must wait.
+    Instant earned = kLongAgo;  // It is renewed no further. Each byte that arrives moves this on.
+    bool exclusive = false;     // The other relays must wait.
   };
   struct Item {
     ledger::BlockPtr block;
@@ -49,6 +53,7 @@ class Uploads {
     transfer::ParcelPtr parcel;  // made when first needed
     uint32_t submissions = 0;    // It is kept while any is under way.
     bool delivered = false;      // to some relay
+    uint32_t slow_turns = 0;     // that ended for too little progress
     Turn turn;
     std::map<const transfer::Source*, Taker> takers;
   };
@@ -81,6 +86,9 @@ class Uploads {
  private:
   double paced_rate() const;
   const transfer::Source* leader(Instant now) const;
+  Duration time_earned(const Item& item, uint32_t bytes) const;
+  void update_turn(Item& item, const Turn& fresh, uint32_t progress, bool starved,
+                   Instant now) const;
   bool overtakes(const Item& item, const Taker& taker) const;
   void send(transfer::Source& source, transfer::ShipmentPtr shipment, uint64_t token,
             std::function<void(wire::Channel&)> opening, bool at_once, Instant now);

@@ -1,0 +1,74 @@
+// An attacker on the path to a submitter's nearest relay tries to keep the turn there, so that the
+// other relays are refused the block.
+#include "story.h"
+
+namespace tessera::sim {
+namespace {
+
+class HeldTurn : public Story, public testing::WithParamInterface<std::tuple<bool, double>> {
+ protected:
+  static constexpr size_t kBytes = 1'500'000;
+
+  HeldTurn() : Story({.block_bytes = kBytes}) {
+    for (const RelayHost& relay : world.relays) {
+      world.network.link(submitter.host(), relay.id()).delay = relay.id() == 0 ? 5ms : 40ms;
+    }
+  }
+
+  bool a_block_gets_out(const std::function<void()>& meanwhile = [] {}) {
+    const Block& block = mine({.bytes = kBytes});
+    submitter.submit(block);
+    const Time due = world.now() + kMeshDeadline + from_seconds(kBytes * 8e-6 / mbit);
+    const auto held = [&](const RelayHost& relay) { return relay.holds(block); };
+    while (world.now() < due && std::ranges::none_of(world.relays, held)) {
+      world.run_for(50ms);
+      meanwhile();
+    }
+    return std::ranges::any_of(world.relays, held);
+  }
+  static bool is_upload(const Packet& packet) {
+    return wire::type_of(packet.bytes) == wire::Type::upload;
+  }
+
+  const double mbit = std::get<1>(GetParam());
+  ClientHost& submitter = world.add_client(
+      {.pool_key = std::get<0>(GetParam()) ? std::optional<size_t>(1) : std::nullopt,
+       .line = {.up_mbit = mbit}});
+};
+
+// 0.5 Mbit/s for a pool. A node does not know its uplink, and is content with 0.3.
+TEST_P(HeldTurn, ATrickleDoesNotKeepIt) {
+  const Duration gap = submitter.spec().pool_key ? 20ms : 100ms;
+  Time next_drop{};
+  const auto trickle = apply({{only(submitter.host()), only(0), Harm::impairs, [&](Packet& packet) {
+                                 if (!is_upload(packet)) return true;
+                                 if (world.now() < next_drop) return false;
+                                 next_drop = world.now() + gap;
+                                 return true;
+                               }}});
+  EXPECT_TRUE(a_block_gets_out());
+}
+
+TEST_P(HeldTurn, ReplayedRequestsDoNotKeepIt) {
+  std::map<uint32_t, Packet> requests;  // by the progress that they show
+  const auto attack = apply({{only(0), only(submitter.host()), Harm::impairs,
+                              [&](Packet& packet) {
+                                if (requests.size() == 2) return false;
+                                const auto request = sealed_message<wire::Request>(packet);
+                                if (request) requests.emplace(request->received.value(), packet);
+                                return true;
+                              }},
+                             {only(submitter.host()), only(0), Harm::impairs, [&](Packet& packet) {
+                                return requests.size() < 2 || !is_upload(packet);
+                              }}});
+  int turn = 0;
+  EXPECT_TRUE(a_block_gets_out([&] {
+    if (requests.size() == 2)
+      world.network.inject(std::next(requests.begin(), turn++ % 2)->second, 0ms);
+  }));
+}
+INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, HeldTurn,
+                         testing::Combine(testing::Bool(), testing::Values(5, 20, 1000)));
+
+}  // namespace
+}  // namespace tessera::sim
