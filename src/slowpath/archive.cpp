@@ -21,6 +21,8 @@ constexpr double kContendedPortShare = 0.03;
 constexpr double kContendedJuniorShare = 0.01;
 constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
 constexpr Duration kLongestQueue = 2s;
+// A request that waits pins its block, and better ones may pass it without end.
+constexpr Duration kRequestLife = kLongestQueue + 1s;
 constexpr int kHeaderDatagramsPerReply = 24;
 constexpr double kHeaderDatagramsPerSecond = 50'000;
 // How far juniors and clients over a share may run ahead of that rate. Seniors go twice as far.
@@ -116,7 +118,7 @@ void Archive::on_loaded(const ledger::Hash& hash, const transfer::ParcelPtr& par
   if (parcel) keep(parcel);
   const auto waiting = loading_.extract(hash);
   if (waiting.empty()) return;
-  for (Waiting& one : waiting.mapped()) serve(one.channel, one.request, one.standing, parcel);
+  for (Waiting& one : waiting.mapped()) serve(one.channel, one.request, one.place, parcel);
 }
 
 // Returns the client's standing after the charge.
@@ -140,39 +142,40 @@ Duration Archive::wait_of(uint32_t standing) const {
   return wait;
 }
 
-void Archive::serve(wire::Channel& channel, const wire::Request& request, uint32_t standing,
+void Archive::serve(wire::Channel& channel, const wire::Request& request, Place place,
                     transfer::ParcelPtr parcel) {
   transfer::ShipmentPtr shipment =
       parcel ? transfer::shipment_for(request, std::move(parcel)) : nullptr;
   if (!shipment) return channel.send(wire::RequestStatus{request.token, State::absent});
-  transfer::Dispatcher& dispatcher = channel.to_client ? to_clients_[standing] : to_peers_;
-  const Duration wait = channel.to_client ? wait_of(standing) : to_peers_.backlog();
+  transfer::Dispatcher& dispatcher = channel.to_client ? to_clients_[place.standing] : to_peers_;
+  const Duration wait = channel.to_client ? wait_of(place.standing) : to_peers_.backlog();
   if (wait > std::min<Duration>(request.patience_ms * 1ms, kLongestQueue)) {
     return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(wait)});
   }
   if (wait > 5ms) channel.send(wire::RequestStatus{request.token, State::queued, to_ms(wait)});
-  dispatcher.enqueue(channel, std::move(shipment), request.token);
+  dispatcher.enqueue(channel, std::move(shipment), request.token, nullptr, place.expires);
 }
 
 void Archive::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {
-  const uint32_t standing = channel.to_client ? charge(channel, datagrams_in(request), now) : 0;
+  Place place;
+  if (channel.to_client) place = {charge(channel, datagrams_in(request), now), now + kRequestLife};
   const Quarantine::Item* quarantined =
       channel.to_client ? nullptr : quarantine_.find(request.block);
-  if (quarantined != nullptr) return serve(channel, request, standing, quarantined->arrival.parcel);
+  if (quarantined != nullptr) return serve(channel, request, place, quarantined->arrival.parcel);
   if (transfer::ParcelPtr parcel = at_hand(request.block))
-    return serve(channel, request, standing, std::move(parcel));
-  if (!inventory_.describe(request.block)) return serve(channel, request, standing, nullptr);
+    return serve(channel, request, place, std::move(parcel));
+  if (!inventory_.describe(request.block)) return serve(channel, request, place, nullptr);
 
   const uint16_t wait_ms = to_ms(static_cast<int64_t>(loading_.size() + 1) * kLoadTime);
   const auto found = loading_.find(request.block);
-  const size_t allowance = !channel.to_client ? 4 : standing < kJunior ? 2 : 1;
+  const size_t allowance = !channel.to_client ? 4 : place.standing < kJunior ? 2 : 1;
   if (found != loading_.end() ? found->second.size() >= allowance * kMostWaitingPerLoad
                               : loading_.size() >= allowance * kMostLoads) {
     return channel.send(wire::RequestStatus{request.token, State::busy, wait_ms});
   }
   if (found == loading_.end()) load(request.block, nullptr);
   channel.send(wire::RequestStatus{request.token, State::queued, wait_ms});
-  loading_[request.block].push_back({channel, request, standing});
+  loading_[request.block].push_back({channel, request, place});
   loading_[request.block].back().channel.counter = static_cast<uint32_t>(context_.random());
   context_.count("archive_loads");
 }
@@ -222,6 +225,7 @@ Instant Archive::advance(Instant now) {
     const double contended_share = standing < kJunior ? kContendedPortShare : kContendedJuniorShare;
     const double share = contended ? contended_share : kPortShare;
     to_clients_[standing].set_rate(std::min(context_.port.rate() * share, kMostRate));
+    to_clients_[standing].drop_expired(now);
   }
   for (transfer::Dispatcher& dispatcher : to_clients_) {
     if (const Instant next = dispatcher.advance(now); next != kNever) return next;

@@ -31,10 +31,15 @@ class Archive {
   Instant advance(Instant now);
 
  private:
+  // Of a client's request.
+  struct Place {
+    uint32_t standing = 0;
+    Instant expires = kNever;
+  };
   struct Waiting {
     wire::Channel channel;
     wire::Request request;
-    uint32_t standing = 0;  // of a client
+    Place place;
   };
   using Loaded = std::function<void(const store::ValidBlock&, const transfer::ParcelPtr&)>;
 
@@ -42,7 +47,7 @@ class Archive {
   void on_loaded(const ledger::Hash& hash, const transfer::ParcelPtr& parcel);
   transfer::ParcelPtr at_hand(const ledger::Hash& hash);
   uint32_t charge(const wire::Channel& client, uint64_t datagrams, Instant now) const;
-  void serve(wire::Channel& channel, const wire::Request& request, uint32_t standing,
+  void serve(wire::Channel& channel, const wire::Request& request, Place place,
              transfer::ParcelPtr parcel);
   Duration wait_of(uint32_t standing) const;
 

@@ -55,6 +55,7 @@ struct Dispatcher::Job {
   ShipmentPtr shipment;
   uint64_t token = 0;
   std::function<void(wire::Channel&)> opening;
+  Instant expires;
   uint32_t datagrams_left = 0;
   size_t next_stretch = 0;
   std::optional<Packer> packer;
@@ -64,9 +65,9 @@ Dispatcher::Dispatcher(double bytes_per_s, Pacer* port) : pacer_(bytes_per_s), p
 Dispatcher::~Dispatcher() = default;
 
 void Dispatcher::enqueue(wire::Channel& channel, ShipmentPtr shipment, uint64_t token,
-                         std::function<void(wire::Channel&)> opening) {
+                         std::function<void(wire::Channel&)> opening, Instant expires) {
   const uint32_t datagrams = shipment ? shipment->datagrams() : 0;
-  jobs_.push_back({channel, std::move(shipment), token, std::move(opening), datagrams});
+  jobs_.push_back({channel, std::move(shipment), token, std::move(opening), expires, datagrams});
   datagrams_waiting_ += datagrams;
   channel.counter += datagrams + 4;  // The job's copy uses these.
 }
@@ -78,6 +79,12 @@ void Dispatcher::cancel_if(
     if (cancelled) datagrams_waiting_ -= job.datagrams_left;
     return cancelled;
   });
+}
+
+void Dispatcher::drop_expired(Instant now) {
+  for (; !idle() && jobs_.front().expires <= now; jobs_.pop_front()) {
+    datagrams_waiting_ -= jobs_.front().datagrams_left;
+  }
 }
 
 void Dispatcher::clear() {

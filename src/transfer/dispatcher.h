@@ -53,7 +53,9 @@ class Dispatcher {
 
   // `opening`, if given, sends what must go just before the data. `shipment` may be null.
   void enqueue(wire::Channel& channel, ShipmentPtr shipment, uint64_t token,
-               std::function<void(wire::Channel&)> opening = nullptr);
+               std::function<void(wire::Channel&)> opening = nullptr, Instant expires = kNever);
+  // Looks no further than the first job that has not expired.
+  void drop_expired(Instant now);
   void cancel_if(const std::function<bool(const wire::Channel&, const Parcel&)>& predicate);
   void clear();
   // Sends a bounded amount, so that its caller keeps reading.

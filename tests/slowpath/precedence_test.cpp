@@ -117,6 +117,21 @@ TEST_P(Precedence, ANewcomersOldBlockPassesThoseOfEldersOverTheirShare) {
   EXPECT_LE(wait_among(greedy, honest), 10ms);
 }
 
+// Each request that waits keeps a whole block in memory.
+TEST_P(Precedence, RequestsThatEldersKeepWaitingAreDropped) {
+  std::vector<Caller> elders;
+  while (elders.size() < 2000) elders.push_back(caller(kElder));
+  Caller starved = caller(GetParam());
+  SlowPath slow(setup(), now);
+  size_t served = 0;
+  for (size_t turn = 0; turn < 10'000; ++turn) {
+    if (turn < 5000) ask(slow, elders[turn % elders.size()]);
+    if (turn == 100) ask(slow, starved);
+    served += step(slow, starved);
+  }
+  EXPECT_EQ(served, 0U);
+}
+
 TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
   Context context(setup());
   Subscribers subscribers(context);
