@@ -116,6 +116,18 @@ size_t count_false_alarms(const Duties& duties) {
   return count;
 }
 
+Json describe_violations(const Verdict& verdict) {
+  Json violations = Json::array();
+  for (const Violation& violation : verdict.findings.violations) {
+    violations.push_back({{"promise", fmt::format("P{}", violation.promise)},
+                          {"rule", violation.rule},
+                          {"count", violation.count},
+                          {"t_us", violation.at / 1us},
+                          {"example", violation.example}});
+  }
+  return violations;
+}
+
 Json summarise(const Verdict& verdict, const Measurements& measured) {
   const scenario::Scenario& scenario = verdict.duties.plan.scenario;
   Json blocks = Json::array();
@@ -131,21 +143,13 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
     for (const Json& block : blocks) most = std::max(most, block[key].get<double>());
     return most;
   };
-  Json violations = Json::array();
-  for (const Violation& violation : verdict.findings.violations) {
-    violations.push_back({{"promise", fmt::format("P{}", violation.promise)},
-                          {"rule", violation.rule},
-                          {"count", violation.count},
-                          {"t_us", violation.at / 1us},
-                          {"example", violation.example}});
-  }
   const double deliveries =
       static_cast<double>(scenario.clients() * std::max<size_t>(1, blocks.size()));
   Json summary{
       {"scenario", scenario.name},
       {"seed", scenario.seed},
       {"promises_held", verdict.exit_code() == 0},
-      {"violations", violations},
+      {"violations", describe_violations(verdict)},
       {"void", verdict.void_because},
       {"relays", scenario.relays},
       {"clients", scenario.clients()},

@@ -31,6 +31,21 @@ std::optional<Hash> find_commitment(const TxFields& coinbase) {
   return commitment;
 }
 
+BodyFault check_tree(const MerkleRoot& merkle, const Header& header, const TxFields& first,
+                     std::span<const TxEncoding> encodings) {
+  if (merkle.root != header.merkle_root) return BodyFault::wrong_merkle_root;
+  if (merkle.ambiguous) return BodyFault::repeated_transactions;
+  // Inner nodes can be ground to parse as transactions, but not as a coinbase, whose input fixes
+  // over 200 bits. Behind a coinbase, a 64-byte transaction is therefore a real one.
+  const auto node_sized = [](const TxEncoding& tx) {
+    return tx.stripped_size() == 2 * sizeof(Hash);
+  };
+  if (!first.is_coinbase() && std::ranges::any_of(encodings, node_sized)) {
+    return BodyFault::inner_nodes_as_transactions;
+  }
+  return BodyFault::none;
+}
+
 }  // namespace
 
 std::string_view to_string(BodyFault fault) {
@@ -106,17 +121,8 @@ BodyFault Block::read(std::span<const TxPtr> likely) {
   const MerkleRoot merkle = hashing.get();
   for (size_t index = 0; index < count; ++index) transactions_[index].txid = txids[index];
 
-  if (merkle.root != header_.merkle_root) return BodyFault::wrong_merkle_root;
-  if (merkle.ambiguous) return BodyFault::repeated_transactions;
-  // Inner nodes can be ground to parse as transactions, but not as a coinbase, whose input fixes
-  // over 200 bits. Behind a coinbase, a 64-byte transaction is therefore a real one.
-  const auto node_sized = [](const TxEncoding& tx) {
-    return tx.stripped_size() == 2 * sizeof(Hash);
-  };
-  if (!first.is_coinbase() && std::ranges::any_of(encodings, node_sized)) {
-    return BodyFault::inner_nodes_as_transactions;
-  }
-  return witness_fault;
+  const BodyFault tree_fault = check_tree(merkle, header_, first, encodings);
+  return tree_fault != BodyFault::none ? tree_fault : witness_fault;
 }
 
 BodyFault Block::check_witnesses(const TxFields& first) const {

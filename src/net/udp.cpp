@@ -31,13 +31,6 @@ void set_buffer(int socket, int beyond_limit, int within_limit, int bytes) {
   }
 }
 
-template <class T>
-T control_value(const cmsghdr* control) {
-  T value;
-  std::memcpy(&value, CMSG_DATA(control), sizeof value);
-  return value;
-}
-
 }  // namespace
 
 SocketAddress SocketAddress::of(const wire::Endpoint& endpoint) {

@@ -24,6 +24,14 @@ struct SocketOptions {
 Descriptor bind_udp(const wire::Endpoint& address, const SocketOptions& options = {});
 wire::Endpoint local_address(int socket);
 
+// The payload of a control message, which need not be aligned for its type.
+template <class T>
+T control_value(const cmsghdr* control) {
+  T value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return value;
+}
+
 // Storage for either family's socket address.
 union SocketAddress {
   sockaddr any;

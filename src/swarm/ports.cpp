@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "net/udp.h"
 
 namespace tessera::swarm {
 namespace {
@@ -30,13 +31,6 @@ int bind_to(const Descriptor& socket, const wire::Endpoint& address) {
   sockaddr_in6 name = socket_address(address);
   name.sin6_port = 0;
   return bind(socket.get(), reinterpret_cast<sockaddr*>(&name), sizeof name);
-}
-
-template <class Value>
-Value control_value(const cmsghdr* control) {
-  Value value;
-  std::memcpy(&value, CMSG_DATA(control), sizeof value);
-  return value;
 }
 
 }  // namespace
@@ -159,9 +153,9 @@ Packet* Ports::unpack(uint32_t socket, size_t slot, mmsghdr& message, Duration w
   timespec stamp{};
   uint32_t stride = message.msg_len;
   for (cmsghdr* it = CMSG_FIRSTHDR(&header); it != nullptr; it = CMSG_NXTHDR(&header, it)) {
-    if (it->cmsg_level == IPPROTO_IPV6) destination = control_value<in6_pktinfo>(it);
-    if (it->cmsg_level == SOL_SOCKET) stamp = control_value<timespec>(it);
-    if (it->cmsg_level == SOL_UDP) stride = control_value<uint32_t>(it);
+    if (it->cmsg_level == IPPROTO_IPV6) destination = net::control_value<in6_pktinfo>(it);
+    if (it->cmsg_level == SOL_SOCKET) stamp = net::control_value<timespec>(it);
+    if (it->cmsg_level == SOL_UDP) stride = net::control_value<uint32_t>(it);
   }
   const auto holder = holders_.find(Key(&destination.ipi6_addr, socket));
   if (holder == holders_.end() || message.msg_len == 0) return nullptr;
