@@ -271,7 +271,6 @@ Instant Client::Impl::advance_contacts(Instant now) {
 
 Instant Client::Impl::advance_submissions(Instant now) {
   if (submissions_.empty()) return kNever;
-  for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
   Instant next = kNever;
   for (auto it = submissions_.begin(); it != submissions_.end();) {
     next = std::min(next, it->advance(now, submissions_.size()));
@@ -282,6 +281,7 @@ Instant Client::Impl::advance_submissions(Instant now) {
       ++it;
     }
   }
+  for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
   return next;
 }
 

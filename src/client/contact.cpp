@@ -13,6 +13,8 @@ constexpr int kCrowdedPeriods = 7;
 constexpr uint32_t kQuickRepeats = 4;
 // Four polls lost in a row can make a client with one relay stale, so the last two go out twice.
 constexpr uint32_t kSinglePolls = 2;
+// An answer that took this many polls ends a cut, and not a chance loss.
+constexpr uint32_t kPollsOfACut = 3;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
 constexpr Duration kPathLife = 8500ms;
 constexpr Duration kReplyLife = 3s;
@@ -148,6 +150,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   source.rtt = first ? sample : std::min(sample, source.rtt + (sample - source.rtt) / 8);
   source.misses /= 2;
   polling.replied = *sent;
+  if (reply.state == State::unproven || polling.unanswered >= kPollsOfACut) mended_ = arrived;
   polling.unanswered = 0;
   polling.poll_at = polling.phase;
   due_ = kLongAgo;
@@ -303,6 +306,14 @@ Instant Contact::hurry(Instant now) {
     due_ = std::min(due_, polling.poll_at);
   }
   return due_;
+}
+
+void Contact::poll_unless_polled_since(Instant sent, Instant now) {
+  for (Polling& polling : polling_) {
+    if (polling.polled > sent || polling.unanswered > 0) continue;
+    polling.poll_at = now;
+    due_ = std::min(due_, now);
+  }
 }
 
 RelayView Contact::view(Instant now) const {

@@ -56,6 +56,8 @@ class Contact {
   bool serves() const { return serves_; }
   // Something waits for a path, so unanswered polls are repeated soon. Returns when it is due.
   Instant hurry(Instant now);
+  // What was sent then got no answer, perhaps for a changed port. Only a poll can mend that.
+  void poll_unless_polled_since(Instant sent, Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
   // Every poll is made here, so that none can be answered with less work than was heard.
@@ -69,6 +71,8 @@ class Contact {
   Instant last_answered() const {
     return std::ranges::max(polling_, {}, &Polling::answered).answered;
   }
+  // What was sent before this was probably lost: the pass was bad, or the path was cut.
+  Instant mended() const { return mended_; }
   RelayView view(Instant now) const;
   Memory::Relay memory() const;
 
@@ -100,6 +104,7 @@ class Contact {
   std::vector<transfer::SourcePtr> sources_;
   std::vector<Polling> polling_;
   Instant due_ = kLongAgo;
+  Instant mended_ = kLongAgo;
   bool steady_ = false;  // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;
   bool serves_ = false;

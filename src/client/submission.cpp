@@ -98,7 +98,8 @@ std::function<void(wire::Channel&)> Submission::opening(const transfer::Source& 
 }
 
 void Submission::first_push(const Contact& contact, transfer::Source& source, Instant now) {
-  const bool nearest = !std::exchange(has_receiver_, true);
+  if (receiver_ == nullptr) receiver_ = &contact;
+  const bool nearest = receiver_ == &contact;
   const bool large = unconfirmed_.bytes() > kSharedUploadBytes;
   const Gauge& gauge = uploads_.gauge();
   // An unmeasured uplink gets one burst. What overflows it is the end, which matters least.
@@ -126,15 +127,31 @@ void Submission::offer(Target& target, Instant now) {
   if (source == nullptr) return;
   target.pass = source->channel.pass;
   if (target.offers++ == 0) {
+    target.pushed = now;
+    ++target.pushes;
     first_push(contact, *source, now);
   } else {
+    if (answered_ < target.offered) contact.poll_unless_polled_since(target.offered, now);
     // Until the relay says something, the path that was best may be the one that failed.
     for (const transfer::SourcePtr& other : contact.sources()) {
       if (target.state && other.get() != source) continue;
       other->channel.send(offer_of(parcel_->info(), *other, context_.stamps.make(now)));
     }
   }
+  target.offered = now;
   target.offer_at = now + std::min<Duration>(source->rtt + target.offers * 40ms, 500ms) * patience_;
+}
+
+// The relay may have got nothing so far, or dropped it for its pass, as after a change of port. A
+// bare offer would cost a round trip each for the sketch, a sample and the rest.
+void Submission::make_good(Target& target, Instant now) const {
+  if (target.offers == 0 || target.state) return;
+  const transfer::Source* source = target.contact->best_source(now);
+  if (source == nullptr) return;
+  if (target.pushes == 1 && answered_ == kLongAgo && target.pushed < target.contact->mended()) {
+    target.offers = 0;
+  }
+  if (target.offers == 0 || source->channel.pass != target.pass) target.offer_at = now;
 }
 
 void Submission::note_delivered() {
@@ -218,6 +235,7 @@ Instant Submission::advance_blind(Instant now, size_t under_way) {
 }
 
 void Submission::note_answer(Instant now) {
+  answered_ = now;
   blind_pushes_.clear();
   blind_at_ = now + 3 * kBlindAfter * patience_;
 }
@@ -228,11 +246,7 @@ Instant Submission::advance(Instant now, size_t under_way) {
   if (result_) return kNever;
   Instant next = deadline_;
   for (Target& target : targets_) {
-    // The relay may have dropped the offers so far for their pass, as after a change of port.
-    if (target.offers > 0 && !target.state) {
-      const transfer::Source* source = target.contact->best_source(now);
-      if (source != nullptr && source->channel.pass != target.pass) target.offer_at = now;
-    }
+    make_good(target, now);
     if (now >= target.offer_at) offer(target, now);
     next = std::min(next, target.offer_at);
   }

@@ -3,7 +3,8 @@
 // The first offer to each relay, nearest first, is followed unasked by the sketch and by the
 // transactions that were not sent ahead, so a typical block needs no round trip. Offers are
 // repeated until two relays give recent receipts. A pool that hears nothing sends the whole block
-// with repair data down every path, again and again, more slowly each time.
+// with repair data down every path, again and again, more slowly each time. A push that met a cut
+// or a bad pass is sent once more.
 //
 // On a thin uplink the pushes are paced, and a relay for which there is no room gets only the
 // offer.
@@ -40,7 +41,10 @@ class Submission {
     Contact* contact = nullptr;
     Instant starts;
     Instant offer_at;
-    uint32_t offers = 0;
+    Instant offered = kLongAgo;
+    Instant pushed = kLongAgo;
+    uint32_t offers = 0;  // since the last push, its own included
+    uint32_t pushes = 0;
     wire::Pass pass = 0;  // of the last offer
     std::optional<wire::OfferStatus::State> state;
   };
@@ -51,6 +55,7 @@ class Submission {
                                               Instant now) const;
   void first_push(const Contact& contact, transfer::Source& source, Instant now);
   void offer(Target& target, Instant now);
+  void make_good(Target& target, Instant now) const;
   Instant advance_blind(Instant now, size_t under_way);
   void note_answer(Instant now);
   void note_delivered();
@@ -69,7 +74,8 @@ class Submission {
   int patience_ = 1;  // multiplies the time between repeats
   uint32_t blind_rounds_ = 0;
   Instant blind_at_;
-  bool has_receiver_ = false;
+  Instant answered_ = kLongAgo;        // by any relay
+  const Contact* receiver_ = nullptr;  // of the first push
   bool delivered_ = false;
   std::string deferred_because_;
   std::map<wire::RelayId, Instant> receipts_;  // when each was asked for

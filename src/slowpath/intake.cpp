@@ -185,6 +185,7 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
   if (offerer.fault != ledger::BodyFault::none && offerer.bad_info == offer.info) {
     return {State::rejected, std::string(to_string(offerer.fault))};
   }
+  if (sender.proven) fetcher_.follow_offerer(offer.info, offerer.source, now);
   const bool rationed = sender.kind == SenderKind::node && !under_way(offerer, offer.info);
   const Instant free_at =
       std::max({offerer.rest_until, bad_bodies_.free_at() - 1s, started_bytes_.free_at() - 1s});

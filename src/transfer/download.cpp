@@ -64,6 +64,15 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   unasked_is_stale_ = true;
 }
 
+void Download::move_source(const SourcePtr& source, Instant now) {
+  assert(feeds_.size() == 1);
+  end_all_flights(now);
+  Feed& feed = feeds_.front();
+  feed.source = source;
+  feed.not_before = kLongAgo;
+  feed.silences = futile_requests_ = 0;
+}
+
 void Download::assemble(Instant now) {
   if (sketch_ && !body_.complete()) {
     unasked_is_stale_ |= sketch_->restore();

@@ -43,6 +43,8 @@ class Download {
   // A source that may hold the block.
   void add_source(const SourcePtr& source);
   void add_claim(const SourcePtr& source, Claim claim, Instant now);
+  // The only source is now at this address.
+  void move_source(const SourcePtr& source, Instant now);
 
   // Both return false if the token is not this download's.
   bool on_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
@@ -80,6 +82,7 @@ class Download {
     // Unanswered requests since it last brought anything. Source::misses forgives a path that
     // answers polls or heartbeats, but one that carries those may still carry no blocks.
     uint32_t silences = 0;
+    uint32_t denials = 0;  // Likewise, its words that it lacks a block that is no longer new.
     Instant not_before = kLongAgo;
     Instant reported = kLongAgo;  // when it last told its queue
 

@@ -10,6 +10,9 @@ using wire::Part;
 // again within a relay's deadline of 2 s, or a node's of 5 s.
 constexpr Duration kLongestEagerRest = 200ms;
 constexpr Duration kLongestRest = 2s;
+// Even a whole block has crossed a sound mesh by then. A relay that still lacks it may do so for
+// long, and several such would keep a farther one that has it from ever being asked.
+constexpr Duration kLongestSpread = 500ms;
 
 void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived) {
   if (feed.dropped || (careful_ && sole_feed_ != &feed - feeds_.data())) return;
@@ -28,7 +31,7 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   if (fresh == 0) return;
   feed.contributed = true;
   futile_requests_ = 0;
-  feed.silences = 0;
+  feed.silences = feed.denials = 0;
   bytes_received_ += fresh;
   last_progress_ = std::max(last_progress_, arrived);
 }
@@ -146,6 +149,7 @@ void Download::on_refusal(Feed& feed, Answer answer, Duration wait, Instant arri
     feed.archive = false;
     feed.absences = static_cast<uint8_t>(std::min(feed.absences + 1, 5));
     feed.not_before = arrived + (20ms * (1 << feed.absences));
+    if (arrived > started_ + kLongestSpread) ++feed.denials;
   }
 }
 

@@ -47,7 +47,7 @@ Duration Download::cost_of(const Feed& feed, Instant now) const {
                                : std::min(last_wait_.value_or(0s) * 3 / 4, kPatience);
   return feed.source->cost(now) + std::max(guessed - known, Duration{}) +
          (doubtful ? feed.source->rtt + 30ms : 0ms) + (feed.archive ? 50ms : 0ms) +
-         feed.strikes * 1s + feed.silences * kSilenceCost;
+         feed.strikes * 1s + (feed.silences + (feed.claimed ? 0 : feed.denials)) * kSilenceCost;
 }
 
 Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* except) {

@@ -58,6 +58,22 @@ void Fetcher::fetch_from_offerer(const wire::BlockInfo& info, const ledger::Hash
   job_for(info, hash, offerer, true, now).download->add_claim(offerer, claim, now);
 }
 
+void Fetcher::follow_offerer(const wire::BlockInfo& info, const SourcePtr& offerer, Instant now) {
+  const auto here = std::ranges::find_if(jobs_, [&](const Job& job) {
+    return job.offerer == offerer && job.download->info().header == info.header;
+  });
+  const uint32_t bytes_here = here != jobs_.end() ? here->download->bytes_received() : 0;
+  const auto left_behind = std::ranges::find_if(jobs_, [&](const Job& job) {
+    return job.offerer && job.offerer->misses > 0 &&
+           job.offerer->channel.session.credential.id == offerer->channel.session.credential.id &&
+           job.download->info() == info && job.download->bytes_received() > bytes_here;
+  });
+  if (left_behind == jobs_.end()) return;
+  left_behind->download->move_source(offerer, now);
+  left_behind->offerer = offerer;
+  if (here != jobs_.end()) jobs_.erase(here);
+}
+
 bool Fetcher::on_data(ByteView payload, Instant arrived) {
   Reader in(payload);
   wire::DataHeader header;

@@ -39,6 +39,9 @@ class Fetcher {
                         const SourcePtr& relay, Claim claim, bool urgent, Instant now);
   void fetch_from_offerer(const wire::BlockInfo& info, const ledger::Hash& hash,
                           const SourcePtr& offerer, Claim claim, Instant now);
+  // An offerer whose port has changed is a new source with the old session. If a download stands
+  // still at another of its addresses, and has got further than at this one, it goes on from here.
+  void follow_offerer(const wire::BlockInfo& info, const SourcePtr& offerer, Instant now);
   template <class Predicate>
   void cancel_if(Predicate predicate) {
     std::erase_if(jobs_, predicate);

@@ -1,0 +1,87 @@
+// A block must take a long way, on which each wasted round trip is a seventh of P1's deadline.
+#include "story.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr Duration kRoundTrip = 280ms;
+
+// The parameter moves the story against the phase of the regular polls.
+class FarSubmitter : public Story, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr size_t kLargeBytes = 600'000;
+
+  FarSubmitter() : Story({.block_bytes = kLargeBytes}) {
+    world.network.link(far.host(), 0).delay = kRoundTrip / 2;
+  }
+  void SetUp() override {
+    Story::SetUp();
+    world.run_for(GetParam() * 200ms);
+  }
+
+  const Block& submit(size_t bytes) {
+    const Block& block = mine({.bytes = bytes});
+    far.submit(block, {.first = {0}, .only_first = true});
+    return block;
+  }
+  bool is_given(const Block& block, Duration limit) {
+    return world.run_until([&] { return world.relay(0).holds(block); }, limit);
+  }
+
+  ClientHost& far = world.add_client({.line = {.up_mbit = 20}});
+};
+
+// One round trip to miss the answer, one for a new pass, and half of one for the push.
+TEST_P(FarSubmitter, MendsAChangedPortWithoutWaitingForItsNextPoll) {
+  far.change_port();
+  EXPECT_TRUE(is_given(submit(kBlockBytes), 3 * kRoundTrip));
+}
+
+// A quarter of a second until it polls, a round trip for that, and half of one for the push.
+TEST_P(FarSubmitter, PushesAgainWhatACutSwallowed) {
+  auto away = separate(only(far.host()), relays());
+  const Block& block = submit(kBlockBytes);
+  world.run_for(2s);
+  away.lift();
+  EXPECT_TRUE(is_given(block, 250ms + 2 * kRoundTrip));
+}
+
+TEST_P(FarSubmitter, DoesNotStartItsUploadAgainAtANewPort) {
+  size_t uploaded = 0;
+  const auto nat = apply({{only(far.host()), relays(), Harm::none, [&](Packet& packet) {
+                             if (wire::type_of(packet.bytes) == wire::Type::upload) {
+                               uploaded += packet.bytes.size();
+                             }
+                             return true;
+                           }}});
+  const Block& block = submit(kLargeBytes);
+  ASSERT_TRUE(world.run_until([&] { return uploaded > kLargeBytes / 2; }, 1s));
+  far.change_port();
+  EXPECT_TRUE(is_given(block, kMeshDeadline));
+  EXPECT_LT(uploaded, kLargeBytes * 5 / 4);
+}
+INSTANTIATE_TEST_SUITE_P(AtEachPhase, FarSubmitter, testing::Range(0, 5));
+
+class FarHolder : public Story, public testing::WithParamInterface<int> {
+ protected:
+  FarHolder() : Story({.relays = 8, .block_bytes = kBlockBytes}) {}
+};
+
+// By the time that the last of the others has said no, the first may be asked again.
+TEST_P(FarHolder, IsAskedThoughSevenNearerRelaysLackTheBlock) {
+  ClientHost& client = world.add_client();
+  for (const RelayHost& relay : world.relays) {
+    world.network.link(client.host(), relay.id()).delay =
+        relay.id() == 0 ? kRoundTrip / 2 : GetParam() * 1ms;
+  }
+  client.start();
+  world.run_for(3s);
+  const auto attack = apply({block_bodies(~Hosts{}, relays() & ~only(0))});
+  const Block& block = mine();
+  pool.submit(block, {.first = {0}, .only_first = true});
+  EXPECT_TRUE(world.run_until([&] { return client.holds(block); }, kClientDeadline));
+}
+INSTANTIATE_TEST_SUITE_P(AtEachDistance, FarHolder, testing::Values(5, 20, 40, 60));
+
+}  // namespace
+}  // namespace tessera::sim
