@@ -118,10 +118,10 @@ void Checker::relay_stopped(const RelayHost& relay) {
 }
 
 void Checker::found_on_disk(const RelayHost& relay, const ledger::Work& work) {
-  ledger::Work& ever_held = liveness_.relays[relay.id()].ever_held;
-  if (work <= ever_held) return;
+  ledger::Work& must_reach = liveness_.relays[relay.id()].must_reach;
+  if (work <= must_reach) return;
   world_.trace.event("r{} had written work {} without reporting it", relay.id(), brief(work));
-  ever_held = work;
+  must_reach = work;
   ++tally_["blocks found on a disk that were never reported"];
 }
 

@@ -60,7 +60,7 @@ bool Liveness::can_resync(size_t relay) const {
   for (size_t peer = 0; peer < count; ++peer) {
     if (!self.hears[peer]) continue;
     live_peer |= peer != relay && relays[peer].live;
-    blocks_exist |= (peer == relay ? self.held : relays[peer].intact) >= self.ever_held;
+    blocks_exist |= (peer == relay ? self.held : relays[peer].intact) >= self.must_reach;
   }
   const bool half = heard >= 2 && 2 * heard >= count;
   return blocks_exist && (heard == count || (!self.distrusted && (live_peer || half)));
@@ -70,7 +70,7 @@ void Liveness::update_live(size_t relay) {
   const RelayHost& host = world_.relay(relay);
   Relay& self = relays[relay];
   const Time now = world_.now();
-  self.ever_held = std::max(self.ever_held, self.held);
+  self.must_reach = std::max(self.must_reach, self.announced);
   const bool sound = host.fast_running() && host.slow_running() && !host.disk_full() &&
                      clock_is_usable(host.clock().skew, world_.blocks.params());
   self.able_to_resync.update(sound && (self.live || can_resync(relay)), now);

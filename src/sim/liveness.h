@@ -40,8 +40,8 @@ class Liveness {
     ledger::Work held;       // the most on its disk
     ledger::Work intact;     // the most that it can serve with all its ancestors
 
-    // It writes down what it is about to announce, and cannot know later whether it did.
-    ledger::Work ever_held;
+    // The most that it has announced, or that a harmed disk says it was about to.
+    ledger::Work must_reach;
     Since able_to_resync;
     Since live;
     PerRelay<Since> hears;      // a direct link, with both slow paths running

@@ -178,14 +178,13 @@ void RelayHost::harm_disk(DiskFault fault) {
   constexpr std::array kFaults{"emptied", "rolled back", "damaged", "cut short"};
   kill(Part::slow);
   world_.trace.event("r{}'s disk is {}", id_, kFaults.at(static_cast<size_t>(fault)));
-  // Damage may spare the record of a tip that was written, but not reported before the relay died.
-  if (fault == DiskFault::flipped_byte || fault == DiskFault::cut_file) {
-    world_.checker.found_on_disk(*this, most_work_on_disk());
-  }
+  const ledger::Work written = most_work_on_disk();
   if (fault == DiskFault::empty) disk_ = {};
   if (fault == DiskFault::old) disk_ = backup_;
   if (fault == DiskFault::flipped_byte) disk_.flip_byte(world_.random.next());
   if (fault == DiskFault::cut_file) disk_.cut_file(world_.random.next());
+  // The harm may spare the floor of a tip that was written, but not reported before the relay died.
+  world_.checker.found_on_disk(*this, std::min(written, floor_on_disk()));
   world_.checker.disk_harmed(*this, fault == DiskFault::empty);
   if (!disk_full_) disk_.set_capacity(store::MemoryDisk::kUnlimited);
 }
@@ -205,6 +204,12 @@ ledger::Work RelayHost::most_work_on_disk() const {
     if (block.valid && chain.holds(block.hash)) most = std::max(most, block.work);
   }
   return most;
+}
+
+ledger::Work RelayHost::floor_on_disk() const {
+  store::MemoryDisk copy = copy_of_disk();
+  const store::Chain chain(copy, world_.blocks.params(), store_options);
+  return Reader(chain.read_state().bytes).get<ledger::Work>();  // The record starts with it.
 }
 
 std::set<ledger::Hash> RelayHost::unreadable_blocks() const {

@@ -76,6 +76,7 @@ class RelayHost final : slowpath::Host {
 
   store::MemoryDisk copy_of_disk() const;
   ledger::Work most_work_on_disk() const;
+  ledger::Work floor_on_disk() const;
   void start_fast();
   void start_slow();
   void end_slow_path();
