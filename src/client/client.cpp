@@ -256,7 +256,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
     contacts_due_ = std::min(contacts_due_, contact.advance(alone, sole, near, now));
   }
   // Reviews ride on polls, so that an idle client wakes for nothing else.
-  if (options_.follow && now >= review_at_) {
+  if (options_.follow && (now >= review_at_ || subscriptions_.adrift(now))) {
     review_at_ = now + kReviewPeriod;
     subscriptions_.renew(contacts_, now);
     spreader_.look(contacts_, progress_.tip(), now);

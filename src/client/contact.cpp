@@ -93,6 +93,15 @@ bool Contact::covered_by(const Contact& near) const {
          (near.announcement_->hears_half() || !announcement_->hears_half());
 }
 
+bool Contact::failing(Instant now) const {
+  const transfer::Source* source = best_source(now);
+  return source == nullptr || source->misses > 1;
+}
+
+bool Contact::outlived(const Contact& other) const {
+  return last_answered() > other.last_answered() + kPollPeriod;
+}
+
 transfer::Source* Contact::best_source(Instant now) const {
   transfer::Source* best = nullptr;
   const auto cost = [](const transfer::Source& source) {
@@ -276,6 +285,10 @@ void Contact::poll(size_t path, bool sole, Instant now) {
 Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now) {
   if (now >= due_) update_steady();
   const bool covered = near != nullptr && covered_by(*near);
+  if (covered_ && !covered && near != nullptr && !near->steady_) {
+    // The client may need another relay, and those that it seldom polls may be gone too.
+    for (Polling& polling : polling_) polling.poll_at = std::min(polling.poll_at, now);
+  }
   if (std::exchange(covered_, covered) == covered && now < due_) return due_;
   due_ = kNever;
   if (paths_.empty()) return due_;

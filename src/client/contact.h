@@ -36,6 +36,10 @@ class Contact {
   const std::vector<transfer::SourcePtr>& sources() const { return sources_; }
   // The path on which the relay answers best; null if it answers on none.
   transfer::Source* best_source(Instant now) const;
+  // Two polls or requests in a row were lost on that path.
+  bool failing(Instant now) const;
+  // It has answered since `other` first should have and did not.
+  bool outlived(const Contact& other) const;
   // The path to which this datagram should be answered.
   const transfer::SourcePtr& source_for(const wire::Path& path) const;
 

@@ -72,14 +72,17 @@ void Subscriptions::spare_small_ports(std::deque<Contact>& contacts, Instant now
 void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
   if (!context_.options.pool_key) spare_small_ports(contacts, now);
   wire::List<std::pair<Duration, Contact*>, wire::kMaxRelays> ranked;
+  const bool replacing = adrift(now);
   for (Contact& contact : contacts) {
     const transfer::Source* source = contact.best_source(now);
     if (source == nullptr || !source->usable) {
       contact.subscribe(std::nullopt, now);
       continue;
     }
+    // What cut off the first relay, as a hijack does, may have cut off others.
+    const bool doubtful = contact.failing(now) || (replacing && !contact.outlived(*nearest_));
+    const Duration distance = source->rtt + source->handicap + (doubtful ? 1s : 0s);
     // The relay that is first stays first until another is clearly better.
-    const Duration distance = source->rtt + source->handicap + (source->misses > 1 ? 1s : 0s);
     ranked.emplace_back(&contact == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
   }
   if (ranked.empty()) return;

@@ -16,6 +16,8 @@ class Subscriptions {
   void renew(std::deque<Contact>& contacts, Instant now);
   // The relay that pushes first; null until there is one.
   Contact* nearest() const { return nearest_; }
+  // That relay is failing, so renew() is due with each piece of news.
+  bool adrift(Instant now) const { return nearest_ != nullptr && nearest_->failing(now); }
 
  private:
   void spare_small_ports(std::deque<Contact>& contacts, Instant now) const;

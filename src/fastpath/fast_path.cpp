@@ -120,7 +120,13 @@ class FastPath::Impl {
     if (sender->kind == Sender::Kind::peer) return Verdict::misdirected;
     seniority_.witness(sender->session.credential.admitted, visit.now);
     return type == Type::poll ? on_poll(sealed->payload, *sender, visit)
-                              : on_request(sealed->payload, *sender, visit);
+                              : on_request(*sealed, *sender, visit);
+  }
+
+  // Clients send a spare of some requests. The gate drops those too, but a relay may have none.
+  bool just_seen(const wire::Sealed& sealed) {
+    const auto mac = Reader(sealed.whole.last(wire::kMacBytes)).get<uint64_t>();
+    return recent_macs_[mac % recent_macs_.size()].exchange(mac, std::memory_order_relaxed) == mac;
   }
 
   Verdict on_hello(ByteView payload, const Visit& visit) {
@@ -191,10 +197,11 @@ class FastPath::Impl {
     return Verdict::accepted;
   }
 
-  Verdict on_request(ByteView payload, const Sender& sender, const Visit& visit) {
+  Verdict on_request(const wire::Sealed& sealed, const Sender& sender, const Visit& visit) {
     if (!sender.proven) return Verdict::unproven;
+    if (just_seen(sealed)) return Verdict::repeated;
     Job job{.path = visit.path, .session = sender.session};
-    Reader in(payload);
+    Reader in(sealed.payload);
     wire::decode(in, job.request);
     if (!in.finished()) return Verdict::malformed;
     state_.events.add(Event::requests);
@@ -259,6 +266,7 @@ class FastPath::Impl {
   State& state_;
   Budget cookies_;
   Budget juniors_;
+  std::array<std::atomic<uint64_t>, 1024> recent_macs_{};
   // Guards the scheduler and the review of seniority. Nothing is sent while it is held.
   std::mutex mutex_;
   Seniority seniority_;

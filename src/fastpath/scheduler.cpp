@@ -13,7 +13,7 @@ constexpr Rank node_rank(uint32_t place, wire::Haste haste) {
   return kHastes * (place + 1) - std::min(static_cast<Rank>(haste), kHastes - 1);
 }
 constexpr uint32_t place_in(Rank rank) { return rank == kPoolRank ? 0 : (rank - 1) / kHastes; }
-constexpr Rank kOverShareRank = node_rank(Seniority::kPlaces, wire::Haste::finishing);
+constexpr Rank kOverShareRank = node_rank(Seniority::kPlaces, wire::Haste::foremost);
 
 enum Realm : uint8_t { kPools, kSeniors, kJuniors };
 

@@ -12,7 +12,7 @@ enum class Verdict : uint8_t {
   misdirected,  // a type, or a kind of sender, that this port does not take
   unproven,     // no valid pass or cookie
   forged,       // wrong MAC, or an unknown key
-  repeated,     // gate only: seen before
+  repeated,     // seen before
   over_budget,  // its kind of traffic has had all that it may
 };
 inline constexpr size_t kVerdicts = 7;

@@ -15,6 +15,9 @@ constexpr Duration kLongestCatchUp = 1s;
 // A client is woken for each train, as a host that coalesces them is, or this long after a part of
 // one has come. Waking for fewer datagrams costs more than reading them.
 constexpr Duration kLongestBatch = 12ms;
+// When a thread is behind, a client whose link was busy this lately runs first. If it ran late, its
+// link would stand idle, and that time is never made up.
+constexpr Duration kStreaming = 30ms;
 // Eight 10 Gbit/s ports fill 1 GB of delay and queues: 70 KB for each of 14,350 clients. With
 // more clients, it is the pushed sketch that all of them have in flight at once.
 constexpr size_t kReservePerLink = 128 << 10;
@@ -250,6 +253,8 @@ void Shard::deliver(Station& station) {
   station.downlink.deliver(now_, [&](const wire::Path& path, ByteView datagram, Instant exit) {
     station.occupant->receive(path, datagram, exit);
   });
+  if (station.downlink.next_exit() != kNever)
+    alarms_[station.index].streams_until = now_ + kStreaming;
   advance_soon(station);
 }
 
@@ -274,7 +279,8 @@ void Shard::set_alarm(uint32_t index, Instant at) {
 }
 
 void Shard::make_ready(uint32_t index) {
-  if (!std::exchange(alarms_[index].ready, true)) ready_.push_back(index);
+  if (std::exchange(alarms_[index].ready, true)) return;
+  now_ < alarms_[index].streams_until ? ready_.push_front(index) : ready_.push_back(index);
 }
 
 void Shard::wake_at(Station& station, Instant at) {

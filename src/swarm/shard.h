@@ -72,7 +72,8 @@ class Shard {
 
   struct Alarm {
     Instant wake = kNever;  // the station's entry in wakes_; any other is out of date
-    bool ready = false;     // it is in ready_
+    Instant streams_until = kLongAgo;
+    bool ready = false;  // it is in ready_
   };
 
   // Earliest first; among equals, the first pushed.

@@ -14,6 +14,10 @@ constexpr Duration kLongestRest = 2s;
 // long, and several such would keep a farther one that has it from ever being asked.
 constexpr Duration kLongestSpread = 500ms;
 
+static Instant deadline_for(const Source& source, Instant served) {
+  return served + source.link->drain_time(source.rtt) + source.link->slack();
+}
+
 void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived) {
   if (feed.dropped || (careful_ && sole_feed_ != &feed - feeds_.data())) return;
   const bool for_sketch = part == Part::sketch || part == Part::sketch_repair;
@@ -45,12 +49,14 @@ void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
   // A source answers in order, so an earlier request of which nothing has been heard was lost. It
   // gets a moment, in case it was only overtaken.
   const Duration moment = source.link->slack() / 4;
-  for (Flight& earlier : flights_) {
-    if (&earlier == &flight) break;
-    if (earlier.feed == flight.feed && earlier.train.received == 0 && !earlier.acknowledged &&
-        !earlier.pushed) {
-      earlier.deadline = std::min(earlier.deadline, arrived + moment);
-      earlier.overtaken = true;
+  for (Flight& other : flights_) {
+    if (other.feed != flight.feed || other.train.received > 0 || other.pushed) continue;
+    if (&other < &flight && !other.acknowledged) {
+      other.deadline = std::min(other.deadline, arrived + moment);
+      other.overtaken = true;
+    } else if (&other > &flight && other.acknowledged) {
+      // A later one is in the queue that this has just measured, whatever it was promised.
+      other.deadline = std::min(other.deadline, deadline_for(source, arrived + wait + wait / 4));
     }
   }
 }
@@ -128,7 +134,7 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
     // No promise counts for more than the patience that the request stated.
     const Instant promised =
         std::min(arrived + wait + wait / 4, flight->sent + source.rtt + flight->patience * 9 / 8);
-    flight->deadline = promised + source.link->drain_time(source.rtt) + source.link->slack();
+    flight->deadline = deadline_for(source, promised);
   }
   return true;
 }

@@ -18,6 +18,8 @@ constexpr Duration kLongestHedge = 12ms;  // of the link's time
 constexpr Duration kLongToFinish = 100ms;
 // A sketch, a tenth of a block's transactions, or the end of a whole block.
 constexpr uint32_t kFinishingBytes = 160'000;
+// Of the slow links, the sixth or so that are further than this would end a block if they waited.
+constexpr Duration kFar = 45ms;
 // A request that would queue for longer is refused, and tried elsewhere. That keeps the relays'
 // queues level, so that all ports finish together. With no other choice it may as well wait.
 constexpr Duration kPatience = 600ms;
@@ -105,8 +107,8 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
 }
 
 wire::Haste Download::haste(const Source& source) const {
-  if ((sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes)
-    return wire::Haste::finishing;
+  const bool finishing = (sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes;
+  if (finishing || (slow_link_ && nearest_ > kFar)) return wire::Haste::foremost;
   return early_ || source.scarce ? wire::Haste::early : wire::Haste::ordinary;
 }
 
@@ -151,7 +153,14 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
       .patience_ms = static_cast<uint16_t>(flight.patience / milliseconds(1)),
       .ranges = {ranges.begin(), ranges.end()},
       .received = source.wants_progress ? std::optional(bytes_received_) : std::nullopt};
-  source.channel.send(request, feed.archive ? wire::Type::archive_request : wire::Type::request);
+  if (feed.archive) {
+    source.channel.send(request, wire::Type::archive_request);
+  } else if (early_ && !eager_ && link.time_for(unasked_.bytes()) < source.rtt + kLongToFinish) {
+    // The loss of one of the last requests shows only once the link has run dry.
+    source.channel.send_with_spare(request);
+  } else {
+    source.channel.send(request);
+  }
   ++counters_.requests;
   flight.ranges = std::move(ranges);
   flights_.push_back(std::move(flight));

@@ -61,6 +61,14 @@ struct Channel {
     DatagramBuffer buffer;
     outbox->send(path, seal(buffer, message, type));
   }
+  // One datagram, two times. Only for a receiver that drops repeats.
+  template <class Message>
+  void send_with_spare(const Message& message) {
+    DatagramBuffer buffer;
+    const ByteView datagram = seal(buffer, message);
+    outbox->send(path, datagram);
+    outbox->send(path, datagram);
+  }
   // Messages that are all of one size, as one train.
   template <class Message, size_t Most>
   void send_all(const List<Message, Most>& messages) {

@@ -171,8 +171,9 @@ struct Range {
 // Among askers of one standing, the higher goes first.
 enum class Haste : uint8_t {
   ordinary,
-  early,      // The asker needs long to finish, whatever the relay does.
-  finishing,  // It lacks so little that serving it first costs the others almost nothing.
+  early,     // The asker needs long to finish, whatever the relay does.
+  foremost,  // It lacks little, or is one of the few that are slow and far. Others lose little by
+             // it.
 };
 
 // Asks for bytes of a block's body or sketch. Sent as Type::request it goes to a relay's cache, and

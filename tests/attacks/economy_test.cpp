@@ -48,6 +48,25 @@ TEST_F(Economy, APoolThatChangesPathIsNoLongerSentBlocksOnTheOldOne) {
   EXPECT_EQ(addresses_sent_a_block(), 1U);
 }
 
+class Failover : public Story, public testing::WithParamInterface<int> {
+ protected:
+  Failover() : Story({.relays = 8, .block_bytes = kBlockBytes}) {}
+};
+
+TEST_P(Failover, ANodeThatKeepsOnlyItsFurthestRelayIsSoonPushedToAgain) {
+  for (const RelayHost& relay : world.relays) {
+    world.network.link(node.host(), relay.id()).delay = 10ms * (relay.id() + 1);
+  }
+  world.run_for(60s + GetParam() * 430ms);
+  const Interference hijack = separate(only(node.host()), relays() & ~only(7));
+  world.run_for(1600ms);
+  const uint64_t requests = node.client().counters().requests;
+  pool.submit(mine());
+  EXPECT_TRUE(arrives(world.blocks.best(), 150ms));
+  EXPECT_EQ(node.client().counters().requests, requests);
+}
+INSTANTIATE_TEST_SUITE_P(AtEachPhaseOfItsPolls, Failover, testing::Range(0, 7));
+
 TEST_F(Economy, ANodePollsCoveredRelaysLessUntilTheMeshSplits) {
   const auto replies_in_30s = [&] {
     world.run_for(4s);

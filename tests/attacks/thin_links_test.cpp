@@ -49,6 +49,22 @@ TEST_F(ThinLinks, AWideUplinkDoesNotWaitToBeAskedForAnUnseenBlock) {
   EXPECT_TRUE(world.run_until(given, 300ms));
 }
 
+TEST_F(ThinLinks, AFarClientsLastRequestsHaveSparesThatAreServedOnce) {
+  ClientHost& far = settle({.line = {.down_mbit = 50}}, 100ms);
+  std::set<Bytes> seen;
+  const auto loses_every_other = [&](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::request ||
+           !seen.insert(packet.bytes).second || seen.size() % 2 == 0;
+  };
+  const Interference tap = apply({{only(far.host()), relays(), Harm::none, loses_every_other}});
+  const Block& block = mine({.bytes = kFullBytes});
+  pool.submit(block);
+  EXPECT_TRUE(arrives(block, 1s));
+  EXPECT_GT(seen.size(), 5U);
+  EXPECT_EQ(far.client().counters().timeouts, 0U);
+  EXPECT_LT(far.client().counters().duplicate_bytes, kFullBytes / 10);
+}
+
 TEST_F(ThinLinks, AFarSlowLinksQueueIsNotOverrun) {
   settle({.line = {.down_mbit = 3}}, 150ms);
   for (int blocks = 0; blocks < 2; ++blocks) {

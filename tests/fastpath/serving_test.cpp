@@ -64,7 +64,7 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
   }
 
   // Keeps one request of each caller waiting.
-  std::function<void()> greed(std::vector<Caller>& callers, Haste haste = Haste::finishing) {
+  std::function<void()> greed(std::vector<Caller>& callers, Haste haste = Haste::foremost) {
     return [this, &callers, haste, open = std::vector<uint64_t>(), turn = size_t{0}]() mutable {
       while (open.size() < callers.size()) open.push_back(ask(callers[open.size()], 1000, haste));
       turn = (turn + 1) % callers.size();
@@ -172,7 +172,7 @@ TEST_F(Serving, ThoseWhoLackLittleGoFirstAndAnUnknownHasteGainsNothingMore) {
   run(3s);
   ask(seniors[0]);
   ask(seniors[1], 2000, Haste::early);
-  ask(seniors[2], 2000, Haste::finishing);
+  ask(seniors[2], 2000, Haste::foremost);
   ask(seniors[3], 2000, std::bit_cast<Haste>(uint8_t{255}));
   run(100ms);
   EXPECT_THAT(order, ElementsAre(2, 3, 1, 0));

@@ -16,7 +16,7 @@ using wire::Part;
 class Fetching : public testing::Test, Fetcher::Owner {
  protected:
   struct Relay {
-    enum class Manner : uint8_t { honest, silent, tampering, busy, forever_queued };
+    enum class Manner : uint8_t { honest, silent, tampering, busy, forever_queued, cautious };
     Manner manner = Manner::honest;
     Duration rtt = 40ms;
     SourcePtr source;
@@ -66,11 +66,16 @@ class Fetching : public testing::Test, Fetcher::Owner {
 
   void answer(Relay& relay, const Bytes& datagram) {
     using State = wire::RequestStatus::State;
+    if (std::exchange(last_request_, datagram) == datagram) return;  // as a fast path does
     const wire::Request request =
         *wire::parse<wire::Request>(wire::Sealed::split(datagram)->payload);
-    if (relay.manner == Manner::silent || lost() || requests_seen_++ == lost_request_) return;
     Recorder out;
     wire::Channel channel{.outbox = &out, .to_client = true};
+    if (relay.manner == Manner::cautious) {
+      channel.send(wire::RequestStatus{request.token, State::queued, 500});
+      replies_.emplace(now_ + relay.rtt, out.take().front().second);
+    }
+    if (relay.manner == Manner::silent || lost() || requests_seen_++ == lost_request_) return;
     if (relay.manner == Manner::busy || relay.manner == Manner::forever_queued) {
       const State state = relay.manner == Manner::busy ? State::busy : State::queued;
       channel.send(wire::RequestStatus{request.token, state, 60'000});
@@ -82,7 +87,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
                     {request.ranges.data(), request.ranges.size()});
       while (!packer.done()) packer.send_train(channel, buffer);
     }
-    const Instant at_link = now_ + relay.rtt;
+    const Instant at_link = now_ + relay.rtt + (relay.manner == Manner::cautious ? 50ms : 0ms);
     for (auto& [path, reply] : out.take()) {
       relay.bytes_sent += reply.size();
       if (lost() || downlink_.free_at() > at_link + 100ms) continue;
@@ -104,6 +109,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
 
   std::shared_ptr<Link> link_ = std::make_shared<Link>();
   Recorder requests_;
+  Bytes last_request_;
   uint32_t requests_seen_ = 0;
   std::multimap<Instant, Bytes> replies_;
   std::mt19937 random_{5};
@@ -166,6 +172,14 @@ TEST_F(Fetching, OneLostRequestDoesNotSendAClientToAFarRelay) {
   add_relay(Manner::honest, 70ms);
   EXPECT_LT(fetch(), 150ms);
   EXPECT_EQ(relays_[1].bytes_sent, 0U);
+}
+
+// The relay promises 500 ms and needs 50.
+TEST_F(Fetching, ALostReplyIsMissedOnceItsQueueHasBeenServed) {
+  add_relay(Manner::cautious, 40ms);
+  lost_request_ = 1;
+  EXPECT_LT(fetch(), 300ms);
+  EXPECT_EQ(fetcher_.counters().timeouts, 1U);
 }
 
 TEST_F(Fetching, OneStallDoesNotMakeARelaySeemDead) {
