@@ -96,3 +96,14 @@ withheld up to 44% of the cores' time: calm runs broke P2, most floods fell shor
 sketches that were not void took up to 2.9 times as long as their calm twins. The script has shown
 stolen time since. Seed 804, which has the three worst ratios for 1,000 greedy clients, lost 2% and
 is kept. A run of seed 801 was void because a replay flood began late; floods are now set up ahead.
+
+## Honest blocks looked like a crowd
+
+On separate machines, 12,300 clients with a block every 3 s broke P2 (10.6 s) while the ports kept up
+on average, and the late clients were those admitted last. The ports were never calm, so after 5 s the
+fallback served by age, and the youngest waited behind each next block. A test of the scheduler alone
+showed the same. Each new block now starts the first generation's 5 s again. The price is that a crowd
+which came in drops is not found while blocks are under 5 s apart: one gap in seven, at a mean of 30 s.
+
+Looking at the queue in place of the port's use, as CoDel does, was not built. Two honest blocks in a row
+leave a standing queue too. Later generations keep the old rule, since they already wait behind their elders.

@@ -64,6 +64,42 @@ requests. At 1 Mbit/s that is 200 ms, in a queue of 100: the end of every reply 
 still to come, and requests shrink to four datagrams. At 3 Mbit/s, 150 to 300 ms and 1% loss, the worst of 180
 deliveries fell from 5.24 s to 4.78 s.
 
+## When the cores are short
+
+On a second 32-core machine `typical` took 746 to 779 ms, against 587 to 616 on the first. Confining a run
+to 18 cores gave the same picture, so I tuned there. A block costs about 8 core-seconds, and no function
+has more than a tenth of that.
+
+Separate runs of one build differed by 30 ms, which is as much as any idea gained. So a throwaway patch chose
+the variant from each block's hash, and one run of 60 to 90 blocks compared them. Mean time-to-all, in ms,
+each within about 10:
+
+| Run | As before | Spare requests | Those, and slow far links first |
+|---|---|---|---|
+| 18 cores | 705 | | 681 |
+| 18 cores | 704 | 702 | 683 |
+| 18 cores, blocks 1.7 s apart | 800 | 809 | 804 |
+| 32 cores | 614 | 598 | 577 |
+
+Both were kept. In six of the fourteen slowest downloads that I read, a late request had been lost, and
+that shows only when the link has run dry. The spare is the same datagram, so the gate drops it.
+
+| Also tried, on 18 cores | Result |
+|---|---|
+| The swarm runs clients with busy links first | 709 to 695, and 704 to 700, in separate runs: within the noise, but the median client gained 10 to 50 ms. Kept. It changes the lab and not the product. |
+| Every slow link first | 839 against 704: the nodes with mempools became the last |
+| Slow links first while they have over 200 or 250 ms to go | 681 and 698, against 681 for the simpler rule |
+| Repair data for slow links that are near | 731 against 728; on 32 cores, 606 against 618. Not kept. |
+| Link-time optimisation | 659 against 656 |
+
+## After a hijack
+
+The worst block of `attack` was often the one 2 s after the hijack (1,310 ms on one seed). Its last clients had
+one far relay left, and learned of the block by polling. They had polled that relay only every third
+second, waited for each nearer one to fail in turn, and reviewed their subscriptions every 0.7 s. Now one
+missed poll makes a node poll them all, and it subscribes at the nearest that answers. On 18 cores that
+block went from 1,295 to 736 ms.
+
 ## What failed
 
 - **Asking 42 ms ahead of the link**, to ride out a late wake-up. A relay that was held up then answered

@@ -98,8 +98,7 @@ void Seniority::note_service(Duration port_time, uint32_t place) {
   if (place < conduct_.size()) conduct_[place].served += port_time;
 }
 
-Duration Seniority::probation(Duration span, uint32_t admissions, uint64_t published_bytes) {
-  const bool new_block = std::exchange(published_bytes_, published_bytes) != published_bytes;
+Duration Seniority::probation(Duration span, uint32_t admissions, bool new_block) {
   const Duration added = state_.founded ? admissions * kUsualAdmissionGap : 0s;
   if (new_block && is_senior(first_admission_)) state_.founded = true;
   state_.influx = std::min(std::max(state_.influx.load() - span, Duration{}) + added,
@@ -129,6 +128,7 @@ void Seniority::judge_generation(uint32_t generation, Duration span) {
   const bool swamping = conduct.datagrams.exchange(0) * kLeastDatagramGap > span;
   if (conduct.herd <= kLongestHerd && conduct.overreach <= kMostOverreach && !swamping) return;
   conduct.overreach = {};
+  state_.events.add(Event::demotions);
   state_.pressure = kMostPressure;
   if (generation == 0) {
     state_.strict_order = true;
@@ -143,7 +143,10 @@ void Seniority::review(Instant now, uint64_t published_bytes) {
   const Duration span = now - reviewed_.exchange(now);
   const uint32_t admissions = admissions_.exchange(0);
   watch_for_influx(now, span, admissions);
-  const uint32_t promoted = admission_time(now - probation(span, admissions, published_bytes));
+  const bool new_block = std::exchange(published_bytes_, published_bytes) != published_bytes;
+  const uint32_t promoted = admission_time(now - probation(span, admissions, new_block));
+  // Served by age, the youngest would wait behind each next block for as long as those kept coming.
+  if (new_block) conduct_[0].herd = {};
 
   const bool calm = std::exchange(served_, {}) < span * kCalmBelow;
   state_.pressure =

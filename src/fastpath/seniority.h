@@ -13,7 +13,8 @@
 // later generation passes an earlier one only with the small part of the port that is kept for slow
 // links. A later generation that asks or sends far more than an honest one is junior again, and so
 // is one that keeps the port busy for longer than a block should take. If the first generation does
-// the latter, everyone is served oldest first. Both last until the port has been calm for a while.
+// the latter with no new block to explain it, everyone is served oldest first. Both last until the
+// port has been calm for a while.
 #pragma once
 
 #include "fastpath/state.h"
@@ -78,7 +79,7 @@ class Seniority {
     std::atomic<uint32_t> datagrams{0};  // since the last review
   };
 
-  Duration probation(Duration span, uint32_t admissions, uint64_t published_bytes);
+  Duration probation(Duration span, uint32_t admissions, bool new_block);
   void watch_for_influx(Instant now, Duration span, uint32_t admissions);
   void judge_generation(uint32_t generation, Duration span);
 

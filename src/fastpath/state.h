@@ -28,11 +28,12 @@ enum class Event : uint8_t {
   requests_junior,
   requests_over_share,
   data_bytes,
+  demotions,  // reviews at which a generation was made junior, or served by age
 };
 inline constexpr auto kEventNames = std::to_array<std::string_view>(
     {"cookies", "joins", "renewals", "polls", "unproven_polls", "requests", "requests_served",
      "requests_queued", "promises_missed", "requests_busy", "requests_uncached", "requests_absent",
-     "requests_junior", "requests_over_share", "data_bytes"});
+     "requests_junior", "requests_over_share", "data_bytes", "demotions"});
 
 // Counts that only grow, one for each value of an enumeration.
 template <class Name, size_t Size>

@@ -274,6 +274,25 @@ TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
+// Each block takes the port 3 s, and the next comes a little sooner.
+TEST_F(Serving, BlocksThatKeepThePortBusyStarveNoSenior) {
+  std::vector<Caller> honest;
+  while (honest.size() < 300) {
+    for (const Caller& member : admit_many(10)) honest.push_back(member);
+    run(1s);
+  }
+  run(2s);
+  Mint mint;
+  for (int block = 0; block < 5; ++block) {
+    cache.publish(mint.next(kBlockBytes), {}, false);
+    for (Caller& caller : honest) ask(caller, 5000);
+    run(2900ms);
+  }
+  run(1s);
+  const auto late = [](const Fate& fate) { return !fate.served || *fate.served > fate.asked + 4s; };
+  EXPECT_EQ(std::ranges::count_if(fates, late), 0);
+}
+
 TEST_F(Serving, ACrowdThatHoldsThePortIsQuietedWhileItsEldersFetchANewBlock) {
   std::vector<Caller> elders = admit_many(100);
   run(2s);
@@ -385,6 +404,7 @@ TEST_F(Serving, ACrowdThatCameInDropsIsServedByAgeOnceItHasHeldThePort) {
   ASSERT_EQ(state.standing_of(crowd.back().session.credential.admitted), 0);
   const auto attack = greed(crowd);
   run(Seniority::kLongestHerd + 1500ms, attack);
+  EXPECT_GT(state.events[Event::demotions], 0U);
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
