@@ -100,6 +100,14 @@ second, waited for each nearer one to fail in turn, and reviewed their subscript
 missed poll makes a node poll them all, and it subscribes at the nearest that answers. On 18 cores that
 block went from 1,295 to 736 ms.
 
+## One relay, and no notice
+
+One block in a hundred of `sketches-calm` took 905 ms among others of 620. Its last client had a single relay,
+and had begun to fetch over 600 ms late. The likely cause is the loss of both copies of its notice, which at 0.5%
+befalls one of 200 such clients once in 200 blocks; it then waits for its next poll. The pushed data still
+arrives, so that now provokes the poll. A third copy would do as well in the lab, whose losses are
+independent, but not on a real line.
+
 ## What failed
 
 - **Asking 42 ms ahead of the link**, to ride out a late wake-up. A relay that was held up then answered

@@ -54,6 +54,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
  private:
   friend class Client;
 
+  bool receive_data(const wire::Path& path, ByteView payload, Instant arrived);
   bool receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed,
                       Instant now);
   void on_announced(size_t index, const transfer::Tracker::Push& push, Instant now);
@@ -127,7 +128,7 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Workshop& wo
 
 bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
   const std::optional<Type> type = wire::type_of(datagram);
-  if (type == Type::data) return fetcher_.on_data(wire::unsealed_payload(datagram), arrived);
+  if (type == Type::data) return receive_data(path, wire::unsealed_payload(datagram), arrived);
   if (type == Type::cookie) {
     const auto cookie = wire::parse<wire::Cookie>(wire::unsealed_payload(datagram));
     contacts_due_ = kLongAgo;
@@ -141,6 +142,17 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
     if (contacts_[i].sources().empty() || !contacts_[i].authenticates(*sealed)) continue;
     return receive_sealed(i, path, *sealed, arrived);
   }
+  return false;
+}
+
+bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instant arrived) {
+  if (fetcher_.on_data(payload, arrived)) return true;
+  Reader in(payload);
+  wire::DataHeader header;
+  wire::decode(in, header);
+  Contact* pusher = subscriptions_.nearest();
+  if (pusher != nullptr && pusher->on_stray_data(path, header.token, arrived))
+    contacts_due_ = kLongAgo;
   return false;
 }
 

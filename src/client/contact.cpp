@@ -21,6 +21,9 @@ constexpr Duration kReplyLife = 3s;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.
 constexpr Duration kHurriedPeriod = 250ms;
 constexpr Duration kHurriedMargin = 100ms;
+// Anyone can send stray data. The polls that it provokes stay within a ticket's share of 50 a
+// second.
+constexpr Duration kLeastProvokedGap = 50ms;
 constexpr size_t kMostPaths = 16;
 
 bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
@@ -197,6 +200,16 @@ void Contact::on_silence(const wire::Silence& silence, size_t path, Instant now)
 
 bool Contact::on_notice(const wire::Notice& notice, Instant arrived) {
   return take_announcement(notice.announcement, std::nullopt, arrived);
+}
+
+bool Contact::on_stray_data(const wire::Path& path, uint64_t token, Instant arrived) {
+  if (!transfer::is_push_token(token) || subscribed_on_ == nullptr ||
+      path != subscribed_on_->channel.path ||
+      token == transfer::push_token(subscribed_on_->channel.session, held_tip_)) {
+    return false;
+  }
+  poll_unless_polled_since(arrived - std::max(subscribed_on_->rtt, kLeastProvokedGap), arrived);
+  return true;
 }
 
 // `current_at`: the announcement is proven to have been the relay's word at or after that instant.

@@ -50,6 +50,8 @@ class Contact {
   // These two return whether announcement() changed.
   bool on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply, Instant arrived);
   bool on_notice(const wire::Notice& notice, Instant arrived);
+  // Data that no download took. Returns whether it suggests that a notice was lost.
+  bool on_stray_data(const wire::Path& path, uint64_t token, Instant arrived);
 
   // Nothing ends the subscription.
   void subscribe(const std::optional<wire::Subscribe>& terms, Instant now);
@@ -60,7 +62,7 @@ class Contact {
   bool serves() const { return serves_; }
   // Something waits for a path, so unanswered polls are repeated soon. Returns when it is due.
   Instant hurry(Instant now);
-  // What was sent then got no answer, perhaps for a changed port. Only a poll can mend that.
+  // Something was lost then that only a poll can mend, such as the pass for a changed port.
   void poll_unless_polled_since(Instant sent, Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }

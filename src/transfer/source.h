@@ -41,5 +41,6 @@ inline constexpr uint64_t kRequestNumberMask = 0xffff;
 inline uint64_t push_token(const wire::Session& session, const ledger::Hash& block) {
   return wire::siphash(session.secret, block.bytes) | kRequestNumberMask;
 }
+inline bool is_push_token(uint64_t token) { return (~token & kRequestNumberMask) == 0; }
 
 }  // namespace tessera::transfer

@@ -48,6 +48,18 @@ TEST_F(Economy, APoolThatChangesPathIsNoLongerSentBlocksOnTheOldOne) {
   EXPECT_EQ(addresses_sent_a_block(), 1U);
 }
 
+TEST_F(Economy, APushThatLostItsNoticeMakesANodeWithOneRelayPoll) {
+  const Interference captive = separate(only(node.host()), relays() & ~only(0));
+  const Interference tap = apply({{relays(), only(node.host()), Harm::none, [](Packet& packet) {
+                                     return wire::type_of(packet.bytes) != wire::Type::notice;
+                                   }}});
+  for (int blocks = 0; blocks < 4; ++blocks) {
+    world.run_for(3300ms);
+    pool.submit(mine());
+    EXPECT_TRUE(arrives(world.blocks.best(), 150ms));
+  }
+}
+
 class Failover : public Story, public testing::WithParamInterface<int> {
  protected:
   Failover() : Story({.relays = 8, .block_bytes = kBlockBytes}) {}
