@@ -21,9 +21,9 @@ constexpr Duration kReplyLife = 3s;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.
 constexpr Duration kHurriedPeriod = 250ms;
 constexpr Duration kHurriedMargin = 100ms;
-// Anyone can send stray data. The polls that it provokes stay within a ticket's share of 50 a
-// second.
-constexpr Duration kLeastProvokedGap = 50ms;
+// Anyone can send stray data to every client. Until there is a new tip, it provokes a poll no more
+// often than this, or the clients would flood their relays for the sender.
+constexpr Duration kLeastProvokedGap = kPollPeriod;
 constexpr size_t kMostPaths = 16;
 
 bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
@@ -203,12 +203,13 @@ bool Contact::on_notice(const wire::Notice& notice, Instant arrived) {
 }
 
 bool Contact::on_stray_data(const wire::Path& path, uint64_t token, Instant arrived) {
-  if (!transfer::is_push_token(token) || subscribed_on_ == nullptr ||
-      path != subscribed_on_->channel.path ||
+  if (arrived < provoked_ + kLeastProvokedGap || !transfer::is_push_token(token) ||
+      subscribed_on_ == nullptr || path != subscribed_on_->channel.path ||
       token == transfer::push_token(subscribed_on_->channel.session, held_tip_)) {
     return false;
   }
-  poll_unless_polled_since(arrived - std::max(subscribed_on_->rtt, kLeastProvokedGap), arrived);
+  provoked_ = arrived;
+  poll_unless_polled_since(arrived - subscribed_on_->rtt, arrived);
   return true;
 }
 
@@ -229,7 +230,7 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
                      (work == heard_work_ && verified->seq > announcement_->seq) ||
                      (current_at && *current_at > announcement_arrived_);
   if (!newer || work < heard_work_) return false;
-  heard_work_ = work;
+  if (std::exchange(heard_work_, work) < work) provoked_ = kLongAgo;
   highest_.assign(bytes.begin(), bytes.end());
   announcement_ = verified;
   announcement_arrived_ = arrived;

@@ -111,7 +111,8 @@ class Contact {
   std::vector<Polling> polling_;
   Instant due_ = kLongAgo;
   Instant mended_ = kLongAgo;
-  bool steady_ = false;  // It is advertising, and no poll of it has just gone unanswered.
+  Instant provoked_ = kLongAgo;  // by stray data
+  bool steady_ = false;          // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;
   bool serves_ = false;
 

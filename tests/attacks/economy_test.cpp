@@ -60,6 +60,30 @@ TEST_F(Economy, APushThatLostItsNoticeMakesANodeWithOneRelayPoll) {
   }
 }
 
+TEST_F(Economy, ForgedPushesDoNotTurnClientsIntoAFlood) {
+  const Recording recording = record(world, relays(), only(node.host()));
+  publish(mine());
+  const auto is_data = [](const Packet& each) {
+    return wire::type_of(each.bytes) == wire::Type::data;
+  };
+  const auto pushed = std::ranges::find_if(*recording, is_data);
+  ASSERT_NE(pushed, recording->end());
+  Packet forged = *pushed;
+  forged.bytes[2 + wire::kDataHeaderBytes - 1] ^= 1;  // in the secret part of its token
+  int polls = 0;
+  const Interference tap = apply({{only(node.host()), relays(), Harm::none, [&](Packet& packet) {
+                                     polls += wire::type_of(packet.bytes) == wire::Type::poll;
+                                     return true;
+                                   }}});
+  world.run_for(9s);
+  const int usual = std::exchange(polls, 0);
+  for (int step = 0; step < 900; ++step) {
+    world.network.inject(forged, 0ms);
+    world.run_for(10ms);
+  }
+  EXPECT_THAT(polls - usual, testing::AllOf(testing::Gt(0), testing::Le(10)));
+}
+
 class Failover : public Story, public testing::WithParamInterface<int> {
  protected:
   Failover() : Story({.relays = 8, .block_bytes = kBlockBytes}) {}
