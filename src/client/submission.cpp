@@ -15,6 +15,8 @@ constexpr Duration kReceiptLife = 1500ms;
 // Relays named as first have this long to themselves.
 constexpr Duration kHeadStart = 500ms;
 constexpr Duration kBlindAfter = 500ms;
+// An offer may wait 100 ms in the uplink's own queue, and a moment in the relay.
+constexpr Duration kAnswerMargin = 150ms;
 // With more under way, each repeats itself less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
@@ -126,19 +128,18 @@ void Submission::offer(Target& target, Instant now) {
   target.offer_at = now + 20ms;
   if (source == nullptr) return;
   target.pass = source->channel.pass;
+  answer_due_ = std::min(answer_due_, now + uploads_.backlog() + source->rtt + kAnswerMargin);
   if (target.offers++ == 0) {
     target.pushed = now;
     ++target.pushes;
     first_push(contact, *source, now);
   } else {
-    if (answered_ < target.offered) contact.poll_unless_polled_since(target.offered, now);
     // Until the relay says something, the path that was best may be the one that failed.
     for (const transfer::SourcePtr& other : contact.sources()) {
       if (target.state && other.get() != source) continue;
       other->channel.send(offer_of(parcel_->info(), *other, context_.stamps.make(now)));
     }
   }
-  target.offered = now;
   target.offer_at = now + std::min<Duration>(source->rtt + target.offers * 40ms, 500ms) * patience_;
 }
 
@@ -148,7 +149,7 @@ void Submission::make_good(Target& target, Instant now) const {
   if (target.offers == 0 || target.state) return;
   const transfer::Source* source = target.contact->best_source(now);
   if (source == nullptr) return;
-  if (target.pushes == 1 && answered_ == kLongAgo && target.pushed < target.contact->mended()) {
+  if (target.pushes == 1 && !answered_ && target.pushed < target.contact->mended()) {
     target.offers = 0;
   }
   if (target.offers == 0 || source->channel.pass != target.pass) target.offer_at = now;
@@ -235,7 +236,8 @@ Instant Submission::advance_blind(Instant now, size_t under_way) {
 }
 
 void Submission::note_answer(Instant now) {
-  answered_ = now;
+  answered_ = true;
+  answer_due_ = kNever;
   blind_pushes_.clear();
   blind_at_ = now + 3 * kBlindAfter * patience_;
 }
@@ -244,6 +246,13 @@ Instant Submission::advance(Instant now, size_t under_way) {
   patience_ = static_cast<int>(1 + under_way / kSubmissionsAtFullPace);
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
   if (result_) return kNever;
+  // Perhaps the port has changed, which only a poll can mend.
+  if (now >= answer_due_) {
+    answer_due_ = kNever;
+    for (const Target& target : targets_) {
+      target.contact->poll_unless_polled_since(now - kAnswerMargin, now);
+    }
+  }
   Instant next = deadline_;
   for (Target& target : targets_) {
     make_good(target, now);
@@ -251,7 +260,7 @@ Instant Submission::advance(Instant now, size_t under_way) {
     next = std::min(next, target.offer_at);
   }
   just_begun_ = false;
-  return std::min(next, advance_blind(now, under_way));
+  return std::min({next, answer_due_, advance_blind(now, under_way)});
 }
 
 }  // namespace tessera::client

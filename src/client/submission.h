@@ -41,7 +41,6 @@ class Submission {
     Contact* contact = nullptr;
     Instant starts;
     Instant offer_at;
-    Instant offered = kLongAgo;
     Instant pushed = kLongAgo;
     uint32_t offers = 0;  // since the last push, its own included
     uint32_t pushes = 0;
@@ -74,7 +73,8 @@ class Submission {
   int patience_ = 1;  // multiplies the time between repeats
   uint32_t blind_rounds_ = 0;
   Instant blind_at_;
-  Instant answered_ = kLongAgo;        // by any relay
+  Instant answer_due_ = kNever;  // from any relay
+  bool answered_ = false;
   const Contact* receiver_ = nullptr;  // of the first push
   bool delivered_ = false;
   std::string deferred_because_;

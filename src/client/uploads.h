@@ -69,6 +69,7 @@ class Uploads {
   // The relay that has just been pushed the start of a large body is to get the rest.
   void give_turn(const ledger::Hash& hash, wire::RelayId relay, const transfer::Source& source,
                  Instant now);
+  Duration backlog() const { return paced_.backlog(); }
   // Whether the queue is still short with these in it.
   bool has_room(uint32_t datagrams) const;
 

@@ -12,7 +12,9 @@ class FarSubmitter : public Story, public testing::WithParamInterface<int> {
   static constexpr size_t kLargeBytes = 600'000;
 
   FarSubmitter() : Story({.block_bytes = kLargeBytes}) {
-    world.network.link(far.host(), 0).delay = kRoundTrip / 2;
+    for (const RelayHost& relay : world.relays) {
+      world.network.link(far.host(), relay.id()).delay = kRoundTrip / 2 + relay.id() * 50ms;
+    }
   }
   void SetUp() override {
     Story::SetUp();
@@ -31,10 +33,10 @@ class FarSubmitter : public Story, public testing::WithParamInterface<int> {
   ClientHost& far = world.add_client({.line = {.up_mbit = 20}});
 };
 
-// One round trip to miss the answer, one for a new pass, and half of one for the push.
+// A round trip and a margin to miss the answer, one for a new pass, and half of one for the push.
 TEST_P(FarSubmitter, MendsAChangedPortWithoutWaitingForItsNextPoll) {
   far.change_port();
-  EXPECT_TRUE(is_given(submit(kBlockBytes), 3 * kRoundTrip));
+  EXPECT_TRUE(is_given(submit(kBlockBytes), 200ms + kRoundTrip * 5 / 2));
 }
 
 // A quarter of a second until it polls, a round trip for that, and half of one for the push.
