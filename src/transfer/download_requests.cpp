@@ -144,6 +144,9 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
   flight.bytes_due = flight.bytes;
   link.on_request(flight.bytes, now);
   flight.deadline = now + std::max(source.rtt * 9 / 8, link.drain_time(source.rtt)) + link.slack();
+  // It will probably be denied too. Such requests follow each other without a gap, and would keep
+  // out every other that needs the whole window.
+  if (contradicted_ && futile_requests_ >= kFutileRequests) flight.expect_at_most(0, link);
 
   const wire::Request request{
       .block = hash_,

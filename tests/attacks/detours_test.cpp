@@ -1,4 +1,4 @@
-// A block must take a long way, on which each wasted round trip is a seventh of P1's deadline.
+// A block must take a long way, on which a deadline leaves room for few wasted round trips.
 #include "story.h"
 
 namespace tessera::sim {
@@ -84,6 +84,30 @@ TEST_P(FarHolder, IsAskedThoughSevenNearerRelaysLackTheBlock) {
   EXPECT_TRUE(world.run_until([&] { return client.holds(block); }, kClientDeadline));
 }
 INSTANTIATE_TEST_SUITE_P(AtEachDistance, FarHolder, testing::Values(5, 20, 40, 60));
+
+class FalseSize : public Story, public testing::WithParamInterface<std::tuple<size_t, double>> {
+ protected:
+  FalseSize() : Story({.relays = 8, .block_bytes = 1'500'000}) {}
+};
+
+// The nearest relay lies. One of the eight can always be asked for the bytes that do not exist.
+TEST_P(FalseSize, DoesNotKeepTheLinkFromTheTrueDescription) {
+  const auto [bytes, mbit] = GetParam();
+  ClientHost& client = world.add_client({.line = {.down_mbit = mbit}});
+  for (const RelayHost& relay : world.relays) {
+    world.network.link(client.host(), relay.id()).delay = relay.id() == 0 ? 40ms : 80ms;
+  }
+  client.start();
+  world.run_for(3s);
+  publish(mine({.bytes = bytes}));  // The client now knows its link.
+  const auto lie = apply({lying_relay(world, 0, Lie::huge_size)});
+  const Block& block = mine({.bytes = bytes});
+  pool.submit(block);
+  EXPECT_TRUE(arrives(block, kClientDeadline));
+}
+INSTANTIATE_TEST_SUITE_P(OfBlocksOnLinks, FalseSize,
+                         testing::Combine(testing::Values(260'000, 1'500'000),
+                                          testing::Values(10, 50, 1000)));
 
 }  // namespace
 }  // namespace tessera::sim
