@@ -13,6 +13,8 @@ constexpr Duration kLongestRest = 2s;
 // Even a whole block has crossed a sound mesh by then. A relay that still lacks it may do so for
 // long, and several such would keep a farther one that has it from ever being asked.
 constexpr Duration kLongestSpread = 500ms;
+// The slowest link spaces datagrams 40 ms apart. Separate pushes share a token, but not a train.
+constexpr Duration kLongestTrainGap = 100ms;
 
 static Instant deadline_for(const Source& source, Instant served) {
   return served + source.link->drain_time(source.rtt) + source.link->slack();
@@ -93,7 +95,10 @@ bool Download::on_late_data(const wire::DataHeader& header, Reader chunks, Insta
     if (header.token == feed.expired_token) feed.on_late_answer();
     // Replies may be late because the link is far slower than assumed, so a late one measures too.
     if (Link& link = *feed.source->link; link.measured_rate() == 0) {
-      if (std::exchange(feed.late_token, header.token) != header.token) feed.late_train = {};
+      if (std::exchange(feed.late_token, header.token) != header.token ||
+          arrived > feed.late_train.last + kLongestTrainGap) {
+        feed.late_train = {};
+      }
       link.on_datagram(feed.late_train, arrived);
       if (header.left == 0) link.on_train_ended(feed.late_train, 0, arrived);
     }

@@ -216,5 +216,27 @@ TEST_F(Fetching, DataWithoutTheTokenIsIgnored) {
   EXPECT_EQ(fetcher_.counters().failed_checks, 0U);
 }
 
+// A pool that hears nothing pushes again and again under one token.
+TEST(LatePushes, AreNotTakenForOneTrainOnASlowLink) {
+  const Parcel& parcel = *sample_parcel();
+  Mempool mempool;
+  Workshop workshop{&mempool};
+  FetchCounters counters;
+  Download download(parcel.info(), parcel.hash(), workshop, counters, true, Instant{});
+  const auto source = std::make_shared<Source>(Source{.link = std::make_shared<Link>()});
+  const wire::DataHeader header{.part = Part::body, .left = 1, .token = kRequestNumberMask};
+  download.add_claim(source, {header.token}, Instant{});
+  download.advance(Instant{1s});
+
+  const auto push = [&](int datagrams, Instant start) {
+    for (int i = 0; i < datagrams; ++i) {
+      EXPECT_TRUE(download.on_data(header, Reader(ByteView{}), start + i * 1ms));
+    }
+  };
+  push(2, Instant{1s});
+  push(20, Instant{1400ms});
+  EXPECT_NEAR(source->link->measured_rate(), kWireBytesPerDatagram * 1000.0, 1);
+}
+
 }  // namespace
 }  // namespace tessera::transfer
