@@ -107,9 +107,23 @@ void Checker::relay_started(const RelayHost& relay) {
   self.started_harmed = self.just_harmed;
   self.just_harmed = liveness_.relays[relay.id()].announced_since_start = false;
   for (size_t peer = 0; peer < world_.relays.size(); ++peer) {
-    self.peer_held_at_start[peer] = liveness_.relays[peer].held;
+    self.peer_held_at_start[peer] = fetchable_work(id, peer);
   }
   ++tally_["relay starts"];
+}
+
+// The most that the peer holds, short of any block that has rotted there and that the relay lacks.
+ledger::Work Checker::fetchable_work(size_t relay, size_t peer) {
+  std::set<const Block*> whole{nullptr};
+  ledger::Work most{};
+  for (const Block& block : world_.blocks.all()) {
+    const BlockState& self = state(block);
+    const auto sound_at = [&](size_t id) { return self.held[id] && !self.rotten[id]; };
+    if (!whole.contains(block.parent) || !(sound_at(peer) || sound_at(relay))) continue;
+    whole.insert(&block);
+    if (self.held[peer]) most = std::max(most, block.work);
+  }
+  return most;
 }
 
 void Checker::relay_stopped(const RelayHost& relay) {

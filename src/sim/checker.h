@@ -119,6 +119,7 @@ class Checker {
   // Null, after failing P5, unless the block is valid.
   const Block* valid_block(const ledger::Hash& hash, std::string_view who, std::string_view did);
   void watch_client_traffic(const Packet& packet);
+  ledger::Work fetchable_work(size_t relay, size_t peer);
   void check_resynced(const RelayHost& relay, const ledger::Work& work);
   void check_not_less(const RelayHost& relay, const ledger::Work& work);
   std::optional<std::string> reachable_witness(const RelayHost& relay, const ledger::Work& work);

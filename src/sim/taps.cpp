@@ -74,6 +74,8 @@ class FalseAnnouncer {
         holdings.work = holdings.work + ledger::Work{{uint64_t{1} << 40}};
         return;
       case Lie::withheld_tip:
+        // The miner can build on nothing below the end of the prefix.
+        if (const Block& base = world_.blocks.prefix_tip(); tip->height < base.height) tip = &base;
         return name_as_tip(withheld_child(*tip), holdings);
       default:
         return name_as_tip(world_.blocks.prefix_tip(), holdings);
