@@ -256,9 +256,9 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
   wire::Subscribe message = terms.value_or(wire::Subscribe{.backup = true});
   message.heard_work = heard_work_;
   message.backup = message.is_backup();  // Stating it asks for padded notices.
-  source->channel.send(message);
+  // Nothing confirms it, so the first is doubled and soon repeated. Two later ones may be lost.
+  renewals_ == 0 ? source->channel.send_twice(message) : source->channel.send(message);
   subscribed_on_ = source;
-  // Nothing confirms it, so the first is soon repeated, and two of the later ones may be lost.
   subscribe_at_ = now + (renewals_++ == 0 ? 400ms : wire::kSubscriptionLife / 4);
 }
 

@@ -95,6 +95,11 @@ TEST_P(Failover, ANodeThatKeepsOnlyItsFurthestRelayIsSoonPushedToAgain) {
   }
   world.run_for(60s + GetParam() * 430ms);
   const Interference hijack = separate(only(node.host()), relays() & ~only(7));
+  bool first = true;
+  const Interference loss = apply({{only(node.host()), only(7), Harm::none, [&](Packet& packet) {
+                                      return wire::type_of(packet.bytes) != wire::Type::subscribe ||
+                                             !std::exchange(first, false);
+                                    }}});
   world.run_for(1600ms);
   const uint64_t requests = node.client().counters().requests;
   pool.submit(mine());
