@@ -100,6 +100,11 @@ second, waited for each nearer one to fail in turn, and reviewed their subscript
 missed poll makes a node poll them all, and it subscribes at the nearest that answers. On 18 cores that
 block went from 1,295 to 736 ms.
 
+That one run misled me: the next four gave 933 to 1,468 ms. I guessed at a lost subscription, and doubled it,
+which did not help. A trace of each late client's polls showed the cause. A repeat that happened to fall on the
+regular time counted as a regular poll, and was put off for 2 s. That dead relay then looked sound, and took
+the subscription back. With that mended, five runs gave 625 to 665 ms four times, and 927 once.
+
 ## One relay, and no notice
 
 One block in a hundred of `sketches-calm` took 905 ms among others of 620. Its last client had a single relay,

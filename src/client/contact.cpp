@@ -264,7 +264,7 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
 
 Instant Contact::next_poll(size_t path) const {
   const Polling& polling = polling_[path];
-  const bool regular = polling.poll_at == polling.phase;
+  const bool regular = polling.poll_at == polling.phase && polling.unanswered == 0;
   if (!covered_ && polling.polled < proof_.confirm_at()) {
     return std::min(polling.poll_at, proof_.confirm_at());
   }

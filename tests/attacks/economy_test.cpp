@@ -102,8 +102,11 @@ TEST_P(Failover, ANodeThatKeepsOnlyItsFurthestRelayIsSoonPushedToAgain) {
                                     }}});
   world.run_for(1600ms);
   const uint64_t requests = node.client().counters().requests;
-  pool.submit(mine());
-  EXPECT_TRUE(arrives(world.blocks.best(), 150ms));
+  for (int blocks = 0; blocks < 5; ++blocks) {
+    pool.submit(mine());
+    EXPECT_TRUE(arrives(world.blocks.best(), 150ms)) << blocks;
+    world.run_for(200ms);
+  }
   EXPECT_EQ(node.client().counters().requests, requests);
 }
 INSTANTIATE_TEST_SUITE_P(AtEachPhaseOfItsPolls, Failover, testing::Range(0, 7));
