@@ -86,7 +86,9 @@ TEST_F(Economy, ForgedPushesDoNotTurnClientsIntoAFlood) {
 
 class Failover : public Story, public testing::WithParamInterface<int> {
  protected:
-  Failover() : Story({.relays = 8, .block_bytes = kBlockBytes}) {}
+  Failover()
+      : Story(
+            {.seed = static_cast<uint64_t>(GetParam()), .relays = 8, .block_bytes = kBlockBytes}) {}
 };
 
 TEST_P(Failover, ANodeThatKeepsOnlyItsFurthestRelayIsSoonPushedToAgain) {
