@@ -128,7 +128,7 @@ ledger::Work Checker::fetchable_work(size_t relay, size_t peer) {
 
 void Checker::relay_stopped(const RelayHost& relay) {
   for (BlockState& block : blocks_) block.given[relay.id()] = false;
-  relays_[relay.id()].seen = {};
+  relays_[relay.id()].seen = relays_[relay.id()].asked = {};
 }
 
 void Checker::found_on_disk(const RelayHost& relay, const ledger::Work& work) {
@@ -254,10 +254,12 @@ std::optional<std::string> Checker::reachable_witness(const RelayHost& relay,
   const size_t id = relay.id();
   const Time started = relays_[id].started;
   for (const RelayHost& peer : world_.relays) {
-    // A relay that finds its disk empty must wait for every peer, however long that takes.
-    const bool waited_for =
-        relays_[id].emptied || liveness_.relays[id].hears[peer.id()].time() <= started;
-    if (relays_[peer.id()].seen[id].work > work && waited_for) {
+    const ledger::Work& seen = relays_[peer.id()].seen[id].work;
+    const Seen& asked = relays_[peer.id()].asked[id];
+    // A relay that finds its disk empty must wait for every peer, however long that takes. It need
+    // not wait again for what a replay shows a peer after that has answered.
+    const bool in_answer = relays_[id].emptied && (asked.time <= started || asked.work > work);
+    if (seen > work && (in_answer || liveness_.relays[id].hears[peer.id()].time() <= started)) {
       return relay_name(peer);
     }
   }
@@ -278,6 +280,11 @@ void Checker::peer_received(const RelayHost& relay, const Packet& packet) {
   Seen& seen = relays_[relay.id()].seen[packet.from];
   seen.time = world_.now();
   if (packet.tampered) return;
+  Seen& asked = relays_[relay.id()].asked[packet.from];
+  if (wire::type_of(packet.bytes) == wire::Type::inquiry &&
+      asked.time <= relays_[packet.from].started) {
+    asked = seen;
+  }
   const auto said = announcement_in(packet);
   const Block* tip = said ? world_.blocks.find(said->holdings.tip.header.hash()) : nullptr;
   if (tip != nullptr && said->relay == packet.from) seen.work = std::max(seen.work, tip->work);

@@ -99,7 +99,8 @@ class Checker {
     ledger::Work last_work;
     uint64_t last_seq = 0;
     PerRelay<ledger::Work> peer_held_at_start;
-    PerRelay<Seen> seen;  // the most that this process has seen each peer announce
+    PerRelay<Seen> seen;   // the most that this process has seen each peer announce
+    PerRelay<Seen> asked;  // the same, as it was at the first inquiry since that peer's start
   };
   struct ClientState {
     Time first_tip = kForever;
