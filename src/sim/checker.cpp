@@ -107,7 +107,8 @@ void Checker::relay_started(const RelayHost& relay) {
   self.started_harmed = self.just_harmed;
   self.just_harmed = liveness_.relays[relay.id()].announced_since_start = false;
   for (size_t peer = 0; peer < world_.relays.size(); ++peer) {
-    self.peer_held_at_start[peer] = fetchable_work(id, peer);
+    // A peer whose disk was harmed counts for nothing until it has started.
+    self.peer_held_at_start[peer] = std::min(liveness_.relays[peer].held, fetchable_work(id, peer));
   }
   ++tally_["relay starts"];
 }
