@@ -89,19 +89,25 @@ void Checker::relay_started(const RelayHost& relay) {
   most = {};
   self.ever_harmed |= self.just_harmed;
   const auto unreadable = self.ever_harmed ? relay.unreadable_blocks() : std::set<ledger::Hash>{};
+  // Earlier damage that only this start has come upon costs the block and what is built on it.
+  std::set<const Block*> cut_off;
   for (const Block& block : world_.blocks.all()) {
     const bool holds = relay.holds(block);
+    if (!holds && (state(block).rotten[id] || cut_off.contains(block.parent))) {
+      cut_off.insert(&block);
+    }
     if (holds) valid_block(block.hash, relay_name(relay), "found on its disk");
     state(block).rotten[id] = unreadable.contains(block.hash);
     if (holds) most = std::max(most, block.work);
     if (holds && state(block).released == kForever) state(block).released = {};
-    if (state(block).held[id] && !holds && !self.just_harmed) {
+    if (state(block).held[id] && !holds && !self.just_harmed && !cut_off.contains(&block)) {
       fail("P3", "r{} lost {} in a crash, after it had counted as held", id,
            sim::brief(block.hash));
     }
     if (state(block).held[id]) state(block).last_held[id] = world_.now();
     state(block).held[id] = holds;
   }
+  liveness_.relays[id].distrusted |= !cut_off.empty();
   self.started = world_.now();
   tally_["starts on a harmed disk"] += self.just_harmed;
   self.started_harmed = self.just_harmed;
