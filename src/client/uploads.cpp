@@ -21,6 +21,8 @@ constexpr uint32_t kMostDoublings = 6;
 constexpr Duration kShowMargin = 20ms;
 // A relay asks again after a third of this.
 constexpr uint16_t kBusyMs = 200;
+// An honest relay needs fewer requests for the largest block on the slowest link.
+constexpr size_t kMostTokens = 1024;
 
 constexpr double kUnpacedRate = transfer::mbit_to_bytes_per_s(10'000);
 constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1);
@@ -48,6 +50,11 @@ Uploads::Turn new_turn(wire::RelayId relay, const transfer::Source& source, Inst
 
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& source, uint64_t nonce) {
   return {.info = info, .nonce = nonce, .rtt_ms = static_cast<uint16_t>(source.rtt / 1ms)};
+}
+
+bool Uploads::Taker::is_copy(const wire::Request& request) {
+  if (tokens.size() == kMostTokens) tokens.clear();
+  return !tokens.insert(request.token).second;
 }
 
 uint32_t Uploads::Taker::note_progress(const wire::Request& request) {
@@ -174,6 +181,7 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
     return source.channel.send(wire::RequestStatus{request.token, State::absent});
   }
   Taker& taker = item->takers[&source];
+  if (taker.is_copy(request)) return;
   Turn& turn = item->turn;
   const uint32_t progress = taker.note_progress(request);
   if (progress > 0) taker.shown_by = kNever;

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/gauge.h"
 #include "transfer/dispatcher.h"
@@ -34,6 +35,10 @@ class Uploads {
     bool starved = false;       // The last one did not.
     bool overtook = false;      // It has taken the turn from another, which it may do once.
 
+    std::set<uint64_t> tokens;  // of its requests
+
+    // A copy of a small request must not buy a large reply again.
+    bool is_copy(const wire::Request& request);
     // Returns the bytes that the request shows for the first time. A replayed one shows none.
     uint32_t note_progress(const wire::Request& request);
     // Enough has arrived for the relay to know the rate.

@@ -49,6 +49,28 @@ TEST_P(HeldTurn, ATrickleDoesNotKeepIt) {
   EXPECT_TRUE(a_block_gets_out());
 }
 
+TEST_P(HeldTurn, CopiesOfARequestAreNotAnswered) {
+  size_t uploaded = 0;
+  bool copied = false;
+  const auto attack =
+      apply({{only(0), only(submitter.host()), Harm::none,
+              [&](Packet& packet) {
+                if (!sealed_message<wire::Request>(packet) || std::exchange(copied, true))
+                  return true;
+                for (int copy = 1; copy <= 1000; ++copy) world.network.inject(packet, copy * 100us);
+                return true;
+              }},
+             // Relay 0 must ask for something, even on an uplink that pushes the whole block.
+             {only(submitter.host()), only(0), Harm::none, [&](Packet& packet) {
+                if (!is_upload(packet)) return true;
+                uploaded += packet.bytes.size();
+                return copied;
+              }}});
+  EXPECT_TRUE(a_block_gets_out());
+  EXPECT_TRUE(copied);
+  EXPECT_LT(uploaded, 3 * kBytes);
+}
+
 TEST_P(HeldTurn, ReplayedRequestsDoNotKeepIt) {
   std::map<uint32_t, Packet> requests;  // by the progress that they show
   const auto attack = apply({{only(0), only(submitter.host()), Harm::impairs,
