@@ -112,25 +112,30 @@ void Checker::relay_started(const RelayHost& relay) {
   tally_["starts on a harmed disk"] += self.just_harmed;
   self.started_harmed = self.just_harmed;
   self.just_harmed = liveness_.relays[relay.id()].announced_since_start = false;
+  self.blocks_at_start = blocks_;
   for (size_t peer = 0; peer < world_.relays.size(); ++peer) {
     // A peer whose disk was harmed counts for nothing until it has started.
-    self.peer_held_at_start[peer] = std::min(liveness_.relays[peer].held, fetchable_work(id, peer));
+    self.peer_held_at_start[peer] = liveness_.relays[peer].held;
   }
   ++tally_["relay starts"];
 }
 
-// The most that the peer holds, short of any block that has rotted there and that the relay lacks.
-ledger::Work Checker::fetchable_work(size_t relay, size_t peer) {
+// The most that the peer held when the relay started, short of any block that had rotted there and
+// was sound neither at the relay nor at another peer that it has heard all along.
+ledger::Work Checker::fetchable_work(size_t relay, size_t peer) const {
+  const RelayState& self = relays_[relay];
   std::set<const Block*> whole{nullptr};
   ledger::Work most{};
   for (const Block& block : world_.blocks.all()) {
-    const BlockState& self = state(block);
-    const auto sound_at = [&](size_t id) { return self.held[id] && !self.rotten[id]; };
-    if (!whole.contains(block.parent) || !(sound_at(peer) || sound_at(relay))) continue;
-    whole.insert(&block);
-    if (self.held[peer]) most = std::max(most, block.work);
+    if (block.index >= self.blocks_at_start.size() || !whole.contains(block.parent)) continue;
+    const BlockState& then = self.blocks_at_start[block.index];
+    for (size_t id = 0; id < world_.relays.size(); ++id) {
+      const bool in_reach = id == relay || liveness_.relays[relay].hears[id].time() <= self.started;
+      if (in_reach && then.held[id] && !then.rotten[id]) whole.insert(&block);
+    }
+    if (whole.contains(&block) && then.held[peer]) most = std::max(most, block.work);
   }
-  return most;
+  return std::min(most, self.peer_held_at_start[peer]);
 }
 
 void Checker::relay_stopped(const RelayHost& relay) {
@@ -230,9 +235,10 @@ void Checker::check_resynced(const RelayHost& relay, const ledger::Work& work) {
   for (size_t peer = 0; peer < world_.relays.size(); ++peer) {
     if (peer == relay.id()) continue;
     heard_a_peer |= self.seen[peer].time > self.started;
-    if (sound && model.hears[peer].time() <= self.started && work < self.peer_held_at_start[peer]) {
+    if (!sound || model.hears[peer].time() > self.started) continue;
+    if (const ledger::Work due = fetchable_work(relay.id(), peer); work < due) {
       fail("P4", "r{} advertised work {} before it had the {} of r{}", relay.id(), brief(work),
-           brief(self.peer_held_at_start[peer]), peer);
+           brief(due), peer);
     }
   }
   if (!heard_a_peer) fail("P4", "r{} advertised before it had heard any peer", relay.id());

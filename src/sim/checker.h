@@ -98,6 +98,7 @@ class Checker {
     bool just_harmed = false;  // and it has not started since
     ledger::Work last_work;
     uint64_t last_seq = 0;
+    std::deque<BlockState> blocks_at_start;
     PerRelay<ledger::Work> peer_held_at_start;
     PerRelay<Seen> seen;   // the most that this process has seen each peer announce
     PerRelay<Seen> asked;  // the same, as it was at the first inquiry since that peer's start
@@ -120,7 +121,7 @@ class Checker {
   // Null, after failing P5, unless the block is valid.
   const Block* valid_block(const ledger::Hash& hash, std::string_view who, std::string_view did);
   void watch_client_traffic(const Packet& packet);
-  ledger::Work fetchable_work(size_t relay, size_t peer);
+  ledger::Work fetchable_work(size_t relay, size_t peer) const;
   void check_resynced(const RelayHost& relay, const ledger::Work& work);
   void check_not_less(const RelayHost& relay, const ledger::Work& work);
   std::optional<std::string> reachable_witness(const RelayHost& relay, const ledger::Work& work);
