@@ -107,3 +107,14 @@ which came in drops is not found while blocks are under 5 s apart: one gap in se
 
 Looking at the queue in place of the port's use, as CoDel does, was not built. Two honest blocks in a row
 leave a standing queue too. Later generations keep the old rule, since they already wait behind their elders.
+
+## A crowd that was never served for long enough
+
+`ambush` broke P7 in one run of six on a slower machine (5,077 ms), always worst at its second block. A log of
+each review on 24 cores showed why. The lab's crowd could only send requests for about twice the port, so
+its overreach took 8.5 s to reach the limit; and it was served only between blocks, so it never held the
+port for 5 s. It was still senior when the second block came. A generation now counts as holding the port
+while it asks for it, served or not. That block went from 4,293 ms to 3,751 and 3,532.
+
+A lower limit on overreach was not tried: by arithmetic, the repeats of a large honest generation can reach
+6 s. On 18 cores the attackers, clients and relays saturate the host, and the earlier build took 17 s.

@@ -87,7 +87,7 @@ uint32_t Seniority::place_request(uint32_t admitted, bool slow_link, Duration po
                                   Instant now) {
   const uint32_t place = place_of(admitted);
   if (place == 0 || place >= conduct_.size()) return place;
-  conduct_[place].overreach += port_time;
+  conduct_[place].asked += port_time;
   if (!slow_link || early_spent_to_ > now + kEarlyOneIn * kEarlyBurst) return place;
   early_spent_to_ = std::max(early_spent_to_, now) + kEarlyOneIn * port_time;
   return 0;
@@ -123,8 +123,10 @@ void Seniority::watch_for_influx(Instant now, Duration span, uint32_t admissions
 
 void Seniority::judge_generation(uint32_t generation, Duration span) {
   Conduct& conduct = conduct_[generation];
-  conduct.herd = std::exchange(conduct.served, {}) < span * kCalmBelow ? 0s : conduct.herd + span;
-  conduct.overreach = std::max(conduct.overreach - span, Duration{});
+  const Duration asked = std::exchange(conduct.asked, {});
+  const bool calm = std::max(std::exchange(conduct.served, {}), asked) < span * kCalmBelow;
+  conduct.herd = calm ? 0s : conduct.herd + span;
+  conduct.overreach = std::max(conduct.overreach + asked - span, Duration{});
   const bool swamping = conduct.datagrams.exchange(0) * kLeastDatagramGap > span;
   if (conduct.herd <= kLongestHerd && conduct.overreach <= kMostOverreach && !swamping) return;
   conduct.overreach = {};

@@ -12,7 +12,7 @@
 // A crowd may lie in wait until it is senior. So seniors are equal only within a generation, and a
 // later generation passes an earlier one only with the small part of the port that is kept for slow
 // links. A later generation that asks or sends far more than an honest one is junior again, and so
-// is one that keeps the port busy for longer than a block should take. If the first generation does
+// is one that wants the port for longer than a block should take. If the first generation does
 // the latter with no new block to explain it, everyone is served oldest first. Both last until the
 // port has been calm for a while.
 #pragma once
@@ -73,8 +73,9 @@ class Seniority {
   // Of one generation's seniors.
   struct Conduct {
     Duration served{};  // since the last review
-    Duration herd{};    // how long they have used the port without a break
-    // These two are not kept for the first generation, which has no elders to harm.
+    Duration herd{};    // how long they have used or wanted the port without a break
+    // These three are not kept for the first generation, which has no elders to harm.
+    Duration asked{};                    // since the last review
     Duration overreach{};                // what they have asked for, less the time that has passed
     std::atomic<uint32_t> datagrams{0};  // since the last review
   };

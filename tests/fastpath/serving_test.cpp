@@ -439,6 +439,26 @@ TEST(Generations, OnlyOldOnesAreMergedToMakeRoom) {
   EXPECT_EQ(generations.of(4000), Generations::kMost - 1);
 }
 
+TEST(Seniority, ALaterGenerationThatNeverStopsAskingIsJuniorThoughItIsNotServed) {
+  State state;
+  Instant now{1h};
+  Seniority seniority(state, now, WallTime{});
+  const uint32_t admitted = seniority.admission_time(now - 1min);
+  state.generations.begin(admitted, 0);
+  const auto ask_for = [&](Duration span, Duration each_review) {
+    for (const Instant end = now + span; now < end; now += Seniority::kReviewEvery) {
+      seniority.place_request(admitted, false, each_review, now);
+      seniority.review(now, 0);
+    }
+  };
+  ask_for(4s, Seniority::kReviewEvery);
+  ask_for(1s, 0s);
+  ask_for(4s, Seniority::kReviewEvery);
+  EXPECT_EQ(state.standing_of(admitted), 1U);
+  ask_for(2s, Seniority::kReviewEvery);
+  EXPECT_EQ(state.standing_of(admitted), State::kJunior);
+}
+
 TEST(Seniority, PlacesKeepTheOrderOfAdmission) {
   State state;
   const Seniority seniority(state, Instant{}, Rig::kWall);
