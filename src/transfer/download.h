@@ -144,7 +144,7 @@ class Download {
   uint32_t most_in_flight() const;
 
   Duration patience(Instant now) const;
-  wire::Haste haste(const Source& source) const;
+  wire::Haste haste(const Source& source, Instant now) const;
   void note_urgency(const Link& link, uint32_t missing_bytes, Instant now);
   void send_request(Feed& feed, wire::Part part, std::vector<Range> ranges, Instant now);
   void request_repair(Feed& feed, Instant now);

@@ -106,9 +106,10 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
   early_ |= now > started_ + kGettingLate || transfer + 2 * nearest_ > kLongToFinish;
 }
 
-wire::Haste Download::haste(const Source& source) const {
+wire::Haste Download::haste(const Source& source, Instant now) const {
   const bool finishing = (sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes;
-  if (finishing || (slow_link_ && nearest_ > kFar)) return wire::Haste::foremost;
+  if (finishing || (slow_link_ && nearest_ > kFar) || now > started_ + kGettingLate)
+    return wire::Haste::foremost;
   return early_ || source.scarce ? wire::Haste::early : wire::Haste::ordinary;
 }
 
@@ -152,7 +153,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
       .block = hash_,
       .token = flight.token,
       .part = flight.part,
-      .haste = haste(source),
+      .haste = haste(source, now),
       .patience_ms = static_cast<uint16_t>(flight.patience / milliseconds(1)),
       .ranges = {ranges.begin(), ranges.end()},
       .received = source.wants_progress ? std::optional(bytes_received_) : std::nullopt};

@@ -172,8 +172,7 @@ struct Range {
 enum class Haste : uint8_t {
   ordinary,
   early,     // The asker needs long to finish, whatever the relay does.
-  foremost,  // It lacks little, or is one of the few that are slow and far. Others lose little by
-             // it.
+  foremost,  // It lacks little, is late, or is slow and far. Others lose little by it.
 };
 
 // Asks for bytes of a block's body or sketch. Sent as Type::request it goes to a relay's cache, and

@@ -16,7 +16,15 @@ using wire::Part;
 class Fetching : public testing::Test, Fetcher::Owner {
  protected:
   struct Relay {
-    enum class Manner : uint8_t { honest, silent, tampering, busy, forever_queued, cautious };
+    enum class Manner : uint8_t {
+      honest,
+      silent,
+      tampering,
+      busy,
+      forever_queued,
+      cautious,
+      crowded
+    };
     Manner manner = Manner::honest;
     Duration rtt = 40ms;
     SourcePtr source;
@@ -69,6 +77,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
     if (std::exchange(last_request_, datagram) == datagram) return;  // as a fast path does
     const wire::Request request =
         *wire::parse<wire::Request>(wire::Sealed::split(datagram)->payload);
+    if (relay.manner == Manner::crowded && request.haste != wire::Haste::foremost) return;
     Recorder out;
     wire::Channel channel{.outbox = &out, .to_client = true};
     if (relay.manner == Manner::cautious) {
@@ -180,6 +189,13 @@ TEST_F(Fetching, ALostReplyIsMissedOnceItsQueueHasBeenServed) {
   lost_request_ = 1;
   EXPECT_LT(fetch(), 300ms);
   EXPECT_EQ(fetcher_.counters().timeouts, 1U);
+}
+
+TEST_F(Fetching, ADownloadThatIsGettingLateGoesAheadOfEveryone) {
+  add_relay(Manner::crowded, 40ms);
+  const Duration took = fetch();
+  EXPECT_GT(took, 2500ms);
+  EXPECT_LT(took, 4s);
 }
 
 TEST_F(Fetching, OneStallDoesNotMakeARelaySeemDead) {
