@@ -16,7 +16,7 @@ constexpr Duration kReceiptLife = 1500ms;
 constexpr Duration kHeadStart = 500ms;
 constexpr Duration kBlindAfter = 500ms;
 // An offer may wait 100 ms in the uplink's own queue, and a moment in the relay.
-constexpr Duration kAnswerMargin = 150ms;
+constexpr Duration kAnswerMargin = 120ms;
 // With more under way, each repeats itself less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;

@@ -36,7 +36,7 @@ class FarSubmitter : public Story, public testing::WithParamInterface<int> {
 // A round trip and a margin to miss the answer, one for a new pass, and half of one for the push.
 TEST_P(FarSubmitter, MendsAChangedPortWithoutWaitingForItsNextPoll) {
   far.change_port();
-  EXPECT_TRUE(is_given(submit(kBlockBytes), 200ms + kRoundTrip * 5 / 2));
+  EXPECT_TRUE(is_given(submit(kBlockBytes), 3 * kRoundTrip));
 }
 
 // A quarter of a second until it polls, a round trip for that, and half of one for the push.
