@@ -1,7 +1,8 @@
 # The promises on separate machines
 
 One host cannot show a power cut, a stepped clock, or a kernel that handles each 1,500-byte packet.
-So the relays were run on machines of their own, and judged twice.
+So the relays were run on machines of their own, and judged twice. The latest runs are in
+[the second round](#the-second-round); everything before it describes earlier builds.
 
 ## Method
 
@@ -125,3 +126,102 @@ The relays' measured clock offsets, 12 ms at most, were taken out as before.
 
 There was no flood, so P7 was not tested. P2 has the least room: its longest wait was 0.4 s above
 run 3's. One run with another seed cannot say whether the build or chance caused that.
+
+## The second round
+
+New machines, of the same sizes and with the same range of delays. The first round's scripts had not
+been kept, so the harness and the second checker were written again, by a model that wrote none of the
+product. The workload and the list of faults are those above; the faults' times and targets were
+chosen anew, before the first run. Clocks were set before each run, and ended within 7 ms.
+
+The second checker was shown nine spoiled records, covering P1 to P6 and P8, and reported each. One
+first attempt spoiled nothing: `stale` came 2 s later, which was 4.98 s after the cut. With 3 s it
+was reported. The two checkers gave the same verdict on all 33 runs.
+
+### Faults
+
+Every tested promise held in all three runs. Times are the longest waits, by the lab's checker; the
+second checker's are within 0.02 s.
+
+| Build, seed | P1 (2 s) | P2 (5 s) | P8 (5 s) | Restart to announcement | Saved and fetched again |
+|---|---|---|---|---|---|
+| `85cf6a7`, 4 | 0.40 s | 4.10 s | 3.38 s | 2.4 s | 54 of 54 |
+| `f4364aa`, 5 | 0.53 s | 4.42 s | 3.38 s | 2.5 s | 54 of 54 |
+| `d2f33b7`, 6 | 0.55 s | 4.33 s | 3.38 s | 2.7 s | 54 of 54 |
+
+Each run had over 26,000 announcements for P4, three invalid blocks for P5 and over 61,000 moves for
+P6. All 1,232 clients ended on the best tip, and said `fresh` within 0.8 s of being owed it. After the
+last power cut, each disk was inspected before its relay started again, and each relay alone then
+served every saved block. P7, `isolated` and the restart of a client were not tested.
+
+### The typical run
+
+Every run is listed. There were 15 swarm hosts unless noted. Only P2 ever broke; the last column counts
+deliveries that took over 5 s, of eight for each client.
+
+| Build | Clients | `uplink_mbit` | Seed | Time-to-all | Pool delay | Mesh | Late |
+|---|---|---|---|---|---|---|---|
+| `85cf6a7` | 10,250 | 1,200 | 21, 8 hosts | 2.92 s | 243 ms | 128 ms | none |
+| `85cf6a7` | 10,250 | 1,200 | 22 | 2.70 s | 194 ms | 101 ms | none |
+| `85cf6a7` | 11,275 | 1,200 | 21 | 2.85 s | 267 ms | 105 ms | none |
+| `85cf6a7` | 11,275 | 1,200 | 22 | 2.86 s | 258 ms | 103 ms | none |
+| `85cf6a7` | 11,275 | 1,200 | 22 | 2.95 s | 231 ms | 110 ms | none |
+| `85cf6a7` | 11,275 | 1,200 | 23 | 3.00 s | 253 ms | 93 ms | none |
+| `85cf6a7` | 12,300 | 1,200 | 21 | 10.61 s | 402 ms | 101 ms | 191 |
+| `85cf6a7` | 12,300 | 1,200 | 21, one host late | 8.78 s | 260 ms | 102 ms | 84 |
+| `85cf6a7` | 13,325 | 1,500 | 21 | 7.77 s | 266 ms | 122 ms | 4 |
+| `85cf6a7` | 13,325 | 1,500 | 22 | 3.11 s | 318 ms | 99 ms | none |
+| `85cf6a7` | 13,325 | 1,500 | 23 | 2.97 s | 293 ms | 89 ms | none |
+| `85cf6a7` | 14,350 | 1,000 | 21 | over 25 s | 371 ms | 118 ms | 11,938 |
+| `85cf6a7` | 14,350 | 1,200 | 21, 8 hosts | over 25 s | 263 ms | 101 ms | 4,005 |
+| `85cf6a7` | 14,350 | 1,500 | 21 | 5.77 s | 385 ms | 123 ms | 3 |
+| `b03f973` | 12,300 | 1,200 | 21 | 5.53 s | 348 ms | 98 ms | 1 |
+| `b03f973` | 14,350 | 1,000 | 21 | over 25 s | 351 ms | 97 ms | 8,373 |
+| `b03f973` | 14,350 | 1,500 | 21 | 3.90 s | 290 ms | 104 ms | none |
+| `b03f973` | 14,350 | 1,500 | 22 | 5.90 s | 414 ms | 117 ms | 3 |
+| `b03f973` | 14,350 | 1,500 | 23 | 5.48 s | 297 ms | 93 ms | 1 |
+| `f4364aa` | 10,250 | 1,200 | 21 | 2.70 s | 310 ms | 107 ms | none |
+| `f4364aa` | 11,275 | 1,200 | 21 | 3.83 s | 302 ms | 107 ms | none |
+| `f4364aa` | 11,275 | 1,200 | 22 | 4.40 s | 247 ms | 106 ms | none |
+| `f4364aa` | 11,275 | 1,200 | 23 | 3.04 s | 306 ms | 97 ms | none |
+| `f4364aa` | 12,300 | 1,500 | 21 | 5.49 s | 296 ms | 157 ms | 1 |
+| `f4364aa` | 14,350 | 1,500 | 21 | 6.41 s | 377 ms | 138 ms | 30 |
+| `d2f33b7` | 11,275 | 1,200 | 22 | 3.05 s | 242 ms | 132 ms | none |
+| `d2f33b7` | 12,300 | 1,500 | 21 | 3.22 s | 289 ms | 254 ms | none |
+| `d2f33b7` | 12,300 | 1,500 | 22 | 2.84 s | 245 ms | 282 ms | none |
+| `d2f33b7` | 12,300 | 1,500 | 23 | 2.95 s | 227 ms | 96 ms | none |
+| `d2f33b7` | 14,350 | 1,500 | 21 | 6.16 s | 343 ms | 293 ms | 20 |
+
+On `d2f33b7` the largest size that held with three seeds is 12,300; nothing between that and 14,350 was
+tried. The relays' network is the limit. A block for 14,350 clients is 28 Gbit, so each relay must
+average 1.2 Gbit/s for the whole 3 s. Its tunnel then used 0.8 to 0.96 of its one core, and the relay's
+processes under one core of eight.
+
+The machines slowed during the round: the same run of `85cf6a7` at 11,275 clients cost the swarms about
+30% more CPU time when repeated just after those of `f4364aa`. Seven swarm hosts were also replaced before
+those of `d2f33b7`. So small differences between builds mean little.
+
+**Overload no longer feeds itself.** At 14,350 clients and 1,000 Mbit/s, where the ports are too small:
+
+| | First round, three builds | `85cf6a7` | `b03f973` |
+|---|---|---|---|
+| Datagrams from clients | 11.2 to 17.2 M | 3.0 M | 2.8 M |
+| Block data that they received | 11.0 to 15.9 GB | 23.0 GB | 23.4 GB |
+| Slowest relay | 2.5 to 6.0 s | 0.12 s | 0.10 s |
+
+Both the product and the machines changed between the rounds, and no old build was run on the new
+machines. The gain cannot be divided between the two.
+
+**The clients admitted last starved.** At 12,300 clients the ports kept up, and 99% of the clients had
+each block in 3.1 s. But all 140 that ever waited over 4 s were on the two hosts that were admitted last.
+Starting another host 12 s late made that one the worst. [seniority.md](seniority.md) has the cause and
+the change; with it, the same seed had 1 late delivery in place of 191.
+
+**A download that is overtaken ends with the next block.** In the six late deliveries that were examined
+after that change, the client needed whole blocks, and got the late one within 0.6 s of the next. In
+`d2f33b7` a download that is 2.5 s old asks with the highest haste. That has not cured 14,350 clients, with
+20 late deliveries against 30, and the runs at 12,300 are too few to show a gain.
+
+**Open: a round trip more on the mesh.** In three of the five runs of `d2f33b7`, one or two blocks reached
+both of the farthest relays about 160 ms later than usual, which is their round trip to the pools. None
+of the 25 earlier runs had that. The cause is not known, and P1 still has 1.7 s to spare.
