@@ -208,7 +208,10 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
   // On a wide uplink a sketch costs little, and may spare the relay the body.
   const bool yields = now < turn.until && !has_turn && turn.exclusive &&
                       (request.part == wire::Part::body || !gauge_.wide());
-  if (yields || (!at_once && (now < taker.queued_until || !has_room(0)))) {
+  // A relay asks twice for a last piece, so that a second loss costs nothing.
+  const bool hedges =
+      starved && request.ranges.size() == 1 && request.ranges.front().size() <= wire::kPieceBytes;
+  if (yields || (!at_once && ((now < taker.queued_until && !hedges) || !has_room(0)))) {
     return refuse(request, source);
   }
   answer(*item, request, source, at_once, at_once && !starved ? UINT32_MAX : kSampleBytes, now);

@@ -88,7 +88,23 @@ bool Fetcher::on_status(const wire::RequestStatus& status, Instant arrived) {
       jobs_, [&](const Job& job) { return job.download->on_status(status, arrived); });
 }
 
+// A description that a source has contradicted, and that has a rival, gets the link last.
+void Fetcher::demote_disputed() {
+  const auto disputed = [&](const Job& job) {
+    return job.download->contradicted() && std::ranges::any_of(jobs_, [&](const Job& other) {
+             return other.offerer == job.offerer &&
+                    other.download->hash() == job.download->hash() &&
+                    !other.download->contradicted();
+           });
+  };
+  auto end = jobs_.end();
+  for (auto job = jobs_.begin(); (job = std::find_if(job, end, disputed)) != end; --end) {
+    std::rotate(job, job + 1, end);
+  }
+}
+
 Instant Fetcher::advance(Instant now) {
+  demote_disputed();
   Instant next = kNever;
   for (size_t i = 0; i < jobs_.size();) {
     Download& download = *jobs_[i].download;

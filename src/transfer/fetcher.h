@@ -60,13 +60,14 @@ class Fetcher {
  private:
   Job& job_for(const wire::BlockInfo& info, const ledger::Hash& hash, const SourcePtr& offerer,
                bool urgent, Instant now);
+  void demote_disputed();
 
   Workshop& workshop_;
   Owner& owner_;
   bool eager_;
   FetchCounters counters_;
   std::vector<SourcePtr> relays_;
-  std::vector<Job> jobs_;  // the urgent first, and otherwise the oldest
+  std::vector<Job> jobs_;  // the urgent first, the disputed last, and otherwise the oldest
 };
 
 }  // namespace tessera::transfer

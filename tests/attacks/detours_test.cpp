@@ -62,6 +62,20 @@ TEST_P(FarSubmitter, DoesNotStartItsUploadAgainAtANewPort) {
   EXPECT_TRUE(is_given(block, kMeshDeadline));
   EXPECT_LT(uploaded, kLargeBytes * 5 / 4);
 }
+
+// The relay asks twice at once for a small rest, so that a second loss costs nothing.
+TEST_P(FarSubmitter, AnswersBothRequestsForALostDatagram) {
+  auto attack = apply({block_bodies(only(far.host()), relays())});
+  const Block& block = submit(0);
+  world.run_for(3s);
+  attack.lift();
+  int uploads = 0;
+  const auto loss =
+      apply({{only(far.host()), relays(), Harm::none, [&](Packet& packet) {
+                return wire::type_of(packet.bytes) != wire::Type::upload || ++uploads > 3;
+              }}});
+  EXPECT_TRUE(is_given(block, 5 * kRoundTrip));
+}
 INSTANTIATE_TEST_SUITE_P(AtEachPhase, FarSubmitter, testing::Range(0, 5));
 
 class FarHolder : public Story, public testing::WithParamInterface<int> {
@@ -104,6 +118,26 @@ TEST_P(FalseSize, DoesNotKeepTheLinkFromTheTrueDescription) {
   const Block& block = mine({.bytes = bytes});
   pool.submit(block);
   EXPECT_TRUE(arrives(block, kClientDeadline));
+}
+
+// Each false download gets a few true bytes now and then, and takes that for a reason to go on.
+// The limit is about six round trips.
+TEST_P(FalseSize, OfSeveralBlocksDoesNotEither) {
+  const auto [bytes, mbit] = GetParam();
+  ClientHost& client = world.add_client({.line = {.down_mbit = mbit}});
+  for (const RelayHost& relay : world.relays) {
+    world.network.link(client.host(), relay.id()).delay = relay.id() == 0 ? 100ms : 130ms;
+  }
+  client.start();
+  world.run_for(3s);
+  const auto lie = apply({lying_relay(world, 0, Lie::huge_size)});
+  std::vector<const Block*> blocks;
+  const auto held = [&](const Block* block) { return client.holds(*block); };
+  for (int count = 0; count < 4; ++count) {
+    pool.submit(*blocks.emplace_back(&mine({.bytes = bytes / 50})));
+    world.run_for(100ms);
+  }
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(blocks, held); }, 1500ms));
 }
 INSTANTIATE_TEST_SUITE_P(OfBlocksOnLinks, FalseSize,
                          testing::Combine(testing::Values(260'000, 1'500'000),
