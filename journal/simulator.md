@@ -54,6 +54,17 @@ Unless it says otherwise, each is fixed and has a story in `tests/attacks/`.
 | One tampered datagram made a client drop the only relay that could give it a block. The download was forgotten after 10 s, and restarted later still. | P2 | a lab mixture, then seed 5006529 |
 | Replayed cookies each called for a join and a hello at once, which filled a thin link. | P1 | 2 seeds in 200,000 |
 | When a long delay ended, the heartbeats that it had held displaced the new ones, and two relays did not hear each other for as long again. (No story of its own.) | P4 | seed 8160729 |
+| After one stall, a relay left a submitter unasked for up to 5.6 s. | P1 | seed 9098070 |
+| On an unmeasured uplink the turn went round relays that had been sent nothing yet. | P1 | seed 10088736 |
+| Blocks from clients counted as progress towards the tip of a dead peer. | P4 | seed 9029912 |
+| Five polls in a row to a client's only relay were lost. The third and fourth now go out twice. | P8 | seed 10026856 |
+| After a change of port or a cut, a submitter waited for its next poll and then made a bare offer, and the relay began the body again. See below. | P1 | seed 20099450 |
+| Near relays that lacked a block were asked in turn. With seven of them, the far one that had it was not asked in time. | P2 | a near miss, then a story |
+| Probes for a false size, or for a withheld tip, followed each other without a gap. A download that needed the whole window never began, so one liar could stop a 1.5 MB block on a fast link. | P2 | seeds 31132812, 31295368 |
+| The pause between two blind pushes was measured as a link of 0.25 Mbit/s, and jitter kept the short replies from correcting it. (Tested in `tests/transfer/`.) | P1 | seed 31046158 |
+| A wide uplink answered every copy of a replayed request, through a queue without a bound. | P1 | seed 23083331 |
+| False sizes for several blocks, each renewed by a few true bytes, kept a far client's link from the true ones. | P2 | seed 27014527 |
+| A relay asks twice for a lost piece, but the submitter refused the second request. | P1 | seed 27021787 |
 | Two restarts with no block between them and the clock set back made `seq` fall. | P4 | reading the code; no seed had found it |
 
 No seed found a wrong answer (an invalid block served, a saved block lost, a tip moved back). Every
@@ -62,17 +73,47 @@ finding but the last was a missed deadline or a late `stale`.
 The first fix for the third fault added a second kind of debt for early headers. The next seeds
 showed the same fault for unconnected ones, and one list of debts then replaced both.
 
+**A new port or a cut.** One submitter and one relay, 280 ms apart with 5% loss each way; blocks of
+4, 20 and 190 KB; pools and nodes; 1,900 trials for each fault:
+
+| Change | Late after a new port | Late after a cut | A node's 20 KB after a cut, median |
+|---|---|---|---|
+| None | 48 | 6 | 1.18 s |
+| Poll when an offer gets no answer; the relay keeps what it has | 13 | 8 | 1.18 s |
+| And push once more | 4 | 1 | 0.64 s |
+
+Polling after only a round trip and 40 ms changed 28 of 96 runs without faults, because an offer
+waits behind its own push on a thin uplink. With a margin of 150 ms it changed two, each after a loss.
+
 ## Long runs
 
 | Seeds | Commit | Failed |
 |---|---|---|
 | 2,000,000 to 2,099,999 | 9b5884e | 3. Two were the second opinion above. In 2048890 the simulator let datagrams past a later fault on the same path. |
 | 7,000,000 to 7,099,999 | 4d0899c | 0 |
-| 200,000 from 8,000,000 up | 4d0899c | 4: replayed cookies (two), delayed heartbeats, and 8161289 below |
+| 200,000 from 8,000,000 up | 4d0899c | 4: replayed cookies (two), delayed heartbeats, and one of the checker's |
 | 9,000,000 to 9,099,999 | just before 5485a01 | 2 |
 | 10,000,000 to 10,099,999 | 5485a01 | 2 |
+| 20,000,000 to 20,099,999 | acf3c84 | 1: the new port |
+| 21,000,000 to 21,189,999 | 85cf6a7 | 0, and 6 near misses |
+| 22,000,000 to 22,039,999 | bd77e25 | 0, and 1 near miss |
+| Of 30,000,000 to 31,399,999, the 2% with eight relays or large blocks | bd77e25 | 3: probes (two) and blind pushes; and 4 near misses |
+| 23,000,000 to 23,139,999 | 611a315 and the margin above | 4: replayed requests, two of the checker's, and a simulated liar that crashed; and 4 near misses |
+| 24,000,000 to 24,099,999 | c3d24de | 3, all the checker's; two came from a mistake in that commit |
+| Under 10,000 from 25,000,000 up | 29a91bd | 0; stopped to mend that mistake |
+| 26,000,000 to 26,079,999 | bafef11 | 0; stopped for the next commit |
+| 27,000,000 to 27,099,999 | 8d3bea2 | 2: several false sizes, and the refused second request. One more never ended. |
+| 29,000,000 to 29,099,999 | d2f33b7 | 0, but this commit fails the three seeds of the next run too |
+| 28,000,000 to 28,099,999 | 126b237 | 3, listed below |
 
-A clean run of 100,000 says little about faults that come once in 50,000: the next run found four.
+A clean run of 100,000 says little about faults that come once in 50,000: another run has always
+found more. Two cheaper ways found the worst ones:
+
+- **Near misses.** From 21,010,000 to 24,099,999, and in the 2%, a scratch build cut the deadlines of
+  P1 and P2 by a fifth, and what it flagged was run again with the true ones.
+- **Only the rare draws.** Eight relays and large blocks are 1% of the seeds each, though they are
+  the normal case in service. Those seeds failed about once in 9,000.
+
 At 5485a01, all 80 harsh lab mixtures and 10 new ones held every promise, in one run each on quiet
 8-core machines. An earlier build at the lowest priority on a busy machine missed P1 or P2 in 8 of them.
 
@@ -80,11 +121,13 @@ These seeds are not mended:
 
 | Seed | Promise | What happens |
 |---|---|---|
-| 9098070 | P1 | After its requests were swallowed, a relay waits 2 s to ask a node again, and is 19 ms late. |
-| 10088736 | P1 | A node tells a good relay `busy` for over a second, and its block is 53 ms late. Why was not traced. |
-| 9029912 | P4 | A restarted relay is still waiting for the tip of a peer that died 3.4 s before. It announces nothing wrong. |
-| 10026856 | P8 | Five polls in a row to the only relay are lost. The client is `stale` for 0.2 s while it confirms the next answer. |
-| 4012084, 6025862, 8161289 | P4 | A relay dies between writing a block and reporting it, and its disk is then harmed. It waits for that work, as the promise allows, but the checker never learned that the disk had it. Only for the first was the disk inspected. |
+| 28054907 | P1 | A node's large block is slow to reach a far, lossy relay, which then dies. The next relay is refused until that one's turn has run out. |
+| 28077214 | P1 | A node submits as it starts. Its welcome and two polls are lost, at a round trip of 0.3 s. |
+| 28059573 | P1 | A start finds an old block damaged, but the relay fetches it again only once someone asks for it. Calling `refetch_damaged()` at the start passes the seed; that change had no story or long run, and was left out. |
+| 27085096 | none | It never ends, and fills the memory: run long ranges under `ulimit -v`. Two attackers each answer every datagram with a replay, and the answers to those multiply. A cap on their rate would weaken the draw. |
+
+Also not mended: a client may fetch most of a block under a false size before it fetches it under the true
+one. With one such liar, 1.5 MB took 4.5 s at 6 Mbit/s, and missed P2 at 5.
 
 ## Where the checker asked too much
 
@@ -95,8 +138,12 @@ These failures were the checker's. Each is now a condition in `docs/promises.md`
 - A resyncing relay needs 2 s to learn that a peer cannot deliver the tip that it named. Less would
   meet the 3 s more often, but would let a short stall pass for an unfetchable tip. Safety won.
 - A relay records a tip before it announces it. If it dies in between and then loses the block, it
-  waits for work that it never announced.
+  waits for work that it never announced. The checker reads that record from the harmed disk.
 - A peer cannot supply a block that has rotted on its disk, though it still counts it as held.
+  So its tip above that block cannot be fetched either.
+- Damage that only a later start comes upon costs that block and its descendants until peers supply
+  them. That is no loss in a crash.
+- A restarted peer is no witness, even if a replay shows it an old announcement after it has answered.
 - Delivering a recent datagram that had been dropped is a delay and no replay, so it may keep a
   client fresh.
 - A client that garbles its own upload is not owed that block's delivery.
