@@ -95,6 +95,7 @@ SlowPath::Impl::Impl(Setup setup, Instant now)
       tip_moved_(now) {
   announcer_.advance(now);  // Withdraws whatever the last run left in the cache.
   archive_.warm_cache();
+  refetch_damaged();
 }
 
 void SlowPath::Impl::refetch_damaged() {
