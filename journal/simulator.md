@@ -104,7 +104,8 @@ waits behind its own push on a thin uplink. With a margin of 150 ms it changed t
 | 26,000,000 to 26,079,999 | bafef11 | 0; stopped for the next commit |
 | 27,000,000 to 27,099,999 | 8d3bea2 | 2: several false sizes, and the refused second request. One more never ended. |
 | 29,000,000 to 29,099,999 | d2f33b7 | 0, but this commit fails the three seeds of the next run too |
-| 28,000,000 to 28,099,999 | 126b237 | 3, listed below |
+| 28,000,000 to 28,099,999 | 126b237 | 3: a block that a start found damaged was not fetched again until asked for, and two listed below |
+| 32,000,000 to 32,099,999 | 705b8ac | 0, but this commit still fails those two |
 
 A clean run of 100,000 says little about faults that come once in 50,000: another run has always
 found more. Two cheaper ways found the worst ones:
@@ -123,7 +124,6 @@ These seeds are not mended:
 |---|---|---|
 | 28054907 | P1 | A node's large block is slow to reach a far, lossy relay, which then dies. The next relay is refused until that one's turn has run out. |
 | 28077214 | P1 | A node submits as it starts. Its welcome and two polls are lost, at a round trip of 0.3 s. |
-| 28059573 | P1 | A start finds an old block damaged, but the relay fetches it again only once someone asks for it. Calling `refetch_damaged()` at the start passes the seed; that change had no story or long run, and was left out. |
 | 27085096 | none | It never ends, and fills the memory: run long ranges under `ulimit -v`. Two attackers each answer every datagram with a replay, and the answers to those multiply. A cap on their rate would weaken the draw. |
 
 Also not mended: a client may fetch most of a block under a false size before it fetches it under the true
