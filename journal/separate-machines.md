@@ -136,12 +136,13 @@ chosen anew, before the first run. Clocks were set before each run, and ended wi
 
 The second checker was shown nine spoiled records, covering P1 to P6 and P8, and reported each. One
 first attempt spoiled nothing: `stale` came 2 s later, which was 4.98 s after the cut. With 3 s it
-was reported. The two checkers gave the same verdict on all 34 runs.
+was reported. The two checkers gave the same verdict on all 35 runs.
 
 ### Faults
 
-Every tested promise held in all four runs. Times are the longest waits, by the lab's checker; the
-second checker's are within 0.04 s. The last run had fresh machines, and its faults came 0.5 s earlier.
+Every tested promise held in all five runs. Times are the longest waits, by the lab's checker; the
+second checker's are within 0.04 s. The last two runs each had fresh machines, and their faults came
+0.5 s earlier.
 
 | Build, seed | P1 (2 s) | P2 (5 s) | P8 (5 s) | Restart to announcement | Saved and fetched again |
 |---|---|---|---|---|---|
@@ -149,15 +150,16 @@ second checker's are within 0.04 s. The last run had fresh machines, and its fau
 | `f4364aa`, 5 | 0.53 s | 4.42 s | 3.38 s | 2.5 s | 54 of 54 |
 | `d2f33b7`, 6 | 0.55 s | 4.33 s | 3.38 s | 2.7 s | 54 of 54 |
 | `126b237`, 7 | 0.45 s | 4.53 s | 3.39 s | 2.7 s | 54 of 54 |
+| `705b8ac`, 8 | 0.40 s | 4.31 s | 3.37 s | 2.7 s | 54 of 54 |
 
 Each run had over 26,000 announcements for P4, three invalid blocks for P5 and over 61,000 moves for
 P6. All 1,232 clients ended on the best tip. They said `fresh` within 0.8 s of being owed it, except
-for six in the last run, which took up to 2.1 s of the 6 s allowed. After the last power cut, each disk
-was inspected before its relay started again, and each relay alone then served every saved block. P7,
-`isolated` and the restart of a client were not tested.
+for six with seed 7 and nine with seed 8, which took up to 2.1 and 2.8 s of the 6 s allowed. After the
+last power cut, each disk was inspected before its relay started again, and each relay alone then served
+every saved block. P7, `isolated`, the restart of a client and a damaged disk were not tested.
 
 P2 has the least room. The 4.53 s were for a block of unseen transactions, submitted 0.4 s after a relay
-was paused. One run cannot say whether the build, the seed or the machines made it the longest of the four.
+was paused. One run cannot say whether the build, the seed or the machines made it the longest of the five.
 
 ### The typical run
 
