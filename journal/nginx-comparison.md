@@ -40,6 +40,9 @@ receiving) and handles 18 million datagrams singly: about 12 CPU-seconds a block
 cores. Its time also includes the wait for seven relays that are still validating at the first
 announcement, the polls that go on meanwhile, and a swarm that reads on 16 threads.
 
+On the same machine with no other work, nginx gained more than Tessera did: medians of 295 and 812 ms, or
+2.75 times. Half of that is further off still than the arithmetic below assumes.
+
 ## Why half is out of reach
 
 Half of nginx's 0.45 s is 7.2 core-seconds on 32 cores. A profile of one block shows 21: 8.5 in the
