@@ -51,7 +51,6 @@ Submission::Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unc
       uploads_(uploads),
       deadline_(now + options.timeout),
       blind_pushes_(kBlindRate),
-      blind_rate_(kBlindRate),
       blind_at_(now) {
   Uploads::Item& item = uploads.keep(parcel_->block(), parcel_->info());
   item.parcel = parcel_;
@@ -216,7 +215,6 @@ Instant Submission::advance_blind(Instant now, size_t under_way) {
       whole->add_protected(Part::body, {{0, parcel_->info().body_bytes}}, kBlindLoss);
       shipment = whole;
     }
-    blind_rate_ = kBlindRate / (1 << ((std::max(blind_rounds_, 1U) - 1) % kBlindRates));
     for (const Target& target : targets_) {
       if (now < target.starts) continue;
       for (const transfer::SourcePtr& source : target.contact->sources()) {
@@ -228,9 +226,10 @@ Instant Submission::advance_blind(Instant now, size_t under_way) {
     ++blind_rounds_;
     blind_at_ = now + kBlindAfter * patience_ * patience_;
   }
+  // The short round and the first whole one both go at the top rate.
+  const double rate = kBlindRate / (1 << ((std::max(blind_rounds_, 2U) - 2) % kBlindRates));
   const double uplink = uploads_.gauge().rate().value_or(kBlindRate / kBlindShare);
-  blind_pushes_.set_rate(
-      std::min(blind_rate_, uplink * kBlindShare / static_cast<double>(under_way)));
+  blind_pushes_.set_rate(std::min(rate, uplink * kBlindShare / static_cast<double>(under_way)));
   const Instant next = blind_pushes_.advance(now);
   return blind_pushes_.idle() ? blind_at_ : next;
 }

@@ -69,7 +69,6 @@ class Submission {
   bool just_begun_ = true;
   std::vector<Target> targets_;  // the nearest first
   transfer::Dispatcher blind_pushes_;
-  double blind_rate_;
   int patience_ = 1;  // multiplies the time between repeats
   uint32_t blind_rounds_ = 0;
   Instant blind_at_;

@@ -1,5 +1,6 @@
 #include "transfer/dispatcher.h"
 
+#include "transfer/link.h"
 #include "transfer/packer.h"
 #include "transfer/repair.h"
 
@@ -10,8 +11,6 @@ namespace {
 constexpr int kSendsPerAdvance = 96;
 // How far ahead of the rate it may run, since hosts wake about once a millisecond.
 constexpr Duration kBurst = 2ms;
-// A shorter train tells a receiver little about its link.
-constexpr uint32_t kLeastTrain = 8;
 
 }  // namespace
 
@@ -103,7 +102,7 @@ size_t Dispatcher::send_some(Job& job) {
   if (job.opening) std::exchange(job.opening, nullptr)(job.channel);
   const double in_a_burst = pacer_.rate() * to_seconds(kBurst) / kWireBytesPerDatagram;
   const auto full_train = static_cast<uint32_t>(wire::kMaxTrainBytes / stride_of(job.channel));
-  auto room = static_cast<uint32_t>(std::clamp<double>(in_a_burst, kLeastTrain, full_train));
+  auto room = static_cast<uint32_t>(std::clamp<double>(in_a_burst, Link::kLeastTrain, full_train));
   thread_local TrainBuffer buffer;
   while (room > 0 && job.datagrams_left > 0) {
     if (!job.packer || job.packer->done()) {

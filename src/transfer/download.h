@@ -143,6 +143,7 @@ class Download {
   Feed* best_feed(Instant now, Instant& retry_at, const Feed* except = nullptr);
   uint32_t most_in_flight() const;
 
+  bool getting_late(Instant now) const;
   Duration patience(Instant now) const;
   wire::Haste haste(const Source& source, Instant now) const;
   void note_urgency(const Link& link, uint32_t missing_bytes, Instant now);

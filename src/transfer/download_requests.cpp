@@ -87,6 +87,8 @@ uint32_t Download::most_in_flight() const {
       std::min<int64_t>(trains * wire::kTrainPieces * wire::kPieceBytes, wire::kMaxRequestBytes));
 }
 
+bool Download::getting_late(Instant now) const { return now > started_ + kGettingLate; }
+
 Duration Download::patience(Instant now) const {
   if (!lone_) return kPatience;
   return early_ ? kGettingLate : std::max(started_ + kGettingLate - now, kPatience);
@@ -103,12 +105,12 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
   const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
   lone_ = choices <= 1;
   slow_link_ |= transfer > kLongToFinish;
-  early_ |= now > started_ + kGettingLate || transfer + 2 * nearest_ > kLongToFinish;
+  early_ |= getting_late(now) || transfer + 2 * nearest_ > kLongToFinish;
 }
 
 wire::Haste Download::haste(const Source& source, Instant now) const {
   const bool finishing = (sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes;
-  if (finishing || (slow_link_ && nearest_ > kFar) || now > started_ + kGettingLate)
+  if (finishing || (slow_link_ && nearest_ > kFar) || getting_late(now))
     return wire::Haste::foremost;
   return early_ || source.scarce ? wire::Haste::early : wire::Haste::ordinary;
 }

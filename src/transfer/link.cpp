@@ -15,8 +15,6 @@ constexpr double kPayloadShare = double{wire::kPieceBytes} / kWireBytesPerDatagr
 // Ask a little faster than the link runs, so that it never idles. The window bounds the queue.
 constexpr double kPacingGain = 1.1;
 
-// Fewer datagrams measure nothing; but half as many do on a link whose queue these would fill.
-constexpr uint32_t kLeastTrain = 8;
 // A request is this much of the link's time: a fifth of a 100 ms queue.
 constexpr double kRequestSeconds = 0.02;
 

@@ -13,6 +13,9 @@ namespace tessera::transfer {
 
 class Link {
  public:
+  // Fewer datagrams measure nothing; but half as many do on a link whose queue these would fill.
+  static constexpr uint32_t kLeastTrain = 8;
+
   // 0: not known yet.
   explicit Link(double bytes_per_s = 0);
 

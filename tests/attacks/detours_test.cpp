@@ -102,17 +102,22 @@ INSTANTIATE_TEST_SUITE_P(AtEachDistance, FarHolder, testing::Values(5, 20, 40, 6
 class FalseSize : public Story, public testing::WithParamInterface<std::tuple<size_t, double>> {
  protected:
   FalseSize() : Story({.relays = 8, .block_bytes = 1'500'000}) {}
+
+  ClientHost& settle(double mbit, Duration to_liar, Duration to_others) {
+    ClientHost& client = world.add_client({.line = {.down_mbit = mbit}});
+    for (const RelayHost& relay : world.relays) {
+      world.network.link(client.host(), relay.id()).delay = relay.id() == 0 ? to_liar : to_others;
+    }
+    client.start();
+    world.run_for(3s);
+    return client;
+  }
 };
 
 // The nearest relay lies. One of the eight can always be asked for the bytes that do not exist.
 TEST_P(FalseSize, DoesNotKeepTheLinkFromTheTrueDescription) {
   const auto [bytes, mbit] = GetParam();
-  ClientHost& client = world.add_client({.line = {.down_mbit = mbit}});
-  for (const RelayHost& relay : world.relays) {
-    world.network.link(client.host(), relay.id()).delay = relay.id() == 0 ? 40ms : 80ms;
-  }
-  client.start();
-  world.run_for(3s);
+  settle(mbit, 40ms, 80ms);
   publish(mine({.bytes = bytes}));  // The client now knows its link.
   const auto lie = apply({lying_relay(world, 0, Lie::huge_size)});
   const Block& block = mine({.bytes = bytes});
@@ -124,12 +129,7 @@ TEST_P(FalseSize, DoesNotKeepTheLinkFromTheTrueDescription) {
 // The limit is about six round trips.
 TEST_P(FalseSize, OfSeveralBlocksDoesNotEither) {
   const auto [bytes, mbit] = GetParam();
-  ClientHost& client = world.add_client({.line = {.down_mbit = mbit}});
-  for (const RelayHost& relay : world.relays) {
-    world.network.link(client.host(), relay.id()).delay = relay.id() == 0 ? 100ms : 130ms;
-  }
-  client.start();
-  world.run_for(3s);
+  const ClientHost& client = settle(mbit, 100ms, 130ms);
   const auto lie = apply({lying_relay(world, 0, Lie::huge_size)});
   std::vector<const Block*> blocks;
   const auto held = [&](const Block* block) { return client.holds(*block); };
