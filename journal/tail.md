@@ -92,6 +92,14 @@ that shows only when the link has run dry. The spare is the same datagram, so th
 | Repair data for slow links that are near | 731 against 728; on 32 cores, 606 against 618. Not kept. |
 | Link-time optimisation | 659 against 656 |
 
+Two more changes came from single traces, and neither has a measured gain:
+
+- One client waited 340 ms for a lost datagram, because it trusted a promised wait after the queue had been
+  served. The first data from a relay now shortens the deadlines of later requests to it. My first version
+  shortened those of earlier ones too, which may be in a slower lane, and timeouts rose from 1,900 to 2,900.
+- On separate machines, late downloads ended only with the next block. One that is 2.5 s old now asks with
+  the top haste. At 14,350 clients, 20 deliveries were late against 30, in one run each.
+
 ## After a hijack
 
 The worst block of `attack` was often the one 2 s after the hijack (1,310 ms on one seed). Its last clients had

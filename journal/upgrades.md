@@ -1,0 +1,24 @@
+# Growing the datagrams after a release
+
+## The problem
+
+After 0.1.0, offers, requests, subscriptions and notices each gained a field, and the version byte stayed 1.
+Every test ran one build against itself, so none noticed. A review ran 0.1.0 against the new build on
+loopback: no block crossed in either direction. Polls still worked, so both sides looked healthy, and
+a minority of relays in a mixed mesh advertised and stayed at height 0.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Tell operators to upgrade everything at once | My first plan. Eight relays and 14,000 nodes cannot, and the failure is silent. |
+| Raise the version | Not built. Signatures cover it, so the announcements that clients have stored as witnesses would stop verifying. |
+| Optional last fields, sent only to a client that has shown that it knows them | Built, in about 30 lines (b2ec098). |
+
+With the last, real 0.1.0 clients and a mixed mesh work, also through a rolling upgrade with SIGKILL.
+`OlderRelease.*` and a test of the released bytes keep it so.
+
+## What it does not give
+
+A new client cannot submit to an old relay and gets no pushes from it, since it must state a new field to show
+that it knows them. So relays are upgraded first. A snapshot written by 0.1.0 was not tried.
