@@ -2,8 +2,16 @@
 
 add_custom_target(programs)
 
+# The groups under src/. Each is an include root, and may use only these others.
+set(tessera_groups core client relay plan lab)
+set(tessera_core_uses "")
+set(tessera_client_uses core)
+set(tessera_relay_uses core)
+set(tessera_plan_uses core)
+set(tessera_lab_uses core client relay plan)
+
 function(tessera_add_subdirectories parent)
-  file(GLOB lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt ${parent}/*/*/CMakeLists.txt)
   foreach(list IN LISTS lists)
     cmake_path(GET list PARENT_PATH directory)
     add_subdirectory(${directory})
@@ -20,8 +28,13 @@ endfunction()
 function(tessera_library name)
   tessera_folder_sources(sources)
   add_library(tessera_${name} STATIC ${sources})
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH root)
+  cmake_path(GET root FILENAME group)
+  foreach(used IN LISTS group tessera_${group}_uses)
+    target_include_directories(tessera_${name} PUBLIC
+      $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src/${used}>)
+  endforeach()
   target_include_directories(tessera_${name} PUBLIC
-    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>
     $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}/tessera>)
   target_link_libraries(tessera_${name} PUBLIC ${ARGN})
 endfunction()
@@ -34,6 +47,10 @@ function(tessera_program name source)
   install(TARGETS ${name})
 endfunction()
 
+# Where tests find each other's headers.
+list(TRANSFORM tessera_groups PREPEND ${PROJECT_SOURCE_DIR}/tests/ OUTPUT_VARIABLE tessera_test_roots)
+list(APPEND tessera_test_roots ${PROJECT_SOURCE_DIR}/tests)
+
 # tessera_tests(NAME DEPENDENCY... [PROPERTIES ...]): this folder's sources as the GoogleTest
 # program NAME_tests. The properties are ctest's, and apply to each test.
 function(tessera_tests name)
@@ -42,7 +59,7 @@ function(tessera_tests name)
   add_executable(${name}_tests ${sources})
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests
     CROSSCOMPILING_EMULATOR ${PROJECT_SOURCE_DIR}/tests/in-own-network)
-  target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_include_directories(${name}_tests PRIVATE ${tessera_test_roots})
   target_compile_definitions(${name}_tests PRIVATE
     TESSERA_BIN_DIR="${CMAKE_BINARY_DIR}/bin" TESSERA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_tests PRIVATE GTest::gmock_main ${arg_UNPARSED_ARGUMENTS})

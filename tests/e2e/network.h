@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "config/deployment.h"
+#include "deployment/deployment.h"
 #include "e2e/process.h"
 #include "miner/miner.h"
 

@@ -1,10 +1,10 @@
 // The operator's commands and pages.
 #include <regex>
 
-#include "config/relay_config.h"
 #include "config/roster_file.h"
 #include "e2e/network.h"
 #include "monitor/http.h"
+#include "settings/relay_config.h"
 
 namespace tessera::e2e {
 namespace {

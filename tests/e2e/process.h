@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
-#include "config/scratch.h"
+#include "support/scratch.h"
 
 namespace tessera::e2e {
 

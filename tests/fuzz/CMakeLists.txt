@@ -12,7 +12,7 @@ foreach(source IN LISTS sources)
     add_library(${name} OBJECT ${source})
   endif()
   add_dependencies(fuzzers ${name})
-  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_include_directories(${name} PRIVATE ${tessera_test_roots})
 
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
   file(STRINGS ${source} includes REGEX "^#include \"[a-z_]+/")

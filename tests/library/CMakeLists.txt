@@ -1,4 +1,4 @@
-tessera_tests(library tessera_config tessera_miner nlohmann_json::nlohmann_json)
+tessera_tests(library tessera_deployment tessera_settings tessera_config tessera_miner nlohmann_json::nlohmann_json)
 add_dependencies(library_tests programs)
 list(TRANSFORM TESSERA_SANITIZE PREPEND -fsanitize= OUTPUT_VARIABLE sanitize_flag)
 target_compile_definitions(library_tests PRIVATE

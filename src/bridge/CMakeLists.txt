@@ -1,1 +1,0 @@
-tessera_library(bridge tessera_runner tessera_validator spdlog::spdlog)

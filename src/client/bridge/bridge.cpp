@@ -1,0 +1,150 @@
+#include "bridge/bridge.h"
+
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <future>
+
+#include "base/error.h"
+#include "bridge/hub.h"
+#include "bridge/pool_rpc.h"
+#include "rpc/credentials.h"
+
+namespace tessera::bridge {
+namespace {
+
+namespace asio = boost::asio;
+
+// Pool software gives up on a call after 10 s or more. The block is offered for longer.
+constexpr Duration kPoolPatience = 5s;
+
+// Takes the same time wherever they differ.
+bool same_secret(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
+std::string with_port(wire::Endpoint address, uint16_t port) {
+  address.port = port;
+  return to_string(address);
+}
+
+}  // namespace
+
+class Bridge::Impl {
+ public:
+  Impl(runner::Options client, const Options& options)
+      : hub_(io_, std::move(client), options),
+        acceptor_(io_, options.listen,
+                  [this](Socket socket) { hub_.adopt(std::move(socket), nullptr); }) {
+    if (options.rpc) open_rpc(*options.rpc, options.rpc_credentials);
+    if (options.metrics) open_metrics(*options.metrics);
+    spdlog::info("listening for nodes on {}", with_port(options.listen, acceptor_.port()));
+    for (const wire::Endpoint& node : options.connect) {
+      diallers_.emplace_back(io_, node, [this, index = diallers_.size()](Socket socket) {
+        hub_.adopt(std::move(socket), &diallers_[index]);
+      });
+    }
+  }
+
+  void run() {
+    auto client = std::async(std::launch::async, [this] {
+      const auto guard = stop_at_exit();
+      hub_.runner().run();
+    });
+    {
+      const auto guard = stop_at_exit();
+      io_.run();
+    }
+    client.get();
+  }
+
+  void stop() {
+    hub_.runner().stop();
+    io_.stop();
+  }
+
+  void stop_on_signals() {
+    signals_.emplace(io_, SIGINT, SIGTERM).async_wait([this](auto, int) { stop(); });
+  }
+
+  Ports ports() const {
+    const auto port_of = [](const auto& server) { return server ? server->port() : uint16_t{0}; };
+    return {acceptor_.port(), port_of(rpc_), port_of(metrics_)};
+  }
+
+ private:
+  // If either thread ends, for whatever reason, so does the other.
+  std::shared_ptr<void> stop_at_exit() {
+    return {nullptr, [this](void*) { stop(); }};
+  }
+
+  void open_rpc(const wire::Endpoint& address, const std::filesystem::path& credentials) {
+    if (credentials.empty() && !is_loopback(address)) {
+      throw InputError("--rpc {} is open to other hosts, so it needs --rpc-credentials",
+                       to_string(address));
+    }
+    const std::string expected =
+        credentials.empty() ? "" : validator::read_authorization(credentials);
+    const auto handle = [this, expected](const monitor::Request& request, monitor::Reply reply) {
+      if (!expected.empty() && !same_secret(request.authorization, expected)) {
+        return reply({401, "The credentials are wrong.\n"});
+      }
+      const PoolCall call(request.body, hub_.params());
+      if (!call.block()) return reply(call.refusal());
+      asio::post(io_, [this, call, reply = std::move(reply)] { submit(call, reply); });
+    };
+    constexpr size_t kEnvelopeBytes = 4096;
+    rpc_.emplace(address, handle,
+                 monitor::ServerLimits{2 * size_t{hub_.params().max_block_bytes} + kEnvelopeBytes,
+                                       2 * kPoolPatience});
+    spdlog::info("taking submitblock on {}", with_port(address, rpc_->port()));
+  }
+
+  void submit(const PoolCall& call, const monitor::Reply& reply) {
+    const auto patience = std::make_shared<asio::steady_timer>(io_, kPoolPatience);
+    hub_.submit(call.block(), "pool software",
+                [call, reply](const auto& result) { reply(call.answer(result)); });
+    patience->async_wait([patience, call, reply](auto) { reply(call.answer({})); });
+  }
+
+  void open_metrics(const wire::Endpoint& address) {
+    metrics_.emplace(address, [this](const monitor::Request& request, monitor::Reply reply) {
+      asio::post(
+          io_, [this, target = request.target, reply = std::move(reply)] { reply(page(target)); });
+    });
+    spdlog::info("serving metrics on {}", with_port(address, metrics_->port()));
+  }
+
+  monitor::Response page(std::string_view target) const {
+    if (target == "/ready") {
+      return hub_.fresh() ? monitor::Response{200, "fresh\n"}
+                          : monitor::Response{503, "not fresh\n"};
+    }
+    if (target != "/metrics") return {404, "There are /metrics and /ready.\n"};
+    monitor::Metrics metrics;
+    hub_.write_metrics(metrics);
+    return metrics.response();
+  }
+
+  asio::io_context io_;
+  Hub hub_;
+  Acceptor acceptor_;
+  std::deque<Dialler> diallers_;
+  std::optional<asio::signal_set> signals_;
+  std::optional<monitor::Server> rpc_;
+  std::optional<monitor::Server> metrics_;
+};
+
+Bridge::Bridge(runner::Options client, const Options& options) {
+  client.catch_up = false;  // Old blocks are fetched only if a node asks for them.
+  impl_ = std::make_unique<Impl>(std::move(client), options);
+}
+Bridge::~Bridge() = default;
+void Bridge::run() { impl_->run(); }
+void Bridge::stop() { impl_->stop(); }
+void Bridge::stop_on_signals() { impl_->stop_on_signals(); }
+Bridge::Ports Bridge::ports() const { return impl_->ports(); }
+
+}  // namespace tessera::bridge

@@ -1,0 +1,1 @@
+tessera_library(rpc tessera_monitor)

@@ -1,0 +1,19 @@
+// What one relay contributes to a history: its trace, and what is on its disk in the end.
+#pragma once
+
+#include "check/history.h"
+#include "settings/relay_config.h"
+
+namespace tessera::lab {
+
+// The time of the first block, on one of the two clocks that a trace has.
+struct TraceOrigin {
+  enum class Clock : uint8_t { monotonic, wall };
+  Clock clock = Clock::monotonic;
+  Duration at{};
+};
+
+// The relay must have stopped. Its disk's records get the time `end`.
+check::History relay_records(const config::RelayConfig& relay, TraceOrigin origin, Duration end);
+
+}  // namespace tessera::lab

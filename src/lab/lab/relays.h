@@ -1,0 +1,76 @@
+// The real relay processes of a run, and the faults that strike them.
+#pragma once
+
+#include "deployment/deployment.h"
+#include "lab/network.h"
+#include "lab/timeline.h"
+#include "scenario/plan.h"
+
+namespace tessera::lab {
+
+// For each relay. 0: a share of the machine.
+struct RelayThreads {
+  unsigned serving = 0;
+  unsigned validation = 0;
+};
+
+class Relays {
+ public:
+  // Writes their files into `scratch`. The plan and the network must outlive it. Whatever is still
+  // running when it is destroyed ends with the sandbox.
+  Relays(const scenario::Plan& plan, const Network& network, const std::filesystem::path& scratch,
+         std::filesystem::path logs, RelayThreads threads);
+
+  const config::Deployment& deployment() const { return deployment_; }
+  const RelayThreads& threads() const { return threads_; }
+
+  // Starts them all, with these blocks on their disks.
+  void start(const std::vector<ledger::BlockPtr>& prefix);
+  // If a relay has exited by itself since the last call: a message with the end of its log.
+  std::optional<std::string> take_exit();
+  // Waits, for a while, until they have checked the transactions that were sent ahead.
+  void wait_until_calm() const;
+  // Takes the copies for `disk = "old"`, and adds the `kill`, `pause` and `clock` events.
+  void schedule(Timeline& timeline);
+  // Each relay's Prometheus counters and gauges. Empty for one that does not answer.
+  std::vector<std::map<std::string, double>> metrics() const;
+  // Ends them all, and returns their traces and the contents of their disks.
+  check::History stop(const RunClock& clock);
+
+ private:
+  // What the events make of a relay at some moment. The arrays are by part: fast, slow.
+  struct Condition {
+    bool dead = true;  // With its supervisor.
+    bool frozen = false;
+    std::array<bool, 2> killed{};
+    std::array<bool, 2> paused{};
+    double skew_s = 0;
+
+    bool operator==(const Condition&) const = default;
+  };
+  struct Relay {
+    Condition condition;
+    pid_t supervisor = 0;  // Also its process group.
+    std::string settings;  // relay.toml, which ends in its [lab] table.
+    scenario::Kill::Disk next_disk = scenario::Kill::Disk::kept;
+  };
+
+  Condition condition_at(uint32_t id, Duration at) const;
+  void bring_to(uint32_t id, const Condition& wanted);
+  void apply_part_faults(uint32_t id, const Condition& before, const Condition& wanted);
+  void launch(uint32_t id);
+  void reap(uint32_t id);
+  void swap_disk(uint32_t id);
+  pid_t wait_for_part(uint32_t id, size_t part, bool running) const;
+  std::filesystem::path log_file(uint32_t id) const;
+  std::filesystem::path old_disk(uint32_t id) const;
+
+  const scenario::Plan& plan_;
+  const Network& network_;
+  std::filesystem::path logs_;
+  RelayThreads threads_;
+  config::Deployment deployment_;
+  std::vector<Relay> relays_;
+};
+
+}  // namespace tessera::lab

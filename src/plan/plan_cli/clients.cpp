@@ -1,0 +1,80 @@
+#include "plan_cli/clients.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "plan_cli/sheet.h"
+
+namespace tessera::plan {
+namespace {
+
+struct Columns {
+  explicit Columns(const Sheet& sheet)
+      : name(sheet.find_column({"name", "pool"})),
+        own_as(sheet.find_column({"own_as"})),
+        own_prefix(sheet.find_column({"own_24"})) {}
+
+  std::optional<size_t> name;
+  std::optional<size_t> own_as;
+  std::optional<size_t> own_prefix;
+};
+
+std::optional<size_t> default_weight(const Sheet& sheet, const Columns& columns, Weight preference,
+                                     const std::filesystem::path& path) {
+  auto first = sheet.find_column({"nodes"});
+  auto second = sheet.find_column({"hash_percent", "hash_power", "hash_share", "hashrate", "hash"});
+  if (preference == Weight::kHashPowerFirst) std::swap(first, second);
+  if (first || second) return first ? first : second;
+
+  std::vector<size_t> others;
+  for (size_t i = 0; i < sheet.headings().size(); ++i) {
+    if (i != sheet.asn_column() && i != columns.name && i != columns.own_as &&
+        i != columns.own_prefix && !sheet.headings()[i].empty()) {
+      others.push_back(i);
+    }
+  }
+  if (others.size() > 1) {
+    throw InputError("{}: name the column that holds the weights with --weight; the columns are {}",
+                     path.string(), fmt::join(sheet.headings(), ", "));
+  }
+  return others.empty() ? std::nullopt : std::optional(others[0]);
+}
+
+}  // namespace
+
+routing::Demand Clients::demand() const {
+  std::map<routing::AsId, double> weights;
+  for (const Client& client : known) weights[client.site.as] += client.weight;
+  return routing::Demand(weights);
+}
+
+Clients read_clients(const std::filesystem::path& path, const routing::AsGraph& graph,
+                     const std::optional<std::string>& column, Weight preference) {
+  const Sheet sheet(path);
+  const Columns columns(sheet);
+  const auto weights =
+      column ? sheet.column(*column) : default_weight(sheet, columns, preference, path);
+  Clients clients{.weighted_by = weights ? sheet.headings()[*weights] : "rows"};
+  for (const Sheet::Row& row : sheet.rows()) {
+    const routing::Asn asn = sheet.asn(row);
+    const double weight = weights ? sheet.amount(row, *weights) : 1;
+    clients.total_weight += weight;
+    const auto as = graph.find(asn);
+    if (!as) {
+      clients.unknown[asn] += weight;
+      continue;
+    }
+    const routing::PoolSite site{*as, sheet.yes_or_no(row, columns.own_as).value_or(false),
+                                 sheet.yes_or_no(row, columns.own_prefix).value_or(false)};
+    clients.known.push_back({columns.name ? row.cells[*columns.name] : "", site, weight});
+  }
+  if (std::ranges::none_of(clients.known, [](const Client& client) { return client.weight > 0; })) {
+    throw InputError("{}: no row has both a weight above zero and an AS of the topology",
+                     path.string());
+  }
+  return clients;
+}
+
+}  // namespace tessera::plan

@@ -1,0 +1,185 @@
+#include "plan_cli/sheet.h"
+
+#include <csv.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <regex>
+
+#include "base/error.h"
+#include "base/files.h"
+
+namespace tessera::plan {
+namespace {
+
+using Row = Sheet::Row;
+
+// An unclosed quote makes the rest of the text one cell, which then fails as a number.
+std::vector<Row> split_rows(std::string_view text, char separator) {
+  struct State {
+    std::vector<Row> rows{1};
+    size_t line = 1;
+  } state;
+  const auto on_cell = [](void* bytes, size_t size, void* data) {
+    std::string cell = size > 0 ? std::string(static_cast<char*>(bytes), size) : "";
+    boost::replace_all(cell, "\xC2\xA0", " ");
+    static_cast<State*>(data)->rows.back().cells.push_back(boost::trim_copy(cell));
+  };
+  const auto on_row = [](int, void* data) { static_cast<State*>(data)->rows.emplace_back(); };
+  csv_parser parser{};
+  csv_init(&parser, 0);
+  csv_set_delim(&parser, separator);
+  for (size_t at = 0; at < text.size(); ++at) {
+    const bool line_break = text[at] == '\n' || text[at] == '\r';
+    if (state.rows.back().line == 0 && !line_break) state.rows.back().line = state.line;
+    csv_parse(&parser, &text[at], 1, on_cell, on_row, &state);
+    if (line_break && !text.substr(at).starts_with("\r\n")) ++state.line;
+  }
+  csv_fini(&parser, on_cell, on_row, &state);
+  csv_free(&parser);
+  std::erase_if(state.rows,
+                [](const Row& row) { return std::ranges::all_of(row.cells, &std::string::empty); });
+  return state.rows;
+}
+
+// "Hash power (%)" becomes "hash_power".
+std::string heading_of(const std::string& cell) {
+  std::vector<std::string> words;
+  boost::split(words, boost::to_lower_copy(cell), !boost::is_alnum());
+  std::erase(words, "");
+  return boost::join(words, "_");
+}
+
+bool is_asn_heading(const std::string& heading) {
+  return heading == "asn" || heading == "as" || heading == "as_number";
+}
+
+bool holds_asn(const std::string& cell) { return routing::parse_asn(cell).has_value(); }
+
+}  // namespace
+
+Sheet::Sheet(const std::filesystem::path& path) : path_(path) {
+  const std::string text = read_text(path);
+  if (text.find('\0') != std::string::npos) {
+    throw InputError("{}: this is not UTF-8 text; save it as \"CSV UTF-8\"", path.string());
+  }
+  // A separator that does not split the header suits only a file of one column.
+  for (const size_t fewest_columns : {2, 1}) {
+    for (const char separator : {',', ';', '\t'}) {
+      separator_ = separator;
+      if (find_header(split_rows(text, separator)) && headings().size() >= fewest_columns) {
+        keep_data_rows();
+        return;
+      }
+    }
+  }
+  throw InputError(
+      "{}: no line names an \"asn\" column; start the file with a header such as asn,nodes",
+      path.string());
+}
+
+bool Sheet::find_header(std::vector<Row> rows) {
+  const auto header = std::ranges::find_if(rows, [](const Row& row) {
+    return std::ranges::any_of(row.cells, is_asn_heading, heading_of);
+  });
+  if (header != rows.end()) {
+    header_ = *header;
+    std::ranges::transform(header->cells, header_.cells.begin(), heading_of);
+    rows.erase(rows.begin(), header + 1);
+  } else if (!rows.empty() && rows[0].cells.size() == 2 && holds_asn(rows[0].cells[0])) {
+    header_ = {rows[0].line, {"asn", "nodes"}};
+  } else {
+    return false;
+  }
+  asn_column_ = std::ranges::find_if(headings(), is_asn_heading) - headings().begin();
+  rows_ = std::move(rows);
+  return true;
+}
+
+void Sheet::keep_data_rows() {
+  // "#N/A" is a spreadsheet's error, and "#1" may be a pool's name.
+  std::erase_if(rows_, [&](const Row& row) {
+    const bool has_asn = asn_column_ < row.cells.size() && holds_asn(row.cells[asn_column_]);
+    return (row.cells[0] == "#" || row.cells[0].starts_with("# ")) && !has_asn;
+  });
+  if (rows_.empty()) fail(header_, "there are no rows below the header");
+  for (Row& row : rows_) {
+    while (row.cells.back().empty()) row.cells.pop_back();
+    if (row.cells.size() > headings().size()) {
+      fail(row, fmt::format("it has {} cells and the header has {}", row.cells.size(),
+                            headings().size()));
+    }
+    for (const std::string& cell : row.cells) {
+      if (std::ranges::count(cell, '\n') > 0 && std::ranges::count(cell, separator_) > 0) {
+        fail(row, "a quoted cell runs on over the next rows; close the quote");
+      }
+    }
+    row.cells.resize(headings().size());
+  }
+}
+
+std::optional<size_t> Sheet::find_column(std::initializer_list<std::string_view> names) const {
+  for (const std::string_view name : names) {
+    const auto found = std::ranges::find(headings(), heading_of(std::string(name)));
+    if (found == headings().end()) continue;
+    if (std::ranges::count(headings(), *found) > 1) {
+      fail(header_, fmt::format("two columns are named {:?}", *found));
+    }
+    return found - headings().begin();
+  }
+  return std::nullopt;
+}
+
+size_t Sheet::column(std::string_view name) const {
+  if (const auto found = find_column({name})) return *found;
+  fail(header_, fmt::format("there is no column {:?}, only {}", name, fmt::join(headings(), ", ")));
+}
+
+routing::Asn Sheet::asn(const Row& row) const {
+  if (const auto asn = routing::parse_asn(row.cells[asn_column_])) return *asn;
+  fail(row, asn_column_, "an AS number such as 13335 or AS13335");
+}
+
+double Sheet::amount(const Row& row, size_t column) const {
+  std::string text = boost::trim_right_copy_if(row.cells[column], boost::is_any_of(" %"));
+  // 1,146 may be a thousand or one. So may 1.146, where semicolons hint at a decimal comma.
+  static const std::regex grouped("[1-9][0-9]{0,2}[.,][0-9]{3}");
+  constexpr size_t kGroupedBytes = 7;
+  if (text.size() <= kGroupedBytes && std::regex_match(text, grouped) &&
+      !row.cells[column].ends_with('%') &&
+      (separator_ == ';' || text.find(',') != std::string::npos || headings()[column] == "nodes")) {
+    fail(row, column,
+         "a number that cannot be read two ways: drop a thousands separator, or add a 0");
+  }
+  std::ranges::replace(text, ',', '.');
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  constexpr double kLargest = 1e100;  // Any number of these can be added up.
+  if (error != std::errc{} || end != text.data() + text.size() ||
+      !(value >= 0 && value < kLargest)) {
+    fail(row, column, "a number, zero or more, without thousands separators");
+  }
+  return value;
+}
+
+std::optional<bool> Sheet::yes_or_no(const Row& row, std::optional<size_t> column) const {
+  if (!column || row.cells[*column].empty()) return std::nullopt;
+  const std::string word = boost::to_lower_copy(row.cells[*column]);
+  if (word == "yes" || word == "true" || word == "1") return true;
+  if (word == "no" || word == "false" || word == "0") return false;
+  fail(row, *column, "yes or no");
+}
+
+void Sheet::fail(const Row& row, std::string_view problem) const {
+  throw InputError("{}: line {}: {}", path_.string(), row.line, problem);
+}
+
+void Sheet::fail(const Row& row, size_t column, std::string_view expected) const {
+  constexpr size_t kShownBytes = 60;
+  fail(row, fmt::format("column {:?} holds {:?}; expected {}", headings()[column],
+                        row.cells[column].substr(0, kShownBytes), expected));
+}
+
+}  // namespace tessera::plan

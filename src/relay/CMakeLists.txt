@@ -1,2 +1,0 @@
-tessera_library(relay tessera_config tessera_gate tessera_net spdlog::spdlog PkgConfig::cap)
-tessera_program(tessera-fast fast_main.cpp tessera_relay)

@@ -1,0 +1,103 @@
+#include "daemon/commands.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "config/addresses.h"
+#include "config/key_file.h"
+#include "config/roster_editor.h"
+#include "config/roster_file.h"
+#include "daemon/change_log.h"
+#include "daemon/status.h"
+#include "supervisor/supervisor.h"
+#include "validator/rpc_validator.h"
+
+namespace tessera::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Passes the body of the relay's answer to `use`, whose result is the exit code.
+int ask_relay(const fs::path& config_file, const monitor::Request& request, Duration timeout,
+              const std::function<int(const std::string&)>& use) {
+  const fs::path socket = config::control_socket_of(config_file);
+  monitor::Response response;
+  try {
+    response = monitor::ask(socket, request, timeout);
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::permission_denied) {
+      throw InputError("only the relay's own user, or root, may use {}", socket.string());
+    }
+    fmt::print(stderr, "The relay is not running, or is still starting ({}).\n", error.what());
+    return kExitNotRunning;
+  }
+  if (response.status != 200) throw InputError("{}", response.body);
+  return use(response.body);
+}
+
+std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed) {
+  if (key == listed.current) return "current";
+  return key == listed.next ? "next" : "not on the roster";
+}
+
+}  // namespace
+
+int run_relay(const fs::path& config_file) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("supervisor"));
+  spdlog::set_pattern(log_pattern("supervisor"));
+  return relay::supervise(config_file);
+}
+
+int check(const fs::path& config_file) {
+  const config::RelayConfig config = config::load_relay_config(config_file);
+  if (config.validator) validator::RpcValidator{*config.validator};
+  std::make_unique<fastpath::Keyring>(wire::Secret{})->load(*config.roster, config.id, config.keys);
+
+  fmt::print("{} is sound.\nrelay {} of {} on chain {}; pools: {}\n", config_file.string(),
+             config.id, config.roster->relays.size(), config.roster->chain.name,
+             config.roster->pools.size());
+  fmt::print("clients  {}\nmesh     {}\nmonitor  {}\ndata     {}\n", config::to_text(config.listen),
+             config::to_text(config.mesh_listen),
+             config.monitor ? wire::to_string(*config.monitor) : "off", config.data_dir.string());
+  for (const wire::SecretKey& key : config.keys) {
+    fmt::print("key      {} ({})\n", config::to_text(key.public_key()),
+               role_of(key.public_key(), config.roster->find(config.id)->keys));
+  }
+  return EXIT_SUCCESS;
+}
+
+int show_status(const fs::path& config_file, bool as_json) {
+  return ask_relay(config_file, {.target = "/status"}, 10s, [&](const std::string& body) {
+    const Status status = Status::parse(body);
+    fmt::print("{}", as_json ? body : describe(status));
+    return status["advertising"] ? EXIT_SUCCESS : kExitSilent;
+  });
+}
+
+int reload(const fs::path& config_file) {
+  return ask_relay(config_file, {"POST", "/reload"}, 30s, [](const std::string& body) {
+    fmt::print("{}", body);
+    return EXIT_SUCCESS;
+  });
+}
+
+int make_snapshot(const fs::path& config_file, const SnapshotOrder& order) {
+  const Status asked = order.block ? Status{{"block", order.block->hex()}, {"depth", 0}}
+                                   : Status{{"depth", order.depth}};
+  return ask_relay(
+      config_file, {"POST", "/snapshot", asked.dump()}, 1h, [&](const std::string& body) {
+        const Status made = Status::parse(body);
+        const wire::RosterSnapshot snapshot{
+            ledger::Anchor::from_text(made.at("anchor").get<std::string>()).value(),
+            ledger::Hash::from_hex(made.at("digest").get<std::string>()).value()};
+        fmt::print("# Block {} at height {}; {} bytes.\n{}", snapshot.anchor.header.hash().hex(),
+                   snapshot.anchor.height, made.at("bytes").dump(), config::to_text(snapshot));
+        if (order.update_roster) {
+          config::RosterEditor(config::load_relay_config(config_file).roster_file)
+              .set_snapshot(snapshot);
+        }
+        return EXIT_SUCCESS;
+      });
+}
+
+}  // namespace tessera::daemon

@@ -1,0 +1,40 @@
+// What the slow path's logic needs from a real process: threads, a log, and the lab's trace.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "daemon/workers.h"
+#include "settings/relay_config.h"
+#include "slowpath/slow_path.h"
+
+namespace tessera::daemon {
+
+class Host final : public slowpath::Host {
+ public:
+  // Traces the newest blocks of `chain` as held: the last run may have died between a block's
+  // fsync and its line.
+  Host(const config::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox);
+
+  void run(Worker worker, std::function<void()> work, Letter done) override;
+  // Call it before destroying anything that a job refers to.
+  void stop_workers();
+
+  void on_given(const ledger::Hash& block, Instant last_byte) override;
+  void on_held(const ledger::Entry& entry) override;
+  void on_rejected(const ledger::Hash& block, std::string_view reason) override;
+  void on_announced(const wire::Announcement& announcement) override;
+
+ private:
+  void trace(std::string_view event, const ledger::Hash& block, const nlohmann::ordered_json& more,
+             Duration ago = {});
+  // Senders decide how often blocks arrive, so their lines are rationed.
+  bool may_log();
+
+  wire::RelayId id_;
+  Descriptor trace_;
+  Instant ration_ends_ = kLongAgo;
+  unsigned lines_in_ration_ = 0;
+  std::array<daemon::Worker, 3> workers_;
+};
+
+}  // namespace tessera::daemon

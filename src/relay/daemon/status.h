@@ -1,0 +1,25 @@
+// What a relay tells its operator. One JSON document is the source of the status page and of the
+// metrics, so the two cannot disagree.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "monitor/http.h"
+#include "settings/relay_config.h"
+#include "slowpath/slow_path.h"
+#include "supervisor/inheritance.h"
+
+namespace tessera::daemon {
+
+using Status = nlohmann::ordered_json;
+
+Status make_status(const config::RelayConfig& config, const slowpath::Report& report,
+                   const relay::Board& board, uint64_t send_failures);
+
+// Answers /metrics, /status, /healthz and /readyz.
+monitor::Response page(std::string_view target, const Status& status);
+
+// For a terminal.
+std::string describe(const Status& status);
+
+}  // namespace tessera::daemon

@@ -1,0 +1,1 @@
+tessera_library(settings tessera_config)

@@ -1,0 +1,213 @@
+#include "settings/relay_config.h"
+
+#include <sched.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/files.h"
+#include "config/addresses.h"
+#include "config/key_file.h"
+#include "config/roster_file.h"
+
+namespace tessera::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr unsigned kMaxThreads = 256;
+// A few threads fill any port; more only take cores from validation.
+constexpr unsigned kMostServingThreadsByDefault = 4;
+// Forks are taken within 100 blocks of the tip, so that many must stay.
+constexpr uint32_t kLeastRetainedBlocks = 100;
+constexpr double kMaxUplinkMbit = 10'000'000;
+constexpr double kMaxSkewSeconds = 30 * 365 * 86'400.0;
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  checked(sched_getaffinity(0, sizeof cores, &cores), "cannot count the cores");
+  return static_cast<unsigned>(CPU_COUNT(&cores));
+}
+
+fs::path read_data_dir(const Table& top, const fs::path& file) {
+  return top.get("data_dir", fs::absolute(file).parent_path() / "data");
+}
+
+fs::path read_control_socket(const Table& top, const fs::path& file) {
+  return top.get("control_socket", read_data_dir(top, file) / "control.sock");
+}
+
+// Reads the file only if the settings do not have its text yet.
+const std::string& source(RelayConfig& config, const fs::path& file,
+                          std::string (*read)(const fs::path&) = read_text) {
+  if (!config.sources.contains(file)) config.sources.emplace(file, read(file));
+  return config.sources.at(file);
+}
+
+std::vector<wire::SecretKey> read_keys(RelayConfig& config, const Value& list,
+                                       const wire::RosterRelay& self) {
+  std::vector<wire::SecretKey> keys;
+  bool holds_current = false;
+  for (const Value& value : list.list()) {
+    const auto file = value.as<fs::path>();
+    const wire::SecretKey key = parse_key(source(config, file, read_private_text), file);
+    for (const wire::SecretKey& other : keys) {
+      if (other.public_key().epoch() != key.public_key().epoch()) continue;
+      value.fail("names one key twice, or two keys with the same ticket epoch");
+    }
+    holds_current |= key.public_key() == self.keys.current;
+    keys.push_back(key);
+  }
+  if (!holds_current) {
+    list.fail(fmt::format("must include the secret of {}, the roster's key for relay {}",
+                          to_text(self.keys.current), self.id));
+  }
+  return keys;
+}
+
+std::vector<wire::Endpoint> read_listen(const Table& top, std::string_view key,
+                                        const std::vector<wire::Endpoint>& fallback) {
+  if (!top.find(key)) return fallback;
+  std::vector<wire::Endpoint> addresses;
+  for (const Value& value : top.list(key)) addresses.push_back(read_address(value));
+  if (addresses.empty()) top.at(key).fail("must hold at least one address");
+  return addresses;
+}
+
+std::optional<wire::Endpoint> read_monitor(const std::optional<Value>& value) {
+  if (!value) return wire::parse_endpoint(kDefaultMonitor);
+  if (value->as<std::string>() == "off") return std::nullopt;
+  return read_address(*value);
+}
+
+void read_limits(const Table& top, RelayConfig& config) {
+  const unsigned cores = std::min(usable_cores(), kMaxThreads);
+  const unsigned serving = std::clamp(cores / 8, 1U, kMostServingThreadsByDefault);
+  config.uplink_mbit = top.get("uplink_mbit", 0.0, 0.0, kMaxUplinkMbit);
+  config.serving_threads = top.get("serving_threads", serving, 1U, kMaxThreads);
+  config.validation_threads = top.get("validation_threads", cores, 1U, kMaxThreads);
+  config.retain_blocks = top.get("retain_blocks", 0U);
+  if (config.retain_blocks != 0 && config.retain_blocks < kLeastRetainedBlocks) {
+    top.at("retain_blocks")
+        .fail(fmt::format("must be at least {}, or 0 to keep every block", kLeastRetainedBlocks));
+  }
+}
+
+// Takes settings that have their file's name, and perhaps their sources.
+RelayConfig complete(RelayConfig config) {
+  const fs::path file = config.file;
+  const Table top = Table::parse(source(config, file), file,
+                                 {"id", "roster", "keys", "data_dir", "control_socket", "listen",
+                                  "mesh_listen", "monitor", "uplink_mbit", "serving_threads",
+                                  "validation_threads", "retain_blocks", "validator", "lab"});
+  config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
+  config.data_dir = read_data_dir(top, file);
+  config.control_socket = read_control_socket(top, file);
+  config.monitor = read_monitor(top.find("monitor"));
+  read_limits(top, config);
+  if (const auto validator = top.table("validator", {"url", "credentials_file"})) {
+    config.validator = {validator->get<std::string>("url"),
+                        validator->get("credentials_file", fs::path())};
+  }
+  if (const auto lab = top.table("lab", {"trace", "clock_skew_s", "allow_no_gate"})) {
+    config.lab = {lab->get("trace", fs::path()),
+                  from_seconds(lab->get("clock_skew_s", 0.0, -kMaxSkewSeconds, kMaxSkewSeconds)),
+                  lab->get("allow_no_gate", false)};
+  }
+
+  config.roster_file = top.get<fs::path>("roster");
+  config.roster = std::make_shared<const wire::Roster>(
+      parse_roster(source(config, config.roster_file), config.roster_file));
+  const wire::RosterRelay* self = config.roster->find(config.id);
+  if (self == nullptr) {
+    top.at("id").fail(
+        fmt::format("is {}, but {} lists no such relay", config.id, config.roster_file.string()));
+  }
+  config.keys = read_keys(config, top.at("keys"), *self);
+  config.listen = read_listen(top, "listen", self->addresses);
+  config.mesh_listen = read_listen(top, "mesh_listen", self->mesh_addresses);
+  return config;
+}
+
+// Excludes other processes from the whole file.
+class FileLock {
+ public:
+  explicit FileLock(int file) : file_(file) {
+    checked(lockf(file_, F_LOCK, 0), "cannot lock the settings");
+  }
+  FileLock(const FileLock&) = delete;
+  ~FileLock() { [[maybe_unused]] const int ignored = lockf(file_, F_ULOCK, 0); }
+
+ private:
+  int file_;
+};
+
+}  // namespace
+
+RelayConfig load_relay_config(const fs::path& file) {
+  return complete({.file = fs::absolute(file)});
+}
+
+void bequeath_config(int memory_file, const RelayConfig& config) {
+  Bytes bytes;
+  const auto put = [&](std::string_view text) {
+    append_compact_size(bytes, text.size());
+    append(bytes, bytes_of_text(text));
+  };
+  put(config.file.native());
+  for (const auto& [file, text] : config.sources) {
+    put(file.native());
+    put(text);
+  }
+  const FileLock lock(memory_file);
+  checked(ftruncate(memory_file, static_cast<off_t>(bytes.size())), "cannot pass the settings on");
+  checked(pwrite(memory_file, bytes.data(), bytes.size(), 0), "cannot pass the settings on");
+}
+
+RelayConfig inherit_config(int memory_file) {
+  const FileLock lock(memory_file);
+  struct stat status{};
+  checked(fstat(memory_file, &status), "cannot read the inherited settings");
+  Bytes bytes(static_cast<size_t>(status.st_size));
+  checked(pread(memory_file, bytes.data(), bytes.size(), 0), "cannot read the inherited settings");
+  Reader in(bytes);
+  const auto take = [&] {
+    const ByteView text = in.take(in.compact_size());
+    return std::string(text.begin(), text.end());
+  };
+  RelayConfig config{.file = take()};
+  while (!in.rest().empty()) {
+    const fs::path file = take();
+    config.sources[file] = take();
+  }
+  return complete(std::move(config));
+}
+
+RelayConfig reload_relay_config(const RelayConfig& running) {
+  RelayConfig fresh = load_relay_config(running.file);
+  const auto keep = [&](std::string_view name, const auto& before, const auto& after) {
+    if (before == after) return;
+    throw InputError("{}: changing {} needs a restart", running.file.string(), name);
+  };
+  keep("id", running.id, fresh.id);
+  keep("the roster's chain", running.roster->chain, fresh.roster->chain);
+  keep("data_dir", running.data_dir, fresh.data_dir);
+  keep("control_socket", running.control_socket, fresh.control_socket);
+  keep("the relay's own addresses", running.listen, fresh.listen);
+  keep("the relay's own mesh addresses", running.mesh_listen, fresh.mesh_listen);
+  keep("monitor", running.monitor, fresh.monitor);
+  keep("uplink_mbit", running.uplink_mbit, fresh.uplink_mbit);
+  keep("serving_threads", running.serving_threads, fresh.serving_threads);
+  keep("validation_threads", running.validation_threads, fresh.validation_threads);
+  keep("retain_blocks", running.retain_blocks, fresh.retain_blocks);
+  keep("[validator]", running.validator, fresh.validator);
+  keep("lab.trace", running.lab.trace, fresh.lab.trace);
+  return fresh;
+}
+
+fs::path control_socket_of(const fs::path& file) {
+  return read_control_socket(Table::parse(read_text(file), file), file);
+}
+
+}  // namespace tessera::config

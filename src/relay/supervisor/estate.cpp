@@ -1,0 +1,126 @@
+#include "supervisor/estate.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "net/udp.h"
+
+namespace tessera::relay {
+namespace {
+
+// Twelve of the largest blocks with their sketches, and the waste at the ring's end.
+constexpr size_t kCachedBlocks = 14;
+// For chains of small blocks. With the lanes and the shares, a fast path then takes about 110 MB.
+constexpr size_t kLeastCacheBytes = 56'000'000;
+// Sending a little under the port's rate keeps the queue here, where it has priorities.
+constexpr double kPortPart = 0.99;
+
+size_t cache_bytes(const config::RelayConfig& config) {
+  return fastpath::Cache::memory_for(
+      std::max(kLeastCacheBytes, kCachedBlocks * config.roster->chain.max_block_bytes));
+}
+
+// Without MFD_CLOEXEC: the children inherit it.
+Descriptor memory_file(const char* name, size_t bytes) {
+  Descriptor file(checked(memfd_create(name, 0), "making the relay's shared memory"));
+  checked(ftruncate(file.get(), static_cast<off_t>(bytes)), "sizing the relay's shared memory");
+  return file;
+}
+
+wire::Secret random_secret() { return Reader(wire::SecretKey::random_seed()).get<wire::Secret>(); }
+
+}  // namespace
+
+Estate::Memory::Memory(const char* name, size_t bytes)
+    : file(memory_file(name, bytes)), mapping(file.get(), Mapping::Access::write) {}
+
+Estate::Estate(const config::RelayConfig& config)
+    : will_("tessera-will", sizeof(Will)),
+      board_("tessera-board", sizeof(Board)),
+      keyring_("tessera-keyring", sizeof(fastpath::Keyring)),
+      cache_("tessera-cache", cache_bytes(config)),
+      config_(memory_file("tessera-config", 0)) {
+  if (std::max(config.listen.size(), config.mesh_listen.size()) > kMaxAddresses) {
+    throw InputError("a relay can listen on at most {} addresses of each kind", kMaxAddresses);
+  }
+  std::construct_at(&board());
+  if (config.uplink_mbit > 0) {
+    board().port.set_rate(transfer::mbit_to_bytes_per_s(config.uplink_mbit) * kPortPart);
+  }
+  std::construct_at(&keyring_.mapping.as<fastpath::Keyring>(), random_secret());
+  open_gate(config);
+  adopt(config);
+
+  Will& will = *std::construct_at(&will_.mapping.as<Will>());
+  will.board = board_.file.get();
+  will.keyring = keyring_.file.get();
+  will.cache = cache_.file.get();
+  will.config = config_.get();
+  will.threads = config.serving_threads;
+  for (const wire::Endpoint& address : config.listen) {
+    will.clients.push_back(bind_client_address(address));
+  }
+  for (const wire::Endpoint& address : config.mesh_listen) {
+    will.mesh.push_back(keep(net::bind_udp(address, {.timestamps = true})));
+    if (gate_) gate_->guard_mesh(will.mesh.back());
+  }
+}
+
+void Estate::open_gate(const config::RelayConfig& config) {
+  try {
+    gate_.emplace();
+    board().gate_loaded = true;
+  } catch (const gate::Unavailable& error) {
+    const bool on_loopback = std::ranges::all_of(config.listen, wire::is_loopback) &&
+                             std::ranges::all_of(config.mesh_listen, wire::is_loopback);
+    if (!on_loopback && !config.lab.allow_no_gate) throw;
+    spdlog::warn("running without the kernel gate, so a flood would delay clients: {}",
+                 error.what());
+  }
+}
+
+void Estate::adopt(const config::RelayConfig& config) {
+  auto& keyring = keyring_.mapping.as<fastpath::Keyring>();
+  keyring.load(*config.roster, config.id, config.keys);
+  if (gate_) gate_->load_keys(keyring);
+  config::bequeath_config(config_.get(), config);
+}
+
+int Estate::keep(Descriptor socket) {
+  checked(fcntl(socket.get(), F_SETFD, 0), "passing a socket on");
+  return sockets_.emplace_back(std::move(socket)).get();
+}
+
+std::array<int, gate::kQueues> Estate::bind_client_address(const wire::Endpoint& address) {
+  std::array<int, gate::kQueues> group{};
+  for (size_t i = 0; i < group.size(); ++i) {
+    const bool slow = std::ranges::count(kSlowQueues, static_cast<gate::Queue>(i)) > 0;
+    group[i] = keep(net::bind_udp(address, {.timestamps = slow, .reuse_port = i > 0}));
+    // The first socket offers to share its port only once it has it, so it cannot join the group
+    // of another relay.
+    const int on = 1;
+    checked(setsockopt(group[i], SOL_SOCKET, SO_REUSEPORT, &on, sizeof on), "sharing a port");
+  }
+  if (gate_) {
+    gate_->guard_clients(group);
+  } else {
+    gate::steer_by_type(group);
+  }
+  return group;
+}
+
+void Estate::exchange_with_gate() {
+  if (!gate_) return;
+  gate_->set_senior_before(board().fast.senior_before);
+  for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
+    const auto verdict = static_cast<fastpath::Verdict>(i);
+    board().gate.add(verdict, gate_->count(verdict) - board().gate[verdict]);
+  }
+}
+
+}  // namespace tessera::relay

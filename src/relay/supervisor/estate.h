@@ -1,0 +1,43 @@
+// What the supervisor owns and its children inherit: shared memory, sockets, and the gate on them.
+#pragma once
+
+#include "gate/gate.h"
+#include "settings/relay_config.h"
+#include "supervisor/inheritance.h"
+
+namespace tessera::relay {
+
+class Estate {
+ public:
+  // Needs privileges for the gate. Throws InputError if an address is taken, or if the gate cannot
+  // be loaded and this relay may not run without it.
+  explicit Estate(const config::RelayConfig& config);
+
+  // Puts the settings and their keys in force. Changes nothing if it refuses them.
+  void adopt(const config::RelayConfig& config);
+  // Tells the gate who is senior, and the board what the gate has counted.
+  void exchange_with_gate();
+
+  Board& board() const { return board_.mapping.as<Board>(); }
+  int will_descriptor() const { return will_.file.get(); }
+
+ private:
+  struct Memory {
+    Memory(const char* name, size_t bytes);
+    Descriptor file;
+    Mapping mapping;
+  };
+  void open_gate(const config::RelayConfig& config);
+  int keep(Descriptor socket);
+  std::array<int, gate::kQueues> bind_client_address(const wire::Endpoint& address);
+
+  Memory will_;
+  Memory board_;
+  Memory keyring_;
+  Memory cache_;
+  Descriptor config_;
+  std::optional<gate::Gate> gate_;
+  std::vector<Descriptor> sockets_;
+};
+
+}  // namespace tessera::relay

@@ -1,0 +1,120 @@
+#include "supervisor/fast_server.h"
+
+#include <sys/epoll.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "base/error.h"
+#include "net/udp.h"
+
+namespace tessera::relay {
+namespace {
+
+using gate::Queue;
+
+struct Desk {
+  Queue queue;
+  const char* name;
+  int niceness;
+  // A pause after draining the queue, so that a steady trickle is read in batches: a wake-up costs
+  // more than a poll.
+  Duration nap;
+};
+constexpr std::array kDesks{
+    Desk{Queue::hellos, "hellos", 5, 1ms},     Desk{Queue::unproven, "unproven", 0, 1ms},
+    Desk{Queue::polls, "polls", 0, 1ms},       Desk{Queue::requests, "requests", 0, 400us},
+    Desk{Queue::juniors, "juniors", 2, 400us}, Desk{Queue::over_share, "over-share", 10, 1ms},
+};
+// A join is 50 us of arithmetic, so this desk has as many threads as serving has.
+constexpr Desk kJoinDesk{Queue::joins, "joins", 5, 0us};
+
+// Data leaves through this queue's socket, and has its send buffer to itself.
+constexpr Queue kDataQueue = Queue::requests;
+
+class FastServer {
+ public:
+  explicit FastServer(Inheritance& inheritance)
+      : inheritance_(inheritance),
+        path_({inheritance.keyring(), inheritance.cache(), inheritance.board().port,
+               inheritance.board().fast},
+              monotonic_now(), wall_now()) {}
+
+  [[noreturn]] void read(const Desk& desk) {
+    pthread_setname_np(pthread_self(), desk.name);
+    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + desk.niceness);
+    const std::vector<int> sockets = inheritance_.client_sockets(desk.queue);
+    const Descriptor watcher = watch(sockets);
+    net::Receiver receiver;
+    net::UdpOutbox outbox(
+        inheritance_.client_sockets(desk.queue == kDataQueue ? Queue::polls : desk.queue));
+    for (;;) {
+      epoll_event ready{};
+      if (epoll_wait(watcher.get(), &ready, 1, -1) != 1) continue;
+      const auto local = static_cast<uint16_t>(ready.data.u32);
+      const size_t count = receiver.receive(
+          sockets[local], [&](const wire::Endpoint& from, ByteView datagram, Instant now) {
+            path_.receive({from, local}, datagram, now, outbox);
+          });
+      if (path_.waiting() > 0) ring();
+      outbox.flush();
+      if (count < receiver.batch()) std::this_thread::sleep_for(desk.nap);
+    }
+  }
+
+  [[noreturn]] void serve() {
+    pthread_setname_np(pthread_self(), "serve");
+    // Waiting for room in the send buffer finds the port's pace if no setting gives it.
+    net::UdpOutbox outbox(inheritance_.client_sockets(kDataQueue), net::UdpOutbox::WhenFull::wait);
+    alignas(64) transfer::TrainBuffer buffer{};
+    for (;;) {
+      const uint32_t rung = bell_;
+      const Instant now = monotonic_now();
+      const Instant next = path_.serve(now, outbox, buffer);
+      outbox.flush();
+      if (next == kNever) {
+        bell_.wait(rung);
+      } else if (next > now) {
+        std::this_thread::sleep_until(next);
+      }
+    }
+  }
+
+ private:
+  static Descriptor watch(const std::vector<int>& sockets) {
+    Descriptor watcher(checked(epoll_create1(EPOLL_CLOEXEC), "making an epoll instance"));
+    for (uint32_t i = 0; i < sockets.size(); ++i) {
+      epoll_event event{.events = EPOLLIN | EPOLLEXCLUSIVE, .data = {.u32 = i}};
+      checked(epoll_ctl(watcher.get(), EPOLL_CTL_ADD, sockets[i], &event), "watching a socket");
+    }
+    return watcher;
+  }
+
+  void ring() {
+    ++bell_;
+    if (path_.waiting() > 1) {
+      bell_.notify_all();
+    } else {
+      bell_.notify_one();
+    }
+  }
+
+  Inheritance& inheritance_;
+  fastpath::FastPath path_;
+  std::atomic<uint32_t> bell_{0};  // changes when there is work for idle serving threads
+};
+
+}  // namespace
+
+void run_fast_path(Inheritance& inheritance) {
+  FastServer server(inheritance);
+  for (const Desk& desk : kDesks) std::thread(&FastServer::read, &server, desk).detach();
+  for (unsigned i = 0; i < inheritance.threads(); ++i) {
+    std::thread(&FastServer::read, &server, kJoinDesk).detach();
+    std::thread(&FastServer::serve, &server).detach();
+  }
+  for (;;) pause();
+}
+
+}  // namespace tessera::relay

@@ -1,0 +1,1 @@
+tessera_library(validator tessera_settings tessera_rpc nlohmann_json::nlohmann_json)

@@ -1,0 +1,46 @@
+// Calls to a full node's JSON-RPC interface, over HTTP.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "settings/relay_config.h"
+
+namespace tessera::validator {
+
+// The node gave no JSON-RPC answer. The message says why, in words for an operator.
+class NoAnswer : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct Answer {
+  struct Error {
+    int64_t code = 0;
+    std::string message;
+  };
+  nlohmann::json result;
+  std::optional<Error> error;
+};
+
+// Nothing unless the body is one JSON-RPC response. A body without "result" is none: it must not
+// be taken for the null with which a node accepts a block.
+std::optional<Answer> parse_answer(std::string_view body);
+
+class JsonRpc {
+ public:
+  // Throws InputError if the URL is not http://HOST:PORT[/PATH].
+  JsonRpc(const config::ValidatorSettings& settings, Duration timeout);
+
+  // Throws NoAnswer. The credentials are read for each call, since a node writes a new cookie file
+  // whenever it starts.
+  Answer call(std::string_view method, nlohmann::json params) const;
+
+ private:
+  std::string host_;
+  std::string port_;
+  std::string target_;
+  std::filesystem::path credentials_file_;
+  Duration timeout_;
+};
+
+}  // namespace tessera::validator

@@ -1,1 +1,0 @@
-tessera_library(validator tessera_config tessera_monitor nlohmann_json::nlohmann_json)

@@ -1,1 +1,0 @@
-tessera_tests(bridge tessera_bridge tessera_miner)

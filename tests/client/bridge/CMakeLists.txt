@@ -1,0 +1,1 @@
+tessera_tests(bridge tessera_deployment tessera_bridge tessera_miner)

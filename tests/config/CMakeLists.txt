@@ -1,1 +1,0 @@
-tessera_tests(config tessera_config)

@@ -1,0 +1,1 @@
+tessera_tests(config tessera_deployment tessera_config)

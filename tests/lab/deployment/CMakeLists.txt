@@ -1,0 +1,1 @@
+tessera_tests(deployment tessera_deployment tessera_settings)

@@ -1,0 +1,152 @@
+// tessera-plan as its users call it.
+#include <gmock/gmock.h>
+
+#include "plan_cli/output.h"
+#include "plan_cli/shell.h"
+
+namespace tessera::plan {
+namespace {
+
+using testing::HasSubstr;
+
+class Plan : public testing::Test {
+ protected:
+  Plan() {
+    // Three peered stubs and AS66 below AS1; two clients and AS66 below AS2.
+    folder_.write("graph",
+                  "1|2|0\n1|10|-1\n1|11|-1\n1|12|-1\n1|66|-1\n2|66|-1\n2|20|-1\n2|21|-1\n"
+                  "10|11|0\n10|12|0\n11|12|0\n12|20|0\n");
+    folder_.write("clients.csv", "asn,nodes\n20,3\n21,1\n999,2\n");
+  }
+
+  Json json(const std::string& arguments) const {
+    const Finished finished = run_plan(folder_, arguments + " --json");
+    EXPECT_EQ(finished.exit_code, 0) << finished.err;
+    return Json::parse(finished.out);
+  }
+  void expect_refusal(const std::string& arguments, const std::string& cause) const {
+    const Finished finished = run_plan(folder_, arguments);
+    EXPECT_EQ(finished.exit_code, 2) << arguments;
+    EXPECT_THAT(finished.err, HasSubstr(cause));
+  }
+
+  const std::string score_ = "score --topology graph --relays 10,AS12 --clients clients.csv";
+  Scratch folder_;
+};
+
+TEST_F(Plan, HijackCountsAses) {
+  const std::string attack = "hijack --topology graph --victim AS10 --attacker 66";
+  EXPECT_EQ(json(attack), (Json{{"victim", 3}, {"attacker", 4}, {"tie", 1}, {"none", 0}}));
+  EXPECT_EQ(json(attack + " --kind more-specific --pinned 11")["victim"], 2);
+  EXPECT_EQ(json(attack + " --rov 1,2")["attacker"], 1);
+  const Json traced = json(attack + " --from 21 --clients clients.csv");
+  EXPECT_EQ(traced["out"]["path"], (Json{21, 2, 66}));
+  EXPECT_EQ(traced["back"]["path"], (Json{10, 1, 66}));
+  EXPECT_EQ(traced["clients_percent"]["attacker"], 100);
+}
+
+TEST_F(Plan, PlaceFindsTheMeshAndScoresItAsScoreDoes) {
+  const Json placed =
+      json("place --topology graph --clients clients.csv --relays 2 --exclude 11,20");
+  EXPECT_EQ(placed["relays"], (Json{10, 12}));
+  EXPECT_EQ(placed, json(score_));
+  EXPECT_EQ(placed["direct_percent"], 75);
+  EXPECT_EQ(placed["unknown_ases"], Json::parse(R"([{"asn": 999, "weight": 2.0}])"));
+  EXPECT_THAT(run_plan(folder_, score_).out, HasSubstr("AS999 (2)"));
+}
+
+TEST_F(Plan, ReadsClientsAsSpreadsheetsSaveThem) {
+  const Json expected = json(score_);
+  for (const char* text :
+       {"\uFEFFasn,nodes\r\n20,3\r\n21,1\r\n999,2\r\n",
+        "Nodes, by AS;;\n;;\nASN;Nodes;\nAS20;3;\n;;\nas 21;1,0;\n999;2;",
+        "sep=;\nnodes;AS number\n3;20\n1;21\n2;999\n", "asn\tnodes\r20\t2\r21\t1\r20\t1\r999\t2\r",
+        "\"name\",\"asn\",\"nodes\"\n\"a, \"\"b\"\"\",20,3\n#1,21,1\n# note\n,999,2\n",
+        "20,3\n21,1\n999,2\n"}) {
+    folder_.write("clients.csv", text);
+    EXPECT_EQ(json(score_), expected) << text;
+  }
+}
+
+TEST_F(Plan, NamesTheLineItCannotRead) {
+  for (const char* row : {"20,x", "20,-1", "20,", "20,nan", "20,1,146", "20,\"1,146\"", "20,1.146",
+                          "Total,9", "#N/A,9", "20.5,1", "20,\"1\n21,1"}) {
+    folder_.write("clients.csv", fmt::format("Title\r\nasn,nodes\r\n\r\n{}\r\n21,1\r\n", row));
+    expect_refusal(score_, "clients.csv: line 4");
+  }
+  folder_.write("clients.csv", "network,size\n20,1\n");
+  expect_refusal(score_, "\"asn\" column");
+  folder_.write("clients.csv", "asn,nodes\n999,1\n20,0\n");
+  expect_refusal(score_, "no row has both");
+}
+
+TEST_F(Plan, WeighsByTheChosenColumn) {
+  folder_.write("clients.csv", "asn,nodes,Hash power (%)\n20,1,90%\n21,1,10%\n");
+  EXPECT_EQ(json(score_)["direct_percent"], 50);
+  EXPECT_EQ(json(score_ + " --weight hash_power")["direct_percent"], 90);
+  expect_refusal(score_ + " --weight size", "no column \"size\"");
+}
+
+TEST_F(Plan, AdvisesEachPool) {
+  folder_.write("pools.csv",
+                "name,asn,hash_percent,own_as\nA,10,50,no\nB,20,30,yes\nC\x1B[2J,21,20,\n");
+  const std::string advise = "advise --topology graph --relays 10,11,12 --pools pools.csv";
+  const Json advice = json(advise);
+  EXPECT_EQ(advice["exposed_percent"], 50);
+  EXPECT_EQ(advice["pools"][0]["advice"], "none");
+  EXPECT_EQ(advice["pools"][1]["advice"], "peering");
+  EXPECT_EQ(advice["pools"][1]["hosts"], (Json{12, 10}));
+  EXPECT_EQ(advice["pools"][2]["advice"], "second_address");
+  EXPECT_THAT(run_plan(folder_, advise).out, testing::Not(HasSubstr("\x1B")));
+}
+
+TEST_F(Plan, CapacityGivesTheFloors) {
+  const Json floors = json("capacity");
+  EXPECT_NEAR(floors["by_relays_up"][0]["time_to_all_s"], 2.3, 0.05);
+  EXPECT_NEAR(floors["by_relays_up"][7]["time_to_all_s"], 18.5, 0.3);
+  EXPECT_EQ(floors["fewest_relays"], 4);
+  EXPECT_EQ(json("capacity --known-tx-percent 90")["fewest_relays"], 1);
+}
+
+TEST_F(Plan, TheSavedSyntheticGraphIsTheBuiltInOne) {
+  json("topology --ases 1000 --seed 5 --write saved");
+  const Json both = json("topology --ases 1000 --seed 5 --topology saved");
+  EXPECT_EQ(both["given"], both["synthetic"]);
+}
+
+TEST_F(Plan, CompareShowsThreeCases) {
+  const Json three = json("compare --nodes 500 --pools 20");
+  EXPECT_GT(three["safe"]["cut_off_mining_percent"], 0);
+  EXPECT_EQ(three["advised"]["cut_off_mining_percent"], 0);
+}
+
+TEST_F(Plan, RoutersPinsOnlyTheNamedPeeringsAndWritesNothingOnBadInput) {
+  const std::string sites =
+      "role,asn,prefix,router,peers_with\n"
+      "relay,10,192.0.2.0/24,10.0.0.10\nrelay,11,198.51.100.0/24,10.0.0.11\n";
+  const std::string routers = "routers --sites sites.csv --out pinned";
+  for (const char* row : {"relay,12,10.1.0.0/16,10.0.0.12", "pool,20,10.1.0.1/16,10.0.0.20",
+                          "pool,20,10.1.0.0/16,fd00::20", "pool,20,10.1.0.0/16,10.0.0.20; }",
+                          "pool,20,10.1.0.0/16,10.0.0.20,13", "pool,11,10.1.0.0/16,10.0.0.20"}) {
+    folder_.write("sites.csv", sites + row);
+    expect_refusal(routers, "sites.csv: line 4");
+    EXPECT_FALSE(std::filesystem::exists(folder_ / "pinned"));
+  }
+  folder_.write("sites.csv", sites + "pool,20,10.1.0.0/16,10.0.0.20,AS11");
+  const Json files = json(routers)["files"];
+  EXPECT_EQ(files[0]["pinned"], (Json{11}));
+  EXPECT_EQ(files[1]["pinned"], (Json{10, 20}));
+}
+
+TEST_F(Plan, RefusesBadArguments) {
+  expect_refusal("hijack --topology graph --victim 10 --attacker 5", "--attacker: AS5 is not in");
+  expect_refusal("hijack --topology graph --victim 10 --attacker 10", "the same AS");
+  expect_refusal("hijack --topology missing --victim 10 --attacker 66", "missing");
+  expect_refusal("place --topology graph --clients clients.csv --relays 0", "--relays");
+  expect_refusal("place --topology graph --clients clients.csv --relays 4", "found no 4 ASes");
+  expect_refusal("score --topology graph --clients clients.csv --relays 10,10", "twice");
+  expect_refusal("capacity --port-mbit nan", "--port-mbit");
+}
+
+}  // namespace
+}  // namespace tessera::plan

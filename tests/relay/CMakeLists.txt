@@ -1,6 +1,0 @@
-tessera_tests(relay tessera_relay tessera_store tessera_miner)
-add_executable(bare_supervisor supervisor_main.cpp)
-target_link_libraries(bare_supervisor PRIVATE tessera_relay)
-set_target_properties(bare_supervisor PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-target_compile_definitions(relay_tests PRIVATE BARE_SUPERVISOR="$<TARGET_FILE:bare_supervisor>")
-add_dependencies(relay_tests bare_supervisor tessera-fast)

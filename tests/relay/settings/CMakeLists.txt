@@ -1,0 +1,1 @@
+tessera_tests(settings tessera_settings tessera_deployment)

@@ -1,0 +1,6 @@
+tessera_tests(supervisor tessera_deployment tessera_supervisor tessera_store tessera_miner)
+add_executable(bare_supervisor supervisor_main.cpp)
+target_link_libraries(bare_supervisor PRIVATE tessera_supervisor)
+set_target_properties(bare_supervisor PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+target_compile_definitions(supervisor_tests PRIVATE BARE_SUPERVISOR="$<TARGET_FILE:bare_supervisor>")
+add_dependencies(supervisor_tests bare_supervisor tessera-fast)
