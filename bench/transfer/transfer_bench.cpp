@@ -2,8 +2,8 @@
 #include <benchmark/benchmark.h>
 
 #include "miner/miner.h"
-#include "transfer/gather.h"
-#include "transfer/parcel.h"
+#include "transfer/partial_part.h"
+#include "transfer/prepared_block.h"
 
 namespace tessera::transfer {
 namespace {
@@ -25,26 +25,26 @@ Mempool mempool_lacking(int64_t one_in) {
   return mempool;
 }
 
-void make_parcel(benchmark::State& state) {
+void make_prepared(benchmark::State& state) {
   const ledger::BlockPtr& block = full_block();
   while (state.KeepRunning())
-    benchmark::DoNotOptimize(Parcel(block).bytes(Part::body_repair).size());
+    benchmark::DoNotOptimize(PreparedBlock(block).bytes(Part::body_repair).size());
 }
-BENCHMARK(make_parcel)->Unit(benchmark::kMillisecond);
+BENCHMARK(make_prepared)->Unit(benchmark::kMillisecond);
 
 // From the sketch and repair data to a whole body. With `timed` 0 the filling is timed, else the
 // rest.
 void rebuild(benchmark::State& state) {
-  const Parcel parcel(full_block());
+  const PreparedBlock prepared(full_block());
   const Mempool mempool = mempool_lacking(state.range(0));
-  Workshop workshop(&mempool);
-  const auto sketch = workshop.make_canvas(parcel.info(), Part::sketch);
-  sketch->write(0, parcel.bytes(Part::sketch));
-  const ByteView repair = parcel.repair(Part::body, UINT16_MAX);
+  Assembler assembler(&mempool);
+  const auto sketch = assembler.make_buffer(prepared.info(), Part::sketch);
+  sketch->write(0, prepared.bytes(Part::sketch));
+  const ByteView repair = prepared.repair(Part::body, UINT16_MAX);
   while (state.KeepRunning()) {
     const Instant start = monotonic_now();
-    Gather body(workshop, parcel.info(), Part::body);
-    body.keep_missing_only(workshop.fill(parcel.info(), *sketch, body.canvas()));
+    PartialPart body(assembler, prepared.info(), Part::body);
+    body.keep_missing_only(assembler.fill(prepared.info(), *sketch, body.buffer()));
     const Instant filled = monotonic_now();
     for (uint32_t at = 0; at < repair.size(); at += wire::kPieceBytes) {
       body.write_repair(at, repair.subspan(at, wire::kPieceBytes));
@@ -52,7 +52,7 @@ void rebuild(benchmark::State& state) {
     body.restore();
     state.SetIterationTime(
         to_seconds(state.range(1) == 0 ? filled - start : monotonic_now() - filled));
-    if (!std::ranges::equal(body.canvas().bytes(), parcel.bytes(Part::body)))
+    if (!std::ranges::equal(body.buffer().bytes(), prepared.bytes(Part::body)))
       state.SkipWithError("wrong body");
   }
 }

@@ -19,7 +19,7 @@ class Site {
   void start_bridge() { bridge.emplace(command_); }
 
   Json submitblock(ByteView block) const {
-    return validator::JsonRpc({"http://127.0.0.1:" + rpc_.text()}, 60s)
+    return rpc::JsonRpc("http://127.0.0.1:" + rpc_.text(), {}, 60s)
         .call("submitblock", Json::array({to_hex(block)}))
         .result;
   }

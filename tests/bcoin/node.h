@@ -5,7 +5,8 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "client_cli/rig.h"
-#include "validator/json_rpc.h"
+#include "rpc/json_rpc.h"
+#include "settings/relay_config.h"
 
 namespace tessera::e2e {
 
@@ -43,10 +44,11 @@ class Node {
 
   // Where it looks for its only peer.
   std::string peer_port() const { return peer_port_.text(); }
-  const config::ValidatorSettings& settings() const { return settings_; }
+  const settings::ValidatorSettings& settings() const { return settings_; }
 
   Json call(std::string_view method, Json params = Json::array()) const {
-    validator::Answer answer = validator::JsonRpc(settings_, 300s).call(method, std::move(params));
+    rpc::Answer answer = rpc::JsonRpc(settings_.url, settings_.credentials_file, 300s)
+                             .call(method, std::move(params));
     if (answer.error) throw std::runtime_error(answer.error->message);
     return std::move(answer.result);
   }
@@ -69,8 +71,8 @@ class Node {
   Scratch files_;
   Port rpc_port_;
   Port peer_port_;
-  config::ValidatorSettings settings_{"http://127.0.0.1:" + rpc_port_.text(),
-                                      files_.write("credentials", "x:secret\n", 0600)};
+  settings::ValidatorSettings settings_{"http://127.0.0.1:" + rpc_port_.text(),
+                                        files_.write("credentials", "x:secret\n", 0600)};
   std::optional<Process> child_;
 };
 

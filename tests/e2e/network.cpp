@@ -78,9 +78,9 @@ bool Follower::has_heard_of(const ledger::Hash& block) const {
 }
 
 void Network::create(size_t relays, const std::string& settings, const ledger::ChainParams& chain) {
-  const config::RelaySpec relay{.settings =
-                                    "validation_threads = 2\nserving_threads = 1\n" + settings};
-  files_ = config::create_deployment(files_.dir, {chain, std::vector(relays, relay)});
+  const deployment::RelaySpec relay{.settings =
+                                        "validation_threads = 2\nserving_threads = 1\n" + settings};
+  files_ = deployment::create_deployment(files_.dir, {chain, std::vector(relays, relay)});
   miner_.emplace(chain, miner::Options{.block_bytes = 100'000});
 }
 
@@ -93,7 +93,8 @@ void Network::bring_up(size_t relays, const std::string& settings,
 }
 
 Command Network::prepare_relay(size_t relay) {
-  const config::Deployment spare = config::create_deployment(scratch_ / "spare", {.relays = {{}}});
+  const deployment::Deployment spare =
+      deployment::create_deployment(scratch_ / "spare", {.relays = {{}}});
   fs::rename(spare.relay_dir(0), files_.relay_dir(relay));
   fs::remove_all(spare.dir);
   replace_in(files_.relay_file(relay), "id = 0", fmt::format("id = {}", relay));

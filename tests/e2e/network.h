@@ -58,7 +58,7 @@ class Network : public testing::Test {
   miner::Mined extend(size_t count = 1, size_t bytes = 3000, const Command& more = {});
 
   Scratch scratch_;
-  config::Deployment files_{.dir = scratch_ / "net"};
+  deployment::Deployment files_{.dir = scratch_ / "net"};
   std::optional<miner::Miner> miner_;
   std::map<size_t, Process> relays_;
 

@@ -14,7 +14,7 @@ using testing::HasSubstr;
 class Operator : public Network {
  protected:
   monitor::Response get(const std::string& target) const {
-    return monitor::ask(*config::load_relay_config(files_.relay_file(0)).monitor,
+    return monitor::ask(*settings::load_relay_config(files_.relay_file(0)).monitor,
                         {.target = target});
   }
 };

@@ -1,18 +1,18 @@
 // Any request from pool software gets an answer that a JSON-RPC client can read, and any text from
 // a validating node is an answer or none.
 #include "bridge/pool_rpc.h"
-#include "validator/json_rpc.h"
+#include "rpc/json_rpc.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tessera;
   static const auto kChain = ledger::ChainParams::regtest();
   const std::string text(data, data + size);
-  validator::parse_answer(text);
+  rpc::parse_answer(text);
   const std::string as_block =
       R"({"method":"submitblock","params":[")" + to_hex({data, size}) + "\"]}";
   for (const std::string& body : {text, as_block}) {
     const bridge::PoolCall call(body, kChain);
-    assert(validator::parse_answer((call.block() ? call.answer({}) : call.refusal()).body));
+    assert(rpc::parse_answer((call.block() ? call.answer({}) : call.refusal()).body));
   }
   return 0;
 }

@@ -85,8 +85,7 @@ class Bridge::Impl {
       throw InputError("--rpc {} is open to other hosts, so it needs --rpc-credentials",
                        to_string(address));
     }
-    const std::string expected =
-        credentials.empty() ? "" : validator::read_authorization(credentials);
+    const std::string expected = credentials.empty() ? "" : rpc::read_authorization(credentials);
     const auto handle = [this, expected](const monitor::Request& request, monitor::Reply reply) {
       if (!expected.empty() && !same_secret(request.authorization, expected)) {
         return reply({401, "The credentials are wrong.\n"});

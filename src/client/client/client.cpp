@@ -28,13 +28,13 @@ ledger::HeaderTree starting_tree(const Options& options) {
                          : ledger::HeaderTree(roster.chain);
 }
 
-Context make_context(const Options& options, wire::Outbox& outbox, transfer::Workshop& workshop,
+Context make_context(const Options& options, wire::Outbox& outbox, transfer::Assembler& assembler,
                      Listener& listener) {
   Entropy entropy(options.randomness);
   const wire::Stamps stamps(entropy.word());
   return {options,
           outbox,
-          workshop,
+          assembler,
           listener,
           entropy,
           stamps,
@@ -45,7 +45,7 @@ Context make_context(const Options& options, wire::Outbox& outbox, transfer::Wor
 
 class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
  public:
-  Impl(Options options, wire::Outbox& outbox, transfer::Workshop& workshop, Listener& listener,
+  Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler, Listener& listener,
        Instant now);
 
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
@@ -90,7 +90,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   transfer::Fetcher fetcher_;
   transfer::Tracker tracker_;
   Subscriptions subscriptions_;
-  Gauge gauge_;
+  UplinkProbe uplink_;
   Uploads uploads_;
   Spreader spreader_;
   Forwarder forwarder_;
@@ -102,17 +102,17 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Instant review_at_ = kLongAgo;
 };
 
-Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Workshop& workshop,
+Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
                    Listener& listener, Instant now)
     : options_(std::move(options)),
-      context_(make_context(options_, outbox, workshop, listener)),
+      context_(make_context(options_, outbox, assembler, listener)),
       tree_(starting_tree(options_)),
       progress_(tree_, options_, listener),
       freshness_(tree_, options_.roster->relays.size(), now),
-      fetcher_(workshop, *this, options_.pool_key.has_value()),
+      fetcher_(assembler, *this, options_.pool_key.has_value()),
       tracker_(tree_, fetcher_, *this, false),
       subscriptions_(context_),
-      uploads_(gauge_),
+      uploads_(uplink_),
       spreader_(context_, tree_, uploads_) {
   std::map<wire::RelayId, std::vector<transfer::SourcePtr>> paths;
   for (const wire::RosterRelay& relay : options_.roster->relays) {
@@ -167,7 +167,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         contacts_due_ = kLongAgo;
       },
       [&](const wire::PollReply& reply) {
-        gauge_.on_poll_reply(reply.nonce, now);
+        uplink_.on_poll_reply(reply.nonce, now);
         const bool was_usable = source->usable;
         if (contact.on_poll_reply(sealed, reply, now)) on_announced(index, {}, now);
         if (source->usable && !was_usable) review_at_ = std::min(review_at_, now + 50ms);
@@ -207,14 +207,15 @@ void Client::Impl::on_offer_status(Contact& contact, const transfer::Source& sou
     spreader_.on_received(contact, status.block, progress_.tip(), now);
   }
   for (Submission& submission : submissions_) {
-    if (submission.parcel().hash() == status.block) submission.on_status(contact.id(), status, now);
+    if (submission.prepared().hash() == status.block)
+      submission.on_status(contact.id(), status, now);
   }
 }
 
 void Client::Impl::on_receipt(ByteView signed_receipt, Instant now) {
   const std::optional<wire::Receipt> claimed = wire::peek<wire::Receipt>(signed_receipt);
   for (Submission& submission : submissions_) {
-    if (!claimed || submission.parcel().hash() != claimed->block || submission.result()) continue;
+    if (!claimed || submission.prepared().hash() != claimed->block || submission.result()) continue;
     if (const auto receipt = wire::verify<wire::Receipt>(signed_receipt, *options_.roster)) {
       submission.on_receipt(*receipt, now);
     }
@@ -303,9 +304,9 @@ Instant Client::Impl::advance_uplink(Instant now) {
   next = std::min(next, uploads_.advance(now));
   if (!options_.pool_key) return next;
   const bool busy = now < uploads_.busy_until();
-  next = std::min(next, busy ? uploads_.busy_until() : gauge_.advance(contacts_, context_, now));
-  if (busy && gauge_.thin()) return next;
-  return std::min(next, forwarder_.advance(contacts_, gauge_, now));
+  next = std::min(next, busy ? uploads_.busy_until() : uplink_.advance(contacts_, context_, now));
+  if (busy && uplink_.thin()) return next;
+  return std::min(next, forwarder_.advance(contacts_, uplink_, now));
 }
 
 Instant Client::Impl::advance(Instant now, WallTime wall) {
@@ -317,9 +318,9 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   return std::min({next, progress_.advance(now), advance_contacts(now)});
 }
 
-Client::Client(Options options, wire::Outbox& outbox, transfer::Workshop& workshop,
+Client::Client(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
                Listener& listener, Instant now)
-    : impl_(std::make_unique<Impl>(std::move(options), outbox, workshop, listener, now)) {}
+    : impl_(std::make_unique<Impl>(std::move(options), outbox, assembler, listener, now)) {}
 
 Client::~Client() = default;
 
@@ -333,7 +334,7 @@ Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now,
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
   impl_->contacts_due_ = kLongAgo;
   const transfer::RangeSet unconfirmed = impl_->forwarder_.unconfirmed(*block);
-  impl_->submissions_.emplace_back(std::make_shared<transfer::Parcel>(std::move(block)),
+  impl_->submissions_.emplace_back(std::make_shared<transfer::PreparedBlock>(std::move(block)),
                                    unconfirmed, std::move(options), impl_->context_,
                                    impl_->contacts_, impl_->uploads_, now);
 }

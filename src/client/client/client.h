@@ -11,8 +11,14 @@
 
 #include <memory>
 
-#include "transfer/download.h"
-#include "wire/channel.h"
+#include "ledger/block.h"
+#include "transfer/counters.h"
+#include "wire/endpoint.h"
+#include "wire/statements.h"
+
+namespace tessera::transfer {
+class Assembler;  // transfer/assembler.h
+}
 
 namespace tessera::client {
 
@@ -107,7 +113,7 @@ class Client {
  public:
   // The three references must outlive it. Throws InputError if no relay has an address of a
   // family in `locals`.
-  Client(Options options, wire::Outbox& outbox, transfer::Workshop& workshop, Listener& listener,
+  Client(Options options, wire::Outbox& outbox, transfer::Assembler& assembler, Listener& listener,
          Instant now);
   ~Client();
 
@@ -121,7 +127,7 @@ class Client {
   // client also takes it as its own once a relay has validated it.
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
   // Sends transactions ahead, so that a block that holds them is small. Relays take them only with
-  // a pool's key. This does not add them to the workshop's mempool.
+  // a pool's key. This does not add them to the assembler's mempool.
   void send_ahead(std::span<const ledger::TxPtr> transactions, Instant now);
 
   // Fetches a block whose header is known, whether or not it was delivered before, and calls

@@ -61,7 +61,7 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
   adopt_session();
   const Bytes& highest = remembered(context.options, relay.id).announcement;
   if (highest.empty()) return;
-  const auto announcement = context.workshop.verify_announcement(highest, *context.options.roster);
+  const auto announcement = context.assembler.verify_announcement(highest, *context.options.roster);
   if (announcement && announcement->relay == relay.id) {
     highest_ = highest;
     heard_work_ = announcement->holdings.work;
@@ -219,7 +219,7 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
   const std::optional<wire::Announcement> claimed = wire::peek<wire::Announcement>(bytes);
   if (!claimed || claimed->relay != id()) return false;
   if (announcement_ && claimed->edition == announcement_->edition) return false;
-  const auto verified = context_.workshop.verify_announcement(bytes, *context_.options.roster);
+  const auto verified = context_.assembler.verify_announcement(bytes, *context_.options.roster);
   if (!verified) return false;
   if (std::ranges::find(seen_editions_, verified->edition) == seen_editions_.end()) {
     seen_editions_.push_back(verified->edition);

@@ -12,6 +12,7 @@
 #include "client/admission.h"
 #include "client/client.h"
 #include "client/proof.h"
+#include "transfer/assembler.h"
 #include "transfer/source.h"
 #include "wire/stamps.h"
 
@@ -21,7 +22,7 @@ namespace tessera::client {
 struct Context {
   const Options& options;
   wire::Outbox& outbox;
-  transfer::Workshop& workshop;
+  transfer::Assembler& assembler;
   Listener& listener;
   Entropy entropy;
   wire::Stamps stamps;

@@ -46,9 +46,10 @@ void Forwarder::answer(const wire::TxWant& want, transfer::Source& source, Insta
   }
 }
 
-Instant Forwarder::advance(const std::deque<Contact>& contacts, const Gauge& gauge, Instant now) {
+Instant Forwarder::advance(const std::deque<Contact>& contacts, const UplinkProbe& uplink,
+                           Instant now) {
   if (waiting() == 0 && held_.empty()) return kNever;
-  pacer_.set_rate(gauge.thin() ? *gauge.rate() * kUplinkShare : kUnpaced);
+  pacer_.set_rate(uplink.thin() ? *uplink.rate() * kUplinkShare : kUnpaced);
   for (;;) {
     if (const Instant next = send_held(now); next != kNever) return next;
     if (wants_.empty()) break;

@@ -5,7 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
-#include "client/gauge.h"
+#include "client/uplink_probe.h"
 #include "transfer/gossip.h"
 
 namespace tessera::client {
@@ -14,7 +14,7 @@ class Forwarder final : wire::Outbox {
  public:
   void add(std::span<const ledger::TxPtr> transactions, Instant now);
   void on_want(const wire::TxWant& want, transfer::Source& source);
-  Instant advance(const std::deque<Contact>& contacts, const Gauge& gauge, Instant now);
+  Instant advance(const std::deque<Contact>& contacts, const UplinkProbe& uplink, Instant now);
 
   size_t waiting() const { return sender_.waiting(); }
   // The parts of the block that the relays are not known to have.

@@ -40,23 +40,24 @@ std::string printable(ByteView text) {
 
 }  // namespace
 
-Submission::Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unconfirmed,
+Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::RangeSet& unconfirmed,
                        SubmitOptions options, Context& context, std::deque<Contact>& contacts,
                        Uploads& uploads, Instant now)
-    : parcel_(std::move(parcel)),
-      unconfirmed_(parcel_->info().sketch_bytes > 0
+    : prepared_(std::move(prepared)),
+      unconfirmed_(prepared_->info().sketch_bytes > 0
                        ? unconfirmed
-                       : transfer::RangeSet({0, parcel_->info().body_bytes})),
+                       : transfer::RangeSet({0, prepared_->info().body_bytes})),
       context_(context),
       uploads_(uploads),
       deadline_(now + options.timeout),
       blind_pushes_(kBlindRate),
       blind_at_(now) {
-  Uploads::Item& item = uploads.keep(parcel_->block(), parcel_->info());
-  item.parcel = parcel_;
+  Uploads::Item& item = uploads.keep(prepared_->block(), prepared_->info());
+  item.prepared = prepared_;
   ++item.submissions;
   // With nothing sent ahead, the relay may have no use for a sketch, and needs every byte.
-  if (unconfirmed_.ranges().size() == 1 && unconfirmed_.bytes() > parcel_->info().body_bytes / 2 &&
+  if (unconfirmed_.ranges().size() == 1 &&
+      unconfirmed_.bytes() > prepared_->info().body_bytes / 2 &&
       unconfirmed_.ranges().front().begin < wire::kPieceBytes) {
     unconfirmed_.add({0, unconfirmed_.ranges().front().begin});
   }
@@ -74,27 +75,27 @@ Submission::Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unc
   });
 }
 
-Submission::~Submission() { --uploads_.find(parcel_->hash())->submissions; }
+Submission::~Submission() { --uploads_.find(prepared_->hash())->submissions; }
 
 // Of a large body, it holds the first `most_bytes`.
-transfer::ShipmentPtr Submission::first_shipment(uint32_t most_bytes) const {
-  auto shipment = std::make_shared<transfer::Shipment>(parcel_);
-  if (const uint32_t sketch_bytes = parcel_->info().sketch_bytes) {
-    shipment->add_protected(Part::sketch, {{0, sketch_bytes}}, kExpectedLoss);
+transfer::SendPlanPtr Submission::first_plan(uint32_t most_bytes) const {
+  auto plan = std::make_shared<transfer::SendPlan>(prepared_);
+  if (const uint32_t sketch_bytes = prepared_->info().sketch_bytes) {
+    plan->add_protected(Part::sketch, {{0, sketch_bytes}}, kExpectedLoss);
   }
   if (unconfirmed_.bytes() <= std::max(kSharedUploadBytes, most_bytes)) {
-    shipment->add_protected(Part::body, unconfirmed_.ranges(), kExpectedLoss);
+    plan->add_protected(Part::body, unconfirmed_.ranges(), kExpectedLoss);
   } else {
-    shipment->add(Part::body, transfer::RangeSet(unconfirmed_).take_front(most_bytes, SIZE_MAX));
+    plan->add(Part::body, transfer::RangeSet(unconfirmed_).take_front(most_bytes, SIZE_MAX));
   }
-  return shipment;
+  return plan;
 }
 
 std::function<void(wire::Channel&)> Submission::opening(const transfer::Source& source,
-                                                        const transfer::Shipment& shipment,
+                                                        const transfer::SendPlan& plan,
                                                         Instant now) const {
-  wire::Offer message = offer_of(parcel_->info(), source, context_.stamps.make(now));
-  message.data_follows = shipment.datagrams() > 0;
+  wire::Offer message = offer_of(prepared_->info(), source, context_.stamps.make(now));
+  message.data_follows = plan.datagrams() > 0;
   return [message](wire::Channel& channel) { channel.send_twice(message); };
 }
 
@@ -102,23 +103,23 @@ void Submission::first_push(const Contact& contact, transfer::Source& source, In
   if (receiver_ == nullptr) receiver_ = &contact;
   const bool nearest = receiver_ == &contact;
   const bool large = unconfirmed_.bytes() > kSharedUploadBytes;
-  const Gauge& gauge = uploads_.gauge();
+  const UplinkProbe& uplink = uploads_.uplink();
   // An unmeasured uplink gets one burst. What overflows it is the end, which matters least.
-  bool at_once = gauge.rate() ? gauge.wide() : nearest || just_begun_;
+  bool at_once = uplink.rate() ? uplink.wide() : nearest || just_begun_;
   uint32_t body_bytes = nearest ? kSharedUploadBytes : 0;
   // A wide uplink need not wait a round trip to be asked. The others' sketches overtake the body.
-  if (nearest && large && gauge.wide()) {
+  if (nearest && large && uplink.wide()) {
     body_bytes = static_cast<uint32_t>(
-        std::min<double>(*gauge.rate() * to_seconds(kLongestPush), UINT32_MAX));
+        std::min<double>(*uplink.rate() * to_seconds(kLongestPush), UINT32_MAX));
     at_once = false;
   }
-  transfer::ShipmentPtr shipment = first_shipment(body_bytes);
-  if (!at_once && !nearest && (large || !uploads_.has_room(shipment->datagrams()))) {
-    shipment = std::make_shared<transfer::Shipment>(parcel_);
+  transfer::SendPlanPtr plan = first_plan(body_bytes);
+  if (!at_once && !nearest && (large || !uploads_.has_room(plan->datagrams()))) {
+    plan = std::make_shared<transfer::SendPlan>(prepared_);
     at_once = true;
   }
-  uploads_.push(source, shipment, opening(source, *shipment, now), at_once, now);
-  if (nearest && large) uploads_.give_turn(parcel_->hash(), contact.id(), source, now);
+  uploads_.push(source, plan, opening(source, *plan, now), at_once, now);
+  if (nearest && large) uploads_.give_turn(prepared_->hash(), contact.id(), source, now);
 }
 
 void Submission::offer(Target& target, Instant now) {
@@ -136,7 +137,7 @@ void Submission::offer(Target& target, Instant now) {
     // Until the relay says something, the path that was best may be the one that failed.
     for (const transfer::SourcePtr& other : contact.sources()) {
       if (target.state && other.get() != source) continue;
-      other->channel.send(offer_of(parcel_->info(), *other, context_.stamps.make(now)));
+      other->channel.send(offer_of(prepared_->info(), *other, context_.stamps.make(now)));
     }
   }
   target.offer_at = now + std::min<Duration>(source->rtt + target.offers * 40ms, 500ms) * patience_;
@@ -155,7 +156,7 @@ void Submission::make_good(Target& target, Instant now) const {
 }
 
 void Submission::note_delivered() {
-  if (!std::exchange(delivered_, true)) context_.listener.on_delivered(parcel_->hash());
+  if (!std::exchange(delivered_, true)) context_.listener.on_delivered(prepared_->hash());
 }
 
 void Submission::on_status(wire::RelayId relay, const wire::OfferStatus& status, Instant now) {
@@ -163,7 +164,7 @@ void Submission::on_status(wire::RelayId relay, const wire::OfferStatus& status,
       std::ranges::find(targets_, relay, [](const Target& t) { return t.contact->id(); });
   if (target == targets_.end() || result_) return;
   note_answer(now);
-  if (!target->state) uploads_.on_first_answer(parcel_->hash(), relay, now);
+  if (!target->state) uploads_.on_first_answer(prepared_->hash(), relay, now);
   target->state = status.state;
   if (status.state == State::deferred) deferred_because_ = printable(status.reason);
   if (status.state == State::received || status.state == State::deferred) note_delivered();
@@ -188,7 +189,7 @@ void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
 }
 
 void Submission::end(SubmitResult::State state, std::string reason) {
-  result_ = SubmitResult{.block = parcel_->hash(), .state = state, .reason = std::move(reason)};
+  result_ = SubmitResult{.block = prepared_->hash(), .state = state, .reason = std::move(reason)};
   for (const auto& [relay, asked] : receipts_) result_->receipts.push_back(relay);
 }
 
@@ -209,18 +210,18 @@ Instant Submission::advance_blind(Instant now, size_t under_way) {
   if (!context_.options.pool_key) return kNever;
   if (blind_pushes_.idle() && now >= blind_at_) {
     // The first round is short, since an answer may only be slow.
-    transfer::ShipmentPtr shipment = first_shipment(0);
+    transfer::SendPlanPtr plan = first_plan(0);
     if (blind_rounds_ > 0) {
-      auto whole = std::make_shared<transfer::Shipment>(parcel_);
-      whole->add_protected(Part::body, {{0, parcel_->info().body_bytes}}, kBlindLoss);
-      shipment = whole;
+      auto whole = std::make_shared<transfer::SendPlan>(prepared_);
+      whole->add_protected(Part::body, {{0, prepared_->info().body_bytes}}, kBlindLoss);
+      plan = whole;
     }
     for (const Target& target : targets_) {
       if (now < target.starts) continue;
       for (const transfer::SourcePtr& source : target.contact->sources()) {
-        blind_pushes_.enqueue(source->channel, shipment,
-                              transfer::push_token(source->channel.session, parcel_->hash()),
-                              opening(*source, *shipment, now));
+        blind_pushes_.enqueue(source->channel, plan,
+                              transfer::push_token(source->channel.session, prepared_->hash()),
+                              opening(*source, *plan, now));
       }
     }
     ++blind_rounds_;
@@ -228,7 +229,7 @@ Instant Submission::advance_blind(Instant now, size_t under_way) {
   }
   // The short round and the first whole one both go at the top rate.
   const double rate = kBlindRate / (1 << ((std::max(blind_rounds_, 2U) - 2) % kBlindRates));
-  const double uplink = uploads_.gauge().rate().value_or(kBlindRate / kBlindShare);
+  const double uplink = uploads_.uplink().rate().value_or(kBlindRate / kBlindShare);
   blind_pushes_.set_rate(std::min(rate, uplink * kBlindShare / static_cast<double>(under_way)));
   const Instant next = blind_pushes_.advance(now);
   return blind_pushes_.idle() ? blind_at_ : next;

@@ -20,13 +20,13 @@ namespace tessera::client {
 
 class Submission {
  public:
-  Submission(transfer::ParcelPtr parcel, const transfer::RangeSet& unconfirmed,
+  Submission(transfer::PreparedBlockPtr prepared, const transfer::RangeSet& unconfirmed,
              SubmitOptions options, Context& context, std::deque<Contact>& contacts,
              Uploads& uploads, Instant now);
   Submission(const Submission&) = delete;
   ~Submission();
 
-  const transfer::Parcel& parcel() const { return *parcel_; }
+  const transfer::PreparedBlock& prepared() const { return *prepared_; }
   void on_status(wire::RelayId relay, const wire::OfferStatus& status, Instant now);
   // `receipt` has been verified.
   void on_receipt(const wire::Receipt& receipt, Instant now);
@@ -48,10 +48,9 @@ class Submission {
     std::optional<wire::OfferStatus::State> state;
   };
 
-  transfer::ShipmentPtr first_shipment(uint32_t most_bytes) const;
+  transfer::SendPlanPtr first_plan(uint32_t most_bytes) const;
   std::function<void(wire::Channel&)> opening(const transfer::Source& source,
-                                              const transfer::Shipment& shipment,
-                                              Instant now) const;
+                                              const transfer::SendPlan& plan, Instant now) const;
   void first_push(const Contact& contact, transfer::Source& source, Instant now);
   void offer(Target& target, Instant now);
   void make_good(Target& target, Instant now) const;
@@ -61,7 +60,7 @@ class Submission {
   void end(SubmitResult::State state, std::string reason);
   std::string progress_so_far() const;
 
-  transfer::ParcelPtr parcel_;
+  transfer::PreparedBlockPtr prepared_;
   transfer::RangeSet unconfirmed_;
   Context& context_;
   Uploads& uploads_;

@@ -36,7 +36,7 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt) const {
     const int64_t count = time / std::max(link.time_for(wire::kPieceBytes), Duration(1));
     return count < kTrainDatagrams ? count / 8 * 8 : count / kTrainDatagrams * kTrainDatagrams;
   };
-  wire::Subscribe terms{.sketch = context_.workshop.knows_transactions()};
+  wire::Subscribe terms{.sketch = context_.assembler.knows_transactions()};
   int64_t wanted = pool ? kPoolDatagrams : kTrainDatagrams;
   // A slow link that needs the whole block should not stand idle for the first round trip.
   if (!terms.sketch && link.time_for(kTypicalBlockBytes) > 100ms)

@@ -66,11 +66,11 @@ uint32_t Uploads::Taker::note_progress(const wire::Request& request) {
 
 bool Uploads::Taker::has_measured() const { return received > kSampleBytes / 2; }
 
-Uploads::Uploads(const Gauge& gauge)
-    : gauge_(gauge), unpaced_(kUnpacedRate), paced_(paced_rate()) {}
+Uploads::Uploads(const UplinkProbe& uplink)
+    : uplink_(uplink), unpaced_(kUnpacedRate), paced_(paced_rate()) {}
 
 double Uploads::paced_rate() const {
-  return gauge_.rate().value_or(kAssumedRate) * (gauge_.wide() ? kWideGain : kDataShare);
+  return uplink_.rate().value_or(kAssumedRate) * (uplink_.wide() ? kWideGain : kDataShare);
 }
 
 Uploads::Item* Uploads::find(const ledger::Hash& hash) {
@@ -92,42 +92,43 @@ bool Uploads::has_room(uint32_t datagrams) const {
   return paced_.backlog() + from_seconds(bytes / paced_rate()) <= kLongestQueue;
 }
 
-void Uploads::send(transfer::Source& source, transfer::ShipmentPtr shipment, uint64_t token,
+void Uploads::send(transfer::Source& source, transfer::SendPlanPtr plan, uint64_t token,
                    std::function<void(wire::Channel&)> opening, bool at_once, Instant now) {
   transfer::Dispatcher& dispatcher = at_once ? unpaced_ : paced_;
-  Taker& taker = find(shipment->parcel().hash())->takers[&source];
-  if (shipment->datagrams() > 0) {
+  Taker& taker = find(plan->prepared().hash())->takers[&source];
+  if (plan->datagrams() > 0) {
     const Instant shown_by = now + dispatcher.backlog() + source.rtt + kShowMargin;
     taker.shown_by = std::min(taker.shown_by, shown_by);
   }
-  dispatcher.enqueue(source.channel, std::move(shipment), token, std::move(opening));
+  dispatcher.enqueue(source.channel, std::move(plan), token, std::move(opening));
   taker.queued_until = now + dispatcher.backlog();
   busy_until_ = std::max(busy_until_, taker.queued_until + source.rtt + kTurnPause);
 }
 
-void Uploads::push(transfer::Source& source, transfer::ShipmentPtr shipment,
+void Uploads::push(transfer::Source& source, transfer::SendPlanPtr plan,
                    std::function<void(wire::Channel&)> opening, bool at_once, Instant now) {
-  const uint64_t token = transfer::push_token(source.channel.session, shipment->parcel().hash());
-  send(source, std::move(shipment), token, std::move(opening), at_once, now);
+  const uint64_t token = transfer::push_token(source.channel.session, plan->prepared().hash());
+  send(source, std::move(plan), token, std::move(opening), at_once, now);
 }
 
 void Uploads::give_turn(const ledger::Hash& hash, wire::RelayId relay,
                         const transfer::Source& source, Instant now) {
-  const Duration pushing = gauge_.wide() ? paced_.backlog() : 0s;
+  const Duration pushing = uplink_.wide() ? paced_.backlog() : 0s;
   Turn& turn = find(hash)->turn = new_turn(relay, source, now + pushing + source.rtt + 60ms);
   turn.exclusive = true;
 }
 
 void Uploads::cancel_queued(const Item& item, const transfer::Source* only) {
-  paced_.cancel_if([&](const wire::Channel& channel, const transfer::Parcel& parcel) {
-    return &parcel == item.parcel.get() && (only == nullptr || channel.path == only->channel.path);
+  paced_.cancel_if([&](const wire::Channel& channel, const transfer::PreparedBlock& prepared) {
+    return &prepared == item.prepared.get() &&
+           (only == nullptr || channel.path == only->channel.path);
   });
 }
 
 // Blocks that have piled up cross a thin uplink to one relay, which paces them together. It is the
 // one that is taking in the oldest.
 const transfer::Source* Uploads::leader(Instant now) const {
-  if (gauge_.wide()) return nullptr;
+  if (uplink_.wide()) return nullptr;
   const auto found = std::ranges::find_if(items_, [&](const Item& item) {
     if (item.submissions == 0 || item.delivered || !item.turn.exclusive || now >= item.turn.until)
       return false;
@@ -166,7 +167,7 @@ void Uploads::update_turn(Item& item, const Turn& fresh, uint32_t progress, bool
 // start of the block to all of them and the end to none. A measured uplink is left alone: the queue
 // fills it, and a second sender would overflow it.
 bool Uploads::overtakes(const Item& item, const Taker& taker) const {
-  if (gauge_.rate() || item.turn.exclusive || taker.overtook || taker.starved) return false;
+  if (uplink_.rate() || item.turn.exclusive || taker.overtook || taker.starved) return false;
   const auto holder = item.takers.find(item.turn.source);
   return taker.has_measured() && holder != item.takers.end() && !holder->second.has_measured();
 }
@@ -174,10 +175,11 @@ bool Uploads::overtakes(const Item& item, const Taker& taker) const {
 void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
                          transfer::Source& source, Instant now) {
   Item* item = find(request.block);
-  if (item != nullptr && !item->parcel)
-    item->parcel = std::make_shared<transfer::Parcel>(item->block);
+  if (item != nullptr && !item->prepared)
+    item->prepared = std::make_shared<transfer::PreparedBlock>(item->block);
   const std::span<const wire::Range> ranges(request.ranges.data(), request.ranges.size());
-  if (item == nullptr || !transfer::ranges_fit(ranges, item->parcel->bytes(request.part).size())) {
+  if (item == nullptr ||
+      !transfer::ranges_fit(ranges, item->prepared->bytes(request.part).size())) {
     return source.channel.send(wire::RequestStatus{request.token, State::absent});
   }
   Taker& taker = item->takers[&source];
@@ -204,10 +206,10 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
   }
   const bool has_turn = turn.source == &source;
   const bool at_once =
-      gauge_.wide() || (has_turn && !starved && (first != nullptr || taker.has_measured()));
+      uplink_.wide() || (has_turn && !starved && (first != nullptr || taker.has_measured()));
   // On a wide uplink a sketch costs little, and may spare the relay the body.
   const bool yields = now < turn.until && !has_turn && turn.exclusive &&
-                      (request.part == wire::Part::body || !gauge_.wide());
+                      (request.part == wire::Part::body || !uplink_.wide());
   // A relay asks twice for a last piece, so that a second loss costs nothing.
   const bool hedges =
       starved && request.ranges.size() == 1 && request.ranges.front().size() <= wire::kPieceBytes;
@@ -224,17 +226,17 @@ void Uploads::answer(Item& item, const wire::Request& request, transfer::Source&
   if (Turn& turn = item.turn; turn.source == &source) {
     turn.bytes += std::min(asked.bytes(), most_bytes);
     // A relay that paces itself to a thin uplink leaves no room for the queue.
-    turn.exclusive |= turn.bytes > kSharedUploadBytes || (at_once && !gauge_.wide());
+    turn.exclusive |= turn.bytes > kSharedUploadBytes || (at_once && !uplink_.wide());
   }
-  auto shipment = std::make_shared<transfer::Shipment>(item.parcel);
-  shipment->add(request.part, asked.take_front(most_bytes, SIZE_MAX));
+  auto plan = std::make_shared<transfer::SendPlan>(item.prepared);
+  plan->add(request.part, asked.take_front(most_bytes, SIZE_MAX));
   if (at_once) {
     cancel_queued(item);
   } else if (!paced_.idle()) {
     const auto wait_ms = static_cast<uint16_t>(paced_.backlog() / 1ms);
     source.channel.send(wire::RequestStatus{request.token, State::queued, wait_ms});
   }
-  send(source, std::move(shipment), request.token, nullptr, at_once, now);
+  send(source, std::move(plan), request.token, nullptr, at_once, now);
 }
 
 void Uploads::on_first_answer(const ledger::Hash& hash, wire::RelayId relay, Instant now) {

@@ -12,7 +12,7 @@
 #include <map>
 #include <set>
 
-#include "client/gauge.h"
+#include "client/uplink_probe.h"
 #include "transfer/dispatcher.h"
 
 namespace tessera::client {
@@ -55,21 +55,21 @@ class Uploads {
   struct Item {
     ledger::BlockPtr block;
     wire::BlockInfo info;
-    transfer::ParcelPtr parcel;  // made when first needed
-    uint32_t submissions = 0;    // It is kept while any is under way.
-    bool delivered = false;      // to some relay
-    uint32_t slow_turns = 0;     // that ended for too little progress
+    transfer::PreparedBlockPtr prepared;  // made when first needed
+    uint32_t submissions = 0;             // It is kept while any is under way.
+    bool delivered = false;               // to some relay
+    uint32_t slow_turns = 0;              // that ended for too little progress
     Turn turn;
     std::map<const transfer::Source*, Taker> takers;
   };
 
-  explicit Uploads(const Gauge& gauge);
+  explicit Uploads(const UplinkProbe& uplink);
 
   Item& keep(const ledger::BlockPtr& block, const wire::BlockInfo& info);
   Item* find(const ledger::Hash& hash);
 
   // For a kept block. `opening` sends its offer. `at_once` passes the queue by.
-  void push(transfer::Source& source, transfer::ShipmentPtr shipment,
+  void push(transfer::Source& source, transfer::SendPlanPtr plan,
             std::function<void(wire::Channel&)> opening, bool at_once, Instant now);
   // The relay that has just been pushed the start of a large body is to get the rest.
   void give_turn(const ledger::Hash& hash, wire::RelayId relay, const transfer::Source& source,
@@ -85,7 +85,7 @@ class Uploads {
   void on_received(const ledger::Hash& hash, wire::RelayId relay, const transfer::Source& source);
   Instant advance(Instant now);
 
-  const Gauge& gauge() const { return gauge_; }
+  const UplinkProbe& uplink() const { return uplink_; }
   // A block needs the uplink until then at least.
   Instant busy_until() const { return busy_until_; }
 
@@ -96,13 +96,13 @@ class Uploads {
   void update_turn(Item& item, const Turn& fresh, uint32_t progress, bool starved,
                    Instant now) const;
   bool overtakes(const Item& item, const Taker& taker) const;
-  void send(transfer::Source& source, transfer::ShipmentPtr shipment, uint64_t token,
+  void send(transfer::Source& source, transfer::SendPlanPtr plan, uint64_t token,
             std::function<void(wire::Channel&)> opening, bool at_once, Instant now);
   void cancel_queued(const Item& item, const transfer::Source* only = nullptr);
   void answer(Item& item, const wire::Request& request, transfer::Source& source, bool at_once,
               uint32_t most_bytes, Instant now);
 
-  const Gauge& gauge_;
+  const UplinkProbe& uplink_;
   std::vector<Item> items_;
   transfer::Dispatcher unpaced_;
   transfer::Dispatcher paced_;

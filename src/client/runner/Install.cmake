@@ -24,6 +24,6 @@ install(EXPORT Tessera NAMESPACE Tessera:: FILE TesseraTargets.cmake DESTINATION
   COMPONENT library)
 
 include(CMakePackageConfigHelpers)
-write_basic_package_version_file(TesseraConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(TesseraConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES src/client/runner/TesseraConfig.cmake ${PROJECT_BINARY_DIR}/TesseraConfigVersion.cmake
   DESTINATION ${package_dir} COMPONENT library)

@@ -5,6 +5,7 @@
 #include "runner/reporter.h"
 #include "runner/sockets.h"
 #include "runner/submit_queue.h"
+#include "transfer/assembler.h"
 
 namespace tessera::runner {
 namespace {
@@ -30,7 +31,7 @@ class Runner::Impl : public Reporter {
         state_(std::move(state)),
         sockets_(options_.bind, *options_.roster),
         mempool_(options_.mempool_bytes),
-        client_(client_options(), sockets_.outbox(), workshop_, *this, monotonic_now()),
+        client_(client_options(), sockets_.outbox(), assembler_, *this, monotonic_now()),
         root_(*client_.headers().root()) {}
 
   void run() {
@@ -160,7 +161,7 @@ class Runner::Impl : public Reporter {
   const std::unique_ptr<State> state_;
   Sockets sockets_;
   transfer::Mempool mempool_;
-  transfer::Workshop workshop_{&mempool_};
+  transfer::Assembler assembler_{&mempool_};
   std::deque<ledger::BlockPtr> recent_blocks_;
   SubmitQueue submissions_;
   client::Client client_;

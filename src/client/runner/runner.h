@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "client/client.h"
+#include "transfer/mempool.h"
 
 namespace tessera::runner {
 

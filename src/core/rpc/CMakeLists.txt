@@ -1,1 +1,1 @@
-tessera_library(rpc tessera_monitor)
+tessera_library(rpc tessera_monitor nlohmann_json::nlohmann_json)

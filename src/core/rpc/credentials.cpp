@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "base/files.h"
 
-namespace tessera::validator {
+namespace tessera::rpc {
 
 std::string read_authorization(const std::filesystem::path& file) {
   const std::string line =
@@ -21,4 +21,4 @@ std::string read_authorization(const std::filesystem::path& file) {
   return fmt::format("Basic {}", encoded.data());
 }
 
-}  // namespace tessera::validator
+}  // namespace tessera::rpc

@@ -14,44 +14,44 @@ constexpr Duration kBurst = 2ms;
 
 }  // namespace
 
-void Shipment::add_stretch(wire::Part part, ByteView bytes, std::vector<Range> ranges) {
+void SendPlan::add_stretch(wire::Part part, ByteView bytes, std::vector<Range> ranges) {
   const uint32_t datagrams = count_datagrams(ranges);
   if (datagrams == 0) return;
   datagrams_ += datagrams;
   stretches_.push_back({part, bytes, std::move(ranges), datagrams});
 }
 
-Shipment& Shipment::add(wire::Part part, std::vector<Range> ranges) {
-  add_stretch(part, parcel_->bytes(part), std::move(ranges));
+SendPlan& SendPlan::add(wire::Part part, std::vector<Range> ranges) {
+  add_stretch(part, prepared_->bytes(part), std::move(ranges));
   return *this;
 }
 
-Shipment& Shipment::add_repair(wire::Part part, uint32_t symbols) {
+SendPlan& SendPlan::add_repair(wire::Part part, uint32_t symbols) {
   if (symbols == 0) return *this;
-  const ByteView bytes = parcel_->repair(part, symbols);
+  const ByteView bytes = prepared_->repair(part, symbols);
   add_stretch(part == wire::Part::body ? wire::Part::body_repair : wire::Part::sketch_repair, bytes,
               {{0, static_cast<uint32_t>(bytes.size())}});
   return *this;
 }
 
-Shipment& Shipment::add_protected(wire::Part part, std::vector<Range> ranges, double loss) {
+SendPlan& SendPlan::add_protected(wire::Part part, std::vector<Range> ranges, double loss) {
   // A lost datagram damages a piece for each range that it carried.
   const double damaged = loss * static_cast<double>(count_datagrams(ranges) + ranges.size());
-  const uint32_t symbols = RepairCode(parcel_->bytes(part).size()).symbols_for(damaged);
+  const uint32_t symbols = RepairCode(prepared_->bytes(part).size()).symbols_for(damaged);
   return add(part, std::move(ranges)).add_repair(part, symbols);
 }
 
-ShipmentPtr shipment_for(const wire::Request& request, ParcelPtr parcel) {
+SendPlanPtr plan_for(const wire::Request& request, PreparedBlockPtr prepared) {
   std::vector<Range> ranges(request.ranges.begin(), request.ranges.end());
-  if (!ranges_fit(ranges, parcel->bytes(request.part).size())) return nullptr;
-  auto shipment = std::make_shared<Shipment>(std::move(parcel));
-  shipment->add(request.part, std::move(ranges));
-  return shipment;
+  if (!ranges_fit(ranges, prepared->bytes(request.part).size())) return nullptr;
+  auto plan = std::make_shared<SendPlan>(std::move(prepared));
+  plan->add(request.part, std::move(ranges));
+  return plan;
 }
 
 struct Dispatcher::Job {
   wire::Channel channel;
-  ShipmentPtr shipment;
+  SendPlanPtr plan;
   uint64_t token = 0;
   std::function<void(wire::Channel&)> opening;
   Instant expires;
@@ -63,18 +63,18 @@ struct Dispatcher::Job {
 Dispatcher::Dispatcher(double bytes_per_s, Pacer* port) : pacer_(bytes_per_s), port_(port) {}
 Dispatcher::~Dispatcher() = default;
 
-void Dispatcher::enqueue(wire::Channel& channel, ShipmentPtr shipment, uint64_t token,
+void Dispatcher::enqueue(wire::Channel& channel, SendPlanPtr plan, uint64_t token,
                          std::function<void(wire::Channel&)> opening, Instant expires) {
-  const uint32_t datagrams = shipment ? shipment->datagrams() : 0;
-  jobs_.push_back({channel, std::move(shipment), token, std::move(opening), expires, datagrams});
+  const uint32_t datagrams = plan ? plan->datagrams() : 0;
+  jobs_.push_back({channel, std::move(plan), token, std::move(opening), expires, datagrams});
   datagrams_waiting_ += datagrams;
   channel.counter += datagrams + 4;  // The job's copy uses these.
 }
 
 void Dispatcher::cancel_if(
-    const std::function<bool(const wire::Channel&, const Parcel&)>& predicate) {
+    const std::function<bool(const wire::Channel&, const PreparedBlock&)>& predicate) {
   jobs_.remove_if([&](const Job& job) {
-    const bool cancelled = job.shipment && predicate(job.channel, job.shipment->parcel());
+    const bool cancelled = job.plan && predicate(job.channel, job.plan->prepared());
     if (cancelled) datagrams_waiting_ -= job.datagrams_left;
     return cancelled;
   });
@@ -97,8 +97,8 @@ Duration Dispatcher::backlog() const {
 
 size_t Dispatcher::send_some(Job& job) {
   wire::Outbox* const outbox = job.channel.outbox;
-  Coupler coupler(*outbox, job.channel.path);
-  job.channel.outbox = &coupler;
+  TrainJoiner joiner(*outbox, job.channel.path);
+  job.channel.outbox = &joiner;
   if (job.opening) std::exchange(job.opening, nullptr)(job.channel);
   const double in_a_burst = pacer_.rate() * to_seconds(kBurst) / kWireBytesPerDatagram;
   const auto full_train = static_cast<uint32_t>(wire::kMaxTrainBytes / stride_of(job.channel));
@@ -106,7 +106,7 @@ size_t Dispatcher::send_some(Job& job) {
   thread_local TrainBuffer buffer;
   while (room > 0 && job.datagrams_left > 0) {
     if (!job.packer || job.packer->done()) {
-      const Shipment::Stretch& stretch = job.shipment->stretches()[job.next_stretch++];
+      const SendPlan::Stretch& stretch = job.plan->stretches()[job.next_stretch++];
       job.packer.emplace(wire::DataHeader{.part = stretch.part, .token = job.token}, stretch.bytes,
                          stretch.ranges, job.datagrams_left - stretch.datagrams);
     }
@@ -116,7 +116,7 @@ size_t Dispatcher::send_some(Job& job) {
     datagrams_waiting_ -= sent;
   }
   job.channel.outbox = outbox;
-  return coupler.wire_bytes();
+  return joiner.wire_bytes();
 }
 
 Instant Dispatcher::advance(Instant now) {

@@ -1,18 +1,18 @@
-// Sends blocks from parcels, in order and at a set rate: pushes, and answers to requests.
+// Sends blocks once prepared, in order and at a set rate: pushes, and answers to requests.
 #pragma once
 
 #include <functional>
 #include <list>
 
 #include "transfer/pacer.h"
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 #include "transfer/range_set.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {
 
 // What to send of one block. Many receivers may share it.
-class Shipment {
+class SendPlan {
  public:
   struct Stretch {
     wire::Part part = wire::Part::body;
@@ -21,29 +21,29 @@ class Shipment {
     uint32_t datagrams = 0;
   };
 
-  explicit Shipment(ParcelPtr parcel) : parcel_(std::move(parcel)) {}
+  explicit SendPlan(PreparedBlockPtr prepared) : prepared_(std::move(prepared)) {}
 
-  Shipment& add(wire::Part part, std::vector<Range> ranges);
+  SendPlan& add(wire::Part part, std::vector<Range> ranges);
   // Adds repair symbols for the body or the sketch.
-  Shipment& add_repair(wire::Part part, uint32_t symbols);
+  SendPlan& add_repair(wire::Part part, uint32_t symbols);
   // Adds the ranges with enough repair data for a path that loses this share of its datagrams.
-  Shipment& add_protected(wire::Part part, std::vector<Range> ranges, double loss);
+  SendPlan& add_protected(wire::Part part, std::vector<Range> ranges, double loss);
 
-  const Parcel& parcel() const { return *parcel_; }
+  const PreparedBlock& prepared() const { return *prepared_; }
   const std::vector<Stretch>& stretches() const { return stretches_; }
   uint32_t datagrams() const { return datagrams_; }
 
  private:
   void add_stretch(wire::Part part, ByteView bytes, std::vector<Range> ranges);
 
-  ParcelPtr parcel_;
+  PreparedBlockPtr prepared_;
   std::vector<Stretch> stretches_;
   uint32_t datagrams_ = 0;
 };
-using ShipmentPtr = std::shared_ptr<const Shipment>;
+using SendPlanPtr = std::shared_ptr<const SendPlan>;
 
 // What a request asks for; null if that does not fit the block.
-ShipmentPtr shipment_for(const wire::Request& request, ParcelPtr parcel);
+SendPlanPtr plan_for(const wire::Request& request, PreparedBlockPtr prepared);
 
 class Dispatcher {
  public:
@@ -51,12 +51,12 @@ class Dispatcher {
   explicit Dispatcher(double bytes_per_s, Pacer* port = nullptr);
   ~Dispatcher();
 
-  // `opening`, if given, sends what must go just before the data. `shipment` may be null.
-  void enqueue(wire::Channel& channel, ShipmentPtr shipment, uint64_t token,
+  // `opening`, if given, sends what must go just before the data. `plan` may be null.
+  void enqueue(wire::Channel& channel, SendPlanPtr plan, uint64_t token,
                std::function<void(wire::Channel&)> opening = nullptr, Instant expires = kNever);
   // Looks no further than the first job that has not expired.
   void drop_expired(Instant now);
-  void cancel_if(const std::function<bool(const wire::Channel&, const Parcel&)>& predicate);
+  void cancel_if(const std::function<bool(const wire::Channel&, const PreparedBlock&)>& predicate);
   void clear();
   // Sends a bounded amount, so that its caller keeps reading.
   Instant advance(Instant now);

@@ -3,7 +3,7 @@
 #include "transfer/download.h"
 
 #include "transfer/packer.h"
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 
 namespace tessera::transfer {
 namespace {
@@ -17,19 +17,19 @@ constexpr Duration kForgiveAfter = 1s;
 
 }  // namespace
 
-Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Workshop& workshop,
+Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assembler& assembler,
                    FetchCounters& counters, bool eager, Instant now)
     : info_(info),
       hash_(hash),
-      workshop_(workshop),
+      assembler_(assembler),
       counters_(counters),
       eager_(eager),
       started_(now),
       last_progress_(now),
-      body_(workshop, info, Part::body),
+      body_(assembler, info, Part::body),
       novel_({0, info.body_bytes}) {
-  if (info.sketch_bytes > 0 && workshop.knows_transactions()) {
-    sketch_.emplace(workshop, info, Part::sketch);
+  if (info.sketch_bytes > 0 && assembler.knows_transactions()) {
+    sketch_.emplace(assembler, info, Part::sketch);
   }
 }
 
@@ -77,7 +77,7 @@ void Download::assemble(Instant now) {
   if (sketch_ && !body_.complete()) {
     unasked_is_stale_ |= sketch_->restore();
     if (!sketch_->complete()) return;
-    novel_ = workshop_.fill(info_, sketch_->canvas(), body_.canvas());
+    novel_ = assembler_.fill(info_, sketch_->buffer(), body_.buffer());
     body_.keep_missing_only(novel_);
     sketch_.reset();
     // A request for it may wait in some relay's queue, and must not hold up those for the rest.
@@ -92,7 +92,7 @@ void Download::assemble(Instant now) {
 }
 
 void Download::check_body(Instant now) {
-  ledger::ParsedBlock parsed = workshop_.finish(info_, body_.canvas());
+  ledger::ParsedBlock parsed = assembler_.finish(info_, body_.buffer());
   if (parsed.block && parsed.block->hash() == hash_) {
     block_ = std::move(parsed.block);
     state_ = State::done;
@@ -112,7 +112,7 @@ void Download::recover_from_bad_body(Instant now) {
     if (one_culprit) feed.source->misses += 4;
   }
   for (size_t i = 0; i < wire::kSegments; ++i) {
-    if (segment_digest(body_.canvas().bytes(), i) != info_.digests[i]) {
+    if (segment_digest(body_.buffer().bytes(), i) != info_.digests[i]) {
       body_.reopen(segment_range(info_.body_bytes, i));
     }
   }

@@ -10,19 +10,11 @@
 // and nothing is ever held against the block's hash.
 #pragma once
 
-#include "transfer/gather.h"
+#include "transfer/counters.h"
+#include "transfer/partial_part.h"
 #include "transfer/source.h"
 
 namespace tessera::transfer {
-
-struct FetchCounters {
-  uint64_t requests = 0;
-  uint64_t timeouts = 0;
-  uint64_t refusals = 0;
-  uint64_t data_bytes = 0;
-  uint64_t duplicate_bytes = 0;
-  uint64_t failed_checks = 0;
-};
 
 // A source's word that it holds the block as described.
 struct Claim {
@@ -35,7 +27,7 @@ class Download {
   enum class State : uint8_t { running, done, failed };
 
   // `eager`: ask for all that the link can carry at once. A pool's requests never queue for long.
-  Download(const wire::BlockInfo& info, const ledger::Hash& hash, Workshop& workshop,
+  Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assembler& assembler,
            FetchCounters& counters, bool eager, Instant now);
   Download(const Download&) = delete;
   ~Download();
@@ -60,7 +52,7 @@ class Download {
   // A source has said that it holds no such bytes, so the description may be false.
   bool contradicted() const { return contradicted_; }
   // While running: the body so far, and what it lacks.
-  ByteView body() { return body_.canvas().bytes(); }
+  ByteView body() { return body_.buffer().bytes(); }
   const RangeSet& missing() const { return body_.missing(); }
   // When done: the block, and the part of it that known transactions did not give.
   const ledger::BlockPtr& block() const { return block_; }
@@ -152,15 +144,15 @@ class Download {
 
   wire::BlockInfo info_;
   ledger::Hash hash_;
-  Workshop& workshop_;
+  Assembler& assembler_;
   FetchCounters& counters_;
   bool eager_;
   Instant started_;
   Instant last_progress_;
   uint32_t bytes_received_ = 0;
 
-  std::optional<Gather> sketch_;  // until it has been used
-  Gather body_;
+  std::optional<PartialPart> sketch_;  // until it has been used
+  PartialPart body_;
   bool filled_ = false;  // The body as it stands owes something to a sketch.
   RangeSet novel_;
 

@@ -24,13 +24,13 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   if (feed.dropped || (careful_ && sole_feed_ != &feed - feeds_.data())) return;
   const bool for_sketch = part == Part::sketch || part == Part::sketch_repair;
   const bool repair = part == Part::body_repair || part == Part::sketch_repair;
-  Gather* gather = !for_sketch ? &body_ : sketch_ ? &*sketch_ : nullptr;
+  PartialPart* partial = !for_sketch ? &body_ : sketch_ ? &*sketch_ : nullptr;
   uint32_t fresh = 0;
   uint32_t all = 0;
   for_each_chunk(chunks, [&](uint32_t offset, ByteView bytes) {
     all += static_cast<uint32_t>(bytes.size());
-    if (gather == nullptr) return;
-    fresh += repair ? gather->write_repair(offset, bytes) : gather->write(offset, bytes);
+    if (partial == nullptr) return;
+    fresh += repair ? partial->write_repair(offset, bytes) : partial->write(offset, bytes);
   });
   counters_.data_bytes += all;
   counters_.duplicate_bytes += all - fresh;
@@ -172,11 +172,11 @@ void Download::end_flight(size_t index, Instant now) {
   source.link->on_train_ended(flight.train, flight.datagrams, now);
 
   if (flight.part == Part::body_repair) return;
-  const Gather* gather = flight.part == Part::body ? &body_ : sketch_ ? &*sketch_ : nullptr;
+  const PartialPart* partial = flight.part == Part::body ? &body_ : sketch_ ? &*sketch_ : nullptr;
   uint32_t undelivered = 0;
-  if (gather != nullptr) {
+  if (partial != nullptr) {
     for (const Range& range : flight.ranges) {
-      gather->missing().for_each_within(range, [&](Range gap) { undelivered += gap.size(); });
+      partial->missing().for_each_within(range, [&](Range gap) { undelivered += gap.size(); });
     }
   }
   unasked_is_stale_ |= undelivered > 0 || flight.ranges.empty();

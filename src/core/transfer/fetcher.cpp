@@ -39,7 +39,7 @@ Fetcher::Job& Fetcher::job_for(const wire::BlockInfo& info, const ledger::Hash& 
     jobs_.erase(idlest);
   }
   const auto place = urgent ? std::ranges::find(jobs_, false, &Job::urgent) : jobs_.end();
-  auto download = std::make_unique<Download>(info, hash, workshop_, counters_, eager_, now);
+  auto download = std::make_unique<Download>(info, hash, assembler_, counters_, eager_, now);
   Job& job = *jobs_.insert(place, {nullptr, offerer, urgent});
   job.download = std::move(download);
   if (!offerer) {

@@ -29,8 +29,8 @@ class Fetcher {
   // A download that brings nothing for this long is forgotten. Others never wait for it.
   static constexpr Duration kIdleLimit = 10s;
 
-  Fetcher(Workshop& workshop, Owner& owner, bool eager)
-      : workshop_(workshop), owner_(owner), eager_(eager) {}
+  Fetcher(Assembler& assembler, Owner& owner, bool eager)
+      : assembler_(assembler), owner_(owner), eager_(eager) {}
 
   void set_relays(std::vector<SourcePtr> relays);
 
@@ -62,7 +62,7 @@ class Fetcher {
                bool urgent, Instant now);
   void demote_disputed();
 
-  Workshop& workshop_;
+  Assembler& assembler_;
   Owner& owner_;
   bool eager_;
   FetchCounters counters_;

@@ -100,7 +100,7 @@ uint32_t Packer::send_train(wire::Channel& channel, TrainBuffer& buffer, uint32_
   return train.datagrams;
 }
 
-void Coupler::send_train(const wire::Path& /*path*/, ByteView train, size_t stride) {
+void TrainJoiner::send_train(const wire::Path& /*path*/, ByteView train, size_t stride) {
   wire_bytes_ += train.size() + (train.size() + stride - 1) / stride * kFramingBytes;
   if (stride != stride_ || size_ % stride != 0 || size_ + train.size() > buffer_.size()) flush();
   copy_bytes(train, ByteSpan(buffer_).subspan(size_));
@@ -108,7 +108,7 @@ void Coupler::send_train(const wire::Path& /*path*/, ByteView train, size_t stri
   stride_ = stride;
 }
 
-void Coupler::flush() {
+void TrainJoiner::flush() {
   if (size_ > 0) outbox_.send_train(path_, ByteView(buffer_).first(size_), stride_);
   size_ = 0;
 }

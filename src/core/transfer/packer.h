@@ -54,11 +54,11 @@ class Packer {
 
 // Joins what is sent through it into as few trains as can be, for one path. A send costs the
 // kernel about as much for one datagram as for fifty.
-class Coupler final : public wire::Outbox {
+class TrainJoiner final : public wire::Outbox {
  public:
-  Coupler(wire::Outbox& outbox, const wire::Path& path) : outbox_(outbox), path_(path) {}
-  Coupler(const Coupler&) = delete;
-  ~Coupler() override { flush(); }
+  TrainJoiner(wire::Outbox& outbox, const wire::Path& path) : outbox_(outbox), path_(path) {}
+  TrainJoiner(const TrainJoiner&) = delete;
+  ~TrainJoiner() override { flush(); }
 
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
   // What it has taken occupies this much of a port.

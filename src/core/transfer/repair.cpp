@@ -81,7 +81,7 @@ void RepairCode::extend(ByteView part, uint32_t symbols, Bytes& repair) const {
   }
 }
 
-void RepairCode::restore(const std::map<uint32_t, Symbol>& symbols, Canvas& part,
+void RepairCode::restore(const std::map<uint32_t, Symbol>& symbols, PartBuffer& part,
                          RangeSet& missing) const {
   std::vector<std::vector<uint32_t>> lost(groups_);
   uint32_t next_piece = 0;
@@ -105,7 +105,7 @@ void RepairCode::restore(const std::map<uint32_t, Symbol>& symbols, Canvas& part
 // Takes the pieces that are here out of the symbols, which leaves a square system in the rest.
 void RepairCode::restore_group(const std::vector<uint32_t>& lost,
                                const std::vector<std::pair<uint32_t, const Symbol*>>& rows,
-                               Canvas& part, RangeSet& missing) const {
+                               PartBuffer& part, RangeSet& missing) const {
   const ByteView bytes = part.bytes();
   Symbol padded;
   std::vector<uint32_t> present;

@@ -8,7 +8,7 @@
 
 #include <map>
 
-#include "transfer/workshop.h"
+#include "transfer/assembler.h"
 
 namespace tessera::transfer {
 
@@ -31,7 +31,8 @@ class RepairCode {
   void extend(ByteView part, uint32_t symbols, Bytes& repair) const;
 
   // Restores each group that has enough symbols, and takes what it restored out of `missing`.
-  void restore(const std::map<uint32_t, Symbol>& symbols, Canvas& part, RangeSet& missing) const;
+  void restore(const std::map<uint32_t, Symbol>& symbols, PartBuffer& part,
+               RangeSet& missing) const;
 
  private:
   // Together at most the 256 elements of the field.
@@ -43,7 +44,7 @@ class RepairCode {
   // A whole symbol's worth of the piece. The last piece is copied to `padded`.
   const uint8_t* piece_bytes(ByteView part, uint32_t piece, Symbol& padded) const;
   void restore_group(const std::vector<uint32_t>& lost,
-                     const std::vector<std::pair<uint32_t, const Symbol*>>& rows, Canvas& part,
+                     const std::vector<std::pair<uint32_t, const Symbol*>>& rows, PartBuffer& part,
                      RangeSet& missing) const;
 
   uint32_t part_bytes_;

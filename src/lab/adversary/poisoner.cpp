@@ -4,7 +4,7 @@
 #include "adversary/gang.h"
 #include "miner/miner.h"
 #include "transfer/packer.h"
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 #include "transfer/sketch.h"
 
 namespace tessera::adversary {

@@ -10,7 +10,9 @@
 #include "config/roster_file.h"
 #include "config/toml.h"
 
-namespace tessera::config {
+namespace tessera::deployment {
+
+using namespace config;
 namespace {
 
 namespace fs = std::filesystem;
@@ -121,4 +123,4 @@ Deployment create_deployment(const fs::path& dir, const DeploymentSpec& spec) {
   return deployment;
 }
 
-}  // namespace tessera::config
+}  // namespace tessera::deployment

@@ -7,7 +7,7 @@
 
 #include "wire/roster.h"
 
-namespace tessera::config {
+namespace tessera::deployment {
 
 struct RelaySpec {
   // If empty, both get free loopback ports (IPv4, and IPv6 if the host has ::1), and so does the
@@ -40,4 +40,4 @@ struct Deployment {
 // Creates the folder if needed. Throws InputError, and writes nothing, if any of the files exists.
 Deployment create_deployment(const std::filesystem::path& dir, const DeploymentSpec& spec);
 
-}  // namespace tessera::config
+}  // namespace tessera::deployment

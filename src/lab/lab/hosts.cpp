@@ -116,7 +116,7 @@ int run_nodes(const scenario::Scenario& scenario, const HostOptions& options) {
 
 int run_pools(const scenario::Scenario& scenario, const HostOptions& options) {
   CrowdOptions setting = read_setting(scenario, options);
-  const config::Deployment files{.dir = options.keys};
+  const deployment::Deployment files{.dir = options.keys};
   for (uint32_t pool = 0; pool < scenario.pools; ++pool) {
     setting.clients.push_back(scenario.client_of_pool(pool));
     setting.pool_keys.push_back(config::load_key(files.pool_key_file(pool)));
@@ -127,7 +127,7 @@ int run_pools(const scenario::Scenario& scenario, const HostOptions& options) {
 int collect_relay(const HostOptions& options) {
   const Duration start = from_seconds(options.start_s);
   check::write_history(options.out,
-                       relay_records(config::load_relay_config(options.relay_config),
+                       relay_records(settings::load_relay_config(options.relay_config),
                                      {TraceOrigin::Clock::wall, start}, wall_clock() - start));
   return 0;
 }

@@ -15,9 +15,9 @@
 namespace tessera::lab {
 
 void init_relays(const LocalOptions& options) {
-  const config::RelaySpec relay{.settings =
-                                    options.trace ? "[lab]\ntrace = \"trace.jsonl\"\n" : ""};
-  const config::Deployment deployment = config::create_deployment(
+  const deployment::RelaySpec relay{.settings =
+                                        options.trace ? "[lab]\ntrace = \"trace.jsonl\"\n" : ""};
+  const deployment::Deployment deployment = deployment::create_deployment(
       options.dir,
       {ledger::ChainParams::preset(options.chain).value_or(ledger::ChainParams::tessera()),
        std::vector(options.relays, relay), options.pools});
@@ -26,7 +26,7 @@ void init_relays(const LocalOptions& options) {
 }
 
 int run_relays(const LocalOptions& options) {
-  const config::Deployment files{.dir = options.dir};
+  const deployment::Deployment files{.dir = options.dir};
   if (!std::filesystem::exists(files.roster_file())) init_relays(options);
   const wire::RosterPtr roster = config::load_roster(files.roster_file());
   if (roster->relays.size() != options.relays ||

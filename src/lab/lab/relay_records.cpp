@@ -11,7 +11,7 @@ namespace {
 
 using Kind = check::Record::Kind;
 
-void read_trace(const config::RelayConfig& relay, TraceOrigin origin, check::History& history) {
+void read_trace(const settings::RelayConfig& relay, TraceOrigin origin, check::History& history) {
   static const std::map<std::string, Kind> kinds{
       {"given", Kind::given}, {"held", Kind::held}, {"signed", Kind::sign}};
   std::ifstream trace(relay.lab.trace);
@@ -36,7 +36,7 @@ void read_trace(const config::RelayConfig& relay, TraceOrigin origin, check::His
 
 }  // namespace
 
-check::History relay_records(const config::RelayConfig& relay, TraceOrigin origin, Duration end) {
+check::History relay_records(const settings::RelayConfig& relay, TraceOrigin origin, Duration end) {
   check::History history;
   read_trace(relay, origin, history);
   const std::unique_ptr<store::Disk> disk = store::open_directory(relay.data_dir);

@@ -14,6 +14,6 @@ struct TraceOrigin {
 };
 
 // The relay must have stopped. Its disk's records get the time `end`.
-check::History relay_records(const config::RelayConfig& relay, TraceOrigin origin, Duration end);
+check::History relay_records(const settings::RelayConfig& relay, TraceOrigin origin, Duration end);
 
 }  // namespace tessera::lab

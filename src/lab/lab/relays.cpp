@@ -13,7 +13,7 @@
 #include "lab/relay_records.h"
 #include "monitor/http.h"
 #include "slowpath/inventory.h"
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 
 namespace tessera::lab {
 namespace {
@@ -43,8 +43,8 @@ RelayThreads sized(RelayThreads threads, const scenario::Scenario& scenario) {
   return threads;
 }
 
-config::DeploymentSpec specify(const scenario::Scenario& scenario, RelayThreads threads) {
-  config::DeploymentSpec spec{.pools = scenario.pools};
+deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayThreads threads) {
+  deployment::DeploymentSpec spec{.pools = scenario.pools};
   for (uint32_t id = 0; id < scenario.relays; ++id) {
     spec.relays.push_back(
         {{relay_address(id)},
@@ -72,7 +72,7 @@ Relays::Relays(const scenario::Plan& plan, const Network& network, const fs::pat
       network_(network),
       logs_(std::move(logs)),
       threads_(sized(threads, plan.scenario)),
-      deployment_(config::create_deployment(scratch, specify(plan.scenario, threads_))),
+      deployment_(deployment::create_deployment(scratch, specify(plan.scenario, threads_))),
       relays_(plan.scenario.relays) {
   fs::create_directories(logs_);
   for (uint32_t id = 0; id < relays_.size(); ++id) {
@@ -90,7 +90,7 @@ void Relays::start(const std::vector<ledger::BlockPtr>& prefix) {
     store::Chain chain(*disk, deployment_.roster->chain);
     for (const ledger::BlockPtr& block : prefix) {
       const store::Outcome outcome =
-          chain.accept(block, slowpath::Inventory::note_for(transfer::Parcel(block).info()));
+          chain.accept(block, slowpath::Inventory::note_for(transfer::PreparedBlock(block).info()));
       if (!outcome.block) throw InputError("cannot store the first blocks: {}", outcome.reason);
     }
   }
@@ -283,7 +283,7 @@ check::History Relays::stop(const RunClock& clock) {
     parts[id] = std::async(std::launch::async, [&, id] {
       reap(id);
       swap_disk(id);
-      return relay_records(config::load_relay_config(deployment_.relay_file(id)),
+      return relay_records(settings::load_relay_config(deployment_.relay_file(id)),
                            {.at = clock.instant(0s).time_since_epoch()}, plan_.run.end);
     });
   }

@@ -21,7 +21,7 @@ class Relays {
   Relays(const scenario::Plan& plan, const Network& network, const std::filesystem::path& scratch,
          std::filesystem::path logs, RelayThreads threads);
 
-  const config::Deployment& deployment() const { return deployment_; }
+  const deployment::Deployment& deployment() const { return deployment_; }
   const RelayThreads& threads() const { return threads_; }
 
   // Starts them all, with these blocks on their disks.
@@ -69,7 +69,7 @@ class Relays {
   const Network& network_;
   std::filesystem::path logs_;
   RelayThreads threads_;
-  config::Deployment deployment_;
+  deployment::Deployment deployment_;
   std::vector<Relay> relays_;
 };
 

@@ -61,7 +61,7 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   const Network network(scenario);
   MeshLinks mesh(plan, clock);
   Relays relays(plan, network, scratch, options.out / "logs", options.relay_threads);
-  const config::Deployment& deployment = relays.deployment();
+  const deployment::Deployment& deployment = relays.deployment();
   step("deployed");
   Blocks blocks(plan, deployment.roster->chain);
   step("mined");

@@ -5,7 +5,7 @@
 namespace tessera::sim {
 
 ClientHost::ClientHost(World& world, size_t index, const ClientSpec& spec)
-    : transfer::Workshop(&mempool_),
+    : transfer::Assembler(&mempool_),
       clock{world.scheduler, world.random.between(1s, 1000h)},
       world_(world),
       index_(index),
@@ -52,7 +52,7 @@ void ClientHost::start() {
                           .memory = memory_};
   if (spec_.pool_key) options.pool_key = world_.pool_keys[*spec_.pool_key];
   client_ = std::make_unique<client::Client>(std::move(options), port_,
-                                             static_cast<transfer::Workshop&>(*this),
+                                             static_cast<transfer::Assembler&>(*this),
                                              static_cast<client::Listener&>(*this), clock.now());
   process_.start();
   world_.checker.review();
@@ -162,7 +162,7 @@ void ClientHost::on_submitted(const client::SubmitResult& result) {
 std::optional<wire::Announcement> ClientHost::verify_announcement(ByteView bytes,
                                                                   const wire::Roster& roster) {
   const auto [entry, is_new] = world_.announcements.try_emplace({bytes.begin(), bytes.end()});
-  if (is_new) entry->second = Workshop::verify_announcement(bytes, roster);
+  if (is_new) entry->second = Assembler::verify_announcement(bytes, roster);
   return entry->second;
 }
 

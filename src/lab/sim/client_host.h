@@ -7,6 +7,7 @@
 #include "sim/blocks.h"
 #include "sim/network.h"
 #include "sim/process.h"
+#include "transfer/assembler.h"
 
 namespace tessera::sim {
 
@@ -22,7 +23,7 @@ struct ClientSpec {
 // The verdict on each signed announcement seen so far.
 using AnnouncementMemo = std::map<Bytes, std::optional<wire::Announcement>>;
 
-class ClientHost final : client::Listener, transfer::Workshop {
+class ClientHost final : client::Listener, transfer::Assembler {
  public:
   ClientHost(World& world, size_t index, const ClientSpec& spec);
 

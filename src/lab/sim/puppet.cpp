@@ -3,7 +3,7 @@
 #include "sim/forger.h"
 #include "sim/world.h"
 #include "transfer/packer.h"
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 
 namespace tessera::sim {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "sim/world.h"
 #include "slowpath/inventory.h"
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 
 namespace tessera::sim {
 namespace {
@@ -56,7 +56,7 @@ void RelayHost::preload() {
     store::Chain chain(disk_, world_.blocks.params(), store_options);
     for (const Block& block : world_.blocks.all()) {
       chain.accept(block.block,
-                   slowpath::Inventory::note_for(transfer::Parcel(block.block).info()));
+                   slowpath::Inventory::note_for(transfer::PreparedBlock(block.block).info()));
     }
   }
   back_up_disk();

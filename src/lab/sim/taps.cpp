@@ -4,7 +4,7 @@
 
 #include "sim/forger.h"
 #include "sim/world.h"
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 
 namespace tessera::sim {
 namespace {
@@ -89,7 +89,7 @@ class FalseAnnouncer {
   }
 
   static void name_as_tip(const Block& block, wire::Holdings& holdings) {
-    holdings.tip = transfer::Parcel(block.block).info();
+    holdings.tip = transfer::PreparedBlock(block.block).info();
     holdings.height = block.height;
     holdings.work = block.work;
   }

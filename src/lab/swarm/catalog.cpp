@@ -1,7 +1,7 @@
 #include "swarm/catalog.h"
 
 #include "transfer/mempool.h"
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 
 namespace tessera::swarm {
 namespace {

@@ -1,5 +1,7 @@
 #include "swarm/interceptor.h"
 
+#include "wire/channel.h"
+
 namespace tessera::swarm {
 namespace {
 

@@ -23,14 +23,14 @@ class Resident final : public Occupant, client::Listener {
            Counters& counters)
       : commons_(commons),
         id_(id),
-        workshop_(commons.catalog, commons.membership_of(id), announcements, counters),
+        assembler_(commons.catalog, commons.membership_of(id), announcements, counters),
         client_({.roster = commons.setup.roster,
                  .locals = commons.setup.clients[id].addresses,
                  .pool_key = commons.setup.clients[id].pool_key,
                  .randomness = wire::SecretKey::random_seed(),
                  .headers = commons.headers,
                  .memory = commons.memory()},
-                link, workshop_, *this, monotonic_now()) {}
+                link, assembler_, *this, monotonic_now()) {}
 
   void receive(const wire::Path& path, ByteView datagram, Instant arrived) override {
     client_.receive(path, datagram, arrived);
@@ -69,7 +69,7 @@ class Resident final : public Occupant, client::Listener {
 
   Commons& commons_;
   ClientId id_;
-  SharedWorkshop workshop_;
+  SharedAssembler assembler_;
   client::Client client_;
 };
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "swarm/log.h"
-#include "swarm/shared_workshop.h"
+#include "swarm/shared_assembler.h"
 
 namespace tessera::swarm {
 

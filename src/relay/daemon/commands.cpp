@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 // Passes the body of the relay's answer to `use`, whose result is the exit code.
 int ask_relay(const fs::path& config_file, const monitor::Request& request, Duration timeout,
               const std::function<int(const std::string&)>& use) {
-  const fs::path socket = config::control_socket_of(config_file);
+  const fs::path socket = settings::control_socket_of(config_file);
   monitor::Response response;
   try {
     response = monitor::ask(socket, request, timeout);
@@ -45,11 +45,11 @@ std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed
 int run_relay(const fs::path& config_file) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("supervisor"));
   spdlog::set_pattern(log_pattern("supervisor"));
-  return relay::supervise(config_file);
+  return supervisor::supervise(config_file);
 }
 
 int check(const fs::path& config_file) {
-  const config::RelayConfig config = config::load_relay_config(config_file);
+  const settings::RelayConfig config = settings::load_relay_config(config_file);
   if (config.validator) validator::RpcValidator{*config.validator};
   std::make_unique<fastpath::Keyring>(wire::Secret{})->load(*config.roster, config.id, config.keys);
 
@@ -93,7 +93,7 @@ int make_snapshot(const fs::path& config_file, const SnapshotOrder& order) {
         fmt::print("# Block {} at height {}; {} bytes.\n{}", snapshot.anchor.header.hash().hex(),
                    snapshot.anchor.height, made.at("bytes").dump(), config::to_text(snapshot));
         if (order.update_roster) {
-          config::RosterEditor(config::load_relay_config(config_file).roster_file)
+          config::RosterEditor(settings::load_relay_config(config_file).roster_file)
               .set_snapshot(snapshot);
         }
         return EXIT_SUCCESS;

@@ -16,7 +16,7 @@ constexpr unsigned kLinesPerSecond = 10;
 
 }  // namespace
 
-Host::Host(const config::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox)
+Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox)
     : id_(config.id),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},

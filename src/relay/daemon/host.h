@@ -13,7 +13,7 @@ class Host final : public slowpath::Host {
  public:
   // Traces the newest blocks of `chain` as held: the last run may have died between a block's
   // fsync and its line.
-  Host(const config::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox);
+  Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox);
 
   void run(Worker worker, std::function<void()> work, Letter done) override;
   // Call it before destroying anything that a job refers to.

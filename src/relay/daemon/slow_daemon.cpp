@@ -22,10 +22,10 @@ namespace {
 
 using monitor::Reply;
 
-// Batches of 64 datagrams that one socket gets in a turn: the mesh, then relay::kSlowQueues.
+// Batches of 64 datagrams that one socket gets in a turn: the mesh, then supervisor::kSlowQueues.
 
 constexpr size_t kMeshBatches = 8;
-constexpr std::array<size_t, relay::kSlowQueues.size()> kClientBatches{8, 2, 1};
+constexpr std::array<size_t, supervisor::kSlowQueues.size()> kClientBatches{8, 2, 1};
 // How often a change of state is looked for, to log it.
 constexpr Duration kWatchPeriod = 100ms;
 // Writing a large snapshot takes minutes.
@@ -40,7 +40,7 @@ Descriptor take_signals() {
   return Descriptor(checked(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
 }
 
-store::Options chain_options(const config::RelayConfig& config) {
+store::Options chain_options(const settings::RelayConfig& config) {
   store::Options options{.threads = config.validation_threads,
                          .retain_blocks = config.retain_blocks};
   if (config.validator) {
@@ -59,8 +59,8 @@ class SlowDaemon {
     }
     watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
     add_inputs(inheritance_.mesh_sockets(), kMeshBatches, true);
-    for (size_t i = 0; i < relay::kSlowQueues.size(); ++i) {
-      add_inputs(inheritance_.client_sockets(relay::kSlowQueues[i]), kClientBatches[i], false);
+    for (size_t i = 0; i < supervisor::kSlowQueues.size(); ++i) {
+      add_inputs(inheritance_.client_sockets(supervisor::kSlowQueues[i]), kClientBatches[i], false);
     }
     control_.emplace(config_.control_socket, on_loop(&SlowDaemon::control), kControlLimits);
     try {
@@ -173,10 +173,10 @@ class SlowDaemon {
       ending_ = true;
       return;
     }
-    const auto fresh = std::make_shared<config::RelayConfig>();
+    const auto fresh = std::make_shared<settings::RelayConfig>();
     host_.run(
         Host::Worker::archive,
-        [fresh, file = inheritance_.config_file()] { *fresh = config::inherit_config(file); },
+        [fresh, file = inheritance_.config_file()] { *fresh = settings::inherit_config(file); },
         [this, fresh](Instant now) {
           config_ = std::move(*fresh);
           if (logic_) logic_->reload(identity(), now);
@@ -247,9 +247,9 @@ class SlowDaemon {
   }
 
   Descriptor signals_;
-  relay::Inheritance inheritance_{relay::Inheritance::Heir::slow};
-  relay::Board& board_ = inheritance_.board();
-  config::RelayConfig config_ = config::inherit_config(inheritance_.config_file());
+  supervisor::Inheritance inheritance_{supervisor::Inheritance::Heir::slow};
+  supervisor::Board& board_ = inheritance_.board();
+  settings::RelayConfig config_ = settings::inherit_config(inheritance_.config_file());
   std::unique_ptr<store::Disk> disk_ = store::open_directory(config_.data_dir);
   store::Chain chain_{*disk_, config_.roster->chain, chain_options(config_)};
 
@@ -257,7 +257,7 @@ class SlowDaemon {
   std::vector<Input> inputs_;
   net::Receiver receiver_;
   net::UdpOutbox mesh_{inheritance_.mesh_sockets()};
-  net::UdpOutbox clients_{inheritance_.client_sockets(relay::kSlowQueues.front())};
+  net::UdpOutbox clients_{inheritance_.client_sockets(supervisor::kSlowQueues.front())};
 
   Mailbox mailbox_;
   Host host_{config_, chain_, mailbox_};

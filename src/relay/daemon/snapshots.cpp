@@ -27,7 +27,7 @@ uint64_t largest_snapshot() {
 }  // namespace
 
 Snapshots::Snapshots(const Setup& setup) : setup_(setup) {
-  const config::RelayConfig& config = setup.config;
+  const settings::RelayConfig& config = setup.config;
   if (config.roster->snapshot && !config.validator && setup.chain.base().height == 0 &&
       setup.chain.held().empty()) {
     wanted_ = config.roster->snapshot;
@@ -40,7 +40,7 @@ bool Snapshots::takes(ByteView mesh_datagram) {
 }
 
 std::optional<wire::Channel> Snapshots::channel_to(const Source& source) const {
-  const config::RelayConfig& config = setup_.config;
+  const settings::RelayConfig& config = setup_.config;
   const wire::RosterRelay* peer = config.roster->find(source.relay);
   const auto local =
       std::ranges::find(config.mesh_listen, wire::is_ipv4(source.address), wire::is_ipv4);

@@ -14,7 +14,7 @@ class Snapshots {
  public:
   // Everything referred to must outlive it. `config` may be replaced by a reload.
   struct Setup {
-    const config::RelayConfig& config;
+    const settings::RelayConfig& config;
     store::Chain& chain;
     const fastpath::Keyring& keyring;
     transfer::Pacer& port;

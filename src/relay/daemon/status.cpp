@@ -112,8 +112,8 @@ std::string describe_peer(const Status& peer) {
 
 }  // namespace
 
-Status make_status(const config::RelayConfig& config, const slowpath::Report& report,
-                   const relay::Board& board, uint64_t send_failures) {
+Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
+                   const supervisor::Board& board, uint64_t send_failures) {
   Status peers = Status::array();
   for (const slowpath::Report::Peer& peer : report.peers) {
     peers.push_back({{"relay", peer.id},

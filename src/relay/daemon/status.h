@@ -13,8 +13,8 @@ namespace tessera::daemon {
 
 using Status = nlohmann::ordered_json;
 
-Status make_status(const config::RelayConfig& config, const slowpath::Report& report,
-                   const relay::Board& board, uint64_t send_failures);
+Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
+                   const supervisor::Board& board, uint64_t send_failures);
 
 // Answers /metrics, /status, /healthz and /readyz.
 monitor::Response page(std::string_view target, const Status& status);

@@ -11,7 +11,9 @@
 #include "config/key_file.h"
 #include "config/roster_file.h"
 
-namespace tessera::config {
+namespace tessera::settings {
+
+using namespace config;
 namespace {
 
 namespace fs = std::filesystem;
@@ -149,7 +151,7 @@ RelayConfig load_relay_config(const fs::path& file) {
   return complete({.file = fs::absolute(file)});
 }
 
-void bequeath_config(int memory_file, const RelayConfig& config) {
+void hand_down_config(int memory_file, const RelayConfig& config) {
   Bytes bytes;
   const auto put = [&](std::string_view text) {
     append_compact_size(bytes, text.size());
@@ -210,4 +212,4 @@ fs::path control_socket_of(const fs::path& file) {
   return read_control_socket(Table::parse(read_text(file), file), file);
 }
 
-}  // namespace tessera::config
+}  // namespace tessera::settings

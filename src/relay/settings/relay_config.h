@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "wire/roster.h"
 
-namespace tessera::config {
+namespace tessera::settings {
 
 inline constexpr std::string_view kDefaultMonitor = "127.0.0.1:8402";
 
@@ -63,10 +63,10 @@ RelayConfig reload_relay_config(const RelayConfig& running);
 // Hand accepted settings to a child process through a memory file. A child that is restarted thus
 // gets the settings in force, whatever has since been done to the files. Either may run at any
 // time.
-void bequeath_config(int memory_file, const RelayConfig& config);
+void hand_down_config(int memory_file, const RelayConfig& config);
 RelayConfig inherit_config(int memory_file);
 
 // Reads only what is needed to reach a running relay, so it works while the rest is wrong.
 std::filesystem::path control_socket_of(const std::filesystem::path& file);
 
-}  // namespace tessera::config
+}  // namespace tessera::settings

@@ -6,8 +6,8 @@ namespace {
 using ledger::Entry;
 using State = wire::RequestStatus::State;
 
-constexpr size_t kMostParcels = 256;
-constexpr size_t kMostParcelBytes = size_t{96} << 20;
+constexpr size_t kMostPrepared = 256;
+constexpr size_t kMostPreparedBytes = size_t{96} << 20;
 // The allowance of juniors and clients over a share. Seniors have two of these, and peers four.
 constexpr size_t kMostLoads = 32;
 constexpr size_t kMostWaitingPerLoad = 32;
@@ -63,7 +63,7 @@ Archive::Archive(Context& context, Inventory& inventory, const Quarantine& quara
 void Archive::load(const ledger::Hash& hash, Loaded loaded) {
   struct Result {
     std::optional<store::ValidBlock> block;
-    transfer::ParcelPtr parcel;
+    transfer::PreparedBlockPtr prepared;
   };
   const auto result = std::make_shared<Result>();
   context_.host.run(
@@ -71,12 +71,12 @@ void Archive::load(const ledger::Hash& hash, Loaded loaded) {
       [&chain = context_.chain, hash, result] {
         result->block = chain.load(hash);
         if (result->block)
-          result->parcel = std::make_shared<transfer::Parcel>(result->block->block());
+          result->prepared = std::make_shared<transfer::PreparedBlock>(result->block->block());
       },
       [this, hash, result, loaded = std::move(loaded)](Instant /*now*/) {
         if (!result->block) on_damage_();
-        if (result->block && loaded) loaded(*result->block, result->parcel);
-        on_loaded(hash, result->parcel);
+        if (result->block && loaded) loaded(*result->block, result->prepared);
+        on_loaded(hash, result->prepared);
       });
 }
 
@@ -90,35 +90,37 @@ void Archive::warm_cache() {
     hashes.insert(hashes.begin() + static_cast<ptrdiff_t>(depth - 1), at->hash);
   }
   for (const ledger::Hash& hash : hashes) {
-    load(hash, [this, hash](const store::ValidBlock& block, const transfer::ParcelPtr& parcel) {
-      context_.cache.publish(block, parcel->bytes(wire::Part::sketch),
-                             hash == inventory_.tip().hash, parcel->bytes(wire::Part::body_repair));
-    });
+    load(hash,
+         [this, hash](const store::ValidBlock& block, const transfer::PreparedBlockPtr& prepared) {
+           context_.cache.publish(block, prepared->bytes(wire::Part::sketch),
+                                  hash == inventory_.tip().hash,
+                                  prepared->bytes(wire::Part::body_repair));
+         });
   }
 }
 
-void Archive::keep(transfer::ParcelPtr parcel) {
-  if (at_hand(parcel->hash())) return;
-  parcel_bytes_ += parcel->info().body_bytes;
-  parcels_.push_front(std::move(parcel));
-  while (parcels_.size() > kMostParcels || parcel_bytes_ > kMostParcelBytes) {
-    parcel_bytes_ -= parcels_.back()->info().body_bytes;
-    parcels_.pop_back();
+void Archive::keep(transfer::PreparedBlockPtr prepared) {
+  if (at_hand(prepared->hash())) return;
+  prepared_bytes_ += prepared->info().body_bytes;
+  prepared_.push_front(std::move(prepared));
+  while (prepared_.size() > kMostPrepared || prepared_bytes_ > kMostPreparedBytes) {
+    prepared_bytes_ -= prepared_.back()->info().body_bytes;
+    prepared_.pop_back();
   }
 }
 
-transfer::ParcelPtr Archive::at_hand(const ledger::Hash& hash) {
-  const auto found = std::ranges::find(parcels_, hash, &transfer::Parcel::hash);
-  if (found == parcels_.end()) return nullptr;
-  parcels_.splice(parcels_.begin(), parcels_, found);
-  return parcels_.front();
+transfer::PreparedBlockPtr Archive::at_hand(const ledger::Hash& hash) {
+  const auto found = std::ranges::find(prepared_, hash, &transfer::PreparedBlock::hash);
+  if (found == prepared_.end()) return nullptr;
+  prepared_.splice(prepared_.begin(), prepared_, found);
+  return prepared_.front();
 }
 
-void Archive::on_loaded(const ledger::Hash& hash, const transfer::ParcelPtr& parcel) {
-  if (parcel) keep(parcel);
+void Archive::on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared) {
+  if (prepared) keep(prepared);
   const auto waiting = loading_.extract(hash);
   if (waiting.empty()) return;
-  for (Waiting& one : waiting.mapped()) serve(one.channel, one.request, one.place, parcel);
+  for (Waiting& one : waiting.mapped()) serve(one.channel, one.request, one.place, prepared);
 }
 
 // Returns the client's standing after the charge.
@@ -143,17 +145,17 @@ Duration Archive::wait_of(uint32_t standing) const {
 }
 
 void Archive::serve(wire::Channel& channel, const wire::Request& request, Place place,
-                    transfer::ParcelPtr parcel) {
-  transfer::ShipmentPtr shipment =
-      parcel ? transfer::shipment_for(request, std::move(parcel)) : nullptr;
-  if (!shipment) return channel.send(wire::RequestStatus{request.token, State::absent});
+                    transfer::PreparedBlockPtr prepared) {
+  transfer::SendPlanPtr plan =
+      prepared ? transfer::plan_for(request, std::move(prepared)) : nullptr;
+  if (!plan) return channel.send(wire::RequestStatus{request.token, State::absent});
   transfer::Dispatcher& dispatcher = channel.to_client ? to_clients_[place.standing] : to_peers_;
   const Duration wait = channel.to_client ? wait_of(place.standing) : to_peers_.backlog();
   if (wait > std::min<Duration>(request.patience_ms * 1ms, kLongestQueue)) {
     return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(wait)});
   }
   if (wait > 5ms) channel.send(wire::RequestStatus{request.token, State::queued, to_ms(wait)});
-  dispatcher.enqueue(channel, std::move(shipment), request.token, nullptr, place.expires);
+  dispatcher.enqueue(channel, std::move(plan), request.token, nullptr, place.expires);
 }
 
 void Archive::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {
@@ -161,9 +163,9 @@ void Archive::on_request(wire::Channel& channel, const wire::Request& request, I
   if (channel.to_client) place = {charge(channel, datagrams_in(request), now), now + kRequestLife};
   const Quarantine::Item* quarantined =
       channel.to_client ? nullptr : quarantine_.find(request.block);
-  if (quarantined != nullptr) return serve(channel, request, place, quarantined->arrival.parcel);
-  if (transfer::ParcelPtr parcel = at_hand(request.block))
-    return serve(channel, request, place, std::move(parcel));
+  if (quarantined != nullptr) return serve(channel, request, place, quarantined->arrival.prepared);
+  if (transfer::PreparedBlockPtr prepared = at_hand(request.block))
+    return serve(channel, request, place, std::move(prepared));
   if (!inventory_.describe(request.block)) return serve(channel, request, place, nullptr);
 
   const uint16_t wait_ms = to_ms(static_cast<int64_t>(loading_.size() + 1) * kLoadTime);

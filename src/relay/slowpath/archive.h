@@ -23,7 +23,7 @@ class Archive {
   // Loads the tip and the blocks around it into the fast path's cache.
   void warm_cache();
   // Keeps a block at hand that peers are about to ask for.
-  void keep(transfer::ParcelPtr parcel);
+  void keep(transfer::PreparedBlockPtr prepared);
 
   void on_get_headers(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
   void on_describe(wire::Channel& channel, const wire::Describe& request) const;
@@ -41,14 +41,14 @@ class Archive {
     wire::Request request;
     Place place;
   };
-  using Loaded = std::function<void(const store::ValidBlock&, const transfer::ParcelPtr&)>;
+  using Loaded = std::function<void(const store::ValidBlock&, const transfer::PreparedBlockPtr&)>;
 
   void load(const ledger::Hash& hash, Loaded loaded);
-  void on_loaded(const ledger::Hash& hash, const transfer::ParcelPtr& parcel);
-  transfer::ParcelPtr at_hand(const ledger::Hash& hash);
+  void on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared);
+  transfer::PreparedBlockPtr at_hand(const ledger::Hash& hash);
   uint32_t charge(const wire::Channel& client, uint64_t datagrams, Instant now) const;
   void serve(wire::Channel& channel, const wire::Request& request, Place place,
-             transfer::ParcelPtr parcel);
+             transfer::PreparedBlockPtr prepared);
   Duration wait_of(uint32_t standing) const;
 
   Context& context_;
@@ -59,8 +59,8 @@ class Archive {
   std::vector<fastpath::ShareLine> share_lines_;
   fastpath::Shares shares_;
   std::function<void()> on_damage_;
-  std::list<transfer::ParcelPtr> parcels_;  // the latest used first
-  size_t parcel_bytes_ = 0;
+  std::list<transfer::PreparedBlockPtr> prepared_;  // the latest used first
+  size_t prepared_bytes_ = 0;
   std::map<ledger::Hash, std::vector<Waiting>> loading_;
   transfer::Pacer header_budget_;
 };

@@ -212,8 +212,8 @@ void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wir
                            Instant now) {
   const Hash hash = offer.info.header.hash();
   peer_offers_.push_back({hash, peer.id});
-  to_peers_.cancel_if([&](const wire::Channel& channel, const transfer::Parcel& parcel) {
-    return channel.path == peer.channel().path && parcel.hash() == hash;
+  to_peers_.cancel_if([&](const wire::Channel& channel, const transfer::PreparedBlock& prepared) {
+    return channel.path == peer.channel().path && prepared.hash() == hash;
   });
   size_t units = 0;
   for (const Job& job : fetcher_.jobs()) units += job.offerer ? 0 : units_of(job.download->info());
@@ -225,14 +225,14 @@ void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wir
 // The relay that a block enters by sends each peer what it lacked itself. The others only say that
 // they have it, so that a dead link costs one hop. Each does so once, so nothing loops.
 void Intake::forward(const Arrival& arrival, bool with_data) {
-  const transfer::Parcel& parcel = *arrival.parcel;
-  std::shared_ptr<transfer::Shipment> shipment;
+  const transfer::PreparedBlock& prepared = *arrival.prepared;
+  std::shared_ptr<transfer::SendPlan> plan;
   if (with_data) {
-    shipment = std::make_shared<transfer::Shipment>(arrival.parcel);
-    if (const uint32_t sketch_bytes = parcel.info().sketch_bytes) {
-      shipment->add_protected(wire::Part::sketch, {{0, sketch_bytes}}, kMeshLoss);
+    plan = std::make_shared<transfer::SendPlan>(arrival.prepared);
+    if (const uint32_t sketch_bytes = prepared.info().sketch_bytes) {
+      plan->add_protected(wire::Part::sketch, {{0, sketch_bytes}}, kMeshLoss);
     }
-    shipment->add_protected(wire::Part::body, arrival.novel.ranges(), kMeshLoss);
+    plan->add_protected(wire::Part::body, arrival.novel.ranges(), kMeshLoss);
   }
   std::vector<Peer*> peers;
   for (auto& [id, peer] : mesh_.peers()) {
@@ -242,11 +242,11 @@ void Intake::forward(const Arrival& arrival, bool with_data) {
                            [](const Peer* peer) { return peer->source->rtt; });
   for (Peer* peer : peers) {  // the farthest first
     const bool has_it =
-        std::ranges::find(peer_offers_, std::pair(parcel.hash(), peer->id)) != peer_offers_.end();
-    if (has_it || peer->holdings.tip.header == parcel.info().header) continue;
-    const wire::Offer offer{.info = parcel.info(), .data_follows = with_data};
-    to_peers_.enqueue(peer->channel(), shipment,
-                      transfer::push_token(peer->channel().session, parcel.hash()),
+        std::ranges::find(peer_offers_, std::pair(prepared.hash(), peer->id)) != peer_offers_.end();
+    if (has_it || peer->holdings.tip.header == prepared.info().header) continue;
+    const wire::Offer offer{.info = prepared.info(), .data_follows = with_data};
+    to_peers_.enqueue(peer->channel(), plan,
+                      transfer::push_token(peer->channel().session, prepared.hash()),
                       [offer](wire::Channel& channel) { channel.send_twice(offer); });
   }
 }
@@ -269,7 +269,8 @@ void Intake::on_download_ended(const Job& job, Instant now) {
   }
   const Hash& hash = download.hash();
   context_.host.on_given(hash, download.last_progress());
-  const Arrival arrival{std::make_shared<transfer::Parcel>(download.block()), download.novel()};
+  const Arrival arrival{std::make_shared<transfer::PreparedBlock>(download.block()),
+                        download.novel()};
   quarantine_.add(arrival, offerer != nullptr ? offerer->kind : SenderKind::peer, now);
   const Quarantine::Item* item = quarantine_.find(hash);
   if (item == nullptr || quarantine_.verdict_on(hash) != nullptr) return;

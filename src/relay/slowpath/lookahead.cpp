@@ -59,10 +59,10 @@ void Lookahead::advance() {
   store::Chain& chain = context_.chain;
   if (const Quarantine::Item* next = quarantine_.next_in_line();
       next != nullptr && next->from != fastpath::SenderKind::node &&
-      next->arrival.novel.bytes() >= kLeastBytes && next->arrival.parcel->hash() != last_whole_) {
-    last_whole_ = next->arrival.parcel->hash();
+      next->arrival.novel.bytes() >= kLeastBytes && next->arrival.prepared->hash() != last_whole_) {
+    last_whole_ = next->arrival.prepared->hash();
     return start(
-        [&chain, block = next->arrival.parcel->block()] { chain.check_early(block->bytes()); });
+        [&chain, block = next->arrival.prepared->block()] { chain.check_early(block->bytes()); });
   }
   for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
     if (!job.urgent || !intake_.is_from_member(job)) continue;

@@ -18,9 +18,9 @@ constexpr Duration kRetry = 200ms;
 // A block that has waited this long is forgotten. If it matters, someone still has it.
 constexpr Duration kLongestWait = 3h;
 
-size_t size_of(const Quarantine::Item& item) { return item.arrival.parcel->info().body_bytes; }
+size_t size_of(const Quarantine::Item& item) { return item.arrival.prepared->info().body_bytes; }
 const Hash& parent_of(const Quarantine::Item& item) {
-  return item.arrival.parcel->info().header.parent;
+  return item.arrival.prepared->info().header.parent;
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ void Quarantine::erase(Items::iterator item) {
 // Whether it and its waiting ancestors lead down to a validated block, none of them early.
 bool Quarantine::rooted(const Item& item) const {
   for (const Item* at = &item; at != nullptr; at = find(parent_of(*at))) {
-    if (inventory_.tree().find(at->arrival.parcel->hash()) == nullptr || at->inconclusive) break;
+    if (inventory_.tree().find(at->arrival.prepared->hash()) == nullptr || at->inconclusive) break;
     if (inventory_.find_validated(parent_of(*at)) != nullptr) return true;
   }
   return false;
@@ -81,7 +81,7 @@ void Quarantine::make_room() {
 }
 
 void Quarantine::add(Arrival arrival, fastpath::SenderKind from, Instant now) {
-  const Hash hash = arrival.parcel->hash();
+  const Hash hash = arrival.prepared->hash();
   const auto [item, added] = items_.try_emplace(hash, Item{std::move(arrival), from, now});
   if (!added) return;
   bytes_ += size_of(item->second);
@@ -105,7 +105,7 @@ void Quarantine::condemn(const Hash& hash, const std::string& reason) {
 
 // The block's entry if it can be validated now. Otherwise it is condemned, or notes why it waits.
 const Entry* Quarantine::ready_entry(const Hash& hash, Item& item, Instant now) {
-  const ledger::Header& header = item.arrival.parcel->info().header;
+  const ledger::Header& header = item.arrival.prepared->info().header;
   if (verdict_on(header.parent) != nullptr) {
     condemn(hash, fmt::format("its parent {} is invalid", header.parent.hex()));
     return nullptr;
@@ -141,11 +141,12 @@ void Quarantine::validate(const Entry& entry, const Item& item) {
   const auto outcome = std::make_shared<store::Outcome>();
   std::optional<Bytes> record;
   if (owner_.announces() && entry.work > floor_.work()) record = floor_.record_with(entry.work);
-  const transfer::Parcel& parcel = *item.arrival.parcel;
+  const transfer::PreparedBlock& prepared = *item.arrival.prepared;
   context_.host.run(
       Host::Worker::validation,
-      [&chain = context_.chain, block = parcel.block(), note = Inventory::note_for(parcel.info()),
-       record, outcome] { *outcome = chain.accept(block, note, record); },
+      [&chain = context_.chain, block = prepared.block(),
+       note = Inventory::note_for(prepared.info()), record,
+       outcome] { *outcome = chain.accept(block, note, record); },
       [this, &entry, record, outcome](Instant now) {
         if (record && outcome->kind == store::Outcome::Kind::accepted) floor_.on_stored(*record);
         on_outcome(entry, *outcome, now);
@@ -176,10 +177,10 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
     other.retry_at = kLongAgo;
     other.waits_because.clear();
   }
-  inventory_.add(entry, arrival.parcel->info());
-  context_.cache.publish(*outcome.block, arrival.parcel->bytes(wire::Part::sketch),
+  inventory_.add(entry, arrival.prepared->info());
+  context_.cache.publish(*outcome.block, arrival.prepared->bytes(wire::Part::sketch),
                          &entry == &inventory_.tip(),
-                         arrival.parcel->bytes(wire::Part::body_repair));
+                         arrival.prepared->bytes(wire::Part::body_repair));
   context_.count("accepted");
   context_.host.on_held(entry);
   owner_.on_accepted(entry, std::move(arrival), now);
@@ -189,7 +190,7 @@ Instant Quarantine::advance(Instant now) {
   if (validating_) {
     // The cache will want the repair data. It is made in this later call, once the forwards are
     // out.
-    find(*validating_)->arrival.parcel->bytes(wire::Part::body_repair);
+    find(*validating_)->arrival.prepared->bytes(wire::Part::body_repair);
     return kNever;
   }
   const Entry* best = nullptr;

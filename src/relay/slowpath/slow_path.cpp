@@ -66,8 +66,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Inventory inventory_;
   Floor floor_{context_};
   transfer::Mempool mempool_;
-  transfer::Workshop workshop_{&mempool_};
-  transfer::Fetcher fetcher_{workshop_, *this, true};
+  transfer::Assembler assembler_{&mempool_};
+  transfer::Fetcher fetcher_{assembler_, *this, true};
   transfer::Tracker tracker_{inventory_.tree(), fetcher_, *this, true};
   transfer::Dispatcher to_peers_{context_.port.rate(), &context_.port};
   Mesh mesh_{context_, inventory_, tracker_};
@@ -103,8 +103,8 @@ void SlowPath::Impl::refetch_damaged() {
 }
 
 void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant now) {
-  archive_.keep(arrival.parcel);
-  ahead_.on_accepted(arrival.parcel->block(), now);
+  archive_.keep(arrival.prepared);
+  ahead_.on_accepted(arrival.prepared->block(), now);
   receipts_.on_held(entry.hash);
   resync_.on_progress(now);
   fetcher_.cancel_if(

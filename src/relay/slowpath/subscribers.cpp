@@ -80,44 +80,44 @@ void Subscribers::sweep(Instant now) {
                              [&](const auto& entry) { return admitted(entry) > admitted_limit_; });
 }
 
-transfer::ShipmentPtr Subscribers::shipment_for(const wire::Subscribe& terms) {
+transfer::SendPlanPtr Subscribers::plan_for(const wire::Subscribe& terms) {
   if (!news_->tip || (!terms.sketch && terms.body_datagrams == 0)) return nullptr;
-  transfer::ShipmentPtr& known =
-      news_->shipments[{terms.sketch, terms.body_datagrams, terms.damaged_pieces}];
+  transfer::SendPlanPtr& known =
+      news_->plans[{terms.sketch, terms.body_datagrams, terms.damaged_pieces}];
   if (known) return known;
   const Arrival& tip = *news_->tip;
-  const wire::BlockInfo& info = tip.parcel->info();
+  const wire::BlockInfo& info = tip.prepared->info();
   const uint32_t budget = terms.body_datagrams * wire::kPieceBytes;
-  auto shipment = std::make_shared<transfer::Shipment>(tip.parcel);
+  auto plan = std::make_shared<transfer::SendPlan>(tip.prepared);
   if (!terms.sketch || info.sketch_bytes == 0) {
     if (budget > 0)
-      shipment->add(Part::body, {{info.body_bytes - tail_bytes(terms, info), info.body_bytes}});
-    return known = shipment;
+      plan->add(Part::body, {{info.body_bytes - tail_bytes(terms, info), info.body_bytes}});
+    return known = plan;
   }
-  shipment->add_protected(Part::sketch, {{0, info.sketch_bytes}}, kExpectedLoss);
+  plan->add_protected(Part::sketch, {{0, info.sketch_bytes}}, kExpectedLoss);
   // What few had sent to the relay, the client will lack too. If most of the block was news, that
   // says more about the relay's mempool than about the client's.
   if (tip.novel.bytes() < info.body_bytes / 2) {
-    shipment->add(Part::body, transfer::RangeSet(tip.novel).take_front(budget, SIZE_MAX));
-    shipment->add_repair(Part::body,
-                         transfer::RepairCode(info.body_bytes).symbols_for(terms.damaged_pieces));
+    plan->add(Part::body, transfer::RangeSet(tip.novel).take_front(budget, SIZE_MAX));
+    plan->add_repair(Part::body,
+                     transfer::RepairCode(info.body_bytes).symbols_for(terms.damaged_pieces));
   }
-  return known = shipment;
+  return known = plan;
 }
 
 void Subscribers::tell_one(Subscriber& subscriber, bool with_data,
                            transfer::Dispatcher& dispatcher) {
   if (subscriber.terms.heard_work > news_->work) return;
-  transfer::ShipmentPtr shipment = with_data ? shipment_for(subscriber.terms) : nullptr;
-  const uint32_t datagrams = shipment ? shipment->datagrams() : 0;
+  transfer::SendPlanPtr plan = with_data ? plan_for(subscriber.terms) : nullptr;
+  const uint32_t datagrams = plan ? plan->datagrams() : 0;
   const uint64_t token =
-      shipment ? transfer::push_token(subscriber.channel.session, shipment->parcel().hash()) : 0;
-  const uint32_t tail = shipment ? tail_bytes(subscriber.terms, shipment->parcel().info()) : 0;
+      plan ? transfer::push_token(subscriber.channel.session, plan->prepared().hash()) : 0;
+  const uint32_t tail = plan ? tail_bytes(subscriber.terms, plan->prepared().info()) : 0;
   // Where one relay is the first to tell, a lost notice would cost most.
   const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.is_backup() : datagrams > 0;
   const bool padded = datagrams > 0 && subscriber.terms.takes_padding();
   dispatcher.enqueue(
-      subscriber.channel, std::move(shipment), token,
+      subscriber.channel, std::move(plan), token,
       [announcement = news_->announcement, datagrams, tail, twice, padded](wire::Channel& channel) {
         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
         const wire::Padding padding{static_cast<uint16_t>(padded ? spare : 0)};
@@ -171,9 +171,9 @@ void Subscribers::tell_nodes(bool backups) {
       for_generation -= kEldersWeight * (for_generation - budget);
       budget = for_generation;
     }
-    const transfer::ShipmentPtr shipment = shipment_for(node->terms);
-    if (shipment) budget -= shipment->datagrams();
-    const bool with_data = shipment && budget >= 0;
+    const transfer::SendPlanPtr plan = plan_for(node->terms);
+    if (plan) budget -= plan->datagrams();
+    const bool with_data = plan && budget >= 0;
     const Wave data_wave = node->terms.sketch ? kSketch : kBody;
     waves[standing][with_data ? data_wave : kNoticeOnly].push_back(node);
   }
@@ -183,7 +183,7 @@ void Subscribers::tell_nodes(bool backups) {
     }
   }
   news_->tip.reset();
-  news_->shipments.clear();
+  news_->plans.clear();
   news_->nodes_told = true;
 }
 

@@ -12,7 +12,7 @@ namespace tessera::slowpath {
 
 // A block that has just been accepted, and the part of it that was news to this relay.
 struct Arrival {
-  transfer::ParcelPtr parcel;
+  transfer::PreparedBlockPtr prepared;
   transfer::RangeSet novel;
 };
 
@@ -41,11 +41,11 @@ class Subscribers {
     std::shared_ptr<const Bytes> announcement;
     ledger::Work work;
     std::optional<Arrival> tip;
-    std::map<std::tuple<bool, uint16_t, uint16_t>, transfer::ShipmentPtr> shipments;
+    std::map<std::tuple<bool, uint16_t, uint16_t>, transfer::SendPlanPtr> plans;
     bool nodes_told = false;
   };
 
-  transfer::ShipmentPtr shipment_for(const wire::Subscribe& terms);
+  transfer::SendPlanPtr plan_for(const wire::Subscribe& terms);
   void tell_one(Subscriber& subscriber, bool with_data, transfer::Dispatcher& dispatcher);
   void tell_nodes(bool backups);
   void sweep(Instant now);

@@ -11,7 +11,7 @@
 
 #include "base/error.h"
 
-namespace tessera::relay {
+namespace tessera::supervisor {
 namespace {
 
 // A child that lives this long is restarted at once. One that keeps dying sooner waits longer each
@@ -97,4 +97,4 @@ bool Child::tend(Instant now) {
   return true;
 }
 
-}  // namespace tessera::relay
+}  // namespace tessera::supervisor

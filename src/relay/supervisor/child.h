@@ -10,7 +10,7 @@
 
 #include "base/time.h"
 
-namespace tessera::relay {
+namespace tessera::supervisor {
 
 class Child {
  public:
@@ -40,4 +40,4 @@ class Child {
   Duration backoff_{};
 };
 
-}  // namespace tessera::relay
+}  // namespace tessera::supervisor

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 
-namespace tessera::relay {
+namespace tessera::supervisor {
 namespace {
 
 Will read_will() {
@@ -49,4 +49,4 @@ std::vector<int> Inheritance::client_sockets(gate::Queue queue) const {
   return sockets;
 }
 
-}  // namespace tessera::relay
+}  // namespace tessera::supervisor

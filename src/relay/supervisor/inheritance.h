@@ -5,7 +5,7 @@
 #include "fastpath/fast_path.h"
 #include "gate/queue.h"
 
-namespace tessera::relay {
+namespace tessera::supervisor {
 
 inline constexpr size_t kMaxAddresses = 8;
 
@@ -71,7 +71,7 @@ class Inheritance {
   const fastpath::Keyring& keyring() const { return keyring_.as<fastpath::Keyring>(); }
   // Only the slow path's mapping is writable.
   fastpath::Cache& cache() { return cache_; }
-  // For config::inherit_config: the settings in force, which may not be those on disk.
+  // For settings::inherit_config: the settings in force, which may not be those on disk.
   int config_file() const { return will_.config; }
   unsigned threads() const { return will_.threads; }
 
@@ -88,4 +88,4 @@ class Inheritance {
   fastpath::Cache cache_;
 };
 
-}  // namespace tessera::relay
+}  // namespace tessera::supervisor

@@ -9,9 +9,9 @@
 
 #include "base/error.h"
 #include "supervisor/child.h"
-#include "supervisor/estate.h"
+#include "supervisor/resources.h"
 
-namespace tessera::relay {
+namespace tessera::supervisor {
 namespace {
 
 constexpr timespec kTick{.tv_sec = 0, .tv_nsec = Duration(100ms).count()};
@@ -33,16 +33,16 @@ sigset_t block_signals() {
   return signals;
 }
 
-bool reload(config::RelayConfig& running, Estate& estate) {
+bool reload(settings::RelayConfig& running, Resources& resources) {
   try {
-    config::RelayConfig next = config::reload_relay_config(running);
-    estate.adopt(next);
+    settings::RelayConfig next = settings::reload_relay_config(running);
+    resources.adopt(next);
     running = std::move(next);
     spdlog::info("reloaded: {} relays and {} pools", running.roster->relays.size(),
                  running.roster->pools.size());
     return true;
   } catch (const std::exception& error) {
-    ++estate.board().failed_reloads;
+    ++resources.board().failed_reloads;
     spdlog::error("the reload failed, and the old settings stay: {}", error.what());
     return false;
   }
@@ -52,23 +52,23 @@ bool reload(config::RelayConfig& running, Estate& estate) {
 
 int supervise(const std::filesystem::path& config_path) {
   const sigset_t signals = block_signals();
-  config::RelayConfig config = config::load_relay_config(config_path);
-  Estate estate(config);
+  settings::RelayConfig config = settings::load_relay_config(config_path);
+  Resources resources(config);
   drop_privileges();
 
-  setenv(kWillVariable, std::to_string(estate.will_descriptor()).c_str(), 1);
-  Child fast("tessera-fast", {}, estate.board().fast_restarts);
-  Child slow("tessera-slow", {"--config", config.file}, estate.board().slow_restarts);
+  setenv(kWillVariable, std::to_string(resources.will_descriptor()).c_str(), 1);
+  Child fast("tessera-fast", {}, resources.board().fast_restarts);
+  Child slow("tessera-slow", {"--config", config.file}, resources.board().slow_restarts);
   spdlog::info("relay {} listens on {}{}", config.id, wire::to_string(config.listen.front()),
-               estate.board().gate_loaded ? ", behind the kernel gate" : "");
+               resources.board().gate_loaded ? ", behind the kernel gate" : "");
 
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
        signal = sigtimedwait(&signals, nullptr, &kTick)) {
-    if (signal == SIGHUP && reload(config, estate)) slow.signal(SIGHUP);
+    if (signal == SIGHUP && reload(config, resources)) slow.signal(SIGHUP);
     if (!fast.tend(monotonic_now()) || !slow.tend(monotonic_now())) return kExitBadInput;
-    estate.exchange_with_gate();
+    resources.exchange_with_gate();
   }
   return 0;
 }
 
-}  // namespace tessera::relay
+}  // namespace tessera::supervisor

@@ -11,10 +11,10 @@
 
 #include <filesystem>
 
-namespace tessera::relay {
+namespace tessera::supervisor {
 
 // Returns the exit code: 0 when asked to end, 2 when a child refused its input. Throws InputError
 // if the relay cannot start. Call it before any thread is started.
 int supervise(const std::filesystem::path& config_path);
 
-}  // namespace tessera::relay
+}  // namespace tessera::supervisor

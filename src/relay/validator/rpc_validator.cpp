@@ -42,26 +42,26 @@ Verdict rejected(std::string_view reason) {
 }
 
 // What the node said to `submitblock`. Empty for null.
-std::string reason_in(const Answer& answer) {
+std::string reason_in(const rpc::Answer& answer) {
   constexpr std::string_view kPrefix = "rejected: ";  // bcoin's
   const auto reason = answer.result.is_null() ? "" : answer.result.get<std::string>();
   return reason.starts_with(kPrefix) ? reason.substr(kPrefix.size()) : reason;
 }
 
 // Nothing for the errors that mean "there is no such thing".
-std::optional<json> look_up(const JsonRpc& node, std::string_view method, json params) {
-  Answer answer = node.call(method, std::move(params));
+std::optional<json> look_up(const rpc::JsonRpc& node, std::string_view method, json params) {
+  rpc::Answer answer = node.call(method, std::move(params));
   if (!answer.error) return std::move(answer.result);
   const int64_t code = answer.error->code;
   if (code == kNotFound || code == kOutOfRange || code == kMiscellaneous) return std::nullopt;
-  throw NoAnswer(
+  throw rpc::NoAnswer(
       fmt::format("the validating node fails {}: {}", method, printable(answer.error->message)));
 }
 
 }  // namespace
 
-RpcValidator::RpcValidator(const config::ValidatorSettings& settings, Duration timeout)
-    : node_(settings, timeout) {}
+RpcValidator::RpcValidator(const settings::ValidatorSettings& settings, Duration timeout)
+    : node_(settings.url, settings.credentials_file, timeout) {}
 
 Verdict RpcValidator::verdict(const ledger::Block& block) try {
   std::optional<Verdict> verdict;
@@ -75,7 +75,7 @@ Verdict RpcValidator::verdict(const ledger::Block& block) try {
     inconclusive_.insert(block.hash());
   }
   return *verdict;
-} catch (const NoAnswer& error) {
+} catch (const rpc::NoAnswer& error) {
   return {Kind::unavailable, error.what()};
 } catch (const json::exception& error) {
   return {Kind::unavailable,
@@ -93,15 +93,16 @@ Verdict RpcValidator::verdict_on_dropped(const ledger::Block& block) const {
   return {Kind::unavailable, "the validating node has not kept the block"};
 }
 
-Answer RpcValidator::send(const ledger::Block& block) const {
+rpc::Answer RpcValidator::send(const ledger::Block& block) const {
   return node_.call("submitblock", json::array({to_hex(block.bytes())}));
 }
 
 std::optional<Verdict> RpcValidator::submit(const ledger::Block& block) const {
-  const Answer answer = send(block);
+  const rpc::Answer answer = send(block);
   if (answer.error) {
     if (answer.error->code == kUndecodable) return rejected(answer.error->message);
-    throw NoAnswer("the validating node fails submitblock: " + printable(answer.error->message));
+    throw rpc::NoAnswer("the validating node fails submitblock: " +
+                        printable(answer.error->message));
   }
   const std::string reason = reason_in(answer);
   if (reason.empty() || is_one_of(reason, kTaken)) return std::nullopt;

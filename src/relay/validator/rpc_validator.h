@@ -12,8 +12,9 @@
 
 #include <unordered_set>
 
+#include "rpc/json_rpc.h"
+#include "settings/relay_config.h"
 #include "store/validator.h"
-#include "validator/json_rpc.h"
 
 namespace tessera::validator {
 
@@ -24,7 +25,7 @@ class RpcValidator : public store::Validator {
   static constexpr Duration kDefaultTimeout = 10s;
 
   // Throws InputError for a malformed URL. The node need not be running.
-  explicit RpcValidator(const config::ValidatorSettings& settings,
+  explicit RpcValidator(const settings::ValidatorSettings& settings,
                         Duration timeout = kDefaultTimeout);
 
   // May also be called for the descendants of an inconclusive block, parents first: the node
@@ -32,7 +33,7 @@ class RpcValidator : public store::Validator {
   store::Verdict verdict(const ledger::Block& block) override;
 
  private:
-  Answer send(const ledger::Block& block) const;
+  rpc::Answer send(const ledger::Block& block) const;
   // Nothing if the node took the block or had it already.
   std::optional<store::Verdict> submit(const ledger::Block& block) const;
   // Nothing if the node does not know the block.
@@ -40,7 +41,7 @@ class RpcValidator : public store::Validator {
   // For a block that the node took without complaint, and does not know.
   store::Verdict verdict_on_dropped(const ledger::Block& block) const;
 
-  JsonRpc node_;
+  rpc::JsonRpc node_;
   std::unordered_set<ledger::Hash>
       inconclusive_;  // The node has these, so they are not sent again.
 };

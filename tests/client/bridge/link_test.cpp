@@ -43,10 +43,11 @@ class LinkTest : public testing::Test {
   asio::io_context io;
   asio::ip::tcp::acceptor node{io, {asio::ip::address_v4::loopback(), 0}};
   Socket socket{io};
-  Bridge bridge{{.roster = config::create_deployment(scratch / "relays", {kRegtest, {{}}}).roster},
-                {.listen = *wire::parse_endpoint("127.0.0.1"),
-                 .connect = {*wire::parse_endpoint(
-                     fmt::format("127.0.0.1:{}", node.local_endpoint().port()))}}};
+  Bridge bridge{
+      {.roster = deployment::create_deployment(scratch / "relays", {kRegtest, {{}}}).roster},
+      {.listen = *wire::parse_endpoint("127.0.0.1"),
+       .connect = {
+           *wire::parse_endpoint(fmt::format("127.0.0.1:{}", node.local_endpoint().port()))}}};
   std::jthread thread{[this] { bridge.run(); }};
 };
 

@@ -42,7 +42,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
   // Returns how long the block took.
   Duration fetch() {
     for (const Relay& relay : relays_) {
-      fetcher_.fetch_from_relay(parcel_.info(), parcel_.hash(), relay.source, {}, true, now_);
+      fetcher_.fetch_from_relay(prepared_.info(), prepared_.hash(), relay.source, {}, true, now_);
     }
     while (!block_ && now_ < Instant{30s}) {
       const Instant wake = fetcher_.advance(now_);
@@ -54,14 +54,14 @@ class Fetching : public testing::Test, Fetcher::Owner {
         deliver(replies_.begin()->second);
       }
     }
-    EXPECT_TRUE(block_ && std::ranges::equal(block_->bytes(), parcel_.bytes(Part::body)));
+    EXPECT_TRUE(block_ && std::ranges::equal(block_->bytes(), prepared_.bytes(Part::body)));
     return now_.time_since_epoch();
   }
 
-  const Parcel& parcel_ = *sample_parcel();
+  const PreparedBlock& prepared_ = *sample_prepared();
   Mempool mempool_;
-  Workshop workshop_{&mempool_};
-  Fetcher fetcher_{workshop_, *this, false};
+  Assembler assembler_{&mempool_};
+  Fetcher fetcher_{assembler_, *this, false};
   std::vector<Relay> relays_;
   Pacer downlink_{mbit_to_bytes_per_s(100)};
   double loss_ = 0;
@@ -89,7 +89,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
       const State state = relay.manner == Manner::busy ? State::busy : State::queued;
       channel.send(wire::RequestStatus{request.token, state, 60'000});
     } else {
-      Bytes part(parcel_.bytes(request.part).begin(), parcel_.bytes(request.part).end());
+      Bytes part(prepared_.bytes(request.part).begin(), prepared_.bytes(request.part).end());
       if (relay.manner == Manner::tampering) part[part.size() / 2] ^= 1;
       TrainBuffer buffer;
       Packer packer({.part = request.part, .token = request.token}, part,
@@ -137,8 +137,8 @@ TEST_F(Fetching, TakesOneRoundTripAndTheLinksTimeFromTheNearestRelay) {
 TEST_F(Fetching, FitsItselfToASlowLink) {
   downlink_.set_rate(mbit_to_bytes_per_s(3));
   add_relay(Manner::honest, 40ms);
-  EXPECT_LT(fetch(), downlink_.time_for(parcel_.info().body_bytes) * 3 / 2);
-  EXPECT_LT(relays_[0].bytes_sent, 2 * parcel_.info().body_bytes);
+  EXPECT_LT(fetch(), downlink_.time_for(prepared_.info().body_bytes) * 3 / 2);
+  EXPECT_LT(relays_[0].bytes_sent, 2 * prepared_.info().body_bytes);
 }
 
 TEST_F(Fetching, GetsThroughHeavyLoss) {
@@ -148,13 +148,13 @@ TEST_F(Fetching, GetsThroughHeavyLoss) {
 }
 
 TEST_F(Fetching, AsksOnlyForWhatItLacks) {
-  const auto transactions = miner::loose_transactions(*parcel_.block());
+  const auto transactions = miner::loose_transactions(*prepared_.block());
   for (size_t i = 0; i < transactions.size(); ++i) {
     if (i % 50 != 0) mempool_.add(transactions[i]);
   }
   add_relay(Manner::honest, 40ms);
   EXPECT_LT(fetch(), 90ms);
-  EXPECT_LT(relays_[0].bytes_sent, parcel_.info().body_bytes / 10);
+  EXPECT_LT(relays_[0].bytes_sent, prepared_.info().body_bytes / 10);
 }
 
 TEST_F(Fetching, LeavesRelaysThatAreSilentBusyOrOnlyPromise) {
@@ -200,7 +200,8 @@ TEST_F(Fetching, ADownloadThatIsGettingLateGoesAheadOfEveryone) {
 
 TEST_F(Fetching, OneStallDoesNotMakeARelaySeemDead) {
   add_relay(Manner::silent, 100ms);
-  fetcher_.fetch_from_relay(parcel_.info(), parcel_.hash(), relays_[0].source, {}, true, Instant{});
+  fetcher_.fetch_from_relay(prepared_.info(), prepared_.hash(), relays_[0].source, {}, true,
+                            Instant{});
   for (Instant now{}; now < Instant{200ms}; now += 1ms) fetcher_.advance(now);
   EXPECT_GE(fetcher_.counters().timeouts, 2U);
   EXPECT_EQ(relays_[0].source->misses, 1U);
@@ -211,12 +212,13 @@ TEST_F(Fetching, TamperingCostsOnlyTheDamagedSegmentAgain) {
   add_relay(Manner::honest, 80ms);
   EXPECT_LT(fetch(), 200ms);
   EXPECT_EQ(fetcher_.counters().failed_checks, 1U);
-  EXPECT_LT(relays_[1].bytes_sent, parcel_.info().body_bytes / 8);
+  EXPECT_LT(relays_[1].bytes_sent, prepared_.info().body_bytes / 8);
 }
 
 TEST_F(Fetching, DataWithoutTheTokenIsIgnored) {
   add_relay(Manner::honest, 40ms);
-  fetcher_.fetch_from_relay(parcel_.info(), parcel_.hash(), relays_[0].source, {}, true, Instant{});
+  fetcher_.fetch_from_relay(prepared_.info(), prepared_.hash(), relays_[0].source, {}, true,
+                            Instant{});
   fetcher_.advance(Instant{});
   Recorder out;
   wire::Channel channel{.outbox = &out, .to_client = true};
@@ -234,11 +236,11 @@ TEST_F(Fetching, DataWithoutTheTokenIsIgnored) {
 
 // A pool that hears nothing pushes again and again under one token.
 TEST(LatePushes, AreNotTakenForOneTrainOnASlowLink) {
-  const Parcel& parcel = *sample_parcel();
+  const PreparedBlock& prepared = *sample_prepared();
   Mempool mempool;
-  Workshop workshop{&mempool};
+  Assembler assembler{&mempool};
   FetchCounters counters;
-  Download download(parcel.info(), parcel.hash(), workshop, counters, true, Instant{});
+  Download download(prepared.info(), prepared.hash(), assembler, counters, true, Instant{});
   const auto source = std::make_shared<Source>(Source{.link = std::make_shared<Link>()});
   const wire::DataHeader header{.part = Part::body, .left = 1, .token = kRequestNumberMask};
   download.add_claim(source, {header.token}, Instant{});

@@ -1,19 +1,19 @@
 #pragma once
 
 #include "miner/miner.h"
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {
 
 // A block of about 800 transactions, in two repair groups.
-inline const ParcelPtr& sample_parcel() {
-  static const ParcelPtr parcel = [] {
+inline const PreparedBlockPtr& sample_prepared() {
+  static const PreparedBlockPtr prepared = [] {
     constexpr size_t kBytes = 300'000;
     miner::Miner miner(ledger::ChainParams::tessera(), {.seed = 1, .block_bytes = kBytes});
-    return std::make_shared<Parcel>(miner.mine({.bytes = kBytes}).block);
+    return std::make_shared<PreparedBlock>(miner.mine({.bytes = kBytes}).block);
   }();
-  return parcel;
+  return prepared;
 }
 
 // Keeps what is sent, a datagram at a time.

@@ -4,8 +4,8 @@
 #include <random>
 
 #include "transfer/fixtures.h"
-#include "transfer/gather.h"
 #include "transfer/packer.h"
+#include "transfer/partial_part.h"
 
 namespace tessera::transfer {
 namespace {
@@ -52,7 +52,7 @@ TEST(RangeSet, AgreesWithABitmap) {
 }
 
 TEST(Packer, DeliversExactlyTheRangesInTheCountedDatagrams) {
-  const ByteView body = sample_parcel()->bytes(Part::body);
+  const ByteView body = sample_prepared()->bytes(Part::body);
   std::mt19937 random(2);
   TrainBuffer buffer;
   for (int round = 0; round < 300; ++round) {
@@ -95,12 +95,12 @@ TEST(Packer, RefusesRangesThatAreEmptyOutsideOrTooLarge) {
   EXPECT_FALSE(fit({{0, wire::kMaxRequestBytes}, {0, 1}}));
 }
 
-TEST(Gather, IgnoresRepeatedOversizedAndMisplacedPieces) {
-  const Parcel& parcel = *sample_parcel();
-  const ByteView body = parcel.bytes(Part::body);
+TEST(PartialPart, IgnoresRepeatedOversizedAndMisplacedPieces) {
+  const PreparedBlock& prepared = *sample_prepared();
+  const ByteView body = prepared.bytes(Part::body);
   const auto size = static_cast<uint32_t>(body.size());
-  Workshop workshop;
-  Gather gather(workshop, parcel.info(), Part::body);
+  Assembler assembler;
+  PartialPart gather(assembler, prepared.info(), Part::body);
   const Bytes junk(kPieceBytes, 0xee);
   EXPECT_EQ(gather.write(0, body.first(2000)), 2000U);
   EXPECT_EQ(gather.write(100, junk), 0U);
@@ -110,12 +110,12 @@ TEST(Gather, IgnoresRepeatedOversizedAndMisplacedPieces) {
   EXPECT_EQ(gather.write_repair(0, ByteView(junk).first(5)), 0U);
   EXPECT_EQ(gather.write_repair(1'000'000 * kPieceBytes, junk), 0U);
   EXPECT_EQ(gather.write(0, body), size - 2000);
-  EXPECT_TRUE(workshop.finish(parcel.info(), gather.canvas()).block);
+  EXPECT_TRUE(assembler.finish(prepared.info(), gather.buffer()).block);
 }
 
 TEST(Repair, AsManySymbolsAsDamagedPiecesRestoreThemAndOneFewerDoNot) {
-  const Parcel& parcel = *sample_parcel();
-  const ByteView body = parcel.bytes(Part::body);
+  const PreparedBlock& prepared = *sample_prepared();
+  const ByteView body = prepared.bytes(Part::body);
   const auto size = static_cast<uint32_t>(body.size());
   const RepairCode code(size);
   ASSERT_EQ(code.groups(), 2U);
@@ -127,13 +127,13 @@ TEST(Repair, AsManySymbolsAsDamagedPiecesRestoreThemAndOneFewerDoNot) {
       const uint32_t begin = ((size - 1) / kPieceBytes - i) * kPieceBytes;
       present.remove({begin, begin + 1});
     }
-    Workshop workshop;
-    Gather gather(workshop, parcel.info(), Part::body);
+    Assembler assembler;
+    PartialPart gather(assembler, prepared.info(), Part::body);
     for (const Range& range : present.ranges()) {
       gather.write(range.begin, body.subspan(range.begin, range.size()));
     }
     // The first row is lost on the way.
-    const ByteView repair = parcel.repair(Part::body, damaged + code.groups());
+    const ByteView repair = prepared.repair(Part::body, damaged + code.groups());
     for (uint32_t at = code.groups() * kPieceBytes; at < repair.size(); at += kPieceBytes) {
       gather.restore();
       EXPECT_FALSE(gather.complete());
@@ -141,7 +141,7 @@ TEST(Repair, AsManySymbolsAsDamagedPiecesRestoreThemAndOneFewerDoNot) {
     }
     EXPECT_TRUE(gather.restore());
     ASSERT_TRUE(gather.complete());
-    EXPECT_TRUE(std::ranges::equal(gather.canvas().bytes(), body));
+    EXPECT_TRUE(std::ranges::equal(gather.buffer().bytes(), body));
   }
 }
 

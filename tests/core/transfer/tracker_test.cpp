@@ -15,17 +15,18 @@ class Tracking : public testing::Test, protected Fetcher::Owner, protected Track
 // Behind full ports all clients stall at once, and their questions must not fill the ports further.
 TEST_F(Tracking, AsksEverMoreRarelyAboutAStalledBlock) {
   const ledger::ChainParams chain = ledger::ChainParams::tessera();
-  const Parcel parcel(miner::Miner(chain, {.seed = 1, .block_bytes = 1000}).prefix().front());
+  const PreparedBlock prepared(
+      miner::Miner(chain, {.seed = 1, .block_bytes = 1000}).prefix().front());
   ledger::HeaderTree tree(chain);
-  Workshop workshop(nullptr);
-  Fetcher fetcher(workshop, *this, false);
+  Assembler assembler(nullptr);
+  Fetcher fetcher(assembler, *this, false);
   Tracker tracker(tree, fetcher, *this, false);
   Recorder out;
   const auto relay = std::make_shared<Source>(
       Source{wire::Channel{.outbox = &out}, std::make_shared<Link>(), true, 40ms});
   tracker.set_relays({{0, {relay}}});
   tracker.advance({}, wall_now());
-  tracker.on_holdings(0, {.tip = parcel.info(), .height = 1}, {}, {});
+  tracker.on_holdings(0, {.tip = prepared.info(), .height = 1}, {}, {});
 
   const auto questions_between = [&](Duration from, Duration to) {
     for (Duration at = from; at < to; at += 10ms) tracker.advance(Instant{at}, wall_now());

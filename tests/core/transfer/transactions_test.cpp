@@ -3,10 +3,10 @@
 
 #include <random>
 
+#include "transfer/assembler.h"
 #include "transfer/fixtures.h"
 #include "transfer/gossip.h"
 #include "transfer/sketch.h"
-#include "transfer/workshop.h"
 #include "wire/dispatch.h"
 
 namespace tessera::transfer {
@@ -15,53 +15,53 @@ namespace {
 using wire::Part;
 
 TEST(Sketch, LeavesExactlyTheUnknownTransactions) {
-  const Parcel& parcel = *sample_parcel();
-  const auto transactions = miner::loose_transactions(*parcel.block());
+  const PreparedBlock& prepared = *sample_prepared();
+  const auto transactions = miner::loose_transactions(*prepared.block());
   Mempool mempool;
   RangeSet expected;
   for (size_t i = 0; i < transactions.size(); ++i) {
-    const ledger::BlockTx& place = parcel.block()->transactions()[i + 1];
+    const ledger::BlockTx& place = prepared.block()->transactions()[i + 1];
     if (i % 10 < 2) {
       expected.add({place.offset, place.offset + place.size});
     } else {
       mempool.add(transactions[i]);
     }
   }
-  Workshop workshop(&mempool);
-  const auto sketch = workshop.make_canvas(parcel.info(), Part::sketch);
-  const auto body = workshop.make_canvas(parcel.info(), Part::body);
-  sketch->write(0, parcel.bytes(Part::sketch));
-  const RangeSet unknown = workshop.fill(parcel.info(), *sketch, *body);
+  Assembler assembler(&mempool);
+  const auto sketch = assembler.make_buffer(prepared.info(), Part::sketch);
+  const auto body = assembler.make_buffer(prepared.info(), Part::body);
+  sketch->write(0, prepared.bytes(Part::sketch));
+  const RangeSet unknown = assembler.fill(prepared.info(), *sketch, *body);
   ASSERT_EQ(unknown.ranges(), expected.ranges());
   for (const Range& range : unknown.ranges()) {
-    body->write(range.begin, parcel.bytes(Part::body).subspan(range.begin, range.size()));
+    body->write(range.begin, prepared.bytes(Part::body).subspan(range.begin, range.size()));
   }
-  EXPECT_TRUE(workshop.finish(parcel.info(), *body).block);
+  EXPECT_TRUE(assembler.finish(prepared.info(), *body).block);
 }
 
 TEST(Sketch, ADamagedOneIsRefusedOrStillTilesTheBody) {
-  const Parcel& parcel = *sample_parcel();
-  const ByteView sketch = parcel.bytes(Part::sketch);
+  const PreparedBlock& prepared = *sample_prepared();
+  const ByteView sketch = prepared.bytes(Part::sketch);
   std::mt19937 random(3);
   int refused = 0;
   for (int round = 0; round < 2000; ++round) {
     Bytes damaged(sketch.begin(), sketch.end());
     damaged[random() % (round % 2 ? damaged.size() : 8)] = static_cast<uint8_t>(random());
-    const std::optional<Sketch> parsed = parse_sketch(parcel.info(), damaged);
+    const std::optional<Sketch> parsed = parse_sketch(prepared.info(), damaged);
     refused += parsed ? 0 : 1;
     if (!parsed) continue;
     size_t end = parsed->prefix.size();
     for (const Sketch::Slot& slot : parsed->slots) {
       ASSERT_EQ(std::exchange(end, slot.range.end), slot.range.begin);
     }
-    ASSERT_EQ(end, parcel.info().body_bytes);
+    ASSERT_EQ(end, prepared.info().body_bytes);
   }
   EXPECT_GT(refused, 0);
-  EXPECT_FALSE(parse_sketch(parcel.info(), sketch.first(sketch.size() - 1)));
+  EXPECT_FALSE(parse_sketch(prepared.info(), sketch.first(sketch.size() - 1)));
 }
 
 TEST(Sketch, ShortIdsAreSipHashWhetherOneOrMany) {
-  const ledger::Block& block = *sample_parcel()->block();
+  const ledger::Block& block = *sample_prepared()->block();
   std::vector<ledger::Hash> wtxids;
   std::vector<uint64_t> expected;
   for (const ledger::BlockTx& tx : std::span(block.transactions()).first(40)) {
@@ -74,7 +74,7 @@ TEST(Sketch, ShortIdsAreSipHashWhetherOneOrMany) {
 }
 
 TEST(Mempool, RemovingInAnyOrderLeavesTheOthersInPlace) {
-  auto held = miner::loose_transactions(*sample_parcel()->block());
+  auto held = miner::loose_transactions(*sample_prepared()->block());
   held.resize(100);
   Mempool mempool;
   for (const ledger::TxPtr& transaction : held) mempool.add(transaction);
@@ -93,7 +93,7 @@ TEST(Mempool, RemovingInAnyOrderLeavesTheOthersInPlace) {
 }
 
 TEST(Mempool, AFloodingSenderPushesOutOnlyItsOwn) {
-  const auto transactions = miner::loose_transactions(*sample_parcel()->block());
+  const auto transactions = miner::loose_transactions(*sample_prepared()->block());
   constexpr size_t kBytes = 100'000;
   constexpr size_t kModest = 20;
   Mempool mempool(kBytes);
@@ -105,7 +105,7 @@ TEST(Mempool, AFloodingSenderPushesOutOnlyItsOwn) {
     EXPECT_TRUE(mempool.find(brief_id(transactions[i]->wtxid())));
   EXPECT_FALSE(mempool.find(brief_id(transactions[kModest]->wtxid())));
   EXPECT_FALSE(mempool.add(transactions.back(), 1));
-  mempool.remove_mined(*sample_parcel()->block());
+  mempool.remove_mined(*sample_prepared()->block());
   EXPECT_EQ(mempool.bytes(), 0U);
 }
 
@@ -113,7 +113,7 @@ TEST(Gossip, DeliversSmallAndHugeTransactionsThroughLoss) {
   miner::Miner miner(ledger::ChainParams::tessera(), {.seed = 2, .block_bytes = 250'000});
   auto transactions =
       miner::loose_transactions(*miner.mine({.bytes = 250'000, .huge_transactions = true}).block);
-  std::ranges::copy(miner::loose_transactions(*sample_parcel()->block()),
+  std::ranges::copy(miner::loose_transactions(*sample_prepared()->block()),
                     std::back_inserter(transactions));
   Instant now{};
   GossipSender sender(4);

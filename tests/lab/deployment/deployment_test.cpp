@@ -7,8 +7,11 @@
 #include "settings/relay_config.h"
 #include "support/scratch.h"
 
-namespace tessera::config {
+namespace tessera::deployment {
 namespace {
+
+using namespace config;
+using namespace settings;
 
 TEST(Deployment, EveryFileLoads) {
   const Scratch scratch;
@@ -34,4 +37,4 @@ TEST(Deployment, AnExistingOneIsLeftAlone) {
 }
 
 }  // namespace
-}  // namespace tessera::config
+}  // namespace tessera::deployment

@@ -6,8 +6,11 @@
 #include "deployment/deployment.h"
 #include "support/scratch.h"
 
-namespace tessera::config {
+namespace tessera::settings {
 namespace {
+
+using namespace config;
+using namespace deployment;
 
 class RelayFile : public testing::Test {
  protected:
@@ -45,9 +48,9 @@ TEST_F(RelayFile, AReloadRefusesWhatNeedsARestart) {
 
 TEST_F(RelayFile, AChildInheritsTheSettingsInForceAndNotTheFiles) {
   const Descriptor memory(memfd_create("settings", 0));
-  bequeath_config(memory.get(), load("uplink_mbit = 1000  # The longer of the two."));
+  hand_down_config(memory.get(), load("uplink_mbit = 1000  # The longer of the two."));
   const RelayConfig accepted = load("uplink_mbit = 5");
-  bequeath_config(memory.get(), accepted);
+  hand_down_config(memory.get(), accepted);
   std::filesystem::remove_all(scratch_ / "");
   const RelayConfig inherited = inherit_config(memory.get());
   EXPECT_EQ(inherited.uplink_mbit, 5);
@@ -73,4 +76,4 @@ TEST(KeyFile, TakesFilesAsPeopleSaveThem) {
 }
 
 }  // namespace
-}  // namespace tessera::config
+}  // namespace tessera::settings

@@ -33,7 +33,7 @@ class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::
     std::vector<ledger::BlockPtr> blocks = miner.prefix();
     blocks.push_back(block);
     for (const ledger::BlockPtr& each : blocks) {
-      chain.accept(each, Inventory::note_for(transfer::Parcel(each).info()));
+      chain.accept(each, Inventory::note_for(transfer::PreparedBlock(each).info()));
     }
   }
 
@@ -143,7 +143,7 @@ TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
   const Instant start = now;
   std::array<Instant, 2> told{kNever, kNever};
   for (; now < start + 1s; now += 50ms) {
-    subscribers.tell({}, {}, Arrival{std::make_shared<transfer::Parcel>(block)});
+    subscribers.tell({}, {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)});
     while (subscribers.advance(now) <= now) {
     }
     for (const auto& item : std::exchange(sent.items, {})) {
@@ -162,7 +162,7 @@ TEST_P(Precedence, PushesWaitWhileOthersHaveFilledThePort) {
                            {.body_datagrams = kBlockDatagrams}, now);
   port.charge(static_cast<size_t>(kPortBytesPerS / 10), now);
   const Instant free_at = port.free_at();
-  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::Parcel>(block)});
+  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)});
   for (Instant next = now; sent.items.empty(); next = subscribers.advance(now)) now = next;
   EXPECT_THAT(free_at - now, AllOf(Gt(0ms), Lt(10ms)));
 }
@@ -173,7 +173,7 @@ TEST_P(Precedence, ANoticeAndItsDataLeaveAsOneTrain) {
   const Caller node = caller(GetParam());
   subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
                            {.body_datagrams = 4, .backup = false}, now);
-  subscribers.tell(Bytes(300), {}, Arrival{std::make_shared<transfer::Parcel>(block)});
+  subscribers.tell(Bytes(300), {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)});
   for (Instant next = now; next != kNever; next = subscribers.advance(now)) now = next;
   EXPECT_EQ(sent.trains, 1U);
   ASSERT_EQ(sent.items.size(), 2U + 4);
@@ -191,7 +191,7 @@ TEST_P(Precedence, ACrowdIsToldAfterItsEldersAndGetsLittleData) {
     subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
                              {.body_datagrams = i < 30 ? uint16_t{0} : kBlockDatagrams}, now);
   }
-  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::Parcel>(block)});
+  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)});
   for (Instant next = now; next != kNever; next = subscribers.advance(now)) now = next;
 
   const auto to_elder = [&](const auto& item) { return std::ranges::count(elders, item.to) > 0; };

@@ -4,5 +4,5 @@
 
 int main(int /*count*/, char** arguments) {
   return tessera::run_program("supervisor",
-                              [&] { return tessera::relay::supervise(arguments[1]); });
+                              [&] { return tessera::supervisor::supervise(arguments[1]); });
 }

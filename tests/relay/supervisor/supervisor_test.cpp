@@ -15,7 +15,7 @@
 #include "net/udp.h"
 #include "support/scratch.h"
 
-namespace tessera::relay {
+namespace tessera::supervisor {
 namespace {
 
 using fastpath::Caller;
@@ -133,7 +133,8 @@ class Relay : public testing::Test {
   }
 
   Scratch scratch;
-  config::Deployment deployment = config::create_deployment(scratch / "d", {.relays = {{}}});
+  deployment::Deployment deployment =
+      deployment::create_deployment(scratch / "d", {.relays = {{}}});
   wire::Roster roster = *deployment.roster;
   std::filesystem::path file = deployment.relay_file(0);
   Caller first_pool = pool(deployment.pool_keys[0]);
@@ -213,13 +214,13 @@ TEST_F(Relay, WithoutTheGateItRunsOnLoopbackOnly) {
   EXPECT_EQ(poll(first_pool), Reply::unproven);
 
   // It stops before it binds these documentation addresses.
-  const config::RelaySpec spec{.addresses = {*wire::parse_endpoint("192.0.2.1:8400")},
-                               .mesh_addresses = {*wire::parse_endpoint("192.0.2.1:8401")}};
-  Supervisor exposed(config::create_deployment(scratch / "e", {.relays = {spec}}).relay_file(0),
+  const deployment::RelaySpec spec{.addresses = {*wire::parse_endpoint("192.0.2.1:8400")},
+                                   .mesh_addresses = {*wire::parse_endpoint("192.0.2.1:8401")}};
+  Supervisor exposed(deployment::create_deployment(scratch / "e", {.relays = {spec}}).relay_file(0),
                      kIdleSlowPath, false);
   EXPECT_EQ(exposed.wait(), kExitBadInput);
   EXPECT_THAT(exposed.log(), HasSubstr("CAP_BPF"));
 }
 
 }  // namespace
-}  // namespace tessera::relay
+}  // namespace tessera::supervisor

@@ -1,4 +1,4 @@
-#include "supervisor/estate.h"
+#include "supervisor/resources.h"
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -10,7 +10,7 @@
 #include "base/error.h"
 #include "net/udp.h"
 
-namespace tessera::relay {
+namespace tessera::supervisor {
 namespace {
 
 // Twelve of the largest blocks with their sketches, and the waste at the ring's end.
@@ -20,7 +20,7 @@ constexpr size_t kLeastCacheBytes = 56'000'000;
 // Sending a little under the port's rate keeps the queue here, where it has priorities.
 constexpr double kPortPart = 0.99;
 
-size_t cache_bytes(const config::RelayConfig& config) {
+size_t cache_bytes(const settings::RelayConfig& config) {
   return fastpath::Cache::memory_for(
       std::max(kLeastCacheBytes, kCachedBlocks * config.roster->chain.max_block_bytes));
 }
@@ -36,10 +36,10 @@ wire::Secret random_secret() { return Reader(wire::SecretKey::random_seed()).get
 
 }  // namespace
 
-Estate::Memory::Memory(const char* name, size_t bytes)
+Resources::Memory::Memory(const char* name, size_t bytes)
     : file(memory_file(name, bytes)), mapping(file.get(), Mapping::Access::write) {}
 
-Estate::Estate(const config::RelayConfig& config)
+Resources::Resources(const settings::RelayConfig& config)
     : will_("tessera-will", sizeof(Will)),
       board_("tessera-board", sizeof(Board)),
       keyring_("tessera-keyring", sizeof(fastpath::Keyring)),
@@ -71,7 +71,7 @@ Estate::Estate(const config::RelayConfig& config)
   }
 }
 
-void Estate::open_gate(const config::RelayConfig& config) {
+void Resources::open_gate(const settings::RelayConfig& config) {
   try {
     gate_.emplace();
     board().gate_loaded = true;
@@ -84,19 +84,19 @@ void Estate::open_gate(const config::RelayConfig& config) {
   }
 }
 
-void Estate::adopt(const config::RelayConfig& config) {
+void Resources::adopt(const settings::RelayConfig& config) {
   auto& keyring = keyring_.mapping.as<fastpath::Keyring>();
   keyring.load(*config.roster, config.id, config.keys);
   if (gate_) gate_->load_keys(keyring);
-  config::bequeath_config(config_.get(), config);
+  settings::hand_down_config(config_.get(), config);
 }
 
-int Estate::keep(Descriptor socket) {
+int Resources::keep(Descriptor socket) {
   checked(fcntl(socket.get(), F_SETFD, 0), "passing a socket on");
   return sockets_.emplace_back(std::move(socket)).get();
 }
 
-std::array<int, gate::kQueues> Estate::bind_client_address(const wire::Endpoint& address) {
+std::array<int, gate::kQueues> Resources::bind_client_address(const wire::Endpoint& address) {
   std::array<int, gate::kQueues> group{};
   for (size_t i = 0; i < group.size(); ++i) {
     const bool slow = std::ranges::count(kSlowQueues, static_cast<gate::Queue>(i)) > 0;
@@ -114,7 +114,7 @@ std::array<int, gate::kQueues> Estate::bind_client_address(const wire::Endpoint&
   return group;
 }
 
-void Estate::exchange_with_gate() {
+void Resources::exchange_with_gate() {
   if (!gate_) return;
   gate_->set_senior_before(board().fast.senior_before);
   for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
@@ -123,4 +123,4 @@ void Estate::exchange_with_gate() {
   }
 }
 
-}  // namespace tessera::relay
+}  // namespace tessera::supervisor

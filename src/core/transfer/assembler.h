@@ -12,14 +12,14 @@
 namespace tessera::transfer {
 
 // Where the bytes of one part of one block are put together.
-class Canvas {
+class PartBuffer {
  public:
-  virtual ~Canvas() = default;
+  virtual ~PartBuffer() = default;
   // Always within the part. After a failed check, bytes may be written a second time.
   virtual void write(uint32_t offset, ByteView bytes) = 0;
   // The whole part. Bytes not yet written have no particular value.
   virtual ByteView bytes() = 0;
-  // Parses the part as a block. A canvas may give its bytes up to a block that parses.
+  // Parses the part as a block. A buffer may give its bytes up to a block that parses.
   virtual ledger::ParsedBlock parse();
 
   // What a sketch put into this body, by position in the block. It saves hashing them again.
@@ -27,23 +27,23 @@ class Canvas {
 };
 
 // This class does every step itself, in memory of its own.
-class Workshop {
+class Assembler {
  public:
   // Without a mempool, sketches are of no use.
-  explicit Workshop(const Mempool* mempool = nullptr) : mempool_(mempool) {}
-  virtual ~Workshop() = default;
+  explicit Assembler(const Mempool* mempool = nullptr) : mempool_(mempool) {}
+  virtual ~Assembler() = default;
 
   virtual bool knows_transactions() const { return mempool_ != nullptr && !mempool_->empty(); }
 
   // `part` is the body or the sketch.
-  virtual std::unique_ptr<Canvas> make_canvas(const wire::BlockInfo& info, wire::Part part);
+  virtual std::unique_ptr<PartBuffer> make_buffer(const wire::BlockInfo& info, wire::Part part);
 
   // Writes to `body` all that the sketch and the known transactions give, and returns what they do
   // not give: all of the body if the sketch is malformed.
-  virtual RangeSet fill(const wire::BlockInfo& info, Canvas& sketch, Canvas& body);
+  virtual RangeSet fill(const wire::BlockInfo& info, PartBuffer& sketch, PartBuffer& body);
 
-  // Checks a body of which every byte has been written. After a success the canvas is spent.
-  virtual ledger::ParsedBlock finish(const wire::BlockInfo& info, Canvas& body);
+  // Checks a body of which every byte has been written. After a success the buffer is spent.
+  virtual ledger::ParsedBlock finish(const wire::BlockInfo& info, PartBuffer& body);
 
   virtual std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,
                                                                 const wire::Roster& roster);

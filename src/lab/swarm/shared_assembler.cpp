@@ -1,4 +1,4 @@
-#include "swarm/shared_workshop.h"
+#include "swarm/shared_assembler.h"
 
 namespace tessera::swarm {
 namespace {
@@ -9,10 +9,10 @@ using wire::Range;
 // Eight relays sign about this many in two minutes.
 constexpr size_t kCachedAnnouncements = 4096;
 
-class ComparingCanvas final : public transfer::Canvas {
+class ComparingBuffer final : public transfer::PartBuffer {
  public:
   // It is private from the start unless `truth` has `size` bytes.
-  ComparingCanvas(const KnownBlock* known, ByteView truth, uint32_t size, Counters& counters)
+  ComparingBuffer(const KnownBlock* known, ByteView truth, uint32_t size, Counters& counters)
       : known_(known), truth_(truth), size_(size), counters_(counters) {
     if (truth.size() != size) make_private();
   }
@@ -82,7 +82,9 @@ class ComparingCanvas final : public transfer::Canvas {
   Counters& counters_;
 };
 
-ComparingCanvas& ours(transfer::Canvas& canvas) { return dynamic_cast<ComparingCanvas&>(canvas); }
+ComparingBuffer& ours(transfer::PartBuffer& buffer) {
+  return dynamic_cast<ComparingBuffer&>(buffer);
+}
 
 }  // namespace
 
@@ -102,49 +104,50 @@ std::optional<wire::Announcement> AnnouncementCache::verify(ByteView bytes,
   return announcement;
 }
 
-std::unique_ptr<transfer::Canvas> SharedWorkshop::make_canvas(const wire::BlockInfo& info,
-                                                              wire::Part part) {
+std::unique_ptr<transfer::PartBuffer> SharedAssembler::make_buffer(const wire::BlockInfo& info,
+                                                                   wire::Part part) {
   const KnownBlock* known = catalog_.find(info.header.hash());
   const bool is_body = part == wire::Part::body;
   ByteView truth;
   if (known != nullptr) truth = is_body ? known->block->bytes() : ByteView(known->sketch);
-  return std::make_unique<ComparingCanvas>(
+  return std::make_unique<ComparingBuffer>(
       known, truth, is_body ? info.body_bytes : info.sketch_bytes, counters_);
 }
 
-RangeSet SharedWorkshop::fill(const wire::BlockInfo& info, transfer::Canvas& sketch,
-                              transfer::Canvas& body) {
-  ComparingCanvas& canvas = ours(body);
-  const KnownBlock* known = canvas.known();
-  const bool as_known = ours(sketch).settle() && known != nullptr && canvas.shared();
+RangeSet SharedAssembler::fill(const wire::BlockInfo& info, transfer::PartBuffer& sketch,
+                               transfer::PartBuffer& body) {
+  ComparingBuffer& buffer = ours(body);
+  const KnownBlock* known = buffer.known();
+  const bool as_known = ours(sketch).settle() && known != nullptr && buffer.shared();
   std::optional<SketchMatch> own_match;
   if (!as_known) own_match = catalog_.match(info, sketch.bytes(), known);
   const std::optional<SketchMatch>& match = as_known ? known->match : own_match;
   if (!match) return RangeSet({0, info.body_bytes});
 
   RangeSet missing;
-  canvas.write(0, match->prefix);
+  buffer.write(0, match->prefix);
   const Membership membership = membership_;               // A copy stays in registers.
   auto run = static_cast<uint32_t>(match->prefix.size());  // From here on, all were held and true.
   for (const SketchMatch::Slot& slot : match->slots) {
     const bool held =
         slot.transaction != nullptr && (slot.in_every_mempool || membership.holds(slot.tag));
     if (held && slot.is_true) continue;
-    canvas.write_true({std::exchange(run, slot.range.end), slot.range.begin});
+    buffer.write_true({std::exchange(run, slot.range.end), slot.range.begin});
     if (held) {
-      canvas.write(slot.range.begin, slot.transaction->bytes());
+      buffer.write(slot.range.begin, slot.transaction->bytes());
     } else {
       missing.add(slot.range);
     }
   }
-  if (!match->slots.empty()) canvas.write_true({run, match->slots.back().range.end});
+  if (!match->slots.empty()) buffer.write_true({run, match->slots.back().range.end});
   return missing;
 }
 
-ledger::ParsedBlock SharedWorkshop::finish(const wire::BlockInfo& info, transfer::Canvas& body) {
-  ComparingCanvas& canvas = ours(body);
-  if (canvas.settle() && canvas.known() != nullptr) return {canvas.known()->block};
-  return Workshop::finish(info, body);
+ledger::ParsedBlock SharedAssembler::finish(const wire::BlockInfo& info,
+                                            transfer::PartBuffer& body) {
+  ComparingBuffer& buffer = ours(body);
+  if (buffer.settle() && buffer.known() != nullptr) return {buffer.known()->block};
+  return Assembler::finish(info, body);
 }
 
 }  // namespace tessera::swarm

@@ -1,11 +1,12 @@
 // Calls to a full node's JSON-RPC interface, over HTTP.
 #pragma once
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
-#include "settings/relay_config.h"
+#include "base/time.h"
 
-namespace tessera::validator {
+namespace tessera::rpc {
 
 // The node gave no JSON-RPC answer. The message says why, in words for an operator.
 class NoAnswer : public std::runtime_error {
@@ -29,7 +30,7 @@ std::optional<Answer> parse_answer(std::string_view body);
 class JsonRpc {
  public:
   // Throws InputError if the URL is not http://HOST:PORT[/PATH].
-  JsonRpc(const config::ValidatorSettings& settings, Duration timeout);
+  JsonRpc(const std::string& url, std::filesystem::path credentials_file, Duration timeout);
 
   // Throws NoAnswer. The credentials are read for each call, since a node writes a new cookie file
   // whenever it starts.
@@ -43,4 +44,4 @@ class JsonRpc {
   Duration timeout_;
 };
 
-}  // namespace tessera::validator
+}  // namespace tessera::rpc

@@ -1,4 +1,4 @@
-#include "validator/json_rpc.h"
+#include "rpc/json_rpc.h"
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -8,7 +8,7 @@
 #include "monitor/http.h"
 #include "rpc/credentials.h"
 
-namespace tessera::validator {
+namespace tessera::rpc {
 namespace {
 
 constexpr unsigned kUnauthorized = 401;
@@ -53,18 +53,17 @@ std::optional<Answer> parse_answer(std::string_view body) {
   return Answer{std::move(json["result"])};
 }
 
-JsonRpc::JsonRpc(const config::ValidatorSettings& settings, Duration timeout)
-    : credentials_file_(settings.credentials_file), timeout_(timeout) {
-  if (settings.url.find('@') != std::string::npos) {
+JsonRpc::JsonRpc(const std::string& url, std::filesystem::path credentials_file, Duration timeout)
+    : credentials_file_(std::move(credentials_file)), timeout_(timeout) {
+  if (url.find('@') != std::string::npos) {
     throw InputError(
         "the validator's URL must not hold a password; put it in the credentials file");
   }
   static const std::regex kUrl(R"(http://(?:\[([0-9a-f:.]+)\]|([\w.-]+)):(\d{1,5})(/[!-~]*)?)",
                                std::regex::icase);
   std::smatch parts;
-  if (!std::regex_match(settings.url, parts, kUrl) || std::stoi(parts[3]) > UINT16_MAX) {
-    throw InputError("the validator's URL must look like http://127.0.0.1:8332, not \"{}\"",
-                     settings.url);
+  if (!std::regex_match(url, parts, kUrl) || std::stoi(parts[3]) > UINT16_MAX) {
+    throw InputError("the validator's URL must look like http://127.0.0.1:8332, not \"{}\"", url);
   }
   host_ = parts[1].matched ? parts[1] : parts[2];
   port_ = parts[3];
@@ -92,4 +91,4 @@ Answer JsonRpc::call(std::string_view method, nlohmann::json params) const {
                              method, response.status));
 }
 
-}  // namespace tessera::validator
+}  // namespace tessera::rpc

@@ -1,25 +1,25 @@
 #include <gmock/gmock.h>
 
 #include "miner/miner.h"
-#include "swarm/shared_workshop.h"
-#include "transfer/parcel.h"
+#include "swarm/shared_assembler.h"
+#include "transfer/prepared_block.h"
 
 namespace tessera::swarm {
 namespace {
 
 using wire::Part;
 
-class SharedWorkshopTest : public testing::Test {
+class SharedAssemblerTest : public testing::Test {
  protected:
-  SharedWorkshop workshop_of(const Membership& membership) {
+  SharedAssembler assembler_of(const Membership& membership) {
     return {catalog, membership, announcements, counters};
   }
-  void write_body(transfer::Canvas& canvas, wire::Range range) const {
-    canvas.write(range.begin, block->bytes().subspan(range.begin, range.size()));
+  void write_body(transfer::PartBuffer& buffer, wire::Range range) const {
+    buffer.write(range.begin, block->bytes().subspan(range.begin, range.size()));
   }
-  transfer::RangeSet fill(transfer::Workshop& with, ByteView sketch_bytes,
-                          transfer::Canvas& body) const {
-    const auto sketch = with.make_canvas(info, Part::sketch);
+  transfer::RangeSet fill(transfer::Assembler& with, ByteView sketch_bytes,
+                          transfer::PartBuffer& body) const {
+    const auto sketch = with.make_buffer(info, Part::sketch);
     sketch->write(0, sketch_bytes);
     return with.fill(info, *sketch, body);
   }
@@ -27,68 +27,68 @@ class SharedWorkshopTest : public testing::Test {
   miner::Miner miner{ledger::ChainParams::tessera(),
                      {.block_bytes = 60'000, .spare_bytes = 20'000}};
   ledger::BlockPtr block = miner.mine({.bytes = 60'000}).block;
-  transfer::Parcel parcel{block};
-  wire::BlockInfo info = parcel.info();
+  transfer::PreparedBlock prepared{block};
+  wire::BlockInfo info = prepared.info();
   Catalog catalog{1, miner.spare_transactions(20'000)};
   int new_announcements = 0;
   AnnouncementCache announcements{[this](const wire::Announcement&) { ++new_announcements; }};
   Counters counters;
-  SharedWorkshop workshop = workshop_of({0, Dice(1, 1)});
+  SharedAssembler assembler = assembler_of({0, Dice(1, 1)});
 };
 
-TEST_F(SharedWorkshopTest, TrueBytesInAnyOrderGiveTheSharedBlock) {
+TEST_F(SharedAssemblerTest, TrueBytesInAnyOrderGiveTheSharedBlock) {
   catalog.add(block, 0);
-  const auto body = workshop.make_canvas(info, Part::body);
+  const auto body = assembler.make_buffer(info, Part::body);
   write_body(*body, {1000, info.body_bytes});
   write_body(*body, {0, 1000});
-  EXPECT_EQ(workshop.finish(info, *body).block, block);
+  EXPECT_EQ(assembler.finish(info, *body).block, block);
   EXPECT_EQ(counters.compared_bytes, info.body_bytes);
   EXPECT_EQ(counters.private_copies, 0);
 }
 
-TEST_F(SharedWorkshopTest, AClientThatSkipsBytesDoesNotGetTheBlock) {
+TEST_F(SharedAssemblerTest, AClientThatSkipsBytesDoesNotGetTheBlock) {
   catalog.add(block, 0);
-  const auto body = workshop.make_canvas(info, Part::body);
+  const auto body = assembler.make_buffer(info, Part::body);
   write_body(*body, {0, 1000});
   write_body(*body, {0, 1000});
   write_body(*body, {2000, info.body_bytes});
-  EXPECT_EQ(workshop.finish(info, *body).block, nullptr);
+  EXPECT_EQ(assembler.finish(info, *body).block, nullptr);
 }
 
-TEST_F(SharedWorkshopTest, OneWrongByteFailsTheRealCheckUntilItIsWrittenAgain) {
+TEST_F(SharedAssemblerTest, OneWrongByteFailsTheRealCheckUntilItIsWrittenAgain) {
   catalog.add(block, 0);
-  const auto body = workshop.make_canvas(info, Part::body);
+  const auto body = assembler.make_buffer(info, Part::body);
   write_body(*body, {0, 5000});
   body->write(5000, Bytes{static_cast<uint8_t>(~block->bytes()[5000])});
   write_body(*body, {5001, info.body_bytes});
-  EXPECT_EQ(workshop.finish(info, *body).block, nullptr);
+  EXPECT_EQ(assembler.finish(info, *body).block, nullptr);
   write_body(*body, {5000, 5001});
-  const ledger::BlockPtr own = workshop.finish(info, *body).block;
+  const ledger::BlockPtr own = assembler.finish(info, *body).block;
   ASSERT_NE(own, nullptr);
   EXPECT_NE(own, block);
   EXPECT_EQ(own->hash(), block->hash());
 }
 
-TEST_F(SharedWorkshopTest, AnUnknownBlockIsCheckedInFull) {
-  const auto body = workshop.make_canvas(info, Part::body);
+TEST_F(SharedAssemblerTest, AnUnknownBlockIsCheckedInFull) {
+  const auto body = assembler.make_buffer(info, Part::body);
   write_body(*body, {0, info.body_bytes});
-  EXPECT_EQ(workshop.finish(info, *body).block->hash(), block->hash());
+  EXPECT_EQ(assembler.finish(info, *body).block->hash(), block->hash());
   EXPECT_EQ(counters.private_copies, 1);
 }
 
-TEST_F(SharedWorkshopTest, FillsWhatARealMempoolWouldFromTrueAndDamagedSketches) {
+TEST_F(SharedAssemblerTest, FillsWhatARealMempoolWouldFromTrueAndDamagedSketches) {
   catalog.add(block, 0.2);
   for (uint64_t client = 0; client < 40; ++client) {
     const Membership membership(0.7, Dice(1, client));
     transfer::Mempool mempool;
     for (const ledger::TxPtr& held : catalog.mempool_of(membership)) mempool.add(held);
-    transfer::Workshop real(&mempool);
-    SharedWorkshop shared = workshop_of(membership);
-    Bytes sketch(parcel.bytes(Part::sketch).begin(), parcel.bytes(Part::sketch).end());
+    transfer::Assembler real(&mempool);
+    SharedAssembler shared = assembler_of(membership);
+    Bytes sketch(prepared.bytes(Part::sketch).begin(), prepared.bytes(Part::sketch).end());
     if (client % 2 == 1) sketch[client * 37 % sketch.size()] ^= 4;
 
-    const auto real_body = real.make_canvas(info, Part::body);
-    const auto shared_body = shared.make_canvas(info, Part::body);
+    const auto real_body = real.make_buffer(info, Part::body);
+    const auto shared_body = shared.make_buffer(info, Part::body);
     const transfer::RangeSet missing = fill(shared, sketch, *shared_body);
     ASSERT_EQ(missing.ranges(), fill(real, sketch, *real_body).ranges());
     for (const wire::Range& range : missing.ranges()) {
@@ -103,15 +103,15 @@ TEST_F(SharedWorkshopTest, FillsWhatARealMempoolWouldFromTrueAndDamagedSketches)
   }
 }
 
-TEST_F(SharedWorkshopTest, AnAlteredAnnouncementIsNotTakenForTheCachedOne) {
+TEST_F(SharedAssemblerTest, AnAlteredAnnouncementIsNotTakenForTheCachedOne) {
   const wire::SecretKey key(wire::Seed{1});
   const wire::Roster roster{.chain = ledger::ChainParams::tessera(),
                             .relays = {{.keys = {key.public_key()}}}};
   Bytes bytes = wire::sign(wire::Announcement{.seq = 5}, roster.chain, key);
-  EXPECT_EQ(workshop.verify_announcement(bytes, roster)->seq, 5);
-  EXPECT_EQ(workshop.verify_announcement(bytes, roster)->seq, 5);
+  EXPECT_EQ(assembler.verify_announcement(bytes, roster)->seq, 5);
+  EXPECT_EQ(assembler.verify_announcement(bytes, roster)->seq, 5);
   bytes[4] ^= 1;
-  EXPECT_FALSE(workshop.verify_announcement(bytes, roster));
+  EXPECT_FALSE(assembler.verify_announcement(bytes, roster));
   EXPECT_EQ(new_announcements, 1);
 }
 

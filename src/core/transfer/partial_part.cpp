@@ -1,26 +1,26 @@
-#include "transfer/gather.h"
+#include "transfer/partial_part.h"
 
 namespace tessera::transfer {
 
-Gather::Gather(Workshop& workshop, const wire::BlockInfo& info, wire::Part part)
+PartialPart::PartialPart(Assembler& assembler, const wire::BlockInfo& info, wire::Part part)
     : size_(part == wire::Part::body ? info.body_bytes : info.sketch_bytes),
-      canvas_(workshop.make_canvas(info, part)),
+      buffer_(assembler.make_buffer(info, part)),
       missing_({0, size_}),
       code_(size_) {}
 
-uint32_t Gather::write(uint32_t offset, ByteView bytes) {
+uint32_t PartialPart::write(uint32_t offset, ByteView bytes) {
   if (offset > size_ || bytes.size() > size_ - offset) return 0;
   const Range range{offset, offset + static_cast<uint32_t>(bytes.size())};
   const uint32_t missing_before = missing_.bytes();
   missing_.for_each_within(range, [&](Range gap) {
-    canvas_->write(gap.begin, bytes.subspan(gap.begin - offset, gap.size()));
+    buffer_->write(gap.begin, bytes.subspan(gap.begin - offset, gap.size()));
   });
   missing_.remove(range);
   changed_ = true;
   return missing_before - missing_.bytes();
 }
 
-uint32_t Gather::write_repair(uint32_t offset, ByteView bytes) {
+uint32_t PartialPart::write_repair(uint32_t offset, ByteView bytes) {
   const uint32_t index = offset / wire::kPieceBytes;
   if (complete() || offset % wire::kPieceBytes != 0 || bytes.size() != wire::kPieceBytes ||
       index >= code_.max_symbols() || symbols_.contains(index)) {
@@ -31,14 +31,14 @@ uint32_t Gather::write_repair(uint32_t offset, ByteView bytes) {
   return wire::kPieceBytes;
 }
 
-bool Gather::restore() {
+bool PartialPart::restore() {
   if (!std::exchange(changed_, false) || symbols_.empty() || complete()) return false;
   const uint32_t missing_before = missing_.bytes();
-  code_.restore(symbols_, *canvas_, missing_);
+  code_.restore(symbols_, *buffer_, missing_);
   return missing_.bytes() != missing_before;
 }
 
-void Gather::keep_missing_only(const RangeSet& unknown) {
+void PartialPart::keep_missing_only(const RangeSet& unknown) {
   RangeSet still_missing;
   for (const Range& range : unknown.ranges()) {
     missing_.for_each_within(range, [&](Range gap) { still_missing.add(gap); });
@@ -47,7 +47,7 @@ void Gather::keep_missing_only(const RangeSet& unknown) {
   changed_ = true;
 }
 
-void Gather::reopen(Range range) {
+void PartialPart::reopen(Range range) {
   missing_.add(range);
   symbols_.clear();
 }

@@ -11,7 +11,7 @@
 
 namespace tessera::client {
 
-class Gauge {
+class UplinkProbe {
  public:
   // Call only while the uplink is idle.
   Instant advance(const std::deque<Contact>& contacts, Context& context, Instant now);

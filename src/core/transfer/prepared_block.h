@@ -14,9 +14,9 @@ uint64_t segment_digest(ByteView body, size_t index);
 wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes);
 
 // For one thread at a time: repair data is computed when it is first asked for.
-class Parcel {
+class PreparedBlock {
  public:
-  explicit Parcel(ledger::BlockPtr block);
+  explicit PreparedBlock(ledger::BlockPtr block);
 
   const ledger::BlockPtr& block() const { return block_; }
   const ledger::Hash& hash() const { return block_->hash(); }
@@ -25,7 +25,7 @@ class Parcel {
   // What a request for this part may ask of.
   ByteView bytes(wire::Part part) const;
   // The first `symbols` repair symbols of the body or the sketch, or as many as the code has.
-  // The view lasts as long as the parcel.
+  // The view lasts as long as the prepared block.
   ByteView repair(wire::Part part, uint32_t symbols) const;
 
  private:
@@ -35,6 +35,6 @@ class Parcel {
   mutable Bytes body_repair_;
   mutable Bytes sketch_repair_;
 };
-using ParcelPtr = std::shared_ptr<const Parcel>;
+using PreparedBlockPtr = std::shared_ptr<const PreparedBlock>;
 
 }  // namespace tessera::transfer

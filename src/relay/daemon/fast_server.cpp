@@ -1,4 +1,4 @@
-#include "supervisor/fast_server.h"
+#include "daemon/fast_server.h"
 
 #include <sys/epoll.h>
 #include <sys/resource.h>
@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "net/udp.h"
 
-namespace tessera::relay {
+namespace tessera::daemon {
 namespace {
 
 using gate::Queue;
@@ -35,7 +35,7 @@ constexpr Queue kDataQueue = Queue::requests;
 
 class FastServer {
  public:
-  explicit FastServer(Inheritance& inheritance)
+  explicit FastServer(supervisor::Inheritance& inheritance)
       : inheritance_(inheritance),
         path_({inheritance.keyring(), inheritance.cache(), inheritance.board().port,
                inheritance.board().fast},
@@ -100,14 +100,14 @@ class FastServer {
     }
   }
 
-  Inheritance& inheritance_;
+  supervisor::Inheritance& inheritance_;
   fastpath::FastPath path_;
   std::atomic<uint32_t> bell_{0};  // changes when there is work for idle serving threads
 };
 
 }  // namespace
 
-void run_fast_path(Inheritance& inheritance) {
+void run_fast_path(supervisor::Inheritance& inheritance) {
   FastServer server(inheritance);
   for (const Desk& desk : kDesks) std::thread(&FastServer::read, &server, desk).detach();
   for (unsigned i = 0; i < inheritance.threads(); ++i) {
@@ -117,4 +117,4 @@ void run_fast_path(Inheritance& inheritance) {
   for (;;) pause();
 }
 
-}  // namespace tessera::relay
+}  // namespace tessera::daemon

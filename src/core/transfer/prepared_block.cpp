@@ -1,4 +1,4 @@
-#include "transfer/parcel.h"
+#include "transfer/prepared_block.h"
 
 #include "transfer/repair.h"
 #include "transfer/sketch.h"
@@ -25,12 +25,12 @@ wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes) {
   return info;
 }
 
-Parcel::Parcel(ledger::BlockPtr block)
+PreparedBlock::PreparedBlock(ledger::BlockPtr block)
     : block_(std::move(block)),
       sketch_(make_sketch(*block_)),
       info_(describe_bytes(block_->bytes(), sketch_.size())) {}
 
-ByteView Parcel::bytes(wire::Part part) const {
+ByteView PreparedBlock::bytes(wire::Part part) const {
   if (part == wire::Part::body) return block_->bytes();
   if (part == wire::Part::body_repair) {
     return repair(wire::Part::body, RepairCode(info_.body_bytes).requestable_symbols());
@@ -38,7 +38,7 @@ ByteView Parcel::bytes(wire::Part part) const {
   return part == wire::Part::sketch ? ByteView(sketch_) : ByteView();
 }
 
-ByteView Parcel::repair(wire::Part part, uint32_t symbols) const {
+ByteView PreparedBlock::repair(wire::Part part, uint32_t symbols) const {
   Bytes& repair = part == wire::Part::body ? body_repair_ : sketch_repair_;
   const RepairCode code(bytes(part).size());
   repair.reserve(size_t{code.max_symbols()} * wire::kPieceBytes);  // Earlier views stay valid.

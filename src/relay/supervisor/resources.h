@@ -5,16 +5,16 @@
 #include "settings/relay_config.h"
 #include "supervisor/inheritance.h"
 
-namespace tessera::relay {
+namespace tessera::supervisor {
 
-class Estate {
+class Resources {
  public:
   // Needs privileges for the gate. Throws InputError if an address is taken, or if the gate cannot
   // be loaded and this relay may not run without it.
-  explicit Estate(const config::RelayConfig& config);
+  explicit Resources(const settings::RelayConfig& config);
 
   // Puts the settings and their keys in force. Changes nothing if it refuses them.
-  void adopt(const config::RelayConfig& config);
+  void adopt(const settings::RelayConfig& config);
   // Tells the gate who is senior, and the board what the gate has counted.
   void exchange_with_gate();
 
@@ -27,7 +27,7 @@ class Estate {
     Descriptor file;
     Mapping mapping;
   };
-  void open_gate(const config::RelayConfig& config);
+  void open_gate(const settings::RelayConfig& config);
   int keep(Descriptor socket);
   std::array<int, gate::kQueues> bind_client_address(const wire::Endpoint& address);
 
@@ -40,4 +40,4 @@ class Estate {
   std::vector<Descriptor> sockets_;
 };
 
-}  // namespace tessera::relay
+}  // namespace tessera::supervisor

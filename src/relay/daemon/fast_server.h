@@ -7,9 +7,9 @@
 
 #include "supervisor/inheritance.h"
 
-namespace tessera::relay {
+namespace tessera::daemon {
 
 // Runs until the process is ended. It keeps nothing that needs an orderly end.
-[[noreturn]] void run_fast_path(Inheritance& inheritance);
+[[noreturn]] void run_fast_path(supervisor::Inheritance& inheritance);
 
-}  // namespace tessera::relay
+}  // namespace tessera::daemon

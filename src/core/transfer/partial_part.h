@@ -5,9 +5,9 @@
 
 namespace tessera::transfer {
 
-class Gather {
+class PartialPart {
  public:
-  Gather(Workshop& workshop, const wire::BlockInfo& info, wire::Part part);
+  PartialPart(Assembler& assembler, const wire::BlockInfo& info, wire::Part part);
 
   // Both return how many bytes were new. The first writer of a byte wins, and anything that does
   // not fit the part is ignored.
@@ -16,18 +16,18 @@ class Gather {
   // Uses the repair symbols, as far as they go. Returns whether that restored anything.
   bool restore();
 
-  // Everything but `unknown` has been written to the canvas by other means.
+  // Everything but `unknown` has been written to the buffer by other means.
   void keep_missing_only(const RangeSet& unknown);
   // These bytes were wrong, and so may the repair symbols have been.
   void reopen(Range range);
 
   bool complete() const { return missing_.empty(); }
   const RangeSet& missing() const { return missing_; }
-  Canvas& canvas() { return *canvas_; }
+  PartBuffer& buffer() { return *buffer_; }
 
  private:
   uint32_t size_;
-  std::unique_ptr<Canvas> canvas_;
+  std::unique_ptr<PartBuffer> buffer_;
   RangeSet missing_;
   RepairCode code_;
   std::map<uint32_t, RepairCode::Symbol> symbols_;

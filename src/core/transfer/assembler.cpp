@@ -1,13 +1,13 @@
-#include "transfer/workshop.h"
+#include "transfer/assembler.h"
 
 #include "transfer/sketch.h"
 
 namespace tessera::transfer {
 namespace {
 
-class OwnCanvas final : public Canvas {
+class OwnBuffer final : public PartBuffer {
  public:
-  explicit OwnCanvas(size_t size) : bytes_(size) {}
+  explicit OwnBuffer(size_t size) : bytes_(size) {}
 
   void write(uint32_t offset, ByteView bytes) override {
     assert(offset + bytes.size() <= bytes_.size());
@@ -59,17 +59,17 @@ std::vector<ledger::TxPtr> match(const Sketch& sketch, const ledger::Hash& block
 
 }  // namespace
 
-ledger::ParsedBlock Canvas::parse() {
+ledger::ParsedBlock PartBuffer::parse() {
   const ByteView part = bytes();
   return ledger::parse_block(Bytes(part.begin(), part.end()), filled_from);
 }
 
-std::unique_ptr<Canvas> Workshop::make_canvas(const wire::BlockInfo& info, wire::Part part) {
-  return std::make_unique<OwnCanvas>(part == wire::Part::body ? info.body_bytes
+std::unique_ptr<PartBuffer> Assembler::make_buffer(const wire::BlockInfo& info, wire::Part part) {
+  return std::make_unique<OwnBuffer>(part == wire::Part::body ? info.body_bytes
                                                               : info.sketch_bytes);
 }
 
-RangeSet Workshop::fill(const wire::BlockInfo& info, Canvas& sketch, Canvas& body) {
+RangeSet Assembler::fill(const wire::BlockInfo& info, PartBuffer& sketch, PartBuffer& body) {
   const std::optional<Sketch> parsed = parse_sketch(info, sketch.bytes());
   if (!parsed || mempool_ == nullptr) return RangeSet({0, info.body_bytes});
   body.write(0, parsed->prefix);
@@ -88,15 +88,15 @@ RangeSet Workshop::fill(const wire::BlockInfo& info, Canvas& sketch, Canvas& bod
   return unknown;
 }
 
-ledger::ParsedBlock Workshop::finish(const wire::BlockInfo& info, Canvas& body) {
+ledger::ParsedBlock Assembler::finish(const wire::BlockInfo& info, PartBuffer& body) {
   if (Reader(body.bytes()).get<ledger::Header>() != info.header) {
     return {nullptr, ledger::BodyFault::malformed};
   }
   return body.parse();
 }
 
-std::optional<wire::Announcement> Workshop::verify_announcement(ByteView signed_announcement,
-                                                                const wire::Roster& roster) {
+std::optional<wire::Announcement> Assembler::verify_announcement(ByteView signed_announcement,
+                                                                 const wire::Roster& roster) {
   return wire::verify<wire::Announcement>(signed_announcement, roster);
 }
 

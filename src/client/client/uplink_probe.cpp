@@ -1,4 +1,4 @@
-#include "client/gauge.h"
+#include "client/uplink_probe.h"
 
 #include "transfer/packer.h"
 
@@ -29,13 +29,13 @@ void send_filler(wire::Channel& channel) {
 
 }  // namespace
 
-std::optional<double> Gauge::rate() const {
+std::optional<double> UplinkProbe::rate() const {
   return samples_taken_ > 0 ? std::optional(std::ranges::max(samples_)) : std::nullopt;
 }
 
-bool Gauge::wide() const { return rate() >= kWideRate; }
+bool UplinkProbe::wide() const { return rate() >= kWideRate; }
 
-Instant Gauge::advance(const std::deque<Contact>& contacts, Context& context, Instant now) {
+Instant UplinkProbe::advance(const std::deque<Contact>& contacts, Context& context, Instant now) {
   if (now < probe_at_) return probe_at_;
   if (std::exchange(awaited_, false)) {
     train_ = 0;  // It may have overflowed the queue.
@@ -52,7 +52,8 @@ Instant Gauge::advance(const std::deque<Contact>& contacts, Context& context, In
   return kNever;
 }
 
-void Gauge::probe(const Contact& contact, transfer::Source& source, Context& context, Instant now) {
+void UplinkProbe::probe(const Contact& contact, transfer::Source& source, Context& context,
+                        Instant now) {
   marks_ = {{{context.stamps.make(now, kFirstTag)}, {context.stamps.make(now, kFirstTag + 1)}}};
   train_ = std::max(train_, kLeastTrain);
   source.channel.send(contact.poll_with(marks_[0].nonce));
@@ -63,7 +64,7 @@ void Gauge::probe(const Contact& contact, transfer::Source& source, Context& con
   probe_at_ = now + source.rtt + kReplyWait;
 }
 
-void Gauge::on_poll_reply(uint64_t nonce, Instant arrived) {
+void UplinkProbe::on_poll_reply(uint64_t nonce, Instant arrived) {
   const auto mark = std::ranges::find(marks_, nonce, &Mark::nonce);
   if (!awaited_ || mark == marks_.end()) return;
   mark->replied = std::min(mark->replied, arrived);
@@ -72,7 +73,7 @@ void Gauge::on_poll_reply(uint64_t nonce, Instant arrived) {
   take_sample(std::max<Duration>(marks_[1].replied - marks_[0].replied, 1us), arrived);
 }
 
-void Gauge::take_sample(Duration spacing, Instant now) {
+void UplinkProbe::take_sample(Duration spacing, Instant now) {
   const double datagrams_per_s = train_ / to_seconds(spacing);
   const bool too_short = spacing < kLeastSpacing && train_ < kMostTrain;
   train_ = static_cast<uint32_t>(

@@ -7,6 +7,7 @@
 
 #include "swarm/catalog.h"
 #include "swarm/setup.h"
+#include "transfer/assembler.h"
 
 namespace tessera::swarm {
 
@@ -29,21 +30,21 @@ class AnnouncementCache {
   boost::unordered_flat_map<uint64_t, Verified> verified_;  // by the signature's last bytes
 };
 
-class SharedWorkshop final : public transfer::Workshop {
+class SharedAssembler final : public transfer::Assembler {
  public:
-  SharedWorkshop(const Catalog& catalog, const Membership& membership,
-                 AnnouncementCache& announcements, Counters& counters)
+  SharedAssembler(const Catalog& catalog, const Membership& membership,
+                  AnnouncementCache& announcements, Counters& counters)
       : catalog_(catalog),
         membership_(membership),
         announcements_(announcements),
         counters_(counters) {}
 
   bool knows_transactions() const override { return membership_.any(); }
-  std::unique_ptr<transfer::Canvas> make_canvas(const wire::BlockInfo& info,
-                                                wire::Part part) override;
-  transfer::RangeSet fill(const wire::BlockInfo& info, transfer::Canvas& sketch,
-                          transfer::Canvas& body) override;
-  ledger::ParsedBlock finish(const wire::BlockInfo& info, transfer::Canvas& body) override;
+  std::unique_ptr<transfer::PartBuffer> make_buffer(const wire::BlockInfo& info,
+                                                    wire::Part part) override;
+  transfer::RangeSet fill(const wire::BlockInfo& info, transfer::PartBuffer& sketch,
+                          transfer::PartBuffer& body) override;
+  ledger::ParsedBlock finish(const wire::BlockInfo& info, transfer::PartBuffer& body) override;
   std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,
                                                         const wire::Roster& roster) override {
     return announcements_.verify(signed_announcement, roster);
