@@ -22,3 +22,10 @@ With the last, real 0.1.0 clients and a mixed mesh work, also through a rolling 
 
 A new client cannot submit to an old relay and gets no pushes from it, since it must state a new field to show
 that it knows them. So relays are upgraded first. A snapshot written by 0.1.0 was not tried.
+
+## Since then
+
+The "0.1.0" above is an earlier build, which nobody runs: the name now belongs to 81be4b9. The optional
+fields went with it. That release sends an offer in one layout from clients and another between relays, and a
+request in one layout to clients and another to relays, so each is now a struct of its own. A test holds their
+bytes. New things get new message types, which need no code for those who lack them.

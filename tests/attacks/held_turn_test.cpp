@@ -55,7 +55,7 @@ TEST_P(HeldTurn, CopiesOfARequestAreNotAnswered) {
   const auto attack =
       apply({{only(0), only(submitter.host()), Harm::none,
               [&](Packet& packet) {
-                if (!sealed_message<wire::Request>(packet) || std::exchange(copied, true))
+                if (!sealed_message<wire::UploadRequest>(packet) || std::exchange(copied, true))
                   return true;
                 for (int copy = 1; copy <= 1000; ++copy) world.network.inject(packet, copy * 100us);
                 return true;
@@ -76,8 +76,8 @@ TEST_P(HeldTurn, ReplayedRequestsDoNotKeepIt) {
   const auto attack = apply({{only(0), only(submitter.host()), Harm::impairs,
                               [&](Packet& packet) {
                                 if (requests.size() == 2) return false;
-                                const auto request = sealed_message<wire::Request>(packet);
-                                if (request) requests.emplace(request->received.value(), packet);
+                                const auto request = sealed_message<wire::UploadRequest>(packet);
+                                if (request) requests.emplace(request->received, packet);
                                 return true;
                               }},
                              {only(submitter.host()), only(0), Harm::impairs, [&](Packet& packet) {

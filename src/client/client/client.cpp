@@ -182,7 +182,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
       [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
-      [&](const wire::Request& request) {
+      [&](const wire::UploadRequest& request) {
         uploads_.on_request(request, contact.id(), *source, now);
       },
       [&](const wire::OfferStatus& status) { on_offer_status(contact, *source, status, now); },

@@ -255,7 +255,6 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
   }
   wire::Subscribe message = terms.value_or(wire::Subscribe{.backup = true});
   message.heard_work = heard_work_;
-  message.backup = message.is_backup();  // Stating it asks for padded notices.
   // Nothing confirms it, so the first is doubled and soon repeated. Two later ones may be lost.
   renewals_ == 0 ? source->channel.send_twice(message) : source->channel.send(message);
   subscribed_on_ = source;

@@ -57,10 +57,10 @@ bool Uploads::Taker::is_copy(const wire::Request& request) {
   return !tokens.insert(request.token).second;
 }
 
-uint32_t Uploads::Taker::note_progress(const wire::Request& request) {
-  const uint64_t its_download = request.token & ~transfer::kRequestNumberMask;
+uint32_t Uploads::Taker::note_progress(const wire::UploadRequest& request) {
+  const uint64_t its_download = request.request.token & ~transfer::kRequestNumberMask;
   if (std::exchange(download, its_download) != its_download) received = 0;
-  const uint32_t before = std::exchange(received, std::max(received, request.received.value_or(0)));
+  const uint32_t before = std::exchange(received, std::max(received, request.received));
   return received - before;
 }
 
@@ -172,8 +172,9 @@ bool Uploads::overtakes(const Item& item, const Taker& taker) const {
   return taker.has_measured() && holder != item.takers.end() && !holder->second.has_measured();
 }
 
-void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
+void Uploads::on_request(const wire::UploadRequest& message, wire::RelayId relay,
                          transfer::Source& source, Instant now) {
+  const wire::Request& request = message.request;
   Item* item = find(request.block);
   if (item != nullptr && !item->prepared)
     item->prepared = std::make_shared<transfer::PreparedBlock>(item->block);
@@ -185,7 +186,7 @@ void Uploads::on_request(const wire::Request& request, wire::RelayId relay,
   Taker& taker = item->takers[&source];
   if (taker.is_copy(request)) return;
   Turn& turn = item->turn;
-  const uint32_t progress = taker.note_progress(request);
+  const uint32_t progress = taker.note_progress(message);
   if (progress > 0) taker.shown_by = kNever;
   const bool starved = now >= taker.shown_by;
   if (!std::exchange(taker.starved, starved) && starved) {

@@ -40,7 +40,7 @@ class Uploads {
     // A copy of a small request must not buy a large reply again.
     bool is_copy(const wire::Request& request);
     // Returns the bytes that the request shows for the first time. A replayed one shows none.
-    uint32_t note_progress(const wire::Request& request);
+    uint32_t note_progress(const wire::UploadRequest& request);
     // Enough has arrived for the relay to know the rate.
     bool has_measured() const;
   };
@@ -78,7 +78,7 @@ class Uploads {
   // Whether the queue is still short with these in it.
   bool has_room(uint32_t datagrams) const;
 
-  void on_request(const wire::Request& request, wire::RelayId relay, transfer::Source& source,
+  void on_request(const wire::UploadRequest& request, wire::RelayId relay, transfer::Source& source,
                   Instant now);
   // The relay is alive, so if it has the turn it keeps it while it takes in the push.
   void on_first_answer(const ledger::Hash& hash, wire::RelayId relay, Instant now);

@@ -157,9 +157,10 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
       .part = flight.part,
       .haste = haste(source, now),
       .patience_ms = static_cast<uint16_t>(flight.patience / milliseconds(1)),
-      .ranges = {ranges.begin(), ranges.end()},
-      .received = source.wants_progress ? std::optional(bytes_received_) : std::nullopt};
-  if (feed.archive) {
+      .ranges = {ranges.begin(), ranges.end()}};
+  if (source.channel.to_client) {
+    source.channel.send(wire::UploadRequest{request, bytes_received_});
+  } else if (feed.archive) {
     source.channel.send(request, wire::Type::archive_request);
   } else if (early_ && !eager_ && link.time_for(unasked_.bytes()) < source.rtt + kLongToFinish) {
     // The loss of one of the last requests shows only once the link has run dry.

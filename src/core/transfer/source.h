@@ -30,7 +30,6 @@ struct Source {
   }
 
   Instant queue_empty_at = kLongAgo;
-  bool wants_progress = false;  // Requests are to say how much has arrived.
 };
 using SourcePtr = std::shared_ptr<Source>;
 

@@ -2,10 +2,9 @@
 // serves both directions. Neither direction allocates.
 //
 // A field is a Plain value, a bool, another message, a List (a count byte, then the items),
-// Padding, or, last of all, a ByteView that takes the rest or an optional that may be left off.
+// Padding, or, last of all, a ByteView that takes the rest.
 //
-// A message grows only by such an optional, and a relay sends it only to a client that has shown
-// that it knows it. So relays can be upgraded one at a time, ahead of their clients.
+// A released message keeps its layout. The protocol grows by new types, which older programs drop.
 #pragma once
 
 #include <algorithm>
@@ -45,8 +44,6 @@ void encode(Writer& out, const T& value) {
     out.put(static_cast<uint8_t>(value));
   } else if constexpr (std::is_same_v<T, Padding>) {
     out.pad(value.bytes, Padding::kFiller);
-  } else if constexpr (requires { value.has_value(); }) {
-    if (value) encode(out, *value);
   } else if constexpr (requires { T::static_capacity; }) {
     out.put(static_cast<uint8_t>(value.size()));
     for (const auto& item : value) encode(out, item);
@@ -67,8 +64,6 @@ void decode(Reader& in, T& value) {
     const ByteView rest = in.rest();
     const auto end = std::ranges::find_if(rest, [](uint8_t b) { return b != Padding::kFiller; });
     value.bytes = static_cast<uint16_t>(in.take(end - rest.begin()).size());
-  } else if constexpr (requires { value.has_value(); }) {
-    if (!in.rest().empty()) decode(in, value.emplace());
   } else if constexpr (requires { T::static_capacity; }) {
     const auto count = in.get<uint8_t>();
     if (count > T::static_capacity) return in.fail();

@@ -87,11 +87,8 @@ struct Subscribe {
   bool sketch = false;
   uint16_t body_datagrams = 0;  // with a sketch, only transactions that were news to the relay
   uint16_t damaged_pieces = 0;  // repair data to restore about this many
-  std::optional<bool> backup;   // Another relay should tell this client first. Not in 0.1.0.
+  bool backup = false;          // Another relay should tell this client first.
   TESSERA_FIELDS(heard_work, sketch, body_datagrams, damaged_pieces, backup)
-
-  bool is_backup() const { return backup.value_or(false); }
-  bool takes_padding() const { return backup.has_value(); }
 };
 inline constexpr Duration kSubscriptionLife = 30s;
 
@@ -186,10 +183,15 @@ struct Request {
   Haste haste = Haste::ordinary;
   uint16_t patience_ms = 0;  // refuse rather than queue for longer
   List<Range, kMaxRanges> ranges;
-  // New bytes of this block so far, so that a submitter knows who hears it. Only for one whose
-  // offer stated its round trip.
-  std::optional<uint32_t> received;
-  TESSERA_FIELDS(block, token, part, haste, patience_ms, ranges, received)
+  TESSERA_FIELDS(block, token, part, haste, patience_ms, ranges)
+};
+
+// What a Request is on its way to a client that has offered the block.
+struct UploadRequest {
+  static constexpr Type kType = Type::request;
+  Request request;
+  uint32_t received = 0;  // new bytes of the block so far, so that the client knows who hears it
+  TESSERA_FIELDS(request, received)
 };
 
 // Sent when a request's data does not leave at once.
@@ -235,8 +237,7 @@ struct Offer {
   BlockInfo info;
   uint64_t nonce = 0;  // for receipts; 0 asks for none
   bool data_follows = false;
-  // As a submitter has measured it, which a relay cannot before it must ask. Not in 0.1.0.
-  std::optional<uint16_t> rtt_ms;
+  uint16_t rtt_ms = 0;  // as the client has measured it, which a relay cannot before it must ask
   TESSERA_FIELDS(info, nonce, data_follows, rtt_ms)
 };
 
@@ -298,6 +299,15 @@ struct Heartbeat {
   uint64_t edition = 0;  // of the receiver's latest announcement seen
   Holdings holdings;
   TESSERA_FIELDS(stamp, echo, held_us, edition, holdings)
+};
+
+// What an Offer is on the mesh.
+struct PeerOffer {
+  static constexpr Type kType = Type::offer;
+  BlockInfo info;
+  uint64_t unused = 0;
+  bool data_follows = false;
+  TESSERA_FIELDS(info, unused, data_follows)
 };
 
 // A restarted relay's question to each peer.

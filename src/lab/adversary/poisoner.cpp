@@ -100,10 +100,9 @@ class Poison final : public Poisoner, Tactic {
           (status->state == State::rejected || status->state == State::received)) {
         block->judged_by |= bit_of(contact);
       }
-    } else if (sealed.type() == wire::Type::request ||
-               sealed.type() == wire::Type::archive_request) {
-      if (const auto request = wire::parse<wire::Request>(sealed.payload))
-        upload(contact, *request);
+    } else if (sealed.type() == wire::Type::request) {
+      if (const auto message = wire::parse<wire::UploadRequest>(sealed.payload))
+        upload(contact, message->request);
     }
   }
 

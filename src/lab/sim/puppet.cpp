@@ -102,8 +102,8 @@ void Puppet::receive(const Packet& packet) {
   if (const auto status = sealed_message<wire::OfferStatus>(packet)) {
     verdicts_[status->block] = status->state;
   }
-  for (const wire::Type type : {wire::Type::request, wire::Type::archive_request}) {
-    if (const auto request = sealed_message<wire::Request>(packet, type)) serve(channel, *request);
+  if (const auto message = sealed_message<wire::UploadRequest>(packet)) {
+    serve(channel, message->request);
   }
 }
 

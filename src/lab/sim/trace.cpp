@@ -47,6 +47,10 @@ std::string say_request(const Request& request) {
   return text;
 }
 
+constexpr auto say_offer = [](const auto& offer) {
+  return brief(offer.info.header.hash()) + (offer.data_follows ? " with data" : "");
+};
+
 std::string_view as_text(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
@@ -54,6 +58,9 @@ std::string_view as_text(ByteView bytes) {
 std::string describe_transfer(Type type, ByteView payload) {
   switch (type) {
     case Type::request:
+      if (const auto m = parse<UploadRequest>(payload)) {
+        return fmt::format("request {} has {}", say_request(m->request), m->received);
+      }
       return say<Request>("request", payload, say_request);
     case Type::archive_request:
       return say<Request>("archive-request", payload, say_request);
@@ -65,9 +72,8 @@ std::string describe_transfer(Type type, ByteView payload) {
                            named(m.state, {"queued", "busy", "uncached", "absent"}), m.token);
       });
     case Type::offer:
-      return say<Offer>("offer", payload, [](const auto& m) {
-        return brief(m.info.header.hash()) + (m.data_follows ? " with data" : "");
-      });
+      return parse<Offer>(payload) ? say<Offer>("offer", payload, say_offer)
+                                   : say<PeerOffer>("offer", payload, say_offer);
     case Type::offer_status:
       return say<OfferStatus>("offer-status", payload, [](const auto& m) {
         return fmt::format("{} {} {}", brief(m.block),

@@ -27,9 +27,8 @@ constexpr double kMeshLoss = 0.005;
 
 size_t units_of(const wire::BlockInfo& info) { return info.body_bytes / kUnitBytes + 4; }
 
-transfer::Claim claim_of(const wire::Offer& offer, const fastpath::Sender& sender,
-                         const Hash& hash) {
-  return {offer.data_follows ? transfer::push_token(sender.session, hash) : 0};
+transfer::Claim claim_of(bool data_follows, const fastpath::Sender& sender, const Hash& hash) {
+  return {data_follows ? transfer::push_token(sender.session, hash) : 0};
 }
 
 // Retargeting can divide the work by four at most.
@@ -179,9 +178,7 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
                                const wire::Offer& offer, const Hash& hash, Instant now) {
   Offerer& offerer = offerer_for(sender, channel, now);
   // Otherwise a far submitter would be asked for everything twice.
-  offerer.source->rtt =
-      std::max(offerer.source->rtt, std::min<Duration>(offer.rtt_ms.value_or(0) * 1ms, 1s));
-  offerer.source->wants_progress = offer.rtt_ms.has_value();
+  offerer.source->rtt = std::max(offerer.source->rtt, std::min<Duration>(offer.rtt_ms * 1ms, 1s));
   if (offerer.fault != ledger::BodyFault::none && offerer.bad_info == offer.info) {
     return {State::rejected, std::string(to_string(offerer.fault))};
   }
@@ -194,7 +191,8 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
     return {State::fetching};
   }
   if (rationed) started_bytes_.charge(offer.info.body_bytes, now);
-  fetcher_.fetch_from_offerer(offer.info, hash, offerer.source, claim_of(offer, sender, hash), now);
+  fetcher_.fetch_from_offerer(offer.info, hash, offerer.source,
+                              claim_of(offer.data_follows, sender, hash), now);
   return {State::fetching};
 }
 
@@ -208,7 +206,7 @@ void Intake::on_client_offer(const fastpath::Sender& sender, wire::Channel& chan
   if (answer->state != State::rejected) receipts_.ask(channel, sender.kind, hash, offer.nonce, now);
 }
 
-void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::Offer& offer,
+void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
                            Instant now) {
   const Hash hash = offer.info.header.hash();
   peer_offers_.push_back({hash, peer.id});
@@ -218,8 +216,8 @@ void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wir
   size_t units = 0;
   for (const Job& job : fetcher_.jobs()) units += job.offerer ? 0 : units_of(job.download->info());
   if (judge(offer.info, hash, true) || units > kPoolUnits) return;
-  fetcher_.fetch_from_relay(offer.info, hash, peer.source, claim_of(offer, sender, hash), true,
-                            now);
+  fetcher_.fetch_from_relay(offer.info, hash, peer.source,
+                            claim_of(offer.data_follows, sender, hash), true, now);
 }
 
 // The relay that a block enters by sends each peer what it lacked itself. The others only say that
@@ -244,7 +242,7 @@ void Intake::forward(const Arrival& arrival, bool with_data) {
     const bool has_it =
         std::ranges::find(peer_offers_, std::pair(prepared.hash(), peer->id)) != peer_offers_.end();
     if (has_it || peer->holdings.tip.header == prepared.info().header) continue;
-    const wire::Offer offer{.info = prepared.info(), .data_follows = with_data};
+    const wire::PeerOffer offer{.info = prepared.info(), .data_follows = with_data};
     to_peers_.enqueue(peer->channel(), plan,
                       transfer::push_token(peer->channel().session, prepared.hash()),
                       [offer](wire::Channel& channel) { channel.send_twice(offer); });

@@ -24,7 +24,7 @@ class Intake {
 
   void on_client_offer(const fastpath::Sender& sender, wire::Channel& channel,
                        const wire::Offer& offer, Instant now);
-  void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::Offer& offer,
+  void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
                      Instant now);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now);
   // Whether its bytes come from a pool or from peers.

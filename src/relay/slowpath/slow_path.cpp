@@ -187,7 +187,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, In
           *sealed,
           [&](const wire::Heartbeat& heartbeat) { mesh_.on_heartbeat(peer, heartbeat, now); },
           [&](const wire::Notice& notice) { Mesh::on_notice(peer, notice); },
-          [&](const wire::Offer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
+          [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
           [&](const wire::Description& answer) { tracker_.on_description(peer.id, answer, now); },
           [&](const wire::AskReceipt& ask) {

@@ -114,13 +114,12 @@ void Subscribers::tell_one(Subscriber& subscriber, bool with_data,
       plan ? transfer::push_token(subscriber.channel.session, plan->prepared().hash()) : 0;
   const uint32_t tail = plan ? tail_bytes(subscriber.terms, plan->prepared().info()) : 0;
   // Where one relay is the first to tell, a lost notice would cost most.
-  const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.is_backup() : datagrams > 0;
-  const bool padded = datagrams > 0 && subscriber.terms.takes_padding();
+  const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.backup : datagrams > 0;
   dispatcher.enqueue(
       subscriber.channel, std::move(plan), token,
-      [announcement = news_->announcement, datagrams, tail, twice, padded](wire::Channel& channel) {
+      [announcement = news_->announcement, datagrams, tail, twice](wire::Channel& channel) {
         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
-        const wire::Padding padding{static_cast<uint16_t>(padded ? spare : 0)};
+        const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
         const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
         twice ? channel.send_twice(notice) : channel.send(notice);
       });
@@ -157,7 +156,7 @@ void Subscribers::tell_nodes(bool backups) {
   std::vector<std::pair<uint32_t, Subscriber*>> order;
   order.reserve(nodes_.size());
   for (auto& [id, node] : nodes_) {
-    if (node.terms.is_backup() == backups)
+    if (node.terms.backup == backups)
       order.emplace_back(node.channel.session.credential.admitted, &node);
   }
   std::ranges::stable_sort(order, {}, &std::pair<uint32_t, Subscriber*>::first);

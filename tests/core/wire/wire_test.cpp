@@ -64,17 +64,28 @@ TEST(Pass, LastsThreeTicksAtOneAddressForOneTicket) {
   EXPECT_FALSE(pass_is_valid(pass, key, *parse_endpoint("192.0.2.2:1000"), 7, 100));
 }
 
-// The payloads are those of release 0.1.0.
-TEST(Codec, AMessageWithoutItsLaterFieldsKeepsItsFirstLayout) {
-  const auto payload_of = [](const auto& message) {
-    return to_hex(Sealed::split(sealed(message))->payload);
-  };
+// The payload is parsed whole, and the message gives the same bytes again.
+template <class Message>
+void expect_layout(const Message& message, const std::string& hex) {
+  const Bytes datagram = sealed(message);
+  const ByteView payload = Sealed::split(datagram)->payload;
+  EXPECT_EQ(to_hex(payload), hex);
+  const std::optional<Message> parsed = parse<Message>(payload);
+  ASSERT_TRUE(parsed) << hex;
+  EXPECT_EQ(sealed(*parsed), datagram);
+}
+
+TEST(Codec, MessagesKeepTheLayoutsThatRelease010Sends) {
   const auto zeroes = [](size_t bytes) { return std::string(2 * bytes, '0'); };
-  EXPECT_EQ(payload_of(Subscribe{{}, true, 2, 3}), zeroes(32) + "0102000300");
-  EXPECT_EQ(payload_of(Notice{true, 2, {}, Bytes{7}}), "010200000007");
-  EXPECT_EQ(payload_of(Request{{}, 5, Part::body, Haste::early, 6, {{1, 2}}}),
-            zeroes(32) + "050000000000000000010600010100000002000000");
-  EXPECT_EQ(payload_of(Offer{{}, 5, true}), zeroes(216) + "050000000000000001");
+  expect_layout(Subscribe{{}, true, 2, 3, true}, zeroes(32) + "010200030001");
+  expect_layout(Notice{true, 2, {}, Bytes{7}}, "010200000007");
+  expect_layout(Notice{true, 2, {3}, Bytes{7}}, "0102000000ffffff07");
+  const Request request{{}, 5, Part::body, Haste::early, 6, {{1, 2}}};
+  const std::string request_hex = zeroes(32) + "050000000000000000010600010100000002000000";
+  expect_layout(request, request_hex);
+  expect_layout(UploadRequest{request, 9}, request_hex + "09000000");
+  expect_layout(Offer{{}, 5, true, 40}, zeroes(216) + "0500000000000000012800");
+  expect_layout(PeerOffer{.data_follows = true}, zeroes(216) + "000000000000000001");
 }
 
 TEST(Codec, PaddingIsSkipped) {
@@ -115,8 +126,8 @@ TEST(Codec, TheLargestMessagesFitADatagram) {
   TxList list;
   list.ids.resize(TxList::kMaxIds);
   const Bytes testimony = sealed(Testimony{.announcement = statement});
-  for (const Bytes& datagram :
-       {sealed(request), sealed(headers), sealed(list), sealed(Detour{.datagram = testimony})}) {
+  for (const Bytes& datagram : {sealed(UploadRequest{request}), sealed(headers), sealed(list),
+                                sealed(Detour{.datagram = testimony})}) {
     EXPECT_LE(datagram.size(), kMaxDatagram);
   }
 }
