@@ -60,19 +60,15 @@ BlockFile decode_block(Bytes content, const std::string& name, const ledger::Cha
 
 BlockFile read_block(const std::filesystem::path& path, const ledger::ChainParams& chain) {
   // Far more than the largest block takes as spaced hexadecimal; a wrong file must not fill memory.
-  const uintmax_t most_bytes = (uintmax_t{64} << 20) + uintmax_t{4} * chain.max_block_bytes;
-  std::error_code no_size;
-  if (const uintmax_t size = std::filesystem::file_size(path, no_size);
-      !no_size && size > most_bytes) {
-    throw InputError("{} is not a block: it has {} bytes, and a block at most {}", path.string(),
-                     size, chain.max_block_bytes);
-  }
-  return decode_block(read_file(path), path.string(), chain);
+  const size_t most_bytes = (size_t{64} << 20) + size_t{4} * chain.max_block_bytes;
+  return decode_block(read_file(path, most_bytes), path.string(), chain);
 }
 
 std::vector<ledger::TxPtr> read_transactions(const std::filesystem::path& path) {
   const std::string name = path.string();
-  const std::string text = read_text(path);
+  // A node's whole mempool, in hexadecimal.
+  constexpr size_t kMostBytes = size_t{1} << 30;
+  const std::string text = read_text(path, kMostBytes);
   std::vector<ledger::TxPtr> transactions;
   size_t number = 0;
   for (const auto line : std::views::split(text, '\n')) {

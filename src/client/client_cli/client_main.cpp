@@ -1,7 +1,4 @@
 // The program `tessera-client`: its command line.
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
-
 #include <CLI/CLI.hpp>
 
 #include "base/error.h"
@@ -10,6 +7,7 @@
 #include "client_cli/submit.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"
+#include "monitor/logging.h"
 
 namespace tessera::client_cli {
 namespace {
@@ -200,7 +198,7 @@ class BridgeCommand : public Command {
       }
       bridge_.magic = Reader(bytes).get<bridge::Magic>();
     }
-    spdlog::set_default_logger(spdlog::stderr_logger_mt("bridge"));
+    monitor::start_logging("bridge");
     bridge::Bridge bridge(common_.load(), bridge_);
     bridge.stop_on_signals();
     bridge.run();

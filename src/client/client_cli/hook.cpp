@@ -13,6 +13,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/log.h"
+
 namespace tessera::client_cli {
 namespace {
 
@@ -56,7 +58,7 @@ struct Hook::Shared {
   bool closed = false;
 
   void warn(std::string_view problem) const {
-    fmt::print(stderr, "tessera-client: the {} command {}\n", name, problem);
+    log_line("tessera-client: the {} command {}", name, problem);
   }
 
   void work() {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "client_cli/block_file.h"
 
 namespace tessera::client_cli {
@@ -29,7 +30,7 @@ std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::p
   for (const auto& path : files) {
     BlockFile file = read_block(path, chain);
     if (!file.block) {
-      fmt::print(stderr, "{}: rejected: {}\n", path.string(), file.rejection);
+      log_line("{}: rejected: {}", path.string(), file.rejection);
       continue;
     }
     const size_t bytes = file.block->bytes().size();
@@ -39,7 +40,7 @@ std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::p
                     keep ? file.block : nullptr});
   }
   if (jobs.size() == files.size()) return jobs;
-  if (!jobs.empty()) fmt::print(stderr, "nothing was submitted\n");
+  if (!jobs.empty()) log_line("nothing was submitted");
   return std::nullopt;
 }
 
@@ -55,8 +56,7 @@ class Batch : public client::Listener {
     start_more();
     runner_.run();
     if (reported_ < jobs_.size()) {
-      fmt::print(stderr, "stopped before {} later file(s) were confirmed\n",
-                 jobs_.size() - reported_);
+      log_line("stopped before {} later file(s) were confirmed", jobs_.size() - reported_);
     }
     return exit_code_;
   }
@@ -117,12 +117,12 @@ class Batch : public client::Listener {
         std::fflush(stdout);
         return true;
       case State::rejected:
-        fmt::print(stderr, "{}: rejected {}: {}\n", name, job.hash.hex(), result.reason);
+        log_line("{}: rejected {}: {}", name, job.hash.hex(), result.reason);
         exit_code_ = kExitRejected;
         return false;
       case State::timed_out:
-        fmt::print(stderr, "{}: not confirmed as saved in {:g} s: {}\n", name,
-                   to_seconds(submit_.timeout), result.reason);
+        log_line("{}: not confirmed as saved in {:g} s: {}", name, to_seconds(submit_.timeout),
+                 result.reason);
         exit_code_ = kExitNotSaved;
         return delivered_.contains(job.hash);
     }

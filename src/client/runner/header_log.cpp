@@ -48,7 +48,9 @@ void HeaderLog::create(const ledger::ChainParams& chain, const ledger::Anchor& r
 }
 
 void HeaderLog::load(const ledger::ChainParams& chain) {
-  const Bytes bytes = read_file(path_);
+  // Some forty years of 30 s blocks.
+  constexpr size_t kMostBytes = size_t{4} << 30;
+  const Bytes bytes = read_file(path_, kMostBytes);
   Reader in(bytes);
   read_format_tag(in, path_);
   const auto genesis = in.get<ledger::Hash>();

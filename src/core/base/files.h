@@ -26,9 +26,14 @@ class Descriptor {
   int fd_ = -1;
 };
 
-Bytes read_file(const std::filesystem::path& path);
+// The limit for what people write by hand: settings, rosters, scenarios.
+inline constexpr size_t kMostFileBytes = size_t{16} << 20;
+
+// Throws InputError for more than `most_bytes`, and for a device. A pipe is read, but refused if it
+// has no writer within 1 s, or then gives nothing for 10 s.
+Bytes read_file(const std::filesystem::path& path, size_t most_bytes = kMostFileBytes);
 // The file's text without a UTF-8 byte-order mark.
-std::string read_text(const std::filesystem::path& path);
+std::string read_text(const std::filesystem::path& path, size_t most_bytes = kMostFileBytes);
 
 // Replaces the file in one step: a reader, or a restart after a power cut, finds the old content
 // or the new.

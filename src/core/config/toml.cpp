@@ -13,6 +13,8 @@
 namespace tessera::config {
 namespace {
 
+constexpr int kMostNesting = 16;
+
 struct Document {
   std::filesystem::path file;
   toml::table root;
@@ -40,6 +42,33 @@ std::string advice(std::string_view word, const Keys& candidates) {
     return fmt::format("did you mean \"{}\"?", nearest);
   }
   return fmt::format("choose from {}", fmt::join(candidates, ", "));
+}
+
+// The length of the comment or string that `text` starts with, or else 1.
+size_t token_length(std::string_view text) {
+  if (text[0] == '#') return std::min(text.find('\n'), text.size());
+  if (text[0] != '"' && text[0] != '\'') return 1;
+  const std::string_view quote = text.substr(0, text.starts_with(std::string(3, text[0])) ? 3 : 1);
+  size_t end = quote.size();
+  while (end < text.size() && !text.substr(end).starts_with(quote)) {
+    end += text[0] == '"' && text[end] == '\\' ? 2 : 1;
+  }
+  // Quotes just before the closing three belong to the string.
+  return std::min(quote.size() == 3 ? text.find_first_not_of(text[0], end) : end + 1, text.size());
+}
+
+// The parser recurses for each bracket and for each part of a dotted key.
+void refuse_deep_nesting(std::string_view text, const std::filesystem::path& file) {
+  int brackets = 0;
+  int dots = 0;
+  for (size_t at = 0; at < text.size(); at += token_length(text.substr(at))) {
+    const char mark = text[at];
+    brackets += (mark == '[' || mark == '{') - (mark == ']' || mark == '}');
+    dots = mark == '\n' || mark == ',' || mark == '=' ? 0 : dots + (mark == '.');
+    if (std::max(brackets, dots) <= kMostNesting) continue;
+    throw InputError("{}:{}: nested too deeply: the limit is {} levels", file.string(),
+                     std::ranges::count(text.substr(0, at), '\n') + 1, kMostNesting);
+  }
 }
 
 std::string printed(const toml::node& node) {
@@ -153,6 +182,7 @@ Table Table::parse(std::string_view text, const std::filesystem::path& file, con
 }
 
 Table Table::parse(std::string_view text, const std::filesystem::path& file) {
+  refuse_deep_nesting(text, file);
   try {
     const auto document = std::make_shared<const Document>(Document{file, toml::parse(text)});
     return Table(Value(std::make_shared<Value::Place>(Value::Place{document, document->root, ""})));

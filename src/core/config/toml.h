@@ -2,7 +2,7 @@
 //
 // A table is opened with the keys that it may have, so a mistyped key is reported first, with the
 // key that was probably meant. Every failure throws an InputError that begins "FILE:LINE: ".
-// A byte-order mark and CRLF line ends are accepted.
+// A byte-order mark and CRLF line ends are accepted. A file may have 16 MiB and 16 levels.
 #pragma once
 
 #include <concepts>

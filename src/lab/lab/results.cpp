@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/files.h"
+#include "base/log.h"
 #include "lab/console.h"
 #include "lab/report.h"
 
@@ -28,7 +29,7 @@ int publish_results(const fs::path& out, const scenario::Plan& plan, check::Hist
   writing.get();
   print_verdict(verdict);
   say(fmt::format("The report is {}", (out / "report.html").string()));
-  if (!verdict.void_because.empty()) fmt::print(stderr, "tessera-lab: {}\n", outcome(verdict));
+  if (!verdict.void_because.empty()) log_line("tessera-lab: {}", outcome(verdict));
   return verdict.exit_code();
 }
 

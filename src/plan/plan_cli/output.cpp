@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/time.h"
 
 namespace tessera::plan {
@@ -49,7 +50,7 @@ routing::Progress progress_on_stderr() {
   return [next = monotonic_now() + 1s](std::string_view step, double done) mutable {
     if (monotonic_now() < next) return;
     next = monotonic_now() + 1s;
-    fmt::print(stderr, "{}: {:.0f}%\n", step, 100 * done);
+    log_line("{}: {:.0f}%", step, 100 * done);
   };
 }
 

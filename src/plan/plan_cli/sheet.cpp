@@ -61,7 +61,9 @@ bool holds_asn(const std::string& cell) { return routing::parse_asn(cell).has_va
 }  // namespace
 
 Sheet::Sheet(const std::filesystem::path& path) : path_(path) {
-  const std::string text = read_text(path);
+  // A row for each prefix of the Internet.
+  constexpr size_t kMostBytes = size_t{64} << 20;
+  const std::string text = read_text(path, kMostBytes);
   if (text.find('\0') != std::string::npos) {
     throw InputError("{}: this is not UTF-8 text; save it as \"CSV UTF-8\"", path.string());
   }

@@ -1,6 +1,5 @@
 #include "routing/caida.h"
 
-#include <boost/iostreams/copy.hpp>
 #include <boost/iostreams/device/array.hpp>
 #include <boost/iostreams/device/back_inserter.hpp>
 #include <boost/iostreams/filter/bzip2.hpp>
@@ -15,6 +14,9 @@ namespace {
 
 namespace io = boost::iostreams;
 
+// Packed or not. Twenty times the whole Internet's graph of 2025.
+constexpr size_t kMostBytes = size_t{256} << 20;
+
 template <class Decompressor>
 std::string decompress(const std::string& archive) {
   std::string text;
@@ -22,7 +24,13 @@ std::string decompress(const std::string& archive) {
     io::filtering_istreambuf input;
     input.push(Decompressor());
     input.push(io::array_source(archive.data(), archive.size()));
-    io::copy(input, io::back_inserter(text));
+    std::array<char, 65536> piece{};
+    while (const std::streamsize size = input.sgetn(piece.data(), piece.size())) {
+      text.append(piece.data(), static_cast<size_t>(size));
+      if (text.size() > kMostBytes) {
+        throw InputError("it is too large unpacked: the limit is {} MiB", kMostBytes >> 20);
+      }
+    }
   } catch (const std::ios_base::failure&) {
     throw InputError("the archive is cut off or damaged; download it again");
   }
@@ -74,8 +82,9 @@ std::vector<Link> parse_links(std::string_view text) {
 }  // namespace
 
 AsGraph read_caida(const std::filesystem::path& path) {
+  std::string content = read_text(path, kMostBytes);
   try {
-    return AsGraph(parse_links(unpack(read_text(path))));
+    return AsGraph(parse_links(unpack(std::move(content))));
   } catch (const InputError& error) {
     throw InputError("{}: {}", path.string(), error.what());
   }

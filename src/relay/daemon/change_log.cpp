@@ -10,10 +10,6 @@ constexpr Duration kReasonPeriod = 5s;
 
 }  // namespace
 
-std::string log_pattern(std::string_view process) {
-  return fmt::format("%Y-%m-%d %T.%e {} %l: %v", process);
-}
-
 void ChangeLog::log(const slowpath::Report& report, Instant now) {
   const bool switched = std::exchange(advertising_, report.advertising) != report.advertising;
   const bool reason_due = now >= reason_logged_ + kReasonPeriod;

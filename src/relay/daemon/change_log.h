@@ -6,9 +6,6 @@
 
 namespace tessera::daemon {
 
-// The layout of a line, the same in each of a relay's processes.
-std::string log_pattern(std::string_view process);
-
 class ChangeLog {
  public:
   // Logs how the report differs from the last.

@@ -1,14 +1,12 @@
 #include "daemon/commands.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "config/addresses.h"
 #include "config/key_file.h"
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
-#include "daemon/change_log.h"
 #include "daemon/status.h"
+#include "monitor/logging.h"
 #include "supervisor/supervisor.h"
 #include "validator/rpc_validator.h"
 
@@ -28,7 +26,7 @@ int ask_relay(const fs::path& config_file, const monitor::Request& request, Dura
     if (error.code() == std::errc::permission_denied) {
       throw InputError("only the relay's own user, or root, may use {}", socket.string());
     }
-    fmt::print(stderr, "The relay is not running, or is still starting ({}).\n", error.what());
+    log_line("The relay is not running, or is still starting ({}).", error.what());
     return kExitNotRunning;
   }
   if (response.status != 200) throw InputError("{}", response.body);
@@ -43,8 +41,7 @@ std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed
 }  // namespace
 
 int run_relay(const fs::path& config_file) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("supervisor"));
-  spdlog::set_pattern(log_pattern("supervisor"));
+  monitor::start_logging("supervisor");
   return supervisor::supervise(config_file);
 }
 

@@ -1,8 +1,6 @@
 #include "daemon/slow_daemon.h"
 
 #include <poll.h>
-#include <spdlog/async.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
@@ -14,6 +12,7 @@
 #include "daemon/change_log.h"
 #include "daemon/snapshots.h"
 #include "daemon/status.h"
+#include "monitor/logging.h"
 #include "net/udp.h"
 #include "validator/rpc_validator.h"
 
@@ -52,7 +51,7 @@ store::Options chain_options(const settings::RelayConfig& config) {
 class SlowDaemon {
  public:
   explicit SlowDaemon(Descriptor signals) : signals_(std::move(signals)) {
-    spdlog::set_pattern(log_pattern(fmt::format("relay {}", config_.id)));
+    monitor::start_logging(fmt::format("relay {}", config_.id));
     if (chain_.opened() == store::Opened::damaged) {
       spdlog::warn("{} is damaged; what is missing will come from peers",
                    config_.data_dir.string());
@@ -276,9 +275,7 @@ class SlowDaemon {
 }  // namespace
 
 int run_slow_path() {
-  Descriptor signals = take_signals();
-  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("slow"));
-  SlowDaemon daemon(std::move(signals));
+  SlowDaemon daemon(take_signals());
   try {
     daemon.run();
   } catch (const InputError&) {

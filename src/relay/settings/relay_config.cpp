@@ -40,9 +40,11 @@ fs::path read_control_socket(const Table& top, const fs::path& file) {
   return top.get("control_socket", read_data_dir(top, file) / "control.sock");
 }
 
+std::string read_public_text(const fs::path& file) { return read_text(file); }
+
 // Reads the file only if the settings do not have its text yet.
 const std::string& source(RelayConfig& config, const fs::path& file,
-                          std::string (*read)(const fs::path&) = read_text) {
+                          std::string (*read)(const fs::path&) = read_public_text) {
   if (!config.sources.contains(file)) config.sources.emplace(file, read(file));
   return config.sources.at(file);
 }

@@ -1,7 +1,6 @@
 #include "supervisor/resources.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -79,8 +78,7 @@ void Resources::open_gate(const settings::RelayConfig& config) {
     const bool on_loopback = std::ranges::all_of(config.listen, wire::is_loopback) &&
                              std::ranges::all_of(config.mesh_listen, wire::is_loopback);
     if (!on_loopback && !config.lab.allow_no_gate) throw;
-    spdlog::warn("running without the kernel gate, so a flood would delay clients: {}",
-                 error.what());
+    no_gate_because_ = error.what();
   }
 }
 

@@ -18,6 +18,8 @@ class Resources {
   // Tells the gate who is senior, and the board what the gate has counted.
   void exchange_with_gate();
 
+  // Empty if the gate is loaded.
+  const std::string& no_gate_because() const { return no_gate_because_; }
   Board& board() const { return board_.mapping.as<Board>(); }
   int will_descriptor() const { return will_.file.get(); }
 
@@ -37,6 +39,7 @@ class Resources {
   Memory cache_;
   Descriptor config_;
   std::optional<gate::Gate> gate_;
+  std::string no_gate_because_;
   std::vector<Descriptor> sockets_;
 };
 

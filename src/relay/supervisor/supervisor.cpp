@@ -55,6 +55,11 @@ int supervise(const std::filesystem::path& config_path) {
   settings::RelayConfig config = settings::load_relay_config(config_path);
   Resources resources(config);
   drop_privileges();
+  // Only now: the log's thread would have kept the privileges.
+  if (!resources.no_gate_because().empty()) {
+    spdlog::warn("running without the kernel gate, so a flood would delay clients: {}",
+                 resources.no_gate_because());
+  }
 
   setenv(kWillVariable, std::to_string(resources.will_descriptor()).c_str(), 1);
   Child fast("tessera-fast", {}, resources.board().fast_restarts);

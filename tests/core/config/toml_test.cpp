@@ -36,6 +36,23 @@ TEST(Toml, TakesFilesAsPeopleSaveThem) {
   EXPECT_EQ(table.get("count", 7), 7);
 }
 
+TEST(Toml, RefusesDeepNestingOfEveryKind) {
+  const auto repeated = [](std::string_view part) {
+    std::string text;
+    for (int i = 0; i < 100'000; ++i) text += part;
+    return text;
+  };
+  for (const std::string& deep :
+       {"name = " + repeated("[\n"), "name = " + repeated("{a = "), repeated("a.") + "a = 1",
+        "[" + repeated("a.") + "a]", repeated("',='.") + "a = 1",
+        "name = {a = '''x'''', " + repeated("a.") + "a = 1}"}) {
+    EXPECT_THAT([&] { parse(deep); }, Refuses("nested too deeply: the limit is 16 levels"));
+  }
+  const std::string marks = repeated("[.");
+  EXPECT_EQ(parse("# " + marks + "\nname = \"\\\"" + marks + '"').get<std::string>("name"),
+            '"' + marks);
+}
+
 TEST(Toml, QuotedTextStaysText) {
   const std::string text = "a\"\\\n[b]\t'é";
   EXPECT_EQ(parse("name = " + config::quoted(text)).get<std::string>("name"), text);
