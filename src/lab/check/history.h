@@ -26,7 +26,7 @@ struct Record {
     inspected,  // relay: its disk was read after the run
     stored,     // relay, block: the block was on it
     unsaved,    // block, reason: the pool gave up, or was refused
-    egress,     // bytes: of IP packets from relays to one swarm, from the first block on
+    egress,     // bytes: of IP packets from relays to one swarm, from its start
     lag,        // lag_us, reason: how late a part of the lab was at worst
   };
   Kind kind = Kind::have;

@@ -3,8 +3,25 @@
 #include <cmath>
 #include <set>
 
+#include "check/light.h"
+
 namespace tessera::check {
 namespace {
+
+class WeightedMean {
+ public:
+  void add(Duration wait, double weight) {
+    weights_ += weight;
+    sum_ms_ += weight * to_seconds(wait) * 1000;
+  }
+  std::optional<double> ms() const {
+    return weights_ > 0 ? std::optional(sum_ms_ / weights_) : std::nullopt;
+  }
+
+ private:
+  double weights_ = 0;
+  double sum_ms_ = 0;
+};
 
 // When the deadlines first start and stay started: a relay that dies with the only copy does not
 // count.
@@ -59,8 +76,9 @@ BlockTiming time_block(const Duties& duties, size_t index) {
   const std::vector<Spans> near =
       start < kForever ? near_origin(duties, index, start) : duties.live;
   const uint32_t miner = plan.scenario.client_of_pool(block.submit->who);
-  double hash_percent = 0;
-  double weighted_ms = 0;
+  const std::vector<Duration> light = light_times(duties, miner, submitted);
+  WeightedMean pool_delay;
+  WeightedMean pool_light;
   for (const Cohort& cohort : duties.cohorts) {
     const Spans path = cohort.through(near);
     for (const uint32_t client : cohort.clients) {
@@ -76,11 +94,13 @@ BlockTiming time_block(const Duties& duties, size_t index) {
       timing.classes[plan.clients[client].client_class].add(wait);
       if (duties.facts.clients[client].process) timing.processes.add(wait);
       if (client == miner) continue;
-      hash_percent += plan.clients[client].hash_percent;
-      weighted_ms += plan.clients[client].hash_percent * to_seconds(wait) * 1000;
+      pool_delay.add(wait, plan.clients[client].hash_percent);
+      if (light[client] < kForever)
+        pool_light.add(light[client], plan.clients[client].hash_percent);
     }
   }
-  if (hash_percent > 0) timing.pool_delay_ms = weighted_ms / hash_percent;
+  timing.pool_delay_ms = pool_delay.ms();
+  timing.pool_light_ms = pool_light.ms();
   return timing;
 }
 

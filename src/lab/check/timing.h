@@ -33,6 +33,7 @@ struct BlockTiming {
   size_t cut_off = 0;
   double mesh_ms = 0;  // From the first live relay's having it to the last one's holding it.
   std::optional<double> pool_delay_ms;  // By hash power, without the miner.
+  std::optional<double> pool_light_ms;  // The same if it were one datagram: see light.h.
 };
 
 // One for each valid block, in order of submission.

@@ -8,6 +8,8 @@ namespace {
 double rounded(double value) { return std::round(value * 100) / 100; }
 double to_ms(Duration duration) { return rounded(to_seconds(duration) * 1000); }
 
+Json or_null(std::optional<double> value) { return value ? Json(rounded(*value)) : Json(); }
+
 Json ms_since(Duration start, Duration moment) {
   return moment < kForever ? Json(to_ms(moment - start)) : Json();
 }
@@ -40,7 +42,8 @@ Json describe_block(const Verdict& verdict, const BlockTiming& timing) {
       {"processes_time_to_all_ms", rounded(timing.processes.worst())},
       {"announce_to_all_ms",
        announced ? rounded(timing.clients.worst() - to_ms(block.announced - submit.at)) : 0},
-      {"pool_delay_ms", timing.pool_delay_ms ? Json(rounded(*timing.pool_delay_ms)) : Json()},
+      {"pool_delay_ms", or_null(timing.pool_delay_ms)},
+      {"pool_light_ms", or_null(timing.pool_light_ms)},
       {"mesh_ms", rounded(timing.mesh_ms)},
       {"first_announce_ms", ms_since(submit.at, block.announced)},
       {"saved_ms", ms_since(submit.at, block.saved)},
@@ -131,13 +134,18 @@ Json describe_violations(const Verdict& verdict) {
 Json summarise(const Verdict& verdict, const Measurements& measured) {
   const scenario::Scenario& scenario = verdict.duties.plan.scenario;
   Json blocks = Json::array();
-  double pool_delay = 0;
-  double pool_delays = 0;
-  for (const BlockTiming& timing : verdict.timings) {
+  for (const BlockTiming& timing : verdict.timings)
     blocks.push_back(describe_block(verdict, timing));
-    pool_delay += timing.pool_delay_ms.value_or(0);
-    pool_delays += timing.pool_delay_ms ? 1 : 0;
-  }
+  const auto mean = [&](const char* key) {
+    double sum = 0;
+    double count = 0;
+    for (const Json& block : blocks) {
+      if (block[key].is_null()) continue;
+      sum += block[key].get<double>();
+      ++count;
+    }
+    return rounded(sum / std::max(1.0, count));
+  };
   const auto worst = [&](const char* key) {
     double most = 0;
     for (const Json& block : blocks) most = std::max(most, block[key].get<double>());
@@ -154,7 +162,8 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
       {"relays", scenario.relays},
       {"clients", scenario.clients()},
       {"time_to_all_ms", worst("time_to_all_ms")},
-      {"pool_delay_ms", rounded(pool_delay / std::max(1.0, pool_delays))},
+      {"pool_delay_ms", mean("pool_delay_ms")},
+      {"pool_light_ms", mean("pool_light_ms")},
       {"mesh_ms", worst("mesh_ms")},
       {"announce_to_all_ms", worst("announce_to_all_ms")},
       {"relay_wait_ms", to_ms(verdict.findings.relay_wait)},

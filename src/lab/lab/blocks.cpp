@@ -7,11 +7,21 @@ namespace {
 
 constexpr size_t kOtherBlocksInMempool = 3;
 
-size_t spare_bytes(const scenario::Plan& plan) {
+size_t backlog_bytes(const scenario::Plan& plan) {
   const bool mempools = std::ranges::any_of(
       plan.clients,
       [](const scenario::PlannedClient& client) { return client.known_tx_percent > 0; });
   return mempools ? kOtherBlocksInMempool * plan.largest_block() : 0;
+}
+
+size_t unmined_bytes(const scenario::PlannedBlock& block) {
+  return std::lround(static_cast<double>(block.bytes) * block.transactions.unmined_percent / 100);
+}
+
+size_t spare_bytes(const scenario::Plan& plan) {
+  size_t bytes = backlog_bytes(plan);
+  for (const scenario::PlannedBlock& block : plan.blocks) bytes += unmined_bytes(block);
+  return bytes;
 }
 
 }  // namespace
@@ -29,7 +39,10 @@ Blocks::Blocks(const scenario::Plan& plan, const ledger::ChainParams& chain)
     planned_.push_back(
         miner_.mine({.parent = hash_of(block.parent), .bytes = block.bytes, .flaw = block.flaw}));
   }
-  if (const size_t bytes = spare_bytes(plan); bytes > 0) others_ = miner_.spare_transactions(bytes);
+  others_ = miner_.spare_transactions(backlog_bytes(plan));
+  for (const scenario::PlannedBlock& block : plan.blocks) {
+    unmined_.push_back(miner_.spare_transactions(unmined_bytes(block)));
+  }
 }
 
 const ledger::Hash& Blocks::hash_of(int planned_parent) const {

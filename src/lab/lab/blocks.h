@@ -15,6 +15,8 @@ class Blocks {
   // The chain before the run, from height 1: the coins, and room for forks that start below it.
   const std::vector<ledger::BlockPtr>& prefix() const { return prefix_; }
   const miner::Mined& planned(size_t index) const { return planned_[index]; }
+  // What pools send ahead with a planned block's transactions, and no block holds.
+  const std::vector<ledger::TxPtr>& unmined(size_t index) const { return unmined_[index]; }
   // What mempools hold besides the blocks' transactions. Empty if no client has a mempool.
   const std::vector<ledger::TxPtr>& other_transactions() const { return others_; }
 
@@ -29,6 +31,7 @@ class Blocks {
   miner::Miner miner_;
   std::vector<ledger::BlockPtr> prefix_;
   std::vector<miner::Mined> planned_;
+  std::vector<std::vector<ledger::TxPtr>> unmined_;
   std::vector<ledger::TxPtr> others_;
 };
 

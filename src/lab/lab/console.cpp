@@ -66,6 +66,7 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
           {fmt::format("For the {} separate processes", summary["process_clients"].get<int>()),
            timed("processes_time_to_all_ms")},
           {"Pool delay, mean", timed("pool_delay_ms")},
+          {"Pool delay at the speed of light", timed("pool_light_ms")},
           {"Bytes for each client and block", grouped(summary["bytes_per_client"])},
           {"Clients cut off", grouped(summary["cut_off_clients"])},
           {"Mining power cut off",

@@ -17,7 +17,7 @@ constexpr Duration kSendAheadLead = 1500ms;
 constexpr Duration kCollectPeriod = 250ms;
 // A pool that has not sent its mempool by then is on a link that cannot carry it.
 constexpr Duration kMempoolPatience = 10s;
-constexpr double kIpAndUdpHeaderBytes = 28;
+constexpr uint64_t kIpAndUdpHeaderBytes = 28;
 
 bool replays(const scenario::Event& event) {
   const auto* hijack = event.as<scenario::Hijack>();
@@ -95,7 +95,9 @@ Crowd::Crowd(const scenario::Plan& plan, const Blocks& blocks, const RunClock& c
   for (size_t index = 0; index < plan.blocks.size(); ++index) {
     const miner::Mined& mined = blocks.planned(index);
     index_[mined.hash] = index;
-    if (mined.valid) swarm_.make_known(mined.block, plan.blocks[index].unseen_tx_percent / 100);
+    if (!mined.valid) continue;
+    swarm_.make_known(mined.block, plan.blocks[index].transactions.unseen_percent / 100,
+                      blocks.unmined(index));
   }
   swarm_.start();
 }
@@ -282,10 +284,9 @@ void Crowd::stop(check::History& history, check::Measurements& measured) {
   const check::Json earlier = counted(at_first_block_);
   for (const auto& [name, count] : counts.items())
     count = count.get<int64_t>() - earlier[name].get<int64_t>();
-  const double egress = counts["bytes_in"].get<double>() +
-                        kIpAndUdpHeaderBytes * counts["datagrams_in"].get<double>();
-  history.push_back(
-      {.kind = Kind::egress, .at = plan_.run.end, .amount = static_cast<uint64_t>(egress)});
+  history.push_back({.kind = Kind::egress,
+                     .at = plan_.run.end,
+                     .amount = totals.bytes_in + kIpAndUdpHeaderBytes * totals.datagrams_in});
   counts["lag_median_us"] = lag.median / 1us;
   counts["lag_p99_us"] = lag.p99 / 1us;
   measured.details["swarm"] = std::move(counts);

@@ -21,7 +21,11 @@ class Dice {
     flaws,
     rebinds,
     mixture,
-    mesh_fate
+    mesh_fate,
+    places,
+    servers,
+    rogues,
+    rivals,
   };
 
   Dice(uint64_t seed, Purpose purpose, uint32_t index = 0) {

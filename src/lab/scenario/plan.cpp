@@ -44,6 +44,25 @@ void draw_clients(Plan& plan) {
   for (PlannedClient& client : plan.clients) client.hash_percent *= 100 / total_hash;
 }
 
+void place_clients(Plan& plan) {
+  const Scenario& scenario = plan.scenario;
+  Dice dice(scenario.seed, Dice::Purpose::places);
+  for (PlannedClient& client : plan.clients) {
+    const ClientClass& group = scenario.classes[client.client_class];
+    if (!scenario.map) {
+      client.access = draw_rtt(dice, group.rtt_ms) / 2;
+      continue;
+    }
+    client.place = scenario.map->draw_client(dice);
+    client.place = plan.clients[client.address_owner].place;
+    client.access = draw_rtt(dice, group.access_ms);
+    for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
+      client.rtt[relay] =
+          client.access + fibre_rtt(client.place, scenario.map->relays[relay]) + kRelayAccess;
+    }
+  }
+}
+
 void draw_mesh(Plan& plan) {
   const Scenario& scenario = plan.scenario;
   Dice dice(scenario.seed, Dice::Purpose::mesh);
@@ -52,6 +71,9 @@ void draw_mesh(Plan& plan) {
     for (uint32_t b = 0; b < a; ++b) {
       plan.mesh[a][b] = {draw_rtt(dice, scenario.mesh_rtt_ms),
                          dice.within(scenario.mesh_loss_percent)};
+      if (const auto& map = scenario.map) {
+        plan.mesh[a][b].rtt = fibre_rtt(map->relays[a], map->relays[b]) + 2 * kRelayAccess;
+      }
       plan.mesh[b][a] = plan.mesh[a][b];
     }
   }
@@ -79,8 +101,7 @@ std::vector<ListedBlock> listed_blocks(const Scenario& scenario) {
   std::vector<ListedBlock> blocks;
   Duration at{};
   while (blocks.size() < series->count) {
-    blocks.push_back(
-        {.at = at, .bytes = series->bytes, .unseen_tx_percent = series->unseen_tx_percent});
+    blocks.push_back({.at = at, .bytes = series->bytes, .transactions = series->transactions});
     at += from_seconds(to_seconds(series->interval) * (series->poisson ? dice.exponential() : 1));
   }
   return blocks;
@@ -116,7 +137,7 @@ class BlockPlanner {
            .pool = block.pool ? *block.pool : draw_miner(),
            .parent = parent,
            .via = block.via,
-           .unseen_tx_percent = block.unseen_tx_percent,
+           .transactions = block.transactions,
            .flaw = block.flaws.empty() ? miner::Flaw::none : flaws_.one_of(block.flaws)});
       listed_at.push_back(last());
     }
@@ -212,6 +233,12 @@ size_t Plan::largest_block() const {
   return largest;
 }
 
+Duration Plan::rtt_between(uint32_t client, uint32_t other) const {
+  const PlannedClient& a = clients[client];
+  const PlannedClient& b = clients[other];
+  return a.access + fibre_rtt(a.place, b.place) + b.access;
+}
+
 int Plan::tip_at(Duration moment) const {
   int tip = -1;
   int height = 0;
@@ -257,6 +284,7 @@ routing::RehearsalSetup rehearsal_setup(const Plan& plan) {
 Plan draw_plan(Scenario scenario) {
   Plan plan{.scenario = std::move(scenario)};
   draw_clients(plan);
+  place_clients(plan);
   draw_mesh(plan);
   route(plan);
   BlockPlanner(plan).lay_out();

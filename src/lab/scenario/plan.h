@@ -28,6 +28,8 @@ struct MeshLink {
 struct PlannedClient {
   uint32_t client_class = 0;
   std::vector<Duration> rtt;  // By relay.
+  Place place;
+  Duration access{};  // Its own part of a round trip to another client.
   double loss_percent = 0;
   double downlink_mbit = 0;
   double uplink_mbit = 0;
@@ -44,7 +46,7 @@ struct PlannedBlock {
   // An earlier block of the plan; or -1 for the tip before the run, -2 for its parent, and so on.
   int parent = -1;
   std::vector<uint32_t> via;
-  double unseen_tx_percent = 0;
+  TransactionMix transactions;
   miner::Flaw flaw = miner::Flaw::none;
   bool valid = true;  // Neither it nor an ancestor has a flaw.
   int height = 0;     // Above the tip before the run.
@@ -61,6 +63,7 @@ struct Plan {
   Span run;
 
   size_t largest_block() const;
+  Duration rtt_between(uint32_t client, uint32_t other) const;
   // The first valid block of the greatest height that is mined by then; -1 if there is none.
   int tip_at(Duration moment) const;
   // The clients that a `rebind` event moves.

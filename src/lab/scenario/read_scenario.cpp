@@ -19,6 +19,7 @@ constexpr uint32_t kMostBlocks = 100'000;
 constexpr uint32_t kMostAddresses = 8;
 constexpr int kMostBases = 8;
 constexpr double kLongestRttMs = 60'000;
+constexpr double kMostUnminedPercent = 1000;
 constexpr double kLeastMbit = 0.001;
 constexpr double kMostMbit = 1'000'000;
 // Three shares of 0.33 are meant as a whole.
@@ -26,7 +27,7 @@ constexpr double kShareTolerance = 0.015;
 
 config::Keys class_keys(config::Keys keys) {
   keys.insert(keys.end(),
-              {"name", "rtt_ms", "loss_percent", "downlink_mbit", "uplink_mbit", "mtu",
+              {"name", "rtt_ms", "access_ms", "loss_percent", "downlink_mbit", "uplink_mbit", "mtu",
                "known_tx_percent", "relays", "clients_per_address", "addresses", "join_at_s"});
   return keys;
 }
@@ -35,6 +36,7 @@ ClientClass& add_class(const Table& table, Scenario& scenario, bool pool) {
   ClientClass group{.name = table.get("name", fmt::format("class {}", scenario.classes.size())),
                     .pool = pool,
                     .rtt_ms = read_range(table, "rtt_ms", 0, kLongestRttMs),
+                    .access_ms = read_range(table, "access_ms", 0, kLongestRttMs),
                     .loss_percent = read_range(table, "loss_percent", 0, 100),
                     .downlink_mbit = read_range(table, "downlink_mbit", kLeastMbit, kMostMbit),
                     .uplink_mbit = read_range(table, "uplink_mbit", kLeastMbit, kMostMbit),
@@ -44,6 +46,9 @@ ClientClass& add_class(const Table& table, Scenario& scenario, bool pool) {
                     .clients_per_address = table.get("clients_per_address", 1U, 1U, kMostNodes),
                     .addresses = table.get("addresses", 1U, 1U, kMostAddresses)};
   if (const auto join = table.find("join_at_s")) group.join_at = read_seconds(*join);
+  if (const auto access = table.find("access_ms"); access && !scenario.map) {
+    access->fail("needs a map in [network]; without one, give rtt_ms");
+  }
   for (const ClientClass& other : scenario.classes) {
     if (other.name == group.name) table.fail(fmt::format("two classes are named {}", group.name));
   }
@@ -150,8 +155,12 @@ void read_uplinks(const Table& top, Scenario& scenario) {
 
 void read_network(const Table& top, Scenario& scenario) {
   const std::optional<Table> network = top.table(
-      "network", {"topology", "placement", "follow_advice", "mesh_rtt_ms", "mesh_loss_percent"});
+      "network",
+      {"map", "topology", "placement", "follow_advice", "mesh_rtt_ms", "mesh_loss_percent"});
   if (!network) return;
+  if (const auto map = network->find("map")) {
+    scenario.map = read_map(map->as<std::filesystem::path>(), scenario.relays);
+  }
   if (network->get<std::string>("topology", "synthetic") != "synthetic") {
     scenario.topology = network->get<std::filesystem::path>("topology");
   }
@@ -164,11 +173,21 @@ void read_network(const Table& top, Scenario& scenario) {
   scenario.mesh_loss_percent = read_range(*network, "mesh_loss_percent", 0, 100);
 }
 
+config::Keys block_keys(config::Keys keys) {
+  keys.insert(keys.end(), {"bytes", "unseen_tx_percent", "unmined_tx_percent"});
+  return keys;
+}
+
+TransactionMix read_mix(const Table& table) {
+  return {.unseen_percent = table.get("unseen_tx_percent", 0.0, 0.0, 100.0),
+          .unmined_percent = table.get("unmined_tx_percent", 0.0, 0.0, kMostUnminedPercent)};
+}
+
 BlockSeries read_series(const Table& table) {
   BlockSeries series{.count = table.at("count").between(1U, kMostBlocks),
                      .bytes = read_block_bytes(table).value_or(kDefaultBlockBytes),
                      .poisson = read_choice(table, "arrival", {"fixed", "poisson"}, false),
-                     .unseen_tx_percent = table.get("unseen_tx_percent", 0.0, 0.0, 100.0)};
+                     .transactions = read_mix(table)};
   if (series.count > 1 || table.find("interval_s")) {
     series.interval = read_seconds(table.at("interval_s"));
   }
@@ -181,7 +200,7 @@ BlockSeries read_series(const Table& table) {
 ListedBlock read_block(const Table& table, const Scenario& scenario, int index) {
   ListedBlock block{.at = read_seconds(table.at("at_s")),
                     .bytes = read_block_bytes(table).value_or(kDefaultBlockBytes),
-                    .unseen_tx_percent = table.get("unseen_tx_percent", 0.0, 0.0, 100.0)};
+                    .transactions = read_mix(table)};
   if (const auto pool = table.find("pool")) block.pool = pool->between(0U, scenario.pools - 1);
   if (const auto parent = table.find("parent")) {
     block.parent = parent->as<int>();
@@ -197,10 +216,10 @@ ListedBlock read_block(const Table& table, const Scenario& scenario, int index) 
 
 void read_blocks(const Table& top, Scenario& scenario) {
   const std::optional<Table> series =
-      top.table("blocks", {"count", "bytes", "interval_s", "arrival", "unseen_tx_percent"});
+      top.table("blocks", block_keys({"count", "interval_s", "arrival"}));
   std::vector<ListedBlock> listed;
-  for (const Table& table : top.tables(
-           "block", {"at_s", "bytes", "pool", "parent", "via", "unseen_tx_percent", "invalid"})) {
+  for (const Table& table :
+       top.tables("block", block_keys({"at_s", "pool", "parent", "via", "invalid"}))) {
     listed.push_back(read_block(table, scenario, static_cast<int>(listed.size())));
   }
   if (series && !listed.empty()) series->fail("give [blocks] or [[block]], not both");

@@ -10,6 +10,7 @@
 #include "miner/miner.h"
 #include "routing/rehearsal.h"
 #include "scenario/spans.h"
+#include "scenario/world_map.h"
 
 namespace tessera::scenario {
 
@@ -33,6 +34,7 @@ struct ClientClass {
   uint32_t count = 0;
   std::optional<double> hash_percent;  // Of the whole class. Nothing: Zipf over all pools.
   Range rtt_ms;
+  Range access_ms;  // With a map, in place of rtt_ms.
   Range loss_percent;
   Range downlink_mbit;  // 0, here and below: no cap.
   Range uplink_mbit;
@@ -46,12 +48,18 @@ struct ClientClass {
 
 inline constexpr size_t kDefaultBlockBytes = 1'500'000;
 
+// Who holds a block's transactions, and which others travel with them.
+struct TransactionMix {
+  double unseen_percent = 0;
+  double unmined_percent = 0;
+};
+
 struct BlockSeries {
   uint32_t count = 0;
   size_t bytes = kDefaultBlockBytes;
   Duration interval{};
   bool poisson = false;
-  double unseen_tx_percent = 0;
+  TransactionMix transactions;
 };
 
 struct ListedBlock {
@@ -60,7 +68,7 @@ struct ListedBlock {
   std::optional<uint32_t> pool;
   std::optional<int> parent;  // -1: the chain before the first block.
   std::vector<uint32_t> via;
-  double unseen_tx_percent = 0;
+  TransactionMix transactions;
   std::vector<miner::Flaw> flaws;  // Empty: valid. Otherwise one of them is drawn.
 };
 
@@ -140,6 +148,7 @@ struct Scenario {
   uint32_t pools = 0;
   std::vector<double> relay_uplink_mbit;  // One for each relay.
 
+  std::optional<WorldMap> map;
   std::optional<std::filesystem::path> topology;
   routing::PlacementMode placement = routing::PlacementMode::kSafe;
   bool follow_advice = false;

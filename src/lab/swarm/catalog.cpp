@@ -10,6 +10,22 @@ LooseTx tagged(const ledger::TxPtr& transaction) {
   return {transaction, transfer::brief_id(transaction->wtxid())};
 }
 
+// Both lists in a random order that keeps the order within each, so parents stay first.
+std::vector<LooseTx> mixed(std::span<const LooseTx> mined, std::span<const ledger::TxPtr> unmined,
+                           Dice dice) {
+  std::vector<LooseTx> all;
+  while (!mined.empty() || !unmined.empty()) {
+    if (dice.below(mined.size() + unmined.size()) < mined.size()) {
+      all.push_back(mined.front());
+      mined = mined.subspan(1);
+    } else {
+      all.push_back(tagged(unmined.front()));
+      unmined = unmined.subspan(1);
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
 void Membership::add_share(std::span<const LooseTx> all, std::vector<ledger::TxPtr>& held) const {
@@ -22,7 +38,8 @@ Catalog::Catalog(uint64_t seed, std::span<const ledger::TxPtr> others) : seed_(s
   for (const ledger::TxPtr& transaction : others) others_.push_back(tagged(transaction));
 }
 
-void Catalog::add(const ledger::BlockPtr& block, double unseen) {
+void Catalog::add(const ledger::BlockPtr& block, double unseen,
+                  std::span<const ledger::TxPtr> unmined) {
   KnownBlock known{.block = block, .sketch = transfer::make_sketch(*block)};
   const Membership only_the_miner(unseen, Dice(seed_, UINT64_MAX));
   for (const ledger::BlockTx& tx : std::span(block->transactions()).subspan(1)) {
@@ -30,6 +47,7 @@ void Catalog::add(const ledger::BlockPtr& block, double unseen) {
     const ByteView bytes = block->bytes(tx);
     known.seen.push_back(tagged(ledger::parse_transaction({bytes.begin(), bytes.end()})));
   }
+  known.ahead = mixed(known.seen, unmined, Dice(seed_, UINT64_MAX - 1));
   known.match =
       match(transfer::describe_bytes(block->bytes(), known.sketch.size()), known.sketch, &known);
   const std::scoped_lock lock(mutex_);

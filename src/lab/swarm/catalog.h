@@ -45,7 +45,9 @@ struct SketchMatch {
 struct KnownBlock {
   ledger::BlockPtr block;
   Bytes sketch;
-  std::vector<LooseTx> seen;         // all but the coinbase and the unseen
+  std::vector<LooseTx> seen;  // all but the coinbase and the unseen
+  std::vector<LooseTx>
+      ahead;  // what pools send ahead: `seen`, mixed with some that are never mined
   std::optional<SketchMatch> match;  // of `sketch`
 };
 
@@ -54,7 +56,8 @@ class Catalog {
  public:
   Catalog(uint64_t seed, std::span<const ledger::TxPtr> others);
 
-  void add(const ledger::BlockPtr& block, double unseen);
+  void add(const ledger::BlockPtr& block, double unseen,
+           std::span<const ledger::TxPtr> unmined = {});
   const KnownBlock* find(const ledger::Hash& block) const;
   const std::vector<LooseTx>& others() const { return others_; }
   // All that a client holds: the others, and its share of each block.

@@ -130,8 +130,9 @@ class Swarm::Impl {
 Swarm::Swarm(Setup setup) : impl_(std::make_unique<Impl>(std::move(setup))) {}
 Swarm::~Swarm() = default;
 
-void Swarm::make_known(const ledger::BlockPtr& block, double unseen) {
-  impl_->commons.catalog.add(block, unseen);
+void Swarm::make_known(const ledger::BlockPtr& block, double unseen,
+                       std::span<const ledger::TxPtr> unmined) {
+  impl_->commons.catalog.add(block, unseen, unmined);
 }
 
 void Swarm::start() {
@@ -178,7 +179,7 @@ void Swarm::join(std::span<const ClientId> clients) {
 void Swarm::send_ahead(const ledger::Hash& block) {
   const KnownBlock* known = impl_->commons.catalog.find(block);
   if (known == nullptr) throw InputError("block {} was not made known to the swarm", block.hex());
-  impl_->post_to_all([known](Shard& shard) { shard.send_ahead(known->seen); });
+  impl_->post_to_all([known](Shard& shard) { shard.send_ahead(known->ahead); });
 }
 
 void Swarm::send_others_ahead() {

@@ -24,8 +24,9 @@ class Swarm {
   // Gives the true bytes of a block, before it is submitted. A share `unseen` (0 to 1) of its
   // transactions is in no mempool. A block that is not made known is delivered all the same, but
   // costs each client its own memory and checks. The mempools of processes hold only transactions
-  // of blocks made known before start().
-  void make_known(const ledger::BlockPtr& block, double unseen = 0);
+  // of blocks made known before start(). Pools send their share of `unmined` ahead with it.
+  void make_known(const ledger::BlockPtr& block, double unseen = 0,
+                  std::span<const ledger::TxPtr> unmined = {});
 
   // Throws InputError if the host lacks an address or has too few files.
   void start();

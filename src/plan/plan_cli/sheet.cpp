@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <charconv>
+#include <cmath>
 #include <regex>
 
 #include "base/error.h"
@@ -56,11 +57,20 @@ bool is_asn_heading(const std::string& heading) {
   return heading == "asn" || heading == "as" || heading == "as_number";
 }
 
+// NaN unless the whole text is a number.
+double number_in(std::string text) {
+  std::ranges::replace(text, ',', '.');
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  return error == std::errc{} && end == text.data() + text.size() ? value : NAN;
+}
+
 bool holds_asn(const std::string& cell) { return routing::parse_asn(cell).has_value(); }
 
 }  // namespace
 
-Sheet::Sheet(const std::filesystem::path& path) : path_(path) {
+Sheet::Sheet(const std::filesystem::path& path, std::string key)
+    : path_(path), key_(std::move(key)) {
   // A row for each prefix of the Internet.
   constexpr size_t kMostBytes = size_t{64} << 20;
   const std::string text = read_text(path, kMostBytes);
@@ -77,15 +87,17 @@ Sheet::Sheet(const std::filesystem::path& path) : path_(path) {
       }
     }
   }
-  throw InputError(
-      "{}: no line names an \"asn\" column; start the file with a header such as asn,nodes",
-      path.string());
+  throw InputError("{}: no line names {} column; start the file with a header{}", path.string(),
+                   key_ == "asn" ? "an \"asn\"" : fmt::format("a {:?}", key_),
+                   key_ == "asn" ? " such as asn,nodes" : "");
 }
 
 bool Sheet::find_header(std::vector<Row> rows) {
-  const auto header = std::ranges::find_if(rows, [](const Row& row) {
-    return std::ranges::any_of(row.cells, is_asn_heading, heading_of);
-  });
+  const auto is_key = [&](const std::string& heading) {
+    return key_ == "asn" ? is_asn_heading(heading) : heading == key_;
+  };
+  const auto header = std::ranges::find_if(
+      rows, [&](const Row& row) { return std::ranges::any_of(row.cells, is_key, heading_of); });
   if (header != rows.end()) {
     header_ = *header;
     std::ranges::transform(header->cells, header_.cells.begin(), heading_of);
@@ -95,7 +107,7 @@ bool Sheet::find_header(std::vector<Row> rows) {
   } else {
     return false;
   }
-  asn_column_ = std::ranges::find_if(headings(), is_asn_heading) - headings().begin();
+  asn_column_ = std::ranges::find_if(headings(), is_key) - headings().begin();
   rows_ = std::move(rows);
   return true;
 }
@@ -155,15 +167,18 @@ double Sheet::amount(const Row& row, size_t column) const {
     fail(row, column,
          "a number that cannot be read two ways: drop a thousands separator, or add a 0");
   }
-  std::ranges::replace(text, ',', '.');
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  const double value = number_in(text);
   constexpr double kLargest = 1e100;  // Any number of these can be added up.
-  if (error != std::errc{} || end != text.data() + text.size() ||
-      !(value >= 0 && value < kLargest)) {
+  if (!(value >= 0 && value < kLargest)) {
     fail(row, column, "a number, zero or more, without thousands separators");
   }
   return value;
+}
+
+double Sheet::signed_number(const Row& row, size_t column, double limit) const {
+  const double value = number_in(row.cells[column]);
+  if (std::abs(value) <= limit) return value;
+  fail(row, column, fmt::format("a number from -{0} to {0}", limit));
 }
 
 std::optional<bool> Sheet::yes_or_no(const Row& row, std::optional<size_t> column) const {

@@ -22,7 +22,8 @@ class Sheet {
     std::vector<std::string> cells;
   };
 
-  explicit Sheet(const std::filesystem::path& path);
+  // With another `key`, the header is the line that names that column, and asn() is of no use.
+  explicit Sheet(const std::filesystem::path& path, std::string key = "asn");
 
   const std::vector<Row>& rows() const { return rows_; }
   // Lower case, with underscores between words.
@@ -35,6 +36,8 @@ class Sheet {
   routing::Asn asn(const Row& row) const;
   // Zero or more, with or without a percent sign.
   double amount(const Row& row, size_t column) const;
+  // From -limit to limit, with a decimal point or comma.
+  double signed_number(const Row& row, size_t column, double limit) const;
   std::optional<bool> yes_or_no(const Row& row, std::optional<size_t> column) const;
 
   [[noreturn]] void fail(const Row& row, std::string_view problem) const;
@@ -45,6 +48,7 @@ class Sheet {
   void keep_data_rows();
 
   std::filesystem::path path_;
+  std::string key_;
   char separator_ = ',';
   Row header_;
   size_t asn_column_ = 0;

@@ -1,0 +1,32 @@
+#include "check/light.h"
+
+namespace tessera::check {
+
+std::vector<Duration> light_times(const Duties& duties, uint32_t miner, Duration at) {
+  const scenario::Plan& plan = duties.plan;
+  const uint32_t relays = plan.scenario.relays;
+  const auto leg = [&](uint32_t client, uint32_t relay) {
+    const bool open =
+        duties.live[relay].contains(at) && duties.reach.path(client, relay).contains(at);
+    return open ? plan.clients[client].rtt[relay] / 2 : kForever;
+  };
+  std::vector<Duration> at_relay(relays);
+  for (uint32_t relay = 0; relay < relays; ++relay) at_relay[relay] = leg(miner, relay);
+  for (uint32_t hop = 1; hop < relays; ++hop) {
+    for (uint32_t from = 0; from < relays; ++from) {
+      for (uint32_t to = 0; to < relays; ++to) {
+        if (!(duties.reach.link(from, to) & duties.live[from]).contains(at)) continue;
+        at_relay[to] = std::min(at_relay[to], at_relay[from] + plan.mesh[from][to].rtt / 2);
+      }
+    }
+  }
+  std::vector<Duration> times(plan.clients.size(), kForever);
+  for (uint32_t client = plan.scenario.nodes; client < times.size(); ++client) {
+    for (uint32_t relay = 0; relay < relays; ++relay) {
+      times[client] = std::min(times[client], at_relay[relay] + leg(client, relay));
+    }
+  }
+  return times;
+}
+
+}  // namespace tessera::check
