@@ -98,7 +98,7 @@ bool Contact::covered_by(const Contact& near) const {
 
 bool Contact::failing(Instant now) const {
   const transfer::Source* source = best_source(now);
-  return source == nullptr || source->misses > 1;
+  return source == nullptr || source->path.misses() > 1;
 }
 
 bool Contact::outlived(const Contact& other) const {
@@ -107,9 +107,7 @@ bool Contact::outlived(const Contact& other) const {
 
 transfer::Source* Contact::best_source(Instant now) const {
   transfer::Source* best = nullptr;
-  const auto cost = [](const transfer::Source& source) {
-    return source.rtt + source.misses * 50ms;
-  };
+  const auto cost = [](const transfer::Source& source) { return source.path.expected_time(); };
   for (size_t path = 0; path < paths_.size(); ++path) {
     transfer::Source& source = *sources_[path];
     // The margin keeps a client on one of two like paths.
@@ -156,11 +154,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   admission_.on_answered(sealed);
   adopt_session();
   source.channel.pass = reply.pass;
-  // Queues only ever add to a round trip, so a lower sample is believed at once.
-  const Duration sample = arrived - *sent;
-  const bool first = !std::exchange(polling.timed, true);
-  source.rtt = first ? sample : std::min(sample, source.rtt + (sample - source.rtt) / 8);
-  source.misses /= 2;
+  source.path.on_answer(arrived - *sent);
   polling.replied = *sent;
   if (reply.state == State::unproven || polling.unanswered >= kPollsOfACut) mended_ = arrived;
   polling.unanswered = 0;
@@ -209,7 +203,7 @@ bool Contact::on_stray_data(const wire::Path& path, uint64_t token, Instant arri
     return false;
   }
   provoked_ = arrived;
-  poll_unless_polled_since(arrived - subscribed_on_->rtt, arrived);
+  poll_unless_polled_since(arrived - subscribed_on_->path.rtt(), arrived);
   return true;
 }
 
@@ -280,6 +274,7 @@ void Contact::poll(size_t path, bool sole, Instant now) {
   if (sole && polling.unanswered >= kSinglePolls && polling.unanswered < kQuickRepeats) {
     source.channel.send(message);
   }
+  if (polling.unanswered > 0 && source.path.measured()) source.path.on_timeout(polling.polled, now);
   polling.polled = now;
 
   if (admission_.is_pool() && admission_.other_session() && polling.unanswered >= 2) {
@@ -287,12 +282,11 @@ void Contact::poll(size_t path, bool sole, Instant now) {
     other.session = *admission_.other_session();
     other.send(message);
   }
-  if (polling.unanswered > 0 && polling.timed) source.misses = std::min(source.misses + 1, 8U);
   if (polling.phase <= now)
     polling.phase += ((now - polling.phase) / kPollPeriod + 1) * kPollPeriod;
   const bool repeat = polling.unanswered++ < kQuickRepeats;
   polling.poll_at =
-      repeat ? std::min(polling.phase, now + source.rtt * 3 / 2 + 100ms) : polling.phase;
+      repeat ? std::min(polling.phase, now + source.path.rtt() * 3 / 2 + 100ms) : polling.phase;
 }
 
 Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now) {
@@ -326,8 +320,9 @@ Instant Contact::hurry(Instant now) {
   for (size_t path = 0; path < paths_.size(); ++path) {
     Polling& polling = polling_[path];
     if (polling.unanswered == 0) continue;
-    const Duration wait =
-        polling.unanswered > kQuickRepeats ? kHurriedPeriod : sources_[path]->rtt + kHurriedMargin;
+    const Duration wait = polling.unanswered > kQuickRepeats
+                              ? kHurriedPeriod
+                              : sources_[path]->path.rtt() + kHurriedMargin;
     polling.poll_at = std::min(polling.poll_at, now + wait);
     due_ = std::min(due_, polling.poll_at);
   }
@@ -349,7 +344,7 @@ RelayView Contact::view(Instant now) const {
           .admitted = last_answered() != kLongAgo,
           .reachable = source != nullptr,
           .advertising = source != nullptr && silent_since_ == kNever && announcement_,
-          .rtt = source != nullptr ? source->rtt : Duration{}};
+          .rtt = source != nullptr ? source->path.rtt() : Duration{}};
 }
 
 Memory::Relay Contact::memory() const {

@@ -92,7 +92,6 @@ class Contact {
     Instant replied = kLongAgo;   // likewise for any reply
     uint32_t unanswered = 0;
     uint32_t unproven = 0;
-    bool timed = false;
   };
 
   bool answers(size_t path, Instant now) const;

@@ -38,7 +38,7 @@ Instant Forwarder::send_held(Instant now) {
 
 void Forwarder::answer(const wire::TxWant& want, transfer::Source& source, Instant now) {
   outbox_ = std::exchange(source.channel.outbox, static_cast<wire::Outbox*>(this));
-  const auto arrived = sender_.on_want(want, source.channel, source.rtt, now);
+  const auto arrived = sender_.on_want(want, source.channel, source.path.rtt(), now);
   source.channel.outbox = outbox_;
   for (const ledger::TxPtr& transaction : arrived) {
     if (confirmed_.size() == kRemembered) confirmed_earlier_ = std::exchange(confirmed_, {});
@@ -63,7 +63,8 @@ Instant Forwarder::advance(const std::deque<Contact>& contacts, const UplinkProb
     if (source == nullptr || !source->usable) continue;
     if (nearest == nullptr || source->cost(now) < nearest->cost(now)) nearest = source;
   }
-  return nearest != nullptr ? sender_.advance(nearest->channel, nearest->rtt, now) : now + 250ms;
+  return nearest != nullptr ? sender_.advance(nearest->channel, nearest->path.rtt(), now)
+                            : now + 250ms;
 }
 
 transfer::RangeSet Forwarder::unconfirmed(const ledger::Block& block) const {

@@ -71,7 +71,7 @@ Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::Rang
   }
   std::ranges::stable_sort(targets_, {}, [&](const Target& target) {
     const transfer::Source* source = target.contact->best_source(now);
-    return source != nullptr ? source->rtt + source->misses * 50ms : Duration::max();
+    return source != nullptr ? source->path.expected_time() : Duration::max();
   });
 }
 
@@ -128,7 +128,8 @@ void Submission::offer(Target& target, Instant now) {
   target.offer_at = now + 20ms;
   if (source == nullptr) return;
   target.pass = source->channel.pass;
-  answer_due_ = std::min(answer_due_, now + uploads_.backlog() + source->rtt + kAnswerMargin);
+  answer_due_ =
+      std::min(answer_due_, now + uploads_.backlog() + source->path.rtt() + kAnswerMargin);
   if (target.offers++ == 0) {
     target.pushed = now;
     ++target.pushes;
@@ -140,7 +141,8 @@ void Submission::offer(Target& target, Instant now) {
       other->channel.send(offer_of(prepared_->info(), *other, context_.stamps.make(now)));
     }
   }
-  target.offer_at = now + std::min<Duration>(source->rtt + target.offers * 40ms, 500ms) * patience_;
+  target.offer_at =
+      now + std::min<Duration>(source->path.rtt() + target.offers * 40ms, 500ms) * patience_;
 }
 
 // The relay may have got nothing so far, or dropped it for its pass, as after a change of port. A

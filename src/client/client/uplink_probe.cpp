@@ -61,7 +61,7 @@ void UplinkProbe::probe(const Contact& contact, transfer::Source& source, Contex
   source.channel.send(contact.poll_with(marks_[1].nonce));
   awaited_ = true;
   ++futile_probes_;  // until it gives a sample
-  probe_at_ = now + source.rtt + kReplyWait;
+  probe_at_ = now + source.path.rtt() + kReplyWait;
 }
 
 void UplinkProbe::on_poll_reply(uint64_t nonce, Instant arrived) {

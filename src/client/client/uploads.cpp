@@ -49,7 +49,7 @@ Uploads::Turn new_turn(wire::RelayId relay, const transfer::Source& source, Inst
 }  // namespace
 
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& source, uint64_t nonce) {
-  return {.info = info, .nonce = nonce, .rtt_ms = static_cast<uint16_t>(source.rtt / 1ms)};
+  return {.info = info, .nonce = nonce, .rtt_ms = static_cast<uint16_t>(source.path.rtt() / 1ms)};
 }
 
 bool Uploads::Taker::is_copy(const wire::Request& request) {
@@ -97,12 +97,12 @@ void Uploads::send(transfer::Source& source, transfer::SendPlanPtr plan, uint64_
   transfer::Dispatcher& dispatcher = at_once ? unpaced_ : paced_;
   Taker& taker = find(plan->prepared().hash())->takers[&source];
   if (plan->datagrams() > 0) {
-    const Instant shown_by = now + dispatcher.backlog() + source.rtt + kShowMargin;
+    const Instant shown_by = now + dispatcher.backlog() + source.path.rtt() + kShowMargin;
     taker.shown_by = std::min(taker.shown_by, shown_by);
   }
   dispatcher.enqueue(source.channel, std::move(plan), token, std::move(opening));
   taker.queued_until = now + dispatcher.backlog();
-  busy_until_ = std::max(busy_until_, taker.queued_until + source.rtt + kTurnPause);
+  busy_until_ = std::max(busy_until_, taker.queued_until + source.path.rtt() + kTurnPause);
 }
 
 void Uploads::push(transfer::Source& source, transfer::SendPlanPtr plan,
@@ -114,7 +114,7 @@ void Uploads::push(transfer::Source& source, transfer::SendPlanPtr plan,
 void Uploads::give_turn(const ledger::Hash& hash, wire::RelayId relay,
                         const transfer::Source& source, Instant now) {
   const Duration pushing = uplink_.wide() ? paced_.backlog() : 0s;
-  Turn& turn = find(hash)->turn = new_turn(relay, source, now + pushing + source.rtt + 60ms);
+  Turn& turn = find(hash)->turn = new_turn(relay, source, now + pushing + source.path.rtt() + 60ms);
   turn.exclusive = true;
 }
 
@@ -202,8 +202,8 @@ void Uploads::on_request(const wire::UploadRequest& message, wire::RelayId relay
   }
   // A relay that keeps asking beyond the block's size does not keep the others waiting.
   if (turn.source != &source || turn.bytes < 3 * item->info.body_bytes) {
-    update_turn(*item, new_turn(relay, source, now + source.rtt + kTurnPause), progress, starved,
-                now);
+    update_turn(*item, new_turn(relay, source, now + source.path.rtt() + kTurnPause), progress,
+                starved, now);
   }
   const bool has_turn = turn.source == &source;
   const bool at_once =

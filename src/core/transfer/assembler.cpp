@@ -1,5 +1,6 @@
 #include "transfer/assembler.h"
 
+#include "transfer/segments.h"
 #include "transfer/sketch.h"
 
 namespace tessera::transfer {
@@ -86,6 +87,10 @@ RangeSet Assembler::fill(const wire::BlockInfo& info, PartBuffer& sketch, PartBu
   matches.insert(matches.begin(), nullptr);  // the coinbase
   body.filled_from = std::move(matches);
   return unknown;
+}
+
+bool Assembler::segment_matches(const wire::BlockInfo& info, PartBuffer& body, size_t index) {
+  return segment_digest(body.bytes(), index) == info.digests[index];
 }
 
 ledger::ParsedBlock Assembler::finish(const wire::BlockInfo& info, PartBuffer& body) {

@@ -42,6 +42,8 @@ class Assembler {
   // not give: all of the body if the sketch is malformed.
   virtual RangeSet fill(const wire::BlockInfo& info, PartBuffer& sketch, PartBuffer& body);
 
+  // Whether a segment, all of which has been written, matches its digest.
+  virtual bool segment_matches(const wire::BlockInfo& info, PartBuffer& body, size_t index);
   // Checks a body of which every byte has been written. After a success the buffer is spent.
   virtual ledger::ParsedBlock finish(const wire::BlockInfo& info, PartBuffer& body);
 

@@ -3,7 +3,6 @@
 #include "transfer/download.h"
 
 #include "transfer/packer.h"
-#include "transfer/prepared_block.h"
 
 namespace tessera::transfer {
 namespace {
@@ -12,18 +11,18 @@ using wire::Part;
 
 // Requests wait for pushed data no longer than this, however steadily it trickles.
 constexpr Duration kLongestPush = 300ms;
-// A dropped source is tried again when no other has brought anything for this long.
+// A source that lied is tried again when no other has brought anything for this long.
 constexpr Duration kForgiveAfter = 1s;
 
 }  // namespace
 
 Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assembler& assembler,
-                   FetchCounters& counters, bool eager, Instant now)
+                   FetchCounters& counters, const FetchStyle& style, Instant now)
     : info_(info),
       hash_(hash),
       assembler_(assembler),
       counters_(counters),
-      eager_(eager),
+      style_(style),
       started_(now),
       last_progress_(now),
       body_(assembler, info, Part::body),
@@ -34,9 +33,7 @@ Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assemb
 }
 
 Download::~Download() {
-  for (const Flight& flight : flights_) {
-    feeds_[flight.feed].source->link->on_settled(flight.bytes_due);
-  }
+  for (Flight& flight : flights_) expect_at_most(flight, 0);
 }
 
 Download::Feed& Download::feed_of(const SourcePtr& source) {
@@ -48,15 +45,21 @@ void Download::add_source(const SourcePtr& source) { feed_of(source); }
 
 void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   Feed& feed = feed_of(source);
-  if (!std::exchange(feed.claimed, true)) feed.not_before = kLongAgo;
-  if (claim.push_token == 0 || feed.push_token != 0 || feed.dropped) return;
+  if (!std::exchange(feed.claimed, true)) {
+    feed.not_before = kLongAgo;
+    feed.holds = 0;
+    if (!careful_) feed.doubts = 0;
+  }
+  feed.holds |= claim.segments;
+  if (claim.push_token == 0 || feed.push_token != 0 || feed.lied) return;
+
   feed.push_token = claim.push_token;
   Flight& flight =
-      flights_.emplace_back(Flight{.feed = static_cast<uint32_t>(&feed - feeds_.data()),
+      flights_.emplace_back(Flight{.feed = index_of(feed),
                                    .token = feed.push_token,
                                    .pushed = true,
                                    .sent = now,
-                                   .deadline = now + std::min(source->link->slack(), kLongestPush),
+                                   .deadline = now + std::min(source->path.margin(), kLongestPush),
                                    .limit = now + kLongestPush});
   if (claim.tail_bytes == 0 || claim.tail_bytes > info_.body_bytes) return;
   flight.ranges = {{info_.body_bytes - claim.tail_bytes, info_.body_bytes}};
@@ -67,10 +70,9 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
 void Download::move_source(const SourcePtr& source, Instant now) {
   assert(feeds_.size() == 1);
   end_all_flights(now);
-  Feed& feed = feeds_.front();
-  feed.source = source;
-  feed.not_before = kLongAgo;
-  feed.silences = futile_requests_ = 0;
+  feeds_.front().source = source;
+  feeds_.front().not_before = kLongAgo;
+  futile_requests_ = 0;
 }
 
 void Download::assemble(Instant now) {
@@ -80,15 +82,27 @@ void Download::assemble(Instant now) {
     novel_ = assembler_.fill(info_, sketch_->buffer(), body_.buffer());
     body_.keep_missing_only(novel_);
     sketch_.reset();
-    // A request for it may wait in some relay's queue, and must not hold up those for the rest.
+    // A request for it may wait in some queue, and must not hold up those for the rest.
     for (size_t i = flights_.size(); i-- > 0;) {
-      if (flights_[i].part == Part::sketch && flights_[i].train.received == 0) end_flight(i, now);
+      const Flight& flight = flights_[i];
+      if (flight.part == Part::sketch && flight.train.received == 0) end_flight(i, now);
     }
     filled_ = true;
     unasked_is_stale_ = true;
   }
   unasked_is_stale_ |= body_.restore();
-  if (body_.complete()) check_body(now);
+  if (body_.complete()) return check_body(now);
+  if (style_.passes_on) check_segments();
+}
+
+void Download::check_segments() {
+  const Segments whole = ~segments_of(info_.body_bytes, body_.missing());
+  const Segments fresh = whole & ~std::exchange(examined_, whole);
+  for (size_t i = 0; i < wire::kSegments; ++i) {
+    if ((fresh & segment_bit(i)) != 0 && assembler_.segment_matches(info_, body_.buffer(), i)) {
+      checked_ |= segment_bit(i);
+    }
+  }
 }
 
 void Download::check_body(Instant now) {
@@ -104,22 +118,29 @@ void Download::check_body(Instant now) {
 }
 
 void Download::recover_from_bad_body(Instant now) {
-  const bool one_culprit = !filled_ && std::ranges::count(feeds_, true, &Feed::contributed) == 1;
-  for (Feed& feed : feeds_) {
-    if (!std::exchange(feed.contributed, false)) continue;
-    feed.strikes = static_cast<uint8_t>(std::min(feed.strikes + 1, 100));
-    feed.dropped = one_culprit;
-    if (one_culprit) feed.source->misses += 4;
-  }
+  Segments bad = 0;
   for (size_t i = 0; i < wire::kSegments; ++i) {
-    if (segment_digest(body_.buffer().bytes(), i) != info_.digests[i]) {
-      body_.reopen(segment_range(info_.body_bytes, i));
-    }
+    if (assembler_.segment_matches(info_, body_.buffer(), i)) continue;
+    body_.reopen(segment_range(info_.body_bytes, i));
+    bad |= segment_bit(i);
+  }
+  examined_ &= ~bad;
+  Segments once = 0;
+  Segments shared = filled_ ? kAllSegments : 0;
+  for (const Feed& feed : feeds_) {
+    shared |= once & feed.wrote;
+    once |= feed.wrote;
+  }
+  for (Feed& feed : feeds_) {
+    const Segments blamed = std::exchange(feed.wrote, 0) & bad;
+    if (blamed == 0) continue;
+    feed.doubts += 2;
+    feed.lied = (blamed & ~shared) != 0;
+    feed.source->lied |= feed.lied;
   }
   // If every digest matches, the description itself is of a bad body.
-  const auto stands_by_it = [](const Feed& feed) { return feed.claimed && !feed.dropped; };
-  const auto remains = [](const Feed& feed) { return !feed.dropped; };
-  if (body_.complete() || std::ranges::none_of(feeds_, remains) ||
+  const auto stands_by_it = [](const Feed& feed) { return feed.claimed && !feed.lied; };
+  if (bad == 0 || std::ranges::all_of(feeds_, &Feed::lied) ||
       (careful_ && std::ranges::none_of(feeds_, stands_by_it))) {
     state_ = State::failed;
   }
@@ -132,9 +153,9 @@ void Download::recover_from_bad_body(Instant now) {
 
 // The path may have been at fault and not the source, and it may be the only one in reach.
 Instant Download::forgive(Instant now) {
-  if (!careful_ || std::ranges::none_of(feeds_, &Feed::dropped)) return kNever;
+  if (!careful_ || std::ranges::none_of(feeds_, &Feed::lied)) return kNever;
   if (now < last_progress_ + kForgiveAfter) return last_progress_ + kForgiveAfter;
-  for (Feed& feed : feeds_) feed.dropped = false;
+  for (Feed& feed : feeds_) feed.lied = false;
   return kNever;
 }
 

@@ -1,17 +1,19 @@
 // Getting one block, as one BlockInfo describes it, from any number of sources.
 //
 // With known transactions it fetches the sketch first, and then only the ranges that are left. Each
-// request goes to the source that should answer soonest. A request ends with its last datagram or
-// at its deadline, and what it did not bring is asked for again.
+// request goes to the source that should answer soonest, by its path's estimator and its queue. A
+// request ends with its last datagram or at its deadline, and what it did not bring is asked for
+// again. A neighbour is asked only for the segments that it has claimed.
 //
 // If the finished body is not the header's, the segments that match their digests are kept, and the
-// rest comes from one source at a time, with no sketch. A source that alone supplied a bad body is
-// dropped. So a tampered path, a lying source or a short-id collision costs a round trip or two,
-// and nothing is ever held against the block's hash.
+// rest comes from one source at a time, with no sketch. A source that alone supplied a bad segment
+// has lied, and is dropped. So a tampered path, a lying source or a short-id collision costs a
+// round trip or two, and nothing is ever held against the block's hash.
 #pragma once
 
 #include "transfer/counters.h"
 #include "transfer/partial_part.h"
+#include "transfer/segments.h"
 #include "transfer/source.h"
 
 namespace tessera::transfer {
@@ -20,15 +22,29 @@ namespace tessera::transfer {
 struct Claim {
   uint64_t push_token = 0;  // If not 0, it is sending some unasked, under this token.
   uint32_t tail_bytes = 0;  // If not 0, that is just this much of the end of the body.
+  Segments segments = kAllSegments;
 };
+
+// How a receiver goes about all its downloads.
+struct FetchStyle {
+  // It asks for all that the link can carry at once. A pool's requests never queue for long.
+  bool eager = false;
+  // It serves neighbours, so it checks each segment as soon as that is whole.
+  bool passes_on = false;
+  // Above 0, its neighbours can carry a herd, for which the relays need this long for each byte.
+  double herd_seconds_per_byte = 0;
+};
+
+// How long a receiver that lacks this much leaves the relays to the pools and to those who pass
+// blocks on, and waits for its neighbours instead.
+Duration time_to_spare_relays(const FetchStyle& style, uint32_t missing_bytes);
 
 class Download {
  public:
   enum class State : uint8_t { running, done, failed };
 
-  // `eager`: ask for all that the link can carry at once. A pool's requests never queue for long.
   Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assembler& assembler,
-           FetchCounters& counters, bool eager, Instant now);
+           FetchCounters& counters, const FetchStyle& style, Instant now);
   Download(const Download&) = delete;
   ~Download();
 
@@ -49,11 +65,14 @@ class Download {
   Instant started() const { return started_; }
   Instant last_progress() const { return last_progress_; }
   uint32_t bytes_received() const { return bytes_received_; }
-  // A source has said that it holds no such bytes, so the description may be false.
+  // A relay has said that it holds no such bytes, so the description may be false.
   bool contradicted() const { return contradicted_; }
   // While running: the body so far, and what it lacks.
   ByteView body() { return body_.buffer().bytes(); }
   const RangeSet& missing() const { return body_.missing(); }
+  // With FetchStyle::passes_on, the segments of body() that match their digests. They never change.
+  Segments checked() const { return checked_; }
+
   // When done: the block, and the part of it that known transactions did not give.
   const ledger::BlockPtr& block() const { return block_; }
   const RangeSet& novel() const { return novel_; }
@@ -63,34 +82,23 @@ class Download {
  private:
   using Answer = wire::RequestStatus::State;
 
+  // A source's part in this download.
   struct Feed {
     SourcePtr source;
     uint64_t token = 0;
     uint64_t push_token = 0;
-    Instant timed_out = kLongAgo;
-    std::optional<uint64_t> expired_token;  // of the request that ran out of time then
-    uint64_t late_token = 0;
-    Link::Train late_train;
-    // Unanswered requests since it last brought anything. Source::misses forgives a path that
-    // answers polls or heartbeats, but one that carries those may still carry no blocks.
-    uint32_t silences = 0;
-    uint32_t denials = 0;  // Likewise, its words that it lacks a block that is no longer new.
     Instant not_before = kLongAgo;
     Instant reported = kLongAgo;  // when it last told its queue
-
-    uint8_t excuses = 2;  // Single requests that may be lost without counting as silence.
-    uint8_t absences = 0;
-    uint8_t strikes = 0;
+    uint32_t bytes_due = 0;
+    Segments holds = kAllSegments;
+    Segments wrote = 0;  // of the body as it now stands
+    // Each halves the chance that it has the right bytes: a denial, or a part in a bad segment.
+    uint8_t doubts = 0;
     bool claimed = false;
     bool archive = false;
-    bool contributed = false;  // to the body as it now stands
-    bool dropped = false;
-
-    void on_late_answer() {
-      expired_token.reset();
-      source->link->on_late_answer();
-    }
+    bool lied = false;
   };
+
   // A request that is outstanding, or a push that is under way.
   struct Flight {
     uint32_t feed = 0;
@@ -108,16 +116,27 @@ class Download {
     Instant limit = kNever;  // A trickle of data does not move the deadline past this.
     Duration patience{};
     Link::Train train;
+  };
 
-    void expect_at_most(uint32_t most_bytes, Link& link) {
-      if (bytes_due > most_bytes)
-        link.on_settled(std::exchange(bytes_due, most_bytes) - most_bytes);
-    }
+  // The latest flight that ran out of time. If its answer comes after all, the path is slower than
+  // was thought.
+  struct Expired {
+    uint64_t token = 0;
+    Instant due;  // without the margin
+  };
+
+  // What a feed may be asked for now.
+  struct Choice {
+    Feed* feed = nullptr;
+    Segments segments = 0;
   };
 
   Feed& feed_of(const SourcePtr& source);
+  uint32_t index_of(const Feed& feed) const { return static_cast<uint32_t>(&feed - feeds_.data()); }
+  void expect_at_most(Flight& flight, uint32_t bytes);
   void take_chunks(Feed& feed, wire::Part part, Reader chunks, Instant arrived);
-  bool on_late_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
+  Feed* on_late_answer(uint64_t token, Instant arrived);
+  void measure_late_data(const Feed& feed, const wire::DataHeader& header, Instant arrived);
   void note_wait(Feed& feed, Duration wait, Instant arrived);
   void on_refusal(Feed& feed, Answer answer, Duration wait, Instant arrived);
   void on_first_data(Flight& flight, Duration wait, Instant arrived);
@@ -125,18 +144,20 @@ class Download {
   void end_all_flights(Instant now);
   void on_timeout(const Flight& flight, Instant now);
   void expire_flights(Instant now);
-  Instant forgive(Instant now);
+
   void assemble(Instant now);
+  void check_segments();
   void check_body(Instant now);
   void recover_from_bad_body(Instant now);
+  Instant forgive(Instant now);
 
   Instant request_more(Instant now);
   Duration cost_of(const Feed& feed, Instant now) const;
-  Feed* best_feed(Instant now, Instant& retry_at, const Feed* except = nullptr);
-  uint32_t most_in_flight() const;
-
+  Segments left_to_relays(Segments lacking, Instant now);
+  Choice choose(Instant now, Instant& retry_at, const Feed* except = nullptr);
+  uint32_t most_in_flight(const Source& source) const;
   bool getting_late(Instant now) const;
-  Duration patience(Instant now) const;
+  Duration patience(const Source& source, Instant now) const;
   wire::Haste haste(const Source& source, Instant now) const;
   void note_urgency(const Link& link, uint32_t missing_bytes, Instant now);
   void send_request(Feed& feed, wire::Part part, std::vector<Range> ranges, Instant now);
@@ -146,7 +167,7 @@ class Download {
   ledger::Hash hash_;
   Assembler& assembler_;
   FetchCounters& counters_;
-  bool eager_;
+  FetchStyle style_;
   Instant started_;
   Instant last_progress_;
   uint32_t bytes_received_ = 0;
@@ -155,9 +176,14 @@ class Download {
   PartialPart body_;
   bool filled_ = false;  // The body as it stands owes something to a sketch.
   RangeSet novel_;
+  Segments examined_ = 0;
+  Segments checked_ = 0;
 
   std::vector<Feed> feeds_;
   std::vector<Flight> flights_;
+  Expired expired_;
+  uint64_t late_token_ = 0;
+  Link::Train late_train_;
   RangeSet unasked_;
   bool unasked_is_stale_ = true;
   bool contradicted_ = false;
@@ -166,7 +192,9 @@ class Download {
   bool early_ = false;
   bool lone_ = false;
   Duration nearest_{};                 // round trip
-  std::optional<Duration> last_wait_;  // that any source reported
+  std::optional<Duration> last_wait_;  // that any relay reported
+  std::optional<Instant> sparing_until_;
+  uint8_t first_segment_ = 0;
   bool repair_asked_ = false;
   uint32_t futile_requests_ = 0;  // since the last new byte
   uint16_t next_request_ = 0;

@@ -35,50 +35,88 @@ constexpr int64_t kCrowdedTrains = 2;
 constexpr Duration kDistancePerTrain = 15ms;
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
-// Two unanswered requests outweigh most differences of distance.
-constexpr Duration kSilenceCost = 100ms;
+// A neighbour with a longer queue is slower than a relay in a herd, or than the next neighbour.
+constexpr Duration kNeighbourPatience = 150ms;
+// By way of a neighbour, a block is about this much later than from an idle relay.
+constexpr Duration kNeighbourDetour = 150ms;
+// If the neighbours bring nothing, the relays' own herd still ends within the deadline.
+constexpr Duration kLongestSparing = 1s;
 
 }  // namespace
 
-Duration Download::cost_of(const Feed& feed, Instant now) const {
-  const bool doubtful = !feed.claimed && (now - started_ < kMeshSpread || feed.absences > 0);
-  // When one relay has a queue, so most likely have those that have not been heard from.
-  const Duration known = feed.source->expected_wait(now);
-  const Duration guessed = now < feed.reported + kReportLife
-                               ? known
-                               : std::min(last_wait_.value_or(0s) * 3 / 4, kPatience);
-  return feed.source->cost(now) + std::max(guessed - known, Duration{}) +
-         (doubtful ? feed.source->rtt + 30ms : 0ms) + (feed.archive ? 50ms : 0ms) +
-         feed.strikes * 1s + (feed.silences + (feed.claimed ? 0 : feed.denials)) * kSilenceCost;
+Duration time_to_spare_relays(const FetchStyle& style, uint32_t missing_bytes) {
+  const Duration herd = from_seconds(style.herd_seconds_per_byte * missing_bytes);
+  return std::clamp<Duration>(herd / 2 - kNeighbourDetour, 0s, kLongestSparing);
 }
 
-Download::Feed* Download::best_feed(Instant now, Instant& retry_at, const Feed* except) {
-  const auto available = [&](const Feed& feed) {
-    if (feed.dropped || !feed.source->usable || &feed == except) return false;
-    if (now < feed.not_before) retry_at = std::min(retry_at, feed.not_before);
-    return now >= feed.not_before;
-  };
-  if (sole_feed_) {
-    Feed& sole = feeds_[*sole_feed_];
-    if (available(sole) && sole.source->misses < 3) return &sole;
-    if (!flights_.empty()) return nullptr;
+Duration Download::cost_of(const Feed& feed, Instant now) const {
+  const Source& source = *feed.source;
+  // A try that comes to nothing costs a round trip, and a moment before the next.
+  const int doubts = feed.doubts + (!feed.claimed && now - started_ < kMeshSpread ? 1 : 0);
+  const Duration vain =
+      (source.path.rtt() + source.path.margin()) * ((1 << std::min(doubts, 8)) - 1);
+  // When one relay has a queue, so most likely have those that have not been heard from.
+  const Duration known = source.expected_wait(now);
+  const Duration guessed = source.neighbour || now < feed.reported + kReportLife
+                               ? known
+                               : std::min(last_wait_.value_or(0s) * 3 / 4, kPatience);
+  return source.cost(now) + std::max(guessed - known, Duration{}) + vain +
+         source.time_for(feed.bytes_due);
+}
+
+// In a herd, only a receiver that passes segments on draws on the relays at first: one segment at a
+// time, and one that none of its neighbours has. Each starts at a segment of its own.
+Segments Download::left_to_relays(Segments lacking, Instant now) {
+  if (!sparing_until_) {
+    sparing_until_ = started_ + time_to_spare_relays(style_, body_.missing().bytes());
+    if (now < *sparing_until_) {
+      const wire::Secret& secret = feeds_.front().source->channel.session.secret;
+      first_segment_ = static_cast<uint8_t>(wire::siphash(secret, hash_.bytes) >> 60);
+    }
   }
-  Feed* best = nullptr;
+  if (now >= *sparing_until_ || careful_) return kAllSegments;
+  if (!style_.passes_on) return 0;
+  for (const Feed& feed : feeds_) {
+    if (feed.source->neighbour && !feed.source->path.seems_dead()) lacking &= ~feed.holds;
+    if (!feed.source->neighbour && feed.bytes_due > 0) return 0;
+  }
+  if (lacking == 0) return 0;
+  return segment_bit((first_segment_ + std::countr_zero(std::rotr(lacking, first_segment_))) %
+                     wire::kSegments);
+}
+
+Download::Choice Download::choose(Instant now, Instant& retry_at, const Feed* except) {
+  const Segments lacking = sketch_ ? kAllSegments : segments_of(info_.body_bytes, unasked_);
+  const Segments of_relays = sketch_ ? kAllSegments : left_to_relays(lacking, now);
+  if (of_relays != kAllSegments) retry_at = std::min(retry_at, *sparing_until_);
+  const auto offer_of = [&](Feed& feed) -> Choice {
+    const Segments segments = feed.source->neighbour ? feed.holds : of_relays;
+    const bool enough = sketch_ ? segments == kAllSegments : (segments & lacking) != 0;
+    if (feed.lied || !feed.source->usable || &feed == except || !enough) return {};
+    if (now >= feed.not_before) return {&feed, segments};
+    retry_at = std::min(retry_at, feed.not_before);
+    return {};
+  };
+  if (sole_feed_ && !flights_.empty()) return offer_of(feeds_[*sole_feed_]);
+  Choice best;
   Duration least = Duration::max();
   for (Feed& feed : feeds_) {
-    if (!available(feed)) continue;
-    const Duration cost = cost_of(feed, now);
-    if (cost < least) std::tie(best, least) = std::pair(&feed, cost);
+    const Choice choice = offer_of(feed);
+    if (choice.feed == nullptr) continue;
+    // A change of source would leave in doubt who is to blame for the next bad segment.
+    const Duration cost = cost_of(feed, now) / (sole_feed_ == index_of(feed) ? 4 : 1);
+    if (cost < least) std::tie(best, least) = std::pair(choice, cost);
   }
-  if (careful_ && best != nullptr) sole_feed_ = static_cast<uint32_t>(best - feeds_.data());
+  if (careful_ && best.feed != nullptr) sole_feed_ = index_of(*best.feed);
   return best;
 }
 
 // When everyone wants the block, more outstanding only lengthens the relays' queues, and commits
 // bytes to a relay before its load is known.
-uint32_t Download::most_in_flight() const {
+uint32_t Download::most_in_flight(const Source& source) const {
   if (futile_requests_ >= kFutileRequests) return kFutileBytes;
-  if (eager_ || (slow_link_ && last_wait_.value_or(0s) < kLongQueue)) return UINT32_MAX;
+  if (style_.eager || source.neighbour) return UINT32_MAX;
+  if (slow_link_ && last_wait_.value_or(0s) < kLongQueue) return UINT32_MAX;
   if (!last_wait_) return wire::kMaxRequestBytes;
   if (*last_wait_ <= 20ms) return UINT32_MAX;
   // The last to finish need a round trip or two with the ports idle. So let those be the nearest.
@@ -89,8 +127,8 @@ uint32_t Download::most_in_flight() const {
 
 bool Download::getting_late(Instant now) const { return now > started_ + kGettingLate; }
 
-Duration Download::patience(Instant now) const {
-  if (!lone_) return kPatience;
+Duration Download::patience(const Source& source, Instant now) const {
+  if (!lone_) return source.neighbour && !getting_late(now) ? kNeighbourPatience : kPatience;
   return early_ ? kGettingLate : std::max(started_ + kGettingLate - now, kPatience);
 }
 
@@ -98,8 +136,8 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
   nearest_ = 1h;
   size_t choices = 0;
   for (const Feed& feed : feeds_) {
-    if (!feed.source->usable || feed.source->seems_dead()) continue;
-    nearest_ = std::min(nearest_, feed.source->rtt);
+    if (!feed.source->usable || feed.source->path.seems_dead()) continue;
+    nearest_ = std::min(nearest_, feed.source->path.rtt());
     ++choices;
   }
   const Duration transfer = link.measured_rate() > 0 ? link.time_for(missing_bytes) : Duration{};
@@ -110,7 +148,8 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
 
 wire::Haste Download::haste(const Source& source, Instant now) const {
   const bool finishing = (sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes;
-  if (finishing || (slow_link_ && nearest_ > kFar) || getting_late(now))
+  const bool seeding = style_.passes_on && now < sparing_until_;
+  if (finishing || seeding || (slow_link_ && nearest_ > kFar) || getting_late(now))
     return wire::Haste::foremost;
   return early_ || source.scarce ? wire::Haste::early : wire::Haste::ordinary;
 }
@@ -118,8 +157,8 @@ wire::Haste Download::haste(const Source& source, Instant now) const {
 // What is lost in the last round trip of a long download would cost one more.
 void Download::request_repair(Feed& feed, Instant now) {
   const Link& link = *feed.source->link;
-  if (sketch_ || filled_ || careful_ || feed.source->rtt < kRepairRtt ||
-      std::exchange(repair_asked_, true)) {
+  if (sketch_ || filled_ || careful_ || feed.source->neighbour ||
+      feed.source->path.rtt() < kRepairRtt || std::exchange(repair_asked_, true)) {
     return;
   }
   const RepairCode code(info_.body_bytes);
@@ -134,22 +173,25 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
   Link& link = *source.link;
   if (feed.token == 0) {
     const std::array<uint64_t, 3> salt{Reader(hash_.bytes).get<uint64_t>(), source.channel.counter,
-                                       feeds_.size() << 32 | uint64_t(&feed - feeds_.data())};
+                                       feeds_.size() << 32 | index_of(feed)};
     feed.token = wire::siphash(source.channel.session.secret, bytes_of(salt)) & ~kRequestNumberMask;
   }
-  Flight flight{.feed = static_cast<uint32_t>(&feed - feeds_.data()),
+  Flight flight{.feed = index_of(feed),
                 .token = feed.token | (next_request_++ % kRequestNumberMask),
                 .part = part,
                 .datagrams = count_datagrams(ranges),
                 .sent = now,
-                .patience = patience(now)};
+                .patience = patience(source, now)};
   for (const Range& range : ranges) flight.bytes += range.size();
   flight.bytes_due = flight.bytes;
   link.on_request(flight.bytes, now);
-  flight.deadline = now + std::max(source.rtt * 9 / 8, link.drain_time(source.rtt)) + link.slack();
+  const Duration rtt = source.path.rtt();
+  flight.deadline = now + std::max(rtt + source.time_for(feed.bytes_due), link.drain_time(rtt)) +
+                    source.path.margin();
+  feed.bytes_due += flight.bytes;
   // It will probably be denied too. Such requests follow each other without a gap, and would keep
   // out every other that needs the whole window.
-  if (contradicted_ && futile_requests_ >= kFutileRequests) flight.expect_at_most(0, link);
+  if (contradicted_ && futile_requests_ >= kFutileRequests) expect_at_most(flight, 0);
 
   const wire::Request request{
       .block = hash_,
@@ -162,7 +204,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
     source.channel.send(wire::UploadRequest{request, bytes_received_});
   } else if (feed.archive) {
     source.channel.send(request, wire::Type::archive_request);
-  } else if (early_ && !eager_ && link.time_for(unasked_.bytes()) < source.rtt + kLongToFinish) {
+  } else if (early_ && !style_.eager && link.time_for(unasked_.bytes()) < rtt + kLongToFinish) {
     // The loss of one of the last requests shows only once the link has run dry.
     source.channel.send_with_spare(request);
   } else {
@@ -176,6 +218,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
 Instant Download::request_more(Instant now) {
   const auto is_push = [](const Flight& flight) { return flight.ranges.empty(); };
   if (std::ranges::any_of(flights_, is_push)) return kNever;
+
   const wire::Part part = sketch_ ? wire::Part::sketch : wire::Part::body;
   const RangeSet& missing = sketch_ ? sketch_->missing() : body_.missing();
   if (std::exchange(unasked_is_stale_, false)) {
@@ -185,26 +228,34 @@ Instant Download::request_more(Instant now) {
       for (const Range& range : flight.ranges) unasked_.remove(range);
     }
   }
+
   while (!unasked_.empty()) {
     Instant retry_at = kNever;
-    Feed* feed = best_feed(now, retry_at);
+    const auto [feed, segments] = choose(now, retry_at);
     if (feed == nullptr) return retry_at;
-    const Link& link = *feed->source->link;
+    const Source& source = *feed->source;
+    const Link& link = *source.link;
     note_urgency(link, missing.bytes(), now);
-    const uint32_t bytes = std::min({unasked_.bytes(), link.request_bytes(), most_in_flight()});
+    const uint32_t most = most_in_flight(source);
+    const uint32_t bytes =
+        std::min({unasked_.bytes(), link.request_bytes(source.path.rate()), most});
     const bool probing = futile_requests_ >= kFutileRequests;
     if (probing && !flights_.empty()) return kNever;
     const bool hedge = lost_some_ && !careful_ && unasked_.bytes() <= kHedgedBytes &&
                        link.time_for(unasked_.bytes()) <= kLongestHedge;
-    const Instant ready = link.ready_at(bytes, feed->source->rtt, most_in_flight());
+    const Instant ready = link.ready_at(bytes, source.path.rtt(), most);
     if (ready > now && !hedge && !probing) return ready;
 
-    std::vector<Range> ranges = unasked_.take_front(bytes, wire::Request::kMaxRanges);
     // Repair data that is on its way is a second chance already.
-    if (hedge && std::ranges::count(flights_, wire::Part::body_repair, &Flight::part) == 0) {
-      Feed* second = best_feed(now, retry_at, feed);
-      const bool near = second != nullptr && cost_of(*second, now) < 2 * cost_of(*feed, now);
-      send_request(near ? *second : *feed, part, ranges, now);
+    const bool twice =
+        hedge && std::ranges::count(flights_, wire::Part::body_repair, &Flight::part) == 0;
+    const Choice second = twice ? choose(now, retry_at, feed) : Choice{};
+    std::vector<Range> ranges =
+        take_from_segments(unasked_, info_.body_bytes, segments, first_segment_, bytes);
+    if (twice) {
+      const bool near = second.feed != nullptr && second.segments == kAllSegments &&
+                        cost_of(*second.feed, now) < 2 * cost_of(*feed, now);
+      send_request(near ? *second.feed : *feed, part, ranges, now);
     }
     send_request(*feed, part, std::move(ranges), now);
     if (unasked_.empty()) request_repair(*feed, now);

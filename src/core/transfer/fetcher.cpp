@@ -39,7 +39,7 @@ Fetcher::Job& Fetcher::job_for(const wire::BlockInfo& info, const ledger::Hash& 
     jobs_.erase(idlest);
   }
   const auto place = urgent ? std::ranges::find(jobs_, false, &Job::urgent) : jobs_.end();
-  auto download = std::make_unique<Download>(info, hash, assembler_, counters_, eager_, now);
+  auto download = std::make_unique<Download>(info, hash, assembler_, counters_, style_, now);
   Job& job = *jobs_.insert(place, {nullptr, offerer, urgent});
   job.download = std::move(download);
   if (!offerer) {
@@ -64,7 +64,7 @@ void Fetcher::follow_offerer(const wire::BlockInfo& info, const SourcePtr& offer
   });
   const uint32_t bytes_here = here != jobs_.end() ? here->download->bytes_received() : 0;
   const auto left_behind = std::ranges::find_if(jobs_, [&](const Job& job) {
-    return job.offerer && job.offerer->misses > 0 &&
+    return job.offerer && job.offerer->path.misses() > 0 &&
            job.offerer->channel.session.credential.id == offerer->channel.session.credential.id &&
            job.download->info() == info && job.download->bytes_received() > bytes_here;
   });

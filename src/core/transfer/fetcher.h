@@ -30,7 +30,10 @@ class Fetcher {
   static constexpr Duration kIdleLimit = 10s;
 
   Fetcher(Assembler& assembler, Owner& owner, bool eager)
-      : assembler_(assembler), owner_(owner), eager_(eager) {}
+      : assembler_(assembler), owner_(owner), style_{.eager = eager} {}
+
+  // For the downloads that start from now on.
+  FetchStyle& style() { return style_; }
 
   void set_relays(std::vector<SourcePtr> relays);
 
@@ -64,7 +67,7 @@ class Fetcher {
 
   Assembler& assembler_;
   Owner& owner_;
-  bool eager_;
+  FetchStyle style_;
   FetchCounters counters_;
   std::vector<SourcePtr> relays_;
   std::vector<Job> jobs_;  // the urgent first, the disputed last, and otherwise the oldest

@@ -22,17 +22,13 @@ constexpr double kRequestSeconds = 0.02;
 // link's queue, which is taken to hold 100 ms.
 constexpr Duration kWindowMargin = 70ms;
 
-constexpr Duration kLeastSlack = 25ms;
-constexpr Duration kMostSlack = 800ms;
-
 // An overflowing queue loses more of a burst than this; a poor line loses less.
 constexpr double kCongestedLoss = 0.35;
 constexpr double kLossMemory = 5000;  // datagrams
 
 }  // namespace
 
-Link::Link(double bytes_per_s)
-    : pacer_(kAssumedRate), measured_(kAssumedRate), slack_(kLeastSlack) {
+Link::Link(double bytes_per_s) : pacer_(kAssumedRate), measured_(kAssumedRate) {
   if (bytes_per_s > 0) {
     measured_ = std::clamp(bytes_per_s, kLeastRate, kMostRate);
     samples_[samples_taken_++] = static_cast<float>(measured_);
@@ -73,7 +69,18 @@ void Link::on_request(uint32_t bytes, Instant now) {
   pacer_.charge(static_cast<size_t>(bytes / kPacingGain), now);
 }
 
-void Link::on_late_answer() { slack_ = std::min(2 * slack_, kMostSlack); }
+uint32_t Link::request_bytes(double bytes_per_s) const {
+  const double pieces =
+      std::max<double>(bytes_per_s * kRequestSeconds / wire::kPieceBytes, kLeastTrain);
+  return static_cast<uint32_t>(
+      std::min<double>(std::floor(pieces) * wire::kPieceBytes, request_bytes_));
+}
+
+double Link::Train::rate() const {
+  if (received < kLeastTrain / 2 || last <= first) return 0;
+  return (std::min(received, wire::kTrainPieces) - 1) * wire::kPieceBytes /
+         to_seconds(last - first);
+}
 
 void Link::take_sample(const Train& train) {
   const auto bytes =
@@ -106,7 +113,6 @@ void Link::on_datagram(Train& train, Instant arrived) {
 
 void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
   if (train.received == 0) return;
-  slack_ = std::max(slack_ - slack_ / 16, kLeastSlack);
   if (train.received >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
     take_sample(train);
   }
@@ -123,6 +129,11 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
     sent_ = sent_ * kept + expected;
   }
   update_rate();
+}
+
+void Link::on_slowed_train(const Train& train, uint32_t expected, Instant now) {
+  if (samples_taken_ == 0 || train.rate() >= pacer_.rate() / 2)
+    on_train_ended(train, expected, now);
 }
 
 }  // namespace tessera::transfer

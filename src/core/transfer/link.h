@@ -21,13 +21,13 @@ class Link {
 
   double measured_rate() const { return samples_taken_ > 0 ? measured_ : 0; }
   Duration time_for(size_t bytes) const { return pacer_.time_for(bytes); }
-  // Added to every expected time before data counts as lost.
-  Duration slack() const { return slack_; }
 
   // The share of datagrams lost lately, overflowing queues aside.
   double loss() const { return lost_ / sent_; }
 
   uint32_t request_bytes() const { return request_bytes_; }
+  // The same for a source that sends no faster than this.
+  uint32_t request_bytes(double bytes_per_s) const;
   // A larger reply was asked for, or pushed, before the link was known to be this slow.
   uint32_t oversize_bytes() const { return 2 * request_bytes(); }
   uint32_t in_flight() const { return in_flight_; }
@@ -39,8 +39,6 @@ class Link {
   void on_request(uint32_t bytes, Instant now);
   // They have come, or never will.
   void on_settled(uint32_t bytes) { in_flight_ -= bytes; }
-  // An answer came after it was given up for lost.
-  void on_late_answer();
 
   // Times one reply. Other replies' datagrams in between count too, as they shared the link.
   struct Train {
@@ -49,9 +47,14 @@ class Link {
     uint64_t count_at_first = 0;
     uint64_t count_at_last = 0;
     uint32_t received = 0;
+
+    // Of its own datagrams, in bytes a second; 0 if they are too few to tell.
+    double rate() const;
   };
   void on_datagram(Train& train, Instant arrived);
   void on_train_ended(const Train& train, uint32_t expected, Instant now);
+  // The same, if the sender's own uplink may have slowed it. The link is at least that fast.
+  void on_slowed_train(const Train& train, uint32_t expected, Instant now);
 
  private:
   double window(Duration rtt) const;
@@ -69,7 +72,6 @@ class Link {
   uint32_t in_flight_ = 0;
   uint32_t request_bytes_ = 0;
   uint32_t least_train_ = 0;
-  Duration slack_;
   Instant backed_off_ = kLongAgo;
 };
 

@@ -5,18 +5,6 @@
 
 namespace tessera::transfer {
 
-wire::Range segment_range(uint32_t body_bytes, size_t index) {
-  const auto edge = [&](size_t i) {
-    return static_cast<uint32_t>(body_bytes * i / wire::kSegments);
-  };
-  return {edge(index), edge(index + 1)};
-}
-
-uint64_t segment_digest(ByteView body, size_t index) {
-  const wire::Range range = segment_range(static_cast<uint32_t>(body.size()), index);
-  return Reader(ledger::sha256(body.subspan(range.begin, range.size())).bytes).get<uint64_t>();
-}
-
 wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes) {
   wire::BlockInfo info{.header = Reader(body).get<ledger::Header>(),
                        .body_bytes = static_cast<uint32_t>(body.size()),

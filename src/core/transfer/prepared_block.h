@@ -2,13 +2,9 @@
 #pragma once
 
 #include "ledger/block.h"
-#include "wire/messages.h"
+#include "transfer/segments.h"
 
 namespace tessera::transfer {
-
-// The bytes that BlockInfo::digests[index] covers. The last ones of a tiny block are empty.
-wire::Range segment_range(uint32_t body_bytes, size_t index);
-uint64_t segment_digest(ByteView body, size_t index);
 
 // Describes any bytes that start with a header, whether or not they are that header's body.
 wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "transfer/link.h"
+#include "transfer/path_estimator.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {
@@ -12,26 +13,34 @@ struct Source {
   wire::Channel channel;
   std::shared_ptr<Link> link;
   bool usable = false;  // Its owner says that it can be asked now.
-  Duration rtt = 150ms;
+  PathEstimator path;
+  // Another client. It holds only what it claims, and its uplink may be the bottleneck.
+  bool neighbour = false;
   bool scarce = false;  // Others can go elsewhere, and this receiver cannot, so it goes first.
+  bool lied = false;    // It alone supplied a bad segment. Its owner decides what follows.
   Duration handicap{};  // Its owner would rather it were spared.
-  uint32_t misses = 0;  // requests in a row that went unanswered
+  Instant queue_empty_at = kLongAgo;
 
   void note_wait(Duration wait, Instant now) {
     queue_empty_at = now + std::min<Duration>(wait, 3s);
   }
   // How long a request would queue there, if nobody has added to the queue since it last said.
   Duration expected_wait(Instant now) const { return std::max(queue_empty_at - now, Duration{}); }
-  // One lost request should not send a client to a far relay. After three, any queue is better.
-  bool seems_dead() const { return misses >= 3; }
-  Duration cost(Instant now) const {
-    const Duration doubt = seems_dead() ? misses * 2s : misses * misses * 40ms;
-    return rtt + handicap + expected_wait(now) + doubt;
-  }
-
-  Instant queue_empty_at = kLongAgo;
+  // How long its own uplink needs for so many bytes.
+  Duration time_for(uint32_t bytes) const { return from_seconds(bytes / path.rate()); }
+  // When it should answer.
+  Duration cost(Instant now) const { return path.expected_time() + handicap + expected_wait(now); }
 };
 using SourcePtr = std::shared_ptr<Source>;
+
+// The usable path that should answer soonest; null if none is usable.
+inline Source* best_path(std::span<const SourcePtr> paths, Instant now) {
+  Source* best = nullptr;
+  for (const SourcePtr& path : paths) {
+    if (path->usable && (best == nullptr || path->cost(now) < best->cost(now))) best = path.get();
+  }
+  return best;
+}
 
 // A token's low 16 bits number the request. The rest is secret from anyone off the path.
 inline constexpr uint64_t kRequestNumberMask = 0xffff;

@@ -23,7 +23,7 @@ constexpr uint32_t kFruitlessScans = 4;
 // One reply's worth, so that a lost or late page costs one round trip and not one for each page.
 constexpr size_t kMostPagesAhead = 24;
 
-Duration reply_time(const Source& path) { return path.rtt * 5 / 4 + 2 * path.link->slack(); }
+Duration reply_time(const Source& path) { return path.path.timeout() + path.path.margin(); }
 
 }  // namespace
 
@@ -39,11 +39,7 @@ void Tracker::set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& 
 }
 
 Source* Tracker::best_path(const Holder& holder, Instant now) {
-  Source* best = nullptr;
-  for (const SourcePtr& path : holder.paths) {
-    if (path->usable && (best == nullptr || path->cost(now) < best->cost(now))) best = path.get();
-  }
-  return best;
+  return transfer::best_path(holder.paths, now);
 }
 
 HeaderVerdict Tracker::add_header(const ledger::Header& header, const ledger::Hash& hash) {

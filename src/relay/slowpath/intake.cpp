@@ -178,7 +178,9 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
                                const wire::Offer& offer, const Hash& hash, Instant now) {
   Offerer& offerer = offerer_for(sender, channel, now);
   // Otherwise a far submitter would be asked for everything twice.
-  offerer.source->rtt = std::max(offerer.source->rtt, std::min<Duration>(offer.rtt_ms * 1ms, 1s));
+  if (transfer::PathEstimator& path = offerer.source->path; !path.measured()) {
+    path = transfer::PathEstimator(std::clamp<Duration>(offer.rtt_ms * 1ms, path.rtt(), 1s));
+  }
   if (offerer.fault != ledger::BodyFault::none && offerer.bad_info == offer.info) {
     return {State::rejected, std::string(to_string(offerer.fault))};
   }
@@ -237,7 +239,7 @@ void Intake::forward(const Arrival& arrival, bool with_data) {
     if (peer.heard()) peers.push_back(&peer);
   }
   std::ranges::stable_sort(peers, std::greater(),
-                           [](const Peer* peer) { return peer->source->rtt; });
+                           [](const Peer* peer) { return peer->source->path.rtt(); });
   for (Peer* peer : peers) {  // the farthest first
     const bool has_it =
         std::ranges::find(peer_offers_, std::pair(prepared.hash(), peer->id)) != peer_offers_.end();

@@ -96,8 +96,7 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant ar
   transfer::Source& source = *peer.source;
   const Duration sample = std::max<Duration>(arrived - *echoed - heartbeat.held_us * 1us, 50us);
   const bool was_heard = std::exchange(source.usable, true);
-  source.rtt = was_heard ? std::min(sample, source.rtt + (sample - source.rtt) / 8) : sample;
-  source.misses /= 2;
+  source.path.on_answer(sample);
   peer.heard_until = std::max(peer.heard_until, *echoed + kHeardFor);
   if (const size_t path = stamps_.tag_of(heartbeat.echo); path < peer.paths.size()) {
     source.channel.path = peer.paths[path];
@@ -175,7 +174,7 @@ Instant Mesh::advance(Instant now) {
     peer.source->usable = now < peer.heard_until;
     if (beats) beat(peer, now);
     if (peer.heard())
-      next = std::min(next, peer.gossip.advance(peer.channel(), peer.source->rtt, now));
+      next = std::min(next, peer.gossip.advance(peer.channel(), peer.source->path.rtt(), now));
   }
   return next;
 }

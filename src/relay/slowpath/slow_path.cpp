@@ -195,7 +195,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, In
           },
           [&](const wire::SignedReceipt& message) { receipts_.on_peer_receipt(message.receipt); },
           [&](const wire::TxWant& want) {
-            peer.gossip.on_want(want, peer.channel(), peer.source->rtt, now);
+            peer.gossip.on_want(want, peer.channel(), peer.source->path.rtt(), now);
           },
           [&](const wire::Detour& detour) {
             if (detour.to != context_.identity.id) return mesh_.pass_on(detour, peer.id);
@@ -254,7 +254,7 @@ Report SlowPath::Impl::report(Instant now) const {
     report.silent_because = "it is writing its work floor to disk " + floor_.trouble();
   }
   for (const auto& [id, peer] : mesh_.peers()) {
-    report.peers.push_back({id, peer.heard(), peer.source->rtt, peer.holdings.height});
+    report.peers.push_back({id, peer.heard(), peer.source->path.rtt(), peer.holdings.height});
   }
   report.events["requests"] = fetcher_.counters().requests;
   report.events["request_timeouts"] = fetcher_.counters().timeouts;

@@ -36,7 +36,8 @@ class Fetching : public testing::Test, Fetcher::Owner {
     const wire::Channel channel{.outbox = &requests_,
                                 .path = {.local = static_cast<uint16_t>(relays_.size())},
                                 .session = {.secret = {relays_.size(), 1}}};
-    relays_.push_back({manner, rtt, std::make_shared<Source>(Source{channel, link_, true, rtt})});
+    relays_.push_back(
+        {manner, rtt, std::make_shared<Source>(Source{channel, link_, true, PathEstimator(rtt)})});
   }
 
   // Returns how long the block took.
@@ -168,10 +169,12 @@ TEST_F(Fetching, LeavesRelaysThatAreSilentBusyOrOnlyPromise) {
 TEST_F(Fetching, ARelayThatSeemsDeadKeepsNoBytesFromTheOthers) {
   add_relay(Manner::silent, 40ms);
   add_relay(Manner::honest, 40ms);
-  // Stalls have made the link patient, and both relays look bad.
-  for (int stall = 0; stall < 3; ++stall) relays_[0].source->link->on_late_answer();
-  relays_[0].source->misses = 5;
-  relays_[1].source->misses = 5;
+  // Stalls have made the paths patient, and both relays look bad.
+  for (const Relay& relay : relays_) {
+    for (const Duration sample : {40ms, 220ms}) relay.source->path.on_answer(sample);
+    ASSERT_GE(relay.source->path.margin(), 200ms);
+    for (int miss = 0; miss < 5; ++miss) relay.source->path.on_timeout(kLongAgo, kLongAgo);
+  }
   EXPECT_LT(fetch(), 500ms);
 }
 
@@ -204,7 +207,7 @@ TEST_F(Fetching, OneStallDoesNotMakeARelaySeemDead) {
                             Instant{});
   for (Instant now{}; now < Instant{200ms}; now += 1ms) fetcher_.advance(now);
   EXPECT_GE(fetcher_.counters().timeouts, 2U);
-  EXPECT_EQ(relays_[0].source->misses, 1U);
+  EXPECT_EQ(relays_[0].source->path.misses(), 1U);
 }
 
 TEST_F(Fetching, TamperingCostsOnlyTheDamagedSegmentAgain) {
@@ -240,7 +243,8 @@ TEST(LatePushes, AreNotTakenForOneTrainOnASlowLink) {
   Mempool mempool;
   Assembler assembler{&mempool};
   FetchCounters counters;
-  Download download(prepared.info(), prepared.hash(), assembler, counters, true, Instant{});
+  Download download(prepared.info(), prepared.hash(), assembler, counters, {.eager = true},
+                    Instant{});
   const auto source = std::make_shared<Source>(Source{.link = std::make_shared<Link>()});
   const wire::DataHeader header{.part = Part::body, .left = 1, .token = kRequestNumberMask};
   download.add_claim(source, {header.token}, Instant{});

@@ -23,7 +23,7 @@ TEST_F(Tracking, AsksEverMoreRarelyAboutAStalledBlock) {
   Tracker tracker(tree, fetcher, *this, false);
   Recorder out;
   const auto relay = std::make_shared<Source>(
-      Source{wire::Channel{.outbox = &out}, std::make_shared<Link>(), true, 40ms});
+      Source{wire::Channel{.outbox = &out}, std::make_shared<Link>(), true, PathEstimator(40ms)});
   tracker.set_relays({{0, {relay}}});
   tracker.advance({}, wall_now());
   tracker.on_holdings(0, {.tip = prepared.info(), .height = 1}, {}, {});
