@@ -11,7 +11,7 @@
 
 namespace tessera::adversary {
 
-struct Arena {
+struct Scope {
   wire::RosterPtr roster;
   std::vector<uint32_t> relays;  // the targets, by index in the roster
   // Its own IPv4 addresses are `source_count` from this one on. No honest client may have one.
@@ -34,20 +34,34 @@ class Attack {
   virtual Tally tally() const = 0;
 };
 
+// The most datagrams that every supported kernel takes in one send.
+inline constexpr uint32_t kLongestTrain = 64;
+
 enum class FloodKind : uint8_t { hello, request, garbage, mixed, replay };
 struct FloodOrder {
   FloodKind kind = FloodKind::mixed;
   double packets_per_s = 0;           // over all targets
-  std::vector<wire::Endpoint> spoof;  // Swarm::endpoints(); empty: the arena's addresses
+  std::vector<wire::Endpoint> spoof;  // Swarm::endpoints(); empty: the scope's addresses
   Instant start = kLongAgo;
+  uint32_t train = kLongestTrain;  // datagrams in one send, all from one source
 };
 // A replay must first be admitted and record a request, so make it a second before its start.
-std::unique_ptr<Attack> flood(const Arena& arena, FloodOrder order);
+std::unique_ptr<Attack> flood(const Scope& scope, FloodOrder order);
 
 // Clients with an address each that get admitted, then ask for the tip and for `old_blocks`, poll
-// and subscribe, without end. Until `strike` they only poll as honest clients do.
-std::unique_ptr<Attack> greedy(const Arena& arena, uint32_t clients,
-                               std::vector<ledger::BlockPtr> old_blocks, Instant strike = kLongAgo);
+// and subscribe, without end.
+struct GreedyOrder {
+  uint32_t clients = 0;
+  std::vector<ledger::BlockPtr> old_blocks;
+  Instant strike = kLongAgo;  // Until then they only poll, as honest clients do.
+  Duration join_gap{};        // between one client's admission and the next
+  // A client that has been sent no data for a second takes a new port and new tickets.
+  bool renew = false;
+  // Each client takes each new tip just once, a part from every relay, so that nothing but the age
+  // of its tickets tells it from an honest one.
+  bool modest = false;
+};
+std::unique_ptr<Attack> greedy(const Scope& scope, const GreedyOrder& order);
 
 // Admitted attackers who offer bad blocks to every target, and upload what the relay asks for.
 // Make it a second before its first use, so that they are admitted by then.
@@ -60,6 +74,6 @@ class Poisoner : public Attack {
   // The block's header and half of its body. The rest never comes.
   virtual void offer_stalled(const ledger::Block& block) = 0;
 };
-std::unique_ptr<Poisoner> poisoner(const Arena& arena);
+std::unique_ptr<Poisoner> poisoner(const Scope& scope);
 
 }  // namespace tessera::adversary

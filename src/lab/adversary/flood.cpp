@@ -1,19 +1,20 @@
-// The flood generator. Each send is a GSO train from one source, which the kernel cuts into single
-// datagrams at the relay's socket, so nearly all of its CPU time is the receiving side's work.
+// The flood generator. Each send is from one source. A GSO train is cut into datagrams only at the
+// relay's socket, which spares both sides the IP layer; a train of one costs the relay what a
+// packet from a network card would.
 #include <cmath>
 #include <deque>
 
-#include "adversary/gang.h"
+#include "adversary/attackers.h"
 #include "base/error.h"
 
 namespace tessera::adversary {
 namespace {
 
-// The most that every supported kernel takes in one send.
-constexpr size_t kTrainDatagrams = 64;
 constexpr size_t kGarbageBytes = 64;
-// A thread can do about twice this, so it keeps the rate on a host that is busy with a block.
-constexpr double kPacketsPerThread = 5e5;
+constexpr uint32_t kDatagramsPerStep = 1024;
+// About twice what they take of a thread, so it keeps the rate on a host that is busy with a block.
+constexpr Duration kSendTime = 4us;
+constexpr Duration kDatagramTime = 1900ns;
 // A thread that has fallen further behind forgets the rest, and the flood is then short.
 constexpr Duration kLongestCatchUp = 200ms;
 // Sockets that send from another's port are bound here, where they take none of its datagrams.
@@ -41,14 +42,14 @@ class Recorder final : Tactic {
     Bytes request;  // empty until the attacker is admitted
   };
 
-  explicit Recorder(const Arena& arena)
-      : recordings_(arena.relays.size()), gang_(arena, 0, 1, *this) {}
+  explicit Recorder(const Scope& scope)
+      : recordings_(scope.relays.size()), attackers_(scope, 0, 1, *this) {}
 
   void copy_latest(size_t target, Recording& into) const {
     const std::scoped_lock lock(mutex_);
     into = recordings_[target];
   }
-  const Gang& gang() const { return gang_; }
+  const Attackers& attackers() const { return attackers_; }
 
  private:
   void visit(Contact& contact, Instant /*now*/) override {
@@ -60,25 +61,25 @@ class Recorder final : Tactic {
                                        contact.channel.counter));
     contact.channel.end(out);
     const std::scoped_lock lock(mutex_);
-    recordings_[contact.index] = {gang_.address_of(contact),
+    recordings_[contact.index] = {attackers_.address_of(contact),
                                   {out.written().begin(), out.written().end()}};
   }
 
   mutable std::mutex mutex_;
   std::vector<Recording> recordings_;
-  Gang gang_;
+  Attackers attackers_;
 };
 
 // One thread of a flood.
-class Nozzle {
+class Sender {
  public:
-  Nozzle(const Arena& arena, const FloodOrder& order, const Recorder* recorder,
+  Sender(const Scope& scope, const FloodOrder& order, const Recorder* recorder,
          double packets_per_s, uint64_t number)
-      : arena_(arena),
+      : scope_(scope),
         order_(order),
         recorder_(recorder),
-        train_gap_(from_seconds(kTrainDatagrams / packets_per_s)),
-        dice_(~arena.seed, number),
+        train_gap_(from_seconds(order.train / packets_per_s)),
+        dice_(~scope.seed, number),
         own_socket_(sending_socket({}, 0)),
         worker_([this] { return step(); }, log_) {}
 
@@ -91,8 +92,9 @@ class Nozzle {
   bool step() {
     const Instant now = monotonic_now();
     due_ = std::max(due_, now - kLongestCatchUp);
-    for (int trains = 0; trains < 16 && due_ <= now; ++trains, due_ += train_gap_) {
-      send_train(trains_++ % arena_.relays.size());
+    for (uint32_t datagrams = 0; datagrams < kDatagramsPerStep && due_ <= now;
+         datagrams += order_.train, due_ += train_gap_) {
+      send_train(trains_++ % scope_.relays.size());
     }
     return due_ > now;
   }
@@ -104,7 +106,7 @@ class Nozzle {
 
   // A request as a client would send it, with the relay's epoch, but without the secret.
   void forge_request(Writer& out, size_t target) {
-    const uint16_t epoch = arena_.roster->relays[arena_.relays[target]].keys.current.epoch();
+    const uint16_t epoch = scope_.roster->relays[scope_.relays[target]].keys.current.epoch();
     const auto admitted = static_cast<uint32_t>(dice_.roll() | 1);
     wire::Channel channel{.session = {.credential = {dice_.roll(), admitted, epoch}},
                           .pass = static_cast<wire::Pass>(dice_.roll())};
@@ -128,7 +130,7 @@ class Nozzle {
   }
 
   void send_train(size_t target) {
-    wire::Endpoint source = source_address(arena_, dice_.roll());
+    wire::Endpoint source = source_address(scope_, dice_.roll());
     source.port = 0;
     if (recorder_ != nullptr) {
       recorder_->copy_latest(target, recording_);
@@ -139,14 +141,14 @@ class Nozzle {
 
     Writer out(train_);
     const FloodKind kind = next_kind();
-    for (size_t i = 0; i < kTrainDatagrams; ++i) write_datagram(out, kind, target);
+    for (size_t i = 0; i < order_.train; ++i) write_datagram(out, kind, target);
 
-    sockaddr_in6 to = swarm::socket_address(target_address(arena_, target));
+    sockaddr_in6 to = swarm::socket_address(target_address(scope_, target));
     iovec bytes{train_.data(), out.written().size()};
     alignas(cmsghdr) std::array<uint8_t, 128> control{};
     msghdr header{&to, sizeof to, &bytes, 1, control.data()};
-    swarm::set_source_and_stride(header, source, bytes.iov_len / kTrainDatagrams);
-    if (sendmsg(socket_for(source.port), &header, 0) > 0) sent_ += kTrainDatagrams;
+    swarm::set_source_and_stride(header, source, bytes.iov_len / order_.train);
+    if (sendmsg(socket_for(source.port), &header, 0) > 0) sent_ += order_.train;
   }
 
   int socket_for(uint16_t port) {
@@ -163,7 +165,7 @@ class Nozzle {
     return {out.written().begin(), out.written().end()};
   }
 
-  const Arena& arena_;
+  const Scope& scope_;
   const FloodOrder& order_;
   const Recorder* recorder_;
   Duration train_gap_;
@@ -182,34 +184,35 @@ class Nozzle {
 
 class Flood final : public Attack {
  public:
-  Flood(Arena arena, FloodOrder order) : arena_(std::move(arena)), order_(std::move(order)) {
-    if (order_.kind == FloodKind::replay) recorder_ = std::make_unique<Recorder>(arena_);
-    const auto threads = std::min<unsigned>(std::ceil(order_.packets_per_s / kPacketsPerThread),
+  Flood(Scope scope, FloodOrder order) : scope_(std::move(scope)), order_(std::move(order)) {
+    if (order_.kind == FloodKind::replay) recorder_ = std::make_unique<Recorder>(scope_);
+    const double each_s = to_seconds(kSendTime / order_.train + kDatagramTime);
+    const auto threads = std::min<unsigned>(std::ceil(order_.packets_per_s * each_s),
                                             std::thread::hardware_concurrency());
     for (unsigned i = 0; i < threads; ++i) {
-      nozzles_.emplace_back(arena_, order_, recorder_.get(), order_.packets_per_s / threads, i);
+      senders_.emplace_back(scope_, order_, recorder_.get(), order_.packets_per_s / threads, i);
     }
   }
 
   Tally tally() const override {
     Tally total;
-    if (recorder_) recorder_->gang().add_to(total);
-    for (const Nozzle& nozzle : nozzles_) total.sent += nozzle.sent();
+    if (recorder_) recorder_->attackers().add_to(total);
+    for (const Sender& sender : senders_) total.sent += sender.sent();
     return total;
   }
 
  private:
-  Arena arena_;
+  Scope scope_;
   FloodOrder order_;
   std::unique_ptr<Recorder> recorder_;
-  std::deque<Nozzle> nozzles_;
+  std::deque<Sender> senders_;
 };
 
 }  // namespace
 
-std::unique_ptr<Attack> flood(const Arena& arena, FloodOrder order) {
-  check_enclosed(arena, order.spoof);
-  return std::make_unique<Flood>(arena, std::move(order));
+std::unique_ptr<Attack> flood(const Scope& scope, FloodOrder order) {
+  check_enclosed(scope, order.spoof);
+  return std::make_unique<Flood>(scope, std::move(order));
 }
 
 }  // namespace tessera::adversary

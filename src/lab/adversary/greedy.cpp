@@ -2,7 +2,7 @@
 // they cost the host far less than they cost the relays.
 #include <deque>
 
-#include "adversary/gang.h"
+#include "adversary/attackers.h"
 
 namespace tessera::adversary {
 namespace {
@@ -22,41 +22,73 @@ struct OldBlock {
 
 class Greed final : public Tactic {
  public:
-  Greed(size_t contacts, std::vector<OldBlock> old_blocks, Instant strike)
-      : appetites_(contacts), old_blocks_(std::move(old_blocks)), strike_(strike) {}
+  Greed(const GreedyOrder& order, uint32_t members, uint32_t targets)
+      : order_(order),
+        targets_(targets),
+        appetites_(size_t{members} * targets),
+        hungry_since_(members, kNever) {
+    for (const ledger::BlockPtr& block : order.old_blocks) {
+      old_blocks_.push_back({block->hash(), static_cast<uint32_t>(block->bytes().size())});
+    }
+  }
 
   void visit(Contact& contact, Instant now) override {
-    if (now < strike_) return;
+    if (now < order_.strike) return;
     Appetite& appetite = appetites_[contact.index];
-    for (uint32_t slot = 0; slot < kOpenRequests; ++slot) {
+    for (uint32_t slot = 0; slot < (order_.modest ? 1 : kOpenRequests); ++slot) {
       if (now >= appetite.ask_again[slot]) ask(contact, slot, now);
     }
     // Ten times as often as an honest client, and always for the whole announcement.
-    contact.channel.send(wire::Poll{});
+    if (!order_.modest) contact.channel.send(wire::Poll{});
     if (now < appetite.subscribe_again) return;
     appetite.subscribe_again = now + kSubscribeGap;
-    contact.channel.send(wire::Subscribe{{}, false, UINT16_MAX, UINT16_MAX});
+    const uint16_t pushed = order_.modest ? 0 : UINT16_MAX;
+    contact.channel.send(wire::Subscribe{{}, false, pushed, pushed});
+  }
+
+  bool starts_again(uint32_t member, Instant now) override {
+    if (!order_.renew || hungry_since_[member] > now - kRequestLife) return false;
+    hungry_since_[member] = kNever;
+    std::ranges::fill(std::span(appetites_).subspan(size_t{member} * targets_, targets_),
+                      Appetite{});
+    return true;
   }
 
   void on_served(Contact& contact, uint64_t token) override {
+    hungry_since_[contact.index / targets_] = kNever;
+    Appetite& appetite = appetites_[contact.index];
+    appetite.lacks -= std::min(appetite.lacks, wire::kMaxRequestBytes);
     ask(contact, token % kOpenRequests, monotonic_now());
   }
 
   void on_sealed(Contact& contact, const wire::Sealed& sealed) override {
     if (sealed.type() != wire::Type::request_status) return;
     const auto status = wire::parse<wire::RequestStatus>(sealed.payload);
-    if (!status || status->state == wire::RequestStatus::State::queued) return;
-    appetites_[contact.index].ask_again[status->token % kOpenRequests] = kLongAgo;
+    if (!status) return;
+    Instant& ask_again = appetites_[contact.index].ask_again[status->token % kOpenRequests];
+    if (status->state != wire::RequestStatus::State::queued) {
+      ask_again = kLongAgo;
+    } else if (order_.modest) {
+      ask_again = monotonic_now() + status->wait_ms * 1ms + kRequestLife;
+    }
   }
 
  private:
   struct Appetite {
     std::array<Instant, kOpenRequests> ask_again{};
     Instant subscribe_again{};
+    // Of a modest client: the tip that it knows, and what it still wants of it from this relay.
+    ledger::Hash tip{};
+    uint32_t lacks = 0;
   };
 
   void ask(Contact& contact, uint32_t slot, Instant now) {
     if (!contact.tip) return;
+    Appetite& appetite = appetites_[contact.index];
+    const ledger::Hash tip = contact.tip->header.hash();
+    if (std::exchange(appetite.tip, tip) != tip)
+      appetite.lacks = contact.tip->body_bytes / targets_;
+    if (order_.modest && appetite.lacks == 0) return;
     const uint64_t token = ++requests_ * kOpenRequests + slot;
     if (slot + 1 == kOpenRequests && !old_blocks_.empty()) {
       const uint64_t draw = swarm::scramble(token);
@@ -65,49 +97,47 @@ class Greed final : public Tactic {
                            draw % 2 == 0 ? wire::Type::archive_request : wire::Type::request);
     } else {
       contact.channel.send(
-          grasping_request(contact.tip->header.hash(), contact.tip->body_bytes, token));
+          grasping_request(tip, order_.modest ? appetite.lacks : contact.tip->body_bytes, token));
     }
-    appetites_[contact.index].ask_again[slot] = now + kRequestLife;
+    appetite.ask_again[slot] = now + kRequestLife;
+    Instant& hungry_since = hungry_since_[contact.index / targets_];
+    hungry_since = std::min(hungry_since, now);
   }
 
-  std::vector<Appetite> appetites_;
+  GreedyOrder order_;
+  uint32_t targets_;
+  std::vector<Appetite> appetites_;    // by contact
+  std::vector<Instant> hungry_since_;  // by member: its first request since it was last served
   std::vector<OldBlock> old_blocks_;
-  Instant strike_;
   uint64_t requests_ = 0;
 };
 
 class Greedy final : public Attack {
  public:
-  Greedy(const Arena& arena, uint32_t clients, const std::vector<OldBlock>& old_blocks,
-         Instant strike) {
-    for (uint32_t first = 0; first < clients; first += kClientsPerThread) {
-      const uint32_t members = std::min(kClientsPerThread, clients - first);
-      Greed& greed = tactics_.emplace_back(members * arena.relays.size(), old_blocks, strike);
-      gangs_.emplace_back(arena, first, members, greed);
+  Greedy(const Scope& scope, const GreedyOrder& order) {
+    for (uint32_t first = 0; first < order.clients; first += kClientsPerThread) {
+      const uint32_t members = std::min(kClientsPerThread, order.clients - first);
+      Greed& greed = tactics_.emplace_back(order, members, scope.relays.size());
+      groups_.emplace_back(scope, first, members, greed, order.join_gap);
     }
   }
 
   Tally tally() const override {
     Tally total;
-    for (const Gang& gang : gangs_) gang.add_to(total);
+    for (const Attackers& group : groups_) group.add_to(total);
     return total;
   }
 
  private:
   std::deque<Greed> tactics_;
-  std::deque<Gang> gangs_;
+  std::deque<Attackers> groups_;
 };
 
 }  // namespace
 
-std::unique_ptr<Attack> greedy(const Arena& arena, uint32_t clients,
-                               std::vector<ledger::BlockPtr> old_blocks, Instant strike) {
-  check_enclosed(arena);
-  std::vector<OldBlock> old(old_blocks.size());
-  std::ranges::transform(old_blocks, old.begin(), [](const ledger::BlockPtr& block) {
-    return OldBlock{block->hash(), static_cast<uint32_t>(block->bytes().size())};
-  });
-  return std::make_unique<Greedy>(arena, clients, old, strike);
+std::unique_ptr<Attack> greedy(const Scope& scope, const GreedyOrder& order) {
+  check_enclosed(scope);
+  return std::make_unique<Greedy>(scope, order);
 }
 
 }  // namespace tessera::adversary

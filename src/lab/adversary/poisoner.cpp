@@ -1,7 +1,7 @@
 // Admitted attackers who offer bad blocks, and answer the relays' requests for them.
 #include <deque>
 
-#include "adversary/gang.h"
+#include "adversary/attackers.h"
 #include "miner/miner.h"
 #include "transfer/packer.h"
 #include "transfer/prepared_block.h"
@@ -27,8 +27,8 @@ struct BadBlock {
 
 class Poison final : public Poisoner, Tactic {
  public:
-  explicit Poison(const Arena& arena)
-      : targets_(arena.relays.size()), gang_(arena, 0, kAttackers, *this) {}
+  explicit Poison(const Scope& scope)
+      : targets_(scope.relays.size()), attackers_(scope, 0, kAttackers, *this) {}
 
   void offer(Bytes body) override {
     const wire::BlockInfo info = transfer::describe_bytes(body, 0);
@@ -56,18 +56,18 @@ class Poison final : public Poisoner, Tactic {
 
   Tally tally() const override {
     Tally total{.offers = offers_};
-    gang_.add_to(total);
+    attackers_.add_to(total);
     return total;
   }
 
  private:
   void start(const wire::BlockInfo& info, Bytes sent) {
-    gang_.post([this, info, sent = std::move(sent)]() mutable {
+    attackers_.post([this, info, sent = std::move(sent)]() mutable {
       const uint32_t member = next_member_++ % kAttackers;
       std::deque<BadBlock>& blocks = blocks_[member];
       if (blocks.size() == kOffersEach) blocks.pop_front();
       blocks.push_back({info.header.hash(), info, std::move(sent), monotonic_now() + kOfferLife});
-      for (Contact& contact : gang_.contacts_of(member)) {
+      for (Contact& contact : attackers_.contacts_of(member)) {
         if (!contact.admitted) continue;
         contact.channel.send(wire::Offer{.info = info});
         ++offers_;
@@ -128,14 +128,14 @@ class Poison final : public Poisoner, Tactic {
   std::array<std::deque<BadBlock>, kAttackers> blocks_;
   transfer::TrainBuffer train_{};
   std::atomic<uint64_t> offers_ = 0;
-  Gang gang_;
+  Attackers attackers_;
 };
 
 }  // namespace
 
-std::unique_ptr<Poisoner> poisoner(const Arena& arena) {
-  check_enclosed(arena);
-  return std::make_unique<Poison>(arena);
+std::unique_ptr<Poisoner> poisoner(const Scope& scope) {
+  check_enclosed(scope);
+  return std::make_unique<Poison>(scope);
 }
 
 }  // namespace tessera::adversary

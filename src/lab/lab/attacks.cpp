@@ -25,17 +25,17 @@ Attacks::Attacks(const scenario::Plan& plan, Blocks& blocks, const RunClock& clo
     : plan_(plan), blocks_(blocks), clock_(clock), roster_(std::move(roster)) {
   for (const scenario::Event& event : plan.scenario.events) {
     if (event.as<Poison>()) {
-      attacks_.push_back({&event, adversary::poisoner(arena(&event))});
+      attacks_.push_back({&event, adversary::poisoner(scope(&event))});
     } else if (event.as<scenario::Flood>() || event.as<scenario::Greedy>()) {
       attacks_.push_back({&event});
     }
   }
   for (size_t index = 0; index < plan.blocks.size() && !forger_; ++index) {
-    if (!blocks.planned(index).block) forger_ = adversary::poisoner(arena(nullptr));
+    if (!blocks.planned(index).block) forger_ = adversary::poisoner(scope(nullptr));
   }
 }
 
-adversary::Arena Attacks::arena(const scenario::Event* event) const {
+adversary::Scope Attacks::scope(const scenario::Event* event) const {
   const scenario::Scenario& scenario = plan_.scenario;
   const size_t number = event ? 1 + event - scenario.events.data() : 0;
   return {roster_, scenario::members(event ? event->relays : scenario::all_of(scenario.relays)),
@@ -93,11 +93,12 @@ void Attacks::launch(Running& attack, Crowd& crowd) {
     constexpr std::array kKinds{hello, request, garbage, mixed, replay};
     const auto* greedy = event.as<scenario::Greedy>();
     const std::unique_ptr<adversary::Attack> running =
-        flood ? adversary::flood(arena(&event),
+        flood ? adversary::flood(scope(&event),
                                  {kKinds[static_cast<size_t>(flood->kind)], flood->packets_per_s,
-                                  spoof, clock_.instant(event.when.begin)})
-              : adversary::greedy(arena(&event), greedy->clients, blocks_.prefix(),
-                                  clock_.instant(event.when.begin + greedy->quiet));
+                                  spoof, clock_.instant(event.when.begin), flood->train})
+              : adversary::greedy(scope(&event), {greedy->clients, blocks_.prefix(),
+                                                  clock_.instant(event.when.begin + greedy->quiet),
+                                                  greedy->join_gap, greedy->renew, greedy->modest});
     wait_until(std::min(event.when.end, plan_.run.end));
     return running->tally();
   });

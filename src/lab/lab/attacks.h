@@ -30,7 +30,7 @@ class Attacks {
     uint64_t blocks = 0;
   };
 
-  adversary::Arena arena(const scenario::Event* event) const;
+  adversary::Scope scope(const scenario::Event* event) const;
   // Returns false if the run ended first.
   bool wait_until(Duration at) const;
   void launch(Running& attack, Crowd& crowd);

@@ -28,7 +28,8 @@ void read_flood(const Table& table, const Scenario& /*scenario*/, Event& event) 
       .kind = read_choice(table, "kind", {"hello", "request", "garbage", "mixed", "replay"},
                           Flood::Kind::mixed),
       .packets_per_s = table.at("packets_per_s").between(1.0, kMostPacketsPerSecond),
-      .spoof_clients = read_choice(table, "spoof", {"none", "clients"}, false)};
+      .spoof_clients = read_choice(table, "spoof", {"none", "clients"}, false),
+      .train = table.get("train", Flood{}.train, 1U, Flood{}.train)};
   event.action = flood;
   event.details = fmt::format("{}, {:.0f} packets/s{}", text_of(table, "kind", "mixed"),
                               flood.packets_per_s, flood.spoof_clients ? " in clients' names" : "");
@@ -37,6 +38,11 @@ void read_flood(const Table& table, const Scenario& /*scenario*/, Event& event) 
 void read_greedy(const Table& table, const Scenario& /*scenario*/, Event& event) {
   Greedy greedy{table.at("clients").between(1U, kMostGreedyClients)};
   if (const auto quiet = table.find("quiet_s")) greedy.quiet = read_seconds(*quiet);
+  if (const auto rate = table.find("joins_per_s")) {
+    greedy.join_gap = from_seconds(1 / rate->between(0.001, 1e6));
+  }
+  greedy.renew = table.get("renew", false);
+  greedy.modest = table.get("modest", false);
   event.action = greedy;
   event.details = fmt::format("{} clients", greedy.clients);
 }
@@ -135,17 +141,18 @@ struct Verb {
 };
 
 std::vector<Verb> verbs() {
-  return {{"flood", {"relays", "kind", "packets_per_s", "spoof"}, read_flood},
-          {"greedy", {"relays", "clients", "quiet_s"}, read_greedy},
-          {"poison", {"relays", "kind", "per_s", "bytes"}, read_poison},
-          {"hijack", {"prefixes", "cut_mining_percent", "mode"}, read_hijack},
-          {"cut", {"class", "mode"}, read_cut},
-          {"kill", {"relays", "part", "disk"}, read_kill},
-          {"pause", {"relays", "part"}, read_pause},
-          {"partition", {"sides", "one_way"}, read_partition},
-          {"clock", {"relays", "skew_s"}, read_clock},
-          {"rebind", {"share"}, read_rebind},
-          {"fork", {"depth", "bytes"}, read_fork}};
+  return {
+      {"flood", {"relays", "kind", "packets_per_s", "spoof", "train"}, read_flood},
+      {"greedy", {"relays", "clients", "quiet_s", "joins_per_s", "renew", "modest"}, read_greedy},
+      {"poison", {"relays", "kind", "per_s", "bytes"}, read_poison},
+      {"hijack", {"prefixes", "cut_mining_percent", "mode"}, read_hijack},
+      {"cut", {"class", "mode"}, read_cut},
+      {"kill", {"relays", "part", "disk"}, read_kill},
+      {"pause", {"relays", "part"}, read_pause},
+      {"partition", {"sides", "one_way"}, read_partition},
+      {"clock", {"relays", "skew_s"}, read_clock},
+      {"rebind", {"share"}, read_rebind},
+      {"fork", {"depth", "bytes"}, read_fork}};
 }
 
 }  // namespace

@@ -79,10 +79,14 @@ struct Flood {
   Kind kind = Kind::mixed;
   double packets_per_s = 0;
   bool spoof_clients = false;
+  uint32_t train = 64;  // Datagrams in one send.
 };
 struct Greedy {
   uint32_t clients = 0;
   Duration quiet{};  // For this long they only poll.
+  Duration join_gap{};
+  bool renew = false;
+  bool modest = false;
 };
 struct Poison {
   enum class Kind : uint8_t { flawed, mutant, stall };

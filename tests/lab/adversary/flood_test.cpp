@@ -1,6 +1,6 @@
 #include <set>
 
-#include "adversary/arena.h"
+#include "adversary/scope.h"
 #include "support/scratch.h"
 #include "swarm/ports.h"
 #include "swarm/stand_in.h"
@@ -8,7 +8,7 @@
 namespace tessera::adversary {
 namespace {
 
-Arena arena_of(const StandIn& relay) {
+Scope scope_of(const StandIn& relay) {
   return {.roster = relay.roster(),
           .relays = {0},
           .first_source = *wire::parse_endpoint("127.9.0.0"),
@@ -17,7 +17,7 @@ Arena arena_of(const StandIn& relay) {
 
 TEST(Flood, SendsWellFormedHellosAndRequestsAndGarbageFromItsOwnRange) {
   StandIn relay;
-  const auto attack = flood(arena_of(relay), {FloodKind::mixed, 20'000});
+  const auto attack = flood(scope_of(relay), {FloodKind::mixed, 20'000});
   int hellos = 0;
   int requests = 0;
   int garbage = 0;
@@ -38,10 +38,18 @@ TEST(Flood, SendsWellFormedHellosAndRequestsAndGarbageFromItsOwnRange) {
   EXPECT_GT(sources.size(), 50);
 }
 
+TEST(Flood, WithTrainsOfOneEachDatagramHasItsOwnSource) {
+  StandIn relay;
+  const auto attack = flood(scope_of(relay), {.packets_per_s = 2000, .train = 1});
+  std::set<std::string> sources;
+  for (const auto& arrival : relay.take(100)) sources.insert(to_string(arrival.from));
+  EXPECT_GE(sources.size(), 90);
+}
+
 TEST(Flood, NeverExceedsItsRate) {
   StandIn relay;
   const Instant began = monotonic_now();
-  const auto attack = flood(arena_of(relay), {FloodKind::garbage, 10'000});
+  const auto attack = flood(scope_of(relay), {FloodKind::garbage, 10'000});
   ASSERT_GE(relay.take(2000).size(), 2000);
   const auto sent = static_cast<double>(attack->tally().sent);
   EXPECT_LE(sent, 10'000 * to_seconds(monotonic_now() - began) + 64);
@@ -52,7 +60,7 @@ TEST(Flood, SpoofsAClientWhoStillGetsTheReplies) {
   swarm::PacketPool pool;
   swarm::Ports ports(pool, std::nullopt);
   const wire::Endpoint client = ports.open(*wire::parse_endpoint("127.1.2.3"), 5, 0).endpoint;
-  const auto attack = flood(arena_of(relay), {FloodKind::hello, 1000, {client}});
+  const auto attack = flood(scope_of(relay), {FloodKind::hello, 1000, {client}});
   const auto hello = relay.take(1).at(0);
   ASSERT_EQ(hello.from, client);
   relay.answer_hello(hello);
@@ -62,16 +70,16 @@ TEST(Flood, SpoofsAClientWhoStillGetsTheReplies) {
 }
 
 // Only the check is called: nothing is sent.
-TEST(Arena, RefusesSourcesOfOtherHosts) {
+TEST(Scope, RefusesSourcesOfOtherHosts) {
   const StandIn relay;
-  Arena arena = arena_of(relay);
+  Scope scope = scope_of(relay);
   const std::array foreign{*wire::parse_endpoint("192.0.2.1:9")};
-  EXPECT_THAT([&] { check_enclosed(arena, foreign); }, Refuses("192.0.2.1"));
-  arena.first_source = foreign[0];
-  EXPECT_THAT([&] { check_enclosed(arena); }, Refuses("192.0.2.1"));
+  EXPECT_THAT([&] { check_enclosed(scope, foreign); }, Refuses("192.0.2.1"));
+  scope.first_source = foreign[0];
+  EXPECT_THAT([&] { check_enclosed(scope); }, Refuses("192.0.2.1"));
 }
 
-TEST(Arena, KnowsARouteToTheInternet) {
+TEST(Scope, KnowsARouteToTheInternet) {
   const std::string inside =
       "Iface\tDestination\tGateway\tFlags\tRefCnt\tUse\tMetric\tMask\tMTU\tWindow\tIRTT\n"
       "v0\t0000000A\t00000000\t0001\t0\t0\t0\t00FFFFFF\t0\t0\t0\n";

@@ -38,7 +38,7 @@ class WithRelays : public e2e::Network {
     ASSERT_EQ(swarm_->wait_for_admission(e2e::kPatience), 0);
   }
 
-  Arena arena() const { return {files_.roster, {0, 1}, *wire::parse_endpoint("127.9.0.1"), 1000}; }
+  Scope scope() const { return {files_.roster, {0, 1}, *wire::parse_endpoint("127.9.0.1"), 1000}; }
 
   // Waits until this many clients have a record that `wanted` accepts.
   template <class Wanted>
@@ -87,26 +87,35 @@ TEST_F(WithRelays, AClientThatIsSentOldAnnouncementsGoesStaleAndRecovers) {
 
 TEST_F(WithRelays, GreedyClientsAreServedAgainAndAgain) {
   ASSERT_TRUE(reaches_everyone());
-  const auto attack = greedy(arena(), 3, {block_});
+  const auto attack = greedy(scope(), {3, {block_}});
   EXPECT_TRUE(eventually([&] { return attack->tally().received_bytes > 200 * kBlockBytes; }));
   EXPECT_EQ(attack->tally().admitted, 3 * 2);
 }
 
+TEST_F(WithRelays, ModestClientsJoinOneByOneAndTakeTheTipOnce) {
+  ASSERT_TRUE(reaches_everyone());
+  const Instant began = monotonic_now();
+  const auto attack = greedy(scope(), {.clients = 3, .join_gap = 500ms, .modest = true});
+  EXPECT_TRUE(eventually([&] { return attack->tally().received_bytes > 3 * kBlockBytes; }));
+  EXPECT_GE(monotonic_now() - began, 1s);
+  EXPECT_LT(attack->tally().received_bytes, 4 * kBlockBytes);
+}
+
 TEST_F(WithRelays, AReplayFloodUsesRequestsThatTheRelayServes) {
   ASSERT_TRUE(reaches_everyone());
-  const auto attack = flood(arena(), {FloodKind::replay, 10'000});
+  const auto attack = flood(scope(), {FloodKind::replay, 10'000});
   EXPECT_TRUE(eventually([&] { return attack->tally().received_bytes > 3 * kBlockBytes; }));
 }
 
 TEST_F(WithRelays, ThePoisonersUploadsAreGoodEnoughToDeliverATrueBlock) {
-  const auto attack = poisoner(arena());
+  const auto attack = poisoner(scope());
   ASSERT_TRUE(eventually([&] { return attack->tally().admitted == 16 * 2; }));
   attack->offer({block_->bytes().begin(), block_->bytes().end()});
   EXPECT_TRUE(advertises(1, block_->hash()));
 }
 
 TEST_F(WithRelays, MutantsAndStalledBodiesDoNotKeepTheTrueBlockOut) {
-  const auto attack = poisoner(arena());
+  const auto attack = poisoner(scope());
   ASSERT_TRUE(eventually([&] { return attack->tally().admitted == 16 * 2; }));
   attack->offer_mutant(*block_);
   attack->offer_stalled(*block_);

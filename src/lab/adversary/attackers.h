@@ -1,8 +1,8 @@
 // Attackers with real addresses, who get admitted by each target as any client does, and keep
-// their tickets and passes fresh. What they then do is up to a Tactic. A gang has one thread.
+// their tickets and passes fresh. What they then do is up to a Tactic. They share one thread.
 #pragma once
 
-#include "adversary/arena.h"
+#include "adversary/scope.h"
 #include "swarm/dice.h"
 #include "swarm/ports.h"
 #include "swarm/worker.h"
@@ -20,28 +20,33 @@ struct Contact {
   Instant next_poll = kLongAgo;
 };
 
-// Called on the gang's thread, and only with admitted contacts.
+// Called on their thread, and only with admitted contacts.
 class Tactic {
  public:
   virtual ~Tactic() = default;
-  // For each contact in turn, every Gang::kVisitGap if the thread keeps up.
+  // For each contact in turn, every Attackers::kVisitGap if the thread keeps up.
   virtual void visit(Contact& contact, Instant now) = 0;
+  // Whether a member starts again with a new port and new tickets. Asked before each round of
+  // visits to its contacts.
+  virtual bool starts_again(uint32_t /*member*/, Instant /*now*/) { return false; }
   virtual void on_sealed(Contact& /*contact*/, const wire::Sealed& /*sealed*/) {}
   // The last datagram of a reply has come.
   virtual void on_served(Contact& /*contact*/, uint64_t /*token*/) {}
 };
 
-class Gang final : wire::Outbox {
+class Attackers final : wire::Outbox {
  public:
   static constexpr Duration kVisitGap = 100ms;
 
-  // Its members have the arena's addresses from number `first` on. `tactic` must outlive it.
-  Gang(const Arena& arena, uint32_t first, uint32_t members, Tactic& tactic);
+  // Its members have the scope's addresses from number `first` on, and the one with
+  // number N joins after N `join_gap`s. `tactic` must outlive it.
+  Attackers(const Scope& scope, uint32_t first, uint32_t members, Tactic& tactic,
+            Duration join_gap = {});
 
   void post(std::function<void()> order) { worker_.post(std::move(order)); }
   void add_to(Tally& tally) const;
 
-  // For the gang's thread only.
+  // For their thread only.
   std::span<Contact> contacts_of(uint32_t member);
   const wire::Endpoint& address_of(const Contact& contact) const;
 
@@ -49,11 +54,12 @@ class Gang final : wire::Outbox {
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
   bool step();
   void visit(Contact& contact, Instant now);
+  void start_again(uint32_t member);
   void receive(swarm::Packet& packet);
   void join(Contact& contact, const wire::Cookie& cookie);
   void on_sealed(Contact& contact, const wire::Sealed& sealed);
 
-  Arena arena_;
+  Scope scope_;
   Tactic& tactic_;
   swarm::Dice dice_;
   swarm::PacketPool pool_;

@@ -5,14 +5,14 @@
 
 namespace tessera::adversary {
 
-wire::Endpoint source_address(const Arena& arena, uint64_t index);
-// The IPv4 client address of Arena::relays[target].
-wire::Endpoint target_address(const Arena& arena, size_t target);
+wire::Endpoint source_address(const Scope& scope, uint64_t index);
+// The IPv4 client address of Scope::relays[target].
+wire::Endpoint target_address(const Scope& scope, size_t target);
 
 // Whether a table in the format of /proc/net/route leads to the Internet at large.
 bool has_way_out(std::string_view routes);
 
 // Throws InputError unless the attack's packets, and the replies to them, must stay on this host.
-void check_enclosed(const Arena& arena, std::span<const wire::Endpoint> other_sources = {});
+void check_enclosed(const Scope& scope, std::span<const wire::Endpoint> other_sources = {});
 
 }  // namespace tessera::adversary

@@ -1,4 +1,4 @@
-#include "adversary/arena.h"
+#include "adversary/scope.h"
 
 #include <fstream>
 #include <sstream>
@@ -26,18 +26,18 @@ std::string own_routes() {
 
 }  // namespace
 
-wire::Endpoint source_address(const Arena& arena, uint64_t index) {
-  wire::Endpoint address = arena.first_source;
+wire::Endpoint source_address(const Scope& scope, uint64_t index) {
+  wire::Endpoint address = scope.first_source;
   const uint32_t first = ntohl(Reader(ByteView(address.address).last(4)).get<uint32_t>());
-  const uint32_t chosen = htonl(first + index % arena.source_count);
+  const uint32_t chosen = htonl(first + index % scope.source_count);
   std::memcpy(address.address + kIpv4Offset, &chosen, sizeof chosen);
   return address;
 }
 
-wire::Endpoint target_address(const Arena& arena, size_t target) {
-  const uint32_t relay = arena.relays[target];
-  if (relay >= arena.roster->relays.size()) throw InputError("there is no relay {}", relay);
-  const auto& addresses = arena.roster->relays[relay].addresses;
+wire::Endpoint target_address(const Scope& scope, size_t target) {
+  const uint32_t relay = scope.relays[target];
+  if (relay >= scope.roster->relays.size()) throw InputError("there is no relay {}", relay);
+  const auto& addresses = scope.roster->relays[relay].addresses;
   const auto found = std::ranges::find_if(addresses, wire::is_ipv4);
   if (found == addresses.end()) throw InputError("relay {} has no IPv4 address", relay);
   return *found;
@@ -59,12 +59,12 @@ bool has_way_out(std::string_view routes) {
   return false;
 }
 
-void check_enclosed(const Arena& arena, std::span<const wire::Endpoint> other_sources) {
-  if (arena.relays.empty() || arena.source_count == 0) {
+void check_enclosed(const Scope& scope, std::span<const wire::Endpoint> other_sources) {
+  if (scope.relays.empty() || scope.source_count == 0) {
     throw InputError("an attack needs a relay and a source address");
   }
-  for (size_t target = 0; target < arena.relays.size(); ++target) {
-    const wire::Endpoint address = target_address(arena, target);
+  for (size_t target = 0; target < scope.relays.size(); ++target) {
+    const wire::Endpoint address = target_address(scope, target);
     if (!is_loopback(address) && has_way_out(own_routes())) {
       throw InputError(
           "relay {} is not on loopback, and this network has a way out: attacks run "
@@ -72,8 +72,8 @@ void check_enclosed(const Arena& arena, std::span<const wire::Endpoint> other_so
           to_string(address));
     }
   }
-  check_source(source_address(arena, 0));
-  check_source(source_address(arena, arena.source_count - 1));
+  check_source(source_address(scope, 0));
+  check_source(source_address(scope, scope.source_count - 1));
   for (const wire::Endpoint& source : other_sources) check_source(source);
 }
 

@@ -1,28 +1,32 @@
-#include "adversary/gang.h"
+#include "adversary/attackers.h"
 
 namespace tessera::adversary {
 namespace {
 
 constexpr Duration kPollGap = 500ms;
 
-std::vector<swarm::Port> open_ports(swarm::Ports& ports, const Arena& arena, uint32_t first,
+std::vector<swarm::Port> open_ports(swarm::Ports& ports, const Scope& scope, uint32_t first,
                                     uint32_t members) {
   assert(members <= UINT16_MAX);  // wire::Path::local names the member
   ports.skim();
   std::vector<swarm::Port> opened;
   opened.reserve(members);
   for (uint32_t member = 0; member < members; ++member) {
-    opened.push_back(ports.open(source_address(arena, first + member), member, 0));
+    opened.push_back(ports.open(source_address(scope, first + member), member, 0));
   }
   return opened;
 }
 
-std::vector<Contact> make_contacts(const Arena& arena, uint32_t members, wire::Outbox& outbox) {
-  std::vector<Contact> contacts(members * arena.relays.size());
+std::vector<Contact> make_contacts(const Scope& scope, uint32_t first, uint32_t members,
+                                   Duration join_gap, wire::Outbox& outbox) {
+  const Instant start = monotonic_now();
+  std::vector<Contact> contacts(members * scope.relays.size());
   for (uint32_t index = 0; index < contacts.size(); ++index) {
-    const wire::Path path{target_address(arena, index % arena.relays.size()),
-                          static_cast<uint16_t>(index / arena.relays.size())};
-    contacts[index] = {.index = index, .channel = {.outbox = &outbox, .path = path}};
+    const wire::Path path{target_address(scope, index % scope.relays.size()),
+                          static_cast<uint16_t>(index / scope.relays.size())};
+    contacts[index] = {.index = index,
+                       .channel = {.outbox = &outbox, .path = path},
+                       .next_poll = start + (first + path.local) * join_gap};
   }
   return contacts;
 }
@@ -44,31 +48,32 @@ void hear(Contact& contact, ByteView signed_announcement) {
 
 }  // namespace
 
-Gang::Gang(const Arena& arena, uint32_t first, uint32_t members, Tactic& tactic)
-    : arena_(arena),
+Attackers::Attackers(const Scope& scope, uint32_t first, uint32_t members, Tactic& tactic,
+                     Duration join_gap)
+    : scope_(scope),
       tactic_(tactic),
-      dice_(arena.seed, first),
+      dice_(scope.seed, first),
       ports_(pool_, std::nullopt),
-      members_(open_ports(ports_, arena, first, members)),
-      contacts_(make_contacts(arena, members, *this)),
+      members_(open_ports(ports_, scope, first, members)),
+      contacts_(make_contacts(scope, first, members, join_gap, *this)),
       worker_([this] { return step(); }, log_) {}
 
-void Gang::add_to(Tally& tally) const {
+void Attackers::add_to(Tally& tally) const {
   log_.check();
   tally.sent += sent_;
   tally.received_bytes += received_bytes_;
   tally.admitted += admitted_;
 }
 
-std::span<Contact> Gang::contacts_of(uint32_t member) {
-  return std::span(contacts_).subspan(member * arena_.relays.size(), arena_.relays.size());
+std::span<Contact> Attackers::contacts_of(uint32_t member) {
+  return std::span(contacts_).subspan(member * scope_.relays.size(), scope_.relays.size());
 }
 
-const wire::Endpoint& Gang::address_of(const Contact& contact) const {
+const wire::Endpoint& Attackers::address_of(const Contact& contact) const {
   return members_[contact.channel.path.local].endpoint;
 }
 
-void Gang::send_train(const wire::Path& path, ByteView train, size_t stride) {
+void Attackers::send_train(const wire::Path& path, ByteView train, size_t stride) {
   for (size_t offset = 0; offset < train.size(); offset += stride) {
     ports_.send(members_[path.local], path.remote,
                 train.subspan(offset, std::min(stride, train.size() - offset)));
@@ -76,7 +81,7 @@ void Gang::send_train(const wire::Path& path, ByteView train, size_t stride) {
   }
 }
 
-bool Gang::step() {
+bool Attackers::step() {
   const bool drained = ports_.drain([this](swarm::Packet* packet) {
     receive(*packet);
     pool_.give_back(packet);
@@ -92,7 +97,18 @@ bool Gang::step() {
   return drained;
 }
 
-void Gang::visit(Contact& contact, Instant now) {
+void Attackers::start_again(uint32_t member) {
+  ports_.close(members_[member]);
+  members_[member] = ports_.open(members_[member].endpoint, member, 0);
+  for (Contact& contact : contacts_of(member)) {
+    contact = {.index = contact.index, .channel = {.outbox = this, .path = contact.channel.path}};
+  }
+}
+
+void Attackers::visit(Contact& contact, Instant now) {
+  const uint32_t member = contact.channel.path.local;
+  if (&contact == contacts_of(member).data() && tactic_.starts_again(member, now))
+    start_again(member);
   if (now >= contact.next_poll) {
     contact.next_poll = now + kPollGap;
     if (contact.admitted) {
@@ -104,7 +120,7 @@ void Gang::visit(Contact& contact, Instant now) {
   if (contact.admitted) tactic_.visit(contact, now);
 }
 
-void Gang::receive(swarm::Packet& packet) {
+void Attackers::receive(swarm::Packet& packet) {
   received_bytes_.fetch_add(packet.size + packet.unread, std::memory_order_relaxed);
   const std::span<Contact> contacts = contacts_of(packet.owner);
   const auto contact = std::ranges::find_if(
@@ -126,9 +142,9 @@ void Gang::receive(swarm::Packet& packet) {
   }
 }
 
-void Gang::join(Contact& contact, const wire::Cookie& cookie) {
-  const uint32_t relay = arena_.relays[contact.index % arena_.relays.size()];
-  for (const wire::PublicKey& key : arena_.roster->relays[relay].keys.all()) {
+void Attackers::join(Contact& contact, const wire::Cookie& cookie) {
+  const uint32_t relay = scope_.relays[contact.index % scope_.relays.size()];
+  for (const wire::PublicKey& key : scope_.roster->relays[relay].keys.all()) {
     if (key.epoch() != cookie.epoch) continue;
     if (!contact.join) contact.join = wire::start_join(wire::SecretKey::random_seed(), key);
     contact.channel.session = contact.join.value().session;
@@ -138,7 +154,7 @@ void Gang::join(Contact& contact, const wire::Cookie& cookie) {
   }
 }
 
-void Gang::on_sealed(Contact& contact, const wire::Sealed& sealed) {
+void Attackers::on_sealed(Contact& contact, const wire::Sealed& sealed) {
   wire::Channel& channel = contact.channel;
   if (!sealed.authentic(channel.session.secret)) return;
   if (sealed.type() == wire::Type::welcome) {
