@@ -5,10 +5,12 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "plan_cli/sheet.h"
+#include "routing/sheet.h"
 
 namespace tessera::plan {
 namespace {
+
+using routing::Sheet;
 
 struct Columns {
   explicit Columns(const Sheet& sheet)

@@ -11,10 +11,12 @@
 
 #include "base/files.h"
 #include "plan_cli/commands.h"
-#include "plan_cli/sheet.h"
+#include "routing/sheet.h"
 
 namespace tessera::plan {
 namespace {
+
+using routing::Sheet;
 
 namespace ip = boost::asio::ip;
 using routing::Asn;

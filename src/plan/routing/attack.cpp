@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -188,14 +189,20 @@ std::vector<AsId> UsualRoutes::next_hops(AsId as) const {
   return hops;
 }
 
-std::vector<AsId> UsualRoutes::crossed_from(AsId as) const {
-  std::vector<AsId> crossed{as};
-  for (size_t next = 0; next < crossed.size(); ++next) {
-    for (const AsId hop : next_hops(crossed[next])) {
-      if (std::ranges::find(crossed, hop) == crossed.end()) crossed.push_back(hop);
-    }
+std::vector<std::vector<size_t>> UsualRoutes::crossed(
+    std::span<const std::optional<size_t>> marks) const {
+  std::vector<AsId> nearest_first(graph_.size());
+  std::iota(nearest_first.begin(), nearest_first.end(), 0);
+  std::ranges::sort(nearest_first, {}, [&](AsId as) { return routes_[as].length; });
+  std::vector<std::vector<size_t>> crossed(graph_.size());
+  for (const AsId as : nearest_first) {
+    std::vector<size_t>& own = crossed[as];
+    if (const auto mark = marks[as]) own.push_back(*mark);
+    for (const AsId hop : next_hops(as))
+      own.insert(own.end(), crossed[hop].begin(), crossed[hop].end());
+    std::ranges::sort(own);
+    own.erase(std::unique(own.begin(), own.end()), own.end());
   }
-  std::ranges::sort(crossed);
   return crossed;
 }
 

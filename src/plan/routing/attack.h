@@ -82,9 +82,10 @@ std::vector<Outcome> outcomes(const AsGraph& graph, const Attack& attack,
 class UsualRoutes {
  public:
   UsualRoutes(const AsGraph& graph, AsId origin, const Defences& defences = {});
-  // Every AS on any of the equally good paths from `as`, both ends included, in ascending order.
-  std::vector<AsId> crossed_from(AsId as) const;
-  // Those paths, without `as`. With no route, the only one is empty.
+  // For each AS: the marks on any of its equally good paths, both ends included, in ascending
+  // order. `marks` is by AS.
+  std::vector<std::vector<size_t>> crossed(std::span<const std::optional<size_t>> marks) const;
+  // The equally good paths from `as`, without it. With no route, the only one is empty.
   std::vector<std::vector<AsId>> paths_from(AsId as) const;
 
  private:

@@ -1,59 +1,27 @@
 #include "routing/campaign.h"
 
+#include <fmt/format.h>
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
+#include <map>
 #include <numeric>
-#include <random>
 #include <set>
-
-#include "base/error.h"
-#include "routing/sweep.h"
 
 namespace tessera::routing {
 namespace {
 
-// Of each kind: those with most customers, those with most links, and any.
-constexpr size_t kAttackersOfEachKind = 64;
-constexpr double kRounding = 1e-9;
+bool has(Relays relays, size_t relay) { return (relays >> relay & 1) != 0; }
 
-std::vector<Asn> sample_attackers(const World& world) {
-  const AsGraph& graph = world.graph;
-  std::vector<AsId> ases = every_as(graph);
-  const std::set trusted(world.trusted.begin(), world.trusted.end());
-  std::erase_if(ases, [&](AsId as) { return trusted.contains(graph.asn(as)); });
-  if (ases.empty()) throw InputError("the topology has no AS left to be the attacker");
-
-  std::vector<Asn> sample;
-  const auto take_first = [&] {
-    const auto taken = std::span(ases).first(std::min(ases.size(), kAttackersOfEachKind));
-    std::ranges::copy(graph.asns(taken), std::back_inserter(sample));
-    ases.erase(ases.begin(), ases.begin() + std::ssize(taken));
-  };
-  std::ranges::stable_sort(ases, std::greater{},
-                           [&](AsId as) { return graph.customers(as).size(); });
-  take_first();
-  std::ranges::stable_sort(ases, std::greater{}, [&](AsId as) { return graph.degree(as); });
-  take_first();
-  std::ranges::shuffle(ases, std::mt19937_64(world.seed));
-  take_first();
-  return sample;
-}
-
-AsGraph relevant_graph(const World& world, std::span<const Asn> attackers) {
-  std::set<Asn> ends(attackers.begin(), attackers.end());
-  ends.insert(world.hosts.begin(), world.hosts.end());
-  for (const PlacedClient& client : world.clients)
-    ends.insert(client.ases.begin(), client.ases.end());
-  return world.graph.upstream_graph(std::vector(ends.begin(), ends.end()));
-}
-
-uint32_t count_parts(const std::vector<bool>& mesh_taken, size_t relays) {
-  std::vector<size_t> part(relays);
+// `takes_from` is by receiving relay.
+uint32_t count_parts(std::span<const Relays> takes_from) {
+  std::vector<size_t> part(takes_from.size());
   std::iota(part.begin(), part.end(), 0);
-  for (size_t a = 0; a < relays; ++a) {
+  for (size_t a = 0; a < part.size(); ++a) {
     for (size_t b = 0; b < a; ++b) {
-      if (mesh_taken[a * relays + b] || mesh_taken[b * relays + a]) continue;
+      if (has(takes_from[a], b) || has(takes_from[b], a)) continue;
       std::ranges::replace(part, size_t{part[a]}, size_t{part[b]});
     }
   }
@@ -64,148 +32,136 @@ uint32_t count_parts(const std::vector<bool>& mesh_taken, size_t relays) {
 
 Campaign::Campaign(const World& world, const HijackOrder& order)
     : world_(world),
-      sample_(sample_attackers(world)),
-      graph_(relevant_graph(world, sample_)),
-      hosts_(graph_.at(world.hosts)),
-      defences_{.pinning = graph_.at(world.pinning)} {
-  choose_prefixes(order);
-  group_clients();
-  trace_usual_replies();
+      order_(order),
+      diversions_(world),
+      neighbours_(draw_neighbours(world)),
+      no_neighbours_(world.clients.size(), {}),
+      choice_(choose_worst()),
+      attacker_(diversions_, choice_.attacker),
+      sites_(sites_under(choice_.targets, world, diversions_)),
+      relay_prefixes_(announced_by_relay()) {}
+
+Campaign::Choice Campaign::choose_worst() const {
+  const TargetSearch search(world_, diversions_, order_);
+  std::vector<Choice> worst(diversions_.attackers());
+  tbb::parallel_for(size_t{0}, worst.size(), [&](size_t index) {
+    Attacker attacker(diversions_, index);
+    for (const Targets& targets : search.candidates(attacker)) {
+      const auto done = harm(attacker, targets);
+      if (done > worst[index].harm) worst[index] = {index, targets, done};
+    }
+  });
+  return *std::ranges::max_element(worst, {}, &Choice::harm);
 }
 
-void Campaign::choose_prefixes(const HijackOrder& order) {
-  const auto& prefixes = world_.prefixes;
-  relays_hijacked_ = std::min<size_t>(order.prefixes, hosts_.size());
-  std::vector<uint32_t> ranked(prefixes.size());
-  std::iota(ranked.begin(), ranked.end(), 0);
-  std::ranges::stable_sort(ranked, std::greater{},
-                           [&](uint32_t i) { return prefixes[i].mining_share; });
-  auto rest = ranked.begin();
-  for (double percent = 0; rest != ranked.end() && prefixes[*rest].mining_share > 0 &&
-                           percent + kRounding < order.cut_mining_percent;) {
-    percent += 100 * prefixes[*rest++].mining_share;
+std::pair<double, double> Campaign::harm(Attacker& attacker, const Targets& targets) const {
+  if (order_.aim != Aim::kMining) {
+    const ChainReport left =
+        summarise(chains_under(attacker, targets, neighbours_), attacker.asn());
+    if (order_.aim == Aim::kNodes) return {left.cut_off_nodes, left.cut_off_mining_percent};
+    return {left.cut_off_mining_percent, left.cut_off_nodes};
   }
-  std::ranges::stable_sort(rest, ranked.end(), std::greater{},
-                           [&](uint32_t i) { return prefixes[i].nodes; });
-  ranked.erase(std::find_if(rest, ranked.end(), [&](uint32_t i) { return prefixes[i].nodes == 0; }),
-               ranked.end());
-  ranked.resize(std::min<size_t>(ranked.size(), order.prefixes - relays_hijacked_));
-
-  prefixes_hijacked_ = std::move(ranked);
-  attack_on_prefix_.assign(prefixes.size(), AttackKind::kOnPath);
-  for (const uint32_t i : prefixes_hijacked_) {
-    attack_on_prefix_[i] =
-        prefixes[i].longest ? AttackKind::kSamePrefix : AttackKind::kMoreSpecific;
+  const std::vector<uint32_t> chains = chains_under(attacker, targets, no_neighbours_);
+  std::pair<double, double> without_relay;
+  for (size_t client = 0; client < chains.size(); ++client) {
+    if (chains[client] != kNoChain) continue;
+    without_relay.first += world_.clients[client].mining_share;
+    ++without_relay.second;
   }
+  // Equal shares, added in another order, must tie.
+  without_relay.first = std::round(without_relay.first * 1e9);
+  return without_relay;
 }
 
-void Campaign::group_clients() {
-  std::map<Site, uint32_t> site_index;
-  std::map<std::vector<uint32_t>, uint32_t> group_index;
+std::vector<uint32_t> Campaign::chains_under(Attacker& attacker, const Targets& targets,
+                                             const Adjacency& neighbours) const {
+  return chain_lengths(world_, neighbours, attacker, targets.relays,
+                       sites_under(targets, world_, diversions_));
+}
+
+ChainReport Campaign::summarise(std::span<const uint32_t> chains, Asn attacker) const {
+  ChainReport report;
+  double counted = 0;
+  double reached = 0;
+  for (uint32_t client = 0; client < chains.size(); ++client) {
+    if (world_.as_of(client) == attacker) continue;
+    ++counted;
+    if (chains[client] != kNoChain) {
+      ++reached;
+      report.longest_chain = std::max(report.longest_chain, chains[client]);
+    } else {
+      report.cut_off_nodes += world_.clients[client].pool ? 0 : 1;
+      report.cut_off_mining_percent += 100 * world_.clients[client].mining_share;
+    }
+  }
+  if (counted > 0) report.reach_percent = 100 * reached / counted;
+  return report;
+}
+
+// What is left of the budget goes to parts of other relays, which costs their clients only time.
+std::vector<uint32_t> Campaign::announced_by_relay() const {
+  const Targets& targets = choice_.targets;
+  const size_t each = world_.prefixes_per_relay;
+  size_t left = order_.prefixes - each * std::popcount(targets.relays) - targets.prefixes.size();
+  std::vector<uint32_t> counts;
+  for (size_t relay = 0; relay < world_.hosts.size(); ++relay) {
+    const bool whole = has(targets.relays, relay);
+    counts.push_back(static_cast<uint32_t>(whole ? each : std::min(left, each - 1)));
+    if (!whole) left -= counts.back();
+  }
+  return counts;
+}
+
+Site Campaign::first_site_of(uint32_t relay) const {
+  return {relay, relay_prefixes_[relay] > 0 ? AttackKind::kSamePrefix : AttackKind::kOnPath};
+}
+
+Hijack::Fates Campaign::fates() {
+  Hijack::Fates fates{.networks = static_cast<uint32_t>(diversions_.networks())};
+  std::map<Site, uint32_t> rows;
+  const auto row_of = [&](Site site) {
+    const auto [entry, is_new] = rows.try_emplace(site, rows.size());
+    for (Network from = 0; is_new && from < fates.networks; ++from) {
+      fates.taken.push_back(attacker_.takes(site)[from]);
+    }
+    return entry->second;
+  };
+  for (uint32_t relay = 0; relay < world_.hosts.size(); ++relay) {
+    fates.relays.push_back({relay_prefixes_[relay], row_of(first_site_of(relay)), row_of({relay})});
+  }
   for (const PlacedClient& client : world_.clients) {
-    std::vector<uint32_t> sites;
-    for (const Asn as : client.ases) {
-      const Site site{graph_.at(as),
-                      sites.empty() ? attack_on_prefix_[client.prefix] : AttackKind::kOnPath};
-      const auto [entry, is_new] = site_index.try_emplace(site, sites_.size());
-      if (is_new) sites_.push_back(site);
-      sites.push_back(entry->second);
-    }
-    const auto [entry, is_new] = group_index.try_emplace(sites, groups_.size());
-    if (is_new) groups_.push_back({sites});
-    group_of_.push_back(entry->second);
-    ++groups_[entry->second].clients;
-    groups_[entry->second].mining_share += client.mining_share;
-  }
-}
-
-void Campaign::trace_usual_replies() {
-  crossed_.resize(sites_.size() * hosts_.size());
-  tbb::parallel_for(size_t{0}, sites_.size(), [&](size_t site) {
-    if (sites_[site].attack != AttackKind::kOnPath) return;
-    const UsualRoutes routes(graph_, sites_[site].as, defences_);
-    for (size_t relay = 0; relay < hosts_.size(); ++relay) {
-      crossed_[site * hosts_.size() + relay] = routes.crossed_from(hosts_[relay]);
-    }
-  });
-}
-
-AttackKind Campaign::attack_on_relay(size_t relay) const {
-  return relay < relays_hijacked_ ? AttackKind::kSamePrefix : AttackKind::kOnPath;
-}
-
-Forwarding Campaign::forwarding(AttackKind kind, AsId victim, AsId attacker) const {
-  return {graph_, {kind, victim, attacker}, Ties::kToAttacker, defences_};
-}
-
-Captures Campaign::captures(AsId attacker) const {
-  const size_t relays = hosts_.size();
-  Captures taken{std::vector<bool>(sites_.size() * relays),
-                 std::vector<bool>(sites_.size() * relays), std::vector<bool>(relays * relays),
-                 std::vector<bool>(sites_.size())};
-  for (size_t relay = 0; relay < relays; ++relay) {
-    const Forwarding out = forwarding(attack_on_relay(relay), hosts_[relay], attacker);
-    for (size_t site = 0; site < sites_.size(); ++site) {
-      const AsId as = sites_[site].as;
-      taken.to_relay[site * relays + relay] = as == attacker || out.route(as).captured;
-    }
-    for (size_t from = 0; from < relays; ++from) {
-      taken.mesh[from * relays + relay] = out.route(hosts_[from]).captured;
+    fates.first_address.push_back(static_cast<uint32_t>(fates.addresses.size()));
+    for (const uint32_t prefix : client.prefixes) {
+      fates.addresses.push_back({sites_[prefix].network, row_of(sites_[prefix])});
     }
   }
-  for (size_t site = 0; site < sites_.size(); ++site) {
-    const auto [as, attack] = sites_[site];
-    std::optional<Forwarding> back;
-    if (attack != AttackKind::kOnPath && as != attacker) back = forwarding(attack, as, attacker);
-    for (size_t relay = 0; relay < relays; ++relay) {
-      const size_t path = site * relays + relay;
-      taken.to_client[path] =
-          back ? back->route(hosts_[relay]).captured
-               : as == attacker || std::ranges::binary_search(crossed_[path], attacker);
-      if (!taken.to_client[path] && !taken.to_relay[path]) taken.has_path[site] = true;
-    }
+  return fates;
+}
+
+CutOffClient Campaign::explain(uint32_t client) {
+  const Site site = sites_[world_.clients[client].prefixes[0]];
+  const Relays in_reach =
+      diversions_.all_relays() & ~attacker_.takes_to_relays(site.network, choice_.targets.relays);
+  CutOffClient cut{.as = world_.as_of(client), .replies_diverted = in_reach != 0};
+  if (cut.replies_diverted) {
+    cut.relay = std::countr_zero(in_reach);
+    cut.path = attacker_.path(cut.relay, site);
+  } else {
+    cut.path = attacker_.path(site.network, first_site_of(0));
   }
-  return taken;
-}
-
-bool Campaign::is_cut_off(const Group& group, const Captures& captures) {
-  return std::ranges::none_of(group.sites, [&](uint32_t site) { return captures.has_path[site]; });
-}
-
-AsId Campaign::worst_attacker() const {
-  std::vector<std::pair<double, uint32_t>> damage(sample_.size());
-  tbb::parallel_for(size_t{0}, sample_.size(), [&](size_t i) {
-    const Captures taken = captures(graph_.at(sample_[i]));
-    for (const Group& group : groups_) {
-      if (!is_cut_off(group, taken)) continue;
-      damage[i].first += group.mining_share;
-      damage[i].second += group.clients;
-    }
-  });
-  return graph_.at(sample_[std::ranges::max_element(damage) - damage.begin()]);
-}
-
-CutOffClient Campaign::explain(const Group& group, AsId attacker, const Captures& captures) const {
-  const auto [as, attack] = sites_[group.sites[0]];
-  CutOffClient cut{.as = graph_.asn(as)};
-  for (uint32_t relay = 0; relay < hosts_.size(); ++relay) {
-    if (captures.to_relay[group.sites[0] * hosts_.size() + relay]) continue;
-    cut.replies_diverted = true;
-    cut.relay = relay;
-    cut.path = graph_.asns(forwarding(attack, as, attacker).path(hosts_[relay]));
-    return cut;
-  }
-  cut.path = graph_.asns(forwarding(attack_on_relay(0), hosts_[0], attacker).path(as));
   return cut;
 }
 
 std::vector<HijackedPrefix> Campaign::announced() const {
   std::vector<HijackedPrefix> list;
-  list.reserve(relays_hijacked_ + prefixes_hijacked_.size());
-  for (size_t relay = 0; relay < relays_hijacked_; ++relay) {
-    list.push_back({fmt::format("relay {}", relay), world_.hosts[relay]});
+  for (size_t relay = 0; relay < world_.hosts.size(); ++relay) {
+    for (uint32_t prefix = 0; prefix < relay_prefixes_[relay]; ++prefix) {
+      const std::string which =
+          world_.prefixes_per_relay > 1 ? fmt::format(" prefix {}", prefix) : "";
+      list.push_back({fmt::format("relay {}{}", relay, which), world_.hosts[relay]});
+    }
   }
-  for (const uint32_t index : prefixes_hijacked_) {
+  for (const uint32_t index : choice_.targets.prefixes) {
     const ClientPrefix& prefix = world_.prefixes[index];
     list.push_back({fmt::format("AS{} prefix {}", prefix.as, prefix.number), prefix.as,
                     !prefix.longest, prefix.nodes, prefix.pools, 100 * prefix.mining_share});
@@ -214,44 +170,46 @@ std::vector<HijackedPrefix> Campaign::announced() const {
 }
 
 // The peer-to-peer network gossips every address that joins it, so an unlisted one does not stay
-// so, and nobody pins. A pool is cut off when the attacker gets what most networks send to it.
-double Campaign::mining_cut_off_without_relays(AsId attacker) const {
+// so, and nobody pins. A pool is cut off when the attacker gets what most networks send to it. Its
+// own /24 is part of the advice, which a pool without relays has not had.
+double Campaign::mining_cut_off_without_relays() const {
   double share = 0;
   for (size_t index = 0; index < world_.prefixes.size(); ++index) {
     const ClientPrefix& prefix = world_.prefixes[index];
-    const AsId as = graph_.at(prefix.as);
-    if (as == attacker) {
+    const auto [network, attack] = sites_[index];
+    if (prefix.as == attacker_.asn() ||
+        (prefix.pools > 0 && attack != AttackKind::kOnPath && attacker_.draws_most_from(network))) {
       share += prefix.mining_share;
-    } else if (prefix.pools > 0 && attack_on_prefix_[index] != AttackKind::kOnPath) {
-      // Its own /24 is part of the advice, which a pool without relays has not had.
-      const Forwarding in(graph_, {AttackKind::kMoreSpecific, as, attacker}, Ties::kToAttacker);
-      const auto captured = [&](AsId sender) { return in.route(sender).captured; };
-      if (2 * std::ranges::count_if(every_as(graph_), captured) > graph_.size()) {
-        share += prefix.mining_share;
-      }
     }
   }
   return 100 * share;
 }
 
-HijackReport Campaign::report(AsId attacker, const Captures& captures) const {
-  HijackReport report{.attacker = graph_.asn(attacker),
-                      .attackers_tried = static_cast<uint32_t>(sample_.size()),
+HijackReport Campaign::report() {
+  HijackReport report{.attacker = attacker_.asn(),
+                      .attackers_tried = static_cast<uint32_t>(diversions_.attackers()),
                       .prefixes = announced()};
-  std::map<uint32_t, CutOffClient> explained;  // By public site.
+  const std::vector<uint32_t> lengths = chains();
+  std::map<Site, CutOffClient> explained;
   for (uint32_t client = 0; client < world_.clients.size(); ++client) {
-    const Group& group = groups_[group_of_[client]];
-    if (!is_cut_off(group, captures)) continue;
-    const auto [entry, is_new] = explained.try_emplace(group.sites[0]);
-    if (is_new) entry->second = explain(group, attacker, captures);
+    const PlacedClient& placed = world_.clients[client];
+    if (world_.as_of(client) == report.attacker) ++report.attacker_clients;
+    if (lengths[client] == 0) continue;
+    const auto [entry, is_new] = explained.try_emplace(sites_[placed.prefixes[0]]);
+    if (is_new) entry->second = explain(client);
     report.cut_off.push_back(entry->second);
     report.cut_off.back().client = client;
-    report.cut_off_mining_percent += 100 * world_.clients[client].mining_share;
-    ++(world_.clients[client].pool ? report.cut_off_pools : report.cut_off_nodes);
+    report.cut_off_mining_percent += 100 * placed.mining_share;
+    ++(placed.pool ? report.cut_off_pools : report.cut_off_nodes);
   }
-  report.diverted_mesh_paths = std::count(captures.mesh.begin(), captures.mesh.end(), true);
-  report.mesh_parts = count_parts(captures.mesh, hosts_.size());
-  report.cut_off_mining_percent_without_relays = mining_cut_off_without_relays(attacker);
+  std::vector<Relays> mesh;
+  for (uint32_t relay = 0; relay < world_.hosts.size(); ++relay) {
+    mesh.push_back(attacker_.takes_from_relays(first_site_of(relay)));
+    report.diverted_mesh_paths += std::popcount(mesh.back());
+  }
+  report.mesh_parts = count_parts(mesh);
+  report.cut_off_mining_percent_without_relays = mining_cut_off_without_relays();
+  report.chains = summarise(lengths, report.attacker);
   return report;
 }
 

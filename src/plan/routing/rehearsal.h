@@ -17,6 +17,8 @@ namespace tessera::routing {
 
 using Asn = uint32_t;
 
+inline constexpr uint32_t kMostRelays = 64;
+
 enum class PlacementMode {
   kSafe,   // The planner's. Hosts pin their routes to each other and to direct neighbours.
   kNaive,  // The ASes with most clients, and nothing pinned.
@@ -28,6 +30,13 @@ struct RehearsalClient {
   uint32_t addresses = 1;  // Address 0 is public. The others are unlisted and in other ASes.
   // Clients with the same value share their public address.
   std::optional<uint32_t> nat_group;
+  bool serves = false;  // It passes blocks on to neighbours. Pools never do.
+};
+
+// How many serving clients a client knows.
+struct KeptNeighbours {
+  uint32_t near = 8;  // In its own AS.
+  uint32_t far = 24;  // Each in another AS; all that have servers are equally likely.
 };
 
 struct RehearsalSetup {
@@ -36,17 +45,36 @@ struct RehearsalSetup {
   PlacementMode placement = PlacementMode::kSafe;
   uint32_t relays = 1;
   std::vector<RehearsalClient> clients;
-  // Exposed pools do what `advise` tells them, which may add an address: see address_count().
-  // Only with safe placement.
+  // Exposed pools do what `advise` tells them, which may add an address or make a node serve: see
+  // address_count() and serves(). Only with safe placement.
   bool follow_advice = false;
   // With safe placement, a pool's second address is where `advise` would put it: in a relay's host
   // network. Otherwise it is drawn like any node's.
   bool advised_second_network = true;
+  // A CSV with the columns asn, family, length and nodes. Clients are drawn over its rows by
+  // weight. Default: made-up prefixes.
+  std::optional<std::filesystem::path> nodes_by_prefix;
+  uint32_t prefixes_per_relay = 1;
+  bool pools_may_rent = true;  // If not, no pool has any address in a relay's host network.
+  KeptNeighbours kept;
+};
+
+// How the attacker and its announcements are chosen. Where relays have spare prefixes, it also
+// divides its budget between relays and clients as does most harm.
+enum class Aim {
+  // Every relay's prefix, then more-specifics of the largest pools' prefixes until they hold the
+  // ordered share, then of those with most nodes. It leaves most hash power without a relay.
+  kMining,
+  // It leaves most nodes outside its own AS with no chain of neighbours, knowing who serves.
+  kNodes,
+  // The same for hash power, by taking every prefix of pools' ASes, the cheapest hash power first.
+  kPoolNetworks,
 };
 
 struct HijackOrder {
   uint32_t prefixes = 0;  // The attacker's budget.
   double cut_mining_percent = 0;
+  Aim aim = Aim::kMining;
 };
 
 struct HijackedPrefix {
@@ -67,6 +95,15 @@ struct CutOffClient {
   std::vector<Asn> path;  // The diverted packets' way, from their sender's AS to the attacker.
 };
 
+// What is left once neighbours have helped. The model draws who knows whom by itself, so this
+// forecasts a rehearsal and does not judge one. Clients in the attacker's AS are left out.
+struct ChainReport {
+  double reach_percent = 100;
+  uint32_t cut_off_nodes = 0;
+  double cut_off_mining_percent = 0;
+  uint32_t longest_chain = 0;  // In neighbours.
+};
+
 struct HijackReport {
   Asn attacker = 0;
   uint32_t attackers_tried = 0;
@@ -80,36 +117,67 @@ struct HijackReport {
   uint32_t mesh_parts = 1;  // Groups of relays that are joined by links that work both ways.
   // What the same announcements do to pools that have only the public peer-to-peer network.
   double cut_off_mining_percent_without_relays = 0;
+  uint32_t attacker_clients = 0;  // Their public address is in the attacker's AS.
+  ChainReport chains;
 };
 
 // One attack. Each question is whether the attacker gets the packets, because it attracts them or
 // because their usual route crosses it. Routing ties go to the attacker.
 class Hijack {
  public:
-  bool takes_to_relay(uint32_t client, uint32_t address, uint32_t relay) const {
-    return (fates_[path_index(client, address, relay)] & kToRelay) != 0;
+  // A table with a row for each kind of receiver, and a column for each sending network. Relay i
+  // sends from network i.
+  struct Fates {
+    struct Relay {
+      uint32_t announced = 0;  // So many of its first prefixes.
+      uint32_t announced_row = 0;
+      uint32_t usual_row = 0;
+    };
+    struct Address {
+      uint32_t network = 0;
+      uint32_t row = 0;
+    };
+
+    uint32_t networks = 0;
+    std::vector<bool> taken;
+    std::vector<Relay> relays;
+    std::vector<uint32_t> first_address;  // By client.
+    std::vector<Address> addresses;
+  };
+
+  Hijack(Fates fates, HijackReport report) : fates_(std::move(fates)), report_(std::move(report)) {}
+
+  // `prefix` says which of the relay's. Replies take the same way from each.
+  bool takes_to_relay(uint32_t client, uint32_t address, uint32_t relay,
+                      uint32_t prefix = 0) const {
+    return takes(address_of(client, address).network, row_of(relay, prefix));
   }
-  bool takes_to_client(uint32_t client, uint32_t address, uint32_t relay) const {
-    return (fates_[path_index(client, address, relay)] & kToClient) != 0;
+  bool takes_to_client(uint32_t client, uint32_t address, uint32_t relay,
+                       uint32_t /*prefix*/ = 0) const {
+    return takes(relay, address_of(client, address).row);
+  }
+  // Between their first addresses.
+  bool takes_between(uint32_t from_client, uint32_t to_client) const {
+    return takes(address_of(from_client, 0).network, address_of(to_client, 0).row);
   }
   bool takes_mesh(uint32_t from_relay, uint32_t to_relay) const {
-    return mesh_[from_relay * relays_ + to_relay];
+    return takes(from_relay, row_of(to_relay, 0));
   }
   const HijackReport& report() const { return report_; }
 
  private:
-  friend class Rehearsal;
-  static constexpr uint8_t kToRelay = 1;
-  static constexpr uint8_t kToClient = 2;
-
-  size_t path_index(uint32_t client, uint32_t address, uint32_t relay) const {
-    return size_t{first_address_[client] + address} * relays_ + relay;
+  const Fates::Address& address_of(uint32_t client, uint32_t address) const {
+    return fates_.addresses[fates_.first_address[client] + address];
+  }
+  uint32_t row_of(uint32_t relay, uint32_t prefix) const {
+    const Fates::Relay& rows = fates_.relays[relay];
+    return prefix < rows.announced ? rows.announced_row : rows.usual_row;
+  }
+  bool takes(uint32_t network, uint32_t row) const {
+    return fates_.taken[size_t{row} * fates_.networks + network];
   }
 
-  uint32_t relays_ = 0;
-  std::vector<uint32_t> first_address_;  // By client.
-  std::vector<uint8_t> fates_;
-  std::vector<bool> mesh_;
+  Fates fates_;
   HijackReport report_;
 };
 
@@ -117,17 +185,20 @@ struct World;
 
 class Rehearsal {
  public:
-  // Throws InputError for a bad topology file, or one with no room for the relays.
+  // Throws InputError for a bad file, or a topology with no room for the relays.
   explicit Rehearsal(const RehearsalSetup& setup);
 
   std::vector<Asn> relay_ases() const;
   // The setup's number, or 2 for a pool that had 1 and followed the advice to get another.
   uint32_t address_count(uint32_t client) const;
   Asn client_as(uint32_t client, uint32_t address = 0) const;
+  // Below prefix_count(). Addresses with the same number are in the same prefix.
+  uint32_t client_prefix(uint32_t client, uint32_t address = 0) const;
+  uint32_t prefix_count() const;
+  // As in the setup, or because a pool in its AS followed the advice.
+  bool serves(uint32_t client) const;
 
-  // Announces every relay's /24, then more-specifics of the largest pools' prefixes until they hold
-  // the ordered share, then of the prefixes with most nodes, as far as the budget goes. The
-  // attacker is the AS, of the largest and a random sample, that cuts off most hash power.
+  // The attacker is the AS, of the largest and a random sample, that does most harm.
   Hijack hijack(const HijackOrder& order) const;
 
  private:

@@ -1,10 +1,7 @@
 #include "routing/world.h"
 
 #include <algorithm>
-#include <cmath>
 #include <map>
-#include <numeric>
-#include <random>
 
 #include "base/error.h"
 #include "routing/advice.h"
@@ -15,175 +12,225 @@
 namespace tessera::routing {
 namespace {
 
-// Fitted to Bitcoin's 8,228 reachable nodes of January 2024: they were in 1,190 ASes, the largest
-// held 14% and the largest 13 held 43%, and 300 prefixes held 40%.
-constexpr size_t kHostingAses = 1400;
-constexpr double kHostingSkew = 1.02;  // The r-th AS holds clients as r^-skew.
-constexpr double kPrefixesPerShare =
-    5500;  // An AS with 1% of the clients has 55 prefixes for them.
+constexpr uint32_t kUnlisted = UINT32_MAX;  // As the number of a prefix.
 
-// The networks that clients are in: a random few, most of them well connected.
-class Hosting {
+Ground read_ground(const RehearsalSetup& setup) {
+  Ground ground{setup.topology ? read_caida(*setup.topology) : synthetic_internet(setup.seed)};
+  if (setup.nodes_by_prefix) {
+    const Sheet sheet(*setup.nodes_by_prefix);
+    ground.census = read_census(sheet, sheet.column("nodes"), ground.graph);
+  }
+  return ground;
+}
+
+// Fills a world in: first the public addresses, then the relays, then what pools add.
+class Builder {
  public:
-  Hosting(const AsGraph& graph, std::mt19937_64& random) : random_(random) {
-    std::vector<std::pair<double, AsId>> drawn;
-    for (AsId as = 0; as < graph.size(); ++as) {
-      const auto degree = static_cast<double>(graph.degree(as));
-      drawn.emplace_back(std::exponential_distribution(degree)(random), as);
-    }
-    std::ranges::sort(drawn);
-    for (const auto& [order, as] : std::span(drawn).first(std::min(drawn.size(), kHostingAses))) {
-      ases_.push_back(graph.asn(as));
-      weights_.push_back(std::pow(static_cast<double>(ases_.size()), -kHostingSkew));
-    }
-    rank_ = {weights_.begin(), weights_.end()};
-    sum_ = std::accumulate(weights_.begin(), weights_.end(), 0.0);
-  }
+  Builder(World& world, const RehearsalSetup& setup, const Census& census)
+      : world_(world),
+        setup_(setup),
+        random_(~setup.seed),
+        hosting_(world.graph, census, random_) {}
 
-  const std::vector<Asn>& largest_first() const { return ases_; }
+  void run() {
+    draw_public_prefixes();
+    const bool safe = setup_.placement == PlacementMode::kSafe;
+    if (world_.hosts.empty()) world_.hosts = safe ? safe_hosts() : naive_hosts();
+    if (!setup_.pools_may_rent) move_pools_out_of_hosts();
+    add_public_addresses();
 
-  // An AS, and the number of one of its prefixes. Low numbers are fuller.
-  std::pair<Asn, uint32_t> draw_prefix() {
-    const size_t rank = rank_(random_);
-    const double prefixes = std::ceil(weights_[rank] / sum_ * kPrefixesPerShare);
-    const double position = std::pow(std::uniform_real_distribution()(random_), 4);
-    return {ases_[rank], static_cast<uint32_t>(position * prefixes)};
-  }
-
-  Asn draw_other_than(std::span<const Asn> taken) {
-    if (taken.size() >= ases_.size()) {
-      throw InputError("the topology has too few ASes for a client with over {} addresses",
-                       taken.size());
+    if (safe) world_.pinning = world_.hosts;
+    world_.trusted = world_.hosts;
+    const std::vector<PoolSite> sites = pool_sites();
+    for (const PoolSite& site : sites) {
+      if (site.own_network) world_.trusted.push_back(world_.graph.asn(site.as));
     }
-    while (true) {
-      const Asn as = ases_[rank_(random_)];
-      if (std::ranges::count(taken, as) == 0) return as;
-    }
+    if (safe && setup_.advised_second_network && setup_.pools_may_rent) shelter_second_addresses();
+    if (safe && setup_.follow_advice) follow_advice(sites);
+    draw_further_addresses();
   }
 
  private:
-  std::mt19937_64& random_;
-  std::vector<Asn> ases_;
-  std::vector<double> weights_;
-  double sum_ = 0;
-  std::discrete_distribution<size_t> rank_;
-};
-
-void place_public_addresses(World& world, const RehearsalSetup& setup, Hosting& hosting) {
-  double hash_power = 0;
-  for (const RehearsalClient& client : setup.clients) hash_power += client.hash_share;
-  std::map<std::pair<Asn, uint32_t>, uint32_t> prefix_index;
-  std::map<uint32_t, std::pair<Asn, uint32_t>> prefix_of_group;
-  for (const RehearsalClient& client : setup.clients) {
-    auto drawn = hosting.draw_prefix();
-    if (client.nat_group)
-      drawn = prefix_of_group.try_emplace(*client.nat_group, drawn).first->second;
-    const auto [entry, is_new] = prefix_index.try_emplace(drawn, world.prefixes.size());
-    if (is_new) world.prefixes.push_back({.as = drawn.first, .number = drawn.second});
-    const double share = hash_power > 0 ? client.hash_share / hash_power : 0;
-    world.clients.push_back({client.pool, share, entry->second, {drawn.first}});
-    ClientPrefix& prefix = world.prefixes[entry->second];
-    ++(client.pool ? prefix.pools : prefix.nodes);
-    prefix.mining_share += share;
-  }
-}
-
-std::map<Asn, uint32_t> clients_by_as(const World& world) {
-  std::map<Asn, uint32_t> counts;
-  for (const PlacedClient& client : world.clients) ++counts[client.ases[0]];
-  return counts;
-}
-
-std::vector<Asn> naive_hosts(const World& world, const Hosting& hosting, uint32_t relays) {
-  std::vector<Asn> hosts = hosting.largest_first();
-  if (hosts.size() < relays)
-    throw InputError("the topology has too few ASes for {} relays", relays);
-  std::map<Asn, uint32_t> counts = clients_by_as(world);
-  std::ranges::stable_sort(hosts, std::greater{}, [&](Asn as) { return counts[as]; });
-  hosts.resize(relays);
-  return hosts;
-}
-
-// Clients by number and pools by hash power count alike.
-std::vector<Asn> safe_hosts(const World& world, const Hosting& hosting, uint32_t relays) {
-  std::map<AsId, double> weights;
-  for (const PlacedClient& client : world.clients) {
-    weights[world.graph.at(client.ases[0])] +=
-        client.mining_share + 1 / static_cast<double>(world.clients.size());
-  }
-  if (weights.empty()) weights[world.graph.at(hosting.largest_first()[0])] = 1;
-  return world.graph.asns(
-      place(world.graph, Demand(weights), {.relays = relays}, kQuick, world.seed));
-}
-
-// A pool runs its own network if it is alone in an AS without customers.
-std::vector<PoolSite> pool_sites(const World& world) {
-  const std::map<Asn, uint32_t> counts = clients_by_as(world);
-  std::vector<PoolSite> sites;
-  for (const PlacedClient& client : world.clients) {
-    if (!client.pool) continue;
-    const AsId as = world.graph.at(client.ases[0]);
-    sites.push_back({as, counts.at(client.ases[0]) == 1 && world.graph.customers(as).empty()});
-  }
-  return sites;
-}
-
-void shelter_second_addresses(World& world, const RehearsalSetup& setup) {
-  const Placement hosts = world.graph.at(world.hosts);
-  for (size_t i = 0; i < world.clients.size(); ++i) {
-    PlacedClient& client = world.clients[i];
-    if (!client.pool || setup.clients[i].addresses < 2) continue;
-    const auto relays = shelters(world.graph, hosts, world.graph.at(client.ases[0]));
-    if (!relays.empty()) client.ases.push_back(world.hosts[relays[0]]);
-  }
-}
-
-void follow_advice(World& world, std::span<const PoolSite> sites) {
-  const std::vector<Advice> all = advise(world.graph, world.graph.at(world.hosts), sites, 0);
-  std::vector<Link> links = world.graph.links();
-  auto advice = all.begin();
-  for (PlacedClient& client : world.clients) {
-    if (!client.pool) continue;
-    const Asn as = client.ases[0];
-    if (advice->remedy == Remedy::kOwnPrefix) world.prefixes[client.prefix].longest = true;
-    if (advice->remedy == Remedy::kSecondAddress && client.ases.size() == 1) {
-      client.ases.push_back(world.hosts[advice->relays[0]]);
+  void draw_public_prefixes() {
+    double hash_power = 0;
+    for (const RehearsalClient& client : setup_.clients) hash_power += client.hash_share;
+    std::map<uint32_t, Hosting::Prefix> prefix_of_group;
+    for (const RehearsalClient& client : setup_.clients) {
+      const Hosting::Prefix drawn = hosting_.draw_prefix();
+      drawn_.push_back(client.nat_group
+                           ? prefix_of_group.try_emplace(*client.nat_group, drawn).first->second
+                           : drawn);
+      world_.clients.push_back(
+          {.pool = client.pool,
+           .mining_share = hash_power > 0 ? client.hash_share / hash_power : 0});
     }
-    if (advice->remedy == Remedy::kPeering) {
-      world.pinning.push_back(as);
-      for (const uint32_t relay : advice->relays) {
-        if (as != world.hosts[relay]) links.push_back({as, world.hosts[relay], Relation::kPeer});
+  }
+
+  std::map<Asn, uint32_t> clients_by_as() const {
+    std::map<Asn, uint32_t> counts;
+    for (const Hosting::Prefix& prefix : drawn_) ++counts[prefix.as];
+    return counts;
+  }
+
+  std::vector<Asn> naive_hosts() const {
+    std::vector<Asn> hosts = hosting_.largest_first();
+    if (hosts.size() < setup_.relays) {
+      throw InputError("the topology has too few ASes for {} relays", setup_.relays);
+    }
+    std::map<Asn, uint32_t> counts = clients_by_as();
+    std::ranges::stable_sort(hosts, std::greater{}, [&](Asn as) { return counts[as]; });
+    hosts.resize(setup_.relays);
+    return hosts;
+  }
+
+  // Clients by number and pools by hash power count alike.
+  std::vector<Asn> safe_hosts() const {
+    const AsGraph& graph = world_.graph;
+    std::map<AsId, double> weights;
+    for (size_t i = 0; i < drawn_.size(); ++i) {
+      weights[graph.at(drawn_[i].as)] +=
+          world_.clients[i].mining_share + 1 / static_cast<double>(drawn_.size());
+    }
+    if (weights.empty()) weights[graph.at(hosting_.largest_first()[0])] = 1;
+    return graph.asns(
+        place(graph, Demand(weights), {.relays = setup_.relays}, kQuick, world_.seed));
+  }
+
+  // Whoever shares a pool's address moves with it.
+  void move_pools_out_of_hosts() {
+    for (size_t pool = 0; pool < drawn_.size(); ++pool) {
+      if (!world_.clients[pool].pool || std::ranges::count(world_.hosts, drawn_[pool].as) == 0) {
+        continue;
+      }
+      drawn_[pool] = hosting_.draw_prefix_outside(world_.hosts);
+      const auto group = setup_.clients[pool].nat_group;
+      for (size_t other = 0; group && other < drawn_.size(); ++other) {
+        if (setup_.clients[other].nat_group == group) drawn_[other] = drawn_[pool];
       }
     }
-    ++advice;
   }
-  world.graph = AsGraph(links);
-}
+
+  void add_address(uint32_t client, const Hosting::Prefix& prefix) {
+    const auto [entry, is_new] = index_of_.try_emplace(prefix, world_.prefixes.size());
+    if (is_new) world_.prefixes.push_back({prefix.as, prefix.number, prefix.longest});
+    world_.clients[client].prefixes.push_back(entry->second);
+  }
+
+  void add_public_addresses() {
+    for (uint32_t id = 0; id < drawn_.size(); ++id) {
+      add_address(id, drawn_[id]);
+      const PlacedClient& client = world_.clients[id];
+      ClientPrefix& prefix = world_.prefixes[client.prefixes[0]];
+      ++(client.pool ? prefix.pools : prefix.nodes);
+      prefix.mining_share += client.mining_share;
+      if (client.pool) pools_.push_back(id);
+      if (!client.pool && setup_.clients[id].serves) world_.start_serving(id);
+    }
+  }
+
+  // A pool runs its own network if it is alone in an AS without customers.
+  std::vector<PoolSite> pool_sites() const {
+    const std::map<Asn, uint32_t> counts = clients_by_as();
+    std::vector<PoolSite> sites;
+    for (const uint32_t pool : pools_) {
+      const Hosting::Prefix& prefix = drawn_[pool];
+      const AsId as = world_.graph.at(prefix.as);
+      sites.push_back(
+          {as, counts.at(prefix.as) == 1 && world_.graph.customers(as).empty(), prefix.longest});
+    }
+    return sites;
+  }
+
+  void shelter_second_addresses() {
+    const Placement hosts = world_.graph.at(world_.hosts);
+    for (const uint32_t pool : pools_) {
+      if (setup_.clients[pool].addresses < 2) continue;
+      const auto relays = shelters(world_.graph, hosts, world_.graph.at(world_.as_of(pool)));
+      if (!relays.empty()) add_address(pool, {world_.hosts[relays[0]], kUnlisted});
+    }
+  }
+
+  // One more node of the pool's AS serves: if it can be, in a prefix without a server or a pool.
+  void add_server_beside(uint32_t pool) {
+    std::optional<uint32_t> best;
+    const auto drawback = [&](uint32_t node) {
+      const ClientPrefix& prefix = world_.prefixes[world_.clients[node].prefixes[0]];
+      return std::tuple(prefix.servers, prefix.pools, prefix.nodes);
+    };
+    for (uint32_t node = 0; node < world_.clients.size(); ++node) {
+      const PlacedClient& client = world_.clients[node];
+      if (client.pool || client.serves || world_.as_of(node) != world_.as_of(pool)) continue;
+      if (!best || drawback(node) < drawback(*best)) best = node;
+    }
+    if (best) world_.start_serving(*best);
+  }
+
+  void follow_advice(std::span<const PoolSite> sites) {
+    const std::vector<Advice> all = advise(world_.graph, world_.graph.at(world_.hosts), sites, 0);
+    std::vector<Link> links = world_.graph.links();
+    for (size_t i = 0; i < pools_.size(); ++i) {
+      const uint32_t pool = pools_[i];
+      const Advice& advice = all[i];
+      const std::vector<uint32_t>& prefixes = world_.clients[pool].prefixes;
+      const Asn as = world_.as_of(pool);
+      if (advice.remedy == Remedy::kOwnPrefix) world_.prefixes[prefixes[0]].longest = true;
+      if (advice.remedy == Remedy::kSecondAddress && !setup_.pools_may_rent) {
+        add_server_beside(pool);
+      } else if (advice.remedy == Remedy::kSecondAddress && prefixes.size() == 1) {
+        add_address(pool, {world_.hosts[advice.relays[0]], kUnlisted});
+      }
+      if (advice.remedy == Remedy::kPeering) {
+        world_.pinning.push_back(as);
+        for (const uint32_t relay : advice.relays) {
+          if (as != world_.hosts[relay])
+            links.push_back({as, world_.hosts[relay], Relation::kPeer});
+        }
+      }
+    }
+    world_.graph = AsGraph(links);
+  }
+
+  void draw_further_addresses() {
+    for (uint32_t id = 0; id < world_.clients.size(); ++id) {
+      const PlacedClient& client = world_.clients[id];
+      while (client.prefixes.size() < setup_.clients[id].addresses) {
+        std::vector<Asn> taken;
+        if (client.pool && !setup_.pools_may_rent) taken = world_.hosts;
+        for (const uint32_t prefix : client.prefixes) taken.push_back(world_.prefixes[prefix].as);
+        add_address(id, {hosting_.draw_other_than(taken), kUnlisted});
+      }
+    }
+  }
+
+  World& world_;
+  const RehearsalSetup& setup_;
+  std::mt19937_64 random_;
+  Hosting hosting_;
+  std::vector<Hosting::Prefix> drawn_;  // By client.
+  std::map<Hosting::Prefix, uint32_t> index_of_;
+  std::vector<uint32_t> pools_;
+};
 
 }  // namespace
 
-World::World(const RehearsalSetup& setup)
+World::World(const RehearsalSetup& setup) : World(setup, read_ground(setup)) {}
+
+World::World(const RehearsalSetup& setup, Ground ground)
     : seed(setup.seed),
-      graph(setup.topology ? read_caida(*setup.topology) : synthetic_internet(setup.seed)) {
-  std::mt19937_64 random(~seed);
-  Hosting hosting(graph, random);
-  place_public_addresses(*this, setup, hosting);
-
-  const bool safe = setup.placement == PlacementMode::kSafe;
-  hosts = (safe ? safe_hosts : naive_hosts)(*this, hosting, setup.relays);
-  if (safe) pinning = hosts;
-  trusted = hosts;
-  const std::vector<PoolSite> sites = pool_sites(*this);
-  for (const PoolSite& site : sites) {
-    if (site.own_network) trusted.push_back(graph.asn(site.as));
+      graph(std::move(ground.graph)),
+      hosts(std::move(ground.hosts)),
+      prefixes_per_relay(setup.prefixes_per_relay),
+      kept(setup.kept) {
+  if (std::max<size_t>(hosts.size(), setup.relays) > kMostRelays) {
+    throw InputError("there can be at most {} relays", kMostRelays);
   }
+  if (prefixes_per_relay == 0) throw InputError("a relay needs at least one prefix");
+  Builder(*this, setup, ground.census).run();
+}
 
-  if (safe && setup.advised_second_network) shelter_second_addresses(*this, setup);
-  if (safe && setup.follow_advice) follow_advice(*this, sites);
-  for (size_t i = 0; i < clients.size(); ++i) {
-    std::vector<Asn>& ases = clients[i].ases;
-    while (ases.size() < setup.clients[i].addresses) ases.push_back(hosting.draw_other_than(ases));
-  }
+void World::start_serving(uint32_t client) {
+  clients[client].serves = true;
+  ++prefixes[clients[client].prefixes[0]].servers;
 }
 
 }  // namespace tessera::routing

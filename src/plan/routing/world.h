@@ -1,35 +1,51 @@
 // Where a rehearsal's relays and clients are.
 #pragma once
 
-#include "routing/as_graph.h"
+#include "routing/hosting.h"
 #include "routing/rehearsal.h"
 
 namespace tessera::routing {
 
-// A prefix that holds clients' public addresses.
+// The counts are of public addresses. Each AS has at most one prefix of unlisted ones, with none.
 struct ClientPrefix {
   Asn as = 0;
   uint32_t number = 0;   // Among those of its AS.
   bool longest = false;  // A /24, of which no more-specific spreads.
   uint32_t nodes = 0;
+  uint32_t servers = 0;
   uint32_t pools = 0;
   double mining_share = 0;
 };
 
 struct PlacedClient {
   bool pool = false;
-  double mining_share = 0;  // All add up to 1, unless nobody mines.
-  uint32_t prefix = 0;      // Of its public address.
-  std::vector<Asn> ases;    // By address.
+  bool serves = false;
+  double mining_share = 0;         // All add up to 1, unless nobody mines.
+  std::vector<uint32_t> prefixes;  // By address.
+};
+
+// What a world is built on.
+struct Ground {
+  AsGraph graph;
+  Census census;           // Default: made up.
+  std::vector<Asn> hosts;  // Default: as the setup's `placement` says.
 };
 
 struct World {
-  // Throws InputError if the topology cannot hold the setup.
+  // Both throw InputError if the topology cannot hold the setup. The second reads no files.
   explicit World(const RehearsalSetup& setup);
+  World(const RehearsalSetup& setup, Ground ground);
+
+  Asn as_of(uint32_t client, uint32_t address = 0) const {
+    return prefixes[clients[client].prefixes[address]].as;
+  }
+  void start_serving(uint32_t client);
 
   uint64_t seed;
   AsGraph graph;
   std::vector<Asn> hosts;  // By relay.
+  uint32_t prefixes_per_relay;
+  KeptNeighbours kept;
   std::vector<PlacedClient> clients;
   std::vector<ClientPrefix> prefixes;
   std::vector<Asn> pinning;

@@ -46,7 +46,9 @@ TEST(UsualRoutes, CrossExactlyTheAsesThatCouldDropThePackets) {
     const AsGraph graph = random_graph(random, 30);
     const auto ends = random_ases(graph, random, 2);
     const Defences defences{.pinning = random_ases(graph, random, 3)};
-    const auto crossed = UsualRoutes(graph, ends[0], defences).crossed_from(ends[1]);
+    std::vector<std::optional<size_t>> marks(graph.size());
+    std::iota(marks.begin(), marks.end(), size_t{0});
+    const auto crossed = UsualRoutes(graph, ends[0], defences).crossed(marks)[ends[1]];
     for (AsId as = 0; as < graph.size(); ++as) {
       if (as == ends[0] || as == ends[1]) continue;
       const Forwarding forwarding(graph, {AttackKind::kOnPath, ends[0], as}, Ties::kToAttacker,

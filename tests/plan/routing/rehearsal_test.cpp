@@ -6,6 +6,9 @@
 
 #include "routing/attack.h"
 #include "routing/caida.h"
+#include "routing/campaign.h"
+#include "routing/naive_bgp.h"
+#include "routing/small_graphs.h"
 #include "routing/synthetic.h"
 #include "routing/world.h"
 #include "support/scratch.h"
@@ -46,10 +49,29 @@ uint32_t working_relays(const Rehearsal& rehearsal, const Hijack& hijack, uint32
 }
 
 // The rehearsal works on a part of the graph, groups its clients and traces usual paths once. This
-// asks the plain simulator, on the whole graph, about every path.
-void expect_fates_of_whole_graph(const RehearsalSetup& setup, const HijackOrder& order) {
-  const World world(setup);
-  const Hijack hijack = Rehearsal(setup).hijack(order);
+// asks a plain model, on the whole graph, about every path.
+using Captures = std::function<std::vector<bool>(const AsGraph&, const Attack&, const Defences&)>;
+
+std::vector<bool> by_simulator(const AsGraph& graph, const Attack& attack,
+                               const Defences& defences) {
+  const Forwarding forwarding(graph, attack, Ties::kToAttacker, defences);
+  std::vector<bool> taken(graph.size());
+  for (AsId as = 0; as < graph.size(); ++as)
+    taken[as] = forwarding.outcome(as) == Outcome::kAttacker;
+  return taken;
+}
+
+std::vector<bool> by_naive_bgp(const AsGraph& graph, const Attack& attack,
+                               const Defences& defences) {
+  std::mt19937_64 random(attack.victim);
+  const NaiveBgp bgp(graph, attack, Ties::kToAttacker, defences, random);
+  std::vector<bool> taken(graph.size());
+  for (AsId as = 0; as < graph.size(); ++as)
+    taken[as] = bgp.send_from(as).second == Outcome::kAttacker;
+  return taken;
+}
+
+void expect_fates(const World& world, const Hijack& hijack, const Captures& model) {
   const AsGraph& graph = world.graph;
   const Asn attacker = hijack.report().attacker;
   std::map<std::string, AttackKind> announced;
@@ -57,30 +79,53 @@ void expect_fates_of_whole_graph(const RehearsalSetup& setup, const HijackOrder&
     announced[prefix.name] =
         prefix.more_specific ? AttackKind::kMoreSpecific : AttackKind::kSamePrefix;
   }
-  const auto taken = [&](Asn from, Asn to, const std::string& prefix) {
+  std::map<std::pair<Asn, AttackKind>, std::vector<bool>> known;
+  const auto taken = [&](Asn from, Asn to, const std::string& prefix) -> bool {
     if (from == attacker || to == attacker) return true;
     const auto kind = announced.contains(prefix) ? announced[prefix] : AttackKind::kOnPath;
-    const Forwarding forwarding(graph, {kind, graph.at(to), graph.at(attacker)}, Ties::kToAttacker,
-                                {.pinning = graph.at(world.pinning)});
-    return forwarding.outcome(graph.at(from)) == Outcome::kAttacker;
+    std::vector<bool>& senders = known[{to, kind}];
+    if (senders.empty()) {
+      senders = model(graph, {kind, graph.at(to), graph.at(attacker)},
+                      {.pinning = graph.at(world.pinning)});
+    }
+    return senders[graph.at(from)];
   };
-  for (uint32_t relay = 0; relay < setup.relays; ++relay) {
+  const auto relay_prefix = [&](uint32_t relay, uint32_t prefix) {
+    return world.prefixes_per_relay == 1 ? fmt::format("relay {}", relay)
+                                         : fmt::format("relay {} prefix {}", relay, prefix);
+  };
+  const auto client_prefix = [&](uint32_t client, uint32_t address) {
+    const ClientPrefix& prefix = world.prefixes[world.clients[client].prefixes[address]];
+    return address == 0 ? fmt::format("AS{} prefix {}", prefix.as, prefix.number) : "unlisted";
+  };
+  for (uint32_t relay = 0; relay < world.hosts.size(); ++relay) {
     const Asn host = world.hosts[relay];
-    const std::string its_prefix = fmt::format("relay {}", relay);
-    for (uint32_t from = 0; from < setup.relays; ++from) {
-      ASSERT_EQ(hijack.takes_mesh(from, relay), taken(world.hosts[from], host, its_prefix));
+    for (uint32_t from = 0; from < world.hosts.size(); ++from) {
+      ASSERT_EQ(hijack.takes_mesh(from, relay),
+                taken(world.hosts[from], host, relay_prefix(relay, 0)));
     }
     for (uint32_t client = 0; client < world.clients.size(); ++client) {
-      const ClientPrefix& prefix = world.prefixes[world.clients[client].prefix];
-      for (uint32_t address = 0; address < world.clients[client].ases.size(); ++address) {
-        const Asn as = world.clients[client].ases[address];
-        const auto name =
-            address == 0 ? fmt::format("AS{} prefix {}", as, prefix.number) : "unlisted";
-        ASSERT_EQ(hijack.takes_to_relay(client, address, relay), taken(as, host, its_prefix));
-        ASSERT_EQ(hijack.takes_to_client(client, address, relay), taken(host, as, name));
+      for (uint32_t address = 0; address < world.clients[client].prefixes.size(); ++address) {
+        const Asn as = world.as_of(client, address);
+        for (uint32_t prefix = 0; prefix < world.prefixes_per_relay; ++prefix) {
+          ASSERT_EQ(hijack.takes_to_relay(client, address, relay, prefix),
+                    taken(as, host, relay_prefix(relay, prefix)));
+          ASSERT_EQ(hijack.takes_to_client(client, address, relay, prefix),
+                    taken(host, as, client_prefix(client, address)));
+        }
       }
     }
   }
+  for (uint32_t to = 0; to < world.clients.size(); ++to) {
+    const std::string prefix = client_prefix(to, 0);
+    for (uint32_t from = 0; from < world.clients.size(); ++from) {
+      ASSERT_EQ(hijack.takes_between(from, to), taken(world.as_of(from), world.as_of(to), prefix));
+    }
+  }
+}
+
+void expect_fates_of_whole_graph(const RehearsalSetup& setup, const HijackOrder& order) {
+  expect_fates(World(setup), Rehearsal(setup).hijack(order), by_simulator);
 }
 
 TEST_F(Rehearsing, EveryFateIsThePlainSimulators) {
@@ -93,6 +138,68 @@ TEST_F(Rehearsing, EveryFateIsThePlainSimulators) {
   RehearsalSetup naive = setup(2, 60, 2);
   naive.placement = PlacementMode::kNaive;
   expect_fates_of_whole_graph(naive, kOrder);
+}
+
+// Who has a chain, by asking the hijack about every link until nothing changes.
+std::vector<uint32_t> obvious_chains(const World& world, const Hijack& hijack) {
+  std::vector<uint32_t> lengths(world.clients.size(), kNoChain);
+  for (uint32_t client = 0; client < lengths.size(); ++client) {
+    for (uint32_t address = 0; address < world.clients[client].prefixes.size(); ++address) {
+      for (uint32_t path = 0; path < world.hosts.size() * world.prefixes_per_relay; ++path) {
+        const uint32_t relay = path / world.prefixes_per_relay;
+        const uint32_t prefix = path % world.prefixes_per_relay;
+        if (!hijack.takes_to_relay(client, address, relay, prefix) &&
+            !hijack.takes_to_client(client, address, relay, prefix)) {
+          lengths[client] = 0;
+        }
+      }
+    }
+  }
+  const Adjacency neighbours = draw_neighbours(world);
+  for (std::vector<uint32_t> before; before != lengths;) {
+    before = lengths;
+    for (uint32_t client = 0; client < lengths.size(); ++client) {
+      for (const uint32_t server : neighbours[client]) {
+        EXPECT_TRUE(world.clients[server].serves && server != client);
+        if (before[server] != kNoChain && !hijack.takes_between(client, server) &&
+            !hijack.takes_between(server, client)) {
+          lengths[client] = std::min(lengths[client], before[server] + 1);
+        }
+      }
+    }
+  }
+  return lengths;
+}
+
+TEST(Rehearsal, OnSmallGraphsEveryFateIsPlainBgpsAndEveryChainTheObviousOne) {
+  std::mt19937_64 random(7);
+  uint32_t longest_chain = 0;
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    Ground ground{random_graph(random, 24)};
+    ground.hosts = ground.graph.asns(random_ases(ground.graph, random, 1 + seed % 3));
+    for (const AsId as : random_ases(ground.graph, random, ground.graph.size() * 3 / 4)) {
+      for (int i = 0; i < 2; ++i)
+        ground.census.push_back({ground.graph.asn(as), random() % 3 == 0, 1});
+    }
+    RehearsalSetup setup{.seed = seed,
+                         .placement = seed % 5 == 0 ? PlacementMode::kNaive : PlacementMode::kSafe,
+                         .prefixes_per_relay = seed % 2 == 0 ? 1U : 3U,
+                         .kept = {2, 2}};
+    for (uint32_t i = 0; i < 40; ++i) {
+      setup.clients.push_back({i < 2, i < 2 ? 1.0 : 0, i % 9 == 0 ? 2U : 1U, {}, i % 3 == 0});
+    }
+    const HijackOrder order{static_cast<uint32_t>(random() % 40), 40,
+                            static_cast<Aim>(random() % 3)};
+    const World world(setup, ground);
+    Campaign campaign(world, order);
+    const Hijack hijack(campaign.fates(), campaign.report());
+    SCOPED_TRACE(seed);
+    ASSERT_LE(hijack.report().prefixes.size(), order.prefixes);
+    ASSERT_NO_FATAL_FAILURE(expect_fates(world, hijack, by_naive_bgp));
+    ASSERT_EQ(campaign.chains(), obvious_chains(world, hijack));
+    longest_chain = std::max(longest_chain, hijack.report().chains.longest_chain);
+  }
+  EXPECT_GE(longest_chain, 3);
 }
 
 TEST_F(Rehearsing, SpendsTheBudgetOnRelaysThenPoolsThenNodes) {
@@ -163,6 +270,53 @@ TEST_F(Rehearsing, NatGroupsShareAnAsAndFurtherAddressesDoNot) {
     }
     EXPECT_EQ(ases.size(), plan.clients[client].addresses);
     EXPECT_TRUE(client >= 40 || rehearsal.client_as(client) == rehearsal.client_as(client % 2));
+  }
+}
+
+TEST_F(Rehearsing, AnAimedAttackerDoesMoreHarmToItsAimAndNeighboursUndoMost) {
+  RehearsalSetup plan = setup(7, 1500, 1);
+  const double alone = Rehearsal(plan).hijack(kOrder).report().chains.reach_percent;
+  for (uint32_t node = 0; node < 1500; node += 3) plan.clients[node].serves = true;
+  const Rehearsal rehearsal(plan);
+  const auto left_by = [&](Aim aim) { return rehearsal.hijack({48, 40, aim}).report().chains; };
+  const ChainReport usual = left_by(Aim::kMining);
+  EXPECT_LT(alone, 70);
+  EXPECT_GT(usual.reach_percent, 90);
+  EXPECT_GT(left_by(Aim::kNodes).cut_off_nodes, usual.cut_off_nodes);
+  EXPECT_GT(left_by(Aim::kPoolNetworks).cut_off_mining_percent, usual.cut_off_mining_percent);
+}
+
+TEST_F(Rehearsing, PoolsThatMayNotRentHaveNoAddressInAHost) {
+  RehearsalSetup plan = setup(8, 200, 3);
+  plan.pools_may_rent = false;
+  for (const PlacementMode placement : {PlacementMode::kNaive, PlacementMode::kSafe}) {
+    plan.placement = placement;
+    plan.follow_advice = placement == PlacementMode::kSafe;
+    const Rehearsal rehearsal(plan);
+    for (uint32_t pool = 200; pool < plan.clients.size(); ++pool) {
+      for (uint32_t address = 0; address < rehearsal.address_count(pool); ++address) {
+        EXPECT_THAT(rehearsal.relay_ases(),
+                    testing::Not(testing::Contains(rehearsal.client_as(pool, address))));
+      }
+    }
+  }
+}
+
+TEST_F(Rehearsing, DrawsClientsOverCountedPrefixesByWeight) {
+  RehearsalSetup plan = setup(9, 2000, 1);
+  plan.nodes_by_prefix = folder_.write("nodes.csv",
+                                       "asn,family,length,nodes\n4200001400,4,24,60\n"
+                                       "4200001400,6,32,30\n4200001401,4,16,10\n7,4,16,500\n");
+  const Rehearsal rehearsal(plan);
+  ASSERT_EQ(rehearsal.prefix_count(), 3);
+  std::vector<int> counts(3);
+  for (uint32_t node = 0; node < 2000; ++node) ++counts[rehearsal.client_prefix(node)];
+  std::ranges::sort(counts);
+  EXPECT_NEAR(counts[0], 200, 60);
+  EXPECT_NEAR(counts[2], 1200, 90);
+  for (const HijackedPrefix& prefix : std::vector(rehearsal.hijack(kOrder).report().prefixes)) {
+    if (prefix.nodes == 0) continue;
+    EXPECT_EQ(prefix.more_specific, prefix.name != "AS4200001400 prefix 0");
   }
 }
 

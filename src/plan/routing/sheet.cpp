@@ -1,4 +1,4 @@
-#include "plan_cli/sheet.h"
+#include "routing/sheet.h"
 
 #include <csv.h>
 #include <fmt/ranges.h>
@@ -12,7 +12,7 @@
 #include "base/error.h"
 #include "base/files.h"
 
-namespace tessera::plan {
+namespace tessera::routing {
 namespace {
 
 using Row = Sheet::Row;
@@ -65,7 +65,7 @@ double number_in(std::string text) {
   return error == std::errc{} && end == text.data() + text.size() ? value : NAN;
 }
 
-bool holds_asn(const std::string& cell) { return routing::parse_asn(cell).has_value(); }
+bool holds_asn(const std::string& cell) { return parse_asn(cell).has_value(); }
 
 }  // namespace
 
@@ -151,8 +151,8 @@ size_t Sheet::column(std::string_view name) const {
   fail(header_, fmt::format("there is no column {:?}, only {}", name, fmt::join(headings(), ", ")));
 }
 
-routing::Asn Sheet::asn(const Row& row) const {
-  if (const auto asn = routing::parse_asn(row.cells[asn_column_])) return *asn;
+Asn Sheet::asn(const Row& row) const {
+  if (const auto asn = parse_asn(row.cells[asn_column_])) return *asn;
   fail(row, asn_column_, "an AS number such as 13335 or AS13335");
 }
 
@@ -189,8 +189,12 @@ std::optional<bool> Sheet::yes_or_no(const Row& row, std::optional<size_t> colum
   fail(row, *column, "yes or no");
 }
 
+void Sheet::fail(std::string_view problem) const {
+  throw InputError("{}: {}", path_.string(), problem);
+}
+
 void Sheet::fail(const Row& row, std::string_view problem) const {
-  throw InputError("{}: line {}: {}", path_.string(), row.line, problem);
+  fail(fmt::format("line {}: {}", row.line, problem));
 }
 
 void Sheet::fail(const Row& row, size_t column, std::string_view expected) const {
@@ -199,4 +203,4 @@ void Sheet::fail(const Row& row, size_t column, std::string_view expected) const
                         row.cells[column].substr(0, kShownBytes), expected));
 }
 
-}  // namespace tessera::plan
+}  // namespace tessera::routing

@@ -13,7 +13,7 @@
 
 #include "routing/as_graph.h"
 
-namespace tessera::plan {
+namespace tessera::routing {
 
 class Sheet {
  public:
@@ -33,13 +33,14 @@ class Sheet {
   size_t column(std::string_view name) const;
   size_t asn_column() const { return asn_column_; }
 
-  routing::Asn asn(const Row& row) const;
+  Asn asn(const Row& row) const;
   // Zero or more, with or without a percent sign.
   double amount(const Row& row, size_t column) const;
   // From -limit to limit, with a decimal point or comma.
   double signed_number(const Row& row, size_t column, double limit) const;
   std::optional<bool> yes_or_no(const Row& row, std::optional<size_t> column) const;
 
+  [[noreturn]] void fail(std::string_view problem) const;
   [[noreturn]] void fail(const Row& row, std::string_view problem) const;
   [[noreturn]] void fail(const Row& row, size_t column, std::string_view expected) const;
 
@@ -55,4 +56,4 @@ class Sheet {
   std::vector<Row> rows_;
 };
 
-}  // namespace tessera::plan
+}  // namespace tessera::routing
