@@ -1,1 +1,1 @@
-tessera_library(scenario tessera_config tessera_miner tessera_plan_cli tessera_routing)
+tessera_library(scenario tessera_config tessera_miner tessera_routing)

@@ -4,7 +4,7 @@
 #include <numbers>
 
 #include "base/error.h"
-#include "plan_cli/sheet.h"
+#include "routing/sheet.h"
 #include "scenario/dice.h"
 
 namespace tessera::scenario {
@@ -57,10 +57,10 @@ Place WorldMap::draw_client(Dice& dice) const {
 }
 
 WorldMap read_map(const std::filesystem::path& file, uint32_t relays) {
-  const plan::Sheet sheet(file, "role");
+  const routing::Sheet sheet(file, "role");
   WorldMap map;
   double weights = 0;
-  for (const plan::Sheet::Row& row : sheet.rows()) {
+  for (const routing::Sheet::Row& row : sheet.rows()) {
     const Place place = Place::at(sheet.signed_number(row, sheet.column("latitude"), 90),
                                   sheet.signed_number(row, sheet.column("longitude"), 180));
     const std::string role = boost::to_lower_copy(row.cells[sheet.column("role")]);
