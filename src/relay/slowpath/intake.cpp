@@ -8,7 +8,6 @@ namespace {
 using fastpath::SenderKind;
 using ledger::Entry;
 using ledger::Hash;
-using ledger::HeaderTree;
 using ledger::HeaderVerdict;
 using State = wire::OfferStatus::State;
 using Job = transfer::Fetcher::Job;
@@ -21,8 +20,6 @@ constexpr size_t kOffererUnits = 128;
 // A download must have had this long before it is pushed out for being slow.
 constexpr Duration kTrial = 500ms;
 constexpr size_t kMostOfferers = 1024;
-// Headers that nodes add without a body: 22 MB.
-constexpr size_t kMostLooseHeaders = 100'000;
 constexpr double kMeshLoss = 0.005;
 
 size_t units_of(const wire::BlockInfo& info) { return info.body_bytes / kUnitBytes + 4; }
@@ -62,6 +59,12 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
                   fmt::format("a block of {} bytes is outside the chain's limit of {}",
                               info.body_bytes, chain.max_block_bytes)};
   }
+  if (validated == nullptr && deep_forks_.defers(info.header, hash, member, context_.wall)) {
+    return Answer{
+        State::deferred,
+        fmt::format("it forks over {} blocks below the tip, and its branch shows less work",
+                    wire::kForkWindow)};
+  }
   const HeaderVerdict verdict = inventory_.tree().check(info.header, context_.wall);
   if (verdict == HeaderVerdict::too_early || verdict == HeaderVerdict::parent_unknown) {
     if (comparable_work(info.header, inventory_.tip())) return std::nullopt;
@@ -70,33 +73,7 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
   if (verdict != HeaderVerdict::ok && verdict != HeaderVerdict::known) {
     return Answer{State::rejected, std::string(to_string(verdict))};
   }
-  return validated != nullptr ? std::nullopt : judge_depth(info.header, hash, member);
-}
-
-// A deep fork is cheap to mine, so only its headers are taken until they show more work.
-std::optional<Intake::Answer> Intake::judge_depth(const ledger::Header& header, const Hash& hash,
-                                                  bool member) {
-  HeaderTree& tree = inventory_.tree();
-  const Entry& tip = inventory_.tip();
-  const Entry& parent = *tree.find(header.parent);
-  const bool in_window = parent.height + wire::kForkWindow >= tip.height;
-  if (in_window && inventory_.validated(parent)) return std::nullopt;
-  if (tree.find(hash) == nullptr && (member || loose_headers_ < kMostLooseHeaders)) {
-    tree.add(header, context_.wall);
-    loose_headers_ += member || in_window ? 0 : 1;
-  }
-  const Entry* entry = tree.find(hash);
-  if (entry != nullptr && entry->work > tip.work &&
-      HeaderTree::fork_point(entry, &tip)->height + wire::kForkWindow < tip.height) {
-    promising_ = entry;
-  }
-  if (in_window || (entry != nullptr && promising_ != nullptr && promising_->work > tip.work &&
-                    HeaderTree::ancestor(promising_, entry->height) == entry)) {
-    return std::nullopt;
-  }
-  return Answer{State::deferred,
-                fmt::format("it forks over {} blocks below the tip, and its branch shows less work",
-                            wire::kForkWindow)};
+  return std::nullopt;
 }
 
 Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire::Channel& channel,

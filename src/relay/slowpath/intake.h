@@ -5,6 +5,7 @@
 // hold up a pool's. A body that is not its header's counts against the offerer, never the hash.
 #pragma once
 
+#include "slowpath/deep_forks.h"
 #include "slowpath/quarantine.h"
 #include "slowpath/receipts.h"
 
@@ -47,8 +48,6 @@ class Intake {
 
   // Nothing if the body should be fetched.
   std::optional<Answer> judge(const wire::BlockInfo& info, const ledger::Hash& hash, bool member);
-  std::optional<Answer> judge_depth(const ledger::Header& header, const ledger::Hash& hash,
-                                    bool member);
   Answer collect(const fastpath::Sender& sender, const wire::Channel& channel,
                  const wire::Offer& offer, const ledger::Hash& hash, Instant now);
   Offerer& offerer_for(const fastpath::Sender& sender, const wire::Channel& channel, Instant now);
@@ -66,8 +65,7 @@ class Intake {
   transfer::Dispatcher& to_peers_;
   std::map<OffererKey, Offerer> offerers_;
   boost::circular_buffer<std::pair<ledger::Hash, wire::RelayId>> peer_offers_{256};
-  const ledger::Entry* promising_ = nullptr;  // the end of a deep fork whose headers show more work
-  size_t loose_headers_ = 0;
+  DeepForks deep_forks_{inventory_};
   transfer::Pacer bad_bodies_{20};        // a second, from nodes; each costs about 5 ms
   transfer::Pacer started_bytes_{256e6};  // likewise; clearing that much memory takes 5% of a core
 };

@@ -5,35 +5,9 @@
 #include <mutex>
 
 #include "ledger/hash.h"
+#include "store/recent_set.h"
 
 namespace tessera::store {
-
-// A set that always has the last `capacity` values added, and at most twice as many.
-template <class Set>
-class RecentSet {
- public:
-  explicit RecentSet(size_t capacity) : capacity_(capacity) {}
-
-  void add(const typename Set::value_type& value) {
-    if (newer_.size() >= capacity_) {
-      older_.swap(newer_);
-      newer_.clear();
-    }
-    newer_.insert(value);
-  }
-  template <class Key>
-  const typename Set::value_type* find(const Key& key) const {
-    for (const Set* set : {&newer_, &older_}) {
-      if (const auto found = set->find(key); found != set->end()) return &*found;
-    }
-    return nullptr;
-  }
-
- private:
-  size_t capacity_;
-  Set newer_;
-  Set older_;
-};
 
 // Safe to use from several threads.
 class SignatureCache {
