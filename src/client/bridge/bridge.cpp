@@ -8,7 +8,7 @@
 #include <future>
 
 #include "base/error.h"
-#include "bridge/hub.h"
+#include "bridge/coordinator.h"
 #include "bridge/pool_rpc.h"
 #include "rpc/credentials.h"
 
@@ -35,15 +35,15 @@ std::string with_port(wire::Endpoint address, uint16_t port) {
 class Bridge::Impl {
  public:
   Impl(runner::Options client, const Options& options)
-      : hub_(io_, std::move(client), options),
+      : coordinator_(io_, std::move(client), options),
         acceptor_(io_, options.listen,
-                  [this](Socket socket) { hub_.adopt(std::move(socket), nullptr); }) {
+                  [this](Socket socket) { coordinator_.adopt(std::move(socket), nullptr); }) {
     if (options.rpc) open_rpc(*options.rpc, options.rpc_credentials);
     if (options.metrics) open_metrics(*options.metrics);
     spdlog::info("listening for nodes on {}", with_port(options.listen, acceptor_.port()));
     for (const wire::Endpoint& node : options.connect) {
       diallers_.emplace_back(io_, node, [this, index = diallers_.size()](Socket socket) {
-        hub_.adopt(std::move(socket), &diallers_[index]);
+        coordinator_.adopt(std::move(socket), &diallers_[index]);
       });
     }
   }
@@ -51,7 +51,7 @@ class Bridge::Impl {
   void run() {
     auto client = std::async(std::launch::async, [this] {
       const auto guard = stop_at_exit();
-      hub_.runner().run();
+      coordinator_.runner().run();
     });
     {
       const auto guard = stop_at_exit();
@@ -61,7 +61,7 @@ class Bridge::Impl {
   }
 
   void stop() {
-    hub_.runner().stop();
+    coordinator_.runner().stop();
     io_.stop();
   }
 
@@ -90,21 +90,22 @@ class Bridge::Impl {
       if (!expected.empty() && !same_secret(request.authorization, expected)) {
         return reply({401, "The credentials are wrong.\n"});
       }
-      const PoolCall call(request.body, hub_.params());
+      const PoolCall call(request.body, coordinator_.params());
       if (!call.block()) return reply(call.refusal());
       asio::post(io_, [this, call, reply = std::move(reply)] { submit(call, reply); });
     };
     constexpr size_t kEnvelopeBytes = 4096;
-    rpc_.emplace(address, handle,
-                 monitor::ServerLimits{2 * size_t{hub_.params().max_block_bytes} + kEnvelopeBytes,
-                                       2 * kPoolPatience});
+    rpc_.emplace(
+        address, handle,
+        monitor::ServerLimits{2 * size_t{coordinator_.params().max_block_bytes} + kEnvelopeBytes,
+                              2 * kPoolPatience});
     spdlog::info("taking submitblock on {}", with_port(address, rpc_->port()));
   }
 
   void submit(const PoolCall& call, const monitor::Reply& reply) {
     const auto patience = std::make_shared<asio::steady_timer>(io_, kPoolPatience);
-    hub_.submit(call.block(), "pool software",
-                [call, reply](const auto& result) { reply(call.answer(result)); });
+    coordinator_.submit(call.block(), "pool software",
+                        [call, reply](const auto& result) { reply(call.answer(result)); });
     patience->async_wait([patience, call, reply](auto) { reply(call.answer({})); });
   }
 
@@ -118,17 +119,17 @@ class Bridge::Impl {
 
   monitor::Response page(std::string_view target) const {
     if (target == "/ready") {
-      return hub_.fresh() ? monitor::Response{200, "fresh\n"}
-                          : monitor::Response{503, "not fresh\n"};
+      return coordinator_.fresh() ? monitor::Response{200, "fresh\n"}
+                                  : monitor::Response{503, "not fresh\n"};
     }
     if (target != "/metrics") return {404, "There are /metrics and /ready.\n"};
     monitor::Metrics metrics;
-    hub_.write_metrics(metrics);
+    coordinator_.write_metrics(metrics);
     return metrics.response();
   }
 
   asio::io_context io_;
-  Hub hub_;
+  Coordinator coordinator_;
   Acceptor acceptor_;
   std::deque<Dialler> diallers_;
   std::optional<asio::signal_set> signals_;
@@ -138,6 +139,10 @@ class Bridge::Impl {
 
 Bridge::Bridge(runner::Options client, const Options& options) {
   client.catch_up = false;  // Old blocks are fetched only if a node asks for them.
+  client.on_state_error = [](std::string_view cause) {
+    if (cause.empty()) return spdlog::info("the state is being saved again");
+    spdlog::error("{}; the bridge goes on, and tries again every second", cause);
+  };
   impl_ = std::make_unique<Impl>(std::move(client), options);
 }
 Bridge::~Bridge() = default;

@@ -20,7 +20,7 @@ Peer::Peer(NodePort& node, RelayPort& relays, const PeerOptions& options, Instan
     : node_(node),
       relays_(relays),
       options_(options),
-      feeder_(node, relays),
+      sender_(node, relays),
       collector_(node, relays),
       started_(now),
       heard_(now),
@@ -32,16 +32,16 @@ void Peer::on_message(std::string_view command, Bytes payload, Instant now, Wall
   heard_ = now;
   if (command == "version") return on_version(or_hang_up(parse_version(payload), command), wall);
   if (command == "verack") return on_verack();
-  if (command == "sendheaders") return feeder_.prefer_headers();
+  if (command == "sendheaders") return sender_.prefer_headers();
   if (!ready_) return;
 
   const auto items = [&] { return or_hang_up(parse_items(payload), command); };
   const auto locator = [&] { return checked_chain(or_hang_up(parse_locator(payload), command)); };
   if (command == "ping") return node_.send("pong", payload);
-  if (command == "pong") return feeder_.on_pong(Reader(payload).get<uint64_t>(), now);
-  if (command == "getheaders") return feeder_.on_getheaders(locator());
-  if (command == "getblocks") return feeder_.on_getblocks(locator());
-  if (command == "getdata") return feeder_.on_getdata(items(), now);
+  if (command == "pong") return sender_.on_pong(Reader(payload).get<uint64_t>(), now);
+  if (command == "getheaders") return sender_.on_getheaders(locator());
+  if (command == "getblocks") return sender_.on_getblocks(locator());
+  if (command == "getdata") return sender_.on_getdata(items(), now);
   if (command == "inv") return on_inventory(items());
   if (command == "notfound") return on_missing(items());
   if (command == "tx") return on_transaction(std::move(payload));
@@ -72,7 +72,7 @@ void Peer::on_verack() {
   if (options_.ask_mempool && (version_->services & Version::kAnswersMempool) != 0) {
     node_.send("mempool", {});
   }
-  feeder_.announce_tip(std::nullopt);
+  sender_.announce_tip(std::nullopt);
 }
 
 // A node's locator reaches back to its genesis block.
@@ -119,11 +119,11 @@ void Peer::on_transaction(Bytes bytes) {
 }
 
 void Peer::on_tip(Instant now) {
-  if (ready_) feeder_.announce_tip(now);
+  if (ready_) sender_.announce_tip(now);
 }
 
 void Peer::on_side_block(const ledger::Entry& entry) {
-  if (ready_) feeder_.announce_side_block(entry);
+  if (ready_) sender_.announce_side_block(entry);
 }
 
 void Peer::advance(Instant now) {
@@ -136,7 +136,7 @@ void Peer::advance(Instant now) {
     pinged_ = now;
     node_.send("ping", bytes_of(options_.nonce));
   }
-  feeder_.advance(now);
+  sender_.advance(now);
   collector_.advance(now);
 }
 

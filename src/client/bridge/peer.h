@@ -1,11 +1,11 @@
 // The conversation with one node: the handshake, liveness and transactions. Blocks are the business
-// of its Feeder and its Collector.
+// of its BlockSender and its BlockCollector.
 #pragma once
 
 #include <set>
 
-#include "bridge/collector.h"
-#include "bridge/feeder.h"
+#include "bridge/block_collector.h"
+#include "bridge/block_sender.h"
 
 namespace tessera::bridge {
 
@@ -31,7 +31,7 @@ class Peer {
   // The relays' tip moved at `now`.
   void on_tip(Instant now);
   void on_side_block(const ledger::Entry& entry);
-  void on_block(const ledger::BlockPtr& block) { feeder_.on_block(block); }
+  void on_block(const ledger::BlockPtr& block) { sender_.on_block(block); }
   void on_submitted(const client::SubmitResult& result, Instant now) {
     collector_.on_submitted(result, now);
   }
@@ -55,8 +55,8 @@ class Peer {
   NodePort& node_;
   RelayPort& relays_;
   const PeerOptions options_;
-  Feeder feeder_;
-  Collector collector_;
+  BlockSender sender_;
+  BlockCollector collector_;
 
   std::optional<Version> version_;
   bool ready_ = false;

@@ -72,6 +72,10 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   }
   void on_header(const Entry& entry) override;
   void on_tip_heard(const Entry& entry, Instant now) override {
+    if (entry.work > std::max(announced_work_, progress_.tip().work)) {
+      announced_work_ = entry.work;
+      context_.listener.on_tip_announced(entry);
+    }
     progress_.on_tip_heard(entry);
     adopt_own_block(entry, now);
   }
@@ -96,6 +100,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Forwarder forwarder_;
   std::list<Submission> submissions_;
   std::set<ledger::Hash> requested_;
+  ledger::Work announced_work_;
   uint64_t datagrams_ = 0;
   uint64_t dropped_ = 0;
   Instant contacts_due_ = kLongAgo;

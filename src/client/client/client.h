@@ -47,6 +47,9 @@ class Listener {
   virtual ~Listener() = default;
   // Once for each block, side blocks too, as soon as every byte is held and checked.
   virtual void on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& /*entry*/) {}
+  // A relay has validated a block with more work than any announced or held before. Its header is
+  // checked and has joined the tree; its body has not come yet. A pool can start to mine on it.
+  virtual void on_tip_announced(const ledger::Entry& /*entry*/) {}
   // The tip moved to a held block with strictly more work. Its ancestors normally come first; when
   // they take over two seconds, the tip goes ahead.
   virtual void on_tip(const ledger::Entry& /*entry*/) {}

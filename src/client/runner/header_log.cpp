@@ -92,6 +92,9 @@ void HeaderLog::append(Kind kind, const ledger::Header& header) {
 void HeaderLog::flush() {
   if (unwritten_.empty()) return;
   const std::string doing = "cannot write " + path_.string();
+  // A flush that failed may have left a part.
+  checked(ftruncate(file_.get(), static_cast<off_t>(kPreambleBytes + flushed_ * sizeof(Record))),
+          doing);
   for (ByteView rest = unwritten_; !rest.empty();) {
     rest = rest.subspan(checked(write(file_.get(), rest.data(), rest.size()), doing));
   }

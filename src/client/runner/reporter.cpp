@@ -9,8 +9,8 @@
 namespace tessera::runner {
 namespace {
 
-// About what a waiting call or header holds.
-constexpr size_t kEventBytes = 256;
+// About what a waiting call holds.
+constexpr size_t kCallBytes = 256;
 // A file costs two flushes, and the file system merges those that wait at the same time.
 constexpr size_t kFileWriters = 16;
 
@@ -36,21 +36,39 @@ std::filesystem::path block_file(const std::filesystem::path& directory,
   return directory / (block.hex() + ".raw");
 }
 
-Reporter::Reporter(State* state, std::filesystem::path blocks, client::Listener& listener,
+void Reporter::Batch::append(Batch more) {
+  std::ranges::move(more.blocks, std::back_inserter(blocks));
+  std::ranges::move(more.headers, std::back_inserter(headers));
+  std::ranges::move(more.calls, std::back_inserter(calls));
+  if (more.tip != nullptr) tip = more.tip;
+  if (more.memory) memory = std::move(more.memory);
+  bytes += more.bytes;
+}
+
+Reporter::Reporter(State* state, const Options& options, client::Listener& listener,
                    Runner::Delivery delivery, Worker::Task on_failure)
     : state_(state),
-      blocks_(std::move(blocks)),
+      blocks_(options.blocks),
+      on_state_error_(options.on_state_error),
+      listener_is_done_(options.listener_is_done),
       listener_(listener),
       delivery_(delivery),
-      writer_(kMaxBacklogBytes, std::move(on_failure)) {
+      on_failure_(std::move(on_failure)) {
   if (blocks_.empty()) return;
   make_directory(blocks_);
   checked(access(blocks_.c_str(), W_OK), "cannot write blocks to " + blocks_.string());
 }
 
+Reporter::~Reporter() { close(); }
+
 void Reporter::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
-  batch_.blocks.push_back(block);
+  if (!blocks_.empty()) batch_.blocks.push_back(block);
+  if (!blocks_.empty() || !at_once()) batch_.bytes += block->bytes().size();
   later([this, block, &entry] { listener_.on_block(block, entry); });
+}
+
+void Reporter::on_tip_announced(const ledger::Entry& entry) {
+  soon([this, &entry] { listener_.on_tip_announced(entry); });
 }
 
 void Reporter::on_tip(const ledger::Entry& entry) {
@@ -58,75 +76,139 @@ void Reporter::on_tip(const ledger::Entry& entry) {
   later([this, &entry] { listener_.on_tip(entry); });
 }
 
-void Reporter::on_status(client::Status status) {
-  later([this, status] { listener_.on_status(status); });
-}
-
 void Reporter::on_announcement(const wire::Announcement& announcement) {
-  later([this, copy = std::make_shared<wire::Announcement>(announcement)] {
+  soon([this, copy = std::make_shared<wire::Announcement>(announcement)] {
     listener_.on_announcement(*copy);
   });
 }
 
 void Reporter::on_submitted(const client::SubmitResult& result) {
-  later([this, result = result] { listener_.on_submitted(result); });
+  soon([this, result = result] { listener_.on_submitted(result); });
 }
 
 void Reporter::on_delivered(const ledger::Hash& block) {
-  later([this, block] { listener_.on_delivered(block); });
+  soon([this, block] { listener_.on_delivered(block); });
 }
 
 void Reporter::on_header(const ledger::Entry& entry) {
-  batch_.headers.push_back(&entry);
+  if (state_ != nullptr) batch_.headers.push_back(&entry);
   later([this, &entry] { listener_.on_header(entry); });
 }
 
-void Reporter::flush() {
-  if (batch_.calls.empty() && !batch_.memory) return;
-  Batch batch = std::exchange(batch_, {});
-  size_t weight = (batch.calls.size() + 1) * kEventBytes;
-  for (const auto& block : batch.blocks) weight += block->bytes().size();
-  if (delivery_ == Runner::Delivery::at_once) {
-    for (const auto& call : std::exchange(batch.calls, {})) call();
+void Reporter::soon(Worker::Task call) {
+  (at_once() ? batch_ : prompt_).calls.push_back(std::move(call));
+}
+
+void Reporter::flush(Instant now) {
+  if (batch_.tip != nullptr) {
+    untold_tips_.push_back(now);
+    later([this] { ++tips_told_; });
   }
-  {
-    const std::scoped_lock lock(mutex_);
-    ended_.push_back(std::move(batch));
+  untold_tips_.erase(untold_tips_.begin(), untold_tips_.begin() + tips_told_.exchange(0));
+  const Instant since = untold_tips_.empty() ? now : untold_tips_.front();
+  review_status(now - since >= kOverdueAfter);
+  hand_over();
+  if (wait_for_room(since + kOverdueAfter - now)) return;
+  // Nothing is received meanwhile, so the client cannot know that it is up to date.
+  review_status(true);
+  hand_over();
+  while (!wait_for_room(1h)) continue;
+}
+
+void Reporter::review_status(bool overdue) {
+  const auto status = overdue ? client::Status::stale : client_status_;
+  if (!status || std::exchange(posted_status_, status) == status) return;
+  const auto call = [this, status, change = ++status_changes_] {
+    if (status == client::Status::fresh && change != status_changes_) return;
+    if (std::exchange(told_status_, status) != status) listener_.on_status(*status);
+  };
+  status == client::Status::fresh ? later(call) : soon(call);
+}
+
+void Reporter::hand_over() {
+  if (at_once()) {
+    for (const auto& call : std::exchange(batch_.calls, {})) call();
   }
-  writer_.post([this] { carry_out(take_ended()); }, weight);
+  if (batch_.empty() && prompt_.empty()) return;
+  const std::scoped_lock lock(mutex_);
+  for (Batch* batch : {&batch_, &prompt_}) {
+    batch->bytes += batch->calls.size() * kCallBytes;
+    backlog_bytes_ += batch->bytes;
+  }
+  if (!prompt_.empty()) teller_.post([this, batch = std::exchange(prompt_, {})] { tell(batch); });
+  if (batch_.empty()) return;
+  if (unwritten_.empty()) writer_.post([this] { write(); });
+  unwritten_.append(std::exchange(batch_, {}));
+}
+
+bool Reporter::wait_for_room(Duration patience) {
+  std::unique_lock lock(mutex_);
+  return room_.wait_for(lock, patience,
+                        [&] { return backlog_bytes_ < kMaxBacklogBytes || failed_; });
+}
+
+void Reporter::write() {
+  std::unique_lock lock(mutex_);
+  Batch batch = std::exchange(unwritten_, {});
+  lock.unlock();
+  write_blocks(blocks_, std::exchange(batch.blocks, {}));
+  write_state([&] {
+    for (const ledger::Entry* entry : std::exchange(batch.headers, {})) {
+      state_->log().add(entry->header);
+    }
+    if (batch.tip == nullptr) return;
+    state_->log().set_tip(batch.tip->header);
+    state_->log().flush();
+  });
+  teller_.post([this, batch = std::move(batch)] { tell(batch); });
+}
+
+void Reporter::tell(const Batch& batch) {
+  for (const auto& call : batch.calls) call();
+  const bool saves = batch.memory && (!listener_is_done_ || listener_is_done_());
+  const std::scoped_lock lock(mutex_);
+  if (saves && !std::exchange(unsaved_, batch.memory)) writer_.post([this] { save_memory(); });
+  backlog_bytes_ -= batch.bytes;
+  room_.notify_one();
+}
+
+void Reporter::save_memory() {
+  std::unique_lock lock(mutex_);
+  const client::Memory memory = *std::exchange(unsaved_, std::nullopt);
+  lock.unlock();
+  write_state([&] {
+    state_->save(memory);
+    if (std::exchange(state_fails_, false)) on_state_error_("");
+  });
+}
+
+void Reporter::write_state(const Worker::Task& task) {
+  try {
+    if (state_ != nullptr) task();
+  } catch (const std::runtime_error& error) {
+    if (!on_state_error_) throw;
+    if (!std::exchange(state_fails_, true)) on_state_error_(error.what());
+  }
+}
+
+void Reporter::fail() {
+  on_failure_();
+  const std::scoped_lock lock(mutex_);
+  failed_ = true;
+  room_.notify_one();
 }
 
 void Reporter::finish() {
-  flush();
+  const std::shared_ptr<void> closer(nullptr, [this](void*) { close(); });
+  flush(monotonic_now());
+  writer_.drain();
+  teller_.drain();
   writer_.drain();
 }
 
-Reporter::Batch Reporter::take_ended() {
-  std::unique_lock lock(mutex_);
-  std::vector<Batch> batches = std::exchange(ended_, {});
-  lock.unlock();
-  Batch all;
-  for (Batch& batch : batches) {
-    std::ranges::move(batch.blocks, std::back_inserter(all.blocks));
-    std::ranges::move(batch.headers, std::back_inserter(all.headers));
-    std::ranges::move(batch.calls, std::back_inserter(all.calls));
-    if (batch.tip != nullptr) all.tip = batch.tip;
-    if (batch.memory) all.memory = std::move(batch.memory);
-  }
-  return all;
-}
-
-void Reporter::carry_out(const Batch& batch) const {
-  if (!blocks_.empty()) write_blocks(blocks_, batch.blocks);
-  if (state_ != nullptr) {
-    for (const ledger::Entry* entry : batch.headers) state_->log().add(entry->header);
-    if (batch.tip != nullptr) {
-      state_->log().set_tip(batch.tip->header);
-      state_->log().flush();
-    }
-  }
-  for (const auto& call : batch.calls) call();
-  if (state_ != nullptr && batch.memory) state_->save(*batch.memory);
+void Reporter::close() {
+  writer_.close();
+  teller_.close();
 }
 
 }  // namespace tessera::runner

@@ -1,7 +1,13 @@
 // Takes what the client reports on the receiving thread, and passes it on to the disk and to the
-// user's listener, a batch at a time. Within a batch the order is: block files, headers and tip,
-// the listener, and last the client's memory, whose loss costs only time.
+// user's listener. Each of the two has a thread, so that neither holds up the other.
+//
+// Blocks, headers and tips reach the listener once they are on disk. All else overtakes them, but
+// for `fresh`: a listener never hears that before the tip that makes it true, and hears `stale`
+// while a tip is stuck on its way. The client's memory says which blocks need not be fetched again,
+// so it is saved only when the listener has had those.
 #pragma once
+
+#include <atomic>
 
 #include "runner/runner.h"
 #include "runner/state.h"
@@ -11,47 +17,90 @@ namespace tessera::runner {
 
 class Reporter : public client::Listener {
  public:
-  // `state` may be null, and `blocks` empty. `on_failure` is called from the writing thread.
-  Reporter(State* state, std::filesystem::path blocks, client::Listener& listener,
+  // With a flush() every second, the listener hears of it within the 5 s of P8.
+  static constexpr Duration kOverdueAfter = 3500ms;
+
+  // `state` may be null. `on_failure` is called from another thread.
+  Reporter(State* state, const Options& options, client::Listener& listener,
            Runner::Delivery delivery, Worker::Task on_failure);
+  ~Reporter() override;
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
-  void on_status(client::Status status) override;
+  void on_status(client::Status status) override { client_status_ = status; }
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
   void on_delivered(const ledger::Hash& block) override;
   void on_header(const ledger::Entry& entry) override;
 
-  // Runs `call` in its turn among the listener's calls.
+  // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
   void later(Worker::Task call) { batch_.calls.push_back(std::move(call)); }
+  void soon(Worker::Task call);
   void remember(client::Memory memory) { batch_.memory = std::move(memory); }
 
-  // Ends the batch.
-  void flush();
+  // Ends the batch. Waits while kMaxBacklogBytes are on their way.
+  void flush(Instant now);
   // Waits until all is done. Throws if it cannot be.
   void finish();
 
  private:
   struct Batch {
-    std::vector<ledger::BlockPtr> blocks;
+    std::vector<ledger::BlockPtr> blocks;  // to be written
     std::vector<const ledger::Entry*> headers;
     const ledger::Entry* tip = nullptr;
     std::vector<Worker::Task> calls;
     std::optional<client::Memory> memory;
+    size_t bytes = 0;
+
+    bool empty() const {
+      return blocks.empty() && headers.empty() && tip == nullptr && calls.empty() && !memory;
+    }
+    void append(Batch more);
   };
-  // All that wait, as one: the further behind the disk is, the fewer flushes each block costs.
-  Batch take_ended();
-  void carry_out(const Batch& batch) const;
+
+  bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
+  void fail();
+  void close();
+  // On the receiving thread.
+  void review_status(bool overdue);
+  void hand_over();
+  bool wait_for_room(Duration patience);
+  // On the writing thread.
+  void write();
+  void save_memory();
+  void write_state(const Worker::Task& task);
+  // On the listener's thread.
+  void tell(const Batch& batch);
 
   State* const state_;
   const std::filesystem::path blocks_;
+  const std::function<void(std::string_view)> on_state_error_;
+  const std::function<bool()> listener_is_done_;
   client::Listener& listener_;
   const Runner::Delivery delivery_;
+  const Worker::Task on_failure_;
+
   Batch batch_;
+  Batch prompt_;
+  std::deque<Instant> untold_tips_;  // when each was flushed
+  std::optional<client::Status> client_status_;
+  std::optional<client::Status> posted_status_;
+  std::optional<client::Status> told_status_;
+  std::atomic<ptrdiff_t> tips_told_ = 0;  // since the last flush
+  std::atomic<uint64_t> status_changes_ = 0;
+  bool state_fails_ = false;
+
   std::mutex mutex_;
-  std::vector<Batch> ended_;
-  Worker writer_;
+  std::condition_variable room_;
+  // All that waits for the disk, as one: the slower that is, the fewer flushes each block costs.
+  Batch unwritten_;
+  std::optional<client::Memory> unsaved_;
+  size_t backlog_bytes_ = 0;
+  bool failed_ = false;
+
+  Worker writer_{[this] { fail(); }};
+  Worker teller_{[this] { fail(); }};
 };
 
 }  // namespace tessera::runner

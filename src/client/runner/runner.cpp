@@ -26,7 +26,7 @@ std::unique_ptr<State> open_state(const Options& options) {
 class Runner::Impl : public Reporter {
  public:
   Impl(Options options, std::unique_ptr<State> state, client::Listener& listener, Delivery delivery)
-      : Reporter(state.get(), options.blocks, listener, delivery, [this] { stop(); }),
+      : Reporter(state.get(), options, listener, delivery, [this] { stop(); }),
         options_(std::move(options)),
         state_(std::move(state)),
         sockets_(options_.bind, *options_.roster),
@@ -65,6 +65,7 @@ class Runner::Impl : public Reporter {
   }
 
   const ledger::Entry& root() const { return root_; }
+  const std::vector<wire::Endpoint>& absent_addresses() const { return sockets_.absent(); }
   // For posted tasks.
   client::Client& client() { return client_; }
   transfer::Mempool& mempool() { return mempool_; }
@@ -100,7 +101,7 @@ class Runner::Impl : public Reporter {
     } while (start_submissions());
     sockets_.outbox().flush();
     if (monotonic_now() >= housekeeping_due_) keep_house();
-    flush();
+    flush(monotonic_now());
     for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front()) {
       mempool_.remove_mined(*recent_blocks_.front());
     }
@@ -138,11 +139,15 @@ class Runner::Impl : public Reporter {
     Reporter::on_block(block, entry);
   }
 
-  // A client that does not catch up has not been told its last tip.
+  // These two filter, since a client that does not catch up has not been told its last tip.
   void on_tip(const ledger::Entry& entry) override {
     if (entry.work <= tip_work_) return;
     tip_work_ = entry.work;
     Reporter::on_tip(entry);
+  }
+
+  void on_tip_announced(const ledger::Entry& entry) override {
+    if (entry.work > tip_work_) Reporter::on_tip_announced(entry);
   }
 
   void on_delivered(const ledger::Hash& block) override {
@@ -153,7 +158,7 @@ class Runner::Impl : public Reporter {
   void on_submitted(const client::SubmitResult& result) override {
     Reporter::on_submitted(result);
     for (auto& done : submissions_.ended(result.block)) {
-      if (done) later([done = std::move(done), result = result] { done(result); });
+      if (done) soon([done = std::move(done), result = result] { done(result); });
     }
   }
 
@@ -186,6 +191,9 @@ void Runner::run() { impl_->run(); }
 void Runner::stop() noexcept { impl_->stop(); }
 Snapshot Runner::snapshot() const { return impl_->snapshot(); }
 const ledger::Entry& Runner::root() const { return impl_->root(); }
+const std::vector<wire::Endpoint>& Runner::absent_addresses() const {
+  return impl_->absent_addresses();
+}
 
 void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options,
                     uint64_t lane) {

@@ -1,8 +1,8 @@
 // A client of the relays on real sockets and a real disk: the library's front door.
 //
-// run() receives on the calling thread. Disk writes and the listener run on a second thread, in
-// the order of events, so neither delays a datagram. Only when they fall kMaxBacklogBytes behind
-// does receiving wait for them: nothing is skipped, and memory stays bounded.
+// run() receives on the calling thread. The disk and the listener have a thread each, so neither
+// delays a datagram. Only when they fall kMaxBacklogBytes behind does receiving wait for them:
+// nothing is skipped, and memory stays bounded.
 #pragma once
 
 #include <filesystem>
@@ -23,6 +23,7 @@ struct Options {
   wire::RosterPtr roster;
   std::optional<wire::SecretKey> pool_key;
   // Local addresses. Default: a wildcard of each family that the roster uses and the host has.
+  // The host must have one of them at the start. The others are used when it gets them.
   std::vector<wire::Endpoint> bind;
   // Where headers, the tip and tickets are kept across restarts. Empty: nowhere.
   std::filesystem::path state;
@@ -35,6 +36,13 @@ struct Options {
   // False: a later start, too, skips to the tip, instead of fetching all that was missed.
   bool catch_up = true;
   size_t mempool_bytes = transfer::Mempool::kDefaultBytes;
+  // If set, a failure to write to `state` does not end the run: the write is tried again every
+  // second, and a restart meanwhile may report less work. It is called on the disk's thread, with
+  // the cause, and with nothing once a write has succeeded again.
+  std::function<void(std::string_view cause)> on_state_error;
+  // For a listener that queues what it hears. While this is false, `state` does not count blocks as
+  // delivered, so a restart brings them again. It is called where the listener is.
+  std::function<bool()> listener_is_done;
 };
 
 struct Snapshot {
@@ -49,7 +57,8 @@ class Runner {
  public:
   enum class Delivery : uint8_t {
     // A block is in its file before on_block, and a tip is on disk before on_tip, so a restart
-    // never reports less work. The listener may block.
+    // never reports less work. Other events overtake these. The status is `stale` while a tip waits
+    // for long. The listener may block.
     after_disk,
     // On the receiving thread, ahead of the disk. The listener must not block.
     at_once,
@@ -84,6 +93,8 @@ class Runner {
   Snapshot snapshot() const;
   // The genesis block, or the roster's snapshot. No earlier block is known.
   const ledger::Entry& root() const;
+  // Those of Options::bind that the host did not have at the start.
+  const std::vector<wire::Endpoint>& absent_addresses() const;
 
  private:
   class Impl;

@@ -30,10 +30,22 @@ std::vector<Descriptor> bind_wildcards(const wire::Roster& roster) {
   return sockets;
 }
 
-std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses) {
+// A socket that is bound ahead of its address works from the moment when the host has that, as does
+// one whose address goes and comes back.
+std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses,
+                                 std::vector<wire::Endpoint>& absent) {
+  net::SocketOptions ahead = kSocketOptions;
+  ahead.free_bind = true;
   std::vector<Descriptor> sockets;
-  sockets.reserve(addresses.size());
-  for (const auto& address : addresses) sockets.push_back(net::bind_udp(address, kSocketOptions));
+  for (const wire::Endpoint& address : addresses) {
+    try {
+      sockets.push_back(net::bind_udp(address, kSocketOptions));
+    } catch (const InputError&) {
+      absent.push_back(address);
+      if (absent.size() == addresses.size()) throw;
+      sockets.push_back(net::bind_udp(address, ahead));  // Any other cause throws again.
+    }
+  }
   return sockets;
 }
 
@@ -46,7 +58,7 @@ std::vector<int> numbers_of(const std::vector<Descriptor>& sockets) {
 }  // namespace
 
 Sockets::Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster)
-    : sockets_(addresses.empty() ? bind_wildcards(roster) : bind_all(addresses)),
+    : sockets_(addresses.empty() ? bind_wildcards(roster) : bind_all(addresses, absent_)),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       outbox_(numbers_of(sockets_)) {
   for (const Descriptor& socket : sockets_) polled_.push_back({socket.get(), POLLIN});

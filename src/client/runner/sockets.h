@@ -14,6 +14,8 @@ class Sockets {
   Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster);
 
   std::vector<wire::Endpoint> locals() const;
+  // The addresses that the host did not have when they were bound. It had at least one.
+  const std::vector<wire::Endpoint>& absent() const { return absent_; }
   net::UdpOutbox& outbox() { return outbox_; }
 
   // Returns at `deadline`, or earlier for a datagram or for wake().
@@ -24,6 +26,7 @@ class Sockets {
   void drain_into(client::Client& client);
 
  private:
+  std::vector<wire::Endpoint> absent_;
   std::vector<Descriptor> sockets_;
   Descriptor waker_;
   std::vector<pollfd> polled_;

@@ -2,19 +2,14 @@
 
 namespace tessera::runner {
 
-Worker::Worker(size_t max_weight, Task on_failure)
-    : max_weight_(max_weight),
-      on_failure_(std::move(on_failure)),
+Worker::Worker(Task on_failure)
+    : on_failure_(std::move(on_failure)),
       thread_([this](const std::stop_token& stop) { work(stop); }) {}
 
-Worker::~Worker() = default;
-
-void Worker::post(Task task, size_t weight) {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return weight_ < max_weight_ || failure_; });
+void Worker::post(Task task) {
+  const std::scoped_lock lock(mutex_);
   if (failure_) return;
-  queue_.push_back({std::move(task), weight});
-  weight_ += weight;
+  queue_.push_back(std::move(task));
   changed_.notify_all();
 }
 
@@ -27,18 +22,17 @@ void Worker::drain() {
 void Worker::work(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (!failure_ && changed_.wait(lock, stop, [&] { return !queue_.empty(); })) {
-    Task task = std::move(queue_.front().task);
+    Task task = std::move(queue_.front());
     lock.unlock();
     std::exception_ptr failure;
     try {
       std::exchange(task, nullptr)();
     } catch (...) {
       failure = std::current_exception();
-      if (on_failure_) on_failure_();
+      on_failure_();
     }
     lock.lock();
     failure_ = failure;
-    weight_ -= queue_.front().weight;
     queue_.pop_front();
     changed_.notify_all();
   }

@@ -1,4 +1,4 @@
-// A thread that runs tasks one at a time, in the order given.
+// A thread that runs tasks one at a time, in the order given. Its user bounds how many wait.
 #pragma once
 
 #include <condition_variable>
@@ -15,28 +15,21 @@ class Worker {
   using Task = std::function<void()>;
 
   // `on_failure` is called on the worker's thread when a task throws. No later task runs.
-  explicit Worker(size_t max_weight, Task on_failure = {});
-  // Runs what is queued first.
-  ~Worker();
+  explicit Worker(Task on_failure);
 
-  // Waits while the tasks not yet finished weigh `max_weight` or more.
-  void post(Task task, size_t weight);
+  void post(Task task);
   // Waits for every task, and throws what a failed one threw.
   void drain();
+  // Runs what is queued, and ends the thread. Later tasks are never run.
+  void close() { thread_ = {}; }
 
  private:
-  struct Item {
-    Task task;
-    size_t weight = 0;
-  };
   void work(const std::stop_token& stop);
 
-  const size_t max_weight_;
   const Task on_failure_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::deque<Item> queue_;  // The first one is running.
-  size_t weight_ = 0;
+  std::deque<Task> queue_;  // The first one is running.
   std::exception_ptr failure_;
   std::jthread thread_;
 };

@@ -76,6 +76,7 @@ Descriptor bind_udp(const wire::Endpoint& address, const SocketOptions& options)
   if (options.gro) set_option(fd, SOL_UDP, UDP_GRO, 1);
   if (options.timestamps) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (options.reuse_port) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
+  if (options.free_bind) set_option(fd, IPPROTO_IP, IP_FREEBIND, 1);
   if (bind(fd, &local.any, local.size()) != 0) throw refuse();
   return socket;
 }

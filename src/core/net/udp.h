@@ -18,6 +18,8 @@ struct SocketOptions {
   // Datagrams carry the kernel's time of arrival.
   bool timestamps = false;
   bool reuse_port = false;
+  // The host need not have the address yet.
+  bool free_bind = false;
 };
 
 // Port 0 picks a free port, and [::] takes both families. Throws InputError naming the address.

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "bridge/bridge.h"
-#include "bridge/doors.h"
+#include "bridge/connections.h"
 #include "deployment/deployment.h"
 #include "runner/chains.h"
 

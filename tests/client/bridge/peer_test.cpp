@@ -66,7 +66,7 @@ TEST_F(PeerTest, ANodeFarBehindGetsHeadersThenBodiesInOrderAWindowAtATime) {
   EXPECT_THAT(take("headers"), ElementsAre(headers_of(all.subspan(10, kMaxHeaders))));
 
   say("getdata", items_of(all.subspan(10, 100)));
-  EXPECT_EQ(fetched.size(), Feeder::kWindow);
+  EXPECT_EQ(fetched.size(), BlockSender::kWindow);
   peer.on_block(all[11]);
   wait(0s);
   EXPECT_THAT(take("block"), IsEmpty());
@@ -77,11 +77,11 @@ TEST_F(PeerTest, ANodeFarBehindGetsHeadersThenBodiesInOrderAWindowAtATime) {
   unread_bytes = 0;
   wait(0s);
   EXPECT_THAT(take("block"), ElementsAre(body_of(all[10]), body_of(all[11])));
-  EXPECT_EQ(fetched.size(), Feeder::kWindow + 2);
+  EXPECT_EQ(fetched.size(), BlockSender::kWindow + 2);
 
   wait(5s);
   EXPECT_EQ(std::ranges::count(fetched, all[12]->hash()), 2);
-  EXPECT_THROW(wait(Feeder::kFetchPatience), Hangup);
+  EXPECT_THROW(wait(BlockSender::kFetchPatience), Hangup);
 }
 
 TEST_F(PeerTest, AReorganisationIsAnnouncedFromTheForkAndTheDelayIsMeasured) {
@@ -145,13 +145,13 @@ TEST_F(PeerTest, ADeepForkGoesOnPastTimeoutsUntilItOvertakesAndThenStartsOver) {
     serve_blocks();
   }
   EXPECT_EQ(submitted.size(), kDepth + runner::kMaxLaneBlocks);
-  wait(Collector::kComparePeriod);
+  wait(BlockCollector::kComparePeriod);
   EXPECT_EQ(take("getheaders").size(), 1);
 }
 
 TEST_F(PeerTest, ABlockThatTimedOutIsTriedAgainAndARejectedOneIsNot) {
   const auto offer = [&] {
-    wait(Collector::kComparePeriod);
+    wait(BlockCollector::kComparePeriod);
     EXPECT_EQ(take("getheaders").size(), 1);
     say("headers", headers_of(all.first(1)));
     serve_blocks();

@@ -34,7 +34,7 @@ struct Stage : NodePort, RelayPort {
     return view.tip();
   }
 
-  // Passes a message to the peer, as the hub does.
+  // Passes a message to the peer, as the coordinator does.
   void say(std::string_view command, ByteView payload = {}) {
     peer.on_message(command, {payload.begin(), payload.end()}, now, {});
     peer.advance(now);

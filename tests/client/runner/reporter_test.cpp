@@ -7,9 +7,32 @@
 namespace tessera::runner {
 namespace {
 
+using enum client::Status;
+using testing::ElementsAre;
+
 class ReporterTest : public testing::Test, public client::Listener {
  protected:
   void on_tip(const ledger::Entry& entry) override { at_tip(entry); }
+  void on_status(client::Status status) override {
+    const std::scoped_lock lock(mutex);
+    statuses.push_back(status);
+    changed.notify_all();
+  }
+  std::vector<client::Status> wait_for_statuses(size_t count) {
+    std::unique_lock lock(mutex);
+    changed.wait_for(lock, 60s, [&] { return statuses.size() >= count; });
+    return statuses;
+  }
+  // Makes the next write of the state wait for the disk, until the result is destroyed.
+  std::shared_ptr<void> stall_disk() {
+    create_directories(scratch / "state/memory/in the way");
+    auto released = std::make_shared<std::promise<void>>();
+    options.on_state_error = [this, done = released->get_future().share()](std::string_view) {
+      stalled.set_value();
+      done.wait();
+    };
+    return released;
+  }
 
   void report(Reporter& reporter, const ledger::BlockPtr& block) {
     tree.add(block->header(), WallTime::max());
@@ -17,14 +40,20 @@ class ReporterTest : public testing::Test, public client::Listener {
     reporter.on_header(entry);
     reporter.on_block(block, entry);
     reporter.on_tip(entry);
-    reporter.flush();
+    reporter.flush(now);
   }
 
   Scratch scratch;
   std::vector<ledger::BlockPtr> chain = small_miner().prefix();
   ledger::HeaderTree tree{kRegtest};
   State state{scratch / "state", {.chain = kRegtest}};
-  std::function<void(const ledger::Entry&)> at_tip;
+  Options options{.blocks = scratch / "blocks"};
+  std::function<void(const ledger::Entry&)> at_tip = [](const ledger::Entry&) {};
+  Instant now{1h};
+  std::promise<void> stalled;
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::vector<client::Status> statuses;
 };
 
 TEST_F(ReporterTest, TheBlockAndTheTipAreOnDiskBeforeTheListenerHearsAndItDelaysNobody) {
@@ -39,7 +68,7 @@ TEST_F(ReporterTest, TheBlockAndTheTipAreOnDiskBeforeTheListenerHearsAndItDelays
     const HeaderLog log(scratch / "copy", kRegtest, ledger::Anchor::genesis(kRegtest));
     EXPECT_GE(log.content().tip->work, entry.work);
   };
-  Reporter reporter(&state, scratch / "blocks", *this, Runner::Delivery::after_disk, {});
+  Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
   for (size_t i = 0; i < 5; ++i) report(reporter, chain[i]);
   all_reported.set_value();
   reporter.finish();
@@ -49,8 +78,7 @@ TEST_F(ReporterTest, TheBlockAndTheTipAreOnDiskBeforeTheListenerHearsAndItDelays
 TEST_F(ReporterTest, AFailedWriteEndsTheRunAndItsTipIsNeverReported) {
   at_tip = [](const ledger::Entry&) { ADD_FAILURE(); };
   bool failed = false;
-  Reporter reporter(&state, scratch / "blocks", *this, Runner::Delivery::after_disk,
-                    [&] { failed = true; });
+  Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [&] { failed = true; });
   create_directories(block_file(scratch / "blocks", chain[0]->hash()) / "in the way");
   report(reporter, chain[0]);
   report(reporter, chain[1]);
@@ -59,18 +87,96 @@ TEST_F(ReporterTest, AFailedWriteEndsTheRunAndItsTipIsNeverReported) {
   EXPECT_TRUE(failed);
 }
 
-TEST(Worker, PostWaitsAtTheLimit) {
-  std::atomic<int> done = 0;
-  Worker worker(10);
-  const auto slow = [&] {
-    std::this_thread::sleep_for(20ms);
-    ++done;
+TEST_F(ReporterTest, BadNewsOvertakesASlowDiskAndFreshWaitsForItsTip) {
+  auto stall = stall_disk();
+  size_t tips = 0;
+  at_tip = [&](const ledger::Entry&) { ++tips; };
+  Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
+  const auto turn = [&](client::Status status) {
+    reporter.on_status(status);
+    reporter.flush(now);
   };
-  worker.post(slow, 10);
-  worker.post(slow, 10);
-  EXPECT_GE(done, 1);
-  worker.drain();
-  EXPECT_EQ(done, 2);
+  reporter.remember({.downlink_bytes_per_s = 1});
+  turn(fresh);
+  stalled.get_future().wait();
+  report(reporter, chain[0]);
+  turn(isolated);
+  turn(fresh);
+  EXPECT_THAT(wait_for_statuses(2), ElementsAre(fresh, isolated));
+  reporter.flush(now += Reporter::kOverdueAfter);
+  EXPECT_THAT(wait_for_statuses(3), ElementsAre(fresh, isolated, stale));
+  EXPECT_EQ(tips, 0);
+
+  stall.reset();
+  while (wait_for_statuses(0).size() < 4) reporter.flush(now);
+  EXPECT_EQ(tips, 1);
+  EXPECT_THAT(statuses, ElementsAre(fresh, isolated, stale, fresh));
+}
+
+TEST_F(ReporterTest, AListenerThatHearsAtOnceNeverWaitsForTheState) {
+  options.blocks.clear();
+  auto stall = stall_disk();
+  Reporter reporter(&state, options, *this, Runner::Delivery::at_once, [] { ADD_FAILURE(); });
+  reporter.remember({.downlink_bytes_per_s = 1});
+  reporter.flush(now);
+  stalled.get_future().wait();
+  report(reporter, chain[0]);
+  for (size_t bytes = 0; bytes <= kMaxBacklogBytes; bytes += chain[0]->bytes().size()) {
+    reporter.on_block(chain[0], *tree.best());
+    reporter.flush(now);
+  }
+  reporter.on_status(fresh);
+  reporter.flush(now + 1h);
+  EXPECT_THAT(statuses, ElementsAre(fresh));
+  stall.reset();
+}
+
+TEST_F(ReporterTest, AStateThatCouldNotBeWrittenIsWrittenLater) {
+  const auto obstacle = scratch / "state/memory";
+  create_directories(obstacle / "in the way");
+  std::vector<std::string> causes;
+  options.on_state_error = [&](std::string_view cause) {
+    causes.emplace_back(cause);
+    if (cause.empty()) return;
+    remove_all(obstacle);
+    stalled.set_value();
+  };
+  Reporter reporter(&state, options, *this, Runner::Delivery::at_once, [] { ADD_FAILURE(); });
+  reporter.remember({.downlink_bytes_per_s = 1});
+  reporter.flush(now);
+  stalled.get_future().wait();
+  reporter.remember({.downlink_bytes_per_s = 2});
+  reporter.finish();
+  EXPECT_THAT(causes, ElementsAre(testing::HasSubstr("memory"), ""));
+  EXPECT_TRUE(is_regular_file(obstacle));
+}
+
+TEST_F(ReporterTest, BlocksDoNotCountAsDeliveredWhileTheListenerHasThemQueued) {
+  options.listener_is_done = [] { return false; };
+  Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
+  report(reporter, chain[0]);
+  reporter.remember({.complete = chain[0]->hash()});
+  reporter.finish();
+  EXPECT_TRUE(exists(block_file(scratch / "blocks", chain[0]->hash())));
+  EXPECT_FALSE(exists(scratch / "state/memory"));
+}
+
+TEST_F(ReporterTest, ReceivingWaitsAtTheBacklogsLimitAndSaysStaleFirst) {
+  options.blocks.clear();
+  auto stall = stall_disk();
+  Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
+  reporter.remember({.downlink_bytes_per_s = 1});
+  reporter.flush(now);
+  stalled.get_future().wait();
+  report(reporter, chain[0]);
+  for (size_t bytes = 0; bytes <= kMaxBacklogBytes; bytes += chain[0]->bytes().size()) {
+    reporter.on_block(chain[0], *tree.best());
+  }
+  const auto flushed =
+      std::async(std::launch::async, [&] { reporter.flush(now + Reporter::kOverdueAfter - 1ms); });
+  EXPECT_THAT(wait_for_statuses(1), ElementsAre(stale));
+  EXPECT_EQ(flushed.wait_for(20ms), std::future_status::timeout);
+  stall.reset();
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "bridge/collector.h"
+#include "bridge/block_collector.h"
 
 #include <fmt/format.h>
 
@@ -15,12 +15,12 @@ constexpr size_t kMaxRejected = 1024;
 
 }  // namespace
 
-bool Collector::is_new(const ledger::Hash& block) const {
+bool BlockCollector::is_new(const ledger::Hash& block) const {
   return relays_.chain().find(block) == nullptr && !pending_.contains(block) &&
          !rejected_.contains(block);
 }
 
-std::optional<ledger::Work> Collector::work_at(const ledger::Hash& block) const {
+std::optional<ledger::Work> BlockCollector::work_at(const ledger::Hash& block) const {
   if (const ledger::Entry* entry = relays_.chain().find(block)) return entry->work;
   if (const auto pending = pending_.find(block); pending != pending_.end()) {
     return pending->second.work;
@@ -29,18 +29,18 @@ std::optional<ledger::Work> Collector::work_at(const ledger::Hash& block) const 
   return std::nullopt;
 }
 
-void Collector::want(const ledger::Hash& block, const ledger::Work& work) {
+void BlockCollector::want(const ledger::Hash& block, const ledger::Work& work) {
   if (!is_new(block) || pending_.size() >= kMaxPending) return;
   pending_.emplace(block, Pending{.work = work});
   listed_.push_back(block);
 }
 
-void Collector::forget(const ledger::Hash& block) {
+void BlockCollector::forget(const ledger::Hash& block) {
   if (const auto pending = pending_.extract(block)) submitted_bytes_ -= pending.mapped().bytes;
   std::erase(requested_, block);
 }
 
-void Collector::on_announced(const ledger::Hash& block) {
+void BlockCollector::on_announced(const ledger::Hash& block) {
   if (!relays_.in_step()) {
     want(block, {});
   } else if (is_new(block)) {
@@ -48,7 +48,7 @@ void Collector::on_announced(const ledger::Hash& block) {
   }
 }
 
-void Collector::on_headers(const std::vector<ledger::Header>& headers) {
+void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
   for (const ledger::Header& header : headers) {
     const ledger::Hash hash = header.hash();
     if (!ledger::has_claimed_work(header, hash, relays_.params())) {
@@ -69,7 +69,7 @@ void Collector::on_headers(const std::vector<ledger::Header>& headers) {
   more_to_list_ |= headers.size() == kMaxHeaders;
 }
 
-void Collector::on_block(Bytes bytes, Instant now) {
+void BlockCollector::on_block(Bytes bytes, Instant now) {
   const ledger::ParsedBlock parsed = ledger::parse_block(std::move(bytes));
   if (!parsed.block) {
     throw Hangup(fmt::format("it sent a bad block: {}", to_string(parsed.fault)));
@@ -88,11 +88,11 @@ void Collector::on_block(Bytes bytes, Instant now) {
   relays_.submit(parsed.block, relays_.in_step());
 }
 
-void Collector::on_missing(const ledger::Hash& block) {
+void BlockCollector::on_missing(const ledger::Hash& block) {
   if (std::ranges::find(requested_, block) != requested_.end()) forget(block);
 }
 
-void Collector::on_submitted(const client::SubmitResult& result, Instant now) {
+void BlockCollector::on_submitted(const client::SubmitResult& result, Instant now) {
   const ledger::Work work = work_at(result.block).value_or(ledger::Work{});
   forget(result.block);
   if (result.state == client::SubmitResult::State::saved) return;
@@ -108,7 +108,7 @@ void Collector::on_submitted(const client::SubmitResult& result, Instant now) {
   more_to_list_ = false;
 }
 
-void Collector::advance(Instant now) {
+void BlockCollector::advance(Instant now) {
   std::erase_if(rejected_,
                 [&](const auto& each) { return now - each.second > kRetryRejectedAfter; });
   if (now - progressed_ > kNodePatience) {
@@ -123,7 +123,7 @@ void Collector::advance(Instant now) {
   }
 }
 
-void Collector::compare(Instant now) {
+void BlockCollector::compare(Instant now) {
   Locator locator{relays_.chain().locator()};
   if (more_to_list_ && last_listed_)
     locator.hashes.insert(locator.hashes.begin(), last_listed_->hash);
@@ -132,12 +132,12 @@ void Collector::compare(Instant now) {
   compared_ = now;
 }
 
-bool Collector::has_room() const {
+bool BlockCollector::has_room() const {
   return pending_.size() - listed_.size() < runner::kMaxLaneBlocks &&
          submitted_bytes_ < runner::kMaxLaneBytes;
 }
 
-void Collector::request_blocks(Instant now) {
+void BlockCollector::request_blocks(Instant now) {
   if (requested_.empty()) progressed_ = now;
   std::vector<Item> items;
   while (!listed_.empty() && requested_.size() < kWindow && has_room()) {

@@ -1,4 +1,4 @@
-#include "bridge/feeder.h"
+#include "bridge/block_sender.h"
 
 #include <fmt/format.h>
 
@@ -19,19 +19,19 @@ uint64_t nonce_for(const ledger::Hash& block) { return Reader(block.bytes).get<u
 
 }  // namespace
 
-void Feeder::on_getheaders(const Locator& locator) {
+void BlockSender::on_getheaders(const Locator& locator) {
   const ChainView& chain = relays_.chain();
   const Entry* only = locator.hashes.empty() ? chain.find(locator.stop) : nullptr;
   send_headers(only != nullptr ? std::vector{only} : chain.after(locator, kMaxHeaders));
 }
 
-void Feeder::on_getblocks(const Locator& locator) {
+void BlockSender::on_getblocks(const Locator& locator) {
   const auto entries = relays_.chain().after(locator, kMaxBlocksListed);
   if (entries.size() == kMaxBlocksListed) continue_after_ = entries.back()->hash;
   if (!entries.empty()) send_inventory(entries);
 }
 
-void Feeder::on_getdata(const std::vector<Item>& items, Instant now) {
+void BlockSender::on_getdata(const std::vector<Item>& items, Instant now) {
   if (requested_.empty()) progressed_ = now;
   std::vector<Item> missing;
   for (const Item& item : items) {
@@ -46,7 +46,7 @@ void Feeder::on_getdata(const std::vector<Item>& items, Instant now) {
   if (!missing.empty()) node_.send("notfound", encode(missing));
 }
 
-void Feeder::on_pong(uint64_t nonce, Instant now) {
+void BlockSender::on_pong(uint64_t nonce, Instant now) {
   const auto timing =
       std::ranges::find(timings_, nonce, [](const Timing& each) { return nonce_for(each.block); });
   if (timing == timings_.end()) return;
@@ -54,7 +54,7 @@ void Feeder::on_pong(uint64_t nonce, Instant now) {
   timings_.erase(timing);
 }
 
-void Feeder::announce_tip(std::optional<Instant> since) {
+void BlockSender::announce_tip(std::optional<Instant> since) {
   const ChainView& chain = relays_.chain();
   const Entry& tip = chain.tip();
   if (tip.parent == nullptr) return;
@@ -71,30 +71,30 @@ void Feeder::announce_tip(std::optional<Instant> since) {
   if (timings_.size() > kMaxTimings) timings_.pop_front();
 }
 
-void Feeder::announce_side_block(const Entry& entry) { announce({&entry}); }
+void BlockSender::announce_side_block(const Entry& entry) { announce({&entry}); }
 
-void Feeder::announce(const std::vector<const Entry*>& entries) {
+void BlockSender::announce(const std::vector<const Entry*>& entries) {
   prefers_headers_ ? send_headers(entries) : send_inventory(entries);
 }
 
-void Feeder::send_inventory(const std::vector<const Entry*>& entries) {
+void BlockSender::send_inventory(const std::vector<const Entry*>& entries) {
   std::vector<Item> items(entries.size());
   std::ranges::transform(entries, items.begin(),
                          [](const Entry* entry) { return Item{Item::kBlock, entry->hash}; });
   node_.send("inv", encode(items));
 }
 
-void Feeder::send_headers(const std::vector<const Entry*>& entries) {
+void BlockSender::send_headers(const std::vector<const Entry*>& entries) {
   std::vector<ledger::Header> headers(entries.size());
   std::ranges::transform(entries, headers.begin(), &Entry::header);
   node_.send("headers", encode(headers));
 }
 
-void Feeder::on_block(const ledger::BlockPtr& block) {
+void BlockSender::on_block(const ledger::BlockPtr& block) {
   if (const auto slot = window_.find(block->hash()); slot != window_.end()) slot->second = block;
 }
 
-void Feeder::fill_window() {
+void BlockSender::fill_window() {
   for (size_t i = 0; i < std::min(requested_.size(), kWindow); ++i) {
     const ledger::Hash& hash = requested_[i].hash;
     if (window_.contains(hash)) continue;
@@ -103,7 +103,7 @@ void Feeder::fill_window() {
   }
 }
 
-void Feeder::advance(Instant now) {
+void BlockSender::advance(Instant now) {
   // The client gives up on a block that no relay has at present.
   if (now - std::max(progressed_, refetched_) >= kRefetchAfter) {
     refetched_ = now;
@@ -124,7 +124,7 @@ void Feeder::advance(Instant now) {
   }
 }
 
-void Feeder::send_block(const Item& item, const ledger::Block& block) {
+void BlockSender::send_block(const Item& item, const ledger::Block& block) {
   if ((item.type & Item::kWithWitnesses) != 0) {
     node_.send("block", block.bytes());
   } else {

@@ -12,7 +12,7 @@
 
 namespace tessera::bridge {
 
-class Collector {
+class BlockCollector {
  public:
   static constexpr Duration kComparePeriod = 5s;
   // A rejection is final, but a relay's rules may be mended, so it is not remembered for ever.
@@ -20,7 +20,7 @@ class Collector {
   // A node may silently ignore a request, as for a block that it has pruned.
   static constexpr Duration kNodePatience = 60s;
 
-  Collector(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
+  BlockCollector(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
 
   // From the node. All throw Hangup.
   void on_announced(const ledger::Hash& block);

@@ -8,19 +8,19 @@
 #include <unordered_set>
 
 #include "bridge/bridge.h"
-#include "bridge/doors.h"
+#include "bridge/connections.h"
 #include "bridge/peer.h"
 #include "monitor/metrics.h"
 
 namespace tessera::bridge {
 
-class Hub : private client::Listener {
+class Coordinator : private client::Listener {
  public:
   // More than any site runs. It bounds memory.
   static constexpr size_t kMaxNodes = 64;
 
-  Hub(boost::asio::io_context& io, runner::Options client, const Options& options);
-  ~Hub() override;
+  Coordinator(boost::asio::io_context& io, runner::Options client, const Options& options);
+  ~Coordinator() override;
 
   runner::Runner& runner() { return runner_; }
   const ledger::ChainParams& params() const { return roster_->chain; }
@@ -44,6 +44,7 @@ class Hub : private client::Listener {
   void submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
                  runner::Runner::SubmitHandler done);
   bool claim_transaction(const ledger::Hash& txid);
+  size_t count_nodes(bool (Peer::*is)() const) const;
   void update_in_step();
   void tick();
   // Applies `action` to the node's Peer and advances it. A Hangup drops the node.

@@ -10,14 +10,14 @@
 
 namespace tessera::bridge {
 
-class Feeder {
+class BlockSender {
  public:
   // Twice what Bitcoin Core asks of one peer at a time.
   static constexpr size_t kWindow = 32;
   // After this the node is better off asking its other peers, which only a hangup makes it do.
   static constexpr Duration kFetchPatience = 60s;
 
-  Feeder(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
+  BlockSender(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
 
   // From the node.
   void prefer_headers() { prefers_headers_ = true; }

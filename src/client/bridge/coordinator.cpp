@@ -1,4 +1,4 @@
-#include "bridge/hub.h"
+#include "bridge/coordinator.h"
 
 #include <spdlog/spdlog.h>
 
@@ -41,46 +41,52 @@ std::string name_of(const Socket& socket) {
 
 }  // namespace
 
-// One node's connection, and its side of the hub.
-class Hub::Node : public RelayPort {
+// One node's connection, and its side of the coordinator.
+class Coordinator::Node : public RelayPort {
  public:
-  Node(Hub& hub, uint64_t id, Socket socket, Dialler* dialled_by)
+  Node(Coordinator& coordinator, uint64_t id, Socket socket, Dialler* dialled_by)
       : name(name_of(socket)),
         dialler(dialled_by),
         link(std::make_shared<Link>(
-            std::move(socket), hub.magic_,
-            std::max<size_t>(kMaxMessageBytes, hub.params().max_block_bytes))),
-        hub_(hub),
+            std::move(socket), coordinator.magic_,
+            std::max<size_t>(kMaxMessageBytes, coordinator.params().max_block_bytes))),
+        coordinator_(coordinator),
         id_(id),
-        batch_timer_(hub.io_) {
-    peer.emplace(*link, *this,
-                 PeerOptions{dialler != nullptr, hub.send_all_transactions_, hub.nonce_},
-                 monotonic_now(), wall_now());
+        batch_timer_(coordinator.io_) {
+    peer.emplace(
+        *link, *this,
+        PeerOptions{dialler != nullptr, coordinator.send_all_transactions_, coordinator.nonce_},
+        monotonic_now(), wall_now());
   }
   ~Node() override { link->close(); }
 
-  const ChainView& chain() const override { return hub_.chain_; }
-  const ledger::ChainParams& params() const override { return hub_.params(); }
-  bool in_step() const override { return hub_.in_step_; }
-  void fetch(const ledger::Hash& block) override { hub_.runner_.fetch(block); }
-  bool claim_transaction(const ledger::Hash& txid) override { return hub_.claim_transaction(txid); }
+  const ChainView& chain() const override { return coordinator_.chain_; }
+  const ledger::ChainParams& params() const override { return coordinator_.params(); }
+  bool in_step() const override { return coordinator_.in_step_; }
+  void fetch(const ledger::Hash& block) override { coordinator_.runner_.fetch(block); }
+  bool claim_transaction(const ledger::Hash& txid) override {
+    return coordinator_.claim_transaction(txid);
+  }
   void warn(std::string_view problem) override { spdlog::warn("{} {}", name, problem); }
-  void record_delay(Duration delay) override { hub_.node_delay_.Observe(to_seconds(delay)); }
+  void record_delay(Duration delay) override {
+    coordinator_.node_delay_.Observe(to_seconds(delay));
+  }
 
   void submit(ledger::BlockPtr block, bool in_order) override {
-    auto done = [&hub = hub_, id = id_](const client::SubmitResult& result) {
-      hub.drive(id, [&](Peer& each) { each.on_submitted(result, monotonic_now()); });
+    auto done = [&coordinator = coordinator_, id = id_](const client::SubmitResult& result) {
+      coordinator.drive(id, [&](Peer& each) { each.on_submitted(result, monotonic_now()); });
     };
-    hub_.submit_in(in_order ? id_ : ++hub_.last_id_, std::move(block), name, done);
+    coordinator_.submit_in(in_order ? id_ : ++coordinator_.last_id_, std::move(block), name, done);
   }
 
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
-    if (hub_.is_pool_ && (announced || hub_.send_all_transactions_)) ahead_.push_back(transaction);
+    if (coordinator_.is_pool_ && (announced || coordinator_.send_all_transactions_))
+      ahead_.push_back(transaction);
     received_.push_back(std::move(transaction));
     if (received_.size() > 1) return;
     batch_timer_.expires_after(kBatchTime);
-    batch_timer_.async_wait([&hub = hub_, id = id_](boost::system::error_code) {
-      if (hub.nodes_.contains(id)) hub.nodes_.at(id)->hand_over_transactions();
+    batch_timer_.async_wait([&coordinator = coordinator_, id = id_](boost::system::error_code) {
+      if (coordinator.nodes_.contains(id)) coordinator.nodes_.at(id)->hand_over_transactions();
     });
   }
 
@@ -91,20 +97,20 @@ class Hub::Node : public RelayPort {
 
  private:
   void hand_over_transactions() {
-    hub_.transactions_ += received_.size();
-    hub_.sent_ahead_ += ahead_.size();
-    hub_.runner_.add_transactions(std::exchange(received_, {}));
-    if (!ahead_.empty()) hub_.runner_.send_ahead(std::exchange(ahead_, {}));
+    coordinator_.transactions_ += received_.size();
+    coordinator_.sent_ahead_ += ahead_.size();
+    coordinator_.runner_.add_transactions(std::exchange(received_, {}));
+    if (!ahead_.empty()) coordinator_.runner_.send_ahead(std::exchange(ahead_, {}));
   }
 
-  Hub& hub_;
+  Coordinator& coordinator_;
   const uint64_t id_;
   asio::steady_timer batch_timer_;
   std::vector<ledger::TxPtr> received_;
   std::vector<ledger::TxPtr> ahead_;
 };
 
-Hub::Hub(asio::io_context& io, runner::Options client, const Options& options)
+Coordinator::Coordinator(asio::io_context& io, runner::Options client, const Options& options)
     : io_(io),
       ticker_(io),
       roster_(client.roster),
@@ -121,9 +127,9 @@ Hub::Hub(asio::io_context& io, runner::Options client, const Options& options)
   tick();
 }
 
-Hub::~Hub() = default;
+Coordinator::~Coordinator() = default;
 
-void Hub::adopt(Socket socket, Dialler* dialler) {
+void Coordinator::adopt(Socket socket, Dialler* dialler) {
   if (dialler == nullptr && nodes_.size() >= kMaxNodes) {
     return spdlog::warn("{} is refused: {} nodes are connected", name_of(socket), nodes_.size());
   }
@@ -145,7 +151,7 @@ void Hub::adopt(Socket socket, Dialler* dialler) {
                     [this, id](const std::string& reason) { drop(id, reason); }});
 }
 
-void Hub::drive(uint64_t node, const std::function<void(Peer&)>& action) {
+void Coordinator::drive(uint64_t node, const std::function<void(Peer&)>& action) {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return;
   try {
@@ -157,23 +163,23 @@ void Hub::drive(uint64_t node, const std::function<void(Peer&)>& action) {
   }
 }
 
-void Hub::drive_all(const std::function<void(Peer&)>& action) {
+void Coordinator::drive_all(const std::function<void(Peer&)>& action) {
   for (auto next = nodes_.begin(); next != nodes_.end();) drive((next++)->first, action);
 }
 
-void Hub::drop(uint64_t node, const std::string& reason) {
+void Coordinator::drop(uint64_t node, const std::string& reason) {
   const auto dropped = std::move(nodes_.extract(node).mapped());
   spdlog::warn("{} is disconnected: {}", dropped->name, reason);
   if (dropped->dialler != nullptr) dropped->dialler->redial();
 }
 
-void Hub::tick() {
+void Coordinator::tick() {
   drive_all({});
   ticker_.expires_after(kTick);
   ticker_.async_wait([this](boost::system::error_code) { tick(); });
 }
 
-void Hub::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
+void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
   asio::post(io_, [this, block, &entry] {
     const bool is_side = chain_.add_block(block, entry) && entry.work <= chain_.tip().work;
     drive_all([&](Peer& peer) {
@@ -183,7 +189,7 @@ void Hub::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
   });
 }
 
-void Hub::on_tip(const ledger::Entry& entry) {
+void Coordinator::on_tip(const ledger::Entry& entry) {
   asio::post(io_, [this, &entry, now = monotonic_now()] {
     chain_.set_tip(entry);
     update_in_step();
@@ -192,7 +198,7 @@ void Hub::on_tip(const ledger::Entry& entry) {
   });
 }
 
-void Hub::on_status(client::Status status) {
+void Coordinator::on_status(client::Status status) {
   asio::post(io_, [this, status] {
     status_ = status;
     spdlog::log(fresh() ? spdlog::level::info : spdlog::level::warn, "status: {}",
@@ -202,7 +208,7 @@ void Hub::on_status(client::Status status) {
   });
 }
 
-void Hub::on_announcement(const wire::Announcement& announcement) {
+void Coordinator::on_announcement(const wire::Announcement& announcement) {
   asio::post(io_, [this, relay = announcement.relay, work = announcement.holdings.work] {
     announced_[relay] = work;
     if (in_step_) return;
@@ -212,18 +218,19 @@ void Hub::on_announcement(const wire::Announcement& announcement) {
 }
 
 // In step from the moment when the tip has reached some relay's, for as long as relays answer.
-void Hub::update_in_step() {
+void Coordinator::update_in_step() {
   const auto reached = [&](const auto& relay) { return relay.second <= chain_.tip().work; };
   in_step_ = status_ && *status_ != client::Status::stale &&
              (in_step_ || std::ranges::any_of(announced_, reached));
 }
 
-void Hub::submit(ledger::BlockPtr block, std::string source, runner::Runner::SubmitHandler done) {
+void Coordinator::submit(ledger::BlockPtr block, std::string source,
+                         runner::Runner::SubmitHandler done) {
   submit_in(++last_id_, std::move(block), std::move(source), std::move(done));
 }
 
-void Hub::submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
-                    runner::Runner::SubmitHandler done) {
+void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
+                            runner::Runner::SubmitHandler done) {
   auto record = [this, source = std::move(source), done = std::move(done),
                  since = monotonic_now()](const client::SubmitResult& result) {
     done(result);
@@ -242,44 +249,14 @@ void Hub::submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
       {}, lane);
 }
 
-bool Hub::claim_transaction(const ledger::Hash& txid) {
+bool Coordinator::claim_transaction(const ledger::Hash& txid) {
   auto& [newer, older] = claimed_;
   if (newer.size() == kClaimsPerGeneration) older = std::exchange(newer, {});
   return !older.contains(txid) && newer.insert(txid).second;
 }
 
-void Hub::write_metrics(monitor::Metrics& metrics) const {
-  const runner::Snapshot client = runner_.snapshot();
-  for (const auto each : {client::Status::fresh, client::Status::isolated, client::Status::stale}) {
-    metrics.gauge("tessera_bridge_status", "1 for the client's present state", status_ == each,
-                  {{"state", std::string(to_string(each))}});
-  }
-  metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", chain_.tip().height);
-  metrics.gauge(
-      "tessera_bridge_nodes", "Connected nodes",
-      std::ranges::count_if(nodes_, [](auto& node) { return node.second->peer->ready(); }));
-  for (const client::RelayView& relay : client.relays) {
-    const monitor::Metrics::Labels labels{{"relay", std::to_string(relay.id)}};
-    metrics.gauge("tessera_bridge_relay_reachable", "1 if the relay answered lately",
-                  relay.reachable, labels);
-    metrics.gauge("tessera_bridge_relay_round_trip_seconds", "Round trip to the relay",
-                  to_seconds(relay.rtt), labels);
-  }
-  for (const auto& [state, name] : {std::pair{State::saved, "saved"},
-                                    {State::rejected, "rejected"},
-                                    {State::timed_out, "timed_out"}}) {
-    metrics.counter("tessera_bridge_submitted_blocks_total", "Blocks given to the relays",
-                    results_.contains(state) ? results_.at(state) : 0, {{"result", name}});
-  }
-  metrics.counter("tessera_bridge_received_bytes_total", "Block data received from relays",
-                  client.counters.data_bytes);
-  metrics.counter("tessera_bridge_transactions_total", "Transactions received from nodes",
-                  transactions_);
-  metrics.counter("tessera_bridge_transactions_sent_ahead_total",
-                  "Transactions offered to the relays ahead of their block", sent_ahead_);
-  metrics.gauge("tessera_bridge_mempool_transactions", "Transactions held to fill in blocks",
-                client.mempool_transactions);
-  metrics.include(registry_.Collect());
+size_t Coordinator::count_nodes(bool (Peer::*is)() const) const {
+  return std::ranges::count_if(nodes_, [&](auto& node) { return (*node.second->peer.*is)(); });
 }
 
 }  // namespace tessera::bridge

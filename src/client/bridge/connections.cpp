@@ -1,4 +1,4 @@
-#include "bridge/doors.h"
+#include "bridge/connections.h"
 
 #include <spdlog/spdlog.h>
 

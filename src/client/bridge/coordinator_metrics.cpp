@@ -1,0 +1,39 @@
+#include "bridge/coordinator.h"
+
+namespace tessera::bridge {
+
+using State = client::SubmitResult::State;
+
+void Coordinator::write_metrics(monitor::Metrics& metrics) const {
+  const runner::Snapshot client = runner_.snapshot();
+  for (const auto each : {client::Status::fresh, client::Status::isolated, client::Status::stale}) {
+    metrics.gauge("tessera_bridge_status", "1 for the client's present state", status_ == each,
+                  {{"state", std::string(to_string(each))}});
+  }
+  metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", chain_.tip().height);
+  metrics.gauge("tessera_bridge_nodes", "Connected nodes", count_nodes(&Peer::ready));
+  for (const client::RelayView& relay : client.relays) {
+    const monitor::Metrics::Labels labels{{"relay", std::to_string(relay.id)}};
+    metrics.gauge("tessera_bridge_relay_reachable", "1 if the relay answered lately",
+                  relay.reachable, labels);
+    metrics.gauge("tessera_bridge_relay_round_trip_seconds", "Round trip to the relay",
+                  to_seconds(relay.rtt), labels);
+  }
+  for (const auto& [state, name] : {std::pair{State::saved, "saved"},
+                                    {State::rejected, "rejected"},
+                                    {State::timed_out, "timed_out"}}) {
+    metrics.counter("tessera_bridge_submitted_blocks_total", "Blocks given to the relays",
+                    results_.contains(state) ? results_.at(state) : 0, {{"result", name}});
+  }
+  metrics.counter("tessera_bridge_received_bytes_total", "Block data received from relays",
+                  client.counters.data_bytes);
+  metrics.counter("tessera_bridge_transactions_total", "Transactions received from nodes",
+                  transactions_);
+  metrics.counter("tessera_bridge_transactions_sent_ahead_total",
+                  "Transactions offered to the relays ahead of their block", sent_ahead_);
+  metrics.gauge("tessera_bridge_mempool_transactions", "Transactions held to fill in blocks",
+                client.mempool_transactions);
+  metrics.include(registry_.Collect());
+}
+
+}  // namespace tessera::bridge
