@@ -70,6 +70,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   bool wants(const Entry& entry) const override {
     return progress_.lacks(entry) || requested_.contains(entry.hash);
   }
+  bool is_optional(const Entry& entry) const override { return !progress_.lacks(entry); }
   void on_header(const Entry& entry) override;
   void on_tip_heard(const Entry& entry, Instant now) override {
     if (entry.work > std::max(announced_work_, progress_.tip().work)) {
@@ -80,7 +81,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     adopt_own_block(entry, now);
   }
   void on_unavailable(const Entry& entry, Instant now) override {
-    requested_.erase(entry.hash);
+    if (requested_.erase(entry.hash) > 0) context_.listener.on_unavailable(entry);
     progress_.on_unavailable(entry, now);
   }
   void adopt_own_block(const Entry& entry, Instant now);

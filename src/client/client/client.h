@@ -62,6 +62,8 @@ class Listener {
   virtual void on_delivered(const ledger::Hash& /*block*/) {}
   // A header joined the tree. Parents come first. A host that keeps Memory stores these.
   virtual void on_header(const ledger::Entry& /*entry*/) {}
+  // No relay has a block that fetch() asked for.
+  virtual void on_unavailable(const ledger::Entry& /*entry*/) {}
 };
 
 // What a client keeps across a restart, apart from its headers.

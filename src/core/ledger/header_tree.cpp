@@ -60,12 +60,17 @@ std::string_view to_string(HeaderVerdict verdict) {
 HeaderTree::HeaderTree(const ChainParams& params) : HeaderTree(params, Anchor::genesis(params)) {}
 
 HeaderTree::HeaderTree(const ChainParams& params, const Anchor& anchor)
-    : origin_(std::make_shared<const Origin>(Origin{params, anchor})) {
+    : origin_(std::make_shared<const Origin>(Origin{params, anchor})),
+      first_height_(anchor.height) {
   root_ = best_ = insert({anchor.header.hash(), anchor.header, anchor.height, anchor.work});
 }
 
 HeaderTree::HeaderTree(std::shared_ptr<const HeaderTree> base)
-    : origin_(base->origin_), base_(std::move(base)), root_(base_->root_), best_(base_->best_) {}
+    : origin_(base->origin_),
+      base_(std::move(base)),
+      first_height_(base_->first_height_ + static_cast<Height>(base_->firsts_.size())),
+      root_(base_->root_),
+      best_(base_->best_) {}
 
 HeaderVerdict HeaderTree::check(const Header& header, WallTime now) const {
   return judge(header, header.hash(), now);
@@ -83,40 +88,65 @@ HeaderVerdict HeaderTree::judge(const Header& header, const Hash& hash, WallTime
   return now < WallTime(earliest) ? HeaderVerdict::too_early : HeaderVerdict::ok;
 }
 
-HeaderVerdict HeaderTree::add(const Header& header, WallTime now) {
-  const Hash hash = header.hash();
+HeaderVerdict HeaderTree::add(const Header& header, const Hash& hash, WallTime now) {
   const HeaderVerdict verdict = judge(header, hash, now);
-  if (verdict != HeaderVerdict::ok) return verdict;
-  const Entry* parent = find(header.parent);
-  const Entry* entry =
-      insert({hash, header, parent->height + 1, parent->work + work_of(header.bits), parent,
-              skip_for_child_of(parent)});
-  if (entry->work > best_->work) best_ = entry;
+  if (verdict == HeaderVerdict::ok) insert_child(*find(header.parent), header, hash);
   return verdict;
 }
 
+const Entry* HeaderTree::add_checked(const Header& header, const Hash& hash) {
+  if (const Entry* known = find(hash)) return known;
+  const Entry* parent = header.parent == best_->hash ? best_ : find(header.parent);
+  return parent != nullptr ? insert_child(*parent, header, hash) : nullptr;
+}
+
+void HeaderTree::reserve(size_t entries) {
+  for (auto& part : by_hash_) part.reserve(entries / kIndexParts);
+  firsts_.reserve(entries);
+}
+
+const Entry* HeaderTree::insert_child(const Entry& parent, const Header& header, const Hash& hash) {
+  const Entry* entry = insert({hash, header, parent.height + 1, parent.work + work_of(header.bits),
+                               &parent, skip_for_child_of(&parent)});
+  if (entry->work > best_->work) best_ = entry;
+  return entry;
+}
+
 const Entry* HeaderTree::insert(const Entry& entry) {
-  Node* node = &entries_.emplace_back(Node{entry});
-  by_hash_.insert(node);
-  Node** link = &first_at_height_[entry.height];
-  while (*link) link = &(*link)->next_at_height;
-  *link = node;
-  return node;
+  const Entry* added = &entries_.emplace_back(entry);
+  by_hash_[part_of(entry.hash)].insert(added);
+  if (entry.height == first_height_ + firsts_.size()) {
+    firsts_.push_back(added);
+  } else {
+    others_[entry.height].push_back(added);
+  }
+  return added;
 }
 
 const Entry* HeaderTree::find(const Hash& hash) const {
-  if (const auto found = by_hash_.find(hash); found != by_hash_.end()) return *found;
+  const auto& part = by_hash_[part_of(hash)];
+  if (const auto found = part.find(hash); found != part.end()) return *found;
   return base_ ? base_->find(hash) : nullptr;
 }
 
-std::vector<const Entry*> HeaderTree::at_height(Height height) const {
-  auto entries = base_ ? base_->at_height(height) : std::vector<const Entry*>{};
-  if (const auto first = first_at_height_.find(height); first != first_at_height_.end()) {
-    for (const Node* node = first->second; node; node = node->next_at_height) {
-      entries.push_back(node);
-    }
+size_t HeaderTree::count_at(Height height) const {
+  const auto others = others_.find(height);
+  const bool has_first = height >= first_height_ && height - first_height_ < firsts_.size();
+  return (base_ ? base_->count_at(height) : 0) + size_t{has_first} +
+         (others != others_.end() ? others->second.size() : 0);
+}
+
+const Entry* HeaderTree::at_height(Height height, size_t number) const {
+  size_t before = 0;
+  if (height >= first_height_) {
+    if (height - first_height_ >= firsts_.size()) return nullptr;
+    if (number < ++before) return firsts_[height - first_height_];
+  } else if (base_ && number < (before = base_->count_at(height))) {
+    return base_->at_height(height, number);
   }
-  return entries;
+  const auto others = others_.find(height);
+  const bool found = others != others_.end() && number - before < others->second.size();
+  return found ? others->second[number - before] : nullptr;
 }
 
 const Entry* HeaderTree::ancestor(const Entry* entry, Height height) {

@@ -1,8 +1,8 @@
 // Every known header that descends from one root, and the rules that headers obey.
 //
 // A header enters only with its work proven, its parent present and its version, bits and time
-// right. Nothing is ever removed, and entries never move. An entry costs about 220 bytes with its
-// indexes, so a year of 30 s blocks costs 230 MB. Const members are safe to call concurrently.
+// right. Nothing is ever removed, and entries never move. An entry costs about 195 bytes with its
+// indexes, so a year of 30 s blocks costs 205 MB. Const members are safe to call concurrently.
 #pragma once
 
 #include <boost/container/deque.hpp>
@@ -70,15 +70,21 @@ class HeaderTree {
   // Pass WallTime::max() for a header that has been checked against a clock before.
   HeaderVerdict check(const Header& header, WallTime now) const;
   // Adds the header if the verdict is `ok`.
-  HeaderVerdict add(const Header& header, WallTime now);
+  HeaderVerdict add(const Header& header, WallTime now) { return add(header, header.hash(), now); }
+  // `hash` must be the header's.
+  HeaderVerdict add(const Header& header, const Hash& hash, WallTime now);
+  // For a header that has passed the rules before. Returns null if its parent is unknown.
+  const Entry* add_checked(const Header& header, const Hash& hash);
+  // Makes room for this many entries in all.
+  void reserve(size_t entries);
 
   const Entry* find(const Hash& hash) const;
   const Entry* root() const { return root_; }
   // The most work; among equals, the first added.
   const Entry* best() const { return best_; }
   size_t size() const { return entries_.size() + (base_ ? base_->size() : 0); }
-  // On all branches, in the order added.
-  std::vector<const Entry*> at_height(Height height) const;
+  // The entries of a height are numbered in the order added. Null past the last. In O(1).
+  const Entry* at_height(Height height, size_t number) const;
 
   // In O(log n). Null if `height` is above the entry or below the root.
   static const Entry* ancestor(const Entry* entry, Height height);
@@ -97,9 +103,6 @@ class HeaderTree {
     ChainParams params;
     Anchor anchor;
   };
-  struct Node : Entry {
-    Node* next_at_height = nullptr;
-  };
   // Hashes and compares entries by their block hash.
   struct ByHash {
     using is_transparent = void;
@@ -109,18 +112,26 @@ class HeaderTree {
     bool operator()(const Hash& hash, const Entry* entry) const { return hash == entry->hash; }
     bool operator()(const Entry* a, const Entry* b) const { return a->hash == b->hash; }
   };
+  static constexpr size_t kIndexParts = 16;
+  static size_t part_of(const Hash& hash) { return hash.bytes[0] % kIndexParts; }
   using Times = std::array<uint32_t, kMedianTimeSpan>;
 
   HeaderVerdict judge(const Header& header, const Hash& hash, WallTime now) const;
   const Entry* insert(const Entry& entry);
+  const Entry* insert_child(const Entry& parent, const Header& header, const Hash& hash);
+  size_t count_at(Height height) const;
   Times recent_times(const Entry* entry) const;
   uint32_t period_start_time(const Entry* entry) const;
 
   std::shared_ptr<const Origin> origin_;
   std::shared_ptr<const HeaderTree> base_;
-  boost::container::deque<Node> entries_;
-  boost::unordered_flat_set<const Entry*, ByHash, ByHash> by_hash_;
-  boost::unordered_flat_map<Height, Node*> first_at_height_;
+  boost::container::deque<Entry> entries_;
+  // In parts, so that a doubling at a million entries takes a few milliseconds at a time.
+  std::array<boost::unordered_flat_set<const Entry*, ByHash, ByHash>, kIndexParts> by_hash_;
+  // The first entry of each height above the base's, and all others by height.
+  std::vector<const Entry*> firsts_;
+  Height first_height_ = 0;
+  boost::unordered_flat_map<Height, std::vector<const Entry*>> others_;
   const Entry* root_ = nullptr;
   const Entry* best_ = nullptr;
 };

@@ -1,19 +1,19 @@
-// Turns what relays say they hold into downloads. Clients follow relays with it, and relays their
-// peers.
+// Turns signed holdings into downloads. Clients follow relays and neighbours with it, and relays
+// their peers. HeaderSync connects the headers, BlockTable decides whom to ask about which block,
+// and this joins them to the Fetcher.
 //
-// An announced tip whose parent is known is fetched at once. Otherwise the relay's headers are read
-// first, from further and further back until they connect. Missing ancestors and side blocks are
-// then described and fetched, lowest first, a bounded number at a time. Only a header with its work
-// proven and its parent known is ever wanted.
+// Only a header with its work proven and its parent known is ever wanted, and only if a relay
+// stands for it: a signed tip or side block, a block in a relay's own headers, or an ancestor of
+// one. A neighbour becomes a source of a block only by describing it when asked.
 #pragma once
 
-#include <map>
-
+#include "transfer/block_table.h"
 #include "transfer/fetcher.h"
+#include "transfer/header_sync.h"
 
 namespace tessera::transfer {
 
-class Tracker {
+class Tracker final : HeaderSync::Owner, BlockTable::Owner {
  public:
   class Owner {
    public:
@@ -24,98 +24,77 @@ class Tracker {
     virtual bool has_room_for(const ledger::Entry& /*entry*/) const { return true; }
     // The owner has its bytes and is still judging it. It is fetched again if they are dropped.
     virtual bool has_arrived(const ledger::Entry& /*entry*/) const { return false; }
+    // It is to be given up as soon as the relays deny it, even if it is recent.
+    virtual bool is_optional(const ledger::Entry& /*entry*/) const { return false; }
     virtual void on_header(const ledger::Entry& /*entry*/) {}
-    // A relay's tip, before wants() is asked about it.
+    // A signed tip, before wants() is asked about it.
     virtual void on_tip_heard(const ledger::Entry& /*entry*/, Instant /*now*/) {}
-    // It is old, and no relay has it any more.
+    // It is old or optional, and no relay has it.
     virtual void on_unavailable(const ledger::Entry& /*entry*/, Instant /*now*/) {}
   };
 
-  // `all_sides`: want every side block that a relay lists, however old.
+  // `all_sides`: want every side block that a relay lists, however old and however many.
   Tracker(ledger::HeaderTree& tree, Fetcher& fetcher, Owner& owner, bool all_sides)
-      : tree_(tree), fetcher_(fetcher), owner_(owner), all_sides_(all_sides) {}
+      : tree_(tree), fetcher_(fetcher), owner_(owner), sync_(tree, holders_, *this, !all_sides) {}
 
   void set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& paths);
+  // Adding one again changes its paths.
+  void add_neighbour(HolderId id, std::vector<SourcePtr> paths);
+  void remove_neighbour(HolderId id) { remove(id); }
 
   // Some of the tip follows unasked, if `path` is set.
   struct Push {
     SourcePtr path;
     uint32_t tail_bytes = 0;
   };
-  void on_holdings(wire::RelayId relay, const wire::Holdings& holdings, const Push& push,
-                   Instant now);
-  void on_headers(wire::RelayId relay, const wire::Headers& headers, Instant now);
-  void on_description(wire::RelayId relay, const wire::Description& description, Instant now);
+  // A relay's own holdings, or some relay's signed ones that a neighbour has passed on. The
+  // neighbour can be asked about them, but need not have the blocks.
+  void on_holdings(HolderId id, const wire::Holdings& holdings, const Push& push, Instant now);
+  void on_headers(HolderId id, const wire::Headers& headers, Instant now);
+  void on_description(HolderId id, const wire::Description& description, Instant now);
   Instant advance(Instant now, WallTime wall);
 
   // Fetches the block and the ancestors that the owner wants.
   void want(const ledger::Entry& entry);
+  // The block's entry, if a download of it as described may start now.
+  const ledger::Entry* fetchable(const wire::BlockInfo& info) const;
+  // Whether its download goes before those of other blocks.
+  bool urgent(const ledger::Entry& entry) const;
   // Reads the relay's headers from this height, unless it is reading them already.
-  void scan(wire::RelayId relay, ledger::Height from, Instant now);
-  bool scanning(wire::RelayId relay) const;
+  void scan(wire::RelayId relay, ledger::Height from);
+  bool scanning(wire::RelayId relay) const { return sync_.reading(relay); }
   // Something changed that may let more be fetched.
   void poke() { due_ = kLongAgo; }
 
  private:
-  struct Scan {
-    ledger::Height from = 0;
-    wire::Cursor cursor;
-    Instant ask_at;
-    std::map<wire::Cursor, wire::Headers> ahead;  // pages that overtook the one at the cursor
-  };
-  struct Holder {
-    uint64_t bit = 0;
-    std::vector<SourcePtr> paths;
-    std::vector<ledger::Hash> questions;  // not sent yet
-    std::optional<wire::Holdings> holdings;
-    const ledger::Entry* tip = nullptr;  // the last that connected
-    Instant resolve_at = kNever;         // while some of its holdings are not in the tree
-    std::optional<Scan> scan;
-    uint32_t depth = 0;  // how far below the known headers the next scan starts
-    uint32_t fruitless_scans = 0;
-    bool gave_way = false;
-    uint64_t scanned_inventory = 0;
-  };
-  struct Wanted {
-    const ledger::Entry* entry = nullptr;
-    Instant ask_at = kLongAgo;
-    Instant asked = kLongAgo;
-    Instant opinion_at = kNever;
-    uint64_t described_by = 0;  // holders' bits
-    uint32_t opinions = 0;      // rounds of them
+  void on_header(const ledger::Entry& entry) override { owner_.on_header(entry); }
+  void on_tip(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info,
+              Instant now) override;
+  void on_side(HolderId id, const ledger::Entry& entry) override;
+  void on_listed(HolderId id, const ledger::Entry& entry) override;
 
-    uint32_t tries = 0;
-    uint32_t denials = 0;
-  };
-  using Place = std::pair<ledger::Height, ledger::Hash>;
+  BlockTable::State state_of(const ledger::Entry& entry) const override;
+  std::vector<BlockTable::Candidate> candidates(const ledger::Entry& entry,
+                                                Instant now) const override;
+  bool may_give_up(const ledger::Entry& entry) const override;
 
-  static Source* best_path(const Holder& holder, Instant now);
-  ledger::HeaderVerdict add_header(const ledger::Header& header, const ledger::Hash& hash);
-  void fetch(const Holder& holder, const wire::BlockInfo& info, const ledger::Entry& entry,
-             const Push& push, Instant now);
-  void resolve(Holder& holder, const Push& push, Instant now);
-  void scan_deeper(Holder& holder, ledger::Height below, Instant now);
-  void start_scan(Holder& holder, ledger::Height from, Instant now);
-  void take_page(Holder& holder, const wire::Headers& headers, Instant now);
-  void advance_scan(Holder& holder, Instant now);
-  void advance_wanted(Instant now);
-  void ask_description(Wanted& wanted, Instant now);
-  std::vector<Holder*> describers(const Wanted& wanted, Instant now);
-
-  static void send_questions(Holder& holder, Instant now);
-  void ask_second_opinion(Wanted& wanted, Instant now);
-  bool beyond_window(const ledger::Entry& entry) const;
-  void wake_at(Instant when) { due_ = std::min(due_, when); }
+  void remove(HolderId id);
+  bool may_start(const ledger::Entry& entry, const wire::BlockInfo& info) const;
+  void fetch(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info, const Push& push,
+             Instant now);
+  Instant survey_downloads(Instant now);
 
   ledger::HeaderTree& tree_;
   Fetcher& fetcher_;
   Owner& owner_;
-  bool all_sides_;
-  std::map<wire::RelayId, Holder> holders_;
-  std::map<Place, Wanted> wanted_;
+  Holders holders_;
+  HeaderSync sync_;
+  BlockTable table_;
+  const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first
+  // As of the start of the table's pass.
+  boost::unordered_flat_map<ledger::Hash, BlockTable::State, std::hash<ledger::Hash>> downloads_;
+  size_t active_bytes_ = 0;
   Instant due_ = kNever;
-  // As of the last advance(). Before the first, every header is early and is tried again then.
-  WallTime wall_{};
 };
 
 }  // namespace tessera::transfer

@@ -23,10 +23,6 @@ constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
 constexpr Duration kLongestQueue = 2s;
 // A request that waits pins its block, and better ones may pass it without end.
 constexpr Duration kRequestLife = kLongestQueue + 1s;
-constexpr int kHeaderDatagramsPerReply = 24;
-constexpr double kHeaderDatagramsPerSecond = 50'000;
-// How far juniors and clients over a share may run ahead of that rate. Seniors go twice as far.
-constexpr Duration kHeaderBurst = 250ms;
 constexpr size_t kWarmBlocks = 4;
 
 constexpr uint32_t kJunior = fastpath::State::kJunior;
@@ -55,8 +51,7 @@ Archive::Archive(Context& context, Inventory& inventory, const Quarantine& quara
       to_peers_(to_peers),
       share_lines_(kShareLines),
       shares_(share_lines_.data(), kShareLines, context.keyring.pass_key()),
-      on_damage_(std::move(on_damage)),
-      header_budget_(kHeaderDatagramsPerSecond) {
+      on_damage_(std::move(on_damage)) {
   while (to_clients_.size() <= kOverShare) to_clients_.emplace_back(kMostRate, &context.port);
 }
 
@@ -180,45 +175,6 @@ void Archive::on_request(wire::Channel& channel, const wire::Request& request, I
   loading_[request.block].push_back({channel, request, place});
   loading_[request.block].back().channel.counter = static_cast<uint32_t>(context_.random());
   context_.count("archive_loads");
-}
-
-void Archive::on_get_headers(wire::Channel& channel, const wire::GetHeaders& request, Instant now) {
-  if (channel.to_client) {
-    const Duration burst = charge(channel, 0, now) < kJunior ? 2 * kHeaderBurst : kHeaderBurst;
-    if (header_budget_.free_at() > now + burst) return;
-  }
-  using Then = wire::Headers::Then;
-  const ledger::HeaderTree& tree = inventory_.tree();
-  wire::Headers reply{.from = request.from, .next = request.from, .then = Then::more_follow};
-  if (reply.next.height <= tree.root()->height) reply.next = {tree.root()->height + 1, 0};
-  for (int sent = 1; reply.then == Then::more_follow; ++sent) {
-    while (reply.headers.size() < reply.headers.capacity() && reply.then != Then::done) {
-      std::vector<const Entry*> level = tree.at_height(reply.next.height);
-      std::erase_if(level, [&](const Entry* entry) { return !inventory_.validated(*entry); });
-      if (level.empty()) reply.then = Then::done;
-      while (reply.next.skip < level.size() && reply.headers.size() < reply.headers.capacity()) {
-        reply.headers.push_back(level[reply.next.skip++]->header);
-      }
-      if (reply.next.skip >= level.size()) reply.next = {reply.next.height + 1, 0};
-    }
-    if (reply.then != Then::done && sent == kHeaderDatagramsPerReply) reply.then = Then::ask_again;
-    channel.send(reply);
-    header_budget_.charge(1, now);
-    if (channel.to_client) charge(channel, 1, now);
-    reply.from = reply.next;
-    reply.headers.clear();
-  }
-}
-
-void Archive::on_describe(wire::Channel& channel, const wire::Describe& request) const {
-  wire::List<wire::Description, decltype(request.blocks)::static_capacity> answers;
-  for (const ledger::Hash& block : request.blocks) {
-    const std::optional<wire::BlockInfo> info = inventory_.describe(block);
-    answers.push_back(
-        info ? wire::Description{block, true, inventory_.tree().find(block)->height, *info}
-             : wire::Description{block});
-  }
-  channel.send_all(answers);
 }
 
 Instant Archive::advance(Instant now) {

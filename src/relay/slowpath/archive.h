@@ -1,5 +1,4 @@
-// Serves what the fast path's cache does not have: headers, descriptions, and blocks from the
-// store.
+// Serves what the fast path's cache does not have: blocks from the store.
 //
 // Old blocks pass through a few places of their own and leave at a part of the port's rate, so no
 // one who catches up can push the tip out of the cache or make another client late. Clients are
@@ -25,8 +24,10 @@ class Archive {
   // Keeps a block at hand that peers are about to ask for.
   void keep(transfer::PreparedBlockPtr prepared);
 
-  void on_get_headers(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
-  void on_describe(wire::Channel& channel, const wire::Describe& request) const;
+  // Charges a client's share for other answers. Returns whether it is senior and within its share.
+  bool charge_answers(const wire::Channel& client, uint64_t datagrams, Instant now) const {
+    return charge(client, datagrams, now) < fastpath::State::kJunior;
+  }
   void on_request(wire::Channel& channel, const wire::Request& request, Instant now);
   Instant advance(Instant now);
 
@@ -62,7 +63,6 @@ class Archive {
   std::list<transfer::PreparedBlockPtr> prepared_;  // the latest used first
   size_t prepared_bytes_ = 0;
   std::map<ledger::Hash, std::vector<Waiting>> loading_;
-  transfer::Pacer header_budget_;
 };
 
 }  // namespace tessera::slowpath

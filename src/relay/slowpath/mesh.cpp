@@ -127,7 +127,7 @@ void Mesh::audit(Peer& peer, Instant now) {
   }
   const ledger::Height top = std::min(peer.holdings.height, inventory_.tip().height);
   const bool all = peer.audits++ > 0;
-  tracker_.scan(peer.id, all ? 0 : top - std::min(top, 2 * wire::kForkWindow), now);
+  tracker_.scan(peer.id, all ? 0 : top - std::min(top, 2 * wire::kForkWindow));
   if (all) peer.audited_difference = difference;
   peer.audit_at = now + kAuditAfter;
   context_.count("audits");

@@ -3,6 +3,7 @@
 #include "slowpath/ahead.h"
 #include "slowpath/announcer.h"
 #include "slowpath/archive.h"
+#include "slowpath/header_service.h"
 #include "slowpath/lookahead.h"
 #include "wire/dispatch.h"
 
@@ -79,6 +80,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Intake intake_{context_, inventory_, mesh_, quarantine_, receipts_, fetcher_, to_peers_};
   Lookahead lookahead_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
+  HeaderService headers_{inventory_, std::bind_front(&Archive::charge_answers, &archive_)};
   Ahead ahead_{context_, mesh_, mempool_};
 
   Instant last_advance_;
@@ -127,9 +129,8 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
   if (sealed.type() == Type::upload) return fetcher_.on_data(sealed.payload, now);
   const bool member = sender.kind != SenderKind::node;
   return wire::dispatch(
-      sealed,
-      [&](const wire::GetHeaders& request) { archive_.on_get_headers(channel, request, now); },
-      [&](const wire::Describe& request) { archive_.on_describe(channel, request); },
+      sealed, [&](const wire::GetHeaders& request) { headers_.answer(channel, request, now); },
+      [&](const wire::Describe& request) { headers_.answer(channel, request, now); },
       [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
       [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
       [&](const wire::TxList& list) {

@@ -149,7 +149,9 @@ TEST(HeaderTree, AnOverlayAddsToItsBaseAndTheFirstSeenWins) {
   HeaderTree overlay(base);
   const Entry* second = extend(overlay, overlay.root(), 2);
   const Entry* third = extend(overlay, overlay.root(), 3);
-  EXPECT_THAT(overlay.at_height(1), testing::ElementsAre(first, second, third));
+  EXPECT_THAT((std::array{overlay.at_height(1, 0), overlay.at_height(1, 1), overlay.at_height(1, 2),
+                          overlay.at_height(1, 3)}),
+              testing::ElementsAre(first, second, third, nullptr));
   EXPECT_EQ(overlay.best(), first);
   const Entry* higher = extend(overlay, third, 1);
   EXPECT_EQ(overlay.best(), higher);

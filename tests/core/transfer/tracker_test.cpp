@@ -2,7 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "transfer/fixtures.h"
+#include "transfer/header_chains.h"
+#include "transfer/table_model.h"
 
 namespace tessera::transfer {
 namespace {
@@ -35,6 +36,174 @@ TEST_F(Tracking, AsksEverMoreRarelyAboutAStalledBlock) {
   EXPECT_EQ(questions_between(0s, 1s), 1U);
   EXPECT_LE(questions_between(1s, 30s), 5U);
   EXPECT_GE(questions_between(30s, 60s), 2U);
+}
+
+TEST(BlockTable, DecidesAsItsModelDoes) {
+  std::mt19937 dice(1);
+  size_t questions = 0;
+  size_t given_up = 0;
+  for (int run = 0; run < 2000; ++run) {
+    Bytes script(1000);
+    std::ranges::generate(script, [&] { return static_cast<uint8_t>(dice()); });
+    TableModel model;
+    ASSERT_TRUE(model.run(script)) << to_hex(script);
+    questions += model.questions;
+    given_up += model.given_up;
+  }
+  EXPECT_GT(questions, 100'000U);
+  EXPECT_GT(given_up, 1000U);
+}
+
+// A client that wants the blocks from `lowest_wanted` up, among holders that never send a body.
+class Following : public testing::Test, protected Fetcher::Owner, protected Tracker::Owner {
+ protected:
+  static constexpr HolderId kNeighbour = 100;
+
+  FakeHolder& add(HolderId id, const ledger::HeaderTree& its_tree, Duration rtt = 40ms) {
+    FakeHolder& holder = holders.try_emplace(id, its_tree, rtt).first->second;
+    if (is_relay(id)) {
+      relays[static_cast<wire::RelayId>(id)] = {holder.source};
+      tracker.set_relays(relays);
+    } else {
+      tracker.add_neighbour(id, {holder.source});
+    }
+    return holder;
+  }
+  void announce(HolderId id, const ledger::Entry* tip) {
+    tracker.on_holdings(id, holdings_at(*tip), {}, now);
+  }
+  void run(Duration span) {
+    for (const Instant end = now + span; now < end; now += 5ms) {
+      tracker.advance(now, wall_now());
+      for (auto& entry : holders) {
+        entry.second.exchange(
+            now, [&](const wire::Headers& page) { tracker.on_headers(entry.first, page, now); },
+            [&](const wire::Description& answer) {
+              tracker.on_description(entry.first, answer, now);
+            });
+      }
+    }
+  }
+  bool fetching(const ledger::Entry* entry) const {
+    return fetcher.last_progress(entry->hash).has_value();
+  }
+
+  void on_download_ended(const Fetcher::Job& /*job*/, Instant /*now*/) override {}
+  bool wants(const ledger::Entry& entry) const override { return entry.height >= lowest_wanted; }
+  bool is_optional(const ledger::Entry& /*entry*/) const override { return true; }
+  void on_unavailable(const ledger::Entry& entry, Instant /*now*/) override {
+    unavailable.push_back(entry.hash);
+  }
+
+  ledger::HeaderTree truth{ledger::ChainParams::regtest()};
+  ledger::HeaderTree lies{truth.params()};
+  ledger::HeaderTree tree{truth.params()};
+  Assembler assembler{nullptr};
+  Fetcher fetcher{assembler, *this, false};
+  Tracker tracker{tree, fetcher, *this, false};
+  std::map<HolderId, FakeHolder> holders;
+  std::map<wire::RelayId, std::vector<SourcePtr>> relays;
+  std::vector<ledger::Hash> unavailable;
+  ledger::Height lowest_wanted = 1;
+  Instant now;
+};
+
+TEST_F(Following, ANeighboursHeadersConnectATipButMakeNothingElseWanted) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 5);
+  const ledger::Entry* unsigned_side = grow(truth, truth.root(), 2, 1);
+  add(kNeighbour, truth);
+  announce(kNeighbour, tip);
+  run(1s);
+  EXPECT_TRUE(fetching(tip));
+  EXPECT_TRUE(fetching(tip->parent));
+  ASSERT_NE(tree.find(unsigned_side->hash), nullptr);
+  tracker.on_description(kNeighbour, {unsigned_side->hash, true, 2, info_of(*unsigned_side)}, now);
+  EXPECT_FALSE(fetching(unsigned_side));
+  EXPECT_EQ(tracker.fetchable(info_of(*unsigned_side)), nullptr);
+}
+
+TEST_F(Following, ANeighbourThatPassesOnHoldingsIsNoSourceYet) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 1);
+  add(kNeighbour, truth).has_bodies = false;
+  announce(kNeighbour, tip);
+  run(30s);
+  EXPECT_FALSE(fetching(tip));
+  EXPECT_NE(tracker.fetchable(info_of(*tip)), nullptr);
+  EXPECT_TRUE(unavailable.empty());
+  holders.at(kNeighbour).has_bodies = true;
+  run(1s);
+  EXPECT_TRUE(fetching(tip));
+}
+
+TEST_F(Following, FortySilentNeighboursDoNotHideTheFarHonestOne) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 3);
+  for (HolderId id = kNeighbour; id <= kNeighbour + 40; ++id) {
+    add(id, truth, id < kNeighbour + 40 ? 10ms : 100ms).silent = id < kNeighbour + 40;
+    announce(id, tip);
+  }
+  run(2500ms);
+  EXPECT_TRUE(fetching(tip->parent->parent));
+}
+
+TEST_F(Following, ABlockIsUnavailableOnlyWhenEveryRelayHasHadItsSay) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 2);
+  add(0, truth).has_bodies = false;
+  FakeHolder& late = add(1, truth);
+  late.has_bodies = false;
+  late.silent = true;
+  announce(0, tip);
+  announce(1, tip);
+  run(5s);
+  EXPECT_TRUE(unavailable.empty());
+  late.silent = false;
+  run(1s);
+  EXPECT_EQ(unavailable, std::vector{tip->parent->hash});
+}
+
+TEST_F(Following, SiblingsFromALyingRelayAreBoundedAndTheHonestForkIsTaken) {
+  const ledger::Entry* first = grow(lies, lies.root(), 1, 1);
+  for (uint32_t tag = 2; tag < 100'000; ++tag) grow(lies, lies.root(), 1, tag);
+  add(0, lies);
+  announce(0, grow(lies, first, 2));
+  run(20s);
+  EXPECT_LE(tree.size(), HeaderSync::kMostSideHeaders + 10);
+
+  add(1, truth);
+  announce(1, grow(truth, truth.root(), 4));
+  run(1s);
+  EXPECT_EQ(tree.best()->hash, truth.best()->hash);
+}
+
+TEST_F(Following, ANeighbourThatComesAgainGetsNoNewAllowance) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 3);
+  for (uint32_t tag = 1; tag < 20'000; ++tag) grow(lies, lies.root(), 1, tag);
+  for (HolderId id = kNeighbour; id < kNeighbour + 5; ++id) {
+    add(id, lies);
+    announce(id, tip);
+    run(2s);
+    tracker.remove_neighbour(id);
+    holders.erase(id);
+  }
+  EXPECT_GE(tree.size(), HeaderSync::kMostSideHeaders);
+  EXPECT_LE(tree.size(), HeaderSync::kMostSideHeaders + 10);
+}
+
+TEST_F(Following, ALongChainIsReadFromOneRelayWithManyRepliesInFlight) {
+  const ledger::Entry* tip = truth.root();
+  for (uint32_t i = 1; i <= 300; ++i) {
+    grow(truth, tip, 1, i);
+    tip = grow(truth, tip, 100);
+  }
+  lowest_wanted = tip->height;
+  for (HolderId id = 0; id < 8; ++id) {
+    add(id, truth, 200ms).lost_per_mille = 2;
+    announce(id, tip);
+  }
+  run(5s);  // One reply at a time would take 18 s.
+  EXPECT_TRUE(fetching(tip));
+  size_t datagrams = 0;
+  for (const auto& [id, holder] : holders) datagrams += holder.answered;
+  EXPECT_LT(datagrams, truth.size() / 14 * 3 / 2);
 }
 
 }  // namespace

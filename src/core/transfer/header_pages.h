@@ -1,0 +1,28 @@
+// Answers questions about headers and blocks, for a relay or a serving client. The caller decides
+// whether the asker may have an answer, and charges it for what was sent.
+#pragma once
+
+#include <functional>
+
+#include "ledger/header_tree.h"
+#include "wire/channel.h"
+
+namespace tessera::transfer {
+
+inline constexpr uint32_t kPagesPerReply = 24;
+inline constexpr uint32_t kHeadersPerReply =
+    kPagesPerReply * decltype(wire::Headers::headers)::static_capacity;
+
+// Lists the entries that `is_listed`, up to the first height that has none. A cursor's `skip`
+// counts unlisted entries too, so a page costs the same however many siblings precede it.
+// Returns the number of datagrams.
+uint32_t send_headers(wire::Channel& channel, const ledger::HeaderTree& tree,
+                      const wire::GetHeaders& request,
+                      const std::function<bool(const ledger::Entry&)>& is_listed);
+
+// `describe` gives nothing for a block that cannot be served. Returns the number of datagrams.
+uint32_t send_descriptions(
+    wire::Channel& channel, const ledger::HeaderTree& tree, const wire::Describe& request,
+    const std::function<std::optional<wire::BlockInfo>(const ledger::Hash&)>& describe);
+
+}  // namespace tessera::transfer

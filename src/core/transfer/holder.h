@@ -1,0 +1,29 @@
+// Someone who can be asked about headers and blocks, over one or more paths.
+#pragma once
+
+#include <map>
+
+#include "ledger/header_tree.h"
+#include "transfer/retry.h"
+#include "transfer/source.h"
+
+namespace tessera::transfer {
+
+// A relay's is its RelayId. A neighbour's is any number that no relay can have.
+using HolderId = uint32_t;
+constexpr bool is_relay(HolderId id) { return id < wire::kMaxRelays; }
+
+struct Holder {
+  std::vector<SourcePtr> paths;
+  const ledger::Entry* tip = nullptr;  // the last of its tips that connected
+  bool announced = false;              // It has passed on holdings, so it may know something.
+
+  // Asks for a description of each, if a path is usable.
+  void describe(std::span<const ledger::Hash> blocks, Instant now) const;
+  Source* path(Instant now) const { return best_path(paths, now); }
+  // With a second margin, as the slow path answers after it has seen to new blocks.
+  Duration timeout(Instant now) const;
+};
+using Holders = std::map<HolderId, Holder>;
+
+}  // namespace tessera::transfer

@@ -1,0 +1,39 @@
+#include "slowpath/header_service.h"
+
+namespace tessera::slowpath {
+namespace {
+
+// Half a Gbit/s at most, and about a fifth of the slow path's thread.
+constexpr double kDatagramsPerSecond = 50'000;
+// How far clients may run ahead of that rate. Those in good standing go twice as far.
+constexpr Duration kBurst = 250ms;
+
+}  // namespace
+
+HeaderService::HeaderService(const Inventory& inventory, Charge charge)
+    : inventory_(inventory), charge_(std::move(charge)), budget_(kDatagramsPerSecond) {}
+
+bool HeaderService::admits(const wire::Channel& channel, Instant now) const {
+  return !channel.to_client ||
+         budget_.free_at() <= now + (charge_(channel, 0, now) ? 2 : 1) * kBurst;
+}
+
+void HeaderService::account(const wire::Channel& channel, uint32_t datagrams, Instant now) {
+  if (!channel.to_client) return;
+  budget_.charge(datagrams, now);
+  charge_(channel, datagrams, now);
+}
+
+void HeaderService::answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now) {
+  if (!admits(channel, now)) return;
+  const auto validated = [&](const ledger::Entry& entry) { return inventory_.validated(entry); };
+  account(channel, transfer::send_headers(channel, inventory_.tree(), request, validated), now);
+}
+
+void HeaderService::answer(wire::Channel& channel, const wire::Describe& request, Instant now) {
+  if (!admits(channel, now)) return;
+  const auto describe = [&](const ledger::Hash& block) { return inventory_.describe(block); };
+  account(channel, transfer::send_descriptions(channel, inventory_.tree(), request, describe), now);
+}
+
+}  // namespace tessera::slowpath

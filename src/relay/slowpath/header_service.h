@@ -1,0 +1,33 @@
+// Answers clients' and peers' questions about headers and blocks.
+//
+// Answers to clients are charged to the asker's share, and all together have a fixed rate. A
+// question that would exceed it is dropped, first those of clients that are not in good standing.
+// Peers are always answered.
+#pragma once
+
+#include "slowpath/inventory.h"
+#include "transfer/header_pages.h"
+#include "transfer/pacer.h"
+
+namespace tessera::slowpath {
+
+class HeaderService {
+ public:
+  // Charges a client's share, and says whether it is in good standing.
+  using Charge = std::function<bool(const wire::Channel&, uint64_t datagrams, Instant now)>;
+
+  HeaderService(const Inventory& inventory, Charge charge);
+
+  void answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
+  void answer(wire::Channel& channel, const wire::Describe& request, Instant now);
+
+ private:
+  bool admits(const wire::Channel& channel, Instant now) const;
+  void account(const wire::Channel& channel, uint32_t datagrams, Instant now);
+
+  const Inventory& inventory_;
+  Charge charge_;
+  transfer::Pacer budget_;
+};
+
+}  // namespace tessera::slowpath

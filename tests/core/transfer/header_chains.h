@@ -1,0 +1,88 @@
+// Chains of bare headers, and a holder that answers questions about them after a round trip.
+#pragma once
+
+#include <random>
+
+#include "transfer/fixtures.h"
+#include "transfer/header_pages.h"
+#include "transfer/holder.h"
+#include "wire/dispatch.h"
+
+namespace tessera::transfer {
+
+// Returns the last of `count` new headers on top of `parent`. `tag` tells branches apart.
+inline const ledger::Entry* grow(ledger::HeaderTree& tree, const ledger::Entry* parent,
+                                 size_t count, uint32_t tag = 0, uint32_t spacing_s = 1) {
+  for (; count > 0; --count) {
+    ledger::Header header{.version = 4,
+                          .parent = parent->hash,
+                          .merkle_root = ledger::sha256d(bytes_of(tag)),
+                          .time = parent->header.time + spacing_s,
+                          .bits = tree.next_bits(parent)};
+    while (!has_claimed_work(header, header.hash(), tree.params())) ++header.nonce;
+    parent = tree.add_checked(header, header.hash());
+  }
+  return parent;
+}
+
+inline wire::BlockInfo info_of(const ledger::Entry& entry) { return {entry.header, 1000}; }
+
+inline wire::Holdings holdings_at(const ledger::Entry& tip) {
+  return {.tip = info_of(tip), .height = tip.height, .work = tip.work, .inventory = tip.height};
+}
+
+struct FakeHolder {
+  explicit FakeHolder(const ledger::HeaderTree& its_tree, Duration rtt = 40ms)
+      : tree(&its_tree),
+        source(std::make_shared<Source>(Source{.channel = {.outbox = &questions},
+                                               .link = std::make_shared<Link>(),
+                                               .usable = true,
+                                               .path = PathEstimator(rtt)})) {}
+  FakeHolder(const FakeHolder&) = delete;
+
+  // Answers what has been asked, and passes the answers that have arrived to `handlers`.
+  void exchange(Instant now, auto... handlers) {
+    Recorder out;
+    wire::Channel back{.outbox = &out};
+    for (const auto& [path, datagram] : questions.take()) {
+      ++asked;
+      if (!silent) answer(back, *wire::Sealed::split(datagram));
+    }
+    for (auto& [path, datagram] : out.take()) {
+      ++answered;
+      if (dice() % 1000 >= lost_per_mille) {
+        on_the_way.emplace(now + source->path.rtt(), std::move(datagram));
+      }
+    }
+    while (!on_the_way.empty() && on_the_way.begin()->first <= now) {
+      const Bytes datagram = std::move(on_the_way.extract(on_the_way.begin()).mapped());
+      wire::dispatch(*wire::Sealed::split(datagram), handlers...);
+    }
+  }
+
+  void answer(wire::Channel& back, const wire::Sealed& question) const {
+    wire::dispatch(
+        question,
+        [&](const wire::GetHeaders& request) {
+          send_headers(back, *tree, request, [](const ledger::Entry&) { return true; });
+        },
+        [&](const wire::Describe& request) {
+          send_descriptions(back, *tree, request, [&](const ledger::Hash& block) {
+            return has_bodies ? std::optional(info_of(*tree->find(block))) : std::nullopt;
+          });
+        });
+  }
+
+  const ledger::HeaderTree* tree;
+  Recorder questions;
+  SourcePtr source;
+  bool silent = false;
+  bool has_bodies = true;
+  uint32_t lost_per_mille = 0;
+  size_t asked = 0;
+  size_t answered = 0;
+  std::minstd_rand dice{1};
+  std::multimap<Instant, Bytes> on_the_way;
+};
+
+}  // namespace tessera::transfer

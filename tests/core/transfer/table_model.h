@@ -1,0 +1,215 @@
+// Drives a BlockTable and a slow, obvious model of it with the same script, and requires the same
+// decisions of both. The unit test draws scripts at random, and the fuzzer evolves them.
+#pragma once
+
+#include <set>
+
+#include "transfer/block_table.h"
+
+namespace tessera::transfer {
+
+class TableModel final : BlockTable::Owner {
+ public:
+  TableModel() {
+    for (uint8_t i = 0; i < kBlocks; ++i) {
+      blocks_[i].entry.height = i / 2;
+      blocks_[i].entry.hash.bytes.fill(i);
+    }
+    table_.set_relays({0, 1, 2});
+  }
+
+  // Returns false at the first difference.
+  bool run(ByteView bytes) {
+    for (Reader script(bytes); !script.rest().empty();) {
+      const auto command = script.get<uint8_t>();
+      const auto argument = script.get<uint8_t>();
+      Block& block = blocks_[argument % kBlocks];
+      const size_t holder = argument / kBlocks % kIds.size();
+      if (!step(command, argument, block, holder)) return false;
+    }
+    return true;
+  }
+
+  size_t questions = 0;
+  size_t given_up = 0;
+
+ private:
+  using State = BlockTable::State;
+  static constexpr size_t kBlocks = 6;
+  static constexpr size_t kRelays = 3;
+  static constexpr std::array<HolderId, 7> kIds{0, 1, 2, 64, 65, 66, 1000};
+  enum class Said : uint8_t { listed, nothing, no, yes };
+
+  struct Memory {
+    std::vector<Said> said = std::vector(kIds.size(), Said::nothing);
+    std::set<size_t> awaited;
+    std::vector<Instant> rounds;  // since it last began to wait afresh
+    std::optional<Instant> first_question;
+    size_t most_asked = 0;
+    Duration timeout{};
+    bool fetching = false;
+
+    bool denied() const { return std::count(said.begin(), said.begin() + kRelays, Said::no) > 0; }
+  };
+  struct Block {
+    ledger::Entry entry;
+    State state = State::lacking;
+    std::optional<Memory> wanted;
+  };
+
+  bool step(uint8_t command, uint8_t argument, Block& block, size_t holder) {
+    switch (command % 16) {
+      case 0:
+      case 1:
+        if (table_.want(block.entry) == block.wanted.has_value()) return false;
+        if (!block.wanted) block.wanted.emplace();
+        return true;
+      case 2:
+        block.state = command / 16 < 5 ? static_cast<State>(command / 16) : State::lacking;
+        return true;
+      case 3:
+        usable_ ^= 1U << holder;
+        return true;
+      case 4:
+        table_.on_listed(block.entry, kIds[holder]);
+        if (block.wanted && block.wanted->said[holder] != Said::yes)
+          block.wanted->said[holder] = Said::listed;
+        return true;
+      case 5:
+        if (holder >= kRelays) remove(holder);
+        return true;
+      case 6:
+      case 7:
+      case 8:
+      case 9:
+        return answer(block, holder, command < 48);
+      case 10:
+        now_ += argument * argument * 100us;
+        return true;
+      default:
+        now_ += argument * 1ms;
+        return advance(1 + command / 32);
+    }
+  }
+
+  void remove(size_t holder) {
+    table_.on_removed(kIds[holder]);
+    for (Block& block : blocks_) {
+      if (!block.wanted) continue;
+      block.wanted->said[holder] = Said::nothing;
+      block.wanted->awaited.erase(holder);
+    }
+  }
+
+  bool answer(Block& block, size_t holder, bool held) {
+    const bool awaited = block.wanted && block.wanted->awaited.contains(holder);
+    if (table_.asked(block.entry, kIds[holder]) != awaited) return false;
+    table_.on_answer(block.entry, kIds[holder], held);
+    if (holder < kRelays) silent_since_[holder].reset();
+    if (!block.wanted) return true;
+    Memory& memory = *block.wanted;
+    const bool first = memory.said[holder] != Said::yes && memory.said[holder] != Said::no;
+    memory.said[holder] = held ? Said::yes : Said::no;
+    memory.awaited.erase(holder);
+    if (first && !held && !memory.fetching && memory.awaited.empty()) memory.rounds.clear();
+    return true;
+  }
+
+  bool nobody_has(const Memory& memory) const {
+    const auto long_ago = [&](std::optional<Instant> then) {
+      return then && now_ - *then >= kSilenceLimit;
+    };
+    for (size_t relay = 0; relay < kRelays; ++relay) {
+      if (memory.said[relay] == Said::no) continue;
+      if (memory.said[relay] == Said::yes) return false;
+      if (!long_ago(silent_since_[relay]) && !long_ago(memory.first_question)) return false;
+    }
+    return memory.denied();
+  }
+
+  static Instant next_round(const Block& block) {
+    const Memory& memory = *block.wanted;
+    if (memory.rounds.empty()) return kLongAgo;
+    const Duration open = memory.rounds.back() - memory.rounds.front();
+    if (block.state == State::lacking) {
+      return memory.rounds.back() + std::min(std::max(open, memory.timeout), kRetryLimit);
+    }
+    if (block.state == State::doubted) return memory.rounds.back() + kRetryLimit;
+    return memory.rounds.back() + std::clamp(open, kRetryLimit, kSilenceLimit);
+  }
+
+  void ask(Block& block, BlockTable::Decisions& decisions) {
+    Memory& memory = *block.wanted;
+    std::vector<size_t> chosen;
+    for (const Said said : {Said::listed, Said::nothing, Said::no, Said::yes}) {
+      for (size_t holder = 0; holder < kIds.size(); ++holder) {
+        const bool room = chosen.size() < std::max<size_t>(1, 3 * memory.most_asked);
+        if (room && usable(holder) && memory.said[holder] == said) chosen.push_back(holder);
+      }
+    }
+    memory.rounds.push_back(now_);
+    memory.timeout = chosen.empty() ? kRetryLimit : timeout_of(chosen.front());
+    memory.most_asked = std::max(memory.most_asked, chosen.size());
+    for (const size_t holder : chosen) {
+      memory.awaited.insert(holder);
+      memory.first_question = memory.first_question.value_or(now_);
+      decisions.questions[kIds[holder]].push_back(block.entry.hash);
+      ++questions;
+    }
+    for (size_t relay = 0; relay < kRelays && !chosen.empty() && memory.denied(); ++relay) {
+      const bool spoke = memory.said[relay] == Said::yes || memory.said[relay] == Said::no;
+      if (!spoke && !silent_since_[relay]) silent_since_[relay] = now_;
+    }
+  }
+
+  bool advance(size_t window) {
+    BlockTable::Decisions expected;
+    size_t under_way = 0;
+    for (Block& block : blocks_) {
+      if (!block.wanted || under_way == window) continue;
+      Memory& memory = *block.wanted;
+      if (block.state == State::lacking && nobody_has(memory) && may_give_up(block.entry)) {
+        expected.unavailable.push_back(&block.entry);
+        block.wanted.reset();
+        ++given_up;
+      } else if (block.state == State::unwanted) {
+        block.wanted.reset();
+      } else if (block.state == State::waiting) {
+        expected.next = std::min(expected.next, now_ + kRetryLimit);
+      } else {
+        const bool fetching = block.state != State::lacking;
+        if (fetching || !memory.denied()) ++under_way;
+        if (fetching != memory.fetching) memory.rounds.assign(fetching ? 1 : 0, now_);
+        memory.fetching = fetching;
+        if (now_ >= next_round(block)) ask(block, expected);
+        expected.next = std::min(expected.next, next_round(block));
+      }
+    }
+    const BlockTable::Decisions actual = table_.advance(*this, window, now_);
+    return actual.questions == expected.questions && actual.unavailable == expected.unavailable &&
+           actual.next == expected.next && actual.next > now_;
+  }
+
+  bool usable(size_t holder) const { return (usable_ >> holder & 1) != 0; }
+  static Duration timeout_of(size_t holder) { return 40ms * (1 + holder * holder); }
+  State state_of(const ledger::Entry& entry) const override {
+    return blocks_[entry.hash.bytes[0]].state;
+  }
+  bool may_give_up(const ledger::Entry& entry) const override { return entry.height < 2; }
+  std::vector<BlockTable::Candidate> candidates(const ledger::Entry& /*entry*/,
+                                                Instant /*now*/) const override {
+    std::vector<BlockTable::Candidate> all;
+    for (size_t holder = 0; holder < kIds.size(); ++holder) {
+      if (usable(holder)) all.push_back({kIds[holder], timeout_of(holder)});
+    }
+    return all;
+  }
+
+  BlockTable table_;
+  std::array<Block, kBlocks> blocks_;
+  std::array<std::optional<Instant>, kRelays> silent_since_;
+  uint32_t usable_ = UINT32_MAX;
+  Instant now_;
+};
+
+}  // namespace tessera::transfer
