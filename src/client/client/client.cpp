@@ -1,14 +1,14 @@
 #include "client/client.h"
 
-#include <list>
 #include <set>
 
 #include "base/error.h"
 #include "client/forwarder.h"
 #include "client/freshness.h"
 #include "client/progress.h"
+#include "client/relay_taker.h"
 #include "client/spreader.h"
-#include "client/submission.h"
+#include "client/submitter.h"
 #include "client/subscriptions.h"
 #include "transfer/tracker.h"
 #include "wire/dispatch.h"
@@ -58,12 +58,10 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   bool receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed,
                       Instant now);
   void on_announced(size_t index, const transfer::Tracker::Push& push, Instant now);
-  void on_offer_status(Contact& contact, const transfer::Source& source,
-                       const wire::OfferStatus& status, Instant now);
-  void on_receipt(ByteView signed_receipt, Instant now);
+  void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
+                       Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
   Instant advance_contacts(Instant now);
-  Instant advance_submissions(Instant now);
   Instant advance_uplink(Instant now);
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
@@ -99,7 +97,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Uploads uploads_;
   Spreader spreader_;
   Forwarder forwarder_;
-  std::list<Submission> submissions_;
+  std::deque<RelayTaker> relay_takers_;  // one for each contact
+  Submitter submitter_{context_, uploads_};
   std::set<ledger::Hash> requested_;
   ledger::Work announced_work_;
   uint64_t datagrams_ = 0;
@@ -122,7 +121,8 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       spreader_(context_, tree_, uploads_) {
   std::map<wire::RelayId, std::vector<transfer::SourcePtr>> paths;
   for (const wire::RosterRelay& relay : options_.roster->relays) {
-    const Contact& contact = contacts_.emplace_back(relay, context_, now);
+    Contact& contact = contacts_.emplace_back(relay, context_, now);
+    submitter_.add(relay_takers_.emplace_back(contact));
     if (!contact.sources().empty()) paths[relay.id] = contact.sources();
   }
   if (paths.empty()) {
@@ -189,10 +189,10 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
       [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
       [&](const wire::UploadRequest& request) {
-        uploads_.on_request(request, contact.id(), *source, now);
+        uploads_.on_request({&relay_takers_[index], source.get()}, request, now);
       },
-      [&](const wire::OfferStatus& status) { on_offer_status(contact, *source, status, now); },
-      [&](const wire::SignedReceipt& message) { on_receipt(message.receipt, now); },
+      [&](const wire::OfferStatus& status) { on_offer_status(index, *source, status, now); },
+      [&](const wire::SignedReceipt& message) { submitter_.on_receipt(message.receipt, now); },
       [&](const wire::TxWant& want) { forwarder_.on_want(want, *source); });
 }
 
@@ -204,27 +204,11 @@ void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& pus
   contacts_due_ = kLongAgo;
 }
 
-void Client::Impl::on_offer_status(Contact& contact, const transfer::Source& source,
+void Client::Impl::on_offer_status(size_t index, transfer::Source& source,
                                    const wire::OfferStatus& status, Instant now) {
-  if (status.state != wire::OfferStatus::State::fetching) {
-    uploads_.on_received(status.block, contact.id(), source);
-  }
+  submitter_.on_status({&relay_takers_[index], &source}, status, now);
   if (status.state == wire::OfferStatus::State::received) {
-    spreader_.on_received(contact, status.block, progress_.tip(), now);
-  }
-  for (Submission& submission : submissions_) {
-    if (submission.prepared().hash() == status.block)
-      submission.on_status(contact.id(), status, now);
-  }
-}
-
-void Client::Impl::on_receipt(ByteView signed_receipt, Instant now) {
-  const std::optional<wire::Receipt> claimed = wire::peek<wire::Receipt>(signed_receipt);
-  for (Submission& submission : submissions_) {
-    if (!claimed || submission.prepared().hash() != claimed->block || submission.result()) continue;
-    if (const auto receipt = wire::verify<wire::Receipt>(signed_receipt, *options_.roster)) {
-      submission.on_receipt(*receipt, now);
-    }
+    spreader_.on_received(contacts_[index], status.block, progress_.tip(), now);
   }
 }
 
@@ -264,7 +248,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
   if (now < contacts_due_) return contacts_due_;
   const bool alone = freshness_.status().value_or(Status::stale) == Status::stale;
   // A submitter needs a valid pass at every relay, also just after its port has changed.
-  const bool needs_all = options_.pool_key || alone || !submissions_.empty();
+  const bool needs_all = options_.pool_key || alone || !submitter_.idle();
   Contact* near = needs_all ? nullptr : subscriptions_.nearest();
   const bool one_serves = std::ranges::count_if(contacts_, &Contact::serves) == 1;
   // Its news decides how the others are polled, so it goes first.
@@ -288,26 +272,14 @@ Instant Client::Impl::advance_contacts(Instant now) {
   return contacts_due_;
 }
 
-Instant Client::Impl::advance_submissions(Instant now) {
-  if (submissions_.empty()) return kNever;
-  Instant next = kNever;
-  for (auto it = submissions_.begin(); it != submissions_.end();) {
-    next = std::min(next, it->advance(now, submissions_.size()));
-    if (it->result()) {
-      context_.listener.on_submitted(*it->result());
-      it = submissions_.erase(it);
-    } else {
-      ++it;
-    }
-  }
-  for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
-  return next;
-}
-
 // Blocks go first. Probes and transactions have the uplink in between.
 Instant Client::Impl::advance_uplink(Instant now) {
-  Instant next = advance_submissions(now);
+  Instant next = submitter_.advance(now);
   next = std::min(next, uploads_.advance(now));
+  if (!submitter_.idle()) {
+    for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
+    if (submitter_.needs_rate()) next = std::min(next, uplink_.advance(contacts_, context_, now));
+  }
   if (!options_.pool_key) return next;
   const bool busy = now < uploads_.busy_until();
   next = std::min(next, busy ? uploads_.busy_until() : uplink_.advance(contacts_, context_, now));
@@ -340,9 +312,7 @@ Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now,
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
   impl_->contacts_due_ = kLongAgo;
   const transfer::RangeSet unconfirmed = impl_->forwarder_.unconfirmed(*block);
-  impl_->submissions_.emplace_back(std::make_shared<transfer::PreparedBlock>(std::move(block)),
-                                   unconfirmed, std::move(options), impl_->context_,
-                                   impl_->contacts_, impl_->uploads_, now);
+  impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
 }
 
 void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now) {

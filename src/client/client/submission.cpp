@@ -2,33 +2,32 @@
 
 #include <fmt/format.h>
 
-#include "transfer/source.h"
+#include "transfer/offer_limits.h"
 
 namespace tessera::client {
 namespace {
 
 using State = wire::OfferStatus::State;
+using Class = UploadQueue::Class;
 using wire::Part;
 
-// Two receipts count together only if both are this recent, or the first disk may be gone.
-constexpr Duration kReceiptLife = 1500ms;
-// Relays named as first have this long to themselves.
-constexpr Duration kHeadStart = 500ms;
-constexpr Duration kBlindAfter = 500ms;
-// An offer may wait 100 ms in the uplink's own queue, and a moment in the relay.
-constexpr Duration kAnswerMargin = 120ms;
-// With more under way, each repeats itself less often. Otherwise the repeats fill a slow uplink,
-// no answer comes, and that calls for more repeats.
-constexpr size_t kSubmissionsAtFullPace = 32;
+// Up to this much of a body goes to every taker at once.
+constexpr uint32_t kSharedBytes = 100 * wire::kPieceBytes;
 // A relay waits a little longer than this for a push to end, and then asks for the rest.
 constexpr Duration kLongestPush = 200ms;
+// Two receipts count together only if both are this recent, or the first disk may be gone.
+constexpr Duration kReceiptLife = 1500ms;
+// After this long, the first way has probably failed: the relays named as first, any relay as
+// against a neighbour, or hearing from one at all. No offer waits longer to be repeated.
+constexpr Duration kHeadStart = 500ms;
+// Those behind this many repeat themselves less often. Otherwise the repeats fill a slow uplink,
+// no answer comes, and that calls for more repeats.
+constexpr size_t kSubmissionsAtFullPace = 32;
 constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
-// 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the uplink.
+// 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the path.
 constexpr double kBlindRate = transfer::mbit_to_bytes_per_s(200);
 constexpr uint32_t kBlindRates = 8;
-// Of the uplink, for all submissions together. Polls must get out, to find the way open again.
-constexpr double kBlindShare = 0.8;
 
 // A relay's words end up on terminals and in logs.
 std::string printable(ByteView text) {
@@ -41,150 +40,230 @@ std::string printable(ByteView text) {
 }  // namespace
 
 Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::RangeSet& unconfirmed,
-                       SubmitOptions options, Context& context, std::deque<Contact>& contacts,
-                       Uploads& uploads, Instant now)
+                       SubmitOptions options, bool follows, Context& context, Uploads& uploads,
+                       Instant now)
     : prepared_(std::move(prepared)),
       unconfirmed_(prepared_->info().sketch_bytes > 0
                        ? unconfirmed
                        : transfer::RangeSet({0, prepared_->info().body_bytes})),
+      options_(std::move(options)),
+      follows_(follows),
       context_(context),
       uploads_(uploads),
-      deadline_(now + options.timeout),
-      blind_pushes_(kBlindRate),
+      began_(now),
+      deadline_(now + options_.timeout),
       blind_at_(now) {
-  Uploads::Item& item = uploads.keep(prepared_->block(), prepared_->info());
-  item.prepared = prepared_;
-  ++item.submissions;
+  uploads.hold(prepared_);
   // With nothing sent ahead, the relay may have no use for a sketch, and needs every byte.
   if (unconfirmed_.ranges().size() == 1 &&
       unconfirmed_.bytes() > prepared_->info().body_bytes / 2 &&
       unconfirmed_.ranges().front().begin < wire::kPieceBytes) {
     unconfirmed_.add({0, unconfirmed_.ranges().front().begin});
   }
-  for (Contact& contact : contacts) {
-    const bool first = options.first.empty() ||
-                       std::ranges::find(options.first, contact.id()) != options.first.end();
-    if (contact.sources().empty() || (!first && options.only_first)) continue;
-    const Instant starts = first ? now : now + kHeadStart;
-    targets_.push_back({.contact = &contact, .starts = starts, .offer_at = starts});
-    if (contact.best_source(now) != nullptr) blind_at_ = now + kBlindAfter;
-  }
-  std::ranges::stable_sort(targets_, {}, [&](const Target& target) {
-    const transfer::Source* source = target.contact->best_source(now);
-    return source != nullptr ? source->path.expected_time() : Duration::max();
-  });
 }
 
-Submission::~Submission() { --uploads_.find(prepared_->hash())->submissions; }
+void Submission::remove(const Taker& taker) {
+  std::erase_if(targets_, [&](const Target& target) { return target.taker == &taker; });
+}
 
-// Of a large body, it holds the first `most_bytes`.
-transfer::SendPlanPtr Submission::first_plan(uint32_t most_bytes) const {
-  auto plan = std::make_shared<transfer::SendPlan>(prepared_);
-  if (const uint32_t sketch_bytes = prepared_->info().sketch_bytes) {
-    plan->add_protected(Part::sketch, {{0, sketch_bytes}}, kExpectedLoss);
+bool Submission::large() const { return unconfirmed_.bytes() > kSharedBytes; }
+
+size_t Submission::units_offered() const {
+  return started() && !delivered() && !pushed_whole_ ? transfer::units_of(prepared_->info()) : 0;
+}
+
+bool Submission::is_first(const Taker& taker) const {
+  return taker.relay() &&
+         (options_.first.empty() ||
+          std::ranges::find(options_.first, *taker.relay()) != options_.first.end());
+}
+
+// When this taker may first be offered the block, as things stand.
+Instant Submission::starts(const Target& target, const Company& company, Instant now) const {
+  if (!is_first(*target.taker)) {
+    if (options_.only_first) return kNever;
+    const bool no_relay =
+        !target.taker->relay() && std::ranges::none_of(targets_, [&](const Target& other) {
+          return other.taker->relay() && other.taker->best_path(now) != nullptr;
+        });
+    if (!no_relay && now < began_ + kHeadStart) return began_ + kHeadStart;
   }
-  if (unconfirmed_.bytes() <= std::max(kSharedUploadBytes, most_bytes)) {
+  if (!follows_) return now;
+  if (delivered()) return delivered_at_ + kHeadStart * patience_;
+  const std::optional<Route> holder = uploads_.holder(now);
+  if (!holder) return company.parent_delivered ? now : kNever;
+  // Whatever makes room also calls advance().
+  const bool has_room = company.parent_started && uploads_.backlog() < kLongestPush &&
+                        company.units_offered < transfer::kOffererUnits;
+  return holder->taker == target.taker && has_room ? now
+                                                   : std::max(uploads_.lease_ends(), now + 1ms);
+}
+
+// A body that is not large is always whole.
+transfer::SendPlanPtr Submission::first_plan(uint32_t most_body_bytes) const {
+  auto plan = std::make_shared<transfer::SendPlan>(prepared_);
+  const wire::BlockInfo& info = prepared_->info();
+  const bool whole = unconfirmed_.bytes() <= std::max(kSharedBytes, most_body_bytes);
+  // Where it is the uplink's rate that counts, a rare loss may as well cost a request.
+  if (follows_ && whole && unconfirmed_.bytes() == info.body_bytes) {
+    plan->add(Part::body, unconfirmed_.ranges());
+    return plan;
+  }
+  if (info.sketch_bytes > 0)
+    plan->add_protected(Part::sketch, {{0, info.sketch_bytes}}, kExpectedLoss);
+  if (whole) {
     plan->add_protected(Part::body, unconfirmed_.ranges(), kExpectedLoss);
   } else {
-    plan->add(Part::body, transfer::RangeSet(unconfirmed_).take_front(most_bytes, SIZE_MAX));
+    plan->add(Part::body, transfer::RangeSet(unconfirmed_).take_front(most_body_bytes, SIZE_MAX));
   }
   return plan;
 }
 
-std::function<void(wire::Channel&)> Submission::opening(const transfer::Source& source,
-                                                        const transfer::SendPlan& plan,
-                                                        Instant now) const {
-  wire::Offer message = offer_of(prepared_->info(), source, context_.stamps.make(now));
-  message.data_follows = plan.datagrams() > 0;
-  return [message](wire::Channel& channel) { channel.send_twice(message); };
+uint32_t Submission::longest_push() const {
+  const double bytes = uploads_.uplink().rate().value_or(0) * to_seconds(kLongestPush);
+  return static_cast<uint32_t>(std::min<double>(bytes, UINT32_MAX));
 }
 
-void Submission::first_push(const Contact& contact, transfer::Source& source, Instant now) {
-  if (receiver_ == nullptr) receiver_ = &contact;
-  const bool nearest = receiver_ == &contact;
-  const bool large = unconfirmed_.bytes() > kSharedUploadBytes;
+// With no plan, only the offer goes, and at once.
+void Submission::push(const Route& route, transfer::SendPlanPtr plan, Class kind, Instant now,
+                      double most_bytes_per_s) {
+  wire::Offer offer = offer_of(prepared_->info(), *route.path, context_.stamps.make(now));
+  if (!plan) return route.path->channel.send_twice(offer);
+  offer.data_follows = plan->datagrams() > 0;
+  uploads_.push(kind, route, std::move(plan), offer, most_bytes_per_s);
+}
+
+void Submission::first_pushes(std::vector<Route> routes, Instant now) {
+  const std::optional<Route> holder = uploads_.holder(now);
+  std::ranges::stable_sort(routes, {}, [&](const Route& route) {
+    return std::tuple(!route.taker->relay(), !holder || route.taker != holder->taker,
+                      route.path->path.expected_time());
+  });
   const UplinkProbe& uplink = uploads_.uplink();
-  // An unmeasured uplink gets one burst. What overflows it is the end, which matters least.
-  bool at_once = uplink.rate() ? uplink.wide() : nearest || just_begun_;
-  uint32_t body_bytes = nearest ? kSharedUploadBytes : 0;
-  // A wide uplink need not wait a round trip to be asked. The others' sketches overtake the body.
-  if (nearest && large && uplink.wide()) {
-    body_bytes = static_cast<uint32_t>(
-        std::min<double>(*uplink.rate() * to_seconds(kLongestPush), UINT32_MAX));
-    at_once = false;
-  }
-  transfer::SendPlanPtr plan = first_plan(body_bytes);
-  if (!at_once && !nearest && (large || !uploads_.has_room(plan->datagrams()))) {
-    plan = std::make_shared<transfer::SendPlan>(prepared_);
-    at_once = true;
-  }
-  uploads_.push(source, plan, opening(source, *plan, now), at_once, now);
-  if (nearest && large) uploads_.give_turn(prepared_->hash(), contact.id(), source, now);
-}
-
-void Submission::offer(Target& target, Instant now) {
-  Contact& contact = *target.contact;
-  transfer::Source* source = contact.best_source(now);
-  target.offer_at = now + 20ms;
-  if (source == nullptr) return;
-  target.pass = source->channel.pass;
-  answer_due_ =
-      std::min(answer_due_, now + uploads_.backlog() + source->path.rtt() + kAnswerMargin);
-  if (target.offers++ == 0) {
-    target.pushed = now;
-    ++target.pushes;
-    first_push(contact, *source, now);
-  } else {
-    // Until the relay says something, the path that was best may be the one that failed.
-    for (const transfer::SourcePtr& other : contact.sources()) {
-      if (target.state && other.get() != source) continue;
-      other->channel.send(offer_of(prepared_->info(), *other, context_.stamps.make(now)));
+  const bool opens = !started();
+  if (opens) receiver_ = routes.front().taker;
+  // On a wide uplink the others' sketches cost little, and may spare them the body.
+  if (large() && uplink.wide()) std::ranges::rotate(routes, routes.begin() + 1);
+  for (Route& route : routes) {
+    if (holder && route.taker == holder->taker) route = *holder;
+    // An unmeasured uplink gets one burst. What overflows it is the end, which matters least.
+    const bool burst = !uplink.rate() && (opens || route.taker == receiver_);
+    transfer::SendPlanPtr plan;
+    if (delivered()) {
+      // It should have the block from the mesh.
+    } else if (follows_) {
+      pushed_whole_ = route.taker == receiver_ && unconfirmed_.bytes() <= longest_push();
+      if (pushed_whole_) plan = first_plan(UINT32_MAX);
+    } else if (route.taker == receiver_) {
+      plan = first_plan(uplink.rate() ? longest_push() : kSharedBytes);
+    } else if (!large() || uplink.wide()) {
+      plan = first_plan(0);
+      if (!burst && !uploads_.has_room(plan->datagrams())) plan = nullptr;
     }
+    push(route, plan, burst ? Class::burst : Class::push, now);
+    if (route.taker == receiver_ && large() && !holder) uploads_.lend(route, now);
   }
-  target.offer_at =
-      now + std::min<Duration>(source->path.rtt() + target.offers * 40ms, 500ms) * patience_;
 }
 
-// The relay may have got nothing so far, or dropped it for its pass, as after a change of port. A
+// Until some path is seen to carry the block, the one that is best for polls may be one that
+// does not.
+void Submission::repeat_offer(const Target& target, transfer::Source& best, Instant now) const {
+  const std::optional<Route> holder = uploads_.holder(now);
+  const bool settled = target.state && (holder || target.state != State::fetching);
+  const transfer::Source* chosen = holder && holder->taker == target.taker ? holder->path : &best;
+  for (const transfer::SourcePtr& path : target.taker->paths()) {
+    if (settled && path.get() != chosen) continue;
+    path->channel.send(offer_of(prepared_->info(), *path, context_.stamps.make(now)));
+  }
+}
+
+// The taker may have got nothing so far, or dropped it for its pass, as after a change of port. A
 // bare offer would cost a round trip each for the sketch, a sample and the rest.
-void Submission::make_good(Target& target, Instant now) const {
-  if (target.offers == 0 || target.state) return;
-  const transfer::Source* source = target.contact->best_source(now);
-  if (source == nullptr) return;
-  if (target.pushes == 1 && !answered_ && target.pushed < target.contact->mended()) {
-    target.offers = 0;
+bool Submission::push_was_lost(const Target& target) const {
+  return target.pushes == 1 && !target.state && !answered_ &&
+         target.pushed < target.taker->mended();
+}
+
+Instant Submission::next_offer(const Target& target, const transfer::Source& best,
+                               const Company& company, Instant now) const {
+  if (target.pushes == 0) return starts(target, company, now);
+  if (push_was_lost(target) || (!target.state && best.channel.pass != target.pass)) return now;
+  return target.offered + target.wait * patience_;
+}
+
+Instant Submission::advance_offers(const Company& company, Instant now) {
+  Instant next = kNever;
+  std::vector<Route> fresh;
+  for (Target& target : targets_) {
+    // A path that comes back does so with a datagram, so advance() is called then.
+    transfer::Source* best = target.taker->best_path(now);
+    if (best == nullptr) continue;
+    if (now >= next_offer(target, *best, company, now)) {
+      ++target.offers;
+      if (target.pushes == 0 || push_was_lost(target)) {
+        target.offers = 1;
+        target.pushed = now;
+        ++target.pushes;
+        fresh.push_back({target.taker, best});
+      } else {
+        repeat_offer(target, *best, now);
+      }
+      target.pass = best->channel.pass;
+      const Duration timeout = uploads_.backlog() + best->path.timeout();
+      target.offered = now;
+      target.wait = std::min(timeout + (target.offers - 1) * best->path.margin(), kHeadStart);
+      if (target.taker->relay()) {
+        unanswered_since_ = std::min(unanswered_since_, now);
+        answer_due_ = std::min(answer_due_, now + timeout);
+        if (!answered_ && blind_rounds_ == 0 && !started()) blind_at_ = now + kHeadStart;
+      }
+    }
+    next = std::min(next, next_offer(target, *best, company, now));
   }
-  if (target.offers == 0 || source->channel.pass != target.pass) target.offer_at = now;
+  if (!fresh.empty()) first_pushes(std::move(fresh), now);
+  return next;
 }
 
-void Submission::note_delivered() {
-  if (!std::exchange(delivered_, true)) context_.listener.on_delivered(prepared_->hash());
+void Submission::note_answer(Instant now) {
+  answered_ = true;
+  unanswered_since_ = answer_due_ = kNever;
+  uploads_.stop_blind_pushes();
+  blind_at_ = now + 3 * kHeadStart * patience_;
 }
 
-void Submission::on_status(wire::RelayId relay, const wire::OfferStatus& status, Instant now) {
-  const auto target =
-      std::ranges::find(targets_, relay, [](const Target& t) { return t.contact->id(); });
+void Submission::note_delivered(Instant now) {
+  if (std::exchange(delivered_at_, std::min(delivered_at_, now)) == kNever) {
+    context_.listener.on_delivered(prepared_->hash());
+  }
+}
+
+void Submission::on_status(const Taker& taker, const wire::OfferStatus& status, Instant now) {
+  const auto target = std::ranges::find(targets_, &taker, &Target::taker);
   if (target == targets_.end() || result_) return;
-  note_answer(now);
-  if (!target->state) uploads_.on_first_answer(prepared_->hash(), relay, now);
   target->state = status.state;
+  if (!taker.relay()) return;
+  note_answer(now);
   if (status.state == State::deferred) deferred_because_ = printable(status.reason);
-  if (status.state == State::received || status.state == State::deferred) note_delivered();
+  if (status.state == State::received || status.state == State::deferred) note_delivered(now);
   if (status.state != State::rejected || !receipts_.empty()) return;
+  follows_ = false;
   // One relay's word is not enough while another can be asked.
-  const auto askable = std::ranges::count_if(
-      targets_, [&](const Target& t) { return t.contact->best_source(now) != nullptr; });
-  if (std::ranges::count(targets_, State::rejected, &Target::state) >=
-      std::min<ptrdiff_t>(askable, 2)) {
-    end(SubmitResult::State::rejected, printable(status.reason));
+  int askable = 0;
+  int rejecting = 0;
+  for (const Target& other : targets_) {
+    if (!other.taker->relay() || (options_.only_first && !is_first(*other.taker))) continue;
+    askable += other.taker->best_path(now) != nullptr;
+    rejecting += other.state == State::rejected;
   }
+  if (rejecting >= std::min(askable, 2))
+    end(SubmitResult::State::rejected, printable(status.reason));
 }
 
 void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
   const auto asked = context_.stamps.made_within(receipt.nonce, kReceiptLife, now);
   if (!asked || result_) return;
   note_answer(now);
-  note_delivered();
+  note_delivered(now);
   std::erase_if(receipts_, [&](const auto& other) { return other.second < now - kReceiptLife; });
   receipts_[receipt.relay] = *asked;
   if (receipts_.size() >= 2) end(SubmitResult::State::saved, "");
@@ -201,68 +280,57 @@ std::string Submission::progress_so_far() const {
                        receipts_.begin()->first);
   }
   if (!deferred_because_.empty()) return deferred_because_;
-  if (std::ranges::none_of(targets_,
-                           [](const Target& target) { return target.state.has_value(); })) {
-    return "no relay answered";
-  }
-  return delivered_ ? "a relay has it but gave no receipt" : "the upload did not finish";
+  if (!answered_) return "no relay answered";
+  return delivered() ? "a relay has it but gave no receipt" : "the upload did not finish";
 }
 
-Instant Submission::advance_blind(Instant now, size_t under_way) {
-  if (!context_.options.pool_key) return kNever;
-  if (blind_pushes_.idle() && now >= blind_at_) {
-    // The first round is short, since an answer may only be slow.
-    transfer::SendPlanPtr plan = first_plan(0);
-    if (blind_rounds_ > 0) {
-      auto whole = std::make_shared<transfer::SendPlan>(prepared_);
-      whole->add_protected(Part::body, {{0, prepared_->info().body_bytes}}, kBlindLoss);
-      plan = whole;
-    }
-    for (const Target& target : targets_) {
-      if (now < target.starts) continue;
-      for (const transfer::SourcePtr& source : target.contact->sources()) {
-        blind_pushes_.enqueue(source->channel, plan,
-                              transfer::push_token(source->channel.session, prepared_->hash()),
-                              opening(*source, *plan, now));
-      }
-    }
+// One path at a time, so that several blocks take turns.
+Instant Submission::advance_blind(Instant now) {
+  if (!context_.options.pool_key || uploads_.pushes_blindly(prepared_->hash())) return kNever;
+  if (const Instant at = std::max(blind_at_, uploads_.lease_ends()); now < at) return at;
+  std::vector<Route> routes;
+  for (const Target& target : targets_) {
+    const bool open =
+        is_first(*target.taker) || (!options_.only_first && now >= began_ + kHeadStart);
+    if (!open || !target.taker->relay()) continue;
+    for (const transfer::SourcePtr& path : target.taker->paths())
+      routes.push_back({target.taker, path.get()});
+  }
+  if (blind_paths_ >= routes.size()) {
+    blind_paths_ = 0;
     ++blind_rounds_;
-    blind_at_ = now + kBlindAfter * patience_ * patience_;
+    return blind_at_ = now + kHeadStart * patience_ * patience_;
   }
-  // The short round and the first whole one both go at the top rate.
-  const double rate = kBlindRate / (1 << ((std::max(blind_rounds_, 2U) - 2) % kBlindRates));
-  const double uplink = uploads_.uplink().rate().value_or(kBlindRate / kBlindShare);
-  blind_pushes_.set_rate(std::min(rate, uplink * kBlindShare / static_cast<double>(under_way)));
-  const Instant next = blind_pushes_.advance(now);
-  return blind_pushes_.idle() ? blind_at_ : next;
+  // The first round is short, since an answer may only be slow. It and the next go at the top rate.
+  transfer::SendPlanPtr plan = first_plan(0);
+  if (blind_rounds_ > 0) {
+    auto whole = std::make_shared<transfer::SendPlan>(prepared_);
+    whole->add_protected(Part::body, {{0, prepared_->info().body_bytes}}, kBlindLoss);
+    plan = whole;
+  }
+  push(routes[blind_paths_++], std::move(plan), Class::blind, now,
+       kBlindRate / (1 << ((std::max(blind_rounds_, 1U) - 1) % kBlindRates)));
+  return now;
 }
 
-void Submission::note_answer(Instant now) {
-  answered_ = true;
-  answer_due_ = kNever;
-  blind_pushes_.clear();
-  blind_at_ = now + 3 * kBlindAfter * patience_;
-}
-
-Instant Submission::advance(Instant now, size_t under_way) {
-  patience_ = static_cast<int>(1 + under_way / kSubmissionsAtFullPace);
+Instant Submission::advance(const Company& company, Instant now) {
+  patience_ = company.older < kSubmissionsAtFullPace
+                  ? 1
+                  : static_cast<int>(1 + company.count / kSubmissionsAtFullPace);
+  // Its time starts once those before it have left.
+  if (!company.parent_delivered && uploads_.holder(now)) {
+    deadline_ = now + options_.timeout;
+    blind_at_ = now + kHeadStart;
+  }
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
   if (result_) return kNever;
   // Perhaps the port has changed, which only a poll can mend.
   if (now >= answer_due_) {
-    answer_due_ = kNever;
-    for (const Target& target : targets_) {
-      target.contact->poll_unless_polled_since(now - kAnswerMargin, now);
-    }
+    for (const Target& target : targets_) target.taker->mend(unanswered_since_, now);
+    unanswered_since_ = answer_due_ = kNever;
   }
-  Instant next = deadline_;
-  for (Target& target : targets_) {
-    make_good(target, now);
-    if (now >= target.offer_at) offer(target, now);
-    next = std::min(next, target.offer_at);
-  }
-  just_begun_ = false;
-  return std::min({next, answer_due_, advance_blind(now, under_way)});
+  const Instant next = advance_offers(company, now);
+  return std::min({next, deadline_, answer_due_, advance_blind(now)});
 }
 
 }  // namespace tessera::client

@@ -1,56 +1,50 @@
-// The blocks that a client can give to relays, and the sharing of its uplink between those.
+// The blocks that a client can give away, and the sharing of its uplink between their takers.
 //
-// An uplink shared by eight relays finishes late for all of them. So a large body goes to one relay
-// at a time; the others are told to wait, and usually get it from that relay first. A relay keeps
-// its turn only while its requests show that data reaches it, at a fair part of the uplink's rate.
+// An uplink shared by eight relays finishes late for all of them. So one path holds a lease, and is
+// sent what it asks for at once: its taker measures the uplink, and paces its own requests. The
+// others get what is spare, and usually have the block from the holder first.
 //
-// That relay measures the uplink from a sample, and then paces its requests to it. Unless the
-// uplink is known to be wide, all other data waits in one short queue here, which is paced to the
-// measured rate or else to 1 Mbit/s.
+// - Acknowledged bytes renew the lease. It lapses when none come within the path's timeout, or
+//   when they come at under a third of the uplink's rate.
+// - A path that has acknowledged a sample takes a lapsed lease. It also takes a live one from a
+//   path that has less, so that a lost request does not start an upload all over again, unless it
+//   was once too slow itself.
+// - A lease for a neighbour, or for a block that some relay has, never holds up a relay that is
+//   taking in a new block.
+// - A wide uplink's spare time goes to anyone. Any other has none while the lease is live, and
+//   otherwise carries one sample at a time for each path, to find those that data reaches.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "client/uplink_probe.h"
-#include "transfer/dispatcher.h"
+#include "client/upload_queue.h"
 
 namespace tessera::client {
 
-// Up to this much of a body goes to every relay at once.
-inline constexpr uint32_t kSharedUploadBytes = 100 * wire::kPieceBytes;
-
 // Of a block, on this path.
-wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& source,
-                     uint64_t nonce = 0);
+wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& path, uint64_t nonce = 0);
 
 class Uploads {
  public:
   // What has become of a block's data on one path.
-  struct Taker {
-    uint64_t download = 0;  // the secret part of its requests' tokens
-    uint32_t received = 0;  // the most that any of them has shown
-    Instant queued_until = kLongAgo;
-    Instant shown_by = kNever;  // A later request should show more.
-    bool starved = false;       // The last one did not.
-    bool overtook = false;      // It has taken the turn from another, which it may do once.
-
+  struct Account {
+    const Taker* taker = nullptr;
+    uint64_t download = 0;      // the secret part of its requests' tokens
+    uint32_t reported = 0;      // the most that any of them has shown
+    uint32_t sent = 0;          // bytes
+    uint32_t acknowledged = 0;  // of those; twice the block at most
+    bool renewed = false;       // It has acknowledged more since it last took the lease.
+    bool slow = false;          // It has lost the lease for that.
     std::set<uint64_t> tokens;  // of its requests
 
     // A copy of a small request must not buy a large reply again.
     bool is_copy(const wire::Request& request);
     // Returns the bytes that the request shows for the first time. A replayed one shows none.
-    uint32_t note_progress(const wire::UploadRequest& request);
-    // Enough has arrived for the relay to know the rate.
+    uint32_t acknowledge(const wire::UploadRequest& message, uint32_t body_bytes);
+    // Enough has arrived for the taker to know the rate.
     bool has_measured() const;
-  };
-  struct Turn {
-    wire::RelayId relay = 0;
-    const transfer::Source* source = nullptr;
-    uint32_t bytes = 0;
-    Instant until = kLongAgo;
-    Instant earned = kLongAgo;  // It is renewed no further. Each byte that arrives moves this on.
-    bool exclusive = false;     // The other relays must wait.
   };
   struct Item {
     ledger::BlockPtr block;
@@ -58,55 +52,69 @@ class Uploads {
     transfer::PreparedBlockPtr prepared;  // made when first needed
     uint32_t submissions = 0;             // It is kept while any is under way.
     bool delivered = false;               // to some relay
-    uint32_t slow_turns = 0;              // that ended for too little progress
-    Turn turn;
-    std::map<const transfer::Source*, Taker> takers;
+    std::map<const transfer::Source*, Account> accounts;
+
+    bool urgent() const { return submissions > 0 && !delivered; }
   };
 
-  explicit Uploads(const UplinkProbe& uplink);
+  explicit Uploads(const UplinkProbe& uplink) : uplink_(uplink) {}
 
-  Item& keep(const ledger::BlockPtr& block, const wire::BlockInfo& info);
   Item* find(const ledger::Hash& hash);
+  // Keeps it as one of the last few.
+  Item& keep(const ledger::BlockPtr& block, const wire::BlockInfo& info);
+  // Keeps it until it is released as often.
+  void hold(const transfer::PreparedBlockPtr& prepared);
+  void release(const ledger::Hash& hash);
+  // Nothing refers to the taker or its paths afterwards.
+  void forget(const Taker& taker);
 
-  // For a kept block. `opening` sends its offer. `at_once` passes the queue by.
-  void push(transfer::Source& source, transfer::SendPlanPtr plan,
-            std::function<void(wire::Channel&)> opening, bool at_once, Instant now);
-  // The relay that has just been pushed the start of a large body is to get the rest.
-  void give_turn(const ledger::Hash& hash, wire::RelayId relay, const transfer::Source& source,
-                 Instant now);
-  Duration backlog() const { return paced_.backlog(); }
+  // Sends a held block's data unasked, behind its offer.
+  void push(UploadQueue::Class kind, const Route& route, transfer::SendPlanPtr plan,
+            const wire::Offer& offer, double most_bytes_per_s = HUGE_VAL);
   // Whether the queue is still short with these in it.
   bool has_room(uint32_t datagrams) const;
+  Duration backlog() const { return queue_.backlog(UploadQueue::Class::push); }
+  bool pushes_blindly(const ledger::Hash& hash) const;
+  void stop_blind_pushes();
 
-  void on_request(const wire::UploadRequest& request, wire::RelayId relay, transfer::Source& source,
-                  Instant now);
-  // The relay is alive, so if it has the turn it keeps it while it takes in the push.
-  void on_first_answer(const ledger::Hash& hash, wire::RelayId relay, Instant now);
-  void on_received(const ledger::Hash& hash, wire::RelayId relay, const transfer::Source& source);
-  Instant advance(Instant now);
+  // Gives the lease on credit to a path that has just been pushed the start of a block.
+  void lend(const Route& route, Instant now);
+  // Who holds a live lease for a block that no relay has yet, if anyone.
+  std::optional<Route> holder(Instant now) const;
+  Instant lease_ends() const;
+
+  void on_request(const Route& route, const wire::UploadRequest& message, Instant now);
+  // It wants no more of the block.
+  void on_received(const Route& route, const ledger::Hash& hash, Instant now);
+  Instant advance(Instant now) { return queue_.advance(now); }
 
   const UplinkProbe& uplink() const { return uplink_; }
   // A block needs the uplink until then at least.
-  Instant busy_until() const { return busy_until_; }
+  Instant busy_until() const { return std::max(lease_ends(), queue_.idle_at() + backlog()); }
 
  private:
-  double paced_rate() const;
-  const transfer::Source* leader(Instant now) const;
-  Duration time_earned(const Item& item, uint32_t bytes) const;
-  void update_turn(Item& item, const Turn& fresh, uint32_t progress, bool starved,
-                   Instant now) const;
-  bool overtakes(const Item& item, const Taker& taker) const;
-  void send(transfer::Source& source, transfer::SendPlanPtr plan, uint64_t token,
-            std::function<void(wire::Channel&)> opening, bool at_once, Instant now);
-  void cancel_queued(const Item& item, const transfer::Source* only = nullptr);
-  void answer(Item& item, const wire::Request& request, transfer::Source& source, bool at_once,
-              uint32_t most_bytes, Instant now);
+  struct Lease {
+    Route route;
+    bool urgent = false;
+    Instant renewed;
+    Instant earned;  // Each acknowledged byte moves this on.
+
+    Instant silent_at() const { return renewed + kUplinkQueue + route.path->path.timeout(); }
+  };
+
+  double rate() const;
+  void enqueue(UploadQueue::Class kind, const Route& route, transfer::SendPlanPtr plan,
+               uint64_t token, transfer::Transmission::Opening opening, double bytes_per_s);
+  bool bars(const Route& route, const Item& item, Instant now) const;
+  void update_lease(const Route& route, Item& item, uint32_t bytes, Instant now);
+  void grant(const Route& route, bool urgent, Instant from);
 
   const UplinkProbe& uplink_;
-  std::vector<Item> items_;
-  transfer::Dispatcher unpaced_;
-  transfer::Dispatcher paced_;
-  Instant busy_until_ = kLongAgo;
+  std::map<ledger::Hash, Item> items_;
+  std::list<ledger::Hash> kept_;  // those that nothing holds, the oldest first
+  UploadQueue queue_;
+  std::optional<Lease> lease_;
+  double leeway_ = 1;  // doubles with each lease that is too slow, until a block is delivered
 };
 
 }  // namespace tessera::client

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "transfer/offer_limits.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -11,18 +13,16 @@ using ledger::Hash;
 using ledger::HeaderVerdict;
 using State = wire::OfferStatus::State;
 using Job = transfer::Fetcher::Job;
+using transfer::kOffererUnits;
+using transfer::units_of;
 
-// Bodies being collected at once, counted in 64 KB so that small blocks can be many.
-constexpr size_t kUnitBytes = 1 << 16;
+// Bodies being collected at once.
 constexpr size_t kNodeUnits = 1024;
 constexpr size_t kPoolUnits = 2048;
-constexpr size_t kOffererUnits = 128;
 // A download must have had this long before it is pushed out for being slow.
 constexpr Duration kTrial = 500ms;
 constexpr size_t kMostOfferers = 1024;
 constexpr double kMeshLoss = 0.005;
-
-size_t units_of(const wire::BlockInfo& info) { return info.body_bytes / kUnitBytes + 4; }
 
 transfer::Claim claim_of(bool data_follows, const fastpath::Sender& sender, const Hash& hash) {
   return {data_follows ? transfer::push_token(sender.session, hash) : 0};
@@ -189,9 +189,9 @@ void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wir
                            Instant now) {
   const Hash hash = offer.info.header.hash();
   peer_offers_.push_back({hash, peer.id});
-  to_peers_.cancel_if([&](const wire::Channel& channel, const transfer::PreparedBlock& prepared) {
-    return channel.path == peer.channel().path && prepared.hash() == hash;
-  });
+  for (const Forward& forward : forwards_) {
+    if (forward.peer == peer.id && forward.block == hash) to_peers_.cancel(forward.job);
+  }
   size_t units = 0;
   for (const Job& job : fetcher_.jobs()) units += job.offerer ? 0 : units_of(job.download->info());
   if (judge(offer.info, hash, true) || units > kPoolUnits) return;
@@ -222,9 +222,11 @@ void Intake::forward(const Arrival& arrival, bool with_data) {
         std::ranges::find(peer_offers_, std::pair(prepared.hash(), peer->id)) != peer_offers_.end();
     if (has_it || peer->holdings.tip.header == prepared.info().header) continue;
     const wire::PeerOffer offer{.info = prepared.info(), .data_follows = with_data};
-    to_peers_.enqueue(peer->channel(), plan,
-                      transfer::push_token(peer->channel().session, prepared.hash()),
-                      [offer](wire::Channel& channel) { channel.send_twice(offer); });
+    const uint64_t job = to_peers_.enqueue(
+        peer->channel(), plan, transfer::push_token(peer->channel().session, prepared.hash()),
+        [offer](wire::Channel& channel) { channel.send_twice(offer); });
+    if (forwards_.full()) to_peers_.cancel(forwards_.front().job);
+    forwards_.push_back({prepared.hash(), peer->id, job});
   }
 }
 

@@ -44,6 +44,11 @@ class Intake {
     wire::BlockInfo bad_info;
     ledger::BodyFault fault = ledger::BodyFault::none;
   };
+  struct Forward {
+    ledger::Hash block;
+    wire::RelayId peer = 0;
+    uint64_t job = 0;
+  };
   using OffererKey = std::pair<uint64_t, uint64_t>;  // its credential, and a hash of its address
 
   // Nothing if the body should be fetched.
@@ -66,6 +71,8 @@ class Intake {
   std::map<OffererKey, Offerer> offerers_;
   boost::circular_buffer<std::pair<ledger::Hash, wire::RelayId>> peer_offers_{256};
   DeepForks deep_forks_{inventory_};
+  // An older one that still waits is dropped. Its peer fetches the block when it hears of the tip.
+  boost::circular_buffer<Forward> forwards_{1024};
   transfer::Pacer bad_bodies_{20};        // a second, from nodes; each costs about 5 ms
   transfer::Pacer started_bytes_{256e6};  // likewise; clearing that much memory takes 5% of a core
 };

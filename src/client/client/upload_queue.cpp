@@ -1,0 +1,48 @@
+#include "client/upload_queue.h"
+
+#include "transfer/link.h"
+
+namespace tessera::client {
+namespace {
+
+Duration time_for(double bytes, const UploadQueue::Job& job) {
+  return from_seconds(bytes / job.bytes_per_s);
+}
+
+}  // namespace
+
+void UploadQueue::add(Job job) {
+  const auto place = std::ranges::upper_bound(jobs_, job.kind, {}, &Job::kind);
+  jobs_.insert(place, std::move(job));
+}
+
+Duration UploadQueue::backlog(Class kind) const {
+  Duration total{};
+  for (const Job& job : jobs_) {
+    if (job.kind > kind) break;
+    if (job.kind == Class::burst) continue;
+    total += time_for(job.transmission.datagrams_left() * transfer::kWireBytesPerDatagram, job);
+  }
+  return total;
+}
+
+Instant UploadQueue::advance(Instant now) {
+  constexpr Duration kBurst = transfer::Transmission::kBurst;
+  while (!jobs_.empty()) {
+    Job& job = jobs_.front();
+    const bool burst = job.kind == Class::burst;
+    const Duration train =
+        time_for(transfer::Link::kLeastTrain * transfer::kWireBytesPerDatagram, job);
+    const Duration lead =
+        job.kind == Class::push ? std::max(kUplinkQueue / 2 - train, kBurst) : kBurst;
+    if (!burst && idle_at_ > now + lead) return idle_at_ - lead + kBurst / 2;
+    const size_t bytes = job.transmission.send_train(burst ? HUGE_VAL : job.bytes_per_s);
+    // What the uplink's queue cannot hold is dropped there, or the uplink is faster than it seems.
+    idle_at_ = std::min(std::max(idle_at_, now) + time_for(static_cast<double>(bytes), job),
+                        burst ? now + kUplinkQueue : kNever);
+    if (job.transmission.datagrams_left() == 0) jobs_.pop_front();
+  }
+  return kNever;
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,51 @@
+// The one queue through which blocks leave a client: the most urgent class first, and otherwise in
+// order.
+#pragma once
+
+#include <list>
+
+#include "client/taker.h"
+#include "transfer/transmission.h"
+
+namespace tessera::client {
+
+// What the uplink's own queue is taken to hold.
+inline constexpr Duration kUplinkQueue = 100ms;
+
+class UploadQueue {
+ public:
+  enum class Class : uint8_t {
+    burst,  // It leaves at once, and the others wait while the uplink carries it.
+    push,   // It may fill half of the uplink's queue, so that a low measure does not delay it.
+    spare,  // It leaves only as the uplink falls idle.
+    blind,  // Likewise, and nothing waits for it.
+  };
+  struct Job {
+    Class kind;
+    Route route;
+    ledger::Hash block;
+    double bytes_per_s;  // at which the uplink is taken to carry it
+    transfer::Transmission transmission;
+  };
+
+  void add(Job job);
+  template <class Predicate>
+  void cancel_if(Predicate predicate) {
+    jobs_.remove_if(predicate);
+  }
+  template <class Predicate>
+  bool holds(Predicate predicate) const {
+    return std::ranges::any_of(jobs_, predicate);
+  }
+  // How long a job of this class would wait.
+  Duration backlog(Class kind) const;
+  // When all that has been sent should have left the uplink.
+  Instant idle_at() const { return idle_at_; }
+  Instant advance(Instant now);
+
+ private:
+  std::list<Job> jobs_;
+  Instant idle_at_ = kLongAgo;
+};
+
+}  // namespace tessera::client
