@@ -3,13 +3,13 @@
 #include <set>
 
 #include "base/error.h"
-#include "client/forwarder.h"
+#include "client/catch_up_offers.h"
 #include "client/freshness.h"
 #include "client/progress.h"
 #include "client/relay_taker.h"
-#include "client/spreader.h"
 #include "client/submitter.h"
 #include "client/subscriptions.h"
+#include "client/transaction_sender.h"
 #include "transfer/tracker.h"
 #include "wire/dispatch.h"
 
@@ -95,8 +95,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Subscriptions subscriptions_;
   UplinkProbe uplink_;
   Uploads uploads_;
-  Spreader spreader_;
-  Forwarder forwarder_;
+  CatchUpOffers catch_up_offers_;
+  TransactionSender transactions_;
   std::deque<RelayTaker> relay_takers_;  // one for each contact
   Submitter submitter_{context_, uploads_};
   std::set<ledger::Hash> requested_;
@@ -118,7 +118,7 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       tracker_(tree_, fetcher_, *this, false),
       subscriptions_(context_),
       uploads_(uplink_),
-      spreader_(context_, tree_, uploads_) {
+      catch_up_offers_(context_, tree_, uploads_) {
   std::map<wire::RelayId, std::vector<transfer::SourcePtr>> paths;
   for (const wire::RosterRelay& relay : options_.roster->relays) {
     Contact& contact = contacts_.emplace_back(relay, context_, now);
@@ -193,7 +193,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       },
       [&](const wire::OfferStatus& status) { on_offer_status(index, *source, status, now); },
       [&](const wire::SignedReceipt& message) { submitter_.on_receipt(message.receipt, now); },
-      [&](const wire::TxWant& want) { forwarder_.on_want(want, *source); });
+      [&](const wire::TxWant& want) { transactions_.on_want(want, *source); });
 }
 
 void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& push, Instant now) {
@@ -208,7 +208,7 @@ void Client::Impl::on_offer_status(size_t index, transfer::Source& source,
                                    const wire::OfferStatus& status, Instant now) {
   submitter_.on_status({&relay_takers_[index], &source}, status, now);
   if (status.state == wire::OfferStatus::State::received) {
-    spreader_.on_received(contacts_[index], status.block, progress_.tip(), now);
+    catch_up_offers_.on_received(contacts_[index], status.block, progress_.tip(), now);
   }
 }
 
@@ -262,7 +262,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
   if (options_.follow && (now >= review_at_ || subscriptions_.adrift(now))) {
     review_at_ = now + kReviewPeriod;
     subscriptions_.renew(contacts_, now);
-    spreader_.look(contacts_, progress_.tip(), now);
+    catch_up_offers_.look(contacts_, progress_.tip(), now);
   } else if (options_.follow && review_at_ <= now + 50ms) {
     contacts_due_ = std::min(contacts_due_, review_at_);
   }
@@ -284,7 +284,7 @@ Instant Client::Impl::advance_uplink(Instant now) {
   const bool busy = now < uploads_.busy_until();
   next = std::min(next, busy ? uploads_.busy_until() : uplink_.advance(contacts_, context_, now));
   if (busy && uplink_.thin()) return next;
-  return std::min(next, forwarder_.advance(contacts_, uplink_, now));
+  return std::min(next, transactions_.advance(contacts_, uplink_, now));
 }
 
 Instant Client::Impl::advance(Instant now, WallTime wall) {
@@ -311,12 +311,12 @@ Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now,
 
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
   impl_->contacts_due_ = kLongAgo;
-  const transfer::RangeSet unconfirmed = impl_->forwarder_.unconfirmed(*block);
+  const transfer::RangeSet unconfirmed = impl_->transactions_.unconfirmed(*block);
   impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
 }
 
 void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now) {
-  if (impl_->options_.pool_key) impl_->forwarder_.add(transactions, now);
+  if (impl_->options_.pool_key) impl_->transactions_.add(transactions, now);
 }
 
 void Client::fetch(const ledger::Hash& block) {
@@ -329,7 +329,7 @@ void Client::fetch(const ledger::Hash& block) {
 const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }
 const Entry& Client::tip() const { return impl_->progress_.tip(); }
 std::optional<Status> Client::status() const { return impl_->freshness_.status(); }
-size_t Client::unsent_transactions() const { return impl_->forwarder_.waiting(); }
+size_t Client::unsent_transactions() const { return impl_->transactions_.waiting(); }
 
 std::vector<RelayView> Client::relays(Instant now) const {
   std::vector<RelayView> views;

@@ -9,17 +9,19 @@ Duration time_for(double bytes, const UploadQueue::Job& job) {
   return from_seconds(bytes / job.bytes_per_s);
 }
 
+auto place_of(const UploadQueue::Job& job) { return std::pair(job.kind, job.rank); }
+
 }  // namespace
 
 void UploadQueue::add(Job job) {
-  const auto place = std::ranges::upper_bound(jobs_, job.kind, {}, &Job::kind);
+  const auto place = std::ranges::upper_bound(jobs_, place_of(job), {}, place_of);
   jobs_.insert(place, std::move(job));
 }
 
-Duration UploadQueue::backlog(Class kind) const {
+Duration UploadQueue::backlog(Class kind, uint32_t rank) const {
   Duration total{};
   for (const Job& job : jobs_) {
-    if (job.kind > kind) break;
+    if (place_of(job) > std::pair(kind, rank)) break;
     if (job.kind == Class::burst) continue;
     total += time_for(job.transmission.datagrams_left() * transfer::kWireBytesPerDatagram, job);
   }

@@ -1,5 +1,4 @@
-// The one queue through which blocks leave a client: the most urgent class first, and otherwise in
-// order.
+// The one queue through which blocks leave a client: by class, by rank, and otherwise in order.
 #pragma once
 
 #include <list>
@@ -22,6 +21,7 @@ class UploadQueue {
   };
   struct Job {
     Class kind;
+    uint32_t rank;  // within its class, the lower first
     Route route;
     ledger::Hash block;
     double bytes_per_s;  // at which the uplink is taken to carry it
@@ -37,8 +37,8 @@ class UploadQueue {
   bool holds(Predicate predicate) const {
     return std::ranges::any_of(jobs_, predicate);
   }
-  // How long a job of this class would wait.
-  Duration backlog(Class kind) const;
+  // How long such a job would wait for the others.
+  Duration backlog(Class kind, uint32_t rank = 0) const;
   // When all that has been sent should have left the uplink.
   Instant idle_at() const { return idle_at_; }
   Instant advance(Instant now);

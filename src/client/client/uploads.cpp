@@ -96,7 +96,12 @@ double Uploads::rate() const { return uplink_.rate().value_or(kAssumedRate) * 0.
 
 bool Uploads::has_room(uint32_t datagrams) const {
   const double bytes = static_cast<double>(datagrams) * transfer::kWireBytesPerDatagram;
-  return queue_.backlog(Class::spare) + from_seconds(bytes / rate()) <= kPatience;
+  return backlog() + from_seconds(bytes / rate()) <= kPatience;
+}
+
+// Samples go first to the paths that have lost least.
+uint32_t Uploads::rank_of(const Account& account) const {
+  return uplink_.wide() ? 0 : account.sent - account.acknowledged;
 }
 
 void Uploads::enqueue(Class kind, const Route& route, transfer::SendPlanPtr plan, uint64_t token,
@@ -104,8 +109,10 @@ void Uploads::enqueue(Class kind, const Route& route, transfer::SendPlanPtr plan
   const ledger::Hash hash = plan->prepared().hash();
   Account& account = items_.at(hash).accounts[route.path];
   account.taker = route.taker;
+  const uint32_t rank = kind == Class::spare ? rank_of(account) : 0;
   account.sent = std::min(account.sent + plan->datagrams() * wire::kPieceBytes, UINT32_MAX / 2);
   queue_.add({kind,
+              rank,
               route,
               hash,
               bytes_per_s,
@@ -210,14 +217,15 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   };
   const bool spare =
       uplink_.wide() || (!queue_.holds(is_own) && (leased || !bars(route, *item, now)));
-  if (!at_once && !(spare && has_room(0))) return refuse(request, path);
+  const Duration wait =
+      std::max(queue_.idle_at() - now, Duration{}) + queue_.backlog(Class::spare, rank_of(account));
+  if (!at_once && (!spare || wait > kPatience)) return refuse(request, path);
 
   transfer::RangeSet asked;
   for (const wire::Range& range : ranges) asked.add(range);
   auto plan = std::make_shared<transfer::SendPlan>(item->prepared);
   plan->add(request.part,
             asked.take_front(at_once || uplink_.wide() ? UINT32_MAX : kSampleBytes, SIZE_MAX));
-  const Duration wait = std::max(queue_.idle_at() - now, Duration{}) + queue_.backlog(Class::spare);
   if (at_once) {
     // It has stopped waiting for its push, and will ask for that too.
     queue_.cancel_if([&](const Job& job) { return is_own(job) && job.kind != Class::burst; });

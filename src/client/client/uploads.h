@@ -103,6 +103,7 @@ class Uploads {
   };
 
   double rate() const;
+  uint32_t rank_of(const Account& account) const;
   void enqueue(UploadQueue::Class kind, const Route& route, transfer::SendPlanPtr plan,
                uint64_t token, transfer::Transmission::Opening opening, double bytes_per_s);
   bool bars(const Route& route, const Item& item, Instant now) const;

@@ -43,10 +43,19 @@ const std::string* Quarantine::verdict_on(const Hash& hash) const {
   return found != verdicts_.end() ? &found->second : nullptr;
 }
 
+// Higher blocks do not count, or offered ones that wait for this very block would hold it up.
 bool Quarantine::has_room_for(const Entry& entry) const {
-  return inventory_.validated(*entry.parent) ||
-         (items_.size() < kMostItems / kCatchUpShare && bytes_ < kMostBytes / kCatchUpShare &&
-          entry.height < inventory_.tip().height + kMostItems / kCatchUpShare);
+  if (inventory_.validated(*entry.parent)) return true;
+  if (entry.height >= inventory_.tip().height + kMostItems / kCatchUpShare) return false;
+  size_t items = 0;
+  size_t bytes = 0;
+  for (const auto& [hash, item] : items_) {
+    const Entry* other = inventory_.tree().find(hash);
+    if (other == nullptr || other->height > entry.height) continue;
+    ++items;
+    bytes += size_of(item);
+  }
+  return items < kMostItems / kCatchUpShare && bytes < kMostBytes / kCatchUpShare;
 }
 
 void Quarantine::erase(Items::iterator item) {

@@ -1,10 +1,10 @@
 #include "slowpath/slow_path.h"
 
-#include "slowpath/ahead.h"
 #include "slowpath/announcer.h"
 #include "slowpath/archive.h"
+#include "slowpath/early_checks.h"
 #include "slowpath/header_service.h"
-#include "slowpath/lookahead.h"
+#include "slowpath/transaction_intake.h"
 #include "wire/dispatch.h"
 
 namespace tessera::slowpath {
@@ -78,10 +78,10 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Quarantine quarantine_{context_, inventory_, floor_, *this};
   Receipts receipts_{context_, inventory_, mesh_};
   Intake intake_{context_, inventory_, mesh_, quarantine_, receipts_, fetcher_, to_peers_};
-  Lookahead lookahead_{context_, fetcher_, intake_, quarantine_};
+  EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
   HeaderService headers_{inventory_, std::bind_front(&Archive::charge_answers, &archive_)};
-  Ahead ahead_{context_, mesh_, mempool_};
+  TransactionIntake transactions_{context_, mesh_, mempool_};
 
   Instant last_advance_;
   Instant tip_moved_;
@@ -106,7 +106,7 @@ void SlowPath::Impl::refetch_damaged() {
 
 void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant now) {
   archive_.keep(arrival.prepared);
-  ahead_.on_accepted(arrival.prepared->block(), now);
+  transactions_.on_accepted(arrival.prepared->block(), now);
   receipts_.on_held(entry.hash);
   resync_.on_progress(now);
   fetcher_.cancel_if(
@@ -134,10 +134,10 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
       [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
       [&](const wire::TxList& list) {
-        if (member && sender.proven) channel.send(ahead_.on_list(sender, list, now));
+        if (member && sender.proven) channel.send(transactions_.on_list(sender, list, now));
       },
       [&](const wire::TxData& data) {
-        if (member) ahead_.on_data(sender, data, now);
+        if (member) transactions_.on_data(sender, data, now);
       });
 }
 
@@ -211,7 +211,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
 
   // In the order of a block's way through the relay, so that each step follows in the same call.
   tracker_.advance(now, wall);
-  lookahead_.advance();
+  early_checks_.advance();
   Instant next = fetcher_.advance(now);
   next = std::min(next, quarantine_.advance(now));
   if (!resync_.done()) {
@@ -227,7 +227,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
   receipts_.advance(now);
-  return std::min({next, tracker_.advance(now, wall), archive_.advance(now), ahead_.advance(now)});
+  return std::min(
+      {next, tracker_.advance(now, wall), archive_.advance(now), transactions_.advance(now)});
 }
 
 void SlowPath::Impl::reload(Identity identity) {

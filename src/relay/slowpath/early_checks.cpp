@@ -1,4 +1,4 @@
-#include "slowpath/lookahead.h"
+#include "slowpath/early_checks.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -16,7 +16,7 @@ constexpr uint32_t kOverlap = 2 << 10;
 
 }  // namespace
 
-RangeSet& Lookahead::taken_of(const ledger::Hash& block) {
+RangeSet& EarlyChecks::taken_of(const ledger::Hash& block) {
   for (auto& [hash, taken] : taken_) {
     if (hash == block) return taken;
   }
@@ -25,7 +25,7 @@ RangeSet& Lookahead::taken_of(const ledger::Hash& block) {
 }
 
 // Nothing until enough has come that neither the mempool nor an earlier job had.
-Bytes Lookahead::take_arrived(transfer::Download& download) {
+Bytes EarlyChecks::take_arrived(transfer::Download& download) {
   if (download.bytes_received() < kLeastBytes) return {};
   RangeSet arrived = download.novel();
   arrived.remove(download.missing());
@@ -48,13 +48,13 @@ Bytes Lookahead::take_arrived(transfer::Download& download) {
   return bytes;
 }
 
-void Lookahead::start(std::function<void()> work) {
+void EarlyChecks::start(std::function<void()> work) {
   busy_ = true;
   context_.count("early_checks");
   context_.host.run(Host::Worker::precheck, std::move(work), [this](Instant) { busy_ = false; });
 }
 
-void Lookahead::advance() {
+void EarlyChecks::advance() {
   if (busy_) return;
   store::Chain& chain = context_.chain;
   if (const Quarantine::Item* next = quarantine_.next_in_line();

@@ -8,9 +8,9 @@
 
 namespace tessera::client {
 
-class Spreader {
+class CatchUpOffers {
  public:
-  Spreader(Context& context, const ledger::HeaderTree& tree, Uploads& uploads)
+  CatchUpOffers(Context& context, const ledger::HeaderTree& tree, Uploads& uploads)
       : context_(context), tree_(tree), uploads_(uploads) {}
 
   // Call about once a second.

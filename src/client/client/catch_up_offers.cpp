@@ -1,4 +1,4 @@
-#include "client/spreader.h"
+#include "client/catch_up_offers.h"
 
 namespace tessera::client {
 namespace {
@@ -9,7 +9,7 @@ constexpr Duration kScatter = 3s;
 
 }  // namespace
 
-void Spreader::look(std::deque<Contact>& contacts, const ledger::Entry& tip, Instant now) {
+void CatchUpOffers::look(std::deque<Contact>& contacts, const ledger::Entry& tip, Instant now) {
   for (Contact& contact : contacts) {
     const ledger::Entry* theirs = tree_.find(contact.held_tip());
     if (theirs == nullptr || theirs->work >= tip.work || contact.best_source(now) == nullptr) {
@@ -22,8 +22,8 @@ void Spreader::look(std::deque<Contact>& contacts, const ledger::Entry& tip, Ins
   }
 }
 
-void Spreader::on_received(Contact& contact, const ledger::Hash& block, const ledger::Entry& tip,
-                           Instant now) {
+void CatchUpOffers::on_received(Contact& contact, const ledger::Hash& block,
+                                const ledger::Entry& tip, Instant now) {
   const auto lag = lags_.find(contact.id());
   const ledger::Entry* entry = tree_.find(block);
   if (lag == lags_.end() || entry == nullptr || lag->second.received == entry) return;
@@ -31,7 +31,8 @@ void Spreader::on_received(Contact& contact, const ledger::Hash& block, const le
   offer_next(contact, lag->second, tip, now);
 }
 
-void Spreader::offer_next(Contact& contact, const Lag& lag, const ledger::Entry& tip, Instant now) {
+void CatchUpOffers::offer_next(Contact& contact, const Lag& lag, const ledger::Entry& tip,
+                               Instant now) {
   using ledger::HeaderTree;
   const ledger::Entry* theirs = lag.received != nullptr ? lag.received : tree_.find(lag.tip);
   const ledger::Entry* next =

@@ -13,10 +13,10 @@
 
 namespace tessera::slowpath {
 
-class Lookahead {
+class EarlyChecks {
  public:
-  Lookahead(Context& context, const transfer::Fetcher& fetcher, Intake& intake,
-            const Quarantine& quarantine)
+  EarlyChecks(Context& context, const transfer::Fetcher& fetcher, Intake& intake,
+              const Quarantine& quarantine)
       : context_(context), fetcher_(fetcher), intake_(intake), quarantine_(quarantine) {}
 
   // Call it before the fetcher's, so that a job runs while a finished body is hashed.

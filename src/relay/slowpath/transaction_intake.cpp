@@ -1,4 +1,4 @@
-#include "slowpath/ahead.h"
+#include "slowpath/transaction_intake.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -18,11 +18,13 @@ uint64_t account_of(const fastpath::Sender& sender) {
 
 }  // namespace
 
-wire::TxWant Ahead::on_list(const fastpath::Sender& sender, const wire::TxList& list, Instant now) {
+wire::TxWant TransactionIntake::on_list(const fastpath::Sender& sender, const wire::TxList& list,
+                                        Instant now) {
   return receiver_.on_list(list, account_of(sender), now);
 }
 
-void Ahead::on_data(const fastpath::Sender& sender, const wire::TxData& data, Instant now) {
+void TransactionIntake::on_data(const fastpath::Sender& sender, const wire::TxData& data,
+                                Instant now) {
   for (const ledger::TxPtr& transaction : receiver_.on_data(data, account_of(sender))) {
     if (!mempool_.add(transaction, account_of(sender))) continue;
     unchecked_.push_back({transaction});
@@ -34,14 +36,14 @@ void Ahead::on_data(const fastpath::Sender& sender, const wire::TxData& data, In
   }
 }
 
-void Ahead::on_accepted(ledger::BlockPtr block, Instant now) {
+void TransactionIntake::on_accepted(ledger::BlockPtr block, Instant now) {
   if (mempool_.empty()) return;
   mined_.push_back(std::move(block));
   // Not while the block is being sent out, unless many are waiting.
   tidy_at_ = mined_.size() > kMostMinedKept ? now : now + 1s;
 }
 
-void Ahead::precheck() {
+void TransactionIntake::precheck() {
   auto batch = std::make_shared<std::vector<Unchecked>>();
   std::vector<ledger::TxPtr> transactions;
   for (; !unchecked_.empty() && batch->size() < kBatch; unchecked_.pop_front()) {
@@ -61,8 +63,8 @@ void Ahead::precheck() {
       [this, batch, results](Instant now) { on_prechecked(*batch, *results, now); });
 }
 
-void Ahead::on_prechecked(const std::vector<Unchecked>& batch,
-                          const std::vector<store::Precheck>& results, Instant now) {
+void TransactionIntake::on_prechecked(const std::vector<Unchecked>& batch,
+                                      const std::vector<store::Precheck>& results, Instant now) {
   checking_ = false;
   for (size_t i = 0; i < batch.size(); ++i) {
     if (results[i] == store::Precheck::valid) {
@@ -78,7 +80,7 @@ void Ahead::on_prechecked(const std::vector<Unchecked>& batch,
   }
 }
 
-Instant Ahead::advance(Instant now) {
+Instant TransactionIntake::advance(Instant now) {
   if (now >= retry_at_) {
     retry_at_ = kNever;
     std::ranges::move(std::exchange(orphans_, {}), std::back_inserter(unchecked_));

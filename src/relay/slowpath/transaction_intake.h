@@ -9,9 +9,9 @@
 
 namespace tessera::slowpath {
 
-class Ahead {
+class TransactionIntake {
  public:
-  Ahead(Context& context, Mesh& mesh, transfer::Mempool& mempool)
+  TransactionIntake(Context& context, Mesh& mesh, transfer::Mempool& mempool)
       : context_(context), mesh_(mesh), mempool_(mempool), receiver_(mempool) {}
 
   wire::TxWant on_list(const fastpath::Sender& sender, const wire::TxList& list, Instant now);

@@ -1,15 +1,15 @@
-// An attacker on the path to a submitter's nearest relay tries to keep the turn there, so that the
+// An attacker on the path to a submitter's nearest relay tries to keep the lease there, so that the
 // other relays are refused the block.
 #include "story.h"
 
 namespace tessera::sim {
 namespace {
 
-class HeldTurn : public Story, public testing::WithParamInterface<std::tuple<bool, double>> {
+class HeldLease : public Story, public testing::WithParamInterface<std::tuple<bool, double>> {
  protected:
   static constexpr size_t kBytes = 1'500'000;
 
-  HeldTurn() : Story({.block_bytes = kBytes}) {
+  HeldLease() : Story({.block_bytes = kBytes}) {
     for (const RelayHost& relay : world.relays) {
       world.network.link(submitter.host(), relay.id()).delay = relay.id() == 0 ? 5ms : 40ms;
     }
@@ -37,7 +37,7 @@ class HeldTurn : public Story, public testing::WithParamInterface<std::tuple<boo
 };
 
 // 0.5 Mbit/s for a pool. A node does not know its uplink, and is content with 0.3.
-TEST_P(HeldTurn, ATrickleDoesNotKeepIt) {
+TEST_P(HeldLease, ATrickleDoesNotKeepIt) {
   const Duration gap = submitter.spec().pool_key ? 20ms : 100ms;
   Time next_drop{};
   const auto trickle = apply({{only(submitter.host()), only(0), Harm::impairs, [&](Packet& packet) {
@@ -49,7 +49,7 @@ TEST_P(HeldTurn, ATrickleDoesNotKeepIt) {
   EXPECT_TRUE(a_block_gets_out());
 }
 
-TEST_P(HeldTurn, CopiesOfARequestAreNotAnswered) {
+TEST_P(HeldLease, CopiesOfARequestAreNotAnswered) {
   size_t uploaded = 0;
   bool copied = false;
   const auto attack =
@@ -71,7 +71,7 @@ TEST_P(HeldTurn, CopiesOfARequestAreNotAnswered) {
   EXPECT_LT(uploaded, 3 * kBytes);
 }
 
-TEST_P(HeldTurn, ReplayedRequestsDoNotKeepIt) {
+TEST_P(HeldLease, ReplayedRequestsDoNotKeepIt) {
   std::map<uint32_t, Packet> requests;  // by the progress that they show
   const auto attack = apply({{only(0), only(submitter.host()), Harm::impairs,
                               [&](Packet& packet) {
@@ -89,7 +89,7 @@ TEST_P(HeldTurn, ReplayedRequestsDoNotKeepIt) {
       world.network.inject(std::next(requests.begin(), turn++ % 2)->second, 0ms);
   }));
 }
-INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, HeldTurn,
+INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, HeldLease,
                          testing::Combine(testing::Bool(), testing::Values(5, 20, 1000)));
 
 }  // namespace

@@ -10,7 +10,7 @@
 
 namespace tessera::client {
 
-class Forwarder final : wire::Outbox {
+class TransactionSender final : wire::Outbox {
  public:
   void add(std::span<const ledger::TxPtr> transactions, Instant now);
   void on_want(const wire::TxWant& want, transfer::Source& source);

@@ -1,4 +1,4 @@
-#include "client/forwarder.h"
+#include "client/transaction_sender.h"
 
 namespace tessera::client {
 namespace {
@@ -12,21 +12,21 @@ constexpr Duration kBurst = 5ms;
 
 }  // namespace
 
-void Forwarder::add(std::span<const ledger::TxPtr> transactions, Instant now) {
+void TransactionSender::add(std::span<const ledger::TxPtr> transactions, Instant now) {
   for (const ledger::TxPtr& transaction : transactions) sender_.add(transaction, now);
 }
 
-void Forwarder::on_want(const wire::TxWant& want, transfer::Source& source) {
+void TransactionSender::on_want(const wire::TxWant& want, transfer::Source& source) {
   // A batch that goes unanswered is listed again.
   if (wants_.size() == wants_.capacity()) wants_.erase(wants_.begin());
   wants_.emplace_back(want, &source);
 }
 
-void Forwarder::send_train(const wire::Path& path, ByteView train, size_t stride) {
+void TransactionSender::send_train(const wire::Path& path, ByteView train, size_t stride) {
   held_.push_back({path, {train.begin(), train.end()}, stride});
 }
 
-Instant Forwarder::send_held(Instant now) {
+Instant TransactionSender::send_held(Instant now) {
   for (; !held_.empty(); held_.pop_front()) {
     const Train& train = held_.front();
     if (pacer_.free_at() > now + kBurst) return pacer_.free_at();
@@ -36,7 +36,7 @@ Instant Forwarder::send_held(Instant now) {
   return kNever;
 }
 
-void Forwarder::answer(const wire::TxWant& want, transfer::Source& source, Instant now) {
+void TransactionSender::answer(const wire::TxWant& want, transfer::Source& source, Instant now) {
   outbox_ = std::exchange(source.channel.outbox, static_cast<wire::Outbox*>(this));
   const auto arrived = sender_.on_want(want, source.channel, source.path.rtt(), now);
   source.channel.outbox = outbox_;
@@ -46,8 +46,8 @@ void Forwarder::answer(const wire::TxWant& want, transfer::Source& source, Insta
   }
 }
 
-Instant Forwarder::advance(const std::deque<Contact>& contacts, const UplinkProbe& uplink,
-                           Instant now) {
+Instant TransactionSender::advance(const std::deque<Contact>& contacts, const UplinkProbe& uplink,
+                                   Instant now) {
   if (waiting() == 0 && held_.empty()) return kNever;
   pacer_.set_rate(uplink.thin() ? *uplink.rate() * kUplinkShare : kUnpaced);
   for (;;) {
@@ -67,7 +67,7 @@ Instant Forwarder::advance(const std::deque<Contact>& contacts, const UplinkProb
                             : now + 250ms;
 }
 
-transfer::RangeSet Forwarder::unconfirmed(const ledger::Block& block) const {
+transfer::RangeSet TransactionSender::unconfirmed(const ledger::Block& block) const {
   transfer::RangeSet ranges;
   for (const ledger::BlockTx& transaction : std::span(block.transactions()).subspan(1)) {
     const uint64_t id = transfer::brief_id(transaction.wtxid);
