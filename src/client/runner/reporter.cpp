@@ -95,6 +95,10 @@ void Reporter::on_header(const ledger::Entry& entry) {
   later([this, &entry] { listener_.on_header(entry); });
 }
 
+void Reporter::on_unavailable(const ledger::Entry& entry) {
+  soon([this, &entry] { listener_.on_unavailable(entry); });
+}
+
 void Reporter::soon(Worker::Task call) {
   (at_once() ? batch_ : prompt_).calls.push_back(std::move(call));
 }

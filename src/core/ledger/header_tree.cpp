@@ -137,13 +137,11 @@ size_t HeaderTree::count_at(Height height) const {
 }
 
 const Entry* HeaderTree::at_height(Height height, size_t number) const {
-  size_t before = 0;
-  if (height >= first_height_) {
-    if (height - first_height_ >= firsts_.size()) return nullptr;
-    if (number < ++before) return firsts_[height - first_height_];
-  } else if (base_ && number < (before = base_->count_at(height))) {
-    return base_->at_height(height, number);
-  }
+  const bool own = height >= first_height_;
+  if (own ? height - first_height_ >= firsts_.size() : !base_) return nullptr;
+  const size_t before = own ? 1 : base_->count_at(height);
+  if (number < before)
+    return own ? firsts_[height - first_height_] : base_->at_height(height, number);
   const auto others = others_.find(height);
   const bool found = others != others_.end() && number - before < others->second.size();
   return found ? others->second[number - before] : nullptr;

@@ -62,7 +62,7 @@ class TableModel final : BlockTable::Owner {
       case 0:
       case 1:
         if (table_.want(block.entry) == block.wanted.has_value()) return false;
-        if (!block.wanted) block.wanted.emplace();
+        if (!block.wanted) block.wanted = Memory{};
         return true;
       case 2:
         block.state = command / 16 < 5 ? static_cast<State>(command / 16) : State::lacking;
