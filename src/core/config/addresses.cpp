@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <algorithm>
-
 namespace tessera::config {
 
 wire::Endpoint read_address(const Value& value) {
@@ -21,11 +19,6 @@ std::string to_text(const std::vector<wire::Endpoint>& addresses) {
     texts.push_back(config::quoted(wire::to_string(address)));
   }
   return fmt::format("[{}]", fmt::join(texts, ", "));
-}
-
-bool is_wildcard(const wire::Endpoint& address) {
-  const ByteView host = ByteView(address.address).last(wire::is_ipv4(address) ? 4 : 16);
-  return std::ranges::all_of(host, [](uint8_t byte) { return byte == 0; });
 }
 
 }  // namespace tessera::config

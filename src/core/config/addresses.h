@@ -10,7 +10,5 @@ namespace tessera::config {
 wire::Endpoint read_address(const Value& value);
 // As a TOML array.
 std::string to_text(const std::vector<wire::Endpoint>& addresses);
-// Whether it is 0.0.0.0 or ::, which can be listened on but not sent to.
-bool is_wildcard(const wire::Endpoint& address);
 
 }  // namespace tessera::config

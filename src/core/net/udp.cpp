@@ -2,6 +2,7 @@
 
 #include <netinet/udp.h>
 
+#include <bit>
 #include <cerrno>
 #include <system_error>
 
@@ -29,6 +30,23 @@ void set_buffer(int socket, int beyond_limit, int within_limit, int bytes) {
   if (setsockopt(socket, SOL_SOCKET, beyond_limit, &bytes, sizeof bytes) != 0) {
     set_option(socket, SOL_SOCKET, within_limit, bytes);
   }
+}
+
+template <class T>
+void add_control(msghdr& header, int level, int type, const T& value) {
+  const cmsghdr control{.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  uint8_t* end = static_cast<uint8_t*>(header.msg_control) + header.msg_controllen;
+  std::memset(end, 0, CMSG_SPACE(sizeof value));
+  std::memcpy(end, &control, sizeof control);
+  std::memcpy(end + CMSG_LEN(0), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+// A route refuses GSO if it goes through IPsec, or its device computes no checksums or has a small
+// MTU. Some sandboxes lack it altogether.
+bool refuses_segments(int error) {
+  return error == EIO || error == EINVAL || error == EMSGSIZE || error == ENOPROTOOPT ||
+         error == EOPNOTSUPP;
 }
 
 }  // namespace
@@ -69,11 +87,20 @@ Descriptor bind_udp(const wire::Endpoint& address, const SocketOptions& options)
   if (fd < 0) throw refuse();
   set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF, options.buffer_bytes);
   set_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
-  if (local.any.sa_family == AF_INET6) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  if (local.any.sa_family == AF_INET6)
+    set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, options.one_family);
+  // A server learns which of its addresses was asked.
+  if (wire::is_wildcard(address) && address.port != 0) {
+    if (wire::is_ipv4(address))
+      set_option(fd, IPPROTO_IP, IP_PKTINFO, 1);
+    else
+      set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+  }
   // No datagram needs fragmenting. So a forged ICMP message cannot shrink a path's MTU below a
   // train's stride, and none needs an IP id from the table that all cores share.
   set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
-  if (options.gro) set_option(fd, SOL_UDP, UDP_GRO, 1);
+  // Where it is refused, datagrams come one by one.
+  if (const int on = 1; options.gro) setsockopt(fd, SOL_UDP, UDP_GRO, &on, sizeof on);
   if (options.timestamps) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (options.reuse_port) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
   if (options.free_bind) set_option(fd, IPPROTO_IP, IP_FREEBIND, 1);
@@ -116,10 +143,10 @@ size_t Receiver::read(int socket) {
   return count;
 }
 
-Receiver::Message Receiver::message_at(size_t index) {
+Receiver::Message Receiver::message_at(size_t index, uint16_t local) {
   const Slot& slot = slots_[index];
   const size_t size = headers_[index].msg_len;
-  Message message{.from = slot.from.endpoint(),
+  Message message{.path = {slot.from.endpoint(), local},
                   .bytes = {static_cast<const uint8_t*>(slot.data.iov_base), size},
                   .stride = size,
                   .arrived = read_at_};
@@ -127,6 +154,12 @@ Receiver::Message Receiver::message_at(size_t index) {
   for (cmsghdr* c = CMSG_FIRSTHDR(header); c != nullptr; c = CMSG_NXTHDR(header, c)) {
     if (c->cmsg_level == SOL_UDP && c->cmsg_type == UDP_GRO) {
       message.stride = control_value<int>(c);
+    } else if (c->cmsg_level == IPPROTO_IP && c->cmsg_type == IP_PKTINFO) {
+      const in_addr asked = control_value<in_pktinfo>(c).ipi_spec_dst;
+      message.path.source = host_of(SocketAddress{.v4 = {AF_INET, 0, asked}}.endpoint());
+    } else if (c->cmsg_level == IPPROTO_IPV6 && c->cmsg_type == IPV6_PKTINFO) {
+      message.path.source =
+          std::bit_cast<wire::HostAddress>(control_value<in6_pktinfo>(c).ipi6_addr);
     } else if (c->cmsg_level == SOL_SOCKET && c->cmsg_type == SCM_TIMESTAMPNS) {
       const auto stamp = control_value<timespec>(c);
       const Duration age = wall_at_read_ - (stamp.tv_sec * 1s + stamp.tv_nsec * 1ns);
@@ -135,6 +168,26 @@ Receiver::Message Receiver::message_at(size_t index) {
   }
   arm(index);
   return message;
+}
+
+msghdr UdpOutbox::Addressed::header_for(const wire::Path& path, ByteView bytes) {
+  to = SocketAddress::of(path.remote);
+  data = {const_cast<uint8_t*>(bytes.data()), bytes.size()};
+  msghdr header{.msg_name = &to,
+                .msg_namelen = to.size(),
+                .msg_iov = &data,
+                .msg_iovlen = 1,
+                .msg_control = control};
+  if (path.source == wire::HostAddress{}) return header;
+  if (wire::is_ipv4(path.remote)) {
+    in_pktinfo from{};
+    std::memcpy(&from.ipi_spec_dst, &path.source[kMappedPrefixBytes], sizeof(in_addr));
+    add_control(header, IPPROTO_IP, IP_PKTINFO, from);
+  } else {
+    add_control(header, IPPROTO_IPV6, IPV6_PKTINFO,
+                in6_pktinfo{std::bit_cast<in6_addr>(path.source)});
+  }
+  return header;
 }
 
 UdpOutbox::UdpOutbox(std::vector<int> sockets, WhenFull when_full)
@@ -159,10 +212,8 @@ void UdpOutbox::hold(const wire::Path& path, ByteView datagram) {
   held_local_ = path.local;
   Slot& slot = slots_[held_];
   copy_bytes(datagram, slot.bytes);
-  slot.to = SocketAddress::of(path.remote);
-  slot.data = {slot.bytes.data(), datagram.size()};
-  headers_[held_++].msg_hdr = {
-      .msg_name = &slot.to, .msg_namelen = slot.to.size(), .msg_iov = &slot.data, .msg_iovlen = 1};
+  headers_[held_++].msg_hdr =
+      slot.addressed.header_for(path, ByteView(slot.bytes).first(datagram.size()));
 }
 
 void UdpOutbox::flush() {
@@ -176,21 +227,18 @@ void UdpOutbox::flush() {
 }
 
 void UdpOutbox::send_segmented(const wire::Path& path, ByteView train, uint16_t stride) {
-  SocketAddress to = SocketAddress::of(path.remote);
-  iovec data{const_cast<uint8_t*>(train.data()), train.size()};
-  alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof stride)] = {};
-  const msghdr header{.msg_name = &to,
-                      .msg_namelen = to.size(),
-                      .msg_iov = &data,
-                      .msg_iovlen = 1,
-                      .msg_control = control,
-                      .msg_controllen = sizeof control};
-  cmsghdr* segment = CMSG_FIRSTHDR(&header);
-  segment->cmsg_len = CMSG_LEN(sizeof stride);
-  segment->cmsg_level = SOL_UDP;
-  segment->cmsg_type = UDP_SEGMENT;
-  std::memcpy(CMSG_DATA(segment), &stride, sizeof stride);
-  if (sendmsg(sockets_[path.local], &header, flags_) < 0) ++failures_;
+  Addressed addressed;
+  msghdr header = addressed.header_for(path, train);
+  add_control(header, SOL_UDP, UDP_SEGMENT, stride);
+  if (sendmsg(sockets_[path.local], &header, flags_) >= 0) return;
+  if (!refuses_segments(errno) || stride > wire::kMaxDatagram) {
+    ++failures_;
+    return;
+  }
+  for (size_t at = 0; at < train.size(); at += stride) {
+    hold(path, train.subspan(at, std::min<size_t>(stride, train.size() - at)));
+  }
+  flush();
 }
 
 }  // namespace tessera::net

@@ -20,9 +20,11 @@ struct SocketOptions {
   bool reuse_port = false;
   // The host need not have the address yet.
   bool free_bind = false;
+  // Otherwise [::] takes IPv4 too.
+  bool one_family = false;
 };
 
-// Port 0 picks a free port, and [::] takes both families. Throws InputError naming the address.
+// Port 0 picks a free port. Throws InputError naming the address.
 Descriptor bind_udp(const wire::Endpoint& address, const SocketOptions& options = {});
 wire::Endpoint local_address(int socket);
 
@@ -56,12 +58,20 @@ class Receiver {
   // oversized datagram is cut to a length that is still over wire::kMaxDatagram.
   template <class Take>
   size_t receive(int socket, Take&& take) {
+    return receive(socket, 0, [&](const wire::Path& path, ByteView datagram, Instant arrived) {
+      take(path.remote, datagram, arrived);
+    });
+  }
+  // For a server: calls `take(path, datagram, arrived)`. A reply on that path leaves from the
+  // address that was asked, as a stateful firewall requires.
+  template <class Take>
+  size_t receive(int socket, uint16_t local, Take&& take) {
     const size_t count = read(socket);
     for (size_t i = 0; i < count; ++i) {
-      const Message message = message_at(i);
+      const Message message = message_at(i, local);
       for (ByteView rest = message.bytes; !rest.empty();) {
         const size_t size = std::min(message.stride, rest.size());
-        take(message.from, rest.first(size), message.arrived);
+        take(message.path, rest.first(size), message.arrived);
         rest = rest.subspan(size);
       }
     }
@@ -71,7 +81,7 @@ class Receiver {
 
  private:
   struct Message {
-    wire::Endpoint from;
+    wire::Path path;
     ByteView bytes;
     size_t stride;
     Instant arrived;
@@ -79,10 +89,11 @@ class Receiver {
   struct Slot {
     SocketAddress from;
     iovec data;
-    alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))];
+    alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int)) +
+                                     CMSG_SPACE(sizeof(in6_pktinfo))];
   };
   size_t read(int socket);
-  Message message_at(size_t index);
+  Message message_at(size_t index, uint16_t local);
   void arm(size_t index);
 
   Bytes data_;
@@ -92,8 +103,9 @@ class Receiver {
   Duration wall_at_read_{};
 };
 
-// Sends through the socket that Path::local indexes. Trains leave at once, by GSO. Single datagrams
-// wait for flush(), a full batch or the next train, so order is kept. For one thread at a time.
+// Sends through the socket that Path::local indexes. Trains leave at once, by GSO where the route
+// allows it. Single datagrams wait for flush(), a full batch or the next train, so order is kept.
+// For one thread at a time.
 class UdpOutbox final : public wire::Outbox {
  public:
   enum class WhenFull : uint8_t { drop, wait };
@@ -107,9 +119,17 @@ class UdpOutbox final : public wire::Outbox {
   uint64_t failures() const { return failures_; }
 
  private:
-  struct Slot {
+  // What a message header points to.
+  struct Addressed {
     SocketAddress to;
     iovec data;
+    alignas(
+        cmsghdr) uint8_t control[CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(uint16_t))];
+
+    msghdr header_for(const wire::Path& path, ByteView bytes);
+  };
+  struct Slot {
+    Addressed addressed;
     std::array<uint8_t, wire::kMaxDatagram> bytes;
   };
   void hold(const wire::Path& path, ByteView datagram);

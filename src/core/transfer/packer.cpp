@@ -101,7 +101,7 @@ uint32_t Packer::send_train(wire::Channel& channel, TrainBuffer& buffer, uint32_
 }
 
 void TrainJoiner::send_train(const wire::Path& /*path*/, ByteView train, size_t stride) {
-  wire_bytes_ += train.size() + (train.size() + stride - 1) / stride * kFramingBytes;
+  wire_bytes_ += train.size() + (train.size() + stride - 1) / stride * framing_bytes(path_);
   if (stride != stride_ || size_ % stride != 0 || size_ + train.size() > buffer_.size()) flush();
   copy_bytes(train, ByteSpan(buffer_).subspan(size_));
   size_ += train.size();

@@ -12,9 +12,13 @@ bool ranges_fit(std::span<const wire::Range> ranges, size_t part_bytes);
 // The datagrams that Packer makes of these ranges.
 uint32_t count_datagrams(std::span<const wire::Range> ranges);
 
-// Ethernet, IPv4 and UDP headers.
-inline constexpr uint32_t kFramingBytes = 42;
-// What a full data datagram occupies on a port.
+// What a datagram occupies on a port besides its payload: UDP's 8 bytes, IPv4's 20, and Ethernet's
+// 38 of header, checksum, preamble and gap. IPv6 takes 20 more.
+inline constexpr uint32_t kFramingBytes = 66;
+inline uint32_t framing_bytes(const wire::Path& path) {
+  return kFramingBytes + (wire::is_ipv4(path.remote) ? 0 : 20);
+}
+// What a full data datagram occupies, for estimates. A pacer is charged by framing_bytes().
 inline constexpr uint32_t kWireBytesPerDatagram = kFramingBytes + wire::kDataBytes;
 
 // The size of a full datagram of data in the channel's direction.

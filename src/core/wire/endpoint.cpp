@@ -22,6 +22,11 @@ bool is_loopback(const Endpoint& endpoint) {
   return std::memcmp(endpoint.address, &in6addr_loopback, sizeof endpoint.address) == 0;
 }
 
+bool is_wildcard(const Endpoint& endpoint) {
+  const ByteView host = ByteView(endpoint.address).last(is_ipv4(endpoint) ? 4 : 16);
+  return std::ranges::all_of(host, [](uint8_t byte) { return byte == 0; });
+}
+
 std::optional<Endpoint> parse_endpoint(std::string_view text) {
   Endpoint endpoint{};
   const size_t colon = text.rfind(':');

@@ -11,6 +11,13 @@ inline bool operator==(const Endpoint& a, const Endpoint& b) {
 }
 bool is_ipv4(const Endpoint& endpoint);
 bool is_loopback(const Endpoint& endpoint);
+// Whether it is 0.0.0.0 or ::, which can be listened on but not sent to.
+bool is_wildcard(const Endpoint& endpoint);
+
+// An address without a port, in Endpoint's form.
+using HostAddress = std::array<uint8_t, 16>;
+inline HostAddress host_of(const Endpoint& endpoint) { return std::to_array(endpoint.address); }
+
 // Reads "192.0.2.1:8400" or "[2001:db8::1]:8400". Without a port, the port is 0.
 std::optional<Endpoint> parse_endpoint(std::string_view text);
 std::string to_string(const Endpoint& endpoint);
@@ -19,6 +26,8 @@ std::string to_string(const Endpoint& endpoint);
 struct Path {
   Endpoint remote{};
   uint16_t local = 0;
+  // The address to send from, if the socket is bound to a wildcard. Zero: the kernel's choice.
+  HostAddress source{};
 
   bool operator==(const Path&) const = default;
 };

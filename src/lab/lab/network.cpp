@@ -58,9 +58,11 @@ Descriptor make_relay_namespace(uint32_t relay, double uplink_mbit) {
       "ip route add 10.0.0.0/8 via 10.0.{0}.1\n",
       relay, getpid());
   if (uplink_mbit > 0) {
-    const double bytes_per_s = uplink_mbit * 1e6 / 8;
+    // tbf does not see Ethernet's checksum, preamble and gap, and adds its overhead once for a
+    // whole train. So the rate allows for them in full datagrams, and the overhead in small ones.
+    const double bytes_per_s = uplink_mbit * 1e6 / 8 * 1242 / (1242 + 24);
     commands += fmt::format(
-        "tc qdisc add dev port root tbf rate {:.0f}bit burst {:.0f} latency {}ms\n",
+        "tc qdisc add dev port root tbf rate {:.0f}bit overhead 22 burst {:.0f} latency {}ms\n",
         bytes_per_s * 8, std::max(bytes_per_s * kBurstSeconds, kLeastBurstBytes), kPortQueueMs);
   }
   shell(commands);

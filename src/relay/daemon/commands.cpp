@@ -5,6 +5,7 @@
 #include "config/key_file.h"
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
+#include "daemon/host_check.h"
 #include "daemon/status.h"
 #include "monitor/logging.h"
 #include "supervisor/supervisor.h"
@@ -49,17 +50,20 @@ int check(const fs::path& config_file) {
   const settings::RelayConfig config = settings::load_relay_config(config_file);
   if (config.validator) validator::RpcValidator{*config.validator};
   std::make_unique<fastpath::Keyring>(wire::Secret{})->load(*config.roster, config.id, config.keys);
+  const settings::Ports ports = settings::choose_ports(config);
+  const std::vector<std::string> remarks = check_host(config, ports);
 
   fmt::print("{} is sound.\nrelay {} of {} on chain {}; pools: {}\n", config_file.string(),
              config.id, config.roster->relays.size(), config.roster->chain.name,
              config.roster->pools.size());
-  fmt::print("clients  {}\nmesh     {}\nmonitor  {}\ndata     {}\n", config::to_text(config.listen),
-             config::to_text(config.mesh_listen),
+  fmt::print("clients  {}\nmesh     {}\nuplink   {}\nmonitor  {}\ndata     {}\n",
+             config::to_text(ports.clients), config::to_text(ports.mesh), ports.uplink,
              config.monitor ? wire::to_string(*config.monitor) : "off", config.data_dir.string());
   for (const wire::SecretKey& key : config.keys) {
     fmt::print("key      {} ({})\n", config::to_text(key.public_key()),
                role_of(key.public_key(), config.roster->find(config.id)->keys));
   }
+  for (const std::string& remark : remarks) fmt::print("note     {}\n", remark);
   return EXIT_SUCCESS;
 }
 

@@ -3,9 +3,9 @@
 #include "daemon/fast_server.h"
 
 int main() {
-  using tessera::supervisor::Inheritance;
+  using tessera::supervisor::ChildResources;
   return tessera::run_program("tessera-fast", []() -> int {
-    Inheritance inheritance(Inheritance::Heir::fast);
-    tessera::daemon::run_fast_path(inheritance);
+    ChildResources resources(ChildResources::Part::fast);
+    tessera::daemon::run_fast_path(resources);
   });
 }

@@ -14,7 +14,7 @@ namespace {
 
 using gate::Queue;
 
-struct Desk {
+struct QueueReader {
   Queue queue;
   const char* name;
   int niceness;
@@ -22,57 +22,60 @@ struct Desk {
   // more than a poll.
   Duration nap;
 };
-constexpr std::array kDesks{
-    Desk{Queue::hellos, "hellos", 5, 1ms},     Desk{Queue::unproven, "unproven", 0, 1ms},
-    Desk{Queue::polls, "polls", 0, 1ms},       Desk{Queue::requests, "requests", 0, 400us},
-    Desk{Queue::juniors, "juniors", 2, 400us}, Desk{Queue::over_share, "over-share", 10, 1ms},
+constexpr std::array kReaders{
+    QueueReader{Queue::hellos, "hellos", 5, 1ms},
+    QueueReader{Queue::unproven, "unproven", 0, 1ms},
+    QueueReader{Queue::polls, "polls", 0, 1ms},
+    QueueReader{Queue::requests, "requests", 0, 400us},
+    QueueReader{Queue::juniors, "juniors", 2, 400us},
+    QueueReader{Queue::over_share, "over-share", 10, 1ms},
 };
-// A join is 50 us of arithmetic, so this desk has as many threads as serving has.
-constexpr Desk kJoinDesk{Queue::joins, "joins", 5, 0us};
+// A join is 50 us of arithmetic, so this reader has as many threads as serving has.
+constexpr QueueReader kJoinReader{Queue::joins, "joins", 5, 0us};
 
 // Data leaves through this queue's socket, and has its send buffer to itself.
 constexpr Queue kDataQueue = Queue::requests;
 
 class FastServer {
  public:
-  explicit FastServer(supervisor::Inheritance& inheritance)
-      : inheritance_(inheritance),
-        path_({inheritance.keyring(), inheritance.cache(), inheritance.board().port,
-               inheritance.board().fast},
+  explicit FastServer(supervisor::ChildResources& resources)
+      : resources_(resources),
+        path_({resources.keyring(), resources.cache(), resources.shared().port,
+               resources.shared().fast},
               monotonic_now(), wall_now()) {}
 
-  [[noreturn]] void read(const Desk& desk) {
-    pthread_setname_np(pthread_self(), desk.name);
-    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + desk.niceness);
-    const std::vector<int> sockets = inheritance_.client_sockets(desk.queue);
+  [[noreturn]] void read(const QueueReader& reader) {
+    pthread_setname_np(pthread_self(), reader.name);
+    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + reader.niceness);
+    const std::vector<int> sockets = resources_.client_sockets(reader.queue);
     const Descriptor watcher = watch(sockets);
     net::Receiver receiver;
     net::UdpOutbox outbox(
-        inheritance_.client_sockets(desk.queue == kDataQueue ? Queue::polls : desk.queue));
-    for (;;) {
+        resources_.client_sockets(reader.queue == kDataQueue ? Queue::polls : reader.queue));
+    for (uint64_t failures = 0;;) {
       epoll_event ready{};
       if (epoll_wait(watcher.get(), &ready, 1, -1) != 1) continue;
       const auto local = static_cast<uint16_t>(ready.data.u32);
       const size_t count = receiver.receive(
-          sockets[local], [&](const wire::Endpoint& from, ByteView datagram, Instant now) {
-            path_.receive({from, local}, datagram, now, outbox);
+          sockets[local], local, [&](const wire::Path& path, ByteView datagram, Instant now) {
+            path_.receive(path, datagram, now, outbox);
           });
       if (path_.waiting() > 0) ring();
-      outbox.flush();
-      if (count < receiver.batch()) std::this_thread::sleep_for(desk.nap);
+      flush(outbox, failures);
+      if (count < receiver.batch()) std::this_thread::sleep_for(reader.nap);
     }
   }
 
   [[noreturn]] void serve() {
     pthread_setname_np(pthread_self(), "serve");
     // Waiting for room in the send buffer finds the port's pace if no setting gives it.
-    net::UdpOutbox outbox(inheritance_.client_sockets(kDataQueue), net::UdpOutbox::WhenFull::wait);
+    net::UdpOutbox outbox(resources_.client_sockets(kDataQueue), net::UdpOutbox::WhenFull::wait);
     alignas(64) transfer::TrainBuffer buffer{};
-    for (;;) {
+    for (uint64_t failures = 0;;) {
       const uint32_t rung = bell_;
       const Instant now = monotonic_now();
       const Instant next = path_.serve(now, outbox, buffer);
-      outbox.flush();
+      flush(outbox, failures);
       if (next == kNever) {
         bell_.wait(rung);
       } else if (next > now) {
@@ -91,6 +94,12 @@ class FastServer {
     return watcher;
   }
 
+  void flush(net::UdpOutbox& outbox, uint64_t& reported_failures) {
+    outbox.flush();
+    const uint64_t more = outbox.failures() - std::exchange(reported_failures, outbox.failures());
+    if (more > 0) resources_.shared().fast_send_failures += more;
+  }
+
   void ring() {
     ++bell_;
     if (path_.waiting() > 1) {
@@ -100,18 +109,19 @@ class FastServer {
     }
   }
 
-  supervisor::Inheritance& inheritance_;
+  supervisor::ChildResources& resources_;
   fastpath::FastPath path_;
   std::atomic<uint32_t> bell_{0};  // changes when there is work for idle serving threads
 };
 
 }  // namespace
 
-void run_fast_path(supervisor::Inheritance& inheritance) {
-  FastServer server(inheritance);
-  for (const Desk& desk : kDesks) std::thread(&FastServer::read, &server, desk).detach();
-  for (unsigned i = 0; i < inheritance.threads(); ++i) {
-    std::thread(&FastServer::read, &server, kJoinDesk).detach();
+void run_fast_path(supervisor::ChildResources& resources) {
+  FastServer server(resources);
+  for (const QueueReader& reader : kReaders)
+    std::thread(&FastServer::read, &server, reader).detach();
+  for (unsigned i = 0; i < resources.threads(); ++i) {
+    std::thread(&FastServer::read, &server, kJoinReader).detach();
     std::thread(&FastServer::serve, &server).detach();
   }
   for (;;) pause();

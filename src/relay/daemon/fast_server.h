@@ -5,11 +5,11 @@
 // threads take their turns from the one set of lanes.
 #pragma once
 
-#include "supervisor/inheritance.h"
+#include "supervisor/child_resources.h"
 
 namespace tessera::daemon {
 
 // Runs until the process is ended. It keeps nothing that needs an orderly end.
-[[noreturn]] void run_fast_path(supervisor::Inheritance& inheritance);
+[[noreturn]] void run_fast_path(supervisor::ChildResources& resources);
 
 }  // namespace tessera::daemon

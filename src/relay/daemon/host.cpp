@@ -31,7 +31,7 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
   }
 }
 
-void Host::run(Worker worker, std::function<void()> work, Letter done) {
+void Host::run(Worker worker, std::function<void()> work, Callback done) {
   workers_.at(static_cast<size_t>(worker)).run(std::move(work), std::move(done));
 }
 

@@ -15,7 +15,7 @@ class Host final : public slowpath::Host {
   // fsync and its line.
   Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox);
 
-  void run(Worker worker, std::function<void()> work, Letter done) override;
+  void run(Worker worker, std::function<void()> work, Callback done) override;
   // Call it before destroying anything that a job refers to.
   void stop_workers();
 

@@ -57,9 +57,9 @@ class SlowDaemon {
                    config_.data_dir.string());
     }
     watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
-    add_inputs(inheritance_.mesh_sockets(), kMeshBatches, true);
+    add_inputs(resources_.mesh_sockets(), kMeshBatches, true);
     for (size_t i = 0; i < supervisor::kSlowQueues.size(); ++i) {
-      add_inputs(inheritance_.client_sockets(supervisor::kSlowQueues[i]), kClientBatches[i], false);
+      add_inputs(resources_.client_sockets(supervisor::kSlowQueues[i]), kClientBatches[i], false);
     }
     control_.emplace(config_.control_socket, on_loop(&SlowDaemon::control), kControlLimits);
     try {
@@ -112,8 +112,7 @@ class SlowDaemon {
   }
 
   void drain(const Input& input) {
-    const auto take = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
-      const wire::Path path{from, input.local};
+    const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
       if (input.mesh && Snapshots::takes(datagram)) {
         snapshots_.receive(path, datagram, arrived);
       } else if (logic_ && input.mesh) {
@@ -123,7 +122,7 @@ class SlowDaemon {
       }
     };
     for (size_t batch = 0; batch < input.batches; ++batch) {
-      if (receiver_.receive(watched_[input.watch].fd, take) < receiver_.batch()) break;
+      if (receiver_.receive(watched_[input.watch].fd, input.local, take) < receiver_.batch()) break;
     }
   }
 
@@ -142,14 +141,24 @@ class SlowDaemon {
     return std::min(next, next_watch_);
   }
 
-  slowpath::Identity identity() const { return {config_.roster, config_.id, config_.keys}; }
+  settings::RelayConfig read_config() const {
+    settings::RelayConfig config = settings::read_shared_config(resources_.config_file());
+    std::vector<wire::Endpoint> bound;
+    for (const int socket : resources_.mesh_sockets()) bound.push_back(net::local_address(socket));
+    config.mesh_sources = settings::mesh_sources(config, std::move(bound));
+    return config;
+  }
+
+  slowpath::Identity identity() const {
+    return {config_.roster, config_.id, config_.keys, config_.mesh_sources};
+  }
 
   void start_logic() {
     std::random_device random;
-    logic_.emplace(slowpath::Setup{identity(), chain_, inheritance_.cache(), inheritance_.keyring(),
-                                   board_.fast, board_.port, clients_, mesh_, host_,
-                                   uint64_t{random()} << 32 | random()},
-                   monotonic_now());
+    logic_.emplace(
+        slowpath::Setup{identity(), chain_, resources_.cache(), resources_.keyring(), shared_.fast,
+                        shared_.port, clients_, mesh_, host_, uint64_t{random()} << 32 | random()},
+        monotonic_now());
   }
 
   slowpath::Report report() const {
@@ -159,8 +168,8 @@ class SlowDaemon {
 
   void watch() {
     changes_.log(report(), monotonic_now());
-    if (board_.failed_reloads != failed_reloads_) {
-      failed_reloads_ = board_.failed_reloads;
+    if (shared_.failed_reloads != failed_reloads_) {
+      failed_reloads_ = shared_.failed_reloads;
       answer_reloads({400, "the relay refused the new settings; its log says why"});
     }
   }
@@ -174,8 +183,7 @@ class SlowDaemon {
     }
     const auto fresh = std::make_shared<settings::RelayConfig>();
     host_.run(
-        Host::Worker::archive,
-        [fresh, file = inheritance_.config_file()] { *fresh = settings::inherit_config(file); },
+        Host::Worker::archive, [this, fresh] { *fresh = read_config(); },
         [this, fresh](Instant now) {
           config_ = std::move(*fresh);
           if (logic_) logic_->reload(identity(), now);
@@ -197,7 +205,7 @@ class SlowDaemon {
 
   void show(const monitor::Request& request, const Reply& reply) {
     reply(page(request.target,
-               make_status(config_, report(), board_, mesh_.failures() + clients_.failures())));
+               make_status(config_, report(), shared_, mesh_.failures() + clients_.failures())));
   }
 
   void control(const monitor::Request& request, const Reply& reply) {
@@ -246,26 +254,26 @@ class SlowDaemon {
   }
 
   Descriptor signals_;
-  supervisor::Inheritance inheritance_{supervisor::Inheritance::Heir::slow};
-  supervisor::Board& board_ = inheritance_.board();
-  settings::RelayConfig config_ = settings::inherit_config(inheritance_.config_file());
+  supervisor::ChildResources resources_{supervisor::ChildResources::Part::slow};
+  supervisor::SharedState& shared_ = resources_.shared();
+  settings::RelayConfig config_ = read_config();
   std::unique_ptr<store::Disk> disk_ = store::open_directory(config_.data_dir);
   store::Chain chain_{*disk_, config_.roster->chain, chain_options(config_)};
 
   std::vector<pollfd> watched_;
   std::vector<Input> inputs_;
   net::Receiver receiver_;
-  net::UdpOutbox mesh_{inheritance_.mesh_sockets()};
-  net::UdpOutbox clients_{inheritance_.client_sockets(supervisor::kSlowQueues.front())};
+  net::UdpOutbox mesh_{resources_.mesh_sockets()};
+  net::UdpOutbox clients_{resources_.client_sockets(supervisor::kSlowQueues.front())};
 
   Mailbox mailbox_;
   Host host_{config_, chain_, mailbox_};
-  Snapshots snapshots_{{config_, chain_, inheritance_.keyring(), board_.port, mesh_, host_}};
+  Snapshots snapshots_{{config_, chain_, resources_.keyring(), shared_.port, mesh_, host_}};
   std::optional<slowpath::SlowPath> logic_;
 
   ChangeLog changes_;
   Instant next_watch_ = kLongAgo;
-  uint64_t failed_reloads_ = board_.failed_reloads;
+  uint64_t failed_reloads_ = shared_.failed_reloads;
   std::vector<Reply> awaiting_reload_;
   bool ending_ = false;
   std::optional<monitor::Server> control_;

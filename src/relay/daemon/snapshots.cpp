@@ -43,13 +43,14 @@ std::optional<wire::Channel> Snapshots::channel_to(const Source& source) const {
   const settings::RelayConfig& config = setup_.config;
   const wire::RosterRelay* peer = config.roster->find(source.relay);
   const auto local =
-      std::ranges::find(config.mesh_listen, wire::is_ipv4(source.address), wire::is_ipv4);
-  if (peer == nullptr || local == config.mesh_listen.end()) return std::nullopt;
+      std::ranges::find(config.mesh_sources, wire::is_ipv4(source.address), wire::is_ipv4);
+  if (peer == nullptr || local == config.mesh_sources.end()) return std::nullopt;
   const wire::PublicKey& own = config.roster->find(config.id)->keys.current;
   const wire::SecretKey& key = *std::ranges::find(config.keys, own, &wire::SecretKey::public_key);
   return wire::Channel{
       .outbox = &setup_.mesh,
-      .path = {source.address, static_cast<uint16_t>(local - config.mesh_listen.begin())},
+      .path = {source.address, static_cast<uint16_t>(local - config.mesh_sources.begin()),
+               host_of(*local)},
       .session = wire::member_session(*key.agree(peer->keys.current), own, peer->keys.current),
       .counter = std::random_device()()};
 }

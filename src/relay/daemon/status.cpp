@@ -113,7 +113,7 @@ std::string describe_peer(const Status& peer) {
 }  // namespace
 
 Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
-                   const supervisor::Board& board, uint64_t send_failures) {
+                   const supervisor::SharedState& shared, uint64_t send_failures) {
   Status peers = Status::array();
   for (const slowpath::Report::Peer& peer : report.peers) {
     peers.push_back({{"relay", peer.id},
@@ -141,15 +141,15 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"clients", {{"node", report.node_subscribers}, {"pool", report.pool_subscribers}}},
       {"mempool_transactions", report.mempool_transactions},
       {"quarantined_blocks", report.quarantined_blocks},
-      {"gate_loaded", board.gate_loaded.load()},
-      {"restarts", {{"fast", board.fast_restarts.load()}, {"slow", board.slow_restarts.load()}}},
-      {"failed_reloads", board.failed_reloads.load()},
+      {"gate_loaded", shared.gate_loaded.load()},
+      {"restarts", {{"fast", shared.fast_restarts.load()}, {"slow", shared.slow_restarts.load()}}},
+      {"failed_reloads", shared.failed_reloads.load()},
       {"send_failures", send_failures},
       {"drops",
-       {{"gate", drops_of(board.gate)},
-        {"fast", drops_of(board.fast.verdicts)},
+       {{"gate", drops_of(shared.gate)},
+        {"fast", drops_of(shared.fast.verdicts)},
         {"slow", counts_of(report.drops)}}},
-      {"events", {{"fast", events_of(board.fast)}, {"slow", counts_of(report.events)}}}};
+      {"events", {{"fast", events_of(shared.fast)}, {"slow", counts_of(report.events)}}}};
 }
 
 monitor::Response page(std::string_view target, const Status& status) {

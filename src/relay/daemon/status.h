@@ -7,14 +7,14 @@
 #include "monitor/http.h"
 #include "settings/relay_config.h"
 #include "slowpath/slow_path.h"
-#include "supervisor/inheritance.h"
+#include "supervisor/child_resources.h"
 
 namespace tessera::daemon {
 
 using Status = nlohmann::ordered_json;
 
 Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
-                   const supervisor::Board& board, uint64_t send_failures);
+                   const supervisor::SharedState& shared, uint64_t send_failures);
 
 // Answers /metrics, /status, /healthz and /readyz.
 monitor::Response page(std::string_view target, const Status& status);

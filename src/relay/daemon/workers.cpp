@@ -10,7 +10,7 @@ namespace tessera::daemon {
 
 Mailbox::Mailbox() : bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {}
 
-void Mailbox::post(Letter letter) {
+void Mailbox::post(Callback letter) {
   {
     const std::scoped_lock lock(mutex_);
     letters_.push_back(std::move(letter));
@@ -21,12 +21,12 @@ void Mailbox::post(Letter letter) {
 void Mailbox::deliver() {
   eventfd_t rings = 0;
   eventfd_read(bell_.get(), &rings);
-  std::vector<Letter> letters;
+  std::vector<Callback> letters;
   {
     const std::scoped_lock lock(mutex_);
     letters.swap(letters_);
   }
-  for (const Letter& letter : letters) letter(monotonic_now());
+  for (const Callback& letter : letters) letter(monotonic_now());
 }
 
 Worker::Worker(const char* name, int niceness, Mailbox& mailbox)
@@ -54,7 +54,7 @@ std::optional<Worker::Job> Worker::next_job(const std::stop_token& stop) {
   return job;
 }
 
-void Worker::run(std::function<void()> work, Letter done) {
+void Worker::run(std::function<void()> work, Callback done) {
   {
     const std::scoped_lock lock(mutex_);
     jobs_.push_back({std::move(work), std::move(done)});

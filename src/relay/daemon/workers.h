@@ -12,14 +12,14 @@
 
 namespace tessera::daemon {
 
-using Letter = std::function<void(Instant now)>;
+using Callback = std::function<void(Instant now)>;
 
 // Carries calls from any thread to the loop's.
 class Mailbox {
  public:
   Mailbox();
 
-  void post(Letter letter);
+  void post(Callback letter);
   // Readable while letters wait.
   int descriptor() const { return bell_.get(); }
   // Makes the waiting calls, in the order posted.
@@ -28,7 +28,7 @@ class Mailbox {
  private:
   Descriptor bell_;
   std::mutex mutex_;
-  std::vector<Letter> letters_;
+  std::vector<Callback> letters_;
 };
 
 // Runs jobs one at a time and in order. An exception from a job is thrown again on the loop.
@@ -37,14 +37,14 @@ class Worker {
   // A higher `niceness` gives way to the other threads.
   Worker(const char* name, int niceness, Mailbox& mailbox);
 
-  void run(std::function<void()> work, Letter done);
+  void run(std::function<void()> work, Callback done);
   // Waits for the job in hand. No other is started.
   void stop();
 
  private:
   struct Job {
     std::function<void()> work;
-    Letter done;
+    Callback done;
   };
   std::optional<Job> next_job(const std::stop_token& stop);
 

@@ -25,7 +25,8 @@ class MeteredOutbox final : public wire::Outbox {
       : outbox_(outbox), port_(port), now_(now) {}
 
   void send_train(const wire::Path& path, ByteView train, size_t stride) override {
-    port_.charge(train.size() + kFramingBytes, now_);
+    const size_t datagrams = (train.size() + stride - 1) / stride;
+    port_.charge(train.size() + datagrams * transfer::framing_bytes(path), now_);
     outbox_.send_train(path, train, stride);
   }
 
@@ -50,7 +51,8 @@ class Budget {
   static constexpr Duration kBurst = 200ms;
   transfer::Pacer pacer_;
 };
-constexpr double kCookiePart = 0.04;
+// 85,000 cookies a second for each Gbit/s.
+constexpr double kCookiePart = 0.056;
 constexpr double kJuniorPart = 0.08;
 constexpr size_t kSealBytes = sizeof(wire::Envelope) + wire::kMacBytes;
 

@@ -186,7 +186,7 @@ Scheduler::Turn Scheduler::take(Instant now, Words& words) {
   if (lanes_.size() > 0 && next_start(now) <= now + kLead) {
     const Job& job = turn.job.emplace(lanes_.pop_first());
     turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), now));
-    port_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
+    port_.charge(job.datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path)), now);
     if (job.rank == kOverShareRank) charge(job, 1, now);
     check_promise(job, now);
     measure(job, now);

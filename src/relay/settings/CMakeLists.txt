@@ -1,1 +1,1 @@
-tessera_library(settings tessera_config)
+tessera_library(settings tessera_config tessera_net)

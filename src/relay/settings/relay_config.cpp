@@ -23,6 +23,7 @@ constexpr unsigned kMaxThreads = 256;
 constexpr unsigned kMostServingThreadsByDefault = 4;
 // Forks are taken within 100 blocks of the tip, so that many must stay.
 constexpr uint32_t kLeastRetainedBlocks = 100;
+constexpr double kLeastUplinkMbit = 0.001;
 constexpr double kMaxUplinkMbit = 10'000'000;
 constexpr double kMaxSkewSeconds = 30 * 365 * 86'400.0;
 
@@ -88,7 +89,10 @@ std::optional<wire::Endpoint> read_monitor(const std::optional<Value>& value) {
 void read_limits(const Table& top, RelayConfig& config) {
   const unsigned cores = std::min(usable_cores(), kMaxThreads);
   const unsigned serving = std::clamp(cores / 8, 1U, kMostServingThreadsByDefault);
-  config.uplink_mbit = top.get("uplink_mbit", 0.0, 0.0, kMaxUplinkMbit);
+  if (const std::optional<Value> uplink = top.find("uplink_mbit")) {
+    config.uplink_mbit =
+        uplink->as<double>() == 0 ? 0 : uplink->between(kLeastUplinkMbit, kMaxUplinkMbit);
+  }
   config.serving_threads = top.get("serving_threads", serving, 1U, kMaxThreads);
   config.validation_threads = top.get("validation_threads", cores, 1U, kMaxThreads);
   config.retain_blocks = top.get("retain_blocks", 0U);
@@ -153,7 +157,7 @@ RelayConfig load_relay_config(const fs::path& file) {
   return complete({.file = fs::absolute(file)});
 }
 
-void hand_down_config(int memory_file, const RelayConfig& config) {
+void share_config(int memory_file, const RelayConfig& config) {
   Bytes bytes;
   const auto put = [&](std::string_view text) {
     append_compact_size(bytes, text.size());
@@ -169,7 +173,7 @@ void hand_down_config(int memory_file, const RelayConfig& config) {
   checked(pwrite(memory_file, bytes.data(), bytes.size(), 0), "cannot pass the settings on");
 }
 
-RelayConfig inherit_config(int memory_file) {
+RelayConfig read_shared_config(int memory_file) {
   const FileLock lock(memory_file);
   struct stat status{};
   checked(fstat(memory_file, &status), "cannot read the inherited settings");

@@ -37,15 +37,16 @@ struct RelayConfig {
   std::filesystem::path data_dir;
   std::filesystem::path control_socket;
 
-  // What to bind, never empty: the roster's addresses unless the file names others.
+  // Never empty: the roster's addresses unless the file names others. See settings/ports.h.
   std::vector<wire::Endpoint> listen;
   std::vector<wire::Endpoint> mesh_listen;
-  std::optional<wire::Endpoint> monitor;  // HTTP: metrics and health.
+  std::vector<wire::Endpoint> mesh_sources;  // Only in a running slow path: one for each socket.
+  std::optional<wire::Endpoint> monitor;     // HTTP: metrics and health.
 
-  double uplink_mbit = 0;           // 0: uncapped.
-  unsigned serving_threads = 1;     // At least 1. The default depends on the machine's cores.
-  unsigned validation_threads = 1;  // Likewise.
-  uint32_t retain_blocks = 0;       // 0: every block.
+  std::optional<double> uplink_mbit;  // 0: uncapped. Nothing: the interface's speed.
+  unsigned serving_threads = 1;       // At least 1. The default depends on the machine's cores.
+  unsigned validation_threads = 1;    // Likewise.
+  uint32_t retain_blocks = 0;         // 0: every block.
   std::optional<ValidatorSettings> validator;
   LabSettings lab;
 
@@ -63,8 +64,8 @@ RelayConfig reload_relay_config(const RelayConfig& running);
 // Hand accepted settings to a child process through a memory file. A child that is restarted thus
 // gets the settings in force, whatever has since been done to the files. Either may run at any
 // time.
-void hand_down_config(int memory_file, const RelayConfig& config);
-RelayConfig inherit_config(int memory_file);
+void share_config(int memory_file, const RelayConfig& config);
+RelayConfig read_shared_config(int memory_file);
 
 // Reads only what is needed to reach a running relay, so it works while the rest is wrong.
 std::filesystem::path control_socket_of(const std::filesystem::path& file);

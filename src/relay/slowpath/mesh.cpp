@@ -21,7 +21,8 @@ Mesh::Mesh(Context& context, const Inventory& inventory, transfer::Tracker& trac
 void Mesh::reload() {
   const wire::Roster& roster = context_.roster();
   const wire::SecretKey& key = context_.signing_key();
-  const std::vector<wire::Endpoint>& locals = roster.find(context_.identity.id)->mesh_addresses;
+  std::vector<wire::Endpoint> locals = context_.identity.mesh_sources;
+  if (locals.empty()) locals = roster.find(context_.identity.id)->mesh_addresses;
   for (auto& [id, peer] : peers_) peer.source->usable &= roster.find(id) != nullptr;
   std::erase_if(peers_, [&](const auto& peer) { return roster.find(peer.first) == nullptr; });
   std::map<wire::RelayId, std::vector<transfer::SourcePtr>> sources;
@@ -33,7 +34,7 @@ void Mesh::reload() {
     for (size_t local = 0; local < locals.size(); ++local) {
       for (const wire::Endpoint& remote : relay.mesh_addresses) {
         if (is_ipv4(remote) == is_ipv4(locals[local])) {
-          peer.paths.push_back({remote, static_cast<uint16_t>(local)});
+          peer.paths.push_back({remote, static_cast<uint16_t>(local), host_of(locals[local])});
         }
       }
     }

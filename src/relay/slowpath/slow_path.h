@@ -42,6 +42,8 @@ struct Identity {
   wire::RelayId id = 0;
   // Every key that the relay holds. One is the roster's current key for it, and signs.
   std::vector<wire::SecretKey> keys;
+  // What each mesh socket sends from. Empty: one socket for each of its addresses on the roster.
+  std::vector<wire::Endpoint> mesh_sources;
 };
 
 // Everything referred to must outlive the slow path.

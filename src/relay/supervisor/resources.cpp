@@ -39,44 +39,43 @@ Resources::Memory::Memory(const char* name, size_t bytes)
     : file(memory_file(name, bytes)), mapping(file.get(), Mapping::Access::write) {}
 
 Resources::Resources(const settings::RelayConfig& config)
-    : will_("tessera-will", sizeof(Will)),
-      board_("tessera-board", sizeof(Board)),
+    : ports_(settings::choose_ports(config)),
+      descriptors_("tessera-descriptors", sizeof(Descriptors)),
+      shared_("tessera-state", sizeof(SharedState)),
       keyring_("tessera-keyring", sizeof(fastpath::Keyring)),
       cache_("tessera-cache", cache_bytes(config)),
       config_(memory_file("tessera-config", 0)) {
-  if (std::max(config.listen.size(), config.mesh_listen.size()) > kMaxAddresses) {
-    throw InputError("a relay can listen on at most {} addresses of each kind", kMaxAddresses);
-  }
-  std::construct_at(&board());
-  if (config.uplink_mbit > 0) {
-    board().port.set_rate(transfer::mbit_to_bytes_per_s(config.uplink_mbit) * kPortPart);
+  std::construct_at(&shared());
+  if (ports_.uplink_mbit > 0) {
+    shared().port.set_rate(transfer::mbit_to_bytes_per_s(ports_.uplink_mbit) * kPortPart);
   }
   std::construct_at(&keyring_.mapping.as<fastpath::Keyring>(), random_secret());
   open_gate(config);
   adopt(config);
 
-  Will& will = *std::construct_at(&will_.mapping.as<Will>());
-  will.board = board_.file.get();
-  will.keyring = keyring_.file.get();
-  will.cache = cache_.file.get();
-  will.config = config_.get();
-  will.threads = config.serving_threads;
-  for (const wire::Endpoint& address : config.listen) {
-    will.clients.push_back(bind_client_address(address));
+  Descriptors& descriptors = *std::construct_at(&descriptors_.mapping.as<Descriptors>());
+  descriptors.shared = shared_.file.get();
+  descriptors.keyring = keyring_.file.get();
+  descriptors.cache = cache_.file.get();
+  descriptors.config = config_.get();
+  descriptors.threads = config.serving_threads;
+  for (const wire::Endpoint& address : ports_.clients) {
+    descriptors.clients.push_back(bind_client_address(address));
   }
-  for (const wire::Endpoint& address : config.mesh_listen) {
-    will.mesh.push_back(keep(net::bind_udp(address, {.timestamps = true})));
-    if (gate_) gate_->guard_mesh(will.mesh.back());
+  for (const wire::Endpoint& address : ports_.mesh) {
+    descriptors.mesh.push_back(
+        keep(net::bind_udp(address, {.timestamps = true, .one_family = true})));
+    if (gate_) gate_->guard_mesh(descriptors.mesh.back());
   }
 }
 
 void Resources::open_gate(const settings::RelayConfig& config) {
   try {
     gate_.emplace();
-    board().gate_loaded = true;
+    shared().gate_loaded = true;
   } catch (const gate::Unavailable& error) {
-    const bool on_loopback = std::ranges::all_of(config.listen, wire::is_loopback) &&
-                             std::ranges::all_of(config.mesh_listen, wire::is_loopback);
+    const bool on_loopback = std::ranges::all_of(ports_.clients, wire::is_loopback) &&
+                             std::ranges::all_of(ports_.mesh, wire::is_loopback);
     if (!on_loopback && !config.lab.allow_no_gate) throw;
     no_gate_because_ = error.what();
   }
@@ -86,7 +85,7 @@ void Resources::adopt(const settings::RelayConfig& config) {
   auto& keyring = keyring_.mapping.as<fastpath::Keyring>();
   keyring.load(*config.roster, config.id, config.keys);
   if (gate_) gate_->load_keys(keyring);
-  settings::hand_down_config(config_.get(), config);
+  settings::share_config(config_.get(), config);
 }
 
 int Resources::keep(Descriptor socket) {
@@ -98,7 +97,8 @@ std::array<int, gate::kQueues> Resources::bind_client_address(const wire::Endpoi
   std::array<int, gate::kQueues> group{};
   for (size_t i = 0; i < group.size(); ++i) {
     const bool slow = std::ranges::count(kSlowQueues, static_cast<gate::Queue>(i)) > 0;
-    group[i] = keep(net::bind_udp(address, {.timestamps = slow, .reuse_port = i > 0}));
+    group[i] =
+        keep(net::bind_udp(address, {.timestamps = slow, .reuse_port = i > 0, .one_family = true}));
     // The first socket offers to share its port only once it has it, so it cannot join the group
     // of another relay.
     const int on = 1;
@@ -114,10 +114,10 @@ std::array<int, gate::kQueues> Resources::bind_client_address(const wire::Endpoi
 
 void Resources::exchange_with_gate() {
   if (!gate_) return;
-  gate_->set_senior_before(board().fast.senior_before);
+  gate_->set_senior_before(shared().fast.senior_before);
   for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
     const auto verdict = static_cast<fastpath::Verdict>(i);
-    board().gate.add(verdict, gate_->count(verdict) - board().gate[verdict]);
+    shared().gate.add(verdict, gate_->count(verdict) - shared().gate[verdict]);
   }
 }
 

@@ -3,7 +3,7 @@
 
 #include "gate/gate.h"
 #include "settings/relay_config.h"
-#include "supervisor/inheritance.h"
+#include "supervisor/child_resources.h"
 
 namespace tessera::supervisor {
 
@@ -15,13 +15,14 @@ class Resources {
 
   // Puts the settings and their keys in force. Changes nothing if it refuses them.
   void adopt(const settings::RelayConfig& config);
-  // Tells the gate who is senior, and the board what the gate has counted.
+  // Tells the gate who is senior, and the shared state what the gate has counted.
   void exchange_with_gate();
 
+  const settings::Ports& ports() const { return ports_; }
   // Empty if the gate is loaded.
   const std::string& no_gate_because() const { return no_gate_because_; }
-  Board& board() const { return board_.mapping.as<Board>(); }
-  int will_descriptor() const { return will_.file.get(); }
+  SharedState& shared() const { return shared_.mapping.as<SharedState>(); }
+  int descriptors_file() const { return descriptors_.file.get(); }
 
  private:
   struct Memory {
@@ -33,8 +34,9 @@ class Resources {
   int keep(Descriptor socket);
   std::array<int, gate::kQueues> bind_client_address(const wire::Endpoint& address);
 
-  Memory will_;
-  Memory board_;
+  settings::Ports ports_;
+  Memory descriptors_;
+  Memory shared_;
   Memory keyring_;
   Memory cache_;
   Descriptor config_;

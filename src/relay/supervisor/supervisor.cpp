@@ -42,7 +42,7 @@ bool reload(settings::RelayConfig& running, Resources& resources) {
                  running.roster->pools.size());
     return true;
   } catch (const std::exception& error) {
-    ++resources.board().failed_reloads;
+    ++resources.shared().failed_reloads;
     spdlog::error("the reload failed, and the old settings stay: {}", error.what());
     return false;
   }
@@ -61,11 +61,13 @@ int supervise(const std::filesystem::path& config_path) {
                  resources.no_gate_because());
   }
 
-  setenv(kWillVariable, std::to_string(resources.will_descriptor()).c_str(), 1);
-  Child fast("tessera-fast", {}, resources.board().fast_restarts);
-  Child slow("tessera-slow", {"--config", config.file}, resources.board().slow_restarts);
-  spdlog::info("relay {} listens on {}{}", config.id, wire::to_string(config.listen.front()),
-               resources.board().gate_loaded ? ", behind the kernel gate" : "");
+  setenv(kDescriptorsVariable, std::to_string(resources.descriptors_file()).c_str(), 1);
+  Child fast("tessera-fast", {}, resources.shared().fast_restarts);
+  Child slow("tessera-slow", {"--config", config.file}, resources.shared().slow_restarts);
+  spdlog::info("relay {} listens on {}{}", config.id,
+               wire::to_string(resources.ports().clients.front()),
+               resources.shared().gate_loaded ? ", behind the kernel gate" : "");
+  spdlog::info("uplink: {}", resources.ports().uplink);
 
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
        signal = sigtimedwait(&signals, nullptr, &kTick)) {

@@ -81,6 +81,41 @@ TEST(UdpOutbox, ARefusedDatagramDoesNotTakeItsBatchAlong) {
   EXPECT_EQ(outbox.failures(), 1);
 }
 
+TEST(UdpOutbox, ATrainLeavesOneByOneWhereTheKernelRefusesGso) {
+  const Descriptor socket = bind_udp(kLoopback);
+  const int on = 1;  // GSO needs checksums.
+  ASSERT_EQ(setsockopt(socket.get(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
+  const Bytes train = counting(100 * 70 + 7);
+  UdpOutbox outbox({socket.get()});
+  outbox.send_train({local_address(socket.get())}, train, 100);
+  Bytes joined;
+  for (const Arrival& arrival : collect(socket.get(), 71)) append(joined, arrival.bytes);
+  EXPECT_EQ(joined, train);
+  EXPECT_EQ(outbox.failures(), 0);
+}
+
+TEST(UdpOutbox, AServerOnAWildcardAnswersFromTheAddressThatWasAsked) {
+  for (const char* wildcard : {"0.0.0.0", "::"}) {
+    wire::Endpoint any = *wire::parse_endpoint(wildcard);
+    if (!wire::is_ipv4(any) && !std::filesystem::exists("/proc/net/if_inet6")) continue;
+    wire::Endpoint asked = *wire::parse_endpoint("127.0.0.9");
+    asked.port = any.port = local_address(bind_udp(any).get()).port;
+    const Descriptor server = bind_udp(any);
+    const Descriptor client = bind_udp(kLoopback);
+    UdpOutbox({client.get()}).send_train({asked}, counting(2), 1);
+    UdpOutbox replies({server.get()});
+    pollfd readable{server.get(), POLLIN};
+    ASSERT_EQ(poll(&readable, 1, 5000), 1);
+    Receiver().receive(server.get(), 0, [&](const wire::Path& path, ByteView, Instant) {
+      replies.send(path, counting(5));
+      replies.send_train(path, counting(200), 100);
+    });
+    const std::vector<Arrival> arrivals = collect(client.get(), 3);
+    ASSERT_GE(arrivals.size(), 3);
+    for (const Arrival& arrival : arrivals) EXPECT_EQ(arrival.from, asked) << wildcard;
+  }
+}
+
 TEST(Receiver, AnOversizedDatagramStaysOversized) {
   const Descriptor socket = bind_udp(kLoopback);
   UdpOutbox({socket.get()}).send({local_address(socket.get())}, counting(9000));

@@ -48,11 +48,11 @@ TEST_F(RelayFile, AReloadRefusesWhatNeedsARestart) {
 
 TEST_F(RelayFile, AChildInheritsTheSettingsInForceAndNotTheFiles) {
   const Descriptor memory(memfd_create("settings", 0));
-  hand_down_config(memory.get(), load("uplink_mbit = 1000  # The longer of the two."));
+  share_config(memory.get(), load("uplink_mbit = 1000  # The longer of the two."));
   const RelayConfig accepted = load("uplink_mbit = 5");
-  hand_down_config(memory.get(), accepted);
+  share_config(memory.get(), accepted);
   std::filesystem::remove_all(scratch_ / "");
-  const RelayConfig inherited = inherit_config(memory.get());
+  const RelayConfig inherited = read_shared_config(memory.get());
   EXPECT_EQ(inherited.uplink_mbit, 5);
   EXPECT_EQ(inherited.keys.at(0).public_key(), accepted.keys.at(0).public_key());
 }

@@ -1,4 +1,4 @@
-#include "supervisor/inheritance.h"
+#include "supervisor/child_resources.h"
 
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -10,16 +10,17 @@
 namespace tessera::supervisor {
 namespace {
 
-Will read_will() {
-  const char* descriptor = std::getenv(kWillVariable);
+Descriptors read_descriptors() {
+  const char* descriptor = std::getenv(kDescriptorsVariable);
   if (descriptor == nullptr) {
     throw InputError("this program is one half of a relay; start it with `tessera-relay run`");
   }
-  const Mapping will(std::stoi(descriptor), Mapping::Access::read);
-  if (will.bytes().size() != sizeof(Will) || will.as<Will>().layout != Will{}.layout) {
+  const Mapping descriptors(std::stoi(descriptor), Mapping::Access::read);
+  if (descriptors.bytes().size() != sizeof(Descriptors) ||
+      descriptors.as<Descriptors>().layout != Descriptors{}.layout) {
     throw InputError("the running supervisor is of another version; restart the relay");
   }
-  return will.as<Will>();
+  return descriptors.as<Descriptors>();
 }
 
 }  // namespace
@@ -35,17 +36,18 @@ Mapping::Mapping(int fd, Access access) {
 
 Mapping::~Mapping() { munmap(bytes_.data(), bytes_.size()); }
 
-Inheritance::Inheritance(Heir heir)
-    : will_(read_will()),
-      board_(will_.board, Mapping::Access::write),
-      keyring_(will_.keyring, Mapping::Access::read),
-      cache_memory_(will_.cache,
-                    heir == Heir::slow ? Mapping::Access::write : Mapping::Access::read),
+ChildResources::ChildResources(Part part)
+    : descriptors_(read_descriptors()),
+      shared_(descriptors_.shared, Mapping::Access::write),
+      keyring_(descriptors_.keyring, Mapping::Access::read),
+      cache_memory_(descriptors_.cache,
+                    part == Part::slow ? Mapping::Access::write : Mapping::Access::read),
       cache_(cache_memory_.bytes()) {}
 
-std::vector<int> Inheritance::client_sockets(gate::Queue queue) const {
+std::vector<int> ChildResources::client_sockets(gate::Queue queue) const {
   std::vector<int> sockets;
-  for (const auto& group : will_.clients) sockets.push_back(group[static_cast<size_t>(queue)]);
+  for (const auto& group : descriptors_.clients)
+    sockets.push_back(group[static_cast<size_t>(queue)]);
   return sockets;
 }
 

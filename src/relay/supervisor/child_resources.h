@@ -4,15 +4,15 @@
 #include "base/files.h"
 #include "fastpath/fast_path.h"
 #include "gate/queue.h"
+#include "settings/ports.h"
 
 namespace tessera::supervisor {
 
-inline constexpr size_t kMaxAddresses = 8;
-
 // Shared memory that every process may write.
-struct Board {
+struct SharedState {
   transfer::Pacer port{fastpath::kUncappedBytesPerS};
   fastpath::State fast;
+  std::atomic<uint64_t> fast_send_failures{0};
   // The supervisor keeps the rest up to date, ten times a second.
   std::atomic<bool> gate_loaded{false};
   fastpath::VerdictCounters gate;  // client and mesh ports together
@@ -41,48 +41,50 @@ class Mapping {
 };
 
 // The numbers of the descriptors that a child finds open. It lies in a memory file itself.
-struct Will {
+struct Descriptors {
   // An upgrade on disk can make a restarted child newer than its supervisor. Raise the first term
   // when the shared memory changes in a way that its sizes do not show.
-  uint64_t layout = (uint64_t{1} << 48) + (sizeof(Board) << 24) + sizeof(fastpath::Keyring);
-  int board = -1;
+  uint64_t layout = (uint64_t{1} << 48) + (sizeof(SharedState) << 24) + sizeof(fastpath::Keyring);
+  int shared = -1;
   int keyring = -1;
   int cache = -1;
   int config = -1;
   unsigned threads = 1;  // that serve blocks
-  wire::List<std::array<int, gate::kQueues>, kMaxAddresses> clients;
-  wire::List<int, kMaxAddresses> mesh;
+  wire::List<std::array<int, gate::kQueues>, settings::kMaxAddresses> clients;
+  wire::List<int, settings::kMaxAddresses> mesh;
 };
-// The environment variable that holds the will's descriptor.
-inline constexpr const char* kWillVariable = "TESSERA_RELAY_WILL";
+// The environment variable that holds the number of that memory file.
+inline constexpr const char* kDescriptorsVariable = "TESSERA_RELAY_DESCRIPTORS";
 
 // The slow path's queues, the most deserving first: pools, senior nodes, everyone else. Read each
 // in turn, in bounded batches, and send through the first.
 inline constexpr std::array kSlowQueues{gate::Queue::slow_pools, gate::Queue::slow_nodes,
                                         gate::Queue::slow_crowd};
 
-class Inheritance {
+class ChildResources {
  public:
-  enum class Heir : uint8_t { fast, slow };
+  enum class Part : uint8_t { fast, slow };
   // Throws InputError in a process that `tessera-relay run` did not start.
-  explicit Inheritance(Heir heir);
+  explicit ChildResources(Part part);
 
-  Board& board() const { return board_.as<Board>(); }
+  SharedState& shared() const { return shared_.as<SharedState>(); }
   const fastpath::Keyring& keyring() const { return keyring_.as<fastpath::Keyring>(); }
   // Only the slow path's mapping is writable.
   fastpath::Cache& cache() { return cache_; }
-  // For settings::inherit_config: the settings in force, which may not be those on disk.
-  int config_file() const { return will_.config; }
-  unsigned threads() const { return will_.threads; }
+  // For settings::read_shared_config: the settings in force, which may not be those on disk.
+  int config_file() const { return descriptors_.config; }
+  unsigned threads() const { return descriptors_.threads; }
 
   // One socket for each address, as Path::local counts them. The slow path's have arrival times
   // on. None may have GRO: the gate must see each datagram.
   std::vector<int> client_sockets(gate::Queue queue) const;
-  std::vector<int> mesh_sockets() const { return {will_.mesh.begin(), will_.mesh.end()}; }
+  std::vector<int> mesh_sockets() const {
+    return {descriptors_.mesh.begin(), descriptors_.mesh.end()};
+  }
 
  private:
-  Will will_;
-  Mapping board_;
+  Descriptors descriptors_;
+  Mapping shared_;
   Mapping keyring_;
   Mapping cache_memory_;
   fastpath::Cache cache_;

@@ -1,0 +1,129 @@
+#include "daemon/host_check.h"
+
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/error.h"
+#include "monitor/http.h"
+#include "net/udp.h"
+#include "rpc/credentials.h"
+
+namespace tessera::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+
+// What a socket address leaves for the name, once its folder is given as a descriptor.
+constexpr size_t kLongestSocketName = 80;
+
+bool is_running(const settings::RelayConfig& config) {
+  try {
+    monitor::ask(config.control_socket, {.target = "/healthz"}, 2s);
+    return true;
+  } catch (const std::system_error& error) {
+    return error.code() != std::errc::no_such_file_or_directory &&
+           error.code() != std::errc::connection_refused;
+  }
+}
+
+// 0, or why not.
+int try_to_bind(const wire::Endpoint& address, int type) {
+  const net::SocketAddress local = net::SocketAddress::of(address);
+  const Descriptor socket(::socket(local.any.sa_family, type | SOCK_CLOEXEC, 0));
+  if (socket.get() < 0) return errno;
+  // As the monitor does, to get past connections that have just closed.
+  const int reuse = type == SOCK_STREAM;
+  setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+  return bind(socket.get(), &local.any, local.size()) == 0 ? 0 : errno;
+}
+
+class HostCheck {
+ public:
+  explicit HostCheck(const settings::RelayConfig& config) : config_(config) {}
+
+  void address(std::string_view key, const wire::Endpoint& address, int type) {
+    const int error = try_to_bind(address, type);
+    if (error == 0 || (error == EADDRINUSE && is_running(config_))) return;
+    if (error != EACCES) refuse(key, to_string(address), std::strerror(error));
+    remarks.push_back(fmt::format("{} needs CAP_NET_BIND_SERVICE, which the systemd unit grants",
+                                  to_string(address)));
+  }
+
+  void folder(std::string_view key, const fs::path& folder) const {
+    std::error_code error;
+    if (fs::is_directory(folder, error) && access(folder.c_str(), W_OK | X_OK) == 0) return;
+    const int cause = error ? error.value() : fs::is_directory(folder) ? errno : ENOTDIR;
+    refuse(key, folder.string(),
+           fmt::format("{}{}", std::strerror(cause),
+                       cause == EROFS ? " (under systemd, add it to ReadWritePaths=)" : ""));
+  }
+
+  // The relay makes it if it is missing.
+  void data_dir() const {
+    fs::path nearest = config_.data_dir;
+    while (access(nearest.c_str(), F_OK) != 0 && errno == ENOENT) nearest = nearest.parent_path();
+    folder("data_dir", nearest);
+  }
+
+  void new_file(std::string_view key, const fs::path& file) const {
+    if (file.parent_path() / "" != config_.data_dir / "") folder(key, file.parent_path());
+  }
+
+  void control_socket() const {
+    const fs::path& file = config_.control_socket;
+    new_file("control_socket", file);
+    std::error_code ignored;
+    if (fs::exists(file, ignored) && !fs::is_socket(file, ignored)) {
+      refuse("control_socket", file.string(), "it exists, and is not a socket");
+    }
+    if (file.filename().native().size() > kLongestSocketName) {
+      refuse("control_socket", file.string(), "its name is too long");
+    }
+  }
+
+  void credentials(const fs::path& file) {
+    try {
+      rpc::read_authorization(file);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::no_such_file_or_directory) {
+        refuse("validator.credentials_file", file.string(),
+               error.code().message() +
+                   ". Have the node make it readable by a group, add the relay's user to that "
+                   "group, and let the group enter the folders above it");
+      }
+      remarks.push_back(fmt::format("{} does not exist; blocks wait until the node has written it",
+                                    file.string()));
+    }
+  }
+
+  std::vector<std::string> remarks;
+
+ private:
+  [[noreturn]] void refuse(std::string_view key, std::string_view what,
+                           std::string_view why) const {
+    throw InputError("{}: cannot use {} for {}: {}", config_.file.string(), what, key, why);
+  }
+
+  const settings::RelayConfig& config_;
+};
+
+}  // namespace
+
+std::vector<std::string> check_host(const settings::RelayConfig& config,
+                                    const settings::Ports& ports) {
+  HostCheck check(config);
+  check.data_dir();
+  check.control_socket();
+  if (!config.lab.trace.empty()) check.new_file("lab.trace", config.lab.trace);
+  for (const wire::Endpoint& address : ports.clients) check.address("listen", address, SOCK_DGRAM);
+  for (const wire::Endpoint& address : ports.mesh)
+    check.address("mesh_listen", address, SOCK_DGRAM);
+  if (config.monitor) check.address("monitor", *config.monitor, SOCK_STREAM);
+  if (config.validator && !config.validator->credentials_file.empty()) {
+    check.credentials(config.validator->credentials_file);
+  }
+  return std::move(check.remarks);
+}
+
+}  // namespace tessera::daemon

@@ -1,0 +1,29 @@
+// What a relay's settings come to on this server: the sockets to open, and the rate to pace to.
+#pragma once
+
+#include "settings/relay_config.h"
+
+namespace tessera::settings {
+
+inline constexpr size_t kMaxAddresses = 8;
+
+// Each address is for one socket of one family, and no two overlap:
+// - [::] stands for both wildcards, and a wildcard for the other addresses on its port.
+// - An address of the roster's that the server lacks is translated on its way here, or will be
+// added
+//   later. A wildcard takes its place.
+struct Ports {
+  std::vector<wire::Endpoint> clients;
+  std::vector<wire::Endpoint> mesh;
+  double uplink_mbit = 0;  // 0: uncapped
+  std::string uplink;      // that rate and where it comes from, in words
+};
+
+// Throws InputError if a relay could not work on them.
+Ports choose_ports(const RelayConfig& config);
+
+// For each bound mesh address, the one to send from. A peer's firewall may admit only the roster's.
+std::vector<wire::Endpoint> mesh_sources(const RelayConfig& config,
+                                         std::vector<wire::Endpoint> bound);
+
+}  // namespace tessera::settings
