@@ -1,6 +1,6 @@
 #include "check/checker.h"
 
-#include <fmt/format.h>
+#include "check/status_rules.h"
 
 namespace tessera::check {
 namespace {
@@ -8,27 +8,13 @@ namespace {
 using Kind = Record::Kind;
 using scenario::kClientDeadline;
 using scenario::kMeshDeadline;
-using scenario::kStaleDeadline;
 
 // How far records of different processes or hosts may be out of order.
 constexpr Duration kClockTolerance = 50ms;
+// The mesh has 2 s to make a second copy, and the rest is for receipts that are lost.
+constexpr Duration kSaveDeadline = 5s;
 // How far a signed time may be ahead of the relay's true clock.
 constexpr Duration kTimestampTolerance = 1s;
-
-std::string when(Duration moment) {
-  return moment >= kForever ? "never" : fmt::format("at {:.3f} s", to_seconds(moment));
-}
-
-std::string lateness(Span due, Duration done) {
-  return fmt::format("due from {:.3f} s by {:.3f} s, done {}", to_seconds(due.begin),
-                     to_seconds(due.end), when(done));
-}
-
-// The first moment of `spans` from `moment` on.
-Duration first_from(const Spans& spans, Duration moment) {
-  const Spans later = spans & Span{moment};
-  return later.empty() ? kForever : later.begin()->begin;
-}
 
 class Checker {
  public:
@@ -36,15 +22,28 @@ class Checker {
       : duties_(duties), plan_(duties.plan), facts_(duties.facts), relays_(plan_.scenario.relays) {}
 
   Findings run(const History& history) {
+    if (!(plan_.scenario.during<scenario::Poison>() & plan_.run).empty())
+      findings_.tested[5] = true;
+    for (const scenario::PlannedRogue& rogue : plan_.rogues) {
+      if (rogue.kind == scenario::Rogue::Kind::invalid) findings_.tested[5] = true;
+    }
     for (size_t block = 0; block < facts_.blocks.size(); ++block) {
-      if (!facts_.blocks[block].submit->valid) continue;
+      if (!facts_.blocks[block].submit->valid) {
+        findings_.tested[5] = true;
+        continue;
+      }
       check_submission(block);
+      check_saving(block);
       for (uint32_t relay = 0; relay < relays_; ++relay) check_mesh(block, relay);
       for (const Cohort& cohort : duties_.cohorts) check_delivery(block, cohort);
     }
     for (const Record& record : history) {
       if (record.kind == Kind::saved) check_receipts(record);
       if (record.kind == Kind::announce) check_timestamp(record);
+      if (record.kind == Kind::crash) {
+        findings_.broke(kCrash, "a relay's process ended unasked", record.at, "relay {} {}: {}",
+                        record.who, when(record.at), record.reason);
+      }
       check_validity(record);
     }
     for (uint32_t relay = 0; relay < relays_; ++relay) {
@@ -52,23 +51,12 @@ class Checker {
       check_resync(relay);
     }
     for (uint32_t client = 0; client < facts_.clients.size(); ++client) check_tips(client);
-    for (const Cohort& cohort : duties_.cohorts) check_staleness(cohort);
-
-    for (auto& [key, violation] : found_) findings_.violations.push_back(std::move(violation));
+    judge_statuses(duties_, findings_);
     std::ranges::stable_sort(findings_.violations, {}, &Violation::at);
     return findings_;
   }
 
  private:
-  template <class... Args>
-  void broke(int promise, const std::string& rule, Duration at, fmt::format_string<Args...> example,
-             Args&&... args) {
-    Violation& violation = found_[{promise, rule}];
-    if (violation.count++ > 0 && violation.at <= at) return;
-    violation = {promise, rule, at, fmt::format(example, std::forward<Args>(args)...),
-                 violation.count};
-  }
-
   void note_wait(Duration& longest, Duration since, Duration done) const {
     longest = std::max(longest, std::min(done, plan_.run.end) - since);
   }
@@ -99,7 +87,7 @@ class Checker {
     for (uint32_t relay = 0; relay < relays_; ++relay) {
       const Spans& able =
           block.parent ? duties_.blocks[*block.parent].owed[relay] : duties_.live[relay];
-      can_give |= duties_.reach.path(client, relay) & able;
+      can_give |= duties_.ways_of(client).to_relay[relay] & able;
       if (!block.given[relay].empty()) given |= Span{block.given[relay][0]} & duties_.live[relay];
     }
     const uint32_t pool = block.submit->who;
@@ -108,9 +96,32 @@ class Checker {
       const Duration allowed =
           scenario::kSubmitDeadline + plan_.uplink_time(pool, backlog(block, chance.begin));
       const std::vector<Span> due = duties_.deadlines(chance, allowed);
-      if (due.empty() || done <= due[0].end) continue;
-      broke(1, fmt::format("{} was late at the first relay", name(index)), due[0].end,
-            "pool {}: {}", pool, lateness(due[0], done));
+      if (due.empty()) continue;
+      findings_.tested[1] = true;
+      if (done <= due[0].end) continue;
+      findings_.missed(1, fmt::format("{} was late at the first relay", name(index)), due[0].end,
+                       done, "pool {}: {}", pool, lateness(due[0], done));
+    }
+  }
+
+  // Otherwise a pool that never said saved would pass.
+  void check_saving(size_t index) {
+    const BlockFacts& block = facts_.blocks[index];
+    const uint32_t pool = block.submit->who;
+    std::vector<Spans> has_partner(relays_);
+    for (uint32_t relay = 0; relay < relays_; ++relay) {
+      for (uint32_t peer = 0; peer < relays_; ++peer) {
+        if (peer != relay) has_partner[relay] |= duties_.reach.connected(relay, peer);
+      }
+      has_partner[relay] = has_partner[relay] & duties_.blocks[index].owed[relay];
+    }
+    const Spans can_save =
+        duties_.ways_of(plan_.scenario.client_of_pool(pool)).through(has_partner);
+    for (const Span& due : duties_.deadlines(can_save, kSaveDeadline)) {
+      findings_.tested[3] = true;
+      if (block.saved <= due.end) continue;
+      findings_.missed(3, fmt::format("{} was not saved, though two relays were live", name(index)),
+                       due.end, block.saved, "pool {}: {}", pool, lateness(due, block.saved));
     }
   }
 
@@ -120,17 +131,19 @@ class Checker {
     for (const Span& due : duties_.deadlines(duties_.blocks[index].owed[relay], kMeshDeadline)) {
       const Duration done = first_from(on_disk, due.begin);
       note_wait(findings_.relay_wait, due.begin, done);
+      findings_.tested[1] = true;
       if (done <= due.end) continue;
-      broke(1, fmt::format("{} was late at a relay", name(index)), due.end, "relay {}: {}", relay,
-            lateness(due, done));
+      findings_.missed(1, fmt::format("{} was late at a relay", name(index)), due.end, done,
+                       "relay {}: {}", relay, lateness(due, done));
       if (block.saved < due.begin) {
-        broke(3, fmt::format("saved {} was not copied on in time", name(index)), due.end,
-              "relay {}: {}", relay, lateness(due, done));
+        findings_.missed(3, fmt::format("saved {} was not copied on in time", name(index)), due.end,
+                         done, "relay {}: {}", relay, lateness(due, done));
       }
     }
     if (scenario::has(facts_.inspected & ~block.stored, relay) && on_disk.contains(plan_.run.end)) {
-      broke(3, fmt::format("{} vanished from a disk that was not lost", name(index)), plan_.run.end,
-            "relay {} held it {}", relay, when(on_disk.around(plan_.run.end)->begin));
+      findings_.broke(3, fmt::format("{} vanished from a disk that was not lost", name(index)),
+                      plan_.run.end, "relay {} held it {}", relay,
+                      when(on_disk.around(plan_.run.end)->begin));
     }
   }
 
@@ -141,6 +154,8 @@ class Checker {
     for (const Span& due :
          duties_.deadlines(cohort.through(duties_.blocks[index].owed), kClientDeadline)) {
       const bool under_attack = !(attacked & due).empty();
+      findings_.tested[2] = true;
+      if (under_attack) findings_.tested[7] = true;
       for (const uint32_t client : cohort.clients) {
         const Duration bytes = duties_.predates(block, client) ? due.begin : block.have[client];
         const Duration done = std::max(bytes, facts_.clients[client].reached(block.submit->work));
@@ -149,9 +164,9 @@ class Checker {
         if (done <= due.end) continue;
 
         for (const int promise : under_attack ? std::vector{2, 7} : std::vector{2}) {
-          broke(promise, fmt::format("{} was late at a client", name(index)), due.end,
-                "client {} ({}), {}: {}", client, plan_.scenario.class_of(client).name, what,
-                lateness(due, done));
+          findings_.missed(promise, fmt::format("{} was late at a client", name(index)), due.end,
+                           done, "client {} ({}), {}: {}", client,
+                           plan_.scenario.class_of(client).name, what, lateness(due, done));
         }
       }
     }
@@ -168,9 +183,10 @@ class Checker {
     const auto holders =
         std::ranges::count_if(scenario::members(saved.relays),
                               [&](uint32_t relay) { return held_by(*block, relay, saved.at); });
+    findings_.tested[3] = true;
     if (holders >= 2) return;
-    broke(3, "a block counted as saved before two relays held it", saved.at, "{}: held by {}",
-          facts_.name(saved.block), holders);
+    findings_.broke(3, "a block counted as saved before two relays held it", saved.at,
+                    "{}: held by {}", facts_.name(saved.block), holders);
   }
 
   // Only what is known to be valid passes, so poison needs no record of its own.
@@ -180,17 +196,17 @@ class Checker {
     const bool by_client = record.kind == Kind::have || record.kind == Kind::tip;
     if (!by_relay && !by_client && record.kind != Kind::saved) return;
     if (!facts_.valid_work(record.block)) {
-      broke(5,
-            by_relay ? "a relay held or announced an invalid block"
-                     : "a client took an invalid block",
-            record.at, "{} {}: {}", by_relay ? "relay" : "client", record.who,
-            facts_.name(record.block));
+      findings_.broke(5,
+                      by_relay ? "a relay held or announced an invalid block"
+                               : "a client took an invalid block",
+                      record.at, "{} {}: {}", by_relay ? "relay" : "client", record.who,
+                      facts_.name(record.block));
       return;
     }
     const BlockFacts* block = facts_.find(record.block);
     if (record.kind == Kind::announce && block && !held_by(*block, record.who, record.at)) {
-      broke(5, "a relay announced a block before it had validated it", record.at, "relay {}: {}",
-            record.who, facts_.name(record.block));
+      findings_.broke(5, "a relay announced a block before it had validated it", record.at,
+                      "relay {}: {}", record.who, facts_.name(record.block));
     }
   }
 
@@ -200,12 +216,13 @@ class Checker {
         const Record& before = *order[i - 1];
         const Record& after = *order[i];
         if (after.work < before.work) {
-          broke(4, "a relay announced less work than before", after.at, "relay {}: {} after {}",
-                relay, facts_.name(after.block), facts_.name(before.block));
+          findings_.broke(4, "a relay announced less work than before", after.at,
+                          "relay {}: {} after {}", relay, facts_.name(after.block),
+                          facts_.name(before.block));
         } else if (after.seq < before.seq ||
                    (after.seq == before.seq && after.block != before.block)) {
-          broke(4, "a relay's seq does not order its announcements", after.at,
-                "relay {}: {} after {}", relay, after.seq, before.seq);
+          findings_.broke(4, "a relay's seq does not order its announcements", after.at,
+                          "relay {}: {} after {}", relay, after.seq, before.seq);
         }
       }
     };
@@ -213,8 +230,8 @@ class Checker {
     for (const Record* statement : statements) {
       if (facts_.valid_work(statement->block).value_or(statement->work) == statement->work)
         continue;
-      broke(4, "a relay announced work that its tip does not have", statement->at, "relay {}: {}",
-            relay, facts_.name(statement->block));
+      findings_.broke(4, "a relay announced work that its tip does not have", statement->at,
+                      "relay {}: {}", relay, facts_.name(statement->block));
     }
     // Clients may see announcements out of order, but the relay's own trace cannot be.
     std::vector<const Record*> traced = statements;
@@ -245,6 +262,7 @@ class Checker {
         return record->kind == Kind::sign && record->at >= restart;
       });
       if (first == facts_.statements[relay].end()) continue;
+      findings_.tested[4] = true;
       const Span resync{restart, (*first)->at + 1ns};
       std::optional<ledger::Work> least;
       for (uint32_t peer = 0; peer < relays_; ++peer) {
@@ -257,8 +275,8 @@ class Checker {
         least = std::min(least.value_or(work), work);
       }
       if (least && (*first)->work < *least) {
-        broke(4, "a restarted relay advertised before it had resynced", (*first)->at,
-              "relay {}: {}", relay, facts_.name((*first)->block));
+        findings_.broke(4, "a restarted relay advertised before it had resynced", (*first)->at,
+                        "relay {}: {}", relay, facts_.name((*first)->block));
       }
     }
   }
@@ -268,8 +286,9 @@ class Checker {
     for (const Record* tip : facts_.clients[client].tips) {
       const BlockFacts* block = facts_.find(tip->block);
       const auto wrong = [&](const char* rule) {
-        broke(6, rule, tip->at, "client {}: {}", client, facts_.name(tip->block));
+        findings_.broke(6, rule, tip->at, "client {}: {}", client, facts_.name(tip->block));
       };
+      if (before) findings_.tested[6] = true;
       if (before && tip->work <= before->work) wrong("a tip moved to no more work");
       if (block && tip->work != block->submit->work) wrong("a tip has the wrong work");
       if (block && block->have[client] > tip->at + kClockTolerance) wrong("a tip was not held");
@@ -287,49 +306,14 @@ class Checker {
     const bool future =
         facts_.start_ms && claimed > announce.at + from_seconds(ahead_s) + kTimestampTolerance;
     if (announce.time_ms > 0 && !future) return;
-    broke(8, "an announcement's time is missing or in the future", announce.at,
-          "relay {}: time_ms {}", announce.who, announce.time_ms);
-  }
-
-  // When some valid block had more work than the client's tip.
-  Spans behind(uint32_t client) const {
-    Spans spans;
-    for (const BlockFacts& block : facts_.blocks) {
-      if (block.submit->valid)
-        spans |= Span{block.submit->at, facts_.clients[client].reached(block.submit->work)};
-    }
-    return spans;
-  }
-
-  void check_staleness(const Cohort& cohort) {
-    const Spans must_be_stale = (cohort.unheard & plan_.run).settled(kStaleDeadline);
-    for (const uint32_t client : cohort.clients) {
-      const Spans& stale = facts_.clients[client].stale;
-      const std::string& group = plan_.scenario.class_of(client).name;
-      for (const Span& span : must_be_stale) {
-        const Duration cut = span.begin - kStaleDeadline;
-        note_wait(findings_.stale_wait, cut, first_from(stale, cut));
-      }
-      for (const Span& span : must_be_stale & ~stale) {
-        broke(8, "a cut-off client did not say stale", span.begin,
-              "client {} ({}): cut off {}, stale {}", client, group,
-              when(cohort.unheard.around(span.begin)->begin), when(first_from(stale, span.begin)));
-      }
-      // Otherwise a client that always said stale would pass. One that lacks a block is right to.
-      if (stale.empty()) continue;
-      for (const Span& due :
-           duties_.deadlines(stale & cohort.served & ~behind(client), kStaleDeadline)) {
-        broke(8, "a client with a path stayed stale", due.end, "client {} ({}): {}", client, group,
-              lateness(due, first_from(~stale, due.begin)));
-      }
-    }
+    findings_.broke(8, "an announcement's time is missing or in the future", announce.at,
+                    "relay {}: time_ms {}", announce.who, announce.time_ms);
   }
 
   const Duties& duties_;
   const scenario::Plan& plan_;
   const Facts& facts_;
   uint32_t relays_;
-  std::map<std::pair<int, std::string>, Violation> found_;
   Findings findings_;
 };
 

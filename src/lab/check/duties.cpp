@@ -66,14 +66,18 @@ Spans audible(const scenario::Plan& plan, const Reach& reach, const Facts& facts
 
 }  // namespace
 
-Spans Cohort::through(const std::vector<Spans>& by_relay) const {
+Spans Ways::through(const std::vector<Spans>& by_relay) const {
   Spans spans;
-  for (size_t relay = 0; relay < paths.size(); ++relay) spans |= paths[relay] & by_relay[relay];
+  for (size_t relay = 0; relay < to_relay.size(); ++relay)
+    spans |= to_relay[relay] & by_relay[relay];
   return spans;
 }
 
 Duties::Duties(const scenario::Plan& run_plan, const Facts& run_facts)
-    : plan(run_plan), facts(run_facts), reach(reach_of(plan, facts)) {
+    : plan(run_plan),
+      facts(run_facts),
+      reach(reach_of(plan, facts)),
+      chains(plan, reach, facts.known) {
   for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) live.push_back(reach.live(relay));
   find_sources();
   form_cohorts();
@@ -98,36 +102,55 @@ void Duties::find_sources() {
   }
 }
 
+std::vector<Spans> Duties::own_paths(const std::vector<Spans>& by_relay) const {
+  std::vector<Spans> paths(plan.clients.size());
+  for (uint32_t client = 0; client < paths.size(); ++client) {
+    for (uint32_t relay = 0; relay < by_relay.size(); ++relay) {
+      paths[client] |= reach.path(client, relay) & by_relay[relay];
+    }
+  }
+  return paths;
+}
+
+std::vector<Spans> Duties::ways_to(uint32_t relay) const {
+  const Spans flooded = plan.scenario.during<scenario::Flood>(scenario::only(relay));
+  std::vector<Spans> paths;
+  for (uint32_t client = 0; client < plan.clients.size(); ++client) {
+    Spans& path = paths.emplace_back(reach.path(client, relay));
+    if (!plan.scenario.class_of(client).join_at) continue;
+    path = path & ~(flooded & Span{-kForever, facts.clients[client].admitted});
+  }
+  return chains.extend(std::move(paths));
+}
+
 void Duties::form_cohorts() {
-  const scenario::Scenario& scenario = plan.scenario;
-  std::vector<Spans> heard;
-  std::vector<Spans> flooded;
-  for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-    heard.push_back(audible(plan, reach, facts, relay));
-    flooded.push_back(scenario.during<scenario::Flood>(scenario::only(relay)));
+  using Through = scenario::Chains::Through;
+  std::vector<Spans> audibles;
+  std::vector<Spans> well_linked;
+  std::vector<std::vector<Spans>> to_relay;
+  for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
+    audibles.push_back(audible(plan, reach, facts, relay));
+    well_linked.push_back(audibles.back() & reach.hears_half(relay, false));
+    to_relay.push_back(ways_to(relay));
   }
-  const bool any_flood = !scenario.during<scenario::Flood>().empty();
-  // By the time of joining, of admission, and the paths.
-  std::map<std::tuple<Duration, Duration, std::vector<Spans>>, std::vector<uint32_t>> alike;
-  for (uint32_t client = 0; client < scenario.clients(); ++client) {
-    std::vector<Spans> paths(scenario.relays);
-    for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-      paths[relay] = reach.path(client, relay);
-    }
-    const std::optional<Duration> join = scenario.class_of(client).join_at;
-    const Duration admitted = join && any_flood ? facts.clients[client].admitted : -kForever;
-    alike[{join.value_or(-kForever), admitted, std::move(paths)}].push_back(client);
-  }
-  for (auto& [key, clients] : alike) {
-    const auto& [join, admitted, paths] = key;
-    Cohort cohort{.clients = std::move(clients), .paths = paths, .joined = Span{join}};
-    cohort.cut_off = cohort.joined & ~cohort.through(live);
-    cohort.unheard = cohort.joined & ~cohort.through(heard);
-    for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-      cohort.paths[relay] = paths[relay] & ~(flooded[relay] & Span{-kForever, admitted});
-    }
-    cohort.served = cohort.through(live);
-    cohorts.push_back(std::move(cohort));
+  const std::vector<Spans> chained = chains.extend(chains.direct());
+  const std::vector<Spans> hears_any = chains.extend(own_paths(audibles), Through::any);
+  const std::vector<Spans> hears_well_linked = chains.extend(own_paths(well_linked), Through::any);
+  std::map<Ways, uint32_t> numbers;
+  for (uint32_t client = 0; client < plan.clients.size(); ++client) {
+    const Spans joined = Span{plan.scenario.class_of(client).join_at.value_or(-kForever)};
+    const Spans honest = joined & ~chains.rogue(client);
+    Ways ways{.no_relay_path = joined & ~chains.direct()[client],
+              .cut_off = joined & ~chained[client],
+              .unheard = honest & ~hears_any[client],
+              .isolated = honest & ~hears_well_linked[client]};
+    for (const std::vector<Spans>& by_client : to_relay)
+      ways.to_relay.push_back(by_client[client] & honest);
+    ways.served = ways.through(live);
+    const auto [entry, is_new] = numbers.try_emplace(ways, cohorts.size());
+    if (is_new) cohorts.push_back({std::move(ways)});
+    cohorts[entry->second].clients.push_back(client);
+    cohort_of_.push_back(entry->second);
   }
 }
 

@@ -1,7 +1,8 @@
 // When each relay and client was owed each block.
 //
-// It follows from the plan and from which relays were given which blocks. What a client received
-// plays no part, except that one that joins under flood is owed nothing until it is admitted.
+// It follows from the plan, from which relays were given which blocks, and from which neighbours
+// each client knew. What a client received plays no part, except that one that joins under flood is
+// owed nothing until it is admitted.
 #pragma once
 
 #include "check/facts.h"
@@ -9,17 +10,27 @@
 
 namespace tessera::check {
 
-// Clients whose paths are open at the same moments.
-struct Cohort {
-  std::vector<uint32_t> clients;
-  std::vector<Spans> paths;  // By relay.
-  Spans joined;
-  Spans served;   // There is a path to a live relay, and no flood keeps the client out.
-  Spans cut_off;  // There is no path to a live relay.
-  Spans unheard;  // There is none even to a relay that announces before it is live.
+// What one client can reach. A way is a path of its own, or a chain of honest neighbours to a
+// client that has one.
+struct Ways {
+  std::vector<Spans>
+      to_relay;         // By relay. None while a flood keeps the client out, or it is rogue.
+  Spans served;         // It has one of those to a live relay.
+  Spans no_relay_path;  // It has joined, and has no path of its own to a live relay.
+  Spans cut_off;        // Nor any way.
+  // Through whatever neighbours, it can hear no relay that is live or already announces; and none
+  // such that may hear half of the roster.
+  Spans unheard;
+  Spans isolated;
 
-  // When some path is open to a relay at a moment that `by_relay` has for it.
+  // When some way is open to a relay at a moment that `by_relay` has for it.
   Spans through(const std::vector<Spans>& by_relay) const;
+  auto operator<=>(const Ways&) const = default;
+};
+
+// Clients whose ways are open at the same moments.
+struct Cohort : Ways {
+  std::vector<uint32_t> clients;
 };
 
 struct BlockDuties {
@@ -38,17 +49,24 @@ struct Duties {
   std::vector<Span> deadlines(const Spans& owed, Duration allowed) const;
   // A joiner is owed only the tip, and what is mined afterwards.
   bool predates(const BlockFacts& block, uint32_t client) const;
+  const Ways& ways_of(uint32_t client) const { return cohorts[cohort_of_[client]]; }
 
   const scenario::Plan& plan;
   const Facts& facts;
   scenario::Reach reach;
+  scenario::Chains chains;
   std::vector<Spans> live;          // By relay.
   std::vector<BlockDuties> blocks;  // As in Facts.
   std::vector<Cohort> cohorts;
 
  private:
   void find_sources();
+  // By client: when it has a path of its own to a relay at a moment that `by_relay` has for it.
+  std::vector<Spans> own_paths(const std::vector<Spans>& by_relay) const;
+  std::vector<Spans> ways_to(uint32_t relay) const;
   void form_cohorts();
+
+  std::vector<uint32_t> cohort_of_;  // By client.
 };
 
 }  // namespace tessera::check

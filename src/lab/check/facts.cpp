@@ -15,6 +15,10 @@ auto& member(List& list, uint32_t index, std::string_view what) {
   return list[index];
 }
 
+void set_from(Duration at, bool holds, Spans& spans) {
+  spans = holds ? spans | Span{at} : spans & Span{-kForever, at};
+}
+
 }  // namespace
 
 Duration ClientFacts::reached(const ledger::Work& work) const {
@@ -23,7 +27,7 @@ Duration ClientFacts::reached(const ledger::Work& work) const {
 }
 
 Facts::Facts(const scenario::Scenario& scenario, const History& history)
-    : clients(scenario.clients()), statements(scenario.relays) {
+    : clients(scenario.clients()), known(scenario.clients()), statements(scenario.relays) {
   index_blocks(scenario, history);
   size_t submitted = 0;
   for (const Record& record : history) {
@@ -86,12 +90,20 @@ void Facts::note(const Record& record) {
       client().tips.push_back(&record);
       break;
     case Kind::status:
-      if (record.state == client::Status::stale) {
-        client().stale |= Span{record.at};
-      } else {
-        client().stale = client().stale & Span{-kForever, record.at};
-        earliest(client().admitted);
-      }
+      set_from(record.at, record.state == client::Status::stale, client().stale);
+      set_from(record.at, record.state == client::Status::fresh, client().fresh);
+      if (record.state != client::Status::stale) earliest(client().admitted);
+      break;
+    case Kind::neighbours:
+      for (const uint32_t server : record.servers) member(clients, server, "client");
+      scenario::replace_known(member(known, record.who, "client"), record.at, record.servers);
+      break;
+    case Kind::neighbour_traffic:
+      neighbour_bytes += record.amount;
+      break;
+    case Kind::lag:
+      lags[record.reason] = std::max(
+          lags[record.reason], Duration(std::min<uint64_t>(record.amount, kForever / 1us) * 1us));
       break;
     case Kind::start:
       start_ms = record.time_ms;

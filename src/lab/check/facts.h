@@ -4,7 +4,7 @@
 #include <unordered_map>
 
 #include "check/history.h"
-#include "scenario/plan.h"
+#include "scenario/chains.h"
 
 namespace tessera::check {
 
@@ -29,6 +29,7 @@ struct BlockFacts {
 struct ClientFacts {
   std::vector<const Record*> tips;
   Spans stale;
+  Spans fresh;
   Duration admitted = kForever;  // The first sign that a relay serves it.
   bool process = false;
 
@@ -50,12 +51,15 @@ struct Facts {
 
   std::vector<BlockFacts> blocks;  // By height, so parents come first; then by time.
   std::vector<ClientFacts> clients;
+  std::vector<scenario::KnownServers> known;           // By client.
   std::vector<std::vector<const Record*>> statements;  // By relay: `announce` and `sign`.
   std::unordered_map<ledger::Hash, const Record*> prefix;
   ledger::Work prefix_work;
   std::optional<int64_t> start_ms;
   uint64_t egress_bytes = 0;
-  scenario::RelaySet inspected = 0;  // The relays whose disks were read after the run.
+  uint64_t neighbour_bytes = 0;
+  std::map<std::string, Duration> lags;  // The worst, by part of the lab.
+  scenario::RelaySet inspected = 0;      // The relays whose disks were read after the run.
 
  private:
   void index_blocks(const scenario::Scenario& scenario, const History& history);

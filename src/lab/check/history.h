@@ -11,23 +11,27 @@ namespace tessera::check {
 
 struct Record {
   enum class Kind : uint8_t {
-    submit,     // block, parent, work, valid, pool, bytes
-    given,      // relay, block
-    saved,      // block, relays
-    held,       // relay, block
-    announce,   // relay, block, work, time_ms, seq: a client first sees it
-    have,       // client, block
-    tip,        // client, block, work
-    status,     // client, state
-    start,      // time_ms: the wall clock at time 0
-    prefix,     // block, parent, work: part of the chain before the run
-    process,    // client: it is a separate process
-    sign,       // relay, block, work, seq: by the relay's own trace, whether or not anyone sees it
-    inspected,  // relay: its disk was read after the run
-    stored,     // relay, block: the block was on it
-    unsaved,    // block, reason: the pool gave up, or was refused
-    egress,     // bytes: of IP packets from relays to one swarm, from its start
-    lag,        // lag_us, reason: how late a part of the lab was at worst
+    submit,      // block, parent, work, valid, pool, bytes
+    given,       // relay, block
+    saved,       // block, relays
+    held,        // relay, block
+    announce,    // relay, block, work, time_ms, seq: a client first sees it
+    have,        // client, block
+    tip,         // client, block, work
+    status,      // client, state
+    start,       // time_ms: the wall clock at time 0
+    prefix,      // block, parent, work: part of the chain before the run
+    process,     // client: it is a separate process
+    sign,        // relay, block, work, seq: by the relay's own trace, whether or not anyone sees it
+    inspected,   // relay: its disk was read after the run
+    stored,      // relay, block: the block was on it
+    unsaved,     // block, reason: the pool gave up, or was refused
+    egress,      // bytes: of IP packets from relays to one swarm, from its start
+    lag,         // lag_us, reason: how late a part of the lab was at worst
+    neighbours,  // client, servers: the serving clients that it knows from now on
+    rogue,       // client: it turns bad
+    neighbour_traffic,  // bytes: of IP packets from one swarm's clients to other clients
+    crash,  // relay, reason: a process of it ended, and the scenario did not ask for that
   };
   Kind kind = Kind::have;
   bool valid = true;
@@ -41,6 +45,7 @@ struct Record {
   uint64_t seq = 0;
   uint64_t amount = 0;  // `bytes` or `lag_us`.
   uint64_t relays = 0;  // Bit I: relay I.
+  std::vector<uint32_t> servers;
   std::string reason;
 };
 

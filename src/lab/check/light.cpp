@@ -5,13 +5,20 @@ namespace tessera::check {
 std::vector<Duration> light_times(const Duties& duties, uint32_t miner, Duration at) {
   const scenario::Plan& plan = duties.plan;
   const uint32_t relays = plan.scenario.relays;
+  const Span moment{at, at + 1ns};
   const auto leg = [&](uint32_t client, uint32_t relay) {
     const bool open =
         duties.live[relay].contains(at) && duties.reach.path(client, relay).contains(at);
     return open ? plan.clients[client].rtt[relay] / 2 : kForever;
   };
-  std::vector<Duration> at_relay(relays);
-  for (uint32_t relay = 0; relay < relays; ++relay) at_relay[relay] = leg(miner, relay);
+  std::vector<Duration> at_relay;
+  for (uint32_t relay = 0; relay < relays; ++relay) {
+    at_relay.push_back(leg(miner, relay));
+    if (duties.chains.direct()[miner].contains(at)) continue;
+    std::vector<Duration> legs(plan.clients.size());
+    for (uint32_t client = 0; client < legs.size(); ++client) legs[client] = leg(client, relay);
+    at_relay.back() = duties.chains.delays(std::move(legs), moment)[miner];
+  }
   for (uint32_t hop = 1; hop < relays; ++hop) {
     for (uint32_t from = 0; from < relays; ++from) {
       for (uint32_t to = 0; to < relays; ++to) {
@@ -21,12 +28,12 @@ std::vector<Duration> light_times(const Duties& duties, uint32_t miner, Duration
     }
   }
   std::vector<Duration> times(plan.clients.size(), kForever);
-  for (uint32_t client = plan.scenario.nodes; client < times.size(); ++client) {
+  for (uint32_t client = 0; client < times.size(); ++client) {
     for (uint32_t relay = 0; relay < relays; ++relay) {
       times[client] = std::min(times[client], at_relay[relay] + leg(client, relay));
     }
   }
-  return times;
+  return duties.chains.delays(std::move(times), moment);
 }
 
 }  // namespace tessera::check

@@ -5,7 +5,7 @@
 
 namespace tessera::check {
 
-// By client, for the pools: how long after `at` such a datagram from `miner` would arrive, by the
+// By client: how long after `at` such a datagram from `miner` would arrive, by the
 // quickest way through a live relay. kForever if there is none.
 std::vector<Duration> light_times(const Duties& duties, uint32_t miner, Duration at);
 

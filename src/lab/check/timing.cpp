@@ -76,6 +76,8 @@ BlockTiming time_block(const Duties& duties, size_t index) {
   const std::vector<Spans> near =
       start < kForever ? near_origin(duties, index, start) : duties.live;
   const uint32_t miner = plan.scenario.client_of_pool(block.submit->who);
+  timing.coverage = coverage_of(duties, block);
+  timing.via_neighbours = !duties.chains.direct()[miner].contains(submitted);
   const std::vector<Duration> light = light_times(duties, miner, submitted);
   WeightedMean pool_delay;
   WeightedMean pool_light;
@@ -133,13 +135,16 @@ std::vector<CutOffStep> cut_off_steps(const Duties& duties) {
   const Span run = duties.plan.run;
   std::set<Duration> changes{run.begin};
   for (const Cohort& cohort : duties.cohorts) {
-    for (const Span& span : cohort.cut_off& run) changes.insert({span.begin, span.end});
+    for (const Spans& spans : {cohort.cut_off, cohort.no_relay_path}) {
+      for (const Span& span : spans& run) changes.insert({span.begin, span.end});
+    }
   }
   changes.erase(run.end);
   std::vector<CutOffStep> steps;
   for (const Duration at : changes) {
     CutOffStep& step = steps.emplace_back(CutOffStep{at});
     for (const Cohort& cohort : duties.cohorts) {
+      if (cohort.no_relay_path.contains(at)) step.no_relay_path += cohort.clients.size();
       if (!cohort.cut_off.contains(at)) continue;
       step.clients += cohort.clients.size();
       for (const uint32_t client : cohort.clients) {

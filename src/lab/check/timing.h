@@ -1,7 +1,7 @@
 // How long each block took to reach relays and clients, from the pool's first byte.
 #pragma once
 
-#include "check/duties.h"
+#include "check/coverage.h"
 
 namespace tessera::check {
 
@@ -20,8 +20,8 @@ class Waits {
   mutable bool sorted_ = true;
 };
 
-// Only clients that had a path throughout are timed. One of them that never got the block counts
-// with the end of the run, so a failure cannot improve a figure.
+// Only clients that had a way to it throughout are timed. One of them that never got the block
+// counts with the end of the run, so a failure cannot improve a figure.
 struct BlockTiming {
   size_t block = 0;  // In Facts.
   Waits given;       // Over relays.
@@ -31,6 +31,8 @@ struct BlockTiming {
   std::vector<Waits> classes;
   size_t missing = 0;  // Timed clients that never got it.
   size_t cut_off = 0;
+  Coverage coverage;
+  bool via_neighbours = false;  // Its miner had no path to a live relay.
   double mesh_ms = 0;  // From the first live relay's having it to the last one's holding it.
   std::optional<double> pool_delay_ms;  // By hash power, without the miner.
   std::optional<double> pool_light_ms;  // The same if it were one datagram: see light.h.
@@ -39,11 +41,12 @@ struct BlockTiming {
 // One for each valid block, in order of submission.
 std::vector<BlockTiming> time_blocks(const Duties& duties);
 
-// Those with no path to a live relay, from `at` until the next step.
+// Those with no way to a live relay, from `at` until the next step.
 struct CutOffStep {
   Duration at{};
   size_t clients = 0;
   double mining_percent = 0;
+  size_t no_relay_path = 0;  // With those that have only a chain of neighbours.
 };
 std::vector<CutOffStep> cut_off_steps(const Duties& duties);
 

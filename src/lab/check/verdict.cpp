@@ -6,6 +6,8 @@ namespace tessera::check {
 namespace {
 
 double rounded(double value) { return std::round(value * 100) / 100; }
+// So that 100 means everyone.
+double rounded_down(double value) { return std::floor(value * 100 + 1e-9) / 100; }
 double to_ms(Duration duration) { return rounded(to_seconds(duration) * 1000); }
 
 Json or_null(std::optional<double> value) { return value ? Json(rounded(*value)) : Json(); }
@@ -39,6 +41,7 @@ Json describe_block(const Verdict& verdict, const BlockTiming& timing) {
       {"bytes", submit.amount},
       {"pool", submit.who},
       {"time_to_all_ms", rounded(timing.clients.worst())},
+      {"reach_percent", rounded_down(timing.coverage.percent())},
       {"processes_time_to_all_ms", rounded(timing.processes.worst())},
       {"announce_to_all_ms",
        announced ? rounded(timing.clients.worst() - to_ms(block.announced - submit.at)) : 0},
@@ -49,6 +52,10 @@ Json describe_block(const Verdict& verdict, const BlockTiming& timing) {
       {"saved_ms", ms_since(submit.at, block.saved)},
       {"missing_clients", timing.missing},
       {"cut_off_clients", timing.cut_off},
+      {"via_neighbours", timing.via_neighbours},
+      {"reached_by_hops", timing.coverage.by_hops},
+      {"reached_without_chain", timing.coverage.without_chain},
+      {"unreached_clients", timing.coverage.unreached},
       {"given_ms", percentiles(timing.given)},
       {"held_ms", percentiles(timing.held)},
       {"have_ms", percentiles(timing.clients)},
@@ -101,6 +108,8 @@ Json describe_hijacks(const scenario::Plan& plan) {
                       {"cut_off_mining_percent", rounded(report.cut_off_mining_percent)},
                       {"cut_off_mining_percent_without_relays",
                        rounded(report.cut_off_mining_percent_without_relays)},
+                      {"attacker_clients", report.attacker_clients},
+                      {"model_reach_percent", rounded(report.chains.reach_percent)},
                       {"diverted_mesh_paths", report.diverted_mesh_paths},
                       {"mesh_parts", report.mesh_parts}});
   }
@@ -122,13 +131,28 @@ size_t count_false_alarms(const Duties& duties) {
 Json describe_violations(const Verdict& verdict) {
   Json violations = Json::array();
   for (const Violation& violation : verdict.findings.violations) {
-    violations.push_back({{"promise", fmt::format("P{}", violation.promise)},
+    violations.push_back({{"promise", violation.promise_name()},
                           {"rule", violation.rule},
                           {"count", violation.count},
                           {"t_us", violation.at / 1us},
+                          {"within_lab_lag", verdict.within_lag(violation)},
                           {"example", violation.example}});
   }
   return violations;
+}
+
+Json describe_promises(const Verdict& verdict) {
+  Json promises;
+  for (int promise = 1; promise <= kPromises; ++promise)
+    promises[fmt::format("P{}", promise)] = verdict.standing(promise);
+  return promises;
+}
+
+size_t count_attacker_clients(const Duties& duties) {
+  size_t count = 0;
+  for (uint32_t client = 0; client < duties.plan.clients.size(); ++client)
+    count += !duties.reach.inside_attacker(client).empty();
+  return count;
 }
 
 Json summarise(const Verdict& verdict, const Measurements& measured) {
@@ -151,17 +175,22 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
     for (const Json& block : blocks) most = std::max(most, block[key].get<double>());
     return most;
   };
+  double reach = 100;
+  for (const BlockTiming& timing : verdict.timings)
+    reach = std::min(reach, timing.coverage.percent());
   const double deliveries =
       static_cast<double>(scenario.clients() * std::max<size_t>(1, blocks.size()));
   Json summary{
       {"scenario", scenario.name},
       {"seed", scenario.seed},
       {"promises_held", verdict.exit_code() == 0},
+      {"promises", describe_promises(verdict)},
       {"violations", describe_violations(verdict)},
       {"void", verdict.void_because},
       {"relays", scenario.relays},
       {"clients", scenario.clients()},
       {"time_to_all_ms", worst("time_to_all_ms")},
+      {"reach_percent", rounded_down(reach)},
       {"pool_delay_ms", mean("pool_delay_ms")},
       {"pool_light_ms", mean("pool_light_ms")},
       {"mesh_ms", worst("mesh_ms")},
@@ -171,6 +200,15 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
       {"stale_wait_ms", to_ms(verdict.findings.stale_wait)},
       {"bytes_per_client",
        std::llround(static_cast<double>(verdict.facts.egress_bytes) / deliveries)},
+      {"neighbour_bytes_per_client",
+       std::llround(static_cast<double>(verdict.facts.neighbour_bytes) / deliveries)},
+      {"serving_clients",
+       std::ranges::count(verdict.duties.plan.clients, true, &scenario::PlannedClient::serves)},
+      {"no_relay_path_clients",
+       std::ranges::max(verdict.cut_off, {}, &CutOffStep::no_relay_path).no_relay_path},
+      {"attacker_clients", count_attacker_clients(verdict.duties)},
+      {"blocks_via_neighbours",
+       std::ranges::count(verdict.timings, true, &BlockTiming::via_neighbours)},
       {"cut_off_mining_percent",
        rounded(std::ranges::max(verdict.cut_off, {}, &CutOffStep::mining_percent).mining_percent)},
       {"cut_off_clients", std::ranges::max(verdict.cut_off, {}, &CutOffStep::clients).clients},
@@ -199,15 +237,12 @@ Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measu
                                        facts.blocks.size(), plan.blocks.size()));
   }
   if (measured.flood_share < kLeastFloodShare) {
-    void_because.push_back(fmt::format("the flood arrived at {:.0f}% of its rate, under {:.0f}%",
-                                       100 * measured.flood_share, 100 * kLeastFloodShare));
+    void_because.push_back(fmt::format("the flood arrived at {:g}% of its rate, under {:.0f}%",
+                                       rounded_down(100 * measured.flood_share),
+                                       100 * kLeastFloodShare));
   }
   std::map<std::string, double> lags_ms;
-  for (const Record& record : history) {
-    if (record.kind != Record::Kind::lag) continue;
-    lags_ms[record.reason] =
-        std::max(lags_ms[record.reason], static_cast<double>(record.amount) / 1000);
-  }
+  for (const auto& [part, lag] : facts.lags) lags_ms[part] = static_cast<double>(lag / 1us) / 1000;
   std::map<std::string, double> limits_ms;
   for (const auto& [part, lag_ms] : lags_ms) {
     const double limit_ms = limits_ms[part] =
@@ -221,8 +256,19 @@ Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measu
   summary["lag_limit_ms"] = limits_ms;
 }
 
-bool Verdict::broke(int promise) const {
-  return std::ranges::count(findings.violations, promise, &Violation::promise) > 0;
+bool Verdict::within_lag(const Violation& violation) const {
+  return std::ranges::any_of(facts.lags,
+                             [&](const auto& lag) { return violation.late_by <= lag.second; });
+}
+
+std::string_view Verdict::standing(int promise) const {
+  std::string_view word = findings.tested[promise] ? "held" : "not tested";
+  for (const Violation& violation : findings.violations) {
+    if (violation.promise != promise) continue;
+    if (!within_lag(violation)) return "BROKEN";
+    word = "MISSED, within the lab's lag";
+  }
+  return word;
 }
 
 int Verdict::exit_code() const {

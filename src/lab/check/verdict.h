@@ -29,7 +29,11 @@ struct Verdict {
   Verdict(const scenario::Plan& plan, const History& history, const Measurements& measured = {});
   Verdict(const Verdict&) = delete;
 
-  bool broke(int promise) const;
+  // It was late by no more than the lab itself was, so the run cannot say whose fault that is. It
+  // still fails the run.
+  bool within_lag(const Violation& violation) const;
+  // In a word or a few: held, not tested, broken, or missed within the lab's lag.
+  std::string_view standing(int promise) const;
   // 0: every promise held. 1: one broke. 2: the run is void.
   int exit_code() const;
 

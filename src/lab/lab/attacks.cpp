@@ -50,14 +50,14 @@ bool Attacks::wait_until(Duration at) const {
   return !stopping_.stop_requested();
 }
 
-void Attacks::schedule(Timeline& timeline, Crowd& crowd) {
+void Attacks::schedule(Timeline& timeline, Clients& clients) {
   for (Running& attack : attacks_) {
     const auto* poison = attack.event->as<Poison>();
     if (poison && poison->kind != Poison::Kind::flawed) {
       race_blocks(attack, timeline);
     } else {
       const Duration lead = attack.event->as<scenario::Flood>() ? kFloodLead : 0s;
-      timeline.add(attack.event->when.begin - lead, [&] { launch(attack, crowd); });
+      timeline.add(attack.event->when.begin - lead, [&] { launch(attack, clients); });
     }
   }
   for (size_t index = 0; const scenario::PlannedBlock& planned : plan_.blocks) {
@@ -82,11 +82,11 @@ void Attacks::race_blocks(Running& attack, Timeline& timeline) {
 }
 
 // On a thread of its own, since making or ending an attack may take longer than the timeline has.
-void Attacks::launch(Running& attack, Crowd& crowd) {
+void Attacks::launch(Running& attack, Clients& clients) {
   const scenario::Event& event = *attack.event;
   const auto* flood = event.as<scenario::Flood>();
   std::vector<wire::Endpoint> spoof;
-  if (flood && flood->spoof_clients) spoof = crowd.endpoints();
+  if (flood && flood->spoof_clients) spoof = clients.endpoints();
   attack.thread = std::async(std::launch::async, [&, flood, spoof = std::move(spoof)] {
     if (attack.poisoner) return send_flawed_blocks(attack);
     using enum adversary::FloodKind;

@@ -6,7 +6,7 @@
 #include <stop_token>
 
 #include "adversary/adversary.h"
-#include "lab/crowd.h"
+#include "lab/clients.h"
 
 namespace tessera::lab {
 
@@ -18,7 +18,7 @@ class Attacks {
   ~Attacks() { stopping_.request_stop(); }
 
   // Call it before the blocks are scheduled, so that a mutant starts ahead of the true block.
-  void schedule(Timeline& timeline, Crowd& crowd);
+  void schedule(Timeline& timeline, Clients& clients);
   // Adds each attack's counts, and returns the number of flood packets sent.
   uint64_t stop(check::Measurements& measured);
 
@@ -33,7 +33,7 @@ class Attacks {
   adversary::Scope scope(const scenario::Event* event) const;
   // Returns false if the run ended first.
   bool wait_until(Duration at) const;
-  void launch(Running& attack, Crowd& crowd);
+  void launch(Running& attack, Clients& clients);
   void race_blocks(Running& attack, Timeline& timeline);
   adversary::Tally send_flawed_blocks(Running& attack);
 

@@ -82,7 +82,8 @@ std::string timeline_chart(const check::Verdict& verdict) {
     const check::BlockFacts& block = verdict.facts.blocks[timing.block];
     const double at = to_seconds(block.submit->at);
     svg += bar(x(at), x(at + timing.clients.worst() / 1000), top, kBar, "block",
-               fmt::format("Block {}: {:.0f} ms", block.number, timing.clients.worst()));
+               fmt::format("Block {}: {:.0f} ms, reach {:.2f}%", block.number,
+                           timing.clients.worst(), timing.coverage.percent()));
   }
   for (const check::BlockFacts& block : verdict.facts.blocks) {
     if (!block.submit->valid)
@@ -104,7 +105,7 @@ std::string timeline_chart(const check::Verdict& verdict) {
     }
   }
   top += kRow;
-  name_row("Clients with no path (full height: all)");
+  name_row("Clients cut off (full height: all)");
   for (size_t i = 0; i < verdict.cut_off.size(); ++i) {
     const check::CutOffStep& step = verdict.cut_off[i];
     if (step.clients == 0) continue;

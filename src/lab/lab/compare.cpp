@@ -18,9 +18,9 @@ constexpr std::array<Case, 3> kCases{{
     {"advised", "Safe, advice followed", routing::PlacementMode::kSafe, true},
 }};
 
-std::string row(const std::array<std::string, 6>& cells) {
-  return fmt::format("{:<24}{:>14}{:>9}{:>12}{:>13}  {}\n", cells[0], cells[1], cells[2], cells[3],
-                     cells[4], cells[5]);
+std::string row(const std::array<std::string, 7>& cells) {
+  return fmt::format("{:<24}{:>14}{:>9}{:>12}{:>13}{:>9}  {}\n", cells[0], cells[1], cells[2],
+                     cells[3], cells[4], cells[5], cells[6]);
 }
 
 std::string percent(const check::Json& value) {
@@ -53,10 +53,11 @@ int compare_placements(scenario::Scenario scenario, const RunOptions& options) {
     rows += row({one.title, percent(hijack["cut_off_mining_percent"]),
                  grouped(hijack["cut_off_nodes"]), grouped(hijack["mesh_parts"]),
                  fmt::format("{:.0f} ms", summary["time_to_all_ms"].get<double>()),
-                 std::array{"held", "BROKEN", "void"}[code]});
+                 percent(summary["reach_percent"]), std::array{"held", "BROKEN", "void"}[code]});
     say("");
   }
-  say(row({"Left with no path", "Mining power", "Nodes", "Mesh parts", "Time to all", "Promises"}) +
+  say(row({"Left with no path", "Mining power", "Nodes", "Mesh parts", "Time to all", "Reach",
+           "Promises"}) +
       row({"No relays", percent(without_relays)}) + rows);
   return worst;
 }

@@ -17,7 +17,7 @@ struct PromiseRow {
   std::string name;
   std::string promised;
   std::string measured;
-  bool held = true;
+  std::string standing;
 };
 std::vector<PromiseRow> promise_rows(const check::Verdict& verdict);
 // The headline figures, each with its name.

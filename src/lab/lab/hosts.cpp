@@ -7,8 +7,8 @@
 #include "config/key_file.h"
 #include "config/roster_file.h"
 #include "deployment/deployment.h"
+#include "lab/clients.h"
 #include "lab/console.h"
-#include "lab/crowd.h"
 #include "lab/process.h"
 #include "lab/relay_records.h"
 #include "lab/results.h"
@@ -25,7 +25,7 @@ constexpr int kExitNotSaved = 3;
 
 Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
 
-CrowdOptions read_setting(const scenario::Scenario& scenario, const HostOptions& options) {
+ClientOptions read_setting(const scenario::Scenario& scenario, const HostOptions& options) {
   for (const scenario::Event& event : scenario.events) {
     if (event.as<scenario::Flood>() || event.as<scenario::Greedy>() ||
         event.as<scenario::Poison>()) {
@@ -33,18 +33,18 @@ CrowdOptions read_setting(const scenario::Scenario& scenario, const HostOptions&
                        event.name);
     }
   }
-  CrowdOptions crowd{.roster = config::load_roster(options.roster),
-                     .host = wire::parse_endpoint(options.bind)};
-  if (!crowd.host)
+  ClientOptions clients{.roster = config::load_roster(options.roster),
+                        .host = wire::parse_endpoint(options.bind)};
+  if (!clients.host)
     throw InputError("--bind must be an address of this host, not \"{}\"", options.bind);
-  bool numbered = crowd.roster->relays.size() == scenario.relays;
+  bool numbered = clients.roster->relays.size() == scenario.relays;
   for (uint32_t id = 0; numbered && id < scenario.relays; ++id)
-    numbered = crowd.roster->relays[id].id == id;
+    numbered = clients.roster->relays[id].id == id;
   if (!numbered) {
     throw InputError("{} must list relays 0 to {} in order, as the scenario has {}",
                      options.roster.string(), scenario.relays - 1, scenario.relays);
   }
-  return crowd;
+  return clients;
 }
 
 void submit_prefix(const Blocks& blocks, const scenario::Scenario& scenario,
@@ -64,12 +64,18 @@ void submit_prefix(const Blocks& blocks, const scenario::Scenario& scenario,
                    read_text(scratch / "submit.log"));
 }
 
-int run_crowd(const scenario::Scenario& scenario, const HostOptions& options,
-              CrowdOptions setting) {
+int run_clients(const scenario::Scenario& scenario, const HostOptions& options,
+                ClientOptions setting) {
   RunClock clock;
   clock.set_origin(monotonic_now() + from_seconds(options.start_s) - wall_clock());
   const scenario::Plan plan = scenario::draw_plan(scenario);
-  const Instant ready_by = clock.instant(plan.run.begin - kLeadTime);
+  if (plan.anyone_serves() && !plan.hijacks.empty()) {
+    throw InputError(
+        "a hijack among serving clients needs `tessera-lab run`: a swarm cannot tell who its "
+        "neighbours on other hosts are");
+  }
+  const Instant ready_by = clock.instant(
+      std::min(plan.run.begin - kLeadTime, plan.anyone_serves() ? -scenario::kNeighbourWait : 0s));
   const auto check_time = [&] {
     if (monotonic_now() < ready_by) return;
     throw InputError("--start is {:.1f} s too early for this host to get ready",
@@ -82,19 +88,20 @@ int run_crowd(const scenario::Scenario& scenario, const HostOptions& options,
   if (!setting.pool_keys.empty()) submit_prefix(blocks, scenario, options, scratch.path());
   check_time();
 
-  Crowd crowd(plan, blocks, clock, setting);
+  Clients clients(plan, blocks, clock, setting);
   // A process that is still starting would later be judged as a client that missed its blocks.
-  if (const size_t waiting = crowd.settle(ready_by, [] {}); waiting > 0) {
+  if (const size_t waiting = clients.settle(ready_by, [] {}); waiting > 0) {
     throw InputError("{} clients still lack a relay: check that all relays run, or delay --start",
                      grouped(waiting));
   }
   say_at(clock.now(), fmt::format("{} clients run here", grouped(setting.clients.size())));
   Timeline timeline;
-  crowd.schedule_faults(timeline);
-  crowd.schedule_blocks(timeline);
+  clients.schedule_faults(timeline);
+  const scenario::Reach reach(plan);
+  clients.schedule_blocks(timeline, reach, clients.chains(reach));
   check::History history{timeline.run(clock, plan.run.end)};
   check::Measurements measured;
-  crowd.stop(history, measured);
+  clients.stop(history, measured);
   check::tidy(history);
   check::write_history(options.out, history);
   say(fmt::format("Wrote {}. Counters: {}", options.out.string(),
@@ -108,20 +115,20 @@ int run_nodes(const scenario::Scenario& scenario, const HostOptions& options) {
   if (options.part >= std::min(options.parts, scenario.nodes)) {
     throw InputError("--part must be below both --of and the number of nodes");
   }
-  CrowdOptions setting = read_setting(scenario, options);
+  ClientOptions setting = read_setting(scenario, options);
   for (uint32_t id = options.part; id < scenario.nodes; id += options.parts)
     setting.clients.push_back(id);
-  return run_crowd(scenario, options, std::move(setting));
+  return run_clients(scenario, options, std::move(setting));
 }
 
 int run_pools(const scenario::Scenario& scenario, const HostOptions& options) {
-  CrowdOptions setting = read_setting(scenario, options);
+  ClientOptions setting = read_setting(scenario, options);
   const deployment::Deployment files{.dir = options.keys};
   for (uint32_t pool = 0; pool < scenario.pools; ++pool) {
     setting.clients.push_back(scenario.client_of_pool(pool));
     setting.pool_keys.push_back(config::load_key(files.pool_key_file(pool)));
   }
-  return run_crowd(scenario, options, std::move(setting));
+  return run_clients(scenario, options, std::move(setting));
 }
 
 int collect_relay(const HostOptions& options) {

@@ -1,7 +1,5 @@
 #include "lab/network.h"
 
-#include <fcntl.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -9,7 +7,6 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "lab/process.h"
 
 namespace tessera::lab {
 namespace {
@@ -38,18 +35,8 @@ wire::Endpoint scattered(uint32_t range, uint32_t number) {
   return address(range + number % kPrefixes * 256 + 1 + number / kPrefixes % 254);
 }
 
-Descriptor own_namespace() {
-  return Descriptor(checked(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC),
-                            "cannot open the network namespace"));
-}
-
-void enter(const Descriptor& space) {
-  checked(setns(space.get(), CLONE_NEWNET), "cannot enter a network namespace");
-}
-
-// On a thread of its own, which it leaves in the new namespace.
-Descriptor make_relay_namespace(uint32_t relay, double uplink_mbit) {
-  checked(unshare(CLONE_NEWNET), "cannot make a network namespace");
+swarm::NetworkNamespace make_relay_namespace(uint32_t relay, uint32_t prefixes,
+                                             double uplink_mbit) {
   std::string commands = fmt::format(
       "ip link set lo up\n"
       "ip link add port type veth peer name relay{0} netns {1}\n"
@@ -57,6 +44,9 @@ Descriptor make_relay_namespace(uint32_t relay, double uplink_mbit) {
       "ip link set port up\n"
       "ip route add 10.0.0.0/8 via 10.0.{0}.1\n",
       relay, getpid());
+  for (uint32_t prefix = 1; prefix < prefixes; ++prefix) {
+    commands += fmt::format("ip address add 10.{}.{}.2/32 dev port\n", prefix, relay);
+  }
   if (uplink_mbit > 0) {
     // tbf does not see Ethernet's checksum, preamble and gap, and adds its overhead once for a
     // whole train. So the rate allows for them in full datagrams, and the overhead in small ones.
@@ -65,47 +55,47 @@ Descriptor make_relay_namespace(uint32_t relay, double uplink_mbit) {
         "tc qdisc add dev port root tbf rate {:.0f}bit overhead 22 burst {:.0f} latency {}ms\n",
         bytes_per_s * 8, std::max(bytes_per_s * kBurstSeconds, kLeastBurstBytes), kPortQueueMs);
   }
-  shell(commands);
-  return own_namespace();
+  return swarm::NetworkNamespace::make(commands);
 }
 
 }  // namespace
 
-wire::Endpoint relay_address(uint32_t relay) { return address(relay * 256 + 2, kClientPort); }
+wire::Endpoint relay_address(uint32_t relay, uint32_t prefix) {
+  return address((prefix * 256 + relay) * 256 + 2, kClientPort);
+}
 wire::Endpoint monitor_address(uint32_t relay) { return address(relay * 256 + 2, kMonitorPort); }
 wire::Endpoint mesh_listen_address(uint32_t relay) { return address(relay * 256 + 2, kMeshPort); }
 wire::Endpoint mesh_roster_address(uint32_t relay) { return address(relay * 256 + 1, kMeshPort); }
 wire::Endpoint public_address(uint32_t number) { return scattered(kPublicRange, number); }
+wire::Endpoint public_address(uint32_t network, uint32_t host) {
+  return address(kPublicRange + network * 256 + 1 + host);
+}
 wire::Endpoint further_address(uint32_t number) { return scattered(kFurtherRange, number); }
 wire::Endpoint attack_address(size_t attack) {
   return address(kAttackRange + attack * kAddressesPerAttack % kRangeSize);
 }
 
-Network::Network(const scenario::Scenario& scenario) : home_(own_namespace()) {
-  std::vector<std::future<Descriptor>> spaces;
+Network::Network(const scenario::Scenario& scenario) {
+  std::vector<std::future<swarm::NetworkNamespace>> spaces;
   std::string commands =
       "ip link set lo up\n"
       "ip route add local 10.64.0.0/10 dev lo\n"
       "ip route add local 10.128.0.0/9 dev lo\n";
   for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
     spaces.push_back(std::async(std::launch::async, make_relay_namespace, relay,
-                                scenario.relay_uplink_mbit[relay]));
+                                scenario.prefixes_per_relay, scenario.relay_uplink_mbit[relay]));
     commands +=
         fmt::format("ip address add 10.0.{0}.1/24 dev relay{0}\nip link set relay{0} up\n", relay);
+    for (uint32_t prefix = 1; prefix < scenario.prefixes_per_relay; ++prefix) {
+      commands += fmt::format("ip route add 10.{0}.{1}.2 via 10.0.{1}.2\n", prefix, relay);
+    }
   }
-  for (std::future<Descriptor>& space : spaces) relays_.push_back(space.get());
-  shell(commands);
+  for (auto& space : spaces) relays_.push_back(space.get());
+  swarm::shell(commands);
 }
 
 void Network::at_relay(uint32_t relay, const std::function<void()>& work) const {
-  enter(relays_[relay]);
-  try {
-    work();
-  } catch (...) {
-    enter(home_);
-    throw;
-  }
-  enter(home_);
+  relays_[relay].visit(work);
 }
 
 uint64_t Network::datagrams_arrived(uint32_t relay) const {

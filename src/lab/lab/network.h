@@ -5,18 +5,19 @@
 //   10.128.0.0/10  their further addresses     10.0.I.1 <--veth, tbf-- 10.0.I.2  relay I
 //   10.192.0.0/10  attackers
 //
+// A relay with spare prefixes also has 10.1.I.2, 10.2.I.2 and so on.
 // No namespace has a default route or any other interface.
 #pragma once
 
 #include <functional>
 
-#include "base/files.h"
 #include "scenario/scenario.h"
+#include "swarm/network_namespace.h"
 #include "wire/endpoint.h"
 
 namespace tessera::lab {
 
-wire::Endpoint relay_address(uint32_t relay);
+wire::Endpoint relay_address(uint32_t relay, uint32_t prefix = 0);
 wire::Endpoint monitor_address(uint32_t relay);
 // Where the relay takes mesh traffic, and where its peers send it: to the forwarder.
 wire::Endpoint mesh_listen_address(uint32_t relay);
@@ -24,6 +25,10 @@ wire::Endpoint mesh_roster_address(uint32_t relay);
 
 // Neighbouring numbers are in different /24s, as clients on the Internet are.
 wire::Endpoint public_address(uint32_t number);
+// Hosts count from 0, in one of this many /24s.
+inline constexpr uint32_t kPublicNetworks = 1 << 14;
+inline constexpr uint32_t kHostsPerNetwork = 254;
+wire::Endpoint public_address(uint32_t network, uint32_t host);
 wire::Endpoint further_address(uint32_t number);
 // The first of an attack's own addresses.
 inline constexpr uint32_t kAddressesPerAttack = 1 << 17;
@@ -39,8 +44,7 @@ class Network {
   uint64_t datagrams_arrived(uint32_t relay) const;
 
  private:
-  Descriptor home_;
-  std::vector<Descriptor> relays_;
+  std::vector<swarm::NetworkNamespace> relays_;
 };
 
 }  // namespace tessera::lab

@@ -61,16 +61,6 @@ pid_t spawn(std::vector<std::string> command, const fs::path& log) {
   return pid;
 }
 
-void shell(const std::string& command) {
-  // Debian keeps tc outside an ordinary user's PATH.
-  FILE* pipe =
-      popen(fmt::format("exec 2>&1; set -e; PATH=$PATH:/usr/sbin\n{}", command).c_str(), "re");
-  if (!pipe) throw_errno("cannot run a shell");
-  std::string output(4096, '\0');
-  output.resize(fread(output.data(), 1, output.size(), pipe));
-  if (pclose(pipe) != 0) throw InputError("this failed:\n{}\n{}", command, output);
-}
-
 int exit_code_of(int status) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
 }

@@ -17,8 +17,6 @@ unsigned usable_cores();
 // Starts a program as the leader of a new process group, in the calling thread's network
 // namespace. With a `log`, its output is appended there.
 pid_t spawn(std::vector<std::string> command, const std::filesystem::path& log = {});
-// Runs a shell command, and throws with its output if it fails.
-void shell(const std::string& command);
 // The exit code of a status from waitpid(), as a shell would give it.
 int exit_code_of(int status);
 

@@ -1,17 +1,12 @@
 #include "lab/progress.h"
 
 #include "lab/console.h"
-#include "scenario/reach.h"
 
 namespace tessera::lab {
 
-Progress::Progress(const scenario::Plan& plan, const std::vector<uint32_t>& clients)
-    : plan_(plan), paths_(plan.clients.size()), blocks_(plan.blocks.size()) {
-  const scenario::Reach reach(plan);
-  for (const uint32_t client : clients) {
-    for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
-      paths_[client] |= reach.path(client, relay) & reach.live(relay);
-    }
+Progress::Progress(const scenario::Plan& plan, std::vector<scenario::Spans> ways, size_t clients)
+    : plan_(plan), ways_(std::move(ways)), clients_(clients), blocks_(plan.blocks.size()) {
+  for (uint32_t client = 0; client < ways_.size(); ++client) {
     for (size_t block = 0; block < blocks_.size(); ++block)
       blocks_[block].awaited += awaits(block, client);
   }
@@ -19,7 +14,7 @@ Progress::Progress(const scenario::Plan& plan, const std::vector<uint32_t>& clie
 
 bool Progress::awaits(size_t block, uint32_t client) const {
   const Duration at = plan_.blocks[block].at;
-  return paths_[client].covers({at, at + scenario::kClientDeadline});
+  return ways_[client].covers({at, at + scenario::kClientDeadline});
 }
 
 void Progress::count(size_t block, uint32_t client, Duration at) {
@@ -36,8 +31,9 @@ void Progress::show(Duration now) {
     if (block.shown || now < planned.at + (pending ? scenario::kClientDeadline : 0s)) continue;
     block.shown = true;
     std::string news =
-        fmt::format("reached {} of the {} clients with a path in {} ms", grouped(block.reached),
-                    grouped(block.awaited), grouped(block.wait / 1ms));
+        fmt::format("reached {} of the {} clients with a path in {} ms ({:.1f}% of all)",
+                    grouped(block.reached), grouped(block.awaited), grouped(block.wait / 1ms),
+                    100.0 * static_cast<double>(block.reached) / static_cast<double>(clients_));
     if (block.awaited == 0) news = "is mined, but no client has a lasting path";
     if (!planned.valid) news = "is invalid";
     say_at(now, fmt::format("block {} ({} bytes, pool {}) {}", index, grouped(planned.bytes),

@@ -7,11 +7,12 @@ namespace tessera::lab {
 
 class Progress {
  public:
+  // `ways` says by client when it can reach a live relay; it is empty for one that runs elsewhere.
   // The plan must outlive it.
-  Progress(const scenario::Plan& plan, const std::vector<uint32_t>& clients);
+  Progress(const scenario::Plan& plan, std::vector<scenario::Spans> ways, size_t clients);
 
   void count(size_t block, uint32_t client, Duration at);
-  // Prints each block once: when every client with a path has it, or when it is overdue.
+  // Prints each block once: when every client with a way has it, or when it is overdue.
   void show(Duration now);
 
  private:
@@ -24,7 +25,8 @@ class Progress {
   bool awaits(size_t block, uint32_t client) const;
 
   const scenario::Plan& plan_;
-  std::vector<scenario::Spans> paths_;  // By client: to any live relay.
+  std::vector<scenario::Spans> ways_;
+  size_t clients_;
   std::vector<Block> blocks_;
 };
 

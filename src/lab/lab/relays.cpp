@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "config/addresses.h"
+#include "lab/console.h"
 #include "lab/process.h"
 #include "lab/relay_records.h"
 #include "monitor/http.h"
@@ -46,8 +47,11 @@ RelayThreads sized(RelayThreads threads, const scenario::Scenario& scenario) {
 deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayThreads threads) {
   deployment::DeploymentSpec spec{.pools = scenario.pools};
   for (uint32_t id = 0; id < scenario.relays; ++id) {
+    std::vector<wire::Endpoint> addresses;
+    while (addresses.size() < scenario.prefixes_per_relay)
+      addresses.push_back(relay_address(id, addresses.size()));
     spec.relays.push_back(
-        {{relay_address(id)},
+        {addresses,
          {mesh_roster_address(id)},
          monitor_address(id),
          fmt::format(
@@ -67,7 +71,7 @@ void replace_folder(const fs::path& folder, const fs::path& with) {
 }  // namespace
 
 Relays::Relays(const scenario::Plan& plan, const Network& network, const fs::path& scratch,
-               fs::path logs, RelayThreads threads)
+               fs::path logs, RelayThreads threads, std::string_view prefix_to_as)
     : plan_(plan),
       network_(network),
       logs_(std::move(logs)),
@@ -75,6 +79,7 @@ Relays::Relays(const scenario::Plan& plan, const Network& network, const fs::pat
       deployment_(deployment::create_deployment(scratch, specify(plan.scenario, threads_))),
       relays_(plan.scenario.relays) {
   fs::create_directories(logs_);
+  if (!prefix_to_as.empty()) write_file(scratch / "pfx2as.txt", bytes_of_text(prefix_to_as));
   for (uint32_t id = 0; id < relays_.size(); ++id) {
     relays_[id].settings = read_text(deployment_.relay_file(id));
     fs::remove(log_file(id));
@@ -100,17 +105,46 @@ void Relays::start(const std::vector<ledger::BlockPtr>& prefix) {
   for (uint32_t id = 0; id < relays_.size(); ++id) bring_to(id, {.dead = false});
 }
 
-std::optional<std::string> Relays::take_exit() {
+std::optional<std::string> Relays::take_exit(uint32_t id) {
+  int status = 0;
+  if (relays_[id].condition.dead || waitpid(relays_[id].supervisor, &status, WNOHANG) <= 0)
+    return std::nullopt;
+  const std::string log = read_text(log_file(id));
+  return fmt::format("exited with code {}. Its log, {}, ends:\n{}", exit_code_of(status),
+                     log_file(id).string(),
+                     log.substr(log.size() - std::min(log.size(), kQuotedLogBytes)));
+}
+
+void Relays::check_running() {
   for (uint32_t id = 0; id < relays_.size(); ++id) {
-    int status = 0;
-    if (relays_[id].condition.dead || waitpid(relays_[id].supervisor, &status, WNOHANG) <= 0)
-      continue;
-    const std::string log = read_text(log_file(id));
-    return fmt::format("relay {} exited with code {}. Its log, {}, ends:\n{}", id,
-                       exit_code_of(status), log_file(id).string(),
-                       log.substr(log.size() - std::min(log.size(), kQuotedLogBytes)));
+    if (const auto exit = take_exit(id)) throw InputError("relay {} {}", id, *exit);
   }
-  return std::nullopt;
+}
+
+void Relays::notice_crashes(Duration now) {
+  const std::vector<ProcessInfo> running = list_processes();
+  for (uint32_t id = 0; id < relays_.size(); ++id) {
+    Relay& relay = relays_[id];
+    if (auto exit = take_exit(id)) record_crash(id, now, "tessera-relay " + *exit);
+    for (size_t part = 0; part < kPartNames.size(); ++part) {
+      pid_t found = 0;
+      for (const ProcessInfo& process : running) {
+        if (process.group == relay.supervisor && process.name == kPartNames[part])
+          found = process.pid;
+      }
+      const pid_t before = std::exchange(relay.parts[part], killed_.contains(found) ? 0 : found);
+      if (before != 0 && before != found && !killed_.contains(before)) {
+        record_crash(id, now,
+                     fmt::format("{} ended; see {}", kPartNames[part], log_file(id).string()));
+      }
+    }
+  }
+}
+
+void Relays::record_crash(uint32_t id, Duration at, std::string reason) {
+  say_at(at, fmt::format("relay {} crashed: {}", id, reason));
+  crashes_.push_back(
+      {.kind = check::Record::Kind::crash, .who = id, .at = at, .reason = std::move(reason)});
 }
 
 void Relays::wait_until_calm() const {
@@ -173,6 +207,9 @@ void Relays::bring_to(uint32_t id, const Condition& wanted) {
     if (!before.dead) kill(relay.supervisor, SIGHUP);
   }
   if (wanted.dead) {
+    for (const ProcessInfo& process : list_processes()) {
+      if (process.group == relay.supervisor) killed_.insert(process.pid);
+    }
     if (!before.dead) kill(-relay.supervisor, SIGKILL);
     return;
   }
@@ -206,6 +243,8 @@ void Relays::apply_part_faults(uint32_t id, const Condition& before, const Condi
   for (size_t part = 0; part < parts.size(); ++part) {
     if (parts[part] == 0) continue;
     const bool paused = wanted.frozen || wanted.paused[part];
+    // The supervisor may end a part that does not respond.
+    if (wanted.killed[part] || paused) killed_.insert(parts[part]);
     kill(parts[part], wanted.killed[part] ? SIGKILL : paused ? SIGSTOP : SIGCONT);
   }
 }
@@ -287,7 +326,7 @@ check::History Relays::stop(const RunClock& clock) {
                            {.at = clock.instant(0s).time_since_epoch()}, plan_.run.end);
     });
   }
-  check::History history;
+  check::History history = crashes_;
   for (auto& part : parts) std::ranges::move(part.get(), std::back_inserter(history));
   return history;
 }

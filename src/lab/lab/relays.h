@@ -1,6 +1,8 @@
 // The real relay processes of a run, and the faults that strike them.
 #pragma once
 
+#include <set>
+
 #include "deployment/deployment.h"
 #include "lab/network.h"
 #include "lab/timeline.h"
@@ -16,25 +18,27 @@ struct RelayThreads {
 
 class Relays {
  public:
-  // Writes their files into `scratch`. The plan and the network must outlive it. Whatever is still
-  // running when it is destroyed ends with the sandbox.
+  // Writes their files into `scratch`, with `prefix_to_as` unless it is empty. The plan and the
+  // network must outlive it. Whatever is still running when it is destroyed ends with the sandbox.
   Relays(const scenario::Plan& plan, const Network& network, const std::filesystem::path& scratch,
-         std::filesystem::path logs, RelayThreads threads);
+         std::filesystem::path logs, RelayThreads threads, std::string_view prefix_to_as);
 
   const deployment::Deployment& deployment() const { return deployment_; }
   const RelayThreads& threads() const { return threads_; }
 
   // Starts them all, with these blocks on their disks.
   void start(const std::vector<ledger::BlockPtr>& prefix);
-  // If a relay has exited by itself since the last call: a message with the end of its log.
-  std::optional<std::string> take_exit();
+  // Throws InputError, with the end of its log, if a relay has exited by itself.
+  void check_running();
+  // Says and records which processes have ended by themselves since the last call.
+  void notice_crashes(Duration now);
   // Waits, for a while, until they have checked the transactions that were sent ahead.
   void wait_until_calm() const;
   // Takes the copies for `disk = "old"`, and adds the `kill`, `pause` and `clock` events.
   void schedule(Timeline& timeline);
   // Each relay's Prometheus counters and gauges. Empty for one that does not answer.
   std::vector<std::map<std::string, double>> metrics() const;
-  // Ends them all, and returns their traces and the contents of their disks.
+  // Ends them all, and returns their crashes, their traces and the contents of their disks.
   check::History stop(const RunClock& clock);
 
  private:
@@ -50,14 +54,17 @@ class Relays {
   };
   struct Relay {
     Condition condition;
-    pid_t supervisor = 0;  // Also its process group.
-    std::string settings;  // relay.toml, which ends in its [lab] table.
+    pid_t supervisor = 0;          // Also its process group.
+    std::array<pid_t, 2> parts{};  // As last seen, or 0.
+    std::string settings;          // relay.toml, which ends in its [lab] table.
     scenario::Kill::Disk next_disk = scenario::Kill::Disk::kept;
   };
 
   Condition condition_at(uint32_t id, Duration at) const;
   void bring_to(uint32_t id, const Condition& wanted);
   void apply_part_faults(uint32_t id, const Condition& before, const Condition& wanted);
+  std::optional<std::string> take_exit(uint32_t id);
+  void record_crash(uint32_t id, Duration at, std::string reason);
   void launch(uint32_t id);
   void reap(uint32_t id);
   void swap_disk(uint32_t id);
@@ -71,6 +78,8 @@ class Relays {
   RelayThreads threads_;
   deployment::Deployment deployment_;
   std::vector<Relay> relays_;
+  std::set<pid_t> killed_;  // Processes whose end the scenario explains.
+  check::History crashes_;
 };
 
 }  // namespace tessera::lab

@@ -49,12 +49,12 @@ std::string table(const Rows& rows) {
   return fmt::format("<div class=\"scroll\"><table>{}</table></div>", html);
 }
 
-std::string percent(double value) { return fmt::format("{:.1f}%", value); }
+std::string percent(double value) { return fmt::format("{:.2f}%", value); }
 
 std::string promises(const check::Verdict& verdict) {
   Rows rows{{"", "Promised", "Measured", ""}};
   for (const PromiseRow& row : promise_rows(verdict)) {
-    rows.push_back({row.name, row.promised, row.measured, row.held ? "held" : "BROKEN"});
+    rows.push_back({row.name, row.promised, row.measured, row.standing});
   }
   Rows headline{{"Figure", "Measured"}};
   for (const auto& [name, value] : figures(verdict)) headline.push_back({name, value});
@@ -62,8 +62,8 @@ std::string promises(const check::Verdict& verdict) {
   if (verdict.findings.violations.empty()) return html;
   Rows broken{{"", "What went wrong", "Times", "The first"}};
   for (const check::Violation& violation : verdict.findings.violations) {
-    broken.push_back({fmt::format("P{}", violation.promise), violation.rule,
-                      grouped(violation.count), violation.example});
+    broken.push_back(
+        {violation.promise_name(), violation.rule, grouped(violation.count), violation.example});
   }
   return html + "<h2>Broken promises</h2>" + table(broken);
 }
@@ -71,7 +71,7 @@ std::string promises(const check::Verdict& verdict) {
 std::string arrivals(const check::Verdict& verdict) {
   std::string html =
       "<p>The share of each class that holds the whole block, from the pool's first byte. Only "
-      "clients that had a path throughout are counted.</p><p>";
+      "clients that had a path or a chain of neighbours throughout are counted.</p><p>";
   const std::vector<scenario::ClientClass>& classes = verdict.duties.plan.scenario.classes;
   for (size_t i = 0; i < classes.size(); ++i) {
     html += fmt::format(R"(<span class="key"><b class="c{}">&#9632;</b> {} ({})</span> )",
@@ -87,6 +87,7 @@ std::string arrivals(const check::Verdict& verdict) {
                     grouped(std::llround(timing.clients.worst())));
     if (timing.missing > 0) result += fmt::format("; {} never", grouped(timing.missing));
     if (timing.cut_off > 0) result += fmt::format("; {} cut off", grouped(timing.cut_off));
+    result += "; reach " + percent(timing.coverage.percent());
     html += fmt::format(
         "<figure><figcaption><b>Block {}</b> at {:.1f} s, {} bytes, pool "
         "{}<br>{}</figcaption>{}</figure>\n",
@@ -94,6 +95,34 @@ std::string arrivals(const check::Verdict& verdict) {
         arrival_chart(verdict, timing, longest_ms));
   }
   return html + "</div>";
+}
+
+std::string coverage(const check::Verdict& verdict) {
+  size_t most_hops = 0;
+  bool without_chain = false;
+  for (const check::BlockTiming& timing : verdict.timings) {
+    most_hops = std::max(most_hops, timing.coverage.by_hops.size() - 1);
+    without_chain |= timing.coverage.without_chain > 0;
+  }
+  Rows rows{{"Block", "Time to all", "Reach", "Directly"}};
+  for (size_t hops = 1; hops <= most_hops; ++hops)
+    rows[0].push_back(fmt::format("{} hop{}", hops, hops > 1 ? "s" : ""));
+  if (without_chain) rows[0].emplace_back("With no chain");
+  rows[0].emplace_back("Not at all");
+  for (const check::BlockTiming& timing : verdict.timings) {
+    const check::Coverage& coverage = timing.coverage;
+    auto& row = rows.emplace_back(std::vector{
+        fmt::format("{}{}", verdict.facts.blocks[timing.block].number,
+                    timing.via_neighbours ? " (its miner had no relay)" : ""),
+        grouped(std::llround(timing.clients.worst())) + " ms", percent(coverage.percent())});
+    for (size_t hops = 0; hops <= most_hops; ++hops)
+      row.push_back(grouped(hops < coverage.by_hops.size() ? coverage.by_hops[hops] : 0));
+    if (without_chain) row.push_back(grouped(coverage.without_chain));
+    row.push_back(grouped(coverage.unreached));
+  }
+  return "<p>Clients that had each block within 5 s, by the fewest neighbours between them and a "
+         "relay. Rogues and clients inside the attacker's own AS are left out.</p>" +
+         table(rows);
 }
 
 // Cut-off clients whose packets take the same way to the attacker.
@@ -146,7 +175,7 @@ std::string hijack(const scenario::Plan& plan, const scenario::Event& event,
       R"(<h3>The hijack at {:g} s</h3>
 <p>AS{}, the worst of {} attackers tried, announces {} prefixes. Without relays that cuts off {} of
 the mining power. With the relays in AS{}, it cuts off {} of the mining power ({} pools) and {}
-nodes. It diverts {} mesh paths, which leaves the mesh in {}.</p>{}
+nodes from direct contact. It diverts {} mesh paths, which leaves the mesh in {}.</p>{}
 <details><summary>The announced prefixes</summary>{}</details>)",
       to_seconds(event.when.begin), report.attacker, report.attackers_tried, report.prefixes.size(),
       percent(report.cut_off_mining_percent_without_relays), fmt::join(plan.relay_ases, ", AS"),
@@ -165,7 +194,7 @@ std::string cut_off(const check::Verdict& verdict) {
     for (const uint32_t client : cohort.clients)
       ++counts[{plan.clients[client].client_class, spans}];
   }
-  Rows rows{{"Class", "Clients", "Had no path to a live relay"}};
+  Rows rows{{"Class", "Clients", "Had no path or chain to a live relay"}};
   for (const auto& [key, count] : counts) {
     std::vector<std::string> times;
     for (const scenario::Span& span : key.second) {
@@ -175,8 +204,9 @@ std::string cut_off(const check::Verdict& verdict) {
     rows.push_back({plan.scenario.classes[key.first].name, grouped(count),
                     fmt::format("{}", fmt::join(times, ", "))});
   }
-  std::string html =
-      counts.empty() ? "<p>Every client had a path to a live relay throughout.</p>" : table(rows);
+  std::string html = counts.empty()
+                         ? "<p>Every client had a path or a chain to a live relay throughout.</p>"
+                         : table(rows);
   for (const auto& [event, attack] : plan.hijacks)
     html += hijack(plan, plan.scenario.events[event], attack.report());
   return html;
@@ -197,13 +227,14 @@ std::string render_report(const check::Verdict& verdict) {
 {8}
 <h2>Timeline</h2><div class="scroll">{9}</div>
 <h2>Arrival of each block</h2>{10}
+<h2>Who was reached</h2>{12}
 <h2>Who was cut off</h2>{11}
 </body></html>
 )",
       escaped(scenario.name), kStyle, scenario.relays, grouped(scenario.nodes),
       grouped(scenario.pools), scenario.seed, verdict.exit_code() == 0 ? "good" : "bad",
       escaped(outcome(verdict)), promises(verdict), timeline_chart(verdict), arrivals(verdict),
-      cut_off(verdict));
+      cut_off(verdict), coverage(verdict));
 }
 
 }  // namespace tessera::lab

@@ -1,9 +1,11 @@
 #include "lab/run.h"
 
 #include <numeric>
+#include <thread>
 
 #include "base/error.h"
 #include "lab/attacks.h"
+#include "lab/client_addresses.h"
 #include "lab/console.h"
 #include "lab/mesh_links.h"
 #include "lab/meters.h"
@@ -21,7 +23,7 @@ constexpr Duration kAdmissionPatience = 15s;
 constexpr Duration kPatiencePerAdmission = 500us;
 // Relays favour tickets that are this old, and the scenario's clients are admitted long before.
 constexpr Duration kSeniority = 1500ms;
-constexpr Duration kWatchPeriod = 1s;
+constexpr Duration kWatchPeriod = 500ms;
 
 void narrate(const scenario::Scenario& scenario, Timeline& timeline) {
   for (const scenario::Event& event : scenario.events) {
@@ -32,12 +34,11 @@ void narrate(const scenario::Scenario& scenario, Timeline& timeline) {
   }
 }
 
-void admit(const scenario::Scenario& scenario, Crowd& crowd, Relays& relays) {
+void admit(const scenario::Scenario& scenario, Clients& clients, Relays& relays) {
   const Duration patience = kAdmissionPatience + kPatiencePerAdmission * scenario.clients() *
                                                      scenario.relays / usable_cores();
-  const size_t waiting = crowd.settle(monotonic_now() + patience, [&] {
-    if (const auto exit = relays.take_exit()) throw InputError("{}", *exit);
-  });
+  const size_t waiting =
+      clients.settle(monotonic_now() + patience, [&] { relays.check_running(); });
   if (waiting == 0) return;
   say(fmt::format(
       "After {} s, {} clients still lack a relay. They are owed every block all the same.",
@@ -51,16 +52,18 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   const auto step = [&](const char* done) {
     measured.details["setup_ms"][done] = (monotonic_now() - began) / 1ms;
   };
-  const scenario::Plan plan = scenario::draw_plan(scenario);
+  scenario::Plan plan = scenario::draw_plan(scenario);
   say(fmt::format("{}, seed {}: {} relays, {} nodes, {} pools, {} blocks, {:.0f} s, on {} cores",
                   scenario.name, scenario.seed, scenario.relays, grouped(scenario.nodes),
                   grouped(scenario.pools), plan.blocks.size(), to_seconds(plan.run.length()),
                   usable_cores()));
   step("planned");
+  const ClientAddresses addresses(plan);
   RunClock clock;
   const Network network(scenario);
   MeshLinks mesh(plan, clock);
-  Relays relays(plan, network, scratch, options.out / "logs", options.relay_threads);
+  Relays relays(plan, network, scratch, options.out / "logs", options.relay_threads,
+                addresses.prefix_to_as);
   const deployment::Deployment& deployment = relays.deployment();
   step("deployed");
   Blocks blocks(plan, deployment.roster->chain);
@@ -70,33 +73,39 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   say("The blocks are mined and the relays are starting. Admitting the clients.");
   std::vector<uint32_t> everyone(scenario.clients());
   std::iota(everyone.begin(), everyone.end(), 0);
-  Crowd crowd(plan, blocks, clock,
-              {everyone, deployment.roster, deployment.pool_keys, std::nullopt, scratch / "clients",
-               options.swarm_threads});
+  Clients clients(plan, blocks, clock,
+                  {everyone, deployment.roster, deployment.pool_keys, addresses.by_client,
+                   std::nullopt, scratch / "clients", options.swarm_threads});
   step("started");
-  admit(scenario, crowd, relays);
+  admit(scenario, clients, relays);
   step("admitted");
+  const Instant earliest_start =
+      monotonic_now() + (plan.anyone_serves() ? scenario::kNeighbourWait : 0s);
+  if (plan.anyone_serves()) say("The clients are finding their neighbours.");
   relays.wait_until_calm();
   step("calm");
+  std::this_thread::sleep_until(earliest_start - kSeniority);
+  const scenario::Reach reach(plan);
+  const scenario::Chains chains = clients.chains(reach);
+  scenario::choose_stranded_miners(plan, reach, chains);
 
   Timeline timeline;
   Attacks attacks(plan, blocks, clock, deployment.roster);
   relays.schedule(timeline);
-  crowd.schedule_faults(timeline);
-  attacks.schedule(timeline, crowd);
-  crowd.schedule_blocks(timeline);
+  clients.schedule_faults(timeline);
+  attacks.schedule(timeline, clients);
+  clients.schedule_blocks(timeline, reach, chains);
   narrate(scenario, timeline);
-  // From here on, a relay that gives up is the checker's business: the scenario says that it is
-  // live.
-  timeline.repeat({kWatchPeriod / 2, plan.run.end}, kWatchPeriod, [&] {
-    if (const auto exit = relays.take_exit()) say_at(clock.now(), *exit);
-  });
+  relays.notice_crashes(plan.run.begin);
+  timeline.repeat({plan.run.begin + kWatchPeriod / 2, plan.run.end}, kWatchPeriod,
+                  [&] { relays.notice_crashes(clock.now()); });
   clock.set_origin(monotonic_now() + std::max(kSeniority - plan.run.begin, -timeline.first()));
   Meters meters(plan, network, clock);
   check::History history{timeline.run(clock, plan.run.end)};
 
+  relays.notice_crashes(plan.run.end);
   meters.stop(attacks.stop(measured), measured);
-  crowd.stop(history, measured);
+  clients.stop(history, measured);
   history.push_back(mesh.stop());
   measured.details["host"] = {{"cores", usable_cores()},
                               {"serving_threads", relays.threads().serving},

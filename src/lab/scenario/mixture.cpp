@@ -29,6 +29,10 @@ class Mixer {
                       &Mixer::cut,  &Mixer::rebind, &Mixer::fork, &Mixer::poison, &Mixer::hijack};
     if (scenario_.relays > 1) verbs.insert(verbs.end(), 2, &Mixer::partition);
     if (floods) verbs.insert(verbs.end(), {&Mixer::flood, &Mixer::greedy});
+    if (std::ranges::any_of(scenario_.classes,
+                            [](const ClientClass& group) { return group.serving_percent > 0; })) {
+      verbs.push_back(&Mixer::rogue);
+    }
     // Half of the faults strike while a block is on its way.
     const double at = dice_.chance(0.5) ? dice_.one_of(block_times_) + dice_.within({0, 0.3})
                                         : dice_.within({0, std::ranges::max(block_times_)});
@@ -104,6 +108,11 @@ class Mixer {
   std::string hijack() {
     return table({lasting("hijack"), number<int>("prefixes", {16, 48}), "cut_mining_percent = 40",
                   word("mode", {"drop", "delay", "tamper", "replay"})});
+  }
+  std::string rogue() {
+    return table(
+        {lasting("rogue"), number<double>("share", {0.1, 0.3}),
+         word("kind", {"silent", "stall", "corrupt", "old", "invalid", "leave", "mixed"})});
   }
   std::string flood() {
     return table({lasting("flood"), some(shuffled_relays()),

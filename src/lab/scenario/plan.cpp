@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/error.h"
 #include "scenario/dice.h"
 #include "scenario/reach.h"
 
@@ -63,6 +64,48 @@ void place_clients(Plan& plan) {
   }
 }
 
+// So many of the list, at random.
+std::vector<uint32_t> sample(std::vector<uint32_t> ids, double share, Dice& dice) {
+  dice.shuffle(ids);
+  ids.resize(std::lround(share * static_cast<double>(ids.size())));
+  return ids;
+}
+
+std::vector<uint32_t> numbers(uint32_t first, uint32_t count) {
+  std::vector<uint32_t> ids(count);
+  std::iota(ids.begin(), ids.end(), first);
+  return ids;
+}
+
+void draw_servers(Plan& plan) {
+  Dice dice(plan.scenario.seed, Dice::Purpose::servers);
+  for (const ClientClass& group : plan.scenario.classes) {
+    for (const uint32_t id :
+         sample(numbers(group.first, group.count), group.serving_percent / 100, dice)) {
+      plan.clients[id].serves = true;
+    }
+  }
+}
+
+void draw_rogues(Plan& plan) {
+  std::vector<uint32_t> servers = numbers(0, plan.scenario.nodes);
+  std::erase_if(servers, [&](uint32_t id) { return !plan.clients[id].serves; });
+  Dice dice(plan.scenario.seed, Dice::Purpose::rogues);
+  for (const Event& event : plan.scenario.events) {
+    const auto* rogue = event.as<Rogue>();
+    if (!rogue) continue;
+    if (rogue->kind == Rogue::Kind::old || rogue->kind == Rogue::Kind::invalid ||
+        rogue->kind == Rogue::Kind::mixed) {
+      throw InputError("this kind of rogue is not built yet");
+    }
+    for (size_t turn = 0; const uint32_t client : sample(servers, rogue->share, dice)) {
+      const auto next = static_cast<Rogue::Kind>(turn++ % static_cast<size_t>(Rogue::Kind::mixed));
+      plan.rogues.push_back(
+          {client, rogue->kind == Rogue::Kind::mixed ? next : rogue->kind, event.when});
+    }
+  }
+}
+
 void draw_mesh(Plan& plan) {
   const Scenario& scenario = plan.scenario;
   Dice dice(scenario.seed, Dice::Purpose::mesh);
@@ -81,11 +124,17 @@ void draw_mesh(Plan& plan) {
 
 void route(Plan& plan) {
   const Scenario& scenario = plan.scenario;
-  if (!scenario.topology && !scenario.follow_advice && scenario.during<Hijack>().empty()) return;
+  if (!scenario.topology && !scenario.nodes_by_prefix && !scenario.follow_advice &&
+      !plan.anyone_serves() && scenario.during<Hijack>().empty()) {
+    return;
+  }
   const routing::Rehearsal internet(rehearsal_setup(plan));
   plan.relay_ases = internet.relay_ases();
   for (uint32_t id = 0; id < scenario.clients(); ++id) {
     plan.clients[id].addresses = internet.address_count(id);
+    plan.clients[id].as = internet.client_as(id);
+    plan.clients[id].prefix = internet.client_prefix(id);
+    plan.clients[id].serves = internet.serves(id);
   }
   for (size_t index = 0; index < scenario.events.size(); ++index) {
     if (const auto* hijack = scenario.events[index].as<Hijack>()) {
@@ -127,6 +176,8 @@ class BlockPlanner {
         add_fork(forks.begin()->first, forks.begin()->second);
       }
     };
+    const Spans hijacked = plan_.anyone_serves() ? plan_.scenario.during<Hijack>() : Spans{};
+    size_t open_miners = 0;
     std::vector<int> listed_at;
     for (const ListedBlock& block : listed_blocks(plan_.scenario)) {
       fork_before(block.at);
@@ -138,7 +189,8 @@ class BlockPlanner {
            .parent = parent,
            .via = block.via,
            .transactions = block.transactions,
-           .flaw = block.flaws.empty() ? miner::Flaw::none : flaws_.one_of(block.flaws)});
+           .flaw = block.flaws.empty() ? miner::Flaw::none : flaws_.one_of(block.flaws),
+           .via_neighbours = !block.pool && hijacked.contains(block.at) && ++open_miners % 2 == 0});
       listed_at.push_back(last());
     }
     fork_before(kForever);
@@ -184,10 +236,7 @@ class BlockPlanner {
     const Scenario& scenario = plan_.scenario;
     for (uint32_t step = 0; step < scenario.pools; ++step) {
       const uint32_t pool = (first + step) % scenario.pools;
-      for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-        const Spans way = reach_.way_to_relay(scenario.client_of_pool(pool), relay);
-        if (way.contains(at) && reach_.live(relay).contains(at)) return pool;
-      }
+      if (reach_.sends_to_live_relay(scenario.client_of_pool(pool), at)) return pool;
     }
     return first;
   }
@@ -207,6 +256,10 @@ Span run_span(const Plan& plan) {
     Duration& sent = uplink_free[block.pool];
     sent = std::max(sent, block.at) + plan.uplink_time(block.pool, block.bytes);
     run.end = std::max(run.end, sent + kSubmitDeadline + kClientDeadline);
+    for (uint32_t pool = 0; block.via_neighbours && pool < scenario.pools; ++pool) {
+      run.end = std::max(run.end, block.at + plan.uplink_time(pool, block.bytes) + kSubmitDeadline +
+                                      kClientDeadline);
+    }
   }
   const Duration join_time = scenario.during<Flood>().empty() ? kClientDeadline : kAdmissionGoal;
   for (const ClientClass& group : scenario.classes) {
@@ -226,6 +279,8 @@ Span run_span(const Plan& plan) {
 }
 
 }  // namespace
+
+bool Plan::anyone_serves() const { return std::ranges::any_of(clients, &PlannedClient::serves); }
 
 size_t Plan::largest_block() const {
   size_t largest = 0;
@@ -252,12 +307,7 @@ int Plan::tip_at(Duration moment) const {
 
 std::vector<uint32_t> Plan::rebound(size_t event) const {
   Dice dice(scenario.seed, Dice::Purpose::rebinds, event);
-  std::vector<uint32_t> ids(scenario.clients());
-  std::iota(ids.begin(), ids.end(), 0);
-  const size_t count = std::lround(scenario.events[event].as<Rebind>()->share * scenario.clients());
-  dice.shuffle(ids);
-  ids.resize(count);
-  return ids;
+  return sample(numbers(0, scenario.clients()), scenario.events[event].as<Rebind>()->share, dice);
 }
 
 Duration Plan::uplink_time(uint32_t pool, size_t bytes) const {
@@ -272,10 +322,14 @@ routing::RehearsalSetup rehearsal_setup(const Plan& plan) {
                                 .topology = scenario.topology,
                                 .placement = scenario.placement,
                                 .relays = scenario.relays,
-                                .follow_advice = scenario.follow_advice};
+                                .follow_advice = scenario.follow_advice,
+                                .nodes_by_prefix = scenario.nodes_by_prefix,
+                                .prefixes_per_relay = scenario.prefixes_per_relay,
+                                .pools_may_rent = scenario.pools_may_rent};
   for (const PlannedClient& client : plan.clients) {
     const ClientClass& group = scenario.classes[client.client_class];
     setup.clients.push_back({group.pool, client.hash_percent, group.addresses});
+    setup.clients.back().serves = client.serves;
     if (group.clients_per_address > 1) setup.clients.back().nat_group = client.address_owner;
   }
   return setup;
@@ -285,8 +339,10 @@ Plan draw_plan(Scenario scenario) {
   Plan plan{.scenario = std::move(scenario)};
   draw_clients(plan);
   place_clients(plan);
+  draw_servers(plan);
   draw_mesh(plan);
   route(plan);
+  draw_rogues(plan);
   BlockPlanner(plan).lay_out();
   plan.run = run_span(plan);
   return plan;

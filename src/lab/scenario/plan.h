@@ -15,6 +15,9 @@ inline constexpr Duration kSubmitDeadline = 2s;  // Plus the uplink's time.
 inline constexpr Duration kStaleDeadline = 5s;
 inline constexpr Duration kRestartGrace = 3s;
 inline constexpr Duration kHealGrace = 1s;
+// Where clients serve, the first block waits this long after admission, so that they are listed and
+// found.
+inline constexpr Duration kNeighbourWait = 12s;
 // No promise covers a client that joins under flood; the summary counts those in by this time.
 inline constexpr Duration kAdmissionGoal = 10s;
 // How long a hijacker in `delay` mode holds a packet.
@@ -37,6 +40,10 @@ struct PlannedClient {
   double hash_percent = 0;
   uint32_t addresses = 1;
   uint32_t address_owner = 0;  // The first client behind the same public address.
+  bool serves = false;
+  // Of its public address, if the routing model was needed.
+  routing::Asn as = 0;
+  uint32_t prefix = 0;
 };
 
 struct PlannedBlock {
@@ -48,8 +55,15 @@ struct PlannedBlock {
   std::vector<uint32_t> via;
   TransactionMix transactions;
   miner::Flaw flaw = miner::Flaw::none;
-  bool valid = true;  // Neither it nor an ancestor has a flaw.
-  int height = 0;     // Above the tip before the run.
+  bool valid = true;            // Neither it nor an ancestor has a flaw.
+  bool via_neighbours = false;  // See choose_stranded_miners().
+  int height = 0;               // Above the tip before the run.
+};
+
+struct PlannedRogue {
+  uint32_t client = 0;
+  Rogue::Kind kind = Rogue::Kind::silent;  // Never `mixed`.
+  Span when;
 };
 
 struct Plan {
@@ -59,9 +73,11 @@ struct Plan {
   std::vector<routing::Asn> relay_ases;       // Empty unless the routing model was needed.
   std::map<size_t, routing::Hijack> hijacks;  // By the index of their event.
   std::vector<PlannedBlock> blocks;           // Parents first, which need not be in order of time.
+  std::vector<PlannedRogue> rogues;
   // From the first block, or an earlier event, to just after the last deadline.
   Span run;
 
+  bool anyone_serves() const;
   size_t largest_block() const;
   Duration rtt_between(uint32_t client, uint32_t other) const;
   // The first valid block of the greatest height that is mined by then; -1 if there is none.

@@ -69,19 +69,25 @@ Reach::Matrix Reach::routes(Duration heal_grace) const {
 // The restart rule: all peers answer; or the disk is trusted, and a live peer or half of the roster
 // answers.
 Spans Reach::hears_enough(uint32_t relay, bool trusted, const std::vector<Spans>& routes) const {
-  std::vector<Spans> at_least(relays_);  // By the number of peers that answer.
-  at_least[0] = kAlways;
+  std::vector<Spans> answers;
   Spans live_peer;
   for (uint32_t peer = 0; peer < relays_; ++peer) {
     if (peer == relay) continue;
-    const Spans answers = routes[peer] & slow_running_[peer];
-    for (uint32_t count = relays_ - 1; count > 0; --count) {
-      at_least[count] |= at_least[count - 1] & answers;
-    }
+    answers.push_back(routes[peer] & slow_running_[peer]);
     live_peer |= routes[peer] & live_[peer];
   }
-  if (!trusted || relays_ == 1) return at_least.back();
-  return live_peer | at_least[std::max(1U, (relays_ - 1) / 2)];
+  if (!trusted || relays_ == 1) return at_least(answers.size(), answers);
+  return live_peer | at_least(std::max(1U, (relays_ - 1) / 2), answers);
+}
+
+Spans Reach::hears_half(uint32_t relay, bool surely) const {
+  std::vector<Spans> heard;
+  heard.reserve(relays_);
+  for (uint32_t peer = 0; peer < relays_; ++peer) {
+    heard.push_back(surely ? link(relay, peer) & live_[peer]
+                           : link(relay, peer) & slow_running_[peer]);
+  }
+  return at_least((relays_ + 1) / 2, heard);
 }
 
 Spans Reach::resynced(uint32_t relay, const std::vector<Spans>& routes,
@@ -131,21 +137,61 @@ Spans Reach::open(uint32_t client, uint32_t relay, bool both_ways) const {
   if (!has(group.relays, relay)) return {};
   Spans lost = kAlways;
   for (uint32_t address = 0; address < planned.addresses; ++address) {
-    Spans taken;
-    for (const auto& [index, hijack] : plan_.hijacks) {
-      if (hijack.takes_to_relay(client, address, relay) ||
-          (both_ways && hijack.takes_to_client(client, address, relay))) {
-        taken |= scenario.events[index].when;
+    for (uint32_t prefix = 0; prefix < scenario.prefixes_per_relay; ++prefix) {
+      Spans taken;
+      for (const auto& [index, hijack] : plan_.hijacks) {
+        if (hijack.takes_to_relay(client, address, relay, prefix) ||
+            (both_ways && hijack.takes_to_client(client, address, relay, prefix))) {
+          taken |= scenario.events[index].when;
+        }
       }
+      lost = lost & taken;
     }
-    lost = lost & taken;
   }
-  for (const Event& event : scenario.events) {
+  return ~(lost | offline(client));
+}
+
+Spans Reach::inside_attacker(uint32_t client) const {
+  Spans spans;
+  for (const auto& [index, hijack] : plan_.hijacks) {
+    if (plan_.clients[client].as == hijack.report().attacker)
+      spans |= plan_.scenario.events[index].when;
+  }
+  return spans;
+}
+
+Spans Reach::offline(uint32_t client) const {
+  const uint32_t group = plan_.clients[client].client_class;
+  Spans spans;
+  for (const Event& event : plan_.scenario.events) {
     const auto* cut = event.as<Cut>();
-    if (cut && cut->client_class == planned.client_class) lost |= event.when;
+    if (cut && cut->client_class == group) spans |= event.when;
   }
-  if (group.join_at) lost |= Span{-kForever, *group.join_at};
+  if (const auto join = plan_.scenario.classes[group].join_at) spans |= Span{-kForever, *join};
+  return spans;
+}
+
+Spans Reach::between(uint32_t client, uint32_t other) const {
+  Spans lost = offline(client) | offline(other);
+  for (const auto& [index, hijack] : plan_.hijacks) {
+    if (hijack.takes_between(client, other) || hijack.takes_between(other, client)) {
+      lost |= plan_.scenario.events[index].when;
+    }
+  }
   return ~lost;
+}
+
+Spans Reach::to_live_relay(uint32_t client) const {
+  Spans spans;
+  for (uint32_t relay = 0; relay < relays_; ++relay) spans |= path(client, relay) & live_[relay];
+  return spans;
+}
+
+bool Reach::sends_to_live_relay(uint32_t client, Duration at) const {
+  for (uint32_t relay = 0; relay < relays_; ++relay) {
+    if ((way_to_relay(client, relay) & live_[relay]).contains(at)) return true;
+  }
+  return false;
 }
 
 Spans Reach::path(uint32_t client, uint32_t relay) const { return open(client, relay, true); }

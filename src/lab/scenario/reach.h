@@ -27,6 +27,9 @@ class Reach {
   const Spans& connected(uint32_t a, uint32_t b) const { return connected_[a][b]; }
   // The direct mesh link carries both directions.
   Spans link(uint32_t a, uint32_t b) const;
+  // It has direct links to half of the roster, itself included: to relays that are live, if
+  // `surely`, or else to any whose slow path runs.
+  Spans hears_half(uint32_t relay, bool surely) const;
   // The first moment from `moment` on at which the relay's slow path is killed; and at which its
   // disk is lost with it. kForever if there is none.
   Duration next_crash(uint32_t relay, Duration moment) const;
@@ -36,6 +39,15 @@ class Reach {
   Spans path(uint32_t client, uint32_t relay) const;
   // The same for the direction towards the relay alone.
   Spans way_to_relay(uint32_t client, uint32_t relay) const;
+  // Both have joined, and their first addresses have both directions between them.
+  Spans between(uint32_t client, uint32_t other) const;
+  // The client has a path to some live relay.
+  Spans to_live_relay(uint32_t client) const;
+  bool sends_to_live_relay(uint32_t client, Duration at) const;
+  // It has not joined yet, or its class is cut.
+  Spans offline(uint32_t client) const;
+  // Its public address is in the AS of a hijacker at work.
+  Spans inside_attacker(uint32_t client) const;
 
  private:
   using Matrix = std::vector<std::vector<Spans>>;

@@ -63,11 +63,13 @@ void read_poison(const Table& table, const Scenario& /*scenario*/, Event& event)
 
 void read_hijack(const Table& table, const Scenario& /*scenario*/, Event& event) {
   const Hijack hijack{
-      {table.get<uint32_t>("prefixes"), table.get("cut_mining_percent", 0.0, 0.0, 100.0)},
+      {table.get<uint32_t>("prefixes"), table.get("cut_mining_percent", 0.0, 0.0, 100.0),
+       read_choice(table, "aim", {"mining", "nodes", "pool-networks"}, routing::Aim::kMining)},
       read_choice(table, "mode", {"drop", "delay", "tamper", "replay"}, Hijack::Mode::drop)};
   event.action = hijack;
   event.details =
       fmt::format("{} prefixes, {}", hijack.order.prefixes, text_of(table, "mode", "drop"));
+  if (table.find("aim")) event.details += ", aimed at " + table.get<std::string>("aim");
 }
 
 void read_cut(const Table& table, const Scenario& scenario, Event& event) {
@@ -134,6 +136,19 @@ void read_fork(const Table& table, const Scenario& /*scenario*/, Event& event) {
   event.details = fmt::format("{} blocks", fork.depth);
 }
 
+void read_rogue(const Table& table, const Scenario& scenario, Event& event) {
+  if (std::ranges::max(scenario.classes, {}, &ClientClass::serving_percent).serving_percent == 0) {
+    table.fail("no client serves, so none can turn rogue; give a class a serving_percent");
+  }
+  const Rogue rogue{
+      read_choice(table, "kind", {"silent", "stall", "corrupt", "old", "invalid", "leave", "mixed"},
+                  Rogue::Kind::mixed),
+      table.get("share", 1.0, 0.0, 1.0)};
+  event.action = rogue;
+  event.details =
+      fmt::format("{:g}% of the servers, {}", 100 * rogue.share, text_of(table, "kind", "mixed"));
+}
+
 struct Verb {
   std::string_view name;
   config::Keys keys;
@@ -145,13 +160,14 @@ std::vector<Verb> verbs() {
       {"flood", {"relays", "kind", "packets_per_s", "spoof", "train"}, read_flood},
       {"greedy", {"relays", "clients", "quiet_s", "joins_per_s", "renew", "modest"}, read_greedy},
       {"poison", {"relays", "kind", "per_s", "bytes"}, read_poison},
-      {"hijack", {"prefixes", "cut_mining_percent", "mode"}, read_hijack},
+      {"hijack", {"prefixes", "cut_mining_percent", "mode", "aim"}, read_hijack},
       {"cut", {"class", "mode"}, read_cut},
       {"kill", {"relays", "part", "disk"}, read_kill},
       {"pause", {"relays", "part"}, read_pause},
       {"partition", {"sides", "one_way"}, read_partition},
       {"clock", {"relays", "skew_s"}, read_clock},
       {"rebind", {"share"}, read_rebind},
+      {"rogue", {"share", "kind"}, read_rogue},
       {"fork", {"depth", "bytes"}, read_fork}};
 }
 

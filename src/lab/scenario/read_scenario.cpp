@@ -42,6 +42,7 @@ ClientClass& add_class(const Table& table, Scenario& scenario, bool pool) {
                     .uplink_mbit = read_range(table, "uplink_mbit", kLeastMbit, kMostMbit),
                     .mtu = table.get("mtu", 0U, 68U, 65'535U),
                     .known_tx_percent = read_range(table, "known_tx_percent", 0, 100),
+                    .serving_percent = table.get("serving_percent", 0.0, 0.0, 100.0),
                     .relays = read_relays(table, scenario.relays),
                     .clients_per_address = table.get("clients_per_address", 1U, 1U, kMostNodes),
                     .addresses = table.get("addresses", 1U, 1U, kMostAddresses)};
@@ -76,7 +77,8 @@ std::vector<uint32_t> apportion(uint32_t total, const std::vector<double>& share
 
 void read_node_classes(const Table& top, Scenario& scenario) {
   scenario.nodes = top.at("nodes").between(0U, kMostNodes);
-  const std::vector<Table> tables = top.tables("client_class", class_keys({"share"}));
+  const std::vector<Table> tables =
+      top.tables("client_class", class_keys({"share", "serving_percent"}));
   if (tables.empty()) {
     scenario.classes.push_back(
         {.name = "nodes", .count = scenario.nodes, .relays = all_of(scenario.relays)});
@@ -155,8 +157,8 @@ void read_uplinks(const Table& top, Scenario& scenario) {
 
 void read_network(const Table& top, Scenario& scenario) {
   const std::optional<Table> network = top.table(
-      "network",
-      {"map", "topology", "placement", "follow_advice", "mesh_rtt_ms", "mesh_loss_percent"});
+      "network", {"map", "topology", "placement", "follow_advice", "mesh_rtt_ms",
+                  "mesh_loss_percent", "nodes_by_prefix", "prefixes_per_relay", "pools_may_rent"});
   if (!network) return;
   if (const auto map = network->find("map")) {
     scenario.map = read_map(map->as<std::filesystem::path>(), scenario.relays);
@@ -164,6 +166,10 @@ void read_network(const Table& top, Scenario& scenario) {
   if (network->get<std::string>("topology", "synthetic") != "synthetic") {
     scenario.topology = network->get<std::filesystem::path>("topology");
   }
+  if (const auto nodes = network->find("nodes_by_prefix"))
+    scenario.nodes_by_prefix = nodes->as<std::filesystem::path>();
+  scenario.prefixes_per_relay = network->get("prefixes_per_relay", 1U, 1U, kMostAddresses);
+  scenario.pools_may_rent = network->get("pools_may_rent", true);
   scenario.placement = read_choice(*network, "placement", {"safe", "naive"}, scenario.placement);
   scenario.follow_advice = network->get("follow_advice", false);
   if (scenario.follow_advice && scenario.placement != routing::PlacementMode::kSafe) {

@@ -40,6 +40,7 @@ struct ClientClass {
   Range uplink_mbit;
   uint32_t mtu = 0;
   Range known_tx_percent;
+  double serving_percent = 0;
   RelaySet relays = 0;
   uint32_t clients_per_address = 1;
   uint32_t addresses = 1;
@@ -129,9 +130,15 @@ struct Fork {
   std::optional<size_t> bytes;  // Of each block of the branch.
 };
 
+struct Rogue {
+  enum class Kind : uint8_t { silent, stall, corrupt, old, invalid, leave, mixed };
+  Kind kind = Kind::mixed;
+  double share = 1;  // Of the serving clients.
+};
+
 struct Event {
-  using Action =
-      std::variant<Flood, Greedy, Poison, Hijack, Cut, Kill, Pause, Partition, Clock, Rebind, Fork>;
+  using Action = std::variant<Flood, Greedy, Poison, Hijack, Cut, Kill, Pause, Partition, Clock,
+                              Rebind, Fork, Rogue>;
   Span when;  // Without `for_s` it ends at kForever.
   RelaySet relays = 0;
   Action action;
@@ -156,6 +163,9 @@ struct Scenario {
   std::optional<std::filesystem::path> topology;
   routing::PlacementMode placement = routing::PlacementMode::kSafe;
   bool follow_advice = false;
+  std::optional<std::filesystem::path> nodes_by_prefix;
+  uint32_t prefixes_per_relay = 1;
+  bool pools_may_rent = true;  // An address in a relay's network.
   Range mesh_rtt_ms;
   Range mesh_loss_percent;
 

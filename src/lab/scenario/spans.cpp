@@ -59,4 +59,13 @@ bool Spans::covers(Span span) const {
   return whole && span.end <= whole->end;
 }
 
+Spans at_least(size_t count, const std::vector<Spans>& sets) {
+  std::vector<Spans> by_count(count + 1);
+  by_count[0] = kAlways;
+  for (const Spans& set : sets) {
+    for (size_t found = count; found > 0; --found) by_count[found] |= by_count[found - 1] & set;
+  }
+  return by_count.back();
+}
+
 }  // namespace tessera::scenario

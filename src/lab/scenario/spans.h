@@ -51,4 +51,7 @@ class Spans {
   std::vector<Span> spans_;
 };
 
+// The moments that are in `count` or more of the sets.
+Spans at_least(size_t count, const std::vector<Spans>& sets);
+
 }  // namespace tessera::scenario

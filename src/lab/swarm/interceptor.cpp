@@ -26,7 +26,7 @@ void Interceptor::remember(Packet& packet, Direction direction) {
   const ByteView datagram = packet.datagram_at(0);
   if (datagram.size() < 2) return;
   const bool announces = holds_announcement(datagram);
-  auto& kinds = kept_[{packet.relay, packet.path.local, direction}];
+  auto& kinds = kept_[{packet.peer, packet.path.local, direction}];
   auto kind = std::ranges::find_if(kinds, [&](const Kept& kept) {
     return kept.type == datagram[1] && kept.announces == announces;
   });
@@ -35,11 +35,11 @@ void Interceptor::remember(Packet& packet, Direction direction) {
 }
 
 ByteView Interceptor::earlier(const Packet& like, Direction direction) {
-  return pick({like.relay, like.path.local, direction}, false);
+  return pick({like.peer, like.path.local, direction}, false);
 }
 
 ByteView Interceptor::earlier_announcement(const Packet& like) {
-  return pick({like.relay, like.path.local, Direction::to_client}, true);
+  return pick({like.peer, like.path.local, Direction::to_client}, true);
 }
 
 ByteView Interceptor::pick(const PathKey& path, bool only_announcements) {

@@ -26,7 +26,7 @@ class Interceptor {
   ByteView earlier_announcement(const Packet& like);
 
  private:
-  using PathKey = std::tuple<uint32_t, uint16_t, Direction>;
+  using PathKey = std::tuple<Peer, uint16_t, Direction>;
   struct Kept {
     uint8_t type = 0;
     bool announces = false;

@@ -8,6 +8,9 @@
 namespace tessera::swarm {
 
 inline constexpr Duration kLinkQueue = 100ms;
+// At 200 Mbit/s, the longest train takes 2.7 ms.
+inline constexpr Duration kLongestTrain = 3ms;
+inline constexpr size_t kMostInTrain = 64;  // The kernel's limit for one send.
 
 // The IP and UDP headers of a datagram to or from this address.
 inline size_t header_bytes(const wire::Endpoint& remote) { return wire::is_ipv4(remote) ? 28 : 48; }
@@ -31,6 +34,28 @@ class Lane {
     }
     free_at_ = std::max(free_at_, at) + time_for(ip_bytes);
     return free_at_;
+  }
+  // Calls `take(part, exit)` for each run of a train's datagrams that comes out. A run leaves with
+  // its last bit, so it is cut where it would hold its first datagram back for too long.
+  template <class Take>
+  void carry_train(ByteView train, size_t stride, size_t headers, Instant at, Take take) {
+    size_t begin = 0;
+    Instant first_exit = kNever;
+    Instant last_exit = kNever;
+    for (size_t offset = 0; offset < train.size(); offset += stride) {
+      const Instant exit = carry(headers + std::min(stride, train.size() - offset), at);
+      if (first_exit != kNever &&
+          (exit > first_exit + kLongestTrain || offset - begin == kMostInTrain * stride)) {
+        take(train.subspan(begin, offset - begin), last_exit);
+        first_exit = kNever;
+      }
+      if (first_exit == kNever) {
+        begin = offset;
+        first_exit = exit;
+      }
+      last_exit = exit;
+    }
+    if (first_exit != kNever) take(train.subspan(begin), last_exit);
   }
   Duration time_for(size_t ip_bytes) const {
     return Duration((ip_bytes * ps_per_byte_ + 999) / 1000);

@@ -8,13 +8,27 @@
 
 namespace tessera::swarm {
 
+// The other end of a client's path.
+struct Peer {
+  enum class Kind : uint8_t {
+    relay,
+    client,
+    outsider,  // a neighbour on another host
+  };
+  uint32_t index = 0;  // of the relay or the client
+  Kind kind = Kind::relay;
+  uint8_t address = 0;  // which of a relay's
+
+  auto operator<=>(const Peer&) const = default;
+};
+
 // A train: datagrams end to end, all but the last of `stride` bytes. They follow this header.
 struct alignas(64) Packet {
   Packet* next = nullptr;  // in a link's queue, or in the pool
   Instant at;              // when it arrived, or will reach the next stage
   wire::Path path;
   uint32_t owner = 0;  // what the receiving port was opened for
-  uint32_t relay = 0;
+  Peer peer;
   uint32_t size = 0;
   uint32_t stride = 0;
   uint32_t unread = 0;  // bytes that followed, and that Ports::skim() skipped

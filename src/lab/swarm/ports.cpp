@@ -48,6 +48,13 @@ Descriptor udp_socket() {
   return made;
 }
 
+void set_buffers(const Descriptor& socket) {
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  // Goes past the system's limit, for those who may.
+  setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int));
+}
+
 bool is_local(const wire::Endpoint& address) { return bind_to(udp_socket(), address) == 0; }
 
 void set_source_and_stride(msghdr& header, const wire::Endpoint& source, size_t stride) {
@@ -84,10 +91,7 @@ Ports::Socket Ports::make_socket(uint32_t index) const {
   set_option(made, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   set_option(made, SOL_UDP, UDP_GRO, 1);
   set_option(made, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  set_option(made, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
-  set_option(made, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
-  // Goes past the system's limit, for those who may.
-  setsockopt(made.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int));
+  set_buffers(made);
   checked(bind_to(made, only_.value_or(wire::Endpoint{})), "binding a client's port");
   // Lets a rehearsed flood send in the clients' name. Before bind(), it could give two of these
   // sockets one port.
@@ -196,9 +200,17 @@ void Ports::send(const Port& from, const wire::Endpoint& to, ByteView datagram) 
   append(staged_, datagram);
 }
 
-msghdr Ports::describe(const Outgoing& outgoing, Addressing& addressing) {
+void Ports::send_train(const Port& from, const wire::Endpoint& to, ByteView train, size_t stride) {
+  if (train.size() <= stride) return send(from, to, train);
+  flush();
+  Addressing addressing;
+  mmsghdr message{describe({from, to, 0, train.size(), stride}, train, addressing), 0};
+  send_all(from.socket, {&message, 1});
+}
+
+msghdr Ports::describe(const Outgoing& outgoing, ByteView memory, Addressing& addressing) {
   addressing.remote = socket_address(outgoing.to);
-  addressing.bytes = {&staged_[outgoing.offset], outgoing.size};
+  addressing.bytes = {const_cast<uint8_t*>(&memory[outgoing.offset]), outgoing.size};
   msghdr header = addressing.header();
   set_source_and_stride(header, outgoing.from.endpoint, outgoing.stride);
   return header;
@@ -212,7 +224,7 @@ void Ports::flush() {
   std::array<Addressing, kSendBatch> addressing;
   std::array<mmsghdr, kSendBatch> messages;
   for (size_t first = 0, i = 0; i < outgoing_.size(); ++i) {
-    messages[i] = {describe(outgoing_[i], addressing[i]), 0};
+    messages[i] = {describe(outgoing_[i], staged_, addressing[i]), 0};
     const uint32_t socket = outgoing_[i].from.socket;
     if (i + 1 < outgoing_.size() && outgoing_[i + 1].from.socket == socket) continue;
     send_all(socket, std::span(messages).subspan(first, i + 1 - first));

@@ -42,6 +42,8 @@ class Ports {
 
   // Copies the datagram; it leaves with the next flush() at the latest.
   void send(const Port& from, const wire::Endpoint& to, ByteView datagram);
+  // Sends it at once and whole, after what waits, without a copy.
+  void send_train(const Port& from, const wire::Endpoint& to, ByteView train, size_t stride);
   void flush();
 
   // Trains that the kernel dropped because a socket was full, in either direction.
@@ -89,7 +91,7 @@ class Ports {
   bool read_batch(uint32_t socket, const std::function<void(Packet*)>& take);
   Packet* unpack(uint32_t socket, size_t slot, mmsghdr& message, Duration wall_to_monotonic);
   bool extends(const Outgoing& train, ByteView datagram) const;
-  msghdr describe(const Outgoing& outgoing, Addressing& addressing);
+  static msghdr describe(const Outgoing& outgoing, ByteView memory, Addressing& addressing);
   void send_all(uint32_t socket, std::span<mmsghdr> messages);
 
   PacketPool& pool_;
@@ -108,6 +110,8 @@ class Ports {
 sockaddr_in6 socket_address(const wire::Endpoint& endpoint);
 // A non-blocking UDP socket for both families.
 Descriptor udp_socket();
+// Makes them as large as is allowed.
+void set_buffers(const Descriptor& socket);
 // Whether this host treats the address as its own.
 bool is_local(const wire::Endpoint& address);
 

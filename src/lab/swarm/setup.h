@@ -5,13 +5,15 @@
 #include <functional>
 
 #include "client/client.h"
+#include "swarm/middleman.h"
+#include "swarm/packet.h"
 
 namespace tessera::swarm {
 
 // A client's index in Setup::clients. Likewise a relay is known by its index in the roster.
 using ClientId = uint32_t;
 
-// The link between one client and all relays. Its local addresses share it.
+// The link between one client and everyone else. Its local addresses share it.
 struct LinkSpec {
   std::vector<Duration> rtt;  // by relay, half in each direction; empty: none
   double loss = 0;            // from 0 to 1, for each datagram and direction
@@ -27,13 +29,17 @@ struct ClientSpec {
   LinkSpec link;
   double known_tx = 0;  // from 0 to 1: the chance that it holds any one transaction of a block
   std::optional<wire::SecretKey> pool_key;
-  bool joins_later = false;  // it does nothing until Swarm::join()
+  std::optional<double> serves_mbit;  // it serves its neighbours, at up to this rate
+  MakeMiddleman middleman;            // may be empty; if not, the client is never a process
+  bool joins_later = false;           // it does nothing until Swarm::join()
 };
 
 struct Setup {
   uint64_t seed = 0;
   wire::RosterPtr roster;
   std::vector<ClientSpec> clients;
+  // The round trip between two clients. Any thread may call it. Default: none.
+  std::function<Duration(ClientId, ClientId)> rtt_between;
   // Every client starts with these headers, and the last of them as its tip.
   std::vector<ledger::Header> prefix;
   // What mempools hold besides their share of each block. Needed only if a known_tx is above 0.
@@ -45,11 +51,14 @@ struct Setup {
   // This many nodes, spread over the list, are `tessera-client follow` processes; all nodes if
   // there are fewer. Pools never are.
   uint32_t processes = 0;
+  // Each process gets a network namespace, in which it can reach neighbours and serve. That takes
+  // CAP_SYS_ADMIN, and addresses in 10.0.0.0/8. Otherwise processes talk to the relays alone.
+  bool process_namespaces = false;
   std::filesystem::path client_program;
   std::filesystem::path directory;  // for their rosters, state and logs
 };
 
-enum class Direction : uint8_t { to_relay, to_client };
+enum class Direction : uint8_t { from_client, to_client };
 
 // What becomes of the datagrams in one direction of one path.
 enum class Fate : uint8_t {
@@ -59,8 +68,9 @@ enum class Fate : uint8_t {
   tamper,  // one byte of each is changed
   replay,  // an earlier datagram of the path arrives instead
 };
-// Called from several threads at once, for every train of datagrams.
-using Fates = std::function<Fate(ClientId client, uint32_t address, uint32_t relay, Direction)>;
+// Called from several threads at once, for every train of datagrams. What one client sends another
+// is asked about once, as it comes to the receiver.
+using Fates = std::function<Fate(ClientId client, uint32_t address, Peer, Direction)>;
 
 enum class Cut : uint8_t {
   none,
@@ -70,13 +80,14 @@ enum class Cut : uint8_t {
 
 struct Record {
   enum class Kind : uint8_t {
-    submit,    // client, block
-    saved,     // client, block, receipts
-    unsaved,   // client, block, reason: the submission was rejected or timed out
-    announce,  // relay, block, work, time_ms, seq: once, when a client first sees it
-    have,      // client, block
-    tip,       // client, block, work
-    status,    // client, status
+    submit,      // client, block
+    saved,       // client, block, receipts
+    unsaved,     // client, block, reason: the submission was rejected or timed out
+    announce,    // relay, block, work, time_ms, seq: once, when a client first sees it
+    have,        // client, block
+    tip,         // client, block, work
+    status,      // client, status
+    neighbours,  // client, servers: all that it now knows of the swarm's serving clients
   };
   Kind kind = Kind::have;
   Instant at;  // CLOCK_MONOTONIC, read when it happened
@@ -88,14 +99,17 @@ struct Record {
   int64_t time_ms = 0;
   uint64_t seq = 0;
   std::vector<wire::RelayId> receipts;
+  std::vector<ClientId> servers;
   std::string reason;
 };
 
 // Totals since the start.
 struct Counters {
-  uint64_t datagrams_in = 0;  // from relays, before the links
-  uint64_t bytes_in = 0;      // their UDP payloads
-  uint64_t datagrams_out = 0;
+  uint64_t datagrams_in = 0;         // from relays, before the links
+  uint64_t bytes_in = 0;             // their UDP payloads
+  uint64_t datagrams_out = 0;        // to relays
+  uint64_t neighbour_datagrams = 0;  // from clients to each other, before the links
+  uint64_t neighbour_bytes = 0;
   uint64_t lost = 0;            // to a link's loss or MTU, a cut or a hijack
   uint64_t queue_drops = 0;     // to a link's full queue
   uint64_t socket_drops = 0;    // to the swarm's own full sockets: no part of any scenario

@@ -1,7 +1,7 @@
 #include "swarm/shard.h"
 
 #include "base/error.h"
-#include "swarm/follower.h"
+#include "swarm/process_client.h"
 
 namespace tessera::swarm {
 namespace {
@@ -54,44 +54,60 @@ Shard::Station::Station(Shard& its_shard, ClientId its_id, const ClientSpec& its
       index(shard.alarms_.size()),
       capped(its_spec.link.downlink_mbit > 0),
       is_process(process),
-      delays(shard.commons_.setup.roster->relays.size()),
-      downlink(Lane(its_spec.link, Direction::to_client, Dice(shard.commons_.setup.seed, 3 * id),
+      delays(shard.shared_.setup.roster->relays.size()),
+      downlink(Lane(its_spec.link, Direction::to_client, Dice(shard.shared_.setup.seed, 3 * id),
                     shard.counters_),
                shard.pool_),
-      uplink(its_spec.link, Direction::to_relay, Dice(shard.commons_.setup.seed, 3 * id + 1),
+      uplink(its_spec.link, Direction::from_client, Dice(shard.shared_.setup.seed, 3 * id + 1),
              shard.counters_),
       spec(its_spec),
-      interceptor(Dice(shard.commons_.setup.seed, 3 * id + 2)) {
+      interceptor(Dice(shard.shared_.setup.seed, 3 * id + 2)) {
   std::ranges::transform(spec.link.rtt, delays.begin(), [](Duration rtt) { return rtt / 2; });
 }
 
 void Shard::Station::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  const Peer* relay = shard.peers_.relay_at(path.remote);
+  if (relay == nullptr) return shard.send_to_neighbour(*this, path, train, stride);
   for (size_t offset = 0; offset < train.size(); offset += stride) {
-    shard.depart(*this, path, train.subspan(offset, std::min(stride, train.size() - offset)));
+    shard.send_to_relay(*this, path, *relay,
+                        train.subspan(offset, std::min(stride, train.size() - offset)));
   }
 }
 
-Shard::Shard(Commons& commons, std::optional<wire::Endpoint> only)
-    : commons_(commons),
+std::vector<wire::Endpoint> Shard::Station::locals() const {
+  std::vector<wire::Endpoint> endpoints;
+  for (const Port& port : ports) endpoints.push_back(port.endpoint);
+  return endpoints;
+}
+
+Shard::Shard(SharedState& shared, std::optional<wire::Endpoint> only)
+    : shared_(shared),
+      peers_(*shared.setup.roster, shared.book),
       ports_(pool_, only),
-      announcements_([&commons](const wire::Announcement& announcement) {
-        commons.log.add(announcement_record(announcement));
-      }) {
-  const auto& relays = commons.setup.roster->relays;
-  for (uint32_t relay = 0; relay < relays.size(); ++relay) {
-    for (const wire::Endpoint& address : relays[relay].addresses) {
-      relays_.emplace_back(address, relay);
-    }
-  }
+      announcements_([&shared](const wire::Announcement& announcement) {
+        shared.log.add(announcement_record(announcement));
+      }) {}
+
+Port Shard::open_port(const Station& station, const wire::Endpoint& address, uint16_t local) {
+  const Port port = ports_.open(address, station.index, local);
+  shared_.book.add(port.endpoint, station.id);
+  return port;
 }
 
 void Shard::add(ClientId id, bool is_process) {
-  Station& station = stations_.emplace_back(*this, id, commons_.setup.clients[id], is_process);
+  Station& station = stations_.emplace_back(*this, id, shared_.setup.clients[id], is_process);
   alarms_.emplace_back();
-  for (const wire::Endpoint& address : station.spec.addresses) {
-    station.ports.push_back(ports_.open(address, station.index, station.ports.size()));
+  std::vector<wire::Endpoint> addresses = station.spec.addresses;
+  if (station.spec.serves_mbit) addresses.push_back(station.spec.addresses[0]);
+  for (const wire::Endpoint& address : addresses) {
+    station.ports.push_back(open_port(station, address, station.ports.size()));
   }
-  if (is_process) prepare_follower(commons_, id);
+  if (!is_process) return;
+  prepare_process(shared_, id);
+  station.process_ports =
+      shared_.setup.process_namespaces
+          ? namespace_ports(*shared_.setup.roster, station.locals())
+          : loopback_ports(*shared_.setup.roster, station.spec.addresses, pool_);
 }
 
 void Shard::reserve() {
@@ -144,20 +160,14 @@ bool Shard::step() {
   return drained && ready_.empty();
 }
 
-std::optional<uint32_t> Shard::relay_at(const wire::Endpoint& remote) const {
-  for (const auto& [address, relay] : relays_) {
-    if (address == remote) return relay;
-  }
-  return std::nullopt;
-}
-
 void Shard::arrive(Packet* packet) {
   Station& station = stations_[packet->owner];
-  const auto relay = relay_at(packet->path.remote);
-  if (!relay || !station.occupant) return pool_.give_back(packet);
-  packet->relay = *relay;
-  counters_.datagrams_in += packet->datagrams();
-  counters_.bytes_in += packet->size;
+  packet->peer = peers_.at(packet->path.remote);
+  if (packet->peer.kind == Peer::Kind::relay) {
+    counters_.datagrams_in += packet->datagrams();
+    counters_.bytes_in += packet->size;
+  }
+  if (!station.hosted) return pool_.give_back(packet);
   const Instant arrived = packet->at;
   packet = travel(station, packet, Direction::to_client);
   if (packet == nullptr) return;
@@ -170,40 +180,83 @@ void Shard::arrive(Packet* packet) {
   deliver(station);
 }
 
-void Shard::depart(Station& station, const wire::Path& path, ByteView datagram) {
-  const auto relay = relay_at(path.remote);
-  if (!relay) return;
+Packet* Shard::packet_from(const Station& station, const wire::Path& path, ByteView bytes,
+                           Instant at) {
+  Packet* packet = pool_.copy_of(bytes);
+  packet->at = at;
+  packet->path = path;
+  packet->owner = station.index;
+  return packet;
+}
+
+void Shard::send_to_relay(Station& station, const wire::Path& path, Peer relay, ByteView datagram) {
   ++counters_.datagrams_out;
   const Instant exit = station.uplink.carry(header_bytes(path.remote) + datagram.size(), now_);
   if (exit == kNever) return;
-  Packet* packet = pool_.copy_of(datagram);
-  packet->at = exit;
-  packet->path = path;
-  packet->owner = station.index;
-  packet->relay = *relay;
-  if (station.cut == Cut::replay) {
-    packet = replace(packet, station.interceptor.earlier_announcement(*packet));
-    if (packet != nullptr) inbound_.push(packet->at, packet);
-    return;
-  }
-  packet = travel(station, packet, Direction::to_relay);
+  Packet* packet = packet_from(station, path, datagram, exit);
+  packet->peer = relay;
+  if (station.cut == Cut::replay) return answer_with_replay(station, packet);
+  packet = travel(station, packet, Direction::from_client);
   if (packet == nullptr) return;
   if (packet->at <= now_) return transmit(packet);
   outbound_.push(packet->at, packet);
 }
 
+void Shard::send_to_neighbour(Station& station, const wire::Path& path, ByteView train,
+                              size_t stride) {
+  counters_.neighbour_datagrams += (train.size() + stride - 1) / stride;
+  counters_.neighbour_bytes += train.size();
+  station.uplink.carry_train(
+      train, stride, header_bytes(path.remote), now_,
+      [&](ByteView part, Instant exit) { leave_uplink(station, path, part, stride, exit); });
+}
+
+void Shard::leave_uplink(Station& station, const wire::Path& path, ByteView train, size_t stride,
+                         Instant exit) {
+  if (station.cut == Cut::none && exit <= now_) {
+    return ports_.send_train(station.ports[path.local], path.remote, train, stride);
+  }
+  Packet* packet = packet_from(station, path, train, exit);
+  packet->stride = stride;
+  if (station.cut == Cut::none) return outbound_.push(exit, packet);
+  if (station.cut == Cut::replay) {
+    packet->peer = peers_.at(path.remote);
+    return answer_with_replay(station, packet);
+  }
+  replace(packet, {});
+}
+
+void Shard::answer_with_replay(Station& station, Packet* packet) {
+  Interceptor& old = station.interceptor;
+  packet = replace(packet, packet->peer.kind == Peer::Kind::relay
+                               ? old.earlier_announcement(*packet)
+                               : old.earlier(*packet, Direction::to_client));
+  if (packet != nullptr) inbound_.push(packet->at, packet);
+}
+
+Duration Shard::delay_of(const Station& station, Peer peer) const {
+  if (peer.kind == Peer::Kind::relay) return station.delays[peer.index];
+  const auto& rtt_between = shared_.setup.rtt_between;
+  // An outsider is taken to have a line like this client's, and the real network adds the distance.
+  const ClientId other = peer.kind == Peer::Kind::client ? peer.index : station.id;
+  return rtt_between ? rtt_between(station.id, other) / 2 : Duration{};
+}
+
 // Applies the path's fate and delay. Returns what comes out at the other end, if anything.
 Packet* Shard::travel(Station& station, Packet* packet, Direction direction) {
+  const Peer peer = packet->peer;
   Fate fate = Fate::pass;
-  if (station.cut != Cut::none || (station.reachable >> packet->relay & 1) == 0) {
+  if (station.cut != Cut::none ||
+      (peer.kind == Peer::Kind::relay && (station.reachable >> peer.index & 1) == 0)) {
     fate = Fate::drop;
   } else if (fates_) {
-    fate = fates_(station.id, packet->path.local, packet->relay, direction);
+    const size_t local = packet->path.local;
+    fate = fates_(station.id, local < station.spec.addresses.size() ? local : 0, peer, direction);
   }
-  packet->at += station.delays[packet->relay];
+  packet->at += delay_of(station, peer);
   switch (fate) {
     case Fate::pass:
-      if (commons_.setup.remember_traffic) station.interceptor.remember(*packet, direction);
+      if (shared_.setup.remember_traffic) station.interceptor.remember(*packet, direction);
       break;
     case Fate::delay:
       packet->at += kHijackDelay;
@@ -228,7 +281,7 @@ Packet* Shard::replace(Packet* packet, ByteView with) {
     other->at = packet->at;
     other->path = packet->path;
     other->owner = packet->owner;
-    other->relay = packet->relay;
+    other->peer = packet->peer;
   }
   pool_.give_back(packet);
   return other;
@@ -236,8 +289,8 @@ Packet* Shard::replace(Packet* packet, ByteView with) {
 
 void Shard::transmit(Packet* packet) {
   lag_.add(now_ - packet->at);
-  ports_.send(stations_[packet->owner].ports[packet->path.local], packet->path.remote,
-              packet->bytes());
+  ports_.send_train(stations_[packet->owner].ports[packet->path.local], packet->path.remote,
+                    packet->bytes(), packet->stride);
   pool_.give_back(packet);
 }
 
@@ -251,7 +304,7 @@ void Shard::deliver(Station& station) {
   if (station.downlink.next_exit() > now_) return;
   lag_.add(std::max(now_ - next_delivery(station.downlink), Duration{}));
   station.downlink.deliver(now_, [&](const wire::Path& path, ByteView datagram, Instant exit) {
-    station.occupant->receive(path, datagram, exit);
+    station.hosted->receive(path, datagram, exit);
   });
   if (station.downlink.next_exit() != kNever)
     alarms_[station.index].streams_until = now_ + kStreaming;
@@ -260,16 +313,18 @@ void Shard::deliver(Station& station) {
 
 void Shard::run(Station& station) {
   now_ = monotonic_now();
-  if (!station.occupant) {
-    station.occupant = station.is_process ? make_follower(commons_, station.id, station, pool_)
-                                          : make_resident(commons_, station.id, station,
-                                                          announcements_, counters_);
+  if (!station.hosted) {
+    station.hosted =
+        station.is_process
+            ? make_process_client(shared_, station.id, std::move(station.process_ports), station)
+            : make_library_client(shared_, station.id, station.locals(), station, announcements_,
+                                  counters_);
     station.timer = now_ = monotonic_now();
   }
   deliver(station);
   if (station.timer <= now_) {
     lag_.add(now_ - station.timer);
-    station.timer = std::max(station.occupant->advance(now_), now_ + 1ns);
+    station.timer = std::max(station.hosted->advance(now_), now_ + 1ns);
   }
   set_alarm(station.index, std::min(station.timer, next_delivery(station.downlink)));
 }
@@ -303,7 +358,7 @@ void Shard::submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions
   // A pool that was to join later cannot wait any longer.
   station.started = true;
   run(station);
-  commons_.log.add({.kind = Record::Kind::submit, .client = station.id, .block = block->hash()});
+  shared_.log.add({.kind = Record::Kind::submit, .client = station.id, .block = block->hash()});
   now_ = monotonic_now();
   station.client()->submit(std::move(block), std::move(options), now_);
   advance_soon(station);
@@ -311,12 +366,12 @@ void Shard::submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions
   ports_.flush();
 }
 
-void Shard::send_ahead(std::span<const LooseTx> transactions) {
+void Shard::send_ahead(std::span<const LooseTx> transactions, const KnownBlock* of) {
   std::vector<ledger::TxPtr> held;
   for (Station& station : stations_) {
-    if (!station.spec.pool_key || !station.occupant) continue;
+    if (!station.spec.pool_key || !station.hosted) continue;
     held.clear();
-    commons_.membership_of(station.id).add_share(transactions, held);
+    shared_.share_of(station.id).for_block(of).add_share(transactions, held);
     now_ = monotonic_now();
     station.client()->send_ahead(held, now_);
     advance_soon(station);
@@ -324,32 +379,32 @@ void Shard::send_ahead(std::span<const LooseTx> transactions) {
 }
 
 void Shard::rebind(uint32_t index) {
-  auto& ports = stations_[index].ports;
-  for (size_t local = 0; local < ports.size(); ++local) {
-    ports_.close(ports[local]);
-    ports[local] = ports_.open(ports[local].endpoint, index, local);
+  Station& station = stations_[index];
+  // A serving port is forwarded by a fixed rule, so it stays.
+  for (size_t local = 0; local < station.spec.addresses.size(); ++local) {
+    ports_.close(station.ports[local]);
+    station.ports[local] = open_port(station, station.spec.addresses[local], local);
   }
 }
 
 void Shard::end_processes() {
   for (Station& station : stations_) {
-    if (station.is_process) station.occupant.reset();
+    if (station.is_process) station.hosted.reset();
   }
 }
 
 size_t Shard::unadmitted() const {
-  const uint64_t all = UINT64_MAX >> (64 - commons_.setup.roster->relays.size());
+  const uint64_t all = UINT64_MAX >> (64 - shared_.setup.roster->relays.size());
   return std::ranges::count_if(stations_, [&](const Station& station) {
-    if (!station.occupant) return station.started;
-    return (all & station.reachable & ~station.occupant->admitted_by(now_)) != 0;
+    if (!station.hosted) return station.started;
+    return (all & station.reachable & ~station.hosted->admitted_by(now_)) != 0;
   });
 }
 
 size_t Shard::unsent_transactions() const {
   size_t unsent = 0;
   for (const Station& station : stations_) {
-    if (station.spec.pool_key && station.occupant)
-      unsent += station.client()->unsent_transactions();
+    if (station.spec.pool_key && station.hosted) unsent += station.client()->unsent_transactions();
   }
   return unsent;
 }
@@ -364,7 +419,8 @@ std::vector<wire::Endpoint> Shard::endpoints() const {
 
 void Shard::add_counters(Counters& total) const {
   for (const auto field :
-       {&Counters::datagrams_in, &Counters::bytes_in, &Counters::datagrams_out, &Counters::lost,
+       {&Counters::datagrams_in, &Counters::bytes_in, &Counters::datagrams_out,
+        &Counters::neighbour_datagrams, &Counters::neighbour_bytes, &Counters::lost,
         &Counters::queue_drops, &Counters::compared_bytes, &Counters::private_copies}) {
     total.*field += counters_.*field;
   }

@@ -3,23 +3,26 @@
 //
 // Towards a client, a train meets its fate, flies for the path's delay, and then queues for the
 // client's downlink. From a client, a datagram queues for the uplink, meets its fate, and flies.
+// Between two clients, a train queues for the sender's uplink and crosses the sockets, and the
+// receiver's shard does the rest.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
 #include <deque>
 #include <queue>
 
+#include "swarm/hosted_client.h"
 #include "swarm/interceptor.h"
 #include "swarm/link.h"
-#include "swarm/occupant.h"
 #include "swarm/ports.h"
+#include "swarm/process_ports.h"
 
 namespace tessera::swarm {
 
 class Shard {
  public:
   // With `only`, all clients have that address.
-  Shard(Commons& commons, std::optional<wire::Endpoint> only);
+  Shard(SharedState& shared, std::optional<wire::Endpoint> only);
 
   // Clients are known here by the order in which they were added.
   void add(ClientId id, bool is_process);
@@ -31,7 +34,8 @@ class Shard {
 
   void start(uint32_t index, Instant at);
   void submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions options);
-  void send_ahead(std::span<const LooseTx> transactions);
+  // `of` is the block that they travel ahead of, if any.
+  void send_ahead(std::span<const LooseTx> transactions, const KnownBlock* of = nullptr);
   void set_fates(Fates fates) { fates_ = std::move(fates); }
   void cut(uint32_t index, Cut cut) { stations_[index].cut = cut; }
   void rebind(uint32_t index);
@@ -47,13 +51,14 @@ class Shard {
   struct Station final : wire::Outbox {
     Station(Shard& its_shard, ClientId its_id, const ClientSpec& its_spec, bool process);
     void send_train(const wire::Path& path, ByteView train, size_t stride) override;
-    client::Client* client() const { return occupant ? occupant->client() : nullptr; }
+    std::vector<wire::Endpoint> locals() const;
+    client::Client* client() const { return hosted ? hosted->client() : nullptr; }
 
     // With thousands of stations, each datagram finds its own out of the cache. So all that a
     // datagram needs is held here, next to each other, and not looked up in `spec`.
     Shard& shard;
-    std::unique_ptr<Occupant> occupant;
-    Instant timer = kNever;  // when the occupant wants advance()
+    std::unique_ptr<HostedClient> hosted;
+    Instant timer = kNever;  // when its client wants advance()
     uint64_t reachable;
     ClientId id;
     uint32_t index;
@@ -64,10 +69,11 @@ class Shard {
     boost::container::small_vector<Duration, 8> delays;  // by relay
     LinkQueue downlink;
     Lane uplink;
-    boost::container::small_vector<Port, 2> ports;
+    boost::container::small_vector<Port, 2> ports;  // one for each address; then the serving port
 
     const ClientSpec& spec;
     Interceptor interceptor;
+    std::unique_ptr<ProcessPorts> process_ports;  // until its process starts
   };
 
   struct Alarm {
@@ -78,7 +84,7 @@ class Shard {
 
   // Earliest first; among equals, the first pushed.
   template <class Item>
-  class Agenda {
+  class TimerHeap {
    public:
     void push(Instant due, Item item) { heap_.push({due, pushed_++, item}); }
     Instant next() const { return heap_.empty() ? kNever : heap_.top().due; }
@@ -101,10 +107,16 @@ class Shard {
     uint64_t pushed_ = 0;
   };
 
-  std::optional<uint32_t> relay_at(const wire::Endpoint& remote) const;
+  Port open_port(const Station& station, const wire::Endpoint& address, uint16_t local);
   bool move_packets();
   void arrive(Packet* packet);
-  void depart(Station& station, const wire::Path& path, ByteView datagram);
+  void send_to_relay(Station& station, const wire::Path& path, Peer relay, ByteView datagram);
+  void send_to_neighbour(Station& station, const wire::Path& path, ByteView train, size_t stride);
+  void leave_uplink(Station& station, const wire::Path& path, ByteView train, size_t stride,
+                    Instant exit);
+  Packet* packet_from(const Station& station, const wire::Path& path, ByteView bytes, Instant at);
+  void answer_with_replay(Station& station, Packet* packet);
+  Duration delay_of(const Station& station, Peer peer) const;
   Packet* travel(Station& station, Packet* packet, Direction direction);
   Packet* replace(Packet* packet, ByteView with);
   void transmit(Packet* packet);
@@ -116,8 +128,8 @@ class Shard {
   void wake_at(Station& station, Instant at);
   void advance_soon(Station& station);
 
-  Commons& commons_;
-  std::vector<std::pair<wire::Endpoint, uint32_t>> relays_;
+  SharedState& shared_;
+  Peers peers_;
   Counters counters_;
   LagHistogram lag_;
   PacketPool pool_;
@@ -125,9 +137,9 @@ class Shard {
   AnnouncementCache announcements_;
   std::deque<Station> stations_;
   Fates fates_;
-  Agenda<Packet*> inbound_;
-  Agenda<Packet*> outbound_;
-  Agenda<uint32_t> wakes_;
+  TimerHeap<Packet*> inbound_;
+  TimerHeap<Packet*> outbound_;
+  TimerHeap<uint32_t> wakes_;
   std::vector<Alarm> alarms_;  // by station
   std::deque<uint32_t> ready_;
   Instant now_;

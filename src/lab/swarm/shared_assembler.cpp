@@ -106,7 +106,7 @@ std::optional<wire::Announcement> AnnouncementCache::verify(ByteView bytes,
 
 std::unique_ptr<transfer::PartBuffer> SharedAssembler::make_buffer(const wire::BlockInfo& info,
                                                                    wire::Part part) {
-  const KnownBlock* known = catalog_.find(info.header.hash());
+  const KnownBlock* known = blocks_.find(info.header.hash());
   const bool is_body = part == wire::Part::body;
   ByteView truth;
   if (known != nullptr) truth = is_body ? known->block->bytes() : ByteView(known->sketch);
@@ -120,17 +120,17 @@ RangeSet SharedAssembler::fill(const wire::BlockInfo& info, transfer::PartBuffer
   const KnownBlock* known = buffer.known();
   const bool as_known = ours(sketch).settle() && known != nullptr && buffer.shared();
   std::optional<SketchMatch> own_match;
-  if (!as_known) own_match = catalog_.match(info, sketch.bytes(), known);
+  if (!as_known) own_match = blocks_.match(info, sketch.bytes(), known);
   const std::optional<SketchMatch>& match = as_known ? known->match : own_match;
   if (!match) return RangeSet({0, info.body_bytes});
 
   RangeSet missing;
   buffer.write(0, match->prefix);
-  const Membership membership = membership_;               // A copy stays in registers.
+  const MempoolShare mempool = mempool_.for_block(known);  // A copy stays in registers.
   auto run = static_cast<uint32_t>(match->prefix.size());  // From here on, all were held and true.
   for (const SketchMatch::Slot& slot : match->slots) {
     const bool held =
-        slot.transaction != nullptr && (slot.in_every_mempool || membership.holds(slot.tag));
+        slot.transaction != nullptr && (slot.in_every_mempool || mempool.holds(slot.tag));
     if (held && slot.is_true) continue;
     buffer.write_true({std::exchange(run, slot.range.end), slot.range.begin});
     if (held) {

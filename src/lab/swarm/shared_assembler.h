@@ -5,7 +5,7 @@
 // difference, or with a gap, it gets a copy of its own, and the real checks run on that.
 #pragma once
 
-#include "swarm/catalog.h"
+#include "swarm/known_blocks.h"
 #include "swarm/setup.h"
 #include "transfer/assembler.h"
 
@@ -32,14 +32,11 @@ class AnnouncementCache {
 
 class SharedAssembler final : public transfer::Assembler {
  public:
-  SharedAssembler(const Catalog& catalog, const Membership& membership,
+  SharedAssembler(const KnownBlocks& blocks, const MempoolShare& mempool,
                   AnnouncementCache& announcements, Counters& counters)
-      : catalog_(catalog),
-        membership_(membership),
-        announcements_(announcements),
-        counters_(counters) {}
+      : blocks_(blocks), mempool_(mempool), announcements_(announcements), counters_(counters) {}
 
-  bool knows_transactions() const override { return membership_.any(); }
+  bool knows_transactions() const override { return mempool_.any(); }
   std::unique_ptr<transfer::PartBuffer> make_buffer(const wire::BlockInfo& info,
                                                     wire::Part part) override;
   transfer::RangeSet fill(const wire::BlockInfo& info, transfer::PartBuffer& sketch,
@@ -51,8 +48,8 @@ class SharedAssembler final : public transfer::Assembler {
   }
 
  private:
-  const Catalog& catalog_;
-  Membership membership_;
+  const KnownBlocks& blocks_;
+  MempoolShare mempool_;
   AnnouncementCache& announcements_;
   Counters& counters_;
 };

@@ -45,14 +45,24 @@ std::vector<std::vector<ClientId>> divide(const Setup& setup, const std::vector<
   return shards;
 }
 
+// A quarter of the processes serve, where enough nodes do; and more only if the others are too few.
 std::vector<bool> choose_processes(const Setup& setup) {
-  std::vector<ClientId> nodes;
+  std::vector<ClientId> serving;
+  std::vector<ClientId> others;
   for (ClientId id = 0; id < setup.clients.size(); ++id) {
-    if (!setup.clients[id].pool_key) nodes.push_back(id);
+    const ClientSpec& client = setup.clients[id];
+    if (client.pool_key || client.middleman || (client.serves_mbit && !setup.process_namespaces))
+      continue;
+    (client.serves_mbit ? serving : others).push_back(id);
   }
   std::vector<bool> chosen(setup.clients.size());
-  const size_t count = std::min<size_t>(setup.processes, nodes.size());
-  for (size_t i = 0; i < count; ++i) chosen[nodes[(2 * i + 1) * nodes.size() / (2 * count)]] = true;
+  const auto choose = [&](const std::vector<ClientId>& from, size_t most) {
+    const size_t count = std::min(most, from.size());
+    for (size_t i = 0; i < count; ++i) chosen[from[(2 * i + 1) * from.size() / (2 * count)]] = true;
+    return count;
+  };
+  const size_t kept_for_servers = std::min<size_t>(setup.processes / 4, serving.size());
+  choose(serving, setup.processes - choose(others, setup.processes - kept_for_servers));
   return chosen;
 }
 
@@ -90,41 +100,43 @@ void raise_file_limit() {
 class Swarm::Impl {
  public:
   explicit Impl(Setup setup)
-      : commons(std::move(setup)), is_process(choose_processes(commons.setup)) {}
+      : shared(std::move(setup)), is_process(choose_processes(shared.setup)) {}
 
-  struct Crew {
-    Crew(Commons& commons, std::optional<wire::Endpoint> only)
-        : shard(commons, only), worker([this] { return shard.step(); }, commons.log) {}
+  struct ShardThread {
+    ShardThread(SharedState& shared, std::optional<wire::Endpoint> only)
+        : shard(shared, only), worker([this] { return shard.step(); }, shared.log) {}
     Shard shard;
     Worker worker;
   };
 
-  struct Seat {
-    Crew* crew = nullptr;
+  struct Position {
+    ShardThread* thread = nullptr;
     uint32_t index = 0;  // in its shard
   };
 
   template <class Order>
   void post_to_all(const Order& order) {
-    for (Crew& crew : crews) crew.worker.post([order, &crew] { order(crew.shard); });
+    for (ShardThread& thread : threads)
+      thread.worker.post([order, &thread] { order(thread.shard); });
   }
   template <class Order>
   void post_for_each(std::span<const ClientId> clients, const Order& order) {
     for (const ClientId client : clients) {
-      const Seat seat = seats.at(client);
-      seat.crew->worker.post([order, seat] { order(seat.crew->shard, seat.index); });
+      const Position position = positions.at(client);
+      position.thread->worker.post(
+          [order, position] { order(position.thread->shard, position.index); });
     }
   }
   // One shard at a time, so `question` needs no lock.
   template <class Question>
   void ask_all(const Question& question) {
-    for (Crew& crew : crews) crew.worker.call([&] { question(crew.shard); });
+    for (ShardThread& thread : threads) thread.worker.call([&] { question(thread.shard); });
   }
 
-  Commons commons;
+  SharedState shared;
   std::vector<bool> is_process;
-  std::deque<Crew> crews;
-  std::vector<Seat> seats;  // by client
+  std::deque<ShardThread> threads;
+  std::vector<Position> positions;  // by client
 };
 
 Swarm::Swarm(Setup setup) : impl_(std::make_unique<Impl>(std::move(setup))) {}
@@ -132,24 +144,28 @@ Swarm::~Swarm() = default;
 
 void Swarm::make_known(const ledger::BlockPtr& block, double unseen,
                        std::span<const ledger::TxPtr> unmined) {
-  impl_->commons.catalog.add(block, unseen, unmined);
+  impl_->shared.blocks.add(block, unseen, unmined);
+}
+
+void Swarm::withhold(const ledger::Hash& block, std::vector<bool> clients) {
+  impl_->shared.blocks.withhold(block, std::move(clients));
 }
 
 void Swarm::start() {
-  const Setup& setup = impl_->commons.setup;
+  const Setup& setup = impl_->shared.setup;
   raise_file_limit();
   const std::optional<wire::Endpoint> only = only_address(setup);
-  impl_->seats.resize(setup.clients.size());
+  impl_->positions.resize(setup.clients.size());
   for (const std::vector<ClientId>& clients : divide(setup, impl_->is_process)) {
-    Impl::Crew& crew = impl_->crews.emplace_back(impl_->commons, only);
-    for (uint32_t i = 0; i < clients.size(); ++i) impl_->seats[clients[i]] = {&crew, i};
-    crew.worker.post([this, &crew, clients] {
-      for (const ClientId id : clients) crew.shard.add(id, impl_->is_process[id]);
-      crew.shard.reserve();
+    Impl::ShardThread& thread = impl_->threads.emplace_back(impl_->shared, only);
+    for (uint32_t i = 0; i < clients.size(); ++i) impl_->positions[clients[i]] = {&thread, i};
+    thread.worker.post([this, &thread, clients] {
+      for (const ClientId id : clients) thread.shard.add(id, impl_->is_process[id]);
+      thread.shard.reserve();
     });
   }
   impl_->ask_all([](const Shard& /*ready*/) {});
-  impl_->commons.log.check();
+  impl_->shared.log.check();
 
   const Instant now = monotonic_now();
   for (ClientId id = 0; id < setup.clients.size(); ++id) {
@@ -165,7 +181,7 @@ size_t Swarm::wait_for_admission(Duration timeout) {
   while (true) {
     size_t waiting = 0;
     impl_->ask_all([&](const Shard& shard) { waiting += shard.unadmitted(); });
-    impl_->commons.log.check();
+    impl_->shared.log.check();
     if (waiting == 0 || monotonic_now() >= deadline) return waiting;
     std::this_thread::sleep_for(kAdmissionPoll);
   }
@@ -177,13 +193,13 @@ void Swarm::join(std::span<const ClientId> clients) {
 }
 
 void Swarm::send_ahead(const ledger::Hash& block) {
-  const KnownBlock* known = impl_->commons.catalog.find(block);
+  const KnownBlock* known = impl_->shared.blocks.find(block);
   if (known == nullptr) throw InputError("block {} was not made known to the swarm", block.hex());
-  impl_->post_to_all([known](Shard& shard) { shard.send_ahead(known->ahead); });
+  impl_->post_to_all([known](Shard& shard) { shard.send_ahead(known->ahead, known); });
 }
 
 void Swarm::send_others_ahead() {
-  impl_->post_to_all([this](Shard& shard) { shard.send_ahead(impl_->commons.catalog.others()); });
+  impl_->post_to_all([this](Shard& shard) { shard.send_ahead(impl_->shared.blocks.others()); });
 }
 
 size_t Swarm::unsent_transactions() {
@@ -211,12 +227,12 @@ void Swarm::rebind(std::span<const ClientId> clients) {
   impl_->post_for_each(clients, [](Shard& shard, uint32_t index) { shard.rebind(index); });
 }
 
-std::vector<Record> Swarm::take_records() { return impl_->commons.log.take(); }
+std::vector<Record> Swarm::take_records() { return impl_->shared.log.take(); }
 
 Counters Swarm::counters() {
   Counters total;
   impl_->ask_all([&](const Shard& shard) { shard.add_counters(total); });
-  for (Impl::Crew& crew : impl_->crews) total.cpu += crew.worker.cpu();
+  for (Impl::ShardThread& thread : impl_->threads) total.cpu += thread.worker.cpu();
   return total;
 }
 
@@ -236,9 +252,9 @@ std::vector<wire::Endpoint> Swarm::endpoints() {
 }
 
 void Swarm::stop() {
-  for (Impl::Crew& crew : impl_->crews) {
-    crew.worker.stop();
-    crew.shard.end_processes();
+  for (Impl::ShardThread& thread : impl_->threads) {
+    thread.worker.stop();
+    thread.shard.end_processes();
   }
 }
 

@@ -23,6 +23,7 @@ class Checker : public testing::Test {
   Checker() {
     add({.kind = start, .time_ms = kStartMs});
     add({.kind = prefix, .block = hash(0), .work = work(0)});
+    for (uint32_t client = 0; client < 5; ++client) say(client, client::Status::fresh, -1s);
     for (const int block : {1, 2}) {
       const Duration at = (block - 1) * 10s;
       add({.kind = submit,
@@ -61,6 +62,9 @@ class Checker : public testing::Test {
   void say(uint32_t client, client::Status now, Duration at) {
     add({.kind = status, .state = now, .who = client, .at = at});
   }
+  void know(uint32_t client, std::vector<uint32_t> servers, Duration at) {
+    add({.kind = neighbours, .who = client, .at = at, .servers = std::move(servers)});
+  }
   void erase(std::set<Record::Kind> kinds, uint32_t who, int block) {
     std::erase_if(history_, [&](const Record& r) {
       return kinds.contains(r.kind) && r.who == who && r.block == hash(block);
@@ -76,11 +80,11 @@ class Checker : public testing::Test {
         R"(relays = 3
            nodes = 3
            pools = 2
-           client_class = [{{name = "all", share = 0.67}}, {{name = "one", share = 0.33, relays = [2]{}}}]
+           client_class = [{{name = "all", share = 0.67{}}}, {{name = "one", share = 0.33, relays = [2]{}}}]
            pool_class = [{{name = "pools", count = 2, uplink_mbit = 8}}]
            block = [{{at_s = 0, pool = 0}}, {{at_s = 10, pool = 0}}]
            event = [{}])",
-        more_keys_, events));
+        first_class_keys_, more_keys_, events));
     tidy(history_);
     const Verdict verdict(plan, history_, measured);
     summary_ = verdict.summary;
@@ -93,6 +97,7 @@ class Checker : public testing::Test {
 
   static constexpr int64_t kStartMs = 1'800'000'000'000;
   History history_;
+  std::string first_class_keys_;
   std::string more_keys_;
   Json summary_;
   int exit_code_ = -1;
@@ -153,6 +158,7 @@ TEST_F(Checker, P2AClientIsLateOrNeverServed) {
   redeliver(1, 2, 15101ms);
   EXPECT_THAT(broken(), ElementsAre(2));
   erase({have, tip}, 1, 2);
+  say(1, client::Status::stale, 15s);
   EXPECT_THAT(broken(), ElementsAre(2));
   EXPECT_EQ(summary_["blocks"][1]["missing_clients"], 1);
 }
@@ -163,6 +169,7 @@ TEST_F(Checker, P2TheLoserOfARaceIsOwedToo) {
     add({.kind = given, .who = relay, .at = 10500ms, .block = hash(3)});
     hold(relay, 3, 10600ms);
   }
+  add({.kind = saved, .at = 10700ms, .block = hash(3), .relays = 0b011});
   EXPECT_THAT(broken(), ElementsAre(2));
   for (uint32_t client = 0; client < 5; ++client)
     add({.kind = have, .who = client, .at = 11s, .block = hash(3)});
@@ -215,7 +222,8 @@ TEST_F(Checker, P4ARestartMustNotRewindSeq) {
 TEST_F(Checker, P4ARestartedRelayMustResyncFirst) {
   constexpr auto kAway = R"({at_s = 9, for_s = 2, do = "kill", relays = [0]})";
   erase({given, held, announce}, 0, 2);
-  std::erase_if(history_, [](const Record& r) { return r.kind == saved; });
+  erase({saved}, 0, 2);
+  add({.kind = saved, .at = 10300ms, .block = hash(2), .relays = 0b110});
   hold(0, 2, 12s);
   state(sign, 0, 2, 12s, 6);
   EXPECT_THAT(broken(kAway), IsEmpty());
@@ -259,8 +267,10 @@ TEST_F(Checker, P6ATipMustGainWork) {
 TEST_F(Checker, P7AFloodExcusesNewcomersButNotAdmittedClients) {
   constexpr auto kFlood = R"({at_s = 5, do = "flood", packets_per_s = 1000, relays = [2]})";
   erase({have, tip}, 2, 2);
+  say(2, client::Status::stale, 15s);
   EXPECT_THAT(broken(kFlood), ElementsAre(2, 7));
   erase({have, tip}, 2, 1);
+  std::erase_if(history_, [](const Record& r) { return r.kind == status && r.who == 2; });
   more_keys_ = ", join_at_s = 6";
   EXPECT_THAT(broken(kFlood), IsEmpty());
   EXPECT_THAT(broken(), ElementsAre(2));
@@ -319,6 +329,107 @@ TEST_F(Checker, P8SayingStaleForGoodDoesNotPass) {
   EXPECT_THAT(broken(), ElementsAre(8));
 }
 
+TEST_F(Checker, P8AClientBehindALoneRelayMustNotSayFresh) {
+  constexpr auto kAlone = R"({at_s = 1, do = "partition", sides = [[0, 1], [2]]})";
+  erase({given, held, announce}, 2, 2);
+  erase({have, tip}, 2, 2);
+  say(2, client::Status::isolated, 9001ms);
+  EXPECT_THAT(broken(kAlone), ElementsAre(8));
+  say(2, client::Status::isolated, 9s);
+  EXPECT_THAT(broken(kAlone), IsEmpty());
+}
+
+TEST_F(Checker, P8NorMustOneThatLacksAnAnnouncedTip) {
+  erase({have, tip}, 0, 2);
+  EXPECT_THAT(broken(), ElementsAre(2, 8));
+  say(0, client::Status::stale, 15s);
+  EXPECT_THAT(broken(), ElementsAre(2));
+}
+
+TEST_F(Checker, P8SayingIsolatedForGoodDoesNotPass) {
+  say(0, client::Status::isolated, 1s);
+  say(0, client::Status::fresh, 7001ms);
+  EXPECT_THAT(broken(), ElementsAre(8));
+  say(0, client::Status::fresh, 6999ms);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, P3ABlockMustBeSavedWhileTwoRelaysAreLive) {
+  erase({saved}, 0, 2);
+  EXPECT_THAT(broken(), ElementsAre(3));
+  EXPECT_FALSE(broken(R"({at_s = 10.25, do = "kill", relays = [0, 1]})").contains(3));
+}
+
+TEST_F(Checker, ACrashFailsTheRun) {
+  add({.kind = crash, .who = 1, .at = 3s, .reason = "tessera-slow ended"});
+  EXPECT_THAT(broken(), ElementsAre(kCrash));
+  EXPECT_EQ(exit_code_, 1);
+}
+
+TEST_F(Checker, APromiseThatWasNotExercisedIsNotTested) {
+  broken();
+  EXPECT_EQ(summary_["promises"]["P2"], "held");
+  for (const char* promise : {"P4", "P5", "P7", "P8"})
+    EXPECT_EQ(summary_["promises"][promise], "not tested");
+  broken(R"({at_s = 0, do = "greedy", clients = 1})");
+  EXPECT_EQ(summary_["promises"]["P7"], "held");
+}
+
+TEST_F(Checker, AMissWithinTheLabsLagIsCalledThatAndStillFails) {
+  add({.kind = lag, .amount = 300'000, .reason = "swarm"});
+  redeliver(0, 2, 15300ms);
+  EXPECT_THAT(broken(), ElementsAre(2));
+  EXPECT_EQ(summary_["promises"]["P2"], "MISSED, within the lab's lag");
+  EXPECT_EQ(summary_["promises_held"], false);
+  redeliver(0, 2, 15500ms);
+  broken();
+  EXPECT_EQ(summary_["promises"]["P2"], "BROKEN");
+}
+
+// Clients 0 and 1 serve. Client 2's only relay is gone from 2 s on.
+class CheckerWithNeighbours : public Checker {
+ protected:
+  CheckerWithNeighbours() {
+    first_class_keys_ = ", serving_percent = 100";
+    erase({given, held, announce}, 2, 2);
+    know(2, {0}, -5s);
+  }
+  std::set<int> broken_with(std::string_view events = "") {
+    return broken(fmt::format(R"({{at_s = 2, do = "kill", relays = [2]}}, {})", events));
+  }
+};
+
+TEST_F(CheckerWithNeighbours, AChainIsOwedEachBlockAndFreshness) {
+  EXPECT_THAT(broken_with(), IsEmpty());
+  EXPECT_EQ(summary_["no_relay_path_clients"], 1);
+  EXPECT_EQ(summary_["cut_off_clients"], 0);
+  EXPECT_EQ(summary_["reach_percent"], 100);
+  EXPECT_EQ(summary_["blocks"][1]["reached_by_hops"], Json({4, 1}));
+  redeliver(2, 2, 15101ms);
+  EXPECT_THAT(broken_with(), ElementsAre(2));
+  EXPECT_EQ(summary_["time_to_all_ms"], 5101);
+  EXPECT_EQ(summary_["reach_percent"], 80);
+  redeliver(2, 2, 11s);
+  say(2, client::Status::stale, 3s);
+  EXPECT_THAT(broken_with(), ElementsAre(8));
+}
+
+TEST_F(CheckerWithNeighbours, ForgettingThemEscapesP2ButNotTheReach) {
+  erase({have, tip}, 2, 2);
+  know(2, {}, 5s);
+  EXPECT_THAT(broken_with(), IsEmpty());
+  EXPECT_EQ(summary_["cut_off_clients"], 1);
+  EXPECT_EQ(summary_["reach_percent"], 80);
+}
+
+TEST_F(CheckerWithNeighbours, ABrokenChainMustBeNoticed) {
+  constexpr auto kCut = R"({at_s = 11, do = "cut", class = "all"})";
+  for (const uint32_t client : {0, 1}) say(client, client::Status::stale, 16s);
+  EXPECT_THAT(broken_with(kCut), ElementsAre(8));
+  say(2, client::Status::stale, 16s);
+  EXPECT_THAT(broken_with(kCut), IsEmpty());
+}
+
 TEST_F(Checker, P8AnnouncementsCarryTheRelaysTime) {
   add({.kind = announce,
        .at = 11s,
@@ -346,6 +457,7 @@ TEST_F(Checker, AWeakFloodALateLabOrAMissingBlockVoidsTheRun) {
 
 TEST_F(Checker, AHistoryReadsBackTheSame) {
   say(0, client::Status::isolated, -1s);
+  know(2, {0, 1}, 1s);
   add({.kind = unsaved, .block = hash(2), .reason = "a \"quoted\"\nreason"});
   const Scratch folder;
   write_history(folder / "a", history_);

@@ -37,11 +37,14 @@ class Lab : public testing::Test {
   double first_s(const Json& fields) const {
     return records(fields).at(0)["t_us"].get<double>() / 1e6;
   }
+  bool names_folder(pid_t process) const {
+    std::string line;
+    std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", process)), line);
+    return line.find(folder_ / "") != std::string::npos;
+  }
   size_t processes_left() const {
     return std::ranges::count_if(lab::list_processes(), [&](const lab::ProcessInfo& process) {
-      std::string line;
-      std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", process.pid)), line);
-      return line.find(folder_ / "") != std::string::npos;
+      return names_folder(process.pid);
     });
   }
   std::set<std::string> files() const {
@@ -83,6 +86,16 @@ TEST_F(Lab, APortThatIsTooSmallBreaksAPromise) {
                           "= 0, bytes = 1000000}]")),
               Exits(1, "was late at a client"));
   EXPECT_EQ(summary()["promises_held"], false);
+}
+
+TEST_F(Lab, APartThatCrashesFailsTheRun) {
+  Process lab(command(kSmall));
+  ASSERT_TRUE(eventually([&] { return lab.out().find("reached") != std::string::npos; }));
+  for (const lab::ProcessInfo& process : lab::list_processes()) {
+    if (process.name == "tessera-fast" && names_folder(process.group)) kill(process.pid, SIGKILL);
+  }
+  EXPECT_THAT(lab.wait(), Exits(1, "A relay crashed"));
+  EXPECT_EQ(records({{"event", "crash"}}).size(), 2U);
 }
 
 TEST_F(Lab, FaultsReallyHappenAndPromisesHold) {

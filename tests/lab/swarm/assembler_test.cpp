@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "miner/miner.h"
 #include "swarm/shared_assembler.h"
 #include "transfer/prepared_block.h"
@@ -11,8 +13,8 @@ using wire::Part;
 
 class SharedAssemblerTest : public testing::Test {
  protected:
-  SharedAssembler assembler_of(const Membership& membership) {
-    return {catalog, membership, announcements, counters};
+  SharedAssembler assembler_of(const MempoolShare& mempool) {
+    return {blocks, mempool, announcements, counters};
   }
   void write_body(transfer::PartBuffer& buffer, wire::Range range) const {
     buffer.write(range.begin, block->bytes().subspan(range.begin, range.size()));
@@ -29,7 +31,7 @@ class SharedAssemblerTest : public testing::Test {
   ledger::BlockPtr block = miner.mine({.bytes = 60'000}).block;
   transfer::PreparedBlock prepared{block};
   wire::BlockInfo info = prepared.info();
-  Catalog catalog{1, miner.spare_transactions(20'000)};
+  KnownBlocks blocks{1, miner.spare_transactions(20'000)};
   int new_announcements = 0;
   AnnouncementCache announcements{[this](const wire::Announcement&) { ++new_announcements; }};
   Counters counters;
@@ -37,7 +39,7 @@ class SharedAssemblerTest : public testing::Test {
 };
 
 TEST_F(SharedAssemblerTest, TrueBytesInAnyOrderGiveTheSharedBlock) {
-  catalog.add(block, 0);
+  blocks.add(block, 0);
   const auto body = assembler.make_buffer(info, Part::body);
   write_body(*body, {1000, info.body_bytes});
   write_body(*body, {0, 1000});
@@ -47,7 +49,7 @@ TEST_F(SharedAssemblerTest, TrueBytesInAnyOrderGiveTheSharedBlock) {
 }
 
 TEST_F(SharedAssemblerTest, AClientThatSkipsBytesDoesNotGetTheBlock) {
-  catalog.add(block, 0);
+  blocks.add(block, 0);
   const auto body = assembler.make_buffer(info, Part::body);
   write_body(*body, {0, 1000});
   write_body(*body, {0, 1000});
@@ -56,7 +58,7 @@ TEST_F(SharedAssemblerTest, AClientThatSkipsBytesDoesNotGetTheBlock) {
 }
 
 TEST_F(SharedAssemblerTest, OneWrongByteFailsTheRealCheckUntilItIsWrittenAgain) {
-  catalog.add(block, 0);
+  blocks.add(block, 0);
   const auto body = assembler.make_buffer(info, Part::body);
   write_body(*body, {0, 5000});
   body->write(5000, Bytes{static_cast<uint8_t>(~block->bytes()[5000])});
@@ -77,13 +79,13 @@ TEST_F(SharedAssemblerTest, AnUnknownBlockIsCheckedInFull) {
 }
 
 TEST_F(SharedAssemblerTest, FillsWhatARealMempoolWouldFromTrueAndDamagedSketches) {
-  catalog.add(block, 0.2);
+  blocks.add(block, 0.2);
   for (uint64_t client = 0; client < 40; ++client) {
-    const Membership membership(0.7, Dice(1, client));
+    const MempoolShare share(0.7, Dice(1, client));
     transfer::Mempool mempool;
-    for (const ledger::TxPtr& held : catalog.mempool_of(membership)) mempool.add(held);
+    for (const ledger::TxPtr& held : blocks.mempool_of(share)) mempool.add(held);
     transfer::Assembler real(&mempool);
-    SharedAssembler shared = assembler_of(membership);
+    SharedAssembler shared = assembler_of(share);
     Bytes sketch(prepared.bytes(Part::sketch).begin(), prepared.bytes(Part::sketch).end());
     if (client % 2 == 1) sketch[client * 37 % sketch.size()] ^= 4;
 
@@ -113,6 +115,28 @@ TEST_F(SharedAssemblerTest, AnAlteredAnnouncementIsNotTakenForTheCachedOne) {
   bytes[4] ^= 1;
   EXPECT_FALSE(assembler.verify_announcement(bytes, roster));
   EXPECT_EQ(new_announcements, 1);
+}
+
+TEST_F(SharedAssemblerTest, NobodyHoldsWhatItCouldNotHaveReceived) {
+  blocks.add(block, 0.2);
+  blocks.withhold(block->hash(), {false, true});
+  std::vector<ledger::TxPtr> held = blocks.mempool_of(MempoolShare(1, Dice(1, 0), 0));
+  held.erase(held.begin(), held.begin() + std::ssize(blocks.others()));
+  EXPECT_NEAR(held.size(), 0.8 * block->transactions().size(), 0.1 * block->transactions().size());
+  std::set<ledger::Hash> unseen;
+  for (const ledger::BlockTx& tx : block->transactions()) unseen.insert(tx.txid);
+  for (const ledger::TxPtr& tx : held) unseen.erase(tx->txid());
+  for (const ledger::TxPtr& tx : held) {
+    for (const ledger::TxInput& input : ledger::fields_of(tx->bytes()).inputs)
+      EXPECT_FALSE(unseen.contains(input.spends.txid));
+  }
+
+  const MempoolShare cut_off(1, Dice(1, 1), 1);
+  EXPECT_EQ(blocks.mempool_of(cut_off).size(), blocks.others().size());
+  SharedAssembler starved = assembler_of(cut_off);
+  EXPECT_GT(
+      fill(starved, prepared.bytes(Part::sketch), *starved.make_buffer(info, Part::body)).bytes(),
+      info.body_bytes * 0.98);
 }
 
 }  // namespace

@@ -22,12 +22,12 @@ TEST(Interceptor, ReplaysOnlyWhatCrossedThatPathInThatDirection) {
   Packet& data = *pool.copy_of(Bytes{wire::kVersion, uint8_t(wire::Type::data)});
   interceptor.remember(data, Direction::to_client);
   EXPECT_EQ(interceptor.earlier(data, Direction::to_client).size(), 2);
-  EXPECT_TRUE(interceptor.earlier(data, Direction::to_relay).empty());
+  EXPECT_TRUE(interceptor.earlier(data, Direction::from_client).empty());
   EXPECT_TRUE(interceptor.earlier_announcement(data).empty());
 
   interceptor.remember(*pool.copy_of(notice), Direction::to_client);
   EXPECT_TRUE(std::ranges::equal(interceptor.earlier_announcement(data), notice));
-  data.relay = 1;
+  data.peer.index = 1;
   EXPECT_TRUE(interceptor.earlier(data, Direction::to_client).empty());
 }
 

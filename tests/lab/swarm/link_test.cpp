@@ -22,7 +22,7 @@ TEST(Lane, SpacesPacketsAtItsRateAndQueuesAHundredMilliseconds) {
 
 TEST(Lane, EachDirectionHasItsOwnCap) {
   Counters counters;
-  Lane lane({.downlink_mbit = 10, .uplink_mbit = 1}, Direction::to_relay, Dice(1, 0), counters);
+  Lane lane({.downlink_mbit = 10, .uplink_mbit = 1}, Direction::from_client, Dice(1, 0), counters);
   EXPECT_EQ(lane.carry(1250, kStart), kStart + 10ms);
 }
 
@@ -41,6 +41,27 @@ TEST(Lane, LosesItsShare) {
     for (int i = 0; i < 400'000; ++i) lost += lane.carry(100, kStart) == kNever ? 1 : 0;
     EXPECT_NEAR(lost, 400'000 * loss, 40'000 * loss);
   }
+}
+
+using Parts = std::vector<std::pair<size_t, Duration>>;  // datagrams, and when they are out
+
+Parts carried(const LinkSpec& spec, Counters& counters) {
+  Parts parts;
+  Lane(spec, Direction::from_client, Dice(1, 0), counters)
+      .carry_train(Bytes(size_t{50} * 1222), 1222, 28, kStart, [&](ByteView part, Instant exit) {
+        parts.emplace_back(part.size() / 1222, exit - kStart);
+      });
+  return parts;
+}
+
+TEST(Lane, KeepsATrainWholeUnlessItIsSlowOrLosesAPart) {
+  Counters counters;
+  EXPECT_EQ(carried({.uplink_mbit = 200}, counters), (Parts{{50, 2500us}}));
+  EXPECT_EQ(carried({.uplink_mbit = 80}, counters), (Parts{{25, 3125us}, {25, 6250us}}));
+  size_t passed = 0;
+  for (const auto& [datagrams, exit] : carried({.loss = 0.2}, counters)) passed += datagrams;
+  EXPECT_GT(counters.lost, 0);
+  EXPECT_EQ(passed + counters.lost, 50);
 }
 
 TEST(LinkQueue, HandsOverEachDatagramOfATrainAtItsOwnTimeAndNeverEarly) {

@@ -77,7 +77,7 @@ TEST(Paths, AFateHitsOnlyItsDirection) {
   StandIn relay;
   Swarm swarm({.roster = relay.roster(), .clients = {client_at("127.1.0.1")}});
   swarm.start();
-  swarm.set_fates([](ClientId, uint32_t, uint32_t, Direction direction) {
+  swarm.set_fates([](ClientId, uint32_t, Peer, Direction direction) {
     return direction == Direction::to_client ? Fate::drop : Fate::pass;
   });
   relay.answer_hello(relay.take(2).at(1));

@@ -9,29 +9,33 @@
 
 namespace tessera::lab {
 
-struct CrowdOptions {
+struct ClientOptions {
   std::vector<uint32_t> clients;  // Of the plan, in ascending order.
   wire::RosterPtr roster;
   std::vector<wire::SecretKey> pool_keys;  // Needed if there are pools among the clients.
-  // The address of a real host, which all share. Default: the sandbox's ranges.
+  // In the sandbox: by client of the plan. Otherwise the address of a real host, which all share.
+  std::vector<wire::Endpoint> addresses;
   std::optional<wire::Endpoint> host;
   std::filesystem::path scratch;
   unsigned threads = 0;
 };
 
-class Crowd {
+class Clients {
  public:
   // Starts the clients. The three references must outlive it.
-  Crowd(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
-        const CrowdOptions& options);
+  Clients(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
+          const ClientOptions& options);
 
   // Waits until the clients are admitted and the pools have sent their mempools ahead, calling
   // `meanwhile` now and then. Returns how many clients some relay has not admitted by the limit.
   size_t settle(Instant limit, const std::function<void()>& meanwhile);
+  // Who is joined to whom, by the neighbours that the clients know now.
+  scenario::Chains chains(const scenario::Reach& reach);
   // Adds joins, hijacks, cuts and rebinds.
   void schedule_faults(Timeline& timeline);
-  // Adds the submissions of this crowd's pools, and the lines that show each block's progress.
-  void schedule_blocks(Timeline& timeline);
+  // Adds the submissions of the pools among them, and the lines that show each block's progress.
+  void schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
+                       const scenario::Chains& chains);
   std::vector<wire::Endpoint> endpoints() { return swarm_.endpoints(); }
 
   // Ends the clients, and adds what they recorded and counted.
@@ -42,6 +46,7 @@ class Crowd {
   std::vector<swarm::ClientId> members_of(const scenario::ClientClass& group) const;
   void apply_hijacks(Duration at);
   void apply_cut(uint32_t client_class, Duration at);
+  void withhold_transactions(const std::vector<scenario::Spans>& online);
   void submit(size_t index, swarm::ClientId pool);
   void collect();
   void record(const swarm::Record& seen);
@@ -53,7 +58,8 @@ class Crowd {
   ledger::ChainParams chain_;
   swarm::Swarm swarm_;
   std::unordered_map<ledger::Hash, size_t> index_;  // Of the planned blocks.
-  Progress progress_;
+  std::optional<Progress> progress_;
+  std::vector<swarm::Record> early_;  // Taken before the clock was set.
   check::History history_;
   swarm::Counters at_first_block_;
 };

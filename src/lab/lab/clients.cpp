@@ -1,7 +1,8 @@
-#include "lab/crowd.h"
+#include "lab/clients.h"
 
 #include <thread>
 
+#include "adversary/rogue.h"
 #include "lab/network.h"
 #include "lab/process.h"
 
@@ -17,6 +18,7 @@ constexpr Duration kSendAheadLead = 1500ms;
 constexpr Duration kCollectPeriod = 250ms;
 // A pool that has not sent its mempool by then is on a link that cannot carry it.
 constexpr Duration kMempoolPatience = 10s;
+constexpr double kDefaultServeMbit = 200;
 constexpr uint64_t kIpAndUdpHeaderBytes = 28;
 
 bool replays(const scenario::Event& event) {
@@ -30,31 +32,63 @@ swarm::Fate fate_of(scenario::Hijack::Mode mode) {
   return std::array{drop, delay, tamper, replay}[static_cast<size_t>(mode)];
 }
 
-swarm::Setup describe(const scenario::Plan& plan, const Blocks& blocks,
-                      const CrowdOptions& options) {
+scenario::Spans with_any_path(const scenario::Plan& plan, const scenario::Reach& reach,
+                              uint32_t client) {
+  scenario::Spans spans;
+  for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay)
+    spans |= reach.path(client, relay);
+  return spans;
+}
+
+// `turns` are those of one client.
+swarm::MakeMiddleman rogue_of(std::vector<scenario::PlannedRogue> turns, uint16_t serving_local,
+                              const RunClock& clock) {
+  adversary::RogueOrder order{.serving_local = serving_local};
+  order.kind_at = [turns = std::move(turns),
+                   &clock](Instant now) -> std::optional<adversary::RogueKind> {
+    for (const scenario::PlannedRogue& turn : turns) {
+      // The two enumerations are in the same order.
+      if (turn.when.contains(clock.at(now))) return static_cast<adversary::RogueKind>(turn.kind);
+    }
+    return std::nullopt;
+  };
+  return [order](wire::Outbox& link) { return adversary::rogue(order, link); };
+}
+
+swarm::Setup describe(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
+                      const ClientOptions& options) {
   const scenario::Scenario& scenario = plan.scenario;
   swarm::Setup setup{.seed = scenario.seed + options.clients.front(),
                      .roster = options.roster,
+                     .rtt_between =
+                         [&plan, ids = options.clients](swarm::ClientId a, swarm::ClientId b) {
+                           return plan.rtt_between(ids[a], ids[b]);
+                         },
                      .other_transactions = blocks.other_transactions(),
                      .remember_traffic = std::ranges::any_of(scenario.events, replays),
                      .threads = options.threads,
                      .processes = kSeparateProcesses,
+                     .process_namespaces = !options.host && plan.anyone_serves(),
                      .client_program = program("tessera-client"),
                      .directory = options.scratch};
   for (const ledger::BlockPtr& block : blocks.prefix()) setup.prefix.push_back(block->header());
+  std::map<uint32_t, std::vector<scenario::PlannedRogue>> rogues;
+  for (const scenario::PlannedRogue& rogue : plan.rogues) rogues[rogue.client].push_back(rogue);
   uint32_t further_addresses = 0;
   for (const uint32_t id : options.clients) {
     const scenario::PlannedClient& client = plan.clients[id];
     const scenario::ClientClass& group = scenario.classes[client.client_class];
-    swarm::ClientSpec spec{
-        .addresses = {options.host.value_or(public_address(client.address_owner))},
-        .link = {client.rtt, client.loss_percent / 100, client.downlink_mbit, client.uplink_mbit,
-                 group.mtu, group.relays},
-        .known_tx = client.known_tx_percent / 100,
-        .joins_later = group.join_at.has_value()};
+    swarm::ClientSpec spec{.addresses = {options.host ? *options.host : options.addresses[id]},
+                           .link = {client.rtt, client.loss_percent / 100, client.downlink_mbit,
+                                    client.uplink_mbit, group.mtu, group.relays},
+                           .known_tx = client.known_tx_percent / 100,
+                           .joins_later = group.join_at.has_value()};
     while (spec.addresses.size() < client.addresses) {
       spec.addresses.push_back(options.host.value_or(further_address(further_addresses++)));
     }
+    if (client.serves)
+      spec.serves_mbit = client.uplink_mbit > 0 ? client.uplink_mbit : kDefaultServeMbit;
+    if (rogues.contains(id)) spec.middleman = rogue_of(rogues[id], spec.addresses.size(), clock);
     if (group.pool) spec.pool_key = options.pool_keys.at(id - scenario.nodes);
     setup.clients.push_back(std::move(spec));
   }
@@ -66,6 +100,7 @@ check::Json counted(const swarm::Counters& all) {
   return {{"datagrams_in", all.datagrams_in},
           {"bytes_in", all.bytes_in},
           {"datagrams_out", all.datagrams_out},
+          {"neighbour_datagrams", all.neighbour_datagrams},
           {"lost", all.lost},
           {"queue_drops", all.queue_drops},
           {"socket_drops", all.socket_drops},
@@ -83,15 +118,14 @@ check::Json counted(const swarm::Counters& all) {
 
 }  // namespace
 
-Crowd::Crowd(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
-             const CrowdOptions& options)
+Clients::Clients(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
+                 const ClientOptions& options)
     : plan_(plan),
       blocks_(blocks),
       clock_(clock),
       clients_(options.clients),
       chain_(options.roster->chain),
-      swarm_(describe(plan, blocks, options)),
-      progress_(plan, clients_) {
+      swarm_(describe(plan, blocks, clock, options)) {
   for (size_t index = 0; index < plan.blocks.size(); ++index) {
     const miner::Mined& mined = blocks.planned(index);
     index_[mined.hash] = index;
@@ -99,10 +133,46 @@ Crowd::Crowd(const scenario::Plan& plan, const Blocks& blocks, const RunClock& c
     swarm_.make_known(mined.block, plan.blocks[index].transactions.unseen_percent / 100,
                       blocks.unmined(index));
   }
+  // The separate processes read their mempools at the start, before anyone knows a neighbour.
+  const scenario::Reach reach(plan);
+  std::vector<scenario::Spans> online;
+  online.reserve(plan.clients.size());
+  for (uint32_t client = 0; client < plan.clients.size(); ++client) {
+    online.push_back(plan.anyone_serves() ? ~reach.offline(client)
+                                          : with_any_path(plan, reach, client));
+  }
+  withhold_transactions(online);
   swarm_.start();
 }
 
-size_t Crowd::settle(Instant limit, const std::function<void()>& meanwhile) {
+// A client that is cut off while a block's transactions spread cannot know them.
+void Clients::withhold_transactions(const std::vector<scenario::Spans>& online) {
+  for (size_t index = 0; index < plan_.blocks.size(); ++index) {
+    const scenario::PlannedBlock& block = plan_.blocks[index];
+    if (!block.valid) continue;
+    std::vector<bool> missed;
+    missed.reserve(clients_.size());
+    for (const uint32_t client : clients_) {
+      missed.push_back(
+          (online[client] & scenario::Span{block.at - kSendAheadLead, block.at + 1ns}).empty());
+    }
+    swarm_.withhold(blocks_.planned(index).hash, std::move(missed));
+  }
+}
+
+scenario::Chains Clients::chains(const scenario::Reach& reach) {
+  std::ranges::move(swarm_.take_records(), std::back_inserter(early_));
+  std::vector<scenario::KnownServers> known(plan_.clients.size());
+  for (const swarm::Record& seen : early_) {
+    if (seen.kind != swarm::Record::Kind::neighbours) continue;
+    scenario::KnownServers& servers = known[clients_[seen.client]];
+    servers.clear();
+    for (const swarm::ClientId server : seen.servers) servers[clients_[server]] = scenario::kAlways;
+  }
+  return {plan_, reach, known};
+}
+
+size_t Clients::settle(Instant limit, const std::function<void()>& meanwhile) {
   size_t waiting = 0;
   do {
     waiting = swarm_.wait_for_admission(kCollectPeriod);
@@ -117,13 +187,13 @@ size_t Crowd::settle(Instant limit, const std::function<void()>& meanwhile) {
   return waiting;
 }
 
-std::optional<swarm::ClientId> Crowd::local_id(uint32_t client) const {
+std::optional<swarm::ClientId> Clients::local_id(uint32_t client) const {
   const auto found = std::ranges::lower_bound(clients_, client);
   if (found == clients_.end() || *found != client) return std::nullopt;
   return found - clients_.begin();
 }
 
-std::vector<swarm::ClientId> Crowd::members_of(const scenario::ClientClass& group) const {
+std::vector<swarm::ClientId> Clients::members_of(const scenario::ClientClass& group) const {
   std::vector<swarm::ClientId> members;
   for (uint32_t client = group.first; client < group.first + group.count; ++client) {
     if (const auto id = local_id(client)) members.push_back(*id);
@@ -131,7 +201,7 @@ std::vector<swarm::ClientId> Crowd::members_of(const scenario::ClientClass& grou
   return members;
 }
 
-void Crowd::schedule_faults(Timeline& timeline) {
+void Clients::schedule_faults(Timeline& timeline) {
   const std::vector<scenario::Event>& events = plan_.scenario.events;
   for (size_t index = 0; index < events.size(); ++index) {
     const scenario::Event& event = events[index];
@@ -153,27 +223,35 @@ void Crowd::schedule_faults(Timeline& timeline) {
   }
 }
 
-void Crowd::apply_hijacks(Duration at) {
+void Clients::apply_hijacks(Duration at) {
   std::vector<std::pair<const routing::Hijack*, swarm::Fate>> active;
   for (const auto& [index, hijack] : plan_.hijacks) {
     const scenario::Event& event = plan_.scenario.events[index];
     if (event.when.contains(at))
       active.emplace_back(&hijack, fate_of(event.as<scenario::Hijack>()->mode));
   }
+  if (active.empty()) return swarm_.set_fates({});
   swarm_.set_fates(
-      [this, active](swarm::ClientId id, uint32_t address, uint32_t relay, swarm::Direction way) {
+      [this, active](swarm::ClientId id, uint32_t address, swarm::Peer peer, swarm::Direction way) {
+        const uint32_t client = clients_[id];
+        const auto takes = [&](const routing::Hijack& hijack) {
+          if (peer.kind == swarm::Peer::Kind::outsider) return false;
+          if (peer.kind == swarm::Peer::Kind::client)
+            return hijack.takes_between(clients_[peer.index], client);
+          // On separate hosts, a relay may have more addresses than the scenario has prefixes.
+          const uint32_t prefix = peer.address % plan_.scenario.prefixes_per_relay;
+          return way == swarm::Direction::from_client
+                     ? hijack.takes_to_relay(client, address, peer.index, prefix)
+                     : hijack.takes_to_client(client, address, peer.index, prefix);
+        };
         for (const auto& [hijack, fate] : active) {
-          if (way == swarm::Direction::to_relay
-                  ? hijack->takes_to_relay(clients_[id], address, relay)
-                  : hijack->takes_to_client(clients_[id], address, relay)) {
-            return fate;
-          }
+          if (takes(*hijack)) return fate;
         }
         return swarm::Fate::pass;
       });
 }
 
-void Crowd::apply_cut(uint32_t client_class, Duration at) {
+void Clients::apply_cut(uint32_t client_class, Duration at) {
   swarm::Cut state = swarm::Cut::none;
   for (const scenario::Event& event : plan_.scenario.events) {
     const auto* cut = event.as<scenario::Cut>();
@@ -183,7 +261,18 @@ void Crowd::apply_cut(uint32_t client_class, Duration at) {
   swarm_.cut(members_of(plan_.scenario.classes[client_class]), state);
 }
 
-void Crowd::schedule_blocks(Timeline& timeline) {
+void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
+                              const scenario::Chains& chains) {
+  std::vector<scenario::Spans> paths;
+  paths.reserve(plan_.clients.size());
+  for (uint32_t client = 0; client < plan_.clients.size(); ++client)
+    paths.push_back(with_any_path(plan_, reach, client));
+  withhold_transactions(chains.extend(std::move(paths)));
+  std::vector<scenario::Spans> ways = chains.extend(chains.direct());
+  for (uint32_t client = 0; client < ways.size(); ++client) {
+    ways[client] = local_id(client) ? ways[client] & ~chains.rogue(client) : scenario::Spans{};
+  }
+  progress_.emplace(plan_, std::move(ways), clients_.size());
   // A little early, because reading the counters takes a few milliseconds.
   timeline.add(-kCollectPeriod, [this] {
     at_first_block_ = swarm_.counters();
@@ -201,11 +290,11 @@ void Crowd::schedule_blocks(Timeline& timeline) {
   }
   timeline.repeat({kCollectPeriod / 2, plan_.run.end}, kCollectPeriod, [this] {
     collect();
-    progress_.show(clock_.now());
+    progress_->show(clock_.now());
   });
 }
 
-void Crowd::submit(size_t index, swarm::ClientId pool) {
+void Clients::submit(size_t index, swarm::ClientId pool) {
   const miner::Mined& mined = blocks_.planned(index);
   if (!mined.block) {
     // No honest client can hold a body that does not match its header. An attacker sends it.
@@ -221,14 +310,15 @@ void Crowd::submit(size_t index, swarm::ClientId pool) {
                  .timeout = plan_.run.end - planned.at + 1s});
 }
 
-void Crowd::collect() {
+void Clients::collect() {
+  for (const swarm::Record& seen : std::exchange(early_, {})) record(seen);
   for (const swarm::Record& seen : swarm_.take_records()) record(seen);
 }
 
-void Crowd::record(const swarm::Record& seen) {
+void Clients::record(const swarm::Record& seen) {
   // In the order of swarm::Record::Kind.
   constexpr std::array kKinds{Kind::submit, Kind::saved, Kind::unsaved, Kind::announce,
-                              Kind::have,   Kind::tip,   Kind::status};
+                              Kind::have,   Kind::tip,   Kind::status,  Kind::neighbours};
   check::Record record{.kind = kKinds.at(static_cast<size_t>(seen.kind)),
                        .state = seen.status,
                        .who = clients_[seen.client],
@@ -239,6 +329,7 @@ void Crowd::record(const swarm::Record& seen) {
                        .seq = seen.seq,
                        .reason = seen.reason};
   for (const wire::RelayId relay : seen.receipts) record.relays |= scenario::only(relay);
+  for (const swarm::ClientId server : seen.servers) record.servers.push_back(clients_[server]);
   if (record.kind == Kind::announce) record.who = seen.relay;
   const auto planned = index_.find(seen.block);
   if (record.kind == Kind::submit) {
@@ -250,12 +341,12 @@ void Crowd::record(const swarm::Record& seen) {
     record.amount = mined.bytes.size();
 
   } else if (record.kind == Kind::have && planned != index_.end()) {
-    progress_.count(planned->second, record.who, record.at);
+    progress_->count(planned->second, record.who, record.at);
   }
   history_.push_back(std::move(record));
 }
 
-void Crowd::stop(check::History& history, check::Measurements& measured) {
+void Clients::stop(check::History& history, check::Measurements& measured) {
   const swarm::Lag lag = swarm_.take_lag();
   const swarm::Counters totals = swarm_.counters();
   swarm_.stop();
@@ -278,6 +369,10 @@ void Crowd::stop(check::History& history, check::Measurements& measured) {
   for (swarm::ClientId id = 0; id < clients_.size(); ++id) {
     if (swarm_.is_process(id)) history.push_back({.kind = Kind::process, .who = clients_[id]});
   }
+  for (const scenario::PlannedRogue& rogue : plan_.rogues) {
+    if (local_id(rogue.client))
+      history.push_back({.kind = Kind::rogue, .who = rogue.client, .at = rogue.when.begin});
+  }
   std::ranges::move(std::exchange(history_, {}), std::back_inserter(history));
 
   check::Json counts = counted(totals);
@@ -287,6 +382,10 @@ void Crowd::stop(check::History& history, check::Measurements& measured) {
   history.push_back({.kind = Kind::egress,
                      .at = plan_.run.end,
                      .amount = totals.bytes_in + kIpAndUdpHeaderBytes * totals.datagrams_in});
+  history.push_back(
+      {.kind = Kind::neighbour_traffic,
+       .at = plan_.run.end,
+       .amount = totals.neighbour_bytes + kIpAndUdpHeaderBytes * totals.neighbour_datagrams});
   counts["lag_median_us"] = lag.median / 1us;
   counts["lag_p99_us"] = lag.p99 / 1us;
   measured.details["swarm"] = std::move(counts);

@@ -1,4 +1,6 @@
-#include "swarm/catalog.h"
+#include "swarm/known_blocks.h"
+
+#include <unordered_set>
 
 #include "transfer/mempool.h"
 #include "transfer/prepared_block.h"
@@ -8,6 +10,29 @@ namespace {
 
 LooseTx tagged(const ledger::TxPtr& transaction) {
   return {transaction, transfer::brief_id(transaction->wtxid())};
+}
+
+// Whoever lacks a transaction cannot have taken its children either. Each child that is unseen only
+// for that reason takes the place of a later draw, so that the share stays as ordered.
+std::vector<LooseTx> seen_transactions(const ledger::Block& block,
+                                       const MempoolShare& only_the_miner) {
+  std::vector<LooseTx> seen;
+  std::unordered_set<ledger::Hash> unseen;
+  size_t drawn = 0;
+  for (const ledger::BlockTx& tx : std::span(block.transactions()).subspan(1)) {
+    const ByteView bytes = block.bytes(tx);
+    const bool is_drawn = only_the_miner.holds(transfer::brief_id(tx.wtxid));
+    drawn += is_drawn;
+    const bool orphan = std::ranges::any_of(
+        ledger::fields_of(bytes).inputs,
+        [&](const ledger::TxInput& input) { return unseen.contains(input.spends.txid); });
+    if (orphan || (is_drawn && unseen.size() < drawn)) {
+      unseen.insert(tx.txid);
+    } else {
+      seen.push_back(tagged(ledger::parse_transaction({bytes.begin(), bytes.end()})));
+    }
+  }
+  return seen;
 }
 
 // Both lists in a random order that keeps the order within each, so parents stay first.
@@ -28,25 +53,27 @@ std::vector<LooseTx> mixed(std::span<const LooseTx> mined, std::span<const ledge
 
 }  // namespace
 
-void Membership::add_share(std::span<const LooseTx> all, std::vector<ledger::TxPtr>& held) const {
+MempoolShare MempoolShare::for_block(const KnownBlock* known) const {
+  MempoolShare share = *this;
+  if (known != nullptr && client_ < known->withheld.size() && known->withheld[client_])
+    share.share_ = Chance(0);
+  return share;
+}
+
+void MempoolShare::add_share(std::span<const LooseTx> all, std::vector<ledger::TxPtr>& held) const {
   for (const LooseTx& loose : all) {
     if (holds(loose.tag)) held.push_back(loose.transaction);
   }
 }
 
-Catalog::Catalog(uint64_t seed, std::span<const ledger::TxPtr> others) : seed_(seed) {
+KnownBlocks::KnownBlocks(uint64_t seed, std::span<const ledger::TxPtr> others) : seed_(seed) {
   for (const ledger::TxPtr& transaction : others) others_.push_back(tagged(transaction));
 }
 
-void Catalog::add(const ledger::BlockPtr& block, double unseen,
-                  std::span<const ledger::TxPtr> unmined) {
+void KnownBlocks::add(const ledger::BlockPtr& block, double unseen,
+                      std::span<const ledger::TxPtr> unmined) {
   KnownBlock known{.block = block, .sketch = transfer::make_sketch(*block)};
-  const Membership only_the_miner(unseen, Dice(seed_, UINT64_MAX));
-  for (const ledger::BlockTx& tx : std::span(block->transactions()).subspan(1)) {
-    if (only_the_miner.holds(transfer::brief_id(tx.wtxid))) continue;
-    const ByteView bytes = block->bytes(tx);
-    known.seen.push_back(tagged(ledger::parse_transaction({bytes.begin(), bytes.end()})));
-  }
+  known.seen = seen_transactions(*block, MempoolShare(unseen, Dice(seed_, UINT64_MAX)));
   known.ahead = mixed(known.seen, unmined, Dice(seed_, UINT64_MAX - 1));
   known.match =
       match(transfer::describe_bytes(block->bytes(), known.sketch.size()), known.sketch, &known);
@@ -54,23 +81,28 @@ void Catalog::add(const ledger::BlockPtr& block, double unseen,
   blocks_.try_emplace(block->hash(), std::move(known));
 }
 
-const KnownBlock* Catalog::find(const ledger::Hash& block) const {
+void KnownBlocks::withhold(const ledger::Hash& block, std::vector<bool> clients) {
+  const std::scoped_lock lock(mutex_);
+  blocks_.at(block).withheld = std::move(clients);
+}
+
+const KnownBlock* KnownBlocks::find(const ledger::Hash& block) const {
   const std::scoped_lock lock(mutex_);
   const auto found = blocks_.find(block);
   return found == blocks_.end() ? nullptr : &found->second;
 }
 
-std::vector<ledger::TxPtr> Catalog::mempool_of(const Membership& membership) const {
+std::vector<ledger::TxPtr> KnownBlocks::mempool_of(const MempoolShare& mempool) const {
   std::vector<ledger::TxPtr> held;
-  if (!membership.any()) return held;
+  if (!mempool.any()) return held;
   for (const LooseTx& loose : others_) held.push_back(loose.transaction);
   const std::scoped_lock lock(mutex_);
-  for (const auto& [hash, known] : blocks_) membership.add_share(known.seen, held);
+  for (const auto& [hash, known] : blocks_) mempool.for_block(&known).add_share(known.seen, held);
   return held;
 }
 
-std::optional<SketchMatch> Catalog::match(const wire::BlockInfo& info, ByteView sketch,
-                                          const KnownBlock* known) const {
+std::optional<SketchMatch> KnownBlocks::match(const wire::BlockInfo& info, ByteView sketch,
+                                              const KnownBlock* known) const {
   std::optional<transfer::Sketch> parsed = transfer::parse_sketch(info, sketch);
   if (!parsed) return std::nullopt;
   SketchMatch result{.prefix = std::move(parsed->prefix)};

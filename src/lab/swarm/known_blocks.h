@@ -15,11 +15,16 @@ struct LooseTx {
   uint64_t tag = 0;  // decides, with a client's salt, whether that client holds it
 };
 
-// One client's mempool, as a rule instead of a table.
-class Membership {
- public:
-  Membership(double share, Dice dice) : share_(share), salt_(dice.roll()) {}
+struct KnownBlock;
 
+// One client's mempool, as a rule instead of a table.
+class MempoolShare {
+ public:
+  MempoolShare(double share, Dice dice, uint32_t client = 0)
+      : share_(share), salt_(dice.roll()), client_(client) {}
+
+  // The same; or an empty one, if that block's transactions were withheld from this client.
+  MempoolShare for_block(const KnownBlock* known) const;
   bool any() const { return share_.possible(); }
   bool holds(uint64_t tag) const { return share_.happens(scramble(tag ^ salt_)); }
   void add_share(std::span<const LooseTx> all, std::vector<ledger::TxPtr>& held) const;
@@ -27,6 +32,7 @@ class Membership {
  private:
   Chance share_;
   uint64_t salt_;
+  uint32_t client_;
 };
 
 // A sketch matched against every transaction that any client might hold.
@@ -48,20 +54,22 @@ struct KnownBlock {
   std::vector<LooseTx> seen;  // all but the coinbase and the unseen
   std::vector<LooseTx>
       ahead;  // what pools send ahead: `seen`, mixed with some that are never mined
+  std::vector<bool> withheld;        // by client; may be empty
   std::optional<SketchMatch> match;  // of `sketch`
 };
 
 // Any thread may use it. What it returns lasts as long as it does.
-class Catalog {
+class KnownBlocks {
  public:
-  Catalog(uint64_t seed, std::span<const ledger::TxPtr> others);
+  KnownBlocks(uint64_t seed, std::span<const ledger::TxPtr> others);
 
   void add(const ledger::BlockPtr& block, double unseen,
            std::span<const ledger::TxPtr> unmined = {});
+  void withhold(const ledger::Hash& block, std::vector<bool> clients);
   const KnownBlock* find(const ledger::Hash& block) const;
   const std::vector<LooseTx>& others() const { return others_; }
   // All that a client holds: the others, and its share of each block.
-  std::vector<ledger::TxPtr> mempool_of(const Membership& membership) const;
+  std::vector<ledger::TxPtr> mempool_of(const MempoolShare& mempool) const;
 
   // Nothing if the sketch is malformed. `known` may be null.
   std::optional<SketchMatch> match(const wire::BlockInfo& info, ByteView sketch,

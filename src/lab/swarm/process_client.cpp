@@ -1,4 +1,4 @@
-#include "swarm/follower.h"
+#include "swarm/process_client.h"
 
 #include <fcntl.h>
 #include <spawn.h>
@@ -12,18 +12,14 @@
 #include "base/error.h"
 #include "config/roster_file.h"
 #include "runner/state.h"
-#include "swarm/ports.h"
 #include "swarm/worker.h"
 
 namespace tessera::swarm {
 namespace {
 
-std::filesystem::path folder_of(const Commons& commons, ClientId id) {
-  return commons.setup.directory / fmt::format("client-{}", id);
+std::filesystem::path folder_of(const SharedState& shared, ClientId id) {
+  return shared.setup.directory / fmt::format("client-{}", id);
 }
-
-// The process binds 127.0.0.1 for its first address, 127.0.0.2 for its second, and so on.
-std::string loopback(size_t local) { return fmt::format("127.0.0.{}", local + 1); }
 
 client::Status status_named(const std::string& name) {
   for (const auto status :
@@ -74,50 +70,26 @@ pid_t spawn(std::vector<std::string> command, Descriptor output,
   return pid;
 }
 
-class Follower final : public Occupant {
+class ProcessClient final : public HostedClient {
  public:
-  Follower(Commons& commons, ClientId id, wire::Outbox& link, PacketPool& pool)
-      : commons_(commons),
-        id_(id),
-        link_(link),
-        pool_(pool),
-        ports_(pool, wire::parse_endpoint(loopback(0))),
-        process_ports_(commons.setup.clients[id].addresses.size()) {
-    wire::Roster roster = *commons.setup.roster;
-    for (wire::RosterRelay& relay : roster.relays) {
-      std::erase_if(relay.addresses, [&](const wire::Endpoint& address) {
-        return is_ipv4(address) != is_ipv4(commons.setup.clients[id].addresses[0]);
-      });
-      for (wire::Endpoint& address : relay.addresses) {
-        const Port port = ports_.open(*wire::parse_endpoint(loopback(0)), doors_.size(), 0);
-        doors_.push_back({address, port});
-        address = port.endpoint;
-      }
-    }
-    thread_ = std::jthread([this, roster](const std::stop_token& stop) {
+  ProcessClient(SharedState& shared, ClientId id, std::unique_ptr<ProcessPorts> ports,
+                wire::Outbox& link)
+      : shared_(shared), id_(id), link_(link), ports_(std::move(ports)) {
+    thread_ = std::jthread([this](const std::stop_token& stop) {
       try {
-        supervise(roster, stop);
+        supervise(stop);
       } catch (...) {
-        commons_.log.fail(std::current_exception());
+        shared_.log.fail(std::current_exception());
       }
     });
   }
 
   void receive(const wire::Path& path, ByteView datagram, Instant /*arrived*/) override {
-    const auto door = std::ranges::find(doors_, path.remote, &Door::relay);
-    if (door != doors_.end()) ports_.send(door->port, process_ports_[path.local], datagram);
+    ports_->deliver(path, datagram);
   }
 
   Instant advance(Instant now) override {
-    ports_.flush();
-    ports_.drain([this](Packet* packet) {
-      const auto local = static_cast<uint16_t>(packet->path.remote.address[15] - 1);
-      if (local < process_ports_.size()) {
-        process_ports_[local] = packet->path.remote;
-        link_.send_train({doors_[packet->owner].relay, local}, packet->bytes(), packet->stride);
-      }
-      pool_.give_back(packet);
-    });
+    ports_->collect(link_);
     return now + kTick / 2;  // with the next tick
   }
 
@@ -125,34 +97,30 @@ class Follower final : public Occupant {
   client::Client* client() override { return nullptr; }
 
  private:
-  // A loopback port that stands for one address of a relay.
-  struct Door {
-    wire::Endpoint relay;
-    Port port;
-  };
-
   std::vector<std::string> command(const std::filesystem::path& folder) const {
-    std::vector<std::string> words{"setpriv", "--pdeathsig=KILL", commons_.setup.client_program};
+    std::vector<std::string> words{"setpriv", "--pdeathsig=KILL", shared_.setup.client_program};
     words.insert(words.end(), {"follow", "--announcements", "--block-events", "--roster",
                                folder / "roster.toml", "--state", folder / "state"});
-    if (commons_.membership_of(id_).any()) {
+    if (shared_.share_of(id_).any()) {
       words.insert(words.end(), {"--mempool", folder / "mempool.txt"});
     }
-    for (size_t local = 0; local < process_ports_.size(); ++local) {
-      words.insert(words.end(), {"--bind", loopback(local)});
+    const ClientSpec& spec = shared_.setup.clients[id_];
+    for (size_t local = 0; local < spec.addresses.size(); ++local) {
+      words.insert(words.end(), {"--bind", to_string(ports_->locals[local])});
     }
     return words;
   }
 
   // Runs the process and records what it prints, until `stop`.
-  void supervise(const wire::Roster& roster, const std::stop_token& stop) {
-    const std::filesystem::path folder = folder_of(commons_, id_);
+  void supervise(const std::stop_token& stop) {
+    const std::filesystem::path folder = folder_of(shared_, id_);
     const std::filesystem::path errors = folder / "stderr.log";
-    config::save_roster(folder / "roster.toml", roster);
+    config::save_roster(folder / "roster.toml", ports_->roster);
     std::array<int, 2> ends{};
     checked(pipe2(ends.data(), O_CLOEXEC), "making a pipe");
     __gnu_cxx::stdio_filebuf<char> printed(ends[0], std::ios::in);
-    const pid_t pid = spawn(command(folder), Descriptor(ends[1]), errors);
+    pid_t pid = 0;
+    ports_->start([&] { pid = spawn(command(folder), Descriptor(ends[1]), errors); });
     {
       const std::stop_callback end(stop, [pid] { kill(pid, SIGKILL); });
       std::istream lines(&printed);
@@ -165,48 +133,53 @@ class Follower final : public Occupant {
   }
 
   void take_line(const std::string& line) {
-    std::optional<Record> record = read_record(nlohmann::json::parse(line), id_);
+    const auto object = nlohmann::json::parse(line);
+    if (object.at("event") == "neighbours") {
+      std::vector<wire::Endpoint> ports;
+      for (const std::string address : object.at("addresses"))
+        ports.push_back(wire::parse_endpoint(address).value());
+      return shared_.log_neighbours(id_, ports);
+    }
+    std::optional<Record> record = read_record(object, id_);
     if (!record) return;
     if (record->kind == Record::Kind::announce) {
-      announced_by_ |= relay_bit(*commons_.setup.roster, record->relay);
-    } else if (record->block == commons_.headers->best()->hash) {
+      announced_by_ |= relay_bit(*shared_.setup.roster, record->relay);
+    } else if (record->block == shared_.headers->best()->hash) {
       return;  // the tip that it started with
     }
-    commons_.log.add(std::move(*record));
+    shared_.log.add(std::move(*record));
   }
 
-  Commons& commons_;
+  SharedState& shared_;
   ClientId id_;
   wire::Outbox& link_;
-  PacketPool& pool_;
-  Ports ports_;
-  std::vector<Door> doors_;
-  std::vector<wire::Endpoint> process_ports_;  // by local address
+  std::unique_ptr<ProcessPorts> ports_;
   std::atomic<uint64_t> announced_by_ = 0;
   std::jthread thread_;
 };
 
 }  // namespace
 
-void prepare_follower(const Commons& commons, ClientId id) {
-  const std::filesystem::path folder = folder_of(commons, id);
+void prepare_process(const SharedState& shared, ClientId id) {
+  const std::filesystem::path folder = folder_of(shared, id);
   std::filesystem::remove_all(folder / "state");
   std::filesystem::create_directories(folder);
-  runner::State state(folder / "state", *commons.setup.roster);
-  for (const ledger::Header& header : commons.setup.prefix) state.log().add(header);
-  state.log().set_tip(commons.headers->best()->header);
-  state.save(commons.memory());
+  runner::State state(folder / "state", *shared.setup.roster);
+  for (const ledger::Header& header : shared.setup.prefix) state.log().add(header);
+  state.log().set_tip(shared.headers->best()->header);
+  state.save(shared.memory());
 
   std::ofstream mempool(folder / "mempool.txt");
-  for (const ledger::TxPtr& transaction : commons.catalog.mempool_of(commons.membership_of(id))) {
+  for (const ledger::TxPtr& transaction : shared.blocks.mempool_of(shared.share_of(id))) {
     mempool << to_hex(transaction->bytes()) << '\n';
   }
   if (!mempool.flush()) throw_errno(fmt::format("writing a mempool in {}", folder.string()));
 }
 
-std::unique_ptr<Occupant> make_follower(Commons& commons, ClientId id, wire::Outbox& link,
-                                        PacketPool& pool) {
-  return std::make_unique<Follower>(commons, id, link, pool);
+std::unique_ptr<HostedClient> make_process_client(SharedState& shared, ClientId id,
+                                                  std::unique_ptr<ProcessPorts> ports,
+                                                  wire::Outbox& link) {
+  return std::make_unique<ProcessClient>(shared, id, std::move(ports), link);
 }
 
 }  // namespace tessera::swarm

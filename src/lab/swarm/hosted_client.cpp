@@ -1,0 +1,127 @@
+#include "swarm/hosted_client.h"
+
+#include "base/error.h"
+
+namespace tessera::swarm {
+namespace {
+
+std::shared_ptr<const ledger::HeaderTree> prefix_tree(const Setup& setup) {
+  auto tree = std::make_shared<ledger::HeaderTree>(setup.roster->chain);
+  for (const ledger::Header& header : setup.prefix) {
+    const ledger::HeaderVerdict verdict = tree->add(header, WallTime::max());
+    if (verdict != ledger::HeaderVerdict::ok) {
+      throw InputError("block {} of the clients' prefix does not fit the roster's chain: {}",
+                       tree->size(), to_string(verdict));
+    }
+  }
+  return tree;
+}
+
+client::Options options_of(const SharedState& shared, ClientId id,
+                           std::vector<wire::Endpoint> locals) {
+  const ClientSpec& spec = shared.setup.clients[id];
+  client::Options options{.roster = shared.setup.roster,
+                          .locals = std::move(locals),
+                          .pool_key = spec.pool_key,
+                          .randomness = wire::SecretKey::random_seed(),
+                          .headers = shared.headers,
+                          .memory = shared.memory()};
+  return options;
+}
+
+class LibraryClient final : public HostedClient, client::Listener {
+ public:
+  LibraryClient(SharedState& shared, ClientId id, std::vector<wire::Endpoint> locals,
+                wire::Outbox& link, AnnouncementCache& announcements, Counters& counters)
+      : shared_(shared),
+        id_(id),
+        assembler_(shared.blocks, shared.share_of(id), announcements, counters),
+        middleman_(shared.setup.clients[id].middleman ? shared.setup.clients[id].middleman(link)
+                                                      : nullptr),
+        client_(options_of(shared, id, std::move(locals)), middleman_ ? *middleman_ : link,
+                assembler_, *this, monotonic_now()) {}
+
+  void receive(const wire::Path& path, ByteView datagram, Instant arrived) override {
+    if (!middleman_ || middleman_->receive(path, datagram, arrived))
+      client_.receive(path, datagram, arrived);
+  }
+  Instant advance(Instant now) override {
+    const Instant middleman_due = middleman_ ? middleman_->advance(now) : kNever;
+    return std::min(middleman_due, client_.advance(now, wall_now()));
+  }
+  client::Client* client() override { return &client_; }
+
+  uint64_t admitted_by(Instant now) const override {
+    uint64_t relays = 0;
+    for (const client::RelayView& view : client_.relays(now)) {
+      if (view.admitted && view.advertising) relays |= relay_bit(*shared_.setup.roster, view.id);
+    }
+    return relays;
+  }
+
+ private:
+  using Kind = Record::Kind;
+
+  void on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& entry) override {
+    shared_.log.add({.kind = Kind::have, .client = id_, .block = entry.hash});
+  }
+  void on_tip(const ledger::Entry& entry) override {
+    shared_.log.add({.kind = Kind::tip, .client = id_, .block = entry.hash, .work = entry.work});
+  }
+  void on_status(client::Status status) override {
+    shared_.log.add({.kind = Kind::status, .client = id_, .status = status});
+  }
+  void on_submitted(const client::SubmitResult& result) override {
+    const bool saved = result.state == client::SubmitResult::State::saved;
+    shared_.log.add({.kind = saved ? Kind::saved : Kind::unsaved,
+                     .client = id_,
+                     .block = result.block,
+                     .receipts = result.receipts,
+                     .reason = result.reason});
+  }
+
+  SharedState& shared_;
+  ClientId id_;
+  SharedAssembler assembler_;
+  std::unique_ptr<Middleman> middleman_;
+  client::Client client_;
+};
+
+}  // namespace
+
+SharedState::SharedState(Setup from)
+    : setup(std::move(from)),
+      headers(prefix_tree(setup)),
+      blocks(setup.seed, setup.other_transactions) {}
+
+MempoolShare SharedState::share_of(ClientId client) const {
+  return {setup.clients[client].known_tx, Dice(~setup.seed, client), client};
+}
+
+client::Memory SharedState::memory() const {
+  return {.tip = headers->best()->hash, .complete = headers->best()->hash};
+}
+
+void SharedState::log_neighbours(ClientId client, std::span<const wire::Endpoint> serving_ports) {
+  Record record{.kind = Record::Kind::neighbours, .client = client};
+  for (const wire::Endpoint& port : serving_ports) {
+    if (const auto server = book.find(port)) record.servers.push_back(*server);
+  }
+  log.add(std::move(record));
+}
+
+uint64_t relay_bit(const wire::Roster& roster, wire::RelayId id) {
+  const wire::RosterRelay* relay = roster.find(id);
+  return relay == nullptr ? 0 : uint64_t{1} << (relay - roster.relays.data());
+}
+
+std::unique_ptr<HostedClient> make_library_client(SharedState& shared, ClientId id,
+                                                  std::vector<wire::Endpoint> locals,
+                                                  wire::Outbox& link,
+                                                  AnnouncementCache& announcements,
+                                                  Counters& counters) {
+  return std::make_unique<LibraryClient>(shared, id, std::move(locals), link, announcements,
+                                         counters);
+}
+
+}  // namespace tessera::swarm

@@ -1,0 +1,48 @@
+// What sits behind a link: a client in this process, or the proxy of one in another.
+#pragma once
+
+#include "swarm/address_book.h"
+#include "swarm/log.h"
+#include "swarm/shared_assembler.h"
+
+namespace tessera::swarm {
+
+// What all of a swarm's threads share. Only the blocks, the address book and the log change.
+struct SharedState {
+  explicit SharedState(Setup from);
+
+  MempoolShare share_of(ClientId client) const;
+  // The start of every client, in this process or not.
+  client::Memory memory() const;
+  void log_neighbours(ClientId client, std::span<const wire::Endpoint> serving_ports);
+
+  Setup setup;
+  std::shared_ptr<const ledger::HeaderTree> headers;
+  KnownBlocks blocks;
+  AddressBook book;
+  Log log;
+};
+
+// It is driven like a client::Client.
+class HostedClient {
+ public:
+  virtual ~HostedClient() = default;
+  virtual void receive(const wire::Path& path, ByteView datagram, Instant arrived) = 0;
+  virtual Instant advance(Instant now) = 0;
+  // Bit I: relay I has admitted it, and has announced a tip to it.
+  virtual uint64_t admitted_by(Instant now) const = 0;
+  // Null for a process.
+  virtual client::Client* client() = 0;
+};
+
+// The bit of a relay in LinkSpec::reachable and HostedClient::admitted_by.
+uint64_t relay_bit(const wire::Roster& roster, wire::RelayId id);
+
+// `locals` has a port on each of its addresses, and then its serving port, if it serves.
+std::unique_ptr<HostedClient> make_library_client(SharedState& shared, ClientId id,
+                                                  std::vector<wire::Endpoint> locals,
+                                                  wire::Outbox& link,
+                                                  AnnouncementCache& announcements,
+                                                  Counters& counters);
+
+}  // namespace tessera::swarm

@@ -1,0 +1,71 @@
+#include "scenario/chains.h"
+
+#include "scenario/text.h"
+
+namespace tessera::scenario {
+namespace {
+
+using testing::ElementsAre;
+
+// Node 0 has the relay. Nodes 1 to 3 and the pool lose theirs at 2 s.
+constexpr std::string_view kLine = R"(relays = 2
+    nodes = 4
+    client_class = [{name = "near", share = 0.25, serving_percent = 100, rtt_ms = 20},
+                    {share = 0.75, relays = [1], serving_percent = 100, rtt_ms = 20}]
+    pool_class = [{count = 1, relays = [1], rtt_ms = 20}]
+    block = [{at_s = 0}]
+    event = [{at_s = 2, do = "kill", relays = [1]}, {at_s = 6, for_s = 1, do = "cut", class = "near"}])";
+
+constexpr Span kRun{0s, 10s};
+
+// Each client knows the one before it.
+std::vector<KnownServers> line() {
+  std::vector<KnownServers> known(5);
+  for (uint32_t client = 1; client < 5; ++client) known[client][client - 1] = kAlways;
+  return known;
+}
+
+TEST(Chains, LeadOverSeveralHopsWhileEveryLinkWorks) {
+  const Plan plan = plan_of(kLine);
+  const Chains chains(plan, Reach(plan), line());
+  EXPECT_THAT(chains.hops({0s, 1s}), ElementsAre(0, 0, 0, 0, 0));
+  EXPECT_THAT(chains.hops({3s, 4s}), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(chains.hops({3s, 8s}), testing::Each(Chains::kNoChain));
+  EXPECT_EQ(~chains.extend(chains.direct())[4] & kRun, Spans(Span{6s, 7s}));
+  EXPECT_EQ(chains.delays({0s, kForever, kForever, kForever, kForever}, {3s, 4s})[4], 40ms);
+}
+
+TEST(Chains, ARogueIsNoLinkButMayStillBeHeard) {
+  Plan plan = plan_of(kLine);
+  plan.rogues = {{2, Rogue::Kind::corrupt, {3s, 4s}}, {2, Rogue::Kind::silent, {4s, 5s}}};
+  const Chains chains(plan, Reach(plan), line());
+  const Spans cut = Span{6s, 7s};
+  EXPECT_EQ(~chains.extend(chains.direct())[3] & kRun, cut | Span({3s, 5s}));
+  EXPECT_EQ(~chains.extend(chains.direct(), Chains::Through::any)[3] & kRun, cut | Span({4s, 5s}));
+}
+
+TEST(Chains, EverySecondBlockOfAHijackGoesToAPoolThatHasOnlyNeighbours) {
+  Plan plan = plan_of(R"(relays = 3
+      nodes = 300
+      pools = 60
+      network = {placement = "naive"}
+      client_class = [{serving_percent = 30}]
+      blocks = {count = 6, interval_s = 3}
+      event = [{at_s = 1, do = "hijack", prefixes = 48, cut_mining_percent = 40}])");
+  EXPECT_EQ(std::ranges::count(plan.clients, true, &PlannedClient::serves), 90);
+  KnownServers all;
+  for (uint32_t node = 0; node < 300; ++node) all[node] = kAlways;
+  const Reach reach(plan);
+  const Chains chains(plan, reach, std::vector(360, all));
+  choose_stranded_miners(plan, reach, chains);
+  std::vector<bool> stranded;
+  for (const PlannedBlock& block : plan.blocks) {
+    const uint32_t miner = plan.scenario.client_of_pool(block.pool);
+    stranded.push_back(!reach.sends_to_live_relay(miner, block.at));
+    EXPECT_TRUE(!stranded.back() || chains.extend(chains.direct())[miner].contains(block.at));
+  }
+  EXPECT_THAT(stranded, ElementsAre(false, false, true, false, true, false));
+}
+
+}  // namespace
+}  // namespace tessera::scenario
