@@ -18,9 +18,21 @@ size_t unmined_bytes(const scenario::PlannedBlock& block) {
   return std::lround(static_cast<double>(block.bytes) * block.transactions.unmined_percent / 100);
 }
 
+size_t own_bytes(const scenario::PlannedBlock& block) {
+  return std::lround(static_cast<double>(block.bytes) *
+                     (1 - block.transactions.shared_percent / 100));
+}
+
+// Steady transactions may appear while a few blocks' worth wait, and should not spend from those.
+size_t circulating_bytes(const scenario::Plan& plan) {
+  const auto* series = std::get_if<scenario::BlockSeries>(&plan.scenario.blocks);
+  return plan.largest_block() * (series && series->steady ? 4 : 1);
+}
+
 size_t spare_bytes(const scenario::Plan& plan) {
   size_t bytes = backlog_bytes(plan);
-  for (const scenario::PlannedBlock& block : plan.blocks) bytes += unmined_bytes(block);
+  for (const scenario::PlannedBlock& block : plan.blocks)
+    bytes += unmined_bytes(block) + own_bytes(block);
   return bytes;
 }
 
@@ -29,15 +41,17 @@ size_t spare_bytes(const scenario::Plan& plan) {
 Blocks::Blocks(const scenario::Plan& plan, const ledger::ChainParams& chain)
     : plan_(plan),
       miner_(chain, {.seed = plan.scenario.seed,
-                     .block_bytes = plan.largest_block(),
+                     .block_bytes = circulating_bytes(plan),
                      .spare_bytes = spare_bytes(plan),
                      .threads = usable_cores()}),
       prefix_(miner_.prefix()) {
   const int deepest = std::ranges::min(plan.blocks, {}, &scenario::PlannedBlock::parent).parent;
   for (int depth = -1; depth > deepest; --depth) prefix_.push_back(miner_.mine().block);
   for (const scenario::PlannedBlock& block : plan.blocks) {
-    planned_.push_back(
-        miner_.mine({.parent = hash_of(block.parent), .bytes = block.bytes, .flaw = block.flaw}));
+    planned_.push_back(miner_.mine({.parent = hash_of(block.parent),
+                                    .bytes = block.bytes,
+                                    .flaw = block.flaw,
+                                    .own_bytes = own_bytes(block)}));
   }
   others_ = miner_.spare_transactions(backlog_bytes(plan));
   for (const scenario::PlannedBlock& block : plan.blocks) {

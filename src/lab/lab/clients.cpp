@@ -12,9 +12,8 @@ namespace {
 using Kind = check::Record::Kind;
 
 constexpr uint32_t kSeparateProcesses = 16;
-// On a real network a transaction is known for many seconds before it is mined. This is enough for
-// the relays to share and check a block's worth.
-constexpr Duration kSendAheadLead = 1500ms;
+// Steady transactions are sent ahead in batches.
+constexpr Duration kBatchPeriod = 200ms;
 constexpr Duration kCollectPeriod = 250ms;
 // A pool that has not sent its mempool by then is on a link that cannot carry it.
 constexpr Duration kMempoolPatience = 10s;
@@ -154,7 +153,7 @@ void Clients::withhold_transactions(const std::vector<scenario::Spans>& online) 
     missed.reserve(clients_.size());
     for (const uint32_t client : clients_) {
       missed.push_back(
-          (online[client] & scenario::Span{block.at - kSendAheadLead, block.at + 1ns}).empty());
+          (online[client] & scenario::Span{block.arrivals.begin, block.at + 1ns}).empty());
     }
     swarm_.withhold(blocks_.planned(index).hash, std::move(missed));
   }
@@ -280,10 +279,8 @@ void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
   });
   for (size_t index = 0; index < plan_.blocks.size(); ++index) {
     const scenario::PlannedBlock& planned = plan_.blocks[index];
-    const miner::Mined& mined = blocks_.planned(index);
-    if (mined.valid && !blocks_.other_transactions().empty()) {
-      timeline.add(planned.at - kSendAheadLead, [this, &mined] { swarm_.send_ahead(mined.hash); });
-    }
+    if (planned.valid && !blocks_.other_transactions().empty())
+      schedule_transactions(index, timeline);
     if (const auto pool = local_id(plan_.scenario.client_of_pool(planned.pool))) {
       timeline.add(planned.at, [this, index, pool] { submit(index, *pool); });
     }
@@ -292,6 +289,27 @@ void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
     collect();
     progress_->show(clock_.now());
   });
+}
+
+void Clients::schedule_transactions(size_t index, Timeline& timeline) {
+  const ledger::Hash& block = blocks_.planned(index).hash;
+  const scenario::Span arrivals = plan_.blocks[index].arrivals;
+  if (arrivals.length() == 0s)
+    return timeline.add(arrivals.begin, [this, &block] { swarm_.send_ahead(block); });
+  const Duration last =
+      arrivals.end + std::ranges::max(plan_.clients, {}, &scenario::PlannedClient::tx_lag).tx_lag;
+  // What has not reached a pool when the block is mined, it never sends.
+  for (Duration at = arrivals.begin + kBatchPeriod;
+       at < std::min(last + kBatchPeriod, plan_.blocks[index].at); at += kBatchPeriod) {
+    const swarm::PartOfBlock part = [this, arrivals, at](swarm::ClientId pool) {
+      const auto fraction_by = [&](Duration moment) {
+        const Duration since = moment - plan_.clients[clients_[pool]].tx_lag - arrivals.begin;
+        return std::clamp(to_seconds(since) / to_seconds(arrivals.length()), 0.0, 1.0);
+      };
+      return std::pair(fraction_by(at - kBatchPeriod), fraction_by(at));
+    };
+    timeline.add(at, [this, &block, part] { swarm_.send_ahead(block, part); });
+  }
 }
 
 void Clients::submit(size_t index, swarm::ClientId pool) {

@@ -47,6 +47,7 @@ class Clients {
   void apply_hijacks(Duration at);
   void apply_cut(uint32_t client_class, Duration at);
   void withhold_transactions(const std::vector<scenario::Spans>& online);
+  void schedule_transactions(size_t index, Timeline& timeline);
   void submit(size_t index, swarm::ClientId pool);
   void collect();
   void record(const swarm::Record& seen);

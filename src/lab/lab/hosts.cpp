@@ -75,7 +75,9 @@ int run_clients(const scenario::Scenario& scenario, const HostOptions& options,
         "neighbours on other hosts are");
   }
   const Instant ready_by = clock.instant(
-      std::min(plan.run.begin - kLeadTime, plan.anyone_serves() ? -scenario::kNeighbourWait : 0s));
+      std::min(std::min(plan.run.begin, plan.blocks[0].arrivals.begin + scenario::kSendAheadLead) -
+                   kLeadTime,
+               plan.anyone_serves() ? -scenario::kNeighbourWait : 0s));
   const auto check_time = [&] {
     if (monotonic_now() < ready_by) return;
     throw InputError("--start is {:.1f} s too early for this host to get ready",

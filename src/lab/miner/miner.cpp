@@ -89,8 +89,12 @@ class Miner::Impl {
 
     Wallet wallet(parent.coins(), level_, mix(options_.seed, spec.variant, parent_hash));
     const size_t reserved = kEmptyBlockBytes + (spec.flaw == Flaw::none ? 0 : kFlawBytes);
-    const std::vector<Draft> drafts =
-        wallet.plan(spec.bytes - std::min(spec.bytes, reserved), spec.huge_transactions);
+    const size_t room = spec.bytes - std::min(spec.bytes, reserved);
+    const size_t own = std::min(room, spec.own_bytes);
+    std::vector<Draft> drafts = wallet.plan(room - own, spec.huge_transactions);
+    if (own > 0)
+      std::ranges::move(spare_->split_off(own / kBytesPerCoin + 1).plan(own, false),
+                        std::back_inserter(drafts));
     BlockParts parts = start_block(parent, spec.time, 1);
     parts.bytes = spec.bytes;
     parts.transactions = sign(drafts);

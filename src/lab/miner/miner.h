@@ -67,6 +67,9 @@ struct BlockSpec {
   bool huge_transactions = false;
   // Siblings share their transactions, as in a real race, unless they differ in this.
   uint64_t variant = 0;
+  // So many of its bytes are transactions that no other block holds or conflicts with. They count
+  // against Options::spare_bytes.
+  size_t own_bytes = 0;
 };
 
 struct Mined {

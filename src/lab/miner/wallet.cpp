@@ -95,6 +95,13 @@ std::vector<Draft> Wallet::plan(size_t bytes, bool huge) {
   return drafts;
 }
 
+Wallet Wallet::split_off(size_t count) {
+  const auto first = old_.end() - static_cast<ptrdiff_t>(std::min(count, old_.size()));
+  Wallet other({first, old_.end()}, count, random_());
+  old_.erase(first, old_.end());
+  return other;
+}
+
 Draft Wallet::give_away() {
   // The last coin stays in the wallet, for the block's descendants, which are invalid anyway.
   const OwnCoin coin = size() > 1 ? take(false) : (old_.empty() ? new_ : old_).front();

@@ -22,6 +22,8 @@ class Wallet {
 
   // Once signed they take at most `bytes`, and only a few hundred less.
   std::vector<Draft> plan(size_t bytes, bool huge);
+  // A wallet with up to `count` of the coins that this one started with.
+  Wallet split_off(size_t count);
   // A draft that moves one coin, and whose output the wallet will not spend.
   Draft give_away();
 

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "scenario/dice.h"
 #include "scenario/reach.h"
+#include "scenario/series.h"
 
 namespace tessera::scenario {
 namespace {
@@ -61,6 +62,15 @@ void place_clients(Plan& plan) {
       client.rtt[relay] =
           client.access + fibre_rtt(client.place, scenario.map->relays[relay]) + kRelayAccess;
     }
+  }
+}
+
+void draw_tx_lags(Plan& plan) {
+  const auto* series = std::get_if<BlockSeries>(&plan.scenario.blocks);
+  if (!series || !series->steady) return;
+  Dice dice(plan.scenario.seed, Dice::Purpose::links, 1);
+  for (PlannedClient& pool : std::span(plan.clients).last(plan.scenario.pools)) {
+    pool.tx_lag = from_seconds(dice.unit() * to_seconds(series->spread));
   }
 }
 
@@ -143,18 +153,7 @@ void route(Plan& plan) {
   }
 }
 
-std::vector<ListedBlock> listed_blocks(const Scenario& scenario) {
-  const auto* series = std::get_if<BlockSeries>(&scenario.blocks);
-  if (!series) return std::get<std::vector<ListedBlock>>(scenario.blocks);
-  Dice dice(scenario.seed, Dice::Purpose::arrivals);
-  std::vector<ListedBlock> blocks;
-  Duration at{};
-  while (blocks.size() < series->count) {
-    blocks.push_back({.at = at, .bytes = series->bytes, .transactions = series->transactions});
-    at += from_seconds(to_seconds(series->interval) * (series->poisson ? dice.exponential() : 1));
-  }
-  return blocks;
-}
+Span burst_before(Duration block) { return {block - kSendAheadLead, block - kSendAheadLead}; }
 
 // Lays out the tree of blocks, and gives each its miner.
 class BlockPlanner {
@@ -185,10 +184,13 @@ class BlockPlanner {
       if (block.parent) parent = *block.parent < 0 ? -1 : listed_at[*block.parent];
       add({.at = block.at,
            .bytes = block.bytes,
-           .pool = block.pool ? *block.pool : draw_miner(),
+           .pool = block.pool    ? *block.pool
+                   : block.rival ? draw_other_miner()
+                                 : draw_miner(),
            .parent = parent,
            .via = block.via,
            .transactions = block.transactions,
+           .arrivals = block.arrivals.value_or(burst_before(block.at)),
            .flaw = block.flaws.empty() ? miner::Flaw::none : flaws_.one_of(block.flaws),
            .via_neighbours = !block.pool && hijacked.contains(block.at) && ++open_miners % 2 == 0});
       listed_at.push_back(last());
@@ -216,7 +218,7 @@ class BlockPlanner {
         fork.bytes.value_or(std::min(plan_.largest_block() / fork.depth, kForkBlockBytes));
     const uint32_t pool = draw_miner();
     for (uint32_t made = 0; made < fork.depth; ++made) {
-      add({.at = at, .bytes = bytes, .pool = pool, .parent = parent});
+      add({.at = at, .bytes = bytes, .pool = pool, .parent = parent, .arrivals = burst_before(at)});
       parent = last();
     }
   }
@@ -229,6 +231,11 @@ class BlockPlanner {
       if (percent < 0) return pool;
     }
     return scenario.pools - 1;
+  }
+
+  uint32_t draw_other_miner() {
+    const uint32_t pool = draw_miner();
+    return pool == blocks_.back().pool ? (pool + 1) % plan_.scenario.pools : pool;
   }
 
   // If no pool can send, the first keeps trying until it can.
@@ -339,6 +346,7 @@ Plan draw_plan(Scenario scenario) {
   Plan plan{.scenario = std::move(scenario)};
   draw_clients(plan);
   place_clients(plan);
+  draw_tx_lags(plan);
   draw_servers(plan);
   draw_mesh(plan);
   route(plan);

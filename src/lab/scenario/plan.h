@@ -18,6 +18,9 @@ inline constexpr Duration kHealGrace = 1s;
 // Where clients serve, the first block waits this long after admission, so that they are listed and
 // found.
 inline constexpr Duration kNeighbourWait = 12s;
+// On a real network a transaction is known for many seconds before it is mined. This is enough for
+// the relays to share and check a block's worth.
+inline constexpr Duration kSendAheadLead = 1500ms;
 // No promise covers a client that joins under flood; the summary counts those in by this time.
 inline constexpr Duration kAdmissionGoal = 10s;
 // How long a hijacker in `delay` mode holds a packet.
@@ -37,6 +40,7 @@ struct PlannedClient {
   double downlink_mbit = 0;
   double uplink_mbit = 0;
   double known_tx_percent = 0;
+  Duration tx_lag{};  // How long transactions take to reach this pool.
   double hash_percent = 0;
   uint32_t addresses = 1;
   uint32_t address_owner = 0;  // The first client behind the same public address.
@@ -54,6 +58,8 @@ struct PlannedBlock {
   int parent = -1;
   std::vector<uint32_t> via;
   TransactionMix transactions;
+  // When its transactions first appear, evenly and in order. Without a length, all at once.
+  Span arrivals;
   miner::Flaw flaw = miner::Flaw::none;
   bool valid = true;            // Neither it nor an ancestor has a flaw.
   bool via_neighbours = false;  // See choose_stranded_miners().

@@ -180,21 +180,31 @@ void read_network(const Table& top, Scenario& scenario) {
 }
 
 config::Keys block_keys(config::Keys keys) {
-  keys.insert(keys.end(), {"bytes", "unseen_tx_percent", "unmined_tx_percent"});
+  keys.insert(keys.end(),
+              {"bytes", "unseen_tx_percent", "unmined_tx_percent", "shared_tx_percent"});
   return keys;
 }
 
 TransactionMix read_mix(const Table& table) {
   return {.unseen_percent = table.get("unseen_tx_percent", 0.0, 0.0, 100.0),
-          .unmined_percent = table.get("unmined_tx_percent", 0.0, 0.0, kMostUnminedPercent)};
+          .unmined_percent = table.get("unmined_tx_percent", 0.0, 0.0, kMostUnminedPercent),
+          .shared_percent = table.get("shared_tx_percent", 100.0, 0.0, 100.0)};
 }
 
 BlockSeries read_series(const Table& table) {
   BlockSeries series{.count = table.at("count").between(1U, kMostBlocks),
                      .bytes = read_block_bytes(table).value_or(kDefaultBlockBytes),
                      .poisson = read_choice(table, "arrival", {"fixed", "poisson"}, false),
+                     .steady = read_choice(table, "tx_arrival", {"burst", "steady"}, false),
+                     .rival_percent = table.get("rival_percent", 0.0, 0.0, 100.0),
                      .transactions = read_mix(table)};
-  if (series.count > 1 || table.find("interval_s")) {
+  if (const auto spread = table.find("tx_spread_s")) {
+    if (!series.steady) spread->fail("needs tx_arrival = \"steady\"");
+    series.spread = read_seconds(*spread);
+  }
+  if (series.steady) {
+    series.interval = read_seconds(table.at("interval_s"), 0.001);
+  } else if (series.count > 1 || table.find("interval_s")) {
     series.interval = read_seconds(table.at("interval_s"));
   }
   if (to_seconds(series.interval) * series.count > kLongestSeconds) {
@@ -221,8 +231,9 @@ ListedBlock read_block(const Table& table, const Scenario& scenario, int index) 
 }
 
 void read_blocks(const Table& top, Scenario& scenario) {
-  const std::optional<Table> series =
-      top.table("blocks", block_keys({"count", "interval_s", "arrival"}));
+  const std::optional<Table> series = top.table(
+      "blocks",
+      block_keys({"count", "interval_s", "arrival", "tx_arrival", "tx_spread_s", "rival_percent"}));
   std::vector<ListedBlock> listed;
   for (const Table& table :
        top.tables("block", block_keys({"at_s", "pool", "parent", "via", "invalid"}))) {

@@ -53,6 +53,7 @@ inline constexpr size_t kDefaultBlockBytes = 1'500'000;
 struct TransactionMix {
   double unseen_percent = 0;
   double unmined_percent = 0;
+  double shared_percent = 100;  // With the other blocks on the same parent.
 };
 
 struct BlockSeries {
@@ -60,6 +61,10 @@ struct BlockSeries {
   size_t bytes = kDefaultBlockBytes;
   Duration interval{};
   bool poisson = false;
+  // Transactions arrive at `bytes` an interval, and each block takes the oldest that wait.
+  bool steady = false;
+  Duration spread = 2s;  // Then each pool gets them up to this much later than the miner.
+  double rival_percent = 0;
   TransactionMix transactions;
 };
 
@@ -70,6 +75,8 @@ struct ListedBlock {
   std::optional<int> parent;  // -1: the chain before the first block.
   std::vector<uint32_t> via;
   TransactionMix transactions;
+  bool rival = false;              // Of the block before it, so another pool mines it.
+  std::optional<Span> arrivals;    // Of its transactions, if they come steadily.
   std::vector<miner::Flaw> flaws;  // Empty: valid. Otherwise one of them is drawn.
 };
 

@@ -72,6 +72,9 @@ enum class Fate : uint8_t {
 // is asked about once, as it comes to the receiver.
 using Fates = std::function<Fate(ClientId client, uint32_t address, Peer, Direction)>;
 
+// Two fractions from 0 to 1. Called from several threads at once.
+using PartOfBlock = std::function<std::pair<double, double>(ClientId pool)>;
+
 enum class Cut : uint8_t {
   none,
   drop,

@@ -366,12 +366,18 @@ void Shard::submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions
   ports_.flush();
 }
 
-void Shard::send_ahead(std::span<const LooseTx> transactions, const KnownBlock* of) {
+void Shard::send_ahead(std::span<const LooseTx> transactions, const KnownBlock* of,
+                       const PartOfBlock& part) {
   std::vector<ledger::TxPtr> held;
   for (Station& station : stations_) {
     if (!station.spec.pool_key || !station.hosted) continue;
+    const auto [from, to] = part ? part(station.id) : std::pair(0.0, 1.0);
+    const auto at = [&](double fraction) {
+      return transactions.begin() + std::lround(fraction * std::ssize(transactions));
+    };
     held.clear();
-    shared_.share_of(station.id).for_block(of).add_share(transactions, held);
+    shared_.share_of(station.id).for_block(of).add_share({at(from), at(to)}, held);
+    if (held.empty()) continue;
     now_ = monotonic_now();
     station.client()->send_ahead(held, now_);
     advance_soon(station);

@@ -35,7 +35,8 @@ class Shard {
   void start(uint32_t index, Instant at);
   void submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions options);
   // `of` is the block that they travel ahead of, if any.
-  void send_ahead(std::span<const LooseTx> transactions, const KnownBlock* of = nullptr);
+  void send_ahead(std::span<const LooseTx> transactions, const KnownBlock* of = nullptr,
+                  const PartOfBlock& part = {});
   void set_fates(Fates fates) { fates_ = std::move(fates); }
   void cut(uint32_t index, Cut cut) { stations_[index].cut = cut; }
   void rebind(uint32_t index);

@@ -192,10 +192,10 @@ void Swarm::join(std::span<const ClientId> clients) {
                        [](Shard& shard, uint32_t index) { shard.start(index, monotonic_now()); });
 }
 
-void Swarm::send_ahead(const ledger::Hash& block) {
+void Swarm::send_ahead(const ledger::Hash& block, const PartOfBlock& part) {
   const KnownBlock* known = impl_->shared.blocks.find(block);
   if (known == nullptr) throw InputError("block {} was not made known to the swarm", block.hex());
-  impl_->post_to_all([known](Shard& shard) { shard.send_ahead(known->ahead, known); });
+  impl_->post_to_all([known, part](Shard& shard) { shard.send_ahead(known->ahead, known, part); });
 }
 
 void Swarm::send_others_ahead() {

@@ -39,7 +39,8 @@ class Swarm {
   void join(std::span<const ClientId> clients);
 
   // Every pool sends ahead its share of a known block's transactions.
-  void send_ahead(const ledger::Hash& block);
+  // With `part`, only those from one fraction of them to another, which may differ by pool.
+  void send_ahead(const ledger::Hash& block, const PartOfBlock& part = {});
   // The same with Setup::other_transactions.
   void send_others_ahead();
   // Transactions that pools are still trying to send ahead.

@@ -107,5 +107,27 @@ TEST(Miner, SiblingsShareTransactionsUnlessTheirVariantsDiffer) {
   EXPECT_EQ(miner.tip(), blocks[0].hash);
 }
 
+TEST(Miner, ARivalSharesAllButItsOwnTransactions) {
+  Miner miner(ledger::ChainParams::tessera(), {.block_bytes = 200'000, .spare_bytes = 20'000});
+  const Mined first = miner.mine({.bytes = 200'000});
+  const Mined rival =
+      miner.mine({.parent = first.header.parent, .bytes = 200'000, .own_bytes = 20'000});
+  std::map<ledger::OutPoint, ledger::Hash> spenders;
+  for (const ledger::TxPtr& tx : loose_transactions(*first.block)) {
+    for (const auto& input : ledger::fields_of(tx->bytes()).inputs)
+      spenders[input.spends] = tx->txid();
+  }
+  size_t shared = 0;
+  size_t conflicts = 0;
+  for (const ledger::TxPtr& tx : loose_transactions(*rival.block)) {
+    const auto found = spenders.find(ledger::fields_of(tx->bytes()).inputs[0].spends);
+    if (found != spenders.end())
+      (found->second == tx->txid() ? shared : conflicts) += tx->bytes().size();
+  }
+  EXPECT_EQ(rival.bytes.size(), 200'000);
+  EXPECT_NEAR(shared, 180'000, 3'000);
+  EXPECT_LT(conflicts, 3'000);  // The last few shared ones are cut to fit.
+}
+
 }  // namespace
 }  // namespace tessera::miner

@@ -149,5 +149,30 @@ TEST(Reach, PathsFollowTheRoutingModel) {
   EXPECT_EQ(cut_off, plan.hijacks.at(0).report().cut_off.size());
 }
 
+TEST(Series, SteadyTransactionsAreMinedOnceInOrderAndNeverBeforeTheyAppear) {
+  const Plan plan = plan_of(R"(relays = 1
+      nodes = 1
+      pools = 9
+      blocks = {count = 200, bytes = 100000, interval_s = 10, arrival = "poisson", tx_arrival = "steady", rival_percent = 25, shared_tx_percent = 90})");
+  EXPECT_NEAR(plan.blocks.size(), 250, 20);
+  Duration taken_until = -15s;
+  const PlannedBlock* before = nullptr;
+  for (const PlannedBlock& block : plan.blocks) {
+    EXPECT_LE(block.arrivals.end, block.at);
+    EXPECT_NEAR(block.bytes, 10'000 * to_seconds(block.arrivals.length()), 1);
+    if (before && before->height == block.height) {
+      EXPECT_EQ(block.parent, before->parent);
+      EXPECT_NE(block.pool, before->pool);
+      EXPECT_EQ(block.transactions.shared_percent, 90);
+    } else {
+      EXPECT_EQ(block.arrivals.begin, std::exchange(taken_until, block.arrivals.end));
+    }
+    before = &block;
+  }
+  EXPECT_EQ(plan.blocks.back().height, 200);
+  EXPECT_EQ(plan.largest_block(), 100'000);
+  EXPECT_NE(plan.clients[1].tx_lag, plan.clients[2].tx_lag);
+}
+
 }  // namespace
 }  // namespace tessera::scenario
