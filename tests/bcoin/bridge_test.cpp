@@ -114,6 +114,13 @@ TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   ASSERT_TRUE(eventually([&] { return site.metric("received_bytes_total") > bytes_before; }));
   EXPECT_LT(site.metric("received_bytes_total") - bytes_before, mined.bytes.size() / 4);
   EXPECT_TRUE(eventually([&] { return site.metric("node_delay_seconds_count") > delays_before; }));
+
+  // The node filled that block in from its mempool, and must ask for the next one's transactions.
+  EXPECT_EQ(site.node.last_block_message(), "cmpctblock");
+  const miner::Mined unheard_of = miner.mine({.bytes = 5000});
+  EXPECT_EQ(pool.submitblock(unheard_of.bytes), nullptr);
+  ASSERT_TRUE(site.node.reaches(unheard_of.hash.hex()));
+  EXPECT_EQ(site.node.last_block_message(), "blocktxn");
 }
 
 }  // namespace

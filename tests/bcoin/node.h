@@ -3,6 +3,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <regex>
 
 #include "client_cli/rig.h"
 #include "rpc/json_rpc.h"
@@ -41,6 +42,15 @@ class Node {
     }
   }
   void stop() { child_.reset(); }
+
+  // The last message about a block that its peer has sent, such as "cmpctblock".
+  std::string last_block_message() const {
+    const std::string out = child_->out();
+    std::smatch found;
+    const std::string end = out.substr(out.size() - std::min<size_t>(out.size(), 500));
+    std::regex_search(end, found, std::regex(R"([\s\S]*\n(block|cmpctblock|blocktxn)\n)"));
+    return found[1];
+  }
 
   // Where it looks for its only peer.
   std::string peer_port() const { return peer_port_.text(); }

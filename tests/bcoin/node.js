@@ -28,6 +28,9 @@ async function start(rpcPort, peerPort) {
     only: [`127.0.0.1:${peerPort}`],
   });
   node.on('error', /** @param {Error} error */ (error) => console.error(error.message));
+  node.pool.on('packet', /** @param {{cmd: string}} packet */ (packet) => {
+    if (packet.cmd.includes('block')) console.log(packet.cmd);
+  });
   await node.open();
   await node.connect();
   node.startSync();

@@ -7,9 +7,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tessera::bridge;
   static const auto kChain =
       miner::Miner(ledger::ChainParams::regtest(), {.block_bytes = 2000}).prefix();
-  constexpr std::array kCommands{"version",    "verack",    "sendheaders", "ping", "pong",
-                                 "getheaders", "getblocks", "getdata",     "inv",  "notfound",
-                                 "tx",         "block",     "headers"};
+  constexpr std::array kCommands{"version", "verack",     "sendheaders", "ping",
+                                 "pong",    "getheaders", "getblocks",   "getdata",
+                                 "inv",     "notfound",   "tx",          "block",
+                                 "headers", "sendcmpct",  "cmpctblock",  "getblocktxn"};
   Stage stage;
   stage.shake_hands();
   try {
@@ -29,6 +30,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       if (step == 26) {
         stage.extend(kChain[stage.view.tip().height % 8]->header());
         stage.peer.on_tip(stage.now);
+      }
+      if (step == 28) stage.peer.on_unavailable(block->hash());
+      if (step == 29 && stage.view.find(block->hash())) {
+        stage.view.add_block(block, *stage.view.find(block->hash()));
+        Bytes request(block->hash().bytes.begin(), block->hash().bytes.end());
+        append(request, in.take(number / 8));
+        stage.say("getblocktxn", request);
       }
       if (step == 27 && !stage.submitted.empty()) {
         const auto state = static_cast<client::SubmitResult::State>(number % 3);

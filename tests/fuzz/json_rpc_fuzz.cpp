@@ -1,6 +1,6 @@
 // Any request from pool software gets an answer that a JSON-RPC client can read, and any text from
 // a validating node is an answer or none.
-#include "bridge/pool_rpc.h"
+#include "bridge/pool_call.h"
 #include "rpc/json_rpc.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -11,8 +11,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string as_block =
       R"({"method":"submitblock","params":[")" + to_hex({data, size}) + "\"]}";
   for (const std::string& body : {text, as_block}) {
-    const bridge::PoolCall call(body, kChain);
-    assert(rpc::parse_answer((call.block() ? call.answer({}) : call.refusal()).body));
+    const bridge::PoolRequest request(body, kChain);
+    for (const bridge::PoolCall& call : request.calls) {
+      assert(!!call.block + !call.for_node.empty() + call.refusal.has_value() == 1);
+      assert(rpc::parse_answer(call.refusal.value_or(call.answer({}, false)).body));
+    }
   }
   return 0;
 }

@@ -1,1 +1,1 @@
-tessera_library(bridge tessera_runner tessera_rpc spdlog::spdlog)
+tessera_library(bridge tessera_notify tessera_rpc spdlog::spdlog)

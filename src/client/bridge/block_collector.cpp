@@ -41,6 +41,7 @@ void BlockCollector::forget(const ledger::Hash& block) {
 }
 
 void BlockCollector::on_announced(const ledger::Hash& block) {
+  node_work_ = std::max(node_work_, work_at(block).value_or(ledger::Work{}));
   if (!relays_.in_step()) {
     want(block, {});
   } else if (is_new(block)) {
@@ -64,6 +65,7 @@ void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
     }
     if (rejected_.contains(hash)) return;
     last_listed_ = {hash, parent_work.value_or(ledger::Work{}) + ledger::work_of(header.bits)};
+    node_work_ = std::max(node_work_, last_listed_->work);
     want(hash, last_listed_->work);
   }
   more_to_list_ |= headers.size() == kMaxHeaders;
@@ -124,7 +126,9 @@ void BlockCollector::advance(Instant now) {
 }
 
 void BlockCollector::compare(Instant now) {
-  Locator locator{relays_.chain().locator()};
+  // Asked from below the tip, a node that has the tip says so.
+  const ChainView& chain = relays_.chain();
+  Locator locator{chain.locator(node_work_ < chain.tip().work ? 1 : 0)};
   if (more_to_list_ && last_listed_)
     locator.hashes.insert(locator.hashes.begin(), last_listed_->hash);
   node_.send("getheaders", encode(locator));
@@ -134,7 +138,7 @@ void BlockCollector::compare(Instant now) {
 
 bool BlockCollector::has_room() const {
   return pending_.size() - listed_.size() < runner::kMaxLaneBlocks &&
-         submitted_bytes_ < runner::kMaxLaneBytes;
+         submitted_bytes_ < runner::kMaxLaneBytes && relays_.has_room_to_submit();
 }
 
 void BlockCollector::request_blocks(Instant now) {

@@ -32,6 +32,10 @@ class BlockCollector {
 
   void advance(Instant now);
 
+  // Of the best block that the node has listed or announced.
+  const ledger::Work& node_work() const { return node_work_; }
+  void compare_soon() { compare_now_ = true; }
+
  private:
   enum class Stage : uint8_t { listed, requested, submitted };
   struct Pending {
@@ -61,6 +65,7 @@ class BlockCollector {
   std::deque<ledger::Hash> requested_;
   size_t submitted_bytes_ = 0;
   Instant progressed_{};
+  ledger::Work node_work_;
 
   // The last header that the node listed. A comparison goes on from it while there is more.
   std::optional<Listed> last_listed_;

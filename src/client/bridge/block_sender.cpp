@@ -14,10 +14,11 @@ constexpr size_t kEnoughBacklog = size_t{1} << 20;
 constexpr size_t kMaxTimings = 16;
 constexpr Duration kRefetchAfter = 2s;
 
-// The ping that follows a block carries part of its hash.
-uint64_t nonce_for(const ledger::Hash& block) { return Reader(block.bytes).get<uint64_t>(); }
-
 }  // namespace
+
+void BlockSender::on_compact_mode(const CompactMode& mode) {
+  if (mode.version == CompactMode::kVersion) compact_ = mode;
+}
 
 void BlockSender::on_getheaders(const Locator& locator) {
   const ChainView& chain = relays_.chain();
@@ -33,22 +34,53 @@ void BlockSender::on_getblocks(const Locator& locator) {
 
 void BlockSender::on_getdata(const std::vector<Item>& items, Instant now) {
   if (requested_.empty()) progressed_ = now;
+  const ChainView& chain = relays_.chain();
   std::vector<Item> missing;
   for (const Item& item : items) {
-    const Entry* entry = item.kind() == Item::kBlock ? relays_.chain().find(item.hash) : nullptr;
-    if (entry != nullptr && entry->parent != nullptr) {
-      requested_.push_back(item);
-    } else {
+    const bool is_block = item.kind() == Item::kBlock || item.kind() == Item::kCompactBlock;
+    const Entry* entry = is_block ? chain.find(item.hash) : nullptr;
+    if (entry == nullptr || entry->parent == nullptr) {
       missing.push_back(item);
+      continue;
+    }
+    if (Timing* timing = timing_of(item.hash)) timing->ping.reset();
+    const bool only_the_tip = items.size() == 1 && entry == &chain.tip();
+    if (chain.body(item.hash) && (only_the_tip || !in_turn_.contains(entry->parent->hash))) {
+      requested_.insert(requested_.begin() + ahead_++, item);
+    } else {
+      requested_.push_back(item);
+      in_turn_.insert(item.hash);
     }
   }
   if (requested_.size() > kMaxInventory) throw Hangup("it asks for too many blocks at once");
   if (!missing.empty()) node_.send("notfound", encode(missing));
 }
 
+void BlockSender::on_missing_transactions(const MissingTransactions& missing, Instant now) {
+  const ledger::BlockPtr block = relays_.chain().body(missing.block);
+  // BIP 152 allows the whole block as an answer, for one that is no longer new.
+  if (!block) return on_getdata({{Item::kBlock | Item::kWithWitnesses, missing.block}}, now);
+  const std::optional<Bytes> answer = encode_transactions(*block, missing.positions);
+  if (!answer) throw Hangup("it asks for transactions beyond the end of a block");
+  node_.send("blocktxn", *answer);
+  await_processing(missing.block);
+}
+
+BlockSender::Timing* BlockSender::timing_of(const ledger::Hash& block) {
+  const auto timing = std::ranges::find(timings_, block, &Timing::block);
+  return timing == timings_.end() ? nullptr : &*timing;
+}
+
+// A node handles a peer's messages in order, so the pong comes when it has processed the block, or
+// after it has asked for more of it.
+void BlockSender::await_processing(const ledger::Hash& block) {
+  if (Timing* timing = timing_of(block)) {
+    node_.send("ping", bytes_of(timing->ping.emplace(salt_ + ++pings_)));
+  }
+}
+
 void BlockSender::on_pong(uint64_t nonce, Instant now) {
-  const auto timing =
-      std::ranges::find(timings_, nonce, [](const Timing& each) { return nonce_for(each.block); });
+  const auto timing = std::ranges::find(timings_, std::optional(nonce), &Timing::ping);
   if (timing == timings_.end()) return;
   relays_.record_delay(now - timing->since);
   timings_.erase(timing);
@@ -58,17 +90,19 @@ void BlockSender::announce_tip(std::optional<Instant> since) {
   const ChainView& chain = relays_.chain();
   const Entry& tip = chain.tip();
   if (tip.parent == nullptr) return;
-  std::vector<const Entry*> entries;
-  if (announced_ != nullptr) entries = chain.after({{announced_->hash}}, kMaxAnnounced);
-  if (!entries.empty() && entries.back() == &tip) {
-    announce(entries);
-  } else {
-    send_inventory({&tip});  // The node finds the way there by itself.
-  }
-  announced_ = &tip;
-  if (!since) return;
-  timings_.push_back({tip.hash, *since});
+  if (since) timings_.push_back({tip.hash, *since});
   if (timings_.size() > kMaxTimings) timings_.pop_front();
+  std::vector<const Entry*> entries;
+  if (announced_) entries = chain.after({{*announced_}}, kMaxAnnounced);
+  announced_ = tip.hash;
+  const ledger::BlockPtr body = chain.body(tip.hash);
+  if (entries.empty() || entries.back() != &tip) {
+    send_inventory({&tip});  // The node finds the way there by itself.
+  } else if (compact_ && compact_->high_bandwidth && since && body && entries.size() == 1) {
+    send_block({Item::kCompactBlock, tip.hash}, *body);
+  } else {
+    announce(entries);
+  }
 }
 
 void BlockSender::announce_side_block(const Entry& entry) { announce({&entry}); }
@@ -91,15 +125,19 @@ void BlockSender::send_headers(const std::vector<const Entry*>& entries) {
 }
 
 void BlockSender::on_block(const ledger::BlockPtr& block) {
-  if (const auto slot = window_.find(block->hash()); slot != window_.end()) slot->second = block;
+  if (const auto slot = window_.find(block->hash()); slot != window_.end()) slot->second = {block};
+}
+
+void BlockSender::on_unavailable(const ledger::Hash& block) {
+  if (const auto slot = window_.find(block); slot != window_.end()) slot->second.unavailable = true;
 }
 
 void BlockSender::fill_window() {
   for (size_t i = 0; i < std::min(requested_.size(), kWindow); ++i) {
-    const ledger::Hash& hash = requested_[i].hash;
-    if (window_.contains(hash)) continue;
-    window_[hash] = relays_.chain().body(hash);
-    if (!window_[hash]) relays_.fetch(hash);
+    const auto [slot, is_new] = window_.try_emplace(requested_[i].hash);
+    if (!is_new) continue;
+    slot->second.block = relays_.chain().body(slot->first);
+    if (!slot->second.block) relays_.fetch(slot->first);
   }
 }
 
@@ -107,33 +145,49 @@ void BlockSender::advance(Instant now) {
   // The client gives up on a block that no relay has at present.
   if (now - std::max(progressed_, refetched_) >= kRefetchAfter) {
     refetched_ = now;
-    std::erase_if(window_, [](const auto& slot) { return !slot.second; });
+    std::erase_if(window_, [](const auto& slot) { return !slot.second.is_settled(); });
   }
   while (!requested_.empty()) {
     fill_window();
     const Item item = requested_.front();
-    const ledger::BlockPtr block = window_.at(item.hash);
-    if (!block && now - progressed_ > kFetchPatience) {
+    const Slot slot = window_.at(item.hash);
+    if (!slot.is_settled() && now - progressed_ > kFetchPatience) {
       throw Hangup(fmt::format("no relay supplies block {}, which it asked for", item.hash.hex()));
     }
-    if (!block || node_.backlog() >= kEnoughBacklog) return;
+    if (!slot.is_settled() || node_.backlog() >= kEnoughBacklog) return;
     requested_.pop_front();
     window_.erase(item.hash);
-    progressed_ = now;
-    send_block(item, *block);
+    if (ahead_ > 0) {
+      --ahead_;
+    } else {
+      in_turn_.erase(item.hash);
+      progressed_ = now;
+    }
+    slot.block ? send_block(item, *slot.block) : refuse(item);
   }
 }
 
+void BlockSender::refuse(const Item& item) {
+  node_.send("notfound", encode(std::vector{item}));
+  if (std::exchange(warned_of_pruning_, true)) return;
+  relays_.warn(
+      fmt::format("asks for block {}, which no relay holds any more; it needs another peer "
+                  "for the old blocks",
+                  item.hash.hex()));
+}
+
 void BlockSender::send_block(const Item& item, const ledger::Block& block) {
-  if ((item.type & Item::kWithWitnesses) != 0) {
+  const bool is_compact = item.kind() == Item::kCompactBlock;
+  // No node still has the transactions of an older block.
+  if (is_compact && relays_.chain().body(item.hash)) {
+    const uint64_t nonce = salt_ ^ Reader(item.hash.bytes).get<uint64_t>();
+    node_.send("cmpctblock", encode_compact(block, nonce));
+  } else if (is_compact || (item.type & Item::kWithWitnesses) != 0) {
     node_.send("block", block.bytes());
   } else {
     node_.send("block", without_witnesses(block));
   }
-  // A node handles a peer's messages in order, so the pong comes when the block is processed.
-  if (std::ranges::find(timings_, item.hash, &Timing::block) != timings_.end()) {
-    node_.send("ping", bytes_of(nonce_for(item.hash)));
-  }
+  await_processing(item.hash);
   if (continue_after_ == item.hash) {
     continue_after_.reset();
     send_inventory({&relays_.chain().tip()});

@@ -1,11 +1,14 @@
-// From the relays to one node: announces blocks, and answers the node's requests in their order.
+// From the relays to one node: announces blocks, and answers the node's requests.
 //
 // Bodies that the bridge no longer holds are fetched from the relays a window ahead of the node, so
-// a node that is years behind costs no more memory than one that is an hour behind.
+// a node that is years behind costs no more memory than one that is an hour behind. Those are sent
+// in the order asked. A new block goes ahead of them, unless it is the next in their chain.
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "bridge/compact_block.h"
 #include "bridge/ports.h"
 
 namespace tessera::bridge {
@@ -17,19 +20,24 @@ class BlockSender {
   // After this the node is better off asking its other peers, which only a hangup makes it do.
   static constexpr Duration kFetchPatience = 60s;
 
-  BlockSender(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
+  // `salt` makes the short ids of compact blocks unlike those of other senders.
+  BlockSender(NodePort& node, RelayPort& relays, uint64_t salt)
+      : node_(node), relays_(relays), salt_(salt) {}
 
-  // From the node.
+  // From the node. All may throw Hangup.
   void prefer_headers() { prefers_headers_ = true; }
+  void on_compact_mode(const CompactMode& mode);
   void on_getheaders(const Locator& locator);
   void on_getblocks(const Locator& locator);
   void on_getdata(const std::vector<Item>& items, Instant now);
+  void on_missing_transactions(const MissingTransactions& missing, Instant now);
   void on_pong(uint64_t nonce, Instant now);
 
-  // From the relays. `since` is when the bridge had the tip, if its delay is to be measured.
+  // From the relays. `since` is when the bridge had the tip, if that is news to the node.
   void announce_tip(std::optional<Instant> since);
   void announce_side_block(const ledger::Entry& entry);
   void on_block(const ledger::BlockPtr& block);
+  void on_unavailable(const ledger::Hash& block);
 
   // Sends what the node has room for. Throws Hangup.
   void advance(Instant now);
@@ -38,25 +46,41 @@ class BlockSender {
   struct Timing {
     ledger::Hash block;
     Instant since;
+    std::optional<uint64_t> ping;  // The one whose pong ends it.
+  };
+  struct Slot {
+    ledger::BlockPtr block;  // Null while being fetched.
+    bool unavailable = false;
+
+    bool is_settled() const { return block || unavailable; }
   };
   void announce(const std::vector<const ledger::Entry*>& entries);
   void send_inventory(const std::vector<const ledger::Entry*>& entries);
   void send_headers(const std::vector<const ledger::Entry*>& entries);
   void fill_window();
+  void refuse(const Item& item);
   void send_block(const Item& item, const ledger::Block& block);
+  Timing* timing_of(const ledger::Hash& block);
+  void await_processing(const ledger::Hash& block);
 
   NodePort& node_;
   RelayPort& relays_;
+  const uint64_t salt_;
   bool prefers_headers_ = false;
-  const ledger::Entry* announced_ = nullptr;
+  std::optional<CompactMode> compact_;
+  std::optional<ledger::Hash> announced_;
   // The last block of a full answer to getblocks. A node asks for more only when told the tip.
   std::optional<ledger::Hash> continue_after_;
 
   std::deque<Item> requested_;
-  std::map<ledger::Hash, ledger::BlockPtr> window_;  // Null while being fetched.
+  ptrdiff_t ahead_ = 0;             // So many at its front have jumped the queue.
+  std::set<ledger::Hash> in_turn_;  // The others.
+  std::map<ledger::Hash, Slot> window_;
   Instant progressed_{};
   Instant refetched_{};
+  bool warned_of_pruning_ = false;
   std::deque<Timing> timings_;
+  uint64_t pings_ = 0;
 };
 
 }  // namespace tessera::bridge

@@ -1,29 +1,18 @@
 #include "bridge/bridge.h"
 
-#include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <future>
 
-#include "base/error.h"
 #include "bridge/coordinator.h"
-#include "bridge/pool_rpc.h"
-#include "rpc/credentials.h"
+#include "bridge/pool_server.h"
 
 namespace tessera::bridge {
 namespace {
 
 namespace asio = boost::asio;
-
-// Pool software gives up on a call after 10 s or more. The block is offered for longer.
-constexpr Duration kPoolPatience = 5s;
-
-// Takes the same time wherever they differ.
-bool same_secret(std::string_view a, std::string_view b) {
-  return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0;
-}
 
 std::string with_port(wire::Endpoint address, uint16_t port) {
   address.port = port;
@@ -38,10 +27,13 @@ class Bridge::Impl {
       : coordinator_(io_, std::move(client), options),
         acceptor_(io_, options.listen,
                   [this](Socket socket) { coordinator_.adopt(std::move(socket), nullptr); }) {
-    if (options.rpc) open_rpc(*options.rpc, options.rpc_credentials);
+    if (options.rpc) {
+      rpc_.emplace(io_, coordinator_, *options.rpc, options.rpc_credentials);
+      spdlog::info("taking submitblock on {}", with_port(*options.rpc, rpc_->port()));
+    }
     if (options.metrics) open_metrics(*options.metrics);
     spdlog::info("listening for nodes on {}", with_port(options.listen, acceptor_.port()));
-    for (const wire::Endpoint& node : options.connect) {
+    for (const monitor::HostPort& node : options.connect) {
       diallers_.emplace_back(io_, node, [this, index = diallers_.size()](Socket socket) {
         coordinator_.adopt(std::move(socket), &diallers_[index]);
       });
@@ -80,35 +72,6 @@ class Bridge::Impl {
     return {nullptr, [this](void*) { stop(); }};
   }
 
-  void open_rpc(const wire::Endpoint& address, const std::filesystem::path& credentials) {
-    if (credentials.empty() && !is_loopback(address)) {
-      throw InputError("--rpc {} is open to other hosts, so it needs --rpc-credentials",
-                       to_string(address));
-    }
-    const std::string expected = credentials.empty() ? "" : rpc::read_authorization(credentials);
-    const auto handle = [this, expected](const monitor::Request& request, monitor::Reply reply) {
-      if (!expected.empty() && !same_secret(request.authorization, expected)) {
-        return reply({401, "The credentials are wrong.\n"});
-      }
-      const PoolCall call(request.body, coordinator_.params());
-      if (!call.block()) return reply(call.refusal());
-      asio::post(io_, [this, call, reply = std::move(reply)] { submit(call, reply); });
-    };
-    constexpr size_t kEnvelopeBytes = 4096;
-    rpc_.emplace(
-        address, handle,
-        monitor::ServerLimits{2 * size_t{coordinator_.params().max_block_bytes} + kEnvelopeBytes,
-                              2 * kPoolPatience});
-    spdlog::info("taking submitblock on {}", with_port(address, rpc_->port()));
-  }
-
-  void submit(const PoolCall& call, const monitor::Reply& reply) {
-    const auto patience = std::make_shared<asio::steady_timer>(io_, kPoolPatience);
-    coordinator_.submit(call.block(), "pool software",
-                        [call, reply](const auto& result) { reply(call.answer(result)); });
-    patience->async_wait([patience, call, reply](auto) { reply(call.answer({})); });
-  }
-
   void open_metrics(const wire::Endpoint& address) {
     metrics_.emplace(address, [this](const monitor::Request& request, monitor::Reply reply) {
       asio::post(
@@ -133,7 +96,7 @@ class Bridge::Impl {
   Acceptor acceptor_;
   std::deque<Dialler> diallers_;
   std::optional<asio::signal_set> signals_;
-  std::optional<monitor::Server> rpc_;
+  std::optional<PoolServer> rpc_;
   std::optional<monitor::Server> metrics_;
 };
 

@@ -7,6 +7,8 @@
 #pragma once
 
 #include "bridge/protocol.h"
+#include "notify/notifier.h"
+#include "rpc/url.h"
 #include "runner/runner.h"
 
 namespace tessera::bridge {
@@ -16,12 +18,15 @@ inline constexpr std::string_view kDefaultListen = "127.0.0.1:8403";
 struct Options {
   wire::Endpoint listen = *wire::parse_endpoint(kDefaultListen);
   // Nodes to connect to, again and again.
-  std::vector<wire::Endpoint> connect;
+  std::vector<monitor::HostPort> connect;
   // Default: Bitcoin's on regtest, and otherwise that of each node's first message.
   std::optional<Magic> magic;
   std::optional<wire::Endpoint> rpc;
   std::filesystem::path rpc_credentials;
+  std::optional<rpc::Url> node_rpc;
+  std::filesystem::path node_rpc_credentials;
   std::optional<wire::Endpoint> metrics;
+  notify::Options notify;
   // With a pool's key: also send ahead what a node has not announced.
   bool send_all_transactions = false;
 };

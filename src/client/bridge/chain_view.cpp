@@ -37,11 +37,11 @@ ledger::BlockPtr ChainView::body(const ledger::Hash& hash) const {
   return found == bodies_.end() ? nullptr : *found;
 }
 
-std::vector<ledger::Hash> ChainView::locator() const {
+std::vector<ledger::Hash> ChainView::locator(uint64_t depth) const {
   constexpr size_t kDense = 10;
   std::vector<ledger::Hash> hashes;
   uint64_t step = 1;
-  for (uint64_t depth = 0; depth < tip_->height - root_->height; depth += step) {
+  for (; depth < tip_->height - root_->height; depth += step) {
     hashes.push_back(HeaderTree::ancestor(tip_, tip_->height - depth)->hash);
     if (hashes.size() >= kDense) step *= 2;
   }

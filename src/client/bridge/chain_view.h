@@ -25,8 +25,8 @@ class ChainView {
   // Null if the body is not kept.
   ledger::BlockPtr body(const ledger::Hash& hash) const;
 
-  // Hashes from the tip to the root, ever more thinly.
-  std::vector<ledger::Hash> locator() const;
+  // Hashes of the tip's chain, from `depth` below the tip to the root, ever more thinly.
+  std::vector<ledger::Hash> locator(uint64_t depth) const;
   // The blocks of the tip's chain that the locator's sender lacks, oldest first, up to its stop.
   std::vector<const ledger::Entry*> after(const Locator& locator, size_t most) const;
 

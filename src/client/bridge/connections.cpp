@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
 #include "base/error.h"
 #include "net/udp.h"
 
@@ -42,26 +46,26 @@ void Acceptor::accept() {
   });
 }
 
-Dialler::Dialler(asio::io_context& io, const wire::Endpoint& address, SocketHandler on_socket)
-    : address_(address), socket_(io), pause_(io), on_socket_(std::move(on_socket)) {
-  dial();
+Dialler::Dialler(asio::io_context& io, monitor::HostPort address, SocketHandler on_socket)
+    : io_(io), address_(std::move(address)), on_socket_(std::move(on_socket)) {
+  co_spawn(io_, dial(0s), asio::detached);
 }
 
-void Dialler::dial() {
-  socket_ = Socket(pause_.get_executor());
-  socket_.async_connect(to_tcp(address_), [this](Error error) {
-    if (error && !warned_) {
-      spdlog::warn("cannot reach the node at {}: {}; trying again every second",
-                   to_string(address_), error.message());
+void Dialler::redial() { co_spawn(io_, dial(kPause), asio::detached); }
+
+asio::awaitable<void> Dialler::dial(Duration pause) {
+  asio::steady_timer timer(io_, pause);
+  for (bool warned = false;; timer.expires_after(kPause)) {
+    co_await timer.async_wait(asio::use_awaitable);
+    try {
+      Socket socket = co_await monitor::dial(address_);
+      co_return on_socket_(std::move(socket));
+    } catch (const boost::system::system_error& error) {
+      if (std::exchange(warned, true)) continue;
+      spdlog::warn("cannot reach the node at {}: {}; trying again every second", address_.text(),
+                   error.code().message());
     }
-    warned_ = error.failed();
-    error ? redial() : on_socket_(std::move(socket_));
-  });
-}
-
-void Dialler::redial() {
-  pause_.expires_after(kPause);
-  pause_.async_wait([this](Error) { dial(); });
+  }
 }
 
 }  // namespace tessera::bridge

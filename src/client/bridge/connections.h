@@ -5,6 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "monitor/dial.h"
 #include "wire/endpoint.h"
 
 namespace tessera::bridge {
@@ -31,18 +32,16 @@ class Acceptor {
 // Tries until it has one connection. Then it rests until redial().
 class Dialler {
  public:
-  Dialler(boost::asio::io_context& io, const wire::Endpoint& address, SocketHandler on_socket);
+  Dialler(boost::asio::io_context& io, monitor::HostPort address, SocketHandler on_socket);
 
   void redial();
 
  private:
-  void dial();
+  boost::asio::awaitable<void> dial(Duration pause);
 
-  const wire::Endpoint address_;
-  Socket socket_;
-  boost::asio::steady_timer pause_;
+  boost::asio::io_context& io_;
+  const monitor::HostPort address_;
   SocketHandler on_socket_;
-  bool warned_ = false;
 };
 
 }  // namespace tessera::bridge

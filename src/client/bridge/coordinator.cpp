@@ -72,11 +72,12 @@ class Coordinator::Node : public RelayPort {
     coordinator_.node_delay_.Observe(to_seconds(delay));
   }
 
+  bool has_room_to_submit() const override { return coordinator_.submitted_.has_room(); }
+
   void submit(ledger::BlockPtr block, bool in_order) override {
-    auto done = [&coordinator = coordinator_, id = id_](const client::SubmitResult& result) {
-      coordinator.drive(id, [&](Peer& each) { each.on_submitted(result, monotonic_now()); });
-    };
-    coordinator_.submit_in(in_order ? id_ : ++coordinator_.last_id_, std::move(block), name, done);
+    const Quota::Share share = coordinator_.submitted_.take(block->bytes().size());
+    coordinator_.submit_in(in_order ? id_ : ++coordinator_.last_id_, std::move(block), name,
+                           std::bind_front(&Coordinator::tell_node, &coordinator_, id_, share));
   }
 
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
@@ -99,7 +100,7 @@ class Coordinator::Node : public RelayPort {
   void hand_over_transactions() {
     coordinator_.transactions_ += received_.size();
     coordinator_.sent_ahead_ += ahead_.size();
-    coordinator_.runner_.add_transactions(std::exchange(received_, {}));
+    coordinator_.runner_.add_transactions(std::exchange(received_, {}), id_);
     if (!ahead_.empty()) coordinator_.runner_.send_ahead(std::exchange(ahead_, {}));
   }
 
@@ -118,19 +119,23 @@ Coordinator::Coordinator(asio::io_context& io, runner::Options client, const Opt
       is_pool_(client.pool_key.has_value()),
       send_all_transactions_(options.send_all_transactions),
       nonce_(Reader(wire::SecretKey::random_seed()).get<uint64_t>()),
+      notifier_(options.notify, {}),
       runner_(std::move(client), *this, runner::Runner::Delivery::at_once),
       chain_(runner_.root()),
       node_delay_(add_histogram(registry_, "tessera_bridge_node_delay_seconds",
                                 "From the bridge holding a new tip to a node having processed it")),
       save_time_(add_histogram(registry_, "tessera_bridge_save_seconds",
                                "From the bridge holding a block to two relays having saved it")) {
+  if (options.node_rpc) {
+    node_rpc_.emplace(io.get_executor(), *options.node_rpc, options.node_rpc_credentials);
+  }
   tick();
 }
 
 Coordinator::~Coordinator() = default;
 
 void Coordinator::adopt(Socket socket, Dialler* dialler) {
-  if (dialler == nullptr && nodes_.size() >= kMaxNodes) {
+  if (dialler == nullptr && !make_room_for_node()) {
     return spdlog::warn("{} is refused: {} nodes are connected", name_of(socket), nodes_.size());
   }
   const uint64_t id = ++last_id_;
@@ -149,6 +154,16 @@ void Coordinator::adopt(Socket socket, Dialler* dialler) {
   };
   node.link->start({on_message, [this, id] { drive(id, {}); },
                     [this, id](const std::string& reason) { drop(id, reason); }});
+}
+
+// Connections that say nothing must not keep a node out.
+bool Coordinator::make_room_for_node() {
+  if (nodes_.size() < kMaxNodes) return true;
+  const auto mute =
+      std::ranges::find_if(nodes_, [](const auto& node) { return !node.second->peer->ready(); });
+  if (mute == nodes_.end()) return false;
+  drop(mute->first, "it has not finished the handshake, and another node needs its place");
+  return true;
 }
 
 void Coordinator::drive(uint64_t node, const std::function<void(Peer&)>& action) {
@@ -186,7 +201,11 @@ void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& e
       peer.on_block(block);
       if (is_side) peer.on_side_block(entry);
     });
+    // Older ones are only passing through, for a node that catches up.
+    const bool is_recent = entry.height + wire::kForkWindow >= chain_.tip().height;
+    if (node_rpc_ && is_recent) node_rpc_->on_block(block, entry);
   });
+  notifier_.on_block(block, entry);
 }
 
 void Coordinator::on_tip(const ledger::Entry& entry) {
@@ -194,11 +213,14 @@ void Coordinator::on_tip(const ledger::Entry& entry) {
     chain_.set_tip(entry);
     update_in_step();
     drive_all([&](Peer& peer) { peer.on_tip(now); });
+    if (node_rpc_) node_rpc_->on_tip(entry);
     spdlog::info("tip {} at height {}", entry.hash.hex(), entry.height);
   });
+  notifier_.on_tip(entry);
 }
 
 void Coordinator::on_status(client::Status status) {
+  notifier_.on_status(status);
   asio::post(io_, [this, status] {
     status_ = status;
     spdlog::log(fresh() ? spdlog::level::info : spdlog::level::warn, "status: {}",
@@ -247,6 +269,11 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, std::string s
       std::move(block),
       [this, record](const auto& result) { asio::post(io_, [record, result] { record(result); }); },
       {}, lane);
+}
+
+void Coordinator::tell_node(uint64_t node, const Quota::Share& /*held_until_now*/,
+                            const client::SubmitResult& result) {
+  drive(node, [&](Peer& peer) { peer.on_submitted(result, monotonic_now()); });
 }
 
 bool Coordinator::claim_transaction(const ledger::Hash& txid) {

@@ -9,7 +9,9 @@
 
 #include "bridge/bridge.h"
 #include "bridge/connections.h"
+#include "bridge/node_rpc.h"
 #include "bridge/peer.h"
+#include "bridge/quota.h"
 #include "monitor/metrics.h"
 
 namespace tessera::bridge {
@@ -24,6 +26,9 @@ class Coordinator : private client::Listener {
 
   runner::Runner& runner() { return runner_; }
   const ledger::ChainParams& params() const { return roster_->chain; }
+  const ChainView& chain() const { return chain_; }
+  // Null without --node-rpc.
+  NodeRpc* node_rpc() { return node_rpc_ ? &*node_rpc_ : nullptr; }
   bool fresh() const { return status_ == client::Status::fresh; }
 
   // `dialler` is null if the node made the connection.
@@ -37,12 +42,15 @@ class Coordinator : private client::Listener {
   class Node;
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_tip_announced(const ledger::Entry& entry) override { notifier_.on_tip_announced(entry); }
   void on_tip(const ledger::Entry& entry) override;
   void on_status(client::Status status) override;
   void on_announcement(const wire::Announcement& announcement) override;
 
   void submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
                  runner::Runner::SubmitHandler done);
+  void tell_node(uint64_t node, const Quota::Share& share, const client::SubmitResult& result);
+  bool make_room_for_node();
   bool claim_transaction(const ledger::Hash& txid);
   size_t count_nodes(bool (Peer::*is)() const) const;
   void update_in_step();
@@ -59,7 +67,9 @@ class Coordinator : private client::Listener {
   const bool is_pool_;
   const bool send_all_transactions_;
   const uint64_t nonce_;
+  notify::Notifier notifier_;  // Used on the client's thread.
   runner::Runner runner_;
+  std::optional<NodeRpc> node_rpc_;
 
   ChainView chain_;
   std::optional<client::Status> status_;
@@ -68,6 +78,8 @@ class Coordinator : private client::Listener {
 
   uint64_t last_id_ = 0;  // Of nodes and lanes.
   std::map<uint64_t, std::unique_ptr<Node>> nodes_;
+  // Twice one node's, so that one alone cannot keep the others out.
+  Quota submitted_{2 * runner::kMaxLaneBytes, 16 * runner::kMaxLaneBlocks};
   // Two generations, so that forgetting the older bounds the memory.
   std::array<std::unordered_set<ledger::Hash>, 2> claimed_;
 

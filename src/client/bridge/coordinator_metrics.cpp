@@ -12,6 +12,8 @@ void Coordinator::write_metrics(monitor::Metrics& metrics) const {
   }
   metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", chain_.tip().height);
   metrics.gauge("tessera_bridge_nodes", "Connected nodes", count_nodes(&Peer::ready));
+  metrics.gauge("tessera_bridge_lagging_nodes", "Nodes that have lacked a tip for 5 s or more",
+                count_nodes(&Peer::lags));
   for (const client::RelayView& relay : client.relays) {
     const monitor::Metrics::Labels labels{{"relay", std::to_string(relay.id)}};
     metrics.gauge("tessera_bridge_relay_reachable", "1 if the relay answered lately",

@@ -27,6 +27,11 @@ void Link::start(Handlers handlers) {
   handlers_ = std::move(handlers);
   boost::system::error_code ignored;  // A dead socket fails the first read.
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  // TCP alone would try ever more rarely for a quarter of an hour, and notice late that a path is
+  // back. A node that leaves a full buffer unread for as long is dropped too.
+  constexpr int kUnacknowledgedMs = 30'000;
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMs,
+             sizeof kUnacknowledgedMs);
   read_frame();
 }
 
@@ -50,8 +55,9 @@ void Link::read_payload() {
     return handlers_.on_failure(fmt::format("it sent a message of {} bytes, and the limit is {}",
                                             frame_.size, max_message_bytes_));
   }
-  payload_.resize(frame_.size);
-  asio::async_read(socket_, asio::buffer(payload_), then(&Link::deliver));
+  // It grows as the bytes come, so a mere claim of a size costs nothing.
+  asio::async_read(socket_, asio::dynamic_buffer(payload_), asio::transfer_exactly(frame_.size),
+                   then(&Link::deliver));
 }
 
 void Link::deliver() {
@@ -61,7 +67,8 @@ void Link::deliver() {
 }
 
 void Link::send(std::string_view command, ByteView payload) {
-  if (backlog() > kMaxBacklog) throw Hangup("it does not read what it asks for");
+  if (backlog() > kMaxBacklogMessages * max_message_bytes_)
+    throw Hangup("it does not read what it asks for");
   append_plain(waiting_, Frame::of(magic_.value(), command, payload));
   append(waiting_, payload);
   if (writing_.empty()) write();
@@ -73,7 +80,7 @@ void Link::write() {
 }
 
 void Link::written() {
-  writing_.clear();
+  writing_ = Bytes();
   if (!waiting_.empty()) write();
   handlers_.on_sent();
 }

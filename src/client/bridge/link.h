@@ -15,8 +15,8 @@ class Link : public NodePort, public std::enable_shared_from_this<Link> {
     std::function<void()> on_sent;
     std::function<void(const std::string& reason)> on_failure;
   };
-  // A node that lets more than this pile up is not reading.
-  static constexpr size_t kMaxBacklog = size_t{64} << 20;
+  // A node that lets more than so many of the largest messages pile up is not reading.
+  static constexpr size_t kMaxBacklogMessages = 4;
 
   // Without `magic`, the node must speak first, and sets it.
   Link(boost::asio::ip::tcp::socket socket, std::optional<Magic> magic, size_t max_message_bytes);
@@ -24,7 +24,7 @@ class Link : public NodePort, public std::enable_shared_from_this<Link> {
   void start(Handlers handlers);
   void close();
 
-  // Throws Hangup at kMaxBacklog.
+  // Throws Hangup at kMaxBacklogMessages.
   void send(std::string_view command, ByteView payload) override;
   size_t backlog() const override { return waiting_.size() + writing_.size(); }
 

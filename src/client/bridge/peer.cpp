@@ -20,8 +20,10 @@ Peer::Peer(NodePort& node, RelayPort& relays, const PeerOptions& options, Instan
     : node_(node),
       relays_(relays),
       options_(options),
-      sender_(node, relays),
+      sender_(node, relays, options.nonce),
       collector_(node, relays),
+      transactions_(node, relays),
+      lag_(relays),
       started_(now),
       heard_(now),
       pinged_(now) {
@@ -33,18 +35,26 @@ void Peer::on_message(std::string_view command, Bytes payload, Instant now, Wall
   if (command == "version") return on_version(or_hang_up(parse_version(payload), command), wall);
   if (command == "verack") return on_verack();
   if (command == "sendheaders") return sender_.prefer_headers();
+  if (command == "sendcmpct") {
+    return sender_.on_compact_mode(or_hang_up(parse_compact_mode(payload), command));
+  }
   if (!ready_) return;
 
   const auto items = [&] { return or_hang_up(parse_items(payload), command); };
   const auto locator = [&] { return checked_chain(or_hang_up(parse_locator(payload), command)); };
-  if (command == "ping") return node_.send("pong", payload);
+  if (command == "ping") return node_.send("pong", bytes_of(Reader(payload).get<uint64_t>()));
   if (command == "pong") return sender_.on_pong(Reader(payload).get<uint64_t>(), now);
   if (command == "getheaders") return sender_.on_getheaders(locator());
   if (command == "getblocks") return sender_.on_getblocks(locator());
   if (command == "getdata") return sender_.on_getdata(items(), now);
   if (command == "inv") return on_inventory(items());
-  if (command == "notfound") return on_missing(items());
-  if (command == "tx") return on_transaction(std::move(payload));
+  if (command == "notfound") return on_missing(items(), now);
+  if (command == "tx") return transactions_.on_transaction(std::move(payload), now);
+  if (command == "cmpctblock") return on_compact_block(payload);
+  if (command == "getblocktxn") {
+    return sender_.on_missing_transactions(or_hang_up(parse_missing_transactions(payload), command),
+                                           now);
+  }
   if (command == "block") return collector_.on_block(std::move(payload), now);
   if (command == "headers") collector_.on_headers(or_hang_up(parse_headers(payload), command));
   // The protocol grows by messages that older peers ignore.
@@ -68,6 +78,8 @@ void Peer::on_version(const Version& version, WallTime wall) {
 void Peer::on_verack() {
   if (!version_ || std::exchange(ready_, true)) return;
   node_.send("sendheaders", {});
+  // The bridge serves compact blocks, and takes whole ones: a node is near.
+  node_.send("sendcmpct", encode(CompactMode{}));
   // A node that does not offer this hangs up on those who ask.
   if (options_.ask_mempool && (version_->services & Version::kAnswersMempool) != 0) {
     node_.send("mempool", {});
@@ -88,38 +100,32 @@ Locator Peer::checked_chain(Locator locator) {
 }
 
 void Peer::on_inventory(const std::vector<Item>& items) {
-  // A node need not answer, so this is bounded. Those forgotten merely count as unannounced.
-  if (asked_transactions_.size() > 4 * kMaxInventory) asked_transactions_.clear();
   const bool has_witnesses = (version_->services & Version::kServesWitnesses) != 0;
-  std::vector<Item> wanted;
   for (const Item& item : items) {
-    if (item.kind() == Item::kBlock) {
-      collector_.on_announced(item.hash);
-    } else if (item.kind() == Item::kTransaction && has_witnesses &&
-               relays_.claim_transaction(item.hash)) {
-      asked_transactions_.insert(item.hash);
-      wanted.push_back({Item::kTransaction | Item::kWithWitnesses, item.hash});
-    }
+    if (item.kind() == Item::kBlock) collector_.on_announced(item.hash);
+    if (item.kind() == Item::kTransaction && has_witnesses) transactions_.on_announced(item.hash);
   }
-  if (!wanted.empty()) node_.send("getdata", encode(wanted));
 }
 
-void Peer::on_missing(const std::vector<Item>& items) {
+void Peer::on_missing(const std::vector<Item>& items, Instant now) {
   for (const Item& item : items) {
-    asked_transactions_.erase(item.hash);
+    transactions_.on_missing(item.hash, now);
     collector_.on_missing(item.hash);
   }
 }
 
-void Peer::on_transaction(Bytes bytes) {
-  ledger::TxPtr transaction = ledger::parse_transaction(std::move(bytes));
-  if (!transaction) throw Hangup("it sent a malformed transaction");
-  const bool announced = asked_transactions_.erase(transaction->txid()) > 0;
-  relays_.add_transaction(std::move(transaction), announced);
+// The bridge asks for none, so it is only an announcement.
+void Peer::on_compact_block(ByteView payload) {
+  Reader in(payload);
+  const auto header = in.get<ledger::Header>();
+  if (!in.ok()) throw Hangup("its cmpctblock message is malformed");
+  collector_.on_headers({header});
 }
 
 void Peer::on_tip(Instant now) {
-  if (ready_) sender_.announce_tip(now);
+  if (!ready_) return;
+  const bool is_news = collector_.node_work() < relays_.chain().tip().work;
+  sender_.announce_tip(is_news ? std::optional(now) : std::nullopt);
 }
 
 void Peer::on_side_block(const ledger::Entry& entry) {
@@ -137,7 +143,9 @@ void Peer::advance(Instant now) {
     node_.send("ping", bytes_of(options_.nonce));
   }
   sender_.advance(now);
+  if (lag_.advance(collector_.node_work(), now)) collector_.compare_soon();
   collector_.advance(now);
+  transactions_.advance(now);
 }
 
 }  // namespace tessera::bridge

@@ -1,11 +1,10 @@
-// The conversation with one node: the handshake, liveness and transactions. Blocks are the business
-// of its BlockSender and its BlockCollector.
+// The conversation with one node: the handshake and liveness, and which part each message is for.
 #pragma once
-
-#include <set>
 
 #include "bridge/block_collector.h"
 #include "bridge/block_sender.h"
+#include "bridge/lag_watch.h"
+#include "bridge/transaction_collector.h"
 
 namespace tessera::bridge {
 
@@ -32,6 +31,7 @@ class Peer {
   void on_tip(Instant now);
   void on_side_block(const ledger::Entry& entry);
   void on_block(const ledger::BlockPtr& block) { sender_.on_block(block); }
+  void on_unavailable(const ledger::Hash& block) { sender_.on_unavailable(block); }
   void on_submitted(const client::SubmitResult& result, Instant now) {
     collector_.on_submitted(result, now);
   }
@@ -40,6 +40,7 @@ class Peer {
 
   // Whether the handshake is done.
   bool ready() const { return ready_; }
+  bool lags() const { return lag_.lags(); }
   // The node's, once it has said.
   const std::optional<Version>& version() const { return version_; }
 
@@ -49,14 +50,16 @@ class Peer {
   void on_verack();
   Locator checked_chain(Locator locator);
   void on_inventory(const std::vector<Item>& items);
-  void on_missing(const std::vector<Item>& items);
-  void on_transaction(Bytes bytes);
+  void on_missing(const std::vector<Item>& items, Instant now);
+  void on_compact_block(ByteView payload);
 
   NodePort& node_;
   RelayPort& relays_;
   const PeerOptions options_;
   BlockSender sender_;
   BlockCollector collector_;
+  TransactionCollector transactions_;
+  LagWatch lag_;
 
   std::optional<Version> version_;
   bool ready_ = false;
@@ -64,7 +67,6 @@ class Peer {
   const Instant started_;
   Instant heard_;
   Instant pinged_;
-  std::set<ledger::Hash> asked_transactions_;
 };
 
 }  // namespace tessera::bridge

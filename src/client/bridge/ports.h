@@ -31,8 +31,10 @@ class RelayPort {
   // Whether chain() is up to date, so that what it lacks, the relays lack too.
   virtual bool in_step() const = 0;
 
-  // The body comes through Peer::on_block.
+  // The body comes through Peer::on_block, or else Peer::on_unavailable is called.
   virtual void fetch(const ledger::Hash& block) = 0;
+  // All nodes together, gone ones too, may have only so much on its way to the relays.
+  virtual bool has_room_to_submit() const = 0;
   // The result comes through Peer::on_submitted. `in_order`: after this node's earlier blocks.
   virtual void submit(ledger::BlockPtr block, bool in_order) = 0;
   // Whether to ask the node for a transaction. Only one node is asked for each.

@@ -31,9 +31,12 @@ struct Frame {
 static_assert(Plain<Frame> && sizeof(Frame) == 24);
 
 struct Version {
-  static constexpr uint64_t kServesBlocks = 1;
+  static constexpr uint64_t kServesBlocks = 1;  // All of them.
   static constexpr uint64_t kAnswersMempool = 4;
   static constexpr uint64_t kServesWitnesses = 8;
+  // BIP 159: at least the newest kRecentBlocks.
+  static constexpr uint64_t kServesRecentBlocks = 1024;
+  static constexpr ledger::Height kRecentBlocks = 288;
 
   uint64_t services = 0;
   uint64_t nonce = 0;
@@ -46,6 +49,7 @@ std::optional<Version> parse_version(ByteView payload);
 struct Item {
   static constexpr uint32_t kTransaction = 1;
   static constexpr uint32_t kBlock = 2;
+  static constexpr uint32_t kCompactBlock = 4;  // Only in getdata.
   static constexpr uint32_t kWithWitnesses = 1U << 30;
 
   uint32_t type = 0;

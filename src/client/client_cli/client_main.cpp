@@ -58,6 +58,42 @@ class CommonFlags {
   std::vector<std::string> bind_;
 };
 
+// A port alone is on loopback.
+std::string with_host(const std::string& text) {
+  return text.find_first_not_of("0123456789") == std::string::npos ? "127.0.0.1:" + text : text;
+}
+
+wire::Endpoint tcp_address(std::string_view flag, const std::string& text) {
+  const auto address = wire::parse_endpoint(with_host(text));
+  if (!address || (address->port == 0 && !with_host(text).ends_with(":0"))) {
+    throw InputError("{} must be a port, or an address such as 127.0.0.1:8333, not {:?}", flag,
+                     text);
+  }
+  return *address;
+}
+
+void add_notify_flags(CLI::App& flags, notify::Options& options) {
+  const auto hook = [&](const std::string& name, std::string& command, const std::string& help) {
+    flags.add_option(name, command, help)->type_name("CMD");
+  };
+  hook("--on-tip", options.on_tip,
+       "Run for each tip, with TESSERA_HASH, _HEIGHT, _WORK, _PARENT and _HEADER set");
+  hook("--on-newest-tip", options.on_newest_tip, "Like --on-tip, but skips to the newest tip");
+  hook("--on-header", options.on_header, "Like --on-newest-tip, but before the body has come");
+  hook("--on-stale", options.on_stale,
+       "Run when the client turns stale or isolated, with TESSERA_STATE set");
+  // Bitcoin Core's form, tcp://ADDRESS:PORT, is taken too.
+  const auto set_zmq = [&options](const std::string& text) {
+    options.zmq = text.find("://") != std::string::npos
+                      ? text
+                      : "tcp://" + to_string(tcp_address("--zmq", text));
+  };
+  flags
+      .add_option_function<std::string>("--zmq", set_zmq,
+                                        "Publish hashblock and rawblock here, by ZeroMQ")
+      ->type_name("ADDR");
+}
+
 class Command {
  public:
   Command(CLI::App& app, const std::string& name, const std::string& description)
@@ -87,14 +123,9 @@ class FollowCommand : public Command {
     flags_
         .add_option("--mempool", follow_.mempool, "Known transactions, in hexadecimal, one a line")
         ->type_name("FILE");
-    flags_
-        .add_option("--on-tip", follow_.on_tip,
-                    "Run for each tip, with TESSERA_HASH, _HEIGHT, _WORK and _BLOCK set")
-        ->type_name("CMD");
-    flags_
-        .add_option("--on-stale", follow_.on_stale,
-                    "Run when the client turns stale or isolated, with TESSERA_STATE set")
-        ->type_name("CMD");
+    flags_.add_flag("--headers", follow_.headers,
+                    "Also print each new tip's header, before its body has come");
+    add_notify_flags(flags_, follow_.notify);
   }
 
   int run() const {
@@ -149,13 +180,11 @@ class SubmitCommand : public Command {
   std::vector<std::string> files_;
 };
 
-// A port alone is on loopback.
-wire::Endpoint tcp_address(std::string_view flag, const std::string& text) {
-  const bool only_port = text.find_first_not_of("0123456789") == std::string::npos;
-  const auto address = wire::parse_endpoint(only_port ? "127.0.0.1:" + text : text);
-  if (!address || (address->port == 0 && !only_port && !text.ends_with(":0"))) {
-    throw InputError("{} must be a port, or an address such as 127.0.0.1:8333, not {:?}", flag,
-                     text);
+monitor::HostPort node_address(const std::string& text) {
+  const auto address = monitor::HostPort::parse(with_host(text));
+  if (!address || address->port == 0) {
+    throw InputError(
+        "--connect must be a port, or a host and port such as node.example:8333, not {:?}", text);
   }
   return *address;
 }
@@ -168,7 +197,7 @@ class BridgeCommand : public Command {
         ->type_name("ADDR")
         ->capture_default_str();
     flags_.add_option("--connect", connect_, "A node to connect to; may be repeated")
-        ->type_name("ADDR");
+        ->type_name("HOST:PORT");
     flags_.add_option("--magic", magic_, "The network's message start (default: the node's own)")
         ->type_name("HEX");
     flags_.add_option("--rpc", rpc_, "Take submitblock calls from pool software here")
@@ -178,18 +207,29 @@ class BridgeCommand : public Command {
                     "Holds USER:PASSWORD for --rpc; needed beyond loopback")
         ->type_name("FILE")
         ->needs("--rpc");
+    flags_
+        .add_option("--node-rpc", node_rpc_,
+                    "Also give the node each block by submitblock, and the pool's other calls")
+        ->type_name("URL");
+    flags_
+        .add_option("--node-rpc-credentials", bridge_.node_rpc_credentials,
+                    "Holds USER:PASSWORD for --node-rpc, as a node's cookie file does")
+        ->type_name("FILE")
+        ->needs("--node-rpc");
     flags_.add_option("--metrics", metrics_, "Serve /metrics and /ready here")->type_name("ADDR");
     flags_
         .add_flag("--send-all-transactions", bridge_.send_all_transactions,
                   "Send ahead each node's whole mempool, not only what it announces")
         ->needs("--key");
-    flags_.footer("For --listen, --connect, --rpc and --metrics, a port alone means loopback.");
+    add_notify_flags(flags_, bridge_.notify);
+    flags_.footer("In these TCP addresses, a port alone means loopback.");
   }
 
   int run() {
     bridge_.listen = tcp_address("--listen", listen_);
-    for (const auto& text : connect_) bridge_.connect.push_back(tcp_address("--connect", text));
+    for (const auto& text : connect_) bridge_.connect.push_back(node_address(text));
     if (!rpc_.empty()) bridge_.rpc = tcp_address("--rpc", rpc_);
+    if (!node_rpc_.empty()) bridge_.node_rpc = rpc::parse_url(node_rpc_, "--node-rpc");
     if (!metrics_.empty()) bridge_.metrics = tcp_address("--metrics", metrics_);
     if (!magic_.empty()) {
       const Bytes bytes = from_hex(magic_).value_or(Bytes{});
@@ -210,6 +250,7 @@ class BridgeCommand : public Command {
   std::vector<std::string> connect_;
   std::string magic_;
   std::string rpc_;
+  std::string node_rpc_;
   std::string metrics_;
   bridge::Options bridge_;
 };

@@ -4,46 +4,52 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "base/error.h"
 #include "client_cli/block_file.h"
-#include "client_cli/hook.h"
+#include "client_cli/output.h"
 
 namespace tessera::client_cli {
 namespace {
 
-void print(const nlohmann::ordered_json& line) {
-  fmt::print("{}\n", line.dump());
-  checked(std::fflush(stdout), "cannot write to standard output");
-}
+// A reader that takes longer has stalled.
+constexpr Duration kReaderPatience = 250ms;
 
 class Printer : public client::Listener {
  public:
   Printer(const FollowOptions& options, std::filesystem::path blocks)
-      : options_(options), blocks_(std::move(blocks)) {
-    if (!options.on_tip.empty()) on_tip_.emplace("--on-tip", options.on_tip);
-    if (!options.on_stale.empty()) on_stale_.emplace("--on-stale", options.on_stale);
+      : options_(options), notifier_(options.notify, std::move(blocks)) {}
+
+  // It must exist while the runner runs.
+  void print_to(Output& output) { output_ = &output; }
+  bool has_printed_all() const { return output_->is_written(kReaderPatience); }
+
+  void on_tip_announced(const ledger::Entry& entry) override {
+    notifier_.on_tip_announced(entry);
+    if (!options_.headers) return;
+    print({{"event", "header"},
+           {"hash", entry.hash.hex()},
+           {"height", entry.height},
+           {"work", entry.work.hex()},
+           {"parent", entry.header.parent.hex()},
+           {"header", to_hex(bytes_of(entry.header))}});
   }
 
-  void on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& entry) override {
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override {
+    notifier_.on_block(block, entry);
     if (!options_.block_events) return;
     print({{"event", "block"}, {"hash", entry.hash.hex()}, {"height", entry.height}});
   }
 
   void on_tip(const ledger::Entry& entry) override {
-    tip_ = &entry;
     print({{"event", "tip"},
            {"hash", entry.hash.hex()},
            {"height", entry.height},
            {"work", entry.work.hex()}});
-    if (on_tip_) on_tip_->trigger(tip_variables());
+    notifier_.on_tip(entry);
   }
 
   void on_status(client::Status status) override {
     print({{"event", "status"}, {"state", to_string(status)}});
-    if (status == client::Status::fresh || !on_stale_) return;
-    Hook::Variables variables = tip_variables();
-    variables["TESSERA_STATE"] = to_string(status);
-    on_stale_->trigger(std::move(variables));
+    notifier_.on_status(status);
   }
 
   void on_announcement(const wire::Announcement& announcement) override {
@@ -57,22 +63,11 @@ class Printer : public client::Listener {
   }
 
  private:
-  Hook::Variables tip_variables() const {
-    if (tip_ == nullptr) return {};
-    Hook::Variables variables{{"TESSERA_HASH", tip_->hash.hex()},
-                              {"TESSERA_HEIGHT", std::to_string(tip_->height)},
-                              {"TESSERA_WORK", tip_->work.hex()}};
-    if (!blocks_.empty()) {
-      variables["TESSERA_BLOCK"] = absolute(runner::block_file(blocks_, tip_->hash)).string();
-    }
-    return variables;
-  }
+  void print(const nlohmann::ordered_json& line) { output_->print(line.dump()); }
 
   const FollowOptions& options_;
-  std::filesystem::path blocks_;
-  const ledger::Entry* tip_ = nullptr;
-  std::optional<Hook> on_tip_;
-  std::optional<Hook> on_stale_;
+  notify::Notifier notifier_;
+  Output* output_ = nullptr;
 };
 
 // The first SIGINT or SIGTERM stops the runner, and a second one ends the process at once.
@@ -104,10 +99,17 @@ void follow(runner::Options options, const FollowOptions& follow) {
     options.mempool_bytes = SIZE_MAX;  // Nothing is added later.
   }
   Printer printer(follow, options.blocks);
+  options.listener_is_done = [&] { return printer.has_printed_all(); };
   runner::Runner runner(std::move(options), printer);
+  Output output([&] { runner.stop(); });
+  printer.print_to(output);
   runner.add_transactions(std::move(transactions));
   const StopOnSignal signals(runner);
-  runner.run();
+  {
+    const std::shared_ptr<void> print_the_rest(nullptr, [&](void*) { output.is_written(1s); });
+    runner.run();
+  }
+  output.throw_if_failed();
 }
 
 }  // namespace tessera::client_cli

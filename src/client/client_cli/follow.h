@@ -1,6 +1,7 @@
 // `tessera-client follow`: prints what the client learns, as JSON lines.
 #pragma once
 
+#include "notify/notifier.h"
 #include "runner/runner.h"
 
 namespace tessera::client_cli {
@@ -8,9 +9,9 @@ namespace tessera::client_cli {
 struct FollowOptions {
   bool announcements = false;
   bool block_events = false;
+  bool headers = false;
   std::filesystem::path mempool;
-  std::string on_tip;
-  std::string on_stale;
+  notify::Options notify;
 };
 
 // Returns after SIGINT or SIGTERM.

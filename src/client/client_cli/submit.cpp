@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "client_cli/block_file.h"
+#include "client_cli/output.h"
 
 namespace tessera::client_cli {
 namespace {
@@ -55,6 +56,7 @@ class Batch : public client::Listener {
   int run() {
     start_more();
     runner_.run();
+    output_.is_written(24h);
     if (reported_ < jobs_.size()) {
       log_line("stopped before {} later file(s) were confirmed", jobs_.size() - reported_);
     }
@@ -112,9 +114,8 @@ class Batch : public client::Listener {
     const std::string name = job.path.string();
     switch (result.state) {
       case State::saved:
-        fmt::print("{}: saved {} on relays {}\n", name, job.hash.hex(),
-                   fmt::join(result.receipts, ", "));
-        std::fflush(stdout);
+        output_.print(fmt::format("{}: saved {} on relays {}", name, job.hash.hex(),
+                                  fmt::join(result.receipts, ", ")));
         return true;
       case State::rejected:
         log_line("{}: rejected {}: {}", name, job.hash.hex(), result.reason);
@@ -138,6 +139,7 @@ class Batch : public client::Listener {
   std::set<ledger::Hash> delivered_;
   bool finished_ = false;
   int exit_code_ = 0;
+  Output output_;
   runner::Runner runner_;
 };
 
@@ -148,6 +150,9 @@ int submit(runner::Options options, const client::SubmitOptions& submit,
   auto jobs = check_files(files, options.roster->chain);
   if (!jobs) return kExitRejected;
   options.follow = false;
+  options.on_state_error = [](std::string_view cause) {
+    if (!cause.empty()) log_line("tessera-client: {}; going on without the state", cause);
+  };
   return Batch(std::move(options), submit, std::move(*jobs)).run();
 }
 

@@ -65,7 +65,6 @@ class Runner::Impl : public Reporter {
   }
 
   const ledger::Entry& root() const { return root_; }
-  const std::vector<wire::Endpoint>& absent_addresses() const { return sockets_.absent(); }
   // For posted tasks.
   client::Client& client() { return client_; }
   transfer::Mempool& mempool() { return mempool_; }
@@ -191,9 +190,6 @@ void Runner::run() { impl_->run(); }
 void Runner::stop() noexcept { impl_->stop(); }
 Snapshot Runner::snapshot() const { return impl_->snapshot(); }
 const ledger::Entry& Runner::root() const { return impl_->root(); }
-const std::vector<wire::Endpoint>& Runner::absent_addresses() const {
-  return impl_->absent_addresses();
-}
 
 void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options,
                     uint64_t lane) {

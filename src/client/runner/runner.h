@@ -93,8 +93,6 @@ class Runner {
   Snapshot snapshot() const;
   // The genesis block, or the roster's snapshot. No earlier block is known.
   const ledger::Entry& root() const;
-  // Those of Options::bind that the host did not have at the start.
-  const std::vector<wire::Endpoint>& absent_addresses() const;
 
  private:
   class Impl;

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace tessera::runner {
 namespace {
@@ -32,8 +33,8 @@ std::vector<Descriptor> bind_wildcards(const wire::Roster& roster) {
 
 // A socket that is bound ahead of its address works from the moment when the host has that, as does
 // one whose address goes and comes back.
-std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses,
-                                 std::vector<wire::Endpoint>& absent) {
+std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses) {
+  std::vector<wire::Endpoint> absent;
   net::SocketOptions ahead = kSocketOptions;
   ahead.free_bind = true;
   std::vector<Descriptor> sockets;
@@ -45,6 +46,9 @@ std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses,
       if (absent.size() == addresses.size()) throw;
       sockets.push_back(net::bind_udp(address, ahead));  // Any other cause throws again.
     }
+  }
+  for (const wire::Endpoint& address : absent) {
+    log_line("this host lacks the address {}; it is used when it comes", to_string(address));
   }
   return sockets;
 }
@@ -58,7 +62,7 @@ std::vector<int> numbers_of(const std::vector<Descriptor>& sockets) {
 }  // namespace
 
 Sockets::Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster)
-    : sockets_(addresses.empty() ? bind_wildcards(roster) : bind_all(addresses, absent_)),
+    : sockets_(addresses.empty() ? bind_wildcards(roster) : bind_all(addresses)),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       outbox_(numbers_of(sockets_)) {
   for (const Descriptor& socket : sockets_) polled_.push_back({socket.get(), POLLIN});

@@ -10,12 +10,11 @@ namespace tessera::runner {
 
 class Sockets {
  public:
-  // Without addresses: a wildcard of each family that the roster uses and the host has.
+  // Without addresses: a wildcard of each family that the roster uses and the host has. Otherwise
+  // the host must have one of them, and the log names those that it lacks as yet.
   Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster);
 
   std::vector<wire::Endpoint> locals() const;
-  // The addresses that the host did not have when they were bound. It had at least one.
-  const std::vector<wire::Endpoint>& absent() const { return absent_; }
   net::UdpOutbox& outbox() { return outbox_; }
 
   // Returns at `deadline`, or earlier for a datagram or for wake().
@@ -26,7 +25,6 @@ class Sockets {
   void drain_into(client::Client& client);
 
  private:
-  std::vector<wire::Endpoint> absent_;
   std::vector<Descriptor> sockets_;
   Descriptor waker_;
   std::vector<pollfd> polled_;

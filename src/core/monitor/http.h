@@ -39,6 +39,8 @@ struct ServerLimits {
   size_t body_bytes = 4096;
   // A request that gets no reply within this is answered with status 503.
   Duration reply_within = 2s;
+  // If set, a request with another Authorization header is answered with status 401.
+  std::string authorization;
 };
 
 class Server {

@@ -10,8 +10,9 @@
 namespace tessera::rpc {
 
 std::string read_authorization(const std::filesystem::path& file) {
-  const std::string line =
-      boost::trim_copy_if(read_text(file), [](char c) { return c == '\r' || c == '\n'; });
+  constexpr size_t kMostBytes = 4096;
+  const std::string line = boost::trim_copy_if(read_text(file, kMostBytes),
+                                               [](char c) { return c == '\r' || c == '\n'; });
   if (line.find(':') == std::string::npos || line.find('\n') != std::string::npos) {
     throw InputError("{} must hold one line, USER:PASSWORD", file.string());
   }

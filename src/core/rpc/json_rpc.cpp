@@ -1,47 +1,39 @@
 #include "rpc/json_rpc.h"
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <regex>
+#include <fmt/format.h>
 
-#include "base/error.h"
-#include "monitor/http.h"
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/use_future.hpp>
+
+#include "monitor/dial.h"
 #include "rpc/credentials.h"
+#include "rpc/json.h"
 
 namespace tessera::rpc {
 namespace {
 
 constexpr unsigned kUnauthorized = 401;
 constexpr unsigned kForbidden = 403;
+constexpr size_t kMostAnswerBytes = size_t{8} << 20;
 
-std::vector<wire::Endpoint> resolve(const std::string& host, const std::string& port) {
-  boost::asio::io_context context;
-  std::vector<wire::Endpoint> addresses;
-  for (const auto& found : boost::asio::ip::tcp::resolver(context).resolve(
-           host, port, boost::asio::ip::tcp::resolver::numeric_service)) {
-    const auto address = wire::parse_endpoint((std::ostringstream() << found.endpoint()).str());
-    if (address) addresses.push_back(*address);
+monitor::Response post(const Url& url, monitor::Request request, Duration timeout) {
+  boost::asio::io_context io;
+  auto response =
+      co_spawn(io, monitor::ask_host(url.server, std::move(request), timeout, kMostAnswerBytes),
+               boost::asio::use_future);
+  io.run();
+  try {
+    return response.get();
+  } catch (const boost::system::system_error& error) {
+    throw std::system_error(error.code(), "no answer from " + url.server.text());
   }
-  return addresses;
-}
-
-// A name such as "localhost" has several addresses, and a node may listen on only one.
-monitor::Response ask_any(const std::vector<wire::Endpoint>& addresses,
-                          const monitor::Request& request, Duration timeout) {
-  for (const wire::Endpoint& address : addresses) {
-    try {
-      return monitor::ask(address, request, timeout);
-    } catch (const std::system_error&) {
-      if (&address == &addresses.back()) throw;
-    }
-  }
-  throw NoAnswer("its name has no address");
 }
 
 }  // namespace
 
 std::optional<Answer> parse_answer(std::string_view body) {
-  auto json = nlohmann::json::parse(body, nullptr, false);
+  auto json = parse_json(body).value_or(nullptr);
   if (!json.is_object()) return std::nullopt;
   if (nlohmann::json& error = json["error"]; !error.is_null()) {
     if (!error.is_object() || !error["code"].is_number_integer() || !error["message"].is_string()) {
@@ -54,21 +46,9 @@ std::optional<Answer> parse_answer(std::string_view body) {
 }
 
 JsonRpc::JsonRpc(const std::string& url, std::filesystem::path credentials_file, Duration timeout)
-    : credentials_file_(std::move(credentials_file)), timeout_(timeout) {
-  if (url.find('@') != std::string::npos) {
-    throw InputError(
-        "the validator's URL must not hold a password; put it in the credentials file");
-  }
-  static const std::regex kUrl(R"(http://(?:\[([0-9a-f:.]+)\]|([\w.-]+)):(\d{1,5})(/[!-~]*)?)",
-                               std::regex::icase);
-  std::smatch parts;
-  if (!std::regex_match(url, parts, kUrl) || std::stoi(parts[3]) > UINT16_MAX) {
-    throw InputError("the validator's URL must look like http://127.0.0.1:8332, not \"{}\"", url);
-  }
-  host_ = parts[1].matched ? parts[1] : parts[2];
-  port_ = parts[3];
-  target_ = parts[4].matched ? parts[4].str() : "/";
-}
+    : url_(parse_url(url, "the validator's URL")),
+      credentials_file_(std::move(credentials_file)),
+      timeout_(timeout) {}
 
 Answer JsonRpc::call(std::string_view method, nlohmann::json params) const {
   const nlohmann::json body{{"id", 1}, {"method", method}, {"params", std::move(params)}};
@@ -76,8 +56,7 @@ Answer JsonRpc::call(std::string_view method, nlohmann::json params) const {
   try {
     const std::string authorization =
         credentials_file_.empty() ? "" : read_authorization(credentials_file_);
-    response =
-        ask_any(resolve(host_, port_), {"POST", target_, body.dump(), authorization}, timeout_);
+    response = post(url_, {"POST", url_.target, body.dump(), authorization}, timeout_);
   } catch (const std::runtime_error& error) {
     throw NoAnswer(fmt::format("the validating node did not answer {}: {}", method, error.what()));
   }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
+#include "rpc/url.h"
 
 namespace tessera::rpc {
 
@@ -37,9 +38,7 @@ class JsonRpc {
   Answer call(std::string_view method, nlohmann::json params) const;
 
  private:
-  std::string host_;
-  std::string port_;
-  std::string target_;
+  Url url_;
   std::filesystem::path credentials_file_;
   Duration timeout_;
 };

@@ -1,6 +1,7 @@
 // The bridge's TCP side, against a node played over a real socket. No relay runs.
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <deque>
 #include <thread>
 
 #include "bridge/bridge.h"
@@ -46,8 +47,7 @@ class LinkTest : public testing::Test {
   Bridge bridge{
       {.roster = deployment::create_deployment(scratch / "relays", {kRegtest, {{}}}).roster},
       {.listen = *wire::parse_endpoint("127.0.0.1"),
-       .connect = {
-           *wire::parse_endpoint(fmt::format("127.0.0.1:{}", node.local_endpoint().port()))}}};
+       .connect = {{"localhost", node.local_endpoint().port()}}}};
   std::jthread thread{[this] { bridge.run(); }};
 };
 
@@ -66,6 +66,16 @@ TEST_F(LinkTest, HangsUpOnBadFramesAndDialsAgain) {
   ASSERT_EQ(accept(), "version");
   send(good, version);
   EXPECT_EQ(receive(), "verack");
+}
+
+TEST_F(LinkTest, ConnectionsThatSayNothingMakeWayForANode) {
+  std::deque<Socket> mute;
+  const asio::ip::tcp::endpoint address(asio::ip::address_v4::loopback(), bridge.ports().nodes);
+  for (int i = 0; i < 100; ++i) mute.emplace_back(io).connect(address);
+  socket.connect(address);
+  const Bytes version = encode(Version{}, {});
+  send(Frame::of(kRegtestMagic, "version", version), version);
+  EXPECT_EQ(receive(), "version");
 }
 
 }  // namespace

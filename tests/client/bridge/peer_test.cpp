@@ -107,6 +107,128 @@ TEST_F(PeerTest, AReorganisationIsAnnouncedFromTheForkAndTheDelayIsMeasured) {
   EXPECT_EQ(branch[0]->bytes().size() + 3 * take("block").at(0).size(), branch[0]->weight());
 }
 
+TEST_F(PeerTest, ANewBlockGoesAheadOfOldOnesAndADroppedOneIsRefused) {
+  relays_have(all);
+  say("getdata", items_of(all.first(3)));
+  const auto newer = mine_chain(miner, 2);
+  for (const auto& block : newer) new_tip(block);
+  say("getdata", items_of(newer));
+  EXPECT_THAT(take("block"), ElementsAre(body_of(newer[0]), body_of(newer[1])));
+
+  peer.on_unavailable(all[0]->hash());
+  peer.on_block(all[1]);
+  peer.on_block(all[2]);
+  wait(0s);
+  EXPECT_THAT(take("notfound"), ElementsAre(items_of(all.first(1))));
+  EXPECT_THAT(take("block"), ElementsAre(body_of(all[1]), body_of(all[2])));
+  EXPECT_THAT(warnings, ElementsAre(testing::HasSubstr("no relay holds")));
+
+  // A node that catches up gets no block before its parent.
+  say("getdata", items_of(std::vector{all.back(), newer[0], newer[1]}));
+  EXPECT_THAT(take("block"), IsEmpty());
+  peer.on_block(all.back());
+  wait(0s);
+  EXPECT_THAT(take("block"),
+              ElementsAre(body_of(all.back()), body_of(newer[0]), body_of(newer[1])));
+}
+
+// That the short ids are right is tested against bcoin.
+TEST_F(PeerTest, ACompactBlockIsSentUnaskedOnlyInHighBandwidthMode) {
+  relays_have(all);
+  say("sendheaders");
+  say("sendcmpct", encode(CompactMode{}));
+  say("sendcmpct", encode(CompactMode{.high_bandwidth = true, .version = 1}));
+  new_tip(miner.mine().block);
+  const std::vector asked{miner.mine({.bytes = 2000}).block};
+  new_tip(asked[0]);
+  EXPECT_THAT(take("cmpctblock"), IsEmpty());
+  EXPECT_THAT(take("headers"), ElementsAre(headers_of(asked)));
+  say("getdata", items_of(asked, Item::kCompactBlock));
+  EXPECT_EQ(take("cmpctblock").size(), 1);
+  say("getdata", items_of(all.first(1), Item::kCompactBlock));
+  peer.on_block(all[0]);
+  wait(0s);
+  EXPECT_THAT(take("block"), ElementsAre(body_of(all[0])));
+
+  say("sendcmpct", encode(CompactMode{.high_bandwidth = true}));
+  sent.clear();
+  const ledger::BlockPtr block = miner.mine({.bytes = 5000}).block;
+  new_tip(block);
+  EXPECT_THAT(take("headers"), IsEmpty());
+  EXPECT_LT(take("cmpctblock").at(0).size(), block->bytes().size() / 4);
+
+  const auto with_hash = [&](const Bytes& rest) {
+    Bytes out(block->hash().bytes.begin(), block->hash().bytes.end());
+    append(out, rest);
+    return out;
+  };
+  say("getblocktxn", with_hash({2, 1, 1}));
+  Bytes expected = with_hash({2});
+  for (const size_t position : {1, 3})
+    append(expected, block->bytes(block->transactions()[position]));
+  EXPECT_THAT(take("blocktxn"), ElementsAre(expected));
+  for (const Bytes& ping : take("ping")) {
+    now += 10ms;
+    say("pong", ping);
+  }
+  EXPECT_THAT(delays, ElementsAre(20ms));
+  EXPECT_THROW(say("getblocktxn", with_hash({1, 200})), Hangup);
+}
+
+TEST_F(PeerTest, ANodeThatLacksTheTipForLongIsReportedAndOneThatHasItIsNot) {
+  const auto answer_for = [&](Duration time, Blocks has) {
+    for (const Instant end = now + time; now < end; wait(1s)) {
+      for (const Bytes& request : take("getheaders")) {
+        const auto next =
+            std::ranges::find(has, parse_locator(request)->hashes[0],
+                              [](const auto& block) { return block->header().parent; });
+        say("headers", headers_of({next, has.end()}));
+      }
+    }
+  };
+  new_tip(all[0]);
+  answer_for(3s, {});
+  answer_for(20s, all.first(1));
+  EXPECT_THAT(warnings, IsEmpty());
+  new_tip(all[1]);
+  answer_for(20s, all.first(1));
+  EXPECT_TRUE(peer.lags());
+  answer_for(7s, all.first(2));
+  EXPECT_FALSE(peer.lags());
+  EXPECT_THAT(warnings, ElementsAre(testing::StartsWith("lags"), testing::HasSubstr("height 2")));
+}
+
+TEST_F(PeerTest, AMempoolIsAskedForInPortionsAsTheNodeAnswers) {
+  std::vector<Item> mempool(kMaxInventory, {Item::kTransaction});
+  for (uint32_t i = 0; i < mempool.size(); ++i) mempool[i].hash = ledger::sha256(bytes_of(i));
+  say("inv", encode(mempool));
+  EXPECT_EQ(take("getdata").size(), 2);
+  wait(TransactionCollector::kPatience);
+  size_t asked = 2 * TransactionCollector::kPortion;
+  while (!sent["getdata"].empty()) {
+    EXPECT_LE(sent["getdata"].size(), 2);
+    for (const Bytes& request : take("getdata")) {
+      const size_t count = parse_items(request)->size();
+      EXPECT_EQ(count * 99 / kMaxInventory, 0);  // btcd's score
+      asked += count;
+      say("notfound", request);
+    }
+  }
+  EXPECT_EQ(asked, mempool.size());
+}
+
+TEST_F(PeerTest, NoBlockIsTakenWhileAllNodesTogetherHaveTooMuchUnderWay) {
+  has_room = false;
+  say("block", all[0]->bytes());
+  say("headers", headers_of(all.first(1)));
+  serve_blocks();
+  EXPECT_THAT(submitted, IsEmpty());
+  has_room = true;
+  wait(0s);
+  serve_blocks();
+  EXPECT_EQ(submitted.size(), 1);
+}
+
 TEST_F(PeerTest, ABlockThatNoRelayValidatedIsNeverServed) {
   say("headers", headers_of(all.first(1)));
   serve_blocks();
@@ -216,11 +338,11 @@ TEST_F(PeerTest, OnlyAnnouncedTransactionsCountAsPublic) {
 
 TEST_F(PeerTest, MalformedMessagesEndTheConnectionAndUnknownOnesDoNot) {
   const Bytes junk{0xfe, 0xff, 0xff, 0xff, 0x7f};
-  for (const char* command :
-       {"version", "inv", "getdata", "headers", "getheaders", "getblocks", "block", "tx"}) {
+  for (const char* command : {"version", "inv", "getdata", "headers", "getheaders", "getblocks",
+                              "block", "tx", "sendcmpct", "cmpctblock", "getblocktxn"}) {
     EXPECT_THROW(say(command, junk), Hangup) << command;
   }
-  EXPECT_NO_THROW(say("sendcmpct", junk));
+  EXPECT_NO_THROW(say("feefilter", junk));
   EXPECT_THROW(
       say("headers", encode(std::vector{miner.mine({.flaw = miner::Flaw::no_work}).header})),
       Hangup);

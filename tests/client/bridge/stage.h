@@ -17,6 +17,7 @@ struct Stage : NodePort, RelayPort {
   const ledger::ChainParams& params() const override { return tree.params(); }
   bool in_step() const override { return is_in_step; }
   void fetch(const ledger::Hash& block) override { fetched.push_back(block); }
+  bool has_room_to_submit() const override { return has_room; }
   void submit(ledger::BlockPtr block, bool in_order) override {
     submitted.emplace_back(std::move(block), in_order);
   }
@@ -50,6 +51,7 @@ struct Stage : NodePort, RelayPort {
   ledger::HeaderTree tree{ledger::ChainParams::regtest()};
   ChainView view{*tree.root()};
   bool is_in_step = true;
+  bool has_room = true;
   size_t unread_bytes = 0;
   Instant now{1h};
 

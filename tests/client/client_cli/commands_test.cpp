@@ -57,6 +57,43 @@ TEST_F(Commands, AKilledFollowerResumesAndMissesNoBlock) {
   }
 }
 
+TEST_F(Commands, AHeaderComesFirstAndHooksDoNotWaitForAnUnreadOutput) {
+  start_with_prefix();
+  const Process follower(client("follow", {"--headers"}));
+  const Process bridge(
+      client("bridge", {"--listen", "0", "--on-header", "echo at $TESSERA_HEIGHT"}));
+  // Its output is a full pipe that nobody reads.
+  const std::string script =
+      R"(mkfifo "$0"; exec 3<>"$0"; head -c 65536 /dev/zero >&3; exec "$@" >&3)";
+  Command unread = client("follow", {"--on-newest-tip", "echo at $TESSERA_HEIGHT"});
+  unread[0] = TESSERA_BIN_DIR "/tessera-client";
+  Process stalled(Command{foreign("/bin/sh"), "-c", script, scratch_ / "pipe"} + unread);
+  ASSERT_TRUE(reaches(follower, miner.tip().hex()));
+  const miner::Mined mined = miner.mine({.bytes = 300'000});
+  ASSERT_THAT(submit({mined.bytes}), Succeeds());
+  ASSERT_TRUE(reaches(follower, mined.hash.hex()));
+
+  EXPECT_EQ(follower.events("header").back(), (Json{{"event", "header"},
+                                                    {"hash", mined.hash.hex()},
+                                                    {"height", mined.height},
+                                                    {"work", mined.work.hex()},
+                                                    {"parent", mined.header.parent.hex()},
+                                                    {"header", to_hex(bytes_of(mined.header))}}));
+  EXPECT_LT(follower.out().rfind(R"("event":"header")"), follower.out().rfind(R"("event":"tip")"));
+  const std::string line = fmt::format("at {}\n", mined.height);
+  EXPECT_TRUE(eventually([&] { return bridge.err().find("\n" + line) != std::string::npos; }));
+  EXPECT_TRUE(eventually([&] { return stalled.err().ends_with(line); }));
+  EXPECT_EQ(stalled.stop().code, 0);
+}
+
+TEST_F(Commands, ItStartsOnTheAddressesThatTheHostHas) {
+  start_relays();
+  const Process follower(client("follow", {"--bind", "192.0.2.9", "--bind", "127.0.0.1"}));
+  EXPECT_TRUE(turns(follower, "fresh"));
+  EXPECT_TRUE(eventually([&] { return follower.err().find("192.0.2.9") != std::string::npos; }));
+  EXPECT_THAT(run(client("follow", {"--bind", "192.0.2.9"})), Exits(2, "192.0.2.9"));
+}
+
 TEST_F(Commands, ACutOffFollowerSaysSoAndRecovers) {
   start_relays();
   const Process follower(
@@ -106,6 +143,9 @@ TEST_F(Commands, BadArgumentsAreNamed) {
   EXPECT_THAT(run(client("submit", {"--key", relay_key, block})), Exits(2, "belongs to no pool"));
   EXPECT_THAT(run(client("follow", {"--bind", "here"})), Exits(2, "--bind"));
   EXPECT_THAT(run(client("follow", {"--blocks", block})), Exits(2, "cannot make the directory"));
+  EXPECT_THAT(run(client("follow", {"--zmq", "here"})), Exits(2, "--zmq"));
+  EXPECT_THAT(run(client("bridge", {"--connect", "node"})), Exits(2, "--connect"));
+  EXPECT_THAT(run(client("bridge", {"--node-rpc", "8332"})), Exits(2, "--node-rpc must look like"));
   EXPECT_THAT(run(client("follow", {"--blokcs"})), Exits(2, "--blokcs"));
   EXPECT_THAT(run(client("bridge", {"--listen", "0", "--rpc", "0.0.0.0:0"})),
               Exits(2, "--rpc-credentials"));

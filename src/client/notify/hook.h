@@ -2,23 +2,27 @@
 //
 // Values reach it through the environment, so they are never read as shell syntax. It has no input,
 // and its output goes to standard error, which keeps standard output to JSON. A slow command delays
-// only its own later runs; beyond kMaxWaiting of them, the oldest are skipped with a warning.
+// only its own later runs.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <string>
 
-namespace tessera::client_cli {
+namespace tessera::notify {
 
 class Hook {
  public:
   using Variables = std::map<std::string, std::string>;
+  enum class Runs : uint8_t {
+    each,    // Beyond kMaxWaiting runs, the oldest are skipped with a warning.
+    newest,  // Of the events that come during a run, only the last gets one.
+  };
   // More than a day of tips.
   static constexpr size_t kMaxWaiting = 4096;
 
-  // `name` is for messages.
-  Hook(std::string name, std::string command);
+  // `name` is for messages. An empty command is never run.
+  Hook(std::string name, std::string command, Runs runs);
   // Starts no further run, and leaves a running command to end by itself.
   ~Hook();
 
@@ -27,7 +31,8 @@ class Hook {
 
  private:
   struct Shared;
+  const Runs runs_;
   std::shared_ptr<Shared> shared_;
 };
 
-}  // namespace tessera::client_cli
+}  // namespace tessera::notify

@@ -1,4 +1,4 @@
-#include "client_cli/hook.h"
+#include "notify/hook.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -15,7 +15,7 @@
 
 #include "base/log.h"
 
-namespace tessera::client_cli {
+namespace tessera::notify {
 namespace {
 
 // Returns what went wrong, or nothing.
@@ -34,6 +34,8 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
+  // A command that outlives the client must not keep its ports.
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
   const char* arguments[] = {"sh", "-c", command.c_str(), nullptr};
   pid_t child = 0;
   const int error = posix_spawn(&child, "/bin/sh", &files, nullptr, const_cast<char**>(arguments),
@@ -76,7 +78,9 @@ struct Hook::Shared {
   }
 };
 
-Hook::Hook(std::string name, std::string command) : shared_(std::make_shared<Shared>()) {
+Hook::Hook(std::string name, std::string command, Runs runs)
+    : runs_(runs), shared_(std::make_shared<Shared>()) {
+  if (command.empty()) return;
   shared_->name = std::move(name);
   shared_->command = std::move(command);
   std::thread([shared = shared_] { shared->work(); }).detach();
@@ -89,7 +93,9 @@ Hook::~Hook() {
 }
 
 void Hook::trigger(Variables variables) {
+  if (shared_->command.empty()) return;
   const std::scoped_lock lock(shared_->mutex);
+  if (runs_ == Runs::newest) shared_->waiting.clear();
   if (shared_->waiting.size() == kMaxWaiting) {
     shared_->waiting.pop_front();
     shared_->warn("is too slow, and one run of it is skipped");
@@ -98,4 +104,4 @@ void Hook::trigger(Variables variables) {
   shared_->changed.notify_one();
 }
 
-}  // namespace tessera::client_cli
+}  // namespace tessera::notify

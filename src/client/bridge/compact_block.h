@@ -1,0 +1,32 @@
+// The payloads of compact blocks (BIP 152), in version 2: with witnesses, and short ids of wtxids.
+#pragma once
+
+#include "ledger/block.h"
+
+namespace tessera::bridge {
+
+// sendcmpct.
+struct CompactMode {
+  static constexpr uint64_t kVersion = 2;
+
+  bool high_bandwidth = false;  // "Send me new blocks unasked."
+  uint64_t version = kVersion;
+};
+Bytes encode(const CompactMode& mode);
+std::optional<CompactMode> parse_compact_mode(ByteView payload);
+
+// cmpctblock. Only the coinbase is filled in.
+Bytes encode_compact(const ledger::Block& block, uint64_t nonce);
+
+// getblocktxn.
+struct MissingTransactions {
+  ledger::Hash block;
+  std::vector<uint32_t> positions;  // rising
+};
+std::optional<MissingTransactions> parse_missing_transactions(ByteView payload);
+
+// blocktxn. Nothing if a position is beyond the block's end.
+std::optional<Bytes> encode_transactions(const ledger::Block& block,
+                                         std::span<const uint32_t> positions);
+
+}  // namespace tessera::bridge

@@ -1,0 +1,184 @@
+#include "bridge/pool_call.h"
+
+#include <fmt/format.h>
+
+#include "rpc/json.h"
+#include "runner/screen.h"
+
+namespace tessera::bridge {
+namespace {
+
+using ledger::BodyFault;
+using ledger::HeaderVerdict;
+using nlohmann::json;
+
+constexpr std::string_view kPlaceholder = "the block";
+
+// A pool that builds on a block template may send the coinbase without its witness, which is then
+// one item of 32 zeroes. `block` must be well formed.
+Bytes with_witness_nonce(ByteView block) {
+  static constexpr std::array<uint8_t, 34> kWitness{1, 32};
+  Reader in(block);
+  in.get<ledger::Header>();
+  in.compact_size();
+  Bytes out(block.begin(), in.rest().begin());
+  ledger::TxFields coinbase;
+  ledger::read_transaction(in, coinbase);
+  if (!coinbase.has_witness()) coinbase.inputs.at(0).witness = kWitness;
+  append(out, ledger::encode(coinbase));
+  append(out, in.rest());
+  return out;
+}
+
+// BIP 22 has words for some reasons, and allows any text for the others.
+std::string_view in_standard_words(std::string_view reason) {
+  for (const auto& [ours, standard] :
+       {std::pair{to_string(HeaderVerdict::no_work), "high-hash"},
+        {to_string(HeaderVerdict::bad_bits), "bad-diffbits"},
+        {to_string(HeaderVerdict::too_old), "time-too-old"},
+        {to_string(HeaderVerdict::bad_version), "bad-version"},
+        {to_string(BodyFault::wrong_merkle_root), "bad-txnmrklroot"}}) {
+    if (reason == ours) return standard;
+  }
+  return reason;
+}
+
+std::string text_of(const json& value) {
+  return value.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+// Null if there is none.
+const json& member(const json& object, const char* key) {
+  static const json kNone;
+  return object.contains(key) ? object[key] : kNone;
+}
+
+std::optional<std::string_view> block_text(const json& call) {
+  const json& params = member(call, "params");
+  const json& hex = params.is_array() && !params.empty() ? params[0] : member(params, "hexdata");
+  if (member(call, "method") != "submitblock" || !hex.is_string()) return std::nullopt;
+  return hex.get<std::string_view>();
+}
+
+// The first stretch between two quotes that is long enough for a block.
+std::string_view find_long_text(std::string_view body) {
+  for (size_t open = body.find('"'); open != std::string_view::npos;) {
+    const size_t close = body.find('"', open + 1);
+    if (close != std::string_view::npos && close - open > 2 * sizeof(ledger::Header)) {
+      return body.substr(open + 1, close - open - 1);
+    }
+    open = close;
+  }
+  return {};
+}
+
+// The JSON parser takes 13 ms over a 1.5 MB block, on its way to the relays. So it is first given
+// the body with kPlaceholder for what looks like the block. If that was right, `hex` is set.
+std::optional<json> parse_around_block(std::string_view body, std::string_view& hex) {
+  if (const std::string_view text = find_long_text(body); !text.empty()) {
+    const auto start = static_cast<size_t>(text.data() - body.data());
+    auto request = rpc::parse_json(fmt::format("{}{}{}", body.substr(0, start), kPlaceholder,
+                                               body.substr(start + text.size())));
+    const auto has_it = [](const json& call) { return block_text(call) == kPlaceholder; };
+    if (request && (has_it(*request) || std::ranges::count_if(*request, has_it) == 1)) {
+      hex = text;
+      return request;
+    }
+  }
+  return rpc::parse_json(body);
+}
+
+void read_block(PoolCall& call, std::string_view hex, const ledger::ChainParams& chain) {
+  ledger::ParsedBlock parsed = ledger::parse_block(from_hex(hex).value_or(Bytes{}));
+  if (parsed.fault == BodyFault::wrong_witness_commitment) {
+    parsed = ledger::parse_block(with_witness_nonce(parsed.refused));
+  }
+  if (parsed.fault == BodyFault::malformed) {
+    call.refusal = call.error(RpcError::undecodable_block, "Block decode failed");
+  } else if (const auto rejection = runner::screen(parsed, chain)) {
+    call.refusal = call.result(in_standard_words(*rejection));
+  } else {
+    call.block = std::move(parsed.block);
+  }
+}
+
+PoolCall read_call(const json& fields, std::string_view lifted, const ledger::ChainParams& chain) {
+  PoolCall call;
+  call.id = member(fields, "id");
+  call.version_2 = member(fields, "jsonrpc") == "2.0";
+  const json& method = member(fields, "method");
+  if (method.is_string()) call.method = method;
+  if (const auto hex = block_text(fields)) {
+    read_block(call, hex == kPlaceholder ? lifted : *hex, chain);
+  } else if (call.method == "submitblock") {
+    call.refusal =
+        call.error(RpcError::bad_parameters, "submitblock takes the block as hexadecimal text");
+  } else if (call.method.empty()) {
+    call.refusal = call.error(RpcError::not_a_call, "A call must be an object with a method");
+  } else {
+    call.for_node = text_of(fields);
+  }
+  return call;
+}
+
+monitor::Response to_response(unsigned status, std::string body) {
+  // ckpool reads the body as one line.
+  if (!body.ends_with('\n')) body.push_back('\n');
+  return {status, std::move(body), "application/json"};
+}
+
+}  // namespace
+
+monitor::Response PoolCall::answer(const client::SubmitResult& outcome, bool is_duplicate) const {
+  using State = client::SubmitResult::State;
+  if (outcome.state == State::rejected) return result(in_standard_words(outcome.reason));
+  if (outcome.state == State::saved) return result(is_duplicate ? json("duplicate") : json());
+  return result(is_duplicate ? "duplicate-inconclusive" : "inconclusive");
+}
+
+monitor::Response PoolCall::result(json value) const {
+  json body{{"result", std::move(value)}, {"id", id}};
+  version_2 ? body["jsonrpc"] = "2.0" : body["error"] = nullptr;
+  return to_response(200, text_of(body));
+}
+
+monitor::Response PoolCall::error(RpcError code, std::string_view message) const {
+  json body{{"error", {{"code", code}, {"message", message}}}, {"id", id}};
+  version_2 ? body["jsonrpc"] = "2.0" : body["result"] = nullptr;
+  const bool is_servers = code == RpcError::internal || code == RpcError::undecodable_block;
+  const unsigned status = is_servers ? 500 : code == RpcError::no_such_method ? 404 : 400;
+  return to_response(version_2 ? 200 : status, text_of(body));
+}
+
+PoolRequest::PoolRequest(std::string_view body, const ledger::ChainParams& chain) {
+  const auto refuse = [&](RpcError code, const std::string& message) {
+    PoolCall& call = calls.emplace_back();
+    call.refusal = call.error(code, message);
+  };
+  std::string_view lifted;
+  const std::optional<json> request = parse_around_block(body, lifted);
+  if (!request) {
+    refuse(RpcError::not_json,
+           fmt::format("The request must be JSON, with at most {} levels and {} values",
+                       rpc::kMostJsonDepth, rpc::kMostJsonValues));
+  } else if (!request->is_array()) {
+    calls.push_back(read_call(*request, lifted, chain));
+  } else if (request->empty() || request->size() > kMostCalls) {
+    refuse(RpcError::not_a_call, fmt::format("A batch must have 1 to {} calls", kMostCalls));
+  } else {
+    is_batch = true;
+    for (const json& call : *request) calls.push_back(read_call(call, lifted, chain));
+  }
+}
+
+monitor::Response PoolRequest::join(std::vector<monitor::Response> answers) const {
+  if (!is_batch) return to_response(answers.at(0).status, std::move(answers[0].body));
+  std::string body;
+  for (const monitor::Response& answer : answers) {
+    body += body.empty() ? '[' : ',';
+    body.append(answer.body, 0, answer.body.find_last_not_of("\r\n") + 1);
+  }
+  return to_response(200, std::move(body) + "]");
+}
+
+}  // namespace tessera::bridge

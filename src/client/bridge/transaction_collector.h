@@ -1,0 +1,42 @@
+// Asks one node for the transactions that it announces, a portion at a time.
+//
+// btcd scores each getdata by 99 for 50,000 items, rounded down, and bans at 100: a whole mempool
+// at once gets the bridge banned, and 500 items score nothing. A node also answers in order, so a
+// request for a block waits behind no more than two portions.
+#pragma once
+
+#include <unordered_set>
+
+#include "bridge/ports.h"
+
+namespace tessera::bridge {
+
+class TransactionCollector {
+ public:
+  static constexpr size_t kPortion = 500;
+  // A full mempool of Bitcoin Core's. Beyond it, announcements are ignored.
+  static constexpr size_t kMostWaiting = 300'000;
+  // A node need not answer.
+  static constexpr Duration kPatience = 1s;
+
+  TransactionCollector(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
+
+  void on_announced(const ledger::Hash& txid);
+  void on_missing(const ledger::Hash& txid, Instant now) { take_answer(txid, now); }
+  // Throws Hangup.
+  void on_transaction(Bytes bytes, Instant now);
+
+  void advance(Instant now);
+
+ private:
+  bool take_answer(const ledger::Hash& txid, Instant now);
+
+  NodePort& node_;
+  RelayPort& relays_;
+  std::deque<ledger::Hash> waiting_;
+  std::unordered_set<ledger::Hash> asked_;
+  std::unordered_set<ledger::Hash> overdue_;
+  Instant progressed_{};
+};
+
+}  // namespace tessera::bridge

@@ -1,0 +1,97 @@
+#include "client_cli/output.h"
+
+#include <poll.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <mutex>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+namespace tessera::client_cli {
+namespace {
+
+// A line at a time, since a pipe never cuts one write of a line's length. Returns errno, or 0.
+int write_lines(int descriptor, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = write(descriptor, text.data(), text.find('\n') + 1);
+    if (written < 0 && errno != EAGAIN) return errno;
+    if (pollfd room{descriptor, POLLOUT}; written < 0) poll(&room, 1, -1);
+    text.remove_prefix(std::max<ssize_t>(written, 0));
+  }
+  return 0;
+}
+
+}  // namespace
+
+struct Output::Shared {
+  std::function<void()> on_failure;
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::string waiting;
+  Instant busy_since = kNever;  // kNever while all is written
+  int error = 0;
+  bool closed = false;
+
+  void work(int descriptor) {
+    sigset_t all;  // With SIGPIPE blocked, a closed pipe is an error like any other.
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, nullptr);
+    std::unique_lock lock(mutex);
+    while (error == 0) {
+      changed.wait(lock, [&] { return closed || !waiting.empty(); });
+      if (closed) return;
+      const std::string text = std::exchange(waiting, {});
+      changed.notify_all();
+      lock.unlock();
+      const int result = write_lines(descriptor, text);
+      lock.lock();
+      error = result;
+      busy_since = waiting.empty() ? kNever : monotonic_now();
+      changed.notify_all();
+    }
+    if (on_failure && !closed) on_failure();
+  }
+};
+
+Output::Output(std::function<void()> on_failure, int descriptor)
+    : shared_(std::make_shared<Shared>()) {
+  shared_->on_failure = std::move(on_failure);
+  // Detached, since it may be stuck in a write when the program ends.
+  std::thread([shared = shared_, descriptor] { shared->work(descriptor); }).detach();
+}
+
+Output::~Output() {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->closed = true;
+  shared_->changed.notify_all();
+}
+
+void Output::print(std::string_view line) {
+  Shared& shared = *shared_;
+  std::unique_lock lock(shared.mutex);
+  shared.changed.wait(
+      lock, [&] { return shared.waiting.size() < kMostWaitingBytes || shared.error != 0; });
+  if (shared.error != 0) return;
+  shared.waiting.append(line).push_back('\n');
+  shared.busy_since = std::min(shared.busy_since, monotonic_now());
+  shared.changed.notify_all();
+}
+
+bool Output::is_written(Duration patience) const {
+  Shared& shared = *shared_;
+  std::unique_lock lock(shared.mutex);
+  const auto ended = [&] { return shared.busy_since == kNever || shared.error != 0; };
+  return (ended() || shared.changed.wait_until(lock, shared.busy_since + patience, ended)) &&
+         shared.error == 0;
+}
+
+void Output::throw_if_failed() const {
+  const std::scoped_lock lock(shared_->mutex);
+  if (shared_->error == 0) return;
+  throw std::system_error(shared_->error, std::generic_category(),
+                          "cannot write to standard output");
+}
+
+}  // namespace tessera::client_cli

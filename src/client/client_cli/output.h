@@ -1,0 +1,36 @@
+// Lines for standard output, written by a thread of their own. A reader that stalls holds up
+// nothing until kMostWaitingBytes wait for it. No line is skipped.
+#pragma once
+
+#include <unistd.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+
+namespace tessera::client_cli {
+
+class Output {
+ public:
+  // Four months of `tip` lines.
+  static constexpr size_t kMostWaitingBytes = size_t{64} << 20;
+
+  // `on_failure` is called from the writing thread if a write fails. Later lines are dropped.
+  explicit Output(std::function<void()> on_failure = {}, int descriptor = STDOUT_FILENO);
+  // Abandons what is not written.
+  ~Output();
+
+  // Takes one line, without its line feed.
+  void print(std::string_view line);
+  // Whether every line is written. Waits for that, unless the present write began `patience` ago.
+  bool is_written(Duration patience) const;
+  void throw_if_failed() const;
+
+ private:
+  struct Shared;
+  std::shared_ptr<Shared> shared_;
+};
+
+}  // namespace tessera::client_cli

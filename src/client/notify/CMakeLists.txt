@@ -1,0 +1,1 @@
+tessera_library(notify tessera_runner PkgConfig::zmq)

@@ -1,0 +1,78 @@
+#include "notify/notifier.h"
+
+#include "notify/publisher.h"
+#include "runner/runner.h"
+
+namespace tessera::notify {
+namespace {
+
+Hook::Variables variables_of(const ledger::Entry& entry) {
+  return {{"TESSERA_HASH", entry.hash.hex()},
+          {"TESSERA_HEIGHT", std::to_string(entry.height)},
+          {"TESSERA_WORK", entry.work.hex()},
+          {"TESSERA_PARENT", entry.header.parent.hex()},
+          {"TESSERA_HEADER", to_hex(bytes_of(entry.header))}};
+}
+
+}  // namespace
+
+Notifier::Notifier(const Options& options, std::filesystem::path blocks)
+    : blocks_(std::move(blocks)),
+      on_header_("--on-header", options.on_header, Hook::Runs::newest),
+      on_tip_("--on-tip", options.on_tip, Hook::Runs::each),
+      on_newest_tip_("--on-newest-tip", options.on_newest_tip, Hook::Runs::newest),
+      on_stale_("--on-stale", options.on_stale, Hook::Runs::each) {
+  if (!options.zmq.empty()) publisher_ = std::make_unique<Publisher>(options.zmq);
+}
+
+Notifier::~Notifier() = default;
+
+void Notifier::on_tip_announced(const ledger::Entry& entry) {
+  if (entry.work <= header_work_) return;
+  header_work_ = entry.work;
+  if (publisher_) {
+    auto as_displayed = entry.hash.bytes;
+    std::ranges::reverse(as_displayed);
+    publisher_->publish("hashblock", as_displayed);
+    Bytes header;
+    append_plain(header, entry.header);
+    append_plain(header, entry.height);
+    publisher_->publish("tipheader", header);
+  }
+  on_header_.trigger(variables_of(entry));
+}
+
+void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
+  if (entry.work <= block_work_) return;
+  block_work_ = entry.work;
+  on_tip_announced(entry);  // A block can come by another way than an announcement.
+  if (publisher_) publisher_->publish("rawblock", block->bytes());
+}
+
+void Notifier::on_tip(const ledger::Entry& entry) {
+  tip_ = &entry;
+  // The last run's tip comes without its block, and is no news.
+  header_work_ = std::max(header_work_, entry.work);
+  block_work_ = std::max(block_work_, entry.work);
+  const Hook::Variables variables = tip_variables();
+  on_newest_tip_.trigger(variables);
+  on_tip_.trigger(variables);
+}
+
+void Notifier::on_status(client::Status status) {
+  if (status == client::Status::fresh) return;
+  Hook::Variables variables = tip_variables();
+  variables["TESSERA_STATE"] = to_string(status);
+  on_stale_.trigger(std::move(variables));
+}
+
+Hook::Variables Notifier::tip_variables() const {
+  if (tip_ == nullptr) return {};
+  Hook::Variables variables = variables_of(*tip_);
+  if (!blocks_.empty()) {
+    variables["TESSERA_BLOCK"] = absolute(runner::block_file(blocks_, tip_->hash)).string();
+  }
+  return variables;
+}
+
+}  // namespace tessera::notify

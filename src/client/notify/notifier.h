@@ -1,0 +1,48 @@
+// Tells the user's other programs of the client's news, by hooks and by ZeroMQ. It never waits.
+#pragma once
+
+#include <filesystem>
+
+#include "client/client.h"
+#include "notify/hook.h"
+
+namespace tessera::notify {
+
+class Publisher;
+
+// What is empty is off.
+struct Options {
+  std::string on_header;
+  std::string on_tip;
+  std::string on_newest_tip;
+  std::string on_stale;
+  std::string zmq;
+};
+
+class Notifier : public client::Listener {
+ public:
+  // `blocks` is runner::Options::blocks. Throws InputError if ZeroMQ cannot listen.
+  Notifier(const Options& options, std::filesystem::path blocks);
+  ~Notifier() override;
+
+  void on_tip_announced(const ledger::Entry& entry) override;
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_tip(const ledger::Entry& entry) override;
+  void on_status(client::Status status) override;
+
+ private:
+  Hook::Variables tip_variables() const;
+
+  const std::filesystem::path blocks_;
+  Hook on_header_;
+  Hook on_tip_;
+  Hook on_newest_tip_;
+  Hook on_stale_;
+  std::unique_ptr<Publisher> publisher_;
+  const ledger::Entry* tip_ = nullptr;
+  // The most work that has been told of, as a header and as a whole block.
+  ledger::Work header_work_;
+  ledger::Work block_work_;
+};
+
+}  // namespace tessera::notify

@@ -1,0 +1,35 @@
+#include "notify/publisher.h"
+
+#include "base/error.h"
+
+namespace tessera::notify {
+namespace {
+
+// For each subscriber. One that takes every topic and reads none holds 43 blocks.
+constexpr int kMostWaitingMessages = 128;
+// A subscriber sends nothing but the names of topics.
+constexpr int64_t kMostReceivedBytes = 1024;
+
+}  // namespace
+
+Publisher::Publisher(const std::string& address) {
+  socket_.set(zmq::sockopt::sndhwm, kMostWaitingMessages);
+  socket_.set(zmq::sockopt::maxmsgsize, kMostReceivedBytes);
+  socket_.set(zmq::sockopt::linger, 0);
+  socket_.set(zmq::sockopt::tcp_keepalive, 1);
+  socket_.set(zmq::sockopt::ipv6, address.starts_with("tcp://["));
+  try {
+    socket_.bind(address);
+  } catch (const zmq::error_t& error) {
+    throw InputError("--zmq: cannot listen on {}: {}", address, error.what());
+  }
+}
+
+void Publisher::publish(const std::string& topic, ByteView body) {
+  const uint32_t count = counts_[topic]++;
+  socket_.send(zmq::buffer(topic), zmq::send_flags::sndmore);
+  socket_.send(zmq::buffer(body.data(), body.size()), zmq::send_flags::sndmore);
+  socket_.send(zmq::buffer(&count, sizeof count), zmq::send_flags::none);
+}
+
+}  // namespace tessera::notify

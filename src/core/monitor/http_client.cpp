@@ -1,0 +1,108 @@
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/use_future.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+
+#include "monitor/dial.h"
+#include "monitor/socket_address.h"
+
+// The analyser knows no coroutines, and takes their frames inside Asio for uninitialised.
+// NOLINTBEGIN(clang-analyzer-core.NullDereference)
+namespace tessera::monitor {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::use_awaitable;
+using asio::ip::tcp;
+using Stream = boost::beast::basic_stream<asio::generic::stream_protocol>;
+
+constexpr unsigned kHttp11 = 11;
+constexpr size_t kReadBytes = 65'536;
+
+asio::awaitable<Response> exchange(Stream& stream, const std::string& host, Request& request,
+                                   size_t most_bytes) {
+  http::request<http::string_body> message(http::string_to_verb(request.method), request.target,
+                                           kHttp11, std::move(request.body));
+  message.set(http::field::host, host);
+  if (!request.authorization.empty()) {
+    message.set(http::field::authorization, request.authorization);
+  }
+  if (!message.body().empty()) message.set(http::field::content_type, "application/json");
+  message.prepare_payload();
+  co_await http::async_write(stream, message, use_awaitable);
+  std::string().swap(message.body());
+
+  boost::beast::flat_buffer buffer;
+  buffer.reserve(kReadBytes);  // Beast reads no more at a time than there is room for.
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(most_bytes);
+  co_await http::async_read(stream, buffer, parser, use_awaitable);
+  auto& answer = parser.get();
+  Response response{answer.result_int(), std::move(answer.body()),
+                    answer[http::field::content_type]};
+  co_return response;
+}
+
+asio::awaitable<Response> ask_at(const SocketAddress& address, Request request, Duration timeout) {
+  constexpr size_t kMostBytes = size_t{8} << 20;
+  Stream stream(co_await asio::this_coro::executor);
+  stream.expires_after(timeout);
+  co_await stream.async_connect(address.endpoint, use_awaitable);
+  const std::string host = address.folder.get() < 0 ? address.name : "localhost";
+  co_return co_await exchange(stream, host, request, kMostBytes);
+}
+
+// An address does not go to the resolver, whose one thread may be stuck on a name.
+asio::awaitable<std::vector<tcp::endpoint>> look_up(const HostPort& where) {
+  boost::system::error_code is_name;
+  const auto address = asio::ip::make_address(where.host, is_name);
+  if (!is_name) co_return std::vector<tcp::endpoint>(1, {address, where.port});
+  tcp::resolver resolver(co_await asio::this_coro::executor);
+  const std::string port = std::to_string(where.port);
+  const auto found = co_await resolver.async_resolve(where.host, port,
+                                                     tcp::resolver::numeric_service, use_awaitable);
+  co_return std::vector<tcp::endpoint>(found.begin(), found.end());
+}
+
+}  // namespace
+
+asio::awaitable<tcp::socket> dial(HostPort where) {
+  const std::vector<tcp::endpoint> addresses = co_await look_up(where);
+  boost::system::error_code error = asio::error::host_not_found;
+  for (const tcp::endpoint& address : addresses) {
+    boost::beast::tcp_stream stream(co_await asio::this_coro::executor);
+    stream.expires_after(kConnectTime);
+    co_await stream.async_connect(address, asio::redirect_error(use_awaitable, error));
+    if (error) continue;
+    stream.socket().set_option(tcp::no_delay(true));
+    co_return stream.release_socket();
+  }
+  throw boost::system::system_error(error);
+}
+
+asio::awaitable<Response> ask_host(HostPort where, Request request, Duration timeout,
+                                   size_t most_bytes) {
+  tcp::socket socket = co_await dial(where);
+  Stream stream(asio::generic::stream_protocol::socket(std::move(socket)));
+  stream.expires_after(timeout);
+  const std::string host = where.text();
+  co_return co_await exchange(stream, host, request, most_bytes);
+}
+
+Response ask(const Address& address, const Request& request, Duration timeout) {
+  const SocketAddress resolved(address);
+  asio::io_context io;
+  auto response = asio::co_spawn(io, ask_at(resolved, request, timeout), asio::use_future);
+  io.run();
+  try {
+    return response.get();
+  } catch (const boost::system::system_error& error) {
+    throw std::system_error(error.code(), "no answer from " + resolved.name);
+  }
+}
+
+}  // namespace tessera::monitor
+// NOLINTEND(clang-analyzer-core.NullDereference)

@@ -1,0 +1,193 @@
+#include "monitor/http_connection.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+namespace tessera::monitor {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using Error = boost::system::error_code;
+
+constexpr Duration kTransferTime = 30s;
+constexpr size_t kReadBytes = 65'536;
+// Also for the line that starts a chunk.
+constexpr size_t kMostHeadBytes = 8192;
+constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+constexpr unsigned kUnauthorized = 401;
+
+// Removes a request's head from `text`, and returns it with each line ended as the standard says.
+// Nothing if the head is not whole. Empty lines before it are skipped.
+std::optional<std::string> take_head(std::string_view& text) {
+  std::string head;
+  for (size_t end = text.find('\n'); end != std::string_view::npos; end = text.find('\n')) {
+    std::string_view line = text.substr(0, end);
+    text.remove_prefix(end + 1);
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    if (line.empty() && head.empty()) continue;
+    head.append(line).append("\r\n");
+    if (line.empty()) return head;
+  }
+  return std::nullopt;
+}
+
+// The scheme may be in either case. The rest takes the same time wherever it differs.
+bool same_authorization(std::string_view given, std::string_view expected) {
+  const size_t scheme = expected.find(' ');
+  return given.size() == expected.size() &&
+         boost::beast::iequals(given.substr(0, scheme), expected.substr(0, scheme)) &&
+         sodium_memcmp(&given[scheme], &expected[scheme], given.size() - scheme) == 0;
+}
+
+Response refusal(Error error) {
+  if (error == http::error::body_limit) return {413, "The request is too large.\n"};
+  return {400, fmt::format("The request is not HTTP: {}.\n", error.message())};
+}
+
+}  // namespace
+
+Connection::Connection(Protocol::socket socket, const Service& service)
+    : stream_(std::move(socket)), timer_(stream_.get_executor()), service_(service) {}
+
+void Connection::close() {
+  stream_.close();
+  timer_.cancel();
+}
+
+size_t Connection::buffered_bytes() const {
+  return parser_->get().body().size() + response_.body().size();
+}
+
+Instant Connection::worth_keeping_until() const {
+  return heard_ + (handling_ ? service_.limits.reply_within : authorized_ ? 1s : 0s);
+}
+
+void Connection::await_request() {
+  parser_.emplace().body_limit(service_.limits.body_bytes);
+  std::string().swap(response_.body());
+  stream_.expires_after(kTransferTime);
+  parse();
+}
+
+void Connection::read() {
+  stream_.async_read_some(buffer_.prepare(kReadBytes),
+                          [self = shared_from_this()](Error error, size_t size) {
+                            if (error) return;
+                            self->heard_ = monotonic_now();
+                            self->buffer_.commit(size);
+                            self->parse();
+                          });
+}
+
+void Connection::parse() {
+  if (!parser_->is_header_done() && !parse_head()) return;
+  Error error;
+  while (!error && !parser_->is_done() && buffer_.size() > 0) {
+    buffer_.consume(parser_->put(buffer_.data(), error));
+  }
+  if (error && (error != http::error::need_more || buffer_.size() > kMostHeadBytes)) {
+    return answer(turn_, refusal(error));
+  }
+  if (parser_->is_done()) return handle();
+  service_.on_buffered();
+  read();
+}
+
+// Returns whether to go on with the body. Otherwise it has started the next operation.
+bool Connection::parse_head() {
+  const std::string_view text(static_cast<const char*>(buffer_.data().data()),
+                              std::min(buffer_.size(), kMostHeadBytes));
+  std::string_view rest = text;
+  const std::optional<std::string> head = take_head(rest);
+  if (!head) {
+    text.size() < kMostHeadBytes ? read() : answer(turn_, {431, "The headers are too long.\n"});
+    return false;
+  }
+  buffer_.consume(text.size() - rest.size());
+  Error error;
+  parser_->put(asio::buffer(*head), error);
+  const auto& request = parser_->get();
+  const std::string& expected = service_.limits.authorization;
+  authorized_ =
+      expected.empty() || same_authorization(request[http::field::authorization], expected);
+  if (error || !authorized_) {
+    answer(turn_, error ? refusal(error) : Response{kUnauthorized, "The credentials are wrong.\n"});
+    return false;
+  }
+  stream_.expires_after(kTransferTime);
+  if (parser_->is_done() || !boost::beast::iequals(request[http::field::expect], "100-continue")) {
+    return true;
+  }
+  asio::async_write(stream_, asio::buffer(kContinue),
+                    [self = shared_from_this()](Error failure, size_t) {
+                      if (!failure) self->parse();
+                    });
+  return false;
+}
+
+void Connection::handle() {
+  const uint64_t turn = turn_;
+  handling_ = true;
+  timer_.expires_after(service_.limits.reply_within);
+  timer_.async_wait([self = shared_from_this(), turn](Error cancelled) {
+    if (!cancelled) self->answer(turn, {503, "No answer came in time.\n"});
+  });
+  auto& message = parser_->get();
+  const std::string_view target = message.target();
+  try {
+    service_.handler({message.method_string(), std::string(target.substr(0, target.find('?'))),
+                      std::move(message.body()), message[http::field::authorization]},
+                     make_reply());
+  } catch (const std::exception& failure) {
+    answer(turn, {500, fmt::format("{}\n", failure.what())});
+  }
+}
+
+Reply Connection::make_reply() {
+  return [weak_io = service_.io, weak = weak_from_this(), turn = turn_](Response response) {
+    const auto io = weak_io.lock();
+    if (!io) return;
+    asio::post(*io, [weak, turn, response = std::move(response)]() mutable {
+      if (const auto self = weak.lock()) self->answer(turn, std::move(response));
+    });
+  };
+}
+
+void Connection::answer(uint64_t turn, Response response) {
+  if (turn != turn_) return;
+  ++turn_;
+  handling_ = false;
+  heard_ = monotonic_now();
+  timer_.cancel();
+  auto& request = parser_->get();
+  std::string().swap(request.body());
+  const bool stays_open = parser_->is_done() && parser_->keep_alive();
+  response_ = {};
+  response_.result(response.status);
+  response_.set(http::field::content_type, response.content_type);
+  response_.set(http::field::connection, stays_open ? "keep-alive" : "close");
+  if (response.status == kUnauthorized) {
+    response_.set(http::field::www_authenticate, R"(Basic realm="jsonrpc")");
+  }
+  response_.content_length(response.body.size());
+  if (request.method() != http::verb::head) response_.body() = std::move(response.body);
+  stream_.expires_after(kTransferTime);
+  http::async_write(stream_, response_, [self = shared_from_this()](Error error, size_t) {
+    if (error) return;
+    if (self->response_.keep_alive()) return self->await_request();
+    std::ignore = self->stream_.socket().shutdown(asio::socket_base::shutdown_send, error);
+    self->discard_the_rest();
+  });
+  service_.on_buffered();
+}
+
+// Closing with bytes unread would reset the connection, and the caller would lose the answer.
+void Connection::discard_the_rest() {
+  stream_.async_read_some(buffer_.prepare(kReadBytes),
+                          [self = shared_from_this()](Error error, size_t) {
+                            if (!error) self->discard_the_rest();
+                          });
+}
+
+}  // namespace tessera::monitor

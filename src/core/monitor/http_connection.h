@@ -1,0 +1,59 @@
+// The server's side of one HTTP connection. Everything happens on the server's thread.
+//
+// It takes what common clients send beside the standard: lines that end in a bare line feed, and a
+// body that follows at once although the request is refused. The password and the length are
+// checked before any of the body is kept.
+#pragma once
+
+#include <boost/asio/generic/stream_protocol.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+
+#include "monitor/http.h"
+
+namespace tessera::monitor {
+
+// Lives for as long as one of its operations is pending.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  using Protocol = boost::asio::generic::stream_protocol;
+  struct Service {
+    std::weak_ptr<boost::asio::io_context> io;
+    Handler handler;
+    ServerLimits limits;
+    std::function<void()> on_buffered;  // It may close connections, the calling one included.
+  };
+
+  Connection(Protocol::socket socket, const Service& service);
+
+  void await_request();
+  void close();
+
+  bool is_open() { return stream_.socket().is_open(); }
+  // Of a request's body, or of an answer that the caller has not taken.
+  size_t buffered_bytes() const;
+  // A crowded server closes the connection for which this is earliest.
+  Instant worth_keeping_until() const;
+
+ private:
+  void read();
+  void parse();
+  bool parse_head();
+  void handle();
+  Reply make_reply();
+  void answer(uint64_t turn, Response response);
+  void discard_the_rest();
+
+  boost::beast::basic_stream<Protocol> stream_;
+  boost::asio::steady_timer timer_;
+  const Service& service_;
+  boost::beast::flat_buffer buffer_;
+  std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
+  boost::beast::http::response<boost::beast::http::string_body> response_;
+  uint64_t turn_ = 0;  // Counts answers, so that a late reply is not taken for the next one.
+  Instant heard_ = monotonic_now();
+  bool authorized_ = false;
+  bool handling_ = false;
+};
+
+}  // namespace tessera::monitor

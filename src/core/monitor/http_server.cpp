@@ -1,0 +1,102 @@
+#include <sys/stat.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <thread>
+
+#include "base/error.h"
+#include "monitor/http_connection.h"
+#include "monitor/socket_address.h"
+
+namespace tessera::monitor {
+namespace {
+
+namespace asio = boost::asio;
+using Protocol = Connection::Protocol;
+using Error = boost::system::error_code;
+
+// At either limit the quietest connection is closed, so idle ones cannot shut a caller out.
+constexpr size_t kMaxConnections = 256;
+// Eight of the largest requests, and no less than this.
+constexpr size_t kBufferedBytes = size_t{64} << 20;
+constexpr Duration kAcceptPause = 100ms;
+
+}  // namespace
+
+class Server::Impl {
+ public:
+  Impl(const Address& address, Handler handler, ServerLimits limits)
+      : service_{io_, std::move(handler), std::move(limits), [this] { limit_memory(); }} {
+    const SocketAddress resolved(address);
+    try {
+      acceptor_.open(resolved.endpoint.protocol());
+      acceptor_.set_option(asio::socket_base::reuse_address(true));
+      if (const auto* path = std::get_if<std::filesystem::path>(&address)) {
+        if (is_socket(*path)) remove(*path);
+        // On Linux the file takes this mode, so it is never open to others.
+        checked(fchmod(acceptor_.native_handle(), 0600), resolved.name);
+      }
+      acceptor_.bind(resolved.endpoint);
+      acceptor_.listen();
+    } catch (const boost::system::system_error& failure) {
+      throw InputError("cannot listen on {}: {}", resolved.name, failure.code().message());
+    }
+    port_ =
+        ntohs(reinterpret_cast<const sockaddr_in*>(acceptor_.local_endpoint().data())->sin_port);
+    accept();
+    thread_ = std::jthread([this] { io_->run(); });
+  }
+  ~Impl() { io_->stop(); }
+
+  uint16_t port() const { return port_; }
+
+ private:
+  void accept() {
+    acceptor_.async_accept([this](Error error, Protocol::socket socket) {
+      if (error) {  // Most likely out of descriptors, which trying again at once does not mend.
+        pause_.expires_after(kAcceptPause);
+        return pause_.async_wait([this](Error) { accept(); });
+      }
+      const auto open = open_connections();
+      if (open.size() >= kMaxConnections) open.back()->close();
+      std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), error);  // TCP only
+      const auto connection = std::make_shared<Connection>(std::move(socket), service_);
+      connections_.push_back(connection);
+      connection->await_request();
+      accept();
+    });
+  }
+
+  // The quietest last.
+  std::vector<std::shared_ptr<Connection>> open_connections() {
+    std::erase_if(connections_, [](const auto& each) { return each.expired(); });
+    std::vector<std::shared_ptr<Connection>> open(connections_.begin(), connections_.end());
+    std::erase_if(open, [](const auto& each) { return !each->is_open(); });
+    std::ranges::sort(open, std::greater{}, &Connection::worth_keeping_until);
+    return open;
+  }
+
+  void limit_memory() {
+    const size_t most = std::max(kBufferedBytes, 8 * service_.limits.body_bytes);
+    size_t kept = 0;
+    for (const auto& each : open_connections()) {
+      const size_t bytes = each->buffered_bytes();
+      if (kept >= most && bytes > 0) each->close();
+      kept += bytes;
+    }
+  }
+
+  std::shared_ptr<asio::io_context> io_ = std::make_shared<asio::io_context>();
+  Connection::Service service_;
+  asio::basic_socket_acceptor<Protocol> acceptor_{*io_};
+  asio::steady_timer pause_{*io_};
+  std::vector<std::weak_ptr<Connection>> connections_;
+  uint16_t port_ = 0;
+  std::jthread thread_;
+};
+
+Server::Server(const Address& address, Handler handler, ServerLimits limits)
+    : impl_(std::make_unique<Impl>(address, std::move(handler), std::move(limits))) {}
+Server::~Server() = default;
+uint16_t Server::port() const { return impl_->port(); }
+
+}  // namespace tessera::monitor

@@ -1,0 +1,16 @@
+// JSON from a caller or a node, parsed in bounded memory.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+namespace tessera::rpc {
+
+// Far deeper than any call or answer, and harmless to code that recurses.
+inline constexpr int kMostJsonDepth = 64;
+// Keys count too. Each takes under 100 bytes, so all take 10 MB beside their text.
+inline constexpr size_t kMostJsonValues = 100'000;
+
+// Nothing if the text is not JSON, or as soon as it passes either limit.
+std::optional<nlohmann::json> parse_json(std::string_view text);
+
+}  // namespace tessera::rpc

@@ -1,0 +1,16 @@
+// Where a full node takes JSON-RPC calls.
+#pragma once
+
+#include "monitor/host_port.h"
+
+namespace tessera::rpc {
+
+struct Url {
+  monitor::HostPort server;
+  std::string target;
+};
+
+// Throws InputError, which starts with `what`, if the text is not http://HOST:PORT[/PATH].
+Url parse_url(const std::string& text, std::string_view what);
+
+}  // namespace tessera::rpc

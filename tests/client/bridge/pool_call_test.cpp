@@ -1,0 +1,88 @@
+#include "bridge/pool_call.h"
+
+#include "rpc/json.h"
+#include "runner/chains.h"
+
+namespace tessera::bridge {
+namespace {
+
+using nlohmann::json;
+using State = client::SubmitResult::State;
+
+PoolCall only_call(std::string_view body) { return PoolRequest(body, kRegtest).calls.at(0); }
+PoolCall call_with(ByteView block) {
+  return only_call(
+      json{{"id", 7}, {"method", "submitblock"}, {"params", {to_hex(block), "x"}}}.dump());
+}
+json body_of(const monitor::Response& response) { return json::parse(response.body); }
+
+TEST(PoolCall, AnswersAsANodeDoes) {
+  const miner::Mined mined = small_miner().mine({.bytes = 2000});
+  const PoolCall call = call_with(mined.bytes);
+  EXPECT_EQ(call.block->hash(), mined.hash);
+  EXPECT_EQ(body_of(call.answer({.state = State::saved}, false)),
+            (json{{"id", 7}, {"result", nullptr}, {"error", nullptr}}));
+  EXPECT_EQ(body_of(call.answer({.state = State::timed_out}, false))["result"], "inconclusive");
+  EXPECT_EQ(body_of(call.answer({.state = State::rejected, .reason = "why"}, false))["result"],
+            "why");
+  EXPECT_EQ(body_of(call.answer({.state = State::saved}, true))["result"], "duplicate");
+}
+
+TEST(PoolCall, AddsAMissingWitnessNonce) {
+  const miner::Mined mined = small_miner().mine({.bytes = 2000});
+  const ledger::BlockTx& first = mined.block->transactions()[0];
+  ledger::TxFields coinbase = ledger::fields_of(mined.block->bytes(first));
+  coinbase.inputs[0].witness = {};
+  Bytes sent(mined.bytes.begin(), mined.bytes.begin() + first.offset);
+  append(sent, ledger::encode(coinbase));
+  append(sent, ByteView(mined.bytes).subspan(first.offset + first.size));
+  ASSERT_FALSE(ledger::parse_block(sent).block);
+  EXPECT_TRUE(std::ranges::equal(call_with(sent).block->bytes(), mined.bytes));
+}
+
+TEST(PoolCall, RefusesWhatCannotBeSubmitted) {
+  const auto code = [](std::string_view body) {
+    const PoolCall call = only_call(body);
+    EXPECT_FALSE(call.block);
+    return body_of(call.refusal.value())["error"]["code"];
+  };
+  EXPECT_EQ(code("{"), -32700);
+  EXPECT_EQ(code("[]"), -32600);
+  EXPECT_EQ(code(json(std::vector(PoolRequest::kMostCalls + 1, 0)).dump()), -32600);
+  EXPECT_EQ(code(json(std::vector(rpc::kMostJsonValues + 1, 0)).dump()), -32700);
+  EXPECT_EQ(code(R"({"method":"submitblock","params":["the block"]})"), -22);
+  EXPECT_EQ(code(R"({"method":"submitblock","params":[]})"), -32602);
+  EXPECT_EQ(code(R"({"method":"submitblock","params":{"hexdata":"0z"},"jsonrpc":"2.0"})"), -22);
+  EXPECT_EQ(code(R"({"method":"submitblock","params":[)" + std::string(200'000, '[') +
+                 std::string(200'000, ']') + "]}"),
+            -32700);
+  const PoolCall call = call_with(small_miner().mine({.flaw = miner::Flaw::no_work}).bytes);
+  EXPECT_FALSE(call.block);
+  EXPECT_EQ(body_of(call.refusal.value())["result"], "high-hash");
+}
+
+TEST(PoolCall, LongTextsBesideABlockStayWhereTheyAre) {
+  const auto blocks = small_miner().prefix();
+  const std::string text = std::string(200, '[') + "\\\"\\" + std::string(200, 'a');
+  const json other{{"method", "other"}, {"params", {text, 0.1}}};
+  const json first{{"method", "submitblock"}, {"params", {to_hex(blocks[0]->bytes())}}};
+  const json second{{"method", "submitblock"},
+                    {"id", text},
+                    {"params", {{"hexdata", to_hex(blocks[1]->bytes())}}}};
+  std::vector<json> batch{other, first, second};
+  std::ranges::sort(batch);
+  do {
+    const PoolRequest request(json(batch).dump(1), kRegtest);
+    ASSERT_EQ(request.calls.size(), 3);
+    for (size_t i = 0; i < 3; ++i) {
+      const PoolCall& call = request.calls[i];
+      EXPECT_EQ(call.for_node, batch[i] == other ? other.dump() : "");
+      EXPECT_EQ(call.id, batch[i] == second ? json(text) : json());
+      if (batch[i] == other) continue;
+      EXPECT_EQ(call.block->hash(), blocks[batch[i] == first ? 0 : 1]->hash());
+    }
+  } while (std::ranges::next_permutation(batch).found);
+}
+
+}  // namespace
+}  // namespace tessera::bridge

@@ -1,0 +1,49 @@
+#include "client_cli/output.h"
+
+#include <future>
+
+#include "support/scratch.h"
+
+namespace tessera::client_cli {
+namespace {
+
+class OutputTest : public testing::Test {
+ protected:
+  OutputTest() {
+    std::array<int, 2> ends{};
+    checked(pipe(ends.data()), "pipe");
+    reading = Descriptor(ends[0]);
+    writing = Descriptor(ends[1]);
+  }
+  Descriptor reading;
+  Descriptor writing;
+};
+
+TEST_F(OutputTest, AReaderThatStallsHoldsNothingUpAndMissesNoLine) {
+  Output output({}, writing.get());
+  std::string expected;
+  for (int line = 0; line < 100'000; ++line) {
+    output.print(std::to_string(line));
+    expected += std::to_string(line) + '\n';
+  }
+  EXPECT_FALSE(output.is_written(10ms));
+  std::string text(expected.size(), '\0');
+  for (size_t done = 0; done < text.size();) {
+    done += checked(read(reading.get(), &text[done], text.size() - done), "read");
+  }
+  EXPECT_TRUE(text == expected);
+  EXPECT_TRUE(output.is_written(1h));
+}
+
+TEST_F(OutputTest, AReaderThatIsGoneIsAnErrorAndNoSignal) {
+  std::promise<void> failed;
+  Output output([&] { failed.set_value(); }, writing.get());
+  reading = {};
+  output.print("line");
+  failed.get_future().wait();
+  EXPECT_FALSE(output.is_written(1h));
+  EXPECT_THROW(output.throw_if_failed(), std::system_error);
+}
+
+}  // namespace
+}  // namespace tessera::client_cli

@@ -1,0 +1,84 @@
+#include "notify/notifier.h"
+
+#include <zmq_addon.hpp>
+
+#include "e2e/process.h"
+#include "runner/chains.h"
+
+namespace tessera::notify {
+namespace {
+
+using Parts = std::vector<std::string>;
+using testing::ElementsAre;
+
+class NotifierTest : public testing::Test {
+ protected:
+  const ledger::Entry& add(const ledger::BlockPtr& block) {
+    tree.add(block->header(), WallTime::max());
+    return *tree.find(block->hash());
+  }
+  // The topic, and the other parts in hexadecimal.
+  Parts receive() {
+    std::vector<zmq::message_t> message;
+    if (!zmq::recv_multipart(subscriber, std::back_inserter(message))) return {};
+    Parts parts{message.at(0).to_string()};
+    for (const auto& part : std::span(message).subspan(1)) {
+      parts.push_back(to_hex(bytes_of_text(part.to_string_view())));
+    }
+    return parts;
+  }
+
+  Scratch scratch;
+  std::string address = "ipc://" + (scratch / "zmq").string();
+  std::vector<ledger::BlockPtr> chain = small_miner(1, 2000).prefix();
+  ledger::HeaderTree tree{kRegtest};
+  zmq::context_t context;
+  zmq::socket_t subscriber{context, zmq::socket_type::sub};
+};
+
+TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
+  Notifier notifier({.zmq = address}, {});
+  subscriber.set(zmq::sockopt::subscribe, "");
+  subscriber.set(zmq::sockopt::rcvtimeo, 50);
+  subscriber.connect(address);
+  // What is published before a subscription has arrived is lost.
+  uint32_t count = 0;
+  do {
+    notifier.on_tip_announced(add(chain.at(count++)));
+  } while (receive().empty());
+  while (!receive().empty()) continue;
+  subscriber.set(zmq::sockopt::rcvtimeo, 60'000);
+
+  const ledger::BlockPtr& block = chain[count];
+  const ledger::Entry& entry = add(block);
+  notifier.on_tip_announced(entry);
+  EXPECT_THAT(receive(), ElementsAre("hashblock", block->hash().hex(), to_hex(bytes_of(count))));
+  EXPECT_THAT(receive(),
+              ElementsAre("tipheader", to_hex(bytes_of(entry.header)) + to_hex(bytes_of(count + 1)),
+                          to_hex(bytes_of(count))));
+  notifier.on_block(block, entry);
+  EXPECT_THAT(receive(), ElementsAre("rawblock", to_hex(block->bytes()), "00000000"));
+  notifier.on_tip(entry);
+  notifier.on_block(chain[0], add(chain[0]));
+  notifier.on_block(chain[count + 1], add(chain[count + 1]));
+  EXPECT_THAT(receive(), ElementsAre("hashblock", chain[count + 1]->hash().hex(), testing::_));
+}
+
+TEST_F(NotifierTest, TheHeadersHookHasAllThatAPoolNeeds) {
+  const std::string file = scratch.write("out", "");
+  Notifier notifier(
+      {.on_header = "echo $TESSERA_HEIGHT $TESSERA_HASH $TESSERA_PARENT $TESSERA_HEADER >" + file},
+      {});
+  notifier.on_tip_announced(add(chain[0]));
+  const std::string line =
+      fmt::format("1 {} {} {}\n", chain[0]->hash().hex(), kRegtest.genesis.hash().hex(),
+                  to_hex(chain[0]->bytes().first(80)));
+  EXPECT_TRUE(e2e::eventually([&] { return read_text(file) == line; }));
+}
+
+TEST_F(NotifierTest, ABadAddressIsNamed) {
+  EXPECT_THAT([] { Notifier({.zmq = "tcp://127.0.0.1:port"}, {}); }, Refuses("127.0.0.1:port"));
+}
+
+}  // namespace
+}  // namespace tessera::notify

@@ -1,0 +1,126 @@
+// The server, against requests as other people's programs write them.
+#include <gmock/gmock.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <deque>
+#include <future>
+
+#include "monitor/http.h"
+
+namespace tessera::monitor {
+namespace {
+
+namespace asio = boost::asio;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr size_t kBodyBytes = size_t{8} << 20;
+const std::string kPost = "POST / HTTP/1.1\r\nAuthorization: Basic abc\r\n";
+
+class Caller {
+ public:
+  explicit Caller(const Server& server) {
+    socket_.connect({asio::ip::address_v4::loopback(), server.port()});
+  }
+  void send(const std::string& text) { asio::write(socket_, asio::buffer(text)); }
+  // Empty if the server hangs up first.
+  std::string receive_until(std::string_view end) {
+    boost::system::error_code error;
+    const size_t size = asio::read_until(socket_, asio::dynamic_buffer(unread_), end, error);
+    const std::string text = unread_.substr(0, size);
+    unread_.erase(0, size);
+    return text;
+  }
+
+ private:
+  static inline asio::io_context io;
+  asio::ip::tcp::socket socket_{io};
+  std::string unread_;
+};
+
+class HttpConnection : public testing::Test {
+ protected:
+  std::promise<Reply> held;
+  Server server{*wire::parse_endpoint("127.0.0.1"),
+                [this](const Request& request, const Reply& reply) {
+                  request.body == "hold" ? held.set_value(reply)
+                                         : reply({.body = "<" + request.body + ">"});
+                },
+                {kBodyBytes, 1h, "Basic abc"}};
+  Caller caller{server};
+};
+
+TEST_F(HttpConnection, TakesEachCommonFormOneAfterAnother) {
+  for (const std::string& request :
+       {std::string("POST / HTTP/1.1\nAuthorization: Basic abc\nContent-Length: 4\n\na\n\nb"),
+        std::string(
+            "\r\nPOST / HTTP/1.1\r\nauthorization: basic abc\ncontent-length: 4\r\n\na\n\nb"),
+        std::string("POST / HTTP/1.0\r\nAuthorization: Basic abc\r\nConnection: Keep-Alive\r\n"
+                    "Content-Length: 4\r\n\r\na\n\nb"),
+        kPost + "Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n3\r\n\n\nb\r\n0\r\n\r\n"}) {
+    caller.send(request + request);
+    for (const char c : request) caller.send({c});
+    for (int i = 0; i < 3; ++i) {
+      const std::string answer = caller.receive_until(">");
+      EXPECT_THAT(answer, StartsWith("HTTP/1.1 200 OK\r\n")) << request;
+      EXPECT_THAT(answer, testing::EndsWith("<a\n\nb>")) << request;
+    }
+  }
+}
+
+TEST_F(HttpConnection, LetsABodyFollowItsHeaders) {
+  caller.send(kPost + "Content-Length: 1\r\nExpect: 100-Continue\r\n\r\n");
+  EXPECT_EQ(caller.receive_until("\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
+  caller.send("a");
+  EXPECT_THAT(caller.receive_until("<a>"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpConnection, AsksForThePasswordBeforeTheBody) {
+  caller.send(
+      "POST / HTTP/1.1\r\nAuthorization: Basic ABC\r\nExpect: 100-continue\r\n"
+      "Content-Length: 9\r\n\r\n");
+  const std::string answer = caller.receive_until("\r\n\r\n");
+  EXPECT_THAT(answer, StartsWith("HTTP/1.1 401"));
+  EXPECT_THAT(answer, HasSubstr("WWW-Authenticate: Basic realm="));
+}
+
+TEST_F(HttpConnection, ARefusalReachesACallerThatFirstSendsEverything) {
+  const std::string body(2 * kBodyBytes, 'x');
+  for (const auto& [head, status] :
+       {std::pair<std::string, std::string>{"POST / HTTP/1.1\r\nContent-Length: 8000000\r\n\r\n",
+                                            "401"},
+        {kPost + "Content-Length: 16777216\r\n\r\n", "413"},
+        {kPost + "Transfer-Encoding: chunked\r\n\r\n1000000\r\n", "413"},
+        {kPost + "Transfer-Encoding: chunked\r\n\r\n1;", "400"},
+        {kPost + "Long: ", "431"},
+        {"no request\r\n\r\n", "400"}}) {
+    Caller another(server);
+    another.send(head + body);
+    EXPECT_THAT(another.receive_until("\r\n"), StartsWith("HTTP/1.1 " + status)) << head;
+  }
+}
+
+TEST_F(HttpConnection, UnfinishedUploadsAreDroppedAndACallUnderWayIsNot) {
+  caller.send(kPost + "Content-Length: 4\r\n\r\nhold");
+  const Reply reply = held.get_future().get();
+  std::deque<Caller> others;
+  for (int i = 0; i < 12; ++i) {
+    others.emplace_back(server).send(kPost + "Content-Length: 8388608\r\n\r\n" +
+                                     std::string(kBodyBytes - 1, 'x'));
+  }
+  EXPECT_EQ(others.front().receive_until("\n"), "");
+  for (int i = 0; i < 300; ++i) others.emplace_back(server);
+  Caller last(server);
+  last.send(kPost + "Content-Length: 1\r\n\r\na");
+  EXPECT_THAT(last.receive_until("<a>"), StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(others[12].receive_until("\n"), "");
+  reply({.body = "late"});
+  EXPECT_THAT(caller.receive_until("late"), StartsWith("HTTP/1.1 200"));
+}
+
+}  // namespace
+}  // namespace tessera::monitor
