@@ -52,6 +52,7 @@ enum class Type : uint8_t {
   snapshot_request = 0x44,
   snapshot_data = 0x45,
   detour = 0x46,
+  usage = 0x48,
 };
 // Set in the type byte of what a relay seals for a client, so that it cannot be reflected.
 inline constexpr uint8_t kToClient = 0x80;

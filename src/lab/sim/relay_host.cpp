@@ -28,6 +28,8 @@ struct RelayHost::Memory {
   fastpath::Cache cache{bytes};
   fastpath::Keyring keyring;
   fastpath::State state;
+  std::array<fastpath::ShareLine, fastpath::kSmallSizes.share_lines> accounts{};
+  fastpath::Order order{state, accounts, cache, keyring.pass_key()};
   transfer::Pacer port{transfer::mbit_to_bytes_per_s(kRelayLine.up_mbit)};
 };
 
@@ -102,7 +104,7 @@ void RelayHost::start_fast() {
   world_.trace.event("r{} starts its fast path", id_);
   fast_ = std::make_unique<fastpath::FastPath>(
       fastpath::Setup{memory_->keyring, memory_->cache, memory_->port, memory_->state,
-                      fastpath::kSmallSizes},
+                      memory_->order, fastpath::kSmallSizes},
       clock_.now(), clock_.wall());
   fast_process_.start();
 }
@@ -119,6 +121,7 @@ void RelayHost::start_slow() {
                       .cache = memory_->cache,
                       .keyring = memory_->keyring,
                       .fast = memory_->state,
+                      .order = memory_->order,
                       .port = memory_->port,
                       .clients = clients_,
                       .mesh = mesh_,

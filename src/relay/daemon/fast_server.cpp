@@ -41,7 +41,7 @@ class FastServer {
   explicit FastServer(supervisor::ChildResources& resources)
       : resources_(resources),
         path_({resources.keyring(), resources.cache(), resources.shared().port,
-               resources.shared().fast},
+               resources.shared().fast, resources.order()},
               monotonic_now(), wall_now()) {}
 
   [[noreturn]] void read(const QueueReader& reader) {

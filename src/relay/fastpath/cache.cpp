@@ -25,8 +25,11 @@ struct Cache::Slot {
 struct Cache::Index {
   Published<Bulletin> bulletin;
   std::atomic<uint64_t> total_bytes;
+  std::atomic<uint64_t> past_bytes;
   std::atomic<uint64_t> largest_bytes;
-  // Only the writer uses these three.
+  // Only the writer uses these five.
+  uint64_t announced_bytes;  // total_bytes when it last grew between announcements
+  Instant announced_at;
   uint64_t last_serial;
   uint64_t tip_serial;
   uint64_t cursor;  // the arena is a ring, and the next block goes here if it can
@@ -87,9 +90,9 @@ bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip
     ByteSpan out = arena_.subspan(*offset);
     for (const ByteView part : {body, sketch, repair}) out = copy_bytes(part, out);
     index_->cursor = slot->end();
-    index_->total_bytes += size;
+    index_->total_bytes += body.size();
     // A large block is forgotten by an eighth with each later one.
-    index_->largest_bytes = std::max(size, index_->largest_bytes / 8 * 7);
+    index_->largest_bytes = std::max(body.size(), index_->largest_bytes / 8 * 7);
     slot->serial = ++index_->last_serial;
   }
   if (is_tip) index_->tip_serial = slot->serial;
@@ -98,6 +101,13 @@ bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip
 
 void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
                      const ledger::Hash& tip, Instant now) {
+  if (index_->announced_bytes != index_->total_bytes) {
+    const double over =
+        std::min(1.0 * (now - std::exchange(index_->announced_at, now)) / kDeadline, 1.0);
+    const uint64_t due =
+        std::exchange(index_->announced_bytes, index_->total_bytes) - index_->past_bytes;
+    index_->past_bytes += static_cast<uint64_t>(static_cast<double>(due) * over);
+  }
   index_->bulletin.write([&](Bulletin& next) {
     next = {now, edition, {work, tip}, static_cast<uint32_t>(signed_announcement.size())};
     copy_bytes(signed_announcement, next.bytes);
@@ -133,6 +143,9 @@ Bulletin Cache::bulletin() const {
   return index_->bulletin.read([](const Bulletin& current) { return current; });
 }
 
-Cache::Volume Cache::volume() const { return {index_->total_bytes, index_->largest_bytes}; }
+Cache::Volume Cache::volume() const {
+  const uint64_t past_bytes = index_->past_bytes;
+  return {past_bytes, index_->total_bytes - past_bytes, index_->largest_bytes};
+}
 
 }  // namespace tessera::fastpath

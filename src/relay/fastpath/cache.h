@@ -12,6 +12,8 @@
 
 namespace tessera::fastpath {
 
+// Every client should have a block this soon.
+inline constexpr Duration kDeadline = 5s;
 // An announcement that the slow path has not refreshed for this long is withheld.
 inline constexpr Duration kAnnouncementLife = 1500ms;
 
@@ -67,7 +69,10 @@ class Cache {
 
   // What a client that fetches everything once would take: the measure of a fair share.
   struct Volume {
-    uint64_t total_bytes = 0;    // ever published
+    // Of all bodies ever published. The next block ends the time in which one is due, wholly if it
+    // comes kDeadline later, and otherwise in proportion.
+    uint64_t past_bytes = 0;
+    uint64_t due_bytes = 0;
     uint64_t largest_bytes = 0;  // the largest recent block
   };
   Volume volume() const;

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "fastpath/scheduler.h"
+#include "fastpath/seniority.h"
 
 namespace tessera::fastpath {
 namespace {
@@ -79,28 +80,25 @@ class FastPath::Impl {
         state_(setup.state),
         cookies_(setup.port, kCookiePart),
         juniors_(setup.port, kJuniorPart),
-        seniority_(setup.state, now, wall),
-        scheduler_(setup, seniority_) {}
+        seniority_(setup, now, wall),
+        scheduler_(setup) {}
 
   Verdict receive(ByteView datagram, const Visit& visit) {
     MeteredOutbox metered(visit.outbox, port_, visit.now);
     const Verdict verdict = dispatch(datagram, {visit.path, visit.now, metered});
     state_.verdicts.add(verdict);
-    if (seniority_.review_due(visit.now)) {
-      const std::scoped_lock lock(mutex_);
-      seniority_.review(visit.now, cache_.volume().total_bytes);
-    }
+    seniority_.review(visit.now);
     return verdict;
   }
 
   Instant serve(Instant now, wire::Outbox& outbox, transfer::TrainBuffer& buffer) {
-    Words words;
+    StatusReplies replies;
     std::unique_lock lock(mutex_);
-    const Scheduler::Turn turn = scheduler_.take(now, words);
+    const Scheduler::Turn turn = scheduler_.take(now, replies);
     waiting_ = scheduler_.waiting();
     lock.unlock();
     MeteredOutbox metered(outbox, port_, now);
-    for (const Word& word : words) tell(word, now, metered);
+    for (const StatusReply& reply : replies) tell(reply, now, metered);
     if (turn.job) send_data(*turn.job, turn.wait_ms, {turn.job->path, now, outbox}, buffer);
     return turn.next;
   }
@@ -120,7 +118,8 @@ class FastPath::Impl {
     const std::optional<Sender> sender = keyring_.open(*sealed, visit.path.remote, visit.now);
     if (!sender) return Verdict::forged;
     if (sender->kind == Sender::Kind::peer) return Verdict::misdirected;
-    seniority_.witness(sender->session.credential.admitted, visit.now);
+    if (sender->kind == Sender::Kind::node)
+      seniority_.witness(sender->session.credential, visit.now);
     return type == Type::poll ? on_poll(sealed->payload, *sender, visit)
                               : on_request(*sealed, *sender, visit);
   }
@@ -149,7 +148,7 @@ class FastPath::Impl {
     if (!keyring_.accepts(join->cookie, visit.path.remote, 0, visit.now)) return Verdict::unproven;
     const std::optional<wire::Session> carrier = keyring_.join(join->epoch, join->one_time_public);
     if (!carrier) return Verdict::forged;
-    welcome(*carrier, seniority_.admit(visit.now), visit);
+    welcome(*carrier, seniority_.admission_time(visit.now), visit);
     state_.events.add(Event::joins);
     return Verdict::accepted;
   }
@@ -209,12 +208,12 @@ class FastPath::Impl {
     state_.events.add(Event::requests);
     if (!look_up(job, visit)) return Verdict::accepted;
 
-    Words words;
+    StatusReplies replies;
     std::unique_lock lock(mutex_);
-    scheduler_.admit(job, sender.kind, visit.now, words);
+    scheduler_.admit(job, visit.now, replies);
     waiting_ = scheduler_.waiting();
     lock.unlock();
-    for (const Word& word : words) tell(word, visit.now, visit.outbox);
+    for (const StatusReply& reply : replies) tell(reply, visit.now, visit.outbox);
     return Verdict::accepted;
   }
 
@@ -230,12 +229,13 @@ class FastPath::Impl {
   }
 
   bool may_answer(const wire::Credential& asker, size_t payload_bytes, Instant now) {
-    return seniority_.is_senior(asker.admitted) || juniors_.spend(kSealBytes + payload_bytes, now);
+    return state_.cohorts.of(asker.admitted) == 0 ||
+           juniors_.spend(kSealBytes + payload_bytes, now);
   }
 
-  void tell(const Word& word, Instant now, wire::Outbox& outbox) {
-    if (!may_answer(word.session.credential, sizeof word.status, now)) return;
-    channel_to(word.session, {word.path, now, outbox}).send(word.status);
+  void tell(const StatusReply& reply, Instant now, wire::Outbox& outbox) {
+    if (!may_answer(reply.session.credential, sizeof reply.status, now)) return;
+    channel_to(reply.session, {reply.path, now, outbox}).send(reply.status);
   }
 
   void decline(const Job& job, Status why, const Visit& visit) {
@@ -269,9 +269,9 @@ class FastPath::Impl {
   Budget cookies_;
   Budget juniors_;
   std::array<std::atomic<uint64_t>, 1024> recent_macs_{};
-  // Guards the scheduler and the review of seniority. Nothing is sent while it is held.
-  std::mutex mutex_;
   Seniority seniority_;
+  // Guards the scheduler. Nothing is sent while it is held.
+  std::mutex mutex_;
   Scheduler scheduler_;
   std::atomic<size_t> waiting_{0};
 };

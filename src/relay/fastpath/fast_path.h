@@ -8,7 +8,7 @@
 
 #include "fastpath/cache.h"
 #include "fastpath/keyring.h"
-#include "fastpath/state.h"
+#include "fastpath/order.h"
 #include "transfer/pacer.h"
 #include "transfer/packer.h"
 
@@ -19,10 +19,11 @@ inline constexpr double kUncappedBytesPerS = 125e9;
 
 struct Sizes {
   size_t waiting_requests = 32'768;  // 1.3 KB each
-  size_t share_lines = 65'536;       // 64 bytes each; a power of two
+  size_t share_lines = 65'536;       // 64 bytes each; a power of two. For the host's Order.
+  size_t ticket_slots = 65'536;      // 12 bytes each
 };
 // For simulations with a few dozen clients.
-inline constexpr Sizes kSmallSizes{.waiting_requests = 128, .share_lines = 64};
+inline constexpr Sizes kSmallSizes{.waiting_requests = 128, .share_lines = 64, .ticket_slots = 256};
 
 // Everything referred to must outlive the fast path.
 struct Setup {
@@ -30,6 +31,7 @@ struct Setup {
   const Cache& cache;
   transfer::Pacer& port;  // shared with the slow path
   State& state;
+  const Order& order;
   Sizes sizes;
 };
 

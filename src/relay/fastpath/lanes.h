@@ -5,7 +5,7 @@
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 
-#include "wire/messages.h"
+#include "fastpath/order.h"
 
 namespace tessera::fastpath {
 
@@ -26,11 +26,14 @@ struct Load {
 struct Job {
   wire::Path path;
   wire::Session session;
+  Purpose purpose = Purpose::new_block;
   Rank rank = 0;
-  uint8_t realm = 0;  // of the shares that it was charged to
+  bool paid = false;
+  bool refundable = false;  // if it is refused after all
+  bool demoted = false;
   uint32_t datagrams = 0;
   Instant arrived{};
-  Instant promised{};  // its asker expects data or word by then
+  Instant promised{};  // its asker expects data or news by then
   Instant expires{};   // its asker would rather be refused than wait longer
   wire::Request request;
 

@@ -7,28 +7,15 @@ namespace {
 
 using Status = wire::RequestStatus::State;
 
-constexpr Rank kPoolRank = 0;
 constexpr Rank kHastes = 3;
-constexpr Rank node_rank(uint32_t place, wire::Haste haste) {
-  return kHastes * (place + 1) - std::min(static_cast<Rank>(haste), kHastes - 1);
+constexpr Rank rank_of(Place place, wire::Haste haste) {
+  return kHastes * (place + 1) - 1 - std::min(static_cast<Rank>(haste), kHastes - 1);
 }
-constexpr uint32_t place_in(Rank rank) { return rank == kPoolRank ? 0 : (rank - 1) / kHastes; }
-constexpr Rank kOverShareRank = node_rank(Seniority::kPlaces, wire::Haste::foremost);
+constexpr bool in_background(Rank rank) { return rank / kHastes >= Order::kBackground; }
 
-enum Realm : uint8_t { kPools, kSeniors, kJuniors };
-
-// No request is worth keeping beyond the deadline for the whole block.
-constexpr Duration kLongestPatience = 5s;
 constexpr Duration kAskersSlack = 20ms;
 
-// A share is every block once and a quarter, and a trickle. Three blocks may be taken at once, and
-// a debt is remembered for about seven blocks more, so a new block does not clean a greedy slate.
-constexpr uint64_t kTrickleBytesPerS = 16'000;
-constexpr uint64_t kLeastBlockBytes = 100'000;
-constexpr uint64_t kBlocksAllowed = 3;
-constexpr uint64_t kBlocksRemembered = 12;
-// One pool key may serve this many machines.
-constexpr int64_t kPoolShares = 16;
+Asker asker_of(const Job& job) { return {job.session.credential, job.path.remote, job.purpose}; }
 
 // Effort is CPU time in datagrams. A request's system call costs about as much as ten more.
 constexpr uint64_t effort(const Load& load) { return load.datagrams + 10 * load.requests; }
@@ -44,46 +31,20 @@ uint16_t to_wire_ms(Duration wait) {
 
 }  // namespace
 
-Scheduler::Scheduler(const Setup& setup, Seniority& seniority)
-    : cache_(setup.cache),
-      port_(setup.port),
+Scheduler::Scheduler(const Setup& setup)
+    : port_(setup.port),
       state_(setup.state),
-      seniority_(seniority),
-      share_lines_(setup.sizes.share_lines),
-      shares_(share_lines_.data(), share_lines_.size(), setup.keyring.pass_key()),
-      lanes_(setup.sizes.waiting_requests, kOverShareRank + 1),
+      order_(setup.order),
+      lanes_(setup.sizes.waiting_requests, size_t{kHastes} * Order::kPlaces),
+      background_(setup.port.rate() * Order::kBackgroundPart),
       seconds_per_effort_(kFirstSecondsPerEffort) {}
 
-// Returns whether the job's asker is over a share after paying for it `times` times.
-bool Scheduler::charge(const Job& job, int times, Instant now) {
-  const Cache::Volume volume = cache_.volume();
-  const uint64_t block_bytes = std::max(volume.largest_bytes, kLeastBlockBytes);
-  const int64_t bytes = int64_t{job.datagrams} * wire::kPieceBytes;
-  const Tariff tariff{.cost = times * (job.realm == kPools ? bytes / kPoolShares : bytes),
-                      .allowance = kBlocksAllowed * block_bytes,
-                      .ceiling = kBlocksRemembered * block_bytes};
-  const uint64_t clock =
-      volume.total_bytes * 5 / 4 + now.time_since_epoch() / 1s * kTrickleBytesPerS;
-  return shares_.charge({job.session.credential.id, job.path.remote, job.realm, true}, tariff,
-                        clock);
-}
-
-void Scheduler::rank(Job& job, Sender::Kind kind, Instant now) {
-  const uint32_t admitted = job.session.credential.admitted;
-  if (kind == Sender::Kind::pool) {
-    job.realm = kPools;
-    job.rank = kPoolRank;
-  } else {
-    job.realm = seniority_.is_senior(admitted) ? kSeniors : kJuniors;
-    const Duration port_time = port_.time_for(job.datagrams * transfer::kWireBytesPerDatagram);
-    const uint32_t place = seniority_.place_request(
-        admitted, job.request.haste != wire::Haste::ordinary, port_time, now);
-    job.rank = node_rank(place, job.request.haste);
-    if (job.realm == kJuniors) state_.events.add(Event::requests_junior);
-  }
-  if (charge(job, 0, now)) {
-    job.rank = kOverShareRank;
-    state_.events.add(Event::requests_over_share);
+void Scheduler::charge(const Job& job, int times, Instant now) {
+  const auto datagrams = static_cast<int16_t>(times * static_cast<int>(job.datagrams));
+  order_.charge(asker_of(job), datagrams, now);
+  // Pools' addresses are not for the mesh's eavesdroppers.
+  if (job.purpose == Purpose::new_block && job.session.credential.epoch != 0) {
+    state_.untold.push({Order::socket_name(job.path.remote), datagrams});
   }
 }
 
@@ -92,67 +53,89 @@ Duration Scheduler::time_for(const Load& load) const {
                   from_seconds(static_cast<double>(effort(load)) * seconds_per_effort_));
 }
 
-Duration Scheduler::wait_behind(const Load& ahead, Instant now) const {
-  return std::max(port_.free_at(), now) - now + time_for(ahead);
+Duration Scheduler::wait_behind(const Load& ahead, Rank rank, Instant now) const {
+  const Duration wait = std::max(port_.free_at(), now) - now + time_for(ahead);
+  return in_background(rank) ? from_seconds(to_seconds(wait) / Order::kBackgroundPart) : wait;
 }
 
-void Scheduler::refuse(const Job& job, Duration wait, Words& words) {
+void Scheduler::refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) {
+  if (job.refundable) charge(job, -1, now);
   state_.events.add(Event::requests_busy);
-  words.push_back({job.path, job.session, {job.request.token, Status::busy, to_wire_ms(wait)}});
+  replies.push_back({job.path, job.session, {job.request.token, Status::busy, to_wire_ms(wait)}});
 }
 
-// Refuses a request that had been let in.
-void Scheduler::evict(const Job& job, Duration wait, Instant now, Words& words) {
-  if (job.rank != kOverShareRank) charge(job, -1, now);
-  refuse(job, wait, words);
-}
-
-Instant Scheduler::promise(const Job& job, Duration wait, Instant now, Words& words) {
+Instant Scheduler::promise(const Job& job, Duration wait, Instant now, StatusReplies& replies) {
   // The pace wavers, and being a little early costs nothing.
   wait = std::max(std::min(wait + wait / 8, job.expires - now), kAtOnce);
   state_.events.add(Event::requests_queued);
-  words.push_back({job.path, job.session, {job.request.token, Status::queued, to_wire_ms(wait)}});
+  replies.push_back({job.path, job.session, {job.request.token, Status::queued, to_wire_ms(wait)}});
   return now + wait;
 }
 
-void Scheduler::admit(Job& job, Sender::Kind kind, Instant now, Words& words) {
-  job.datagrams = transfer::count_datagrams({job.request.ranges.data(), job.request.ranges.size()});
-  job.expires =
-      now + std::clamp<Duration>(job.request.patience_ms * 1ms, kAtOnce, kLongestPatience);
-  rank(job, kind, now);
-  const Duration wait = wait_behind(lanes_.ahead_of(job.rank), now);
-  const bool fits = now + wait <= job.expires && (!lanes_.full() || lanes_.last_rank() > job.rank);
-  if (!fits) return refuse(job, wait, words);
-  // A good place is paid for in advance, so that one asker cannot take many. A place over the share
-  // is paid for when served, so that an honest client that is starved there works its debt off.
-  if (job.rank != kOverShareRank) charge(job, 1, now);
-
-  if (lanes_.full()) {
-    const Duration longest = wait_behind(lanes_.ahead_of(kOverShareRank), now);
-    evict(lanes_.pop_last(), longest, now, words);
-  }
-  job.arrived = now;
-  job.promised = wait > kAtOnce ? promise(job, wait, now, words) : now + kAtOnce;
+void Scheduler::enter(Job& job, Duration wait, Instant now, StatusReplies& replies) {
+  job.promised = wait > kAtOnce ? promise(job, wait, now, replies) : now + kAtOnce;
   if (lanes_.size() == 0) measured_to_ = now;
   lanes_.push(job);
+}
+
+void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
+  job.datagrams = transfer::count_datagrams({job.request.ranges.data(), job.request.ranges.size()});
+  job.arrived = now;
+  job.expires = now + std::clamp<Duration>(job.request.patience_ms * 1ms, kAtOnce, kDeadline);
+  const Place place = order_.place(asker_of(job), job.datagrams, now);
+  const uint32_t cohort = state_.cohorts.of(job.session.credential.admitted);
+  if (cohort > 0) state_.events.add(Event::requests_junior);
+  if (place > Order::kSeniors + cohort) state_.events.add(Event::requests_over_share);
+  job.rank = rank_of(place, job.request.haste);
+
+  const Duration wait = wait_behind(lanes_.ahead_of(job.rank), job.rank, now);
+  const bool fits = now + wait <= job.expires && (!lanes_.full() || lanes_.last_rank() > job.rank);
+  if (!fits) return refuse(job, wait, now, replies);
+  // A place is paid for in advance, so that one asker cannot take many. Background work is paid for
+  // when served, so that an honest client that is starved there works its debt off.
+  job.paid = job.refundable = !in_background(job.rank);
+  if (job.paid) charge(job, 1, now);
+  if (lanes_.full()) {
+    const Rank last = lanes_.last_rank();
+    const Duration longest = wait_behind(lanes_.ahead_of(last), last, now);
+    refuse(lanes_.pop_last(), longest, now, replies);
+  }
+  enter(job, wait, now, replies);
+}
+
+// What an asker has asked of the other relays at the same time is known only by now.
+bool Scheduler::demote_first(Instant now, StatusReplies& replies) {
+  const Job& first = lanes_.first();
+  if (first.demoted || !first.paid) return false;
+  const Rank rank = rank_of(order_.own_place(asker_of(first), now), first.request.haste);
+  if (rank <= first.rank) return false;
+  state_.events.add(Event::demotions);
+  Job job = lanes_.pop_first();
+  // No honest client asks for a whole block more while it waits behind a queue.
+  job.refundable = rank < job.rank + kHastes * Order::kPlacesPerBlock;
+  job.rank = rank;
+  job.demoted = true;
+  const Duration wait = wait_behind(lanes_.ahead_of(rank), rank, now);
+  now + wait > job.expires ? refuse(job, wait, now, replies) : enter(job, wait, now, replies);
+  return true;
 }
 
 void Scheduler::check_promise(const Job& job, Instant now) {
   if (now > job.promised + kAskersSlack) state_.events.add(Event::promises_missed);
 }
 
-// Gives word to those whose promised time has passed.
-void Scheduler::renew_promises(Instant now, Words& words) {
+// Sends news to those whose promised time has passed.
+void Scheduler::renew_promises(Instant now, StatusReplies& replies) {
   while (lanes_.size() > 0 && lanes_.most_due().promised <= now &&
-         words.size() < Words::static_capacity) {
+         replies.size() < StatusReplies::static_capacity) {
     const Job& job = lanes_.most_due();
     check_promise(job, now);
-    const Duration wait = wait_behind(lanes_.ahead_of_most_due(), now);
+    const Duration wait = wait_behind(lanes_.ahead_of_most_due(), job.rank, now);
     if (now + wait > job.expires + kAtOnce) {
-      evict(lanes_.pop_most_due(), wait, now, words);
+      refuse(lanes_.pop_most_due(), wait, now, replies);
     } else {
       // It has been overtaken, and the longer that has gone on, the longer it will.
-      lanes_.postpone_most_due(promise(job, std::max(wait, (now - job.arrived) / 2), now, words));
+      lanes_.postpone_most_due(promise(job, std::max(wait, (now - job.arrived) / 2), now, replies));
     }
   }
 }
@@ -168,32 +151,30 @@ void Scheduler::measure(const Job& job, Instant now) {
 }
 
 // A request must be waiting.
-Instant Scheduler::next_start(Instant now) {
-  const Job& next = lanes_.first();
-  const Instant hushed_to =
-      hush_.start_of(next, place_in(next.rank), cache_.volume().total_bytes, now);
-  if (hushed_to <= std::max(now, port_.free_at())) return port_.free_at();
-  // This wait says nothing about the pace, and is no calm that could make a crowd senior.
-  if (now > measured_to_) {
-    seniority_.note_service(now - std::exchange(measured_to_, now), Seniority::kPlaces);
-  }
+Instant Scheduler::next_start(Instant now) const {
+  if (!in_background(lanes_.first().rank)) return port_.free_at();
   // A better request may come at any time.
-  return std::min(hushed_to, std::max(port_.free_at(), now + kLead + 1ns));
+  return std::max(port_.free_at(), std::min(background_.free_at(), now + kLead + 1ns));
 }
 
-Scheduler::Turn Scheduler::take(Instant now, Words& words) {
+Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
   Turn turn;
-  if (lanes_.size() > 0 && next_start(now) <= now + kLead) {
+  if (lanes_.size() > 0 && next_start(now) <= now + kLead && !demote_first(now, replies)) {
     const Job& job = turn.job.emplace(lanes_.pop_first());
-    turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), now));
-    port_.charge(job.datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path)), now);
-    if (job.rank == kOverShareRank) charge(job, 1, now);
+    turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), job.rank, now));
+    const size_t wire_bytes =
+        job.datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path));
+    port_.charge(wire_bytes, now);
+    if (!job.paid) charge(job, 1, now);
     check_promise(job, now);
-    measure(job, now);
-    seniority_.note_service(time_for(job.load()), place_in(job.rank));
-    hush_.note_service(job, place_in(job.rank), now);
+    if (in_background(job.rank)) {
+      background_.charge(wire_bytes, now);
+      measured_to_ = now;  // Its wait says nothing about the pace.
+    } else {
+      measure(job, now);
+    }
   }
-  renew_promises(now, words);
+  renew_promises(now, replies);
   if (lanes_.size() > 0) {
     const Instant free_at = next_start(now);
     turn.next =

@@ -1,5 +1,5 @@
 // Who has had more than a fair share, judged by ticket, address and prefix in fixed memory. The
-// gate counts packets with it and the fast path bytes. This file uses no library.
+// gate counts packets with it and Order bytes. This file uses no library.
 //
 // Each account is a debt that drains as a clock advances. The table is set-associative, and a new
 // account replaces the smallest debt of its line: heavy users stay, and a full table errs only
@@ -48,36 +48,46 @@ class Shares {
   // Returns whether the payer is over a share after the charge. A ticket that is over its own is
   // not charged to its neighbours.
   constexpr bool charge(const Payer& payer, const Tariff& tariff, uint64_t clock) const {
-    const uint64_t high = wire::address_word(payer.from, 0);
-    const uint64_t low = wire::address_word(payer.from, 1);
-    const bool ipv4 = high == 0;
-    const uint64_t address = ipv4 ? low : high;
-    const uint64_t prefix = address & (ipv4 ? kFirstSevenBytes : kFirstSixBytes);
-    const uint64_t realm = uint64_t{payer.realm} << 16;
-    if (exceeds(payer.id, realm, tariff, clock)) return true;
-    return payer.proven && (exceeds(address, realm | kAddressShift, tariff, clock) ||
-                            exceeds(prefix, realm | kPrefixShift, tariff, clock));
+    return debt(payer.id, payer.realm, tariff, clock) > tariff.allowance ||
+           (payer.proven &&
+            network_debt(payer.from, payer.realm, tariff, clock) > tariff.allowance);
   }
 
- private:
-  static constexpr uint64_t kFirstSevenBytes = ~uint64_t{0} >> 8;
-  static constexpr uint64_t kFirstSixBytes = ~uint64_t{0} >> 16;
-
-  // The low bits of `kind` are the shift that scales the cost.
-  constexpr bool exceeds(uint64_t name, uint64_t kind, const Tariff& tariff, uint64_t clock) const {
-    const uint64_t tag = wire::SipHash(key_).add(name).add(kind).finish(16);
+  // Charges one account, and returns its debt. `shift` scales the cost.
+  constexpr uint64_t debt(uint64_t name, uint8_t realm, const Tariff& tariff, uint64_t clock,
+                          int shift = 0) const {
+    const uint64_t tag =
+        wire::SipHash(key_).add(name).add(uint64_t{realm} << 16 | shift).finish(16);
     ShareLine::Account* account = lines_[tag & mask_].accounts;
     for (ShareLine::Account& other : lines_[tag & mask_].accounts) {
       if (other.tag == tag || other.clear_at < account->clear_at) account = &other;
       if (other.tag == tag) break;
     }
     const uint64_t clear_at = account->tag == tag ? account->clear_at : 0;
-    uint64_t debt = (clear_at > clock ? clear_at - clock : 0) + (tariff.cost >> (kind & 63));
-    if (static_cast<int64_t>(debt) < 0) debt = 0;
-    if (debt > tariff.ceiling) debt = tariff.ceiling;
-    if (tariff.cost != 0) *account = {tag, clock + debt};
-    return debt > tariff.allowance;
+    uint64_t owed = (clear_at > clock ? clear_at - clock : 0) + (tariff.cost >> shift);
+    if (static_cast<int64_t>(owed) < 0) owed = 0;
+    if (owed > tariff.ceiling) owed = tariff.ceiling;
+    if (tariff.cost != 0) *account = {tag, clock + owed};
+    return owed;
   }
+
+  // Charges an address and, unless that is over its share, its prefix. Returns the greater debt.
+  constexpr uint64_t network_debt(const wire::Endpoint& from, uint8_t realm, const Tariff& tariff,
+                                  uint64_t clock) const {
+    const uint64_t high = wire::address_word(from, 0);
+    const uint64_t low = wire::address_word(from, 1);
+    const bool ipv4 = high == 0;
+    const uint64_t address = ipv4 ? low : high;
+    const uint64_t of_address = debt(address, realm, tariff, clock, kAddressShift);
+    if (of_address > tariff.allowance) return of_address;
+    const uint64_t prefix = address & (ipv4 ? kFirstSevenBytes : kFirstSixBytes);
+    const uint64_t of_prefix = debt(prefix, realm, tariff, clock, kPrefixShift);
+    return of_prefix > of_address ? of_prefix : of_address;
+  }
+
+ private:
+  static constexpr uint64_t kFirstSevenBytes = ~uint64_t{0} >> 8;
+  static constexpr uint64_t kFirstSixBytes = ~uint64_t{0} >> 16;
 
   ShareLine* lines_;
   uint64_t mask_;

@@ -2,13 +2,15 @@
 // memory, so processes may share it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <boost/lockfree/spsc_queue.hpp>
 #include <string_view>
 
 #include "base/time.h"
-#include "fastpath/generations.h"
 #include "fastpath/verdict.h"
+#include "wire/usage.h"
 
 namespace tessera::fastpath {
 
@@ -21,14 +23,14 @@ enum class Event : uint8_t {
   requests,
   requests_served,
   requests_queued,  // told to wait
-  promises_missed,  // data or word came so late that the asker may have asked again
+  promises_missed,  // data or news came so late that the asker may have asked again
   requests_busy,
   requests_uncached,
   requests_absent,
   requests_junior,
   requests_over_share,
   data_bytes,
-  demotions,  // reviews at which a generation was made junior, or served by age
+  demotions,  // requests that went back when their turn came, for what was asked meanwhile
 };
 inline constexpr auto kEventNames = std::to_array<std::string_view>(
     {"cookies", "joins", "renewals", "polls", "unproven_polls", "requests", "requests_served",
@@ -54,25 +56,32 @@ class Counters {
 };
 using VerdictCounters = Counters<Verdict, kVerdicts>;
 
-struct State {
-  // Who goes first, the lowest first: each generation of seniors, then juniors.
-  static constexpr uint32_t kJunior = Generations::kMost;
-  uint32_t standing_of(uint32_t admitted) const {
-    return admitted < senior_before ? generations.of(admitted) : kJunior;
+// Tickets by age. Cohort 0 is the seniors. Seniority keeps it up to date.
+struct Cohorts {
+  Cohorts() {
+    std::ranges::for_each(ends, [](auto& end) { end = UINT32_MAX; });
   }
 
+  // Pools count as admitted at time 0, and so are senior.
+  uint32_t of(uint32_t admitted) const {
+    const auto later = [&](uint32_t end) { return admitted < end; };
+    return std::ranges::find_if(ends, later) - ends.begin();
+  }
+
+  // On the admission clock. The last is at 38 times as many tickets as the first.
+  std::array<std::atomic<uint32_t>, 32> ends;
+};
+
+struct State {
   Counters<Event, kEventNames.size()> events;
   VerdictCounters verdicts;
   // The admission clock less the monotonic clock, in quarter seconds. 0: not set yet.
   std::atomic<int64_t> admission_offset{0};
-  // Tickets admitted before this time are senior.
-  std::atomic<uint32_t> senior_before{0};
-  Generations generations;
-  // The rest is Seniority's own.
-  std::atomic<Duration> pressure{};
-  std::atomic<Duration> influx{};
-  std::atomic<bool> strict_order{false};
-  std::atomic<bool> founded{false};
+  Cohorts cohorts;
+  // From the slow path.
+  std::atomic<uint32_t> peers_heard{0};
+  // For the slow path to tell the peers. What finds it full is not told.
+  boost::lockfree::spsc_queue<wire::Taken, boost::lockfree::capacity<8192>> untold;
 };
 
 }  // namespace tessera::fastpath

@@ -43,7 +43,7 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   const bool new_tip = !current_ || current_->holdings.work != holdings.work;
   if (untold_ && (new_tip || now >= told_at_ + kSideWaveGap)) {
     if (arrival_ && arrival_->prepared->hash() != tip) arrival_.reset();
-    subscribers_.tell(std::move(bytes), holdings.work, std::exchange(arrival_, std::nullopt));
+    subscribers_.tell(std::move(bytes), holdings.work, std::exchange(arrival_, std::nullopt), now);
     untold_ = false;
     told_at_ = now;
   }

@@ -3,34 +3,28 @@
 namespace tessera::slowpath {
 namespace {
 
+using fastpath::Order;
 using ledger::Entry;
 using State = wire::RequestStatus::State;
 
 constexpr size_t kMostPrepared = 256;
 constexpr size_t kMostPreparedBytes = size_t{96} << 20;
-// The allowance of juniors and clients over a share. Seniors have two of these, and peers four.
-constexpr size_t kMostLoads = 32;
-constexpr size_t kMostWaitingPerLoad = 32;
-constexpr Duration kLoadTime = 8ms;  // read, check, parse and describe a full block
-// Old blocks get a quarter of the port, and no more than about a third of this thread can send.
-constexpr double kPortShare = 0.25;
-// While the fast path has a queue it runs further ahead of the port than this, and new blocks
-// matter more.
+// Reading, checking, parsing and describing a block.
+constexpr Duration load_time(uint32_t body_bytes) { return 100us + body_bytes * 5ns; }
+// What may wait for the disk. Seniors within their share have twice this, and peers four times.
+constexpr Duration kLongestLoads = 256ms;
+constexpr size_t kMostWaiting = 1024;
+// While the fast path has a queue it runs further ahead of the port than this. New blocks matter
+// more, so old ones then get only this part of it.
 constexpr Duration kPortBusy = 2500us;
-constexpr double kContendedPortShare = 0.03;
-constexpr double kContendedJuniorShare = 0.01;
+constexpr double kPartOfBusyPort = 0.03;
+// About a third of what this thread can send.
 constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
+constexpr Duration kLead = 2ms;  // Hosts wake about once a millisecond.
 constexpr Duration kLongestQueue = 2s;
 // A request that waits pins its block, and better ones may pass it without end.
 constexpr Duration kRequestLife = kLongestQueue + 1s;
 constexpr size_t kWarmBlocks = 4;
-
-constexpr uint32_t kJunior = fastpath::State::kJunior;
-constexpr uint32_t kOverShare = kJunior + 1;
-// A share is about three full blocks at once, and one more every 15 s.
-constexpr uint64_t kShareDatagrams = 4000;
-constexpr uint64_t kShareDatagramsPerS = 80;
-constexpr size_t kShareLines = 1 << 13;
 
 // The ranges have not been checked yet.
 uint64_t datagrams_in(const wire::Request& request) {
@@ -49,11 +43,7 @@ Archive::Archive(Context& context, Inventory& inventory, const Quarantine& quara
       inventory_(inventory),
       quarantine_(quarantine),
       to_peers_(to_peers),
-      share_lines_(kShareLines),
-      shares_(share_lines_.data(), kShareLines, context.keyring.pass_key()),
-      on_damage_(std::move(on_damage)) {
-  while (to_clients_.size() <= kOverShare) to_clients_.emplace_back(kMostRate, &context.port);
-}
+      on_damage_(std::move(on_damage)) {}
 
 void Archive::load(const ledger::Hash& hash, Loaded loaded) {
   struct Result {
@@ -115,80 +105,91 @@ void Archive::on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockP
   if (prepared) keep(prepared);
   const auto waiting = loading_.extract(hash);
   if (waiting.empty()) return;
-  for (Waiting& one : waiting.mapped()) serve(one.channel, one.request, one.place, prepared);
+  load_time_ -= waiting.mapped().time;
+  waiting_ -= waiting.mapped().requests.size();
+  for (Waiting& one : waiting.mapped().requests)
+    serve(one.channel, one.request, one.turn, prepared);
 }
 
-// Returns the client's standing after the charge.
-uint32_t Archive::charge(const wire::Channel& client, uint64_t datagrams, Instant now) const {
-  // Accounts count fractions of a datagram, since an address is charged a small part of each.
-  constexpr uint64_t kUnits = uint64_t{1} << fastpath::Shares::kPrefixShift;
-  const wire::Credential& credential = client.session.credential;
-  const uint32_t standing = context_.fast.standing_of(credential.admitted);
-  const bool over =
-      shares_.charge({credential.id, client.path.remote, static_cast<uint8_t>(standing), true},
-                     {.cost = static_cast<int64_t>(datagrams * kUnits),
-                      .allowance = kShareDatagrams * kUnits,
-                      .ceiling = 2 * kShareDatagrams * kUnits},
-                     now.time_since_epoch() / 1s * kShareDatagramsPerS * kUnits);
-  return over ? kOverShare : standing;
+fastpath::Place Archive::charge(const wire::Channel& client, uint64_t datagrams,
+                                Instant now) const {
+  const fastpath::Asker asker{client.session.credential, client.path.remote,
+                              fastpath::Purpose::old_block};
+  if (datagrams > 0) context_.order.charge(asker, static_cast<int64_t>(datagrams), now);
+  return context_.order.place(asker, 0, now);
 }
 
-Duration Archive::wait_of(uint32_t standing) const {
+Duration Archive::wait_of(fastpath::Place place) const {
   Duration wait{};
-  for (uint32_t ahead = 0; ahead <= standing; ++ahead) wait += to_clients_[ahead].backlog();
+  for (const auto& [ahead, dispatcher] : to_clients_) {
+    if (ahead <= place) wait += dispatcher.backlog();
+  }
   return wait;
 }
 
-void Archive::serve(wire::Channel& channel, const wire::Request& request, Place place,
+void Archive::serve(wire::Channel& channel, const wire::Request& request, Turn turn,
                     transfer::PreparedBlockPtr prepared) {
   transfer::SendPlanPtr plan =
       prepared ? transfer::plan_for(request, std::move(prepared)) : nullptr;
   if (!plan) return channel.send(wire::RequestStatus{request.token, State::absent});
-  transfer::Dispatcher& dispatcher = channel.to_client ? to_clients_[place.standing] : to_peers_;
-  const Duration wait = channel.to_client ? wait_of(place.standing) : to_peers_.backlog();
+  const Duration wait = channel.to_client ? wait_of(turn.place) : to_peers_.backlog();
   if (wait > std::min<Duration>(request.patience_ms * 1ms, kLongestQueue)) {
     return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(wait)});
   }
   if (wait > 5ms) channel.send(wire::RequestStatus{request.token, State::queued, to_ms(wait)});
-  dispatcher.enqueue(channel, std::move(plan), request.token, nullptr, place.expires);
+  transfer::Dispatcher& dispatcher =
+      channel.to_client ? to_clients_.try_emplace(turn.place, rate_, &context_.port).first->second
+                        : to_peers_;
+  dispatcher.enqueue(channel, std::move(plan), request.token, nullptr, turn.expires);
 }
 
 void Archive::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {
-  Place place;
-  if (channel.to_client) place = {charge(channel, datagrams_in(request), now), now + kRequestLife};
+  Turn turn;
+  if (channel.to_client) turn = {charge(channel, datagrams_in(request), now), now + kRequestLife};
   const Quarantine::Item* quarantined =
       channel.to_client ? nullptr : quarantine_.find(request.block);
-  if (quarantined != nullptr) return serve(channel, request, place, quarantined->arrival.prepared);
+  if (quarantined != nullptr) return serve(channel, request, turn, quarantined->arrival.prepared);
   if (transfer::PreparedBlockPtr prepared = at_hand(request.block))
-    return serve(channel, request, place, std::move(prepared));
-  if (!inventory_.describe(request.block)) return serve(channel, request, place, nullptr);
+    return serve(channel, request, turn, std::move(prepared));
+  const std::optional<wire::BlockInfo> info = inventory_.describe(request.block);
+  if (!info) return serve(channel, request, turn, nullptr);
 
-  const uint16_t wait_ms = to_ms(static_cast<int64_t>(loading_.size() + 1) * kLoadTime);
-  const auto found = loading_.find(request.block);
-  const size_t allowance = !channel.to_client ? 4 : place.standing < kJunior ? 2 : 1;
-  if (found != loading_.end() ? found->second.size() >= allowance * kMostWaitingPerLoad
-                              : loading_.size() >= allowance * kMostLoads) {
-    return channel.send(wire::RequestStatus{request.token, State::busy, wait_ms});
+  const bool loading = loading_.contains(request.block);
+  const uint32_t allowance = !channel.to_client ? 4 : turn.place <= Order::kSeniors ? 2 : 1;
+  if (waiting_ >= allowance * kMostWaiting ||
+      (!loading && load_time_ >= allowance * kLongestLoads)) {
+    return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(load_time_)});
   }
-  if (found == loading_.end()) load(request.block, nullptr);
-  channel.send(wire::RequestStatus{request.token, State::queued, wait_ms});
-  loading_[request.block].push_back({channel, request, place});
-  loading_[request.block].back().channel.counter = static_cast<uint32_t>(context_.random());
+  Load& pending = loading_[request.block];
+  if (!loading) {
+    load_time_ += pending.time = load_time(info->body_bytes);
+    load(request.block, nullptr);
+  }
+  channel.send(wire::RequestStatus{request.token, State::queued, to_ms(load_time_ + 1ms)});
+  pending.requests.push_back({channel, request, turn});
+  pending.requests.back().channel.counter = static_cast<uint32_t>(context_.random());
+  ++waiting_;
   context_.count("archive_loads");
 }
 
 Instant Archive::advance(Instant now) {
-  const bool contended = context_.port.free_at() > now + kPortBusy;
-  for (uint32_t standing = 0; standing <= kOverShare; ++standing) {
-    const double contended_share = standing < kJunior ? kContendedPortShare : kContendedJuniorShare;
-    const double share = contended ? contended_share : kPortShare;
-    to_clients_[standing].set_rate(std::min(context_.port.rate() * share, kMostRate));
-    to_clients_[standing].drop_expired(now);
+  const bool busy = context_.port.free_at() > now + kPortBusy;
+  rate_ =
+      std::min(context_.port.rate() * (busy ? kPartOfBusyPort : Order::kBackgroundPart), kMostRate);
+  for (auto& [place, dispatcher] : to_clients_) {
+    dispatcher.set_rate(rate_);
+    dispatcher.drop_expired(now);
   }
-  for (transfer::Dispatcher& dispatcher : to_clients_) {
-    if (const Instant next = dispatcher.advance(now); next != kNever) return next;
+  std::erase_if(to_clients_, [](const auto& entry) { return entry.second.idle(); });
+  if (to_clients_.empty()) return kNever;
+  // All places share one rate.
+  if (sent_to_ <= now + kLead) {
+    transfer::Dispatcher& first = to_clients_.begin()->second;
+    const Duration backlog = first.backlog();
+    first.advance(now);
+    sent_to_ = std::max(sent_to_, now) + backlog - first.backlog();
   }
-  return kNever;
+  return std::max(now, sent_to_ - kLead / 2);
 }
 
 }  // namespace tessera::slowpath

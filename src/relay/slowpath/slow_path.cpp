@@ -5,6 +5,7 @@
 #include "slowpath/early_checks.h"
 #include "slowpath/header_service.h"
 #include "slowpath/transaction_intake.h"
+#include "slowpath/usage_exchange.h"
 #include "wire/dispatch.h"
 
 namespace tessera::slowpath {
@@ -72,6 +73,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   transfer::Tracker tracker_{inventory_.tree(), fetcher_, *this, true};
   transfer::Dispatcher to_peers_{context_.port.rate(), &context_.port};
   Mesh mesh_{context_, inventory_, tracker_};
+  UsageExchange usage_{context_, mesh_};
   Resync resync_;
   Subscribers subscribers_{context_};
   Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, subscribers_};
@@ -187,6 +189,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, In
       wire::dispatch(
           *sealed,
           [&](const wire::Heartbeat& heartbeat) { mesh_.on_heartbeat(peer, heartbeat, now); },
+          [&](const wire::Usage& usage) { usage_.on_usage(usage, now); },
           [&](const wire::Notice& notice) { Mesh::on_notice(peer, notice); },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
@@ -222,7 +225,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
     }
   }
   to_peers_.set_rate(context_.port.rate());
-  next = std::min({next, to_peers_.advance(now), mesh_.advance(now)});
+  next = std::min({next, to_peers_.advance(now), mesh_.advance(now), usage_.advance(now)});
   next = std::min(next, resync_.advance(quarantine_.validating(), now));
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});

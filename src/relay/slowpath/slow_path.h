@@ -10,7 +10,7 @@
 
 #include "fastpath/cache.h"
 #include "fastpath/keyring.h"
-#include "fastpath/state.h"
+#include "fastpath/order.h"
 #include "store/chain.h"
 #include "transfer/pacer.h"
 #include "wire/channel.h"
@@ -52,7 +52,8 @@ struct Setup {
   store::Chain& chain;
   fastpath::Cache& cache;
   const fastpath::Keyring& keyring;
-  const fastpath::State& fast;
+  fastpath::State& fast;
+  const fastpath::Order& order;
   transfer::Pacer& port;  // shared with the fast path
   wire::Outbox& clients;  // Path::local indexes the relay's client addresses
   wire::Outbox& mesh;     // Path::local indexes its mesh addresses

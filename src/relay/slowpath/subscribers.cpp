@@ -7,6 +7,7 @@
 namespace tessera::slowpath {
 namespace {
 
+using fastpath::Order;
 using wire::Part;
 
 constexpr size_t kMostNodes = 1 << 16;
@@ -20,16 +21,13 @@ constexpr double kNodeShare = 0.85;
 constexpr Duration kLead = 7ms;
 // Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
 constexpr Duration kLongestWave = 150ms;
-// Pushes go ahead of requests. So what a generation takes counts this many times against later
-// ones, and a crowd gets little where earlier clients need the port.
-constexpr double kEldersWeight = 4;
 // By then a node's first relay has told it, unless that one has failed. A node that hears from its
 // second relay first asks for what is about to be pushed to it.
 constexpr Duration kBackupDelay = 250ms;
 constexpr double kExpectedLoss = 0.005;
 
 // What a node is pushed.
-enum Wave : uint8_t { kBody, kSketch, kNoticeOnly, kWaves };
+enum Wave : uint8_t { kBody, kSketch, kNoticeOnly };
 
 // A client asks for a body from its start, so its end can be sent unasked without overlap.
 uint32_t tail_bytes(const wire::Subscribe& terms, const wire::BlockInfo& info) {
@@ -126,13 +124,13 @@ void Subscribers::tell_one(Subscriber& subscriber, bool with_data,
 }
 
 void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
-                       std::optional<Arrival> tip) {
+                       std::optional<Arrival> tip, Instant now) {
   // A wave for a new tip replaces all before it. One for a side block waits its turn, within
   // reason.
   if (tip || to_nodes_.size() > 2 * nodes_.size() || to_pools_.size() > 2 * pools_.size()) {
     stop_telling();
   } else if (news_ && !news_->nodes_told) {
-    tell_nodes(false);
+    tell_nodes(false, now);
   }
   to_pools_.set_rate(context_.port.rate());
   to_nodes_.set_rate(context_.port.rate() * kNodeShare);
@@ -151,36 +149,39 @@ void Subscribers::stop_telling() {
   news_.reset();
 }
 
-// Within a generation, those who need the whole block start first, since they need longest.
-void Subscribers::tell_nodes(bool backups) {
-  std::vector<std::pair<uint32_t, Subscriber*>> order;
-  order.reserve(nodes_.size());
+// The oldest tickets of the first places are sent data. Within a place, those who need the whole
+// block start first, since they need longest.
+void Subscribers::tell_nodes(bool backups, Instant now) {
+  struct Turn {
+    fastpath::Place place;
+    Wave wave;
+    uint32_t admitted;
+    Subscriber* node;
+  };
+  const auto asker = [](const Subscriber& node) {
+    return fastpath::Asker{node.channel.session.credential, node.channel.path.remote};
+  };
+  std::vector<Turn> turns;
   for (auto& [id, node] : nodes_) {
-    if (node.terms.backup == backups)
-      order.emplace_back(node.channel.session.credential.admitted, &node);
+    if (node.terms.backup != backups) continue;
+    turns.push_back({context_.order.place(asker(node), 0, now), kNoticeOnly,
+                     node.channel.session.credential.admitted, &node});
   }
-  std::ranges::stable_sort(order, {}, &std::pair<uint32_t, Subscriber*>::first);
+  std::ranges::stable_sort(turns, {},
+                           [](const Turn& turn) { return std::pair(turn.place, turn.admitted); });
   double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
-  std::array<std::array<std::vector<Subscriber*>, kWaves>, fastpath::State::kJunior + 1> waves;
-  uint32_t standing = 0;
-  double for_generation = budget;
-  for (const auto& [admitted, node] : order) {
-    if (const uint32_t next = context_.fast.standing_of(admitted); next > standing) {
-      standing = next;
-      for_generation -= kEldersWeight * (for_generation - budget);
-      budget = for_generation;
-    }
-    const transfer::SendPlanPtr plan = plan_for(node->terms);
-    if (plan) budget -= plan->datagrams();
-    const bool with_data = plan && budget >= 0;
-    const Wave data_wave = node->terms.sketch ? kSketch : kBody;
-    waves[standing][with_data ? data_wave : kNoticeOnly].push_back(node);
+  for (Turn& turn : turns) {
+    const transfer::SendPlanPtr plan = plan_for(turn.node->terms);
+    if (!plan) continue;
+    // Pushes go ahead of all requests, so later places get only a part of what the first leaves.
+    budget -= plan->datagrams() / (turn.place == Order::kSeniors ? 1 : Order::kBackgroundPart);
+    if (budget < 0 || turn.place >= Order::kBackground) break;
+    turn.wave = turn.node->terms.sketch ? kSketch : kBody;
+    context_.order.charge(asker(*turn.node), plan->datagrams(), now);
   }
-  for (const auto& generation : waves) {
-    for (const Wave wave : {kBody, kSketch, kNoticeOnly}) {
-      for (Subscriber* node : generation[wave]) tell_one(*node, wave != kNoticeOnly, to_nodes_);
-    }
-  }
+  std::ranges::stable_sort(turns, {},
+                           [](const Turn& turn) { return std::pair(turn.place, turn.wave); });
+  for (const Turn& turn : turns) tell_one(*turn.node, turn.wave != kNoticeOnly, to_nodes_);
   news_->tip.reset();
   news_->plans.clear();
   news_->nodes_told = true;
@@ -196,12 +197,12 @@ Instant Subscribers::advance(Instant now) {
     return to_pools_.idle() ? now : next;
   }
   if (news_ && !news_->nodes_told) {
-    tell_nodes(false);
+    tell_nodes(false, now);
     backups_at_ = std::min(backups_at_, now + kBackupDelay);
   }
   if (now >= backups_at_) {
     backups_at_ = kNever;
-    if (news_) tell_nodes(true);
+    if (news_) tell_nodes(true, now);
   }
   if (now >= sweep_at_ && to_nodes_.idle()) {
     sweep_at_ = now + 1s;

@@ -1,6 +1,6 @@
 // Tells subscribed clients of a new announcement without waiting for their polls: pools first, then
-// nodes in order of seniority, at the rate of the port. The table is bounded, and only proven
-// senders enter it. Polls are the guarantee, so nothing here needs to be reliable.
+// nodes by their places in the Order, at the rate of the port. The table is bounded, and only
+// proven senders enter it. Polls are the guarantee, so nothing here needs to be reliable.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -23,7 +23,8 @@ class Subscribers {
   void on_subscribe(const wire::Channel& channel, bool pool, const wire::Subscribe& terms,
                     Instant now);
   // `tip` is set if the tip is new and its block at hand.
-  void tell(Bytes signed_announcement, const ledger::Work& work, std::optional<Arrival> tip);
+  void tell(Bytes signed_announcement, const ledger::Work& work, std::optional<Arrival> tip,
+            Instant now);
   void stop_telling();
   Instant advance(Instant now);
 
@@ -47,7 +48,7 @@ class Subscribers {
 
   transfer::SendPlanPtr plan_for(const wire::Subscribe& terms);
   void tell_one(Subscriber& subscriber, bool with_data, transfer::Dispatcher& dispatcher);
-  void tell_nodes(bool backups);
+  void tell_nodes(bool backups, Instant now);
   void sweep(Instant now);
 
   Context& context_;

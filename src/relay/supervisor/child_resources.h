@@ -12,6 +12,7 @@ namespace tessera::supervisor {
 struct SharedState {
   transfer::Pacer port{fastpath::kUncappedBytesPerS};
   fastpath::State fast;
+  std::array<fastpath::ShareLine, fastpath::Sizes{}.share_lines> accounts{};
   std::atomic<uint64_t> fast_send_failures{0};
   // The supervisor keeps the rest up to date, ten times a second.
   std::atomic<bool> gate_loaded{false};
@@ -71,6 +72,7 @@ class ChildResources {
   const fastpath::Keyring& keyring() const { return keyring_.as<fastpath::Keyring>(); }
   // Only the slow path's mapping is writable.
   fastpath::Cache& cache() { return cache_; }
+  const fastpath::Order& order() const { return order_; }
   // For settings::read_shared_config: the settings in force, which may not be those on disk.
   int config_file() const { return descriptors_.config; }
   unsigned threads() const { return descriptors_.threads; }
@@ -88,6 +90,7 @@ class ChildResources {
   Mapping keyring_;
   Mapping cache_memory_;
   fastpath::Cache cache_;
+  fastpath::Order order_{shared().fast, shared().accounts, cache_, keyring().pass_key()};
 };
 
 }  // namespace tessera::supervisor

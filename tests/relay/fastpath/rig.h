@@ -110,6 +110,8 @@ struct Rig {
   transfer::Pacer port;
   State state;
   Sizes sizes;
+  std::vector<ShareLine> accounts{sizes.share_lines};
+  Order order{state, accounts, cache, keyring->pass_key()};
   std::optional<FastPath> path;
 
   explicit Rig(double port_bytes_per_s = kUncappedBytesPerS, Sizes chosen = kSmallSizes)
@@ -119,7 +121,7 @@ struct Rig {
   }
 
   void restart(WallTime wall) {
-    path.emplace(Setup{*keyring, cache, port, state, sizes}, now, wall);
+    path.emplace(Setup{*keyring, cache, port, state, order, sizes}, now, wall);
   }
 
   // The immediate answers to a datagram.

@@ -1,7 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <map>
-
 #include "fastpath/rig.h"
 #include "fastpath/scheduler.h"
 
@@ -13,7 +11,7 @@ using Status = wire::RequestStatus::State;
 using testing::ElementsAre;
 
 constexpr uint32_t kBlockBytes = 100 * wire::kPieceBytes;
-// The port sends one block in 10 ms.
+// The port sends one block in 10 ms, so the 25 oldest tickets are senior.
 constexpr double kPortBytesPerS = 100.0 * transfer::kWireBytesPerDatagram / 0.010;
 
 const store::ValidBlock& the_block() {
@@ -24,7 +22,9 @@ const store::ValidBlock& the_block() {
 // Callers ask for the whole block, and this notes what they hear, and when.
 class Serving : public testing::Test, protected Rig, public wire::Outbox {
  protected:
-  explicit Serving(Sizes chosen = {.waiting_requests = 512, .share_lines = 4096})
+  explicit Serving(Sizes chosen = {.waiting_requests = 512,
+                                   .share_lines = 4096,
+                                   .ticket_slots = 8192})
       : Rig(kPortBytesPerS, chosen) {
     cache.publish(the_block(), Bytes(10, 4), true);
   }
@@ -40,7 +40,10 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
 
   std::vector<Caller> admit_many(size_t count) {
     std::vector<Caller> callers;
-    while (callers.size() < count) callers.push_back(admit(address_number(++addresses)));
+    while (callers.size() < count) {
+      callers.push_back(polling.emplace_back(admit(address_number(++addresses))));
+      tell(callers.back().address, polling.back().seal(wire::Poll{}));
+    }
     return callers;
   }
 
@@ -54,11 +57,20 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
     return token;
   }
 
+  // Callers go on asking for the_block(), but this gives them a new share.
+  void publish() {
+    cache.publish(mint.next(kBlockBytes), {}, false);
+    cache.announce({}, 0, {}, {}, now);
+  }
+
   // `each_ms` runs once a millisecond.
   void run(Duration span, const std::function<void()>& each_ms = [] {}) {
     for (const Instant end = now + span; now < end; now += 1ms) {
       each_ms();
       path->advance(now, *this);
+      for (size_t i = now.time_since_epoch() / 1ms % 5000; i < polling.size(); i += 5000) {
+        tell(polling[i].address, polling[i].seal(wire::Poll{}));
+      }
       judge({}, {});  // Some datagram always comes.
     }
   }
@@ -100,7 +112,7 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
     worst_overrun = std::max(worst_overrun, now - fate.promised);
     if (data) {
       fate.served = now;
-      order.push_back(token);
+      served.push_back(token);
     } else if (status->state == Status::queued) {
       fate.promised = now + status->wait_ms * 1ms;
     } else {
@@ -108,9 +120,11 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
     }
   }
 
+  Mint mint;
+  std::vector<Caller> polling;
   uint32_t addresses = 0;
   std::vector<Fate> fates;  // by token
-  std::vector<uint64_t> order;
+  std::vector<uint64_t> served;
   Duration worst_overrun{};
 };
 
@@ -150,11 +164,12 @@ TEST_F(Serving, SaysWhyItCannotAnswer) {
 }
 
 TEST_F(Serving, ServesPoolsThenSlowLinksThenSeniorsThenJuniorsByAge) {
-  std::vector<Caller> seniors = admit_many(3);
+  std::vector<Caller> seniors = admit_many(26);
   run(2s);
-  Caller junior = admit(address_number(100));
+  Caller junior = admit_many(10).front();
   run(250ms);
-  Caller newest = admit(address_number(101));
+  Caller newest = admit_many(10).front();
+  run(500ms);
   Caller pool = member(pool_key, address_number(102));
   ask(newest, 2000, Haste::early);
   ask(junior);
@@ -163,7 +178,7 @@ TEST_F(Serving, ServesPoolsThenSlowLinksThenSeniorsThenJuniorsByAge) {
   ask(seniors[2], 2000, Haste::early);
   ask(pool);
   run(100ms);
-  EXPECT_THAT(order, ElementsAre(5, 4, 2, 3, 1, 0));
+  EXPECT_THAT(served, ElementsAre(5, 4, 2, 3, 1, 0));
   EXPECT_LE(worst_overrun, 1ms);
 }
 
@@ -175,7 +190,7 @@ TEST_F(Serving, ThoseWhoLackLittleGoFirstAndAnUnknownHasteGainsNothingMore) {
   ask(seniors[2], 2000, Haste::foremost);
   ask(seniors[3], 2000, std::bit_cast<Haste>(uint8_t{255}));
   run(100ms);
-  EXPECT_THAT(order, ElementsAre(2, 3, 1, 0));
+  EXPECT_THAT(served, ElementsAre(2, 3, 1, 0));
 }
 
 TEST_F(Serving, KeepsThePortsPaceAndItsPromisesAndRefusesBeyondPatience) {
@@ -208,7 +223,8 @@ TEST_F(Serving, LearnsItsPaceWhenTheCpuIsTheLimit) {
 TEST_F(Serving, AnOvertakenRequestHearsNewsUntilItsPatienceEnds) {
   std::vector<Caller> seniors = admit_many(100);
   run(2s);
-  Caller junior = admit(address_number(1000));
+  Caller junior = admit_many(100).front();
+  run(500ms);
   ask(seniors[0]);
   ask(seniors[1]);
   const uint64_t token = ask(junior, 300);
@@ -231,7 +247,7 @@ TEST_F(FewPlaces, ABetterRequestTakesThePlaceOfAWorseOne) {
   for (Caller& node : nodes) ask(node);
   ask(pool);
   run(100ms);
-  EXPECT_THAT(order, ElementsAre(3, 0));
+  EXPECT_THAT(served, ElementsAre(3, 0));
   EXPECT_EQ(fates[1].refusal, Status::busy);
   EXPECT_EQ(fates[2].refusal, Status::busy);
 }
@@ -254,14 +270,17 @@ TEST_F(Serving, AClientThatIsStarvedOverItsShareWorksItsDebtOff) {
   for (int i = 0; i < 4; ++i) time_to_all(behind, [] {});
   std::vector<Caller> crowd = admit_many(1500);
   const auto attack = greed(crowd);
-  run(100ms, attack);
-  EXPECT_THAT(time_to_all(behind, attack), testing::AllOf(testing::Gt(1s), testing::Lt(10s)));
+  const auto with_blocks = [&] {
+    if (now.time_since_epoch() % 3s == 0s) publish();
+    attack();
+  };
+  run(300ms, attack);
+  EXPECT_THAT(time_to_all(behind, with_blocks), testing::AllOf(testing::Gt(1s), testing::Lt(10s)));
 }
 
 TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
   std::vector<Caller> honest = admit_many(50);
   run(2s);
-  // These are still on probation when the crowd comes.
   for (const Caller& late : admit_many(50)) honest.push_back(late);
   run(250ms);
   std::vector<Caller> crowd = admit_many(1500);
@@ -271,20 +290,21 @@ TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
   restart(kWall);
   run(1s);
   run(2s, attack);
+  publish();
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
 // Each block takes the port 3 s, and the next comes a little sooner.
 TEST_F(Serving, BlocksThatKeepThePortBusyStarveNoSenior) {
+  state.peers_heard = 12;  // These blocks are a thirteenth of the usual size.
   std::vector<Caller> honest;
   while (honest.size() < 300) {
     for (const Caller& member : admit_many(10)) honest.push_back(member);
     run(1s);
   }
   run(2s);
-  Mint mint;
   for (int block = 0; block < 5; ++block) {
-    cache.publish(mint.next(kBlockBytes), {}, false);
+    publish();
     for (Caller& caller : honest) ask(caller, 5000);
     run(2900ms);
   }
@@ -293,119 +313,64 @@ TEST_F(Serving, BlocksThatKeepThePortBusyStarveNoSenior) {
   EXPECT_EQ(std::ranges::count_if(fates, late), 0);
 }
 
-TEST_F(Serving, ACrowdThatHoldsThePortIsQuietedWhileItsEldersFetchANewBlock) {
-  std::vector<Caller> elders = admit_many(100);
-  run(2s);
-  std::vector<Caller> crowd = admit_many(200);
-  const auto attack = greed(crowd);
-  size_t asked = 0;
-  size_t turn = 0;
-  const auto elders_too = [&] {
-    attack();
-    if (++turn % 40 == 0) ask(elders[asked++]);
-  };
-  const auto served_in = [&](Duration span, const std::function<void()>& meanwhile) {
-    const size_t before = order.size() - asked;
-    run(span, meanwhile);
-    return order.size() - asked - before;
-  };
-  Mint mint;
-  EXPECT_NEAR(served_in(1s, attack), 100, 10);
-  cache.publish(mint.next(1000), {}, false);
-  EXPECT_NEAR(served_in(Hush::kLongest, elders_too), 10, 2);
-  EXPECT_NEAR(served_in(1s, elders_too), 75, 10);
-  EXPECT_EQ(state.standing_of(crowd.front().session.credential.admitted), State::kJunior);
-  // Without elders, little of the port's time is lost.
-  cache.publish(mint.next(1000), {}, false);
-  EXPECT_NEAR(served_in(1s, attack), 80, 10);
-}
-
-TEST_F(Serving, JuniorsWhoAskOnlyForANewBlockAreNotQuieted) {
-  std::vector<Caller> juniors = admit_many(100);
-  cache.publish(Mint().next(1000), {}, false);
-  EXPECT_LE(time_to_all(juniors, [] {}), kOnTime);
-}
-
-TEST_F(Serving, AnInfluxStaysJuniorForAMinuteThoughItAsksForNothing) {
-  const auto is_senior = [&](const Caller& caller) {
-    return caller.session.credential.admitted < state.senior_before;
-  };
-  const std::vector<Caller> founders = admit_many(1500);
-  run(2s);
-  EXPECT_TRUE(is_senior(founders.back()));
-  cache.publish(Mint().next(1000), {}, false);
-  run(1s);
-  const std::vector<Caller> few = admit_many(100);
-  run(2s);
-  EXPECT_TRUE(is_senior(few.back()));
-  const std::vector<Caller> crowd = admit_many(1500);
-  run(55s);
-  EXPECT_FALSE(is_senior(crowd.front()));
-  run(10s);
-  EXPECT_TRUE(is_senior(crowd.back()));
-}
-
-TEST_F(Serving, ACrowdThatLayInWaitTakesLittleFromItsEldersAndLosesItsSeniority) {
+TEST_F(Serving, ACrowdThatLayInWaitTakesLittleFromItsEldersThoughTheRelayForgetsAll) {
   std::vector<Caller> honest = admit_many(100);
   run(1s);
   std::vector<Caller> crowd = admit_many(1500);
   run(5s);
-  restart(kWall);
-  ASSERT_EQ(state.standing_of(crowd.back().session.credential.admitted), 1);
+  std::ranges::fill(accounts, ShareLine{});
+  std::destroy_at(&state);
+  std::construct_at(&state);
+  restart(kWall + 6s);
+  run(5500ms);
   const auto attack = greed(crowd);
-  EXPECT_LE(time_to_all(honest, attack), kOnTime + 100ms);
-  EXPECT_EQ(state.standing_of(crowd.front().session.credential.admitted), State::kJunior);
-  EXPECT_EQ(state.standing_of(honest.back().session.credential.admitted), 0);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime);
+  publish();
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
-TEST_F(Serving, ALaterGenerationThatSwampsTheRelayWithPollsIsJuniorAtOnce) {
-  const std::vector<Caller> honest = admit_many(1);
-  run(1s);
-  std::vector<Caller> crowd = admit_many(400);
-  run(2s);
-  const auto standing_after = [&](size_t polls_per_ms) {
-    run(2 * Seniority::kReviewEvery, [&] {
-      for (Caller& member : std::span(crowd).first(polls_per_ms)) {
-        tell(member.address, member.seal(wire::Poll{}));
-      }
-    });
-    return state.standing_of(crowd.front().session.credential.admitted);
-  };
-  EXPECT_EQ(standing_after(50), 1);
-  EXPECT_EQ(standing_after(150), State::kJunior);
-  EXPECT_EQ(state.standing_of(honest.front().session.credential.admitted), 0);
-}
-
-TEST_F(Serving, EachInfluxIsAGenerationWhoseSlowLinksStillGoFirst) {
-  std::vector<std::vector<Caller>> generations;
-  for (int i = 0; i < 3; ++i) {
-    generations.push_back(admit_many(400));
-    run(1500ms);
-  }
-  ask(generations[2][0]);
-  ask(generations[1][399]);
-  ask(generations[1][0]);
-  ask(generations[0][0]);
-  ask(generations[2][1], 2000, Haste::early);
-  run(100ms);
-  EXPECT_THAT(order, ElementsAre(4, 3, 1, 2, 0));
-}
-
-TEST_F(Serving, ACrowdThatCameInDropsIsServedByAgeOnceItHasHeldThePort) {
+TEST_F(Serving, ACrowdThatCameInDropsTakesLittleFromItsElders) {
   std::vector<Caller> honest = admit_many(100);
-  run(30s);
   std::vector<Caller> crowd;
   while (crowd.size() < 1500) {
     run(1s);
     for (const Caller& member : admit_many(15)) crowd.push_back(member);
   }
-  run(2s);
-  ASSERT_EQ(state.standing_of(crowd.back().session.credential.admitted), 0);
   const auto attack = greed(crowd);
-  run(Seniority::kLongestHerd + 1500ms, attack);
-  EXPECT_GT(state.events[Event::demotions], 0U);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime + 150ms);
+}
+
+TEST_F(Serving, AnEarlierCrowdGetsEachBlockOnceAtMostBeforeLaterClients) {
+  std::vector<Caller> crowd = admit_many(100);
+  run(2s);
+  std::vector<Caller> honest = admit_many(100);
+  run(1s);
+  const auto attack = greed(crowd);
+  EXPECT_LE(time_to_all(honest, attack), 2 * kOnTime);
+  run(10s, attack);
+  publish();
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
+}
+
+TEST_F(Serving, ARequestGoesBackForWhatItsSocketHasAskedOfOtherRelaysMeanwhile) {
+  std::vector<Caller> callers = admit_many(3);
+  for (Caller& caller : callers) ask(caller);
+  wire::Taken told;
+  ASSERT_TRUE(state.untold.pop(told));
+  EXPECT_EQ(told.datagrams, 100);
+  order.charge(told, now);
+  run(100ms);
+  EXPECT_THAT(served, ElementsAre(1, 2, 0));
+  EXPECT_LE(worst_overrun, 1ms);
+}
+
+TEST_F(Serving, ThoseFarOverTheirShareGetAQuarterOfThePort) {
+  std::vector<Caller> crowd = admit_many(20);
+  const auto attack = greed(crowd);
+  run(3s, attack);
+  const size_t before = served.size();
+  run(2s, attack);
+  EXPECT_NEAR(served.size() - before, 50, 2);
 }
 
 TEST_F(Serving, TwoHundredBehindOneAddressAreWithinTheirShareAndThousandsAreNot) {
@@ -424,54 +389,7 @@ TEST_F(Serving, TwoHundredBehindOneAddressAreWithinTheirShareAndThousandsAreNot)
   port.set_rate(kUncappedBytesPerS);
   run(1s, one_after_another);
   EXPECT_GT(state.events[Event::requests_over_share], 0);
-  EXPECT_EQ(order.size(), callers.size());
-}
-
-TEST(Generations, OnlyOldOnesAreMergedToMakeRoom) {
-  Generations generations;
-  for (uint32_t start = 100; start <= 3000; start += 100) generations.begin(start, 100);
-  EXPECT_EQ(generations.of(99), 0);
-  EXPECT_EQ(generations.of(100), 1);
-  EXPECT_EQ(generations.of(1500), generations.of(3000));
-  generations.begin(4000, 101);
-  EXPECT_EQ(generations.of(100), 0);
-  EXPECT_EQ(generations.of(3999), Generations::kMost - 2);
-  EXPECT_EQ(generations.of(4000), Generations::kMost - 1);
-}
-
-TEST(Seniority, ALaterGenerationThatNeverStopsAskingIsJuniorThoughItIsNotServed) {
-  State state;
-  Instant now{1h};
-  Seniority seniority(state, now, WallTime{});
-  const uint32_t admitted = seniority.admission_time(now - 1min);
-  state.generations.begin(admitted, 0);
-  const auto ask_for = [&](Duration span, Duration each_review) {
-    for (const Instant end = now + span; now < end; now += Seniority::kReviewEvery) {
-      seniority.place_request(admitted, false, each_review, now);
-      seniority.review(now, 0);
-    }
-  };
-  ask_for(4s, Seniority::kReviewEvery);
-  ask_for(1s, 0s);
-  ask_for(4s, Seniority::kReviewEvery);
-  EXPECT_EQ(state.standing_of(admitted), 1U);
-  ask_for(2s, Seniority::kReviewEvery);
-  EXPECT_EQ(state.standing_of(admitted), State::kJunior);
-}
-
-TEST(Seniority, PlacesKeepTheOrderOfAdmission) {
-  State state;
-  const Seniority seniority(state, Instant{}, Rig::kWall);
-  state.strict_order = true;
-  const uint32_t boundary = state.senior_before;
-  uint32_t last = 0;
-  for (int64_t admitted = 0; admitted <= UINT32_MAX;
-       admitted += 1 + std::abs(admitted - boundary) / 100) {
-    const uint32_t place = seniority.place_of(admitted);
-    ASSERT_GE(place, last + (std::abs(admitted - boundary) < 60 ? 1 : 0));
-    ASSERT_LT(place, Seniority::kPlaces);
-    last = place;
-  }
+  EXPECT_EQ(served.size(), callers.size());
 }
 
 }  // namespace

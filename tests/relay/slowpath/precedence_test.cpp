@@ -21,15 +21,15 @@ constexpr double kPortBytesPerS = 1000.0 * kBlockDatagrams * transfer::kWireByte
 
 // Times of admission.
 constexpr uint32_t kElder = 1000;
-constexpr uint32_t kLaterGeneration = 2000;
+constexpr uint32_t kNextCohort = 2000;
 constexpr uint32_t kJunior = 3000;
 
 class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::Rig, Host {
  protected:
-  Precedence() : Rig(kPortBytesPerS) {
+  Precedence() : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 4096}) {
     roster.chain = params;
-    state.generations.begin(kLaterGeneration, 0);
-    state.senior_before = kJunior;
+    state.cohorts.ends[0] = kNextCohort;
+    state.cohorts.ends[1] = kJunior;
     std::vector<ledger::BlockPtr> blocks = miner.prefix();
     blocks.push_back(block);
     for (const ledger::BlockPtr& each : blocks) {
@@ -43,6 +43,7 @@ class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::
             cache,
             *keyring,
             state,
+            order,
             port,
             sent,
             to_peers,
@@ -143,7 +144,7 @@ TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
   const Instant start = now;
   std::array<Instant, 2> told{kNever, kNever};
   for (; now < start + 1s; now += 50ms) {
-    subscribers.tell({}, {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)});
+    subscribers.tell({}, {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)}, now);
     while (subscribers.advance(now) <= now) {
     }
     for (const auto& item : std::exchange(sent.items, {})) {
@@ -162,7 +163,7 @@ TEST_P(Precedence, PushesWaitWhileOthersHaveFilledThePort) {
                            {.body_datagrams = kBlockDatagrams}, now);
   port.charge(static_cast<size_t>(kPortBytesPerS / 10), now);
   const Instant free_at = port.free_at();
-  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)});
+  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)}, now);
   for (Instant next = now; sent.items.empty(); next = subscribers.advance(now)) now = next;
   EXPECT_THAT(free_at - now, AllOf(Gt(0ms), Lt(10ms)));
 }
@@ -173,7 +174,7 @@ TEST_P(Precedence, ANoticeAndItsDataLeaveAsOneTrain) {
   const Caller node = caller(GetParam());
   subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
                            {.body_datagrams = 4, .backup = false}, now);
-  subscribers.tell(Bytes(300), {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)});
+  subscribers.tell(Bytes(300), {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)}, now);
   for (Instant next = now; next != kNever; next = subscribers.advance(now)) now = next;
   EXPECT_EQ(sent.trains, 1U);
   ASSERT_EQ(sent.items.size(), 2U + 4);
@@ -191,7 +192,7 @@ TEST_P(Precedence, ACrowdIsToldAfterItsEldersAndGetsLittleData) {
     subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
                              {.body_datagrams = i < 30 ? uint16_t{0} : kBlockDatagrams}, now);
   }
-  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)});
+  subscribers.tell({}, {}, Arrival{std::make_shared<transfer::PreparedBlock>(block)}, now);
   for (Instant next = now; next != kNever; next = subscribers.advance(now)) now = next;
 
   const auto to_elder = [&](const auto& item) { return std::ranges::count(elders, item.to) > 0; };
@@ -202,7 +203,7 @@ TEST_P(Precedence, ACrowdIsToldAfterItsEldersAndGetsLittleData) {
   EXPECT_THAT(std::ssize(sent.items) - to_elders - notices, AllOf(Gt(0), Lt(to_elders + 1)));
 }
 
-INSTANTIATE_TEST_SUITE_P(, Precedence, testing::Values(kLaterGeneration, kJunior));
+INSTANTIATE_TEST_SUITE_P(, Precedence, testing::Values(kNextCohort, kJunior));
 
 }  // namespace
 }  // namespace tessera::slowpath

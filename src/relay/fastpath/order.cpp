@@ -1,0 +1,107 @@
+#include "fastpath/order.h"
+
+#include <algorithm>
+
+#include "wire/channel.h"
+
+namespace tessera::fastpath {
+namespace {
+
+// The quarter is for sketches, repair data and what is lost.
+constexpr uint64_t share_of(uint64_t block_bytes) { return block_bytes * 5 / 4; }
+// Debts also drain by themselves, and tiny blocks count as this large.
+constexpr uint64_t kTrickleBytesPerS = 16'000;
+constexpr uint64_t kLeastBlockBytes = 100'000;
+// An honest client that was cut off for a while takes this many blocks at once.
+constexpr uint64_t kBlocksAtOnce = 3;
+// One pool key may serve this many machines.
+constexpr int64_t kPoolShares = 16;
+
+// Shares::Payer::realm. Newcomers cannot run up the debt of an address that they share with others.
+enum Realm : uint8_t { kTicket, kSocket, kPoolNetwork, kSeniorNetwork, kJuniorNetwork, kRealms };
+constexpr uint8_t realm(Realm whose, Purpose purpose) {
+  return static_cast<uint8_t>(purpose) * kRealms + whose;
+}
+
+bool is_pool(const Asker& asker) { return asker.ticket.epoch == 0; }
+
+int64_t cost_of(const Asker& asker, int64_t datagrams) {
+  return datagrams * wire::kPieceBytes / (is_pool(asker) ? kPoolShares : 1);
+}
+
+}  // namespace
+
+Order::Order(const State& state, std::span<ShareLine> accounts, const Cache& cache,
+             const wire::Secret& key)
+    : state_(state), cache_(cache), shares_(accounts.data(), accounts.size(), key) {}
+
+uint64_t Order::socket_name(const wire::Endpoint& socket) {
+  return wire::siphash({}, bytes_of(socket));
+}
+
+// A share that was not taken while its block was due is gone, so a crowd cannot save up.
+Order::Terms Order::terms(Purpose purpose, int64_t bytes, Instant now) const {
+  const Cache::Volume volume = cache_.volume();
+  const uint64_t block_bytes = std::max(volume.largest_bytes, kLeastBlockBytes);
+  const uint64_t share = purpose == Purpose::new_block
+                             ? share_of(std::max(volume.due_bytes, kLeastBlockBytes))
+                             : kBlocksAtOnce * block_bytes;
+  // No debt grows beyond the last place.
+  const uint64_t ceiling = share + (kBlocksAtOnce + kPlaces - kBackground - 1) * block_bytes;
+  return {{bytes, share, ceiling},
+          share_of(volume.past_bytes) + now.time_since_epoch() / 1s * kTrickleBytesPerS,
+          block_bytes};
+}
+
+uint64_t Order::own_debt(const Asker& asker, const Terms& terms) const {
+  const auto debt = [&](uint64_t name, Realm whose) {
+    return shares_.debt(name, realm(whose, asker.purpose), terms.tariff, terms.clock);
+  };
+  return std::max(debt(asker.ticket.id, kTicket), debt(socket_name(asker.from), kSocket));
+}
+
+uint64_t Order::network_debt(const Asker& asker, const Terms& terms) const {
+  const Realm whose = is_pool(asker)                                  ? kPoolNetwork
+                      : state_.cohorts.of(asker.ticket.admitted) == 0 ? kSeniorNetwork
+                                                                      : kJuniorNetwork;
+  return shares_.network_debt(asker.from, realm(whose, asker.purpose), terms.tariff, terms.clock);
+}
+
+Place Order::place_of(const Asker& asker, uint64_t own, uint64_t network,
+                      const Terms& terms) const {
+  const auto excess = [&](uint64_t debt) { return debt - std::min(debt, terms.tariff.allowance); };
+  // Not by the network's debt: the thousands behind one address may all be honest.
+  if (const uint64_t blocks = excess(own) / terms.block_bytes; blocks >= kBlocksAtOnce) {
+    return std::min<uint64_t>(kBackground + blocks - kBlocksAtOnce, kPlaces - 1);
+  }
+  const uint64_t steps = excess(std::max(own, network)) * kPlacesPerBlock / terms.block_bytes;
+  if (asker.purpose == Purpose::forecast) return steps == 0 ? kForecasts : kBackground;
+  if (is_pool(asker) && steps == 0) return kPools;
+  return std::min<uint64_t>(kSeniors + state_.cohorts.of(asker.ticket.admitted) + steps,
+                            kForecasts - 1);
+}
+
+Place Order::place(const Asker& asker, uint32_t datagrams, Instant now) const {
+  const Terms current = terms(asker.purpose, 0, now);
+  return place_of(asker, own_debt(asker, current) + cost_of(asker, datagrams),
+                  network_debt(asker, current), current);
+}
+
+Place Order::own_place(const Asker& asker, Instant now) const {
+  const Terms current = terms(asker.purpose, 0, now);
+  return place_of(asker, own_debt(asker, current), 0, current);
+}
+
+// Whoever is over a share of their own is not charged to their neighbours.
+void Order::charge(const Asker& asker, int64_t datagrams, Instant now) const {
+  const Terms current = terms(asker.purpose, cost_of(asker, datagrams), now);
+  if (own_debt(asker, current) <= current.tariff.allowance) network_debt(asker, current);
+}
+
+void Order::charge(const wire::Taken& taken, Instant now) const {
+  const Terms current =
+      terms(Purpose::new_block, int64_t{taken.datagrams} * wire::kPieceBytes, now);
+  shares_.debt(taken.socket, realm(kSocket, Purpose::new_block), current.tariff, current.clock);
+}
+
+}  // namespace tessera::fastpath

@@ -1,0 +1,91 @@
+#include <gmock/gmock.h>
+
+#include "fastpath/rig.h"
+#include "fastpath/seniority.h"
+
+namespace tessera::fastpath {
+namespace {
+
+constexpr uint32_t kBlockDatagrams = 160;
+// A relay sends a thousand blocks of the usual size in 3 s.
+constexpr double kPortBytesPerS = 1000 * 1'500'000 / 3.0;
+
+class Ordering : public testing::Test, protected Rig {
+ protected:
+  Ordering() : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 1024}) { publish(); }
+
+  void publish() {
+    cache.publish(mint.next(size_t{kBlockDatagrams} * wire::kPieceBytes), {}, false);
+    cache.announce({}, 0, {}, {}, now);
+  }
+  Place take(double blocks, Purpose purpose = Purpose::new_block) {
+    order.charge({ticket, from, purpose}, std::lround(blocks * kBlockDatagrams), now);
+    return order.place({ticket, from, purpose}, 0, now);
+  }
+
+  Mint mint;
+  wire::Credential ticket{.id = 1, .admitted = 5000, .epoch = 1};
+  wire::Endpoint from = address_number(1);
+};
+
+TEST_F(Ordering, EachSixteenthBeyondTheShareCostsAPlace) {
+  EXPECT_EQ(take(1.25), Order::kSeniors);
+  EXPECT_EQ(take(1), Order::kSeniors + 16);
+  EXPECT_EQ(take(2), Order::kBackground);
+  EXPECT_EQ(take(1000), Order::kPlaces - 1);
+}
+
+TEST_F(Ordering, NeitherANewTicketNorANewPortClearsADebt) {
+  const Place place = take(2.25);
+  ++ticket.id;
+  EXPECT_EQ(take(0), place);
+  --ticket.id;
+  ++from.port;
+  EXPECT_EQ(take(0), place);
+}
+
+TEST_F(Ordering, QuickBlocksAddUpButSharesCannotBeSaved) {
+  publish();
+  publish();
+  EXPECT_EQ(take(3.75), Order::kSeniors);
+  for (int block = 0; block < 3; ++block) {
+    now += kDeadline;
+    publish();
+  }
+  EXPECT_EQ(take(2.25), Order::kSeniors + 16);
+}
+
+TEST_F(Ordering, OldBlocksAndForecastsCostNoPlaceForNewBlocks) {
+  EXPECT_EQ(take(3, Purpose::old_block), Order::kSeniors);
+  EXPECT_EQ(take(3, Purpose::forecast), Order::kForecasts);
+  EXPECT_GE(take(3, Purpose::old_block), Order::kBackground);
+  EXPECT_GE(take(1, Purpose::forecast), Order::kBackground);
+  EXPECT_EQ(take(1), Order::kSeniors);
+}
+
+TEST_F(Ordering, ThousandsBehindOneAddressGoLastButAreNoBackgroundWork) {
+  for (; ticket.id < 3000; ++ticket.id, ++from.port) take(1);
+  EXPECT_THAT(take(0),
+              testing::AllOf(testing::Gt(Order::kSeniors), testing::Lt(Order::kForecasts)));
+}
+
+TEST_F(Ordering, CohortsFollowTheCountOfOlderTicketsInUse) {
+  Seniority seniority({*keyring, cache, port, state, order, sizes}, now, kWall);
+  const auto poll_from = [&](uint32_t first) {
+    for (uint32_t i = first; i <= 30'000; ++i) seniority.witness({.id = i, .admitted = i}, now);
+    seniority.review(now);
+  };
+  poll_from(1);
+  EXPECT_NEAR(state.cohorts.ends[0], 1000, 20);
+  EXPECT_NEAR(state.cohorts.ends[20], 10'545, 200);
+  EXPECT_EQ(state.cohorts.of(900), 0);
+  EXPECT_EQ(state.cohorts.of(1060), 1);
+
+  now += 16s;
+  state.peers_heard = 7;
+  poll_from(10'001);
+  EXPECT_NEAR(state.cohorts.ends[0], 18'000, 200);
+}
+
+}  // namespace
+}  // namespace tessera::fastpath
