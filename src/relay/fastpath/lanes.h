@@ -50,14 +50,6 @@ class Lanes {
   // All that a new request of this rank would wait for.
   Load ahead_of(Rank rank) const;
 
-  template <class Visit>
-  void for_each_lane(Visit visit) const {
-    for (const Lane& lane : lanes_) visit(lane.rank, lane.load);
-  }
-  Job pop_first_of(Rank rank) {
-    return remove(std::ranges::lower_bound(lanes_, rank, {}, &Lane::rank)->jobs.front());
-  }
-
   // There must be room.
   void push(const Job& job);
 

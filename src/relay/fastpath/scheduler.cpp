@@ -1,8 +1,6 @@
 #include "fastpath/scheduler.h"
 
 #include <algorithm>
-#include <bit>
-#include <cmath>
 
 namespace tessera::fastpath {
 namespace {
@@ -13,10 +11,7 @@ constexpr Rank kHastes = 3;
 constexpr Rank rank_of(Place place, wire::Haste haste) {
   return kHastes * (place + 1) - 1 - std::min(static_cast<Rank>(haste), kHastes - 1);
 }
-// Pools have the first band of ranks, each cohort one, and the background the last.
-constexpr Rank kBand = kHastes * Order::kPlaces;
-constexpr Rank kCohorts = 64;
-constexpr bool in_background(Rank rank) { return rank / kBand > kCohorts; }
+constexpr bool in_background(Rank rank) { return rank / kHastes >= Order::kBackground; }
 
 constexpr Duration kAskersSlack = 20ms;
 
@@ -40,13 +35,17 @@ Scheduler::Scheduler(const Setup& setup)
     : port_(setup.port),
       state_(setup.state),
       order_(setup.order),
-      lanes_(setup.sizes.waiting_requests, size_t{kBand} * (kCohorts + 2)),
+      lanes_(setup.sizes.waiting_requests, size_t{kHastes} * Order::kPlaces),
       background_(setup.port.rate() * Order::kBackgroundPart),
       seconds_per_effort_(kFirstSecondsPerEffort) {}
 
 void Scheduler::charge(const Job& job, int times, Instant now) {
   const auto datagrams = static_cast<int16_t>(times * static_cast<int>(job.datagrams));
   order_.charge(asker_of(job), datagrams, now);
+  // Pools' addresses are not for the mesh's eavesdroppers.
+  if (job.purpose == Purpose::new_block && job.session.credential.epoch != 0) {
+    state_.untold.push({Order::socket_name(job.path.remote), datagrams});
+  }
 }
 
 Duration Scheduler::time_for(const Load& load) const {
@@ -87,10 +86,9 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   const uint32_t cohort = state_.cohorts.of(job.session.credential.admitted);
   if (cohort > 0) state_.events.add(Event::requests_junior);
   if (place > Order::kSeniors + cohort) state_.events.add(Event::requests_over_share);
-  job.rank =
-      rank_in_cohort(job, place - std::min(cohort, place < Order::kBackground ? place : 0), now);
+  job.rank = rank_of(place, job.request.haste);
 
-  const Duration wait = wait_behind(fair_ahead_of(job.rank), job.rank, now);
+  const Duration wait = wait_behind(lanes_.ahead_of(job.rank), job.rank, now);
   const bool fits = now + wait <= job.expires && (!lanes_.full() || lanes_.last_rank() > job.rank);
   if (!fits) return refuse(job, wait, now, replies);
   // A place is paid for in advance, so that one asker cannot take many. Background work is paid for
@@ -105,45 +103,21 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   enter(job, wait, now, replies);
 }
 
-// A cohort spans a quarter to a half of its age, and weighs the square of that age.
-Rank Scheduler::rank_in_cohort(const Job& job, Place place, Instant now) {
-  const Rank in_band = rank_of(place, job.request.haste);
-  if (place == Order::kPools) return in_band;
-  if (place >= Order::kBackground) return (kCohorts + 1) * kBand + in_band;
-  const uint32_t admitted = job.session.credential.admitted;
-  const int64_t time = now.time_since_epoch() / 250ms + state_.admission_offset;
-  const auto age = static_cast<uint32_t>(std::max<int64_t>(time - admitted, 4));
-  const int shift = static_cast<int>(std::bit_width(age)) - 2;
-  const uint32_t cohort = (4 * shift + (admitted >> shift) % 4) % kCohorts;
-  cohorts_[cohort].weight = std::pow(age, 2);
-  return (1 + cohort) * kBand + in_band;
-}
-
-// What waits in its own cohort, and as much of each other one as is served meanwhile.
-Load Scheduler::fair_ahead_of(Rank rank) const {
-  const Rank band = rank / kBand;
-  if (band == 0 || band > kCohorts) return lanes_.ahead_of(rank);
-  std::array<double, kCohorts + 2> waiting{};
-  lanes_.for_each_lane([&](Rank other, const Load& load) {
-    if (other / kBand != band || other <= rank)
-      waiting[other / kBand] += static_cast<double>(load.datagrams);
-  });
-  double ahead = waiting[0];
-  for (Rank other = 1; other <= kCohorts; ++other) {
-    ahead += std::min(waiting[other],
-                      waiting[band] * cohorts_[other - 1].weight / cohorts_[band - 1].weight);
-  }
-  return {static_cast<uint64_t>(ahead)};
-}
-
-Rank Scheduler::next_rank() {
-  Rank best = lanes_.first().rank;
-  if (best < kBand || in_background(best)) return best;
-  lanes_.for_each_lane([&](Rank rank, const Load& /*load*/) {
-    if (!in_background(rank) && cohorts_[rank / kBand - 1].start < cohorts_[best / kBand - 1].start)
-      best = rank;
-  });
-  return best;
+// What an asker has asked of the other relays at the same time is known only by now.
+bool Scheduler::demote_first(Instant now, StatusReplies& replies) {
+  const Job& first = lanes_.first();
+  if (first.demoted || !first.paid) return false;
+  const Rank rank = rank_of(order_.own_place(asker_of(first), now), first.request.haste);
+  if (rank <= first.rank) return false;
+  state_.events.add(Event::demotions);
+  Job job = lanes_.pop_first();
+  // No honest client asks for a whole block more while it waits behind a queue.
+  job.refundable = rank < job.rank + kHastes * Order::kPlacesPerBlock;
+  job.rank = rank;
+  job.demoted = true;
+  const Duration wait = wait_behind(lanes_.ahead_of(rank), rank, now);
+  now + wait > job.expires ? refuse(job, wait, now, replies) : enter(job, wait, now, replies);
+  return true;
 }
 
 void Scheduler::check_promise(const Job& job, Instant now) {
@@ -156,7 +130,7 @@ void Scheduler::renew_promises(Instant now, StatusReplies& replies) {
          replies.size() < StatusReplies::static_capacity) {
     const Job& job = lanes_.most_due();
     check_promise(job, now);
-    const Duration wait = wait_behind(fair_ahead_of(job.rank), job.rank, now);
+    const Duration wait = wait_behind(lanes_.ahead_of_most_due(), job.rank, now);
     if (now + wait > job.expires + kAtOnce) {
       refuse(lanes_.pop_most_due(), wait, now, replies);
     } else {
@@ -185,14 +159,9 @@ Instant Scheduler::next_start(Instant now) const {
 
 Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
   Turn turn;
-  if (lanes_.size() > 0 && next_start(now) <= now + kLead) {
-    const Job& job = turn.job.emplace(lanes_.pop_first_of(next_rank()));
-    if (const Rank band = job.rank / kBand; band > 0 && band <= kCohorts) {
-      Cohort& cohort = cohorts_[band - 1];
-      virtual_time_ = std::max(cohort.start, virtual_time_);
-      cohort.start = virtual_time_ + job.datagrams / cohort.weight;
-    }
-    turn.wait_ms = to_wire_ms(wait_behind(fair_ahead_of(job.rank), job.rank, now));
+  if (lanes_.size() > 0 && next_start(now) <= now + kLead && !demote_first(now, replies)) {
+    const Job& job = turn.job.emplace(lanes_.pop_first());
+    turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), job.rank, now));
     const size_t wire_bytes =
         job.datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path));
     port_.charge(wire_bytes, now);

@@ -44,9 +44,7 @@ class Scheduler {
  private:
   void charge(const Job& job, int times, Instant now);
   void enter(Job& job, Duration wait, Instant now, StatusReplies& replies);
-  Rank rank_in_cohort(const Job& job, Place place, Instant now);
-  Load fair_ahead_of(Rank rank) const;
-  Rank next_rank();
+  bool demote_first(Instant now, StatusReplies& replies);
   Duration time_for(const Load& load) const;
   Duration wait_behind(const Load& ahead, Rank rank, Instant now) const;
   void refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies);
@@ -61,13 +59,6 @@ class Scheduler {
   const Order& order_;
   Lanes lanes_;
   transfer::Pacer background_;
-  // Start-time fair queueing over cohorts of admission.
-  struct Cohort {
-    double weight = 1;
-    double start = 0;
-  };
-  std::array<Cohort, 64> cohorts_;
-  double virtual_time_ = 0;
 
   // The pace at which requests really leave while some wait, whatever limits it.
   double seconds_per_effort_;
