@@ -12,7 +12,7 @@ namespace tessera::routing {
 namespace {
 
 constexpr double kRounding = 1e-9;
-// For so many of the heaviest networks, it tries taking just the relays that they are next to.
+// So many of the heaviest networks are also tried as targets by themselves.
 constexpr size_t kSingledOut = 12;
 
 }  // namespace
@@ -197,10 +197,11 @@ void TargetSearch::list_holdings() {
       return std::pair(prefixes[i].servers > 0, prefixes[i].nodes);
     });
     if (holdings_[network].servers > 0) serving_networks_.push_back(network);
-    heaviest_first_.push_back(network);
+    heaviest_.push_back(network);
   }
-  std::ranges::stable_sort(heaviest_first_, std::greater{},
+  std::ranges::stable_sort(heaviest_, std::greater{},
                            [&](Network network) { return holdings_[network].weight; });
+  heaviest_.resize(std::min(heaviest_.size(), kSingledOut));
 }
 
 size_t TargetSearch::budget_beside(Relays relays) const {
@@ -228,8 +229,8 @@ std::vector<Relays> TargetSearch::relay_sets(Attacker& attacker) const {
     relays = best.second;
   }
   Relays together = 0;
-  for (size_t i = 0; i < std::min(kSingledOut, heaviest_first_.size()); ++i) {
-    const Relays next_to_it = attacker.always_working(heaviest_first_[i], 0);
+  for (const Network network : heaviest_) {
+    const Relays next_to_it = attacker.always_working(network, 0);
     together |= next_to_it;
     sets.insert({next_to_it, together});
   }
@@ -237,6 +238,32 @@ std::vector<Relays> TargetSearch::relay_sets(Attacker& attacker) const {
     return size_t{world_.prefixes_per_relay} * std::popcount(relays) > order_.prefixes;
   });
   return {sets.rbegin(), sets.rend()};
+}
+
+// The prefixes of a network's servers, and of those elsewhere that could still exchange packets
+// with them, such as its own customers'. Then as many of its other prefixes as the budget allows.
+std::optional<std::vector<uint32_t>> TargetSearch::surround(Network network, Attacker& attacker,
+                                                            size_t budget) const {
+  std::vector<uint32_t> chosen;
+  std::vector<uint32_t> others;
+  std::set<Site> sites;
+  for (const uint32_t prefix : holdings_[network].prefixes) {
+    const bool serving = world_.prefixes[prefix].servers > 0;
+    (serving ? chosen : others).push_back(prefix);
+    if (serving) sites.insert(hijacked_site(world_, diversions_, prefix));
+  }
+  if (chosen.empty() || chosen.size() > budget) return std::nullopt;
+  for (const uint32_t prefix : serving_prefixes_) {
+    const Network far = diversions_.network_of(prefix);
+    const auto linked = [&](Site site) {
+      return !attacker.takes(site)[far] && !attacker.takes({far})[network];
+    };
+    if (far != network && std::ranges::any_of(sites, linked)) chosen.push_back(prefix);
+    if (chosen.size() > budget) return std::nullopt;
+  }
+  others.resize(std::min(others.size(), budget - chosen.size()));
+  chosen.insert(chosen.end(), others.begin(), others.end());
+  return chosen;
 }
 
 Targets TargetSearch::filled_up(Targets targets) const {
@@ -260,10 +287,16 @@ std::vector<Targets> TargetSearch::candidates(Attacker& attacker) const {
     Targets targets{relays};
     if (order_.aim != Aim::kMining) targets.prefixes = estimate.choose(relays);
     all.push_back(filled_up(targets));
-    // The estimate takes far servers to have blocks, which fails if they are this few.
-    if (order_.aim == Aim::kNodes && !serving_prefixes_.empty() &&
-        serving_prefixes_.size() <= budget_beside(relays)) {
+    if (order_.aim != Aim::kNodes) continue;
+    // The estimate looks at one network at a time, and takes servers elsewhere to have blocks.
+    if (!serving_prefixes_.empty() && serving_prefixes_.size() <= budget_beside(relays)) {
       all.push_back(filled_up({relays, serving_prefixes_}));
+    }
+    for (const Network network : heaviest_) {
+      if (attacker.always_working(network, relays) != 0) continue;
+      if (const auto prefixes = surround(network, attacker, budget_beside(relays))) {
+        all.push_back(filled_up({relays, *prefixes}));
+      }
     }
   }
   return all;

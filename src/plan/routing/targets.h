@@ -31,6 +31,8 @@ class TargetSearch {
   void rank_by_mining_then_nodes();
   void list_holdings();
   std::vector<Relays> relay_sets(Attacker& attacker) const;
+  std::optional<std::vector<uint32_t>> surround(Network network, Attacker& attacker,
+                                                size_t budget) const;
   Targets filled_up(Targets targets) const;
   size_t budget_beside(Relays relays) const;
 
@@ -39,7 +41,7 @@ class TargetSearch {
   HijackOrder order_;
   std::vector<uint32_t> ranked_;
   std::vector<Holdings> holdings_;  // By network.
-  std::vector<Network> heaviest_first_;
+  std::vector<Network> heaviest_;
   std::vector<Network> serving_networks_;
   std::vector<uint32_t> serving_prefixes_;
 };
