@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "base/error.h"
 #include "routing/sheet.h"
@@ -16,11 +17,15 @@ struct Columns {
   explicit Columns(const Sheet& sheet)
       : name(sheet.find_column({"name", "pool"})),
         own_as(sheet.find_column({"own_as"})),
-        own_prefix(sheet.find_column({"own_24"})) {}
+        own_prefix(sheet.find_column({"own_24"})),
+        family(sheet.find_column({"family"})),
+        length(sheet.find_column({"length"})) {}
 
   std::optional<size_t> name;
   std::optional<size_t> own_as;
   std::optional<size_t> own_prefix;
+  std::optional<size_t> family;
+  std::optional<size_t> length;
 };
 
 std::optional<size_t> default_weight(const Sheet& sheet, const Columns& columns, Weight preference,
@@ -33,7 +38,8 @@ std::optional<size_t> default_weight(const Sheet& sheet, const Columns& columns,
   std::vector<size_t> others;
   for (size_t i = 0; i < sheet.headings().size(); ++i) {
     if (i != sheet.asn_column() && i != columns.name && i != columns.own_as &&
-        i != columns.own_prefix && !sheet.headings()[i].empty()) {
+        i != columns.own_prefix && i != columns.family && i != columns.length &&
+        !sheet.headings()[i].empty()) {
       others.push_back(i);
     }
   }
@@ -41,7 +47,7 @@ std::optional<size_t> default_weight(const Sheet& sheet, const Columns& columns,
     throw InputError("{}: name the column that holds the weights with --weight; the columns are {}",
                      path.string(), fmt::join(sheet.headings(), ", "));
   }
-  return others.empty() ? std::nullopt : std::optional(others[0]);
+  return others.empty() ? std::nullopt : std::optional(sheet.column(sheet.headings()[others[0]]));
 }
 
 }  // namespace
@@ -58,8 +64,13 @@ Clients read_clients(const std::filesystem::path& path, const routing::AsGraph& 
   const Columns columns(sheet);
   const auto weights =
       column ? sheet.column(*column) : default_weight(sheet, columns, preference, path);
+  sheet.name_unused_columns();
   Clients clients{.weighted_by = weights ? sheet.headings()[*weights] : "rows"};
   for (const Sheet::Row& row : sheet.rows()) {
+    // A spreadsheet adds up the AS numbers too, which gives what looks like one.
+    if (columns.name && boost::iequals(row.cells[*columns.name], "total")) {
+      sheet.fail(row, "this looks like the sum of the other rows; delete it");
+    }
     const routing::Asn asn = sheet.asn(row);
     const double weight = weights ? sheet.amount(row, *weights) : 1;
     clients.total_weight += weight;
@@ -76,6 +87,7 @@ Clients read_clients(const std::filesystem::path& path, const routing::AsGraph& 
     throw InputError("{}: no row has both a weight above zero and an AS of the topology",
                      path.string());
   }
+  if (columns.length && weights) clients.census = routing::read_census(sheet, *weights, graph);
   return clients;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "routing/advice.h"
+#include "routing/hosting.h"
 
 namespace tessera::plan {
 
@@ -20,6 +21,7 @@ struct Clients {
   std::vector<Client> known;
   std::map<routing::Asn, double> unknown;  // Not in the topology, with their weights.
   double total_weight = 0;                 // Of both.
+  routing::Census census;                  // Empty unless the file has a row for each prefix.
 
   routing::Demand demand() const;
 };

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "plan_cli/inputs.h"
-#include "routing/rehearsal.h"
+#include "plan_cli/threat.h"
 #include "routing/synthetic.h"
 
 namespace tessera::plan {
@@ -27,12 +27,14 @@ struct PlaceCommand {
   Names required;
   Names excluded;
   Names allowed;
+  Threat threat;
   Output run() const;
 };
 
 struct ScoreCommand {
   Inputs inputs;
   Names relays;
+  Threat threat;
   Output run() const;
 };
 
@@ -40,6 +42,9 @@ struct AdviseCommand {
   Inputs inputs;
   Names relays;
   double tolerated_percent = 0;
+  bool no_renting = false;
+  std::optional<std::string> nodes;
+  Threat threat;
   Output run() const;
 };
 
@@ -67,6 +72,9 @@ struct CapacityCommand {
   double deadline_s = 5;
   double interval_s = 30;
   double known_tx_percent = 0;
+  double ipv6_percent = 0;
+  double serving_percent = 0;
+  double serve_mbit = 200;
   Output run() const;
 };
 

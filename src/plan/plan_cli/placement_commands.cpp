@@ -1,4 +1,4 @@
-// The commands that choose, rate and build on a placement.
+// The commands that choose and rate a placement.
 #include <algorithm>
 
 #include "plan_cli/commands.h"
@@ -30,7 +30,7 @@ std::string describe_hosts(const AsGraph& graph, const Placement& hosts) {
 }
 
 Output rate(const AsGraph& graph, const Clients& clients, const Placement& hosts,
-            const Progress& progress) {
+            const Threat& threat, uint64_t seed, const Progress& progress) {
   const Demand demand = clients.demand();
   const Score worst = score(graph, demand, std::array{hosts}, Ties::kToAttacker, progress)[0];
   const Score best = score(graph, demand, std::array{hosts}, Ties::kToVictim, progress)[0];
@@ -66,24 +66,13 @@ Output rate(const AsGraph& graph, const Clients& clients, const Placement& hosts
     output.text += fmt::format("Unsafe: a customer's route outranks the mesh's at {}.\n",
                                as_list(graph.asns(transit)));
   }
+  if (clients.census.empty()) {
+    output.text += "For reach, give a row for each prefix: asn,family,length,nodes.\n";
+  } else {
+    threat.describe_reach({graph, clients.census, graph.asns(hosts)}, seed, output);
+  }
   describe(clients, output);
   return output;
-}
-
-// The remedy's name in JSON, and in words.
-std::pair<std::string_view, std::string> word(Remedy remedy, std::span<const Asn> hosts) {
-  switch (remedy) {
-    case Remedy::kOwnPrefix:
-      return {"own_prefix", "Announce your own /24 (IPv6: /48), with a ROA"};
-    case Remedy::kPeering:
-      return {"peering", fmt::format("Peer with {}, and pin the routes", as_list(hosts, " and "))};
-    case Remedy::kSecondAddress:
-      return {"second_address",
-              fmt::format("Take an unlisted second address in {}", as_list(hosts))};
-    case Remedy::kNone:
-      break;
-  }
-  return {"none", "Protected already"};
 }
 
 }  // namespace
@@ -96,52 +85,18 @@ Output PlaceCommand::run() const {
                   ases_named(graph, "--exclude", excluded)};
   if (!allowed.empty()) rules.allowed = ases_named(graph, "--only", allowed);
   const Placement hosts = place(graph, clients.demand(), rules, kThorough, inputs.seed, progress);
-  return rate(graph, clients, hosts, progress);
+  Output output = rate(graph, clients, hosts, threat, inputs.seed, progress);
+  for (const auto& [as, reason] : unusable_hosts(graph, rules)) {
+    output.json["unusable_hosts"].push_back({{"asn", graph.asn(as)}, {"reason", reason}});
+    output.text += fmt::format("Not usable: AS{} {}.\n", graph.asn(as), reason);
+  }
+  return output;
 }
 
 Output ScoreCommand::run() const {
   const AsGraph graph = inputs.load_graph();
-  return rate(graph, inputs.load_clients(graph), hosts_named(graph, relays), progress_on_stderr());
-}
-
-Output AdviseCommand::run() const {
-  const AsGraph graph = inputs.load_graph();
-  const Clients pools = inputs.load_clients(graph, Weight::kHashPowerFirst);
-  const Placement hosts = hosts_named(graph, relays);
-  std::vector<PoolSite> sites;
-  sites.reserve(pools.known.size());
-  for (const Client& pool : pools.known) sites.push_back(pool.site);
-  const auto advice = advise(graph, hosts, sites, tolerated_percent / 100, progress_on_stderr());
-
-  Output output{{{"relays", graph.asns(hosts)}, {"pools", Json::array()}}};
-  Table table{{"Pool", "AS", "Share", "Exposed to", "With own /24", "Advice"}};
-  double exposed = 0;
-  for (size_t i = 0; i < advice.size(); ++i) {
-    const Client& pool = pools.known[i];
-    const double share = pool.weight / pools.total_weight;
-    std::vector<Asn> named;
-    for (const uint32_t relay : advice[i].relays) named.push_back(graph.asn(hosts[relay]));
-    const auto [key, sentence] = word(advice[i].remedy, named);
-    if (advice[i].remedy != Remedy::kNone) exposed += share;
-    output.json["pools"].push_back(
-        {{"name", pool.name},
-         {"asn", graph.asn(pool.site.as)},
-         {"share_percent", 100 * share},
-         {"exposure_percent", 100 * advice[i].exposure},
-         {"exposure_with_own_prefix_percent", 100 * advice[i].exposure_with_own_prefix},
-         {"advice", key},
-         {"hosts", named}});
-    table.push_back({pool.name, fmt::format("AS{}", graph.asn(pool.site.as)), percent(share),
-                     percent(advice[i].exposure), percent(advice[i].exposure_with_own_prefix),
-                     sentence});
-  }
-  output.json["exposed_percent"] = 100 * exposed;
-  output.text = fmt::format(
-      "{}\nA pool is exposed to the share of ASes that can leave it without a spare relay.\n"
-      "Pools that need to act hold {} of the weight.\n",
-      render(table), percent(exposed));
-  describe(pools, output);
-  return output;
+  return rate(graph, inputs.load_clients(graph), hosts_named(graph, relays), threat, inputs.seed,
+              progress_on_stderr());
 }
 
 }  // namespace tessera::plan

@@ -31,7 +31,8 @@ CLI::Option* add_topology(CLI::App& app, Inputs& inputs) {
 CLI::Option* add_clients(CLI::App& app, Inputs& inputs, const std::string& names = "--clients") {
   add_topology(app, inputs)->required();
   auto* clients =
-      app.add_option(names, inputs.clients, "A CSV file: asn, and nodes or hash_percent");
+      app.add_option(names, inputs.clients,
+                     "A CSV file: asn, nodes or hash_percent, and for reach family and length");
   app.add_option("--weight", inputs.weight, "The column to weigh by")->needs(clients);
   return clients;
 }
@@ -39,6 +40,15 @@ CLI::Option* add_clients(CLI::App& app, Inputs& inputs, const std::string& names
 CLI::Option* add_ases(CLI::App& app, const std::string& name, Names& ases,
                       const std::string& help) {
   return app.add_option(name, ases, help)->delimiter(',')->type_name("ASN,...")->default_str("");
+}
+
+void add_threat(CLI::App& app, Threat& threat) {
+  app.add_option("--prefixes", threat.prefixes, "The attacker's budget")
+      ->check(CLI::Range(0, 10'000));
+  app.add_option("--prefixes-per-relay", threat.prefixes_per_relay, "Those that each relay is in")
+      ->check(CLI::Range(1, 10'000));
+  app.add_option("--serving-percent", threat.serving_percent, "Nodes that serve their neighbours")
+      ->check(kPercent);
 }
 
 void add_options(CLI::App& app, HijackCommand& command) {
@@ -66,18 +76,25 @@ void add_options(CLI::App& app, PlaceCommand& command) {
   add_ases(app, "--require", command.required, "Hosts that must be used");
   add_ases(app, "--exclude", command.excluded, "Hosts that must not be used");
   add_ases(app, "--only", command.allowed, "Choose among these hosts only");
+  add_threat(app, command.threat);
 }
 
 void add_options(CLI::App& app, ScoreCommand& command) {
   add_clients(app, command.inputs)->required();
   add_ases(app, "--relays", command.relays, "The relays' hosts")->required();
+  add_threat(app, command.threat);
 }
 
 void add_options(CLI::App& app, AdviseCommand& command) {
-  add_clients(app, command.inputs, "--pools,--clients")->required();
+  add_clients(app, command.inputs, "--pools,--clients");
+  app.add_option(
+      "--nodes", command.nodes,
+      "A CSV file of asn, family, length and nodes: says where serving nodes would help");
   add_ases(app, "--relays", command.relays, "The relays' hosts")->required();
   app.add_option("--tolerate", command.tolerated_percent, "Percentage of ASes to stay exposed to")
       ->check(kPercent);
+  app.add_flag("--no-renting", command.no_renting, "Pools cannot get an address at a relay's host");
+  add_threat(app, command.threat);
 }
 
 void add_options(CLI::App& app, CompareCommand& command) {
@@ -108,6 +125,11 @@ void add_options(CLI::App& app, CapacityCommand& command) {
   app.add_option("--known-tx-percent", command.known_tx_percent,
                  "What clients have of a block already")
       ->check(kPercent);
+  app.add_option("--ipv6-percent", command.ipv6_percent, "Clients that use IPv6")->check(kPercent);
+  app.add_option("--serving-percent", command.serving_percent,
+                 "Clients that serve their neighbours")
+      ->check(kPercent);
+  app.add_option("--serve-mbit", command.serve_mbit, "The rate of each")->check(kPositive);
 }
 
 void add_options(CLI::App& app, RoutersCommand& command) {
@@ -137,7 +159,8 @@ int run(int argc, char** argv) {
   program.require_subcommand(1);
   add_command<PlaceCommand>(program, "place", "Choose the ASes that host the relays");
   add_command<ScoreCommand>(program, "score", "Rate a given placement");
-  add_command<AdviseCommand>(program, "advise", "Tell each exposed pool what would protect it");
+  add_command<AdviseCommand>(program, "advise",
+                             "Say what protects each pool, and where serving nodes would help");
   add_command<RoutersCommand>(program, "routers",
                               "Write BIRD 2 configuration that pins the routes");
   add_command<CapacityCommand>(program, "capacity", "Size the relays' ports");

@@ -14,8 +14,8 @@ namespace {
 
 size_t relays_needed(const Placement& hosts) { return std::min<size_t>(2, hosts.size()); }
 
-// Counts working relays for each attacker, up to two.
-struct WorkingRelays {
+// Counts working paths for each attacker, up to two.
+struct WorkingPaths {
   void add(Lanes working) {
     two |= one & working;
     one |= working;
@@ -30,22 +30,63 @@ struct Tally {
   std::atomic<uint32_t> attackers;
   std::atomic<uint32_t> by_more_specific;
   std::atomic<uint32_t> by_same_prefix;
+  std::atomic<uint32_t> despite_server;
+};
+
+// The links from a serving node in each pool's AS to servers elsewhere, while its /24 is hijacked.
+class FarLinks {
+ public:
+  FarLinks(const AsGraph& graph, std::span<const AsId> pools, std::span<const AsId> servers)
+      : pools_(pools), servers_(servers), replies_(graph, pools, servers, Ties::kToAttacker) {
+    std::vector<std::optional<size_t>> every(graph.size());
+    std::iota(every.begin(), every.end(), size_t{0});
+    for (const AsId server : servers) {
+      const auto crossed = UsualRoutes(graph, server).crossed(every);
+      for (const AsId pool : pools) crossed_.push_back(crossed[pool]);
+    }
+  }
+
+  // By pool. `attackers` are consecutive.
+  std::vector<WorkingPaths> against(std::span<const AsId> attackers) const {
+    std::vector<WorkingPaths> working(pools_.size());
+    Sweep::Batch replies(replies_, attackers);
+    for (size_t pool = 0; pool < pools_.size(); ++pool) {
+      replies.attack(pool);
+      for (size_t server = 0; server < servers_.size(); ++server) {
+        Lanes kept = servers_[server] == pools_[pool] ? 0 : replies.kept(server);
+        for (const size_t as : crossed_[server * pools_.size() + pool]) {
+          if (as - attackers[0] < attackers.size()) kept &= ~(Lanes{1} << (as - attackers[0]));
+        }
+        working[pool].add(kept);
+      }
+    }
+    return working;
+  }
+
+ private:
+  std::span<const AsId> pools_;
+  std::span<const AsId> servers_;
+  Sweep replies_;
+  std::vector<std::vector<size_t>> crossed_;  // By server, then pool: on the way to the server.
 };
 
 void tally_pool(const AsGraph& graph, const Placement& hosts, const Reach::Batch& paths,
-                size_t index, AsId as, Lanes attackers, Tally& tally) {
+                size_t index, AsId as, Lanes attackers, WorkingPaths with_server, Tally& tally) {
   const bool in_host = std::ranges::count(hosts, as) > 0;
-  WorkingRelays more_specific;
-  WorkingRelays same_prefix;
+  WorkingPaths more_specific;
+  WorkingPaths same_prefix;
   for (size_t relay = 0; relay < hosts.size(); ++relay) {
     const bool direct = is_direct(graph, hosts[relay], as);
     const Lanes out = in_host && direct ? attackers : paths.to_relay(index, relay);
     more_specific.add(direct ? out : 0);
-    same_prefix.add(direct ? out : out & paths.to_client(index, relay));
+    const Lanes both_ways = direct ? out : out & paths.to_client(index, relay);
+    same_prefix.add(both_ways);
+    with_server.add(both_ways);
   }
   tally.attackers += std::popcount(attackers);
   tally.by_more_specific += std::popcount(attackers & ~more_specific.enough(hosts));
   tally.by_same_prefix += std::popcount(attackers & ~same_prefix.enough(hosts));
+  tally.despite_server += std::popcount(attackers & ~with_server.enough(hosts));
 }
 
 // The data has no geography. A host is near if it neighbours the pool or much of its upstream.
@@ -63,9 +104,13 @@ std::vector<uint32_t> nearest_relays(const AsGraph& graph, const Placement& host
 }
 
 void choose_remedy(const AsGraph& graph, const Placement& hosts, const PoolSite& pool,
-                   double tolerance, Advice& advice) {
-  if (advice.exposure <= tolerance) return;
-  if (advice.exposure_with_own_prefix <= tolerance) {
+                   const AdviceRules& rules, Advice& advice) {
+  if (advice.exposure <= rules.tolerance) return;
+  const bool own_prefix_will_do = advice.exposure_with_own_prefix <= rules.tolerance;
+  const bool nothing_else = !own_prefix_will_do && !pool.own_network && !rules.may_rent;
+  if (advice.exposure_with_server <= rules.tolerance || nothing_else) {
+    advice.remedy = Remedy::kServingNode;
+  } else if (own_prefix_will_do) {
     advice.remedy = Remedy::kOwnPrefix;
   } else if (pool.own_network) {
     advice.remedy = Remedy::kPeering;
@@ -94,20 +139,22 @@ std::vector<uint32_t> shelters(const AsGraph& graph, const Placement& hosts, AsI
 }
 
 std::vector<Advice> advise(const AsGraph& graph, const Placement& hosts,
-                           std::span<const PoolSite> pools, double tolerance,
+                           std::span<const PoolSite> pools, const AdviceRules& rules,
                            const Progress& progress) {
   std::vector<AsId> ases;
   for (const PoolSite& pool : pools) ases.push_back(pool.as);
   const Reach reach(graph, hosts, ases, Ties::kToAttacker);
+  const FarLinks far(graph, ases, rules.far_servers);
   std::vector<Tally> tallies(pools.size());
   for_each_batch(every_as(graph), "Attacking each pool from every AS", progress,
                  [&](size_t, std::span<const AsId> attackers) {
                    const Reach::Batch paths(reach, attackers);
+                   const std::vector<WorkingPaths> links = far.against(attackers);
                    const Lanes outsiders = lanes_except(attackers, hosts);
                    for (size_t i = 0; i < pools.size(); ++i) {
                      const auto own = std::span(ases).subspan(i, pools[i].own_network ? 1 : 0);
                      tally_pool(graph, hosts, paths, i, ases[i],
-                                outsiders & lanes_except(attackers, own), tallies[i]);
+                                outsiders & lanes_except(attackers, own), links[i], tallies[i]);
                    }
                  });
 
@@ -117,7 +164,10 @@ std::vector<Advice> advise(const AsGraph& graph, const Placement& hosts,
     result[i].exposure_with_own_prefix = tallies[i].by_same_prefix / attackers;
     result[i].exposure = pools[i].longest_prefix ? result[i].exposure_with_own_prefix
                                                  : tallies[i].by_more_specific / attackers;
-    choose_remedy(graph, hosts, pools[i], tolerance, result[i]);
+    result[i].exposure_with_server = pools[i].longest_prefix_for_server
+                                         ? tallies[i].despite_server / attackers
+                                         : result[i].exposure;
+    choose_remedy(graph, hosts, pools[i], rules, result[i]);
   }
   return result;
 }

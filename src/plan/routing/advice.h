@@ -4,6 +4,9 @@
 // there is only one), so a protected pool also survives the loss of a relay. Ties go to the
 // attacker. Every AS attacks in turn, except the hosts and an AS that the pool runs itself. Hosts
 // are taken to pin the routes to their neighbours.
+//
+// The attacker knows who serves, and hijacks a serving node's prefix too. So that node helps only
+// from a /24, and it then counts its links to servers in other networks as ways to the relays.
 #pragma once
 
 #include "routing/score.h"
@@ -14,11 +17,19 @@ struct PoolSite {
   AsId as = 0;
   bool own_network = false;     // The pool runs this AS, and can make it peer.
   bool longest_prefix = false;  // It announces a /24 or /48, so no more-specific spreads.
+  bool longest_prefix_for_server = false;  // A node could serve from such a prefix of the AS.
+};
+
+struct AdviceRules {
+  double tolerance = 0;           // A remedy will do if it leaves at most this exposure.
+  bool may_rent = true;           // A pool can get an address in a host's network.
+  std::vector<AsId> far_servers;  // The networks of the neighbours that a serving node would know.
 };
 
 // In the order tried, which is taken to be cheapest first.
 enum class Remedy {
   kNone,           // Protected already.
+  kServingNode,    // Run a serving node in a /24 of the same AS. Nothing diverts traffic inside it.
   kOwnPrefix,      // Announce a /24 with a ROA. No credit is taken for others validating it.
   kPeering,        // Peer with `relays`' hosts, with the routes pinned at both ends.
   kSecondAddress,  // Take an unlisted address in the network of `relays`' host.
@@ -29,13 +40,15 @@ struct Advice {
   std::vector<uint32_t> relays;
   // Shares of the attackers that defeat the pool.
   double exposure = 0;
+  double exposure_with_server = 0;
   double exposure_with_own_prefix = 0;
 };
 
-// A remedy will do if it leaves an exposure of at most `tolerance`. The last two leave none.
+// The last two remedies leave no exposure. Where neither is open to a pool, it is told to run a
+// serving node, whatever that leaves.
 // Throws InputError if the hosts peer too little for a second address among them to help.
 std::vector<Advice> advise(const AsGraph& graph, const Placement& hosts,
-                           std::span<const PoolSite> pools, double tolerance,
+                           std::span<const PoolSite> pools, const AdviceRules& rules,
                            const Progress& progress = {});
 
 // The relays in whose host's network a second address is safe, nearest to `pool` first: those whose

@@ -19,8 +19,6 @@ constexpr double kPrefixesPerShare = 5500;
 
 }  // namespace
 
-bool counts_by_prefix(const Sheet& sheet) { return sheet.find_column({"length"}).has_value(); }
-
 Census read_census(const Sheet& sheet, size_t weights, const AsGraph& graph) {
   const size_t families = sheet.column("family");
   const size_t lengths = sheet.column("length");
@@ -110,6 +108,12 @@ size_t Hosting::draw_rank_outside(std::span<const Asn> taken) {
 }
 
 Hosting::Prefix Hosting::draw_prefix() { return draw_prefix_of(rank_(random_)); }
+
+std::vector<Asn> Hosting::draw_networks(size_t count) {
+  std::vector<Asn> drawn;
+  std::ranges::sample(ases_, std::back_inserter(drawn), static_cast<ptrdiff_t>(count), random_);
+  return drawn;
+}
 
 Hosting::Prefix Hosting::draw_prefix_outside(std::span<const Asn> taken) {
   return draw_prefix_of(draw_rank_outside(taken));

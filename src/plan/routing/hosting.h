@@ -15,8 +15,6 @@ struct PrefixCount {
 };
 using Census = std::vector<PrefixCount>;
 
-// Whether the sheet has a row for each prefix, and not one for each AS.
-bool counts_by_prefix(const Sheet& sheet);
 // From the columns asn, family, length and `weights`. ASes that the graph lacks are left out.
 // Throws InputError if no node remains.
 Census read_census(const Sheet& sheet, size_t weights, const AsGraph& graph);
@@ -35,6 +33,8 @@ class Hosting {
 
   const std::vector<Asn>& largest_first() const { return ases_; }
   Prefix draw_prefix();
+  // Up to `count` different ones, all equally likely.
+  std::vector<Asn> draw_networks(size_t count);
   // These two throw InputError if `taken` leaves no AS.
   Prefix draw_prefix_outside(std::span<const Asn> taken);
   Asn draw_other_than(std::span<const Asn> taken);

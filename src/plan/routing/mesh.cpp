@@ -1,5 +1,7 @@
 #include "routing/mesh.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <set>
 
@@ -97,7 +99,61 @@ std::vector<AsId> eligible(const AsGraph& graph, const MeshRules& rules, uint32_
   return ases;
 }
 
+// "does not peer with AS1, AS2", or nothing if it peers with all of `others`.
+std::string missing_peerings(const AsGraph& graph, AsId as, std::vector<AsId> others) {
+  constexpr size_t kNamed = 8;
+  std::erase_if(others, [&](AsId other) { return other == as || graph.are_peers(as, other); });
+  if (others.empty()) return "";
+  const auto named = std::span(others).first(std::min(kNamed, others.size()));
+  return fmt::format("does not peer with AS{}{}", fmt::join(graph.asns(named), ", AS"),
+                     others.size() > kNamed ? " and more" : "");
+}
+
 }  // namespace
+
+std::vector<std::pair<AsId, std::string>> unusable_hosts(const AsGraph& graph,
+                                                         const MeshRules& rules) {
+  std::vector<std::pair<AsId, std::string>> unusable;
+  if (!rules.allowed) return unusable;
+  const uint32_t needed = rules.connectivity.value_or(rules.relays - 1);
+  const std::vector<AsId> stubs = eligible(graph, rules, 0);
+  const std::vector<AsId> usable = eligible(graph, rules, needed);
+  for (const AsId as : std::set(rules.allowed->begin(), rules.allowed->end())) {
+    const auto peers =
+        std::ranges::count_if(stubs, [&](AsId other) { return graph.are_peers(as, other); });
+    if (std::ranges::count(usable, as) > 0) continue;
+    std::string reason;
+    if (std::ranges::count(rules.excluded, as) > 0) {
+      reason = "is also excluded";
+    } else if (!graph.customers(as).empty()) {
+      reason = fmt::format("has customers, such as AS{}, whose routes would outrank the mesh's",
+                           graph.asn(graph.customers(as)[0]));
+    } else if (peers < needed) {
+      const std::string missing = missing_peerings(graph, as, stubs);
+      reason = fmt::format("peers with {} of the possible hosts and needs {}{}{}", peers, needed,
+                           missing.empty() ? "" : "; it ", missing);
+    } else {
+      reason =
+          fmt::format("is left with fewer than {} peers once those that fail are gone", needed);
+    }
+    unusable.emplace_back(as, reason);
+  }
+  return unusable;
+}
+
+std::string explain_allowed_hosts(const AsGraph& graph, const MeshRules& rules) {
+  std::string text;
+  if (!rules.allowed) return text;
+  for (const auto& [as, reason] : unusable_hosts(graph, rules)) {
+    text += fmt::format("\n  AS{} {}", graph.asn(as), reason);
+  }
+  const auto usable = eligible(graph, rules, rules.connectivity.value_or(rules.relays - 1));
+  for (const AsId as : usable) {
+    const std::string missing = missing_peerings(graph, as, usable);
+    if (!missing.empty()) text += fmt::format("\n  AS{} {}", graph.asn(as), missing);
+  }
+  return text;
+}
 
 uint32_t peering_connectivity(const AsGraph& graph, std::span<const AsId> hosts) {
   auto least = static_cast<uint32_t>(hosts.size() - 1);
@@ -119,8 +175,8 @@ Candidates::Candidates(const AsGraph& graph, const MeshRules& rules)
   for (const AsId as : std::set(rules.required.begin(), rules.required.end())) {
     const auto place = std::ranges::find(ases_, as);
     if (place == ases_.end()) {
-      throw InputError("AS{} is required, but peers with fewer than {} possible hosts",
-                       graph.asn(as), connectivity_);
+      throw InputError("AS{} is required, but peers with fewer than {} possible hosts{}",
+                       graph.asn(as), connectivity_, explain_allowed_hosts(graph, rules));
     }
     required_.push_back(static_cast<uint32_t>(place - ases_.begin()));
   }

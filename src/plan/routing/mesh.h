@@ -3,6 +3,7 @@
 
 #include <boost/dynamic_bitset.hpp>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "routing/as_graph.h"
@@ -20,6 +21,12 @@ struct MeshRules {
 
 // The fewest hosts whose loss disconnects the others' peering; for a full mesh, all but one.
 uint32_t peering_connectivity(const AsGraph& graph, std::span<const AsId> hosts);
+
+// Those of `rules.allowed` that can be in no mesh, each with the reason as the rest of a sentence.
+std::vector<std::pair<AsId, std::string>> unusable_hosts(const AsGraph& graph,
+                                                         const MeshRules& rules);
+// For an error: a line for each of them, and for each of the others that lacks a peering.
+std::string explain_allowed_hosts(const AsGraph& graph, const MeshRules& rules);
 
 // ASes without customers that have enough peers of that kind. Sets of them are given by place.
 class Candidates {

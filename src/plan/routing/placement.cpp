@@ -137,8 +137,8 @@ Placement place(const AsGraph& graph, const Demand& demand, const MeshRules& rul
   if (finalists.empty()) {
     throw InputError(
         "found no {} ASes without customers whose peering is {}-connected; ask for fewer relays or "
-        "a lower connectivity, or allow more hosts",
-        rules.relays, candidates.connectivity());
+        "a lower connectivity, or allow more hosts{}",
+        rules.relays, candidates.connectivity(), explain_allowed_hosts(graph, rules));
   }
   if (finalists.size() == 1) return finalists[0];
   const std::vector<Score> scores = score(graph, demand, finalists, Ties::kToAttacker, progress);

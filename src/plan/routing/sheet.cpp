@@ -7,32 +7,40 @@
 #include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <cmath>
+#include <numeric>
 #include <regex>
 
 #include "base/error.h"
 #include "base/files.h"
+#include "base/log.h"
 
 namespace tessera::routing {
 namespace {
 
 using Row = Sheet::Row;
 
-// An unclosed quote makes the rest of the text one cell, which then fails as a number.
-std::vector<Row> split_rows(std::string_view text, char separator) {
+constexpr size_t kShownBytes = 60;
+constexpr size_t kMostCells = 2'000'000;  // About 100 MB.
+
+// An unclosed quote makes the rest of the text one cell, which then fails as a number. Nothing if
+// there are too many cells.
+std::optional<std::vector<Row>> split_rows(std::string_view text, char separator) {
   struct State {
     std::vector<Row> rows{1};
     size_t line = 1;
+    size_t cells = 0;
   } state;
   const auto on_cell = [](void* bytes, size_t size, void* data) {
     std::string cell = size > 0 ? std::string(static_cast<char*>(bytes), size) : "";
     boost::replace_all(cell, "\xC2\xA0", " ");
     static_cast<State*>(data)->rows.back().cells.push_back(boost::trim_copy(cell));
+    ++static_cast<State*>(data)->cells;
   };
   const auto on_row = [](int, void* data) { static_cast<State*>(data)->rows.emplace_back(); };
   csv_parser parser{};
   csv_init(&parser, 0);
   csv_set_delim(&parser, separator);
-  for (size_t at = 0; at < text.size(); ++at) {
+  for (size_t at = 0; at < text.size() && state.cells <= kMostCells; ++at) {
     const bool line_break = text[at] == '\n' || text[at] == '\r';
     if (state.rows.back().line == 0 && !line_break) state.rows.back().line = state.line;
     csv_parse(&parser, &text[at], 1, on_cell, on_row, &state);
@@ -40,9 +48,10 @@ std::vector<Row> split_rows(std::string_view text, char separator) {
   }
   csv_fini(&parser, on_cell, on_row, &state);
   csv_free(&parser);
+  if (state.cells > kMostCells) return std::nullopt;
   std::erase_if(state.rows,
                 [](const Row& row) { return std::ranges::all_of(row.cells, &std::string::empty); });
-  return state.rows;
+  return std::move(state.rows);
 }
 
 // "Hash power (%)" becomes "hash_power".
@@ -65,6 +74,27 @@ double number_in(std::string text) {
   return error == std::errc{} && end == text.data() + text.size() ? value : NAN;
 }
 
+// Letters to add, drop or change.
+size_t edit_distance(std::string_view from, std::string_view to) {
+  std::vector<size_t> costs(to.size() + 1);
+  std::iota(costs.begin(), costs.end(), 0);
+  for (const char letter : from) {
+    size_t diagonal = costs[0]++;
+    for (size_t i = 0; i < to.size(); ++i) {
+      const size_t changed = diagonal + (letter == to[i] ? 0 : 1);
+      diagonal = costs[i + 1];
+      costs[i + 1] = std::min({changed, diagonal + 1, costs[i] + 1});
+    }
+  }
+  return costs.back();
+}
+
+// Short names are too near to other words: "notes" is no misspelling of "nodes".
+bool looks_like(std::string_view heading, std::string_view name) {
+  return name.size() > 5 && heading.size() > 3 &&
+         (name.starts_with(heading) || edit_distance(heading, name) <= 2);
+}
+
 bool holds_asn(const std::string& cell) { return parse_asn(cell).has_value(); }
 
 }  // namespace
@@ -81,7 +111,9 @@ Sheet::Sheet(const std::filesystem::path& path, std::string key)
   for (const size_t fewest_columns : {2, 1}) {
     for (const char separator : {',', ';', '\t'}) {
       separator_ = separator;
-      if (find_header(split_rows(text, separator)) && headings().size() >= fewest_columns) {
+      auto rows = split_rows(text, separator);
+      if (!rows) fail(fmt::format("it has over {} cells, which is the limit", kMostCells));
+      if (find_header(std::move(*rows)) && headings().size() >= fewest_columns) {
         keep_data_rows();
         return;
       }
@@ -119,6 +151,9 @@ void Sheet::keep_data_rows() {
     return (row.cells[0] == "#" || row.cells[0].starts_with("# ")) && !has_asn;
   });
   if (rows_.empty()) fail(header_, "there are no rows below the header");
+  if (rows_.size() * headings().size() > kMostCells) {
+    fail(fmt::format("it has over {} cells, which is the limit", kMostCells));
+  }
   for (Row& row : rows_) {
     while (row.cells.back().empty()) row.cells.pop_back();
     if (row.cells.size() > headings().size()) {
@@ -141,14 +176,33 @@ std::optional<size_t> Sheet::find_column(std::initializer_list<std::string_view>
     if (std::ranges::count(headings(), *found) > 1) {
       fail(header_, fmt::format("two columns are named {:?}", *found));
     }
-    return found - headings().begin();
+    return *found_.insert(found - headings().begin()).first;
   }
+  for (const std::string_view name : names) missed_.emplace(name);
   return std::nullopt;
 }
 
 size_t Sheet::column(std::string_view name) const {
   if (const auto found = find_column({name})) return *found;
   fail(header_, fmt::format("there is no column {:?}, only {}", name, fmt::join(headings(), ", ")));
+}
+
+void Sheet::name_unused_columns() const {
+  std::vector<std::string> unused;
+  for (size_t column = 0; column < headings().size(); ++column) {
+    const std::string heading = headings()[column].substr(0, kShownBytes);
+    if (heading.empty() || column == asn_column_ || found_.contains(column)) continue;
+    for (const std::string& name : missed_) {
+      if (looks_like(heading, name)) {
+        fail(header_,
+             fmt::format("there is a column {:?}; is it meant to be {:?}?", heading, name));
+      }
+    }
+    unused.push_back(heading);
+  }
+  if (!unused.empty()) {
+    log_line("{}: these columns are not used: {}", path_.string(), fmt::join(unused, ", "));
+  }
 }
 
 Asn Sheet::asn(const Row& row) const {
@@ -198,7 +252,6 @@ void Sheet::fail(const Row& row, std::string_view problem) const {
 }
 
 void Sheet::fail(const Row& row, size_t column, std::string_view expected) const {
-  constexpr size_t kShownBytes = 60;
   fail(row, fmt::format("column {:?} holds {:?}; expected {}", headings()[column],
                         row.cells[column].substr(0, kShownBytes), expected));
 }

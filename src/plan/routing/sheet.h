@@ -3,11 +3,13 @@
 // The header is the first line with a column named "asn". Its separator (comma, semicolon or tab)
 // is the file's. Lines above it are a title, and empty rows and "# " comments are skipped. A file
 // of numbers without a header is taken as "asn,nodes". Every error names the file and the line.
+// The limits are 16 MiB and two million cells.
 #pragma once
 
 #include <filesystem>
 #include <initializer_list>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +33,9 @@ class Sheet {
   // The column that has the first of these names to be found.
   std::optional<size_t> find_column(std::initializer_list<std::string_view> names) const;
   size_t column(std::string_view name) const;
+  // Call it once every column has been looked for. It refuses a column that looks like a
+  // misspelling of one that was missed, and names any other unused one on standard error.
+  void name_unused_columns() const;
   size_t asn_column() const { return asn_column_; }
 
   Asn asn(const Row& row) const;
@@ -54,6 +59,9 @@ class Sheet {
   Row header_;
   size_t asn_column_ = 0;
   std::vector<Row> rows_;
+  // What find_column() has been asked.
+  mutable std::set<size_t> found_;
+  mutable std::set<std::string> missed_;
 };
 
 }  // namespace tessera::routing

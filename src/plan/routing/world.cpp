@@ -19,6 +19,7 @@ Ground read_ground(const RehearsalSetup& setup) {
   if (setup.nodes_by_prefix) {
     const Sheet sheet(*setup.nodes_by_prefix);
     ground.census = read_census(sheet, sheet.column("nodes"), ground.graph);
+    sheet.name_unused_columns();
   }
   return ground;
 }
@@ -150,23 +151,10 @@ class Builder {
     }
   }
 
-  // One more node of the pool's AS serves: if it can be, in a prefix without a server or a pool.
-  void add_server_beside(uint32_t pool) {
-    std::optional<uint32_t> best;
-    const auto drawback = [&](uint32_t node) {
-      const ClientPrefix& prefix = world_.prefixes[world_.clients[node].prefixes[0]];
-      return std::tuple(prefix.servers, prefix.pools, prefix.nodes);
-    };
-    for (uint32_t node = 0; node < world_.clients.size(); ++node) {
-      const PlacedClient& client = world_.clients[node];
-      if (client.pool || client.serves || world_.as_of(node) != world_.as_of(pool)) continue;
-      if (!best || drawback(node) < drawback(*best)) best = node;
-    }
-    if (best) world_.start_serving(*best);
-  }
-
   void follow_advice(std::span<const PoolSite> sites) {
-    const std::vector<Advice> all = advise(world_.graph, world_.graph.at(world_.hosts), sites, 0);
+    // Nobody need serve in a rehearsal, so a serving node is only the last resort.
+    const std::vector<Advice> all = advise(world_.graph, world_.graph.at(world_.hosts), sites,
+                                           {.may_rent = setup_.pools_may_rent});
     std::vector<Link> links = world_.graph.links();
     for (size_t i = 0; i < pools_.size(); ++i) {
       const uint32_t pool = pools_[i];
@@ -174,9 +162,8 @@ class Builder {
       const std::vector<uint32_t>& prefixes = world_.clients[pool].prefixes;
       const Asn as = world_.as_of(pool);
       if (advice.remedy == Remedy::kOwnPrefix) world_.prefixes[prefixes[0]].longest = true;
-      if (advice.remedy == Remedy::kSecondAddress && !setup_.pools_may_rent) {
-        add_server_beside(pool);
-      } else if (advice.remedy == Remedy::kSecondAddress && prefixes.size() == 1) {
+      if (advice.remedy == Remedy::kServingNode) world_.add_server_in(as);
+      if (advice.remedy == Remedy::kSecondAddress && prefixes.size() == 1) {
         add_address(pool, {world_.hosts[advice.relays[0]], kUnlisted});
       }
       if (advice.remedy == Remedy::kPeering) {
@@ -226,6 +213,19 @@ World::World(const RehearsalSetup& setup, Ground ground)
   }
   if (prefixes_per_relay == 0) throw InputError("a relay needs at least one prefix");
   Builder(*this, setup, ground.census).run();
+}
+
+void World::add_server_in(Asn as) {
+  std::optional<uint32_t> best;
+  const auto drawbacks = [&](uint32_t node) {
+    const ClientPrefix& prefix = prefixes[clients[node].prefixes[0]];
+    return std::tuple(prefix.servers, !prefix.longest, prefix.pools, prefix.nodes);
+  };
+  for (uint32_t node = 0; node < clients.size(); ++node) {
+    if (clients[node].pool || clients[node].serves || as_of(node) != as) continue;
+    if (!best || drawbacks(node) < drawbacks(*best)) best = node;
+  }
+  if (best) start_serving(*best);
 }
 
 void World::start_serving(uint32_t client) {

@@ -40,6 +40,9 @@ struct World {
     return prefixes[clients[client].prefixes[address]].as;
   }
   void start_serving(uint32_t client);
+  // Makes one more node of the AS serve, if one is left: in a prefix without a server, a /24 if
+  // there is one, and otherwise one that is not worth hijacking.
+  void add_server_in(Asn as);
 
   uint64_t seed;
   AsGraph graph;

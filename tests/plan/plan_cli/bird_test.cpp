@@ -164,14 +164,17 @@ TEST(Bird, RoutesAsTheSimulatorSays) {
 }
 
 // Relays 10 and 11 and the pool 20 all peer, and buy transit from AS1. The attacker, AS2, peers
-// with AS10. It claims relay 11's prefixes, and a part of the pool's.
+// with AS10. It claims relay 11's prefixes, spare ones too, and a part of the pool's.
 class BirdPinning : public testing::Test {
  protected:
   BirdPinning() {
     for (const Asn as : {11, 2}) {
       routers_.originate(as, "198.51.100.0/24");
       routers_.originate(as, "2001:db8:11::/48");
+      routers_.originate(as, "198.51.101.0/24");
+      routers_.originate(as, "2001:db8:12::/48");
     }
+    routers_.originate(2, "198.51.101.128/25");
     routers_.originate(10, "192.0.2.0/24");
     routers_.originate(20, "10.20.0.0/16");
     routers_.originate(2, "10.20.5.0/24");
@@ -179,6 +182,9 @@ class BirdPinning : public testing::Test {
   void expect_packets_from_10_at(Asn for_relay, Asn for_pool) const {
     EXPECT_THAT(routers_.path(10, {"198.51.100.0/24"}), testing::ElementsAre(10, for_relay));
     EXPECT_THAT(routers_.path(10, {"2001:db8:11::/48"}), testing::ElementsAre(10, for_relay));
+    EXPECT_THAT(routers_.path(10, {"198.51.101.128/25", "198.51.101.0/24"}),
+                testing::ElementsAre(10, for_relay));
+    EXPECT_THAT(routers_.path(10, {"2001:db8:12::/48"}), testing::ElementsAre(10, for_relay));
     EXPECT_THAT(routers_.path(10, {"10.20.5.0/24", "10.20.0.0/16"}),
                 testing::ElementsAre(10, for_pool));
   }
@@ -201,7 +207,8 @@ TEST_F(BirdPinning, WithItTheHijackFails) {
                           "relay,10,192.0.2.0/24,10.0.0.10\n"
                           "relay,10,2001:db8:10::/48,fd00::10\n"
                           "relay,11,198.51.100.0/24,10.0.0.11\n"
-                          "relay,11,2001:db8:11::/48,fd00::11\n"
+                          "relay,11,198.51.101.0/24,10.0.0.11\n"
+                          "relay,11,2001:db8:11::/48 2001:db8:12::/48,fd00::11\n"
                           "pool,20,10.20.0.0/16,10.0.0.20\n");
   ASSERT_EQ(run_plan(routers_.folder(), "routers --sites sites.csv --out pinned").exit_code, 0);
   routers_.install_pinning({10, 11, 20});

@@ -74,6 +74,8 @@ TEST_F(Plan, NamesTheLineItCannotRead) {
     folder_.write("clients.csv", fmt::format("Title\r\nasn,nodes\r\n\r\n{}\r\n21,1\r\n", row));
     expect_refusal(score_, "clients.csv: line 4");
   }
+  folder_.write("clients.csv", "name,asn,nodes\nA,20,1\nB,21,1\nTotal,41,2\n");
+  expect_refusal(score_, "line 4: this looks like the sum");
   folder_.write("clients.csv", "network,size\n20,1\n");
   expect_refusal(score_, "\"asn\" column");
   folder_.write("clients.csv", "asn,nodes\n999,1\n20,0\n");
@@ -85,6 +87,65 @@ TEST_F(Plan, WeighsByTheChosenColumn) {
   EXPECT_EQ(json(score_)["direct_percent"], 50);
   EXPECT_EQ(json(score_ + " --weight hash_power")["direct_percent"], 90);
   expect_refusal(score_ + " --weight size", "no column \"size\"");
+}
+
+TEST_F(Plan, RefusesAMisspeltColumnAndNamesOtherUnusedOnes) {
+  for (const char* column : {"own_ass", "own24", "hash_precent"}) {
+    folder_.write("clients.csv", fmt::format("asn,nodes,{}\n20,1,1\n", column));
+    expect_refusal(score_, fmt::format("line 1: there is a column \"{}\"; is it meant", column));
+  }
+  for (const char* column : {"peer_with", "peers"}) {
+    folder_.write("sites.csv",
+                  fmt::format("role,asn,prefix,router,{}\nrelay,10,192.0.2.0/24,10.0.0.1", column));
+    expect_refusal("routers --sites sites.csv --out pinned", "meant to be \"peers_with\"");
+  }
+  folder_.write("clients.csv", "asn,hash_percent,notes\n20,1,x\n");
+  const Finished finished = run_plan(folder_, score_);
+  EXPECT_EQ(finished.exit_code, 0);
+  EXPECT_THAT(finished.err, HasSubstr("not used: notes"));
+}
+
+TEST_F(Plan, RefusesSheetsPastTheLimits) {
+  folder_.write("clients.csv", "asn,nodes\n" + std::string(2'000'001, ','));
+  expect_refusal(score_, "clients.csv: it has over 2000000 cells");
+  std::string wide = "asn" + std::string(2000, ',') + "\n";
+  for (int row = 0; row < 2000; ++row) wide += "20\n";
+  folder_.write("clients.csv", wide);
+  expect_refusal(score_, "clients.csv: it has over 2000000 cells");
+  std::filesystem::resize_file(folder_ / "clients.csv", 17 << 20);
+  expect_refusal(score_, "clients.csv");
+}
+
+TEST_F(Plan, PlaceSaysWhyEachNamedHostFails) {
+  const std::string place = "place --topology graph --clients clients.csv --relays 3 --only ";
+  expect_refusal(place + "10,12,20,2", "AS2 has customers");
+  expect_refusal(place + "10,12,20,2",
+                 "AS10 peers with 1 of the possible hosts and needs 2; it does not peer with AS20");
+  const Json placed = json(place + "10,11,12,21");
+  ASSERT_EQ(placed["unusable_hosts"].size(), 1);
+  EXPECT_EQ(placed["unusable_hosts"][0]["asn"], 21);
+}
+
+TEST_F(Plan, ScoresReachAndNamesWhereToServeFromNodesCountedByPrefix) {
+  json("topology --ases 1000 --write graph");
+  std::string census = "asn,family,length,nodes\n";
+  for (int i = 0; i < 200; ++i) census += fmt::format("{},4,16,1\n", 4200000800 + i);
+  // Half of the nodes. The attacker cannot afford the prefixes of three servers there.
+  for (int i = 0; i < 100; ++i) census += "4200000700,6,32,2\n";
+  folder_.write("clients.csv", census);
+  const std::string both = " --topology graph --clients clients.csv --prefixes 4 --relays ";
+  const Json scored = json("place" + both + "2 --exclude 4200000700");
+  const std::string inputs =
+      fmt::format("{}{},{}", both, scored["relays"][0].dump(), scored["relays"][1].dump());
+  ASSERT_EQ(scored["reach"].size(), 4);
+  EXPECT_LT(scored["reach"][0]["reach_percent"], scored["reach"][1]["reach_percent"]);
+  EXPECT_EQ(scored["reach_percent"], scored["reach"][3]["reach_percent"]);
+  const Json best =
+      json("advise --serving-percent 0 --prefixes-per-relay 1" + inputs)["serving_networks"][0];
+  EXPECT_EQ(best["asn"], 4200000700);
+  EXPECT_GT(best["regained_percent"], 5);
+  folder_.write("clients.csv", "asn,family,length,nodes\n4200000700,4,33,1\n");
+  expect_refusal("score" + inputs, "line 2: column \"length\"");
 }
 
 TEST_F(Plan, AdvisesEachPool) {
@@ -106,6 +167,24 @@ TEST_F(Plan, CapacityGivesTheFloors) {
   EXPECT_NEAR(floors["by_relays_up"][7]["time_to_all_s"], 18.5, 0.3);
   EXPECT_EQ(floors["fewest_relays"], 4);
   EXPECT_EQ(json("capacity --known-tx-percent 90")["fewest_relays"], 1);
+  EXPECT_EQ(floors["framing_bytes"], 66);
+  const Json ipv6 = json("capacity --ipv6-percent 100");
+  EXPECT_EQ(ipv6["framing_bytes"], 86);
+  EXPECT_GT(ipv6["gbit_per_block"], floors["gbit_per_block"]);
+  // 4,305 neighbours at 200 Mbit/s beside 80 Gbit/s of ports.
+  EXPECT_NEAR(json("capacity --serving-percent 30")["by_relays_up"][0]["time_to_all_s"],
+              floors["gbit_per_block"].get<double>() / (80 + 861), 1e-9);
+}
+
+TEST_F(Plan, TheLargestCrowdJustFillsThePorts) {
+  const int crowd = json("capacity")["largest_crowd"];
+  const auto met_with = [&](int more) {
+    return json(
+        fmt::format("capacity --clients {}", 14350 + more))["by_relays_up"][0]["meets_deadline"];
+  };
+  EXPECT_EQ(met_with(crowd), true);
+  EXPECT_EQ(met_with(crowd + 1), false);
+  EXPECT_EQ(json("capacity --relays 3")["largest_crowd"], 0);
 }
 
 TEST_F(Plan, TheSavedSyntheticGraphIsTheBuiltInOne) {
@@ -136,6 +215,37 @@ TEST_F(Plan, RoutersPinsOnlyTheNamedPeeringsAndWritesNothingOnBadInput) {
   const Json files = json(routers)["files"];
   EXPECT_EQ(files[0]["pinned"], (Json{11}));
   EXPECT_EQ(files[1]["pinned"], (Json{10, 20}));
+}
+
+TEST_F(Plan, RoutersRefusesAddressesThatCannotCarryASession) {
+  for (const char* row : {"2001:db8::/48,fe80::1", "2001:db8::/48,fe80::1%lo",
+                          "2001:db8::/48,::", "2001:db8::/48,ff02::1",
+                          "2001:db8::/48,::ffff:10.0.0.1", "::/48,fd00::1", "192.0.2.0/24,0.0.0.0",
+                          "192.0.2.0/24,224.0.0.5", "192.0.2.0/24,", ",10.0.0.1"}) {
+    folder_.write("sites.csv", fmt::format("role,asn,prefix,router\nrelay,10,{}\n", row));
+    expect_refusal("routers --sites sites.csv --out pinned", "sites.csv: line 2");
+  }
+}
+
+TEST_F(Plan, RoutersMeetsEachNeighbourOnItsLinkInFilesThatBirdLoads) {
+  // AS10 names AS11's link, and has two more. AS12 is on both of those, and the pool on the last.
+  folder_.write(
+      "sites.csv",
+      "role,asn,prefix,router,peers_with\n"
+      "relay,10,192.0.2.0/24 192.0.3.0/24,172.16.0.1,11\nrelay,10,,10.9.1.1\nrelay,10,,10.9.2.1\n"
+      "relay,11,198.51.100.0/24,10.9.1.9,10\nrelay,12,203.0.113.0/24,10.9.1.2\n"
+      "relay,12,,10.9.2.2\npool,4294967295,10.20.0.1/32,10.9.2.3,AS 10\n"
+      "relay,10,2001:db8:10::/48,fd00::10\n");
+  const Json files = json("routers --sites sites.csv --out pinned")["files"];
+  for (const Json& file : files) {
+    folder_.write("bird.conf",
+                  fmt::format("router id 192.0.2.1;\ninclude {};\n", file["path"].dump()));
+    const Finished loaded = run_in(folder_, "PATH=$PATH:/usr/sbin bird -p -c ./bird.conf");
+    EXPECT_EQ(loaded.exit_code, 0) << loaded.err;
+  }
+  const Finished ends =
+      run_in(folder_, "awk '/^  (local|neighbor) / { printf $2 \" \" }' pinned/AS10.conf");
+  EXPECT_EQ(ends.out, "172.16.0.1 10.9.1.9 10.9.1.1 10.9.1.2 10.9.2.1 10.9.2.2 10.9.2.1 10.9.2.3 ");
 }
 
 TEST_F(Plan, RefusesBadArguments) {

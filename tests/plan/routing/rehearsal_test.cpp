@@ -286,6 +286,37 @@ TEST_F(Rehearsing, AnAimedAttackerDoesMoreHarmToItsAimAndNeighboursUndoMost) {
   EXPECT_GT(left_by(Aim::kPoolNetworks).cut_off_mining_percent, usual.cut_off_mining_percent);
 }
 
+TEST_F(Rehearsing, AdviceLeavesNoMiningPowerWithoutARelayUnderAnyAim) {
+  for (const uint32_t prefixes_per_relay : {1, 8}) {
+    RehearsalSetup plan = setup(20 + prefixes_per_relay, 300, 1);
+    plan.prefixes_per_relay = prefixes_per_relay;
+    plan.follow_advice = true;
+    const Rehearsal rehearsal(plan);
+    for (const Aim aim : {Aim::kMining, Aim::kNodes, Aim::kPoolNetworks}) {
+      EXPECT_EQ(rehearsal.hijack({48, 40, aim}).report().cut_off_mining_percent, 0);
+    }
+  }
+}
+
+// AS20 has most nodes, in three prefixes, and peers with relay 10's host alone. Its customer AS21
+// has a server too. AS66 ties with that host at AS20.
+TEST(Rehearsal, TheAttackerBuysJustTheRelaysAndServersThatKeepALargeNetworkConnected) {
+  const Ground ground{
+      graph_of({sells(1, 10), sells(1, 11), sells(1, 20), sells(1, 30), sells(1, 66), peers(10, 11),
+                peers(10, 20), peers(20, 66), sells(20, 21), peers(11, 21), peers(10, 30),
+                peers(11, 30)}),
+      {{20, false, 25}, {20, false, 25}, {20, false, 25}, {21, false, 5}, {30, false, 20}},
+      {10, 11}};
+  const World world(
+      {.clients = std::vector<RehearsalClient>(200, {.serves = true}), .prefixes_per_relay = 4},
+      ground);
+  const auto left_by = [&](uint32_t prefixes) {
+    return Campaign(world, {prefixes, 0, Aim::kNodes}).report();
+  };
+  EXPECT_EQ(left_by(7).chains.reach_percent, 100);
+  EXPECT_LT(left_by(12).chains.reach_percent, 35);
+}
+
 TEST_F(Rehearsing, PoolsThatMayNotRentHaveNoAddressInAHost) {
   RehearsalSetup plan = setup(8, 200, 3);
   plan.pools_may_rent = false;

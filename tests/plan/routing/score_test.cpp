@@ -89,7 +89,7 @@ TEST(Score, KeepsRoutesOfMoreHopsThanAKeyCounts) {
 class Advising : public testing::Test {
  protected:
   Advice advice_for(Asn as, bool own_network, double tolerance = 0) const {
-    return advise(graph_, hosts_, std::array{PoolSite{graph_.at(as), own_network}}, tolerance)[0];
+    return advise(graph_, hosts_, std::array{PoolSite{graph_.at(as), own_network}}, {tolerance})[0];
   }
   AsGraph graph_ = graph_of({peers(1, 2), peers(10, 11), peers(10, 12), peers(11, 12), sells(1, 10),
                              sells(1, 11), sells(1, 12), sells(1, 20), sells(1, 21), peers(21, 10),
@@ -101,6 +101,23 @@ class Advising : public testing::Test {
 TEST_F(Advising, APoolInAHostOrPeeredWithTwoIsProtected) {
   EXPECT_EQ(advice_for(10, false).remedy, Remedy::kNone);
   EXPECT_EQ(advice_for(21, true).remedy, Remedy::kNone);
+}
+
+TEST_F(Advising, AServingNodeInASlash24IsAdvisedWhereItLeavesLittleEnough) {
+  const auto advice_in_30 = [&](bool has_slash_24, double tolerance, bool may_rent) {
+    const PoolSite site{.as = graph_.at(30), .longest_prefix_for_server = has_slash_24};
+    const AdviceRules rules{tolerance, may_rent, graph_.at(std::vector<Asn>{31, 32, 20})};
+    return advise(graph_, hosts_, std::array{site}, rules)[0];
+  };
+  // Of nine attackers, AS30 and its provider defeat it. So do the provider's other three customers,
+  // whose route ties there. AS1 and its customers, a peering away, do not.
+  const Advice advice = advice_in_30(true, 0.6, true);
+  EXPECT_EQ(advice.exposure, 1);
+  EXPECT_DOUBLE_EQ(advice.exposure_with_server, 5.0 / 9);
+  EXPECT_EQ(advice.remedy, Remedy::kServingNode);
+  EXPECT_EQ(advice_in_30(true, 0.5, true).remedy, Remedy::kSecondAddress);
+  EXPECT_EQ(advice_in_30(false, 0.6, true).remedy, Remedy::kSecondAddress);
+  EXPECT_EQ(advice_in_30(false, 0, false).remedy, Remedy::kServingNode);
 }
 
 TEST_F(Advising, ATenantIsExposedToItsOwnHost) {

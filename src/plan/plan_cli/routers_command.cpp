@@ -1,0 +1,131 @@
+// BIRD 2 configuration that pins the routes between relays, and between relays and peered pools.
+//
+// Each pinned neighbour gets a BGP session of its own that carries only the two ends' prefixes, at
+// a preference above any ordinary session's. No route for the same prefix can then displace it,
+// however short. More-specifics are other prefixes, so the ordinary sessions must call the emitted
+// filter. If a pinned session is down, traffic falls back to the ordinary routes. The files hold
+// only numbers and addresses from the sheet.
+#include <fmt/ranges.h>
+
+#include "base/files.h"
+#include "plan_cli/commands.h"
+#include "plan_cli/router_sites.h"
+
+namespace tessera::plan {
+namespace {
+
+using routing::Asn;
+
+constexpr std::string_view kPreamble =
+    R"(# Pinned routes of AS{asn}, written by tessera-plan routers.
+#
+# 1. Include this file in bird.conf, above your own filters.
+# 2. Start the import filter of every other BGP session with
+#      if tessera_more_specific() then reject;
+#    Without it, a part of a pinned prefix can still be hijacked.
+# 3. Each session below needs an address pair that no other session uses.
+# 4. Originate your prefixes as before. These sessions only pass them on.
+
+function tessera_more_specific()
+{{
+{tests}  return false;
+}}
+)";
+
+// BIRD compares `preference` before any BGP attribute; BGP's default is 100. The local preference
+// carries the choice to the AS's other routers, and the community keeps the route inside the AS.
+constexpr std::string_view kSession = R"(
+protocol bgp tessera_as{their_asn}_{family}{suffix} {{
+  local {our_router} as {our_asn};
+  neighbor {their_router} as {their_asn};
+  {family} {{
+    preference 150;
+    next hop self;
+    import filter {{
+      if net !~ [ {their_prefixes} ] then reject;
+      if bgp_path.first != {their_asn} || bgp_path.last != {their_asn} then reject;
+      bgp_local_pref = 1000;
+      bgp_community.add((65535, 65281));  # NO_EXPORT
+      accept;
+    }};
+    export filter {{
+      if net !~ [ {our_prefixes} ] then reject;
+      if source = RTS_BGP && bgp_path.len > 0 then reject;
+      accept;
+    }};
+  }};
+}}
+)";
+
+constexpr std::string_view kTest = R"(  if net.type = NET_IP{version} then {{
+    if net ~ [ {with_parts} ] &&
+       net !~ [ {whole} ] then return true;
+  }}
+)";
+
+// The members of a BIRD prefix set that holds these prefixes and every part of them.
+std::string with_parts(const std::set<std::string>& prefixes) {
+  return fmt::format("{}+", fmt::join(prefixes, "+, "));
+}
+
+// What goes into the bird.conf of one AS.
+struct Fragment {
+  void add(const RouterSite& ours, std::span<const RouterSite> sites) {
+    std::set<std::string> guarded = ours.prefixes;
+    for (const RouterSite& theirs : sites) {
+      size_t number = 0;
+      for (const auto& [our_router, their_router] : sessions_between(ours, theirs)) {
+        pinned.insert(theirs.asn);
+        guarded.insert(theirs.prefixes.begin(), theirs.prefixes.end());
+        const std::string suffix = ++number > 1 ? fmt::format("_{}", number) : "";
+        sessions += fmt::format(
+            kSession, fmt::arg("family", ours.ipv4 ? "ipv4" : "ipv6"), fmt::arg("suffix", suffix),
+            fmt::arg("our_asn", ours.asn), fmt::arg("our_router", our_router.to_string()),
+            fmt::arg("our_prefixes", with_parts(ours.prefixes)), fmt::arg("their_asn", theirs.asn),
+            fmt::arg("their_router", their_router.to_string()),
+            fmt::arg("their_prefixes", with_parts(theirs.prefixes)));
+      }
+    }
+    tests += fmt::format(kTest, fmt::arg("version", ours.ipv4 ? 4 : 6),
+                         fmt::arg("with_parts", with_parts(guarded)),
+                         fmt::arg("whole", fmt::to_string(fmt::join(guarded, ", "))));
+  }
+
+  std::string tests;
+  std::string sessions;
+  std::set<Asn> pinned;
+};
+
+}  // namespace
+
+Output RoutersCommand::run() const {
+  const std::vector<RouterSite> all = read_router_sites(sites);
+  std::set<Asn> asns;
+  for (const RouterSite& site : all) asns.insert(site.asn);
+
+  std::filesystem::create_directories(out);
+  Output output{{{"files", Json::array()}}};
+  Table table{{"File", "Own prefixes", "Pins the routes to"}};
+  for (const Asn asn : asns) {
+    Fragment fragment;
+    size_t prefixes = 0;
+    for (const RouterSite& site : all) {
+      if (site.asn != asn) continue;
+      fragment.add(site, all);
+      prefixes += site.prefixes.size();
+    }
+    const auto path = std::filesystem::path(out) / fmt::format("AS{}.conf", asn);
+    write_file(path, bytes_of_text(fmt::format(kPreamble, fmt::arg("asn", asn),
+                                               fmt::arg("tests", fragment.tests)) +
+                                   fragment.sessions));
+    const std::vector pinned(fragment.pinned.begin(), fragment.pinned.end());
+    output.json["files"].push_back(
+        {{"asn", asn}, {"path", path.string()}, {"prefixes", prefixes}, {"pinned", pinned}});
+    table.push_back(
+        {path.string(), std::to_string(prefixes), pinned.empty() ? "nobody" : as_list(pinned)});
+  }
+  output.text = render(table) + "\nEach file starts with the steps to install it.\n";
+  return output;
+}
+
+}  // namespace tessera::plan
