@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "plan_cli/commands.h"
+#include "transfer/packer.h"
 #include "wire/messages.h"
 
 namespace tessera::plan {
@@ -11,9 +12,8 @@ namespace {
 
 // Version and type, then the headers of the reply and of its one chunk.
 constexpr double kDatagramHeaderBytes = 2 + wire::kDataHeaderBytes + wire::kChunkHeaderBytes;
-// UDP, IP, and Ethernet with its preamble and gap.
-constexpr double kFramingBytesV4 = 8 + 20 + 38;
-constexpr double kFramingBytesV6 = 8 + 40 + 38;
+constexpr double kFramingBytesV4 = transfer::kFramingBytes;
+constexpr double kFramingBytesV6 = kFramingBytesV4 + 20;
 constexpr double kBitsPerMbit = 1e6;
 
 // What one block takes. Rates are in Mbit/s and amounts in Mbit.

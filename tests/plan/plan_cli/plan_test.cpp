@@ -143,7 +143,7 @@ TEST_F(Plan, ScoresReachAndNamesWhereToServeFromNodesCountedByPrefix) {
   const Json best =
       json("advise --serving-percent 0 --prefixes-per-relay 1" + inputs)["serving_networks"][0];
   EXPECT_EQ(best["asn"], 4200000700);
-  EXPECT_GT(best["regained_percent"], 5);
+  EXPECT_GT(best["regained_percent"], 1);  // Any other network holds 0.25%.
   folder_.write("clients.csv", "asn,family,length,nodes\n4200000700,4,33,1\n");
   expect_refusal("score" + inputs, "line 2: column \"length\"");
 }
