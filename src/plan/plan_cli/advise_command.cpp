@@ -37,6 +37,7 @@ std::vector<PoolSite> sites_of(const Clients& pools, const Ground& ground) {
     if (prefix.longest) with_longest.insert(prefix.as);
   }
   std::vector<PoolSite> sites;
+  sites.reserve(pools.known.size());
   for (const Client& pool : pools.known) {
     PoolSite& site = sites.emplace_back(pool.site);
     site.longest_prefix_for_server = (ground.census.empty() && !site.own_network) ||

@@ -103,7 +103,7 @@ class SiteReader {
     const std::string& text = row.cells[router_];
     if (text.empty()) return std::nullopt;
     boost::system::error_code error;
-    const Address router = ip::make_address(text, error);
+    Address router = ip::make_address(text, error);
     if (!error && router.is_v6() && router.to_v6().is_link_local()) {
       sheet_.fail(row, router_, "a global or unique local address, not a link-local one");
     }
