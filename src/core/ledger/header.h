@@ -24,5 +24,8 @@ static_assert(Plain<Header> && sizeof(Header) == 80);
 // Whether `hash`, the header's own, meets the target that the header names, and that target is
 // no easier than the chain's limit. Needs no parent, so it can be the first check of all.
 bool has_claimed_work(const Header& header, const Hash& hash, const ChainParams& params);
+// Whether it names at least a quarter of the work of `recent`, as a retarget leaves. For a header
+// whose parent is unknown.
+bool comparable_work(const Header& header, const Header& recent);
 
 }  // namespace tessera::ledger

@@ -61,14 +61,15 @@ struct PollReply {
   static constexpr Type kType = Type::poll_reply;
   enum class State : uint8_t {
     unproven,   // The poll's pass was not valid. Poll again with this one.
-    unchanged,  // The poll's edition is current.
+    unchanged,  // The poll's edition is current. `rest` is empty, or a Behind.
     changed,    // `rest` is the signed announcement.
     silent,     // It advertises nothing, or less than the poll's work. `rest` is a Silence.
   };
   uint64_t nonce = 0;
   Pass pass = 0;
   State state = State::unproven;
-  bool overdue = false;  // The announcement has missed a refresh, so it proves nothing fresh.
+  // The announcement has missed a refresh, or the relay is behind, so it proves nothing fresh.
+  bool overdue = false;
   ByteView rest;
   TESSERA_FIELDS(nonce, pass, state, overdue, rest)
 };
@@ -77,6 +78,12 @@ struct Silence {
   ledger::Work floor{};  // the most that the relay knows it has announced
   ledger::Hash tip{};    // the best block that it holds
   TESSERA_FIELDS(floor, tip)
+};
+
+// The relay runs, but cannot keep up with its peers.
+struct Behind {
+  uint32_t peers_height = 0;
+  TESSERA_FIELDS(peers_height)
 };
 
 // Asks for a Notice of each new announcement, for kSubscriptionLife.

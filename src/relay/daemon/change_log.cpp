@@ -30,6 +30,16 @@ void ChangeLog::log(const slowpath::Report& report, Instant now) {
       spdlog::warn("holding blocks back: {}", held_back_because_);
     }
   }
+  const std::string behind = report.advertising ? report.behind_because : "";
+  if (behind != behind_because_ && (behind.empty() || now >= behind_logged_ + kReasonPeriod)) {
+    behind_because_ = behind;
+    if (!behind.empty()) {
+      behind_logged_ = now;
+      spdlog::warn("behind its peers, so it proves no freshness: {}", behind);
+    } else if (report.advertising) {
+      spdlog::info("no longer behind its peers, at height {}", report.height);
+    }
+  }
   for (const slowpath::Report::Peer& peer : report.peers) {
     if (std::exchange(heard_[peer.id], peer.heard) == peer.heard) continue;
     spdlog::log(peer.heard ? spdlog::level::info : spdlog::level::warn, "{} relay {}",

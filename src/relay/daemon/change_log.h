@@ -1,5 +1,5 @@
-// Logs what an operator would want to find afterwards: when the relay fell silent and why, and
-// when it lost or regained a peer.
+// Logs what an operator would want to find afterwards: when the relay fell silent or behind and
+// why, and when it lost or regained a peer.
 #pragma once
 
 #include "slowpath/slow_path.h"
@@ -15,6 +15,8 @@ class ChangeLog {
   std::optional<bool> advertising_;
   std::string silent_because_;
   std::string held_back_because_;
+  std::string behind_because_;
+  Instant behind_logged_ = kLongAgo;
   Instant reason_logged_ = kLongAgo;
   std::map<wire::RelayId, bool> heard_;
 };

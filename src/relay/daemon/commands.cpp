@@ -71,7 +71,7 @@ int show_status(const fs::path& config_file, bool as_json) {
   return ask_relay(config_file, {.target = "/status"}, 10s, [&](const std::string& body) {
     const Status status = Status::parse(body);
     fmt::print("{}", as_json ? body : describe(status));
-    return status["advertising"] ? EXIT_SUCCESS : kExitSilent;
+    return status["ready"] ? EXIT_SUCCESS : kExitSilent;
   });
 }
 

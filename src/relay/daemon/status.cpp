@@ -53,6 +53,8 @@ monitor::Response metrics_of(const Status& status) {
   gauge("info", "The relay's id and version.", 1,
         {{"relay", status["relay"].dump()}, {"version", status["version"]}});
   gauge("advertising", "1 once it has resynced and announces its tip.", status["advertising"]);
+  gauge("behind", "1 while it cannot keep up with its peers, and so proves no freshness.",
+        !status["behind_because"].get<std::string>().empty());
   gauge("holding_back", "1 while the disk or the validator keeps it from accepting blocks.",
         !status["held_back_because"].get<std::string>().empty());
   gauge("gate_loaded", "1 if the kernel gate filters its ports.", status["gate_loaded"]);
@@ -88,10 +90,14 @@ monitor::Response metrics_of(const Status& status) {
 }
 
 std::string describe_state(const Status& status) {
+  const std::string behind = status["behind_because"];
   const std::string held_back = status["held_back_because"];
-  return (status["advertising"] ? "advertising"
-                                : "silent: " + status["silent_because"].get<std::string>()) +
-         (held_back.empty() ? "" : "; holding blocks back: " + held_back);
+  std::string state = !status["advertising"]
+                          ? "silent: " + status["silent_because"].get<std::string>()
+                      : behind.empty() ? "advertising"
+                                       : "behind its peers: " + behind;
+  if (held_back.empty() || state.ends_with(held_back)) return state;
+  return state + "; holding blocks back: " + held_back;
 }
 
 std::string describe_drops(const Status& drops) {
@@ -125,8 +131,10 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"relay", config.id},
       {"version", TESSERA_VERSION},
       {"slow_pid", getpid()},
+      {"ready", report.advertising && report.behind_because.empty()},
       {"advertising", report.advertising},
       {"silent_because", report.silent_because},
+      {"behind_because", report.behind_because},
       {"held_back_because", report.held_back_because},
       {"tip",
        {{"hash", report.tip.hex()},
@@ -160,7 +168,7 @@ monitor::Response page(std::string_view target, const Status& status) {
   }
   if (target == "/healthz") return {.body = "ok\n"};
   if (target == "/readyz") {
-    return {status["advertising"] ? 200U : 503U, describe_state(status) + "\n"};
+    return {status["ready"] ? 200U : 503U, describe_state(status) + "\n"};
   }
   return {404, "The pages are /metrics, /status, /healthz and /readyz.\n"};
 }

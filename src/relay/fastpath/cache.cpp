@@ -100,7 +100,7 @@ bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip
 }
 
 void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
-                     const ledger::Hash& tip, Instant now) {
+                     const ledger::Hash& tip, Instant now, std::optional<wire::Behind> behind) {
   if (index_->announced_bytes != index_->total_bytes) {
     const double over =
         std::min(1.0 * (now - std::exchange(index_->announced_at, now)) / kDeadline, 1.0);
@@ -111,6 +111,7 @@ void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledge
   index_->bulletin.write([&](Bulletin& next) {
     next = {now, edition, {work, tip}, static_cast<uint32_t>(signed_announcement.size())};
     copy_bytes(signed_announcement, next.bytes);
+    next.behind = behind;
   });
 }
 

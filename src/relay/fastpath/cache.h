@@ -24,6 +24,7 @@ struct Bulletin {
   wire::Silence silence;  // the announcement's work and tip, if there is one
   uint32_t size = 0;      // 0: no announcement
   std::array<uint8_t, wire::kMaxStatementBytes> bytes;
+  std::optional<wire::Behind> behind;
 
   ByteView announcement() const { return ByteView(bytes).first(size); }
   bool advertising(Instant now) const { return size > 0 && now - refreshed <= kAnnouncementLife; }
@@ -44,7 +45,7 @@ class Cache {
   // Copies the block in, unless it is there. False if it is too large for this cache.
   bool publish(const store::ValidBlock& block, ByteView sketch, bool is_tip, ByteView repair = {});
   void announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
-                const ledger::Hash& tip, Instant now);
+                const ledger::Hash& tip, Instant now, std::optional<wire::Behind> behind = {});
   void fall_silent(const wire::Silence& silence);
 
   // The readers' side.

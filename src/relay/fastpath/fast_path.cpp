@@ -175,12 +175,13 @@ class FastPath::Impl {
     }
 
     const Bulletin bulletin = cache_.bulletin();
-    reply.overdue = visit.now - bulletin.refreshed > wire::kRefreshDue;
+    reply.overdue = bulletin.behind || visit.now - bulletin.refreshed > wire::kRefreshDue;
     if (!bulletin.advertising(visit.now) || poll->heard_work > bulletin.silence.floor) {
       reply.state = Reply::State::silent;
       reply.rest = bytes_of(bulletin.silence);
     } else if (poll->edition == bulletin.edition) {
       reply.state = Reply::State::unchanged;
+      if (bulletin.behind) reply.rest = bytes_of(*bulletin.behind);
     } else {
       reply.state = Reply::State::changed;
       reply.rest = bulletin.announcement();

@@ -36,7 +36,9 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
 
   const ledger::Hash tip = holdings.tip.header.hash();
   Bytes bytes = wire::sign(next, context_.roster().chain, context_.signing_key());
-  context_.cache.announce(bytes, next.edition, holdings.work, tip, now);
+  context_.cache.announce(
+      bytes, next.edition, holdings.work, tip, now,
+      lag_.behind() ? std::optional(wire::Behind{lag_.peers_height()}) : std::nullopt);
   mesh_.on_announced(bytes, next.edition);
   // Side blocks come in runs, and each wave costs every client a wake-up, so they share one.
   untold_ |= new_blocks;
@@ -57,6 +59,8 @@ Instant Announcer::advance(Instant now) {
   const wire::Holdings& holdings = inventory_.holdings();
   if (resync_.done()) floor_.raise(holdings.work);
   const bool covered = floor_.covers(holdings.work);
+  const bool was_behind = lag_.behind();
+  lag_.update(covered || !current_ ? holdings.work : current_->holdings.work, advertising(), now);
   if (!resync_.done() || (!covered && !current_)) {
     fall_silent();
     return kNever;
@@ -64,7 +68,7 @@ Instant Announcer::advance(Instant now) {
   // While the floor is being written, the last announcement stands.
   const wire::Holdings announced = covered ? holdings : current_->holdings;
   if (!current_ || now >= refresh_at_ || current_->holdings.inventory != announced.inventory ||
-      current_->heard != mesh_.heard_mask()) {
+      current_->heard != mesh_.heard_mask() || was_behind != lag_.behind()) {
     sign(announced, now);
   }
   return refresh_at_;

@@ -2,6 +2,7 @@
 // No work is announced before the floor on disk covers it.
 #pragma once
 
+#include "slowpath/lag.h"
 #include "slowpath/resync.h"
 #include "slowpath/subscribers.h"
 
@@ -10,13 +11,14 @@ namespace tessera::slowpath {
 class Announcer {
  public:
   Announcer(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor,
-            const Resync& resync, Subscribers& subscribers)
+            const Resync& resync, const Quarantine& quarantine, Subscribers& subscribers)
       : context_(context),
         inventory_(inventory),
         mesh_(mesh),
         floor_(floor),
         resync_(resync),
-        subscribers_(subscribers) {}
+        subscribers_(subscribers),
+        lag_(context, inventory, mesh, quarantine) {}
 
   void on_new_tip(Arrival arrival) { arrival_ = std::move(arrival); }
   // The signing key may have changed.
@@ -24,6 +26,10 @@ class Announcer {
   Instant advance(Instant now);
 
   bool advertising() const { return current_.has_value(); }
+  // Whether the relay may prove, in any way, that its announcement is the news.
+  bool current() const { return advertising() && !lag_.behind(); }
+  // Empty unless it is behind its peers.
+  std::string behind_because() const { return lag_.behind() ? lag_.reason() : ""; }
 
  private:
   void fall_silent();
@@ -35,6 +41,7 @@ class Announcer {
   Floor& floor_;
   const Resync& resync_;
   Subscribers& subscribers_;
+  Lag lag_;
   std::optional<wire::Announcement> current_;
   std::optional<wire::Silence> silence_;
   std::optional<Arrival> arrival_;

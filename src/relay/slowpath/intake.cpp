@@ -28,12 +28,6 @@ transfer::Claim claim_of(bool data_follows, const fastpath::Sender& sender, cons
   return {data_follows ? transfer::push_token(sender.session, hash) : 0};
 }
 
-// Retargeting can divide the work by four at most.
-bool comparable_work(const ledger::Header& header, const Entry& tip) {
-  const ledger::Work work = ledger::work_of(header.bits);
-  return work + work + work + work >= ledger::work_of(tip.header.bits);
-}
-
 }  // namespace
 
 std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const Hash& hash,
@@ -67,7 +61,7 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
   }
   const HeaderVerdict verdict = inventory_.tree().check(info.header, context_.wall);
   if (verdict == HeaderVerdict::too_early || verdict == HeaderVerdict::parent_unknown) {
-    if (comparable_work(info.header, inventory_.tip())) return std::nullopt;
+    if (ledger::comparable_work(info.header, inventory_.tip().header)) return std::nullopt;
     return Answer{State::deferred, std::string(to_string(verdict))};
   }
   if (verdict != HeaderVerdict::ok && verdict != HeaderVerdict::known) {

@@ -72,6 +72,13 @@ bool Quarantine::rooted(const Item& item) const {
   return false;
 }
 
+bool Quarantine::holds_better_tip() const {
+  return std::ranges::any_of(items_, [&](const auto& item) {
+    const Entry* entry = inventory_.tree().find(item.first);
+    return entry != nullptr && entry->work > inventory_.tip().work && rooted(item.second);
+  });
+}
+
 void Quarantine::make_room() {
   while (items_.size() > kMostItems || bytes_ > kMostBytes) {
     // Of blocks that can be validated the newest goes, as the others are its ancestors or ahead.

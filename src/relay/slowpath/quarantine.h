@@ -47,6 +47,8 @@ class Quarantine {
   const std::string* verdict_on(const ledger::Hash& hash) const;
   void condemn(const ledger::Hash& hash, const std::string& reason);
   bool has_room_for(const ledger::Entry& entry) const;
+  // Whether it has every block of a branch with more work than the tip.
+  bool holds_better_tip() const;
   Instant advance(Instant now);
 
   size_t size() const { return items_.size(); }

@@ -76,8 +76,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   UsageExchange usage_{context_, mesh_};
   Resync resync_;
   Subscribers subscribers_{context_};
-  Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, subscribers_};
   Quarantine quarantine_{context_, inventory_, floor_, *this};
+  Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, quarantine_, subscribers_};
   Receipts receipts_{context_, inventory_, mesh_};
   Intake intake_{context_, inventory_, mesh_, quarantine_, receipts_, fetcher_, to_peers_};
   EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
@@ -244,6 +244,7 @@ Report SlowPath::Impl::report(Instant now) const {
   const Entry& tip = inventory_.tip();
   Report report{.advertising = announcer_.advertising(),
                 .silent_because = resync_.silent_because(),
+                .behind_because = announcer_.behind_because(),
                 .held_back_because = quarantine_.held_back_because(),
                 .tip = tip.hash,
                 .height = tip.height,

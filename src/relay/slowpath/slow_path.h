@@ -70,6 +70,7 @@ struct Report {
   };
   bool advertising = false;
   std::string silent_because;     // while not advertising
+  std::string behind_because;     // while it is behind its peers, and so proves no freshness
   std::string held_back_because;  // why valid blocks cannot be accepted now, if they cannot
   ledger::Hash tip;
   uint32_t height = 0;

@@ -1,0 +1,121 @@
+// A relay that cannot keep up with its peers must not pass for current, and no peer can make it
+// seem so by a claim.
+#include "attacks/story.h"
+
+namespace tessera::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Lagging : public Story {
+ protected:
+  // The node's only relay is relay 0.
+  void SetUp() override {
+    Story::SetUp();
+    for (const size_t other : {1, 2}) {
+      cuts_.emplace_back(world.network,
+                         both_ways(cut(only(node.host()), only(world.relays[other].host()))));
+    }
+    world.run_for(6s);
+    ASSERT_EQ(node.status(), Status::fresh);
+  }
+  const Block& save_elsewhere() {
+    const Block& block = mine();
+    pool.submit(block);
+    EXPECT_TRUE(world.run_until([&] { return saved(block); }, 5s));
+    return block;
+  }
+  void expect_behind(const std::string& cause) {
+    EXPECT_TRUE(becomes(node, Status::stale, 6s));
+    EXPECT_THAT(relay.report().behind_because, HasSubstr(cause));
+    for (const size_t other : {1, 2}) EXPECT_EQ(world.relays[other].report().behind_because, "");
+    EXPECT_EQ(pool.status(), Status::fresh);
+  }
+  void expect_recovery(const Block& tip, Duration limit) {
+    EXPECT_TRUE(arrives(tip, limit));
+    EXPECT_TRUE(becomes(node, Status::fresh, 3s));
+    EXPECT_EQ(relay.report().behind_because, "");
+  }
+  // Relay 0 gets heartbeats in which these peers hold something else.
+  Interference peers_claim(Hosts liars, const ledger::Header& header) {
+    const auto claim = [header, forger = Forger(world)](Packet& packet) mutable {
+      auto beat = sealed_message<wire::Heartbeat>(packet);
+      if (!beat) return true;
+      beat->holdings.tip.header = header;
+      beat->holdings.work = beat->holdings.work + beat->holdings.work;
+      beat->holdings.height += 1000;
+      return forger.reseal(packet, wire::Type::heartbeat, encoded(*beat));
+    };
+    return apply({Tap{liars, only(relay.host()), Harm::impairs, claim}});
+  }
+  void expect_never_behind() {
+    EXPECT_FALSE(world.run_until([&] { return !relay.report().behind_because.empty(); }, 8s));
+    EXPECT_EQ(node.status(), Status::fresh);
+  }
+
+  RelayHost& relay = world.relays[0];
+
+ private:
+  std::deque<Interference> cuts_;
+};
+
+TEST_F(Lagging, WithAFullDisk) {
+  relay.fill_disk(0);
+  const Block& block = save_elsewhere();
+  expect_behind("the disk is full");
+  relay.fill_disk(std::nullopt);
+  expect_recovery(block, 3s);
+}
+
+TEST_F(Lagging, APollIsToldHowFarThePeersAre) {
+  relay.fill_disk(0);
+  save_elsewhere();
+  expect_behind("the disk is full");
+  const Recording replies = record(world, only(relay.host()), only(node.host()));
+  world.run_for(2s);
+  std::set<uint32_t> heights;
+  for (const Packet& packet : *replies) {
+    const auto reply = sealed_message<wire::PollReply>(packet);
+    if (reply) heights.insert(wire::parse<wire::Behind>(reply->rest).value().peers_height);
+  }
+  EXPECT_THAT(heights, testing::ElementsAre(world.relays[1].report().height));
+}
+
+TEST_F(Lagging, WithADiskThatHangsAndReportsNoError) {
+  relay.fill_disk(1 << 30);  // It has room, but the checker knows that P1's condition is unmet.
+  relay.job_time = 1h;
+  save_elsewhere();
+  expect_behind("still validating or storing");
+}
+
+TEST_F(Lagging, WithAClockThatIsHoursSlow) {
+  relay.set_skew(-3h);
+  const Block& block = save_elsewhere();
+  expect_behind("too early");
+  relay.set_skew(0s);
+  expect_recovery(block, 5s);
+}
+
+TEST_F(Lagging, NotByAClaimOfWorkEvenIfEveryPeerMakesIt) {
+  ledger::Header no_work = mine().header;
+  while (ledger::has_claimed_work(no_work, no_work.hash(), world.roster->chain)) ++no_work.nonce;
+  for (const ledger::Header& header : {no_work, world.roster->chain.genesis}) {
+    const Interference lies = peers_claim(relays(), header);
+    expect_never_behind();
+  }
+}
+
+TEST_F(Lagging, NotByOnePeerThatWithholdsARealBlock) {
+  const Interference lies = peers_claim(only(world.relays[1].host()), mine().header);
+  expect_never_behind();
+}
+
+TEST_F(Lagging, WhenTheBlocksOfMostPeersNeverArriveAndItStillServesItsOwn) {
+  const ledger::Hash parent = relay.report().tip;
+  const Interference lies = peers_claim(relays(), mine().header);
+  expect_behind("have not arrived");
+  publish(mine({.parent = parent, .bytes = 1000}));
+}
+
+}  // namespace
+}  // namespace tessera::sim
