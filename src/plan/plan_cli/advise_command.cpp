@@ -16,7 +16,7 @@ constexpr size_t kMostPools = 10'000;  // Each is attacked from every AS.
 std::pair<std::string_view, std::string> word(Remedy remedy, std::span<const Asn> hosts) {
   switch (remedy) {
     case Remedy::kServingNode:
-      return {"serving_node", "Run a serving node in your AS, in a /24 (IPv6: /48) if it has one"};
+      return {"serving_node", "Run a serving node in your AS, in a /24 (IPv6: /48)"};
     case Remedy::kOwnPrefix:
       return {"own_prefix", "Announce your own /24 (IPv6: /48), with a ROA"};
     case Remedy::kPeering:
@@ -24,6 +24,9 @@ std::pair<std::string_view, std::string> word(Remedy remedy, std::span<const Asn
     case Remedy::kSecondAddress:
       return {"second_address",
               fmt::format("Take an unlisted second address in {}", as_list(hosts))};
+    case Remedy::kLastResort:
+      return {"serving_node_and_second_network",
+              "Run a serving node in your AS, and take an unlisted address in another"};
     case Remedy::kNone:
       break;
   }

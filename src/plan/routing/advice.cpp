@@ -106,16 +106,16 @@ std::vector<uint32_t> nearest_relays(const AsGraph& graph, const Placement& host
 void choose_remedy(const AsGraph& graph, const Placement& hosts, const PoolSite& pool,
                    const AdviceRules& rules, Advice& advice) {
   if (advice.exposure <= rules.tolerance) return;
-  const bool own_prefix_will_do = advice.exposure_with_own_prefix <= rules.tolerance;
-  const bool nothing_else = !own_prefix_will_do && !pool.own_network && !rules.may_rent;
-  if (advice.exposure_with_server <= rules.tolerance || nothing_else) {
+  if (advice.exposure_with_server <= rules.tolerance) {
     advice.remedy = Remedy::kServingNode;
-  } else if (own_prefix_will_do) {
+  } else if (advice.exposure_with_own_prefix <= rules.tolerance) {
     advice.remedy = Remedy::kOwnPrefix;
   } else if (pool.own_network) {
     advice.remedy = Remedy::kPeering;
     advice.relays = nearest_relays(graph, hosts, pool.as);
     advice.relays.resize(relays_needed(hosts));
+  } else if (!rules.may_rent) {
+    advice.remedy = Remedy::kLastResort;
   } else {
     advice.remedy = Remedy::kSecondAddress;
     advice.relays = shelters(graph, hosts, pool.as);

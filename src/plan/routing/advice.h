@@ -33,6 +33,7 @@ enum class Remedy {
   kOwnPrefix,      // Announce a /24 with a ROA. No credit is taken for others validating it.
   kPeering,        // Peer with `relays`' hosts, with the routes pinned at both ends.
   kSecondAddress,  // Take an unlisted address in the network of `relays`' host.
+  kLastResort,     // Take one in any other network, and run a serving node. Some exposure remains.
 };
 
 struct Advice {
@@ -44,8 +45,7 @@ struct Advice {
   double exposure_with_own_prefix = 0;
 };
 
-// The last two remedies leave no exposure. Where neither is open to a pool, it is told to run a
-// serving node, whatever that leaves.
+// Peering and a second address at a host leave no exposure.
 // Throws InputError if the hosts peer too little for a second address among them to help.
 std::vector<Advice> advise(const AsGraph& graph, const Placement& hosts,
                            std::span<const PoolSite> pools, const AdviceRules& rules,

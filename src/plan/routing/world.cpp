@@ -162,7 +162,10 @@ class Builder {
       const std::vector<uint32_t>& prefixes = world_.clients[pool].prefixes;
       const Asn as = world_.as_of(pool);
       if (advice.remedy == Remedy::kOwnPrefix) world_.prefixes[prefixes[0]].longest = true;
-      if (advice.remedy == Remedy::kServingNode) world_.add_server_in(as);
+      if (advice.remedy == Remedy::kLastResort) {
+        world_.add_server_in(as);
+        if (prefixes.size() == 1) draw_address(pool);
+      }
       if (advice.remedy == Remedy::kSecondAddress && prefixes.size() == 1) {
         add_address(pool, {world_.hosts[advice.relays[0]], kUnlisted});
       }
@@ -177,15 +180,17 @@ class Builder {
     world_.graph = AsGraph(links);
   }
 
+  void draw_address(uint32_t id) {
+    const PlacedClient& client = world_.clients[id];
+    std::vector<Asn> taken;
+    if (client.pool && !setup_.pools_may_rent) taken = world_.hosts;
+    for (const uint32_t prefix : client.prefixes) taken.push_back(world_.prefixes[prefix].as);
+    add_address(id, {hosting_.draw_other_than(taken), kUnlisted});
+  }
+
   void draw_further_addresses() {
     for (uint32_t id = 0; id < world_.clients.size(); ++id) {
-      const PlacedClient& client = world_.clients[id];
-      while (client.prefixes.size() < setup_.clients[id].addresses) {
-        std::vector<Asn> taken;
-        if (client.pool && !setup_.pools_may_rent) taken = world_.hosts;
-        for (const uint32_t prefix : client.prefixes) taken.push_back(world_.prefixes[prefix].as);
-        add_address(id, {hosting_.draw_other_than(taken), kUnlisted});
-      }
+      while (world_.clients[id].prefixes.size() < setup_.clients[id].addresses) draw_address(id);
     }
   }
 

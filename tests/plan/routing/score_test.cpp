@@ -117,7 +117,7 @@ TEST_F(Advising, AServingNodeInASlash24IsAdvisedWhereItLeavesLittleEnough) {
   EXPECT_EQ(advice.remedy, Remedy::kServingNode);
   EXPECT_EQ(advice_in_30(true, 0.5, true).remedy, Remedy::kSecondAddress);
   EXPECT_EQ(advice_in_30(false, 0.6, true).remedy, Remedy::kSecondAddress);
-  EXPECT_EQ(advice_in_30(false, 0, false).remedy, Remedy::kServingNode);
+  EXPECT_EQ(advice_in_30(false, 0, false).remedy, Remedy::kLastResort);
 }
 
 TEST_F(Advising, ATenantIsExposedToItsOwnHost) {
