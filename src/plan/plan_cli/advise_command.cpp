@@ -59,6 +59,7 @@ void describe_advice(const AsGraph& graph, const Placement& hosts, const Clients
     const Advice& advice = all[i];
     const double share = pool.weight / pools.total_weight;
     std::vector<Asn> named;
+    named.reserve(advice.relays.size());
     for (const uint32_t relay : advice.relays) named.push_back(graph.asn(hosts[relay]));
     const auto [key, sentence] = word(advice.remedy, named);
     if (advice.remedy != Remedy::kNone) exposed += share;
