@@ -77,8 +77,9 @@ class CommandLine {
               [this](const auto& scenario) { return compare_placements(scenario, run_); })}) {
       command->add_option("--out", run_.out, "The folder for the results")->required();
       command->add_flag("--keep", run_.keep, "Keep the relays' and clients' files there too");
-      command->add_option("--serving-threads", run_.relay_threads.serving, "For each relay");
-      command->add_option("--validation-threads", run_.relay_threads.validation, "For each relay");
+      command->add_option("--serving-threads", run_.relays.serving, "For each relay");
+      command->add_option("--validation-threads", run_.relays.validation, "For each relay");
+      command->add_flag("--xdp", run_.relays.xdp, "Put each relay's gate in its port's driver too");
       command->add_option("--swarm-threads", run_.swarm_threads, "For the clients");
     }
     CLI::App* mix =

@@ -39,7 +39,7 @@ swarm::NetworkNamespace make_relay_namespace(uint32_t relay, uint32_t prefixes,
                                              double uplink_mbit) {
   std::string commands = fmt::format(
       "ip link set lo up\n"
-      "ip link add port type veth peer name relay{0} netns {1}\n"
+      "ip link add port numrxqueues 4 type veth peer name relay{0} numtxqueues 4 netns {1}\n"
       "ip address add 10.0.{0}.2/24 dev port\n"
       "ip link set port up\n"
       "ip route add 10.0.0.0/8 via 10.0.{0}.1\n",
@@ -100,7 +100,17 @@ void Network::at_relay(uint32_t relay, const std::function<void()>& work) const 
 
 uint64_t Network::datagrams_arrived(uint32_t relay) const {
   std::ifstream counters;
-  at_relay(relay, [&] { counters.open("/proc/thread-self/net/snmp"); });
+  std::ifstream interfaces;
+  at_relay(relay, [&] {
+    counters.open("/proc/thread-self/net/snmp");
+    interfaces.open("/proc/thread-self/net/dev");
+  });
+  // UDP does not see what XDP drops, and the port counts a train as one packet.
+  uint64_t bytes = 0;
+  uint64_t packets = 0;
+  for (std::string word; interfaces >> word && word != "port:";) {
+  }
+  interfaces >> bytes >> packets;
   // The heading, "Udp: InDatagrams NoPorts InErrors ...", is followed by the numbers.
   for (std::string line; std::getline(counters, line);) {
     std::string label;
@@ -108,7 +118,7 @@ uint64_t Network::datagrams_arrived(uint32_t relay) const {
     uint64_t unwanted = 0;
     uint64_t dropped = 0;
     if (std::istringstream(line) >> label >> read >> unwanted >> dropped && label == "Udp:") {
-      return read + unwanted + dropped;
+      return std::max(read + unwanted + dropped, packets);
     }
   }
   throw InputError("the kernel has no UDP counters in /proc/net/snmp");

@@ -35,7 +35,7 @@ constexpr size_t kQuotedLogBytes = 1000;
 // Clients cost as much as the relays that serve them, and validation comes before either. Relays
 // that validate at once on more than their share starve the serving threads. One that replays after
 // a restart does so alone, and may use every core, as it would on a machine of its own.
-RelayThreads sized(RelayThreads threads, const scenario::Scenario& scenario) {
+RelayOptions sized(RelayOptions threads, const scenario::Scenario& scenario) {
   const unsigned share = usable_cores() / scenario.relays;
   const bool restarts = !scenario.during<scenario::Kill>().empty();
   if (threads.serving == 0) threads.serving = std::clamp(share / 2, 1U, 4U);
@@ -44,7 +44,7 @@ RelayThreads sized(RelayThreads threads, const scenario::Scenario& scenario) {
   return threads;
 }
 
-deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayThreads threads) {
+deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayOptions threads) {
   deployment::DeploymentSpec spec{.pools = scenario.pools};
   for (uint32_t id = 0; id < scenario.relays; ++id) {
     std::vector<wire::Endpoint> addresses;
@@ -54,11 +54,12 @@ deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayThre
         {addresses,
          {mesh_roster_address(id)},
          monitor_address(id),
-         fmt::format(
-             "mesh_listen = {}\nuplink_mbit = {:f}\nserving_threads = {}\n"
-             "validation_threads = {}\n[lab]\ntrace = \"trace.jsonl\"\nallow_no_gate = {}\n",
-             config::to_text({mesh_listen_address(id)}), scenario.relay_uplink_mbit[id],
-             threads.serving, threads.validation, scenario.during<scenario::Flood>().empty())});
+         fmt::format("mesh_listen = {}\nuplink_mbit = {:f}\nserving_threads = {}\n"
+                     "validation_threads = {}\nxdp_interfaces = [{}]\n[lab]\ntrace = "
+                     "\"trace.jsonl\"\nallow_no_gate = {}\n",
+                     config::to_text({mesh_listen_address(id)}), scenario.relay_uplink_mbit[id],
+                     threads.serving, threads.validation, threads.xdp ? "'port'" : "",
+                     scenario.during<scenario::Flood>().empty())});
   }
   return spec;
 }
@@ -71,7 +72,7 @@ void replace_folder(const fs::path& folder, const fs::path& with) {
 }  // namespace
 
 Relays::Relays(const scenario::Plan& plan, const Network& network, const fs::path& scratch,
-               fs::path logs, RelayThreads threads, std::string_view prefix_to_as)
+               fs::path logs, RelayOptions threads, std::string_view prefix_to_as)
     : plan_(plan),
       network_(network),
       logs_(std::move(logs)),

@@ -10,10 +10,11 @@
 
 namespace tessera::lab {
 
-// For each relay. 0: a share of the machine.
-struct RelayThreads {
+// For each relay. 0 threads: a share of the machine.
+struct RelayOptions {
   unsigned serving = 0;
   unsigned validation = 0;
+  bool xdp = false;  // The gate also runs in the port's driver.
 };
 
 class Relays {
@@ -21,10 +22,10 @@ class Relays {
   // Writes their files into `scratch`, with `prefix_to_as` unless it is empty. The plan and the
   // network must outlive it. Whatever is still running when it is destroyed ends with the sandbox.
   Relays(const scenario::Plan& plan, const Network& network, const std::filesystem::path& scratch,
-         std::filesystem::path logs, RelayThreads threads, std::string_view prefix_to_as);
+         std::filesystem::path logs, RelayOptions threads, std::string_view prefix_to_as);
 
   const deployment::Deployment& deployment() const { return deployment_; }
-  const RelayThreads& threads() const { return threads_; }
+  const RelayOptions& threads() const { return threads_; }
 
   // Starts them all, with these blocks on their disks.
   void start(const std::vector<ledger::BlockPtr>& prefix);
@@ -75,7 +76,7 @@ class Relays {
   const scenario::Plan& plan_;
   const Network& network_;
   std::filesystem::path logs_;
-  RelayThreads threads_;
+  RelayOptions threads_;
   deployment::Deployment deployment_;
   std::vector<Relay> relays_;
   std::set<pid_t> killed_;  // Processes whose end the scenario explains.

@@ -62,7 +62,7 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   RunClock clock;
   const Network network(scenario);
   MeshLinks mesh(plan, clock);
-  Relays relays(plan, network, scratch, options.out / "logs", options.relay_threads,
+  Relays relays(plan, network, scratch, options.out / "logs", options.relays,
                 addresses.prefix_to_as);
   const deployment::Deployment& deployment = relays.deployment();
   step("deployed");

@@ -8,7 +8,7 @@ namespace tessera::lab {
 struct RunOptions {
   std::filesystem::path out;
   bool keep = false;  // The relays' and clients' files.
-  RelayThreads relay_threads;
+  RelayOptions relays;
   unsigned swarm_threads = 0;
 };
 

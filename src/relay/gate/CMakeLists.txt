@@ -15,7 +15,7 @@ add_custom_command(OUTPUT ${object}
   DEPENDS gate.bpf.cpp entries.bpf.c
   DEPFILE ${object}.d)
 
-tessera_library(gate tessera_fastpath PkgConfig::bpf)
+tessera_library(gate tessera_fastpath tessera_net PkgConfig::bpf)
 target_sources(tessera_gate PRIVATE ${object})
 set_source_files_properties(${object} PROPERTIES HEADER_FILE_ONLY ON EXTERNAL_OBJECT OFF)
 set_source_files_properties(gate.cpp PROPERTIES

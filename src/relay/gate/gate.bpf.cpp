@@ -5,6 +5,10 @@
 // datagram, cheapest check first: form, pass, MAC, repeat, share, budget. Only a genuine datagram
 // that has not been seen is charged, so nobody can spend another's share. `guard_mesh` lets in
 // genuine datagrams of the roster's relays.
+//
+// `guard_interface` runs the same checks in a network card's driver (XDP), and changes nothing. It
+// only drops sooner what the other two would drop, so a datagram that it cannot parse loses
+// nothing.
 #include "gate/packet.bpf.h"
 #include "gate/state.h"
 
@@ -39,7 +43,8 @@ enum Account : uint8_t { kJoins, kUnproven, kPolls, kRequests, kSlow, kBlind };
 
 uint64_t now_ns() { return call<uint64_t, BPF_FUNC_ktime_get_ns>(); }
 
-Verdict read_envelope(const Packet& packet, wire::Envelope& envelope) {
+template <class Datagram>
+Verdict read_envelope(const Datagram& packet, wire::Envelope& envelope) {
   const bool sound = packet.size() >= sizeof envelope + wire::kMacBytes &&
                      packet.read(0, envelope) && envelope.version == wire::kVersion;
   return sound ? Verdict::accepted : Verdict::malformed;
@@ -70,7 +75,8 @@ void route(Claim& claim, Account account, bool pool, bool senior) {
 }
 
 // Checks all that needs no secret of the sender's.
-Verdict read_claim(const Packet& packet, uint64_t now, Claim& claim) {
+template <class Datagram>
+Verdict read_claim(const Datagram& packet, uint64_t now, Claim& claim) {
   const wire::Envelope& envelope = claim.envelope;
   if (read_envelope(packet, claim.envelope) != Verdict::accepted) return Verdict::malformed;
   const auto type = static_cast<Type>(envelope.type);
@@ -100,17 +106,21 @@ Verdict read_claim(const Packet& packet, uint64_t now, Claim& claim) {
 
 }  // namespace
 
-// entries.bpf.c defines these three round the bodies below, and has the reason.
+// entries.bpf.c defines these round the bodies below, and has the reason.
 extern "C" {
 
-uint64_t checked_mac(__sk_buff* buffer, uint64_t k0, uint64_t k1);
 int over_share(const fastpath::Payer* payer, const fastpath::Tariff* tariff, uint64_t now);
 int find_sender(const wire::Envelope* envelope, wire::Secret* secret);
 static_assert(sizeof(fastpath::Payer) == 32 && sizeof(fastpath::Tariff) == 24 &&
               sizeof(wire::Envelope) == 24);
 
-[[gnu::always_inline]] uint64_t checked_mac_body(__sk_buff* buffer, uint64_t k0, uint64_t k1) {
-  return Packet(buffer, Packet::kUdpHeaderBytes).checked_mac({k0, k1});
+[[gnu::always_inline]] uint64_t packet_mac_body(__sk_buff* buffer, uint64_t k0, uint64_t k1) {
+  return checked_mac(Packet(buffer, kUdpHeaderBytes), {k0, k1});
+}
+
+[[gnu::always_inline]] uint64_t frame_mac_body(xdp_md* buffer, uint64_t k0, uint64_t k1,
+                                               uint32_t start, uint32_t size) {
+  return checked_mac(Frame(buffer, start, size), {k0, k1});
 }
 
 [[gnu::always_inline]] int over_share_body(const fastpath::Payer* payer,
@@ -140,12 +150,13 @@ static_assert(sizeof(fastpath::Payer) == 32 && sizeof(fastpath::Tariff) == 24 &&
 namespace {
 
 // `mac` is set if the datagram is genuine and from the kind of sender that this port takes.
-Verdict authenticate(const Packet& packet, const wire::Envelope& envelope, bool mesh,
+template <class Datagram>
+Verdict authenticate(const Datagram& packet, const wire::Envelope& envelope, bool mesh,
                      uint64_t& mac) {
   wire::Secret secret{};
   const int kind = find_sender(&envelope, &secret);
   if (kind < 0) return Verdict::forged;
-  mac = checked_mac(packet.buffer(), secret.k0, secret.k1);
+  mac = packet.mac(secret);
   if (mac == 0) return Verdict::forged;
   return (kind == static_cast<int>(SenderKind::peer)) == mesh ? Verdict::accepted
                                                               : Verdict::misdirected;
@@ -171,11 +182,12 @@ Queue charge(const Claim& claim, uint64_t now) {
   return over_share(&claim.payer, &claim.tariff, now) != 0 ? claim.overflow : claim.queue;
 }
 
-template <Queue Which>
+template <Queue Which, bool Spend>
 bool spend(uint64_t per_s, uint64_t burst, uint64_t now) {
   const uint64_t cost = kSecond / per_s;
   uint64_t& clear_at = state.budgets[static_cast<size_t>(Which)].clear_at;
   if (clear_at > now + burst * cost) return false;
+  if (!Spend) return true;
   if (clear_at < now) clear_at = now;
   __sync_fetch_and_add(&clear_at, cost);
   return true;
@@ -183,31 +195,35 @@ bool spend(uint64_t per_s, uint64_t burst, uint64_t now) {
 
 // Bounds the work that strangers can cause. Joins, and the queues of senior senders within their
 // shares, need no budget.
+template <bool Spend>
 bool within_budget(Queue queue, uint64_t now) {
   switch (queue) {
     // In a flood of 3 million a second, one hello in 30 passes, so a newcomer that sends 20 a
     // second gets in within 10 s with a chance of 99.9%.
     case Queue::hellos:
-      return spend<Queue::hellos>(100'000, 4096, now);
+      return spend<Queue::hellos, Spend>(100'000, 4096, now);
     case Queue::juniors:
-      return spend<Queue::juniors>(300'000, 8192, now);
+      return spend<Queue::juniors, Spend>(300'000, 8192, now);
     case Queue::over_share:
-      return spend<Queue::over_share>(20'000, 4096, now);
+      return spend<Queue::over_share, Spend>(20'000, 4096, now);
     // The burst has room for a node's upload of the largest block.
     case Queue::slow_crowd:
-      return spend<Queue::slow_crowd>(50'000, 8192, now);
+      return spend<Queue::slow_crowd, Spend>(50'000, 8192, now);
     default:
       return true;
   }
 }
 
-Verdict judge_client(const Packet& packet) {
+template <class Datagram>
+Verdict judge_client(const Datagram& packet) {
   if (packet.size() > wire::kMaxDatagram) return Verdict::malformed;
   const uint64_t now = now_ns();
   Claim claim{};
   if (const Verdict form = read_claim(packet, now, claim); form != Verdict::accepted) return form;
+  if (!Datagram::kLastCheck) claim.tariff.cost = 0;
   const auto budgeted = [&](Queue queue) {
-    return within_budget(queue, now) ? Verdict::accepted : Verdict::over_budget;
+    return within_budget<Datagram::kLastCheck>(queue, now) ? Verdict::accepted
+                                                           : Verdict::over_budget;
   };
   if (claim.queue == Queue::hellos) {
     return packet.size() == wire::kHelloBytes ? budgeted(Queue::hellos) : Verdict::malformed;
@@ -223,11 +239,12 @@ Verdict judge_client(const Packet& packet) {
   if (sighting.is_repeat()) return Verdict::repeated;
   const Verdict verdict = budgeted(charge(claim, now));
   // Only what is let in is recorded, or a flood with a real ticket could flush the table.
-  if (verdict == Verdict::accepted) sighting.record();
+  if (Datagram::kLastCheck && verdict == Verdict::accepted) sighting.record();
   return verdict;
 }
 
-Verdict judge_peer(const Packet& packet) {
+template <class Datagram>
+Verdict judge_peer(const Datagram& packet) {
   wire::Envelope envelope{};
   if (packet.size() > wire::kMaxDatagram || read_envelope(packet, envelope) != Verdict::accepted) {
     return Verdict::malformed;
@@ -238,15 +255,32 @@ Verdict judge_peer(const Packet& packet) {
   if (genuine != Verdict::accepted) return genuine;
   const Sighting sighting(mac, true);
   if (sighting.is_repeat()) return Verdict::repeated;
-  sighting.record();
+  if (Datagram::kLastCheck) sighting.record();
   return Verdict::accepted;
+}
+
+void count(Verdict verdict) {
+  const uint32_t cpu = call<uint32_t, BPF_FUNC_get_smp_processor_id>() % State::kCpus;
+  ++state.counts[cpu].of[static_cast<size_t>(verdict)];
 }
 
 // A socket filter returns how many bytes to keep.
 int enforce(Verdict verdict, const __sk_buff* buffer) {
-  const uint32_t cpu = call<uint32_t, BPF_FUNC_get_smp_processor_id>() % State::kCpus;
-  ++state.counts[cpu].of[static_cast<size_t>(verdict)];
+  count(verdict);
   return verdict == Verdict::accepted ? buffer->len : 0;
+}
+
+bool is_among(const wire::Endpoint& to, const State::Addresses& bound) {
+  const uint64_t high = wire::address_word(to, 0);
+  const uint64_t low = wire::address_word(to, 1);
+  for (const State::Address& one : bound) {
+    if (one.port == 0) break;
+    // Without branches, which would multiply the verifier's paths.
+    const uint64_t differs = ((high ^ one.words[0]) & one.mask[0]) |
+                             ((low ^ one.words[1]) & one.mask[1]) | (to.port ^ one.port);
+    if (differs == 0) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -265,11 +299,22 @@ extern "C" {
 }
 
 [[gnu::always_inline]] int guard_clients_body(__sk_buff* buffer) {
-  return enforce(judge_client(Packet(buffer, Packet::kUdpHeaderBytes)), buffer);
+  return enforce(judge_client(Packet(buffer, kUdpHeaderBytes)), buffer);
 }
 
 [[gnu::always_inline]] int guard_mesh_body(__sk_buff* buffer) {
-  return enforce(judge_peer(Packet(buffer, Packet::kUdpHeaderBytes)), buffer);
+  return enforce(judge_peer(Packet(buffer, kUdpHeaderBytes)), buffer);
+}
+
+[[gnu::always_inline]] int guard_interface_body(xdp_md* buffer) {
+  Frame frame(buffer);
+  if (!frame.parse()) return XDP_PASS;
+  const Verdict verdict = is_among(frame.destination(), state.clients) ? judge_client(frame)
+                          : is_among(frame.destination(), state.mesh)  ? judge_peer(frame)
+                                                                       : Verdict::accepted;
+  if (verdict == Verdict::accepted) return XDP_PASS;
+  count(verdict);
+  return XDP_DROP;
 }
 
 }  // extern "C"

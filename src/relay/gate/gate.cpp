@@ -1,11 +1,16 @@
 #include "gate/gate.h"
 
+#include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <linux/filter.h>
+#include <linux/if_link.h>
+#include <net/if.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <system_error>
+
+#include "net/udp.h"
 
 asm(".pushsection .rodata\n"
     ".balign 8\n"
@@ -27,9 +32,22 @@ bpf_object* open_object() {
   return object;
 }
 
+void list_address(int socket, State::Addresses& list) {
+  const wire::Endpoint bound = net::local_address(socket);
+  // The wildcard of IPv4 keeps the twelve bytes that mark the family. That of IPv6 stands for
+  // both families, as it does in the settings.
+  const uint64_t low_mask = !is_wildcard(bound) ? UINT64_MAX : is_ipv4(bound) ? UINT32_MAX : 0;
+  const uint64_t high_mask = low_mask == 0 ? 0 : UINT64_MAX;
+  State::Address* free = std::ranges::find(list, 0U, &State::Address::port);
+  assert(free != std::end(list));
+  *free = {{address_word(bound, 0), address_word(bound, 1)}, {high_mask, low_mask}, bound.port};
+}
+
 }  // namespace
 
-Gate::Gate() : object_(open_object(), bpf_object__close) {
+Gate::Gate(bool for_interfaces) : object_(open_object(), bpf_object__close) {
+  bpf_program__set_autoload(bpf_object__find_program_by_name(object_.get(), "guard_interface"),
+                            for_interfaces);
   bpf_map* memory = bpf_object__find_map_by_name(object_.get(), ".bss");
   bpf_map__set_map_flags(memory, BPF_F_MMAPABLE);
   if (const int error = -bpf_object__load(object_.get()); error != 0) {
@@ -57,17 +75,40 @@ void Gate::set_senior_before(uint32_t admitted) {
   std::atomic_ref(state_->senior_before) = admitted;
 }
 
-void Gate::attach(int socket, int option, const char* program) const {
-  const int fd = bpf_program__fd(bpf_object__find_program_by_name(object_.get(), program));
+int Gate::program(const char* name) const {
+  return bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name));
+}
+
+void Gate::attach(int socket, int option, const char* name) const {
+  const int fd = program(name);
   checked(setsockopt(socket, SOL_SOCKET, option, &fd, sizeof fd), "attaching the gate");
 }
 
 void Gate::guard_clients(SocketGroup group) const {
   for (const int socket : group) attach(socket, SO_ATTACH_BPF, "guard_clients");
   attach(group.front(), SO_ATTACH_REUSEPORT_EBPF, "steer");
+  list_address(group.front(), state_->clients);
 }
 
-void Gate::guard_mesh(int socket) const { attach(socket, SO_ATTACH_BPF, "guard_mesh"); }
+void Gate::guard_mesh(int socket) const {
+  attach(socket, SO_ATTACH_BPF, "guard_mesh");
+  list_address(socket, state_->mesh);
+}
+
+// Only in the driver: the kernel's own stand-in would show it whole trains.
+Descriptor Gate::guard_interface(const std::string& name) const {
+  const bpf_link_create_opts options{.sz = sizeof options, .flags = XDP_FLAGS_DRV_MODE};
+  const auto index = static_cast<int>(if_nametoindex(name.c_str()));
+  const int link =
+      index == 0 ? -ENODEV : bpf_link_create(program("guard_interface"), index, BPF_XDP, &options);
+  if (link < 0) {
+    throw Unavailable(
+        "cannot put the gate on {} ({}); it needs an interface whose driver has XDP and no other "
+        "XDP program, and CAP_NET_ADMIN",
+        name, std::generic_category().message(-link));
+  }
+  return Descriptor(link);
+}
 
 uint64_t Gate::count(fastpath::Verdict verdict) const {
   uint64_t sum = 0;

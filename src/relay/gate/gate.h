@@ -1,10 +1,12 @@
-// Loads the kernel gate (gate.bpf.cpp) and puts it in front of sockets. Only the constructor needs
-// privileges. A guarded socket that outlives the Gate takes no more datagrams.
+// Loads the kernel gate (gate.bpf.cpp) and puts it in front of sockets. Only the constructor and
+// guard_interface() need privileges. A guarded socket that outlives the Gate takes no more
+// datagrams.
 #pragma once
 
 #include <memory>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "fastpath/keyring.h"
 #include "gate/state.h"
 
@@ -24,7 +26,7 @@ using SocketGroup = std::span<const int, kQueues>;
 class Gate {
  public:
   // Throws Unavailable. Nothing sealed passes before the first load_keys().
-  Gate();
+  explicit Gate(bool for_interfaces = false);
   Gate(const Gate&) = delete;
   Gate& operator=(const Gate&) = delete;
   ~Gate();
@@ -34,11 +36,16 @@ class Gate {
 
   void guard_clients(SocketGroup group) const;
   void guard_mesh(int socket) const;
+  // Needs `for_interfaces`. Also drops in this interface's driver what is sent to the guarded
+  // sockets, for as long as the result is open. Throws Unavailable if the driver has no XDP, or
+  // another program has it.
+  Descriptor guard_interface(const std::string& name) const;
 
   uint64_t count(fastpath::Verdict verdict) const;
 
  private:
-  void attach(int socket, int option, const char* program) const;
+  int program(const char* name) const;
+  void attach(int socket, int option, const char* name) const;
 
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
   State* state_ = nullptr;

@@ -18,8 +18,18 @@ struct State {
   // than its pass lasts.
   static constexpr uint32_t kSeenSlots = 1 << 21;
 
+  // What a socket is bound to. A wildcard's mask leaves out what may differ.
+  struct Address {
+    uint64_t words[2];
+    uint64_t mask[2];
+    uint64_t port;  // 0: the end of the list
+  };
+  using Addresses = Address[8];
+
   // The supervisor writes these. It fills the spare key table, and then switches.
   wire::Secret pass_key;
+  Addresses clients;
+  Addresses mesh;
   uint32_t senior_before;
   uint32_t current_keys;
   fastpath::KeyTable keys[2];

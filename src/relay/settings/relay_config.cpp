@@ -95,6 +95,9 @@ void read_limits(const Table& top, RelayConfig& config) {
   }
   config.serving_threads = top.get("serving_threads", serving, 1U, kMaxThreads);
   config.validation_threads = top.get("validation_threads", cores, 1U, kMaxThreads);
+  for (const Value& name : top.list("xdp_interfaces")) {
+    config.xdp_interfaces.push_back(name.as<std::string>());
+  }
   config.retain_blocks = top.get("retain_blocks", 0U);
   if (config.retain_blocks != 0 && config.retain_blocks < kLeastRetainedBlocks) {
     top.at("retain_blocks")
@@ -105,10 +108,11 @@ void read_limits(const Table& top, RelayConfig& config) {
 // Takes settings that have their file's name, and perhaps their sources.
 RelayConfig complete(RelayConfig config) {
   const fs::path file = config.file;
-  const Table top = Table::parse(source(config, file), file,
-                                 {"id", "roster", "keys", "data_dir", "control_socket", "listen",
-                                  "mesh_listen", "monitor", "uplink_mbit", "serving_threads",
-                                  "validation_threads", "retain_blocks", "validator", "lab"});
+  const Table top =
+      Table::parse(source(config, file), file,
+                   {"id", "roster", "keys", "data_dir", "control_socket", "listen", "mesh_listen",
+                    "monitor", "uplink_mbit", "serving_threads", "validation_threads",
+                    "retain_blocks", "xdp_interfaces", "validator", "lab"});
   config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
   config.data_dir = read_data_dir(top, file);
   config.control_socket = read_control_socket(top, file);
@@ -206,6 +210,7 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   keep("the relay's own mesh addresses", running.mesh_listen, fresh.mesh_listen);
   keep("monitor", running.monitor, fresh.monitor);
   keep("uplink_mbit", running.uplink_mbit, fresh.uplink_mbit);
+  keep("xdp_interfaces", running.xdp_interfaces, fresh.xdp_interfaces);
   keep("serving_threads", running.serving_threads, fresh.serving_threads);
   keep("validation_threads", running.validation_threads, fresh.validation_threads);
   keep("retain_blocks", running.retain_blocks, fresh.retain_blocks);

@@ -46,7 +46,8 @@ struct RelayConfig {
   std::optional<double> uplink_mbit;  // 0: uncapped. Nothing: the interface's speed.
   unsigned serving_threads = 1;       // At least 1. The default depends on the machine's cores.
   unsigned validation_threads = 1;    // Likewise.
-  uint32_t retain_blocks = 0;         // 0: every block.
+  std::vector<std::string> xdp_interfaces;  // The gate also runs in their drivers.
+  uint32_t retain_blocks = 0;               // 0: every block.
   std::optional<ValidatorSettings> validator;
   LabSettings lab;
 

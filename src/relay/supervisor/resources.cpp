@@ -67,11 +67,14 @@ Resources::Resources(const settings::RelayConfig& config)
         keep(net::bind_udp(address, {.timestamps = true, .one_family = true})));
     if (gate_) gate_->guard_mesh(descriptors.mesh.back());
   }
+  for (const std::string& name : config.xdp_interfaces) {
+    if (gate_) interfaces_.push_back(gate_->guard_interface(name));
+  }
 }
 
 void Resources::open_gate(const settings::RelayConfig& config) {
   try {
-    gate_.emplace();
+    gate_.emplace(!config.xdp_interfaces.empty());
     shared().gate_loaded = true;
   } catch (const gate::Unavailable& error) {
     const bool on_loopback = std::ranges::all_of(ports_.clients, wire::is_loopback) &&

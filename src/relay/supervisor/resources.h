@@ -43,6 +43,7 @@ class Resources {
   std::optional<gate::Gate> gate_;
   std::string no_gate_because_;
   std::vector<Descriptor> sockets_;
+  std::vector<Descriptor> interfaces_;  // that the gate is on
 };
 
 }  // namespace tessera::supervisor

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "fastpath/rig.h"
+#include "gate/xdp_port.h"
 #include "net/udp.h"
 
 namespace tessera::gate {
@@ -67,7 +68,7 @@ class GateTest : public testing::TestWithParam<const char*>, protected fastpath:
  protected:
   void SetUp() override {
     if (geteuid() != 0) GTEST_SKIP() << "loading the gate needs privileges";
-    gate.emplace();
+    gate.emplace(true);
     gate->load_keys(*keyring);
     gate->guard_clients(door.group);
     gate->guard_mesh(mesh.get());
@@ -105,6 +106,18 @@ class GateTest : public testing::TestWithParam<const char*>, protected fastpath:
     return {verdict, found.empty() ? std::nullopt : std::optional(found.begin()->first)};
   }
 
+  // What the gate makes of it in an interface's driver.
+  Verdict in_driver(ByteView datagram, const wire::Endpoint& to) {
+    if (!driver) driver.emplace(*gate);
+    const Counts before = counts();
+    driver->send(here, to, datagram);
+    for (const Instant end = monotonic_now() + 5s; counts() == before && monotonic_now() < end;) {
+      if (driver->passed(datagram)) return Verdict::accepted;
+    }
+    const Counts after = counts();
+    return static_cast<Verdict>(std::ranges::mismatch(before, after).in1 - before.begin());
+  }
+
   // What the relay's two halves make of a datagram without the gate.
   Verdict in_user_space(ByteView datagram) {
     if (!fastpath::is_for_slow_path(datagram)) return judge(here, datagram);
@@ -121,6 +134,7 @@ class GateTest : public testing::TestWithParam<const char*>, protected fastpath:
   Descriptor mesh = net::bind_udp(*wire::parse_endpoint(GetParam()));
   const wire::Endpoint here = net::local_address(door.sender.get());
   std::optional<Gate> gate;
+  std::optional<XdpPort> driver;
   Caller senior;
   Caller junior;
 };
@@ -142,7 +156,7 @@ Bytes with_byte(Bytes bytes, size_t at, uint8_t value) {
   return bytes;
 }
 
-TEST_P(GateTest, AgreesWithUserSpaceOnATableOfDatagrams) {
+TEST_P(GateTest, AgreesWithXdpAndUserSpaceOnATableOfDatagrams) {
   Caller pool = member(pool_key, here);
   Caller peer = member(peer_key, here);
   Caller stranger = member(fastpath::key_number(50), here);
@@ -201,6 +215,7 @@ TEST_P(GateTest, AgreesWithUserSpaceOnATableOfDatagrams) {
   };
   for (size_t row = 0; row < table.size(); ++row) {
     const auto& [datagram, expected] = table[row];
+    EXPECT_EQ(in_driver(datagram, door.address), expected.verdict) << "row " << row;
     EXPECT_EQ(offer(datagram), expected) << "row " << row;
     EXPECT_EQ(in_user_space(datagram), expected.verdict) << "row " << row;
   }
@@ -213,10 +228,26 @@ TEST_P(GateTest, ChecksTheMacAtEveryLength) {
     prove(pool);  // On a slow host the loop outlasts a pass.
     const Bytes payload(size, static_cast<uint8_t>(size | 1));
     Bytes datagram = pool.seal(wire::Witness{payload});
+    ASSERT_EQ(in_driver(datagram, door.address), Verdict::accepted) << size;
     ASSERT_EQ(offer(datagram), into(Queue::slow_pools)) << size;
     datagram[datagram.size() - wire::kMacBytes - 1] ^= 1;
+    ASSERT_EQ(in_driver(datagram, door.address), Verdict::forged) << size;
     ASSERT_EQ(offer(datagram).verdict, Verdict::forged) << size;
   }
+}
+
+TEST_P(GateTest, XdpGuardsBothPortsAndLeavesOtherTrafficAlone) {
+  const wire::Endpoint to_mesh = net::local_address(mesh.get());
+  const Bytes heartbeat = member(peer_key, here).seal(wire::Heartbeat{});
+  EXPECT_EQ(in_driver(heartbeat, to_mesh), Verdict::accepted);
+  EXPECT_EQ(verdict_on(heartbeat, to_mesh), Verdict::accepted);
+  EXPECT_EQ(in_driver(heartbeat, to_mesh), Verdict::repeated);
+  EXPECT_EQ(in_driver(Bytes(40, 1), here), Verdict::accepted);
+  wire::Endpoint other_host = door.address;
+  ++other_host.address[15];
+  EXPECT_EQ(in_driver(Bytes(40, 2), other_host), Verdict::accepted);
+  EXPECT_THROW(gate->guard_interface("lo"), Unavailable);
+  EXPECT_THROW(gate->guard_interface("absent"), Unavailable);
 }
 
 TEST_P(GateTest, AFloodInAClientsNameCostsItNothing) {
