@@ -145,12 +145,39 @@ void send_a_file_of_frames(benchmark::State& state) {
   });
 }
 
+// What nginx does, for as many bytes. Time that the kernel spends sending for the receiver's
+// acknowledgements is not this thread's.
+void send_a_file_over_tcp(benchmark::State& state) {
+  const Bench bench;
+  const Descriptor file(checked(memfd_create("block", MFD_CLOEXEC), "making a file in memory"));
+  checked(write(file.get(), bench.block.data(), bench.block.size()), "writing a block");
+  const Descriptor listener(checked(socket(AF_INET, SOCK_STREAM, 0), "opening a socket"));
+  const Descriptor sender(checked(socket(AF_INET, SOCK_STREAM, 0), "opening a socket"));
+  net::SocketAddress address = net::SocketAddress::of(kLoopback);
+  checked(bind(listener.get(), &address.any, address.size()), "binding");
+  checked(listen(listener.get(), 1), "listening");
+  address = net::SocketAddress::of(net::local_address(listener.get()));
+  checked(connect(sender.get(), &address.any, address.size()), "connecting");
+  const Descriptor receiver(checked(accept(listener.get(), nullptr, nullptr), "accepting"));
+  const std::jthread reader([&] {
+    for (Bytes buffer(1 << 20); read(receiver.get(), buffer.data(), buffer.size()) > 0;) {
+    }
+  });
+  while (state.KeepRunningBatch(kTrains)) {
+    off_t offset = 0;
+    checked(sendfile(sender.get(), file.get(), &offset, bench.block.size()), "sending a block");
+  }
+  shutdown(sender.get(), SHUT_WR);
+  state.SetBytesProcessed(state.iterations() * kTrainPayload);
+}
+
 BENCHMARK(copy_into_a_train);
 BENCHMARK(copy_without_sending);
 BENCHMARK(gather_by_iovec);
 BENCHMARK(patch_frames_made_ahead);
 BENCHMARK(send_without_a_token);
 BENCHMARK(send_a_file_of_frames);
+BENCHMARK(send_a_file_over_tcp);
 
 }  // namespace
 }  // namespace tessera

@@ -18,14 +18,16 @@ constexpr uint64_t kUsualBlockBytes = 1'500'000;
 // The rest of the deadline is for framing, round trips, and seniors that take their whole share.
 constexpr Duration kSeniorsTime = 3s;
 constexpr double kCohortGrowth = 1.125;
+// Most of what a reader can take, and five times what a herd sends.
+constexpr double kMostDatagramsPerS = 100'000;
 
 int64_t units(Instant now) { return now.time_since_epoch() / kAdmissionUnit; }
 
 }  // namespace
 
 Seniority::Seniority(const Setup& setup, Instant now, WallTime wall)
-    : setup_(setup), slots_(setup.sizes.ticket_slots) {
-  times_.reserve(slots_.size());
+    : setup_(setup), slots_(setup.sizes.ticket_slots), datagrams_(slots_.size()), reviewed_(now) {
+  in_use_.reserve(slots_.size());
   if (setup_.state.admission_offset != 0) return;
   const int64_t start = (wall - kAdmissionOrigin) / 1ms / (kAdmissionUnit / 1ms);
   setup_.state.admission_offset = std::clamp(start, kEarliestStart, kLatestStart) - units(now);
@@ -46,39 +48,60 @@ void Seniority::witness(const wire::Credential& ticket, Instant now) {
   std::atomic<Slot>& slot = slots_[hash % slots_.size()];
   const Slot held = slot.load(std::memory_order_relaxed);
   if (ticket.admitted <= held.admitted || held.in_use_until < admission_time(now)) {
+    datagrams_[hash % slots_.size()].fetch_add(1, std::memory_order_relaxed);
     slot.store({ticket.admitted, admission_time(now + kInUseFor)}, std::memory_order_relaxed);
   }
 }
 
 void Seniority::review(Instant now) {
-  if (now < review_at_.load(std::memory_order_relaxed)) return;
+  if (now < reviewed_.load(std::memory_order_relaxed) + kReviewEvery) return;
   const std::unique_lock lock(reviewing_, std::try_to_lock);
   if (!lock) return;
-  review_at_ = now + kReviewEvery;
-  times_.clear();
+  in_use_.clear();
   const uint32_t time = admission_time(now);
-  for (const std::atomic<Slot>& slot : slots_) {
-    const Slot held = slot.load(std::memory_order_relaxed);
-    if (held.in_use_until >= time) times_.push_back(held.admitted);
+  for (size_t i = 0; i < slots_.size(); ++i) {
+    const Slot held = slots_[i].load(std::memory_order_relaxed);
+    if (held.in_use_until >= time) in_use_.push_back({held.admitted, datagrams_[i].exchange(0)});
   }
+  draw_cohorts();
+  limit_first_queues(std::max(now - reviewed_.exchange(now), kReviewEvery), now);
+}
 
+// Those who are put out lose datagrams in the lower queues and seem quieter, so they stay out a
+// while.
+void Seniority::limit_first_queues(Duration span, Instant now) {
+  if (now >= swamping_until_) swamping_from_ = UINT32_MAX;
+  const double most = kMostDatagramsPerS * to_seconds(span);
+  double sum = 0;
+  const auto too_many = [&](const InUse& ticket) { return (sum += ticket.datagrams) > most; };
+  if (std::ranges::any_of(in_use_, too_many)) {
+    sum = 0;
+    std::ranges::sort(in_use_);
+    swamping_from_ = std::min(swamping_from_, std::ranges::find_if(in_use_, too_many)->admitted);
+    swamping_until_ = now + kInUseFor;
+  }
+  setup_.state.gate_senior_before =
+      std::min(swamping_from_, setup_.state.cohorts.ends.front().load());
+}
+
+void Seniority::draw_cohorts() {
   const auto slots = static_cast<double>(slots_.size());
   const auto block_bytes = std::max(setup_.cache.volume().largest_bytes, kUsualBlockBytes);
   const double relays = 1 + setup_.state.peers_heard;
   double tickets =
       std::min(relays * (1.0 * kSeniorsTime / setup_.port.time_for(block_bytes)), slots / 2);
-  auto sorted_to = times_.begin();
+  auto sorted_to = in_use_.begin();
   for (std::atomic<uint32_t>& end : setup_.state.cohorts.ends) {
     // So many tickets fill this many slots.
     const double filled = std::ceil(-slots * std::expm1(-tickets / slots));
     tickets *= kCohortGrowth;
-    if (filled >= static_cast<double>(times_.size())) {
+    if (filled >= static_cast<double>(in_use_.size())) {
       end = UINT32_MAX;
       continue;
     }
-    const auto next = times_.begin() + static_cast<ptrdiff_t>(filled);
-    std::nth_element(std::exchange(sorted_to, next), next, times_.end());
-    end = *next;
+    const auto next = in_use_.begin() + static_cast<ptrdiff_t>(filled);
+    std::nth_element(std::exchange(sorted_to, next), next, in_use_.end());
+    end = next->admitted;
   }
 }
 

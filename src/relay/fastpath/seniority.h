@@ -2,7 +2,8 @@
 //
 // The oldest tickets, as many as the relays can send a whole block to in 3 s, are
 // senior. They are equal, so that their slow links can start first. Each later cohort holds an
-// eighth more tickets than all before it, and waits behind them.
+// eighth more tickets than all before it, and waits behind them. The gate's first queues take
+// the seniors, oldest first, as far as those queues' readers can keep up with them.
 //
 // Nothing is learnt from how or when a crowd came. A ticket carries its age, and the count is of
 // the last 15 s, so a restart loses nothing. Any number of threads may call it at once.
@@ -36,11 +37,22 @@ class Seniority {
     uint32_t in_use_until;
   };
 
+  struct InUse {
+    uint32_t admitted;
+    uint32_t datagrams;  // since the last review
+    auto operator<=>(const InUse&) const = default;
+  };
+  void draw_cohorts();
+  void limit_first_queues(Duration span, Instant now);
+
   Setup setup_;
   std::vector<std::atomic<Slot>> slots_;
-  std::atomic<Instant> review_at_{kLongAgo};
+  std::vector<std::atomic<uint32_t>> datagrams_;  // of each slot's ticket
+  std::atomic<Instant> reviewed_;
   std::mutex reviewing_;
-  std::vector<uint32_t> times_;  // only during a review
+  std::vector<InUse> in_use_;  // as of the last review
+  uint32_t swamping_from_ = UINT32_MAX;
+  Instant swamping_until_ = kLongAgo;
 };
 
 }  // namespace tessera::fastpath

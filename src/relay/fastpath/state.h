@@ -78,6 +78,8 @@ struct State {
   // The admission clock less the monotonic clock, in quarter seconds. 0: not set yet.
   std::atomic<int64_t> admission_offset{0};
   Cohorts cohorts;
+  // Tickets admitted before this time have the gate's first queues.
+  std::atomic<uint32_t> gate_senior_before{UINT32_MAX};
   // From the slow path.
   std::atomic<uint32_t> peers_heard{0};
   // For the slow path to tell the peers. What finds it full is not told.

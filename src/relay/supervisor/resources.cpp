@@ -117,7 +117,7 @@ std::array<int, gate::kQueues> Resources::bind_client_address(const wire::Endpoi
 
 void Resources::exchange_with_gate() {
   if (!gate_) return;
-  gate_->set_senior_before(shared().fast.cohorts.ends.front());
+  gate_->set_senior_before(shared().fast.gate_senior_before);
   for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
     const auto verdict = static_cast<fastpath::Verdict>(i);
     shared().gate.add(verdict, gate_->count(verdict) - shared().gate[verdict]);

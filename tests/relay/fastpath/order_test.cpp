@@ -73,7 +73,7 @@ TEST_F(Ordering, CohortsFollowTheCountOfOlderTicketsInUse) {
   Seniority seniority({*keyring, cache, port, state, order, sizes}, now, kWall);
   const auto poll_from = [&](uint32_t first) {
     for (uint32_t i = first; i <= 30'000; ++i) seniority.witness({.id = i, .admitted = i}, now);
-    seniority.review(now);
+    seniority.review(now += Seniority::kReviewEvery);
   };
   poll_from(1);
   EXPECT_NEAR(state.cohorts.ends[0], 1000, 20);
@@ -85,6 +85,24 @@ TEST_F(Ordering, CohortsFollowTheCountOfOlderTicketsInUse) {
   state.peers_heard = 7;
   poll_from(10'001);
   EXPECT_NEAR(state.cohorts.ends[0], 18'000, 200);
+}
+
+TEST_F(Ordering, SeniorsWhoSwampTheRelayLeaveTheGatesFirstQueuesToTheirElders) {
+  Seniority seniority({*keyring, cache, port, state, order, sizes}, now, kWall);
+  const auto boundary_after = [&](Duration span, uint32_t crowds_datagrams_per_review) {
+    for (const Instant end = now + span; now < end;
+         seniority.review(now += Seniority::kReviewEvery)) {
+      for (uint32_t i = 1; i <= 400; ++i) seniority.witness({.id = i, .admitted = 10}, now);
+      for (uint32_t i = 0; i < crowds_datagrams_per_review; ++i) {
+        seniority.witness({.id = 1000 + i % 400, .admitted = 20}, now);
+      }
+    }
+    return state.gate_senior_before.load();
+  };
+  EXPECT_EQ(boundary_after(1s, 12'000), UINT32_MAX);
+  EXPECT_EQ(boundary_after(250ms, 40'000), 20);
+  EXPECT_EQ(boundary_after(10s, 400), 20);
+  EXPECT_EQ(boundary_after(6s, 400), UINT32_MAX);
 }
 
 }  // namespace
