@@ -1,11 +1,17 @@
 // bcoin as the validator of a ledger with its own rules.
 #include "bcoin/node.h"
+#include "miner/assembly.h"
 #include "validator/rpc_validator.h"
 
 namespace tessera::e2e {
 namespace {
 
 using Kind = store::Verdict::Kind;
+
+std::string validator_table(const Node& node) {
+  return fmt::format("[validator]\nurl = {:?}\ncredentials_file = {:?}\n", node.settings().url,
+                     node.settings().credentials_file.string());
+}
 
 class NodeAsValidator : public Rig {
  protected:
@@ -49,8 +55,7 @@ TEST_F(NodeAsValidator, ALoserIsWithheldUntilTheNodeHasValidatedIt) {
 }
 
 TEST_F(NodeAsValidator, RelaysServeWhatItValidatedAndFollowItsReorganisation) {
-  start_relays(fmt::format("[validator]\nurl = {:?}\ncredentials_file = {:?}\n",
-                           node.settings().url, node.settings().credentials_file.string()));
+  start_relays(validator_table(node));
   ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
   const Process follower(client("follow", {"--block-events"}));
   const auto exit_code = [&](const miner::Mined& mined, const std::string& timeout) {
@@ -68,6 +73,39 @@ TEST_F(NodeAsValidator, RelaysServeWhatItValidatedAndFollowItsReorganisation) {
   for (const auto& unserved : {forged, forged_loser}) {
     EXPECT_THAT(follower.out(), testing::Not(testing::HasSubstr(unserved.hash.hex())));
   }
+}
+
+TEST_F(NodeAsValidator, ABodyStrippedOfItsWitnessesDoesNotCondemnItsBlock) {
+  start_relays(validator_table(node));
+  ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
+  const miner::Mined whole = child_of(fork);
+  Bytes stripped(whole.bytes.begin(), whole.bytes.begin() + whole.block->transactions()[0].offset);
+  for (const ledger::BlockTx& tx : whole.block->transactions()) {
+    ledger::TxFields fields = ledger::fields_of(whole.block->bytes(tx));
+    for (ledger::TxInput& input : fields.inputs) input.witness = {};
+    append(stripped, encode(fields));
+  }
+  EXPECT_THAT(submit({stripped}, {"--timeout", "60"}), Exits(1, "bad-witness-"));
+  EXPECT_THAT(submit({whole.bytes}, {"--timeout", "60"}), Succeeds());
+}
+
+TEST_F(Rig, BeforeSegwitACommitmentIsPlainDataAndTheBlockReachesClients) {
+  const Node node;
+  start_relays(validator_table(node));
+  const Bytes block = miner::assemble(
+      {.header = {.version = 4,
+                  .parent = kRegtest.genesis.hash(),
+                  .time = kStartTime,
+                  .bits = kRegtest.pow_limit_bits},
+       .coinbase = {.inputs = {{.at = {.index = UINT32_MAX}}},
+                    .outputs = {{0, from_hex("6a24aa21a9ed" + std::string(64, '7')).value()}},
+                    .input_script = {0x51, 0}}});
+  ASSERT_THAT(submit({block}, {"--timeout", "60"}), Succeeds());
+  stop_relays();
+  start_relays();
+  const Follower follower(files_.roster_file());
+  EXPECT_TRUE(
+      follower.reaches({.hash = Reader(block).get<ledger::Header>().hash(), .bytes = block}));
 }
 
 }  // namespace

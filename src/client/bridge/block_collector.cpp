@@ -72,7 +72,8 @@ void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
 }
 
 void BlockCollector::on_block(Bytes bytes, Instant now) {
-  const ledger::ParsedBlock parsed = ledger::parse_block(std::move(bytes));
+  const ledger::ParsedBlock parsed =
+      ledger::parse_block(std::move(bytes), {}, relays_.params().witness_time);
   if (!parsed.block) {
     throw Hangup(fmt::format("it sent a bad block: {}", to_string(parsed.fault)));
   }

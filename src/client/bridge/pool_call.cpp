@@ -89,7 +89,11 @@ std::optional<json> parse_around_block(std::string_view body, std::string_view& 
 }
 
 void read_block(PoolCall& call, std::string_view hex, const ledger::ChainParams& chain) {
-  ledger::ParsedBlock parsed = ledger::parse_block(from_hex(hex).value_or(Bytes{}));
+  // Unless the roster says that BIP141 is still to come, a missing nonce is the pool's omission.
+  const uint32_t witness_time =
+      chain.witness_time == ledger::kNoWitnessTime ? 0 : chain.witness_time;
+  ledger::ParsedBlock parsed =
+      ledger::parse_block(from_hex(hex).value_or(Bytes{}), {}, witness_time);
   if (parsed.fault == BodyFault::wrong_witness_commitment) {
     parsed = ledger::parse_block(with_witness_nonce(parsed.refused));
   }

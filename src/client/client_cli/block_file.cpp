@@ -47,7 +47,7 @@ BlockFile decode_block(Bytes content, const std::string& name, const ledger::Cha
   if (content.empty()) throw InputError("{} is empty", name);
 
   const size_t size = content.size();
-  ledger::ParsedBlock parsed = ledger::parse_block(std::move(content));
+  ledger::ParsedBlock parsed = ledger::parse_block(std::move(content), {}, chain.witness_time);
   if (parsed.fault == ledger::BodyFault::malformed) {
     throw InputError(
         "{} is not a block: its {} bytes are not one header and its transactions. A file holds "

@@ -165,7 +165,7 @@ class Runner::Impl : public Reporter {
   const std::unique_ptr<State> state_;
   Sockets sockets_;
   transfer::Mempool mempool_;
-  transfer::Assembler assembler_{&mempool_};
+  transfer::Assembler assembler_{&mempool_, options_.roster->chain.witness_time};
   std::deque<ledger::BlockPtr> recent_blocks_;
   SubmitQueue submissions_;
   client::Client client_;

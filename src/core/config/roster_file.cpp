@@ -29,6 +29,7 @@ void for_each_chain_number(Visit visit) {
   visit("retarget_interval", &ChainParams::retarget_interval, 0U, kAny);
   visit("max_future_s", &ChainParams::max_future_s, 0U, kAny);
   visit("min_version", &ChainParams::min_version, 1, std::numeric_limits<int32_t>::max());
+  visit("witness_time", &ChainParams::witness_time, 0U, kAny);
   visit("first_reward", &ChainParams::first_reward, ledger::Amount{0}, ledger::kMaxMoney);
   visit("halving_interval", &ChainParams::halving_interval, 0U, kAny);
   visit("maturity", &ChainParams::maturity, 0U, kAny);

@@ -68,15 +68,15 @@ std::string_view to_string(BodyFault fault) {
   return "unknown fault";
 }
 
-ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely) {
+ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely, uint32_t witness_time) {
   Block block(std::move(bytes));
-  if (const BodyFault fault = block.read(likely); fault != BodyFault::none) {
+  if (const BodyFault fault = block.read(likely, witness_time); fault != BodyFault::none) {
     return {nullptr, fault, std::move(block.bytes_)};
   }
   return {std::make_shared<const Block>(std::move(block))};
 }
 
-BodyFault Block::read(std::span<const TxPtr> likely) {
+BodyFault Block::read(std::span<const TxPtr> likely, uint32_t witness_time) {
   Reader reader(bytes_);
   header_ = reader.get<Header>();
   hash_ = header_.hash();
@@ -117,7 +117,7 @@ BodyFault Block::read(std::span<const TxPtr> likely) {
         return merkle_root(txids);
       });
   for (const size_t index : unknown) transactions_[index].wtxid = sha256d(encodings[index].whole);
-  const BodyFault witness_fault = check_witnesses(first);
+  const BodyFault witness_fault = check_witnesses(first, witness_time);
   const MerkleRoot merkle = hashing.get();
   for (size_t index = 0; index < count; ++index) transactions_[index].txid = txids[index];
 
@@ -125,9 +125,11 @@ BodyFault Block::read(std::span<const TxPtr> likely) {
   return tree_fault != BodyFault::none ? tree_fault : witness_fault;
 }
 
-BodyFault Block::check_witnesses(const TxFields& first) const {
+BodyFault Block::check_witnesses(const TxFields& first, uint32_t witness_time) {
   const std::optional<Hash> commitment = find_commitment(first);
   if (!commitment) return witness_bytes_ == 0 ? BodyFault::none : BodyFault::uncommitted_witness;
+  has_commitment_ = true;
+  if (witness_bytes_ == 0 && header_.time < witness_time) return BodyFault::none;
   Reader witness(first.inputs[0].witness);
   const uint64_t items = witness.compact_size();
   const ByteView nonce = read_sized(witness);

@@ -3,6 +3,8 @@
 // Anyone can pair a true header with other bytes, so a BodyFault says something about the bytes
 // and their sender, never about the block hash. Conversely, whatever is wrong with a Block is
 // wrong with its hash for good. Neither work nor size nor any spending rule is checked here.
+//
+// The one exception is a ledger on which BIP141 may not be in force yet: see witnesses_in_doubt().
 #pragma once
 
 #include "ledger/transaction.h"
@@ -37,8 +39,8 @@ struct ParsedBlock {
 };
 // Uses a second thread if there is much to hash. `likely` has, by position in the block, a guess or
 // null. A transaction with the very bytes of its guess is not hashed again; a wrong guess does no
-// harm.
-ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely = {});
+// harm. A block from before `witness_time` may have a commitment and no witnesses.
+ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely = {}, uint32_t witness_time = 0);
 
 class Block {
  public:
@@ -50,19 +52,27 @@ class Block {
   ByteView bytes(const BlockTx& tx) const { return bytes().subspan(tx.offset, tx.size); }
   // Bytes outside witnesses count four times (BIP141).
   uint64_t weight() const { return 4 * uint64_t{bytes_.size()} - 3 * witness_bytes_; }
+  // It has a commitment and no witnesses: valid before BIP141, and stripped of them afterwards.
+  bool lacks_witnesses() const { return has_commitment_ && witness_bytes_ == 0; }
+  // The same, or it has only the nonce, which anyone could have added to such a block.
+  bool witnesses_in_doubt() const { return has_commitment_ && witness_bytes_ <= kNonceBytes; }
 
  private:
-  friend ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely);
+  friend ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely, uint32_t witness_time);
   explicit Block(Bytes bytes) : bytes_(std::move(bytes)) {}
 
-  BodyFault read(std::span<const TxPtr> likely);
-  BodyFault check_witnesses(const TxFields& first) const;
+  // With its marker, flag, count and length.
+  static constexpr uint64_t kNonceBytes = 4 + sizeof(Hash);
+
+  BodyFault read(std::span<const TxPtr> likely, uint32_t witness_time);
+  BodyFault check_witnesses(const TxFields& first, uint32_t witness_time);
 
   Bytes bytes_;
   Header header_;
   Hash hash_;
   std::vector<BlockTx> transactions_;
   uint64_t witness_bytes_ = 0;
+  bool has_commitment_ = false;
 };
 
 }  // namespace tessera::ledger

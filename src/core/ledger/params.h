@@ -9,6 +9,8 @@ using Amount = int64_t;  // In hundred-millionths of a coin.
 inline constexpr Amount kCoin = 100'000'000;
 inline constexpr Amount kMaxMoney = 21'000'000 * kCoin;
 
+inline constexpr uint32_t kNoWitnessTime = UINT32_MAX;
+
 struct ChainParams {
   std::string name;
   Header genesis;
@@ -19,6 +21,9 @@ struct ChainParams {
   Height retarget_interval = 0;  // 0: the target never changes.
   uint32_t max_future_s = 2 * 60 * 60;
   int32_t min_version = 4;
+  // BIP141 is in force for any block of this time or later. For an earlier one, only a node can
+  // say.
+  uint32_t witness_time = 0;
   Amount first_reward = 0;
   Height halving_interval = 0;  // 0: the reward never halves.
   Height maturity = 0;          // Blocks until a reward can be spent.

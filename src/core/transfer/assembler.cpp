@@ -97,7 +97,13 @@ ledger::ParsedBlock Assembler::finish(const wire::BlockInfo& info, PartBuffer& b
   if (Reader(body.bytes()).get<ledger::Header>() != info.header) {
     return {nullptr, ledger::BodyFault::malformed};
   }
-  return body.parse();
+  ledger::ParsedBlock parsed = body.parse();
+  if (parsed.fault != ledger::BodyFault::wrong_witness_commitment ||
+      info.header.time >= witness_time_) {
+    return parsed;
+  }
+  const ByteView bytes = body.bytes();
+  return ledger::parse_block(Bytes(bytes.begin(), bytes.end()), body.filled_from, witness_time_);
 }
 
 std::optional<wire::Announcement> Assembler::verify_announcement(ByteView signed_announcement,

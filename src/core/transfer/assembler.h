@@ -29,8 +29,9 @@ class PartBuffer {
 // This class does every step itself, in memory of its own.
 class Assembler {
  public:
-  // Without a mempool, sketches are of no use.
-  explicit Assembler(const Mempool* mempool = nullptr) : mempool_(mempool) {}
+  // Without a mempool, sketches are of no use. `witness_time` is the chain's.
+  explicit Assembler(const Mempool* mempool = nullptr, uint32_t witness_time = 0)
+      : mempool_(mempool), witness_time_(witness_time) {}
   virtual ~Assembler() = default;
 
   virtual bool knows_transactions() const { return mempool_ != nullptr && !mempool_->empty(); }
@@ -52,6 +53,7 @@ class Assembler {
 
  private:
   const Mempool* mempool_;
+  uint32_t witness_time_;
 };
 
 }  // namespace tessera::transfer

@@ -44,6 +44,9 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
   }
   if (const std::string* reason = quarantine_.verdict_on(hash))
     return Answer{State::rejected, *reason};
+  if (const std::string* reason = quarantine_.verdict_on_body(info)) {
+    return Answer{State::rejected, *reason};
+  }
   if (const Quarantine::Item* item = quarantine_.find(hash)) {
     return Answer{item->waits_because.empty() ? State::received : State::deferred,
                   item->waits_because};

@@ -44,6 +44,14 @@ const std::string* Quarantine::verdict_on(const Hash& hash) const {
 }
 
 // Higher blocks do not count, or offered ones that wait for this very block would hold it up.
+const std::string* Quarantine::verdict_on_body(const wire::BlockInfo& info) const {
+  for (const auto& [wrong, reason] : wrong_bodies_) {
+    // Not by the digests, which an offerer may misstate.
+    if (wrong.header == info.header && wrong.body_bytes == info.body_bytes) return &reason;
+  }
+  return nullptr;
+}
+
 bool Quarantine::has_room_for(const Entry& entry) const {
   if (inventory_.validated(*entry.parent)) return true;
   if (entry.height >= inventory_.tip().height + kMostItems / kCatchUpShare) return false;
@@ -187,6 +195,11 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
   Arrival arrival = item.arrival;
   erase(found);
   if (outcome.kind == store::Outcome::Kind::invalid) return condemn(entry.hash, outcome.reason);
+  if (outcome.kind == store::Outcome::Kind::wrong_body) {
+    wrong_bodies_.push_back({arrival.prepared->info(), outcome.reason});
+    context_.count("bad_bodies");
+    return owner_.on_lost(entry.hash);
+  }
 
   for (auto& [hash, other] : items_) {
     if (parent_of(other) != entry.hash) continue;

@@ -6,6 +6,7 @@
 // Memory is bounded: blocks that wait for a parent or the clock give way first, oldest first.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <deque>
 
 #include "slowpath/floor.h"
@@ -45,6 +46,8 @@ class Quarantine {
   const Item* next_in_line() const;
   // Why the block is invalid, if it is known to be.
   const std::string* verdict_on(const ledger::Hash& hash) const;
+  // Why this body is, if a validator has refused it and not its hash.
+  const std::string* verdict_on_body(const wire::BlockInfo& info) const;
   void condemn(const ledger::Hash& hash, const std::string& reason);
   bool has_room_for(const ledger::Entry& entry) const;
   // Whether it has every block of a branch with more work than the tip.
@@ -75,6 +78,7 @@ class Quarantine {
   Instant due_ = kNever;
   std::map<ledger::Hash, std::string> verdicts_;
   std::deque<ledger::Hash> verdict_order_;
+  boost::circular_buffer<std::pair<wire::BlockInfo, std::string>> wrong_bodies_{64};
   std::string held_back_because_;
 };
 

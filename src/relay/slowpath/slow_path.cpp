@@ -68,7 +68,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Inventory inventory_;
   Floor floor_{context_};
   transfer::Mempool mempool_;
-  transfer::Assembler assembler_{&mempool_};
+  transfer::Assembler assembler_{&mempool_,
+                                 context_.has_validator ? context_.roster().chain.witness_time : 0};
   transfer::Fetcher fetcher_{assembler_, *this, true};
   transfer::Tracker tracker_{inventory_.tree(), fetcher_, *this, true};
   transfer::Dispatcher to_peers_{context_.port.rate(), &context_.port};

@@ -58,7 +58,8 @@ struct Setup {
   wire::Outbox& clients;  // Path::local indexes the relay's client addresses
   wire::Outbox& mesh;     // Path::local indexes its mesh addresses
   Host& host;
-  uint64_t seed = 0;  // new at every start
+  uint64_t seed = 0;           // new at every start
+  bool has_validator = false;  // The built-in rules have BIP141 in force from the start.
 };
 
 struct Report {

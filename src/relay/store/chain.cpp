@@ -26,6 +26,9 @@ Outcome unavailable(std::string reason) {
 std::optional<Outcome> refusal_of(const Verdict& verdict) {
   if (verdict.kind == Verdict::Kind::valid) return std::nullopt;
   if (verdict.kind == Verdict::Kind::invalid) return invalid(verdict.reason);
+  if (verdict.kind == Verdict::Kind::wrong_body) {
+    return Outcome{.kind = Outcome::Kind::wrong_body, .reason = verdict.reason};
+  }
   Outcome outcome = unavailable(verdict.reason);
   outcome.inconclusive = verdict.kind == Verdict::Kind::inconclusive;
   return outcome;
@@ -49,6 +52,9 @@ class Chain::Impl {
 
   Outcome accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state) {
     if (const Entry* entry = held.find(block->hash())) {
+      if (options.validator && block->witnesses_in_doubt()) {
+        if (auto refusal = refusal_of(options.validator->verdict(*block))) return *refusal;
+      }
       // The hash fixes every byte, so a new copy of a damaged block is as valid as the old was.
       if (held.is_damaged(entry->hash)) {
         log.begin_block(block->bytes());

@@ -79,6 +79,7 @@ struct Outcome {
   enum class Kind : uint8_t {
     accepted,
     invalid,      // For good.
+    wrong_body,   // Only these bytes are, by an external validator's word.
     unavailable,  // Nothing changed; try again later.
   };
   Kind kind = Kind::unavailable;

@@ -53,8 +53,9 @@ std::optional<uint32_t> HeldBlocks::oldest_segment() const {
 ledger::BlockPtr HeldBlocks::read_block(const Entry* entry) const {
   const std::optional<Place> place = place_of(entry->hash);
   if (!place) return nullptr;
-  ledger::BlockPtr block =
-      ledger::parse_block(log_.read_body(place->newest).value_or(Bytes{})).block;
+  ledger::BlockPtr block = ledger::parse_block(log_.read_body(place->newest).value_or(Bytes{}), {},
+                                               ledger::kNoWitnessTime)
+                               .block;
   if (block && block->hash() == entry->hash) return block;
 
   // It may have been pruned or stored again meanwhile.

@@ -9,6 +9,7 @@ struct Verdict {
   enum class Kind : uint8_t {
     valid,
     invalid,
+    wrong_body,    // These bytes are invalid, but others with the same hash may not be.
     unavailable,   // No answer; ask again later.
     inconclusive,  // Answered without validating in full, as for the loser of a race.
   };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "validator/node_words.h"
+
 namespace tessera::validator {
 namespace {
 
@@ -11,24 +13,16 @@ using nlohmann::json;
 using store::Verdict;
 using Kind = Verdict::Kind;
 
-// Bitcoin Core's error codes.
 constexpr int64_t kMiscellaneous = -1;  // bcoin uses it for "not found"
 constexpr int64_t kNotFound = -5;
 constexpr int64_t kOutOfRange = -8;
 constexpr int64_t kUndecodable = -22;
+constexpr int64_t kInternal = -32603;  // btcd's for the header of a side block
 
 constexpr size_t kMaxRemembered = 4096;
 constexpr size_t kMaxReasonBytes = 200;
 
-// Answers to `submitblock` that say nothing about the block.
-constexpr std::array<std::string_view, 3> kTaken{"duplicate", "inconclusive",
-                                                 "duplicate-inconclusive"};
-// bcoin says "bad-prevblk" for a parent that it lacks.
-constexpr std::array<std::string_view, 2> kParentMissing{"prev-blk-not-found", "bad-prevblk"};
-
-bool is_one_of(std::string_view text, std::span<const std::string_view> choices) {
-  return std::ranges::find(choices, text) != choices.end();
-}
+constexpr std::string_view kRejected = "rejected: ";
 
 // Reasons travel to submitters and into logs.
 std::string printable(std::string_view text) {
@@ -37,25 +31,30 @@ std::string printable(std::string_view text) {
   return result;
 }
 
-Verdict rejected(std::string_view reason) {
-  return {Kind::invalid, "the validating node rejects it: " + printable(reason)};
-}
-
-// What the node said to `submitblock`. Empty for null.
-std::string reason_in(const rpc::Answer& answer) {
-  constexpr std::string_view kPrefix = "rejected: ";  // bcoin's
-  const auto reason = answer.result.is_null() ? "" : answer.result.get<std::string>();
-  return reason.starts_with(kPrefix) ? reason.substr(kPrefix.size()) : reason;
+Verdict rejected(const ledger::Block& block, std::string_view reason, bool for_witnesses = false) {
+  return {for_witnesses || block.lacks_witnesses() ? Kind::wrong_body : Kind::invalid,
+          "the validating node rejects it: " + printable(reason)};
 }
 
 // Nothing for the errors that mean "there is no such thing".
-std::optional<json> look_up(const rpc::JsonRpc& node, std::string_view method, json params) {
-  rpc::Answer answer = node.call(method, std::move(params));
+std::optional<json> result_of(rpc::Answer answer, std::string_view method) {
   if (!answer.error) return std::move(answer.result);
   const int64_t code = answer.error->code;
   if (code == kNotFound || code == kOutOfRange || code == kMiscellaneous) return std::nullopt;
   throw rpc::NoAnswer(
       fmt::format("the validating node fails {}: {}", method, printable(answer.error->message)));
+}
+
+std::optional<json> look_up(const rpc::JsonRpc& node, std::string_view method, json params) {
+  return result_of(node.call(method, std::move(params)), method);
+}
+
+// Empty if no branch ends there.
+std::string status_as_tip(const rpc::JsonRpc& node, const std::string& hash) {
+  for (const json& tip : look_up(node, "getchaintips", json::array()).value_or(json::array())) {
+    if (tip.at("hash") == hash) return tip.at("status");
+  }
+  return "";
 }
 
 }  // namespace
@@ -64,17 +63,19 @@ RpcValidator::RpcValidator(const settings::ValidatorSettings& settings, Duration
     : node_(settings.url, settings.credentials_file, timeout) {}
 
 Verdict RpcValidator::verdict(const ledger::Block& block) try {
-  std::optional<Verdict> verdict;
-  if (inconclusive_.contains(block.hash())) verdict = standing(block.hash());
-  if (!verdict) verdict = submit(block);
-  if (!verdict) verdict = standing(block.hash());
-  inconclusive_.erase(block.hash());
-  if (!verdict) return verdict_on_dropped(block);
-  if (verdict->kind == Kind::inconclusive) {
-    if (inconclusive_.size() == kMaxRemembered) inconclusive_.clear();
-    inconclusive_.insert(block.hash());
+  Place place = on_side_branches_.contains(block.hash()) ? place_of(block.hash()) : Place::unknown;
+  std::string words;
+  if (place == Place::unknown) {
+    words = submit(block);
+    place = place_of(block.hash());
   }
-  return *verdict;
+  Verdict verdict = judge(block, words, place);
+  on_side_branches_.erase(block.hash());
+  if (verdict.kind == Kind::inconclusive && place == Place::side_branch) {
+    if (on_side_branches_.size() == kMaxRemembered) on_side_branches_.clear();
+    on_side_branches_.insert(block.hash());
+  }
+  return verdict;
 } catch (const rpc::NoAnswer& error) {
   return {Kind::unavailable, error.what()};
 } catch (const json::exception& error) {
@@ -82,57 +83,88 @@ Verdict RpcValidator::verdict(const ledger::Block& block) try {
           "the validating node's answer has an unexpected form: " + printable(error.what())};
 }
 
+std::string RpcValidator::submit(const ledger::Block& block) const {
+  const rpc::Answer answer = node_.call("submitblock", json::array({to_hex(block.bytes())}));
+  if (!answer.error) return answer.result.is_null() ? "" : answer.result.get<std::string>();
+  if (answer.error->code == kUndecodable) return "bad-encoding: " + answer.error->message;
+  throw rpc::NoAnswer("the validating node fails submitblock: " + printable(answer.error->message));
+}
+
+RpcValidator::Place RpcValidator::place_of(const ledger::Hash& block) const {
+  const std::string hash = block.hex();
+  rpc::Answer answer = node_.call("getblockheader", json::array({hash}));
+  bool reports_validation = false;
+  if (!answer.error || answer.error->code != kInternal) {
+    const std::optional<json> header = result_of(std::move(answer), "getblockheader");
+    if (!header) return Place::unknown;
+    // Not by "confirmations": bcoin counts them for side blocks too.
+    const auto height = header->at("height").get<ledger::Height>();
+    if (look_up(node_, "getblockhash", json::array({height})) == json(hash))
+      return Place::validated;
+    // Only Core answers so. btcd calls any side block that it has stored a "valid-fork".
+    reports_validation = header->value("confirmations", 0) == -1;
+  }
+  const std::string status = status_as_tip(node_, hash);
+  if (status == "invalid") return Place::invalid;
+  return status == "valid-fork" && reports_validation ? Place::validated : Place::side_branch;
+}
+
+std::optional<bool> RpcValidator::is_tip(const ledger::Hash& block) const {
+  if (status_as_tip(node_, block.hex()) == "active") return true;
+  return place_of(block) == Place::validated ? std::optional(false) : std::nullopt;
+}
+
+Verdict RpcValidator::judge(const ledger::Block& block, std::string_view words, Place place) const {
+  const bool prefixed = words.starts_with(kRejected);
+  if (prefixed) words.remove_prefix(kRejected.size());
+  const Meaning meaning = meaning_of(words);
+  if (meaning == Meaning::witness_fault) return rejected(block, words, true);
+  if (place == Place::validated) return compare_bytes(block);
+  if (meaning == Meaning::fault) return rejected(block, words);
+  if (place == Place::invalid) {
+    return rejected(block, meaning == Meaning::taken ? "its branch is invalid" : words);
+  }
+  switch (meaning) {
+    case Meaning::parent_missing:
+      return {Kind::unavailable,
+              "the validating node lacks the block's parent: it is behind, or on another chain"};
+    case Meaning::too_early:
+      return {Kind::unavailable, "the block is too early by the validating node's clock"};
+    case Meaning::taken:
+      if (place == Place::side_branch) {
+        return {Kind::inconclusive,
+                "the validating node holds it on a side branch and has not validated it in full"};
+      }
+      if (prefixed && words == "duplicate" && was_discarded(block)) {
+        return rejected(block, "it has judged it before, and discarded it");
+      }
+      return {Kind::unavailable, "the validating node has not kept the block"};
+    default:
+      break;
+  }
+  // A block on the node's tip that is not its tip now has failed itself, before any descendant.
+  const std::optional<bool> on_tip = is_tip(block.header().parent);
+  if (meaning == Meaning::fault_in_prose && on_tip == true) return rejected(block, words);
+  // Once the node has gone on without it, the block holds nothing up.
+  return {on_tip == false ? Kind::inconclusive : Kind::unavailable,
+          "the validating node has not accepted it: " + printable(words)};
+}
+
+// A node may add a missing nonce to what it is sent, or may have had another body first.
+Verdict RpcValidator::compare_bytes(const ledger::Block& block) const {
+  if (!block.witnesses_in_doubt()) return {Kind::valid};
+  const auto copy = look_up(node_, "getblock", json::array({block.hash().hex(), 0}));
+  if (!copy) return {Kind::unavailable, "the validating node cannot show its copy of the block"};
+  if (copy->get<std::string>() == to_hex(block.bytes())) return {Kind::valid};
+  return {Kind::wrong_body, "the validating node holds this block with other witnesses"};
+}
+
 // bcoin gives its reason for a rejection once, perhaps to another peer, and from then on says
 // "duplicate" and keeps nothing. It does the same while it lacks the parent, and any node may lose
 // a block in a restart. So this takes a known parent, and a second try that ends the same way.
-Verdict RpcValidator::verdict_on_dropped(const ledger::Block& block) const {
-  if (look_up(node_, "getblockheader", json::array({block.header().parent.hex()})) &&
-      reason_in(send(block)) == "duplicate" && !standing(block.hash())) {
-    return rejected("it has judged it before, and discarded it");
-  }
-  return {Kind::unavailable, "the validating node has not kept the block"};
-}
-
-rpc::Answer RpcValidator::send(const ledger::Block& block) const {
-  return node_.call("submitblock", json::array({to_hex(block.bytes())}));
-}
-
-std::optional<Verdict> RpcValidator::submit(const ledger::Block& block) const {
-  const rpc::Answer answer = send(block);
-  if (answer.error) {
-    if (answer.error->code == kUndecodable) return rejected(answer.error->message);
-    throw rpc::NoAnswer("the validating node fails submitblock: " +
-                        printable(answer.error->message));
-  }
-  const std::string reason = reason_in(answer);
-  if (reason.empty() || is_one_of(reason, kTaken)) return std::nullopt;
-  if (is_one_of(reason, kParentMissing)) {
-    return Verdict{
-        Kind::unavailable,
-        "the validating node lacks the block's parent: it is behind, or on another chain"};
-  }
-  if (reason == "time-too-new") {
-    return Verdict{Kind::unavailable, "the block is too early by the validating node's clock"};
-  }
-  return rejected(reason);
-}
-
-std::optional<Verdict> RpcValidator::standing(const ledger::Hash& block) const {
-  const std::string hash = block.hex();
-  const auto header = look_up(node_, "getblockheader", json::array({hash}));
-  if (!header) return std::nullopt;
-  // Not "confirmations": bcoin counts them for side blocks too.
-  const auto height = header->at("height").get<ledger::Height>();
-  if (look_up(node_, "getblockhash", json::array({height})) == json(hash)) {
-    return Verdict{Kind::valid};
-  }
-  for (const json& tip : look_up(node_, "getchaintips", json::array()).value_or(json::array())) {
-    if (tip.at("hash") != hash) continue;
-    if (tip.at("status") == "valid-fork") return Verdict{Kind::valid};
-    if (tip.at("status") == "invalid") return rejected("its branch is invalid");
-  }
-  return Verdict{Kind::inconclusive,
-                 "the validating node holds it on a side branch and has not validated it in full"};
+bool RpcValidator::was_discarded(const ledger::Block& block) const {
+  return place_of(block.header().parent) != Place::unknown &&
+         submit(block) == "rejected: duplicate" && place_of(block.hash()) == Place::unknown;
 }
 
 }  // namespace tessera::validator

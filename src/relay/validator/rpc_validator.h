@@ -1,13 +1,14 @@
-// An operator's own full node as a relay's validator.
+// An operator's own full node as a relay's validator. Either verdict takes positive evidence, and
+// all else holds the block back, with the reason.
 //
-// What a node says to `submitblock` never proves a block valid: on a side branch one node answers
-// "inconclusive" and another null, with no signature checked, and a second try gets "duplicate"
-// whatever the block is worth. So a block is valid only when the node then shows it on its active
-// chain, or as the end of a branch that it calls "valid-fork". It is invalid only when the node
-// names a fault that time cannot mend. All else holds the block back, with the reason.
+// Valid: the node shows the block on its active chain, or as the end of a "valid-fork" in Bitcoin
+// Core's sense. What it says to `submitblock` never proves that: on a side branch one node answers
+// "inconclusive" and another null, with no signature checked.
 //
-// A node may add a missing witness nonce to what it is sent, and so accept other bytes than ours.
-// That cannot happen here: a ledger::Block with a commitment always has its nonce.
+// Invalid: the node names a fault in known words (node_words.h), or marks the block's branch so.
+//
+// A node speaks of hashes. Where a hash leaves the witnesses in doubt, the node's copy is read back
+// before these bytes count as valid, and a fault counts only against the bytes.
 #pragma once
 
 #include <unordered_set>
@@ -33,17 +34,21 @@ class RpcValidator : public store::Validator {
   store::Verdict verdict(const ledger::Block& block) override;
 
  private:
-  rpc::Answer send(const ledger::Block& block) const;
-  // Nothing if the node took the block or had it already.
-  std::optional<store::Verdict> submit(const ledger::Block& block) const;
-  // Nothing if the node does not know the block.
-  std::optional<store::Verdict> standing(const ledger::Hash& block) const;
-  // For a block that the node took without complaint, and does not know.
-  store::Verdict verdict_on_dropped(const ledger::Block& block) const;
+  // Where a block stands in the node.
+  enum class Place : uint8_t { unknown, validated, side_branch, invalid };
+
+  // Returns the node's words, which are empty for null.
+  std::string submit(const ledger::Block& block) const;
+  Place place_of(const ledger::Hash& block) const;
+  // Nothing unless the block is on the node's active chain.
+  std::optional<bool> is_tip(const ledger::Hash& block) const;
+  store::Verdict judge(const ledger::Block& block, std::string_view words, Place place) const;
+  store::Verdict compare_bytes(const ledger::Block& block) const;
+  bool was_discarded(const ledger::Block& block) const;
 
   rpc::JsonRpc node_;
-  std::unordered_set<ledger::Hash>
-      inconclusive_;  // The node has these, so they are not sent again.
+  // The node has these, so they are not sent again.
+  std::unordered_set<ledger::Hash> on_side_branches_;
 };
 
 }  // namespace tessera::validator

@@ -1,8 +1,9 @@
-// The validator against a mock that answers as Bitcoin Core does.
+// The validator against a mock that answers as Bitcoin Core or btcd does.
 #include "validator/rpc_validator.h"
 
 #include <mutex>
 
+#include "miner/draft.h"
 #include "monitor/http.h"
 #include "runner/chains.h"
 
@@ -52,13 +53,15 @@ class MockNode {
 class RpcValidatorTest : public testing::Test {
  protected:
   RpcValidatorTest() {
-    node.answer("getblockheader", result({{"height", 1}, {"confirmations", 1}}));
+    node.answer("getblockheader", result({{"height", 1}, {"confirmations", -1}}));
     place("valid-headers");
   }
-  void place(std::string_view status) {
+  void place(std::string_view status, std::string_view parent_status = "valid-headers") {
     node.answer("getblockhash", result(status == "active" ? hash : ledger::Hash{}.hex()));
-    node.answer("getchaintips", result({{{"hash", "other"}, {"status", "valid-fork"}},
-                                        {{"hash", hash}, {"status", status}}}));
+    node.answer("getchaintips",
+                result({{{"hash", "other"}, {"status", "valid-fork"}},
+                        {{"hash", block->header().parent.hex()}, {"status", parent_status}},
+                        {{"hash", hash}, {"status", status}}}));
   }
   store::Verdict verdict_after(monitor::Response submitted) {
     node.answer("submitblock", std::move(submitted));
@@ -71,8 +74,9 @@ class RpcValidatorTest : public testing::Test {
 };
 
 TEST_F(RpcValidatorTest, OnlyTheBlocksPlaceInTheNodeMakesItValid) {
-  for (const json& said : {json(), json("duplicate"), json("inconclusive"),
-                           json("duplicate-inconclusive"), json("rejected: duplicate")}) {
+  for (const json& said :
+       {json(), json("duplicate"), json("inconclusive"), json("duplicate-inconclusive"),
+        json("rejected: duplicate"), json("rejected: already have block 00")}) {
     for (const auto& [status, kind] : {std::pair{"active", Kind::valid},
                                        {"valid-fork", Kind::valid},
                                        {"valid-headers", Kind::inconclusive},
@@ -94,6 +98,65 @@ TEST_F(RpcValidatorTest, ARejectionIsFinalOnlyIfTimeCannotMendIt) {
   for (const char* said : {"time-too-new", "prev-blk-not-found", "rejected: bad-prevblk"}) {
     EXPECT_EQ(verdict_after(result(said)).kind, Kind::unavailable) << said;
   }
+}
+
+TEST_F(RpcValidatorTest, UnknownWordsCondemnNothingUnlessTheNodeMarksTheBlock) {
+  for (const char* said :
+       {"rejected: write 0000.fdb: no space left on device", "rejected", "my-rule",
+        "rejected: block timestamp of 2027 is too far in the future"}) {
+    for (const auto& [status, kind] : {std::pair{"active", Kind::valid},
+                                       {"headers-only", Kind::unavailable},
+                                       {"invalid", Kind::invalid}}) {
+      place(status, "active");
+      EXPECT_EQ(verdict_after(result(said)).kind, kind) << said << status;
+    }
+  }
+}
+
+TEST_F(RpcValidatorTest, BtcdsSideBlocksAreNeitherServedNorCondemned) {
+  for (const monitor::Response& header :
+       {error(-32603, "block is not in the main chain"), result({{"height", 1}})}) {
+    node.answer("getblockheader", header);
+    for (const json& said : {json(), json("duplicate"), json("rejected: already have block 00")}) {
+      place("valid-fork");
+      EXPECT_EQ(verdict_after(result(said)).kind, Kind::inconclusive) << said;
+      place("invalid");
+      EXPECT_EQ(verdict_after(result(said)).kind, Kind::invalid) << said;
+    }
+  }
+  node.answer("getblockheader", error(-5, "Block not found"));
+  EXPECT_EQ(verdict_after(result("rejected: already have block (orphan) 00")).kind,
+            Kind::unavailable);
+}
+
+TEST_F(RpcValidatorTest, AFaultInBtcdsWordsCountsOnlyIfItCannotBeADescendants) {
+  const monitor::Response said = result("rejected: coinbase transaction for block pays 51");
+  node.answer("getblockheader", error(-32603, "block is not in the main chain"));
+  EXPECT_EQ(verdict_after(said).kind, Kind::unavailable);
+  place("valid-fork", "active");
+  EXPECT_EQ(verdict_after(said).kind, Kind::invalid);
+}
+
+TEST_F(RpcValidatorTest, ABodyWithoutItsWitnessesIsJudgedByItsBytesAndNotItsHash) {
+  const miner::Draft coinbase{
+      .inputs = {{}}, .outputs = {{0, from_hex("6a24aa21a9ed" + std::string(64, '0')).value()}}};
+  const ledger::TxPtr tx = ledger::parse_transaction(encode(coinbase.fields()));
+  Bytes bytes;
+  append_plain(bytes, ledger::Header{.merkle_root = tx->txid()});
+  bytes.push_back(1);
+  append(bytes, tx->bytes());
+  EXPECT_EQ(ledger::parse_block(bytes).fault, ledger::BodyFault::wrong_witness_commitment);
+  block = ledger::parse_block(bytes, {}, ledger::kNoWitnessTime).block;
+  ASSERT_NE(block, nullptr);
+  hash = block->hash().hex();
+
+  EXPECT_EQ(verdict_after(result("bad-witness-nonce-size")).kind, Kind::wrong_body);
+  EXPECT_EQ(verdict_after(result("block-script-verify-flag-failed")).kind, Kind::wrong_body);
+  place("active");
+  node.answer("getblock", result(to_hex(bytes) + "00"));
+  EXPECT_EQ(verdict_after(result(nullptr)).kind, Kind::wrong_body);
+  node.answer("getblock", result(to_hex(bytes)));
+  EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::valid);
 }
 
 TEST_F(RpcValidatorTest, NoOtherAnswerDecidesAndEachSaysWhy) {
