@@ -1,1 +1,1 @@
-tessera_library(client tessera_transfer)
+tessera_library(client tessera_neighbours)

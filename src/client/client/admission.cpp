@@ -26,7 +26,7 @@ std::optional<wire::Session> pool_session(const wire::SecretKey& pool,
 }  // namespace
 
 Admission::Admission(const wire::RosterRelay& relay, const std::optional<wire::SecretKey>& pool_key,
-                     const std::optional<wire::Session>& ticket, Entropy& entropy)
+                     const std::optional<wire::Session>& ticket, wire::Entropy& entropy)
     : relay_(relay),
       entropy_(entropy),
       is_pool_(pool_key.has_value()),

@@ -5,7 +5,7 @@
 // there, has changed its key, and still does not answer to it.
 #pragma once
 
-#include "client/entropy.h"
+#include "wire/entropy.h"
 #include "wire/roster.h"
 
 namespace tessera::client {
@@ -13,7 +13,7 @@ namespace tessera::client {
 class Admission {
  public:
   Admission(const wire::RosterRelay& relay, const std::optional<wire::SecretKey>& pool_key,
-            const std::optional<wire::Session>& ticket, Entropy& entropy);
+            const std::optional<wire::Session>& ticket, wire::Entropy& entropy);
 
   const std::optional<wire::Session>& session() const { return session_; }
   // A pool's session with the relay's other key, which the relay may have moved to.
@@ -43,7 +43,7 @@ class Admission {
   };
 
   const wire::RosterRelay& relay_;
-  Entropy& entropy_;
+  wire::Entropy& entropy_;
   bool is_pool_;
   std::optional<wire::Session> session_;
   std::optional<wire::Session> other_;

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "client/catch_up_offers.h"
 #include "client/freshness.h"
+#include "client/neighbour_side.h"
 #include "client/progress.h"
 #include "client/relay_taker.h"
 #include "client/submitter.h"
@@ -30,7 +31,7 @@ ledger::HeaderTree starting_tree(const Options& options) {
 
 Context make_context(const Options& options, wire::Outbox& outbox, transfer::Assembler& assembler,
                      Listener& listener) {
-  Entropy entropy(options.randomness);
+  wire::Entropy entropy(options.randomness);
   const wire::Stamps stamps(entropy.word());
   return {options,
           outbox,
@@ -60,13 +61,14 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_announced(size_t index, const transfer::Tracker::Push& push, Instant now);
   void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
                        Instant now);
-  void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
+  void take_block(const ledger::BlockPtr& block, const Entry& entry, const wire::BlockInfo& info,
+                  Instant now);
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
   bool wants(const Entry& entry) const override {
-    return progress_.lacks(entry) || requested_.contains(entry.hash);
+    return progress_.lacks(entry) || requested_.contains(entry.hash) || neighbours_.wants(entry);
   }
   bool is_optional(const Entry& entry) const override { return !progress_.lacks(entry); }
   void on_header(const Entry& entry) override;
@@ -105,6 +107,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   uint64_t dropped_ = 0;
   Instant contacts_due_ = kLongAgo;
   Instant review_at_ = kLongAgo;
+  NeighbourSide neighbours_;
 };
 
 Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
@@ -118,14 +121,17 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       tracker_(tree_, fetcher_, *this, false),
       subscriptions_(context_),
       uploads_(uplink_),
-      catch_up_offers_(context_, tree_, uploads_) {
+      catch_up_offers_(context_, tree_, uploads_),
+      neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_, uploads_,
+                   submitter_, contacts_due_},
+                  now) {
   std::map<wire::RelayId, std::vector<transfer::SourcePtr>> paths;
   for (const wire::RosterRelay& relay : options_.roster->relays) {
     Contact& contact = contacts_.emplace_back(relay, context_, now);
     submitter_.add(relay_takers_.emplace_back(contact));
     if (!contact.sources().empty()) paths[relay.id] = contact.sources();
   }
-  if (paths.empty()) {
+  if (paths.empty() && neighbours_.empty()) {
     throw InputError(
         "no relay in the roster has an address of the family that the client is bound to");
   }
@@ -133,8 +139,13 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
 }
 
 bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
+  if (options_.serve && path.local == options_.serve->local) {
+    return neighbours_.at_serving_port(path, datagram, arrived);
+  }
   const std::optional<Type> type = wire::type_of(datagram);
   if (type == Type::data) return receive_data(path, wire::unsealed_payload(datagram), arrived);
+  if (type == Type::greeting)
+    return neighbours_.on_greeting(wire::unsealed_payload(datagram), arrived);
   if (type == Type::cookie) {
     const auto cookie = wire::parse<wire::Cookie>(wire::unsealed_payload(datagram));
     contacts_due_ = kLongAgo;
@@ -144,6 +155,7 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
   }
   const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
   if (!sealed || !sealed->to_client()) return false;
+  if (neighbours_.from_neighbour(*sealed, arrived)) return true;
   for (size_t i = 0; i < contacts_.size(); ++i) {
     if (contacts_[i].sources().empty() || !contacts_[i].authenticates(*sealed)) continue;
     return receive_sealed(i, path, *sealed, arrived);
@@ -166,6 +178,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
                                   Instant now) {
   Contact& contact = contacts_[index];
   const transfer::SourcePtr& source = contact.source_for(path);
+  if (neighbours_.from_relay(contact.id(), *source, sealed, now)) return true;
   return wire::dispatch(
       sealed,
       [&](const wire::Welcome& welcome) {
@@ -192,14 +205,18 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         uploads_.on_request({&relay_takers_[index], source.get()}, request, now);
       },
       [&](const wire::OfferStatus& status) { on_offer_status(index, *source, status, now); },
-      [&](const wire::SignedReceipt& message) { submitter_.on_receipt(message.receipt, now); },
+      [&](const wire::SignedReceipt& message) {
+        submitter_.on_receipt(message.receipt, now);
+        neighbours_.on_receipt(message.receipt, now);
+      },
       [&](const wire::TxWant& want) { transactions_.on_want(want, *source); });
 }
 
 void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& push, Instant now) {
   if (!options_.follow) return;
   const wire::Announcement& announcement = *contacts_[index].announcement();
-  freshness_.on_announced(index, announcement.holdings, now);
+  freshness_.on_announced(index, announcement.holdings.tip.header, announcement.holdings.work, now);
+  neighbours_.on_announcement(contacts_[index]);
   tracker_.on_holdings(announcement.relay, announcement.holdings, push, now);
   contacts_due_ = kLongAgo;
 }
@@ -221,13 +238,15 @@ void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
   if (!progress_.lacks(entry)) return;
   if (const Uploads::Item* own = uploads_.find(entry.hash)) {
     tracker_.want(entry);  // and with it any ancestors
-    take_block(ledger::BlockPtr(own->block), entry, now);
+    take_block(ledger::BlockPtr(own->block), entry, wire::BlockInfo(own->info), now);
   }
 }
 
-void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now) {
+void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry,
+                              const wire::BlockInfo& info, Instant now) {
   if (!wants(entry)) return;
-  requested_.erase(entry.hash);
+  neighbours_.on_block(block, entry, info);
+  if (requested_.erase(entry.hash) == 0 && !progress_.lacks(entry)) return;
   context_.listener.on_block(block, entry);
   progress_.on_held(entry, now);
   tracker_.poke();
@@ -241,14 +260,16 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
   const Entry& entry = *tree_.find(download.hash());
   if (progress_.lacks(entry)) uploads_.keep(download.block(), download.info());
   if (download.info().sketch_bytes > 0) subscriptions_.on_gaps(download.novel());
-  take_block(download.block(), entry, now);
+  take_block(download.block(), entry, download.info(), now);
 }
 
 Instant Client::Impl::advance_contacts(Instant now) {
   if (now < contacts_due_) return contacts_due_;
   const bool alone = freshness_.status().value_or(Status::stale) == Status::stale;
-  // A submitter needs a valid pass at every relay, also just after its port has changed.
-  const bool needs_all = options_.pool_key || alone || !submitter_.idle();
+  // A submitter needs a valid pass at every relay, also just after its port has changed. And a
+  // relay covers no other while its own tip is in doubt.
+  const bool needs_all = options_.pool_key || alone || !submitter_.idle() ||
+                         freshness_.doubts_a_tip(progress_.tip().work);
   Contact* near = needs_all ? nullptr : subscriptions_.nearest();
   const bool one_serves = std::ranges::count_if(contacts_, &Contact::serves) == 1;
   // Its news decides how the others are polled, so it goes first.
@@ -274,7 +295,8 @@ Instant Client::Impl::advance_contacts(Instant now) {
 
 // Blocks go first. Probes and transactions have the uplink in between.
 Instant Client::Impl::advance_uplink(Instant now) {
-  Instant next = submitter_.advance(now);
+  Instant next = neighbours_.choose_takers(now);
+  next = std::min(next, submitter_.advance(now));
   next = std::min(next, uploads_.advance(now));
   if (!submitter_.idle()) {
     for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
@@ -293,7 +315,9 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, fetcher_.advance(now));
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, wall));
-  return std::min({next, progress_.advance(now), advance_contacts(now)});
+  next = std::min({next, progress_.advance(now), advance_contacts(now)});
+  next = std::min(next, neighbours_.advance(now, wall));
+  return std::min(next, contacts_due_);  // A neighbour's block may have to be carried at once.
 }
 
 Client::Client(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
@@ -338,6 +362,12 @@ std::vector<RelayView> Client::relays(Instant now) const {
   return views;
 }
 
+std::vector<NeighbourView> Client::neighbours() const { return impl_->neighbours_.views(); }
+std::optional<ServingView> Client::serving(Instant now) const {
+  return impl_->neighbours_.serving(now);
+}
+std::optional<uint32_t> Client::hops(Instant now) const { return impl_->neighbours_.hops(now); }
+
 Counters Client::counters() const {
   return {impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_};
 }
@@ -345,6 +375,7 @@ Counters Client::counters() const {
 Memory Client::memory() const {
   Memory memory{.downlink_bytes_per_s = impl_->context_.downlink->measured_rate()};
   impl_->progress_.save(memory);
+  memory.neighbours = impl_->neighbours_.memory();
   for (const Contact& contact : impl_->contacts_) memory.relays.push_back(contact.memory());
   return memory;
 }

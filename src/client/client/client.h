@@ -62,6 +62,8 @@ class Listener {
   virtual void on_delivered(const ledger::Hash& /*block*/) {}
   // A header joined the tree. Parents come first. A host that keeps Memory stores these.
   virtual void on_header(const ledger::Entry& /*entry*/) {}
+  // The serving ports that the client knows have changed.
+  virtual void on_neighbours(const std::vector<wire::Endpoint>& /*known*/) {}
   // No relay has a block that fetch() asked for.
   virtual void on_unavailable(const ledger::Entry& /*entry*/) {}
 };
@@ -73,11 +75,26 @@ struct Memory {
     std::optional<wire::Session> ticket;
     Bytes announcement;  // the one with most work
   };
+  struct Neighbour {
+    wire::Endpoint address{};
+    bool near = false;
+    wire::RelayId listed_by = 0;
+
+    bool operator==(const Neighbour&) const = default;
+  };
+
   std::optional<ledger::Hash> tip;
   // This block and its ancestors are held, or not wanted. Fetching resumes above it.
   std::optional<ledger::Hash> complete;
   std::vector<Relay> relays;
   double downlink_bytes_per_s = 0;  // 0: not measured yet
+  std::vector<Neighbour> neighbours;
+};
+
+// Serving other clients. The relays are asked to list the port.
+struct Serving {
+  uint16_t local = 0;  // The last of Options::locals. It is used for nothing else.
+  double mbit = 200;   // the cap on all that leaves it
 };
 
 struct Options {
@@ -93,6 +110,12 @@ struct Options {
   // Headers known at the start; it must hold Memory's blocks. Clients may share it.
   std::shared_ptr<const ledger::HeaderTree> headers;
   Memory memory;
+
+  std::optional<Serving> serve;  // not for a pool
+  // Serving ports to use besides those that the relays list; 16 at most.
+  std::vector<wire::Endpoint> neighbours;
+  // It sends to nobody but the roster's relays.
+  bool relays_only = false;
 };
 
 struct SubmitOptions {
@@ -107,6 +130,24 @@ struct RelayView {
   bool reachable = false;    // it did so lately
   bool advertising = false;  // and had a tip to announce
   Duration rtt{};
+};
+
+struct NeighbourView {
+  wire::Endpoint address{};
+  bool answers = false;
+  Duration rtt{};
+  bool named = false;    // in Options::neighbours
+  bool near = false;     // listed as in this client's own AS
+  bool watched = false;  // It is to tell of new blocks. The others are in reserve.
+  bool guide = false;    // With no relay in reach, it is the way to one.
+  bool lied = false;     // It has sent wrong bytes.
+};
+
+struct ServingView {
+  size_t listed_at = 0;  // relays
+  size_t watchers = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t carried_blocks = 0;  // toward the relays
 };
 
 struct Counters : transfer::FetchCounters {
@@ -145,6 +186,11 @@ class Client {
   // Nothing in the first seconds, until it is known.
   std::optional<Status> status() const;
   std::vector<RelayView> relays(Instant now) const;
+  std::vector<NeighbourView> neighbours() const;
+  // Nothing unless it serves.
+  std::optional<ServingView> serving(Instant now) const;
+  // The serving clients between it and a relay: 0 if one answers it, nothing if there is no chain.
+  std::optional<uint32_t> hops(Instant now) const;
   // Transactions given to send_ahead() that no relay has confirmed yet.
   size_t unsent_transactions() const;
   Counters counters() const;

@@ -26,6 +26,8 @@ constexpr Duration kHurriedMargin = 100ms;
 constexpr Duration kLeastProvokedGap = kPollPeriod;
 constexpr size_t kMostPaths = 16;
 
+Duration repeat_after(Duration rtt) { return rtt * 3 / 2 + 100ms; }
+
 bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
   return std::tie(a.sketch, a.body_datagrams, a.damaged_pieces, a.backup) ==
          std::tie(b.sketch, b.body_datagrams, b.damaged_pieces, b.backup);
@@ -46,7 +48,7 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
                  context.entropy),
       proof_(now) {
   const std::vector<wire::Endpoint>& locals = context.options.locals;
-  for (size_t local = 0; local < locals.size(); ++local) {
+  for (size_t local = 0; local < locals.size() - (context.options.serve ? 1 : 0); ++local) {
     for (const wire::Endpoint& remote : relay.addresses) {
       if (is_ipv4(remote) != is_ipv4(locals[local]) || paths_.size() == kMostPaths) continue;
       paths_.push_back({remote, static_cast<uint16_t>(local)});
@@ -99,6 +101,12 @@ bool Contact::covered_by(const Contact& near) const {
 bool Contact::failing(Instant now) const {
   const transfer::Source* source = best_source(now);
   return source == nullptr || source->path.misses() > 1;
+}
+
+Instant Contact::answer_due() const {
+  const auto last = std::ranges::max_element(polling_, {}, &Polling::answered);
+  const Duration rtt = sources_[last - polling_.begin()]->path.rtt();
+  return proof_.answered_until() - kProofLife + kPollPeriod + repeat_after(rtt) + rtt + 50ms;
 }
 
 bool Contact::outlived(const Contact& other) const {
@@ -286,7 +294,7 @@ void Contact::poll(size_t path, bool sole, Instant now) {
     polling.phase += ((now - polling.phase) / kPollPeriod + 1) * kPollPeriod;
   const bool repeat = polling.unanswered++ < kQuickRepeats;
   polling.poll_at =
-      repeat ? std::min(polling.phase, now + source.path.rtt() * 3 / 2 + 100ms) : polling.phase;
+      repeat ? std::min(polling.phase, now + repeat_after(source.path.rtt())) : polling.phase;
 }
 
 Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now) {

@@ -24,7 +24,7 @@ struct Context {
   wire::Outbox& outbox;
   transfer::Assembler& assembler;
   Listener& listener;
-  Entropy entropy;
+  wire::Entropy entropy;
   wire::Stamps stamps;
   std::shared_ptr<transfer::Link> downlink;
 };
@@ -67,12 +67,15 @@ class Contact {
   void poll_unless_polled_since(Instant sent, Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
+  ByteView signed_announcement() const { return highest_; }
   // Every poll is made here, so that none can be answered with less work than was heard.
   wire::Poll poll_with(uint64_t nonce) const {
     return {nonce, announcement_ ? announcement_->edition : 0, heard_work_};
   }
   // That it is advertising that announcement.
   const Proof& proof() const { return proof_; }
+  // If no answer has come by then, a regular poll and its repeat have been lost.
+  Instant answer_due() const;
   // The best block that the relay holds, and when it last said so.
   const ledger::Hash& held_tip() const { return held_tip_; }
   Instant last_answered() const {

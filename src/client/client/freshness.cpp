@@ -14,14 +14,21 @@ std::string_view to_string(Status status) {
   return kNames.at(static_cast<size_t>(status));
 }
 
-void Freshness::on_announced(size_t contact, const wire::Holdings& holdings, Instant now) {
+void Freshness::on_announced(size_t contact, const ledger::Header& tip, const ledger::Work& work,
+                             Instant now) {
   std::vector<Debt>& debts = debts_[contact];
-  if (!debts.empty() && holdings.work <= debts.back().work) return;
+  if (!debts.empty() && work <= debts.back().work) return;
   if (debts.size() == kMostDebts) {
-    debts.back() = {holdings.tip.header, holdings.work, debts.back().overdue_at};
+    debts.back() = {tip, work, debts.back().overdue_at};
   } else {
-    debts.push_back({holdings.tip.header, holdings.work, now + kOverdue});
+    debts.push_back({tip, work, now + kOverdue});
   }
+}
+
+void Freshness::on_attested(size_t contact, bool hears_half, Instant until) {
+  Attested& attested = attested_[contact];
+  attested.until = std::max(attested.until, until);
+  if (hears_half) attested.well_until = std::max(attested.well_until, until);
 }
 
 // Whatever the local clock says: if that keeps the client from a real block, its host must know.
@@ -30,6 +37,13 @@ bool Freshness::proves_more(const ledger::Header& header, const ledger::Work& he
   if (parent == nullptr || parent->work + ledger::work_of(header.bits) <= held) return false;
   const ledger::HeaderVerdict verdict = tree_.check(header, WallTime::max());
   return verdict == ledger::HeaderVerdict::ok || verdict == ledger::HeaderVerdict::known;
+}
+
+bool Freshness::doubts_a_tip(const ledger::Work& held) const {
+  return std::ranges::any_of(debts_, [&](const std::vector<Debt>& debts) {
+    return !debts.empty() && debts.back().work > held &&
+           tree_.find(debts.back().header.parent) == nullptr;
+  });
 }
 
 Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Work& held,
@@ -47,6 +61,11 @@ Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Wor
     }
   }
   behind_ = behind_at <= now;
+  const auto overdue_at = [&](size_t contact) {
+    return std::min(debts_[contact].empty() ? kNever : debts_[contact].front().overdue_at,
+                    behind_at);
+  };
+
   // One relay may answer while another confirms, since one that is polled seldom has no recent
   // confirmation of its own.
   Instant fresh_until = kLongAgo;
@@ -55,16 +74,21 @@ Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Wor
   for (size_t i = 0; i < contacts.size(); ++i) {
     if (!contacts[i].announcement()) continue;
     const Proof& proof = contacts[i].proof();
-    const Instant overdue_at = debts_[i].empty() ? kNever : debts_[i].front().overdue_at;
-    const Instant until = std::min({proof.answered_until(), overdue_at, behind_at});
+    const Instant until = std::min({proof.answered_until(), overdue_at(i)});
     answered_until = std::max(answered_until, until);
     confirmed_until = std::max(confirmed_until, proof.confirmed_until());
     if (!contacts[i].announcement()->hears_half()) continue;
     fresh_until = std::max(fresh_until, until);
+    direct_until_ = std::max(direct_until_, contacts[i].answer_due());
     well_confirmed_until_ = std::max(well_confirmed_until_, proof.confirmed_until());
   }
   fresh_until = std::min(fresh_until, well_confirmed_until_);
   answered_until = std::min(answered_until, confirmed_until);
+  // An attestation was signed after it was asked for, so it needs no confirmation.
+  for (size_t i = 0; i < contacts.size(); ++i) {
+    fresh_until = std::max(fresh_until, std::min(attested_[i].well_until, overdue_at(i)));
+    answered_until = std::max(answered_until, std::min(attested_[i].until, overdue_at(i)));
+  }
   if (now < fresh_until) {
     status_ = Status::fresh;
     return fresh_until;

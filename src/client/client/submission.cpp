@@ -233,7 +233,7 @@ void Submission::note_answer(Instant now) {
 
 void Submission::note_delivered(Instant now) {
   if (std::exchange(delivered_at_, std::min(delivered_at_, now)) == kNever) {
-    context_.listener.on_delivered(prepared_->hash());
+    if (!carried) context_.listener.on_delivered(prepared_->hash());
   }
 }
 

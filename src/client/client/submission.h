@@ -51,6 +51,9 @@ class Submission {
   bool needs_rate() const { return !delivered() && (follows_ || large()); }
   // Set once it has ended.
   const std::optional<SubmitResult>& result() const { return result_; }
+  void give_up() { deadline_ = kLongAgo; }
+
+  bool carried = false;  // for a neighbour, so the listener is not told of it
 
  private:
   struct Target {

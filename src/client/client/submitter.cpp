@@ -22,12 +22,31 @@ Submission* Submitter::find(const ledger::Hash& hash) const {
 
 void Submitter::submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed,
                        SubmitOptions options, Instant now) {
-  const Submission* parent = find(block->header().parent);
-  Submission& submission = submissions_.emplace_back(
-      std::make_shared<transfer::PreparedBlock>(std::move(block)), unconfirmed, std::move(options),
-      parent != nullptr && !parent->delivered(), context_, uploads_, now);
+  start(std::make_shared<transfer::PreparedBlock>(std::move(block)), unconfirmed,
+        std::move(options), now);
+}
+
+void Submitter::carry(transfer::PreparedBlockPtr block, Instant now) {
+  const transfer::RangeSet all({0, block->info().body_bytes});
+  start(std::move(block), all, {}, now).carried = true;
+}
+
+void Submitter::stop_carrying(const ledger::Hash& block) {
+  for (const auto& entry : boost::make_iterator_range(by_hash_.equal_range(block))) {
+    if (entry.second->carried) entry.second->give_up();
+  }
+}
+
+Submission& Submitter::start(transfer::PreparedBlockPtr block,
+                             const transfer::RangeSet& unconfirmed, SubmitOptions options,
+                             Instant now) {
+  const Submission* parent = find(block->info().header.parent);
+  Submission& submission =
+      submissions_.emplace_back(std::move(block), unconfirmed, std::move(options),
+                                parent != nullptr && !parent->delivered(), context_, uploads_, now);
   for (Taker* taker : takers_) submission.add(*taker);
   by_hash_.emplace(submission.prepared().hash(), &submission);
+  return submission;
 }
 
 void Submitter::on_status(const Route& route, const wire::OfferStatus& status, Instant now) {
@@ -70,7 +89,7 @@ Instant Submitter::advance(Instant now) {
       ++it;
       continue;
     }
-    context_.listener.on_submitted(*it->result());
+    if (!it->carried) context_.listener.on_submitted(*it->result());
     auto entry = by_hash_.lower_bound(it->prepared().hash());
     while (entry->second != &*it) ++entry;
     by_hash_.erase(entry);

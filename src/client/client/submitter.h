@@ -17,6 +17,9 @@ class Submitter {
   // `unconfirmed`: the parts of the block that the relays are not known to have.
   void submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed, SubmitOptions options,
               Instant now);
+  // For a neighbour, and unknown to the listener.
+  void carry(transfer::PreparedBlockPtr block, Instant now);
+  void stop_carrying(const ledger::Hash& block);
   void on_status(const Route& route, const wire::OfferStatus& status, Instant now);
   // From anyone: it is verified here.
   void on_receipt(ByteView signed_receipt, Instant now);
@@ -28,6 +31,8 @@ class Submitter {
   bool needs_rate() const;
 
  private:
+  Submission& start(transfer::PreparedBlockPtr block, const transfer::RangeSet& unconfirmed,
+                    SubmitOptions options, Instant now);
   Submission* find(const ledger::Hash& hash) const;
 
   Context& context_;

@@ -8,12 +8,24 @@
 #include "config/key_file.h"
 #include "config/roster_file.h"
 #include "monitor/logging.h"
+#include "wire/networks.h"
 
 namespace tessera::client_cli {
 namespace {
 
 // A day of 30 s blocks.
 constexpr uint32_t kDefaultHistory = 2880;
+
+constexpr double kLeastServeMbit = 0.25;
+constexpr double kMostServeMbit = 1'000'000;
+
+wire::Endpoint udp_port(std::string_view flag, const std::string& text) {
+  const auto address = wire::parse_endpoint(text);
+  if (address && address->port != 0) return *address;
+  throw InputError(
+      "{} must be an address and a port, such as 192.0.2.1:8405 or [2001:db8::1]:8405, not {:?}",
+      flag, text);
+}
 
 // What all commands take.
 class CommonFlags {
@@ -26,6 +38,21 @@ class CommonFlags {
     command.add_option("--bind", bind_, "A local address to use; may be repeated (default: any)")
         ->type_name("ADDR")
         ->allow_extra_args(false);
+    command.add_option("--neighbour", neighbours_, "A serving client to use; may be repeated")
+        ->type_name("ADDR:PORT")
+        ->allow_extra_args(false);
+    command.add_flag("--relays-only", relays_only_, "Send to nobody but the roster's relays")
+        ->excludes("--neighbour");
+  }
+
+  void add_serving_to(CLI::App& command) {
+    command.add_option("--serve", serve_, "Also serve other clients on this UDP port")
+        ->type_name("ADDR:PORT")
+        ->excludes("--key", "--relays-only");
+    command.add_option("--serve-mbit", serve_mbit_, "The most to send them, in Mbit/s")
+        ->type_name("N")
+        ->capture_default_str()
+        ->needs("--serve");
   }
 
   runner::Options load() const {
@@ -39,6 +66,19 @@ class CommonFlags {
       }
       options.bind.push_back(*address);
     }
+    for (const std::string& text : neighbours_) {
+      options.neighbours.push_back(udp_port("--neighbour", text));
+      if (scope_of(options.neighbours.back()) == wire::Scope::none) {
+        throw InputError("--neighbour must name one host, not {:?}", text);
+      }
+    }
+    options.relays_only = relays_only_;
+    if (serve_) options.serve = udp_port("--serve", *serve_);
+    if (!(serve_mbit_ >= kLeastServeMbit && serve_mbit_ <= kMostServeMbit)) {
+      throw InputError("--serve-mbit must be from {} to {}, not {}", kLeastServeMbit,
+                       kMostServeMbit, serve_mbit_);
+    }
+    options.serve_mbit = serve_mbit_;
     return options;
   }
 
@@ -56,6 +96,10 @@ class CommonFlags {
   std::string key_;
   std::string state_;
   std::vector<std::string> bind_;
+  std::vector<std::string> neighbours_;
+  bool relays_only_ = false;
+  std::optional<std::string> serve_;
+  double serve_mbit_ = client::Serving{}.mbit;
 };
 
 // A port alone is on loopback.
@@ -111,6 +155,9 @@ class FollowCommand : public Command {
  public:
   explicit FollowCommand(CLI::App& app)
       : Command(app, "follow", "Follow the chain, and print events as JSON lines") {
+    common_.add_serving_to(flags_);
+    flags_.add_flag("--neighbour-events", follow_.neighbour_events,
+                    "Also print the neighbours that it knows, when they change");
     flags_.add_option("--blocks", blocks_, "Write each block to DIR/HASH.raw")->type_name("DIR");
     flags_
         .add_option("--history", history_,
@@ -193,6 +240,7 @@ class BridgeCommand : public Command {
  public:
   explicit BridgeCommand(CLI::App& app)
       : Command(app, "bridge", "Join unmodified full nodes to the relays") {
+    common_.add_serving_to(flags_);
     flags_.add_option("--listen", listen_, "Where nodes connect to the bridge")
         ->type_name("ADDR")
         ->capture_default_str();

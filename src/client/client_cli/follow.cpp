@@ -52,6 +52,14 @@ class Printer : public client::Listener {
     notifier_.on_status(status);
   }
 
+  void on_neighbours(const std::vector<wire::Endpoint>& known) override {
+    if (!options_.neighbour_events) return;
+    std::vector<std::string> addresses(known.size());
+    std::ranges::transform(known, addresses.begin(),
+                           [](const auto& each) { return wire::to_string(each); });
+    print({{"event", "neighbours"}, {"addresses", addresses}});
+  }
+
   void on_announcement(const wire::Announcement& announcement) override {
     if (!options_.announcements) return;
     print({{"event", "announce"},

@@ -10,6 +10,7 @@ struct FollowOptions {
   bool announcements = false;
   bool block_events = false;
   bool headers = false;
+  bool neighbour_events = false;
   std::filesystem::path mempool;
   notify::Options notify;
 };

@@ -95,6 +95,10 @@ void Reporter::on_header(const ledger::Entry& entry) {
   later([this, &entry] { listener_.on_header(entry); });
 }
 
+void Reporter::on_neighbours(const std::vector<wire::Endpoint>& known) {
+  soon([this, known] { listener_.on_neighbours(known); });
+}
+
 void Reporter::on_unavailable(const ledger::Entry& entry) {
   soon([this, &entry] { listener_.on_unavailable(entry); });
 }

@@ -33,6 +33,7 @@ class Reporter : public client::Listener {
   void on_submitted(const client::SubmitResult& result) override;
   void on_delivered(const ledger::Hash& block) override;
   void on_header(const ledger::Entry& entry) override;
+  void on_neighbours(const std::vector<wire::Endpoint>& known) override;
   void on_unavailable(const ledger::Entry& entry) override;
 
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.

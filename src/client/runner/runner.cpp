@@ -29,7 +29,7 @@ class Runner::Impl : public Reporter {
       : Reporter(state.get(), options, listener, delivery, [this] { stop(); }),
         options_(std::move(options)),
         state_(std::move(state)),
-        sockets_(options_.bind, *options_.roster),
+        sockets_(options_.bind, *options_.roster, options_.serve),
         mempool_(options_.mempool_bytes),
         client_(client_options(), sockets_.outbox(), assembler_, *this, monotonic_now()),
         root_(*client_.headers().root()) {}
@@ -74,6 +74,7 @@ class Runner::Impl : public Reporter {
   client::Options client_options() const {
     client::Memory memory = state_ ? state_->memory() : client::Memory{};
     if (!options_.catch_up) memory.tip = memory.complete = std::nullopt;
+    const auto last_local = static_cast<uint16_t>(sockets_.locals().size() - 1);
     return {.roster = options_.roster,
             .locals = sockets_.locals(),
             .pool_key = options_.pool_key,
@@ -81,7 +82,12 @@ class Runner::Impl : public Reporter {
             .follow = options_.follow,
             .history = options_.history,
             .headers = state_ ? state_->headers() : nullptr,
-            .memory = std::move(memory)};
+            .memory = std::move(memory),
+            .serve = options_.serve
+                         ? std::optional(client::Serving{last_local, options_.serve_mbit})
+                         : std::nullopt,
+            .neighbours = options_.neighbours,
+            .relays_only = options_.relays_only};
   }
 
   void report_remembered_tip() {
@@ -130,7 +136,8 @@ class Runner::Impl : public Reporter {
       remember(std::move(memory));
     }
     const std::scoped_lock lock(mutex_);
-    snapshot_ = {client_.status(), client_.relays(now), client_.counters(), mempool_.size()};
+    snapshot_ = {client_.status(),     client_.relays(now),  client_.counters(), mempool_.size(),
+                 client_.neighbours(), client_.serving(now), client_.hops(now)};
   }
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override {

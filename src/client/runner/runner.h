@@ -40,6 +40,14 @@ struct Options {
   // second, and a restart meanwhile may report less work. It is called on the disk's thread, with
   // the cause, and with nothing once a write has succeeded again.
   std::function<void(std::string_view cause)> on_state_error;
+
+  // A UDP port on which to serve other clients, and the cap on what leaves it. Not for a pool.
+  std::optional<wire::Endpoint> serve;
+  double serve_mbit = client::Serving{}.mbit;
+  // Serving ports to use besides those that the relays list.
+  std::vector<wire::Endpoint> neighbours;
+  // It sends to nobody but the roster's relays.
+  bool relays_only = false;
   // For a listener that queues what it hears. While this is false, `state` does not count blocks as
   // delivered, so a restart brings them again. It is called where the listener is.
   std::function<bool()> listener_is_done;
@@ -50,6 +58,9 @@ struct Snapshot {
   std::vector<client::RelayView> relays;
   client::Counters counters;
   size_t mempool_transactions = 0;
+  std::vector<client::NeighbourView> neighbours;
+  std::optional<client::ServingView> serving;
+  std::optional<uint32_t> hops;
 };
 
 // Every member but run() may be called from any thread, from the listener too, and before run().

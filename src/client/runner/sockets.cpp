@@ -53,6 +53,12 @@ std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses) {
   return sockets;
 }
 
+std::vector<Descriptor> with_serving(std::vector<Descriptor> sockets,
+                                     const std::optional<wire::Endpoint>& serving) {
+  if (serving) sockets.push_back(net::bind_udp(*serving, kSocketOptions));
+  return sockets;
+}
+
 std::vector<int> numbers_of(const std::vector<Descriptor>& sockets) {
   std::vector<int> numbers(sockets.size());
   std::ranges::transform(sockets, numbers.begin(), &Descriptor::get);
@@ -61,8 +67,11 @@ std::vector<int> numbers_of(const std::vector<Descriptor>& sockets) {
 
 }  // namespace
 
-Sockets::Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster)
-    : sockets_(addresses.empty() ? bind_wildcards(roster) : bind_all(addresses)),
+Sockets::Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster,
+                 const std::optional<wire::Endpoint>& serving)
+    : sockets_(
+          with_serving(addresses.empty() ? bind_wildcards(roster) : bind_all(addresses), serving)),
+      serves_(serving.has_value()),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       outbox_(numbers_of(sockets_)) {
   for (const Descriptor& socket : sockets_) polled_.push_back({socket.get(), POLLIN});
@@ -90,11 +99,20 @@ void Sockets::wake() const noexcept { eventfd_write(waker_.get(), 1); }
 
 void Sockets::drain_into(client::Client& client) {
   for (size_t local = 0; local < sockets_.size(); ++local) {
+    const int socket = sockets_[local].get();
+    if (serves_ && local + 1 == sockets_.size()) {
+      // One batch, so that a flood there delays the client's own datagrams by a moment at most.
+      receiver_.receive(socket, static_cast<uint16_t>(local),
+                        [&](const wire::Path& path, ByteView datagram, Instant arrived) {
+                          client.receive(path, datagram, arrived);
+                        });
+      return;
+    }
     const auto take = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
       client.receive({from, static_cast<uint16_t>(local)}, datagram, arrived);
     };
     for (size_t taken = 0; taken < kMaxMessagesPerDrain; taken += receiver_.batch()) {
-      if (receiver_.receive(sockets_[local].get(), take) < receiver_.batch()) break;
+      if (receiver_.receive(socket, take) < receiver_.batch()) break;
     }
   }
 }

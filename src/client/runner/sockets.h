@@ -11,8 +11,10 @@ namespace tessera::runner {
 class Sockets {
  public:
   // Without addresses: a wildcard of each family that the roster uses and the host has. Otherwise
-  // the host must have one of them, and the log names those that it lacks as yet.
-  Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster);
+  // the host must have one of them, and the log names those that it lacks as yet. The serving port
+  // comes last.
+  Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster,
+          const std::optional<wire::Endpoint>& serving = std::nullopt);
 
   std::vector<wire::Endpoint> locals() const;
   net::UdpOutbox& outbox() { return outbox_; }
@@ -26,6 +28,7 @@ class Sockets {
 
  private:
   std::vector<Descriptor> sockets_;
+  bool serves_;
   Descriptor waker_;
   std::vector<pollfd> polled_;
   net::Receiver receiver_{net::Receiver::Unit::trains};

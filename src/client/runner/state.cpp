@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "ledger/transaction.h"
+#include "runner/neighbour_file.h"
 #include "runner/stored.h"
 
 namespace tessera::runner {
@@ -75,6 +76,7 @@ State::State(const fs::path& directory, const wire::Roster& roster)
       memory_(decode_memory(saved_, memory_path_)),
       log_(directory / "headers", roster.chain,
            roster.snapshot ? roster.snapshot->anchor : ledger::Anchor::genesis(roster.chain)) {
+  memory_.neighbours = saved_neighbours_ = read_neighbours(directory / "neighbours");
   const auto& [headers, tip] = log_.content();
   if (tip != headers->root()) memory_.tip = tip->hash;
   // The log was started again from a newer snapshot.
@@ -85,6 +87,10 @@ State::State(const fs::path& directory, const wire::Roster& roster)
 
 void State::save(const client::Memory& memory) {
   log_.flush();
+  if (memory.neighbours != saved_neighbours_) {
+    write_neighbours(memory_path_.parent_path() / "neighbours", memory.neighbours);
+    saved_neighbours_ = memory.neighbours;
+  }
   Bytes bytes = encode_memory(memory);
   if (bytes == saved_) return;
   write_file(memory_path_, bytes, 0600);

@@ -31,6 +31,7 @@ class State {
   std::filesystem::path memory_path_;
   Descriptor lock_;
   Bytes saved_;
+  std::vector<client::Memory::Neighbour> saved_neighbours_;
   client::Memory memory_;
   HeaderLog log_;
 };

@@ -7,7 +7,7 @@
 
 #include "ledger/block.h"
 #include "transfer/mempool.h"
-#include "transfer/range_set.h"
+#include "transfer/prepared_block.h"
 
 namespace tessera::transfer {
 
@@ -50,6 +50,13 @@ class Assembler {
 
   virtual std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,
                                                                 const wire::Roster& roster);
+  virtual std::optional<wire::Attestation> verify_attestation(ByteView signed_attestation,
+                                                              const wire::Roster& roster) {
+    return wire::verify<wire::Attestation>(signed_attestation, roster);
+  }
+  virtual PreparedBlockPtr prepare(const ledger::BlockPtr& block) {
+    return std::make_shared<PreparedBlock>(block);
+  }
 
  private:
   const Mempool* mempool_;

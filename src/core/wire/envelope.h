@@ -22,6 +22,8 @@ enum class Type : uint8_t {
   join = 0x02,
   cookie = 0x03,
   data = 0x04,
+  greet = 0x05,
+  greeting = 0x06,
   // Sealed; on a relay's client port the fast path takes these.
   poll = 0x10,
   request = 0x11,
@@ -44,6 +46,12 @@ enum class Type : uint8_t {
   tx_list = 0x2d,
   tx_want = 0x2e,
   tx_data = 0x2f,
+  enlist = 0x30,
+  challenge = 0x31,
+  ask_neighbours = 0x32,
+  neighbour_list = 0x33,
+  ask_attestation = 0x34,
+  attested = 0x35,
   // Sealed; between relays only.
   heartbeat = 0x40,
   inquiry = 0x41,
@@ -53,6 +61,10 @@ enum class Type : uint8_t {
   snapshot_data = 0x45,
   detour = 0x46,
   usage = 0x48,
+  // Sealed; between a client and a serving port only.
+  watch = 0x50,
+  watching = 0x51,
+  have = 0x52,
 };
 // Set in the type byte of what a relay seals for a client, so that it cannot be reflected.
 inline constexpr uint8_t kToClient = 0x80;

@@ -201,6 +201,10 @@ struct UploadRequest {
   TESSERA_FIELDS(request, received)
 };
 
+inline uint16_t to_wire_ms(Duration duration) {
+  return static_cast<uint16_t>(std::clamp<int64_t>(duration / 1ms, 0, UINT16_MAX));
+}
+
 // Sent when a request's data does not leave at once.
 struct RequestStatus {
   static constexpr Type kType = Type::request_status;

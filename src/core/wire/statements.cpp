@@ -52,6 +52,9 @@ std::optional<Statement> verify(ByteView signed_statement, const Roster& roster)
 }
 
 template Bytes sign(const Announcement&, const ledger::ChainParams&, const SecretKey&);
+template Bytes sign(const Attestation&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Attestation> peek(ByteView);
+template std::optional<Attestation> verify(ByteView, const Roster&);
 template Bytes sign(const Receipt&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Announcement> peek(ByteView);
 template std::optional<Receipt> peek(ByteView);

@@ -1,5 +1,5 @@
-// What relays sign: announcements and receipts. Anyone with the roster can check them, so they may
-// be passed on.
+// What relays sign: announcements, receipts and attestations. Anyone with the roster can check
+// them, so they may be passed on.
 #pragma once
 
 #include "base/time.h"
@@ -64,6 +64,20 @@ struct Receipt {
   ledger::Hash block{};
   uint64_t nonce = 0;
   TESSERA_FIELDS(relay, block, nonce)
+};
+
+// "This was my tip after `root` was chosen, and I am not behind."
+struct Attestation {
+  static constexpr uint8_t kKind = 3;
+
+  RelayId relay = 0;
+  int64_t time_ms = 0;  // the relay's wall clock
+  bool hears_half = false;
+  std::array<uint8_t, 16> root{};  // of a NonceTree
+  ledger::Header tip{};
+  ledger::Work work{};
+
+  TESSERA_FIELDS(relay, time_ms, hears_half, root, tip, work)
 };
 
 inline constexpr size_t kMaxStatementBytes = 768;

@@ -44,7 +44,8 @@ RelayOptions sized(RelayOptions threads, const scenario::Scenario& scenario) {
   return threads;
 }
 
-deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayOptions threads) {
+deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayOptions threads,
+                                   bool has_map) {
   deployment::DeploymentSpec spec{.pools = scenario.pools};
   for (uint32_t id = 0; id < scenario.relays; ++id) {
     std::vector<wire::Endpoint> addresses;
@@ -54,9 +55,10 @@ deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayOpti
         {addresses,
          {mesh_roster_address(id)},
          monitor_address(id),
-         fmt::format("mesh_listen = {}\nuplink_mbit = {:f}\nserving_threads = {}\n"
+         fmt::format("{}mesh_listen = {}\nuplink_mbit = {:f}\nserving_threads = {}\n"
                      "validation_threads = {}\nxdp_interfaces = [{}]\n[lab]\ntrace = "
                      "\"trace.jsonl\"\nallow_no_gate = {}\n",
+                     has_map ? "prefix_to_as = \"../pfx2as.txt\"\n" : "",
                      config::to_text({mesh_listen_address(id)}), scenario.relay_uplink_mbit[id],
                      threads.serving, threads.validation, threads.xdp ? "'port'" : "",
                      scenario.during<scenario::Flood>().empty())});
@@ -77,7 +79,8 @@ Relays::Relays(const scenario::Plan& plan, const Network& network, const fs::pat
       network_(network),
       logs_(std::move(logs)),
       threads_(sized(threads, plan.scenario)),
-      deployment_(deployment::create_deployment(scratch, specify(plan.scenario, threads_))),
+      deployment_(deployment::create_deployment(
+          scratch, specify(plan.scenario, threads_, !prefix_to_as.empty()))),
       relays_(plan.scenario.relays) {
   fs::create_directories(logs_);
   if (!prefix_to_as.empty()) write_file(scratch / "pfx2as.txt", bytes_of_text(prefix_to_as));

@@ -26,13 +26,15 @@ client::Options options_of(const SharedState& shared, ClientId id,
                           .randomness = wire::SecretKey::random_seed(),
                           .headers = shared.headers,
                           .memory = shared.memory()};
+  if (spec.serves_mbit)
+    options.serve = {static_cast<uint16_t>(spec.addresses.size()), *spec.serves_mbit};
   return options;
 }
 
 class LibraryClient final : public HostedClient, client::Listener {
  public:
   LibraryClient(SharedState& shared, ClientId id, std::vector<wire::Endpoint> locals,
-                wire::Outbox& link, AnnouncementCache& announcements, Counters& counters)
+                wire::Outbox& link, SharedChecks& announcements, Counters& counters)
       : shared_(shared),
         id_(id),
         assembler_(shared.blocks, shared.share_of(id), announcements, counters),
@@ -61,6 +63,10 @@ class LibraryClient final : public HostedClient, client::Listener {
 
  private:
   using Kind = Record::Kind;
+
+  void on_neighbours(const std::vector<wire::Endpoint>& known) override {
+    shared_.log_neighbours(id_, known);
+  }
 
   void on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& entry) override {
     shared_.log.add({.kind = Kind::have, .client = id_, .block = entry.hash});
@@ -117,8 +123,7 @@ uint64_t relay_bit(const wire::Roster& roster, wire::RelayId id) {
 
 std::unique_ptr<HostedClient> make_library_client(SharedState& shared, ClientId id,
                                                   std::vector<wire::Endpoint> locals,
-                                                  wire::Outbox& link,
-                                                  AnnouncementCache& announcements,
+                                                  wire::Outbox& link, SharedChecks& announcements,
                                                   Counters& counters) {
   return std::make_unique<LibraryClient>(shared, id, std::move(locals), link, announcements,
                                          counters);

@@ -41,8 +41,7 @@ uint64_t relay_bit(const wire::Roster& roster, wire::RelayId id);
 // `locals` has a port on each of its addresses, and then its serving port, if it serves.
 std::unique_ptr<HostedClient> make_library_client(SharedState& shared, ClientId id,
                                                   std::vector<wire::Endpoint> locals,
-                                                  wire::Outbox& link,
-                                                  AnnouncementCache& announcements,
+                                                  wire::Outbox& link, SharedChecks& announcements,
                                                   Counters& counters);
 
 }  // namespace tessera::swarm

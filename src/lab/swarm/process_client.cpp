@@ -99,14 +99,18 @@ class ProcessClient final : public HostedClient {
  private:
   std::vector<std::string> command(const std::filesystem::path& folder) const {
     std::vector<std::string> words{"setpriv", "--pdeathsig=KILL", shared_.setup.client_program};
-    words.insert(words.end(), {"follow", "--announcements", "--block-events", "--roster",
-                               folder / "roster.toml", "--state", folder / "state"});
+    words.insert(words.end(), {"follow", "--announcements", "--block-events", "--neighbour-events",
+                               "--roster", folder / "roster.toml", "--state", folder / "state"});
     if (shared_.share_of(id_).any()) {
       words.insert(words.end(), {"--mempool", folder / "mempool.txt"});
     }
     const ClientSpec& spec = shared_.setup.clients[id_];
     for (size_t local = 0; local < spec.addresses.size(); ++local) {
       words.insert(words.end(), {"--bind", to_string(ports_->locals[local])});
+    }
+    if (spec.serves_mbit) {
+      words.insert(words.end(), {"--serve", to_string(ports_->locals.back()), "--serve-mbit",
+                                 fmt::to_string(*spec.serves_mbit)});
     }
     return words;
   }

@@ -135,7 +135,7 @@ class Shard {
   LagHistogram lag_;
   PacketPool pool_;
   Ports ports_;
-  AnnouncementCache announcements_;
+  SharedChecks announcements_;
   std::deque<Station> stations_;
   Fates fates_;
   TimerHeap<Packet*> inbound_;

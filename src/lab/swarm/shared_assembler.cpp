@@ -6,8 +6,8 @@ namespace {
 using transfer::RangeSet;
 using wire::Range;
 
-// Eight relays sign about this many in two minutes.
-constexpr size_t kCachedAnnouncements = 4096;
+// Eight relays sign about this many announcements in two minutes.
+constexpr size_t kCachedStatements = 4096;
 
 class ComparingBuffer final : public transfer::PartBuffer {
  public:
@@ -43,9 +43,12 @@ class ComparingBuffer final : public transfer::PartBuffer {
   }
 
   // Whether every byte was written and is true. If not, bytes() is from now on only what was.
-  bool settle() {
+  bool settle() { return settle({0, size_}); }
+  bool settle(Range range) {
     close_run();
-    if (!own_ && written_.bytes() != size_) make_private();
+    uint32_t written = 0;
+    written_.for_each_within(range, [&](Range part) { written += part.size(); });
+    if (!own_ && written != range.size()) make_private();
     return !own_;
   }
 
@@ -86,22 +89,37 @@ ComparingBuffer& ours(transfer::PartBuffer& buffer) {
   return dynamic_cast<ComparingBuffer&>(buffer);
 }
 
-}  // namespace
-
-std::optional<wire::Announcement> AnnouncementCache::verify(ByteView bytes,
-                                                            const wire::Roster& roster) {
+template <class Statement, class Cache, class OnNew>
+std::optional<Statement> verify_once(Cache& cache, ByteView bytes, const wire::Roster& roster,
+                                     OnNew on_new) {
   if (bytes.size() < sizeof(wire::Signature)) return std::nullopt;
   const auto key = Reader(bytes.last(sizeof(uint64_t))).get<uint64_t>();
-  const auto found = verified_.find(key);
-  if (found != verified_.end() && std::ranges::equal(found->second.bytes, bytes)) {
-    return found->second.announcement;
-  }
-  auto announcement = wire::verify<wire::Announcement>(bytes, roster);
-  if (!announcement) return std::nullopt;
-  if (verified_.size() == kCachedAnnouncements) verified_.clear();
-  verified_[key] = {{bytes.begin(), bytes.end()}, *announcement};
-  on_new_(*announcement);
-  return announcement;
+  const auto found = cache.find(key);
+  if (found != cache.end() && std::ranges::equal(found->second.first, bytes))
+    return found->second.second;
+  auto statement = wire::verify<Statement>(bytes, roster);
+  if (!statement) return std::nullopt;
+  if (cache.size() == kCachedStatements) cache.clear();
+  cache[key] = {{bytes.begin(), bytes.end()}, *statement};
+  on_new(*statement);
+  return statement;
+}
+
+}  // namespace
+
+std::optional<wire::Announcement> SharedChecks::verify(ByteView bytes, const wire::Roster& roster) {
+  return verify_once<wire::Announcement>(announcements_, bytes, roster, std::cref(on_new_));
+}
+
+std::optional<wire::Attestation> SharedChecks::verify_attestation(ByteView bytes,
+                                                                  const wire::Roster& roster) {
+  return verify_once<wire::Attestation>(attestations_, bytes, roster, [](const auto&) {});
+}
+
+transfer::PreparedBlockPtr SharedChecks::prepare(const ledger::BlockPtr& block) {
+  transfer::PreparedBlockPtr& prepared = prepared_[block.get()];
+  if (!prepared) prepared = std::make_shared<transfer::PreparedBlock>(block);
+  return prepared;
 }
 
 std::unique_ptr<transfer::PartBuffer> SharedAssembler::make_buffer(const wire::BlockInfo& info,
@@ -141,6 +159,22 @@ RangeSet SharedAssembler::fill(const wire::BlockInfo& info, transfer::PartBuffer
   }
   if (!match->slots.empty()) buffer.write_true({run, match->slots.back().range.end});
   return missing;
+}
+
+bool SharedAssembler::segment_matches(const wire::BlockInfo& info, transfer::PartBuffer& body,
+                                      size_t index) {
+  ComparingBuffer& buffer = ours(body);
+  if (!buffer.settle(transfer::segment_range(info.body_bytes, index)) ||
+      buffer.known() == nullptr) {
+    return Assembler::segment_matches(info, body, index);
+  }
+  return checks_.prepare(buffer.known()->block)->info().digests[index] == info.digests[index];
+}
+
+transfer::PreparedBlockPtr SharedAssembler::prepare(const ledger::BlockPtr& block) {
+  const KnownBlock* known = blocks_.find(block->hash());
+  return known != nullptr && known->block == block ? checks_.prepare(block)
+                                                   : Assembler::prepare(block);
 }
 
 ledger::ParsedBlock SharedAssembler::finish(const wire::BlockInfo& info,

@@ -11,46 +11,58 @@
 
 namespace tessera::swarm {
 
-// Checks the signature of each distinct announcement once. For one thread and one roster.
-class AnnouncementCache {
+// Does each distinct piece of work once: checking a signature, preparing a block. For one thread
+// and one roster.
+class SharedChecks {
  public:
   // `on_new` is told of each valid announcement that is not in the cache.
-  explicit AnnouncementCache(std::function<void(const wire::Announcement&)> on_new)
+  explicit SharedChecks(std::function<void(const wire::Announcement&)> on_new)
       : on_new_(std::move(on_new)) {}
 
   std::optional<wire::Announcement> verify(ByteView bytes, const wire::Roster& roster);
+  std::optional<wire::Attestation> verify_attestation(ByteView bytes, const wire::Roster& roster);
+  // For a block that lasts as long as this does.
+  transfer::PreparedBlockPtr prepare(const ledger::BlockPtr& block);
 
  private:
-  struct Verified {
-    Bytes bytes;
-    wire::Announcement announcement;
-  };
+  // By the signature's last bytes.
+  template <class Statement>
+  using Verified = boost::unordered_flat_map<uint64_t, std::pair<Bytes, Statement>>;
 
   std::function<void(const wire::Announcement&)> on_new_;
-  boost::unordered_flat_map<uint64_t, Verified> verified_;  // by the signature's last bytes
+  Verified<wire::Announcement> announcements_;
+  Verified<wire::Attestation> attestations_;
+  boost::unordered_flat_map<const ledger::Block*, transfer::PreparedBlockPtr> prepared_;
 };
 
 class SharedAssembler final : public transfer::Assembler {
  public:
-  SharedAssembler(const KnownBlocks& blocks, const MempoolShare& mempool,
-                  AnnouncementCache& announcements, Counters& counters)
-      : blocks_(blocks), mempool_(mempool), announcements_(announcements), counters_(counters) {}
+  SharedAssembler(const KnownBlocks& blocks, const MempoolShare& mempool, SharedChecks& checks,
+                  Counters& counters)
+      : blocks_(blocks), mempool_(mempool), checks_(checks), counters_(counters) {}
 
   bool knows_transactions() const override { return mempool_.any(); }
   std::unique_ptr<transfer::PartBuffer> make_buffer(const wire::BlockInfo& info,
                                                     wire::Part part) override;
   transfer::RangeSet fill(const wire::BlockInfo& info, transfer::PartBuffer& sketch,
                           transfer::PartBuffer& body) override;
+  bool segment_matches(const wire::BlockInfo& info, transfer::PartBuffer& body,
+                       size_t index) override;
+  transfer::PreparedBlockPtr prepare(const ledger::BlockPtr& block) override;
+  std::optional<wire::Attestation> verify_attestation(ByteView signed_attestation,
+                                                      const wire::Roster& roster) override {
+    return checks_.verify_attestation(signed_attestation, roster);
+  }
   ledger::ParsedBlock finish(const wire::BlockInfo& info, transfer::PartBuffer& body) override;
   std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,
                                                         const wire::Roster& roster) override {
-    return announcements_.verify(signed_announcement, roster);
+    return checks_.verify(signed_announcement, roster);
   }
 
  private:
   const KnownBlocks& blocks_;
   MempoolShare mempool_;
-  AnnouncementCache& announcements_;
+  SharedChecks& checks_;
   Counters& counters_;
 };
 

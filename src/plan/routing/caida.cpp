@@ -1,47 +1,13 @@
 #include "routing/caida.h"
 
-#include <boost/iostreams/device/array.hpp>
-#include <boost/iostreams/device/back_inserter.hpp>
-#include <boost/iostreams/filter/bzip2.hpp>
-#include <boost/iostreams/filter/gzip.hpp>
-#include <boost/iostreams/filtering_streambuf.hpp>
-
 #include "base/error.h"
-#include "base/files.h"
+#include "unpack/unpack.h"
 
 namespace tessera::routing {
 namespace {
 
-namespace io = boost::iostreams;
-
 // Packed or not. Twenty times the whole Internet's graph of 2025.
 constexpr size_t kMostBytes = size_t{256} << 20;
-
-template <class Decompressor>
-std::string decompress(const std::string& archive) {
-  std::string text;
-  try {
-    io::filtering_istreambuf input;
-    input.push(Decompressor());
-    input.push(io::array_source(archive.data(), archive.size()));
-    std::array<char, 65536> piece{};
-    while (const std::streamsize size = input.sgetn(piece.data(), piece.size())) {
-      text.append(piece.data(), static_cast<size_t>(size));
-      if (text.size() > kMostBytes) {
-        throw InputError("it is too large unpacked: the limit is {} MiB", kMostBytes >> 20);
-      }
-    }
-  } catch (const std::ios_base::failure&) {
-    throw InputError("the archive is cut off or damaged; download it again");
-  }
-  return text;
-}
-
-std::string unpack(std::string content) {
-  if (content.starts_with("BZh")) return decompress<io::bzip2_decompressor>(content);
-  if (content.starts_with("\x1F\x8B")) return decompress<io::gzip_decompressor>(content);
-  return content;
-}
 
 // Removes the first field from `rest` and returns it without blanks around it.
 std::string_view take_field(std::string_view& rest, char separator) {
@@ -82,9 +48,9 @@ std::vector<Link> parse_links(std::string_view text) {
 }  // namespace
 
 AsGraph read_caida(const std::filesystem::path& path) {
-  std::string content = read_text(path, kMostBytes);
+  const std::string text = read_unpacked(path, kMostBytes);
   try {
-    return AsGraph(parse_links(unpack(std::move(content))));
+    return AsGraph(parse_links(text));
   } catch (const InputError& error) {
     throw InputError("{}: {}", path.string(), error.what());
   }

@@ -7,6 +7,7 @@
 #include "config/roster_file.h"
 #include "daemon/host_check.h"
 #include "daemon/status.h"
+#include "directory/as_map.h"
 #include "monitor/logging.h"
 #include "supervisor/supervisor.h"
 #include "validator/rpc_validator.h"
@@ -50,6 +51,7 @@ int check(const fs::path& config_file) {
   const settings::RelayConfig config = settings::load_relay_config(config_file);
   if (config.validator) validator::RpcValidator{*config.validator};
   std::make_unique<fastpath::Keyring>(wire::Secret{})->load(*config.roster, config.id, config.keys);
+  const directory::AsMap map = directory::AsMap::read(config.prefix_to_as);
   const settings::Ports ports = settings::choose_ports(config);
   const std::vector<std::string> remarks = check_host(config, ports);
 
@@ -63,6 +65,7 @@ int check(const fs::path& config_file) {
     fmt::print("key      {} ({})\n", config::to_text(key.public_key()),
                role_of(key.public_key(), config.roster->find(config.id)->keys));
   }
+  if (map.prefixes() > 0) fmt::print("AS map   {} prefixes\n", map.prefixes());
   for (const std::string& remark : remarks) fmt::print("note     {}\n", remark);
   return EXIT_SUCCESS;
 }

@@ -160,6 +160,23 @@ class SlowDaemon {
                         resources_.order(), shared_.port, clients_, mesh_, host_,
                         uint64_t{random()} << 32 | random(), config_.validator.has_value()},
         monotonic_now());
+    load_as_map();
+  }
+
+  // It takes a second, for which no block should wait.
+  void load_as_map() {
+    const auto map = std::make_shared<std::shared_ptr<directory::AsMap>>();
+    const auto read = [map, files = config_.prefix_to_as] {
+      try {
+        *map = std::make_shared<directory::AsMap>(directory::AsMap::read(files));
+      } catch (const std::exception& error) {
+        spdlog::error("{}; the directory goes on with the AS map that it has, if any",
+                      error.what());
+      }
+    };
+    host_.run(Host::Worker::precheck, read, [this, map](Instant) {
+      if (logic_ && *map) logic_->set_as_map(*map);
+    });
   }
 
   slowpath::Report report() const {
@@ -188,6 +205,7 @@ class SlowDaemon {
         [this, fresh](Instant now) {
           config_ = std::move(*fresh);
           if (logic_) logic_->reload(identity(), now);
+          load_as_map();
           answer_reloads(
               {.body = fmt::format("Reloaded. Relays: {}, pools: {}.\n",
                                    config_.roster->relays.size(), config_.roster->pools.size())});

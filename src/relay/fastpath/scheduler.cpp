@@ -5,6 +5,7 @@
 namespace tessera::fastpath {
 namespace {
 
+using wire::to_wire_ms;
 using Status = wire::RequestStatus::State;
 
 constexpr Rank kHastes = 3;
@@ -24,10 +25,6 @@ constexpr Duration kSampleTime = 10ms;
 constexpr double kSampleWeight = 0.125;
 // A longer gap between two requests is a stall, and says nothing about the pace.
 constexpr Duration kLongestGap = 20ms;
-
-uint16_t to_wire_ms(Duration wait) {
-  return static_cast<uint16_t>(std::min<int64_t>(wait / 1ms, UINT16_MAX));
-}
 
 }  // namespace
 

@@ -112,12 +112,17 @@ RelayConfig complete(RelayConfig config) {
       Table::parse(source(config, file), file,
                    {"id", "roster", "keys", "data_dir", "control_socket", "listen", "mesh_listen",
                     "monitor", "uplink_mbit", "serving_threads", "validation_threads",
-                    "retain_blocks", "xdp_interfaces", "validator", "lab"});
+                    "retain_blocks", "xdp_interfaces", "prefix_to_as", "validator", "lab"});
   config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
   config.data_dir = read_data_dir(top, file);
   config.control_socket = read_control_socket(top, file);
   config.monitor = read_monitor(top.find("monitor"));
   read_limits(top, config);
+  if (const auto files = top.find("prefix_to_as")) {
+    for (const Value& each : files->is_list() ? files->list() : std::vector{*files}) {
+      config.prefix_to_as.push_back(each.as<fs::path>());
+    }
+  }
   if (const auto validator = top.table("validator", {"url", "credentials_file"})) {
     config.validator = {validator->get<std::string>("url"),
                         validator->get("credentials_file", fs::path())};

@@ -48,6 +48,8 @@ struct RelayConfig {
   unsigned validation_threads = 1;    // Likewise.
   std::vector<std::string> xdp_interfaces;  // The gate also runs in their drivers.
   uint32_t retain_blocks = 0;               // 0: every block.
+  // CAIDA prefix-to-AS files, for the directory. They are too large to be among `sources`.
+  std::vector<std::filesystem::path> prefix_to_as;
   std::optional<ValidatorSettings> validator;
   LabSettings lab;
 

@@ -2,8 +2,10 @@
 
 #include "slowpath/announcer.h"
 #include "slowpath/archive.h"
+#include "slowpath/attester.h"
 #include "slowpath/early_checks.h"
 #include "slowpath/header_service.h"
+#include "slowpath/listing.h"
 #include "slowpath/transaction_intake.h"
 #include "slowpath/usage_exchange.h"
 #include "wire/dispatch.h"
@@ -33,6 +35,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   void reload(Identity identity);
   Report report(Instant now) const;
 
+  Listing& listing() { return listing_; }
   void count_drop(std::string_view reason) {
     if (!reason.empty()) ++drops_[reason];
   }
@@ -86,6 +89,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   HeaderService headers_{inventory_, std::bind_front(&Archive::charge_answers, &archive_)};
   TransactionIntake transactions_{context_, mesh_, mempool_};
 
+  Listing listing_{context_};
+  Attester attester_{context_};
   Instant last_advance_;
   Instant tip_moved_;
   bool headers_came_ = false;
@@ -166,6 +171,14 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
           [&](const wire::Subscribe& terms) {
             subscribers_.on_subscribe(channel, pool, terms, now);
           },
+          [&](const wire::Enlist& enlist) {
+            if (!pool) listing_.on_enlist(channel, enlist, now);
+          },
+          // Each node subscribes at two relays.
+          [&](const wire::AskNeighbours& ask) {
+            listing_.on_ask(channel, ask, subscribers_.nodes() / 2, now);
+          },
+          [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
           [&](const wire::Witness& witness) { resync_.on_witness(witness.announcement, now); });
   return taken ? "" : "unexpected";
 }
@@ -231,6 +244,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
   receipts_.advance(now);
+  listing_.advance(now);
+  next = std::min(next, attester_.advance(now));
   return std::min(
       {next, tracker_.advance(now, wall), archive_.advance(now), transactions_.advance(now)});
 }
@@ -253,6 +268,7 @@ Report SlowPath::Impl::report(Instant now) const {
                 .tip_age = now - tip_moved_,
                 .node_subscribers = subscribers_.nodes(),
                 .pool_subscribers = subscribers_.pools(),
+                .listed_servers = listing_.servers(),
                 .mempool_transactions = mempool_.size(),
                 .quarantined_blocks = quarantine_.size(),
                 .events = context_.events,
@@ -282,6 +298,10 @@ void SlowPath::receive_from_peer(const wire::Path& /*path*/, ByteView datagram, 
 
 Instant SlowPath::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
 void SlowPath::reload(Identity identity, Instant /*now*/) { impl_->reload(std::move(identity)); }
+void SlowPath::set_as_map(std::shared_ptr<const directory::AsMap> map) {
+  impl_->listing().set_map(std::move(map));
+}
+
 Report SlowPath::report(Instant now) const { return impl_->report(now); }
 
 }  // namespace tessera::slowpath

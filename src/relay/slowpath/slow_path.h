@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 
+#include "directory/as_map.h"
 #include "fastpath/cache.h"
 #include "fastpath/keyring.h"
 #include "fastpath/order.h"
@@ -80,6 +81,7 @@ struct Report {
   std::vector<Peer> peers;
   size_t node_subscribers = 0;
   size_t pool_subscribers = 0;
+  size_t listed_servers = 0;
   size_t mempool_transactions = 0;
   size_t quarantined_blocks = 0;
   std::map<std::string_view, uint64_t> events;  // counts by name
@@ -98,6 +100,8 @@ class SlowPath {
 
   // The keyring must already hold the new roster.
   void reload(Identity identity, Instant now);
+  // Null: there is none.
+  void set_as_map(std::shared_ptr<const directory::AsMap> map);
   Report report(Instant now) const;
 
  private:

@@ -33,7 +33,7 @@ class SharedAssemblerTest : public testing::Test {
   wire::BlockInfo info = prepared.info();
   KnownBlocks blocks{1, miner.spare_transactions(20'000)};
   int new_announcements = 0;
-  AnnouncementCache announcements{[this](const wire::Announcement&) { ++new_announcements; }};
+  SharedChecks announcements{[this](const wire::Announcement&) { ++new_announcements; }};
   Counters counters;
   SharedAssembler assembler = assembler_of({0, Dice(1, 1)});
 };

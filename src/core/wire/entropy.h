@@ -5,21 +5,21 @@
 #include "ledger/hash.h"
 #include "wire/channel.h"
 
-namespace tessera::client {
+namespace tessera::wire {
 
 class Entropy {
  public:
-  explicit Entropy(const wire::Seed& seed) : seed_(seed) {}
+  explicit Entropy(const Seed& seed) : seed_(seed) {}
 
-  uint64_t word() { return wire::siphash(Reader(seed_).get<wire::Secret>(), bytes_of(++draws_)); }
-  wire::Seed key() { return ledger::sha256({seed_, bytes_of(++draws_)}).bytes; }
+  uint64_t word() { return siphash(Reader(seed_).get<Secret>(), bytes_of(++draws_)); }
+  Seed key() { return ledger::sha256({seed_, bytes_of(++draws_)}).bytes; }
   Duration below(Duration bound) {
     return Duration(static_cast<int64_t>(word() % static_cast<uint64_t>(bound.count())));
   }
 
  private:
-  wire::Seed seed_;
+  Seed seed_;
   uint64_t draws_ = 0;
 };
 
-}  // namespace tessera::client
+}  // namespace tessera::wire

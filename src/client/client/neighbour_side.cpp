@@ -1,0 +1,272 @@
+#include "client/neighbour_side.h"
+
+#include "base/error.h"
+#include "wire/dispatch.h"
+
+namespace tessera::client {
+namespace {
+
+using neighbours::Neighbour;
+using Kind = neighbours::Origin::Kind;
+
+// A block is offered to two neighbours at once. While it is not saved, two more join this often.
+constexpr size_t kTakersAtOnce = 2;
+constexpr Duration kWidening = 600ms;
+
+std::vector<wire::Endpoint> own_locals(const Options& options) {
+  if (!options.serve) return options.locals;
+  if (options.pool_key)
+    throw InputError("a pool does not serve, since that would list its address");
+  if (options.relays_only) throw InputError("a client that keeps to the relays cannot serve");
+  if (options.serve->local + 1U != options.locals.size() || !(options.serve->mbit > 0)) {
+    throw InputError("the serving port must be the last local address, and its rate above 0");
+  }
+  return {options.locals.begin(), options.locals.end() - 1};
+}
+
+}  // namespace
+
+class NeighbourSide::NeighbourTaker final : public Taker {
+ public:
+  NeighbourTaker(neighbours::Neighbourhood& neighbourhood, std::shared_ptr<Neighbour> neighbour)
+      : neighbourhood_(neighbourhood), neighbour_(std::move(neighbour)) {}
+
+  const Neighbour* neighbour() const { return neighbour_.get(); }
+  std::optional<wire::RelayId> relay() const override { return std::nullopt; }
+  std::span<const transfer::SourcePtr> paths() const override { return {&neighbour_->source, 1}; }
+  transfer::Source* best_path(Instant now) const override {
+    return transfer::best_path(paths(), now);
+  }
+  void mend(Instant sent, Instant now) override {
+    neighbourhood_.poll_within(*neighbour_, now - sent);
+  }
+  Instant mended() const override { return neighbour_->renewed(); }
+
+ private:
+  neighbours::Neighbourhood& neighbourhood_;
+  std::shared_ptr<Neighbour> neighbour_;
+};
+
+NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
+    : parts_(parts),
+      locals_(own_locals(parts.context.options)),
+      neighbours_(
+          {parts.context.options.roster, locals_, parts.context.options.pool_key.has_value(),
+           parts.context.outbox, parts.context.entropy, parts.context.assembler,
+           parts.context.downlink, parts.tree, parts.fetcher, parts.tracker, *this},
+          parts.context.options.follow) {
+  const Options& options = parts.context.options;
+  if (options.serve) neighbours_.serve(options.locals[options.serve->local], options.serve->mbit);
+  if (options.relays_only) return;
+  if (options.neighbours.size() > neighbours::kMostNamed) {
+    throw InputError("{} neighbours are named, and {} is the most", options.neighbours.size(),
+                     neighbours::kMostNamed);
+  }
+  neighbours::Neighbourhood& neighbourhood = neighbours_.neighbourhood();
+  for (const wire::Endpoint& address : options.neighbours) {
+    neighbourhood.add(address, {}, now);
+    if (std::ranges::count(neighbourhood.members(), address, &Neighbour::address) == 0) {
+      throw InputError("the neighbour {} is not of the family that the client is bound to",
+                       wire::to_string(address));
+    }
+  }
+  for (const Memory::Neighbour& each : options.memory.neighbours) {
+    if (options.roster->find(each.listed_by) == nullptr) continue;
+    neighbourhood.add(each.address, {each.near ? Kind::near : Kind::far, each.listed_by}, now);
+  }
+}
+
+size_t NeighbourSide::index_of(wire::RelayId relay) const {
+  return std::ranges::find(parts_.contacts, relay, &Contact::id) - parts_.contacts.begin();
+}
+
+bool NeighbourSide::at_serving_port(const wire::Path& path, ByteView datagram, Instant arrived) {
+  neighbours::Server& server = *neighbours_.server();
+  if (wire::type_of(datagram) != wire::Type::challenge)
+    return server.receive(path, datagram, arrived);
+  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+  for (const Contact& contact : parts_.contacts) {
+    if (!sealed || !sealed->to_client() || !contact.authenticates(*sealed)) continue;
+    return wire::dispatch(*sealed, [&](const wire::Challenge& challenge) {
+      server.enlister.on_challenge(contact.id(), path.remote, challenge, arrived);
+    });
+  }
+  return false;
+}
+
+bool NeighbourSide::on_greeting(ByteView payload, Instant arrived) {
+  const auto greeting = wire::parse<wire::Greeting>(payload);
+  return greeting && neighbours_.neighbourhood().on_greeting(*greeting, arrived);
+}
+
+bool NeighbourSide::from_relay(wire::RelayId relay, const transfer::Source& source,
+                               const wire::Sealed& sealed, Instant arrived) {
+  return !parts_.context.options.relays_only &&
+         neighbours_.from_relay(relay, source.channel.path.remote, sealed, arrived);
+}
+
+bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) {
+  Neighbour* neighbour = neighbours_.neighbourhood().sender_of(sealed);
+  if (neighbour == nullptr) return false;
+  const auto as_taker = [&](const std::function<void(const Route&)>& act) {
+    const auto taker = std::ranges::find(takers_, neighbour, &NeighbourTaker::neighbour);
+    if (taker != takers_.end()) act({taker->get(), neighbour->source.get()});
+  };
+  return neighbours_.from_neighbour(*neighbour, sealed, arrived) ||
+         wire::dispatch(
+             sealed,
+             [&](const wire::RequestStatus& status) { parts_.fetcher.on_status(status, arrived); },
+             [&](const wire::Headers& headers) {
+               parts_.tracker.on_headers(neighbour->holder(), headers, arrived);
+             },
+             [&](const wire::Description& description) {
+               parts_.tracker.on_description(neighbour->holder(), description, arrived);
+             },
+             [&](const wire::UploadRequest& request) {
+               as_taker(
+                   [&](const Route& route) { parts_.uploads.on_request(route, request, arrived); });
+             },
+             [&](const wire::OfferStatus& status) {
+               as_taker(
+                   [&](const Route& route) { parts_.submitter.on_status(route, status, arrived); });
+             },
+             [&](const wire::SignedReceipt& message) {
+               if (!neighbour->may_have_checked(arrived)) return;
+               parts_.submitter.on_receipt(message.receipt, arrived);
+               on_receipt(message.receipt, arrived);
+             });
+}
+
+void NeighbourSide::on_announcement(const Contact& contact) {
+  neighbours_.on_announcement(*contact.announcement(), contact.signed_announcement());
+}
+
+void NeighbourSide::on_receipt(ByteView signed_receipt, Instant arrived) {
+  if (neighbours::Server* server = neighbours_.server()) {
+    server->port.set_time(arrived);
+    server->offers.on_receipt(signed_receipt);
+  }
+}
+
+void NeighbourSide::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
+                             const wire::BlockInfo& info) {
+  if (neighbours::Server* server = neighbours_.server()) server->stock.add(block, entry, info);
+}
+
+bool NeighbourSide::wants(const ledger::Entry& entry) const {
+  const neighbours::Server* server = neighbours_.server();
+  return server != nullptr && &entry == &tip() && entry.parent != nullptr &&
+         !server->stock.holds(entry.hash);
+}
+
+std::vector<neighbours::RelayPath> NeighbourSide::relay_paths(Instant /*now*/) const {
+  std::vector<std::pair<std::pair<bool, Duration>, neighbours::RelayPath>> ranked;
+  for (const Contact& contact : parts_.contacts) {
+    for (const transfer::SourcePtr& source : contact.sources()) {
+      if (!source->usable || source->path.seems_dead() || parts_.context.options.relays_only)
+        continue;
+      ranked.push_back(
+          {{!contact.serves(), source->path.expected_time()}, {contact.id(), source.get()}});
+    }
+  }
+  std::ranges::stable_sort(ranked, {}, [](const auto& entry) { return entry.first; });
+  std::vector<neighbours::RelayPath> paths(ranked.size());
+  std::ranges::transform(ranked, paths.begin(), [](const auto& entry) { return entry.second; });
+  return paths;
+}
+
+Instant NeighbourSide::direct_until() const { return parts_.freshness.direct_until(); }
+
+void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant now) {
+  const wire::Holdings& holdings = announcement.holdings;
+  if (holdings.work < std::max(forwarded_work_, tip().work)) return;
+  forwarded_work_ = holdings.work;
+  parts_.context.listener.on_announcement(announcement);
+  parts_.freshness.on_announced(index_of(announcement.relay), holdings.tip.header, holdings.work,
+                                now);
+  parts_.review_at = kLongAgo;
+}
+
+void NeighbourSide::on_attested(const wire::Attestation& attestation, Instant asked, Instant now) {
+  if (!parts_.context.options.follow) return;
+  const size_t relay = index_of(attestation.relay);
+  parts_.freshness.on_announced(relay, attestation.tip, attestation.work, now);
+  parts_.freshness.on_attested(relay, attestation.hears_half, asked + neighbours::kAttestationLife);
+  parts_.review_at = kLongAgo;
+}
+
+void NeighbourSide::carry(const transfer::PreparedBlockPtr& block, Instant now) {
+  parts_.submitter.carry(block, now);
+  parts_.review_at = kLongAgo;
+}
+
+Instant NeighbourSide::choose_takers(Instant now) {
+  if (parts_.submitter.idle()) {
+    for (const auto& taker : std::exchange(takers_, {})) parts_.submitter.remove(*taker);
+    takers_wanted_ = 0;
+    widen_at_ = kLongAgo;
+    return kNever;
+  }
+  if (now >= widen_at_) {
+    takers_wanted_ = takers_.size() + kTakersAtOnce;
+    widen_at_ = now + kWidening;
+  }
+  for (auto& neighbour : neighbours_.upstream(now)) {
+    if (takers_.size() >= takers_wanted_) break;
+    if (std::ranges::count(takers_, neighbour.get(), &NeighbourTaker::neighbour) > 0) continue;
+    takers_.push_back(std::make_shared<NeighbourTaker>(neighbours_.neighbourhood(), neighbour));
+    parts_.submitter.add(*takers_.back());
+  }
+  return empty() ? kNever : widen_at_;
+}
+
+Instant NeighbourSide::advance(Instant now, WallTime wall) {
+  const Instant next = neighbours_.advance(now, wall);
+  const auto& members = neighbours_.neighbourhood().members();
+  if (neighbours_.neighbourhood().changes() != changes_reported_) {
+    changes_reported_ = neighbours_.neighbourhood().changes();
+    std::vector<wire::Endpoint> known(members.size());
+    std::ranges::transform(members, known.begin(), &Neighbour::address);
+    parts_.context.listener.on_neighbours(known);
+  }
+  return next;
+}
+
+std::vector<NeighbourView> NeighbourSide::views() const {
+  std::vector<NeighbourView> views;
+  for (const auto& member : neighbours_.neighbourhood().members()) {
+    views.push_back({.address = member->address(),
+                     .answers = member->answers(),
+                     .rtt = member->source->path.measured() ? member->source->path.rtt() : 0s,
+                     .named = member->origin.kind == Kind::named,
+                     .near = member->origin.kind == Kind::near,
+                     .watched = member->interest() != neighbours::Interest::none,
+                     .guide = member.get() == neighbours_.chain().guide(),
+                     .lied = member->source->lied});
+  }
+  return views;
+}
+
+std::optional<ServingView> NeighbourSide::serving(Instant now) const {
+  const neighbours::Server* server = neighbours_.server();
+  if (server == nullptr) return std::nullopt;
+  return ServingView{server->enlister.listed_at(now), server->watchers.size(),
+                     server->port.sent_bytes(), server->offers.carried()};
+}
+
+std::optional<uint32_t> NeighbourSide::hops(Instant now) const {
+  return now < direct_until() ? 0 : neighbours_.chain().hops(now);
+}
+
+// Those that did not answer last time are kept too: that may have been during an attack.
+std::vector<Memory::Neighbour> NeighbourSide::memory() const {
+  if (parts_.context.options.relays_only) return parts_.context.options.memory.neighbours;
+  std::vector<Memory::Neighbour> memory;
+  for (const auto& member : neighbours_.neighbourhood().members()) {
+    if (member->origin.kind == Kind::named || member->source->lied) continue;
+    memory.push_back({member->address(), member->origin.kind == Kind::near, member->origin.relay});
+  }
+  return memory;
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,1 @@
+tessera_library(neighbours tessera_transfer)

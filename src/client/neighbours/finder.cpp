@@ -1,0 +1,60 @@
+#include "neighbours/finder.h"
+
+#include "wire/networks.h"
+
+namespace tessera::neighbours {
+namespace {
+
+// A server is known within 10 s of being listed, though the asking waits for a poll.
+constexpr Duration kAskPeriod = 7s;
+// The first rounds are 1, 2 and 4 s apart.
+constexpr uint32_t kQuickRounds = 3;
+constexpr Duration kNearestPeriod = 60s;
+// With fewer, the nearest relay is asked in every round.
+constexpr size_t kEnoughNeighbours = 12;
+
+}  // namespace
+
+void Finder::on_list(wire::RelayId relay, const wire::Endpoint& from,
+                     const wire::NeighbourList& list, Instant now) {
+  if (list.nonce != nonce_) return;
+  if (relay == nearest_) {
+    nearest_answered_ = now;
+    herd_seconds_per_byte_ = list.herd_ns_per_byte * 1e-9;
+  }
+  const auto add = [&](const wire::Endpoint& address, Origin::Kind kind) {
+    // A relay on the Internet must not point a client at the hosts of that client's own network.
+    const wire::Scope scope = scope_of(address);
+    if (scope == wire::Scope::global || (scope == wire::Scope::local && scope == scope_of(from))) {
+      neighbourhood_.add(address, {kind, relay}, now);
+    }
+  };
+  for (const wire::Endpoint& address : list.near) add(address, Origin::Kind::near);
+  for (const wire::Endpoint& address : list.far) add(address, Origin::Kind::far);
+}
+
+void Finder::advance(Instant now) {
+  if (now < ask_at_) return;
+  // What is near depends on the address that asks, which must be the one that neighbours see.
+  std::vector<RelayPath> paths = setup_.host.relay_paths(now);
+  std::erase_if(paths, [&](const RelayPath& path) {
+    return setup_.local_for(path.source->channel.path.remote) != path.source->channel.path.local;
+  });
+  ask_at_ = now + (paths.empty()            ? 250ms
+                   : rounds_ < kQuickRounds ? 1s * (1 << rounds_)
+                                            : kAskPeriod);
+  if (paths.empty()) return;
+
+  nonce_ = setup_.entropy.word();
+  const bool few = neighbourhood_.answering() < kEnoughNeighbours;
+  const bool quick = rounds_++ <= kQuickRounds;
+  const bool moved = std::exchange(nearest_, paths.front().relay) != paths.front().relay;
+  if (moved || few || quick || now >= nearest_answered_ + kNearestPeriod) {
+    paths.front().source->channel.send(wire::AskNeighbours{nonce_});
+  }
+  if (const size_t others = paths.size() - 1; others > 0) {
+    paths[1 + turn_++ % others].source->channel.send(wire::AskNeighbours{nonce_});
+  }
+}
+
+}  // namespace tessera::neighbours

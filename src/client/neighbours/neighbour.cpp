@@ -1,0 +1,102 @@
+#include "neighbours/neighbour.h"
+
+namespace tessera::neighbours {
+namespace {
+
+constexpr Duration kWatchPeriod = wire::kWatchLife / 3 - 1s;
+constexpr Duration kGreetPeriod = wire::kGreetingLife - kWatchPeriod;
+constexpr Duration kReplyLife = 3s;
+// Until it is measured, it may be on the other side of the world.
+constexpr Duration kAssumedRtt = 350ms;
+// One that was named may simply have been started later.
+constexpr Duration kNamedRetry = 1s;
+
+}  // namespace
+
+Neighbour::Neighbour(const wire::Path& path, uint8_t place, Origin its_origin, const Setup& setup,
+                     Instant now)
+    : source(std::make_shared<transfer::Source>(transfer::Source{
+          .channel = {.outbox = &setup.outbox,
+                      .path = path,
+                      .session = {.credential = {.id = setup.entropy.word() << 8 | place}}},
+          .link = setup.downlink,
+          .path = transfer::PathEstimator(kAssumedRtt),
+          .neighbour = true})),
+      origin(its_origin),
+      stamps_(setup.entropy.word()),
+      poll_at_(now) {}
+
+bool Neighbour::authenticates(const wire::Sealed& sealed) const {
+  const wire::Session& session = source->channel.session;
+  return greeted_ != kLongAgo && sealed.envelope.id == session.credential.id &&
+         sealed.authentic(session.secret);
+}
+
+bool Neighbour::on_answer(uint64_t nonce, Instant arrived) {
+  const std::optional<Instant> sent = stamps_.made_within(nonce, kReplyLife, arrived);
+  if (!sent || *sent < answered_) return false;
+  if (std::exchange(answered_, *sent) < *sent) source->path.on_answer(arrived - *sent);
+  source->usable = true;
+  return true;
+}
+
+bool Neighbour::on_greeting(const wire::Greeting& greeting, Instant arrived) {
+  if (!on_answer(greeting.nonce, arrived)) return false;
+  wire::Session& session = source->channel.session;
+  const bool renewed = session.secret.k0 != greeting.secret.k0;
+  session.secret = greeting.secret;
+  session.credential.epoch = greeting.epoch;
+  if (greeted_ == kLongAgo) {
+    source->path.on_rate(transfer::mbit_to_bytes_per_s(std::max(greeting.kbit, 250U) / 1000.0));
+  }
+  greeted_ = answered_;
+  if (renewed) renewed_ = arrived;
+  if (renewed || !watch_owed_) {
+    unanswered_ = 0;
+    poll_at_ = watch_owed_ || interest_ != Interest::none ? arrived : greeted_ + kGreetPeriod;
+  }
+  return true;
+}
+
+void Neighbour::on_watching(const wire::Watching& watching, Instant arrived) {
+  // An earlier poll may have stated another interest.
+  if (!on_answer(watching.nonce, arrived) || answered_ + 1ms < polled_) return;
+  unanswered_ = 0;
+  if (poll_at_ == kLongAgo) return;
+  watch_owed_ = false;
+  poll_at_ = polled_ + kWatchPeriod;
+}
+
+bool Neighbour::may_have_checked(Instant now) {
+  if (checks_.free_at() > now + 500ms) return false;
+  checks_.charge(1, now);
+  return true;
+}
+
+void Neighbour::set_interest(Interest interest) {
+  if (std::exchange(interest_, interest) == interest) return;
+  watch_owed_ = true;
+  if (!given_up()) poll_at_ = kLongAgo;
+}
+
+void Neighbour::poll(wire::Watch watch, Instant now) {
+  transfer::PathEstimator& path = source->path;
+  if (unanswered_ > 0 && now >= polled_ + path.rtt() + path.margin()) path.on_timeout(polled_, now);
+  watch.nonce = stamps_.make(now);
+  watch.interest = interest_;
+  watch_owed_ |= interest_ != Interest::none;
+  if (has_session(now) && watch_owed_) source->channel.send(watch);
+  // Silence may mean that it has restarted, or that this client's port has changed.
+  if (!watch_owed_ || path.misses() > 0 || now >= greeted_ + kGreetPeriod) {
+    wire::DatagramBuffer buffer;
+    source->channel.outbox->send(source->channel.path,
+                                 wire::frame(buffer, wire::Greet{watch.nonce}));
+  }
+  polled_ = now;
+  ++unanswered_;
+  if (given_up()) source->usable = false;
+  const Duration rest = origin.kind == Origin::Kind::named ? kNamedRetry : kWatchPeriod;
+  poll_at_ = now + (given_up() ? rest : path.timeout());
+}
+
+}  // namespace tessera::neighbours

@@ -1,0 +1,76 @@
+// A client's session with one serving port, and the polls that keep it ready.
+//
+// A neighbour that is watched is polled every 20 s, which also keeps a NAT's mapping. One in
+// reserve is only greeted before its secret runs out.
+#pragma once
+
+#include "neighbours/setup.h"
+#include "wire/stamps.h"
+
+namespace tessera::neighbours {
+
+using Interest = wire::Watch::Interest;
+
+// How a neighbour came to be known.
+struct Origin {
+  enum class Kind : uint8_t { named, near, far };
+  Kind kind = Kind::named;
+  wire::RelayId relay = 0;  // that listed it
+};
+
+class Neighbour {
+ public:
+  // `place` is unique among the client's neighbours, and its sealed replies name it.
+  Neighbour(const wire::Path& path, uint8_t place, Origin origin, const Setup& setup, Instant now);
+
+  static uint8_t place_in(const wire::Sealed& sealed) {
+    return static_cast<uint8_t>(sealed.envelope.id);
+  }
+  const wire::Endpoint& address() const { return source->channel.path.remote; }
+  transfer::HolderId holder() const {
+    return wire::kMaxRelays + static_cast<uint8_t>(source->channel.session.credential.id);
+  }
+  bool answers() const { return source->usable; }
+  bool has_session(Instant now) const { return now < greeted_ + wire::kGreetingLife; }
+  // It has had its chance to answer.
+  bool given_up() const { return unanswered_ > kQuickPolls; }
+  Interest interest() const { return interest_; }
+  // When a new session last began. What was sent before may have been lost.
+  Instant renewed() const { return renewed_; }
+
+  bool authenticates(const wire::Sealed& sealed) const;
+  // False if it answers no greeting of this session.
+  bool on_greeting(const wire::Greeting& greeting, Instant arrived);
+  void on_watching(const wire::Watching& watching, Instant arrived);
+  // Whether one more signature from it may be checked now. It must not keep the client busy.
+  bool may_have_checked(Instant now);
+
+  void set_interest(Interest interest);
+  // Polls within this long of the last time, if that is sooner than planned.
+  void poll_within(Duration gap) { poll_at_ = std::min(poll_at_, polled_ + gap); }
+  Instant poll_at() const { return poll_at_; }
+  // `watch` has its work and marks set.
+  void poll(wire::Watch watch, Instant now);
+
+  const transfer::SourcePtr source;
+  const Origin origin;
+  Instant attested = kLongAgo;  // when it last passed on an attestation
+
+ private:
+  static constexpr uint32_t kQuickPolls = 3;
+
+  bool on_answer(uint64_t nonce, Instant arrived);
+
+  wire::Stamps stamps_;
+  Interest interest_ = Interest::none;
+  bool watch_owed_ = false;  // It may not know the present interest.
+  Instant greeted_ = kLongAgo;
+  Instant renewed_ = kLongAgo;
+  Instant polled_ = kLongAgo;
+  Instant answered_ = kLongAgo;  // when the last poll that got an answer was sent
+  Instant poll_at_;
+  uint32_t unanswered_ = 0;
+  transfer::Pacer checks_{100};  // a second: under 1% of a core
+};
+
+}  // namespace tessera::neighbours

@@ -1,0 +1,114 @@
+#include "neighbours/neighbours.h"
+
+#include "wire/dispatch.h"
+
+namespace tessera::neighbours {
+namespace {
+
+// With fewer, waiting for them in a herd is a gamble.
+constexpr size_t kEnoughForAHerd = 3;
+// A client with no relay polls its guide this often; and all that it watches, while it knows of a
+// block of which nothing has come for kChasePeriod.
+constexpr Duration kGuidePeriod = 1s;
+constexpr Duration kChasePeriod = 400ms;
+
+}  // namespace
+
+Neighbours::Neighbours(Setup setup, bool follows) : setup_(std::move(setup)), follows_(follows) {}
+
+void Neighbours::serve(const wire::Endpoint& address, double mbit) {
+  server_ = std::make_unique<Server>(
+      setup_, chain_, address, mbit,
+      [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
+  setup_.fetcher.style().passes_on = true;
+}
+
+bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
+                            const wire::Sealed& sealed, Instant now) {
+  return wire::dispatch(
+      sealed, [&](const wire::NeighbourList& list) { finder_.on_list(relay, from, list, now); },
+      [&](const wire::Attested& attested) { on_attested(nullptr, attested, now); });
+}
+
+bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed, Instant now) {
+  return wire::dispatch(
+      sealed,
+      [&](const wire::Have& have) {
+        const auto news = follows_ ? news_.on_have(neighbour, have, now) : std::nullopt;
+        if (news) on_announcement(*news, have.announcement);
+      },
+      [&](const wire::Watching& watching) { neighbourhood_.on_watching(neighbour, watching, now); },
+      [&](const wire::Attested& attested) { on_attested(&neighbour, attested, now); });
+}
+
+void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, Instant now) {
+  if (server_) server_->port.set_time(now);
+  if (const auto attestation = chain_.on_attested(from, attested, now)) {
+    heard_work_ = std::max(heard_work_, attestation->work);
+  }
+}
+
+void Neighbours::on_announcement(const wire::Announcement& announcement,
+                                 ByteView signed_announcement) {
+  heard_work_ = std::max(heard_work_, announcement.holdings.work);
+  if (!neighbourhood_.members().empty()) news_.on_signed(announcement.holdings);
+  if (server_) server_->watchers.on_announcement(announcement, signed_announcement);
+}
+
+Neighbourhood::Members Neighbours::upstream(Instant now) const {
+  Neighbourhood::Members upstream;
+  if (now < setup_.host.direct_until()) return upstream;
+  std::ranges::copy_if(
+      neighbourhood_.members(), std::back_inserter(upstream),
+      [&](const auto& each) { return each->answers() && each->attested != kLongAgo; });
+  std::ranges::stable_sort(upstream, std::greater(), [&](const auto& each) {
+    return std::pair(each.get() == chain_.guide(), each->attested);
+  });
+  return upstream;
+}
+
+// By two ways, since one may be dead or false.
+void Neighbours::pass_up(wire::Offer offer, Instant now) {
+  std::vector<transfer::Source*> ways;
+  for (const auto& neighbour : upstream(now)) ways.push_back(neighbour->source.get());
+  for (const RelayPath& path : setup_.host.relay_paths(now)) ways.push_back(path.source);
+  ways.resize(std::min<size_t>(ways.size(), 2));
+  for (transfer::Source* way : ways) {
+    offer.rtt_ms = wire::to_wire_ms(way->path.rtt());
+    way->channel.send(offer);
+  }
+}
+
+// A push may be lost, and without a relay nothing else would tell of the block.
+Instant Neighbours::chase(Instant now) {
+  if (now < chase_at_) return chase_at_;
+  chase_at_ = now + kChasePeriod;
+  const auto moving = [&](const transfer::Fetcher::Job& job) {
+    return now < job.download->last_progress() + kChasePeriod;
+  };
+  const bool stuck =
+      heard_work_ > setup_.host.tip().work && std::ranges::none_of(setup_.fetcher.jobs(), moving);
+  for (const auto& member : neighbourhood_.members()) {
+    if (member.get() == chain_.guide() || (stuck && member->interest() != Interest::none)) {
+      neighbourhood_.poll_within(*member, kGuidePeriod);
+    }
+  }
+  return chase_at_;
+}
+
+Instant Neighbours::advance(Instant now, WallTime wall) {
+  const Instant direct_until = setup_.host.direct_until();
+  const bool direct = now < direct_until;
+  finder_.advance(now);
+  const bool trades = direct && !setup_.pool && neighbourhood_.answering() >= kEnoughForAHerd;
+  setup_.fetcher.style().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
+
+  Instant next = server_ ? server_->advance(now, wall) : kNever;
+  next = std::min(next, chain_.advance(direct, now));
+  if (neighbourhood_.members().empty()) return next;
+  next = std::min(next, direct ? direct_until : follows_ ? chase(now) : kNever);
+  neighbourhood_.set_needs({direct, server_ != nullptr, chain_.guide()});
+  return std::min(next, neighbourhood_.advance([this] { return news_.terms(); }, now));
+}
+
+}  // namespace tessera::neighbours

@@ -1,0 +1,56 @@
+// Everything that a client has to do with other clients. docs/neighbours.md explains the design.
+//
+// A neighbour is never believed. Blocks are wanted on a relay's signature, freshness takes a
+// relay's attestation, and a block is saved on relays' receipts. The worst that a bad one costs is
+// time.
+#pragma once
+
+#include "neighbours/finder.h"
+#include "neighbours/news.h"
+#include "neighbours/server.h"
+
+namespace tessera::neighbours {
+
+class Neighbours {
+ public:
+  // `follows`: false for a client that only submits.
+  Neighbours(Setup setup, bool follows);
+  Neighbours(const Neighbours&) = delete;
+
+  void serve(const wire::Endpoint& address, double mbit);
+  // Null unless it serves.
+  Server* server() const { return server_.get(); }
+  Neighbourhood& neighbourhood() { return neighbourhood_; }
+  const Neighbourhood& neighbourhood() const { return neighbourhood_; }
+  const Chain& chain() const { return chain_; }
+
+  // These two take the messages of neighbour_messages.h, and return false for any other. `from` is
+  // the relay's address in the roster.
+  bool from_relay(wire::RelayId relay, const wire::Endpoint& from, const wire::Sealed& sealed,
+                  Instant now);
+  bool from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed, Instant now);
+  // It is validly signed.
+  void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
+
+  Instant advance(Instant now, WallTime wall);
+
+  // Those by which a block may get to the relays, the likeliest first. None while one is in reach.
+  Neighbourhood::Members upstream(Instant now) const;
+
+ private:
+  void on_attested(Neighbour* from, const wire::Attested& attested, Instant now);
+  void pass_up(wire::Offer offer, Instant now);
+  Instant chase(Instant now);
+
+  Setup setup_;
+  bool follows_;
+  Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
+  Chain chain_{setup_, neighbourhood_};
+  Finder finder_{setup_, neighbourhood_};
+  News news_{setup_};
+  std::unique_ptr<Server> server_;
+  ledger::Work heard_work_;  // the most that has been signed for
+  Instant chase_at_ = kLongAgo;
+};
+
+}  // namespace tessera::neighbours

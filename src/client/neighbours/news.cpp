@@ -1,0 +1,55 @@
+#include "neighbours/news.h"
+
+namespace tessera::neighbours {
+
+uint64_t News::digest_of(const wire::Holdings& holdings) const {
+  wire::DatagramBuffer buffer;
+  Writer out(buffer);
+  wire::encode(out, holdings);
+  return wire::siphash(secret_, out.written());
+}
+
+void News::on_signed(const wire::Holdings& holdings) {
+  const uint64_t digest = digest_of(holdings);
+  if (std::ranges::count(signed_, digest, &Signed::digest) > 0) return;
+  signed_.push_back({digest, mark_of(holdings), holdings.tip.header.hash()});
+}
+
+std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire::Have& have,
+                                                Instant now) {
+  const auto claimed = wire::peek<wire::Announcement>(have.announcement);
+  if (!claimed) return std::nullopt;
+  const wire::Holdings& holdings = claimed->holdings;
+  std::optional<wire::Announcement> news;
+  if (std::ranges::count(signed_, digest_of(holdings), &Signed::digest) == 0) {
+    const ledger::Entry& tip = setup_.host.tip();
+    const bool old = holdings.height + wire::kForkWindow < tip.height && holdings.work <= tip.work;
+    if (old || !neighbour.may_have_checked(now)) return std::nullopt;
+    news = setup_.assembler.verify_announcement(have.announcement, *setup_.roster);
+    if (!news) return std::nullopt;
+    on_signed(holdings);
+    setup_.host.on_forwarded(*news, now);
+  }
+
+  const transfer::SourcePtr& source = neighbour.source;
+  source->note_wait(have.wait_ms * 1ms, now);
+  setup_.tracker.on_holdings(neighbour.holder(), holdings, {}, now);
+  if (const ledger::Entry* entry = setup_.tracker.fetchable(holdings.tip)) {
+    const uint64_t token =
+        have.sketch_follows ? transfer::push_token(source->channel.session, entry->hash) : 0;
+    setup_.fetcher.fetch_from_relay(holdings.tip, entry->hash, source, {token, 0, have.segments},
+                                    setup_.tracker.urgent(*entry), now);
+  }
+  return news;
+}
+
+wire::Watch News::terms() const {
+  wire::Watch watch{.work = setup_.host.tip().work};
+  for (const Signed& each : signed_) {
+    const ledger::Entry* tip = setup_.tree.find(each.tip);
+    if (tip != nullptr && !setup_.host.lacks(*tip)) watch.settled.push_back(each.mark);
+  }
+  return watch;
+}
+
+}  // namespace tessera::neighbours

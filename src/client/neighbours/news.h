@@ -1,0 +1,40 @@
+// Takes neighbours' word of what they have. None of it is believed: a block is wanted only because
+// a relay has signed for it, and a neighbour that claims it is only one more source to try.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "neighbours/neighbour.h"
+
+namespace tessera::neighbours {
+
+class News {
+ public:
+  explicit News(const Setup& setup)
+      : setup_(setup), secret_{setup.entropy.word(), setup.entropy.word()} {}
+
+  // A relay has validly signed these.
+  void on_signed(const wire::Holdings& holdings);
+  // Returns the announcement, if it is validly signed and its holdings are new to this client.
+  std::optional<wire::Announcement> on_have(Neighbour& neighbour, const wire::Have& have,
+                                            Instant now);
+  // What a poll says of this client.
+  wire::Watch terms() const;
+
+ private:
+  struct Signed {
+    uint64_t digest = 0;
+    uint64_t mark = 0;
+    ledger::Hash tip;
+  };
+
+  uint64_t digest_of(const wire::Holdings& holdings) const;
+
+  const Setup& setup_;
+  wire::Secret secret_;
+  // A dozen neighbours tell of the same holdings, under different relays' signatures. One is
+  // checked.
+  boost::circular_buffer<Signed> signed_{decltype(wire::Watch::settled)::static_capacity};
+};
+
+}  // namespace tessera::neighbours

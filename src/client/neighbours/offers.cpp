@@ -1,0 +1,134 @@
+#include "neighbours/offers.h"
+
+namespace tessera::neighbours {
+namespace {
+
+using State = wire::OfferStatus::State;
+
+constexpr size_t kPlaces = 4;
+// A place is safe for this long after it last got anywhere. A block needs no more to go on a hop.
+constexpr Duration kSafeFor = 700ms;
+// By then the block has been saved, or its offerer tries others.
+constexpr Duration kKeptFor = 10s;
+
+}  // namespace
+
+bool Offers::has_work(const ledger::Header& header) const {
+  const ledger::Entry* parent = setup_.tree.find(header.parent);
+  if (parent == nullptr || parent->height + wire::kForkWindow < setup_.host.tip().height)
+    return false;
+  const ledger::HeaderVerdict verdict = setup_.tree.check(header, wall_);
+  return verdict == ledger::HeaderVerdict::ok || verdict == ledger::HeaderVerdict::known;
+}
+
+std::optional<wire::BlockInfo> Offers::in_hand(const ledger::Hash& hash) const {
+  for (const Place& place : places_) {
+    if (place.hash == hash && place.info) return place.info;
+  }
+  return stock_.describe(hash);
+}
+
+void Offers::release(const Place& place) {
+  fetcher_.cancel_if(
+      [&](const transfer::Fetcher::Job& job) { return job.offerer == place.source; });
+  if (place.info) setup_.host.stop_carrying(place.hash);
+}
+
+Offers::Place* Offers::find_place(const wire::Channel& channel, const ledger::Hash& hash,
+                                  Instant now) {
+  for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
+    Place& place = *std::ranges::find(places_, job.offerer, &Place::source);
+    place.active = std::max(place.active, job.download->last_progress());
+  }
+  const wire::Network network = wire::network_of(channel.path.remote);
+  auto place = std::ranges::find(places_, network, &Place::network);
+  if (place != places_.end() && place->hash == hash &&
+      place->source->channel.path == channel.path) {
+    return &*place;
+  }
+  if (place == places_.end() && places_.size() < kPlaces) {
+    place = places_.emplace(place);
+  } else {
+    if (place == places_.end()) place = std::ranges::min_element(places_, {}, &Place::active);
+    if (now < place->active + kSafeFor && !stock_.holds(place->hash)) return nullptr;
+    release(*place);
+  }
+  *place = {network, hash,
+            std::make_shared<transfer::Source>(
+                transfer::Source{channel, std::make_shared<transfer::Link>(), true}),
+            now};
+  return &*place;
+}
+
+void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant now) {
+  const ledger::Hash hash = offer.info.header.hash();
+  const auto answer = [&](State state) { channel.send(wire::OfferStatus{hash, state}); };
+  const bool whole = in_hand(hash).has_value();
+  if (!whole) {
+    const bool sound =
+        transfer::plausible(offer.info, setup_.roster->chain) && has_work(offer.info.header);
+    Place* place = sound ? find_place(channel, hash, now) : nullptr;
+    if (place == nullptr) return answer(State::deferred);
+    transfer::Source& source = *place->source;
+    source.channel.session = channel.session;
+    if (!source.path.measured()) {
+      source.path = transfer::PathEstimator(std::clamp<Duration>(offer.rtt_ms * 1ms, 1ms, 1s));
+    }
+    const uint64_t token = offer.data_follows ? transfer::push_token(channel.session, hash) : 0;
+    fetcher_.fetch_from_offerer(offer.info, hash, place->source, {token}, now);
+  }
+  answer(whole ? State::received : State::fetching);
+
+  // An offer that has come round a loop goes no further.
+  if (offer.nonce == 0 || std::ranges::count(waiters_, offer.nonce, &Waiter::nonce) > 0) return;
+  waiters_.push_back({channel, hash, offer.nonce});
+  if (whole) pass_up(hash, now);
+}
+
+// The latest offer of each offerer is enough.
+void Offers::pass_up(const ledger::Hash& hash, Instant now) {
+  std::vector<wire::Path> passed;
+  for (auto waiter = waiters_.rbegin(); waiter != waiters_.rend(); ++waiter) {
+    if (waiter->hash != hash || std::exchange(waiter->passed_up, true) ||
+        std::ranges::count(passed, waiter->channel.path) > 0) {
+      continue;
+    }
+    passed.push_back(waiter->channel.path);
+    pass_up_({.info = *in_hand(hash), .nonce = waiter->nonce}, now);
+  }
+}
+
+void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
+  if (!job.download->block()) return;
+  const transfer::PreparedBlockPtr block = setup_.assembler.prepare(job.download->block());
+  Place& place = *std::ranges::find(places_, job.offerer, &Place::source);
+  place.info = block->info();
+  place.active = now;
+  ++carried_;
+  place.source->channel.send(wire::OfferStatus{place.hash, State::received});
+  setup_.host.carry(block, now);
+  pass_up(place.hash, now);
+}
+
+void Offers::on_receipt(ByteView signed_receipt) {
+  const auto receipt = wire::peek<wire::Receipt>(signed_receipt);
+  for (Waiter& waiter : waiters_) {
+    if (receipt && waiter.nonce == receipt->nonce && waiter.hash == receipt->block &&
+        waiter.receipts++ < 2 * setup_.roster->relays.size()) {
+      waiter.channel.send(wire::SignedReceipt{signed_receipt});
+    }
+  }
+}
+
+Instant Offers::advance(Instant now, WallTime wall) {
+  wall_ = wall;
+  const Instant next = fetcher_.advance(now);
+  std::erase_if(places_, [&](const Place& place) {
+    if (now < place.active + kKeptFor) return false;
+    release(place);
+    return true;
+  });
+  return next;
+}
+
+}  // namespace tessera::neighbours

@@ -1,0 +1,87 @@
+#include "neighbours/send_queue.h"
+
+#include "transfer/packer.h"
+
+namespace tessera::neighbours {
+namespace {
+
+using State = wire::RequestStatus::State;
+
+// How far ahead of the cap sending may run: a full train at the default cap.
+constexpr Duration kLead = 3ms;
+// A request that will start sooner gets no word.
+constexpr Duration kAtOnce = 10ms;
+
+}  // namespace
+
+Duration SendQueue::time_for(uint64_t datagrams, Instant now) const {
+  return std::max(port_.cap().free_at(), now) - now +
+         port_.cap().time_for(datagrams * transfer::kWireBytesPerDatagram);
+}
+
+void SendQueue::add(wire::Channel& asker, const wire::Request& request, Instant now) {
+  const auto tell = [&](State state, Duration wait) {
+    if (!transfer::is_push_token(request.token)) {
+      asker.send(wire::RequestStatus{request.token, state, wire::to_wire_ms(wait)});
+    }
+  };
+  if (!stock_.bytes(request.block, request.part, {request.ranges.data(), request.ranges.size()})) {
+    return tell(State::uncached, {});
+  }
+  Job job{asker, request.block, request.token, request.part};
+  for (const wire::Range& range : request.ranges) job.rest.add(range);
+  job.datagrams = transfer::count_datagrams(job.rest.ranges());
+
+  const wire::Network network = wire::network_of(asker.path.remote);
+  const auto end = ends_.find(network);
+  job.start = std::max(clock_, end != ends_.end() ? end->second : 0);
+  uint64_t ahead = 0;
+  auto place = jobs_.begin();
+  for (; place != jobs_.end() && place->start <= job.start; ++place) ahead += place->datagrams;
+  const Duration wait = time_for(ahead, now);
+  const bool full = jobs_.size() == kMostRequests;
+  if (wait > std::max<Duration>(request.patience_ms * 1ms, kAtOnce) ||
+      (full && place == jobs_.end())) {
+    return tell(State::busy, wait);
+  }
+  if (wait > kAtOnce) tell(State::queued, wait);
+  ends_[network] = job.start + job.datagrams;
+  datagrams_ += job.datagrams;
+  jobs_.insert(place, std::move(job));
+  if (full) {
+    datagrams_ -= jobs_.back().datagrams;
+    jobs_.pop_back();
+  }
+  // Forgetting errs toward mercy.
+  if (ends_.size() > 4 * kMostRequests) ends_.clear();
+}
+
+void SendQueue::send_train(Job& job, Instant now) {
+  const double in_the_lead =
+      port_.cap().rate() * to_seconds(kLead) / transfer::kWireBytesPerDatagram;
+  const auto pieces = static_cast<uint32_t>(std::clamp<double>(in_the_lead, 1, wire::kTrainPieces));
+  const std::vector<wire::Range> ranges = job.rest.take_front(pieces * wire::kPieceBytes, SIZE_MAX);
+  const std::optional<ByteView> part = stock_.bytes(job.block, job.part, ranges);
+  datagrams_ -= job.datagrams;
+  job.datagrams = part ? transfer::count_datagrams(job.rest.ranges()) : 0;
+  datagrams_ += job.datagrams;
+  if (!part) return;
+  transfer::Packer packer(
+      {.part = job.part, .wait_ms = wire::to_wire_ms(wait(now)), .token = job.token}, *part, ranges,
+      job.datagrams);
+  thread_local transfer::TrainBuffer buffer;
+  while (!packer.done()) packer.send_train(job.channel, buffer);
+}
+
+Instant SendQueue::advance(Instant now) {
+  while (!jobs_.empty()) {
+    if (port_.cap().free_at() > now + kLead) return port_.cap().free_at() - kLead / 2;
+    clock_ = std::max(clock_, jobs_.front().start);
+    send_train(jobs_.front(), now);
+    if (jobs_.front().datagrams == 0) jobs_.pop_front();
+  }
+  ends_.clear();
+  return kNever;
+}
+
+}  // namespace tessera::neighbours

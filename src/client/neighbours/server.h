@@ -1,0 +1,35 @@
+// A serving client's side toward those that it serves: it takes what comes to the serving port, and
+// hands each message to the part that deals with it.
+#pragma once
+
+#include "neighbours/chain.h"
+#include "neighbours/enlister.h"
+#include "neighbours/offers.h"
+#include "neighbours/watchers.h"
+
+namespace tessera::neighbours {
+
+class Server {
+ public:
+  Server(const Setup& setup, Chain& chain, const wire::Endpoint& address, double mbit,
+         Offers::PassUp pass_up);
+
+  // False if it is dropped.
+  bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
+  Instant advance(Instant now, WallTime wall);
+
+  ServingPort port;
+  Stock stock;
+  SendQueue queue{port, stock};
+  Watchers watchers;
+  Offers offers;
+  Enlister enlister;
+
+ private:
+  bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
+
+  const Setup& setup_;
+  Chain& chain_;
+};
+
+}  // namespace tessera::neighbours

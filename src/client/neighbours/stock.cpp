@@ -1,0 +1,58 @@
+#include "neighbours/stock.h"
+
+#include "transfer/packer.h"
+
+namespace tessera::neighbours {
+
+void Stock::add(const ledger::BlockPtr& block, const ledger::Entry& entry,
+                const wire::BlockInfo& info) {
+  if (!held_.try_emplace(entry.hash, Held{block, entry.height, info}).second) return;
+  bytes_ += block->bytes().size();
+  while (held_.size() > kMostBlocks || bytes_ > kMostBytes) {
+    const auto lowest =
+        std::ranges::min_element(held_, {}, [](const auto& each) { return each.second.height; });
+    bytes_ -= lowest->second.block->bytes().size();
+    held_.erase(lowest);
+  }
+}
+
+std::optional<wire::BlockInfo> Stock::describe(const ledger::Hash& hash) const {
+  const auto held = held_.find(hash);
+  return held != held_.end() ? std::optional(held->second.info) : std::nullopt;
+}
+
+transfer::Segments Stock::segments(const ledger::Hash& hash, const wire::BlockInfo& info) const {
+  if (holds(hash)) return transfer::kAllSegments;
+  for (const transfer::Fetcher::Job& job : setup_.fetcher.jobs()) {
+    if (job.download->hash() == hash && job.download->info() == info)
+      return job.download->checked();
+  }
+  return 0;
+}
+
+std::optional<ByteView> Stock::bytes(const ledger::Hash& hash, wire::Part part,
+                                     std::span<const wire::Range> ranges) {
+  if (const auto found = held_.find(hash); found != held_.end()) {
+    Held& held = found->second;
+    if (part > wire::Part::sketch) return std::nullopt;
+    if (part == wire::Part::sketch && !held.prepared) {
+      held.prepared = setup_.assembler.prepare(held.block);
+    }
+    const ByteView whole =
+        part == wire::Part::body ? held.block->bytes() : held.prepared->bytes(part);
+    return transfer::ranges_fit(ranges, whole.size()) ? std::optional(whole) : std::nullopt;
+  }
+  if (part != wire::Part::body) return std::nullopt;
+  for (const transfer::Fetcher::Job& job : setup_.fetcher.jobs()) {
+    transfer::Download& download = *job.download;
+    const uint32_t size = download.info().body_bytes;
+    if (download.hash() != hash || !transfer::ranges_fit(ranges, size)) continue;
+    const auto checked = [&](const wire::Range& range) {
+      return (transfer::segments_of(size, range) & ~download.checked()) == 0;
+    };
+    if (std::ranges::all_of(ranges, checked)) return download.body();
+  }
+  return std::nullopt;
+}
+
+}  // namespace tessera::neighbours

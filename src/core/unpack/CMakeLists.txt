@@ -1,0 +1,1 @@
+tessera_library(unpack tessera_base Boost::iostreams)

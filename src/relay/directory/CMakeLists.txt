@@ -1,0 +1,1 @@
+tessera_library(directory tessera_unpack tessera_wire)

@@ -1,0 +1,102 @@
+#include "directory/as_map.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/error.h"
+#include "unpack/unpack.h"
+
+namespace tessera::directory {
+namespace {
+
+struct Prefix {
+  wire::Network begin = 0;
+  wire::Network end = 0;  // the same as `begin` if it is too long to matter
+  uint32_t as = 0;
+};
+
+// Removes the first word from `rest`.
+std::string_view take_word(std::string_view& rest, std::string_view separators) {
+  rest.remove_prefix(std::min(rest.find_first_not_of(separators), rest.size()));
+  const std::string_view word = rest.substr(0, rest.find_first_of(separators));
+  rest.remove_prefix(word.size());
+  return word;
+}
+
+std::optional<uint32_t> parse_number(std::string_view text) {
+  uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc{} && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+std::optional<Prefix> parse_line(std::string_view line) {
+  constexpr std::string_view kBlanks = " \t\r";
+  const std::optional<wire::Endpoint> address = wire::parse_endpoint(take_word(line, kBlanks));
+  const std::optional<uint32_t> length = parse_number(take_word(line, kBlanks));
+  std::string_view origins = take_word(line, kBlanks);
+  const std::optional<uint32_t> as = parse_number(take_word(origins, "_,"));
+  if (!address || !length || !as || !take_word(line, kBlanks).empty()) return std::nullopt;
+  const bool ipv4 = is_ipv4(*address);
+  if (*length > (ipv4 ? 32U : 128U)) return std::nullopt;
+  if (*length > (ipv4 ? 24U : 48U)) return Prefix{};
+  const wire::Network size = wire::Network{1} << (wire::kNetworkBits - *length);
+  const wire::Network begin = network_of(*address) & ~(size - 1);
+  return Prefix{begin, begin + size, *as};
+}
+
+void read_prefixes(const std::filesystem::path& file, std::vector<Prefix>& prefixes) {
+  const std::string content = read_unpacked(file, kMostMapBytes);
+  const size_t before = prefixes.size();
+  std::string_view text = content;
+  for (size_t number = 1; !text.empty(); ++number) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    if (line.find_first_not_of(" \t\r") == line.npos || line.starts_with('#')) continue;
+    const std::optional<Prefix> prefix = parse_line(line);
+    if (!prefix) {
+      throw InputError("{}: line {}: expected an address, a length and an AS, found {:?}",
+                       file.string(), number, line.substr(0, 60));
+    }
+    if (prefix->begin != prefix->end) prefixes.push_back(*prefix);
+  }
+  if (prefixes.size() == before) throw InputError("{} holds no prefixes", file.string());
+}
+
+}  // namespace
+
+AsMap AsMap::read(std::span<const std::filesystem::path> files) {
+  std::vector<Prefix> prefixes;
+  for (const std::filesystem::path& file : files) read_prefixes(file, prefixes);
+  std::ranges::stable_sort(prefixes, {}, [](const Prefix& prefix) {
+    return std::pair(prefix.begin, ~prefix.end);  // one that covers others comes before them
+  });
+
+  AsMap map;
+  map.prefixes_ = prefixes.size();
+  std::vector<Prefix> open;
+  const auto close_before = [&](wire::Network network) {
+    while (!open.empty() && open.back().end <= network) {
+      const wire::Network end = open.back().end;
+      open.pop_back();
+      map.runs_.emplace_back(end, open.empty() ? 0 : open.back().as);
+    }
+  };
+  for (const Prefix& prefix : prefixes) {
+    close_before(prefix.begin);
+    if (!map.runs_.empty() && map.runs_.back().first == prefix.begin) map.runs_.pop_back();
+    map.runs_.emplace_back(prefix.begin, prefix.as);
+    open.push_back(prefix);
+  }
+  close_before(UINT64_MAX);
+  map.runs_.shrink_to_fit();
+  return map;
+}
+
+std::optional<uint32_t> AsMap::find(wire::Network network) const {
+  const auto after =
+      std::ranges::upper_bound(runs_, network, {}, &std::pair<wire::Network, uint32_t>::first);
+  if (after == runs_.begin() || std::prev(after)->second == 0) return std::nullopt;
+  return std::prev(after)->second;
+}
+
+}  // namespace tessera::directory

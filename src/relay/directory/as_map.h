@@ -1,0 +1,31 @@
+// Which AS announces each network, from a prefix-to-AS file as CAIDA publishes it (pfx2as): one
+// prefix a line, as address, length and AS, separated by tabs or spaces.
+//
+// The longest prefix decides. Of several origins ("1_2" or "1,2") the first counts, and prefixes
+// longer than /24 or /48 are passed over. The whole Internet takes about 25 MB.
+#pragma once
+
+#include <filesystem>
+
+#include "wire/networks.h"
+
+namespace tessera::directory {
+
+// After decompression. CAIDA's files for IPv4 and IPv6 are 30 MB together.
+inline constexpr size_t kMostMapBytes = size_t{256} << 20;
+
+class AsMap {
+ public:
+  // The files may be compressed. Throws InputError, naming the file and the line.
+  static AsMap read(std::span<const std::filesystem::path> files);
+
+  std::optional<uint32_t> find(wire::Network network) const;
+  size_t prefixes() const { return prefixes_; }
+
+ private:
+  // Each holds until the next begins. AS 0 is none.
+  std::vector<std::pair<wire::Network, uint32_t>> runs_;
+  size_t prefixes_ = 0;
+};
+
+}  // namespace tessera::directory

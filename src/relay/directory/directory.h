@@ -1,0 +1,77 @@
+// The serving ports that a relay has seen answer, and the sample of them that each client gets.
+//
+// | Rule | Against |
+// |---|---|
+// | Near ones are in the asker's own AS; without a map, they share most of its address. | No
+// announcement diverts traffic inside an AS. | | Far ones are drawn by AS, and within an AS by
+// network, never by count. | Thousands of servers rented in a few networks | | A server that has
+// long been listed is up to four times as likely. | Servers rented for the attack | | A sample
+// follows from the asker's network and a secret. | Reading the whole list with free tickets | |
+// When the table is nearly full, the fullest ASes lose their newest. | Filling it from one IPv6
+// allocation |
+//
+// It holds 65,536 servers at most, in about 20 MB. A sample costs a few dozen steps in sorted maps.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "directory/as_map.h"
+#include "wire/neighbour_messages.h"
+
+namespace tessera::directory {
+
+class Directory {
+ public:
+  static constexpr size_t kMostServers = 65'536;
+  static constexpr size_t kMostInNetwork = 16;
+
+  explicit Directory(const wire::Secret& secret) : secret_(secret) {}
+
+  // Null: an IPv4 /16 or an IPv6 /32 stands in for each AS.
+  void set_map(std::shared_ptr<const AsMap> map);
+
+  // Lists the port, or renews it, for wire::kListingLife. `owner` is the id of its client.
+  void add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now);
+  // Call about once a second.
+  void sweep(Instant now);
+
+  // Fills `near` and `far`, with ports of the asker's family and none of its own.
+  void sample(const wire::Endpoint& asker, uint64_t id, wire::NeighbourList& list,
+              Instant now) const;
+
+  size_t size() const { return size_; }
+  // What all the servers offer, by their own word.
+  uint64_t total_mbit() const { return total_mbit_; }
+
+ private:
+  struct Server {
+    wire::Endpoint port{};
+    uint64_t owner = 0;
+    uint32_t mbit = 0;
+    Instant listed;
+    Instant expires;
+  };
+  // Rings are in the order of a keyed hash, so that no one can choose a place in them.
+  using NetworkRing = std::map<uint64_t, wire::Network>;
+  using AsRing = std::map<uint64_t, NetworkRing>;
+  class Draw;
+
+  uint64_t hash(uint64_t a, uint64_t b) const;
+  uint64_t place_of_as(wire::Network network) const;
+  AsRing& ring_for(wire::Network network) { return rings_[network >> wire::kNetworkBits]; }
+  void enter(wire::Network network);
+  template <class Predicate>
+  void remove_if(Predicate predicate);
+  void trim();
+  std::vector<wire::Network> closest_to(wire::Network network, size_t count) const;
+
+  wire::Secret secret_;
+  std::shared_ptr<const AsMap> map_;
+  std::map<wire::Network, std::vector<Server>> networks_;  // the longest listed first
+  std::array<AsRing, 2> rings_;                            // IPv6, IPv4
+  size_t size_ = 0;
+  uint64_t total_mbit_ = 0;
+};
+
+}  // namespace tessera::directory

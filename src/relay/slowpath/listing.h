@@ -1,0 +1,32 @@
+// The relay's side of the directory: it lists serving ports, and gives clients their samples.
+//
+// A port is listed only once a challenge sent to it has been answered, in the session that asked.
+// So no one can list an address that has not asked for it, or one that strangers cannot reach. The
+// challenge is smaller than the request, and stays within the scope of the address that sent that.
+#pragma once
+
+#include "directory/directory.h"
+#include "slowpath/context.h"
+
+namespace tessera::slowpath {
+
+class Listing {
+ public:
+  explicit Listing(Context& context);
+
+  void set_map(std::shared_ptr<const directory::AsMap> map) { directory_.set_map(std::move(map)); }
+  void on_enlist(const wire::Channel& channel, const wire::Enlist& enlist, Instant now);
+  // `nodes` rely on this relay.
+  void on_ask(wire::Channel& channel, const wire::AskNeighbours& ask, size_t nodes, Instant now);
+  void advance(Instant now);
+
+  size_t servers() const { return directory_.size(); }
+
+ private:
+  Context& context_;
+  wire::Secret secret_;
+  directory::Directory directory_;
+  Instant sweep_at_ = kLongAgo;
+};
+
+}  // namespace tessera::slowpath
