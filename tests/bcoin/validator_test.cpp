@@ -103,9 +103,12 @@ TEST_F(Rig, BeforeSegwitACommitmentIsPlainDataAndTheBlockReachesClients) {
   ASSERT_THAT(submit({block}, {"--timeout", "60"}), Succeeds());
   stop_relays();
   start_relays();
+  const ledger::Work work = ledger::work_of(kRegtest.pow_limit_bits);
   const Follower follower(files_.roster_file());
-  EXPECT_TRUE(
-      follower.reaches({.hash = Reader(block).get<ledger::Header>().hash(), .bytes = block}));
+  EXPECT_TRUE(follower.reaches({.hash = Reader(block).get<ledger::Header>().hash(),
+                                .height = 1,
+                                .work = work + work,
+                                .bytes = block}));
 }
 
 }  // namespace

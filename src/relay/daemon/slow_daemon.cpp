@@ -28,7 +28,7 @@ constexpr std::array<size_t, supervisor::kSlowQueues.size()> kClientBatches{8, 2
 // How often a change of state is looked for, to log it.
 constexpr Duration kWatchPeriod = 100ms;
 // Writing a large snapshot takes minutes.
-constexpr monitor::ServerLimits kControlLimits{.reply_within = 1h};
+const monitor::ServerLimits kControlLimits{.reply_within = 1h};
 
 Descriptor take_signals() {
   sigset_t signals;
