@@ -24,7 +24,8 @@ struct Tally {
   uint64_t sent = 0;  // datagrams
   uint64_t received_bytes = 0;
   uint64_t admitted = 0;  // pairs of an attacker and a relay
-  uint64_t offers = 0;    // pairs of a bad block and a relay
+  uint64_t listed = 0;
+  uint64_t offers = 0;  // pairs of a bad block and a relay
 };
 
 class Attack {
@@ -62,6 +63,10 @@ struct GreedyOrder {
   bool modest = false;
 };
 std::unique_ptr<Attack> greedy(const Scope& scope, const GreedyOrder& order);
+
+// Has so many ports listed as serving ones, on consecutive addresses. They answer the relays'
+// challenges and nobody else. Tally::listed counts the challenges answered.
+std::unique_ptr<Attack> silent_servers(const Scope& scope, uint32_t count);
 
 // Admitted attackers who offer bad blocks to every target, and upload what the relay asks for.
 // Make it a second before its first use, so that they are admitted by then.

@@ -1,60 +1,200 @@
 #include "adversary/rogue.h"
 
-#include "wire/channel.h"
+#include "swarm/address_book.h"
+#include "transfer/packer.h"
+#include "transfer/prepared_block.h"
+#include "wire/neighbour_messages.h"
 
 namespace tessera::adversary {
 namespace {
 
+using wire::Type;
+
 constexpr Duration kTrickleGap = 250ms;
+constexpr Duration kForgeryCheck = 100ms;
+
+// The sessions on one side of the client. Their secrets come in greetings, in the clear.
+class Sessions {
+ public:
+  void on_greeting(const wire::Endpoint& remote, ByteView datagram) {
+    const auto greeting = wire::parse<wire::Greeting>(wire::unsealed_payload(datagram));
+    if (greeting) channels_[remote].session.secret = greeting->secret;
+  }
+
+  // The channel on which the client has sealed this. Null if its secret is unknown.
+  wire::Channel* on_sent(const wire::Path& path, const wire::Sealed& sealed, wire::Outbox& link) {
+    wire::Channel* channel = find(path.remote);
+    if (channel == nullptr) return nullptr;
+    *channel = {.outbox = &link,
+                .path = path,
+                .session = {sealed.credential(), channel->session.secret},
+                .to_client = sealed.to_client(),
+                .counter = sealed.envelope.counter};
+    return channel;
+  }
+
+  wire::Channel* find(const wire::Endpoint& remote) {
+    const auto found = channels_.find(remote);
+    return found == channels_.end() ? nullptr : &found->second;
+  }
+
+  template <class Message>
+  void send_to_all(const Message& message) {
+    for (auto& [remote, channel] : channels_) {
+      if (channel.outbox != nullptr) channel.send(message);
+    }
+  }
+
+ private:
+  swarm::ByEndpoint<wire::Channel> channels_;
+};
 
 class Rogue final : public swarm::Middleman {
  public:
   Rogue(RogueOrder order, wire::Outbox& link) : order_(std::move(order)), link_(link) {}
 
-  bool receive(const wire::Path& /*path*/, ByteView /*datagram*/, Instant now) override {
+  bool receive(const wire::Path& path, ByteView datagram, Instant now) override {
     note_time(now);
-    return kind_ != RogueKind::leave;
+    if (kind_ == RogueKind::leave) return false;
+    const bool serving = path.local == order_.serving_local;
+    const std::optional<Type> type = wire::type_of(datagram);
+    if (type == Type::greeting && !serving) servers_.on_greeting(path.remote, datagram);
+    if (type == Type::poll_reply && first_announcement_.empty()) keep_announcement(datagram);
+    if (type == Type::request && forgery_ != nullptr && supply_forgery(path, datagram))
+      return false;
+    return !kind_ || type != Type::upload;
   }
 
   Instant advance(Instant now) override {
     note_time(now);
-    return kNever;
+    const Forgery* forgery = kind_ == RogueKind::invalid ? order_.forgery_at(now) : nullptr;
+    if (std::exchange(forgery_, forgery) != forgery && forgery != nullptr) {
+      watchers_.send_to_all(have_of(forgery->announcement));
+      servers_.send_to_all(wire::Offer{
+          .info = forgery->info, .nonce = static_cast<uint64_t>(now.time_since_epoch().count())});
+    }
+    return kind_ == RogueKind::invalid ? now + kForgeryCheck : kNever;
   }
 
   void send_train(const wire::Path& path, ByteView train, size_t stride) override {
-    if (kind_ == RogueKind::leave) return;
-    if (!kind_ || path.local != order_.serving_local) return link_.send_train(path, train, stride);
-    if (kind_ == RogueKind::silent) return;
-    if (wire::type_of(train) != wire::Type::data) return link_.send_train(path, train, stride);
-    if (kind_ == RogueKind::corrupt) return send_corrupted(path, train, stride);
-    if (now_ < next_trickle_) return;
-    next_trickle_ = now_ + kTrickleGap;
-    link_.send(path, train.first(std::min(stride, train.size())));
+    const bool serving = path.local == order_.serving_local;
+    if (kind_ == RogueKind::leave || (serving && kind_ == RogueKind::silent)) return;
+    const ByteView first = train.first(std::min(stride, train.size()));
+    const std::optional<Type> type = wire::type_of(first);
+    if (type == Type::greeting) {
+      watchers_.on_greeting(path.remote, first);
+    } else if (type == Type::data) {
+      return send_data(path, train, stride);
+    } else if (const auto sealed = wire::Sealed::split(first); sealed && type != Type::greet) {
+      wire::Channel* channel = (serving ? watchers_ : servers_).on_sent(path, *sealed, link_);
+      if (serving && channel != nullptr && replaces(*sealed, *channel)) return;
+    }
+    link_.send_train(path, train, stride);
   }
 
  private:
+  static wire::Have have_of(ByteView announcement) {
+    return {.segments = UINT16_MAX, .announcement = announcement};
+  }
+
   void note_time(Instant now) {
     now_ = now;
     kind_ = order_.kind_at(now);
   }
 
-  void send_corrupted(const wire::Path& path, ByteView train, size_t stride) {
-    Bytes wrong(train.begin(), train.end());
-    for (size_t end = 0; end < wrong.size();) {
-      end = std::min(end + stride, wrong.size());
-      wrong[end - 1] ^= 1;
+  void keep_announcement(ByteView datagram) {
+    const auto sealed = wire::Sealed::split(datagram);
+    const auto reply = sealed ? wire::parse<wire::PollReply>(sealed->payload) : std::nullopt;
+    if (reply && reply->state == wire::PollReply::State::changed)
+      append(first_announcement_, reply->rest);
+  }
+
+  // Sends what it says in place of an honest reply, if anything. False if that should pass too.
+  bool replaces(const wire::Sealed& honest, wire::Channel& channel) {
+    const Type type = honest.type();
+    if (!kind_ && type == Type::attested && first_proof_.empty())
+      append(first_proof_, honest.payload);
+    if (kind_ == RogueKind::old) {
+      if (type == Type::have || type == Type::watching) channel.send(have_of(first_announcement_));
+      auto proof = wire::parse<wire::Attested>(first_proof_);
+      if (type == Type::attested && proof) {
+        proof->nonce = wire::parse<wire::Attested>(honest.payload).value().nonce;
+        channel.send(*proof);
+      }
+      return type != Type::watching;
     }
-    link_.send_train(path, wrong, stride);
+    if (kind_ == RogueKind::corrupt && type == Type::offer_status) {
+      const ledger::Hash block = wire::parse<wire::OfferStatus>(honest.payload).value().block;
+      channel.send(wire::OfferStatus{block, wire::OfferStatus::State::received});
+      return true;
+    }
+    if (kind_ != RogueKind::invalid || type != Type::have) return false;
+    if (forgery_ != nullptr) channel.send(have_of(forgery_->announcement));
+    return true;
+  }
+
+  void send_data(const wire::Path& path, ByteView train, size_t stride) {
+    if (!kind_) return link_.send_train(path, train, stride);
+    if (kind_ == RogueKind::stall && now_ >= next_trickle_) {
+      next_trickle_ = now_ + kTrickleGap;
+      link_.send(path, train.first(std::min(stride, train.size())));
+    } else if (kind_ == RogueKind::corrupt) {
+      Bytes wrong(train.begin(), train.end());
+      for (size_t end = 0; end < wrong.size();) {
+        end = std::min(end + stride, wrong.size());
+        wrong[end - 1] ^= 1;
+      }
+      link_.send_train(path, wrong, stride);
+    }
+  }
+
+  // Answers a watcher that wants the forgery, or a server that it was offered to.
+  bool supply_forgery(const wire::Path& path, ByteView datagram) {
+    wire::Channel* channel =
+        (path.local == order_.serving_local ? watchers_ : servers_).find(path.remote);
+    const auto sealed = wire::Sealed::split(datagram);
+    if (channel == nullptr || channel->outbox == nullptr || !sealed ||
+        !sealed->authentic(channel->session.secret))
+      return false;
+    // An UploadRequest starts with a Request.
+    Reader in(sealed->payload);
+    wire::Request request;
+    wire::decode(in, request);
+    if (request.block != forgery_->hash) return false;
+    const std::span ranges(request.ranges.data(), request.ranges.size());
+    if (request.part != wire::Part::body || !transfer::ranges_fit(ranges, forgery_->body.size()))
+      return true;
+    transfer::TrainBuffer buffer;
+    transfer::Packer packer({.token = request.token}, forgery_->body, ranges);
+    while (!packer.done()) packer.send_train(*channel, buffer);
+    return true;
   }
 
   RogueOrder order_;
   wire::Outbox& link_;
   Instant now_;
   std::optional<RogueKind> kind_;
+  Sessions watchers_;  // of its serving port
+  Sessions servers_;   // that it uses
+  Bytes first_announcement_;
+  Bytes first_proof_;  // an Attested
+  const Forgery* forgery_ = nullptr;
   Instant next_trickle_ = kLongAgo;
 };
 
 }  // namespace
+
+Forgery::Forgery(Bytes block, const ledger::Work& work, ledger::Height height,
+                 const wire::Roster& roster)
+    : body(std::move(block)), info(transfer::describe_bytes(body, 0)), hash(info.header.hash()) {
+  const wire::Announcement claim{.relay = roster.relays[0].id,
+                                 .seq = UINT32_MAX + uint64_t{height},
+                                 .edition = info.digests[0],
+                                 .heard = UINT64_MAX,
+                                 .roster_size = static_cast<uint8_t>(roster.relays.size()),
+                                 .holdings = {.tip = info, .height = height, .work = work}};
+  announcement = wire::sign(claim, roster.chain, wire::SecretKey(wire::Seed{}));
+}
 
 std::unique_ptr<swarm::Middleman> rogue(RogueOrder order, wire::Outbox& link) {
   return std::make_unique<Rogue>(std::move(order), link);

@@ -1,25 +1,38 @@
 // A serving client that has turned bad. An honest client does the work, so the rogue stays listed
-// and follows the chain, and this changes what passes through its serving port.
+// and follows the chain, and this changes what passes through its serving port. No kind
+// takes a block that is offered to it. It does no I/O and reads no clock.
 #pragma once
 
-#include "ledger/block.h"
 #include "swarm/middleman.h"
+#include "wire/statements.h"
 
 namespace tessera::adversary {
 
 enum class RogueKind : uint8_t {
   silent,   // Its serving port says nothing.
   stall,    // It announces and takes requests, then sends one datagram of data every 250 ms.
-  corrupt,  // One byte of each piece of data is wrong.
-  old,      // It repeats the announcement and the proof that it last gave as an honest client.
-  invalid,  // It announces and offers a block that no relay has signed for, and serves that.
+  corrupt,  // One byte of each piece of data is wrong, and it says that it has what is offered.
+  old,      // It repeats the first announcement and the first proof that it had, and nothing else.
+  invalid,  // It announces, serves and offers a Forgery in place of the true block.
   leave,    // Nothing passes either way, to relays or neighbours.
+};
+
+// An invalid block with real work, and an announcement of it that no relay has signed.
+struct Forgery {
+  Forgery(Bytes block, const ledger::Work& work, ledger::Height height, const wire::Roster& roster);
+
+  Bytes body;
+  wire::BlockInfo info;
+  ledger::Hash hash;
+  Bytes announcement;
 };
 
 struct RogueOrder {
   uint16_t serving_local = 0;  // wire::Path::local of its serving port
   // What it is at that time. Nothing: honest.
   std::function<std::optional<RogueKind>(Instant)> kind_at;
+  // The one to push at that time, which must outlive the rogue. May be null.
+  std::function<const Forgery*(Instant)> forgery_at;
 };
 
 // The link must outlive it.

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "base/error.h"
 #include "lab/network.h"
 
 namespace tessera::lab {
@@ -17,8 +18,27 @@ constexpr size_t kLeastPoisonBytes = 1'000;
 constexpr Duration kPoisonParentAge = 500ms;
 // A flood is set up this long before it starts, so that it has its full rate from the first moment.
 constexpr Duration kFloodLead = 1s;
+// Longer than a relay takes to start, or to admit one more client.
+constexpr Duration kListingCheck = 4s;
 
 }  // namespace
+
+std::unique_ptr<adversary::Attack> list_silent_servers(const scenario::Scenario& scenario,
+                                                       wire::RosterPtr roster) {
+  const uint32_t count = scenario.silent_servers;
+  if (count == 0) return nullptr;
+  auto servers = adversary::silent_servers(
+      {std::move(roster), scenario::members(scenario::all_of(scenario.relays)),
+       silent_server_address(0), count, scenario.seed},
+      count);
+  const uint64_t wanted = uint64_t{count} * scenario.relays;
+  for (uint64_t before = UINT64_MAX; servers->tally().listed < wanted;
+       std::this_thread::sleep_for(kListingCheck)) {
+    if (std::exchange(before, servers->tally().listed) != servers->tally().listed) continue;
+    throw InputError("the relays took only {} of the silent servers' {} listings", before, wanted);
+  }
+  return servers;
+}
 
 Attacks::Attacks(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock,
                  wire::RosterPtr roster)
@@ -113,7 +133,7 @@ adversary::Tally Attacks::send_flawed_blocks(Running& attack) {
   for (Duration at = when.begin; std::max(at, clock_.now()) < when.end && wait_until(at);
        at += from_seconds(1 / poison.per_s)) {
     const miner::Flaw flaw = poison.flaws[attack.blocks++ % poison.flaws.size()];
-    attack.poisoner->offer(blocks_.mine_poison(flaw, bytes, clock_.now() - kPoisonParentAge));
+    attack.poisoner->offer(blocks_.mine_poison(flaw, bytes, clock_.now() - kPoisonParentAge).bytes);
   }
   return attack.poisoner->tally();
 }

@@ -10,6 +10,11 @@
 
 namespace tessera::lab {
 
+// Returns once the scenario's silent servers are listed by every relay; null if it has none. Throws
+// InputError if they are not, since the run would then not show what it claims to.
+std::unique_ptr<adversary::Attack> list_silent_servers(const scenario::Scenario& scenario,
+                                                       wire::RosterPtr roster);
+
 class Attacks {
  public:
   // Poisoners seek admission at once. The references must outlive it.

@@ -64,9 +64,9 @@ const ledger::Hash& Blocks::hash_of(int planned_parent) const {
   return planned_[planned_parent].hash;
 }
 
-Bytes Blocks::mine_poison(miner::Flaw flaw, size_t bytes, Duration at) {
+miner::Mined Blocks::mine_poison(miner::Flaw flaw, size_t bytes, Duration at) {
   const std::scoped_lock lock(mining_);
-  return miner_.mine({.parent = hash_of(plan_.tip_at(at)), .bytes = bytes, .flaw = flaw}).bytes;
+  return miner_.mine({.parent = hash_of(plan_.tip_at(at)), .bytes = bytes, .flaw = flaw});
 }
 
 }  // namespace tessera::lab

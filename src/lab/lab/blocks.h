@@ -21,7 +21,7 @@ class Blocks {
   const std::vector<ledger::TxPtr>& other_transactions() const { return others_; }
 
   // A new flawed block on the best tip that the plan has by `at`. For any thread.
-  Bytes mine_poison(miner::Flaw flaw, size_t bytes, Duration at);
+  miner::Mined mine_poison(miner::Flaw flaw, size_t bytes, Duration at);
 
  private:
   const ledger::Hash& hash_of(int planned_parent) const;

@@ -24,6 +24,23 @@ std::string pfx2as_line(const wire::Endpoint& host, routing::Asn as) {
   return fmt::format("{}.0\t24\t{}\n", text.substr(0, text.rfind('.')), as);
 }
 
+// The silent servers' /24s are in the three fullest ASes, by turns.
+std::string silent_networks(const scenario::Plan& plan) {
+  std::map<routing::Asn, size_t> counts;
+  for (const scenario::PlannedClient& client : plan.clients) ++counts[client.as];
+  std::vector<std::pair<size_t, routing::Asn>> fullest;
+  fullest.reserve(counts.size());
+  for (const auto& [as, count] : counts) fullest.emplace_back(count, as);
+  std::ranges::sort(fullest, std::greater{});
+  fullest.resize(std::min<size_t>(fullest.size(), 3));
+  std::string lines;
+  for (uint32_t network = 0; network * 256 < plan.scenario.silent_servers; ++network) {
+    lines +=
+        pfx2as_line(silent_server_address(network * 256), fullest[network % fullest.size()].second);
+  }
+  return lines;
+}
+
 }  // namespace
 
 ClientAddresses::ClientAddresses(const scenario::Plan& plan) {
@@ -37,6 +54,7 @@ ClientAddresses::ClientAddresses(const scenario::Plan& plan) {
   }
   if (!plan.anyone_serves()) return;
 
+  prefix_to_as = silent_networks(plan);
   uint32_t hosts = kUsualHosts;
   while (networks_needed(owners, hosts) > kPublicNetworks) {
     if (++hosts <= kHostsPerNetwork) continue;

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "adversary/rogue.h"
 #include "lab/network.h"
 #include "lab/process.h"
 
@@ -39,22 +38,7 @@ scenario::Spans with_any_path(const scenario::Plan& plan, const scenario::Reach&
   return spans;
 }
 
-// `turns` are those of one client.
-swarm::MakeMiddleman rogue_of(std::vector<scenario::PlannedRogue> turns, uint16_t serving_local,
-                              const RunClock& clock) {
-  adversary::RogueOrder order{.serving_local = serving_local};
-  order.kind_at = [turns = std::move(turns),
-                   &clock](Instant now) -> std::optional<adversary::RogueKind> {
-    for (const scenario::PlannedRogue& turn : turns) {
-      // The two enumerations are in the same order.
-      if (turn.when.contains(clock.at(now))) return static_cast<adversary::RogueKind>(turn.kind);
-    }
-    return std::nullopt;
-  };
-  return [order](wire::Outbox& link) { return adversary::rogue(order, link); };
-}
-
-swarm::Setup describe(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
+swarm::Setup describe(const scenario::Plan& plan, const Blocks& blocks, const Rogues& rogues,
                       const ClientOptions& options) {
   const scenario::Scenario& scenario = plan.scenario;
   swarm::Setup setup{.seed = scenario.seed + options.clients.front(),
@@ -71,8 +55,6 @@ swarm::Setup describe(const scenario::Plan& plan, const Blocks& blocks, const Ru
                      .client_program = program("tessera-client"),
                      .directory = options.scratch};
   for (const ledger::BlockPtr& block : blocks.prefix()) setup.prefix.push_back(block->header());
-  std::map<uint32_t, std::vector<scenario::PlannedRogue>> rogues;
-  for (const scenario::PlannedRogue& rogue : plan.rogues) rogues[rogue.client].push_back(rogue);
   uint32_t further_addresses = 0;
   for (const uint32_t id : options.clients) {
     const scenario::PlannedClient& client = plan.clients[id];
@@ -87,7 +69,7 @@ swarm::Setup describe(const scenario::Plan& plan, const Blocks& blocks, const Ru
     }
     if (client.serves)
       spec.serves_mbit = client.uplink_mbit > 0 ? client.uplink_mbit : kDefaultServeMbit;
-    if (rogues.contains(id)) spec.middleman = rogue_of(rogues[id], spec.addresses.size(), clock);
+    spec.middleman = rogues.middleman(id, spec.addresses.size());
     if (group.pool) spec.pool_key = options.pool_keys.at(id - scenario.nodes);
     setup.clients.push_back(std::move(spec));
   }
@@ -117,14 +99,15 @@ check::Json counted(const swarm::Counters& all) {
 
 }  // namespace
 
-Clients::Clients(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
+Clients::Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock,
                  const ClientOptions& options)
     : plan_(plan),
       blocks_(blocks),
       clock_(clock),
       clients_(options.clients),
       chain_(options.roster->chain),
-      swarm_(describe(plan, blocks, clock, options)) {
+      rogues_(plan, blocks, clock, *options.roster),
+      swarm_(describe(plan, blocks, rogues_, options)) {
   for (size_t index = 0; index < plan.blocks.size(); ++index) {
     const miner::Mined& mined = blocks.planned(index);
     index_[mined.hash] = index;

@@ -4,6 +4,7 @@
 #include "check/verdict.h"
 #include "lab/blocks.h"
 #include "lab/progress.h"
+#include "lab/rogues.h"
 #include "lab/timeline.h"
 #include "swarm/swarm.h"
 
@@ -23,7 +24,7 @@ struct ClientOptions {
 class Clients {
  public:
   // Starts the clients. The three references must outlive it.
-  Clients(const scenario::Plan& plan, const Blocks& blocks, const RunClock& clock,
+  Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock,
           const ClientOptions& options);
 
   // Waits until the clients are admitted and the pools have sent their mempools ahead, calling
@@ -57,6 +58,7 @@ class Clients {
   const RunClock& clock_;
   std::vector<uint32_t> clients_;
   ledger::ChainParams chain_;
+  Rogues rogues_;
   swarm::Swarm swarm_;
   std::unordered_map<ledger::Hash, size_t> index_;  // Of the planned blocks.
   std::optional<Progress> progress_;

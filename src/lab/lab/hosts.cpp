@@ -33,6 +33,8 @@ ClientOptions read_setting(const scenario::Scenario& scenario, const HostOptions
                        event.name);
     }
   }
+  if (scenario.silent_servers > 0)
+    throw InputError("silent_servers needs `tessera-lab run`: attacks stay in its sandbox");
   ClientOptions clients{.roster = config::load_roster(options.roster),
                         .host = wire::parse_endpoint(options.bind)};
   if (!clients.host)
@@ -86,7 +88,7 @@ int run_clients(const scenario::Scenario& scenario, const HostOptions& options,
   check_time();
   const WorkFolder scratch(fs::absolute(options.out).parent_path(), false);
   setting.scratch = scratch.path();
-  const Blocks blocks(plan, setting.roster->chain);
+  Blocks blocks(plan, setting.roster->chain);
   if (!setting.pool_keys.empty()) submit_prefix(blocks, scenario, options, scratch.path());
   check_time();
 

@@ -17,6 +17,7 @@ constexpr uint16_t kMonitorPort = 8402;
 constexpr uint32_t kRangeSize = 1 << 22;
 constexpr uint32_t kPublicRange = 1 * kRangeSize;
 constexpr uint32_t kFurtherRange = 2 * kRangeSize;
+constexpr uint32_t kSilentRange = 63 << 16;
 constexpr uint32_t kAttackRange = 3 * kRangeSize;
 
 // The port's bucket holds a millisecond of its rate, and at least a few packets.
@@ -71,6 +72,7 @@ wire::Endpoint public_address(uint32_t network, uint32_t host) {
   return address(kPublicRange + network * 256 + 1 + host);
 }
 wire::Endpoint further_address(uint32_t number) { return scattered(kFurtherRange, number); }
+wire::Endpoint silent_server_address(uint32_t number) { return address(kSilentRange + number); }
 wire::Endpoint attack_address(size_t attack) {
   return address(kAttackRange + attack * kAddressesPerAttack % kRangeSize);
 }
@@ -79,6 +81,7 @@ Network::Network(const scenario::Scenario& scenario) {
   std::vector<std::future<swarm::NetworkNamespace>> spaces;
   std::string commands =
       "ip link set lo up\n"
+      "ip route add local 10.63.0.0/16 dev lo\n"
       "ip route add local 10.64.0.0/10 dev lo\n"
       "ip route add local 10.128.0.0/9 dev lo\n";
   for (uint32_t relay = 0; relay < scenario.relays; ++relay) {

@@ -1,6 +1,7 @@
 // The network inside the sandbox. The caller's namespace holds the clients, the attackers and the
 // mesh's forwarder. Each relay has a namespace of its own, joined to it by one veth pair:
 //
+//   10.63.0.0/16   silent servers
 //   10.64.0.0/10   clients' public addresses
 //   10.128.0.0/10  their further addresses     10.0.I.1 <--veth, tbf-- 10.0.I.2  relay I
 //   10.192.0.0/10  attackers
@@ -33,6 +34,8 @@ wire::Endpoint further_address(uint32_t number);
 // The first of an attack's own addresses.
 inline constexpr uint32_t kAddressesPerAttack = 1 << 17;
 wire::Endpoint attack_address(size_t attack);
+// They fill one /24 after another.
+wire::Endpoint silent_server_address(uint32_t number);
 
 class Network {
  public:

@@ -29,10 +29,7 @@ class Mixer {
                       &Mixer::cut,  &Mixer::rebind, &Mixer::fork, &Mixer::poison, &Mixer::hijack};
     if (scenario_.relays > 1) verbs.insert(verbs.end(), 2, &Mixer::partition);
     if (floods) verbs.insert(verbs.end(), {&Mixer::flood, &Mixer::greedy});
-    if (std::ranges::any_of(scenario_.classes,
-                            [](const ClientClass& group) { return group.serving_percent > 0; })) {
-      verbs.push_back(&Mixer::rogue);
-    }
+    if (scenario_.has_serving_class()) verbs.push_back(&Mixer::rogue);
     // Half of the faults strike while a block is on its way.
     const double at = dice_.chance(0.5) ? dice_.one_of(block_times_) + dice_.within({0, 0.3})
                                         : dice_.within({0, std::ranges::max(block_times_)});

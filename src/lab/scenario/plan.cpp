@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/error.h"
 #include "scenario/dice.h"
 #include "scenario/reach.h"
 #include "scenario/series.h"
@@ -104,10 +103,6 @@ void draw_rogues(Plan& plan) {
   for (const Event& event : plan.scenario.events) {
     const auto* rogue = event.as<Rogue>();
     if (!rogue) continue;
-    if (rogue->kind == Rogue::Kind::old || rogue->kind == Rogue::Kind::invalid ||
-        rogue->kind == Rogue::Kind::mixed) {
-      throw InputError("this kind of rogue is not built yet");
-    }
     for (size_t turn = 0; const uint32_t client : sample(servers, rogue->share, dice)) {
       const auto next = static_cast<Rogue::Kind>(turn++ % static_cast<size_t>(Rogue::Kind::mixed));
       plan.rogues.push_back(

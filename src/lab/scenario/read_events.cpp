@@ -137,7 +137,7 @@ void read_fork(const Table& table, const Scenario& /*scenario*/, Event& event) {
 }
 
 void read_rogue(const Table& table, const Scenario& scenario, Event& event) {
-  if (std::ranges::max(scenario.classes, {}, &ClientClass::serving_percent).serving_percent == 0) {
+  if (!scenario.has_serving_class()) {
     table.fail("no client serves, so none can turn rogue; give a class a serving_percent");
   }
   const Rogue rogue{

@@ -17,6 +17,7 @@ constexpr uint32_t kMostNodes = 2'000'000;
 constexpr uint32_t kMostPools = 10'000;
 constexpr uint32_t kMostBlocks = 100'000;
 constexpr uint32_t kMostAddresses = 8;
+constexpr uint32_t kMostSilentServers = 65'000;
 constexpr int kMostBases = 8;
 constexpr double kLongestRttMs = 60'000;
 constexpr double kMostUnminedPercent = 1000;
@@ -156,9 +157,10 @@ void read_uplinks(const Table& top, Scenario& scenario) {
 }
 
 void read_network(const Table& top, Scenario& scenario) {
-  const std::optional<Table> network = top.table(
-      "network", {"map", "topology", "placement", "follow_advice", "mesh_rtt_ms",
-                  "mesh_loss_percent", "nodes_by_prefix", "prefixes_per_relay", "pools_may_rent"});
+  const std::optional<Table> network =
+      top.table("network", {"map", "topology", "placement", "follow_advice", "mesh_rtt_ms",
+                            "mesh_loss_percent", "nodes_by_prefix", "prefixes_per_relay",
+                            "pools_may_rent", "silent_servers"});
   if (!network) return;
   if (const auto map = network->find("map")) {
     scenario.map = read_map(map->as<std::filesystem::path>(), scenario.relays);
@@ -170,6 +172,7 @@ void read_network(const Table& top, Scenario& scenario) {
     scenario.nodes_by_prefix = nodes->as<std::filesystem::path>();
   scenario.prefixes_per_relay = network->get("prefixes_per_relay", 1U, 1U, kMostAddresses);
   scenario.pools_may_rent = network->get("pools_may_rent", true);
+  scenario.silent_servers = network->get("silent_servers", 0U, 0U, kMostSilentServers);
   scenario.placement = read_choice(*network, "placement", {"safe", "naive"}, scenario.placement);
   scenario.follow_advice = network->get("follow_advice", false);
   if (scenario.follow_advice && scenario.placement != routing::PlacementMode::kSafe) {
@@ -256,6 +259,8 @@ Scenario read_whole(const Table& top) {
   read_network(top, scenario);
   read_node_classes(top, scenario);
   read_pool_classes(top, scenario);
+  if (scenario.silent_servers > 0 && !scenario.has_serving_class())
+    top.fail("silent_servers needs a class with a serving_percent");
   uint32_t next_client = 0;
   for (ClientClass& group : scenario.classes) {
     group.first = std::exchange(next_client, next_client + group.count);

@@ -20,6 +20,11 @@ bool Partition::loses(uint32_t from, uint32_t to) const {
   return one_way ? sender < receiver : sender != receiver;
 }
 
+bool Scenario::has_serving_class() const {
+  return std::ranges::any_of(classes,
+                             [](const ClientClass& group) { return group.serving_percent > 0; });
+}
+
 uint32_t Scenario::class_index(uint32_t client) const {
   const auto found = std::ranges::find_if(
       classes, [&](const ClientClass& group) { return client < group.first + group.count; });

@@ -172,7 +172,8 @@ struct Scenario {
   bool follow_advice = false;
   std::optional<std::filesystem::path> nodes_by_prefix;
   uint32_t prefixes_per_relay = 1;
-  bool pools_may_rent = true;  // An address in a relay's network.
+  uint32_t silent_servers = 0;  // An attacker's, which are listed before any honest one.
+  bool pools_may_rent = true;   // An address in a relay's network.
   Range mesh_rtt_ms;
   Range mesh_loss_percent;
 
@@ -182,6 +183,7 @@ struct Scenario {
 
   uint32_t clients() const { return nodes + pools; }
   uint32_t client_of_pool(uint32_t pool) const { return nodes + pool; }
+  bool has_serving_class() const;
   uint32_t class_index(uint32_t client) const;
   const ClientClass& class_of(uint32_t client) const { return classes[class_index(client)]; }
   // When any event of this kind is under way at any of `at`.
