@@ -88,6 +88,27 @@ TEST_F(Lab, APortThatIsTooSmallBreaksAPromise) {
   EXPECT_EQ(summary()["promises_held"], false);
 }
 
+TEST_F(Lab, ClientsThatLoseTheirRelayCarryOnThroughNeighbours) {
+  ASSERT_THAT(run(command(R"(relays = 3
+      nodes = 24
+      network = {prefixes_per_relay = 2, silent_servers = 3}
+      client_class = [{name = "near", share = 0.5, serving_percent = 100, rtt_ms = 20, uplink_mbit = 50},
+                      {name = "far", share = 0.5, relays = [2], rtt_ms = 400}]
+      pool_class = [{count = 1, relays = [2], rtt_ms = 20}]
+      block = [{at_s = 2, bytes = 100000}]
+      event = [{at_s = 0, do = "kill", relays = [2]}, {at_s = 0, do = "rogue", share = 0.2, kind = "corrupt"}])")),
+              Exits(0, "reach 100%"));
+  EXPECT_EQ(summary()["no_relay_path_clients"], 13);
+  EXPECT_EQ(summary()["cut_off_clients"], 0);
+  EXPECT_EQ(summary()["blocks_via_neighbours"], 1);
+  EXPECT_EQ(summary()["blocks"][0]["reached_by_hops"], Json({10, 13}));
+  EXPECT_GE(summary()["neighbour_bytes_per_client"], 12 * 100'000 / 25);
+  // The two classes are a round trip of 210 ms apart.
+  EXPECT_GE(summary()["blocks"][0]["have_ms_by_class"]["far"]["min"], 105);
+  EXPECT_EQ(records({{"event", "rogue"}}).size(), 2U);
+  EXPECT_EQ(summary()["process_clients"], 16);
+}
+
 TEST_F(Lab, APartThatCrashesFailsTheRun) {
   Process lab(command(kSmall));
   ASSERT_TRUE(eventually([&] { return lab.out().find("reached") != std::string::npos; }));
