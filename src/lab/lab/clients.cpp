@@ -387,6 +387,10 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
       {.kind = Kind::neighbour_traffic,
        .at = plan_.run.end,
        .amount = totals.neighbour_bytes + kIpAndUdpHeaderBytes * totals.neighbour_datagrams});
+  for (size_t type = 0; type < totals.sends.size(); ++type) {
+    const uint64_t sends = totals.sends[type] - at_first_block_.sends[type];
+    if (sends > 0) counts["sends_by_type"][fmt::format("{:#04x}", type)] = sends;
+  }
   counts["lag_median_us"] = lag.median / 1us;
   counts["lag_p99_us"] = lag.p99 / 1us;
   measured.details["swarm"] = std::move(counts);

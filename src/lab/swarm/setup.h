@@ -113,8 +113,9 @@ struct Counters {
   uint64_t datagrams_out = 0;        // to relays
   uint64_t neighbour_datagrams = 0;  // from clients to each other, before the links
   uint64_t neighbour_bytes = 0;
-  uint64_t lost = 0;            // to a link's loss or MTU, a cut or a hijack
-  uint64_t queue_drops = 0;     // to a link's full queue
+  std::array<uint64_t, wire::kToClient> sends{};  // trains from clients to anyone, by wire::Type
+  uint64_t lost = 0;                              // to a link's loss or MTU, a cut or a hijack
+  uint64_t queue_drops = 0;                       // to a link's full queue
   uint64_t socket_drops = 0;    // to the swarm's own full sockets: no part of any scenario
   uint64_t compared_bytes = 0;  // received, and compared with the true ones
   uint64_t private_copies = 0;  // parts that differed or were unknown, and were checked in full

@@ -66,6 +66,7 @@ Shard::Station::Station(Shard& its_shard, ClientId its_id, const ClientSpec& its
 }
 
 void Shard::Station::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  if (const auto type = wire::type_of(train)) ++shard.counters_.sends[static_cast<size_t>(*type)];
   const Peer* relay = shard.peers_.relay_at(path.remote);
   if (relay == nullptr) return shard.send_to_neighbour(*this, path, train, stride);
   for (size_t offset = 0; offset < train.size(); offset += stride) {
@@ -430,6 +431,7 @@ void Shard::add_counters(Counters& total) const {
         &Counters::queue_drops, &Counters::compared_bytes, &Counters::private_copies}) {
     total.*field += counters_.*field;
   }
+  std::ranges::transform(total.sends, counters_.sends, total.sends.begin(), std::plus());
   total.socket_drops += ports_.drops();
   for (const Station& station : stations_) {
     if (station.client() == nullptr) continue;
