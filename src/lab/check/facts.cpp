@@ -29,6 +29,10 @@ Duration ClientFacts::reached(const ledger::Work& work) const {
 Facts::Facts(const scenario::Scenario& scenario, const History& history)
     : clients(scenario.clients()), known(scenario.clients()), statements(scenario.relays) {
   index_blocks(scenario, history);
+  for (const Record& record : history) {
+    if (record.kind == Kind::serves && !record.ports.empty())
+      server_at_[record.ports[0]] = record.who;
+  }
   size_t submitted = 0;
   for (const Record& record : history) {
     if (record.kind == Kind::submit) blocks[index_.at(record.block)].number = submitted++;
@@ -95,8 +99,7 @@ void Facts::note(const Record& record) {
       if (record.state != client::Status::stale) earliest(client().admitted);
       break;
     case Kind::neighbours:
-      for (const uint32_t server : record.servers) member(clients, server, "client");
-      scenario::replace_known(member(known, record.who, "client"), record.at, record.servers);
+      note_neighbours(record);
       break;
     case Kind::neighbour_traffic:
       neighbour_bytes += record.amount;
@@ -122,6 +125,17 @@ void Facts::note(const Record& record) {
     default:
       break;
   }
+}
+
+// A port that no client has is an attacker's.
+void Facts::note_neighbours(const Record& record) {
+  std::vector<uint32_t> servers = record.servers;
+  for (const std::string& port : record.ports) {
+    if (const auto found = server_at_.find(port); found != server_at_.end())
+      servers.push_back(found->second);
+  }
+  for (const uint32_t server : servers) member(clients, server, "client");
+  scenario::replace_known(member(known, record.who, "client"), record.at, servers);
 }
 
 const BlockFacts* Facts::find(const ledger::Hash& hash) const {

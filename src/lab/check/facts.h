@@ -64,8 +64,10 @@ struct Facts {
  private:
   void index_blocks(const scenario::Scenario& scenario, const History& history);
   void note(const Record& record);
+  void note_neighbours(const Record& record);
 
   std::unordered_map<ledger::Hash, size_t> index_;
+  std::unordered_map<std::string, uint32_t> server_at_;  // By serving port.
 };
 
 }  // namespace tessera::check

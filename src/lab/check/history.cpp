@@ -26,6 +26,7 @@ enum Field : uint16_t {
   kState = 1 << 7,
   kReason = 1 << 8,
   kServers = 1 << 9,
+  kPorts = 1 << 10,
 };
 
 struct Layout {
@@ -36,7 +37,7 @@ struct Layout {
 };
 
 // In the order of Record::Kind.
-constexpr std::array<Layout, 21> kLayouts{{
+constexpr std::array<Layout, 22> kLayouts{{
     {"submit", "pool", kBlock | kParent | kWork | kValid, "bytes"},
     {"given", "relay", kBlock},
     {"saved", nullptr, kBlock | kRelays},
@@ -54,10 +55,11 @@ constexpr std::array<Layout, 21> kLayouts{{
     {"unsaved", nullptr, kBlock | kReason},
     {"egress", nullptr, 0, "bytes"},
     {"lag", nullptr, kReason, "lag_us"},
-    {"neighbours", "client", kServers},
+    {"neighbours", "client", kServers | kPorts},
     {"rogue", "client"},
     {"neighbour_traffic", nullptr, 0, "bytes"},
     {"crash", "relay", kReason},
+    {"serves", "client", kPorts},
 }};
 // In the order of client::Status.
 constexpr std::array<std::string_view, 3> kStates{"fresh", "isolated", "stale"};
@@ -80,6 +82,7 @@ void format_line(const Record& record, std::string& line) {
   if (layout.fields & kValid) number("valid", record.valid);
   if (layout.fields & kRelays) number("relays", json(scenario::members(record.relays)).dump());
   if (layout.fields & kServers) number("servers", json(record.servers).dump());
+  if (layout.fields & kPorts) number("ports", json(record.ports).dump());
   if (layout.fields & kTime) number("time_ms", record.time_ms);
   if (layout.fields & kSeq) number("seq", record.seq);
   if (layout.fields & kState) word("state", kStates[static_cast<size_t>(record.state)]);
@@ -111,6 +114,7 @@ std::optional<Record> parse_line(const std::string& line) {
   if (layout->fields & kValid) record.valid = object.at("valid");
   if (layout->fields & kTime) record.time_ms = object.at("time_ms");
   if (layout->fields & kServers) object.at("servers").get_to(record.servers);
+  if (layout->fields & kPorts) record.ports = object.value("ports", record.ports);
   if (layout->fields & kSeq) record.seq = object.at("seq");
   if (layout->fields & kReason) record.reason = object.at("reason");
   if (layout->amount) record.amount = object.value(layout->amount, uint64_t{0});

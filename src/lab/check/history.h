@@ -28,10 +28,11 @@ struct Record {
     unsaved,     // block, reason: the pool gave up, or was refused
     egress,      // bytes: of IP packets from relays to one swarm, from its start
     lag,         // lag_us, reason: how late a part of the lab was at worst
-    neighbours,  // client, servers: the serving clients that it knows from now on
+    neighbours,  // client, servers, ports: whom it knows from now on, in its own swarm and outside
     rogue,       // client: it turns bad
     neighbour_traffic,  // bytes: of IP packets from one swarm's clients to other clients
-    crash,  // relay, reason: a process of it ended, and the scenario did not ask for that
+    crash,   // relay, reason: a process of it ended, and the scenario did not ask for that
+    serves,  // client, ports: its serving port
   };
   Kind kind = Kind::have;
   bool valid = true;
@@ -46,6 +47,7 @@ struct Record {
   uint64_t amount = 0;  // `bytes` or `lag_us`.
   uint64_t relays = 0;  // Bit I: relay I.
   std::vector<uint32_t> servers;
+  std::vector<std::string> ports;
   std::string reason;
 };
 

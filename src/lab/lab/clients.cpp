@@ -318,8 +318,9 @@ void Clients::collect() {
 
 void Clients::record(const swarm::Record& seen) {
   // In the order of swarm::Record::Kind.
-  constexpr std::array kKinds{Kind::submit, Kind::saved, Kind::unsaved, Kind::announce,
-                              Kind::have,   Kind::tip,   Kind::status,  Kind::neighbours};
+  constexpr std::array kKinds{Kind::submit,   Kind::saved,      Kind::unsaved,
+                              Kind::announce, Kind::have,       Kind::tip,
+                              Kind::status,   Kind::neighbours, Kind::serves};
   check::Record record{.kind = kKinds.at(static_cast<size_t>(seen.kind)),
                        .state = seen.status,
                        .who = clients_[seen.client],
@@ -331,6 +332,7 @@ void Clients::record(const swarm::Record& seen) {
                        .reason = seen.reason};
   for (const wire::RelayId relay : seen.receipts) record.relays |= scenario::only(relay);
   for (const swarm::ClientId server : seen.servers) record.servers.push_back(clients_[server]);
+  for (const wire::Endpoint& port : seen.ports) record.ports.push_back(to_string(port));
   if (record.kind == Kind::announce) record.who = seen.relay;
   const auto planned = index_.find(seen.block);
   if (record.kind == Kind::submit) {

@@ -111,7 +111,11 @@ client::Memory SharedState::memory() const {
 void SharedState::log_neighbours(ClientId client, std::span<const wire::Endpoint> serving_ports) {
   Record record{.kind = Record::Kind::neighbours, .client = client};
   for (const wire::Endpoint& port : serving_ports) {
-    if (const auto server = book.find(port)) record.servers.push_back(*server);
+    if (const auto server = book.find(port)) {
+      record.servers.push_back(*server);
+    } else {
+      record.ports.push_back(port);
+    }
   }
   log.add(std::move(record));
 }

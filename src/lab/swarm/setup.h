@@ -90,7 +90,8 @@ struct Record {
     have,        // client, block
     tip,         // client, block, work
     status,      // client, status
-    neighbours,  // client, servers: all that it now knows of the swarm's serving clients
+    neighbours,  // client, servers, ports: all that it now knows, in this swarm and outside
+    serves,      // client, ports: its serving port
   };
   Kind kind = Kind::have;
   Instant at;  // CLOCK_MONOTONIC, read when it happened
@@ -103,6 +104,7 @@ struct Record {
   uint64_t seq = 0;
   std::vector<wire::RelayId> receipts;
   std::vector<ClientId> servers;
+  std::vector<wire::Endpoint> ports;
   std::string reason;
 };
 

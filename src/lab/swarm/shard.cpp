@@ -103,6 +103,10 @@ void Shard::add(ClientId id, bool is_process) {
   for (const wire::Endpoint& address : addresses) {
     station.ports.push_back(open_port(station, address, station.ports.size()));
   }
+  if (station.spec.serves_mbit) {
+    shared_.log.add(
+        {.kind = Record::Kind::serves, .client = id, .ports = {station.ports.back().endpoint}});
+  }
   if (!is_process) return;
   prepare_process(shared_, id);
   station.process_ports =

@@ -422,6 +422,15 @@ TEST_F(CheckerWithNeighbours, ForgettingThemEscapesP2ButNotTheReach) {
   EXPECT_EQ(summary_["reach_percent"], 80);
 }
 
+TEST_F(CheckerWithNeighbours, OneOnAnotherHostIsKnownByItsPort) {
+  add({.kind = neighbours, .who = 2, .at = -4s, .ports = {"192.0.2.1:7"}});
+  broken_with();
+  EXPECT_EQ(summary_["cut_off_clients"], 1);
+  add({.kind = serves, .who = 1, .at = -9s, .ports = {"192.0.2.1:7"}});
+  EXPECT_THAT(broken_with(), IsEmpty());
+  EXPECT_EQ(summary_["cut_off_clients"], 0);
+}
+
 TEST_F(CheckerWithNeighbours, ABrokenChainMustBeNoticed) {
   constexpr auto kCut = R"({at_s = 11, do = "cut", class = "all"})";
   for (const uint32_t client : {0, 1}) say(client, client::Status::stale, 16s);
