@@ -108,6 +108,8 @@ class ProcessClient final : public HostedClient {
     for (size_t local = 0; local < spec.addresses.size(); ++local) {
       words.insert(words.end(), {"--bind", to_string(ports_->locals[local])});
     }
+    // It would reach neighbours without crossing its link.
+    if (!shared_.setup.process_namespaces) words.emplace_back("--relays-only");
     if (spec.serves_mbit) {
       words.insert(words.end(), {"--serve", to_string(ports_->locals.back()), "--serve-mbit",
                                  fmt::to_string(*spec.serves_mbit)});

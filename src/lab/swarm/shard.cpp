@@ -378,7 +378,8 @@ void Shard::send_ahead(std::span<const LooseTx> transactions, const KnownBlock* 
     if (!station.spec.pool_key || !station.hosted) continue;
     const auto [from, to] = part ? part(station.id) : std::pair(0.0, 1.0);
     const auto at = [&](double fraction) {
-      return transactions.begin() + std::lround(fraction * std::ssize(transactions));
+      return transactions.begin() +
+             std::lround(fraction * static_cast<double>(transactions.size()));
     };
     held.clear();
     shared_.share_of(station.id).for_block(of).add_share({at(from), at(to)}, held);
