@@ -18,6 +18,7 @@ class CatchUpOffers {
   // The relay has this block, so it may be offered the next.
   void on_received(Contact& contact, const ledger::Hash& block, const ledger::Entry& tip,
                    Instant now);
+  void forget() { lags_.clear(); }
 
  private:
   struct Lag {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "client/anchoring.h"
 #include "client/catch_up_offers.h"
 #include "client/freshness.h"
 #include "client/neighbour_side.h"
@@ -77,13 +78,23 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
       announced_work_ = entry.work;
       context_.listener.on_tip_announced(entry);
     }
-    progress_.on_tip_heard(entry);
+    for (const Entry* hidden : progress_.on_tip_heard(entry)) tracker_.want(*hidden);
     adopt_own_block(entry, now);
   }
   void on_unavailable(const Entry& entry, Instant now) override {
     if (requested_.erase(entry.hash) > 0) context_.listener.on_unavailable(entry);
     progress_.on_unavailable(entry, now);
   }
+  bool is_far(ledger::Height height) const override { return anchoring_.is_far(height); }
+  void on_unexplained(transfer::HolderId id, const wire::Holdings& holdings, Instant now) override {
+    anchoring_.on_unexplained(id, holdings, now);
+  }
+  ledger::Height held_height() const override { return progress_.tip().height; }
+  void on_chain_page(transfer::HolderId id, const wire::Headers& page) override {
+    anchoring_.on_page(id, page);
+  }
+  void on_tree_replaced(Instant now);
+  void request(const ledger::Hash& block);
   void adopt_own_block(const Entry& entry, Instant now);
 
   Options options_;
@@ -94,6 +105,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Freshness freshness_;
   transfer::Fetcher fetcher_;
   transfer::Tracker tracker_;
+  Anchoring anchoring_{tree_, options_, tracker_, progress_,
+                       [this](Instant now) { on_tree_replaced(now); }};
   Subscriptions subscriptions_;
   UplinkProbe uplink_;
   Uploads uploads_;
@@ -122,8 +135,8 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       subscriptions_(context_),
       uploads_(uplink_),
       catch_up_offers_(context_, tree_, uploads_),
-      neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_, uploads_,
-                   submitter_, contacts_due_},
+      neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
+                   anchoring_, uploads_, submitter_, contacts_due_},
                   now) {
   std::map<wire::RelayId, std::vector<transfer::SourcePtr>> paths;
   for (const wire::RosterRelay& relay : options_.roster->relays) {
@@ -200,6 +213,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       },
       [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
+      [&](const wire::ChainAnchor& anchor) { anchoring_.on_anchor(contact.id(), anchor, now); },
       [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
       [&](const wire::UploadRequest& request) {
         uploads_.on_request({&relay_takers_[index], source.get()}, request, now);
@@ -232,6 +246,23 @@ void Client::Impl::on_offer_status(size_t index, transfer::Source& source,
 void Client::Impl::on_header(const Entry& entry) {
   context_.listener.on_header(entry);
   contacts_due_ = kLongAgo;  // It may prove an overdue tip.
+}
+
+void Client::Impl::on_tree_replaced(Instant now) {
+  tracker_.on_tree_replaced();
+  catch_up_offers_.forget();
+  announced_work_ = progress_.tip().work;
+  for (const ledger::Hash& block : std::exchange(requested_, {})) request(block);
+  for (size_t i = 0; i < contacts_.size(); ++i) {
+    if (contacts_[i].announcement()) on_announced(i, {}, now);
+  }
+}
+
+void Client::Impl::request(const ledger::Hash& block) {
+  const Entry* entry = tree_.find(block);
+  if (entry == nullptr || entry == tree_.root()) return;
+  requested_.insert(block);
+  tracker_.want(*entry);
 }
 
 void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
@@ -312,6 +343,7 @@ Instant Client::Impl::advance_uplink(Instant now) {
 Instant Client::Impl::advance(Instant now, WallTime wall) {
   Instant next = advance_uplink(now);
   tracker_.advance(now, wall);
+  next = std::min(next, anchoring_.advance(now, wall));
   next = std::min(next, fetcher_.advance(now));
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, wall));
@@ -343,12 +375,9 @@ void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now
   if (impl_->options_.pool_key) impl_->transactions_.add(transactions, now);
 }
 
-void Client::fetch(const ledger::Hash& block) {
-  const Entry* entry = impl_->tree_.find(block);
-  if (entry == nullptr || entry == impl_->tree_.root()) return;
-  impl_->requested_.insert(block);
-  impl_->tracker_.want(*entry);
-}
+void Client::fetch(const ledger::Hash& block) { impl_->request(block); }
+void Client::reach_back() { impl_->anchoring_.reach_back(); }
+std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.lowest_block(); }
 
 const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }
 const Entry& Client::tip() const { return impl_->progress_.tip(); }

@@ -66,6 +66,16 @@ class Listener {
   virtual void on_neighbours(const std::vector<wire::Endpoint>& /*known*/) {}
   // No relay has a block that fetch() asked for.
   virtual void on_unavailable(const ledger::Entry& /*entry*/) {}
+  // The blocks of these heights, both included, were due to be delivered, and no relay has them.
+  virtual void on_gap(ledger::Height /*first*/, ledger::Height /*last*/) {}
+  // The header tree was replaced by one with another root: one near the tip, or an older one.
+  // Earlier entries stay valid, but are not linked to later ones. `tip` is the present tip's new
+  // entry, or `root` if that is not in the new tree. on_header is not called for what the tree
+  // begins with.
+  virtual void on_root(const ledger::Entry& /*root*/, const ledger::Entry& /*tip*/) {}
+  // While true, the root's height and work are a relay's claim, which is being checked. If it
+  // proves false, on_root follows, and later tips may show less work than provisional ones did.
+  virtual void on_provisional(bool /*provisional*/) {}
 };
 
 // What a client keeps across a restart, apart from its headers.
@@ -86,6 +96,14 @@ struct Memory {
   std::optional<ledger::Hash> tip;
   // This block and its ancestors are held, or not wanted. Fetching resumes above it.
   std::optional<ledger::Hash> complete;
+  // Or from this height, if that is lower or `complete` is not among the headers.
+  std::optional<ledger::Height> owed_from;
+  // Delivered blocks that `complete` does not stand for, the newest first. Any others may come
+  // again.
+  static constexpr size_t kMostHeld = 1024;
+  std::vector<ledger::Hash> held;
+  bool provisional = false;     // The root of the headers has not been checked yet.
+  ledger::Work confirmed_work;  // of the best tip that was not provisional
   std::vector<Relay> relays;
   double downlink_bytes_per_s = 0;  // 0: not measured yet
   std::vector<Neighbour> neighbours;
@@ -179,6 +197,11 @@ class Client {
   // Fetches a block whose header is known, whether or not it was delivered before, and calls
   // on_block for it. The tip goes first.
   void fetch(const ledger::Hash& block);
+  // Reads all the headers below the root that the relays have. on_root follows, if they have any.
+  void reach_back();
+  // The lowest height from which a relay says that it has every block. The first call starts
+  // asking.
+  std::optional<ledger::Height> lowest_block();
 
   // Its entries never change, and last as long as the client.
   const ledger::HeaderTree& headers() const;

@@ -1,6 +1,7 @@
 // Joins a client's neighbours to the rest of it: to its relays, its freshness and its submissions.
 #pragma once
 
+#include "client/anchoring.h"
 #include "client/freshness.h"
 #include "client/progress.h"
 #include "client/submitter.h"
@@ -19,6 +20,7 @@ class NeighbourSide final : neighbours::Host {
     Freshness& freshness;
     transfer::Fetcher& fetcher;
     transfer::Tracker& tracker;
+    Anchoring& anchoring;
     Uploads& uploads;
     Submitter& submitter;
     Instant& review_at;  // of the client's status

@@ -1,8 +1,8 @@
-// Which blocks a client holds, and its tip.
+// Which blocks a client holds, which it owes its user, and its tip.
 //
 // The tip moves only to a held block with strictly more work, so among equals the first stays.
 // Blocks arrive in any order; the tip follows them in chain order, unless ancestors keep it
-// waiting.
+// waiting. Every block that is owed is delivered once, or reported as part of a gap.
 #pragma once
 
 #include <map>
@@ -18,14 +18,33 @@ class Progress {
 
   // Whether it is neither held nor older than what is wanted.
   bool lacks(const ledger::Entry& entry) const;
-  // The first tip that a new client hears of decides how far back it fetches.
-  void on_tip_heard(const ledger::Entry& entry);
+  // The first tip that a new client hears of decides how far back it fetches. Returns lacking
+  // blocks that no tip leads to, since a held block stands in between.
+  std::vector<const ledger::Entry*> on_tip_heard(const ledger::Entry& entry);
   void on_held(const ledger::Entry& entry, Instant now);
   // Its descendants need not wait for it.
   void on_unavailable(const ledger::Entry& entry, Instant now);
   Instant advance(Instant now);
 
+  // The lowest height that is owed, if that is not above the tree's root.
+  std::optional<ledger::Height> owed_below_root() const;
+  void on_no_older_headers();
+
+  struct Restart {
+    bool provisional = false;
+    std::optional<ledger::Height> fork;  // where the new tree's chain leaves the old one, if known
+    bool void_debts = false;             // The old tree was a false start.
+  };
+  // The tree has been replaced.
+  void restart(const Restart& restart);
+  bool provisional() const { return provisional_; }
+  void confirm();
+  // Of the best tip that was not provisional.
+  const ledger::Work& confirmed_work() const { return confirmed_work_; }
+
+  // The root, if it has none.
   const ledger::Entry& tip() const { return *tip_; }
+  bool has_tip() const { return tip_ != tree_.root(); }
   void save(Memory& memory) const;
 
  private:
@@ -35,22 +54,37 @@ class Progress {
     bool rooted = false;  // No ancestor is lacking.
   };
   using Place = std::pair<ledger::Height, ledger::Hash>;
+  using Marks = std::map<Place, Mark>;
 
+  void load(const Memory& memory);
+  void write(Memory& memory, size_t most_held) const;
   bool below_complete(const ledger::Entry& entry) const;
   bool rooted(const ledger::Entry& entry) const;
   void mark(const ledger::Entry& entry, bool held, Instant now);
+  void settle(Marks::iterator from);
+  void complete_to(const ledger::Entry& entry);
   void move_tip(const ledger::Entry& entry);
 
   const ledger::HeaderTree& tree_;
   Listener& listener_;
   uint32_t history_;
-  const ledger::Entry* tip_;
-  const ledger::Entry* best_;      // the held block with most work
-  const ledger::Entry* complete_;  // null until the first tip is heard
-  std::map<Place, Mark> marks_;
+  bool provisional_;
+  ledger::Work confirmed_work_;
+  const ledger::Entry* tip_ = nullptr;
+  const ledger::Entry* best_ = nullptr;  // the held block with most work
+  // Nothing is owed at or below this, but from `owed_from_` up. Null until a tip is heard.
+  const ledger::Entry* complete_ = nullptr;
+  std::optional<ledger::Height> owed_from_;
+  std::optional<ledger::Height> first_owed_;  // as the run began
+  const ledger::Entry* gap_ = nullptr;        // the first block of one that has not ended yet
+  Marks marks_;
+  std::vector<ledger::Hash> held_below_root_;
   // Other relays' tips below the first that was heard of, whose block may never come.
   std::set<const ledger::Entry*> lesser_tips_;
   ledger::Height forgotten_ = 0;  // Marks of the chain below this height have been dropped.
+  bool tip_heard_ = false;        // since the tree was new
+  bool tip_dropped_ =
+      false;  // with an old tree. A host that withheld its tip may hear of it again.
   Instant jump_at_ = kNever;
 };
 

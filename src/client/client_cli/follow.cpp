@@ -4,6 +4,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "client_cli/block_file.h"
 #include "client_cli/output.h"
 
@@ -40,11 +41,27 @@ class Printer : public client::Listener {
   }
 
   void on_tip(const ledger::Entry& entry) override {
-    print({{"event", "tip"},
-           {"hash", entry.hash.hex()},
-           {"height", entry.height},
-           {"work", entry.work.hex()}});
+    nlohmann::ordered_json line{{"event", "tip"},
+                                {"hash", entry.hash.hex()},
+                                {"height", entry.height},
+                                {"work", entry.work.hex()}};
+    if (notifier_.provisional()) line["provisional"] = true;
+    print(line);
     notifier_.on_tip(entry);
+  }
+
+  void on_gap(ledger::Height first, ledger::Height last) override {
+    print({{"event", "gap"}, {"from_height", first}, {"to_height", last}});
+    log_line("no relay has the blocks of heights {} to {}; they are skipped", first, last);
+  }
+
+  void on_root(const ledger::Entry& root, const ledger::Entry& tip) override {
+    notifier_.on_root(root, tip);
+  }
+
+  void on_provisional(bool provisional) override {
+    notifier_.on_provisional(provisional);
+    if (!provisional) print({{"event", "confirmed"}});
   }
 
   void on_status(client::Status status) override {

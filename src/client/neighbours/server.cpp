@@ -43,6 +43,10 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
       [&](const wire::GetHeaders& request) {
         transfer::send_headers(channel, setup_.tree, request, listed);
       },
+      [&](const wire::GetChain& request) {
+        const ledger::Entry& tip = setup_.host.tip();
+        transfer::send_chain(channel, setup_.tree, tip, tip.height, request);
+      },
       [&](const wire::Describe& request) {
         transfer::send_descriptions(channel, setup_.tree, request,
                                     [&](const ledger::Hash& hash) { return stock.describe(hash); });

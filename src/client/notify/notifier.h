@@ -29,6 +29,10 @@ class Notifier : public client::Listener {
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
   void on_status(client::Status status) override;
+  void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
+  void on_provisional(bool provisional) override { provisional_ = provisional; }
+
+  bool provisional() const { return provisional_; }
 
  private:
   Hook::Variables tip_variables() const;
@@ -40,6 +44,7 @@ class Notifier : public client::Listener {
   Hook on_stale_;
   std::unique_ptr<Publisher> publisher_;
   const ledger::Entry* tip_ = nullptr;
+  bool provisional_ = false;
   // The most work that has been told of, as a header and as a whole block.
   ledger::Work header_work_;
   ledger::Work block_work_;

@@ -1,8 +1,11 @@
 // The file that holds a client's headers and says which of them is its tip.
 //
-// It only grows, by records of a fixed size, so a new tip costs one flush. Each record has a
+// It grows by records of a fixed size, so a new tip costs one flush. Each record has a
 // checksum and says how many records had been flushed when it was written. That tells the torn end
 // that a power cut leaves, which is cut off, from damage to flushed records, which is an error.
+//
+// When the client's tree is replaced, and on opening a file that has grown long, it is written anew
+// with the newest headers only, and takes the old file's place at one stroke.
 #pragma once
 
 #include "base/files.h"
@@ -12,38 +15,61 @@ namespace tessera::runner {
 
 class HeaderLog {
  public:
+  // A week of 30 s blocks: 4 MB in memory. Older headers can be had from the relays again.
+  static constexpr ledger::Height kKeptHeights = 20'160;
+
   struct Content {
     std::shared_ptr<const ledger::HeaderTree> headers;
     const ledger::Entry* tip = nullptr;  // Never null: the root at first.
+    bool provisional = false;
+  };
+  // The newest part of a tree. It refers to the tree's entries.
+  struct Excerpt {
+    Excerpt(const ledger::HeaderTree& tree, const ledger::Entry& tip, bool is_provisional);
+    ledger::Anchor root;
+    std::vector<const ledger::Entry*> entries;
+    const ledger::Entry* tip;  // null if it has none
+    bool provisional;
   };
 
-  // Opens the file, or makes it with `root` as its first header. A file that has less work than
-  // `root` is started again from there. Throws InputError, and changes nothing, if the file is
-  // damaged, of another version or of another chain.
+  // Opens the file, or makes it with `root` as its first header. Throws InputError, and changes
+  // nothing, if the file is damaged, of another version or of another chain.
   HeaderLog(std::filesystem::path path, const ledger::ChainParams& chain,
             const ledger::Anchor& root);
 
+  bool overgrown() const { return content_.headers->size() > size_t{2} * kKeptHeights; }
+  // Keeps only the newest of the content, in the file and in memory.
+  void shorten(const ledger::ChainParams& chain);
   // As it was when opened.
   const Content& content() const { return content_; }
 
-  // Parents first. Neither is safe from a power cut before flush().
+  // Parents first. None is safe from a power cut before flush().
   void add(const ledger::Header& header) { append(Kind::header, header); }
-  void set_tip(const ledger::Header& header) { append(Kind::tip, header); }
+  void set_tip(const ledger::Header& header);
+  void confirm() { append(Kind::confirmed, root_); }
+  // The old file stays until the new one has a tip, so that a restart never finds less work.
+  void replace(const Excerpt& excerpt);
   void flush();
 
  private:
-  enum class Kind : uint32_t { header = 1, tip = 2 };
+  enum class Kind : uint32_t { header = 1, tip = 2, provisional = 3, confirmed = 4 };
   struct Record;
 
-  void create(const ledger::ChainParams& chain, const ledger::Anchor& root);
+  void begin_anew(const ledger::Anchor& root);
+  void open_to_append();
+  uint32_t records_in_successor() const;
   void load(const ledger::ChainParams& chain);
   void append(Kind kind, const ledger::Header& header);
 
   std::filesystem::path path_;
+  ledger::Hash genesis_;
+  ledger::Header root_;
   Content content_;
   Descriptor file_;
   uint32_t flushed_ = 0;  // records
   Bytes unwritten_;
+  Bytes successor_;  // a whole file, which takes all new records
+  bool awaits_tip_ = false;
 };
 
 }  // namespace tessera::runner

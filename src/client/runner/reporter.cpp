@@ -38,9 +38,9 @@ std::filesystem::path block_file(const std::filesystem::path& directory,
 
 void Reporter::Batch::append(Batch more) {
   std::ranges::move(more.blocks, std::back_inserter(blocks));
-  std::ranges::move(more.headers, std::back_inserter(headers));
+  std::ranges::move(more.records, std::back_inserter(records));
   std::ranges::move(more.calls, std::back_inserter(calls));
-  if (more.tip != nullptr) tip = more.tip;
+  has_tip |= more.has_tip;
   if (more.memory) memory = std::move(more.memory);
   bytes += more.bytes;
 }
@@ -72,7 +72,8 @@ void Reporter::on_tip_announced(const ledger::Entry& entry) {
 }
 
 void Reporter::on_tip(const ledger::Entry& entry) {
-  batch_.tip = &entry;
+  batch_.has_tip = true;
+  record([&entry](HeaderLog& log) { log.set_tip(entry.header); });
   later([this, &entry] { listener_.on_tip(entry); });
 }
 
@@ -91,7 +92,7 @@ void Reporter::on_delivered(const ledger::Hash& block) {
 }
 
 void Reporter::on_header(const ledger::Entry& entry) {
-  if (state_ != nullptr) batch_.headers.push_back(&entry);
+  record([&entry](HeaderLog& log) { log.add(entry.header); });
   later([this, &entry] { listener_.on_header(entry); });
 }
 
@@ -103,12 +104,33 @@ void Reporter::on_unavailable(const ledger::Entry& entry) {
   soon([this, &entry] { listener_.on_unavailable(entry); });
 }
 
+void Reporter::on_gap(ledger::Height first, ledger::Height last) {
+  later([this, first, last] { listener_.on_gap(first, last); });
+}
+
+void Reporter::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
+  later([this, &root, &tip] { listener_.on_root(root, tip); });
+}
+
+void Reporter::on_provisional(bool provisional) {
+  if (!provisional) record([](HeaderLog& log) { log.confirm(); });
+  later([this, provisional] { listener_.on_provisional(provisional); });
+}
+
+void Reporter::replace_headers(HeaderLog::Excerpt excerpt) {
+  record([excerpt = std::move(excerpt)](HeaderLog& log) { log.replace(excerpt); });
+}
+
+void Reporter::record(std::function<void(HeaderLog&)> write) {
+  if (state_ != nullptr) batch_.records.push_back(std::move(write));
+}
+
 void Reporter::soon(Worker::Task call) {
   (at_once() ? batch_ : prompt_).calls.push_back(std::move(call));
 }
 
 void Reporter::flush(Instant now) {
-  if (batch_.tip != nullptr) {
+  if (batch_.has_tip) {
     untold_tips_.push_back(now);
     later([this] { ++tips_told_; });
   }
@@ -161,12 +183,8 @@ void Reporter::write() {
   lock.unlock();
   write_blocks(blocks_, std::exchange(batch.blocks, {}));
   write_state([&] {
-    for (const ledger::Entry* entry : std::exchange(batch.headers, {})) {
-      state_->log().add(entry->header);
-    }
-    if (batch.tip == nullptr) return;
-    state_->log().set_tip(batch.tip->header);
-    state_->log().flush();
+    for (const auto& write : std::exchange(batch.records, {})) write(state_->log());
+    if (batch.has_tip) state_->log().flush();
   });
   teller_.post([this, batch = std::move(batch)] { tell(batch); });
 }

@@ -35,6 +35,11 @@ class Reporter : public client::Listener {
   void on_header(const ledger::Entry& entry) override;
   void on_neighbours(const std::vector<wire::Endpoint>& known) override;
   void on_unavailable(const ledger::Entry& entry) override;
+  void on_gap(ledger::Height first, ledger::Height last) override;
+  void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
+  void on_provisional(bool provisional) override;
+  // The state is to hold this instead of all earlier headers.
+  void replace_headers(HeaderLog::Excerpt excerpt);
 
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
   void later(Worker::Task call) { batch_.calls.push_back(std::move(call)); }
@@ -49,19 +54,18 @@ class Reporter : public client::Listener {
  private:
   struct Batch {
     std::vector<ledger::BlockPtr> blocks;  // to be written
-    std::vector<const ledger::Entry*> headers;
-    const ledger::Entry* tip = nullptr;
+    std::vector<std::function<void(HeaderLog&)>> records;
+    bool has_tip = false;
     std::vector<Worker::Task> calls;
     std::optional<client::Memory> memory;
     size_t bytes = 0;
 
-    bool empty() const {
-      return blocks.empty() && headers.empty() && tip == nullptr && calls.empty() && !memory;
-    }
+    bool empty() const { return blocks.empty() && records.empty() && calls.empty() && !memory; }
     void append(Batch more);
   };
 
   bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
+  void record(std::function<void(HeaderLog&)> write);
   void fail();
   void close();
   // On the receiving thread.

@@ -73,7 +73,11 @@ class Runner::Impl : public Reporter {
  private:
   client::Options client_options() const {
     client::Memory memory = state_ ? state_->memory() : client::Memory{};
-    if (!options_.catch_up) memory.tip = memory.complete = std::nullopt;
+    if (!options_.catch_up) {
+      memory.tip = memory.complete = std::nullopt;
+      memory.owed_from.reset();
+      memory.held.clear();
+    }
     const auto last_local = static_cast<uint16_t>(sockets_.locals().size() - 1);
     return {.roster = options_.roster,
             .locals = sockets_.locals(),
@@ -91,6 +95,7 @@ class Runner::Impl : public Reporter {
   }
 
   void report_remembered_tip() {
+    if (provisional_ && options_.follow) Reporter::on_provisional(true);
     if (!state_ || !state_->memory().tip || !options_.follow) return;
     const ledger::Entry& tip = *state_->headers()->find(*state_->memory().tip);
     if (options_.blocks.empty() || exists(block_file(options_.blocks, tip.hash))) on_tip(tip);
@@ -132,12 +137,17 @@ class Runner::Impl : public Reporter {
     housekeeping_due_ = now + kHousekeepingPeriod;
     if (state_) {
       client::Memory memory = client_.memory();
-      if (!options_.follow) memory.complete = state_->memory().complete;
+      if (!options_.follow) {
+        memory.complete = state_->memory().complete;
+        memory.owed_from = state_->memory().owed_from;
+        memory.held = state_->memory().held;
+      }
       remember(std::move(memory));
     }
     const std::scoped_lock lock(mutex_);
     snapshot_ = {client_.status(),     client_.relays(now),  client_.counters(), mempool_.size(),
                  client_.neighbours(), client_.serving(now), client_.hops(now)};
+    if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
   }
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override {
@@ -154,6 +164,17 @@ class Runner::Impl : public Reporter {
 
   void on_tip_announced(const ledger::Entry& entry) override {
     if (entry.work > tip_work_) Reporter::on_tip_announced(entry);
+  }
+
+  void on_root(const ledger::Entry& root, const ledger::Entry& tip) override {
+    if (state_) replace_headers({client_.headers(), tip, provisional_});
+    tip_work_ = &tip != &root ? tip.work : ledger::Work{};
+    Reporter::on_root(root, tip);
+  }
+
+  void on_provisional(bool provisional) override {
+    provisional_ = provisional;
+    Reporter::on_provisional(provisional);
   }
 
   void on_delivered(const ledger::Hash& block) override {
@@ -178,6 +199,7 @@ class Runner::Impl : public Reporter {
   client::Client client_;
   const ledger::Entry& root_;
   ledger::Work tip_work_;
+  bool provisional_ = state_ && state_->memory().provisional;
   Instant housekeeping_due_ = kLongAgo;
 
   std::atomic<bool> stopping_ = false;
@@ -216,6 +238,10 @@ void Runner::send_ahead(std::vector<ledger::TxPtr> transactions) {
   impl_->post([impl = impl_.get(), transactions = std::move(transactions)] {
     impl->client().send_ahead(transactions, monotonic_now());
   });
+}
+
+void Runner::reach_back() {
+  impl_->post([impl = impl_.get()] { impl->client().reach_back(); });
 }
 
 void Runner::fetch(const ledger::Hash& block) {

@@ -35,6 +35,8 @@ struct Options {
   uint32_t history = 0;
   // False: a later start, too, skips to the tip, instead of fetching all that was missed.
   bool catch_up = true;
+  // Asks the relays for Snapshot::lowest_block.
+  bool watch_lowest_block = false;
   size_t mempool_bytes = transfer::Mempool::kDefaultBytes;
   // If set, a failure to write to `state` does not end the run: the write is tried again every
   // second, and a restart meanwhile may report less work. It is called on the disk's thread, with
@@ -61,6 +63,8 @@ struct Snapshot {
   std::vector<client::NeighbourView> neighbours;
   std::optional<client::ServingView> serving;
   std::optional<uint32_t> hops;
+  // The lowest height from which a relay has every block. Only with Options::watch_lowest_block.
+  std::optional<ledger::Height> lowest_block;
 };
 
 // Every member but run() may be called from any thread, from the listener too, and before run().
@@ -99,10 +103,12 @@ class Runner {
   void send_ahead(std::vector<ledger::TxPtr> transactions);
   // Has on_block called, again if need be, for an ancestor of a block that was reported.
   void fetch(const ledger::Hash& block);
+  // Reads all the headers below the root that the relays have. on_root follows, if they have any.
+  void reach_back();
 
   // At most a second old.
   Snapshot snapshot() const;
-  // The genesis block, or the roster's snapshot. No earlier block is known.
+  // Where the headers begin at the start. The listener's on_root tells of any change.
   const ledger::Entry& root() const;
 
  private:

@@ -48,6 +48,10 @@ Bytes encode_memory(const client::Memory& memory) {
     append_optional(out, relay.ticket);
     ledger::append_sized(out, relay.announcement);
   }
+  append_optional(out, memory.owed_from);
+  append_plain(out, memory.confirmed_work);
+  append_plain(out, static_cast<uint16_t>(memory.held.size()));
+  for (const ledger::Hash& block : memory.held) append_plain(out, block);
   append_plain(out, checksum(out));
   return out;
 }
@@ -64,6 +68,12 @@ client::Memory decode_memory(ByteView bytes, const fs::path& path) {
     relay.ticket = read_optional<wire::Session>(in);
     append(relay.announcement, ledger::read_sized(in));
   }
+  if (in.rest().size() > sizeof(Checksum)) {  // Version 0.1.0 ended here.
+    memory.owed_from = read_optional<ledger::Height>(in);
+    memory.confirmed_work = in.get<ledger::Work>();
+    memory.held.resize(in.get<uint16_t>());
+    for (ledger::Hash& block : memory.held) block = in.get<ledger::Hash>();
+  }
   in.get<Checksum>();
   if (!in.finished() || !intact(bytes)) throw damaged(path);
   return memory;
@@ -77,11 +87,19 @@ State::State(const fs::path& directory, const wire::Roster& roster)
       log_(directory / "headers", roster.chain,
            roster.snapshot ? roster.snapshot->anchor : ledger::Anchor::genesis(roster.chain)) {
   memory_.neighbours = saved_neighbours_ = read_neighbours(directory / "neighbours");
-  const auto& [headers, tip] = log_.content();
+  // Without its height, as 0.1.0 saved it, the complete block must be found before it is cut off.
+  const ledger::Entry* complete =
+      memory_.complete ? log_.content().headers->find(*memory_.complete) : nullptr;
+  if (complete != nullptr && !memory_.owed_from && log_.overgrown()) {
+    memory_.owed_from = complete->height + 1;
+    save(memory_);
+  }
+  if (log_.overgrown()) log_.shorten(roster.chain);
+  const auto& [headers, tip, provisional] = log_.content();
   if (tip != headers->root()) memory_.tip = tip->hash;
-  // The log was started again from a newer snapshot.
-  if (memory_.complete && !headers->find(*memory_.complete))
-    memory_.complete = headers->root()->hash;
+  memory_.provisional = provisional;
+  if (memory_.tip && !provisional)
+    memory_.confirmed_work = std::max(memory_.confirmed_work, tip->work);
   std::erase_if(memory_.relays, [&](const auto& relay) { return !roster.find(relay.id); });
 }
 

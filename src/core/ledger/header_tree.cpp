@@ -72,6 +72,11 @@ HeaderTree::HeaderTree(std::shared_ptr<const HeaderTree> base)
       root_(base_->root_),
       best_(base_->best_) {}
 
+void HeaderTree::replace_by(HeaderTree other) {
+  other.replaced_ = std::make_shared<const HeaderTree>(std::move(*this));
+  *this = std::move(other);
+}
+
 HeaderVerdict HeaderTree::check(const Header& header, WallTime now) const {
   return judge(header, header.hash(), now);
 }
@@ -145,6 +150,16 @@ const Entry* HeaderTree::at_height(Height height, size_t number) const {
   const auto others = others_.find(height);
   const bool found = others != others_.end() && number - before < others->second.size();
   return found ? others->second[number - before] : nullptr;
+}
+
+std::vector<const Entry*> HeaderTree::entries_from(Height height) const {
+  std::vector<const Entry*> entries;
+  for (height = std::max(height, root_->height); count_at(height) > 0; ++height) {
+    for (size_t number = 0, count = count_at(height); number < count; ++number) {
+      entries.push_back(at_height(height, number));
+    }
+  }
+  return entries;
 }
 
 const Entry* HeaderTree::ancestor(const Entry* entry, Height height) {

@@ -67,6 +67,9 @@ class HeaderTree {
   HeaderTree(HeaderTree&&) = default;
   HeaderTree& operator=(HeaderTree&&) = default;
 
+  // Becomes `other`. The present entries stay valid, but are no longer of this tree.
+  void replace_by(HeaderTree other);
+
   // Pass WallTime::max() for a header that has been checked against a clock before.
   HeaderVerdict check(const Header& header, WallTime now) const;
   // Adds the header if the verdict is `ok`.
@@ -85,6 +88,8 @@ class HeaderTree {
   size_t size() const { return entries_.size() + (base_ ? base_->size() : 0); }
   // The entries of a height are numbered in the order added. Null past the last. In O(1).
   const Entry* at_height(Height height, size_t number) const;
+  // All from this height up, parents first.
+  std::vector<const Entry*> entries_from(Height height) const;
 
   // In O(log n). Null if `height` is above the entry or below the root.
   static const Entry* ancestor(const Entry* entry, Height height);
@@ -125,6 +130,7 @@ class HeaderTree {
 
   std::shared_ptr<const Origin> origin_;
   std::shared_ptr<const HeaderTree> base_;
+  std::shared_ptr<const HeaderTree> replaced_;
   boost::container::deque<Entry> entries_;
   // In parts, so that a doubling at a million entries takes a few milliseconds at a time.
   std::array<boost::unordered_flat_set<const Entry*, ByHash, ByHash>, kIndexParts> by_hash_;

@@ -36,6 +36,8 @@ uint32_t compact(const Wide& target) {
 
 std::string Work::hex() const { return std::bit_cast<Hash>(*this).hex(); }
 
+double Work::approximate() const { return widen(*this).convert_to<double>(); }
+
 std::optional<Work> Work::from_hex(std::string_view text) {
   constexpr size_t kDigits = 2 * sizeof(Work);
   if (text.empty() || text.size() > kDigits) return std::nullopt;

@@ -15,6 +15,7 @@ struct Work {
 
   // Always 64 digits, as Bitcoin prints chain work.
   std::string hex() const;
+  double approximate() const;
   // Takes 1 to 64 digits.
   static std::optional<Work> from_hex(std::string_view text);
 

@@ -46,6 +46,7 @@ class BlockTable {
 
   void set_relays(const std::vector<HolderId>& relays);
   void on_removed(HolderId id);
+  void clear() { rows_.clear(); }
 
   // Returns false if it was wanted already.
   bool want(const ledger::Entry& entry);

@@ -25,17 +25,14 @@ void fill(wire::Headers& page, const ledger::HeaderTree& tree,
   }
 }
 
-}  // namespace
-
-uint32_t send_headers(wire::Channel& channel, const ledger::HeaderTree& tree,
-                      const wire::GetHeaders& request,
-                      const std::function<bool(const ledger::Entry&)>& is_listed) {
-  wire::Cursor next = std::max(request.from, {tree.root()->height + 1, 0});
+// `fill_page` adds the headers from a page's `next`, and moves that on.
+uint32_t send_pages(wire::Channel& channel, wire::Cursor from, wire::Cursor next,
+                    const std::function<void(wire::Headers&)>& fill_page) {
   // Full pages are of one size, so they leave as one train.
   wire::List<wire::Headers, kPagesPerReply> full;
-  for (wire::Cursor from = request.from; full.size() < full.capacity(); from = next) {
+  for (; full.size() < full.capacity(); from = next) {
     wire::Headers page{.from = from, .next = next, .then = Then::more_follow};
-    fill(page, tree, is_listed);
+    fill_page(page);
     next = page.next;
     if (page.then == Then::done) {
       channel.send_all(full);
@@ -47,6 +44,41 @@ uint32_t send_headers(wire::Channel& channel, const ledger::HeaderTree& tree,
   full.back().then = Then::ask_again;
   channel.send_all(full);
   return kPagesPerReply;
+}
+
+}  // namespace
+
+uint32_t send_headers(wire::Channel& channel, const ledger::HeaderTree& tree,
+                      const wire::GetHeaders& request,
+                      const std::function<bool(const ledger::Entry&)>& is_listed) {
+  return send_pages(channel, request.from, std::max(request.from, {tree.root()->height + 1, 0}),
+                    [&](wire::Headers& page) { fill(page, tree, is_listed); });
+}
+
+uint32_t send_chain(wire::Channel& channel, const ledger::HeaderTree& tree,
+                    const ledger::Entry& tip, ledger::Height lowest_block,
+                    const wire::GetChain& request) {
+  const ledger::Height root = tree.root()->height;
+  const ledger::Height below = std::clamp(std::max(request.from, 1U) - 1, root, tip.height);
+  std::vector<const ledger::Entry*> unsent;  // the highest first
+  const ledger::Entry* entry =
+      ledger::HeaderTree::ancestor(&tip, std::min(tip.height, below + kHeadersPerReply));
+  for (; entry->height > below; entry = entry->parent) unsent.push_back(entry);
+  uint32_t datagrams = 0;
+  if (request.with_anchor) {
+    channel.send(wire::ChainAnchor{request.from, tree.anchor_at(entry), root, lowest_block});
+    if (unsent.empty()) return 1;
+    ++datagrams;
+  }
+  const auto fill_page = [&](wire::Headers& page) {
+    for (; !unsent.empty() && page.headers.size() < page.headers.capacity(); unsent.pop_back()) {
+      page.headers.push_back(unsent.back()->header);
+      ++page.next.height;
+    }
+    if (page.next.height > tip.height) page.then = Then::done;
+  };
+  return datagrams + send_pages(channel, {request.from, wire::kBestChain},
+                                {below + 1, wire::kBestChain}, fill_page);
 }
 
 uint32_t send_descriptions(

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "ledger/header_tree.h"
+#include "wire/chain_messages.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {
@@ -19,6 +19,12 @@ inline constexpr uint32_t kHeadersPerReply =
 uint32_t send_headers(wire::Channel& channel, const ledger::HeaderTree& tree,
                       const wire::GetHeaders& request,
                       const std::function<bool(const ledger::Entry&)>& is_listed);
+
+// Lists the chain that ends in `tip`. `lowest_block`: from where up the holder has its blocks.
+// Returns the number of datagrams.
+uint32_t send_chain(wire::Channel& channel, const ledger::HeaderTree& tree,
+                    const ledger::Entry& tip, ledger::Height lowest_block,
+                    const wire::GetChain& request);
 
 // `describe` gives nothing for a block that cannot be served. Returns the number of datagrams.
 uint32_t send_descriptions(

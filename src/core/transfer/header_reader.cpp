@@ -15,10 +15,10 @@ constexpr uint32_t kMostAhead = 64;
 
 }  // namespace
 
-HeaderReader::HeaderReader(ledger::Height from, ledger::Height expected_end)
-    : cursor_{from, 0},
+HeaderReader::HeaderReader(wire::Cursor from, ledger::Height expected_end)
+    : cursor_(from),
       expected_end_(expected_end),
-      first_ahead_(from + kStride),
+      first_ahead_(from.height + kStride),
       end_ahead_(first_ahead_) {}
 
 void HeaderReader::on_page(const wire::Headers& page) {
@@ -54,23 +54,23 @@ Instant HeaderReader::due(const Holder& holder, Instant now) const {
   return retry_.due(holder.timeout(now) - path->path.rtt());
 }
 
-void HeaderReader::ask_for_gaps(Source& path) const {
+void HeaderReader::ask_for_gaps(Source& path, const Ask& ask) const {
   wire::Cursor reached = cursor_;
   ledger::Height covered = cursor_.height + kStride;
   for (const auto& [from, page] : pages_) {
     if (from > reached && reached.height >= covered && reached.height < end_ahead_) {
-      path.channel.send(wire::GetHeaders{reached});
+      ask(path, reached);
       covered = reached.height + kStride;
     }
     reached = std::max(reached, page.next);
   }
 }
 
-Instant HeaderReader::advance(const Holder& holder, Instant now) {
+Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask) {
   Source* path = holder.path(now);
   if (!asked_ || now >= due(holder, now)) {
-    if (path != nullptr) path->channel.send(wire::GetHeaders{cursor_});
-    if (path != nullptr && asked_) ask_for_gaps(*path);
+    if (path != nullptr) ask(*path, cursor_);
+    if (path != nullptr && asked_) ask_for_gaps(*path, ask);
     if (asked_) window_ /= 2;
     asked_ = true;
     mid_reply_ = false;
@@ -82,7 +82,7 @@ Instant HeaderReader::advance(const Holder& holder, Instant now) {
         static_cast<uint64_t>(path->path.rtt() / path->link->time_for(kReplyBytes));
     const uint64_t end = cursor_.height + (1 + std::min<uint64_t>(window_, 1 + carried)) * kStride;
     for (; end_ahead_ < expected_end_ && end_ahead_ + kStride <= end; end_ahead_ += kStride) {
-      path->channel.send(wire::GetHeaders{{end_ahead_, 0}});
+      ask(*path, {end_ahead_, 0});
     }
   }
   return due(holder, now);

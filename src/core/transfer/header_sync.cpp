@@ -7,8 +7,11 @@ namespace tessera::transfer {
 using ledger::Entry;
 using ledger::HeaderVerdict;
 
-// Two side headers for each block of the best chain. One block in a hundred is a side block.
-uint64_t HeaderSync::earned() const { return 2 * uint64_t{tree_.best()->height}; }
+// Two side headers for each block of the best chain; one block in a hundred is a side block. Held
+// blocks count apart, or headers whose bodies never come would keep the real chain out.
+uint64_t HeaderSync::earned() const {
+  return uint64_t{tree_.best()->height} + owner_.held_height();
+}
 
 HeaderSync::Account& HeaderSync::account(HolderId id) {
   return accounts_.try_emplace(id, Account{.spent = is_relay(id) ? 0 : spent_by_departed_})
@@ -19,6 +22,13 @@ void HeaderSync::on_removed(HolderId id) {
   spent_by_departed_ = std::max(spent_by_departed_, account(id).spent);
   accounts_.erase(id);
   tasks_.erase(id);
+}
+
+void HeaderSync::on_tree_replaced() {
+  accounts_.clear();
+  spent_by_departed_ = 0;
+  leads_until_ = kLongAgo;
+  for (auto& [id, task] : tasks_) task = {.holdings = task.holdings};
 }
 
 // A header that the holder cannot afford counts as one without work.
@@ -55,6 +65,10 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
   if (std::exchange(task.orphan, std::nullopt) && tip != nullptr) task.reader.reset();
   if (verdict == HeaderVerdict::parent_unknown)
     task.orphan = {holdings.height - 1, holdings.tip.header.parent};
+  if (tip == nullptr ? verdict != HeaderVerdict::too_early && !task.orphan
+                     : tip->height != holdings.height || tip->work != holdings.work) {
+    owner_.on_unexplained(id, holdings, now);
+  }
   if (tip == nullptr) return;
   owner_.on_tip(id, *tip, holdings.tip, now);
 
@@ -91,7 +105,7 @@ void HeaderSync::read(HolderId id, ledger::Height from) {
   Task& task = tasks_[id];
   if (task.reader) return;
   task.saw_early = false;
-  task.reader.emplace(std::max(from, tree_.root()->height + 1),
+  task.reader.emplace(wire::Cursor{std::max(from, tree_.root()->height + 1)},
                       task.holdings ? task.holdings->height : tree_.best()->height);
 }
 
@@ -146,14 +160,20 @@ Instant HeaderSync::read_deeper(HolderId id, Task& task, Instant now) {
   }
   const ledger::Height top = std::min(task.orphan->read_from, tree_.best()->height + 1);
   const ledger::Height known = top - std::min(top, tree_.root()->height + 1);
-  if (task.saw_early || task.depth / 8 > known) {
+  if (task.saw_early || task.depth / 8 > (rationed_ ? std::min(known, kMostSideHeaders) : known)) {
     task.stranded = !std::exchange(task.saw_early, false);
+    if (task.stranded) owner_.on_unexplained(id, *task.holdings, now);
     task.depth = 0;
     task.retry.on_asked(now);
     task.first_read_at = task.retry.due(kRetryLimit, task.stranded ? kSilenceLimit : kRetryLimit);
   }
   const Instant start = std::max(task.first_read_at, leader_ != id ? leads_until_ : kLongAgo);
   if (now < start) return start;
+  if (owner_.is_far(task.holdings->height)) {
+    owner_.on_unexplained(id, *task.holdings, now);
+    task.retry.on_asked(now);
+    return task.first_read_at = task.retry.due(kRetryLimit);
+  }
   read(id, top - std::min(top, task.depth));
   task.depth = static_cast<uint32_t>(std::clamp<uint64_t>(uint64_t{8} * task.depth, 8, UINT32_MAX));
   return kNever;
@@ -178,7 +198,10 @@ Instant HeaderSync::advance(HolderId id, Task& task, Instant now) {
   const Instant next = task.orphan && !task.reader ? read_deeper(id, task, now)
                        : task.holdings             ? task.retry.due(holder.timeout(now))
                                                    : kNever;
-  return task.reader ? task.reader->advance(holder, now) : next;
+  if (!task.reader) return next;
+  return task.reader->advance(holder, now, [](Source& path, wire::Cursor from) {
+    path.channel.send(wire::GetHeaders{from});
+  });
 }
 
 Instant HeaderSync::advance(Instant now) {

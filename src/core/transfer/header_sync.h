@@ -24,9 +24,15 @@ class HeaderSync {
     virtual void on_side(HolderId holder, const ledger::Entry& entry) = 0;
     // It was among the holder's headers, which nobody has signed.
     virtual void on_listed(HolderId holder, const ledger::Entry& entry) = 0;
+    // A tip this high is not to be reached by reading.
+    virtual bool is_far(ledger::Height height) const = 0;
+    // The tip is far, or connects nowhere, or its height or work is not what the tree makes it.
+    virtual void on_unexplained(HolderId holder, const wire::Holdings& holdings, Instant now) = 0;
+    // Of the best block that is held.
+    virtual ledger::Height held_height() const = 0;
   };
 
-  // 450 KB of tree. A branch that is longer before it overtakes the best is not connected.
+  // 450 KB of tree. A branch that is longer before it overtakes the best is unexplained.
   static constexpr uint32_t kMostSideHeaders = 2048;
 
   // `rationed`: false among relays, which must hold all that their peers do.
@@ -39,6 +45,8 @@ class HeaderSync {
   // `description` must be of the header that it names.
   void on_description(HolderId id, const wire::Description& description, Instant now);
   void on_removed(HolderId id);
+  // Holdings that were connected must be passed in again.
+  void on_tree_replaced();
   // Until this is first called, every header is early, and is tried again later.
   void set_clock(WallTime wall) { wall_ = wall; }
   Instant advance(Instant now);

@@ -1,5 +1,9 @@
 #include "transfer/tracker.h"
 
+#include <ranges>
+
+#include "wire/chain_messages.h"
+
 namespace tessera::transfer {
 namespace {
 
@@ -48,6 +52,34 @@ void Tracker::want(const Entry& entry) {
 void Tracker::scan(wire::RelayId relay, ledger::Height from) {
   sync_.read(relay, from);
   poke();
+}
+
+void Tracker::add_branch(const Entry& tip) {
+  std::vector<const Entry*> branch;
+  for (const Entry* at = &tip; tree_.find(at->hash) == nullptr; at = at->parent)
+    branch.push_back(at);
+  for (const Entry* entry : std::views::reverse(branch)) {
+    owner_.on_header(*tree_.add_checked(entry->header, entry->hash));
+  }
+  poke();
+}
+
+void Tracker::on_tree_replaced() {
+  sync_.on_tree_replaced();
+  table_.clear();
+  best_tip_ = tree_.root();
+  for (auto& [id, holder] : holders_) {
+    if (holder.tip != nullptr) holder.tip = tree_.find(holder.tip->hash);
+  }
+  fetcher_.cancel_if(
+      [&](const Fetcher::Job& job) { return tree_.find(job.download->hash()) == nullptr; });
+  poke();
+}
+
+bool Tracker::fetching_tip(Instant now) const {
+  return std::ranges::any_of(fetcher_.jobs(), [&](const Fetcher::Job& job) {
+    return job.urgent && now < job.download->started() + kSilenceLimit / 2;
+  });
 }
 
 bool Tracker::may_start(const Entry& entry, const wire::BlockInfo& info) const {
@@ -101,6 +133,7 @@ void Tracker::on_listed(HolderId id, const Entry& entry) {
 }
 
 void Tracker::on_headers(HolderId id, const wire::Headers& headers, Instant now) {
+  if (headers.from.skip == wire::kBestChain) return owner_.on_chain_page(id, headers);
   sync_.on_headers(id, headers, now);
   poke();
 }

@@ -31,6 +31,13 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
     virtual void on_tip_heard(const ledger::Entry& /*entry*/, Instant /*now*/) {}
     // It is old or optional, and no relay has it.
     virtual void on_unavailable(const ledger::Entry& /*entry*/, Instant /*now*/) {}
+    // For an owner whose tree need not begin where the holders' do. See HeaderSync::Owner.
+    virtual bool is_far(ledger::Height /*height*/) const { return false; }
+    virtual void on_unexplained(HolderId /*id*/, const wire::Holdings& /*holdings*/,
+                                Instant /*now*/) {}
+    virtual ledger::Height held_height() const { return 0; }
+    // An answer to the owner's own GetChain.
+    virtual void on_chain_page(HolderId /*id*/, const wire::Headers& /*page*/) {}
   };
 
   // `all_sides`: want every side block that a relay lists, however old and however many.
@@ -63,6 +70,13 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   // Reads the relay's headers from this height, unless it is reading them already.
   void scan(wire::RelayId relay, ledger::Height from);
   bool scanning(wire::RelayId relay) const { return sync_.reading(relay); }
+  // Takes the headers that lead to `tip`, which is of another tree, whatever any holder's ration.
+  void add_branch(const ledger::Entry& tip);
+  // Forgets what was wanted. Holdings must be passed in again.
+  void on_tree_replaced();
+  const Holders& holders() const { return holders_; }
+  // Whether the download of a new tip began lately, and has not ended.
+  bool fetching_tip(Instant now) const;
   // Something changed that may let more be fetched.
   void poke() { due_ = kLongAgo; }
 
@@ -72,6 +86,11 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
               Instant now) override;
   void on_side(HolderId id, const ledger::Entry& entry) override;
   void on_listed(HolderId id, const ledger::Entry& entry) override;
+  bool is_far(ledger::Height height) const override { return owner_.is_far(height); }
+  void on_unexplained(HolderId id, const wire::Holdings& holdings, Instant now) override {
+    owner_.on_unexplained(id, holdings, now);
+  }
+  ledger::Height held_height() const override { return owner_.held_height(); }
 
   BlockTable::State state_of(const ledger::Entry& entry) const override;
   std::vector<BlockTable::Candidate> candidates(const ledger::Entry& entry,

@@ -52,6 +52,8 @@ enum class Type : uint8_t {
   neighbour_list = 0x33,
   ask_attestation = 0x34,
   attested = 0x35,
+  get_chain = 0x36,
+  chain_anchor = 0x37,
   // Sealed; between relays only.
   heartbeat = 0x40,
   inquiry = 0x41,

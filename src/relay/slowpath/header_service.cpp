@@ -7,15 +7,26 @@ namespace {
 constexpr double kDatagramsPerSecond = 50'000;
 // How far clients may run ahead of that rate. Those in good standing go twice as far.
 constexpr Duration kBurst = 250ms;
+// No new client needs headers this far below the tip before it has that.
+constexpr ledger::Height kOld = 3 * transfer::kHeadersPerReply;
+// Questions about those may run this far ahead of the rate, and of the port.
+constexpr Duration kOldBurst = 50ms;
+constexpr Duration kPortBusy = 5ms;
 
 }  // namespace
 
-HeaderService::HeaderService(const Inventory& inventory, Charge charge)
-    : inventory_(inventory), charge_(std::move(charge)), budget_(kDatagramsPerSecond) {}
+HeaderService::HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge)
+    : inventory_(inventory),
+      port_(port),
+      charge_(std::move(charge)),
+      budget_(kDatagramsPerSecond) {}
 
-bool HeaderService::admits(const wire::Channel& channel, Instant now) const {
-  return !channel.to_client ||
-         budget_.free_at() <= now + (charge_(channel, 0, now) ? 2 : 1) * kBurst;
+bool HeaderService::admits(const wire::Channel& channel, ledger::Height from, Instant now) const {
+  if (!channel.to_client) return true;
+  if (uint64_t{from} + kOld < inventory_.tip().height) {
+    return budget_.free_at() <= now + kOldBurst && port_.free_at() <= now + kPortBusy;
+  }
+  return budget_.free_at() <= now + (charge_(channel, 0, now) ? 2 : 1) * kBurst;
 }
 
 void HeaderService::account(const wire::Channel& channel, uint32_t datagrams, Instant now) {
@@ -25,13 +36,21 @@ void HeaderService::account(const wire::Channel& channel, uint32_t datagrams, In
 }
 
 void HeaderService::answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now) {
-  if (!admits(channel, now)) return;
+  if (!admits(channel, request.from.height, now)) return;
   const auto validated = [&](const ledger::Entry& entry) { return inventory_.validated(entry); };
   account(channel, transfer::send_headers(channel, inventory_.tree(), request, validated), now);
 }
 
+void HeaderService::answer(wire::Channel& channel, const wire::GetChain& request, Instant now) {
+  if (!admits(channel, request.from, now)) return;
+  account(channel,
+          transfer::send_chain(channel, inventory_.tree(), inventory_.tip(),
+                               inventory_.tree().root()->height + 1, request),
+          now);
+}
+
 void HeaderService::answer(wire::Channel& channel, const wire::Describe& request, Instant now) {
-  if (!admits(channel, now)) return;
+  if (!admits(channel, inventory_.tip().height, now)) return;
   const auto describe = [&](const ledger::Hash& block) { return inventory_.describe(block); };
   account(channel, transfer::send_descriptions(channel, inventory_.tree(), request, describe), now);
 }

@@ -1,8 +1,8 @@
 // Answers clients' and peers' questions about headers and blocks.
 //
 // Answers to clients are charged to the asker's share, and all together have a fixed rate. A
-// question that would exceed it is dropped, first those of clients that are not in good standing.
-// Peers are always answered.
+// question that would exceed it is dropped: first those about old headers, which also wait for an
+// idle port, and next those of clients that are not in good standing. Peers are always answered.
 #pragma once
 
 #include "slowpath/inventory.h"
@@ -16,16 +16,18 @@ class HeaderService {
   // Charges a client's share, and says whether it is in good standing.
   using Charge = std::function<bool(const wire::Channel&, uint64_t datagrams, Instant now)>;
 
-  HeaderService(const Inventory& inventory, Charge charge);
+  HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge);
 
   void answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
+  void answer(wire::Channel& channel, const wire::GetChain& request, Instant now);
   void answer(wire::Channel& channel, const wire::Describe& request, Instant now);
 
  private:
-  bool admits(const wire::Channel& channel, Instant now) const;
+  bool admits(const wire::Channel& channel, ledger::Height from, Instant now) const;
   void account(const wire::Channel& channel, uint32_t datagrams, Instant now);
 
   const Inventory& inventory_;
+  const transfer::Pacer& port_;
   Charge charge_;
   transfer::Pacer budget_;
 };

@@ -86,7 +86,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Intake intake_{context_, inventory_, mesh_, quarantine_, receipts_, fetcher_, to_peers_};
   EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
-  HeaderService headers_{inventory_, std::bind_front(&Archive::charge_answers, &archive_)};
+  HeaderService headers_{inventory_, context_.port,
+                         std::bind_front(&Archive::charge_answers, &archive_)};
   TransactionIntake transactions_{context_, mesh_, mempool_};
 
   Listing listing_{context_};
@@ -138,6 +139,7 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
   const bool member = sender.kind != SenderKind::node;
   return wire::dispatch(
       sealed, [&](const wire::GetHeaders& request) { headers_.answer(channel, request, now); },
+      [&](const wire::GetChain& request) { headers_.answer(channel, request, now); },
       [&](const wire::Describe& request) { headers_.answer(channel, request, now); },
       [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
       [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },

@@ -2,6 +2,7 @@
 
 #include "runner/chains.h"
 #include "runner/stored.h"
+#include "transfer/header_chains.h"
 
 namespace tessera::runner {
 namespace {
@@ -105,19 +106,67 @@ TEST_F(StateTest, RefusesASecondUser) {
   EXPECT_THAT([&] { open(); }, Refuses("another client is using"));
 }
 
-TEST_F(StateTest, MovesToASnapshotOnlyIfThatHasMoreWork) {
+TEST_F(StateTest, ANewSnapshotChangesNothing) {
   prepare(5);
   State(directory, roster).save({.complete = chain[4]->hash()});
   ledger::HeaderTree tree(kRegtest);
   for (const auto& block : chain) tree.add(block->header(), WallTime::max());
 
-  roster.snapshot = {tree.anchor_at(tree.find(chain[2]->hash()))};
-  EXPECT_EQ(State(directory, roster).memory().tip, chain[4]->hash());
-
   roster.snapshot = {tree.anchor_at(tree.find(chain[20]->hash()))};
   const State state(directory, roster);
-  EXPECT_EQ(state.headers()->root()->hash, chain[20]->hash());
-  EXPECT_EQ(state.memory().complete, chain[20]->hash());
+  EXPECT_EQ(state.headers()->root()->height, 0);
+  EXPECT_EQ(state.memory().tip, chain[4]->hash());
+  EXPECT_EQ(state.memory().complete, chain[4]->hash());
+}
+
+TEST_F(StateTest, AnotherTreeTakesOverOnlyWithItsFirstTip) {
+  prepare(5);
+  ledger::HeaderTree whole(kRegtest);
+  ledger::HeaderTree window(kRegtest, whole.anchor_at(transfer::grow(whole, whole.root(), 900)));
+  const ledger::Entry* tip = transfer::grow(window, window.root(), 10);
+  for (const bool reaches_tip : {false, true}) {
+    {
+      State state(directory, roster);
+      state.log().replace({window, *window.root(), true});
+      if (reaches_tip) state.log().set_tip(tip->header);
+      state.log().flush();
+    }
+    const State state(directory, roster);
+    EXPECT_EQ(state.memory().tip, reaches_tip ? tip->hash : chain[4]->hash());
+    EXPECT_EQ(state.memory().provisional, reaches_tip);
+  }
+  {
+    State state(directory, roster);
+    state.log().confirm();
+    state.log().flush();
+  }
+  const State state(directory, roster);
+  EXPECT_FALSE(state.memory().provisional);
+  EXPECT_EQ(state.memory().confirmed_work, tip->work);
+}
+
+TEST_F(StateTest, ALongFileIsShortenedAndWhatIsOwedStaysOwed) {
+  ledger::HeaderTree tree(kRegtest);
+  const ledger::Entry* complete = transfer::grow(tree, tree.root(), 50);
+  for (uint32_t tag = 1; tag < 1000; ++tag) transfer::grow(tree, complete, 1, tag);
+  const ledger::Entry* tip = transfer::grow(tree, complete, size_t{2} * HeaderLog::kKeptHeights);
+  const ledger::Entry* rival = transfer::grow(tree, tip->parent, 1, 1);
+  {
+    State state(directory, roster);
+    for (const ledger::Entry* entry : tree.entries_from(1)) state.log().add(entry->header);
+    state.log().set_tip(tip->header);
+    state.save({.complete = complete->hash});
+  }
+  const size_t before = file_size(headers);
+  for (int run = 0; run < 2; ++run) {
+    const State state(directory, roster);
+    EXPECT_EQ(state.headers()->size(), HeaderLog::kKeptHeights + 2);
+    EXPECT_EQ(state.headers()->find(tip->hash)->work, tip->work);
+    EXPECT_NE(state.headers()->find(rival->hash), nullptr);
+    EXPECT_EQ(state.memory().tip, tip->hash);
+    EXPECT_EQ(state.memory().owed_from, 51);
+    EXPECT_LT(file_size(headers), before / 2);
+  }
 }
 
 }  // namespace

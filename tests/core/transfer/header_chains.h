@@ -66,9 +66,15 @@ struct FakeHolder {
         [&](const wire::GetHeaders& request) {
           send_headers(back, *tree, request, [](const ledger::Entry&) { return true; });
         },
+        [&](const wire::GetChain& request) {
+          if (request.from >= lists_from)
+            send_chain(back, *tree, *tree->best(), lowest_block, request);
+        },
         [&](const wire::Describe& request) {
           send_descriptions(back, *tree, request, [&](const ledger::Hash& block) {
-            return has_bodies ? std::optional(info_of(*tree->find(block))) : std::nullopt;
+            const ledger::Entry& entry = *tree->find(block);
+            const bool held = has_bodies && entry.height >= lowest_block;
+            return held ? std::optional(info_of(entry)) : std::nullopt;
           });
         });
   }
@@ -78,6 +84,8 @@ struct FakeHolder {
   SourcePtr source;
   bool silent = false;
   bool has_bodies = true;
+  ledger::Height lowest_block = 1;
+  ledger::Height lists_from = 0;  // It ignores questions about its chain below this.
   uint32_t lost_per_mille = 0;
   size_t asked = 0;
   size_t answered = 0;
