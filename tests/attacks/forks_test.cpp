@@ -61,6 +61,23 @@ TEST_F(Forks, BothSidesOfASplitLeaveTheLosingBranchAndKeepItsBlocks) {
   EXPECT_EQ(world.relay(0).report().tip, winning.back()->hash);
 }
 
+TEST_F(Forks, AChildOfTheTipInterruptsASideBlock) {
+  const Block& fork = publish(mine());
+  const Block& tip = publish(mine());
+  const Block& side = mine_on(fork);
+  const Block& next = mine_on(tip);
+  RelayHost& relay = world.relay(0);
+  relay.job_time = 1s;
+  for (const Block* block : {&side, &next}) {
+    pool.submit(*block);
+    const size_t waiting = relay.report().quarantined_blocks;
+    ASSERT_TRUE(world.run_until([&] { return relay.report().quarantined_blocks > waiting; }, 1s));
+  }
+  ASSERT_TRUE(world.run_until([&] { return relay.holds(next); }, 10s));
+  EXPECT_FALSE(relay.holds(side));
+  EXPECT_TRUE(arrives(side, kClientDeadline));
+}
+
 TEST_F(Forks, ABranchWithMoreWorkIsTakenAtAnyDepth) {
   const Block& fork = publish(mine());
   for (const Block* block : world.blocks.mine_branch(fork, 2 * wire::kForkWindow)) publish(*block);

@@ -1,4 +1,6 @@
 // Starting a new relay without the chain's history.
+#include <fstream>
+
 #include "config/roster_file.h"
 #include "e2e/network.h"
 
@@ -60,6 +62,60 @@ TEST_F(Retention, ARelayThatLostItsDiskRejoinsPeersThatDroppedOldBlocks) {
   const miner::Mined next = extend(1, 3000, {"--relay", "1"});
   EXPECT_TRUE(witness.reaches(next));
   EXPECT_TRUE(Follower(files_.roster_file()).reaches(next));
+}
+
+TEST_F(Retention, ARelayThatWasDownForLongerSaysSoAndRecoversOnceTheRosterNamesASnapshot) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(3, "retain_blocks = 100\n"));
+  ASSERT_TRUE(advertises(2, extend(3).hash));
+  crash(2);
+  extend(350, 1000);
+  start(2);
+  const auto says = [&](std::string_view words) {
+    return eventually(
+        [&] { return status(2).value("held_back_because", "").find(words) != std::string::npos; });
+  };
+  EXPECT_TRUE(says("its peers have pruned the blocks that it needs"));
+  EXPECT_TRUE(says("name a recent snapshot in the roster"));
+
+  ASSERT_THAT(operate("snapshot", 1, {"--depth", "20", "--update-roster"}), Succeeds());
+  ASSERT_THAT(operate("reload", 2), Succeeds());
+  EXPECT_TRUE(advertises(2, miner_->tip()));
+  EXPECT_TRUE(advertises(2, extend(1, 3000, {"--relay", "2"}).hash));
+  EXPECT_EQ(status(2)["held_back_because"], "");
+}
+
+TEST_F(Snapshot, ARelayThatIsBehindKeepsItsBlocksWhileAPeerCanContinueThem) {
+  ASSERT_THAT(edit_roster("add-relay", prepare_relay(2)), Succeeds());
+  reload_all();
+  start(2);
+  ASSERT_TRUE(advertises(2, miner_->tip()));
+  crash(1);
+  extend(30);
+  ASSERT_THAT(operate("snapshot", 0, {"--depth", "1", "--update-roster"}), Succeeds());
+  start(1);
+  EXPECT_TRUE(advertises(1, miner_->tip()));
+  EXPECT_EQ(status(1)["store"]["lowest_block"], 1);
+}
+
+using Scrub = Network;
+
+TEST_F(Scrub, MendsABlockThatNobodyReads) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2));
+  const miner::Mined victim = extend(1, 20'000);
+  ASSERT_TRUE(advertises(0, extend(10).hash));
+  const std::filesystem::path log = files_.data_dir(0) / "blocks-00000001.log";
+  const auto first_copy = [&] {
+    const Bytes content = read_file(log);
+    return std::ranges::search(content, victim.bytes).begin() - content.begin();
+  };
+  const auto place = first_copy();
+  std::fstream(log).seekp(place + 10'000) << "rot";
+
+  EXPECT_TRUE(eventually([&] { return status(0)["store"]["scrub"]["faults_found"] == 1; }));
+  EXPECT_TRUE(eventually([&] { return status(0)["store"]["damaged_blocks"] == 0; }));
+  EXPECT_THAT(first_copy(),
+              testing::AllOf(testing::Gt(place), testing::Lt(std::filesystem::file_size(log))));
+  EXPECT_THAT(operate("status", 0), Exits(0, "faults 1, blocks still damaged 0"));
 }
 
 TEST_F(Retention, BlocksThatWereDroppedCountAsSavedOnceADescendantIs) {

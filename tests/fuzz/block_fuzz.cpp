@@ -29,10 +29,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const BlockContext context{1, header.time};
   const CheckedBlock checked = check_spending(*block, context, ChainParams::tessera(), coins);
   if (checked.violation != Violation::none) return 0;
-  const CoinSet before = coins;
-  checked.change.apply(coins);
-  CoinChange::restore(*block, context, checked.change.undo_record()).value().revert(coins);
-  assert(coins.size() == before.size());
-  assert(std::ranges::all_of(before, [&](const Coin& coin) { return coins.contains(coin); }));
+  const CoinChange restored = CoinChange::restore(*block, context, checked.change.undo_record());
+  const auto same = [](const Coin& a, const Coin& b) {
+    return std::ranges::equal(bytes_of(a), bytes_of(b));
+  };
+  assert(std::ranges::equal(restored.spent, checked.change.spent, same));
+  assert(std::ranges::equal(restored.created, checked.change.created, same));
   return 0;
 }

@@ -19,6 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   snapshot::Download download({.outbox = &nowhere}, {}, kLimit, now);
   Reader in({data, size});
   const auto total_bytes = in.get<uint32_t>() % (2 * kLimit);
+  size_t taken = 0;
   while (in.ok()) {
     now += in.get<uint8_t>() * 1ms;
     download.advance(now);
@@ -29,9 +30,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     for (uint32_t index = first; index < end; ++index) {
       download.receive({0, total_bytes, index, ByteView(filling).first(bytes)}, now);
     }
-    assert(download.bytes().size() <= kLimit);
+    taken += download.take().size();
+    assert(taken <= kLimit);
   }
-  assert(download.state() != snapshot::Download::State::complete ||
-         download.bytes().size() == total_bytes);
+  assert(download.state() != snapshot::Download::State::complete || taken == total_bytes);
   return 0;
 }

@@ -26,7 +26,8 @@ struct Stored {
   ledger::ChainParams params = ledger::ChainParams::regtest();
   Options options{.signature_cache = std::make_shared<SignatureCache>(),
                   .segment_bytes = 4000,
-                  .checkpoint_bytes = 70'000};
+                  .batch_bytes = 70'000,
+                  .checkpoint_blocks = 6};
   std::vector<ledger::BlockPtr> blocks;
   MemoryDisk disk;
   ledger::Hash digest;
@@ -40,6 +41,9 @@ void harm(MemoryDisk& disk, Reader& script) {
   const auto size = script.get<uint8_t>();
   if (size == 0) return disk.truncate(name, offset);
   if (size == UINT8_MAX) return disk.remove(name);
+  // A table's footer has no checksum, and RocksDB would allocate whatever size a forged one names.
+  constexpr uint64_t kFooterBytes = 53;
+  if (name.ends_with(".sst") && offset + size + kFooterBytes > disk.size(name)) return;
   disk.write(name, offset, script.take(size));
 }
 

@@ -37,14 +37,19 @@ void append_coins(std::vector<Coin>& coins, const TxFields& tx, const Hash& txid
   }
 }
 
-void CoinChange::apply(CoinSet& coins) const {
-  coins.insert(created.begin(), created.end());
-  for (const Coin& coin : spent) coins.erase(coin);
-}
-
-void CoinChange::revert(CoinSet& coins) const {
-  coins.insert(spent.begin(), spent.end());
-  for (const Coin& coin : created) coins.erase(coin);
+OutPointSet earlier_inputs(const Block& block) {
+  boost::unordered_flat_set<Hash, std::hash<Hash>> own(block.transactions().size());
+  for (const BlockTx& place : block.transactions()) own.insert(place.txid);
+  OutPointSet inputs(2 * block.transactions().size());
+  TxFields tx;
+  for (const BlockTx& place : std::span(block.transactions()).subspan(1)) {
+    Reader reader(block.bytes(place));
+    read_transaction(reader, tx);
+    for (const TxInput& input : tx.inputs) {
+      if (!own.contains(input.spends.txid)) inputs.insert(input.spends);
+    }
+  }
+  return inputs;
 }
 
 Bytes CoinChange::undo_record() const {
@@ -54,8 +59,7 @@ Bytes CoinChange::undo_record() const {
   return record;
 }
 
-std::optional<CoinChange> CoinChange::restore(const Block& block, BlockContext context,
-                                              ByteView undo) {
+CoinChange CoinChange::restore(const Block& block, BlockContext context, ByteView undo) {
   CoinChange change;
   Reader record(undo);
   for (const BlockTx& place : block.transactions()) {
@@ -67,7 +71,6 @@ std::optional<CoinChange> CoinChange::restore(const Block& block, BlockContext c
       change.spent.push_back(Reader(bytes_of(coin)).get<Coin>());
     }
   }
-  if (!record.finished()) return std::nullopt;
   return change;
 }
 

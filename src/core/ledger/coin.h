@@ -33,6 +33,7 @@ struct ByOutPoint {
   bool operator()(const Coin& a, const Coin& b) const { return a.at == b.at; }
 };
 using CoinSet = boost::unordered_flat_set<Coin, ByOutPoint, ByOutPoint>;
+using OutPointSet = boost::unordered_flat_set<OutPoint, ByOutPoint>;
 
 Bytes p2wpkh_script(const KeyHash& owner);
 // Appends the transaction's spendable outputs.
@@ -41,18 +42,18 @@ void append_coins(std::vector<Coin>& coins, const TxFields& tx, const Hash& txid
 
 class Block;
 
+// What the block's inputs name, apart from the outputs of its own transactions.
+OutPointSet earlier_inputs(const Block& block);
+
 // What one block does to the coin set. A coin made and spent inside it is in both lists.
 struct CoinChange {
   std::vector<Coin> created;
   std::vector<Coin> spent;  // One for each input after the coinbase's, in order.
 
-  void apply(CoinSet& coins) const;
-  void revert(CoinSet& coins) const;
-
   // The part of the change that cannot be read from the block: 36 bytes an input.
   Bytes undo_record() const;
-  // Nothing if the record does not fit the block.
-  static std::optional<CoinChange> restore(const Block& block, BlockContext context, ByteView undo);
+  // Spent coins that the record lacks have only their outpoints.
+  static CoinChange restore(const Block& block, BlockContext context, ByteView undo);
 };
 
 }  // namespace tessera::ledger

@@ -103,22 +103,14 @@ class SpendingCheck {
     result_.change.created.reserve(inputs);
     result_.change.spent.reserve(inputs);
     result_.first_spent.push_back(0);
-    std::array<TxFields, kWindow> window;
-    for (auto rest = std::span(block.transactions()); !rest.empty();) {
-      const size_t size = std::min(rest.size(), kWindow);
-      for (size_t i = 0; i < size; ++i) {
-        Reader reader(block.bytes(rest[i]));
-        read_transaction(reader, window[i]);
+    TxFields tx;
+    for (const BlockTx& place : block.transactions()) {
+      Reader reader(block.bytes(place));
+      read_transaction(reader, tx);
+      if (const Violation violation = add(tx, place.txid); violation != Violation::none) {
+        return {violation};
       }
-      look_up(std::span(window).first(size));
-      for (size_t i = 0; i < size; ++i) {
-        if (const Violation violation = add(window[i], rest[i].txid);
-            violation != Violation::none) {
-          return {violation};
-        }
-        result_.first_spent.push_back(result_.change.spent.size());
-      }
-      rest = rest.subspan(size);
+      result_.first_spent.push_back(result_.change.spent.size());
     }
     if (claimed_ > params_.reward_at(context_.height) + fees_) return {Violation::overpay};
     return std::move(result_);
@@ -126,24 +118,6 @@ class SpendingCheck {
 
  private:
   static constexpr uint32_t kSpent = UINT32_MAX;
-  static constexpr size_t kWindow = 32;
-
-  // Nearly every lookup misses the processor's caches. In a loop of their own they wait together.
-  void look_up(std::span<const TxFields> window) {
-    outpoints_.clear();
-    for (const TxFields& tx : window) {
-      if (tx.is_coinbase()) continue;
-      for (const TxInput& input : tx.inputs) outpoints_.push_back(&input.spends);
-    }
-    stored_.resize(outpoints_.size());
-    std::ranges::transform(outpoints_, stored_.begin(), [this](const OutPoint* at) {
-      const auto found = coins_.find(*at);
-      if (found == coins_.end()) return static_cast<const Coin*>(nullptr);
-      __builtin_prefetch(&found->median_time);
-      return &*found;
-    });
-    next_stored_ = 0;
-  }
 
   Violation add(const TxFields& tx, const Hash& txid) {
     const bool first = result_.first_spent.size() == 1;
@@ -175,8 +149,8 @@ class SpendingCheck {
     for (const TxInput& input : tx.inputs) {
       const auto [seen, is_new] = touched_.try_emplace(input.spends, kSpent);
       if (!is_new && seen->second == kSpent) return Violation::double_spend;
-      const Coin* stored = stored_[next_stored_++];
-      if (is_new && stored == nullptr) return Violation::missing_input;
+      const auto stored = coins_.find(input.spends);
+      if (is_new && stored == coins_.end()) return Violation::missing_input;
       const Coin& coin = is_new ? *stored : result_.change.created[seen->second];
       seen->second = kSpent;
 
@@ -196,10 +170,6 @@ class SpendingCheck {
   const CoinSet& coins_;
   // For each coin that this block has made or spent: its index in `created`, or kSpent.
   boost::unordered_flat_map<OutPoint, uint32_t, ByOutPoint> touched_;
-  // For each input that the window spends: its outpoint, and the coin there before this block.
-  std::vector<const OutPoint*> outpoints_;
-  std::vector<const Coin*> stored_;
-  size_t next_stored_ = 0;
   CheckedBlock result_;
   Amount claimed_ = 0;
   Amount fees_ = 0;

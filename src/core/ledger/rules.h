@@ -48,7 +48,8 @@ struct CheckedBlock {
     return std::span(change.spent).subspan(first_spent[tx], first_spent[tx + 1] - first_spent[tx]);
   }
 };
-// Everything but size and signatures. `coins` is the state after the block's parent.
+// Everything but size and signatures. `coins` has those of earlier_inputs() that exist after the
+// block's parent.
 CheckedBlock check_spending(const Block& block, BlockContext context, const ChainParams& params,
                             const CoinSet& coins);
 

@@ -67,6 +67,8 @@ enum class Type : uint8_t {
   watch = 0x50,
   watching = 0x51,
   have = 0x52,
+  ask_history = 0x49,
+  history = 0x4a,
 };
 // Set in the type byte of what a relay seals for a client, so that it cannot be reflected.
 inline constexpr uint8_t kToClient = 0x80;

@@ -52,7 +52,7 @@ void draw_machines(World& world) {
       world.network.link(peer, relay.host()) = draw_link(random, 100ms, 0.03);
     }
     relay.job_time = random.one_of<Duration>({200us, 2ms, 20ms});
-    if (random.chance(0.3)) relay.store_options.checkpoint_bytes = 2000;
+    if (random.chance(0.3)) relay.store_options.checkpoint_blocks = 1;
     // Damage to an older segment is found only when the block is read.
     if (random.chance(0.3)) relay.store_options.segment_bytes = 1000;
     world.scheduler.at(random.between(0ms, 300ms), [&relay] { relay.start(); });

@@ -25,8 +25,7 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
   trace_ = Descriptor(
       checked(open(config.lab.trace.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
               "cannot write " + config.lab.trace.string()));
-  const std::vector<store::HeldBlock> held = chain.held();
-  for (const auto& block : std::span(held).last(std::min(held.size(), kBlocksTracedAtStart))) {
+  for (const store::HeldBlock& block : chain.held(kBlocksTracedAtStart)) {
     trace("held", block.header.hash(), {});
   }
 }

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "daemon/change_log.h"
+#include "daemon/scrub.h"
 #include "daemon/snapshots.h"
 #include "daemon/status.h"
 #include "monitor/logging.h"
@@ -69,7 +70,10 @@ class SlowDaemon {
                        config_.file.string());
     }
   }
-  ~SlowDaemon() { host_.stop_workers(); }
+  ~SlowDaemon() {
+    chain_.begin_closing();
+    host_.stop_workers();
+  }
 
   void run() {
     while (!ending_) {
@@ -128,7 +132,8 @@ class SlowDaemon {
 
   Instant advance() {
     Instant next = snapshots_.advance(monotonic_now());
-    if (!logic_ && !snapshots_.fetching()) start_logic();
+    ending_ |= snapshots_.replaced_chain();  // The supervisor starts this process again.
+    if (!logic_ && !snapshots_.starting()) start_logic();
     const Instant now = monotonic_now();
     if (logic_) {
       const auto skew = std::chrono::floor<WallTime::duration>(config_.lab.clock_skew);
@@ -180,12 +185,17 @@ class SlowDaemon {
   }
 
   slowpath::Report report() const {
-    return logic_ ? logic_->report(monotonic_now())
-                  : slowpath::Report{.silent_because = snapshots_.progress()};
+    std::string snapshot = snapshots_.progress();
+    if (!logic_) return {.silent_because = std::move(snapshot)};
+    slowpath::Report report = logic_->report(monotonic_now());
+    if (!snapshot.empty()) report.held_back_because = std::move(snapshot);
+    return report;
   }
 
   void watch() {
-    changes_.log(report(), monotonic_now());
+    const slowpath::Report now = report();
+    changes_.log(now, monotonic_now());
+    snapshots_.observe(now, monotonic_now());
     if (shared_.failed_reloads != failed_reloads_) {
       failed_reloads_ = shared_.failed_reloads;
       answer_reloads({400, "the relay refused the new settings; its log says why"});
@@ -223,8 +233,8 @@ class SlowDaemon {
   }
 
   void show(const monitor::Request& request, const Reply& reply) {
-    reply(page(request.target,
-               make_status(config_, report(), shared_, mesh_.failures() + clients_.failures())));
+    reply(page(request.target, make_status(config_, report(), shared_, chain_,
+                                           mesh_.failures() + clients_.failures())));
   }
 
   void control(const monitor::Request& request, const Reply& reply) {
@@ -249,19 +259,18 @@ class SlowDaemon {
 
   void make_snapshot(const std::string& order, const Reply& reply) {
     if (!logic_) return reply({400, snapshots_.progress()});
-    const auto work = [&chain = chain_, tip = report().tip, order, reply] {
+    const auto work = [&chain = chain_, order, reply] {
       refuse_on_error(reply, [&] {
         const Status asked = Status::parse(order);
-        const store::Snapshot made =
-            write_snapshot(chain, ledger::Hash::from_hex(asked.value("block", "")).value_or(tip),
-                           asked.at("depth"));
+        const store::Snapshot made = write_snapshot(
+            chain, ledger::Hash::from_hex(asked.value("block", "")), asked.at("depth"));
         reply({.body = Status{{"anchor", made.anchor.to_text()},
                               {"digest", made.digest.hex()},
                               {"bytes", made.size}}
                            .dump()});
       });
     };
-    host_.run(Host::Worker::validation, work, [](Instant) {});
+    snapshots_.in_background(work);
   }
 
   static void refuse_on_error(const Reply& reply, const std::function<void()>& action) {
@@ -287,7 +296,9 @@ class SlowDaemon {
 
   Mailbox mailbox_;
   Host host_{config_, chain_, mailbox_};
-  Snapshots snapshots_{{config_, chain_, resources_.keyring(), shared_.port, mesh_, host_}};
+  Snapshots snapshots_{
+      {config_, chain_, resources_.keyring(), shared_.port, mesh_, host_, mailbox_}};
+  Scrub scrub_{chain_};
   std::optional<slowpath::SlowPath> logic_;
 
   ChangeLog changes_;

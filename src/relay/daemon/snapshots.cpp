@@ -1,58 +1,87 @@
 #include "daemon/snapshots.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <random>
-#include <ranges>
 
 #include "base/error.h"
+#include "wire/dispatch.h"
 
 namespace tessera::daemon {
 namespace {
-
-using snapshot::Download;
 
 // One download's whole window. Further questions are dropped, and asked again.
 constexpr size_t kMaxReadsWaiting = 64;
 // Blocks come first: nothing is served while the port is booked further ahead than this.
 constexpr Duration kBusyPort = 20ms;
+// After a failed fetch a stranded relay waits this long, and four times as long as that took.
+constexpr Duration kLeastRest = 3s;
 
-// A snapshot is held in memory beside the coin set that is made from it.
-uint64_t largest_snapshot() {
-  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 2;
+// Its coins are stored three times: as the snapshot, as the base and in the database.
+uint64_t largest_snapshot(const std::filesystem::path& data_dir) {
+  return std::filesystem::space(data_dir).available / 3;
 }
 
 }  // namespace
 
-Snapshots::Snapshots(const Setup& setup) : setup_(setup) {
-  const settings::RelayConfig& config = setup.config;
-  if (config.roster->snapshot && !config.validator && setup.chain.base().height == 0 &&
-      setup.chain.held().empty()) {
-    wanted_ = config.roster->snapshot;
-  }
+Snapshots::Snapshots(const Setup& setup)
+    : setup_(setup),
+      history_(uint64_t{std::random_device()()} << 32),
+      starting_(usable_snapshot() != nullptr && setup.chain.below_best(0).height == 0),
+      worker_("snapshots", store::kBackgroundNiceness, setup.mailbox) {}
+
+const wire::RosterSnapshot* Snapshots::usable_snapshot() const {
+  const std::optional<wire::RosterSnapshot>& named = setup_.config.roster->snapshot;
+  const bool usable =
+      named && !setup_.config.validator && named->anchor.work > setup_.chain.below_best(0).work;
+  return usable ? &*named : nullptr;
 }
 
 bool Snapshots::takes(ByteView mesh_datagram) {
   const std::optional<wire::Type> type = wire::type_of(mesh_datagram);
-  return type == snapshot::Ask::kType || type == snapshot::Piece::kType;
+  return type == snapshot::Ask::kType || type == snapshot::Piece::kType ||
+         type == snapshot::AskHistory::kType || type == snapshot::History::kType;
 }
 
-std::optional<wire::Channel> Snapshots::channel_to(const Source& source) const {
+std::optional<wire::Channel> Snapshots::channel_to(wire::RelayId peer,
+                                                   const wire::Endpoint& address) const {
   const settings::RelayConfig& config = setup_.config;
-  const wire::RosterRelay* peer = config.roster->find(source.relay);
-  const auto local =
-      std::ranges::find(config.mesh_sources, wire::is_ipv4(source.address), wire::is_ipv4);
-  if (peer == nullptr || local == config.mesh_sources.end()) return std::nullopt;
+  const wire::RosterRelay* listed = config.roster->find(peer);
+  const auto local = std::ranges::find(config.mesh_sources, wire::is_ipv4(address), wire::is_ipv4);
+  if (listed == nullptr || local == config.mesh_sources.end()) return std::nullopt;
   const wire::PublicKey& own = config.roster->find(config.id)->keys.current;
   const wire::SecretKey& key = *std::ranges::find(config.keys, own, &wire::SecretKey::public_key);
   return wire::Channel{
       .outbox = &setup_.mesh,
-      .path = {source.address, static_cast<uint16_t>(local - config.mesh_sources.begin()),
+      .path = {address, static_cast<uint16_t>(local - config.mesh_sources.begin()),
                host_of(*local)},
-      .session = wire::member_session(*key.agree(peer->keys.current), own, peer->keys.current),
+      .session = wire::member_session(*key.agree(listed->keys.current), own, listed->keys.current),
       .counter = std::random_device()()};
+}
+
+// Only ever to a roster address, so that a replayed question cannot aim data at a stranger.
+std::optional<wire::Channel> Snapshots::reply_channel(wire::RelayId peer,
+                                                      const wire::Path& path) const {
+  const wire::RosterRelay* asker = setup_.config.roster->find(peer);
+  if (asker == nullptr) return std::nullopt;
+  const std::vector<wire::Endpoint>& addresses = asker->mesh_addresses;
+  auto address = std::ranges::find(addresses, path.remote);
+  if (address == addresses.end()) {
+    address = std::ranges::find(addresses, wire::is_ipv4(path.remote), wire::is_ipv4);
+  }
+  return address != addresses.end() ? channel_to(peer, *address) : std::nullopt;
+}
+
+std::vector<SnapshotFetch::Source> Snapshots::sources() const {
+  std::vector<SnapshotFetch::Source> sources;
+  for (const wire::RosterRelay& peer : setup_.config.roster->relays) {
+    if (peer.id == setup_.config.id) continue;
+    for (const wire::Endpoint& address : peer.mesh_addresses) {
+      if (const auto channel = channel_to(peer.id, address)) sources.push_back({peer.id, *channel});
+    }
+  }
+  return sources;
 }
 
 void Snapshots::receive(const wire::Path& path, ByteView datagram, Instant now) {
@@ -60,28 +89,18 @@ void Snapshots::receive(const wire::Path& path, ByteView datagram, Instant now) 
   const auto sender = sealed ? setup_.keyring.open(*sealed, path.remote, now) : std::nullopt;
   if (!sender || sender->kind != fastpath::Sender::Kind::peer) return;
   const auto peer = static_cast<wire::RelayId>(sender->member);
-  if (sealed->type() == snapshot::Ask::kType) {
-    if (const auto ask = wire::parse<snapshot::Ask>(sealed->payload)) serve(peer, path, *ask, now);
-  } else if (download_ && !installing_ && peer == source_.relay) {
-    if (const auto piece = wire::parse<snapshot::Piece>(sealed->payload)) {
-      download_->receive(*piece, now);
-    }
-  }
+  wire::dispatch(
+      *sealed, [&](const snapshot::Ask& ask) { serve(peer, path, ask, now); },
+      [&](const snapshot::Piece& piece) {
+        if (fetch_) fetch_->receive(peer, piece, now);
+      },
+      [&](const snapshot::AskHistory& ask) { answer(peer, path, ask); },
+      [&](const snapshot::History& history) { history_.receive(peer, history); });
 }
 
 void Snapshots::serve(wire::RelayId peer, const wire::Path& path, const snapshot::Ask& ask,
                       Instant now) {
-  const wire::RosterRelay* asker = setup_.config.roster->find(peer);
-  if (!asker || reads_waiting_ == kMaxReadsWaiting || setup_.port.free_at() > now + kBusyPort)
-    return;
-  // Only ever to a roster address, so that a replayed question cannot aim data at a stranger.
-  const std::vector<wire::Endpoint>& addresses = asker->mesh_addresses;
-  auto address = std::ranges::find(addresses, path.remote);
-  if (address == addresses.end()) {
-    address = std::ranges::find(addresses, wire::is_ipv4(path.remote), wire::is_ipv4);
-  }
-  if (address == addresses.end()) return;
-
+  if (reads_waiting_ == kMaxReadsWaiting || setup_.port.free_at() > now + kBusyPort) return;
   struct Read {
     uint64_t total_bytes = 0;
     Bytes train;
@@ -96,97 +115,103 @@ void Snapshots::serve(wire::RelayId peer, const wire::Path& path, const snapshot
         *read = {held->size,
                  chain.read_snapshot(ask.train * snapshot::kTrainBytes, snapshot::kTrainBytes)};
       },
-      [this, to = Source{peer, *address}, ask, read](Instant done) {
+      [this, peer, path, ask, read](Instant done) {
         --reads_waiting_;
-        std::optional<wire::Channel> channel = channel_to(to);
+        std::optional<wire::Channel> channel = reply_channel(peer, path);
         if (!channel) return;
         snapshot::answer(*channel, ask, read->total_bytes, read->train);
         setup_.port.charge(std::popcount(ask.wanted) * wire::kMaxDatagram, done);
       });
 }
 
-Instant Snapshots::advance(Instant now) {
-  while (fetching() && !installing_) {
-    if (download_) {
-      const Instant next = download_->advance(now);
-      if (download_->state() == Download::State::running) return next;
-      if (download_->state() == Download::State::complete) {
-        install();
-        break;
-      }
-      refused_in_round_ |= download_->state() != Download::State::silent;
-    }
-    try_next_source(now);
+void Snapshots::answer(wire::RelayId peer, const wire::Path& path,
+                       const snapshot::AskHistory& ask) const {
+  const ledger::Anchor base = setup_.chain.base();
+  const auto continues = [&](const ledger::Hash& block) {
+    return setup_.chain.note(block) || block == base.header.hash();
+  };
+  if (std::optional<wire::Channel> channel = reply_channel(peer, path)) {
+    channel->send(snapshot::History{ask.nonce, std::ranges::any_of(ask.blocks, continues),
+                                    continues(ask.snapshot), base.height + 1});
   }
-  return kNever;
 }
 
-void Snapshots::try_next_source(Instant now) {
-  download_.reset();
-  const wire::Roster& roster = *setup_.config.roster;
-  if (untried_.empty() && !refused_in_round_) {
-    for (const wire::RosterRelay& peer : roster.relays) {
-      for (const wire::Endpoint& address : peer.mesh_addresses | std::views::reverse) {
-        const Source source{peer.id, address};
-        if (peer.id != setup_.config.id && channel_to(source)) untried_.push_back(source);
-      }
-    }
+void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce) const {
+  snapshot::AskHistory ask{.nonce = nonce};
+  if (const auto* snapshot = usable_snapshot()) ask.snapshot = snapshot->anchor.header.hash();
+  for (uint32_t depth = 0; ask.blocks.size() < ask.blocks.capacity(); depth = 2 * depth + 1) {
+    ask.blocks.push_back(setup_.chain.below_best(depth).header.hash());
   }
-  wanted_ = roster.snapshot;
-  if (untried_.empty() || !wanted_) {
-    spdlog::warn("no peer gave the roster's snapshot, so the whole chain will be replayed");
-    wanted_.reset();
+  for (const wire::Endpoint& address : setup_.config.roster->find(peer)->mesh_addresses) {
+    if (std::optional<wire::Channel> channel = channel_to(peer, address)) channel->send(ask);
+  }
+}
+
+void Snapshots::observe(const slowpath::Report& report, Instant now) {
+  snapshot::HistoryCheck::Situation situation{.tip = report.tip};
+  if (const auto* snapshot = usable_snapshot()) situation.snapshot = snapshot->digest;
+  for (const slowpath::Report::Peer& peer : report.peers) {
+    if (peer.heard && peer.height > report.height) situation.peers_ahead.push_back(peer.id);
+  }
+  history_.observe(std::move(situation), now, std::bind_front(&Snapshots::ask_history, this));
+}
+
+void Snapshots::on_fetch_ended(Instant now) {
+  using State = SnapshotFetch::State;
+  const State state = fetch_->state();
+  fetch_.reset();
+  if (!starting_) {
+    replaced_chain_ = state == State::installed;
+    fetch_at_ = now + kLeastRest + 4 * (now - fetch_began_);
     return;
   }
-  source_ = untried_.back();
-  untried_.pop_back();
-  if (const std::optional<wire::Channel> channel = channel_to(source_)) {
-    download_.emplace(*channel, wanted_->digest, largest_snapshot(), now);
+  starting_ = state == State::unanswered && !sources().empty();
+  if (!starting_ && state != State::installed) {
+    spdlog::warn("no peer gave the roster's snapshot, so the whole chain will be replayed");
   }
 }
 
-void Snapshots::install() {
-  installing_ = true;
-  const auto sound = std::make_shared<bool>();
-  setup_.host.run(
-      Host::Worker::validation,
-      [this, sound] {
-        *sound = setup_.chain.start_from_snapshot(download_->bytes(), wanted_->digest);
-      },
-      [this, sound](Instant) {
-        if (*sound) {
-          spdlog::info("started at height {} from relay {}'s snapshot of {} bytes",
-                       setup_.chain.base().height, source_.relay, download_->total_bytes());
-          wanted_.reset();
-        } else {
-          spdlog::warn("relay {}'s snapshot does not have the roster's digest", source_.relay);
-          refused_in_round_ = true;
-        }
-        installing_ = false;
-        download_.reset();
-      });
+Instant Snapshots::advance(Instant now) {
+  if (!fetch_) {
+    const auto stranded = history_.stranded();
+    if (!starting_ && !(stranded && stranded->snapshot_helps && now >= fetch_at_)) return kNever;
+    const wire::RosterSnapshot* wanted = usable_snapshot();
+    starting_ &= wanted != nullptr;
+    if (wanted == nullptr) return kNever;
+    fetch_began_ = now;
+    fetch_.emplace(SnapshotFetch::Setup{setup_.chain, setup_.host, worker_, wanted->digest,
+                                        largest_snapshot(setup_.config.data_dir), sources()});
+  }
+  const Instant next = fetch_->advance(now);
+  if (fetch_->state() == SnapshotFetch::State::running) return next;
+  on_fetch_ended(now);
+  return now;
 }
 
 std::string Snapshots::progress() const {
-  if (installing_) return "it is checking and storing the coin snapshot";
-  if (!download_ || download_->total_bytes() == 0) {
-    return "it is asking its peers for the roster's coin snapshot";
-  }
-  return fmt::format("it is fetching the coin snapshot from relay {}: {} of {} MB", source_.relay,
-                     download_->bytes().size() / 1'000'000, download_->total_bytes() / 1'000'000);
+  std::string fetching = fetch_ ? fetch_->progress() : "";
+  const auto stranded = history_.stranded();
+  if (!stranded) return fetching;
+  const char* remedy =
+      setup_.config.validator ? "copy the data directory of a relay with the same kind of validator"
+      : stranded->snapshot_helps
+          ? "no peer gives the roster's snapshot; make it on one that has its block"
+          : "name a recent snapshot in the roster (tessera-relay snapshot --update-roster on a "
+            "peer) and reload";
+  return fmt::format(
+      "its peers have pruned the blocks that it needs, and keep only those from "
+      "height {}: {}",
+      stranded->lowest_block, fetch_ ? fetching : remedy);
 }
 
-store::Snapshot write_snapshot(store::Chain& chain, ledger::Hash block, uint32_t depth) {
-  uint32_t descended = 0;
-  // Parents come before their children, so one pass backwards meets every ancestor.
-  const std::vector<store::HeldBlock> held = chain.held();
-  for (const store::HeldBlock& candidate : held | std::views::reverse) {
-    if (candidate.header.hash() != block) continue;
-    if (descended++ == depth) return chain.write_snapshot(block);
-    block = candidate.header.parent;
+store::Snapshot write_snapshot(store::Chain& chain, const std::optional<ledger::Hash>& block,
+                               uint32_t depth) {
+  if (block) return chain.write_snapshot(*block);
+  const ledger::Anchor anchor = chain.below_best(depth);
+  if (anchor == chain.base()) {
+    throw InputError("no block is held {} below the tip; choose a smaller --depth", depth);
   }
-  if (depth == 0) throw InputError("block {} is not held", block.hex());
-  throw InputError("no block is held {} below the tip; choose a smaller --depth", depth);
+  return chain.write_snapshot(anchor.header.hash());
 }
 
 }  // namespace tessera::daemon

@@ -1,12 +1,14 @@
 // Coin snapshots in a running relay: making one, serving it to peers, and starting from one.
 //
-// A relay that holds no block, and whose roster names a snapshot, asks its peers for it in turn
-// before its slow path starts. If some answer and none has the right bytes, it replays the chain
-// instead. While none answers it keeps asking.
+// A relay that holds no block, and whose roster names a snapshot, asks its peers for it before its
+// slow path starts. If some answer and none has the right bytes, it replays the chain instead.
+// While none answers it keeps asking. A running relay fetches the snapshot once it is stranded (see
+// history_check.h), and its slow path must then start again.
 #pragma once
 
 #include "daemon/host.h"
-#include "snapshot/download.h"
+#include "daemon/snapshot_fetch.h"
+#include "snapshot/history_check.h"
 
 namespace tessera::daemon {
 
@@ -20,39 +22,51 @@ class Snapshots {
     transfer::Pacer& port;
     wire::Outbox& mesh;
     slowpath::Host& host;
+    Mailbox& mailbox;
   };
   explicit Snapshots(const Setup& setup);
 
   static bool takes(ByteView mesh_datagram);
   void receive(const wire::Path& path, ByteView datagram, Instant now);
+  // Of the running slow path, a few times a second.
+  void observe(const slowpath::Report& report, Instant now);
   Instant advance(Instant now);
 
-  // While this is true, the chain may yet be replaced.
-  bool fetching() const { return wanted_.has_value(); }
+  // The slow path must not start yet.
+  bool starting() const { return starting_; }
+  // The chain under the running slow path was replaced.
+  bool replaced_chain() const { return replaced_chain_; }
+  // Why the relay is starting or stranded, if it is.
   std::string progress() const;
 
+  // Runs a job beside validation, behind all that is urgent. It is for write_snapshot().
+  void in_background(std::function<void()> job) {
+    worker_.run(std::move(job), [](Instant) {});
+  }
+
  private:
-  struct Source {
-    wire::RelayId relay = 0;
-    wire::Endpoint address{};
-  };
-  std::optional<wire::Channel> channel_to(const Source& source) const;
+  std::optional<wire::Channel> channel_to(wire::RelayId peer, const wire::Endpoint& address) const;
+  std::optional<wire::Channel> reply_channel(wire::RelayId peer, const wire::Path& path) const;
+  std::vector<SnapshotFetch::Source> sources() const;
   void serve(wire::RelayId peer, const wire::Path& path, const snapshot::Ask& ask, Instant now);
-  void try_next_source(Instant now);
-  void install();
+  void answer(wire::RelayId peer, const wire::Path& path, const snapshot::AskHistory& ask) const;
+  void ask_history(wire::RelayId peer, uint64_t nonce) const;
+  const wire::RosterSnapshot* usable_snapshot() const;
+  void on_fetch_ended(Instant now);
 
   Setup setup_;
   size_t reads_waiting_ = 0;
-
-  std::optional<wire::RosterSnapshot> wanted_;
-  std::vector<Source> untried_;  // In this round.
-  bool refused_in_round_ = false;
-  Source source_;
-  std::optional<snapshot::Download> download_;
-  bool installing_ = false;
+  snapshot::HistoryCheck history_;
+  bool starting_ = false;
+  bool replaced_chain_ = false;
+  std::optional<SnapshotFetch> fetch_;
+  Instant fetch_began_;
+  Instant fetch_at_ = kLongAgo;
+  Worker worker_;
 };
 
-// Makes the snapshot at the block `depth` below `block`. Blocks; for the validation worker.
-store::Snapshot write_snapshot(store::Chain& chain, ledger::Hash block, uint32_t depth);
+// Makes the snapshot at the block `depth` below the best, or else at `block`. Blocks.
+store::Snapshot write_snapshot(store::Chain& chain, const std::optional<ledger::Hash>& block,
+                               uint32_t depth);
 
 }  // namespace tessera::daemon

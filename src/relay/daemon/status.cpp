@@ -33,6 +33,18 @@ Status counts_of(const std::map<std::string_view, uint64_t>& counts) {
   return object;
 }
 
+Status store_status(const store::Chain& chain) {
+  const store::ScrubProgress scrub = chain.scrub_progress();
+  return {{"lowest_block", chain.base().height + 1},
+          {"damaged_blocks", chain.damaged().size()},
+          {"scrub",
+           {{"passes", scrub.passes},
+            {"blocks_checked", scrub.blocks_checked},
+            {"blocks_in_pass", scrub.blocks_in_pass},
+            {"bytes_read", scrub.bytes_read},
+            {"faults_found", scrub.faults_found}}}};
+}
+
 // Turns {"a": {"b": 1}} into NAME{OUTER="a", INNER="b"} 1.
 void add_counts(monitor::Metrics& metrics, std::string_view name, std::string_view help,
                 const Status& counts, const std::string& outer, const std::string& inner) {
@@ -65,6 +77,19 @@ monitor::Response metrics_of(const Status& status) {
   gauge("quarantined_blocks", "Blocks not yet validated.", status["quarantined_blocks"]);
   gauge("roster_relays", "Relays on its roster, itself included.", status["roster"]["relays"]);
   gauge("roster_pools", "Pools on its roster.", status["roster"]["pools"]);
+  gauge("lowest_block", "The height from which it keeps blocks.", status["store"]["lowest_block"]);
+  gauge("damaged_blocks", "Stored blocks that must be fetched again.",
+        status["store"]["damaged_blocks"]);
+  const Status& scrub = status["store"]["scrub"];
+  gauge("scrub_blocks_checked", "Blocks that the scrub's latest pass has read.",
+        scrub["blocks_checked"]);
+  gauge("scrub_blocks_in_pass", "Blocks that it has to read.", scrub["blocks_in_pass"]);
+  metrics.counter("tessera_relay_scrub_passes_total", "Whole passes of the scrub.",
+                  scrub["passes"].get<double>());
+  metrics.counter("tessera_relay_scrub_bytes_total", "Read by the scrub.",
+                  scrub["bytes_read"].get<double>());
+  metrics.counter("tessera_relay_scrub_faults_total", "Damage that the scrub found.",
+                  scrub["faults_found"].get<double>());
   for (const auto& [kind, count] : status["clients"].items()) {
     gauge("clients", "Subscribed clients.", count, {{"kind", kind}});
   }
@@ -119,7 +144,8 @@ std::string describe_peer(const Status& peer) {
 }  // namespace
 
 Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
-                   const supervisor::SharedState& shared, uint64_t send_failures) {
+                   const supervisor::SharedState& shared, const store::Chain& chain,
+                   uint64_t send_failures) {
   Status peers = Status::array();
   for (const slowpath::Report::Peer& peer : report.peers) {
     peers.push_back({{"relay", peer.id},
@@ -149,6 +175,7 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"clients", {{"node", report.node_subscribers}, {"pool", report.pool_subscribers}}},
       {"mempool_transactions", report.mempool_transactions},
       {"quarantined_blocks", report.quarantined_blocks},
+      {"store", store_status(chain)},
       {"gate_loaded", shared.gate_loaded.load()},
       {"restarts", {{"fast", shared.fast_restarts.load()}, {"slow", shared.slow_restarts.load()}}},
       {"failed_reloads", shared.failed_reloads.load()},
@@ -188,6 +215,11 @@ std::string describe(const Status& status) {
   }
   row("clients", fmt::format("nodes {}, pools {} of {}", status["clients"]["node"].dump(),
                              status["clients"]["pool"].dump(), status["roster"]["pools"].dump()));
+  const Status& scrub = status["store"]["scrub"];
+  row("scrub", fmt::format("{} of {} blocks read, passes {}, faults {}, blocks still damaged {}",
+                           scrub["blocks_checked"].dump(), scrub["blocks_in_pass"].dump(),
+                           scrub["passes"].dump(), scrub["faults_found"].dump(),
+                           status["store"]["damaged_blocks"].dump()));
   row("gate", status["gate_loaded"] ? "loaded" : "not loaded, so a flood is not filtered");
   row("drops", describe_drops(status["drops"]));
   return text;

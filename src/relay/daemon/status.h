@@ -14,7 +14,8 @@ namespace tessera::daemon {
 using Status = nlohmann::ordered_json;
 
 Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
-                   const supervisor::SharedState& shared, uint64_t send_failures);
+                   const supervisor::SharedState& shared, const store::Chain& chain,
+                   uint64_t send_failures);
 
 // Answers /metrics, /status, /healthz and /readyz.
 monitor::Response page(std::string_view target, const Status& status);

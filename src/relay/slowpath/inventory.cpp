@@ -13,20 +13,10 @@ constexpr size_t kListedFor = 16;
 
 }  // namespace
 
-Inventory::Inventory(const store::Chain& chain, const ledger::ChainParams& params)
-    : chain_(chain), tree_(params) {
-  const store::OldHeaders old = chain.old_headers();
-  tree_ = ledger::HeaderTree(params, old.start);
-  tip_ = tree_.root();
-  notes_[tip_] = {};
-  for (const ledger::Header& header : old.headers) {
-    tree_.add(header, WallTime::max());
-    insert(*tree_.best(), {});
-  }
-  for (const store::HeldBlock& held : chain.held()) {
-    tree_.add(held.header, WallTime::max());
-    insert(*tree_.find(held.header.hash()), Reader(held.note).get<Note>());
-  }
+Inventory::Inventory(const store::Chain& chain, const store::Headers& headers)
+    : chain_(chain), tree_(headers.tree), tip_(tree_.root()) {
+  order_.add(tip_, accepted_++);
+  for (const Entry* entry : headers.validated) insert(*entry);
   summarise();
 }
 
@@ -41,44 +31,55 @@ const Entry* Inventory::find_validated(const ledger::Hash& hash) const {
   return entry != nullptr && validated(*entry) ? entry : nullptr;
 }
 
-wire::BlockInfo Inventory::info_of(const Entry& entry) const {
-  const Note& note = notes_.at(&entry);
-  return {entry.header, note.body_bytes, note.sketch_bytes, note.digests};
+wire::BlockInfo Inventory::info_of(const Entry& entry, ByteView note) {
+  const auto [body_bytes, sketch_bytes, digests] = Reader(note).get<Note>();
+  return {entry.header, body_bytes, sketch_bytes, digests};
 }
 
 std::optional<wire::BlockInfo> Inventory::describe(const ledger::Hash& hash) const {
   const Entry* entry = find_validated(hash);
-  if (entry == nullptr || entry == tree_.root() || !chain_.holds(hash)) return std::nullopt;
-  return info_of(*entry);
+  const auto note = entry != nullptr && chain_.holds(hash) ? chain_.note(hash) : std::nullopt;
+  return note ? std::optional(info_of(*entry, *note)) : std::nullopt;
 }
 
-void Inventory::insert(const Entry& entry, const Note& note) {
-  if (!notes_.insert_or_assign(&entry, note).second) return;
+void Inventory::forget_leaf(const Entry& entry) {
+  const size_t order = *order_.find(&entry);
+  leaves_.erase(order);
+  leaves_by_height_.erase({entry.height, order});
+}
+
+void Inventory::insert(const Entry& entry) {
+  if (validated(entry)) return;
+  order_.add(&entry, ++accepted_);
   holdings_.inventory += Reader(entry.hash.bytes).get<uint64_t>();
   if (entry.work > tip_->work) tip_ = &entry;
-  std::erase_if(leaves_, [&](const Leaf& leaf) {
-    return leaf.entry == entry.parent || (leaf.entry->height + wire::kForkWindow < tip_->height &&
-                                          leaf.order + kListedFor < notes_.size());
-  });
-  leaves_.push_back({&entry, notes_.size()});
+  if (validated(*entry.parent)) forget_leaf(*entry.parent);
+  // This passes over kListedFor leaves at most.
+  for (auto leaf = leaves_by_height_.begin();
+       leaf != leaves_by_height_.end() && leaf->first + wire::kForkWindow < tip_->height;) {
+    const size_t order = leaf++->second;
+    if (order + kListedFor < accepted_) forget_leaf(*leaves_.at(order));
+  }
+  leaves_.emplace(accepted_, &entry);
+  leaves_by_height_.emplace(entry.height, accepted_);
 }
 
 void Inventory::summarise() {
-  holdings_ = {.tip = info_of(*tip_),
+  const size_t sides = leaves_.size() - leaves_.count(*order_.find(tip_));
+  holdings_ = {.tip = info_of(*tip_, chain_.note(tip_->hash).value_or(Bytes{})),
                .height = tip_->height,
                .work = tip_->work,
-               .inventory = holdings_.inventory};
-  for (const Leaf& leaf : std::views::reverse(leaves_)) {
-    if (leaf.entry == tip_ || holdings_.side_count == UINT16_MAX) continue;
-    if (holdings_.side_count++ < holdings_.sides.capacity()) {
-      holdings_.sides.push_back(leaf.entry->hash);
-    }
+               .inventory = holdings_.inventory,
+               .side_count = static_cast<uint16_t>(std::min<size_t>(sides, UINT16_MAX))};
+  for (const Entry* leaf : leaves_ | std::views::values | std::views::reverse) {
+    if (holdings_.sides.size() == holdings_.sides.capacity()) break;
+    if (leaf != tip_) holdings_.sides.push_back(leaf->hash);
   }
 }
 
-void Inventory::add(const Entry& entry, const wire::BlockInfo& info) {
+void Inventory::add(const Entry& entry) {
   damaged_.erase(entry.hash);
-  insert(entry, {info.body_bytes, info.sketch_bytes, info.digests});
+  insert(entry);
   summarise();
 }
 

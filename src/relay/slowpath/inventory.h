@@ -4,17 +4,18 @@
 // the held block with most work; among equals the first accepted, which a restart does not change.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <set>
 
 #include "store/chain.h"
+#include "store/entry_table.h"
 #include "wire/messages.h"
 
 namespace tessera::slowpath {
 
 class Inventory {
  public:
-  Inventory(const store::Chain& chain, const ledger::ChainParams& params);
+  explicit Inventory(const store::Chain& chain) : Inventory(chain, chain.headers()) {}
 
   // What the store keeps beside a block, so that opening it need not read the bodies.
   static Bytes note_for(const wire::BlockInfo& info);
@@ -25,14 +26,17 @@ class Inventory {
   const wire::Holdings& holdings() const { return holdings_; }
 
   // It was found valid, whatever has become of its bytes since.
-  bool validated(const ledger::Entry& entry) const { return notes_.contains(&entry); }
+  bool validated(const ledger::Entry& entry) const { return order_.find(&entry) != nullptr; }
   // The entry of a validated block; null for any other.
   const ledger::Entry* find_validated(const ledger::Hash& hash) const;
   // Nothing unless the block's bytes can be served: they may have been pruned or damaged.
   std::optional<wire::BlockInfo> describe(const ledger::Hash& hash) const;
   bool damaged(const ledger::Entry& entry) const { return damaged_.contains(entry.hash); }
 
-  void add(const ledger::Entry& entry, const wire::BlockInfo& info);
+  // From this height up, every block of the tip's chain is held or only damaged.
+  ledger::Height lowest_block() const { return chain_.base().height + 1; }
+
+  void add(const ledger::Entry& entry);
   // Asks the store which blocks it has found damaged. They must be fetched again.
   std::vector<const ledger::Entry*> find_damage();
 
@@ -42,19 +46,20 @@ class Inventory {
     uint32_t sketch_bytes = 0;
     std::array<uint64_t, wire::kSegments> digests{};
   };
-  struct Leaf {
-    const ledger::Entry* entry = nullptr;
-    size_t order = 0;  // of acceptance
-  };
-  void insert(const ledger::Entry& entry, const Note& note);
-  wire::BlockInfo info_of(const ledger::Entry& entry) const;
+  Inventory(const store::Chain& chain, const store::Headers& headers);
+  static wire::BlockInfo info_of(const ledger::Entry& entry, ByteView note);
+  void insert(const ledger::Entry& entry);
+  void forget_leaf(const ledger::Entry& entry);
   void summarise();
 
   const store::Chain& chain_;
   ledger::HeaderTree tree_;
-  boost::unordered_flat_map<const ledger::Entry*, Note> notes_;
+  store::EntryTable<size_t> order_;  // of acceptance
+  size_t accepted_ = 0;
   std::set<ledger::Hash> damaged_;
-  std::vector<Leaf> leaves_;  // the recent ends of branches, oldest first
+  // The recent ends of branches, by order of acceptance and by height.
+  std::map<size_t, const ledger::Entry*> leaves_;
+  std::set<std::pair<ledger::Height, size_t>> leaves_by_height_;
   const ledger::Entry* tip_;
   wire::Holdings holdings_;
 };

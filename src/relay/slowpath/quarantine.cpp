@@ -72,27 +72,31 @@ void Quarantine::erase(Items::iterator item) {
 }
 
 // Whether it and its waiting ancestors lead down to a validated block, none of them early.
-bool Quarantine::rooted(const Item& item) const {
-  for (const Item* at = &item; at != nullptr; at = find(parent_of(*at))) {
-    if (inventory_.tree().find(at->arrival.prepared->hash()) == nullptr || at->inconclusive) break;
-    if (inventory_.find_validated(parent_of(*at)) != nullptr) return true;
-  }
-  return false;
+bool Quarantine::rooted(const Item& item, std::map<const Item*, bool>& known) const {
+  if (const auto found = known.find(&item); found != known.end()) return found->second;
+  const Item* parent = find(parent_of(item));
+  const bool sound = inventory_.tree().find(item.arrival.prepared->hash()) != nullptr &&
+                     !item.inconclusive &&
+                     (inventory_.find_validated(parent_of(item)) != nullptr ||
+                      (parent != nullptr && rooted(*parent, known)));
+  return known[&item] = sound;
 }
 
 bool Quarantine::holds_better_tip() const {
+  std::map<const Item*, bool> known;
   return std::ranges::any_of(items_, [&](const auto& item) {
     const Entry* entry = inventory_.tree().find(item.first);
-    return entry != nullptr && entry->work > inventory_.tip().work && rooted(item.second);
+    return entry != nullptr && entry->work > inventory_.tip().work && rooted(item.second, known);
   });
 }
 
 void Quarantine::make_room() {
   while (items_.size() > kMostItems || bytes_ > kMostBytes) {
+    std::map<const Item*, bool> known;
     // Of blocks that can be validated the newest goes, as the others are its ancestors or ahead.
     const auto worth = [&](const auto& entry) {
       const Item& item = entry.second;
-      const bool sound = rooted(item);
+      const bool sound = rooted(item, known);
       return std::tuple(entry.first == validating_, sound, item.from != fastpath::SenderKind::node,
                         sound ? -item.since.time_since_epoch() : item.since.time_since_epoch());
     };
@@ -110,7 +114,8 @@ void Quarantine::add(Arrival arrival, fastpath::SenderKind from, Instant now) {
   if (!added) return;
   bytes_ += size_of(item->second);
   due_ = kLongAgo;
-  ready_entry(hash, item->second, now);
+  const Entry* entry = ready_entry(hash, item->second, now);
+  if (entry != nullptr && extends_tip(*entry)) side_validation_.request_stop();
   make_room();
 }
 
@@ -160,17 +165,24 @@ const Entry* Quarantine::ready_entry(const Hash& hash, Item& item, Instant now) 
   return parent_done && now >= item.retry_at ? entry : nullptr;
 }
 
+bool Quarantine::goes_before(const Entry& a, const Entry& b) const {
+  return std::tuple(extends_tip(a), a.work, find(b.hash)->since) >
+         std::tuple(extends_tip(b), b.work, find(a.hash)->since);
+}
+
 void Quarantine::validate(const Entry& entry, const Item& item) {
   validating_ = entry.hash;
   const auto outcome = std::make_shared<store::Outcome>();
   std::optional<Bytes> record;
   if (owner_.announces() && entry.work > floor_.work()) record = floor_.record_with(entry.work);
+  side_validation_ = extends_tip(entry) ? std::stop_source(std::nostopstate) : std::stop_source();
   const transfer::PreparedBlock& prepared = *item.arrival.prepared;
   context_.host.run(
       Host::Worker::validation,
       [&chain = context_.chain, block = prepared.block(),
        note = Inventory::note_for(prepared.info()), record,
-       outcome] { *outcome = chain.accept(block, note, record); },
+       interrupt = side_validation_.get_token(),
+       outcome] { *outcome = chain.accept(block, note, record, interrupt); },
       [this, &entry, record, outcome](Instant now) {
         if (record && outcome->kind == store::Outcome::Kind::accepted) floor_.on_stored(*record);
         on_outcome(entry, *outcome, now);
@@ -182,6 +194,7 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
   Item& item = found->second;
   validating_.reset();
   due_ = kLongAgo;
+  if (outcome.interrupted) return;
   if (outcome.kind == store::Outcome::Kind::unavailable) {
     item.waits_because = outcome.reason;
     item.inconclusive = outcome.inconclusive;
@@ -206,7 +219,7 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
     other.retry_at = kLongAgo;
     other.waits_because.clear();
   }
-  inventory_.add(entry, arrival.prepared->info());
+  inventory_.add(entry);
   context_.cache.publish(*outcome.block, arrival.prepared->bytes(wire::Part::sketch),
                          &entry == &inventory_.tip(),
                          arrival.prepared->bytes(wire::Part::body_repair));
@@ -235,9 +248,7 @@ Instant Quarantine::advance(Instant now) {
                             entry->height + wire::kForkWindow < inventory_.tip().height;
       if (verdict_on(current->first) != nullptr || outdated || now > item.since + kLongestWait) {
         erase(current);
-      } else if (entry != nullptr &&
-                 (best == nullptr || entry->work > best->work ||
-                  (entry->work == best->work && item.since < find(best->hash)->since))) {
+      } else if (entry != nullptr && (best == nullptr || goes_before(*entry, *best))) {
         best = entry;
       }
     }

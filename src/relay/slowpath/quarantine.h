@@ -1,7 +1,8 @@
 // Whole blocks that match their headers and are not yet judged. Peers may fetch them; clients can
 // neither see nor fetch them.
 //
-// One block is validated at a time, the one with most work first. A block whose parent is missing,
+// One block is validated at a time: a child of the tip first, which interrupts any other, and then
+// the one with most work. A block whose parent is missing,
 // that is early by the local clock, or that the store cannot take now, waits and is tried again.
 // Memory is bounded: blocks that wait for a parent or the clock give way first, oldest first.
 #pragma once
@@ -63,7 +64,9 @@ class Quarantine {
 
   void erase(Items::iterator item);
   void make_room();
-  bool rooted(const Item& item) const;
+  bool rooted(const Item& item, std::map<const Item*, bool>& known) const;
+  bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
+  bool goes_before(const ledger::Entry& a, const ledger::Entry& b) const;
   const ledger::Entry* ready_entry(const ledger::Hash& hash, Item& item, Instant now);
   void validate(const ledger::Entry& entry, const Item& item);
   void on_outcome(const ledger::Entry& entry, const store::Outcome& outcome, Instant now);
@@ -75,6 +78,7 @@ class Quarantine {
   Items items_;
   size_t bytes_ = 0;
   std::optional<ledger::Hash> validating_;
+  std::stop_source side_validation_{std::nostopstate};
   Instant due_ = kNever;
   std::map<ledger::Hash, std::string> verdicts_;
   std::deque<ledger::Hash> verdict_order_;

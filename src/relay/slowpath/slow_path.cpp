@@ -21,6 +21,8 @@ using wire::Type;
 // Longer than any stall under load. Whatever stopped the relay for this long may also have taken
 // it back in time, as a restored machine image does.
 constexpr Duration kLongPause = 3s;
+// For what the scrub finds, and for damaged blocks that no peer could give before.
+constexpr Duration kDamageCheckPeriod = 2s;
 
 }  // namespace
 
@@ -94,19 +96,19 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Attester attester_{context_};
   Instant last_advance_;
   Instant tip_moved_;
+  Instant damage_check_at_ = kLongAgo;
   bool headers_came_ = false;
   std::map<std::string_view, uint64_t> drops_;
 };
 
 SlowPath::Impl::Impl(Setup setup, Instant now)
     : context_(std::move(setup)),
-      inventory_(context_.chain, context_.roster().chain),
+      inventory_(context_.chain),
       resync_(context_, inventory_, mesh_, floor_, now),
       last_advance_(now),
       tip_moved_(now) {
   announcer_.advance(now);  // Withdraws whatever the last run left in the cache.
   archive_.warm_cache();
-  refetch_damaged();
 }
 
 void SlowPath::Impl::refetch_damaged() {
@@ -227,6 +229,11 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, In
 Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   context_.wall = wall;
   if (now - std::exchange(last_advance_, now) > kLongPause) resync_.start_again(now);
+
+  if (now >= damage_check_at_) {
+    damage_check_at_ = now + kDamageCheckPeriod;
+    refetch_damaged();
+  }
 
   // In the order of a block's way through the relay, so that each step follows in the same call.
   tracker_.advance(now, wall);

@@ -10,6 +10,7 @@ constexpr double kMaxWindow = 48;
 // Trains a round trip, once congestion has been met. One would overrun a narrow link's queue often.
 constexpr double kGrowth = 0.5;
 constexpr int kNoisePieces = kPiecesPerTrain / 10;
+constexpr size_t kLeastTaken = 1 << 20;
 constexpr Duration kLeastTimeout = 20ms;
 
 }  // namespace
@@ -29,7 +30,6 @@ void Download::begin(uint64_t total_bytes) {
     return;
   }
   total_bytes_ = total_bytes;
-  bytes_.reserve(total_bytes);
   bytes_.resize(std::min(total_bytes, kTrainBytes));
   flights_.at(0).missing = pieces_of(0);
 }
@@ -47,13 +47,13 @@ void Download::receive(const Piece& piece, Instant now) {
       piece.bytes.size() != std::min(kPieceBytes, total_bytes_ - offset)) {
     return;
   }
-  copy_bytes(piece.bytes, ByteSpan(bytes_).subspan(offset));
+  copy_bytes(piece.bytes, ByteSpan(bytes_).subspan(offset - taken_));
   heard_ = now;
   flight->second.missing &= ~bit;
   if (flight->second.missing != 0) return;
   finish(flight->second, now);
   flights_.erase(flight);
-  if (flights_.empty() && bytes_.size() == total_bytes_) state_ = State::complete;
+  if (flights_.empty() && all_asked()) state_ = State::complete;
 }
 
 void Download::finish(const Flight& flight, Instant now) {
@@ -82,7 +82,19 @@ void Download::repeat(uint32_t train, Flight& flight, Instant now) {
   ask(train, flight, now);
 }
 
+Bytes Download::take() {
+  const size_t whole =
+      flights_.empty() ? bytes_.size() : flights_.begin()->first * kTrainBytes - taken_;
+  if (whole < kLeastTaken && state_ != State::complete) return {};
+  const auto end = bytes_.begin() + static_cast<ptrdiff_t>(whole);
+  Bytes taken(bytes_.begin(), end);
+  bytes_.erase(bytes_.begin(), end);
+  taken_ += whole;
+  return taken;
+}
+
 Instant Download::advance(Instant now) {
+  if (flights_.empty()) heard_ = now;  // Nothing was asked, as nothing was taken.
   Instant next = heard_ + (total_bytes_ == 0 ? kFirstPatience : kPatience);
   if (state_ == State::running && now >= next) state_ = State::silent;
   if (state_ != State::running) return kNever;
@@ -94,9 +106,9 @@ Instant Download::advance(Instant now) {
     if (flight.asked < answered_ || now >= flight.asked + timeout) repeat(train, flight, now);
   }
   while (static_cast<double>(flights_.size()) < window_ &&
-         (next_train_ == 0 || bytes_.size() < total_bytes_)) {
+         (next_train_ == 0 || (!all_asked() && bytes_.size() < kMostBufferedBytes))) {
     const uint32_t train = next_train_++;
-    bytes_.resize(std::min(total_bytes_, next_train_ * kTrainBytes));
+    bytes_.resize(std::min(total_bytes_, next_train_ * kTrainBytes) - taken_);
     ask(train, flights_[train] = {.missing = pieces_of(train)}, now);
   }
   for (const auto& [train, flight] : flights_) next = std::min(next, flight.asked + timeout);

@@ -1,7 +1,7 @@
 // Fetches one snapshot from one peer, so that wrong bytes have a known source.
 //
-// It does no I/O and reads no clock. Memory grows with what has been asked for, not with the size
-// that the peer claims. The window doubles each round trip until trains lose more than a tenth of
+// It does no I/O and reads no clock. It asks for no more than kMostBufferedBytes beyond what has
+// been taken. The window doubles each round trip until trains lose more than a tenth of
 // their pieces; lighter loss is taken for noise and only repaired.
 #pragma once
 
@@ -25,6 +25,8 @@ class Download {
   static constexpr Duration kFirstPatience = 1500ms;
   static constexpr Duration kPatience = 10s;
 
+  static constexpr size_t kMostBufferedBytes = 16 << 20;
+
   Download(wire::Channel channel, const ledger::Hash& digest, uint64_t max_bytes, Instant now);
 
   void receive(const Piece& piece, Instant now);
@@ -33,7 +35,8 @@ class Download {
 
   State state() const { return state_; }
   uint64_t total_bytes() const { return total_bytes_; }
-  ByteView bytes() const { return bytes_; }
+  // The next bytes, once a megabyte of them or the last have come. Otherwise none.
+  Bytes take();
 
  private:
   struct Flight {
@@ -42,6 +45,7 @@ class Download {
     bool repeated = false;
   };
   void begin(uint64_t total_bytes);
+  bool all_asked() const { return taken_ + bytes_.size() == total_bytes_; }
   uint64_t pieces_of(uint32_t train) const;
   void ask(uint32_t train, Flight& flight, Instant now);
   void repeat(uint32_t train, Flight& flight, Instant now);
@@ -52,7 +56,8 @@ class Download {
   uint64_t max_bytes_;
   State state_ = State::running;
   uint64_t total_bytes_ = 0;  // 0 until the peer has said.
-  Bytes bytes_;
+  uint64_t taken_ = 0;
+  Bytes bytes_;  // From there to the end of what has been asked for.
   std::map<uint32_t, Flight> flights_;
   uint32_t next_train_ = 0;
   double window_ = 1;  // In trains.

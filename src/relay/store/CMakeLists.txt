@@ -1,1 +1,1 @@
-tessera_library(store tessera_ledger PkgConfig::isal)
+tessera_library(store tessera_ledger PkgConfig::isal PkgConfig::rocksdb)

@@ -15,6 +15,7 @@ constexpr uint64_t kMarkBytes = sizeof(Frame) + sizeof(uint64_t);
 constexpr unsigned kMarks = 2;
 // Opening reads the newest segment record by record, so small blocks must end it too.
 constexpr uint64_t kMaxGroupsPerSegment = 4096;
+constexpr uint32_t kSegmentsAtOnce = 32;
 constexpr std::string_view kPrefix = "blocks-";
 
 std::string log_name(uint32_t segment) { return fmt::format("{}{:08}.log", kPrefix, segment); }
@@ -22,8 +23,7 @@ std::string index_name(uint32_t segment) { return fmt::format("{}{:08}.index", k
 
 std::set<uint32_t> segments_on(const Disk& disk) {
   std::set<uint32_t> segments;
-  for (const std::string& name : disk.list()) {
-    if (!name.starts_with(kPrefix)) continue;
+  for (const std::string& name : disk.list(kPrefix)) {
     uint32_t number = 0;
     std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
     if (name == log_name(number) || name == index_name(number)) segments.insert(number);
@@ -40,7 +40,16 @@ Bytes encode(const Commit& commit) {
 }
 
 Commit read_commit(Reader& reader) {
-  return {reader.get<ledger::Header>(), reader.get<Location>(), read_sized(reader)};
+  Commit commit{.header = reader.get<ledger::Header>(), .location = reader.get<Location>()};
+  commit.hash = commit.header.hash();
+  append(commit.note, read_sized(reader));
+  return commit;
+}
+
+std::vector<Commit> read_all(ByteView encoded) {
+  std::vector<Commit> commits;
+  for (Reader reader(encoded); !reader.rest().empty();) commits.push_back(read_commit(reader));
+  return commits;
 }
 
 Bytes encode_status(uint32_t first_segment, const StoredState& state) {
@@ -70,46 +79,60 @@ BlockLog::BlockLog(const Records& records, uint64_t segment_bytes)
 
   // The newest segment says where the log starts, and its state is the one that counts.
   Scan newest = scan(active_);
-  const uint32_t first = first_;
-  StoredState state = state_;
+  if (!newest.status.empty()) read_status(newest.status);
+  next_mark_ = newest.next_mark;
   // An index is written only once the next segment exists.
-  bool damaged = newest.damaged || records_.disk().size(index_name(active_)) > 0;
-  for (uint32_t segment = first; segment < active_; ++segment) {
-    if (has_sound_index(segment)) continue;
-    Scan older = scan(segment);
-    damaged |= older.damaged;
-    unindexed_[segment] = std::move(older.commits);
-  }
-  first_ = first;
-  state_ = std::move(state);
+  const bool damaged = newest.damaged || records_.disk().size(index_name(active_)) > 0;
   unindexed_[active_] = std::move(newest.commits);
   end_ = position_ = newest.end;
   groups_ = newest.groups;
   has_tail_ = records_.disk().size(log_name(active_)) > end_;
   needs_new_segment_ = false;
   if (damaged) report_damage();
-  // A process that was killed may have left a whole group that is not yet durable.
-  if (records_.disk().size(log_name(active_)) > 0) records_.disk().sync(log_name(active_));
 }
 
 // An index is the size of its segment, then the commits.
-bool BlockLog::has_sound_index(uint32_t segment) const {
-  const std::optional<Bytes> index = records_.read(index_name(segment), 0, RecordKind::index);
-  return index && Reader(*index).get<uint64_t>() == records_.disk().size(log_name(segment));
+std::optional<Bytes> BlockLog::read_index(uint32_t segment) const {
+  std::optional<Bytes> index = records_.read(index_name(segment), 0, RecordKind::index);
+  if (!index || Reader(*index).get<uint64_t>() != records_.disk().size(log_name(segment))) {
+    return std::nullopt;
+  }
+  return index;
 }
 
-BlockLog::Scan BlockLog::scan(uint32_t segment) {
+void BlockLog::write_index(uint32_t segment, ByteView commits) const {
+  Bytes index;
+  append_plain(index, records_.disk().size(log_name(segment)));
+  append(index, commits);
+  records_.replace(index_name(segment), {{RecordKind::index, index}});
+}
+
+size_t BlockLog::mend_indexes(const Pace& pace) const {
+  size_t mended = 0;
+  for (uint32_t segment = first_; segment < first_unindexed_; ++segment) {
+    pace(records_.disk().size(index_name(segment)));
+    if (read_index(segment)) continue;
+    const Scan scanned = scan(segment);
+    pace(scanned.end);
+    if (scanned.damaged) continue;
+    write_index(segment, scanned.commits);
+    ++mended;
+  }
+  return mended;
+}
+
+BlockLog::Scan BlockLog::scan(uint32_t segment) const {
+  Scan result;
   const std::string name = log_name(segment);
   std::optional<uint64_t> marked;
   for (unsigned slot = 0; slot < kMarks; ++slot) {
     const std::optional<Bytes> mark = records_.read(name, slot * kMarkBytes, RecordKind::mark);
     if (!mark || Reader(*mark).get<uint64_t>() < marked) continue;
     marked = Reader(*mark).get<uint64_t>();
-    if (segment == active_) next_mark_ = (slot + 1) % kMarks;
+    result.next_mark = (slot + 1) % kMarks;
   }
 
   // A bad frame ends the scan: searching on for the next could find one forged inside a block.
-  Scan result;
   uint64_t offset = kMarks * kMarkBytes;
   uint64_t group_start = offset;
   bool group_sound = true;
@@ -121,7 +144,7 @@ BlockLog::Scan BlockLog::scan(uint32_t segment) {
     if (group_sound) {
       Reader reader(*payload);
       if (frame->kind == RecordKind::commit) append(result.commits, encode(read_commit(reader)));
-      if (!reader.rest().empty()) read_status(reader.rest());
+      if (!reader.rest().empty()) result.status.assign(reader.rest().begin(), reader.rest().end());
       result.damaged |= group_start != std::max(result.end, kMarks * kMarkBytes);
       result.end = offset;
     }
@@ -140,17 +163,48 @@ void BlockLog::read_status(ByteView payload) {
   state_.bytes.assign(reader.rest().begin(), reader.rest().end());
 }
 
-void BlockLog::for_each_commit(const std::function<void(const Commit&)>& visit) const {
-  const auto visit_all = [&](Reader reader) {
-    while (!reader.rest().empty()) visit(read_commit(reader));
-  };
-  for (uint32_t segment = first_; segment <= active_; ++segment) {
-    if (const auto pending = unindexed_.find(segment); pending != unindexed_.end()) {
-      visit_all(Reader(pending->second));
-    } else if (const auto index = records_.read(index_name(segment), 0, RecordKind::index)) {
-      visit_all(Reader(ByteView(*index).subspan(sizeof(uint64_t))));
-    }
+BlockLog::Listing BlockLog::list(uint32_t segment) const {
+  Listing listing;
+  const std::optional<Bytes> index = read_index(segment);
+  if (!index) listing.scan = scan(segment);
+  listing.commits =
+      read_all(index ? ByteView(*index).subspan(sizeof(uint64_t)) : listing.scan->commits);
+  return listing;
+}
+
+size_t BlockLog::estimate_commits() const {
+  uint64_t bytes = 0;
+  for (uint32_t segment = first_; segment < active_; ++segment) {
+    bytes += records_.disk().size(index_name(segment));
   }
+  if (bytes == 0) return groups_;
+  const std::vector<Commit> sample = list(active_ - 1).commits;
+  return bytes / encode(sample.empty() ? Commit{} : sample.back()).size() + groups_;
+}
+
+// Each batch of segments is read while the one before it is visited.
+void BlockLog::read_commits(Workers& readers, const std::function<void(Commit&)>& visit) {
+  if (active_ == 0) return;
+  std::vector<Listing> visited;
+  std::vector<Listing> next;
+  for (uint32_t from = first_; from < active_ || !visited.empty(); from += visited.size()) {
+    next.assign(std::min(kSegmentsAtOnce, active_ - from), {});
+    readers.both(
+        [&] {
+          for (Listing& listing : visited) std::ranges::for_each(listing.commits, visit);
+        },
+        [&] { readers.in_parallel(next.size(), [&](size_t i) { next[i] = list(from + i); }); });
+    for (uint32_t segment = from; Listing & listing : next) {
+      if (listing.scan && listing.scan->damaged) report_damage();
+      if (listing.scan) unindexed_[segment] = std::move(listing.scan->commits);
+      ++segment;
+    }
+    visited.swap(next);
+  }
+  std::ranges::for_each(read_all(unindexed_[active_]), visit);
+  first_unindexed_ = unindexed_.begin()->first;
+  // A process that was killed may have left a whole group that is not yet durable.
+  if (records_.disk().size(log_name(active_)) > 0) records_.disk().sync(log_name(active_));
 }
 
 std::optional<Bytes> BlockLog::read_body(Location location) const {
@@ -172,11 +226,8 @@ void BlockLog::prepare_to_write() {
     start_segment();
   while (unindexed_.size() > 1) {
     const auto& [segment, commits] = *unindexed_.begin();
-    Bytes index;
-    append_plain(index, records_.disk().size(log_name(segment)));
-    append(index, commits);
-    records_.replace(index_name(segment), {{RecordKind::index, index}});
-    unindexed_.erase(unindexed_.begin());
+    write_index(segment, commits);
+    first_unindexed_ = unindexed_.erase(unindexed_.begin())->first;
   }
 }
 
@@ -233,18 +284,19 @@ void BlockLog::begin_block(ByteView body) {
   records_.disk().start_sync(log_name(active_));
 }
 
-Location BlockLog::commit_block(const ledger::Header& header, ByteView note,
-                                std::optional<ByteView> undo, std::optional<ByteView> state) {
+Commit BlockLog::commit_block(const ledger::Block& block, ByteView note,
+                              std::optional<ByteView> undo, std::optional<ByteView> state) {
   const Location location{active_, static_cast<uint32_t>(end_),
                           undo ? static_cast<uint32_t>(position_) : 0};
   if (undo) add_record({RecordKind::undo, *undo});
-  const Bytes commit = encode({header, location, note});
-  Bytes payload = commit;
+  Commit commit{block.header(), block.hash(), location, {note.begin(), note.end()}};
+  const Bytes encoded = encode(commit);
+  Bytes payload = encoded;
   if (state) append(payload, encode_status(first_, intact(*state)));
   finish_group({RecordKind::commit, payload});
-  append(unindexed_[active_], commit);
+  append(unindexed_[active_], encoded);
   if (state) state_ = intact(*state);
-  return location;
+  return commit;
 }
 
 void BlockLog::write_state(ByteView state) {

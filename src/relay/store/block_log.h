@@ -13,11 +13,13 @@
 // `damaged`, and only then writes the indexes that hide the damaged records from later openings.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 
 #include "store/chain.h"
 #include "store/records.h"
+#include "store/workers.h"
 
 namespace tessera::store {
 
@@ -31,25 +33,30 @@ struct Location {
 
 struct Commit {
   ledger::Header header;
+  ledger::Hash hash;
   Location location;
-  ByteView note;
+  Bytes note;
 };
 
-// read_body and read_undo are safe from any thread. Members that write throw DiskError, and the
-// log is then as it was before the group began.
+// read_body, read_undo and mend_indexes are safe from any thread. Members that write throw
+// DiskError, and the log is then as it was before the group began.
 class BlockLog {
  public:
   BlockLog(const Records& records, uint64_t segment_bytes);
 
-  // Every sound commit, oldest first.
-  void for_each_commit(const std::function<void(const Commit&)>& visit) const;
+  // Every sound commit, oldest first. It ends the opening: call it once, before any write.
+  void read_commits(Workers& readers, const std::function<void(Commit&)>& visit);
+  // About how many there are.
+  size_t estimate_commits() const;
   std::optional<Bytes> read_body(Location location) const;
   std::optional<Bytes> read_undo(Location location) const;
+  // Writes damaged indexes again where their segment is sound. Returns how many.
+  size_t mend_indexes(const Pace& pace) const;
 
   // Writing a block takes two steps, so that the device can work while the block is validated.
   void begin_block(ByteView body);
-  Location commit_block(const ledger::Header& header, ByteView note, std::optional<ByteView> undo,
-                        std::optional<ByteView> state);
+  Commit commit_block(const ledger::Block& block, ByteView note, std::optional<ByteView> undo,
+                      std::optional<ByteView> state);
   // Takes back an unfinished group. If that fails, the next write tries again first.
   void abandon();
 
@@ -60,7 +67,6 @@ class BlockLog {
   // Makes any damage found durable as the status `damaged`.
   void prepare_to_write();
 
-  uint32_t active_segment() const { return active_; }
   // Gives up the segments before this one. Returns the files that the caller may now remove.
   std::vector<std::string> release_before(uint32_t segment);
 
@@ -70,10 +76,18 @@ class BlockLog {
     uint64_t end = 0;
     uint64_t groups = 0;
     bool damaged = false;
+    Bytes status;  // The last one.
+    unsigned next_mark = 0;
+  };
+  struct Listing {
+    std::vector<Commit> commits;
+    std::optional<Scan> scan;  // If the index is not sound.
   };
 
-  bool has_sound_index(uint32_t segment) const;
-  Scan scan(uint32_t segment);
+  std::optional<Bytes> read_index(uint32_t segment) const;
+  void write_index(uint32_t segment, ByteView commits) const;
+  Listing list(uint32_t segment) const;
+  Scan scan(uint32_t segment) const;
   void read_status(ByteView payload);
   void start_segment();
   void drop_tail();
@@ -82,7 +96,8 @@ class BlockLog {
 
   const Records& records_;
   uint64_t segment_bytes_;
-  uint32_t first_ = 0;
+  std::atomic<uint32_t> first_ = 0;
+  std::atomic<uint32_t> first_unindexed_ = 0;
   uint32_t active_ = 0;  // 0: there is no segment yet.
   // The commits of the active segment, and of older ones whose index is still to be written.
   std::map<uint32_t, Bytes> unindexed_;

@@ -1,8 +1,7 @@
 #include "store/chain.h"
 
 #include "base/error.h"
-#include "store/housekeeper.h"
-#include "store/old_headers.h"
+#include "store/scrubber.h"
 #include "store/signature_checker.h"
 
 namespace tessera::store {
@@ -11,9 +10,8 @@ namespace {
 using ledger::Entry;
 using ledger::Violation;
 
-// A `snapshot` record that describes it, then the image.
-const std::string kSnapshotFile = "snapshot";
-constexpr uint64_t kSnapshotImageOffset = 2 * sizeof(Frame) + sizeof(Snapshot);
+// Enough to keep an SSD busy: 7,000 coins that are not in memory take 45 ms at 100 us each.
+constexpr unsigned kReaderThreads = 16;
 
 Outcome invalid(std::string_view reason) {
   return {.kind = Outcome::Kind::invalid, .reason = std::string(reason)};
@@ -42,15 +40,21 @@ class Chain::Impl {
       : options(std::move(chosen)),
         records(disk, params, options.validator != nullptr),
         log(records, options.segment_bytes),
-        held(log, params, read_base(params)),
-        coins(records, held),
+        images(records),
+        readers(options.threads > 0 ? kReaderThreads : 0),
+        held(log, params, read_old_headers(records, read_base(params), readers), readers),
+        coins(images, held, readers, options),
         workers(options.threads),
         background(std::max(options.threads, 1U) - 1, kBackgroundNiceness),
         signatures(workers, background, options.signature_cache),
         opened(recover()),
-        housekeeper(records, log, held, coins, options) {}
+        housekeeper(records, log, held, images, coins, options),
+        scrubber({records, log, held, images, options.validator ? nullptr : &coins, housekeeper,
+                  [this](const ledger::Hash& block) { write_snapshot(block); }}) {}
+  ~Impl() { coins.stop(); }
 
-  Outcome accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state) {
+  Outcome accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
+                 const std::stop_token& interrupt) {
     if (const Entry* entry = held.find(block->hash())) {
       if (options.validator && block->witnesses_in_doubt()) {
         if (auto refusal = refusal_of(options.validator->verdict(*block))) return *refusal;
@@ -58,7 +62,7 @@ class Chain::Impl {
       // The hash fixes every byte, so a new copy of a damaged block is as valid as the old was.
       if (held.is_damaged(entry->hash)) {
         log.begin_block(block->bytes());
-        commit(*block, note, std::nullopt, state);
+        commit(*block, note, state);
       } else if (state) {
         write_state(*state);
       }
@@ -66,17 +70,17 @@ class Chain::Impl {
     }
     const Entry* parent = held.find_or_base(block->header().parent);
     if (!parent) return refuse_orphan(*block);
-    const auto verdict = held.tree().check(block->header(), WallTime::max());
+    const auto verdict = held.check(block->header());
     if (verdict != ledger::HeaderVerdict::ok && verdict != ledger::HeaderVerdict::known) {
       return invalid(to_string(verdict));
     }
-    const Violation size = ledger::check_size(*block, held.tree().params());
+    const Violation size = ledger::check_size(*block, held.params());
     if (size != Violation::none) return invalid(to_string(size));
-    if (!options.validator) return validate_and_store(block, parent, note, state);
+    if (!options.validator) return validate_and_store(block, parent, note, state, interrupt);
 
     if (auto refusal = refusal_of(options.validator->verdict(*block))) return *refusal;
     log.begin_block(block->bytes());
-    return accepted(block, commit(*block, note, std::nullopt, state));
+    return accepted(block, commit(*block, note, state));
   }
 
   void write_state(ByteView state) {
@@ -92,22 +96,57 @@ class Chain::Impl {
     base_is_damaged = false;
   }
 
-  void move_coins_to(const Entry* entry) {
-    if (const Entry* blocker = coins.move_to(entry)) {
-      throw DiskError("the stored block " + blocker->hash.hex() + " is damaged");
+  // Runs `action` again if it finds the coin database damaged.
+  template <class Action>
+  auto with_coins_near(const Entry* block, const Action& action) {
+    try {
+      return action();
+    } catch (const CoinDamage&) {
+      coins.rebuild(block);
+      return action();
     }
   }
 
-  Snapshot save_snapshot(const CoinImage& image) const {
-    const Snapshot snapshot{image.anchor(), ledger::sha256(image.bytes()), image.bytes().size()};
-    records.replace(kSnapshotFile, {{RecordKind::snapshot, bytes_of(snapshot)},
-                                    {RecordKind::coins, image.bytes()}});
-    return snapshot;
+  Snapshot write_snapshot(const ledger::Hash& block) {
+    if (options.validator) {
+      throw InputError("a relay with an external validator has no coin set to take a snapshot of");
+    }
+    const Entry* entry = held.find_or_base(block);
+    if (!entry)
+      throw InputError("cannot take a snapshot at {}: the block is not held", block.hex());
+    const std::lock_guard lock(snapshot_mutex);
+    return with_coins_near(entry, [&] {
+      return images.write_snapshot(held.anchor_at(entry), [&](const CoinState::Visit& visit) {
+        coins.for_each(entry, visit);
+      });
+    });
+  }
+
+  bool start_from_snapshot(const ledger::Hash& digest) {
+    const std::lock_guard lock(snapshot_mutex);
+    const auto draft = std::move(received);
+    const std::optional<Snapshot> snapshot = draft ? draft->finish() : std::nullopt;
+    if (!snapshot || snapshot->digest != digest || snapshot->anchor.work <= held.best()->work) {
+      return false;
+    }
+    housekeeper.wait();
+    remove_damaged_base();
+    images.keep(*draft);
+    images.copy(kSnapshotFile, kBaseFile);
+    {
+      const auto no_views = coins.clear();
+      held.restart(snapshot->anchor);
+    }
+    housekeeper.review_images();
+    if (!options.validator) keep_up();
+    return true;
   }
 
   Options options;
   Records records;
   BlockLog log;
+  Images images;
+  Workers readers;
   bool base_is_damaged = false;
   HeldBlocks held;
   CoinState coins;
@@ -117,23 +156,42 @@ class Chain::Impl {
   SignatureChecker signatures;
   Busy accepting;
   Opened opened;
-  Housekeeper housekeeper;  // Last, so that its thread ends first.
+  std::mutex snapshot_mutex;
+  std::unique_ptr<Images::SnapshotDraft> received;
+  Housekeeper housekeeper;  // After all that its threads use.
+  Scrubber scrubber;
 
  private:
   ledger::Anchor read_base(const ledger::ChainParams& params) {
-    if (const auto image = read_image(records, kBaseFile)) return image->anchor();
-    const std::vector<std::string> files = records.disk().list();
-    base_is_damaged = std::ranges::binary_search(files, kBaseFile);
+    if (const auto anchor = images.anchor(kBaseFile)) return *anchor;
+    base_is_damaged = std::ranges::binary_search(records.disk().list(), kBaseFile);
     if (base_is_damaged) log.report_damage();
     return ledger::Anchor::genesis(params);
   }
 
-  Opened recover() {
-    while (const Entry* unreadable = options.validator ? nullptr : coins.move_to(held.best())) {
-      held.drop_branch(unreadable);
-      log.report_damage();
+  void keep_up() {
+    with_coins_near(held.best(), [&] { coins.keep_up(); });
+  }
+
+  // False if it had to give up blocks first.
+  bool recover_coins() {
+    try {
+      keep_up();
+      return true;
+    } catch (const UnreadableBlock& error) {
+      held.drop_branch(error.entry);
+    } catch (const BaseLost&) {
+      held.restart(ledger::Anchor::genesis(held.params()));
+      base_is_damaged = true;
+    } catch (const DiskError&) {
+      return true;  // The disk is full. Blocks can be served, and accept() tries again.
     }
-    if (held.is_detached()) log.report_damage();
+    return false;
+  }
+
+  Opened recover() {
+    while (!options.validator && !recover_coins()) log.report_damage();
+    if (held.is_detached() && held.base()->height == 0) log.report_damage();
     const StoredState::Status status = log.state().status;
     if (status == StoredState::Status::damaged) return Opened::damaged;
     return held.empty() && status == StoredState::Status::absent ? Opened::empty : Opened::intact;
@@ -148,39 +206,60 @@ class Chain::Impl {
     return outcome;
   }
 
-  Outcome validate_and_store(const ledger::BlockPtr& block, const Entry* parent, ByteView note,
-                             std::optional<ByteView> state) {
-    move_coins_to(parent);
-    ledger::CheckedBlock checked;
-    std::vector<size_t> unseen;
-    workers.both(
-        [&] {
-          checked = ledger::check_spending(*block, held.context_after(parent), held.tree().params(),
-                                           coins.coins());
-        },
-        [&] {
-          log.begin_block(block->bytes());
-          unseen = signatures.unseen(*block);
-        });
-    if (checked.violation == Violation::none)
-      checked.violation = signatures.check(*block, checked, unseen);
-    if (checked.violation != Violation::none) {
-      log.abandon();
-      return invalid(to_string(checked.violation));
+  // Nothing if it was interrupted.
+  std::optional<ledger::CheckedBlock> check_spending(const ledger::Block& block,
+                                                     const Entry* parent,
+                                                     const std::stop_token& interrupt) {
+    keep_up();
+    if (std::exchange(searched_for_, block.hash()) != block.hash() || search_.at != parent) {
+      search_ = {.at = parent, .wanted = ledger::earlier_inputs(block)};
     }
-    const Bytes undo = checked.change.undo_record();
-    const auto store = [&] { return commit(*block, note, undo, state); };
-    return accepted(block, coins.advance_while(store, std::move(checked.change), workers));
+    if (!with_coins_near(parent, [&] { return coins.run(search_, interrupt); }))
+      return std::nullopt;
+    return ledger::check_spending(block, held.context_after(parent), held.params(), search_.found);
   }
 
-  const Entry* commit(const ledger::Block& block, ByteView note, std::optional<ByteView> undo,
-                      std::optional<ByteView> state) {
-    return held.add(block.header(), log.commit_block(block.header(), note, undo, state));
+  Outcome validate_and_store(const ledger::BlockPtr& block, const Entry* parent, ByteView note,
+                             std::optional<ByteView> state, const std::stop_token& interrupt) {
+    // Taking a write back needs a sync, which a block that gives way must not make others wait for.
+    const bool writes_early = !interrupt.stop_possible();
+    std::optional<ledger::CheckedBlock> checked;
+    std::vector<size_t> unseen;
+    workers.both([&] { checked = check_spending(*block, parent, interrupt); },
+                 [&] {
+                   if (writes_early) log.begin_block(block->bytes());
+                   unseen = signatures.unseen(*block);
+                 });
+    std::optional violation = checked ? std::optional(checked->violation) : std::nullopt;
+    if (violation == Violation::none)
+      violation = signatures.check(*block, *checked, unseen, interrupt);
+    if (!violation) return {.reason = "a block on the tip came first", .interrupted = true};
+    if (violation != Violation::none) {
+      log.abandon();
+      return invalid(to_string(*violation));
+    }
+    if (!writes_early) log.begin_block(block->bytes());
+    Commit stored;
+    LayerPtr layer;
+    workers.both(
+        [&] { stored = log.commit_block(*block, note, checked->change.undo_record(), state); },
+        [&] { layer = std::make_shared<CoinLayer>(checked->change, parent->height + 1); });
+    const Entry* entry = held.add(std::move(stored));
+    coins.add(entry, std::move(layer));
+    return accepted(block, entry);
+  }
+
+  const Entry* commit(const ledger::Block& block, ByteView note, std::optional<ByteView> state) {
+    return held.add(log.commit_block(block, note, std::nullopt, state));
   }
 
   static Outcome accepted(const ledger::BlockPtr& block, const Entry* entry) {
     return {.kind = Outcome::Kind::accepted, .block = ValidBlock(block, *entry)};
   }
+
+  // The inputs of the block that was validated last, kept in case that was interrupted.
+  ledger::Hash searched_for_;
+  CoinState::Search search_;
 };
 
 Chain::Chain(Disk& disk, const ledger::ChainParams& params, Options options)
@@ -189,23 +268,42 @@ Chain::Chain(Disk& disk, const ledger::ChainParams& params, Options options)
 Chain::~Chain() = default;
 
 Opened Chain::opened() const { return impl_->opened; }
-ledger::Anchor Chain::base() const { return impl_->held.tree().anchor_at(impl_->held.base()); }
-OldHeaders Chain::old_headers() const { return read_old_headers(impl_->records, base()); }
-std::vector<HeldBlock> Chain::held() const { return impl_->held.list(); }
+ledger::Anchor Chain::base() const { return impl_->held.anchor_at(impl_->held.base()); }
+Headers Chain::headers() const { return impl_->held.share_headers(); }
+std::optional<Bytes> Chain::note(const ledger::Hash& hash) const { return impl_->held.note(hash); }
 std::vector<ledger::Hash> Chain::damaged() const { return impl_->held.damaged(); }
 StoredState Chain::read_state() const { return impl_->log.state(); }
+
+std::vector<HeldBlock> Chain::held(size_t most) const {
+  const HeldBlocks& held = impl_->held;
+  std::vector<HeldBlock> blocks;
+  for (size_t number = held.numbers_given(); number-- > 0 && blocks.size() < most;) {
+    const Entry* entry = held.numbered(number);
+    if (entry) blocks.push_back({entry->header, held.note(entry->hash).value()});
+  }
+  std::ranges::reverse(blocks);
+  return blocks;
+}
+
+ledger::Anchor Chain::below_best(ledger::Height depth) const {
+  const Entry* best = impl_->held.best();
+  const Entry* entry =
+      ledger::HeaderTree::ancestor(best, best->height - std::min(best->height, depth));
+  return entry && impl_->held.find(entry->hash) ? impl_->held.anchor_at(entry) : base();
+}
 
 bool Chain::holds(const ledger::Hash& hash) const {
   return impl_->held.find(hash) && !impl_->held.is_damaged(hash);
 }
 
-Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state) {
-  const Busy::Spell accepting(impl_->accepting);
+Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
+                      const std::stop_token& interrupt) {
+  std::optional<Busy::Spell> accepting;
+  if (!interrupt.stop_possible()) accepting.emplace(impl_->accepting);
   try {
     impl_->remove_damaged_base();
-    Outcome outcome = impl_->accept(block, note, state);
-    impl_->housekeeper.return_to_tip();
-    if (outcome.block) impl_->housekeeper.after_block(block->bytes().size());
+    Outcome outcome = impl_->accept(block, note, state, interrupt);
+    if (outcome.block) impl_->housekeeper.after_block();
     return outcome;
   } catch (const DiskError& error) {
     impl_->log.abandon();
@@ -243,45 +341,35 @@ void Chain::write_state(ByteView state) {
   }
 }
 
-Snapshot Chain::write_snapshot(const ledger::Hash& block) {
-  if (impl_->options.validator) {
-    throw InputError("a relay with an external validator has no coin set to take a snapshot of");
-  }
-  const Entry* entry = impl_->held.find_or_base(block);
-  if (!entry) throw InputError("cannot take a snapshot at {}: the block is not held", block.hex());
-  impl_->housekeeper.wait();
-  impl_->move_coins_to(entry);
-  CoinImage image = impl_->coins.image().value();
-  impl_->move_coins_to(impl_->held.best());
-  image.sort();
-  return impl_->save_snapshot(image);
-}
-
-std::optional<Snapshot> Chain::snapshot() const {
-  const std::optional<Bytes> record = impl_->records.read(kSnapshotFile, 0, RecordKind::snapshot);
-  if (!record) return std::nullopt;
-  return Reader(*record).get<Snapshot>();
-}
+Snapshot Chain::write_snapshot(const ledger::Hash& block) { return impl_->write_snapshot(block); }
+std::optional<Snapshot> Chain::snapshot() const { return impl_->images.snapshot(); }
 
 Bytes Chain::read_snapshot(uint64_t offset, size_t size) const {
-  const uint64_t total = snapshot().value_or(Snapshot{}).size;
-  if (offset >= total) return {};
-  return impl_->records.disk().read(kSnapshotFile, kSnapshotImageOffset + offset,
-                                    std::min<uint64_t>(size, total - offset));
+  return impl_->images.read_snapshot(offset, size);
 }
 
-bool Chain::start_from_snapshot(ByteView bytes, const ledger::Hash& digest) {
-  if (!impl_->held.empty()) throw InputError("cannot start from a snapshot: blocks are held");
-  if (ledger::sha256(bytes) != digest) return false;
-  const std::optional<CoinImage> image = CoinImage::from_bytes({bytes.begin(), bytes.end()});
-  if (!image) return false;
-  impl_->remove_damaged_base();
-  impl_->save_snapshot(*image);
-  impl_->records.replace(kBaseFile, {{RecordKind::coins, bytes}});
-  impl_->coins.forget_position();
-  impl_->held.restart(image->anchor());
-  if (!impl_->options.validator) impl_->move_coins_to(impl_->held.base());
-  return true;
+void Chain::receive_snapshot(uint64_t offset, ByteView bytes) {
+  const std::lock_guard lock(impl_->snapshot_mutex);
+  auto draft = std::move(impl_->received);  // It is discarded if the write fails.
+  if (offset == 0) {
+    draft.reset();
+    draft = std::make_unique<Images::SnapshotDraft>(impl_->records, kSnapshotFile + "-received");
+  }
+  if (draft) draft->append(bytes);
+  impl_->received = std::move(draft);
 }
+
+void Chain::discard_received_snapshot() {
+  const std::lock_guard lock(impl_->snapshot_mutex);
+  impl_->received.reset();
+}
+
+bool Chain::start_from_snapshot(const ledger::Hash& digest) {
+  return impl_->start_from_snapshot(digest);
+}
+
+void Chain::scrub(const Pace& pace) { impl_->scrubber.run(pace); }
+ScrubProgress Chain::scrub_progress() const { return impl_->scrubber.progress(); }
+void Chain::begin_closing() { impl_->coins.stop(); }
 
 }  // namespace tessera::store

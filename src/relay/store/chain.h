@@ -9,6 +9,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 
 #include "ledger/block.h"
 #include "ledger/header_tree.h"
@@ -52,8 +53,11 @@ struct Options {
   std::shared_ptr<SignatureCache> signature_cache;
   // The newest segment is read in full on opening: about 0.1 s.
   uint64_t segment_bytes = 256 << 20;
-  // Opening replays at most about this much, or the coin set's size if that is larger.
-  uint64_t checkpoint_bytes = 64 << 20;
+  // Changes to the coins are written to the database once they take this much memory: about 25
+  // typical blocks, which opening reads again.
+  uint64_t batch_bytes = 32 << 20;
+  // A damaged database is built again from an image that is at most this old: a week.
+  ledger::Height checkpoint_blocks = 20'000;
 };
 
 enum class Opened : uint8_t { empty, intact, damaged };
@@ -63,10 +67,11 @@ struct HeldBlock {
   Bytes note;
 };
 
-// The chain below the held blocks, without bodies.
-struct OldHeaders {
-  ledger::Anchor start;
-  std::vector<ledger::Header> headers;  // From the start's child to the base itself.
+struct Headers {
+  // Its root is where the chain started, or later if a file is damaged.
+  std::shared_ptr<const ledger::HeaderTree> tree;
+  // The root, the pruned blocks up to the base, then the held ones in order of first acceptance.
+  std::vector<const ledger::Entry*> validated;
 };
 
 struct StoredState {
@@ -86,6 +91,7 @@ struct Outcome {
   std::optional<ValidBlock> block;  // If accepted.
   std::string reason;               // If not.
   bool inconclusive = false;        // Unavailable because the external validator said this.
+  bool interrupted = false;         // Unavailable because the caller asked for that.
 };
 
 enum class Precheck : uint8_t {
@@ -101,6 +107,17 @@ struct Snapshot {
   uint64_t size = 0;
 };
 
+// Told how many bytes were just read. It may sleep, or throw to end the reading.
+using Pace = std::function<void(uint64_t bytes)>;
+
+struct ScrubProgress {
+  uint64_t passes = 0;  // Finished since opening.
+  uint64_t blocks_checked = 0;
+  uint64_t blocks_in_pass = 0;
+  uint64_t bytes_read = 0;
+  uint64_t faults_found = 0;
+};
+
 class Chain {
  public:
   using Options = store::Options;
@@ -113,14 +130,19 @@ class Chain {
   // Damaged blocks and their descendants are not held. `damaged` is reported by every opening
   // until a state record has been written after it, so a crash cannot hide it.
   Opened opened() const;
-  // Where the held blocks start: the genesis, a snapshot, or the oldest retained block's parent.
+  // Any thread. Where the held blocks start: the genesis, a snapshot, or the oldest retained
+  // block's parent.
   ledger::Anchor base() const;
-  // Empty unless blocks were pruned. It starts where the chain did, or later if a file is damaged.
-  OldHeaders old_headers() const;
-  // Parents first, in order of first acceptance; without the base.
-  std::vector<HeldBlock> held() const;
+  // The headers as they are now, shared and not copied. Each call slows later ones a little.
+  Headers headers() const;
+  // The last `most` of them: parents first, in order of first acceptance; without the base.
+  std::vector<HeldBlock> held(size_t most = SIZE_MAX) const;
   // Any thread.
   bool holds(const ledger::Hash& hash) const;
+  // Any thread. What was stored with the block, if it is held or damaged.
+  std::optional<Bytes> note(const ledger::Hash& hash) const;
+  // Any thread. The block so far below the first of those with most work, or else the base.
+  ledger::Anchor below_best(ledger::Height depth) const;
 
   // Validates the block and makes it durable, with one fsync. `note` is stored with it. `state`,
   // if given, replaces the state record in the same fsync, if and only if the block is accepted.
@@ -129,8 +151,12 @@ class Chain {
   //
   // After `inconclusive`, offer the block's descendants too, parents first, and then the block
   // again: the external validator sees them, which may make it validate their branch.
+  //
+  // With `interrupt` it gives way: prechecks go on meanwhile, and it returns within the time of
+  // one block's reading when asked to. Accepting the same block next goes on from there.
   Outcome accept(const ledger::BlockPtr& block, ByteView note = {},
-                 std::optional<ByteView> state = std::nullopt);
+                 std::optional<ByteView> state = std::nullopt,
+                 const std::stop_token& interrupt = {});
 
   // Any thread. Nothing if the block is not held, or if its bytes turn out to be damaged: it then
   // counts as not held, and is listed by damaged(), until it is accepted again.
@@ -139,7 +165,8 @@ class Chain {
   std::vector<ledger::Hash> damaged() const;
 
   // Any thread. Checks signatures ahead of the block, in bounded memory, and pauses while
-  // accept() runs. Inputs come from the coin set or from transactions prechecked before.
+  // accept() runs. Inputs come from the coin set, and then stay in memory, or from transactions
+  // prechecked before.
   std::vector<Precheck> precheck(std::span<const ledger::TxPtr> transactions);
   // Any thread. The same for whatever transactions can be found in pieces of a block that is about
   // to be accepted. It stops when accept() next checks signatures itself.
@@ -150,16 +177,31 @@ class Chain {
   // Durable on return. Throws DiskError and then keeps the old record.
   void write_state(ByteView state);
 
-  // Writes the snapshot at a held block, replacing the last one written. Throws InputError if the
-  // block is not held or there is no coin set, and DiskError.
+  // Any thread. Writes the snapshot at a held block, replacing the last one written. Throws
+  // InputError if the block is not held or there is no coin set, and DiskError.
   Snapshot write_snapshot(const ledger::Hash& block);
   // Any thread. The snapshot that can be read: the last written, or else the one started from.
   std::optional<Snapshot> snapshot() const;
   // Any thread. Part of that snapshot; shorter than asked at its end.
   Bytes read_snapshot(uint64_t offset, size_t size) const;
-  // Makes the snapshot the base of a chain that holds no blocks. Returns false, and changes
-  // nothing, if the bytes do not have this digest. Throws DiskError.
-  bool start_from_snapshot(ByteView bytes, const ledger::Hash& digest);
+  // Any thread. Stores the next bytes of a peer's snapshot; offset 0 starts afresh. Throws
+  // DiskError.
+  void receive_snapshot(uint64_t offset, ByteView bytes);
+  // Any thread.
+  void discard_received_snapshot();
+  // Makes the received snapshot the base. Blocks held until now no longer are, but stay in the log.
+  // Returns false, and changes nothing, if the bytes do not have this digest, or their block has no
+  // more work than the best one held. Throws DiskError.
+  bool start_from_snapshot(const ledger::Hash& digest);
+
+  // Any thread. Reads everything stored once, and mends what it can (see scrubber.h). Damaged
+  // blocks are listed by damaged(). Throws DiskError.
+  void scrub(const Pace& pace);
+  // Any thread.
+  ScrubProgress scrub_progress() const;
+
+  // Any thread. Calls that take long fail soon, now and from now on, so that threads can be joined.
+  void begin_closing();
 
  private:
   class Impl;

@@ -1,150 +1,307 @@
 #include "store/coin_state.h"
 
-#include "ledger/rules.h"
-
 namespace tessera::store {
 namespace {
 
-using ledger::CoinChange;
+using ledger::Coin;
 using ledger::Entry;
 using ledger::HeaderTree;
+using ledger::OutPoint;
 
-// About 1 MB each.
-constexpr size_t kRecentChanges = 16;
+// As much as this many batches: by default about 100 typical blocks, the fork window.
+constexpr size_t kRecentBatches = 4;
+// A view that differs from the database in many coins is walked in several passes. Each notes one
+// coin, in 150 bytes, for so many bytes of a batch: by default a million.
+constexpr size_t kBatchBytesPerDifference = 32;
 
 }  // namespace
 
-std::optional<CoinImage> read_image(const Records& records, const std::string& name) {
-  return CoinImage::from_bytes(records.read(name, 0, RecordKind::coins).value_or(Bytes{}));
+CoinState::CoinState(const Images& images, const HeldBlocks& held, Workers& readers,
+                     const Options& options)
+    : images_(images),
+      held_(held),
+      batch_weight_(options.batch_bytes),
+      stored_(images.disk(), options.threads > 0, readers) {
+  stored_.open([&](const ledger::Hash& hash) { return held.find_or_base(hash); });
 }
 
-const Entry* CoinState::move_to(const Entry* target) {
-  if (!at_ || !held_.find_or_base(at_->hash) || !retreat_towards(target)) restart_towards(target);
-  while (at_ != target) {
-    const Entry* child = HeaderTree::ancestor(target, at_->height + 1);
-    if (!step_forward(child)) return child;
+CoinState::View CoinState::view() const {
+  View view{std::shared_lock(rebuilding_, std::try_to_lock)};
+  if (!view.lock) throw DiskError("the coin database is being built again");
+  view.position = stored_.position();
+  if (!view.position) throw CoinDamage("there is no coin database");
+  return view;
+}
+
+CoinState::View CoinState::view_of(const Entry* at) const {
+  View view = this->view();
+  if (held_.find_or_base(at->hash) != at) throw DiskError("block " + at->hash.hex() + " is pruned");
+  return view;
+}
+
+void CoinState::add(const Entry* block, LayerPtr layer) {
+  std::vector<LayerPtr> dropped;  // Freed after the lock.
+  const std::lock_guard lock(mutex_);
+  recent_weight_ += layer->weight();
+  recent_.emplace(block, std::move(layer));
+  recent_order_.push_back(block);
+  for (; recent_order_.size() > 1 && recent_weight_ > kRecentBatches * batch_weight_;
+       recent_order_.pop_front()) {
+    dropped.push_back(std::move(recent_.extract(recent_order_.front()).mapped()));
+    recent_weight_ -= dropped.back()->weight();
   }
-  return nullptr;
 }
 
-void CoinState::move_if_near(const Entry* target) {
-  if (!at_) return;
-  const ledger::Height fork = HeaderTree::fork_point(at_, target)->height;
-  if ((at_->height - fork) + (target->height - fork) <= kRecentChanges / 2) move_to(target);
+LayerPtr CoinState::layer_in_memory(const Entry* block) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = near_.layers.find(block); found != near_.layers.end())
+    return found->second;
+  const auto found = recent_.find(block);
+  return found != recent_.end() ? found->second : nullptr;
 }
 
-// This and restart_towards leave the state at an ancestor of the target.
-bool CoinState::retreat_towards(const Entry* target) {
-  while (HeaderTree::ancestor(target, at_->height) != at_) {
-    if (!step_back()) return false;
+LayerPtr CoinState::layer_of(const Entry* block, bool forward) const {
+  LayerPtr layer = layer_in_memory(block);
+  if (!layer) {
+    throw_if_stopped(stopping_.get_token());
+    const ledger::BlockPtr body = held_.read_block(block);
+    if (!body) throw UnreadableBlock(block);
+    const ledger::BlockContext context = held_.context_after(block->parent);
+    const std::optional<Bytes> undo = held_.read_undo(block);
+    layer = std::make_shared<CoinLayer>(
+        ledger::CoinChange::restore(*body, context, undo.value_or(Bytes{})), block->height,
+        undo.has_value());
   }
+  if (forward || layer->reversible()) return layer;
+  throw CoinDamage("the coins that block " + block->hash.hex() + " spent are damaged");
+}
+
+void CoinState::search_layer(Search& search, const Entry* block, const Entry* fork, bool forward) {
+  if (search.read.contains(block)) return;
+  const bool in_memory = layer_in_memory(block) != nullptr;
+  const LayerPtr layer = layer_of(block, forward);
+  if (!in_memory) search.read.insert(block);
+  const auto take = [&](const Coin& coin) {
+    if (forward ? layer->creates(coin) : coin.height <= fork->height) search.found.insert(coin);
+  };
+  if (layer->coins().size() < search.wanted.size()) {
+    for (const Coin& coin : layer->coins()) {
+      if (search.wanted.erase(coin.at) > 0) take(coin);
+    }
+    return;
+  }
+  erase_if(search.wanted, [&](const OutPoint& at) {
+    const auto coin = layer->coins().find(at);
+    if (coin != layer->coins().end()) take(*coin);
+    return coin != layer->coins().end();
+  });
+}
+
+bool CoinState::search(Search& search, bool keep, const std::stop_token& stop) {
+  if (search.wanted.empty()) return true;
+  const View view = view_of(search.at);
+  const Entry* fork = HeaderTree::fork_point(view.position->at, search.at);
+  const auto goes_on = [&] { return !search.wanted.empty() && !stop.stop_requested(); };
+  search.found.reserve(search.found.size() + search.wanted.size());
+
+  for (const Entry* block = search.at; block != fork && goes_on(); block = block->parent) {
+    search_layer(search, block, fork, true);
+  }
+  if (goes_on()) {
+    const std::vector<OutPoint> wanted(search.wanted.begin(), search.wanted.end());
+    for (const Coin& coin : stored_.find(*view.position, wanted, keep, stop)) {
+      search.wanted.erase(coin.at);
+      if (coin.height <= fork->height) search.found.insert(coin);
+    }
+  }
+  for (const Entry* block = view.position->at; block != fork && goes_on(); block = block->parent) {
+    search_layer(search, block, fork, false);
+  }
+  if (stop.stop_requested()) return false;
+  search.wanted.clear();
   return true;
 }
 
-void CoinState::restart_towards(const Entry* target) {
-  for (const std::string& name : {kCheckpointFile, kOlderCheckpointFile, kBaseFile}) {
-    const std::optional<CoinImage> image = read_image(records_, name);
-    const Entry* entry = image ? held_.find_or_base(image->anchor().header.hash()) : nullptr;
-    if (!entry) continue;
-    reset(entry, image->coins());
-    if (retreat_towards(target)) return;
-  }
-  if (held_.base()->height != 0) {
-    throw DiskError("the coin set that the stored blocks build on is damaged; restart the relay");
-  }
-  reset(held_.base(), {});
+bool CoinState::run(Search& search, const std::stop_token& stop) {
+  return this->search(search, false, stop);
 }
 
-void CoinState::reset(const Entry* at, ledger::CoinSet coins) {
-  const std::lock_guard lock(mutex_);
-  at_ = at;
-  coins_.swap(coins);
-}
-
-void CoinState::forget_position() { reset(nullptr, {}); }
-
-const CoinChange* CoinState::recent_change(const Entry* entry) const {
-  for (const auto& [hash, change] : recent_) {
-    if (hash == entry->hash) return &change;
+ledger::CoinSet CoinState::warm(ledger::OutPointSet outpoints) {
+  Search search{.at = held_.best(), .wanted = std::move(outpoints)};
+  {
+    const std::lock_guard lock(mutex_);
+    if (!near_.to) return {};
   }
-  return nullptr;
-}
-
-bool CoinState::step_back() {
-  std::optional<CoinChange> restored;
-  const CoinChange* change = recent_change(at_);
-  if (!change) {
-    const ledger::BlockPtr block = held_.read_block(at_);
-    const std::optional<Bytes> undo = held_.read_undo(at_);
-    if (!block || !undo) return false;
-    restored = CoinChange::restore(*block, held_.context_after(at_->parent), *undo);
-    if (!restored) return false;
-    change = &*restored;
-  }
-  const std::lock_guard lock(mutex_);
-  change->revert(coins_);
-  at_ = at_->parent;
-  return true;
-}
-
-bool CoinState::step_forward(const Entry* child) {
-  if (const CoinChange* change = recent_change(child)) {
-    enter(child, *change);
-    return true;
-  }
-  const ledger::BlockPtr block = held_.read_block(child);
-  if (!block) return false;
-  ledger::CheckedBlock checked =
-      ledger::check_spending(*block, held_.context_after(at_), held_.tree().params(), coins_);
-  if (checked.violation != ledger::Violation::none) {
-    throw DiskError("the stored block " + child->hash.hex() + " breaks this chain's rules (" +
-                    std::string(to_string(checked.violation)) + "); were they changed?");
-  }
-  ++replayed_.blocks;
-  replayed_.bytes += block->bytes().size();
-  enter(child, checked.change);
-  remember(child, std::move(checked.change));
-  return true;
-}
-
-void CoinState::enter(const Entry* child, const CoinChange& change) {
-  assert(child->parent == at_);
-  const std::lock_guard lock(mutex_);
-  change.apply(coins_);
-  at_ = child;
-}
-
-const Entry* CoinState::advance_while(const std::function<const Entry*()>& store, CoinChange change,
-                                      Workers& workers) {
-  const std::lock_guard lock(mutex_);
-  const Entry* child = nullptr;
   try {
-    workers.both([&] { child = store(); }, [&] { change.apply(coins_); });
-  } catch (const DiskError&) {
-    change.revert(coins_);
-    throw;
+    this->search(search, true, {});
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the block will report it.
   }
-  assert(child->parent == at_);
-  at_ = child;
-  remember(child, std::move(change));
-  return child;
+  return std::move(search.found);
 }
 
-void CoinState::remember(const Entry* entry, CoinChange change) {
-  recent_.emplace_front(entry->hash, std::move(change));
-  if (recent_.size() > kRecentChanges) recent_.pop_back();
+// Returns where the next pass starts, if one is needed.
+std::optional<OutPoint> CoinState::visit_some(const Position& stored, const Entry* at,
+                                              const OutPoint& from, const Visit& visit) {
+  const Entry* fork = HeaderTree::fork_point(stored.at, at);
+  std::map<OutPoint, std::optional<Coin>> differences;
+  std::optional<OutPoint> until;
+  const auto note = [&](const Coin& coin, bool exists) {
+    if (coin.at < from || (until && coin.at >= *until)) return;
+    differences.try_emplace(coin.at, exists ? std::optional(coin) : std::nullopt);
+    if (differences.size() <= batch_weight_ / kBatchBytesPerDifference) return;
+    until = differences.extract(std::prev(differences.end())).key();
+  };
+  for (const Entry* block = at; block != fork; block = block->parent) {
+    const LayerPtr layer = layer_of(block, true);
+    for (const Coin& coin : layer->coins()) note(coin, layer->creates(coin));
+  }
+  for (const Entry* block = stored.at; block != fork; block = block->parent) {
+    const LayerPtr layer = layer_of(block, false);
+    for (const Coin& coin : layer->coins()) {
+      if (coin.height <= fork->height) note(coin, true);
+    }
+  }
+
+  auto next = differences.begin();
+  const auto visit_next = [&] {
+    if (next->second) visit(*next->second);
+    return next++->first;
+  };
+  if (stored.coins) {
+    stored.coins->for_each(from, [&](const Coin& coin) {
+      if (until && coin.at >= *until) return false;
+      bool differs = false;
+      while (next != differences.end() && next->first <= coin.at) differs = visit_next() == coin.at;
+      if (!differs && coin.height <= fork->height) visit(coin);
+      return true;
+    });
+  }
+  while (next != differences.end()) visit_next();
+  return until;
 }
 
-std::optional<ledger::Coin> CoinState::find(const ledger::OutPoint& at) const {
-  const std::shared_lock lock(mutex_);
-  const auto found = coins_.find(at);
-  return found == coins_.end() ? std::nullopt : std::optional(*found);
+void CoinState::for_each(const Entry* at, const Visit& visit) {
+  const View view = view_of(at);
+  const std::stop_token stop = stopping_.get_token();
+  for (std::optional from = OutPoint{}; from;) {
+    from = visit_some(*view.position, at, *from, [&](const Coin& coin) {
+      throw_if_stopped(stop);
+      visit(coin);
+    });
+  }
 }
 
-std::optional<CoinImage> CoinState::image() const {
-  const std::shared_lock lock(mutex_);
-  if (!at_) return std::nullopt;
-  return CoinImage(held_.tree().anchor_at(at_), coins_);
+std::optional<OutPoint> CoinState::check(const OutPoint& from, size_t count) {
+  const View view = this->view();
+  std::optional<OutPoint> next;
+  if (!view.position->coins) return next;
+  view.position->coins->for_each(from, [&](const Coin& coin) {
+    if (count-- == 0) next = coin.at;
+    return !next;
+  });
+  return next;
+}
+
+// It ends early with the step that takes it to `most_weight`.
+CoinState::Way CoinState::way(const Entry* from, const Entry* to, size_t most_weight) const {
+  Way way;
+  const Entry* fork = HeaderTree::fork_point(from, to);
+  for (bool forward = false; from != to && way.weight < most_weight;
+       from = way.steps.back().end()) {
+    forward |= from == fork;
+    const Entry* block = forward ? HeaderTree::ancestor(to, from->height + 1) : from;
+    try {
+      way.steps.push_back({block, layer_of(block, forward), forward});
+    } catch (const UnreadableBlock& error) {
+      if (forward) throw;
+      throw CoinDamage(error.what());  // No peer need have a block of a branch that lost.
+    }
+    way.weight += way.steps.back().layer->weight();
+  }
+  return way;
+}
+
+void CoinState::keep_up() {
+  const Entry* best = held_.best();
+  while (true) {
+    const Entry* stored = view().position->at;
+    std::unique_lock lock(mutex_);
+    const bool extends = near_.from == stored && near_.to &&
+                         HeaderTree::ancestor(best, near_.to->height) == near_.to;
+    const Entry* from = extends ? near_.to : stored;
+    const size_t weight = extends ? near_.weight : 0;
+    lock.unlock();
+
+    const size_t most = kMostBatches * batch_weight_;
+    const Way more = way(from, best, most - std::min(most, weight));
+    Near dropped;  // Freed after the lock.
+    lock.lock();
+    if (!extends) dropped = std::exchange(near_, {stored});
+    for (const Step& step : more.steps) near_.layers.emplace(step.block, step.layer);
+    near_.weight += more.weight;
+    const bool arrived = (more.steps.empty() ? from : more.steps.back().end()) == best;
+    near_.to = arrived ? best : nullptr;
+    lock.unlock();
+    if (arrived) return;
+
+    const View view = this->view();
+    const std::lock_guard writing(writing_);
+    if (stored_at() == stored) move_towards(best, true);
+  }
+}
+
+bool CoinState::has_batch() const {
+  const Entry* stored = stored_at();
+  const std::lock_guard lock(mutex_);
+  return near_.from == stored && near_.weight >= batch_weight_;
+}
+
+// By one batch, or `by_less` if there is no more.
+void CoinState::move_towards(const Entry* target, bool by_less) {
+  const Way batch = way(stored_at(), target, batch_weight_);
+  if (batch.weight >= (by_less ? 1 : batch_weight_)) stored_.move(batch.steps);
+}
+
+void CoinState::settle() {
+  for (bool first = true;; first = false) {
+    throw_if_stopped(stopping_.get_token());
+    View view = this->view();
+    view.position.reset();
+    const std::lock_guard writing(writing_);
+    const Entry* before = stored_at();
+    move_towards(held_.best(), first);
+    if (stored_at() == before) return;
+  }
+}
+
+void CoinState::start_below(const Entry* target) {
+  std::multimap<ledger::Height, std::pair<std::string, const Entry*>, std::greater<>> choices;
+  for (const auto& [name, anchor] : images_.list()) {
+    const Entry* at = held_.find_or_base(anchor.header.hash());
+    if (at && HeaderTree::ancestor(target, at->height) == at)
+      choices.insert({at->height, {name, at}});
+  }
+  for (const auto& [height, image] : choices) {
+    if (stored_.start_from(images_, image.first, image.second, stopping_.get_token())) return;
+  }
+  if (held_.base()->height != 0) throw BaseLost();
+  stored_.start_empty(held_.base());
+}
+
+std::unique_lock<std::shared_mutex> CoinState::clear() {
+  std::unique_lock rebuilding(rebuilding_);
+  stored_.clear();
+  const std::lock_guard lock(mutex_);
+  near_ = {};
+  return rebuilding;
+}
+
+void CoinState::rebuild(const Entry* target) {
+  const auto rebuilding = clear();
+  start_below(target);
+  for (const Entry* before = nullptr; std::exchange(before, stored_at()) != stored_at();) {
+    move_towards(target, false);
+  }
 }
 
 }  // namespace tessera::store

@@ -1,73 +1,127 @@
-// The coin set, in memory, at one held block; it can be moved to any other.
+// The coin set at any held block, each seen through a view of its own.
 //
-// It goes back with the undo records in the log and forward by replaying blocks, without their
-// signatures. If an undo record is lost, it starts again from an image on disk.
+// The database stands a few blocks below the best one. A view adds the layers on the way from there
+// to its block, and moves nothing. Going back costs nothing for coins that are still unspent, since
+// a coin's height tells whether it existed; only for the others are blocks and undo records read.
+//
+// The layers up to the best block stay in memory, so the tip never waits for the log. They weigh at
+// most kMostBatches batches; beyond that a block waits for the database to catch up.
 #pragma once
 
 #include <deque>
 #include <shared_mutex>
 
-#include "store/coin_image.h"
 #include "store/held_blocks.h"
-#include "store/workers.h"
+#include "store/stored_coins.h"
 
 namespace tessera::store {
 
-// The files that hold images. The base is what the held blocks build on, if not the genesis.
-inline const std::string kBaseFile = "base";
-inline const std::string kCheckpointFile = "coins";
-// From an earlier segment, so that damage to the newest does not cost a replay from the base.
-inline const std::string kOlderCheckpointFile = "coins-older";
+// A held block is needed, and its bytes are damaged.
+class UnreadableBlock : public DiskError {
+ public:
+  explicit UnreadableBlock(const ledger::Entry* block)
+      : DiskError("the stored block " + block->hash.hex() + " is damaged"), entry(block) {}
+  const ledger::Entry* entry;
+};
 
-std::optional<CoinImage> read_image(const Records& records, const std::string& name);
+// Nothing is left to build the database from.
+class BaseLost : public DiskError {
+ public:
+  BaseLost()
+      : DiskError("the coin set that the stored blocks build on is damaged; restart the relay") {}
+};
 
-// find and image are safe from any thread.
+// Safe to use from several threads. Anything that reads may throw DiskError; after CoinDamage, call
+// rebuild().
 class CoinState {
  public:
   using Entry = ledger::Entry;
+  using Visit = std::function<void(const ledger::Coin&)>;
 
-  CoinState(const Records& records, const HeldBlocks& held) : records_(records), held_(held) {}
-
-  // Returns null on arrival, or else the block whose damaged bytes stopped it. Throws DiskError.
-  const Entry* move_to(const Entry* target);
-  // The same, if it is only a few steps away, as the tip is after the loser of a race.
-  void move_if_near(const Entry* target);
-  // Steps to a child of the present block while `store` makes it durable and returns its entry.
-  // If that throws, the step is taken back. No other thread sees the coins in between.
-  const Entry* advance_while(const std::function<const Entry*()>& store, ledger::CoinChange change,
-                             Workers& workers);
-  // The next move starts from disk.
-  void forget_position();
-
-  const ledger::CoinSet& coins() const { return coins_; }
-  std::optional<ledger::Coin> find(const ledger::OutPoint& at) const;
-  std::optional<CoinImage> image() const;
-
-  // All that was read from the log and replayed so far.
-  struct Replayed {
-    uint64_t blocks = 0;
-    uint64_t bytes = 0;
+  // Looks for coins as they are after one block. If it is stopped, it can go on later.
+  struct Search {
+    const Entry* at = nullptr;
+    ledger::OutPointSet wanted;
+    ledger::CoinSet found;
+    std::set<const Entry*> read;  // Blocks that were read from the log for it.
   };
-  Replayed replayed() const { return replayed_; }
+
+  CoinState(const Images& images, const HeldBlocks& held, Workers& readers, const Options& options);
+
+  // False if it was stopped.
+  bool run(Search& search, const std::stop_token& stop);
+  // The coins at the best block, as far as they can be had. They stay in memory for that block's
+  // child, until many others have been asked for.
+  ledger::CoinSet warm(ledger::OutPointSet outpoints);
+  // In order of their outpoints.
+  void for_each(const Entry* at, const Visit& visit);
+  // Reads about so many coins of the database, to see that they can be. Returns where to go on.
+  std::optional<ledger::OutPoint> check(const ledger::OutPoint& from, size_t count);
+
+  // For a block that has just been stored.
+  void add(const Entry* block, LayerPtr layer);
+  // Brings the layers up to the best block into memory. One thread at a time.
+  void keep_up();
+
+  // The block that the database stands at, if any.
+  const Entry* stored_at() const { return stored_.at(); }
+  bool has_batch() const;
+  // Moves the database towards the best block by whole batches, or else by what there is.
+  void settle();
+  // Removes the database. No view is given while the result lives.
+  std::unique_lock<std::shared_mutex> clear();
+  // Builds the database again from an image or the genesis, up to near `target`.
+  void rebuild(const Entry* target);
+  // Ends whatever takes long, now and from now on, with a DiskError.
+  void stop() { stopping_.request_stop(); }
 
  private:
-  const ledger::CoinChange* recent_change(const Entry* entry) const;
-  void enter(const Entry* child, const ledger::CoinChange& change);
-  void remember(const Entry* entry, ledger::CoinChange change);
-  bool step_back();
-  bool step_forward(const Entry* child);
-  bool retreat_towards(const Entry* target);
-  void restart_towards(const Entry* target);
-  void reset(const Entry* at, ledger::CoinSet coins);
+  using Step = StoredCoins::Step;
+  using Position = StoredCoins::Position;
+  static constexpr size_t kMostBatches = 8;
 
-  const Records& records_;
+  // Keeps the database from being replaced.
+  struct View {
+    std::shared_lock<std::shared_mutex> lock;
+    StoredCoins::PositionPtr position;
+  };
+  struct Way {
+    std::vector<Step> steps;
+    size_t weight = 0;
+  };
+
+  View view() const;
+  View view_of(const Entry* at) const;
+  LayerPtr layer_in_memory(const Entry* block) const;
+  LayerPtr layer_of(const Entry* block, bool forward) const;
+  Way way(const Entry* from, const Entry* to, size_t most_weight) const;
+  void search_layer(Search& search, const Entry* block, const Entry* fork, bool forward);
+  bool search(Search& search, bool keep, const std::stop_token& stop);
+  std::optional<ledger::OutPoint> visit_some(const Position& stored, const Entry* at,
+                                             const ledger::OutPoint& from, const Visit& visit);
+  void move_towards(const Entry* target, bool by_less);
+  void start_below(const Entry* target);
+
+  const Images& images_;
   const HeldBlocks& held_;
-  mutable std::shared_mutex mutex_;
-  ledger::CoinSet coins_;
-  const Entry* at_ = nullptr;
-  // So that a race does not touch the disk.
-  std::deque<std::pair<ledger::Hash, ledger::CoinChange>> recent_;
-  Replayed replayed_;
+  size_t batch_weight_;
+  StoredCoins stored_;
+  std::stop_source stopping_;
+  mutable std::shared_mutex rebuilding_;  // Locked before writing_.
+  std::mutex writing_;
+
+  mutable std::mutex mutex_;
+  // The way from the database to the best block, as of the last keep_up().
+  struct Near {
+    const Entry* from = nullptr;
+    const Entry* to = nullptr;
+    size_t weight = 0;
+    boost::unordered_flat_map<const Entry*, LayerPtr> layers;
+  } near_;
+  // The blocks stored last, on any branch, so that a race reads nothing from the log.
+  std::map<const Entry*, LayerPtr> recent_;
+  std::deque<const Entry*> recent_order_;
+  size_t recent_weight_ = 0;
 };
 
 }  // namespace tessera::store

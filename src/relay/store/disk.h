@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <memory>
 #include <stdexcept>
+#include <stop_token>
 
 #include "base/bytes.h"
 
@@ -19,12 +20,25 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+inline void throw_if_stopped(const std::stop_token& stop) {
+  if (stop.stop_requested()) throw DiskError("the store is closing");
+}
+
+// A long file is synced this often while it is written, since a block's sync may have to wait for
+// whatever else is on its way to the device.
+inline constexpr uint64_t kBulkSyncBytes = 4 << 20;
+
 class Disk {
  public:
   virtual ~Disk() = default;
 
   // In alphabetical order.
   virtual std::vector<std::string> list() const = 0;
+  std::vector<std::string> list(std::string_view prefix) const {
+    std::vector<std::string> names = list();
+    std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+    return names;
+  }
   // Zero if there is no such file.
   virtual uint64_t size(const std::string& name) const = 0;
   // Shorter than asked where the file ends or cannot be read.

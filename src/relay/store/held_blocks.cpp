@@ -1,73 +1,144 @@
 #include "store/held_blocks.h"
 
+#include <unordered_map>
+
 namespace tessera::store {
 
 using ledger::Entry;
 using ledger::Hash;
 using ledger::HeaderTree;
 
-HeldBlocks::HeldBlocks(const BlockLog& log, const ledger::ChainParams& params,
-                       const ledger::Anchor& base)
-    : log_(log), tree_(params, base), base_(tree_.root()), best_(base_) {
-  log_.for_each_commit([&](const Commit& commit) { add(commit.header, commit.location); });
+HeldBlocks::HeldBlocks(BlockLog& log, const ledger::ChainParams& params, const OldHeaders& old,
+                       Workers& readers)
+    : log_(log), params_(params), tree_(params, old.start), base_(tree_.root()) {
+  tree_.reserve(old.headers.size() + log.estimate_commits());
+  for (size_t next = 1; const ledger::Header& header : old.headers) {
+    const Hash hash = next < old.headers.size() ? old.headers[next++].parent : header.hash();
+    base_ = tree_.add_checked(header, hash);
+  }
+  best_ = base_.load();
+
+  // A block that was lost and fetched again comes after its children.
+  std::unordered_multimap<Hash, Commit> orphans;
+  std::vector<Commit> ready;
+  log.read_commits(readers, [&](Commit& commit) {
+    tried_any_ = true;
+    for (ready.push_back(std::move(commit)); !ready.empty();) {
+      Commit next = std::move(ready.back());
+      ready.pop_back();
+      if (!insert(next)) {
+        orphans.emplace(next.header.parent, std::move(next));
+        continue;
+      }
+      const size_t before = ready.size();
+      while (auto child = orphans.extract(next.hash)) ready.push_back(std::move(child.mapped()));
+      std::ranges::sort(std::span(ready).subspan(before), std::greater(), &Commit::location);
+    }
+  });
 }
 
-std::optional<HeldBlocks::Place> HeldBlocks::place_of(const Hash& hash) const {
-  const std::lock_guard lock(mutex_);
-  const auto found = places_.find(hash);
-  return found == places_.end() ? std::nullopt : std::optional(found->second);
+const Entry* HeldBlocks::held(const Hash& hash) const {
+  const Entry* entry = tree_.find(hash);
+  return entry && places_.find(entry) ? entry : nullptr;
 }
 
 const Entry* HeldBlocks::find(const Hash& hash) const {
-  const std::optional<Place> place = place_of(hash);
-  return place ? place->entry : nullptr;
+  const std::lock_guard lock(mutex_);
+  return held(hash);
 }
 
 const Entry* HeldBlocks::find_or_base(const Hash& hash) const {
-  return hash == base_->hash ? base_ : find(hash);
-}
-
-ledger::BlockContext HeldBlocks::context_after(const Entry* parent) const {
-  return {parent->height + 1, tree_.median_time(parent)};
-}
-
-std::vector<HeldBlock> HeldBlocks::list() const {
-  std::vector<HeldBlock> blocks;
-  blocks.reserve(places_.size());
-  log_.for_each_commit([&](const Commit& commit) {
-    const std::optional<Place> place = place_of(commit.header.hash());
-    if (!place || place->first != commit.location) return;
-    blocks.push_back({commit.header, Bytes(commit.note.begin(), commit.note.end())});
-  });
-  return blocks;
+  const Entry* base = base_;
+  return hash == base->hash ? base : find(hash);
 }
 
 std::optional<uint32_t> HeldBlocks::oldest_segment() const {
+  const std::lock_guard lock(mutex_);
   std::optional<uint32_t> oldest;
-  for (const auto& [hash, place] : places_) {
+  places_.for_each([&](const Place& place) {
     oldest = std::min(oldest.value_or(UINT32_MAX), place.first.segment);
-  }
+  });
   return oldest;
 }
 
-ledger::BlockPtr HeldBlocks::read_block(const Entry* entry) const {
-  const std::optional<Place> place = place_of(entry->hash);
-  if (!place) return nullptr;
-  ledger::BlockPtr block = ledger::parse_block(log_.read_body(place->newest).value_or(Bytes{}), {},
-                                               ledger::kNoWitnessTime)
-                               .block;
-  if (block && block->hash() == entry->hash) return block;
-
-  // It may have been pruned or stored again meanwhile.
+std::optional<Bytes> HeldBlocks::note(const Hash& hash) const {
   const std::lock_guard lock(mutex_);
-  const auto now = places_.find(entry->hash);
-  if (now != places_.end() && now->second.newest == place->newest) damaged_.insert(entry->hash);
-  return nullptr;
+  const Entry* entry = held(hash);
+  return entry ? std::optional(places_.find(entry)->note) : std::nullopt;
+}
+
+const Entry* HeldBlocks::numbered(size_t number) const {
+  const std::lock_guard lock(mutex_);
+  return number < order_.size() && places_.find(order_[number]) ? order_[number] : nullptr;
+}
+
+size_t HeldBlocks::numbers_given() const {
+  const std::lock_guard lock(mutex_);
+  return order_.size();
+}
+
+Headers HeldBlocks::share_headers() {
+  const std::lock_guard lock(mutex_);
+  Headers headers{std::make_shared<const HeaderTree>(std::move(tree_))};
+  tree_ = HeaderTree(headers.tree);
+  std::vector<const Entry*>& validated = headers.validated;
+  validated.reserve(headers.tree->size());
+  for (const Entry* old = base_; old != nullptr; old = old->parent) validated.push_back(old);
+  std::ranges::reverse(validated);
+  std::ranges::copy_if(order_, std::back_inserter(validated),
+                       [&](const Entry* entry) { return places_.find(entry) != nullptr; });
+  return headers;
+}
+
+ledger::HeaderVerdict HeldBlocks::check(const ledger::Header& header) const {
+  const std::lock_guard lock(mutex_);
+  return tree_.check(header, WallTime::max());
+}
+
+ledger::BlockContext HeldBlocks::context_after(const Entry* parent) const {
+  const std::lock_guard lock(mutex_);
+  return {parent->height + 1, tree_.median_time(parent)};
+}
+
+ledger::Anchor HeldBlocks::anchor_at(const Entry* entry) const {
+  const std::lock_guard lock(mutex_);
+  return tree_.anchor_at(entry);
+}
+
+std::optional<Location> HeldBlocks::location_of(const Entry* entry) const {
+  const std::lock_guard lock(mutex_);
+  const Place* place = places_.find(entry);
+  return place ? std::optional(place->newest) : std::nullopt;
+}
+
+// It may have been pruned or stored again since it was read.
+void HeldBlocks::report_damage(const Entry* entry, Location location) const {
+  const std::lock_guard lock(mutex_);
+  const Place* place = places_.find(entry);
+  if (place && place->newest == location) damaged_.insert(entry->hash);
+}
+
+std::optional<Bytes> HeldBlocks::read_body(const Entry* entry) const {
+  const std::optional<Location> location = location_of(entry);
+  if (!location) return std::nullopt;
+  std::optional<Bytes> body = log_.read_body(*location);
+  if (body && Reader(*body).get<ledger::Header>() == entry->header) return body;
+  report_damage(entry, *location);
+  return std::nullopt;
+}
+
+ledger::BlockPtr HeldBlocks::read_block(const Entry* entry) const {
+  std::optional<Bytes> body = read_body(entry);
+  return body ? ledger::parse_block(std::move(*body), {}, ledger::kNoWitnessTime).block : nullptr;
 }
 
 std::optional<Bytes> HeldBlocks::read_undo(const Entry* entry) const {
-  const Place place = place_of(entry->hash).value();
-  return log_.read_undo(place.newest.undo != 0 ? place.newest : place.first);
+  std::unique_lock lock(mutex_);
+  const Place* place = places_.find(entry);
+  if (!place) return std::nullopt;
+  const Location location = place->newest.undo != 0 ? place->newest : place->first;
+  lock.unlock();
+  return log_.read_undo(location);
 }
 
 bool HeldBlocks::is_damaged(const Hash& hash) const {
@@ -80,46 +151,64 @@ std::vector<Hash> HeldBlocks::damaged() const {
   return {damaged_.begin(), damaged_.end()};
 }
 
-const Entry* HeldBlocks::add(const ledger::Header& header, Location location) {
-  tried_any_ = true;
-  if (!find_or_base(header.parent)) return nullptr;
-  tree_.add(header, WallTime::max());
-  const Entry* entry = tree_.find(header.hash());
-  if (!entry) return nullptr;
-  if (entry->work > best_->work) best_ = entry;
-  const std::lock_guard lock(mutex_);
-  places_.try_emplace(entry->hash, Place{entry, location, location}).first->second.newest =
-      location;
-  damaged_.erase(entry->hash);
+// Null, with the commit untouched, if its parent is not held.
+const Entry* HeldBlocks::insert(Commit& commit) {
+  const Hash& parent = commit.header.parent;
+  if (parent != best()->hash && parent != base()->hash && !held(parent)) return nullptr;
+  const Entry* entry = tree_.find(commit.hash);
+  if (!entry) entry = tree_.add_checked(commit.header, commit.hash);
+  if (Place* place = places_.find(entry)) {
+    place->newest = commit.location;
+    damaged_.erase(entry->hash);
+    return entry;
+  }
+  places_.add(entry, {commit.location, commit.location, std::move(commit.note)});
+  order_.push_back(entry);
+  if (entry->work > best()->work) best_ = entry;
   return entry;
 }
 
-void HeldBlocks::drop_if(const std::function<bool(const Entry*)>& unwanted) {
+const Entry* HeldBlocks::add(Commit commit) {
   const std::lock_guard lock(mutex_);
-  erase_if(places_, [&](const auto& item) { return unwanted(item.second.entry); });
-  std::erase_if(damaged_, [&](const Hash& hash) { return !places_.contains(hash); });
-  Place best{base_, {}, {}};
-  for (const auto& [hash, place] : places_) {
-    if (std::tie(place.entry->work, best.first) > std::tie(best.entry->work, place.first)) {
-      best = place;
+  return insert(commit);
+}
+
+// Goes up for as long as a height has blocks whose parent is gone.
+void HeldBlocks::drop_orphans_from(ledger::Height height) {
+  for (bool dropped = true; std::exchange(dropped, false); ++height) {
+    for (size_t number = 0; const Entry* entry = tree_.at_height(height, number); ++number) {
+      if (!places_.find(entry) || entry->parent == base_ || places_.find(entry->parent)) continue;
+      places_.erase(entry);
+      dropped = true;
     }
   }
-  best_ = best.entry;
+  std::erase_if(damaged_, [&](const Hash& hash) { return !held(hash); });
 }
 
 void HeldBlocks::drop_branch(const Entry* first) {
-  drop_if([&](const Entry* entry) { return HeaderTree::ancestor(entry, first->height) == first; });
+  const std::lock_guard lock(mutex_);
+  places_.erase(first);
+  drop_orphans_from(first->height + 1);
+  const auto dropped = std::ranges::remove_if(order_, [&](auto* e) { return !places_.find(e); });
+  order_.erase(dropped.begin(), dropped.end());
+  const auto best = std::ranges::max_element(order_, {}, &Entry::work);
+  best_ = best != order_.end() ? *best : base();
 }
 
 void HeldBlocks::move_base(const Entry* base) {
+  const std::lock_guard lock(mutex_);
   base_ = base;
-  drop_if([&](const Entry* e) { return HeaderTree::ancestor(e->parent, base->height) != base; });
+  places_.erase_below(base->height + 1);
+  drop_orphans_from(base->height + 1);
 }
 
 void HeldBlocks::restart(const ledger::Anchor& base) {
-  assert(empty());
-  tree_ = HeaderTree(tree_.params(), base);
+  const std::lock_guard lock(mutex_);
+  earlier_trees_.push_back(std::exchange(tree_, HeaderTree(params_, base)));
   base_ = best_ = tree_.root();
+  places_ = {};
+  order_.clear();
+  damaged_.clear();
 }
 
 }  // namespace tessera::store

@@ -1,4 +1,7 @@
 // Which blocks are held and where their bytes are: the log's content, arranged as a tree.
+//
+// A block costs about 220 bytes here, with the relay's note, beside its entry in the header tree.
+// Entries stay valid for as long as this does.
 #pragma once
 
 #include <mutex>
@@ -6,62 +9,81 @@
 
 #include "ledger/coin.h"
 #include "store/block_log.h"
+#include "store/entry_table.h"
+#include "store/old_headers.h"
 
 namespace tessera::store {
 
-// find, is_damaged, damaged and read_block are safe from any thread.
+// One thread may change it, while any thread calls the const members.
 class HeldBlocks {
  public:
   using Entry = ledger::Entry;
 
-  // Holds each commit whose parent is held, starting from `base`.
-  HeldBlocks(const BlockLog& log, const ledger::ChainParams& params, const ledger::Anchor& base);
+  // Holds each commit that descends from the base, which is the last of the old headers.
+  HeldBlocks(BlockLog& log, const ledger::ChainParams& params, const OldHeaders& old,
+             Workers& readers);
 
   // Null for the base, which has no bytes here. Blocks with damaged bytes are found.
   const Entry* find(const ledger::Hash& hash) const;
   const Entry* find_or_base(const ledger::Hash& hash) const;
   const Entry* base() const { return base_; }
   const Entry* best() const { return best_; }
-  bool empty() const { return places_.empty(); }
+  bool empty() const { return best_ == base_; }
   // Whether the log has blocks, but none builds on the base.
   bool is_detached() const { return empty() && tried_any_; }
-  const ledger::HeaderTree& tree() const { return tree_; }
-  ledger::BlockContext context_after(const Entry* parent) const;
-  std::vector<HeldBlock> list() const;
   std::optional<uint32_t> oldest_segment() const;
+  std::optional<Bytes> note(const ledger::Hash& hash) const;
 
-  // Null, and remembered as damaged, if the bytes are no longer the block's.
+  // Blocks are numbered from 0 in order of first acceptance. Null if that one is no longer held.
+  const Entry* numbered(size_t number) const;
+  size_t numbers_given() const;
+  // Everything that was validated, for a tree of the caller's to build on.
+  Headers share_headers();
+
+  const ledger::ChainParams& params() const { return params_; }
+  ledger::HeaderVerdict check(const ledger::Header& header) const;
+  ledger::BlockContext context_after(const Entry* parent) const;
+  ledger::Anchor anchor_at(const Entry* entry) const;
+
+  // These give nothing, and remember the block as damaged, if its bytes fail their checksum.
+  std::optional<Bytes> read_body(const Entry* entry) const;
   ledger::BlockPtr read_block(const Entry* entry) const;
   std::optional<Bytes> read_undo(const Entry* entry) const;
   bool is_damaged(const ledger::Hash& hash) const;
   std::vector<ledger::Hash> damaged() const;
 
-  // A new block, or a new copy of a held one. Null if its parent is not held.
-  const Entry* add(const ledger::Header& header, Location location);
-  // Forgets a block and its descendants.
+  // A new block whose parent is held, or a new copy of a held one.
+  const Entry* add(Commit commit);
+  // Forgets a block and its descendants. Takes time for every block held.
   void drop_branch(const Entry* first);
-  // Forgets all but the descendants of a held block, which becomes the base.
+  // Forgets all but the descendants of an ancestor of the best block, which becomes the base.
   void move_base(const Entry* base);
-  // Starts again elsewhere. Nothing may be held.
+  // Forgets everything, and starts again elsewhere.
   void restart(const ledger::Anchor& base);
 
  private:
   struct Place {
-    const Entry* entry;
-    Location first;  // Orders the blocks.
+    Location first;
     Location newest;
+    Bytes note;
   };
 
-  std::optional<Place> place_of(const ledger::Hash& hash) const;
-  void drop_if(const std::function<bool(const Entry*)>& unwanted);
+  const Entry* insert(Commit& commit);
+  const Entry* held(const ledger::Hash& hash) const;
+  void drop_orphans_from(ledger::Height height);
+  void report_damage(const Entry* entry, Location location) const;
+  std::optional<Location> location_of(const Entry* entry) const;
 
   const BlockLog& log_;
-  ledger::HeaderTree tree_;  // May also have headers that were dropped.
-  const Entry* base_;
-  const Entry* best_;
-  bool tried_any_ = false;
+  ledger::ChainParams params_;
   mutable std::mutex mutex_;
-  boost::unordered_flat_map<ledger::Hash, Place, std::hash<ledger::Hash>> places_;
+  ledger::HeaderTree tree_;  // May also have headers that were dropped.
+  std::vector<ledger::HeaderTree> earlier_trees_;
+  std::atomic<const Entry*> base_;
+  std::atomic<const Entry*> best_;
+  bool tried_any_ = false;
+  EntryTable<Place> places_;
+  boost::container::deque<const Entry*> order_;
   mutable std::set<ledger::Hash> damaged_;
 };
 

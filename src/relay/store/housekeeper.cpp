@@ -1,14 +1,16 @@
 #include "store/housekeeper.h"
 
+#include <unistd.h>
+
 #include "store/old_headers.h"
 
 namespace tessera::store {
 namespace {
 
-const std::string kNextBaseFile = "base-next";
+using ledger::Entry;
 
-// Counted for each block, so that the default interval is at most 4,096 of them, however small.
-constexpr uint64_t kReplayOverheadBytes = 16 << 10;
+// An image that failed has probably filled the disk, and would do so again.
+constexpr ledger::Height kRetryBlocks = 100;
 
 void try_to(const std::function<void()>& job) {
   try {
@@ -17,92 +19,137 @@ void try_to(const std::function<void()>& job) {
   }
 }
 
+bool descends(const Entry* entry, const Entry* from) {
+  return ledger::HeaderTree::ancestor(entry, from->height) == from;
+}
+
 }  // namespace
 
-Housekeeper::Housekeeper(const Records& records, BlockLog& log, HeldBlocks& held, CoinState& coins,
-                         const Options& options)
+bool Housekeeper::Lane::idle() {
+  if (job_.valid() && job_.wait_for(0s) != std::future_status::ready) return false;
+  wait();
+  return true;
+}
+
+void Housekeeper::Lane::wait() {
+  if (job_.valid()) job_.get();
+}
+
+void Housekeeper::Lane::run(std::function<void()> job) {
+  if (!threads_) return try_to(job);
+  job_ = std::async(std::launch::async, [job = std::move(job)] {
+    [[maybe_unused]] const int now_at = nice(kBackgroundNiceness);  // Of this thread alone.
+    try_to(job);
+  });
+}
+
+Housekeeper::Housekeeper(const Records& records, BlockLog& log, HeldBlocks& held, Images& images,
+                         CoinState& coins, const Options& options)
     : records_(records),
       log_(log),
       held_(held),
+      images_(images),
       coins_(coins),
       options_(options),
-      bytes_since_checkpoint_(coins.replayed().bytes +
-                              coins.replayed().blocks * kReplayOverheadBytes),
-      checkpoint_segment_(log.active_segment()) {
-  if (options.retain_blocks == 0) return;
-  if (const auto image = read_image(records, kNextBaseFile)) {
-    prune_at_ = image->anchor().height + options.retain_blocks;
-  }
-}
+      stored_base_(held.base()),
+      database_lane_(options.threads > 0),
+      image_lane_(options.threads > 0) {}
 
 void Housekeeper::wait() {
-  if (background_.valid()) background_.get();
+  database_lane_.wait();
+  image_lane_.wait();
 }
 
-void Housekeeper::in_background(std::function<void()> job) {
-  if (options_.threads == 0) return try_to(job);
-  background_ = std::async(std::launch::async, try_to, std::move(job));
-}
-
-void Housekeeper::return_to_tip() {
-  try_to([&] { coins_.move_if_near(held_.best()); });
-}
-
-void Housekeeper::after_block(size_t block_bytes) {
-  bytes_since_checkpoint_ += block_bytes + kReplayOverheadBytes;
-
-  if (background_.valid() && background_.wait_for(0s) != std::future_status::ready) return;
-  wait();
-  // Never more checkpoint than block is written.
-  const uint64_t checkpoint_every =
-      std::max<uint64_t>(options_.checkpoint_bytes, coins_.coins().size() * sizeof(ledger::Coin));
-  if (options_.retain_blocks != 0 && !prune_at_) {
-    write_next_base();
-  } else if (prune_at_ && held_.best()->height >= *prune_at_) {
-    try_to([&] { prune(); });
-  } else if (!options_.validator && bytes_since_checkpoint_ >= checkpoint_every) {
-    write_checkpoint();
-  }
-}
-
-void Housekeeper::write_checkpoint() {
-  bytes_since_checkpoint_ = 0;
-  const bool rotate =
-      std::exchange(checkpoint_segment_, log_.active_segment()) != log_.active_segment();
-  in_background([this, rotate] {
-    const std::optional<CoinImage> image = coins_.image();
-    if (rotate && records_.disk().size(kCheckpointFile) > 0) {
-      records_.disk().rename(kCheckpointFile, kOlderCheckpointFile);
+void Housekeeper::settle() {
+  database_lane_.run([this] {
+    try {
+      coins_.settle();
+    } catch (const CoinDamage&) {
+      coins_.rebuild(held_.best());
     }
-    if (image) records_.replace(kCheckpointFile, {{RecordKind::coins, image->bytes()}});
   });
 }
 
-void Housekeeper::write_next_base() {
-  prune_at_ = held_.best()->height + options_.retain_blocks;
-  std::optional<CoinImage> without_coins;
-  if (options_.validator) without_coins = CoinImage(held_.tree().anchor_at(held_.best()), {});
-  in_background([this, without_coins] {
-    const std::optional<CoinImage> image = without_coins ? without_coins : coins_.image();
-    if (image) records_.replace(kNextBaseFile, {{RecordKind::coins, image->bytes()}});
-  });
+void Housekeeper::after_block() {
+  if (database_lane_.idle() && coins_.has_batch()) settle();
+  if (image_lane_.idle()) try_to([&] { tend_images(); });
 }
 
-void Housekeeper::prune() {
-  prune_at_.reset();
-  const std::optional<CoinImage> image = read_image(records_, kNextBaseFile);
-  const ledger::Entry* base = image ? held_.find(image->anchor().header.hash()) : nullptr;
-  if (!base || ledger::HeaderTree::ancestor(held_.best(), base->height) != base) return;
-  if (held_.best()->height < base->height + options_.retain_blocks) {
-    prune_at_ = base->height + options_.retain_blocks;
-    return;
+void Housekeeper::read_images() {
+  next_base_ = nullptr;
+  checkpoint_at_ = held_.base()->height == 0 ? options_.checkpoint_blocks : 0;
+  for (const auto& [name, anchor] : images_.list()) {
+    const Entry* at = held_.find_or_base(anchor.header.hash());
+    if (!at || name == kSnapshotFile) continue;
+    if (name == kNextBaseFile) next_base_ = at;
+    checkpoint_at_ = std::max(checkpoint_at_, at->height + options_.checkpoint_blocks);
   }
-  save_old_headers(records_, held_.tree().anchor_at(held_.base()), base);
-  records_.disk().rename(kNextBaseFile, kBaseFile);
-  held_.move_base(base);
-  in_background([this, files = log_.release_before(held_.oldest_segment().value())] {
-    for (const std::string& file : files) records_.disk().remove(file);
+  // A snapshot has become the base.
+  if (!descends(held_.base(), stored_base_)) stored_base_ = held_.base();
+}
+
+void Housekeeper::write_image(const std::string& name) {
+  const Entry* at = held_.best();
+  if (at->height < next_try_) return;
+  next_try_ = at->height + kRetryBlocks;
+  image_lane_.run([this, name, at] {
+    review_images();
+    if (name == kCheckpointFile && records_.disk().size(name) > 0) {
+      images_.rename(name, kOlderCheckpointFile);
+    }
+    images_.write(name, held_.anchor_at(at), [&](const CoinState::Visit& visit) {
+      if (!options_.validator) coins_.for_each(at, visit);
+    });
+    next_try_ = 0;
   });
+}
+
+// The database must be past the new base, since it could not cross pruned blocks.
+bool Housekeeper::move_base() {
+  if (!options_.validator) {
+    if (!database_lane_.idle()) return false;
+    if (!descends(coins_.stored_at(), next_base_)) settle();
+    if (!database_lane_.idle() || !descends(coins_.stored_at(), next_base_)) return false;
+  }
+  held_.move_base(next_base_);
+  return true;
+}
+
+void Housekeeper::store_base() {
+  image_lane_.run([this, base = held_.base()] {
+    review_images();
+    if (base != stored_base_) save_old_headers(records_, held_.anchor_at(stored_base_), base);
+    images_.rename(kNextBaseFile, kBaseFile);
+    stored_base_ = base;
+    log_follows_base_ = false;
+  });
+}
+
+void Housekeeper::tend_images() {
+  if (!images_known_.exchange(true)) read_images();
+  const ledger::Height height = held_.best()->height;
+  if (options_.retain_blocks != 0) {
+    if (!next_base_ || !descends(held_.best(), next_base_)) {
+      write_image(kNextBaseFile);
+    } else if (next_base_ == held_.base() ||
+               (height >= next_base_->height + options_.retain_blocks && move_base())) {
+      store_base();
+    }
+  }
+  if (!image_lane_.idle()) return;
+  if (!log_follows_base_ && !held_.empty()) {
+    std::vector<std::string> files = log_.release_before(held_.oldest_segment().value());
+    log_follows_base_ = true;
+    for (const std::string& name : {kCheckpointFile, kOlderCheckpointFile}) {
+      const std::optional<ledger::Anchor> at = images_.anchor(name);
+      if (at && at->height < held_.base()->height) files.push_back(name);
+    }
+    image_lane_.run([this, files = std::move(files)] {
+      for (const std::string& file : files) records_.disk().remove(file);
+    });
+  } else if (!options_.validator && images_known_ && height >= checkpoint_at_) {
+    write_image(kCheckpointFile);
+  }
 }
 
 }  // namespace tessera::store

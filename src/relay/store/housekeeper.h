@@ -1,4 +1,5 @@
-// Keeps opening quick and the disk bounded: writes checkpoints of the coin set, and prunes.
+// Keeps memory, opening time and the disk bounded: moves the coin database after the tip, writes
+// images to build it from again, and prunes.
 //
 // To prune, it saves an image at the tip, waits until `retain_blocks` are on top of it, and makes
 // it the base. Blocks are removed only after that, so the base and the held blocks always suffice
@@ -13,30 +14,53 @@ namespace tessera::store {
 
 class Housekeeper {
  public:
-  Housekeeper(const Records& records, BlockLog& log, HeldBlocks& held, CoinState& coins,
-              const Options& options);
+  Housekeeper(const Records& records, BlockLog& log, HeldBlocks& held, Images& images,
+              CoinState& coins, const Options& options);
 
-  // After a side block, valid or not: the next block and the prechecks need the tip's coins.
-  void return_to_tip();
-  // Slow work goes to another thread, unless the options allow none.
-  void after_block(size_t block_bytes);
+  // Slow work goes to other threads, unless the options allow none.
+  void after_block();
   void wait();
+  // Any thread. An image was lost, or the base replaced.
+  void review_images() { images_known_ = false; }
 
  private:
-  void in_background(std::function<void()> job);
-  void write_checkpoint();
-  void write_next_base();
-  void prune();
+  // Runs one job at a time.
+  class Lane {
+   public:
+    explicit Lane(bool threads) : threads_(threads) {}
+    bool idle();
+    void run(std::function<void()> job);
+    void wait();
+
+   private:
+    bool threads_;
+    std::future<void> job_;
+  };
+
+  void settle();
+  void read_images();
+  void write_image(const std::string& name);
+  void tend_images();
+  bool move_base();
+  void store_base();
 
   const Records& records_;
   BlockLog& log_;
   HeldBlocks& held_;
+  Images& images_;
   CoinState& coins_;
   const Options& options_;
-  uint64_t bytes_since_checkpoint_;
-  uint32_t checkpoint_segment_;
-  std::optional<ledger::Height> prune_at_;
-  std::future<void> background_;
+
+  // While the image lane is busy, these are its job's.
+  std::atomic<bool> images_known_ = false;
+  const ledger::Entry* next_base_ = nullptr;
+  const ledger::Entry* stored_base_;  // Below the held blocks' base while a pruning is under way.
+  bool log_follows_base_ = true;
+  ledger::Height checkpoint_at_ = 0;
+  ledger::Height next_try_ = 0;
+
+  Lane database_lane_;
+  Lane image_lane_;
 };
 
 }  // namespace tessera::store

@@ -37,6 +37,7 @@ class MemoryDisk final : public Disk {
   uint64_t changes() const;
   uint64_t syncs() const;
 
+  using Disk::list;
   std::vector<std::string> list() const override;
   uint64_t size(const std::string& name) const override;
   Bytes read(const std::string& name, uint64_t offset, size_t size) const override;

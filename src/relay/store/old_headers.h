@@ -6,11 +6,21 @@
 
 #include "store/chain.h"
 #include "store/records.h"
+#include "store/workers.h"
 
 namespace tessera::store {
 
+struct OldHeaders {
+  ledger::Anchor start;
+  std::vector<ledger::Header> headers;  // From the start's child to the base itself.
+};
+
 void save_old_headers(const Records& records, const ledger::Anchor& old_base,
                       const ledger::Entry* new_base);
-OldHeaders read_old_headers(const Records& records, const ledger::Anchor& base);
+OldHeaders read_old_headers(const Records& records, const ledger::Anchor& base, Workers& readers);
+// Writes again whatever is damaged or missing of the headers up to `base`. Returns how many files.
+size_t mend_old_headers(const Records& records, const ledger::Entry* base,
+                        const std::function<ledger::Anchor(const ledger::Entry*)>& anchor_at,
+                        const Pace& pace);
 
 }  // namespace tessera::store

@@ -2,12 +2,16 @@
 
 #include <isa-l/crc64.h>
 
+#include <utility>
+
 #include "base/error.h"
 
 namespace tessera::store {
 namespace {
 
-uint64_t checksum_of(ByteView bytes) { return crc64_ecma_refl(0, bytes.data(), bytes.size()); }
+uint64_t checksum_of(ByteView bytes, uint64_t before = 0) {
+  return crc64_ecma_refl(before, bytes.data(), bytes.size());
+}
 
 }  // namespace
 
@@ -42,7 +46,7 @@ std::optional<Frame> Records::read_frame(const std::string& name, uint64_t offse
 std::optional<Bytes> Records::read(const std::string& name, uint64_t offset,
                                    RecordKind kind) const {
   const std::optional<Frame> frame = read_frame(name, offset);
-  if (!frame || frame->kind != kind) return std::nullopt;
+  if (!frame || frame->kind != kind || frame->size > kMostRecordBytes) return std::nullopt;
   Bytes payload = disk_->read(name, offset + sizeof(Frame), frame->size);
   if (payload.size() != frame->size || checksum_of(payload) != frame->payload_checksum) {
     return std::nullopt;
@@ -50,29 +54,84 @@ std::optional<Bytes> Records::read(const std::string& name, uint64_t offset,
   return payload;
 }
 
-uint64_t Records::write(const std::string& name, uint64_t offset, RecordView record) const {
-  Frame frame{.kind = record.kind,
-              .chain = chain_,
-              .size = record.payload.size(),
-              .payload_checksum = checksum_of(record.payload)};
+void Records::write_frame(const std::string& name, uint64_t offset, Frame frame) const {
+  frame.chain = chain_;
   frame.checksum = frame.own_checksum();
   disk_->write(name, offset, bytes_of(frame));
+}
+
+uint64_t Records::write(const std::string& name, uint64_t offset, RecordView record) const {
+  write_frame(name, offset,
+              {.kind = record.kind,
+               .size = record.payload.size(),
+               .payload_checksum = checksum_of(record.payload)});
   disk_->write(name, offset + sizeof(Frame), record.payload);
   return offset + sizeof(Frame) + record.payload.size();
 }
 
 void Records::replace(const std::string& name, std::initializer_list<RecordView> records) const {
-  const std::string draft = name + ".new";
+  Draft draft(*this, name);
+  uint64_t end = 0;
+  for (const RecordView& record : records) end = draft.write(end, record);
+  draft.keep_as(name);
+}
+
+Draft::Draft(const Records& records, const std::string& name)
+    : records_(records), name_(name + std::string(kSuffix)) {
+  records.disk().truncate(name_, 0);
+}
+
+// On a full disk it would take the room that blocks need.
+Draft::~Draft() {
   try {
-    disk_->truncate(draft, 0);
-    uint64_t end = 0;
-    for (const RecordView& record : records) end = write(draft, end, record);
-    disk_->sync(draft);
-    disk_->rename(draft, name);
-  } catch (const DiskError&) {
-    disk_->remove(draft);  // On a full disk it would take the room that blocks need.
-    throw;
+    if (!kept_) records_.disk().remove(name_);
+  } catch (...) {  // NOLINT(bugprone-empty-catch): the next draft of that name replaces it.
   }
+}
+
+uint64_t Draft::write(uint64_t offset, RecordView record) const {
+  return records_.write(name_, offset, record);
+}
+
+void Draft::keep_as(const std::string& name) {
+  records_.disk().sync(name_);
+  records_.disk().rename(name_, name);
+  kept_ = true;
+}
+
+void LongRecord::append(ByteView bytes) {
+  Disk& disk = draft_.records_.disk();
+  disk.write(draft_.name_, offset_ + sizeof(Frame) + frame_.size, bytes);
+  frame_.payload_checksum = checksum_of(bytes, frame_.payload_checksum);
+  const uint64_t before = std::exchange(frame_.size, frame_.size + bytes.size());
+  if (before / kBulkSyncBytes != frame_.size / kBulkSyncBytes) disk.sync(draft_.name_);
+}
+
+uint64_t LongRecord::finish() {
+  draft_.records_.write_frame(draft_.name_, offset_, frame_);
+  return offset_ + sizeof(Frame) + frame_.size;
+}
+
+LongRecordReader::LongRecordReader(const Records& records, std::string name, uint64_t offset,
+                                   RecordKind kind)
+    : disk_(records.disk()),
+      name_(std::move(name)),
+      payload_offset_(offset + sizeof(Frame)),
+      frame_(records.read_frame(name_, offset)) {
+  if (frame_ && frame_->kind != kind) frame_.reset();
+}
+
+Bytes LongRecordReader::read(size_t size) {
+  if (!frame_) return {};
+  Bytes bytes =
+      disk_.read(name_, payload_offset_ + done_, std::min<uint64_t>(size, frame_->size - done_));
+  done_ += bytes.size();
+  checksum_ = checksum_of(bytes, checksum_);
+  return bytes;
+}
+
+bool LongRecordReader::sound() const {
+  return frame_ && done_ == frame_->size && checksum_ == frame_->payload_checksum;
 }
 
 }  // namespace tessera::store

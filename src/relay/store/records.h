@@ -10,6 +10,9 @@ namespace tessera::store {
 
 inline constexpr uint16_t kFormatVersion = 1;
 
+// Of a record that is read whole. It has room for the headers of 13 million blocks.
+inline constexpr uint64_t kMostRecordBytes = 1 << 30;
+
 enum class RecordKind : uint16_t {
   mark,
   status,
@@ -19,7 +22,8 @@ enum class RecordKind : uint16_t {
   index,
   coins,
   snapshot,
-  headers
+  headers,
+  anchor
 };
 
 struct Frame {
@@ -57,11 +61,66 @@ class Records {
   // Replaces a whole file, atomically and durably.
   void replace(const std::string& name, std::initializer_list<RecordView> records) const;
 
+  void write_frame(const std::string& name, uint64_t offset, Frame frame) const;
+
   Disk& disk() const { return *disk_; }
 
  private:
   Disk* disk_;
   uint64_t chain_;
+};
+
+// A file that is to replace another, atomically and durably. It is removed unless it is kept.
+class Draft {
+ public:
+  static constexpr std::string_view kSuffix = ".new";
+
+  Draft(const Records& records, const std::string& name);
+  Draft(const Draft&) = delete;
+  ~Draft();
+
+  uint64_t write(uint64_t offset, RecordView record) const;
+  void keep_as(const std::string& name);
+
+ private:
+  friend class LongRecord;
+  const Records& records_;
+  std::string name_;
+  bool kept_ = false;
+};
+
+// A record that is too long for memory, and so is written in pieces.
+class LongRecord {
+ public:
+  LongRecord(const Draft& draft, uint64_t offset, RecordKind kind)
+      : draft_(draft), offset_(offset), frame_{.kind = kind} {}
+
+  void append(ByteView bytes);
+  // Returns the offset after the record.
+  uint64_t finish();
+
+ private:
+  const Draft& draft_;
+  uint64_t offset_;
+  Frame frame_;
+};
+
+class LongRecordReader {
+ public:
+  LongRecordReader(const Records& records, std::string name, uint64_t offset, RecordKind kind);
+
+  // The next bytes, not checked yet. Fewer than asked at the end.
+  Bytes read(size_t size);
+  // Whether all were read, and they were the record's.
+  bool sound() const;
+
+ private:
+  const Disk& disk_;
+  std::string name_;
+  uint64_t payload_offset_;
+  std::optional<Frame> frame_;
+  uint64_t done_ = 0;
+  uint64_t checksum_ = 0;
 };
 
 }  // namespace tessera::store

@@ -47,11 +47,15 @@ std::vector<size_t> SignatureChecker::unseen(const ledger::Block& block) const {
   return unseen;
 }
 
-Violation SignatureChecker::check(const ledger::Block& block, const ledger::CheckedBlock& checked,
-                                  std::span<const size_t> unseen) {
-  const Busy::Spell spell(checking_);
+std::optional<Violation> SignatureChecker::check(const ledger::Block& block,
+                                                 const ledger::CheckedBlock& checked,
+                                                 std::span<const size_t> unseen,
+                                                 const std::stop_token& interrupt) {
+  std::optional<Busy::Spell> spell;
+  if (!interrupt.stop_possible()) spell.emplace(checking_);
   std::atomic<Violation> fault = Violation::none;
   std::atomic<bool> stop = false;
+  const std::stop_callback on_interrupt(interrupt, [&] { stop = true; });
   workers_.for_each(unseen.size(), [&](size_t job) {
     const ledger::BlockTx& tx = block.transactions()[unseen[job]];
     const auto violation =
@@ -60,25 +64,19 @@ Violation SignatureChecker::check(const ledger::Block& block, const ledger::Chec
     fault = *violation;
     stop = true;
   });
+  if (fault == Violation::none && stop) return std::nullopt;
   return fault;
 }
 
-// Gives the result if it does not depend on signatures. A txid fixes its outputs, so these are
-// safe to remember whatever becomes of the transaction. For the same reason a wtxid fixes the
-// amounts and owners that are spent, and a verdict on its signatures holds on every branch.
+// Gives the result if it does not depend on signatures.
 std::optional<Precheck> SignatureChecker::gather_inputs(const ledger::Transaction& tx,
-                                                        const CoinState& coins,
+                                                        const ledger::TxFields& fields,
+                                                        const ledger::CoinSet& coins,
                                                         std::vector<Coin>& spent) {
-  const ledger::TxFields fields = ledger::fields_of(tx.bytes());
   if (fields.is_coinbase()) return Precheck::unknown_input;
-  std::vector<Coin> made;
-  ledger::append_coins(made, fields, tx.txid(), {});
-  for (const Coin& coin : made) loose_coins_.add(coin);
-
   for (const ledger::TxInput& input : fields.inputs) {
-    const Coin* loose = loose_coins_.find(input.spends);
-    const std::optional<Coin> coin = loose ? *loose : coins.find(input.spends);
-    if (!coin) return Precheck::unknown_input;
+    const auto coin = coins.find(input.spends);
+    if (coin == coins.end()) return Precheck::unknown_input;
     spent.push_back(*coin);
   }
   if (ledger::check_amounts(fields, spent) != Violation::none) return Precheck::invalid;
@@ -86,14 +84,37 @@ std::optional<Precheck> SignatureChecker::gather_inputs(const ledger::Transactio
   return std::nullopt;
 }
 
+// A txid fixes its outputs, so these are safe to remember whatever becomes of the transaction. For
+// the same reason a wtxid fixes the amounts and owners that are spent, and a verdict on its
+// signatures holds on every branch.
 std::vector<SignatureChecker::Job> SignatureChecker::prepare(
-    std::span<const ledger::TxPtr> transactions, const CoinState& coins) {
-  const std::lock_guard lock(loose_mutex_);
+    std::span<const ledger::TxPtr> transactions, CoinState& coins) {
+  std::vector<ledger::TxFields> fields;
+  std::vector<Coin> loose;
+  ledger::OutPointSet wanted;
+  std::unique_lock lock(loose_mutex_);
+  for (const ledger::TxPtr& tx : transactions) {
+    if (fields.emplace_back(ledger::fields_of(tx->bytes())).is_coinbase()) continue;
+    for (const ledger::TxInput& input : fields.back().inputs) {
+      if (const Coin* coin = loose_coins_.find(input.spends)) {
+        loose.push_back(*coin);
+      } else {
+        wanted.insert(input.spends);
+      }
+    }
+    std::vector<Coin> made;
+    ledger::append_coins(made, fields.back(), tx->txid(), {});
+    for (const Coin& coin : made) loose_coins_.add(coin);
+  }
+  lock.unlock();
+
+  ledger::CoinSet found = coins.warm(std::move(wanted));
+  found.insert(loose.begin(), loose.end());
   std::vector<Job> jobs(transactions.size());
   for (size_t index = 0; index < jobs.size(); ++index) {
     Job& job = jobs[index];
     job.tx = transactions[index].get();
-    job.result = gather_inputs(*job.tx, coins, job.spent);
+    job.result = gather_inputs(*job.tx, fields[index], found, job.spent);
   }
   return jobs;
 }
@@ -112,7 +133,7 @@ void SignatureChecker::work_in_a_pause(std::span<Job> jobs, const Busy& urgent) 
 }
 
 std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> transactions,
-                                                 const CoinState& coins, const Busy& urgent) {
+                                                 CoinState& coins, const Busy& urgent) {
   std::vector<Job> jobs = prepare(transactions, coins);
   std::vector<Precheck> results;
   for (const Job& job : jobs) {
@@ -122,8 +143,7 @@ std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> 
   return results;
 }
 
-void SignatureChecker::check_early(std::span<const ledger::TxPtr> transactions,
-                                   const CoinState& coins) {
+void SignatureChecker::check_early(std::span<const ledger::TxPtr> transactions, CoinState& coins) {
   std::vector<Job> jobs = prepare(transactions, coins);
   work_in_a_pause(jobs, checking_);
 }

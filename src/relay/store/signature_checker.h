@@ -31,14 +31,17 @@ class SignatureChecker {
 
   // The positions of the transactions whose signatures are not known to be right.
   std::vector<size_t> unseen(const ledger::Block& block) const;
-  // Checks those. Stops at the first fault that any thread finds.
-  ledger::Violation check(const ledger::Block& block, const ledger::CheckedBlock& checked,
-                          std::span<const size_t> unseen);
+  // Checks those, up to the first fault that any thread finds. Nothing if it was interrupted; what
+  // it had checked by then is remembered.
+  std::optional<ledger::Violation> check(const ledger::Block& block,
+                                         const ledger::CheckedBlock& checked,
+                                         std::span<const size_t> unseen,
+                                         const std::stop_token& interrupt);
   // Any thread. Starts no signature while `urgent` is set.
-  std::vector<Precheck> precheck(std::span<const ledger::TxPtr> transactions,
-                                 const CoinState& coins, const Busy& urgent);
+  std::vector<Precheck> precheck(std::span<const ledger::TxPtr> transactions, CoinState& coins,
+                                 const Busy& urgent);
   // Any thread. Waits for a check() that is under way, and leaves what remains to the next.
-  void check_early(std::span<const ledger::TxPtr> transactions, const CoinState& coins);
+  void check_early(std::span<const ledger::TxPtr> transactions, CoinState& coins);
 
  private:
   struct Job {
@@ -46,12 +49,14 @@ class SignatureChecker {
     std::vector<ledger::Coin> spent;
     std::optional<Precheck> result;
   };
-  std::vector<Job> prepare(std::span<const ledger::TxPtr> transactions, const CoinState& coins);
+  std::vector<Job> prepare(std::span<const ledger::TxPtr> transactions, CoinState& coins);
   void work_in_a_pause(std::span<Job> jobs, const Busy& urgent);
   std::optional<ledger::Violation> verify(Workers& workers, ByteView tx, const ledger::Hash& wtxid,
                                           std::span<const ledger::Coin> spent,
                                           const std::atomic<bool>& stop);
-  std::optional<Precheck> gather_inputs(const ledger::Transaction& tx, const CoinState& coins,
+  std::optional<Precheck> gather_inputs(const ledger::Transaction& tx,
+                                        const ledger::TxFields& fields,
+                                        const ledger::CoinSet& coins,
                                         std::vector<ledger::Coin>& spent);
 
   // The outputs of 14 blocks' worth of loose transactions, in at most 18 MB.

@@ -6,7 +6,6 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <future>
 #include <latch>
 
 namespace tessera::store {
@@ -63,10 +62,22 @@ void Workers::run(size_t count, size_t helpers, const std::function<void(size_t)
   loop->unfinished.wait();
 }
 
+void Workers::in_parallel(size_t count, const std::function<void(size_t)>& body) {
+  std::vector<std::exception_ptr> thrown(count);
+  run(count, std::max<size_t>(count, 1) - 1, [&](size_t index) {
+    try {
+      body(index);
+    } catch (...) {
+      thrown[index] = std::current_exception();
+    }
+  });
+  for (const std::exception_ptr& exception : thrown) {
+    if (exception) std::rethrow_exception(exception);
+  }
+}
+
 void Workers::both(const std::function<void()>& first, const std::function<void()>& second) {
-  std::array tasks{std::packaged_task<void()>(first), std::packaged_task<void()>(second)};
-  run(tasks.size(), 1, [&](size_t index) { tasks[index](); });
-  for (auto& task : tasks) task.get_future().get();
+  in_parallel(2, [&](size_t index) { index == 0 ? first() : second(); });
 }
 
 }  // namespace tessera::store

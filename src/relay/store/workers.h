@@ -22,7 +22,8 @@ class Workers {
   // Calls body(0) to body(count - 1), which must not throw. The caller always takes part, so loops
   // may nest or run side by side, and none waits for a thread to come free.
   void for_each(size_t count, const std::function<void(size_t)>& body);
-  // Runs both, side by side if a thread is free. Then throws what either threw.
+  // The same for steps that are each worth a thread, and that may throw: it throws one of those.
+  void in_parallel(size_t count, const std::function<void(size_t)>& body);
   void both(const std::function<void()>& first, const std::function<void()>& second);
 
  private:

@@ -99,15 +99,20 @@ TEST_F(Rules, CoinsAreSpentOnceAndOnlyAfterTheyAreMade) {
 
 TEST_F(Rules, TheUndoRecordRestoresTheCoinsExactly) {
   const BlockPtr block = block_of({payment_, child()});
-  CoinSet coins{coin_};
-  const CoinChange change = check_spending(*block, kContext, params_, coins).change;
-  change.apply(coins);
-  ASSERT_EQ(coins.size(), 1);
-  EXPECT_EQ(coins.begin()->value, 800);
-  CoinChange::restore(*block, kContext, change.undo_record()).value().revert(coins);
-  ASSERT_EQ(coins.size(), 1);
-  EXPECT_EQ(to_hex(bytes_of(*coins.begin())), to_hex(bytes_of(coin_)));
-  EXPECT_FALSE(CoinChange::restore(*block, kContext, {}));
+  const CoinChange change = check_spending(*block, kContext, params_, {coin_}).change;
+  ASSERT_EQ(change.spent.size(), 2);
+  EXPECT_EQ(to_hex(bytes_of(change.spent[0])), to_hex(bytes_of(coin_)));
+  EXPECT_EQ(change.created.back().value, 800);
+
+  const CoinChange restored = CoinChange::restore(*block, kContext, change.undo_record());
+  const auto hex = [](const Coin& coin) { return to_hex(bytes_of(coin)); };
+  EXPECT_TRUE(std::ranges::equal(restored.spent, change.spent, {}, hex, hex));
+  EXPECT_TRUE(std::ranges::equal(restored.created, change.created, {}, hex, hex));
+  EXPECT_EQ(CoinChange::restore(*block, kContext, {}).spent[0].at, coin_.at);
+}
+
+TEST_F(Rules, OnlyInputsFromEarlierBlocksAreLookedUp) {
+  EXPECT_EQ(earlier_inputs(*block_of({payment_, child()})), OutPointSet{coin_.at});
 }
 
 TEST(HeightScript, IsTheShortestPush) {

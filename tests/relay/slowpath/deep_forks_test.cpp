@@ -11,7 +11,7 @@ class DeepForksTest : public testing::Test {
  protected:
   static constexpr ledger::Height kHeight = 150;
 
-  DeepForksTest() : inventory(grown(rig), rig.params) {}
+  DeepForksTest() : inventory(grown(rig)) {}
   static const store::Chain& grown(store::Rig& rig) {
     while (rig.blocks.size() < kHeight) rig.blocks.push_back(rig.miner.mine().block);
     rig.accept_all();

@@ -58,6 +58,7 @@ Result fetch(size_t size, double loss, double mbit, uint64_t max_bytes = 1 << 30
   Link down(now, loss, mbit);
   wire::Channel server{.outbox = &down};
   Download download({.outbox = &up}, {{1}}, max_bytes, now);
+  Bytes taken;
   for (Instant due; download.state() == State::running; now += 1ms) {
     up.deliver<Ask>([&](const Ask& ask) {
       const ByteView rest = ByteView(snapshot).subspan(std::min(size, ask.train * kTrainBytes));
@@ -67,10 +68,10 @@ Result fetch(size_t size, double loss, double mbit, uint64_t max_bytes = 1 << 30
       download.receive(piece, now);
       due = now;
     });
+    append(taken, download.take());
     if (now >= due) due = download.advance(now);
   }
-  EXPECT_TRUE(download.state() != State::complete ||
-              std::ranges::equal(download.bytes(), snapshot));
+  EXPECT_TRUE(download.state() != State::complete || taken == snapshot);
   return {download.state(), to_seconds(now.time_since_epoch()),
           static_cast<double>(down.sent_bytes) / static_cast<double>(size)};
 }

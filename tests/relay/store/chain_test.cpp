@@ -4,8 +4,6 @@
 
 #include "base/error.h"
 #include "ledger/rules.h"
-#include "miner/assembly.h"
-#include "store/coin_image.h"
 #include "store/fixture.h"
 #include "store/signature_cache.h"
 
@@ -85,19 +83,9 @@ class NaiveLedger {
 std::set<ledger::OutPoint> coins_at(Chain& chain, const Hash& block) {
   const Snapshot snapshot = chain.write_snapshot(block);
   std::set<ledger::OutPoint> outpoints;
-  for (const auto& coin : CoinImage::from_bytes(chain.read_snapshot(0, snapshot.size))->coins()) {
-    outpoints.insert(coin.at);
-  }
+  const Bytes coins = chain.read_snapshot(sizeof(uint64_t) + sizeof(ledger::Anchor), snapshot.size);
+  for (Reader reader(coins); !reader.finished();) outpoints.insert(reader.get<ledger::Coin>().at);
   return outpoints;
-}
-
-// The donor's transactions on another parent, where their inputs may or may not exist.
-BlockPtr transplant(const ledger::Block& donor, const miner::Mined& empty) {
-  miner::BlockParts parts{.header = empty.header, .transactions = miner::loose_transactions(donor)};
-  parts.coinbase = {.inputs = {{ledger::kNoOutPoint}}, .outputs = {{0, {miner::kOpReturn}}}};
-  parts.coinbase.input_script = ledger::height_script(empty.height);
-  parts.coinbase.input_script.push_back(0);
-  return ledger::parse_block(miner::assemble(parts)).block;
 }
 
 TEST(Chain, AgreesWithANaiveModelOnRandomTrees) {
@@ -105,7 +93,9 @@ TEST(Chain, AgreesWithANaiveModelOnRandomTrees) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
-    Rig rig;
+    Options options = small_files();
+    if (seed % 3 == 0) options.batch_bytes = 200;  // Snapshots then take several passes.
+    Rig rig(options);
     NaiveLedger model;
     for (const BlockPtr& block : rig.blocks) model.add(*block);
     const auto any_block = [&] {
@@ -120,6 +110,7 @@ TEST(Chain, AgreesWithANaiveModelOnRandomTrees) {
       const Hash parent = random() % 2 ? donor->header().parent : any_block()->hash();
       if (parent == rig.blocks[0]->hash()) continue;
       const BlockPtr moved = transplant(*donor, rig.miner.mine({.parent = parent}));
+      if (random() % 2) rig.chain->precheck(miner::loose_transactions(*any_block()));
       const bool valid = model.add(*moved);
       ++transplants.at(valid);
       EXPECT_EQ(rig.chain->accept(moved).kind,

@@ -32,6 +32,8 @@ TEST_F(RealDisk, HoldsTheSameBytesAsTheDiskInMemory) {
   }
   ASSERT_EQ(disk->list(), rig.disk.list());
   for (const std::string& name : disk->list()) {
+    EXPECT_EQ(disk->size(name), rig.disk.size(name)) << name;
+    if (name.starts_with("coindb-")) continue;  // RocksDB gives each database a random name.
     EXPECT_EQ(disk->read(name, 0, 1 << 20), rig.disk.read(name, 0, 1 << 20)) << name;
   }
   std::ofstream(root_ / "new" / "data" / "blocks-notes.txt") << "an operator's own file";

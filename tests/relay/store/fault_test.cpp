@@ -35,8 +35,20 @@ struct History {
       ASSERT_THAT(chain.accept(blocks()[index], {}, bytes_of(index + 1)), IsAccepted());
       ++confirmed;
       if (!poison.contains(index)) continue;
-      ASSERT_THAT(chain.accept(poison.at(index), {}, bytes_of(SIZE_MAX)), IsInvalid("signature"));
+      ASSERT_THAT(accept_mending(chain, poison.at(index)), IsInvalid("signature"));
     }
+  }
+
+  // A side block may need a later block that is damaged. The relay fetches that and tries again.
+  Outcome accept_mending(Chain& chain, const BlockPtr& block) const {
+    Outcome outcome = chain.accept(block, {}, bytes_of(SIZE_MAX));
+    for (const Hash& damaged : chain.damaged()) {
+      if (outcome.reason.find(damaged.hex()) == std::string::npos) continue;
+      EXPECT_THAT(chain.accept(*std::ranges::find(blocks(), damaged, &ledger::Block::hash)),
+                  IsAccepted());
+      return accept_mending(chain, block);
+    }
+    return outcome;
   }
 
   // Afterwards everything must be held, with the right coins, also after another restart.
@@ -64,21 +76,6 @@ struct History {
   std::map<size_t, BlockPtr> poison;
 };
 
-void flip(Disk& disk, const std::string& name, uint64_t offset) {
-  disk.write(name, offset, Bytes{static_cast<uint8_t>(~disk.read(name, offset, 1).at(0))});
-  disk.sync(name);
-}
-
-// Damages a block's bytes wherever they are stored.
-void damage_block(Disk& disk, const ledger::Block& block) {
-  for (const std::string& name : disk.list()) {
-    const Bytes content = disk.read(name, 0, disk.size(name));
-    const auto found = std::ranges::search(content, block.bytes());
-    if (!found.empty()) return flip(disk, name, found.begin() - content.begin() + 100);
-  }
-  FAIL() << "the block is not on the disk";
-}
-
 TEST(Faults, ACrashAtAnyWriteLosesNothingConfirmedAndAddsNothingInvalid) {
   History history;
   const uint64_t changes = history.full_disk().changes();
@@ -90,11 +87,10 @@ TEST(Faults, ACrashAtAnyWriteLosesNothingConfirmedAndAddsNothingInvalid) {
     // The second cut strikes while the first is being recovered from.
     for (const uint64_t cut : {seed % changes, seed % 13}) {
       disk.cut_power_after(cut);
-      try {
+      survive_power_cut([&] {
         Chain chain = history.open(disk);
         history.play(chain, confirmed);
-      } catch (const PowerCut&) {  // NOLINT(bugprone-empty-catch)
-      }
+      });
       disk.crash(seed);
 
       const Chain chain = history.open(disk);
@@ -108,6 +104,29 @@ TEST(Faults, ACrashAtAnyWriteLosesNothingConfirmedAndAddsNothingInvalid) {
       confirmed = held.size();
     }
     history.expect_recovery(disk, confirmed);
+  }
+}
+
+TEST(Faults, NoCrashMakesOpeningBuildTheDatabaseAgain) {
+  Rig rig;
+  rig.grow(6);
+  const MemoryDisk start = rig.disk;
+  ASSERT_THAT(start.list("coindb-"), testing::Not(testing::IsEmpty()));
+  rig.reopen();
+  rig.grow(20);  // Enough for the tables to be merged.
+  for (uint64_t seed = 0, changes = rig.disk.changes() - start.changes(); seed < 2 * changes;
+       ++seed) {
+    rig.chain.reset();
+    rig.disk = start;
+    rig.disk.cut_power_after(seed % changes);
+    survive_power_cut([&] {
+      rig.reopen();
+      for (const BlockPtr& block : rig.blocks) rig.chain->accept(block);
+    });
+    rig.disk.crash(seed);
+    const std::vector<std::string> files = rig.disk.list("coindb-");
+    rig.reopen();
+    ASSERT_EQ(rig.disk.list("coindb-"), files) << seed;
   }
 }
 
@@ -195,12 +214,11 @@ TEST(Faults, NoCrashHidesDamageBeforeTheCallerHasRecordedIt) {
   for (uint64_t cut = 0; cut < 60; ++cut) {
     rig.disk = damaged;
     rig.disk.cut_power_after(cut);
-    try {
+    survive_power_cut([&] {
       rig.reopen();
       rig.accept_all();
       rig.chain->write_state(text("distrusted"));
-    } catch (const PowerCut&) {  // NOLINT(bugprone-empty-catch)
-    }
+    });
     rig.disk.crash(cut);
     const StoredState state = rig.reopen().read_state();
     EXPECT_EQ(rig.chain->opened() == Opened::damaged, state.bytes != text("distrusted")) << cut;
@@ -211,16 +229,17 @@ TEST(Faults, NoCrashHidesDamageBeforeTheCallerHasRecordedIt) {
 TEST(Faults, ABlockDamagedWhileRunningIsReportedAndTakenAgain) {
   Rig rig;
   rig.grow(20);
+  for (int empty = 0; empty < 10; ++empty) rig.chain->accept(rig.miner.mine().block);
   const BlockPtr victim = rig.blocks[4];
   damage_block(rig.disk, *victim);
   rig.reopen();
-  // Without checkpoints, the way back to the tip after a deep fork leads through the victim.
+  // Without images, the way to a new database leads through the victim.
   for (const char* name : {"coins", "coins-older"}) rig.disk.remove(name);
+  for (const std::string& name : rig.disk.list("coindb-")) rig.disk.remove(name);
   EXPECT_FALSE(rig.chain->load(victim->hash()));
   EXPECT_FALSE(rig.chain->holds(victim->hash()));
   EXPECT_THAT(rig.chain->damaged(), testing::ElementsAre(victim->hash()));
 
-  rig.grow(1, rig.blocks[2]->hash(), 1);
   const BlockPtr next = rig.miner.mine({.bytes = 1200}).block;
   EXPECT_THAT(rig.chain->accept(next).reason, HasSubstr(victim->hash().hex()));
   EXPECT_THAT(rig.chain->accept(victim), IsAccepted());

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "miner/assembly.h"
 #include "miner/miner.h"
 #include "store/chain.h"
 #include "store/memory_disk.h"
@@ -19,8 +20,10 @@ inline ledger::ChainParams quick_params() {
   return params;
 }
 
-// So that a dozen blocks cross several segments and checkpoints.
-inline Options small_files() { return {.segment_bytes = 6000, .checkpoint_bytes = 70'000}; }
+// So that a dozen blocks cross several segments, batches and checkpoints.
+inline Options small_files() {
+  return {.segment_bytes = 6000, .batch_bytes = 70'000, .checkpoint_blocks = 6};
+}
 
 inline Bytes text(std::string_view words) { return {words.begin(), words.end()}; }
 
@@ -45,6 +48,37 @@ MATCHER_P(IsInvalid, words, "") {
   *result_listener << arg.reason;
   return arg.kind == Outcome::Kind::invalid && !arg.block &&
          arg.reason.find(words) != std::string::npos;
+}
+
+inline void flip(Disk& disk, const std::string& name, uint64_t offset) {
+  disk.write(name, offset, Bytes{static_cast<uint8_t>(~disk.read(name, offset, 1).at(0))});
+  disk.sync(name);
+}
+
+// Damages a block's bytes wherever they are stored.
+inline void damage_block(Disk& disk, const ledger::Block& block) {
+  for (const std::string& name : disk.list()) {
+    const Bytes content = disk.read(name, 0, disk.size(name));
+    const auto found = std::ranges::search(content, block.bytes());
+    if (!found.empty()) return flip(disk, name, found.begin() - content.begin() + 100);
+  }
+  FAIL() << "the block is not on the disk";
+}
+
+// The donor's transactions on another parent, where their inputs may or may not exist.
+inline BlockPtr transplant(const ledger::Block& donor, const miner::Mined& empty) {
+  miner::BlockParts parts{.header = empty.header, .transactions = miner::loose_transactions(donor)};
+  parts.coinbase = {.inputs = {{ledger::kNoOutPoint}}, .outputs = {{0, {miner::kOpReturn}}}};
+  parts.coinbase.input_script = ledger::height_script(empty.height);
+  parts.coinbase.input_script.push_back(0);
+  return ledger::parse_block(miner::assemble(parts)).block;
+}
+
+inline void survive_power_cut(const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const PowerCut&) {  // NOLINT(bugprone-empty-catch)
+  }
 }
 
 struct Rig {

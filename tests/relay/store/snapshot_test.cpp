@@ -11,6 +11,13 @@ Bytes read_in_chunks(const Chain& chain) {
   return bytes;
 }
 
+bool start_from(Chain& chain, ByteView bytes, const Hash& digest) {
+  for (size_t at = 0; at < bytes.size(); at += 100) {
+    chain.receive_snapshot(at, bytes.subspan(at, std::min<size_t>(100, bytes.size() - at)));
+  }
+  return chain.start_from_snapshot(digest);
+}
+
 Options retaining(ledger::Height blocks) {
   Options options = small_files();
   options.retain_blocks = blocks;
@@ -19,11 +26,14 @@ Options retaining(ledger::Height blocks) {
 
 // Every header of the rig's one branch, from the pruned ones and the held ones.
 void expect_all_headers(const Rig& rig) {
-  const OldHeaders old = rig.chain->old_headers();
-  EXPECT_EQ(old.start, ledger::Anchor::genesis(rig.params));
-  std::vector<Hash> hashes(old.headers.size());
-  std::ranges::transform(old.headers, hashes.begin(), &ledger::Header::hash);
-  std::ranges::copy(held_by(*rig.chain), std::back_inserter(hashes));
+  const Headers headers = rig.chain->headers();
+  EXPECT_EQ(headers.tree->anchor_at(headers.validated.front()),
+            ledger::Anchor::genesis(rig.params));
+  std::vector<Hash> hashes;
+  for (const ledger::Entry* entry : std::span(headers.validated).subspan(1)) {
+    EXPECT_EQ(entry->header.hash(), entry->hash);
+    hashes.push_back(entry->hash);
+  }
   EXPECT_EQ(hashes, hashes_of(rig.blocks));
 }
 
@@ -38,16 +48,16 @@ TEST(Snapshot, StartsAnotherChainThatThenValidatesAlone) {
   Bytes bytes = read_in_chunks(*rig.chain);
   EXPECT_EQ(bytes.size(), snapshot.size);
   EXPECT_EQ(snapshot.anchor.header.hash(), at);
-  EXPECT_THROW(rig.chain->start_from_snapshot(bytes, snapshot.digest), InputError);
+  EXPECT_FALSE(start_from(*rig.chain, bytes, snapshot.digest));  // It would lose work.
 
   rig.chain.reset();
   rig.disk = MemoryDisk{};
   rig.blocks.erase(rig.blocks.begin(), std::next(rig.blocks.begin(), static_cast<int>(older)));
   bytes.back() ^= 1;
-  EXPECT_FALSE(rig.reopen().start_from_snapshot(bytes, snapshot.digest));
+  EXPECT_FALSE(start_from(rig.reopen(), bytes, snapshot.digest));
   EXPECT_EQ(rig.disk.used(), 0);
   bytes.back() ^= 1;
-  ASSERT_TRUE(rig.chain->start_from_snapshot(bytes, snapshot.digest));
+  ASSERT_TRUE(start_from(*rig.chain, bytes, snapshot.digest));
   rig.accept_all();
 
   EXPECT_EQ(rig.reopen().base(), snapshot.anchor);
@@ -59,8 +69,41 @@ TEST(Snapshot, StartsAnotherChainThatThenValidatesAlone) {
   EXPECT_EQ(rig.chain->write_snapshot(at).digest, snapshot.digest);
 }
 
+TEST(Snapshot, ReplacesAChainThatIsBehindWhateverTheCrash) {
+  Rig rig;
+  rig.grow(8);
+  rig.chain->write_state(text("floor"));
+  const MemoryDisk behind = rig.disk;
+  const std::vector<Hash> held_before = held_by(*rig.chain);
+  const Snapshot snapshot = rig.chain->write_snapshot(rig.grow(10));
+  const Bytes bytes = read_in_chunks(*rig.chain);
+  const BlockPtr next = rig.miner.mine({.bytes = Rig::kBlockBytes}).block;
+
+  bool uncut = false;
+  for (uint64_t cut = 0; !uncut; ++cut) {
+    SCOPED_TRACE(cut);
+    rig.chain.reset();
+    rig.disk = behind;
+    rig.reopen();
+    rig.disk.cut_power_after(cut);
+    survive_power_cut([&] { uncut = start_from(*rig.chain, bytes, snapshot.digest); });
+    rig.disk.crash(cut);
+    ASSERT_EQ(rig.reopen().opened(), Opened::intact);
+    EXPECT_EQ(rig.chain->read_state().bytes, text("floor"));
+    if (rig.chain->base() != snapshot.anchor) {
+      ASSERT_EQ(held_by(*rig.chain), held_before);
+      ASSERT_TRUE(start_from(*rig.chain, bytes, snapshot.digest));
+    }
+    ASSERT_THAT(rig.chain->accept(next), IsAccepted());
+    EXPECT_THAT(held_by(rig.reopen()), testing::ElementsAre(next->hash()));
+    EXPECT_THAT(rig.disk.list(), testing::IsSupersetOf(behind.list("blocks-")));
+  }
+}
+
 TEST(Retention, BoundsTheDiskAndKeepsTheRecentBlocks) {
-  Rig rig(retaining(10));
+  Options options = retaining(10);
+  options.checkpoint_blocks = Options{}.checkpoint_blocks;
+  Rig rig(options);
   uint64_t most_used = 0;
   for (int step = 1; step <= 200; ++step) {
     rig.grow(1);
@@ -79,9 +122,12 @@ TEST(Retention, BoundsTheDiskAndKeepsTheRecentBlocks) {
 
 TEST(Retention, SurvivesACrashAtAnyWrite) {
   Rig rig(retaining(3));
+  rig.reopen();
   const MemoryDisk start = rig.disk;
+  rig.reopen();
+  const uint64_t opened = rig.disk.changes();
   rig.grow(16);
-  const uint64_t changes = rig.disk.changes() - start.changes();
+  const uint64_t changes = rig.disk.changes() - opened;
   const Hash tip = rig.blocks.back()->hash();
   const Hash digest = rig.chain->write_snapshot(tip).digest;
   for (uint64_t cut = 0; cut < changes; ++cut) {
@@ -102,6 +148,18 @@ TEST(Retention, SurvivesACrashAtAnyWrite) {
     expect_all_headers(rig);
     ASSERT_EQ(rig.chain->write_snapshot(tip).digest, digest);
   }
+}
+
+TEST(Retention, WithNoSoundImageAndNoDatabaseTheChainStartsAgain) {
+  Rig rig(retaining(5));
+  rig.grow(30);
+  rig.chain.reset();
+  for (const char* gone : {"base-next", "coins", "coins-older", "coindb-CURRENT"})
+    rig.disk.remove(gone);
+  flip(rig.disk, "base", 300);
+  EXPECT_EQ(rig.reopen().opened(), Opened::damaged);
+  EXPECT_EQ(rig.chain->base().height, 0);
+  rig.accept_all();
 }
 
 TEST(Retention, ALostBaseIsDamageAndTheChainCanBeFetchedAgain) {

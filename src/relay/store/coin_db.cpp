@@ -1,0 +1,239 @@
+#include "store/coin_db.h"
+
+#include <rocksdb/convenience.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/table.h>
+
+#include "store/disk_file_system.h"
+
+namespace tessera::store {
+namespace {
+
+using ledger::Coin;
+using ledger::OutPoint;
+using rocksdb::Slice;
+
+const std::string kPrefix = "coindb-";
+const std::string kDirectory = "/coindb";
+const std::string kNewTable = "incoming";
+// It sorts before every coin.
+const Slice kBlockKey = "";
+constexpr size_t kMostUnmergedTables = 4;
+constexpr size_t kReadAheadBytes = 2 << 20;
+
+// A key is the outpoint with its index big-endian, so that both sort alike.
+OutPoint swap_index(OutPoint at) {
+  at.index = __builtin_bswap32(at.index);
+  return at;
+}
+
+Slice slice_of(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+Coin coin_of(const OutPoint& at, const Slice& value) {
+  std::array<uint8_t, sizeof(Coin)> bytes{};
+  if (value.size() != sizeof(Coin) - sizeof(OutPoint)) throw CoinDamage("a coin has a wrong size");
+  copy_bytes(bytes_of_text(value.ToStringView()), copy_bytes(bytes_of(at), bytes));
+  return std::bit_cast<Coin>(bytes);
+}
+
+struct NoLog final : rocksdb::Logger {
+  NoLog() : Logger(rocksdb::InfoLogLevel::HEADER_LEVEL) {}
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+rocksdb::Options options_for(rocksdb::Env* env) {
+  rocksdb::Options options;
+  options.env = env;
+  options.db_host_id = "";
+  options.info_log = std::make_shared<NoLog>();
+  options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
+  options.max_bgerror_resume_count = 0;
+  options.max_file_opening_threads = 1;
+  options.max_manifest_file_size = 4 << 20;
+  options.compression = rocksdb::kNoCompression;  // Keys and owners are hashes.
+  options.disable_auto_compactions = true;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.compaction_readahead_size = kReadAheadBytes;
+  // Nearly every coin that is looked for exists, so the last level needs no filter.
+  options.optimize_filters_for_hits = true;
+  rocksdb::BlockBasedTableOptions tables;
+  tables.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  tables.no_block_cache = true;  // A coin is read once, and its neighbours are strangers.
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(tables));
+  return options;
+}
+
+}  // namespace
+
+struct CoinDb::Instance {
+  Instance(Disk& disk, bool for_writing)
+      : files(std::make_shared<DiskFileSystem>(disk, kPrefix)),
+        env(rocksdb::NewCompositeEnv(files)),
+        options(options_for(env.get())),
+        writable(for_writing) {
+    rocksdb::DB* opened = nullptr;
+    options.create_if_missing = writable;
+    const rocksdb::Status status = writable
+                                       ? rocksdb::DB::Open(options, kDirectory, &opened)
+                                       : rocksdb::DB::OpenForReadOnly(options, kDirectory, &opened);
+    db.reset(opened);
+    check(status);
+  }
+  // A merge that is under way ends at once, and the next opening removes what it leaves.
+  ~Instance() { files->freeze(); }
+
+  void check(const rocksdb::Status& status) const {
+    if (status.ok()) return;
+    files->rethrow();
+    if (status.IsIOError()) throw DiskError(status.ToString());
+    throw CoinDamage("the coin database is damaged: " + status.ToString());
+  }
+
+  std::shared_ptr<DiskFileSystem> files;
+  std::unique_ptr<rocksdb::Env> env;
+  rocksdb::Options options;
+  bool writable;
+  bool compacting = false;
+  std::unique_ptr<rocksdb::DB> db;
+};
+
+CoinDb::Version::Version(std::shared_ptr<Instance> instance)
+    : instance_(std::move(instance)),
+      snapshot_(instance_->writable ? instance_->db->GetSnapshot() : nullptr) {}
+
+CoinDb::Version::~Version() {
+  if (snapshot_) instance_->db->ReleaseSnapshot(snapshot_);
+}
+
+std::optional<ledger::Hash> CoinDb::Version::block() const {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot_;
+  std::string value;
+  const rocksdb::Status status = instance_->db->Get(options, kBlockKey, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  instance_->check(status);
+  return Reader(bytes_of_text(value)).get<ledger::Hash>();
+}
+
+std::vector<Coin> CoinDb::Version::find(std::span<const OutPoint> outpoints) const {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot_;
+  std::vector<Coin> coins;
+  std::string value;
+  for (const OutPoint& at : outpoints) {
+    const rocksdb::Status status =
+        instance_->db->Get(options, slice_of(bytes_of(swap_index(at))), &value);
+    if (status.IsNotFound()) continue;
+    instance_->check(status);
+    coins.push_back(coin_of(at, value));
+  }
+  return coins;
+}
+
+void CoinDb::Version::for_each(const OutPoint& from,
+                               const std::function<bool(const Coin&)>& visit) const {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot_;
+  options.readahead_size = kReadAheadBytes / 8;
+  const std::unique_ptr<rocksdb::Iterator> cursor(instance_->db->NewIterator(options));
+  for (cursor->Seek(slice_of(bytes_of(swap_index(from)))); cursor->Valid(); cursor->Next()) {
+    const auto key = Reader(bytes_of_text(cursor->key().ToStringView())).get<OutPoint>();
+    if (!visit(coin_of(swap_index(key), cursor->value()))) return;
+  }
+  instance_->check(cursor->status());
+}
+
+CoinDb::VersionPtr CoinDb::open() {
+  if (disk_.size(kPrefix + "CURRENT") == 0) return nullptr;
+  instance_ = std::make_shared<Instance>(disk_, false);
+  VersionPtr version = std::make_shared<Version>(instance_);
+  block_ = version->block();
+  return version;
+}
+
+void CoinDb::prepare_to_write() {
+  if (!instance_) clear();
+  if (instance_ && instance_->writable) return;
+  // Each opening starts a write-ahead log, which stays empty and so is never given up.
+  for (const std::string& name : disk_.list(kPrefix)) {
+    if (name.ends_with(".log")) disk_.remove(name);
+  }
+  auto opened = std::make_shared<Instance>(disk_, true);
+  if (Version(opened).block() != block_) throw CoinDamage("a write that failed has taken effect");
+  retired_.push_back(std::exchange(instance_, std::move(opened)));
+}
+
+// A retired instance knows nothing of merges, and needs its tables for as long as it lives.
+void CoinDb::compact() {
+  std::erase_if(retired_, [](const auto& instance) { return instance.expired(); });
+  if (!retired_.empty() || instance_->compacting) return;
+  rocksdb::DB& db = *instance_->db;
+  if (threads_) {
+    instance_->env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW, rocksdb::CpuPriority::kLow);
+    // It reports that it could not record its options.
+    db.EnableAutoCompaction({db.DefaultColumnFamily()}).PermitUncheckedError();
+    instance_->compacting = true;
+    return;
+  }
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  db.GetLiveFilesMetaData(&tables);
+  if (tables.size() < kMostUnmergedTables) return;
+  std::vector<std::string> names(tables.size());
+  std::ranges::transform(tables, names.begin(), &rocksdb::LiveFileMetaData::name);
+  rocksdb::CompactionOptions uncompressed;
+  uncompressed.compression = rocksdb::kNoCompression;
+  instance_->check(db.CompactFiles(uncompressed, names, db.NumberLevels() - 1));
+}
+
+void CoinDb::ingest(std::span<const Change> changes,
+                    const std::optional<ledger::Hash>& block) const {
+  const Instance& instance = *instance_;
+  rocksdb::SstFileWriter table({}, instance.options);
+  instance.check(table.Open(kNewTable));
+  if (block) instance.check(table.Put(kBlockKey, slice_of(bytes_of(*block))));
+  for (const auto& [coin, exists] : changes) {
+    const OutPoint key = swap_index(coin->at);
+    const Slice value = slice_of(bytes_of(*coin).subspan(sizeof(OutPoint)));
+    instance.check(exists ? table.Put(slice_of(bytes_of(key)), value)
+                          : table.Delete(slice_of(bytes_of(key))));
+  }
+  instance.check(table.Finish());
+  rocksdb::IngestExternalFileOptions how;
+  how.move_files = true;
+  how.write_global_seqno = false;
+  instance.check(instance.db->IngestExternalFile({kNewTable}, how));
+  instance.files->rethrow();
+}
+
+// After a failure the database is opened anew. DB::Resume() leaves RocksDB 7.8 unable to ingest.
+CoinDb::VersionPtr CoinDb::write(std::span<const Change> changes,
+                                 const std::optional<ledger::Hash>& block) {
+  prepare_to_write();
+  try {
+    compact();
+    ingest(changes, block);
+  } catch (const DiskError&) {
+    instance_->files->freeze();
+    rocksdb::CancelAllBackgroundWork(instance_->db.get(), true);
+    instance_->writable = false;
+    disk_.remove(kPrefix + kNewTable);
+    throw;
+  }
+  block_ = block;
+  return std::make_shared<Version>(instance_);
+}
+
+void CoinDb::clear() {
+  instance_.reset();
+  block_.reset();
+  const std::vector<std::string> names = disk_.list(kPrefix);
+  if (!names.empty()) disk_.remove(kPrefix + "CURRENT");  // Without it the rest is never read.
+  for (const std::string& name : names) disk_.remove(name);
+}
+
+}  // namespace tessera::store

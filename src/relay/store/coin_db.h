@@ -1,0 +1,79 @@
+// The coin set after one block, on disk, in RocksDB.
+//
+// Each write is one sorted table that also names the block, and RocksDB takes it whole or not at
+// all. So there is no write-ahead log to replay, and a power cut leaves the coins of some block.
+// Opening writes nothing, and so works on a full disk. Memory is about half a byte a coin.
+#pragma once
+
+#include <functional>
+
+#include "ledger/coin.h"
+#include "store/disk.h"
+
+namespace rocksdb {
+class DB;
+class Snapshot;
+}  // namespace rocksdb
+
+namespace tessera::store {
+
+// The coins cannot be had from the database. It must be built again.
+class CoinDamage : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
+// One thread at a time may call it. Everything here may throw DiskError or CoinDamage.
+class CoinDb {
+  struct Instance;
+
+ public:
+  // What the database held at one moment. Safe to use from several threads.
+  class Version {
+   public:
+    explicit Version(std::shared_ptr<Instance> instance);
+    Version(const Version&) = delete;
+    ~Version();
+
+    // Nothing while an import is unfinished.
+    std::optional<ledger::Hash> block() const;
+    std::vector<ledger::Coin> find(std::span<const ledger::OutPoint> outpoints) const;
+    // In order, for as long as `visit` returns true.
+    void for_each(const ledger::OutPoint& from,
+                  const std::function<bool(const ledger::Coin&)>& visit) const;
+
+   private:
+    std::shared_ptr<Instance> instance_;
+    const rocksdb::Snapshot* snapshot_ = nullptr;
+  };
+  using VersionPtr = std::shared_ptr<const Version>;
+
+  struct Change {
+    const ledger::Coin* coin = nullptr;
+    bool exists = false;
+  };
+
+  // Without `threads`, tables are merged inside write(), and the same calls give the same writes.
+  CoinDb(Disk& disk, bool threads) : disk_(disk), threads_(threads) {}
+
+  // Null if there is no database.
+  VersionPtr open();
+  // `changes` are in order of their outpoints, one for each. Without `block` they are a part of an
+  // import into an empty database, and there must be some.
+  VersionPtr write(std::span<const Change> changes, const std::optional<ledger::Hash>& block);
+  // No Version may be in use.
+  void clear();
+
+ private:
+  void prepare_to_write();
+  void compact();
+  void ingest(std::span<const Change> changes, const std::optional<ledger::Hash>& block) const;
+
+  Disk& disk_;
+  bool threads_;
+  std::shared_ptr<Instance> instance_;
+  std::vector<std::weak_ptr<Instance>> retired_;
+  std::optional<ledger::Hash> block_;
+};
+
+}  // namespace tessera::store

@@ -1,0 +1,35 @@
+// What one block does to the coin set, as a table to look coins up in. It never changes.
+#pragma once
+
+#include "ledger/coin.h"
+
+namespace tessera::store {
+
+class CoinLayer {
+ public:
+  // Without `reversible`, the spent coins have only their outpoints.
+  CoinLayer(const ledger::CoinChange& change, ledger::Height height, bool reversible = true)
+      : height_(height), reversible_(reversible) {
+    coins_.reserve(change.created.size() + change.spent.size());
+    coins_.insert(change.created.begin(), change.created.end());
+    for (const ledger::Coin& coin : change.spent) {
+      if (coins_.erase(coin) == 0) coins_.insert(coin);
+    }
+  }
+
+  // The coins that it spends and those that it creates, without any that it does both to.
+  const ledger::CoinSet& coins() const { return coins_; }
+  bool creates(const ledger::Coin& coin) const { return coin.height == height_; }
+  bool reversible() const { return reversible_; }
+  // Its memory, and as much again as it takes to read a block however small.
+  size_t weight() const { return coins_.bucket_count() * sizeof(ledger::Coin) + (16 << 10); }
+
+ private:
+  ledger::CoinSet coins_;
+  ledger::Height height_;
+  bool reversible_;
+};
+
+using LayerPtr = std::shared_ptr<const CoinLayer>;
+
+}  // namespace tessera::store

@@ -1,0 +1,183 @@
+#include "store/disk_file_system.h"
+
+#include <algorithm>
+
+namespace tessera::store {
+namespace {
+
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+using rocksdb::Slice;
+using Debug = rocksdb::IODebugContext;
+
+class RandomFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  RandomFile(DiskFileSystem& files, std::string name) : files_(files), name_(std::move(name)) {}
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& /*options*/, Slice* result,
+                char* scratch, Debug* /*debug*/) const override {
+    return files_.read([&](const Disk& disk) {
+      const Bytes bytes = disk.read(name_, offset, size);
+      copy_bytes(bytes, {reinterpret_cast<uint8_t*>(scratch), size});
+      *result = Slice(scratch, bytes.size());
+    });
+  }
+
+ private:
+  DiskFileSystem& files_;
+  std::string name_;
+};
+
+class SequentialFile final : public rocksdb::FSSequentialFile {
+ public:
+  SequentialFile(DiskFileSystem& files, std::string name) : file_(files, std::move(name)) {}
+
+  IOStatus Read(size_t size, const IOOptions& options, Slice* result, char* scratch,
+                Debug* debug) override {
+    IOStatus status = file_.Read(offset_, size, options, result, scratch, debug);
+    if (status.ok()) offset_ += result->size();
+    return status;
+  }
+  IOStatus Skip(uint64_t size) override {
+    offset_ += size;
+    return IOStatus::OK();
+  }
+
+ private:
+  RandomFile file_;
+  uint64_t offset_ = 0;
+};
+
+class WritableFile final : public rocksdb::FSWritableFile {
+ public:
+  WritableFile(DiskFileSystem& files, std::string name) : files_(files), name_(std::move(name)) {}
+
+  using FSWritableFile::Append;
+  IOStatus Append(const Slice& data, const IOOptions& /*options*/, Debug* /*debug*/) override {
+    return files_.change([&](Disk& disk) {
+      disk.write(name_, size_, bytes_of_text(data.ToStringView()));
+      size_ += data.size();
+      if (size_ / kBulkSyncBytes != (size_ - data.size()) / kBulkSyncBytes) disk.sync(name_);
+    });
+  }
+  IOStatus Sync(const IOOptions& /*options*/, Debug* /*debug*/) override {
+    return files_.change([&](Disk& disk) { disk.sync(name_); });
+  }
+  IOStatus Flush(const IOOptions& /*options*/, Debug* /*debug*/) override { return IOStatus::OK(); }
+  IOStatus Close(const IOOptions& /*options*/, Debug* /*debug*/) override { return IOStatus::OK(); }
+
+ private:
+  DiskFileSystem& files_;
+  std::string name_;
+  uint64_t size_ = 0;
+};
+
+// A Disk keeps its own directory durable.
+class Directory final : public rocksdb::FSDirectory {
+  IOStatus Fsync(const IOOptions& /*options*/, Debug* /*debug*/) override { return IOStatus::OK(); }
+};
+
+}  // namespace
+
+DiskFileSystem::DiskFileSystem(Disk& disk, std::string prefix)
+    : FileSystemWrapper(FileSystem::Default()), disk_(disk), prefix_(std::move(prefix)) {}
+
+std::string DiskFileSystem::name_of(const Path& path) const {
+  return prefix_ + path.substr(path.rfind('/') + 1);
+}
+
+IOStatus DiskFileSystem::change(const std::function<void(Disk&)>& action) {
+  if (frozen_) return IOStatus::IOError();
+  return read([&](const Disk&) { action(disk_); });
+}
+
+IOStatus DiskFileSystem::read(const std::function<void(const Disk&)>& action) {
+  try {
+    action(disk_);
+    return IOStatus::OK();
+  } catch (const DiskError& error) {
+    IOStatus status = IOStatus::IOError(error.what());
+    status.SetRetryable(true);
+    return status;
+  } catch (...) {
+    const std::lock_guard lock(mutex_);
+    escaped_ = std::current_exception();
+    freeze();
+    return IOStatus::IOError();
+  }
+}
+
+void DiskFileSystem::rethrow() const {
+  const std::lock_guard lock(mutex_);
+  if (escaped_) std::rethrow_exception(escaped_);
+}
+
+IOStatus DiskFileSystem::NewSequentialFile(const Path& path, const FileOptions& /*options*/,
+                                           std::unique_ptr<rocksdb::FSSequentialFile>* file,
+                                           Debug* /*debug*/) {
+  *file = std::make_unique<SequentialFile>(*this, name_of(path));
+  return IOStatus::OK();
+}
+
+IOStatus DiskFileSystem::NewRandomAccessFile(const Path& path, const FileOptions& /*options*/,
+                                             std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                             Debug* /*debug*/) {
+  *file = std::make_unique<RandomFile>(*this, name_of(path));
+  return IOStatus::OK();
+}
+
+IOStatus DiskFileSystem::NewWritableFile(const Path& path, const FileOptions& options,
+                                         std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                         Debug* debug) {
+  // RocksDB carries on without a record of its options, which nothing would read.
+  if (name_of(path).starts_with(prefix_ + "OPTIONS")) return IOStatus::NotSupported();
+  const IOStatus status = change([&](Disk& disk) { disk.truncate(name_of(path), 0); });
+  return status.ok() ? ReopenWritableFile(path, options, file, debug) : status;
+}
+
+// RocksDB reopens a file only to sync it.
+IOStatus DiskFileSystem::ReopenWritableFile(const Path& path, const FileOptions& /*options*/,
+                                            std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                            Debug* /*debug*/) {
+  *file = std::make_unique<WritableFile>(*this, name_of(path));
+  return IOStatus::OK();
+}
+
+IOStatus DiskFileSystem::NewDirectory(const Path& /*path*/, const IOOptions& /*options*/,
+                                      std::unique_ptr<rocksdb::FSDirectory>* directory,
+                                      Debug* /*debug*/) {
+  *directory = std::make_unique<Directory>();
+  return IOStatus::OK();
+}
+
+IOStatus DiskFileSystem::FileExists(const Path& path, const IOOptions& options, Debug* debug) {
+  uint64_t size = 0;
+  const IOStatus status = GetFileSize(path, options, &size, debug);
+  return status.ok() && size == 0 ? IOStatus::NotFound() : status;
+}
+
+IOStatus DiskFileSystem::GetChildren(const Path& /*path*/, const IOOptions& /*options*/,
+                                     std::vector<std::string>* names, Debug* /*debug*/) {
+  return read([&](const Disk& disk) {
+    names->clear();
+    for (const std::string& name : disk.list(prefix_))
+      names->push_back(name.substr(prefix_.size()));
+  });
+}
+
+IOStatus DiskFileSystem::GetFileSize(const Path& path, const IOOptions& /*options*/, uint64_t* size,
+                                     Debug* /*debug*/) {
+  return read([&](const Disk& disk) { *size = disk.size(name_of(path)); });
+}
+
+IOStatus DiskFileSystem::DeleteFile(const Path& path, const IOOptions& /*options*/,
+                                    Debug* /*debug*/) {
+  return change([&](Disk& disk) { disk.remove(name_of(path)); });
+}
+
+IOStatus DiskFileSystem::RenameFile(const Path& from, const Path& to, const IOOptions& /*options*/,
+                                    Debug* /*debug*/) {
+  return change([&](Disk& disk) { disk.rename(name_of(from), name_of(to)); });
+}
+
+}  // namespace tessera::store

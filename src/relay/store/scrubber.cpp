@@ -1,0 +1,92 @@
+#include "store/scrubber.h"
+
+namespace tessera::store {
+namespace {
+
+using ledger::Entry;
+
+const std::string kPlaceFile = "scrub";
+constexpr uint64_t kBytesBetweenPlaces = 1 << 30;
+// Reading a block costs the disk about this much, however small it is.
+constexpr uint64_t kLeastBlockBytes = 4 << 10;
+constexpr size_t kCoinsAtOnce = 1 << 14;
+// Making a snapshot reads all blocks above it, perhaps several times.
+constexpr ledger::Height kDeepestSnapshot = 10'000;
+
+}  // namespace
+
+ScrubProgress Scrubber::progress() const {
+  return {passes_, blocks_checked_, blocks_in_pass_, bytes_read_, faults_found_};
+}
+
+void Scrubber::check_blocks(const Pace& pace) {
+  const HeldBlocks& held = setup_.held;
+  const Records& records = setup_.records;
+  const auto resume_at =
+      Reader(records.read(kPlaceFile, 0, RecordKind::mark).value_or(Bytes{})).get<ledger::Height>();
+  blocks_checked_ = 0;
+  blocks_in_pass_ = held.numbers_given();
+  uint64_t unsaved = 0;
+  for (bool resumed = false; blocks_checked_ < blocks_in_pass_; ++blocks_checked_) {
+    const Entry* block = held.numbered(blocks_checked_);
+    resumed |= block && block->height >= resume_at;
+    if (!block || !resumed || held.is_damaged(block->hash)) continue;
+    const std::optional<Bytes> body = held.read_body(block);
+    if (held.is_damaged(block->hash)) ++faults_found_;
+    const uint64_t bytes = std::max<uint64_t>(body ? body->size() : 0, kLeastBlockBytes);
+    pace(bytes);
+    unsaved += bytes;
+    if (unsaved < kBytesBetweenPlaces) continue;
+    unsaved = 0;
+    records.replace(kPlaceFile, {{RecordKind::mark, bytes_of(block->height)}});
+  }
+}
+
+void Scrubber::check_database(const Pace& pace) {
+  try {
+    for (std::optional from = ledger::OutPoint{};
+         (from = setup_.coins->check(*from, kCoinsAtOnce));) {
+      pace(kCoinsAtOnce * sizeof(ledger::Coin));
+    }
+  } catch (const CoinDamage&) {
+    ++faults_found_;
+    setup_.coins->rebuild(setup_.held.best());
+  }
+}
+
+void Scrubber::check_images(const Pace& pace) {
+  const HeldBlocks& held = setup_.held;
+  const auto base = [&] { return held.anchor_at(held.base()); };
+  for (const std::string& name :
+       {kBaseFile, kNextBaseFile, kCheckpointFile, kOlderCheckpointFile}) {
+    if (!setup_.images.discard_if_damaged(name, base, pace)) continue;
+    ++faults_found_;
+    setup_.housekeeper.review_images();
+  }
+  const std::optional<Snapshot> snapshot = setup_.images.snapshot();
+  if (!setup_.images.discard_if_damaged(kSnapshotFile, base, pace)) return;
+  ++faults_found_;
+  const Entry* at = snapshot ? held.find_or_base(snapshot->anchor.header.hash()) : nullptr;
+  if (at && at->height + kDeepestSnapshot >= held.best()->height) setup_.write_snapshot(at->hash);
+}
+
+void Scrubber::run(const Pace& pace) {
+  const Pace counted = [&](uint64_t bytes) {
+    bytes_read_ += bytes;
+    pace(bytes);
+  };
+  const HeldBlocks& held = setup_.held;
+  check_blocks(counted);
+  faults_found_ += setup_.log.mend_indexes(counted);
+  if (const std::optional<ledger::Anchor> base = setup_.images.anchor(kBaseFile)) {
+    faults_found_ += mend_old_headers(
+        setup_.records, ledger::HeaderTree::ancestor(held.base(), base->height),
+        [&](const Entry* entry) { return held.anchor_at(entry); }, counted);
+  }
+  if (setup_.coins) check_database(counted);
+  check_images(counted);
+  if (setup_.records.disk().size(kPlaceFile) > 0) setup_.records.disk().remove(kPlaceFile);
+  ++passes_;
+}
+
+}  // namespace tessera::store

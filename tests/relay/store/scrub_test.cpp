@@ -1,0 +1,97 @@
+#include "store/fixture.h"
+
+namespace tessera::store {
+namespace {
+
+void scrub(Chain& chain) {
+  chain.scrub([](uint64_t) {});
+}
+
+// As the relay does.
+void fetch_damaged(Rig& rig) {
+  for (const Hash& hash : rig.chain->damaged()) {
+    ASSERT_THAT(rig.chain->accept(*std::ranges::find(rig.blocks, hash, &ledger::Block::hash)),
+                IsAccepted());
+  }
+}
+
+Options pruning() {
+  Options options = small_files();
+  options.retain_blocks = 12;
+  return options;
+}
+
+TEST(Scrub, ReadsEverythingAndChangesNothingThatIsSound) {
+  Rig rig(pruning());
+  rig.chain->write_snapshot(rig.grow(45));
+  const uint64_t changes = rig.disk.changes();
+  uint64_t paced = 0;
+  rig.chain->scrub([&](uint64_t bytes) { paced += bytes; });
+  const ScrubProgress progress = rig.chain->scrub_progress();
+  EXPECT_EQ(progress.passes, 1);
+  EXPECT_EQ(progress.blocks_checked, rig.blocks.size());
+  EXPECT_EQ(progress.blocks_in_pass, rig.blocks.size());
+  EXPECT_EQ(progress.faults_found, 0);
+  EXPECT_EQ(progress.bytes_read, paced);
+  EXPECT_GT(paced, rig.chain->held().size() * Rig::kBlockBytes);
+  EXPECT_EQ(rig.disk.changes(), changes);
+}
+
+TEST(Scrub, FindsADamagedBlockWhichIsThenMendedForGood) {
+  for (const Options& options : {small_files(), Options{}}) {  // In an old log, and in the newest.
+    Rig rig(options);
+    rig.grow(20);
+    damage_block(rig.disk, *rig.blocks[4]);
+    scrub(*rig.chain);
+    EXPECT_THAT(rig.chain->damaged(), testing::ElementsAre(rig.blocks[4]->hash()));
+    fetch_damaged(rig);
+    scrub(*rig.chain);
+    EXPECT_EQ(rig.chain->scrub_progress().faults_found, 1);
+    EXPECT_EQ(held_by(rig.reopen()), hashes_of(rig.blocks));
+    EXPECT_TRUE(rig.chain->load(rig.blocks[4]->hash()));
+  }
+}
+
+TEST(Scrub, ALostLogCostsOnlyItsOwnBlocks) {
+  Rig rig;
+  rig.grow(30);
+  rig.disk.remove("blocks-00000002.log");
+  scrub(*rig.chain);
+  EXPECT_THAT(rig.chain->damaged().size(), testing::AllOf(testing::Gt(0), testing::Lt(6)));
+  fetch_damaged(rig);
+  EXPECT_EQ(held_by(rig.reopen()), hashes_of(rig.blocks));
+}
+
+TEST(Scrub, MendsEveryOtherKindOfFile) {
+  std::set<std::string> kinds;
+  for (size_t file = 0;; ++file) {
+    Rig rig(pruning());
+    const Snapshot snapshot = rig.chain->write_snapshot(rig.grow(45));
+    if (file == rig.disk.list().size()) break;
+    const std::string name = rig.disk.list()[file];
+    const bool table = name.ends_with(".sst");
+    if (name.ends_with(".log") || (name.starts_with("coindb-") && !table)) continue;
+    SCOPED_TRACE(name);
+    kinds.insert(table ? "table" : name.substr(0, name.find("-0")));
+    flip(rig.disk, name, table ? 50 : rig.disk.size(name) / 2);
+
+    for (int pass = 0; pass < 2; ++pass) {
+      scrub(*rig.chain);
+      EXPECT_EQ(rig.chain->scrub_progress().faults_found, 1);
+    }
+    EXPECT_EQ(ledger::sha256(rig.chain->read_snapshot(0, snapshot.size)), snapshot.digest);
+    const Hash tip = rig.grow(1);
+    const Hash digest = rig.chain->write_snapshot(tip).digest;
+    // What is left must be enough to build the database from.
+    rig.chain.reset();
+    for (const char* gone : {"snapshot", "coindb-CURRENT"}) rig.disk.remove(gone);
+    EXPECT_EQ(rig.reopen().opened(), Opened::intact);
+    EXPECT_EQ(rig.chain->headers().validated.size(), rig.blocks.size() + 1);
+    EXPECT_EQ(rig.chain->write_snapshot(tip).digest, digest);
+  }
+  EXPECT_THAT(kinds, testing::IsSupersetOf(
+                         {"base", "base-next", "blocks", "coins", "headers", "snapshot", "table"}));
+}
+
+}  // namespace
+}  // namespace tessera::store

@@ -1,0 +1,123 @@
+// What a block costs the disk, and what it costs the tip.
+#include "store/fixture.h"
+
+namespace tessera::store {
+namespace {
+
+using testing::Each;
+
+// Tells of each read.
+struct WatchedDisk : Disk {
+  explicit WatchedDisk(Disk& watched) : disk(watched) {}
+  std::vector<std::string> list() const override { return disk.list(); }
+  uint64_t size(const std::string& name) const override { return disk.size(name); }
+  Bytes read(const std::string& name, uint64_t offset, size_t size) const override {
+    if (on_read) on_read(name);
+    return disk.read(name, offset, size);
+  }
+  void write(const std::string& name, uint64_t offset, ByteView bytes) override {
+    disk.write(name, offset, bytes);
+  }
+  void truncate(const std::string& name, uint64_t size) override { disk.truncate(name, size); }
+  void sync(const std::string& name) override { disk.sync(name); }
+  void rename(const std::string& from, const std::string& to) override { disk.rename(from, to); }
+  void remove(const std::string& name) override { disk.remove(name); }
+
+  Disk& disk;
+  std::function<void(const std::string&)> on_read;
+};
+
+// A chain of 60 blocks, all of whose coins are in the database, just after a restart.
+class Views : public testing::Test {
+ protected:
+  Views() {
+    fork = rig.grow(10);
+    rig.grow(40);
+    while (rig.blocks.size() < 60) rig.blocks.push_back(rig.miner.mine().block);
+    rig.accept_all();
+    rig.chain.reset();
+    chain.emplace(disk, rig.params, Options{.batch_bytes = 1 << 20});
+    disk.on_read = [this](const std::string& name) {
+      ++(name.ends_with(".log") ? log_reads : other_reads);
+    };
+  }
+  BlockPtr mine(miner::BlockSpec spec = {.bytes = Rig::kBlockBytes}) {
+    return rig.miner.mine(spec).block;
+  }
+
+  Rig rig;
+  Hash fork;
+  WatchedDisk disk{rig.disk};
+  std::optional<Chain> chain;
+  int log_reads = 0;
+  int other_reads = 0;
+};
+
+TEST_F(Views, ABlockThatWasSentAheadReadsNothing) {
+  ASSERT_THAT(chain->accept(mine({})), IsAccepted());
+  const BlockPtr block = mine();
+  other_reads = 0;
+  ASSERT_THAT(chain->precheck(miner::loose_transactions(*block)), Each(Precheck::valid));
+  EXPECT_GT(other_reads, 0);
+  other_reads = 0;
+  EXPECT_THAT(chain->accept(block), IsAccepted());
+  EXPECT_EQ(log_reads + other_reads, 0);
+}
+
+TEST_F(Views, AnEmptySideBlockReadsNoBlockAndNoSideBlockMakesTheTipReadOne) {
+  EXPECT_THAT(chain->accept(mine({.parent = fork})), IsAccepted());
+  EXPECT_EQ(log_reads, 0);
+  for (const miner::Flaw flaw : {miner::Flaw::none, miner::Flaw::missing_input}) {
+    const Outcome side = chain->accept(mine({.parent = fork, .bytes = 2000, .flaw = flaw}));
+    EXPECT_EQ(side.kind,
+              flaw == miner::Flaw::none ? Outcome::Kind::accepted : Outcome::Kind::invalid);
+    EXPECT_GT(std::exchange(log_reads, 0), 40);
+    EXPECT_THAT(chain->accept(mine()), IsAccepted());
+    EXPECT_EQ(log_reads, 0);
+  }
+}
+
+TEST_F(Views, ASideBlockGivesWayAfterOneBlocksReadingAndStillGetsThrough) {
+  constexpr int kReadsOfABlock = 4;  // The frames and payloads of its body and its undo record.
+  const BlockPtr side = mine({.parent = fork, .bytes = 2000});
+  const uint64_t changes = rig.disk.changes();
+  int attempts = 0;
+  for (Outcome outcome; !outcome.block; ++attempts) {
+    ASSERT_LT(attempts, 60);
+    ASSERT_EQ(rig.disk.changes(), changes);
+    std::stop_source interrupt;
+    log_reads = 0;
+    disk.on_read = [&](const std::string& name) {
+      if (name.ends_with(".log") && ++log_reads == 1) interrupt.request_stop();
+    };
+    outcome = chain->accept(side, {}, {}, interrupt.get_token());
+    ASSERT_TRUE(outcome.block || outcome.interrupted) << outcome.reason;
+    ASSERT_LE(log_reads, kReadsOfABlock);
+  }
+  EXPECT_GT(attempts, 30);
+}
+
+TEST_F(Views, AnInterruptedCheckOfSignaturesPassesNothing) {
+  const BlockPtr bad = mine({.bytes = 2000, .flaw = miner::Flaw::bad_signature});
+  ASSERT_THAT(chain->accept(bad), IsInvalid("signature"));  // Its coins are found by now.
+  std::stop_source interrupt;
+  interrupt.request_stop();
+  EXPECT_TRUE(chain->accept(bad, {}, {}, interrupt.get_token()).interrupted);
+  EXPECT_FALSE(chain->holds(bad->hash()));
+}
+
+TEST(CoinCache, ForgetsACoinWhoseSpendingHasReachedTheDatabase) {
+  Rig rig;
+  rig.grow(12);
+  const BlockPtr spender = rig.miner.mine({.bytes = 1200}).block;
+  ASSERT_THAT(rig.chain->precheck(miner::loose_transactions(*spender)), Each(Precheck::valid));
+  ASSERT_THAT(rig.chain->accept(spender), IsAccepted());
+  for (int later = 0; later < 12; ++later) {
+    const miner::Mined empty = rig.miner.mine();
+    ASSERT_THAT(rig.chain->accept(transplant(*spender, empty)), IsInvalid("already spent"));
+    ASSERT_THAT(rig.chain->accept(empty.block), IsAccepted());
+  }
+}
+
+}  // namespace
+}  // namespace tessera::store
