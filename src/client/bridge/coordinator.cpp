@@ -82,7 +82,8 @@ class Coordinator::Node : public RelayPort {
 
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
     if (coordinator_.is_pool_ && (announced || coordinator_.send_all_transactions_))
-      ahead_.push_back(transaction);
+      ahead_[announced ? client::Audience::everyone : client::Audience::relays].push_back(
+          transaction);
     received_.push_back(std::move(transaction));
     if (received_.size() > 1) return;
     batch_timer_.expires_after(kBatchTime);
@@ -99,16 +100,18 @@ class Coordinator::Node : public RelayPort {
  private:
   void hand_over_transactions() {
     coordinator_.transactions_ += received_.size();
-    coordinator_.sent_ahead_ += ahead_.size();
     coordinator_.runner_.add_transactions(std::exchange(received_, {}), id_);
-    if (!ahead_.empty()) coordinator_.runner_.send_ahead(std::exchange(ahead_, {}));
+    for (auto& [audience, transactions] : std::exchange(ahead_, {})) {
+      coordinator_.sent_ahead_ += transactions.size();
+      coordinator_.runner_.send_ahead(std::move(transactions), audience);
+    }
   }
 
   Coordinator& coordinator_;
   const uint64_t id_;
   asio::steady_timer batch_timer_;
   std::vector<ledger::TxPtr> received_;
-  std::vector<ledger::TxPtr> ahead_;
+  std::map<client::Audience, std::vector<ledger::TxPtr>> ahead_;
 };
 
 Coordinator::Coordinator(asio::io_context& io, runner::Options client, const Options& options)

@@ -82,7 +82,7 @@ void Peer::on_verack() {
   node_.send("sendcmpct", encode(CompactMode{}));
   // A node that does not offer this hangs up on those who ask.
   if (options_.ask_mempool && (version_->services & Version::kAnswersMempool) != 0) {
-    node_.send("mempool", {});
+    transactions_.ask_for_mempool();
   }
   sender_.announce_tip(std::nullopt);
 }

@@ -2,6 +2,11 @@
 
 namespace tessera::bridge {
 
+void TransactionCollector::ask_for_mempool() {
+  node_.send("mempool", {});
+  asked_for_mempool_ = true;
+}
+
 void TransactionCollector::on_announced(const ledger::Hash& txid) {
   if (waiting_.size() < kMostWaiting) waiting_.push_back(txid);
 }
@@ -16,7 +21,7 @@ bool TransactionCollector::take_answer(const ledger::Hash& txid, Instant now) {
 void TransactionCollector::on_transaction(Bytes bytes, Instant now) {
   ledger::TxPtr transaction = ledger::parse_transaction(std::move(bytes));
   if (!transaction) throw Hangup("it sent a malformed transaction");
-  const bool announced = take_answer(transaction->txid(), now);
+  const bool announced = take_answer(transaction->txid(), now) && !asked_for_mempool_;
   relays_.add_transaction(std::move(transaction), announced);
 }
 

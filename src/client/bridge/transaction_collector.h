@@ -21,6 +21,9 @@ class TransactionCollector {
 
   TransactionCollector(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
 
+  // A node lists its mempool, secrets included, just as it announces, and at no set time. So from
+  // now on nothing counts as announced.
+  void ask_for_mempool();
   void on_announced(const ledger::Hash& txid);
   void on_missing(const ledger::Hash& txid, Instant now) { take_answer(txid, now); }
   // Throws Hangup.
@@ -37,6 +40,7 @@ class TransactionCollector {
   std::unordered_set<ledger::Hash> asked_;
   std::unordered_set<ledger::Hash> overdue_;
   Instant progressed_{};
+  bool asked_for_mempool_ = false;
 };
 
 }  // namespace tessera::bridge

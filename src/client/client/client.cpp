@@ -98,6 +98,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void adopt_own_block(const Entry& entry, Instant now);
 
   Options options_;
+  MeteredOutbox outbox_;
   Context context_;
   ledger::HeaderTree tree_;
   std::deque<Contact> contacts_;
@@ -126,14 +127,15 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
 Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
                    Listener& listener, Instant now)
     : options_(std::move(options)),
-      context_(make_context(options_, outbox, assembler, listener)),
+      outbox_(outbox),
+      context_(make_context(options_, outbox_, assembler, listener)),
       tree_(starting_tree(options_)),
       progress_(tree_, options_, listener),
       freshness_(tree_, options_.roster->relays.size(), now),
       fetcher_(assembler, *this, options_.pool_key.has_value()),
       tracker_(tree_, fetcher_, *this, false),
       subscriptions_(context_),
-      uploads_(uplink_),
+      uploads_(uplink_, outbox_),
       catch_up_offers_(context_, tree_, uploads_),
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
                    anchoring_, uploads_, submitter_, contacts_due_},
@@ -327,17 +329,20 @@ Instant Client::Impl::advance_contacts(Instant now) {
 // Blocks go first. Probes and transactions have the uplink in between.
 Instant Client::Impl::advance_uplink(Instant now) {
   Instant next = neighbours_.choose_takers(now);
+  if (submitter_.needs_rate() && uploads_.idle_at() <= now + transfer::Transmission::kBurst) {
+    next = std::min(next, uplink_.advance(contacts_, context_, now));
+  }
   next = std::min(next, submitter_.advance(now));
   next = std::min(next, uploads_.advance(now));
   if (!submitter_.idle()) {
     for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
-    if (submitter_.needs_rate()) next = std::min(next, uplink_.advance(contacts_, context_, now));
   }
   if (!options_.pool_key) return next;
   const bool busy = now < uploads_.busy_until();
   next = std::min(next, busy ? uploads_.busy_until() : uplink_.advance(contacts_, context_, now));
-  if (busy && uplink_.thin()) return next;
-  return std::min(next, transactions_.advance(contacts_, uplink_, now));
+  if (!busy || !uplink_.thin())
+    next = std::min(next, transactions_.advance(contacts_, uplink_, now));
+  return next;
 }
 
 Instant Client::Impl::advance(Instant now, WallTime wall) {
@@ -349,6 +354,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, tracker_.advance(now, wall));
   next = std::min({next, progress_.advance(now), advance_contacts(now)});
   next = std::min(next, neighbours_.advance(now, wall));
+  uploads_.meter(now);
   return std::min(next, contacts_due_);  // A neighbour's block may have to be carried at once.
 }
 
@@ -371,8 +377,9 @@ void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) 
   impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
 }
 
-void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now) {
-  if (impl_->options_.pool_key) impl_->transactions_.add(transactions, now);
+void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
+                        Audience audience) {
+  if (impl_->options_.pool_key) impl_->transactions_.add(transactions, audience, now);
 }
 
 void Client::fetch(const ledger::Hash& block) { impl_->request(block); }

@@ -142,6 +142,12 @@ struct SubmitOptions {
   Duration timeout = 60s;
 };
 
+// Who may be shown a transaction before it is mined.
+enum class Audience : uint8_t {
+  relays,    // It is private.
+  everyone,  // It is public: the network knows it already.
+};
+
 struct RelayView {
   wire::RelayId id = 0;
   bool admitted = false;     // it has answered a poll in full
@@ -190,9 +196,10 @@ class Client {
   // Offers a block until it is saved, rejected or timed out. Several may be under way. A following
   // client also takes it as its own once a relay has validated it.
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
-  // Sends transactions ahead, so that a block that holds them is small. Relays take them only with
-  // a pool's key. This does not add them to the assembler's mempool.
-  void send_ahead(std::span<const ledger::TxPtr> transactions, Instant now);
+  // Sends transactions ahead, encrypted, so that a block that holds them is small. Relays take them
+  // only with a pool's key. This does not add them to the assembler's mempool.
+  void send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
+                  Audience audience = Audience::relays);
 
   // Fetches a block whose header is known, whether or not it was delivered before, and calls
   // on_block for it. The tip goes first.

@@ -52,7 +52,7 @@ Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::Rang
       uploads_(uploads),
       began_(now),
       deadline_(now + options_.timeout),
-      blind_at_(now) {
+      blind_at_(follows ? now + kHeadStart : now) {
   uploads.hold(prepared_);
   // With nothing sent ahead, the relay may have no use for a sketch, and needs every byte.
   if (unconfirmed_.ranges().size() == 1 &&
@@ -91,9 +91,10 @@ Instant Submission::starts(const Target& target, const Company& company, Instant
   if (!follows_) return now;
   if (delivered()) return delivered_at_ + kHeadStart * patience_;
   const std::optional<Route> holder = uploads_.holder(now);
-  if (!holder) return company.parent_delivered ? now : kNever;
+  if (!holder) return company.parent == nullptr ? now : kNever;
   // Whatever makes room also calls advance().
-  const bool has_room = company.parent_started && uploads_.backlog() < kLongestPush &&
+  const bool has_room = (company.parent == nullptr || company.parent->started()) &&
+                        uploads_.backlog() < kLongestPush &&
                         company.units_offered < transfer::kOffererUnits;
   return holder->taker == target.taker && has_room ? now
                                                    : std::max(uploads_.lease_ends(), now + 1ms);
@@ -120,7 +121,7 @@ transfer::SendPlanPtr Submission::first_plan(uint32_t most_body_bytes) const {
 }
 
 uint32_t Submission::longest_push() const {
-  const double bytes = uploads_.uplink().rate().value_or(0) * to_seconds(kLongestPush);
+  const double bytes = uploads_.rate() * to_seconds(kLongestPush);
   return static_cast<uint32_t>(std::min<double>(bytes, UINT32_MAX));
 }
 
@@ -147,13 +148,14 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
   for (Route& route : routes) {
     if (holder && route.taker == holder->taker) route = *holder;
     // An unmeasured uplink gets one burst. What overflows it is the end, which matters least.
-    const bool burst = !uplink.rate() && (opens || route.taker == receiver_);
+    const bool burst = !uplink.rate() && !follows_ && (opens || route.taker == receiver_);
     transfer::SendPlanPtr plan;
     if (delivered()) {
       // It should have the block from the mesh.
     } else if (follows_) {
       pushed_whole_ = route.taker == receiver_ && unconfirmed_.bytes() <= longest_push();
-      if (pushed_whole_) plan = first_plan(UINT32_MAX);
+      plan =
+          pushed_whole_ ? first_plan(UINT32_MAX) : std::make_shared<transfer::SendPlan>(prepared_);
     } else if (route.taker == receiver_) {
       plan = first_plan(uplink.rate() ? longest_push() : kSharedBytes);
     } else if (!large() || uplink.wide()) {
@@ -188,7 +190,10 @@ Instant Submission::next_offer(const Target& target, const transfer::Source& bes
                                const Company& company, Instant now) const {
   if (target.pushes == 0) return starts(target, company, now);
   if (push_was_lost(target) || (!target.state && best.channel.pass != target.pass)) return now;
-  return target.offered + target.wait * patience_;
+  // While the block is getting through, repeats would only take from the uplink.
+  const bool calm = target.state && !delivered() && uploads_.holder(now);
+  const Instant due = target.offered + target.wait * patience_;
+  return calm ? std::max(due, std::min(target.offered + kHeadStart, uploads_.lease_ends())) : due;
 }
 
 Instant Submission::advance_offers(const Company& company, Instant now) {
@@ -211,7 +216,9 @@ Instant Submission::advance_offers(const Company& company, Instant now) {
       target.pass = best->channel.pass;
       const Duration timeout = uploads_.backlog() + best->path.timeout();
       target.offered = now;
-      target.wait = std::min(timeout + (target.offers - 1) * best->path.margin(), kHeadStart);
+      target.wait = follows_
+                        ? timeout + kHeadStart
+                        : std::min(timeout + (target.offers - 1) * best->path.margin(), kHeadStart);
       if (target.taker->relay()) {
         unanswered_since_ = std::min(unanswered_since_, now);
         answer_due_ = std::min(answer_due_, now + timeout);
@@ -318,8 +325,9 @@ Instant Submission::advance(const Company& company, Instant now) {
                   ? 1
                   : static_cast<int>(1 + company.count / kSubmissionsAtFullPace);
   // Its time starts once those before it have left.
-  if (!company.parent_delivered && uploads_.holder(now)) {
-    deadline_ = now + options_.timeout;
+  if (company.parent != nullptr && uploads_.holder(now)) deadline_ = now + options_.timeout;
+  if (company.parent != nullptr &&
+      (company.parent->answered_ || company.parent->blind_rounds_ == 0)) {
     blind_at_ = now + kHeadStart;
   }
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());

@@ -24,8 +24,7 @@ class Submission {
     size_t older = 0;
     // Of those before it, what the holder has been offered and must still ask for.
     size_t units_offered = 0;
-    bool parent_delivered = true;
-    bool parent_started = true;
+    const Submission* parent = nullptr;  // if that is being submitted, and no relay has it yet
   };
 
   // `follows`: its parent is being submitted, and no relay has that yet.

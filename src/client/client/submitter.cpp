@@ -15,9 +15,9 @@ void Submitter::remove(const Taker& taker) {
   uploads_.forget(taker);
 }
 
-Submission* Submitter::find(const ledger::Hash& hash) const {
+const Submission* Submitter::undelivered(const ledger::Hash& hash) const {
   const auto found = by_hash_.find(hash);
-  return found != by_hash_.end() ? found->second : nullptr;
+  return found != by_hash_.end() && !found->second->delivered() ? found->second : nullptr;
 }
 
 void Submitter::submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed,
@@ -40,10 +40,9 @@ void Submitter::stop_carrying(const ledger::Hash& block) {
 Submission& Submitter::start(transfer::PreparedBlockPtr block,
                              const transfer::RangeSet& unconfirmed, SubmitOptions options,
                              Instant now) {
-  const Submission* parent = find(block->info().header.parent);
-  Submission& submission =
-      submissions_.emplace_back(std::move(block), unconfirmed, std::move(options),
-                                parent != nullptr && !parent->delivered(), context_, uploads_, now);
+  const bool follows = undelivered(block->info().header.parent) != nullptr;
+  Submission& submission = submissions_.emplace_back(
+      std::move(block), unconfirmed, std::move(options), follows, context_, uploads_, now);
   for (Taker* taker : takers_) submission.add(*taker);
   by_hash_.emplace(submission.prepared().hash(), &submission);
   return submission;
@@ -79,9 +78,7 @@ Instant Submitter::advance(Instant now) {
   Instant next = kNever;
   Submission::Company company{.count = submissions_.size()};
   for (auto it = submissions_.begin(); it != submissions_.end();) {
-    const Submission* parent = find(it->prepared().info().header.parent);
-    company.parent_delivered = parent == nullptr || parent->delivered();
-    company.parent_started = parent == nullptr || parent->started();
+    company.parent = undelivered(it->prepared().info().header.parent);
     next = std::min(next, it->advance(company, now));
     company.units_offered += it->units_offered();
     if (!it->result()) {

@@ -33,7 +33,7 @@ class Submitter {
  private:
   Submission& start(transfer::PreparedBlockPtr block, const transfer::RangeSet& unconfirmed,
                     SubmitOptions options, Instant now);
-  Submission* find(const ledger::Hash& hash) const;
+  const Submission* undelivered(const ledger::Hash& hash) const;
 
   Context& context_;
   Uploads& uploads_;

@@ -12,8 +12,11 @@ constexpr Duration kBurst = 5ms;
 
 }  // namespace
 
-void TransactionSender::add(std::span<const ledger::TxPtr> transactions, Instant now) {
-  for (const ledger::TxPtr& transaction : transactions) sender_.add(transaction, now);
+void TransactionSender::add(std::span<const ledger::TxPtr> transactions, Audience audience,
+                            Instant now) {
+  for (const ledger::TxPtr& transaction : transactions) {
+    sender_.add(transaction, {.is_public = audience == Audience::everyone}, now);
+  }
 }
 
 void TransactionSender::on_want(const wire::TxWant& want, transfer::Source& source) {

@@ -12,7 +12,7 @@ namespace tessera::client {
 
 class TransactionSender final : wire::Outbox {
  public:
-  void add(std::span<const ledger::TxPtr> transactions, Instant now);
+  void add(std::span<const ledger::TxPtr> transactions, Audience audience, Instant now);
   void on_want(const wire::TxWant& want, transfer::Source& source);
   Instant advance(const std::deque<Contact>& contacts, const UplinkProbe& uplink, Instant now);
 

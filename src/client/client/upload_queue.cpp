@@ -1,7 +1,5 @@
 #include "client/upload_queue.h"
 
-#include "transfer/link.h"
-
 namespace tessera::client {
 namespace {
 
@@ -23,9 +21,17 @@ Duration UploadQueue::backlog(Class kind, uint32_t rank) const {
   for (const Job& job : jobs_) {
     if (place_of(job) > std::pair(kind, rank)) break;
     if (job.kind == Class::burst) continue;
-    total += time_for(job.transmission.datagrams_left() * transfer::kWireBytesPerDatagram, job);
+    total += time_for(
+        std::max(job.transmission.datagrams_left(), 1U) * transfer::kWireBytesPerDatagram, job);
   }
   return total;
+}
+
+// What the uplink's queue cannot hold is dropped there, or the uplink is faster than it seems.
+void UploadQueue::charge(size_t wire_bytes, double bytes_per_s, Instant now) {
+  const Instant idle_at =
+      std::max(idle_at_, now) + from_seconds(static_cast<double>(wire_bytes) / bytes_per_s);
+  idle_at_ = std::max(idle_at_, std::min(idle_at, now + kUplinkQueue));
 }
 
 Instant UploadQueue::advance(Instant now) {
@@ -33,15 +39,14 @@ Instant UploadQueue::advance(Instant now) {
   while (!jobs_.empty()) {
     Job& job = jobs_.front();
     const bool burst = job.kind == Class::burst;
-    const Duration train =
-        time_for(transfer::Link::kLeastTrain * transfer::kWireBytesPerDatagram, job);
-    const Duration lead =
-        job.kind == Class::push ? std::max(kUplinkQueue / 2 - train, kBurst) : kBurst;
+    const Duration lead = std::max(job.lead, kBurst);
     if (!burst && idle_at_ > now + lead) return idle_at_ - lead + kBurst / 2;
     const size_t bytes = job.transmission.send_train(burst ? HUGE_VAL : job.bytes_per_s);
-    // What the uplink's queue cannot hold is dropped there, or the uplink is faster than it seems.
-    idle_at_ = std::min(std::max(idle_at_, now) + time_for(static_cast<double>(bytes), job),
-                        burst ? now + kUplinkQueue : kNever);
+    if (burst) {
+      charge(bytes, job.bytes_per_s, now);
+    } else {
+      idle_at_ = std::max(idle_at_, now) + time_for(static_cast<double>(bytes), job);
+    }
     if (job.transmission.datagrams_left() == 0) jobs_.pop_front();
   }
   return kNever;

@@ -15,9 +15,9 @@ class UploadQueue {
  public:
   enum class Class : uint8_t {
     burst,  // It leaves at once, and the others wait while the uplink carries it.
-    push,   // It may fill half of the uplink's queue, so that a low measure does not delay it.
-    spare,  // It leaves only as the uplink falls idle.
-    blind,  // Likewise, and nothing waits for it.
+    push,   // These leave as the uplink falls idle.
+    spare,
+    blind,
   };
   struct Job {
     Class kind;
@@ -25,6 +25,7 @@ class UploadQueue {
     Route route;
     ledger::Hash block;
     double bytes_per_s;  // at which the uplink is taken to carry it
+    Duration lead;       // how far it may run ahead of that
     transfer::Transmission transmission;
   };
 
@@ -37,8 +38,11 @@ class UploadQueue {
   bool holds(Predicate predicate) const {
     return std::ranges::any_of(jobs_, predicate);
   }
+  size_t size() const { return jobs_.size(); }
   // How long such a job would wait for the others.
   Duration backlog(Class kind, uint32_t rank = 0) const;
+  // The uplink has been given these without waiting for it.
+  void charge(size_t wire_bytes, double bytes_per_s, Instant now);
   // When all that has been sent should have left the uplink.
   Instant idle_at() const { return idle_at_; }
   Instant advance(Instant now);

@@ -13,6 +13,8 @@ using Job = UploadQueue::Job;
 constexpr size_t kKeptBlocks = 16;
 // An honest relay needs fewer requests for the largest block on the slowest link.
 constexpr size_t kMostTokens = 1024;
+// Answers that wait, however small.
+constexpr size_t kMostQueued = 1024;
 // Enough to show whether data gets there, and for the taker to measure the link.
 constexpr uint32_t kSampleBytes = transfer::Link::kLeastTrain * wire::kPieceBytes;
 
@@ -91,8 +93,8 @@ void Uploads::forget(const Taker& taker) {
   }
 }
 
-// The rest is for offers and polls.
-double Uploads::rate() const { return uplink_.rate().value_or(kAssumedRate) * 0.9; }
+// A measure may be a little high.
+double Uploads::rate() const { return uplink_.rate().value_or(kAssumedRate) * 0.95; }
 
 bool Uploads::has_room(uint32_t datagrams) const {
   const double bytes = static_cast<double>(datagrams) * transfer::kWireBytesPerDatagram;
@@ -110,12 +112,15 @@ void Uploads::enqueue(Class kind, const Route& route, transfer::SendPlanPtr plan
   Account& account = items_.at(hash).accounts[route.path];
   account.taker = route.taker;
   const uint32_t rank = kind == Class::spare ? rank_of(account) : 0;
+  // A wide uplink is measured only roughly, and a low measure must not delay a typical block.
+  const Duration lead = kind == Class::push && uplink_.wide() ? kUplinkQueue / 2 : 0ms;
   account.sent = std::min(account.sent + plan->datagrams() * wire::kPieceBytes, UINT32_MAX / 2);
   queue_.add({kind,
               rank,
               route,
               hash,
               bytes_per_s,
+              lead,
               {route.path->channel, std::move(plan), token, std::move(opening)}});
 }
 
@@ -151,7 +156,10 @@ void Uploads::grant(const Route& route, bool urgent, Instant from) {
   lease_->earned = lease_->silent_at();
 }
 
-void Uploads::lend(const Route& route, Instant now) { grant(route, true, now + backlog()); }
+void Uploads::lend(const Route& route, Instant now) {
+  grant(route, true, now + backlog());
+  lease_->on_credit = true;
+}
 
 // Whether the lease keeps this path from getting this block.
 bool Uploads::bars(const Route& route, const Item& item, Instant now) const {
@@ -168,6 +176,7 @@ void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Insta
     if (bytes == 0) return;
     const double rate_due = std::min(rate() / 3, kMostDemandedRate) / leeway_;
     lease_->urgent |= item.urgent();
+    lease_->on_credit &= !item.accounts[route.path].has_measured();
     lease_->renewed = std::max(lease_->renewed, now);
     lease_->earned =
         std::min(lease_->earned + from_seconds(bytes / rate_due), lease_->silent_at() + kPatience);
@@ -209,9 +218,8 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   if (account.is_copy(request)) return;
   update_lease(route, *item, account.acknowledge(message, item->info.body_bytes), now);
 
-  // One that holds the lease on credit has not measured the link yet.
   const bool leased = lease_ && lease_->route == route && now < lease_ends();
-  const bool at_once = leased && (uplink_.wide() || account.has_measured());
+  const bool at_once = leased && (uplink_.wide() || !lease_->on_credit);
   const auto is_own = [&](const Job& job) {
     return job.route == route && job.block == request.block && job.kind != Class::blind;
   };
@@ -219,7 +227,8 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
       uplink_.wide() || (!queue_.holds(is_own) && (leased || !bars(route, *item, now)));
   const Duration wait =
       std::max(queue_.idle_at() - now, Duration{}) + queue_.backlog(Class::spare, rank_of(account));
-  if (!at_once && (!spare || wait > kPatience)) return refuse(request, path);
+  if (!at_once && (!spare || wait > kPatience || queue_.size() >= kMostQueued))
+    return refuse(request, path);
 
   transfer::RangeSet asked;
   for (const wire::Range& range : ranges) asked.add(range);
@@ -235,6 +244,13 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   }
   enqueue(at_once ? Class::burst : Class::spare, route, std::move(plan), request.token, nullptr,
           rate());
+}
+
+Instant Uploads::advance(Instant now) {
+  meter(now);
+  const Instant next = queue_.advance(now);
+  outbox_.take_wire_bytes();  // The queue has charged itself.
+  return next;
 }
 
 void Uploads::on_received(const Route& route, const ledger::Hash& hash, Instant now) {

@@ -18,6 +18,7 @@
 #include <map>
 #include <set>
 
+#include "client/metered_outbox.h"
 #include "client/uplink_probe.h"
 #include "client/upload_queue.h"
 
@@ -57,7 +58,7 @@ class Uploads {
     bool urgent() const { return submissions > 0 && !delivered; }
   };
 
-  explicit Uploads(const UplinkProbe& uplink) : uplink_(uplink) {}
+  Uploads(const UplinkProbe& uplink, MeteredOutbox& outbox) : uplink_(uplink), outbox_(outbox) {}
 
   Item* find(const ledger::Hash& hash);
   // Keeps it as one of the last few.
@@ -71,6 +72,8 @@ class Uploads {
   // Sends a held block's data unasked, behind its offer.
   void push(UploadQueue::Class kind, const Route& route, transfer::SendPlanPtr plan,
             const wire::Offer& offer, double most_bytes_per_s = HUGE_VAL);
+  // Of the queue: most of the uplink's if that is known, and otherwise a cautious one.
+  double rate() const;
   // Whether the queue is still short with these in it.
   bool has_room(uint32_t datagrams) const;
   Duration backlog() const { return queue_.backlog(UploadQueue::Class::push); }
@@ -86,23 +89,27 @@ class Uploads {
   void on_request(const Route& route, const wire::UploadRequest& message, Instant now);
   // It wants no more of the block.
   void on_received(const Route& route, const ledger::Hash& hash, Instant now);
-  Instant advance(Instant now) { return queue_.advance(now); }
+  // Notes what else has just been sent.
+  void meter(Instant now) { queue_.charge(outbox_.take_wire_bytes(), rate(), now); }
+  Instant advance(Instant now);
 
   const UplinkProbe& uplink() const { return uplink_; }
-  // A block needs the uplink until then at least.
-  Instant busy_until() const { return std::max(lease_ends(), queue_.idle_at() + backlog()); }
+  // When all that has been sent should have left it.
+  Instant idle_at() const { return queue_.idle_at(); }
+  // A block needs it until then at least.
+  Instant busy_until() const { return queue_.size() > 0 ? kNever : lease_ends(); }
 
  private:
   struct Lease {
     Route route;
     bool urgent = false;
     Instant renewed;
-    Instant earned;  // Each acknowledged byte moves this on.
+    bool on_credit = false;  // Its taker has not measured the link yet.
+    Instant earned;          // Each acknowledged byte moves this on.
 
     Instant silent_at() const { return renewed + kUplinkQueue + route.path->path.timeout(); }
   };
 
-  double rate() const;
   uint32_t rank_of(const Account& account) const;
   void enqueue(UploadQueue::Class kind, const Route& route, transfer::SendPlanPtr plan,
                uint64_t token, transfer::Transmission::Opening opening, double bytes_per_s);
@@ -111,6 +118,7 @@ class Uploads {
   void grant(const Route& route, bool urgent, Instant from);
 
   const UplinkProbe& uplink_;
+  MeteredOutbox& outbox_;
   std::map<ledger::Hash, Item> items_;
   std::list<ledger::Hash> kept_;  // those that nothing holds, the oldest first
   UploadQueue queue_;

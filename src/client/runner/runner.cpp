@@ -234,9 +234,9 @@ void Runner::add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t 
   });
 }
 
-void Runner::send_ahead(std::vector<ledger::TxPtr> transactions) {
-  impl_->post([impl = impl_.get(), transactions = std::move(transactions)] {
-    impl->client().send_ahead(transactions, monotonic_now());
+void Runner::send_ahead(std::vector<ledger::TxPtr> transactions, client::Audience audience) {
+  impl_->post([impl = impl_.get(), audience, transactions = std::move(transactions)] {
+    impl->client().send_ahead(transactions, monotonic_now(), audience);
   });
 }
 

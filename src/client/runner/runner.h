@@ -92,15 +92,17 @@ class Runner {
   // Also safe in a signal handler.
   void stop() noexcept;
 
-  // Blocks of one lane start in order, each once a relay has the one before; lanes do not wait for
-  // each other. The timeout counts from that start. `done` is called where the listener is.
+  // Blocks of one lane start in order, each once a relay has the one before, or right behind it if
+  // that is its parent; lanes do not wait for each other. The timeout counts from the block's turn.
+  // `done` is called where the listener is.
   void submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options = {},
               uint64_t lane = 0);
   // Known transactions need not be fetched with their block. When the mempool is full, the `source`
   // that gave most loses its oldest.
   void add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t source = 0);
   // Gives transactions to the relays before their block. Needs a pool's key.
-  void send_ahead(std::vector<ledger::TxPtr> transactions);
+  void send_ahead(std::vector<ledger::TxPtr> transactions,
+                  client::Audience audience = client::Audience::relays);
   // Has on_block called, again if need be, for an ancestor of a block that was reported.
   void fetch(const ledger::Hash& block);
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.

@@ -14,7 +14,8 @@ bool SubmitQueue::is_open(const Lane& lane) const {
 
 std::optional<SubmitQueue::Submission> SubmitQueue::next() {
   for (auto& [id, lane] : lanes_) {
-    while (!lane.waiting.empty() && is_open(lane)) {
+    while (!lane.waiting.empty() &&
+           (is_open(lane) || lane.waiting.front().block->header().parent == lane.last_started)) {
       Submission submission = std::move(lane.waiting.front());
       lane.waiting.pop_front();
       lane.last_started = submission.block->hash();

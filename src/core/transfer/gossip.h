@@ -3,6 +3,9 @@
 // The sender lists ids, the receiver says which it wants, and the sender sends those and lists
 // again. A list of which nothing is wanted is confirmed. This is only ever a speed-up: what does
 // not get through is fetched with its block.
+//
+// Ids and transactions are encrypted, and each carries its mark. A private transaction becomes
+// public only when someone who marks it so sends all of it.
 #pragma once
 
 #include <list>
@@ -22,7 +25,7 @@ class GossipSender {
   explicit GossipSender(size_t window) : window_(window) {}
 
   // Keeps a bounded backlog; beyond it the oldest transactions are forgotten.
-  void add(const ledger::TxPtr& transaction, Instant now);
+  void add(const ledger::TxPtr& transaction, wire::TxMark mark, Instant now);
   // Returns the transactions that this confirms.
   std::vector<ledger::TxPtr> on_want(const wire::TxWant& want, wire::Channel& channel, Duration rtt,
                                      Instant now);
@@ -34,6 +37,7 @@ class GossipSender {
   struct Batch {
     uint32_t number = 0;  // of its latest listing; 0 while it is still open
     std::vector<ledger::TxPtr> transactions;
+    std::vector<wire::TxMark> marks;  // one for each
     size_t bytes = 0;
     Instant list_at;
     uint32_t tries = 0;
@@ -52,18 +56,20 @@ class GossipReceiver {
  public:
   explicit GossipReceiver(const Mempool& mempool) : mempool_(mempool) {}
 
-  // Wants what is not held and has not just been asked of another sender.
-  wire::TxWant on_list(const wire::TxList& list, uint64_t sender, Instant now);
+  // Wants what would be news to the mempool, and has not just been asked of another sender.
+  wire::TxWant on_list(const wire::MarkedTxList& message, uint64_t sender, Instant now);
   // Returns the transactions that are now whole.
-  std::vector<ledger::TxPtr> on_data(const wire::TxData& data, uint64_t sender);
+  std::vector<ledger::TxPtr> on_data(const wire::MarkedTxData& message, uint64_t sender);
 
  private:
   struct Asked {
     uint64_t sender = 0;
     Instant until;
+    bool is_public = false;
   };
   struct Partial {
     uint64_t sender = 0;
+    wire::TxMark mark;
     uint32_t stream = 0;
     Bytes bytes;
     RangeSet missing;

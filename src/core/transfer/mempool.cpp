@@ -10,14 +10,19 @@ size_t cost_of(const ledger::Transaction& transaction) { return transaction.byte
 
 }  // namespace
 
-bool Mempool::add(ledger::TxPtr transaction, uint64_t sender) {
+bool Mempool::add(ledger::TxPtr transaction, uint64_t sender, wire::TxMark mark) {
   const ledger::Hash wtxid = transaction->wtxid();
-  if (held_.contains(brief_id(wtxid))) return false;
+  if (const auto found = held_.find(brief_id(wtxid)); found != held_.end()) {
+    Held& held = found->second;
+    const bool publishes = mark.is_public && !held.mark.is_public && wtxids_[held.index] == wtxid;
+    if (publishes) held.mark = mark;
+    return publishes;
+  }
   Share& share = shares_[sender];
   share.bytes += cost_of(*transaction);
   bytes_ += cost_of(*transaction);
   const auto place = share.oldest_first.insert(share.oldest_first.end(), wtxid);
-  held_.emplace(brief_id(wtxid), Held{wtxids_.size(), sender, place});
+  held_.emplace(brief_id(wtxid), Held{wtxids_.size(), sender, place, mark});
   wtxids_.push_back(wtxid);
   transactions_.push_back(std::move(transaction));
   while (bytes_ > max_bytes_) {
@@ -48,6 +53,11 @@ void Mempool::remove(const ledger::Hash& wtxid) {
 
 void Mempool::remove_mined(const ledger::Block& block) {
   for (const ledger::BlockTx& transaction : block.transactions()) remove(transaction.wtxid);
+}
+
+wire::TxMark Mempool::mark_of(uint64_t id) const {
+  const auto found = held_.find(id);
+  return found == held_.end() ? wire::TxMark{} : found->second.mark;
 }
 
 ledger::TxPtr Mempool::find(uint64_t id) const {

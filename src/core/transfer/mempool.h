@@ -10,6 +10,7 @@
 
 #include "ledger/block.h"
 #include "ledger/transaction.h"
+#include "wire/ahead.h"
 
 namespace tessera::transfer {
 
@@ -23,12 +24,14 @@ class Mempool {
 
   explicit Mempool(size_t max_bytes = kDefaultBytes) : max_bytes_(max_bytes) {}
 
-  // False if it is held already.
-  bool add(ledger::TxPtr transaction, uint64_t sender = 0);
+  // False if that is no news: it is held already, and this mark does not make it public.
+  bool add(ledger::TxPtr transaction, uint64_t sender = 0, wire::TxMark mark = {});
   void remove(const ledger::Hash& wtxid);
   void remove_mined(const ledger::Block& block);
 
   ledger::TxPtr find(uint64_t id) const;
+  // The first public mark that it came with, or else the first. Private if it is not held.
+  wire::TxMark mark_of(uint64_t id) const;
   bool empty() const { return held_.empty(); }
   size_t size() const { return held_.size(); }
   size_t bytes() const { return bytes_; }
@@ -46,6 +49,7 @@ class Mempool {
     size_t index = 0;  // in the two lists
     uint64_t sender = 0;
     std::list<ledger::Hash>::iterator place;
+    wire::TxMark mark;
   };
 
   size_t max_bytes_;

@@ -10,7 +10,8 @@ class PartialPart {
   PartialPart(Assembler& assembler, const wire::BlockInfo& info, wire::Part part);
 
   // Both return how many bytes were new. The first writer of a byte wins, and anything that does
-  // not fit the part is ignored.
+  // not fit the part is ignored. So is a short chunk in the middle of a gap, once there have been
+  // more of those than scattered transactions explain. It will be asked for again.
   uint32_t write(uint32_t offset, ByteView bytes);
   uint32_t write_repair(uint32_t offset, ByteView bytes);
   // Uses the repair symbols, as far as they go. Returns whether that restored anything.
@@ -29,6 +30,7 @@ class PartialPart {
   uint32_t size_;
   std::unique_ptr<PartBuffer> buffer_;
   RangeSet missing_;
+  uint32_t short_splits_left_;
   RepairCode code_;
   std::map<uint32_t, RepairCode::Symbol> symbols_;
   bool changed_ = false;  // since the last restore()

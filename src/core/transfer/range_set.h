@@ -31,6 +31,11 @@ class RangeSet {
     }
   }
 
+  // Whether removing `range` would cut one range in two.
+  bool surrounds(Range range) const {
+    const auto it = first_ending_after(range.end);
+    return it != ranges_.end() && it->begin < range.begin;
+  }
   bool empty() const { return ranges_.empty(); }
   uint32_t bytes() const { return bytes_; }
   const std::vector<Range>& ranges() const { return ranges_; }

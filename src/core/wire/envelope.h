@@ -54,6 +54,8 @@ enum class Type : uint8_t {
   attested = 0x35,
   get_chain = 0x36,
   chain_anchor = 0x37,
+  marked_tx_list = 0x38,
+  marked_tx_data = 0x39,
   // Sealed; between relays only.
   heartbeat = 0x40,
   inquiry = 0x41,

@@ -106,8 +106,9 @@ void ClientHost::submit(const Block& block, const client::SubmitOptions& options
   process_.post([&] { client_->submit(block.block, options, clock.now()); });
 }
 
-void ClientHost::send_ahead(const std::vector<ledger::TxPtr>& transactions) {
-  if (running()) process_.post([&] { client_->send_ahead(transactions, clock.now()); });
+void ClientHost::send_ahead(const std::vector<ledger::TxPtr>& transactions,
+                            client::Audience audience) {
+  if (running()) process_.post([&] { client_->send_ahead(transactions, clock.now(), audience); });
 }
 
 void ClientHost::learn(const std::vector<ledger::TxPtr>& transactions) {

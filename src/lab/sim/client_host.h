@@ -38,7 +38,8 @@ class ClientHost final : client::Listener, transfer::Assembler {
 
   // These do nothing unless the client runs.
   void submit(const Block& block, const client::SubmitOptions& options = {});
-  void send_ahead(const std::vector<ledger::TxPtr>& transactions);
+  void send_ahead(const std::vector<ledger::TxPtr>& transactions,
+                  client::Audience audience = client::Audience::relays);
   // Puts them in its mempool.
   void learn(const std::vector<ledger::TxPtr>& transactions);
 

@@ -159,9 +159,16 @@ Tap replay(World& world, Hosts from, Hosts to, const Recording& recording, bool 
   // Only what is older than the attack: a fresh datagram sent on is no replay.
   const auto old = std::make_shared<std::map<std::pair<HostId, HostId>, std::vector<Packet>>>();
   for (const Packet& packet : *recording) (*old)[{packet.from, packet.to}].push_back(packet);
-  return {from, to, instead ? Harm::severs : Harm::none, [&world, old, instead](Packet& packet) {
+  // The real gate drops repeats, and this network has none. Two attackers who each sent a copy for
+  // every answer to a copy would double the traffic for ever, so each has a finite line.
+  constexpr int kCopiesPerSecond = 2000;
+  const auto sent = std::make_shared<std::map<std::tuple<HostId, HostId, int64_t>, int>>();
+  return {from, to, instead ? Harm::severs : Harm::none,
+          [&world, old, sent, instead](Packet& packet) {
             const std::vector<Packet>& choices = (*old)[{packet.from, packet.to}];
-            if (!choices.empty()) world.network.inject(world.random.one_of(choices), 1ms);
+            int& copies = (*sent)[{packet.from, packet.to, world.now() / 1s}];
+            if (!choices.empty() && ++copies <= kCopiesPerSecond)
+              world.network.inject(world.random.one_of(choices), 1ms);
             return !instead;
           }};
 }

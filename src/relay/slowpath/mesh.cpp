@@ -153,11 +153,15 @@ void Mesh::on_announced(ByteView signed_announcement, uint64_t edition) {
   }
 }
 
-void Mesh::pass_on(const wire::Detour& detour, wire::RelayId from) {
-  const auto target = peers_.find(detour.to);
+bool Mesh::is_new(const wire::Detour& detour) {
   const uint64_t mark = wire::siphash({}, detour.datagram);
-  if (target == peers_.end() || std::ranges::find(passed_on_, mark) != passed_on_.end()) return;
+  if (std::ranges::find(passed_on_, mark) != passed_on_.end()) return false;
   passed_on_.push_back(mark);
+  return true;
+}
+
+void Mesh::pass_on(const wire::Detour& detour, wire::RelayId from) {
+  if (!peers_.contains(detour.to) || !is_new(detour)) return;
   // A link that has just died is still heard, so the target is not the only one to be sent it.
   for (auto& [id, peer] : peers_) {
     if (id != from && (peer.heard() || (id == detour.to && !peer.paths.empty()))) {

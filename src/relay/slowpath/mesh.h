@@ -61,6 +61,8 @@ class Mesh {
     pass_on({to.id, to.channel().seal(buffer, message)}, to.id);
   }
   void pass_on(const wire::Detour& detour, wire::RelayId from);
+  // True once for each, though it comes by every relay.
+  bool is_new(const wire::Detour& detour);
 
   Instant advance(Instant now);
 

@@ -8,6 +8,7 @@ using fastpath::SenderKind;
 // Submitters repeat their offers, so a waiter that is forgotten only hears later.
 constexpr size_t kMostWaiters = 512;
 constexpr Duration kWaitLife = 1500ms;
+constexpr size_t kPeersAsked = 2;
 constexpr size_t kMostReasonBytes = 400;
 
 }  // namespace
@@ -22,9 +23,17 @@ void Receipts::answer(Waiter& waiter) {
   const Bytes bytes = wire::sign(receipt, context_.roster().chain, context_.signing_key());
   waiter.channel.send(wire::SignedReceipt{bytes});
   if (waiter.kind == SenderKind::peer) return;
+  std::vector<Peer*> peers;
   for (auto& [id, peer] : mesh_.peers()) {
-    if (peer.heard()) peer.channel().send(wire::AskReceipt{waiter.block, waiter.nonce});
+    if (peer.heard()) peers.push_back(&peer);
   }
+  std::ranges::stable_sort(peers, {}, [](const Peer* peer) { return peer->source->path.rtt(); });
+  if (peers.size() > kPeersAsked) {
+    peers[1] = peers[1 + waiter.turn % (peers.size() - 1)];
+    peers.resize(kPeersAsked);
+  }
+  waiter.owed = kPeersAsked;
+  for (Peer* peer : peers) peer->channel().send(wire::AskReceipt{waiter.block, waiter.nonce});
 }
 
 void Receipts::ask(const wire::Channel& channel, SenderKind kind, const ledger::Hash& block,
@@ -36,14 +45,19 @@ void Receipts::ask(const wire::Channel& channel, SenderKind kind, const ledger::
   }
   Waiter waiter{block, channel, kind, nonce, now + kWaitLife};
   waiter.channel.counter = static_cast<uint32_t>(context_.random());
+  const auto earlier = std::ranges::find_if(waiters_, [&](const Waiter& other) {
+    return other.block == block && other.channel.path == channel.path &&
+           other.channel.session.credential.id == channel.session.credential.id;
+  });
+  if (earlier != waiters_.end()) {
+    if (earlier->nonce == nonce) return;  // A first offer comes twice.
+    waiter.turn = earlier->turn + 1;
+    waiters_.erase(earlier);
+  }
   const bool held = inventory_.describe(block).has_value();
   if (held) answer(waiter);
   if (held && kind == SenderKind::peer) return;
-  std::erase_if(waiters_, [&](const Waiter& other) {
-    return other.expires < now ||
-           (other.block == block && other.channel.path == channel.path &&
-            other.channel.session.credential.id == channel.session.credential.id);
-  });
+  std::erase_if(waiters_, [&](const Waiter& other) { return other.expires < now; });
   if (waiters_.size() == kMostWaiters) {
     const auto stranger = std::ranges::find(waiters_, SenderKind::node, &Waiter::kind);
     waiters_.erase(stranger != waiters_.end() ? stranger : waiters_.begin());
@@ -57,7 +71,8 @@ void Receipts::on_peer_receipt(ByteView signed_receipt) {
   for (Waiter& waiter : waiters_) {
     // A submitter's later nonces lie just above its earlier ones.
     const bool theirs = waiter.nonce - receipt->nonce < static_cast<uint64_t>(kWaitLife.count());
-    if (waiter.kind != SenderKind::peer && waiter.block == receipt->block && theirs) {
+    if (waiter.owed > 0 && waiter.block == receipt->block && theirs) {
+      --waiter.owed;
       waiter.channel.send(wire::SignedReceipt{signed_receipt});
     }
   }

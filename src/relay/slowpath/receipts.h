@@ -1,6 +1,7 @@
 // Tells submitters what became of their blocks. A receipt is signed only for a block that is
-// validated and on disk. Peers' receipts are passed on, so a submitter that reaches one relay can
-// still learn that its block is saved.
+// validated and on disk. Two peers' receipts are passed on, so a submitter that reaches one relay
+// can still learn that its block is saved: the nearest peer's, and another's in turn for each
+// offer. An offer therefore draws three receipts at most.
 #pragma once
 
 #include "slowpath/mesh.h"
@@ -32,6 +33,8 @@ class Receipts {
     fastpath::SenderKind kind = fastpath::SenderKind::node;
     uint64_t nonce = 0;
     Instant expires;
+    uint32_t turn = 0;  // picks the second peer
+    uint32_t owed = 0;  // receipts of peers
   };
   void answer(Waiter& waiter);
 

@@ -138,19 +138,14 @@ void SlowPath::Impl::on_invalid(const Hash& hash, std::string_view reason) {
 bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                                  wire::Channel& channel, Instant now) {
   if (sealed.type() == Type::upload) return fetcher_.on_data(sealed.payload, now);
-  const bool member = sender.kind != SenderKind::node;
+  if (sender.kind != SenderKind::node && transactions_.receive(sealed, sender, channel, now))
+    return true;
   return wire::dispatch(
       sealed, [&](const wire::GetHeaders& request) { headers_.answer(channel, request, now); },
       [&](const wire::GetChain& request) { headers_.answer(channel, request, now); },
       [&](const wire::Describe& request) { headers_.answer(channel, request, now); },
       [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
-      [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
-      [&](const wire::TxList& list) {
-        if (member && sender.proven) channel.send(transactions_.on_list(sender, list, now));
-      },
-      [&](const wire::TxData& data) {
-        if (member) transactions_.on_data(sender, data, now);
-      });
+      [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); });
 }
 
 std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView datagram,
@@ -221,7 +216,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, In
           },
           [&](const wire::Detour& detour) {
             if (detour.to != context_.identity.id) return mesh_.pass_on(detour, peer.id);
-            count_drop(from_peer(detour.datagram, true, now));
+            if (mesh_.is_new(detour)) count_drop(from_peer(detour.datagram, true, now));
           });
   return taken ? "" : "unexpected";
 }

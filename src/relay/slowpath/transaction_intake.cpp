@@ -1,5 +1,7 @@
 #include "slowpath/transaction_intake.h"
 
+#include "wire/dispatch.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -18,20 +20,43 @@ uint64_t account_of(const fastpath::Sender& sender) {
 
 }  // namespace
 
-wire::TxWant TransactionIntake::on_list(const fastpath::Sender& sender, const wire::TxList& list,
-                                        Instant now) {
-  return receiver_.on_list(list, account_of(sender), now);
+bool TransactionIntake::receive(const wire::Sealed& sealed, const fastpath::Sender& sender,
+                                wire::Channel& channel, Instant now) {
+  const auto on_list = [&](const wire::MarkedTxList& message) {
+    if (sender.proven) channel.send(receiver_.on_list(message, account_of(sender), now));
+  };
+  wire::DatagramBuffer buffer;
+  return wire::dispatch(
+      sealed,
+      [&](const wire::Encrypted<wire::MarkedTxList>& encrypted) {
+        if (const auto message = encrypted.open(sender.session.secret, buffer)) on_list(*message);
+      },
+      [&](const wire::Encrypted<wire::MarkedTxData>& encrypted) {
+        if (const auto message = encrypted.open(sender.session.secret, buffer))
+          on_data(sender, *message, now);
+      },
+      [&](const wire::TxList& list) { on_list({.list = list}); },
+      [&](const wire::TxData& data) { on_data(sender, {.data = data}, now); });
 }
 
-void TransactionIntake::on_data(const fastpath::Sender& sender, const wire::TxData& data,
+void TransactionIntake::on_data(const fastpath::Sender& sender, const wire::MarkedTxData& message,
                                 Instant now) {
-  for (const ledger::TxPtr& transaction : receiver_.on_data(data, account_of(sender))) {
-    if (!mempool_.add(transaction, account_of(sender))) continue;
+  const bool from_pool = sender.kind == fastpath::SenderKind::pool;
+  wire::TxMark mark = message.mark;
+  if (from_pool) {
+    // The keyring and the roster are not reloaded in the same instant.
+    const auto& pools = context_.roster().pools;
+    mark.pool = sender.member < pools.size() ? wire::pool_id(pools[sender.member].name)
+                                             : wire::kUnknownPool;
+  }
+  for (const ledger::TxPtr& transaction : receiver_.on_data(message, account_of(sender))) {
+    if (!mempool_.add(transaction, account_of(sender), mark)) continue;
+    if (mark.is_public) context_.count("public_transactions");
     unchecked_.push_back({transaction});
     if (unchecked_.size() > kMostUnchecked) unchecked_.pop_front();
-    if (sender.kind != fastpath::SenderKind::pool) continue;
+    if (!from_pool) continue;
     for (auto& [id, peer] : mesh_.peers()) {
-      if (peer.heard()) peer.gossip.add(transaction, now);
+      if (peer.heard()) peer.gossip.add(transaction, mark, now);
     }
   }
 }

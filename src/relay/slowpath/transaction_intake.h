@@ -1,6 +1,6 @@
 // Transactions that pools send ahead of their blocks. They are shared with the peers, and their
 // signatures are checked early, so that a typical block arrives small and validates in
-// milliseconds.
+// milliseconds. The mempool keeps each one's mark: its pool, and whether it is public.
 #pragma once
 
 #include <deque>
@@ -14,8 +14,9 @@ class TransactionIntake {
   TransactionIntake(Context& context, Mesh& mesh, transfer::Mempool& mempool)
       : context_(context), mesh_(mesh), mempool_(mempool), receiver_(mempool) {}
 
-  wire::TxWant on_list(const fastpath::Sender& sender, const wire::TxList& list, Instant now);
-  void on_data(const fastpath::Sender& sender, const wire::TxData& data, Instant now);
+  // From a pool or a peer. False if the datagram is none of the messages that carry transactions.
+  bool receive(const wire::Sealed& sealed, const fastpath::Sender& sender, wire::Channel& channel,
+               Instant now);
   void on_accepted(ledger::BlockPtr block, Instant now);
   Instant advance(Instant now);
 
@@ -24,6 +25,7 @@ class TransactionIntake {
     ledger::TxPtr transaction;
     uint32_t tries = 0;
   };
+  void on_data(const fastpath::Sender& sender, const wire::MarkedTxData& message, Instant now);
   void precheck();
   void on_prechecked(const std::vector<Unchecked>& batch,
                      const std::vector<store::Precheck>& results, Instant now);

@@ -336,6 +336,16 @@ TEST_F(PeerTest, OnlyAnnouncedTransactionsCountAsPublic) {
   EXPECT_FALSE(transactions.at(spare[1]->txid()));
 }
 
+TEST_F(PeerTest, NothingCountsAsPublicFromANodeThatWasAskedForItsWholeMempool) {
+  Stage stage({.ask_mempool = true, .nonce = 1});
+  stage.shake_hands(Version::kAnswersMempool);
+  ASSERT_EQ(stage.take("mempool").size(), 1U);
+  const ledger::TxPtr listed = miner.spare_transactions(5000).front();
+  stage.say("inv", encode(std::vector<Item>{{Item::kTransaction, listed->txid()}}));
+  stage.say("tx", listed->bytes());
+  EXPECT_FALSE(stage.transactions.at(listed->txid()));
+}
+
 TEST_F(PeerTest, MalformedMessagesEndTheConnectionAndUnknownOnesDoNot) {
   const Bytes junk{0xfe, 0xff, 0xff, 0xff, 0x7f};
   for (const char* command : {"version", "inv", "getdata", "headers", "getheaders", "getblocks",

@@ -8,6 +8,9 @@
 namespace tessera::bridge {
 
 struct Stage : NodePort, RelayPort {
+  explicit Stage(const PeerOptions& options = {.nonce = 1})
+      : peer(*this, *this, options, now, {}) {}
+
   void send(std::string_view command, ByteView payload) override {
     sent[std::string(command)].emplace_back(payload.begin(), payload.end());
   }
@@ -40,8 +43,9 @@ struct Stage : NodePort, RelayPort {
     peer.on_message(command, {payload.begin(), payload.end()}, now, {});
     peer.advance(now);
   }
-  void shake_hands() {
-    say("version", encode(Version{Version::kServesBlocks | Version::kServesWitnesses, 2}, {}));
+  void shake_hands(uint64_t more_services = 0) {
+    say("version",
+        encode(Version{Version::kServesBlocks | Version::kServesWitnesses | more_services, 2}, {}));
     say("verack");
   }
   void wait(Duration time) { peer.advance(now += time); }
@@ -63,7 +67,7 @@ struct Stage : NodePort, RelayPort {
   std::vector<Duration> delays;
   std::vector<std::string> warnings;
 
-  Peer peer{*this, *this, {.nonce = 1}, now, {}};
+  Peer peer;
 };
 
 }  // namespace tessera::bridge

@@ -17,26 +17,33 @@ class SubmitQueueTest : public testing::Test {
 };
 
 TEST_F(SubmitQueueTest, ABlockWaitsForTheOneBeforeItInItsLaneOnly) {
-  for (size_t i = 0; i < 3; ++i) queue.push(0, {chain[i]});
+  for (const size_t i : {0, 2, 4}) queue.push(0, {chain[i]});
   EXPECT_EQ(next(), chain[0]);
   EXPECT_EQ(next(), nullptr);
   queue.push(1, {chain[9]});
   EXPECT_EQ(next(), chain[9]);
   queue.delivered(chain[0]->hash());
+  EXPECT_EQ(next(), chain[2]);
+  EXPECT_EQ(next(), nullptr);
+  queue.ended(chain[2]->hash());
+  EXPECT_EQ(next(), chain[4]);
+}
+
+TEST_F(SubmitQueueTest, AChildStartsRightBehindItsParent) {
+  for (const size_t i : {0, 1, 3}) queue.push(0, {chain[i]});
+  EXPECT_EQ(next(), chain[0]);
   EXPECT_EQ(next(), chain[1]);
   EXPECT_EQ(next(), nullptr);
-  queue.ended(chain[1]->hash());
-  EXPECT_EQ(next(), chain[2]);
 }
 
 TEST_F(SubmitQueueTest, ABlockUnderWayIsShared) {
   queue.push(0, {chain[0]});
   queue.push(1, {chain[0]});
-  queue.push(1, {chain[1]});
+  queue.push(1, {chain[2]});
   EXPECT_EQ(next(), chain[0]);
   EXPECT_EQ(next(), nullptr);
   EXPECT_EQ(queue.ended(chain[0]->hash()).size(), 2);
-  EXPECT_EQ(next(), chain[1]);
+  EXPECT_EQ(next(), chain[2]);
 }
 
 }  // namespace

@@ -95,6 +95,22 @@ TEST(Packer, RefusesRangesThatAreEmptyOutsideOrTooLarge) {
   EXPECT_FALSE(fit({{0, wire::kMaxRequestBytes}, {0, 1}}));
 }
 
+TEST(PartialPart, SingleBytesWithGapsLeaveFewRangesAndSpoilNothing) {
+  const PreparedBlock& prepared = *sample_prepared();
+  const ByteView body = prepared.bytes(Part::body);
+  Assembler assembler;
+  PartialPart part(assembler, prepared.info(), Part::body);
+  for (auto at = static_cast<uint32_t>(body.size()) - 2; at > 1; at -= 2)
+    part.write(at, body.subspan(at, 1));
+  EXPECT_LT(part.missing().ranges().size(), body.size() / 1000 + 70);
+
+  // Even a gap of one byte is still filled.
+  for (const Range gap : std::vector(part.missing().ranges())) {
+    EXPECT_EQ(part.write(gap.begin, body.subspan(gap.begin, gap.size())), gap.size());
+  }
+  EXPECT_TRUE(assembler.finish(prepared.info(), part.buffer()).block);
+}
+
 TEST(PartialPart, IgnoresRepeatedOversizedAndMisplacedPieces) {
   const PreparedBlock& prepared = *sample_prepared();
   const ByteView body = prepared.bytes(Part::body);

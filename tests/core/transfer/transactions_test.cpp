@@ -117,7 +117,7 @@ TEST(Gossip, DeliversSmallAndHugeTransactionsThroughLoss) {
                     std::back_inserter(transactions));
   Instant now{};
   GossipSender sender(4);
-  for (const ledger::TxPtr& transaction : transactions) sender.add(transaction, now);
+  for (const ledger::TxPtr& transaction : transactions) sender.add(transaction, {}, now);
   Mempool mempool;
   GossipReceiver receiver(mempool);
   Recorder outbox;
@@ -128,13 +128,16 @@ TEST(Gossip, DeliversSmallAndHugeTransactionsThroughLoss) {
     sender.advance(channel, 10ms, now);
     for (const auto& [path, datagram] : outbox.take()) {
       if (random() % 10 == 0) continue;
+      wire::DatagramBuffer buffer;
       wire::dispatch(
           *wire::Sealed::split(datagram),
-          [&](const wire::TxList& list) {
-            confirmed += sender.on_want(receiver.on_list(list, 1, now), channel, 10ms, now).size();
+          [&](const wire::Encrypted<wire::MarkedTxList>& list) {
+            const wire::TxWant want = receiver.on_list(list.open({}, buffer).value(), 1, now);
+            confirmed += sender.on_want(want, channel, 10ms, now).size();
           },
-          [&](const wire::TxData& data) {
-            for (const ledger::TxPtr& transaction : receiver.on_data(data, 1))
+          [&](const wire::Encrypted<wire::MarkedTxData>& data) {
+            for (const ledger::TxPtr& transaction :
+                 receiver.on_data(data.open({}, buffer).value(), 1))
               mempool.add(transaction);
           });
     }
@@ -143,10 +146,41 @@ TEST(Gossip, DeliversSmallAndHugeTransactionsThroughLoss) {
   EXPECT_EQ(mempool.size(), transactions.size());
 }
 
+TEST(Gossip, OnlyTheWholeTransactionMakesAPrivateOnePublic) {
+  const ledger::TxPtr transaction = miner::loose_transactions(*sample_prepared()->block()).front();
+  const uint64_t id = brief_id(transaction->wtxid());
+  Mempool mempool;
+  GossipReceiver receiver(mempool);
+  ASSERT_TRUE(mempool.add(transaction, 1, {11, false}));
+  EXPECT_EQ(receiver.on_list({.list = {1, {id}}}, 2, {}).wanted[0], 0U);
+  EXPECT_EQ(receiver.on_list({{1}, {1, {id}}}, 2, {}).wanted[0], 1U);
+  EXPECT_EQ(mempool.mark_of(id), (wire::TxMark{11, false}));
+
+  EXPECT_TRUE(mempool.add(transaction, 2, {22, true}));
+  EXPECT_FALSE(mempool.add(transaction, 3, {33, true}));
+  EXPECT_FALSE(mempool.add(transaction, 3, {33, false}));
+  EXPECT_EQ(mempool.mark_of(id), (wire::TxMark{22, true}));
+  EXPECT_EQ(receiver.on_list({{1}, {1, {id}}}, 2, {}).wanted[0], 0U);
+}
+
+TEST(Gossip, ShortSlicesFromTheMiddleOfAStreamAreIgnored) {
+  Bytes stream;
+  ledger::append_sized(stream,
+                       miner::loose_transactions(*sample_prepared()->block()).front()->bytes());
+  const auto total = static_cast<uint32_t>(stream.size());
+  const Mempool mempool;
+  GossipReceiver receiver(mempool);
+  for (uint32_t at = 0; at < total; ++at) {
+    EXPECT_TRUE(
+        receiver.on_data({.data = {1, at, total, ByteView(stream).subspan(at, 1)}}, 1).empty());
+  }
+  EXPECT_EQ(receiver.on_data({.data = {1, 0, total, stream}}, 1).size(), 1U);
+}
+
 TEST(Gossip, AsksOneSenderAtATime) {
   const Mempool mempool;
   GossipReceiver receiver(mempool);
-  const wire::TxList list{.batch = 1, .ids = {77}};
+  const wire::MarkedTxList list{.list = {.batch = 1, .ids = {77}}};
   const Instant now{};
   EXPECT_EQ(receiver.on_list(list, 1, now).wanted[0], 1U);
   EXPECT_EQ(receiver.on_list(list, 2, now).wanted[0], 0U);

@@ -1,0 +1,92 @@
+// Someone reads every datagram, between the pool and its relay and on the mesh.
+#include "story.h"
+#include "transfer/mempool.h"
+
+namespace tessera::sim {
+namespace {
+
+class SentAhead : public Story {
+ protected:
+  // Of the transactions, those of which an id or the middle shows in what these hosts sent.
+  size_t readable_from(Hosts hosts) const {
+    return std::ranges::count_if(transactions, [&](const ledger::TxPtr& transaction) {
+      const ByteView id = ByteView(transaction->wtxid().bytes).first(8);
+      const ByteView middle = transaction->bytes().subspan(10, 16);
+      return std::ranges::any_of(*seen, [&](const Packet& packet) {
+        return hosts[packet.from] &&
+               (std::ranges::search(packet.bytes, id) || std::ranges::search(packet.bytes, middle));
+      });
+    });
+  }
+  void expect_everywhere(size_t held, size_t of_them_public) {
+    world.run_for(1s);
+    for (const RelayHost& relay : world.relays) {
+      slowpath::Report report = relay.report();
+      EXPECT_EQ(report.mempool_transactions, held);
+      EXPECT_EQ(report.events["public_transactions"], of_them_public);
+    }
+  }
+
+  const Recording seen = record(world, ~Hosts{}, ~Hosts{});
+  const std::vector<ledger::TxPtr> transactions = miner::loose_transactions(*mine().block);
+};
+
+TEST_F(SentAhead, NothingOfItCanBeReadAndItsMarksReachEveryRelay) {
+  const std::vector some(transactions.begin(), transactions.begin() + 5);
+  pool.send_ahead(some, client::Audience::everyone);
+  pool.send_ahead({transactions.begin() + 5, transactions.end()});
+  expect_everywhere(transactions.size(), 5);
+  pool.send_ahead(transactions, client::Audience::everyone);
+  expect_everywhere(transactions.size(), transactions.size());
+  EXPECT_EQ(readable_from(~Hosts{}), 0U);
+}
+
+TEST_F(SentAhead, WhatAReleasedPoolSendsIsPrivateAndEncryptedOnTheMesh) {
+  Puppet released(world, 1);
+  world.run_for(1s);
+  for (const ledger::TxPtr& transaction : transactions) {
+    released.send(0, wire::TxList{1, {transfer::brief_id(transaction->wtxid())}});
+    Bytes stream;
+    ledger::append_sized(stream, transaction->bytes());
+    const auto total = static_cast<uint32_t>(stream.size());
+    for (uint32_t at = 0; at < total; at += 1188) {
+      released.send(
+          0, wire::TxData{1, at, total, ByteView(stream).subspan(at, std::min(total - at, 1188U))});
+    }
+  }
+  expect_everywhere(transactions.size(), 0);
+  EXPECT_TRUE(std::ranges::any_of(*seen, [&](const Packet& packet) {
+    const auto want = sealed_message<wire::TxWant>(packet);
+    return want && packet.to == released.host() && want->wanted[0] == 1;
+  }));
+  EXPECT_EQ(readable_from(only(released.host())), transactions.size());
+  EXPECT_EQ(readable_from(relays()), 0U);
+}
+
+TEST_F(SentAhead, APoolCannotPassItOffAsAnothers) {
+  Puppet liar(world, 1);
+  world.run_for(1s);
+  Bytes stream;
+  ledger::append_sized(stream, transactions.front()->bytes());
+  const wire::MarkedTxData message{{wire::pool_id("pool-0"), true},
+                                   {1, 0, static_cast<uint32_t>(stream.size()), stream}};
+  wire::DatagramBuffer buffer;
+  const wire::Secret secret = session_of_member(world.pool_keys[1], world.relay_keys[0]).secret;
+  liar.send(0, wire::Encrypted<wire::MarkedTxData>{
+                   wire::encrypt(secret, wire::MarkedTxData::kType, encoded(message), buffer)});
+  expect_everywhere(1, 1);
+
+  size_t passed_on = 0;
+  for (const Packet& packet : *seen) {
+    const auto data = sealed_message<wire::Encrypted<wire::MarkedTxData>>(packet);
+    if (!data || packet.from != 0) continue;
+    const wire::Session session =
+        session_of_member(world.relay_keys[0], world.relay_keys[packet.to]);
+    EXPECT_EQ(data->open(session.secret, buffer).value().mark.pool, wire::pool_id("pool-1"));
+    ++passed_on;
+  }
+  EXPECT_EQ(passed_on, 2U);
+}
+
+}  // namespace
+}  // namespace tessera::sim
