@@ -199,7 +199,7 @@ void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Insta
   own.renewed = false;
   grant(route, item.urgent(), now);
   if (uplink_.wide()) return;
-  queue_.cancel_if([&](const Job& job) { return job.route != route; });
+  queue_.cancel_if([&](const Job& job) { return job.route != route || job.kind == Class::spare; });
 }
 
 void Uploads::on_request(const Route& route, const wire::UploadRequest& message, Instant now) {
@@ -219,12 +219,12 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   update_lease(route, *item, account.acknowledge(message, item->info.body_bytes), now);
 
   const bool leased = lease_ && lease_->route == route && now < lease_ends();
-  const bool at_once = leased && (uplink_.wide() || !lease_->on_credit);
-  const auto is_own = [&](const Job& job) {
-    return job.route == route && job.block == request.block && job.kind != Class::blind;
-  };
-  const bool spare =
-      uplink_.wide() || (!queue_.holds(is_own) && (leased || !bars(route, *item, now)));
+  const bool waits = queue_.holds([&](const Job& job) {
+    return job.route == route && job.block == request.block && job.kind != Class::burst &&
+           job.kind != Class::blind;
+  });
+  const bool at_once = leased && (uplink_.wide() || (!lease_->on_credit && !waits));
+  const bool spare = uplink_.wide() || (!waits && (leased || !bars(route, *item, now)));
   const Duration wait =
       std::max(queue_.idle_at() - now, Duration{}) + queue_.backlog(Class::spare, rank_of(account));
   if (!at_once && (!spare || wait > kPatience || queue_.size() >= kMostQueued))
@@ -235,10 +235,7 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   auto plan = std::make_shared<transfer::SendPlan>(item->prepared);
   plan->add(request.part,
             asked.take_front(at_once || uplink_.wide() ? UINT32_MAX : kSampleBytes, SIZE_MAX));
-  if (at_once) {
-    // It has stopped waiting for its push, and will ask for that too.
-    queue_.cancel_if([&](const Job& job) { return is_own(job) && job.kind != Class::burst; });
-  } else if (wait > transfer::Transmission::kBurst) {
+  if (!at_once && wait > transfer::Transmission::kBurst) {
     path.channel.send(
         wire::RequestStatus{request.token, State::queued, static_cast<uint16_t>(wait / 1ms)});
   }
