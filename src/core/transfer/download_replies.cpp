@@ -43,7 +43,8 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   counters_.duplicate_bytes += all - fresh;
   if (fresh == 0) return;
   if (!careful_) feed.doubts = 0;
-  futile_requests_ = 0;
+  // The start of a falsely long body can be had, and must not excuse all that was denied.
+  futile_requests_ = contradicted_ ? std::max(futile_requests_, 1U) - 1 : 0;
   bytes_received_ += fresh;
   last_progress_ = std::max(last_progress_, arrived);
 }
