@@ -41,7 +41,10 @@ Place Place::at(double latitude, double longitude) {
 }
 
 double distance_km(const Place& a, const Place& b) {
-  const double chord = std::hypot(a.xyz[0] - b.xyz[0], a.xyz[1] - b.xyz[1], a.xyz[2] - b.xyz[2]);
+  const auto squared = [&](size_t axis) {
+    return (a.xyz[axis] - b.xyz[axis]) * (a.xyz[axis] - b.xyz[axis]);
+  };
+  const double chord = std::sqrt(squared(0) + squared(1) + squared(2));
   return 2 * kEarthRadiusKm * std::asin(std::min(chord / 2, 1.0));
 }
 

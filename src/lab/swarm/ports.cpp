@@ -12,12 +12,15 @@
 namespace tessera::swarm {
 namespace {
 
-// Addresses are spread over this many sockets, because an unprivileged socket may hold only
-// net.core.rmem_max.
-constexpr uint32_t kSpread = 8;
-constexpr int kSocketBufferBytes = 256 << 20;
-// Of one socket in one turn: 2 MB at most.
-constexpr int kBatchesPerTurn = 4;
+// Addresses are spread over several sockets, and over more if each may hold only net.core.rmem_max.
+constexpr uint32_t kSpread = 2;
+constexpr uint32_t kUnprivilegedSpread = 8;
+// These sockets, which have most first ports and serving ports, are read without asking epoll. Each
+// datagram to or from a watched socket takes the epoll's lock.
+constexpr uint32_t kUnwatched = kSpread + 1;
+constexpr int kSocketBufferBytes = 768 << 20;
+// Of one socket in one turn: 4 MB at most.
+constexpr int kBatchesPerTurn = 8;
 constexpr size_t kSendBatch = 64;
 // A shorter train is copied out of its 64 KiB slot; a longer one keeps it.
 constexpr size_t kCopyUpTo = 32'768;
@@ -48,11 +51,12 @@ Descriptor udp_socket() {
   return made;
 }
 
-void set_buffers(const Descriptor& socket) {
+bool set_buffers(const Descriptor& socket) {
   set_option(socket, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   // Goes past the system's limit, for those who may.
-  setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int));
+  return setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int)) ==
+         0;
 }
 
 bool is_local(const wire::Endpoint& address) { return bind_to(udp_socket(), address) == 0; }
@@ -80,7 +84,10 @@ msghdr Ports::Addressing::header() {
 }
 
 Ports::Ports(PacketPool& pool, std::optional<wire::Endpoint> only)
-    : pool_(pool), only_(only), epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "making an epoll")) {
+    : pool_(pool),
+      only_(only),
+      spread_(set_buffers(udp_socket()) ? kSpread : kUnprivilegedSpread),
+      epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "making an epoll")) {
   for (Packet*& slot : slots_) slot = pool_.take(PacketPool::kLargest);
 }
 
@@ -101,12 +108,13 @@ Ports::Socket Ports::make_socket(uint32_t index) const {
   socklen_t length = sizeof name;
   checked(getsockname(made.get(), reinterpret_cast<sockaddr*>(&name), &length), "naming a socket");
   epoll_event event{.events = EPOLLIN, .data = {.u32 = index}};
-  checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, made.get(), &event), "watching a socket");
+  if (index >= kUnwatched)
+    checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, made.get(), &event), "watching a socket");
   return {std::move(made), ntohs(name.sin6_port)};
 }
 
 Port Ports::open(const wire::Endpoint& address, uint32_t owner, uint16_t local) {
-  const auto first = static_cast<uint32_t>(next_socket_.size() % kSpread);
+  const auto first = static_cast<uint32_t>(next_socket_.size() % spread_);
   const uint32_t index = next_socket_.try_emplace(Key(address.address, 0), first).first->second++;
   if (!sockets_.contains(index)) sockets_.emplace(index, make_socket(index));
   holders_.emplace(Key(address.address, index), Holder{owner, local});
@@ -118,13 +126,21 @@ Port Ports::open(const wire::Endpoint& address, uint32_t owner, uint16_t local) 
 void Ports::close(const Port& port) { holders_.erase(Key(port.endpoint.address, port.socket)); }
 
 bool Ports::drain(const std::function<void(Packet*)>& take) {
-  std::array<epoll_event, 64> events;
-  const int ready = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-  bool drained = ready < static_cast<int>(events.size());
-  for (int i = 0; i < ready; ++i) {
+  bool drained = true;
+  const auto read = [&](uint32_t socket) {
     int batches = 0;
-    while (batches < kBatchesPerTurn && read_batch(events[i].data.u32, take)) ++batches;
+    while (batches < kBatchesPerTurn && read_batch(socket, take)) ++batches;
     drained &= batches < kBatchesPerTurn;
+  };
+  for (const auto& [index, socket] : sockets_) {
+    if (index < kUnwatched) {
+      read(index);
+      continue;
+    }
+    std::array<epoll_event, 64> events;
+    const int ready = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    for (int i = 0; i < ready; ++i) read(events[i].data.u32);
+    return drained && ready < static_cast<int>(events.size());
   }
   return drained;
 }

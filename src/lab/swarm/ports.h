@@ -96,6 +96,7 @@ class Ports {
 
   PacketPool& pool_;
   std::optional<wire::Endpoint> only_;
+  uint32_t spread_;
   Descriptor epoll_;
   std::map<uint32_t, Socket> sockets_;
   boost::unordered_flat_map<Key, uint32_t> next_socket_;  // by address
@@ -110,8 +111,8 @@ class Ports {
 sockaddr_in6 socket_address(const wire::Endpoint& endpoint);
 // A non-blocking UDP socket for both families.
 Descriptor udp_socket();
-// Makes them as large as is allowed.
-void set_buffers(const Descriptor& socket);
+// Makes them as large as is allowed. False if the system's limit held them down.
+bool set_buffers(const Descriptor& socket);
 // Whether this host treats the address as its own.
 bool is_local(const wire::Endpoint& address);
 
