@@ -2,78 +2,19 @@
 
 #include <thread>
 
-#include "lab/network.h"
-#include "lab/process.h"
-
 namespace tessera::lab {
 namespace {
 
 using Kind = check::Record::Kind;
 
-constexpr uint32_t kSeparateProcesses = 16;
-// Steady transactions are sent ahead in batches.
-constexpr Duration kBatchPeriod = 200ms;
 constexpr Duration kCollectPeriod = 250ms;
 // A pool that has not sent its mempool by then is on a link that cannot carry it.
 constexpr Duration kMempoolPatience = 10s;
-constexpr double kDefaultServeMbit = 200;
 constexpr uint64_t kIpAndUdpHeaderBytes = 28;
-
-bool replays(const scenario::Event& event) {
-  const auto* hijack = event.as<scenario::Hijack>();
-  const auto* cut = event.as<scenario::Cut>();
-  return (hijack && hijack->mode == scenario::Hijack::Mode::replay) || (cut && cut->replay);
-}
 
 swarm::Fate fate_of(scenario::Hijack::Mode mode) {
   using enum swarm::Fate;
   return std::array{drop, delay, tamper, replay}[static_cast<size_t>(mode)];
-}
-
-scenario::Spans with_any_path(const scenario::Plan& plan, const scenario::Reach& reach,
-                              uint32_t client) {
-  scenario::Spans spans;
-  for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay)
-    spans |= reach.path(client, relay);
-  return spans;
-}
-
-swarm::Setup describe(const scenario::Plan& plan, const Blocks& blocks, const Rogues& rogues,
-                      const ClientOptions& options) {
-  const scenario::Scenario& scenario = plan.scenario;
-  swarm::Setup setup{.seed = scenario.seed + options.clients.front(),
-                     .roster = options.roster,
-                     .rtt_between =
-                         [&plan, ids = options.clients](swarm::ClientId a, swarm::ClientId b) {
-                           return plan.rtt_between(ids[a], ids[b]);
-                         },
-                     .other_transactions = blocks.other_transactions(),
-                     .remember_traffic = std::ranges::any_of(scenario.events, replays),
-                     .threads = options.threads,
-                     .processes = kSeparateProcesses,
-                     .process_namespaces = !options.host && plan.anyone_serves(),
-                     .client_program = program("tessera-client"),
-                     .directory = options.scratch};
-  for (const ledger::BlockPtr& block : blocks.prefix()) setup.prefix.push_back(block->header());
-  uint32_t further_addresses = 0;
-  for (const uint32_t id : options.clients) {
-    const scenario::PlannedClient& client = plan.clients[id];
-    const scenario::ClientClass& group = scenario.classes[client.client_class];
-    swarm::ClientSpec spec{.addresses = {options.host ? *options.host : options.addresses[id]},
-                           .link = {client.rtt, client.loss_percent / 100, client.downlink_mbit,
-                                    client.uplink_mbit, group.mtu, group.relays},
-                           .known_tx = client.known_tx_percent / 100,
-                           .joins_later = group.join_at.has_value()};
-    while (spec.addresses.size() < client.addresses) {
-      spec.addresses.push_back(options.host.value_or(further_address(further_addresses++)));
-    }
-    if (client.serves)
-      spec.serves_mbit = client.uplink_mbit > 0 ? client.uplink_mbit : kDefaultServeMbit;
-    spec.middleman = rogues.middleman(id, spec.addresses.size());
-    if (group.pool) spec.pool_key = options.pool_keys.at(id - scenario.nodes);
-    setup.clients.push_back(std::move(spec));
-  }
-  return setup;
 }
 
 check::Json counted(const swarm::Counters& all) {
@@ -107,39 +48,11 @@ Clients::Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clo
       clients_(options.clients),
       chain_(options.roster->chain),
       rogues_(plan, blocks, clock, *options.roster),
-      swarm_(describe(plan, blocks, rogues_, options)) {
-  for (size_t index = 0; index < plan.blocks.size(); ++index) {
-    const miner::Mined& mined = blocks.planned(index);
-    index_[mined.hash] = index;
-    if (!mined.valid) continue;
-    swarm_.make_known(mined.block, plan.blocks[index].transactions.unseen_percent / 100,
-                      blocks.unmined(index));
-  }
-  // The separate processes read their mempools at the start, before anyone knows a neighbour.
-  const scenario::Reach reach(plan);
-  std::vector<scenario::Spans> online;
-  online.reserve(plan.clients.size());
-  for (uint32_t client = 0; client < plan.clients.size(); ++client) {
-    online.push_back(plan.anyone_serves() ? ~reach.offline(client)
-                                          : with_any_path(plan, reach, client));
-  }
-  withhold_transactions(online);
+      swarm_(swarm_setup(plan, blocks, rogues_, options)),
+      transactions_(plan, blocks, clients_, swarm_) {
+  for (size_t index = 0; index < plan.blocks.size(); ++index)
+    index_[blocks.planned(index).hash] = index;
   swarm_.start();
-}
-
-// A client that is cut off while a block's transactions spread cannot know them.
-void Clients::withhold_transactions(const std::vector<scenario::Spans>& online) {
-  for (size_t index = 0; index < plan_.blocks.size(); ++index) {
-    const scenario::PlannedBlock& block = plan_.blocks[index];
-    if (!block.valid) continue;
-    std::vector<bool> missed;
-    missed.reserve(clients_.size());
-    for (const uint32_t client : clients_) {
-      missed.push_back(
-          (online[client] & scenario::Span{block.arrivals.begin, block.at + 1ns}).empty());
-    }
-    swarm_.withhold(blocks_.planned(index).hash, std::move(missed));
-  }
 }
 
 scenario::Chains Clients::chains(const scenario::Reach& reach) {
@@ -245,11 +158,7 @@ void Clients::apply_cut(uint32_t client_class, Duration at) {
 
 void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
                               const scenario::Chains& chains) {
-  std::vector<scenario::Spans> paths;
-  paths.reserve(plan_.clients.size());
-  for (uint32_t client = 0; client < plan_.clients.size(); ++client)
-    paths.push_back(with_any_path(plan_, reach, client));
-  withhold_transactions(chains.extend(std::move(paths)));
+  transactions_.schedule(timeline, reach, chains);
   std::vector<scenario::Spans> ways = chains.extend(chains.direct());
   for (uint32_t client = 0; client < ways.size(); ++client) {
     ways[client] = local_id(client) ? ways[client] & ~chains.rogue(client) : scenario::Spans{};
@@ -262,8 +171,6 @@ void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
   });
   for (size_t index = 0; index < plan_.blocks.size(); ++index) {
     const scenario::PlannedBlock& planned = plan_.blocks[index];
-    if (planned.valid && !blocks_.other_transactions().empty())
-      schedule_transactions(index, timeline);
     if (const auto pool = local_id(plan_.scenario.client_of_pool(planned.pool))) {
       timeline.add(planned.at, [this, index, pool] { submit(index, *pool); });
     }
@@ -272,27 +179,6 @@ void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
     collect();
     progress_->show(clock_.now());
   });
-}
-
-void Clients::schedule_transactions(size_t index, Timeline& timeline) {
-  const ledger::Hash& block = blocks_.planned(index).hash;
-  const scenario::Span arrivals = plan_.blocks[index].arrivals;
-  if (arrivals.length() == 0s)
-    return timeline.add(arrivals.begin, [this, &block] { swarm_.send_ahead(block); });
-  const Duration last =
-      arrivals.end + std::ranges::max(plan_.clients, {}, &scenario::PlannedClient::tx_lag).tx_lag;
-  // What has not reached a pool when the block is mined, it never sends.
-  for (Duration at = arrivals.begin + kBatchPeriod;
-       at < std::min(last + kBatchPeriod, plan_.blocks[index].at); at += kBatchPeriod) {
-    const swarm::PartOfBlock part = [this, arrivals, at](swarm::ClientId pool) {
-      const auto fraction_by = [&](Duration moment) {
-        const Duration since = moment - plan_.clients[clients_[pool]].tx_lag - arrivals.begin;
-        return std::clamp(to_seconds(since) / to_seconds(arrivals.length()), 0.0, 1.0);
-      };
-      return std::pair(fraction_by(at - kBatchPeriod), fraction_by(at));
-    };
-    timeline.add(at, [this, &block, part] { swarm_.send_ahead(block, part); });
-  }
 }
 
 void Clients::submit(size_t index, swarm::ClientId pool) {

@@ -4,22 +4,10 @@
 #include "check/verdict.h"
 #include "lab/blocks.h"
 #include "lab/progress.h"
-#include "lab/rogues.h"
-#include "lab/timeline.h"
-#include "swarm/swarm.h"
+#include "lab/swarm_setup.h"
+#include "lab/transaction_feed.h"
 
 namespace tessera::lab {
-
-struct ClientOptions {
-  std::vector<uint32_t> clients;  // Of the plan, in ascending order.
-  wire::RosterPtr roster;
-  std::vector<wire::SecretKey> pool_keys;  // Needed if there are pools among the clients.
-  // In the sandbox: by client of the plan. Otherwise the address of a real host, which all share.
-  std::vector<wire::Endpoint> addresses;
-  std::optional<wire::Endpoint> host;
-  std::filesystem::path scratch;
-  unsigned threads = 0;
-};
 
 class Clients {
  public:
@@ -47,8 +35,6 @@ class Clients {
   std::vector<swarm::ClientId> members_of(const scenario::ClientClass& group) const;
   void apply_hijacks(Duration at);
   void apply_cut(uint32_t client_class, Duration at);
-  void withhold_transactions(const std::vector<scenario::Spans>& online);
-  void schedule_transactions(size_t index, Timeline& timeline);
   void submit(size_t index, swarm::ClientId pool);
   void collect();
   void record(const swarm::Record& seen);
@@ -60,6 +46,7 @@ class Clients {
   ledger::ChainParams chain_;
   Rogues rogues_;
   swarm::Swarm swarm_;
+  TransactionFeed transactions_;
   std::unordered_map<ledger::Hash, size_t> index_;  // Of the planned blocks.
   std::optional<Progress> progress_;
   std::vector<swarm::Record> early_;  // Taken before the clock was set.

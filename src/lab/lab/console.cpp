@@ -70,7 +70,7 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
   std::vector<std::pair<std::string, std::string>> rows{
       {"Time to all, worst block", with_reach(summary, timed("time_to_all_ms"))},
       {fmt::format("For the {} separate processes", summary["process_clients"].get<int>()),
-       timed("processes_time_to_all_ms")},
+       with_reach(summary, timed("processes_time_to_all_ms"))},
       {"Pool delay, mean", with_reach(summary, timed("pool_delay_ms"))},
       {"Pool delay at the speed of light", timed("pool_light_ms")},
       {"Bytes for each client and block", grouped(summary["bytes_per_client"])}};

@@ -98,10 +98,9 @@ std::optional<Statement> verify_once(Cache& cache, ByteView bytes, const wire::R
   if (found != cache.end() && std::ranges::equal(found->second.first, bytes))
     return found->second.second;
   auto statement = wire::verify<Statement>(bytes, roster);
-  if (!statement) return std::nullopt;
   if (cache.size() == kCachedStatements) cache.clear();
-  cache[key] = {{bytes.begin(), bytes.end()}, *statement};
-  on_new(*statement);
+  cache[key] = {{bytes.begin(), bytes.end()}, statement};
+  if (statement) on_new(*statement);
   return statement;
 }
 

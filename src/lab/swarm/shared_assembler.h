@@ -27,7 +27,7 @@ class SharedChecks {
  private:
   // By the signature's last bytes.
   template <class Statement>
-  using Verified = boost::unordered_flat_map<uint64_t, std::pair<Bytes, Statement>>;
+  using Verified = boost::unordered_flat_map<uint64_t, std::pair<Bytes, std::optional<Statement>>>;
 
   std::function<void(const wire::Announcement&)> on_new_;
   Verified<wire::Announcement> announcements_;
