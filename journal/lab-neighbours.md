@@ -68,3 +68,26 @@ only once it is 1 s overdue.
 
 `bytes_per_client` began at the first block, so bytes sent ahead were free. It now begins with the
 clients: 205,997 in a run whose ports counted 208,118, mesh traffic included.
+
+## What a herd costs the swarm
+
+I expected the copies to dominate: 21 GB go into the kernel, out of it, and through a comparison. A
+profile of the herd on a map with 14,350 clients, which got 10 to 14 cores, says otherwise.
+
+| Share of the swarm's time | |
+|---|---|
+| Sending in the kernel, with the relay's gate and the receiver's socket | 40% |
+| Receiving in the kernel | 10% |
+| The clients' own logic | 24% |
+| The swarm's links, timers and look-ups | 10% |
+| Of all these, copying and comparing bytes | 12% |
+
+Clients made 2.5 million sends a block, of which 320,000 were trains of data. A send costs 26 to 28 µs,
+all told. So the lever is the protocol's count of small messages, which `sends_by_type` now reports.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Three sockets a thread, read without epoll, for nine with it | Time under the wake-up lock fell from 3.7% to 1.9% of the samples. The total, 26.8 µs a send against 25.6, was within the noise. | Yes |
+| Huge pages for the heap, again | 27.2 µs against 26.8 | No |
+| Sending a train when its turn on the uplink begins, to save holding a copy | Not built: the holding is under 4% | No |
+| Bundling the small datagrams between two threads into one | Not built. It might save a quarter, but datagrams would no longer cross the kernel under their own addresses. | No |
