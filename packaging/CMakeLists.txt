@@ -1,8 +1,8 @@
 # What is installed beside the programs, and the Debian package that `cpack` makes of it all.
-install(FILES relay.toml alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera)
+install(FILES relay.toml alerts.yml dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tessera)
-install(FILES tessera-relay.service DESTINATION lib/systemd/system)
+install(FILES tessera-relay.service tessera-bridge.service DESTINATION lib/systemd/system)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME tessera)

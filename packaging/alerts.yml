@@ -1,4 +1,5 @@
-# Prometheus alert rules for Tessera relays. They expect the scrape job to be named "tessera".
+# Prometheus alert rules for Tessera relays. They expect the scrape job to be named "tessera",
+# and work at any scrape interval up to the default of a minute: no range is under four of those.
 groups:
   - name: tessera
     rules:
@@ -38,11 +39,11 @@ groups:
           summary: No new block for twelve block intervals.
 
       - alert: TesseraRelayBehind
-        expr: max without (peer) (tessera_relay_peer_height) > tessera_relay_tip_height + 1
+        expr: tessera_relay_behind == 1
         for: 1m
-        labels: {severity: warning}
+        labels: {severity: critical}
         annotations:
-          summary: A peer is two or more blocks ahead.
+          summary: The relay cannot keep up with its peers. `tessera-relay status` says why.
 
       - alert: TesseraHoldingBlocksBack
         expr: tessera_relay_holding_back == 1
@@ -52,7 +53,7 @@ groups:
           summary: The disk or the validator keeps the relay from accepting blocks.
 
       - alert: TesseraFlood
-        expr: sum without (part, reason) (rate(tessera_relay_drops_total[1m])) > 50000
+        expr: sum without (part, reason) (rate(tessera_relay_drops_total[4m])) > 50000
         labels: {severity: warning}
         annotations:
           summary: The relay drops over 50,000 datagrams a second.
@@ -66,6 +67,37 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Over a fifth of the {{ $labels.kind }} clients are gone. Look for a route hijack.
+
+      # Large: it found a twentieth of the last six hours' blocks. A pool is heard every 7.5 s.
+      - alert: TesseraLargePoolSilent
+        expr: >
+          tessera_relay_pool_silent_seconds > 45
+          and increase(tessera_relay_pool_blocks_total[6h]) > ignoring (pool) group_left ()
+          0.05 * sum without (pool) (increase(tessera_relay_pool_blocks_total[6h]))
+        labels: {severity: critical}
+        annotations:
+          summary: The large pool {{ $labels.pool }} is not heard. Look for a route hijack.
+
+      - alert: TesseraDiskFilling
+        expr: predict_linear(tessera_relay_disk_free_bytes[6h], 2 * 86400) < 0 or tessera_relay_disk_free_bytes < 1e9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The data directory's disk has under 1 GB left, or will be full in two days.
+
+      - alert: TesseraRostersDiffer
+        expr: tessera_relay_peer_same_roster == 0 and tessera_relay_peer_heard == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Relay {{ $labels.peer }} has another roster.
+
+      - alert: TesseraSendsFailing
+        expr: rate(tessera_relay_fast_send_failures_total[4m]) + rate(tessera_relay_send_failures_total[4m]) > 100
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The kernel refuses over 100 sends a second.
 
       - alert: TesseraPartRestarting
         expr: increase(tessera_relay_restarts_total[10m]) > 0

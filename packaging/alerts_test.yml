@@ -1,30 +1,40 @@
 # For `promtool test rules`. All is well for 30 minutes, and then every fault begins at once.
 rule_files: [alerts.yml]
-evaluation_interval: 30s
+# Scrapes come at Prometheus's default interval, and evaluations do not fall on them.
+evaluation_interval: 25s
 tests:
-  - interval: 30s
+  - interval: 1m
     input_series:
-      - {series: 'up{job="tessera"}', values: 1x60 0x20}
-      - {series: tessera_relay_advertising, values: 1x60 0x20}
-      - {series: tessera_relay_roster_relays, values: 4x81}
-      - {series: 'tessera_relay_peer_heard{peer="1"}', values: 1x81}
-      - {series: 'tessera_relay_peer_heard{peer="2"}', values: 1x60 0x20}
-      - {series: 'tessera_relay_peer_heard{peer="3"}', values: 1x60 0x20}
-      - {series: tessera_relay_block_interval_seconds, values: 30x81}
-      - {series: tessera_relay_tip_age_seconds, values: 200x60 230+30x20}
-      - {series: tessera_relay_tip_height, values: 0+1x60 60x20}
-      - {series: 'tessera_relay_peer_height{peer="1"}', values: 1+1x81}
-      - {series: tessera_relay_holding_back, values: 0x60 1x20}
+      - {series: 'up{job="tessera"}', values: 1x30 0x20}
+      - {series: tessera_relay_advertising, values: 1x30 0x20}
+      - {series: tessera_relay_roster_relays, values: 4x51}
+      - {series: 'tessera_relay_peer_heard{peer="1"}', values: 1x51}
+      - {series: 'tessera_relay_peer_heard{peer="2"}', values: 1x30 0x20}
+      - {series: 'tessera_relay_peer_heard{peer="3"}', values: 1x30 0x20}
+      - {series: tessera_relay_block_interval_seconds, values: 30x51}
+      - {series: tessera_relay_tip_age_seconds, values: 200x30 260+60x20}
+      - {series: tessera_relay_behind, values: 0x30 1x20}
+      - {series: tessera_relay_holding_back, values: 0x30 1x20}
       - series: 'tessera_relay_drops_total{part="gate",reason="forged"}'
-        values: 0+30000x60 1800000+90000000x20
-      - {series: 'tessera_relay_clients{kind="node"}', values: 14000x60 13000x20}
-      - {series: 'tessera_relay_clients{kind="pool"}', values: 350x60 250x20}
-      - {series: 'tessera_relay_restarts_total{part="slow"}', values: 0x60 1x20}
-      - {series: tessera_relay_failed_reloads_total, values: 0x60 1x20}
+        values: 0+60000x30 1860000+180000000x20
+      - {series: 'tessera_relay_clients{kind="node"}', values: 14000x30 13000x20}
+      - {series: 'tessera_relay_clients{kind="pool"}', values: 350x30 250x20}
+      - {series: 'tessera_relay_restarts_total{part="slow"}', values: 0x30 1x20}
+      - {series: tessera_relay_failed_reloads_total, values: 0x30 1x20}
+      - {series: 'tessera_relay_pool_silent_seconds{pool="large"}', values: 7x30 60+60x20}
+      - {series: 'tessera_relay_pool_silent_seconds{pool="small"}', values: 100+60x51}
+      - {series: 'tessera_relay_pool_silent_seconds{pool="heard"}', values: 7x51}
+      - {series: 'tessera_relay_pool_blocks_total{pool="large"}', values: 0+1x30 30x20}
+      - {series: 'tessera_relay_pool_blocks_total{pool="small"}', values: 0x20 1x30}
+      - {series: 'tessera_relay_pool_blocks_total{pool="heard"}', values: 0+1x51}
+      - {series: tessera_relay_disk_free_bytes, values: 100000000000x30 500000000x20}
+      - {series: 'tessera_relay_peer_same_roster{peer="1"}', values: 1x30 0x20}
+      - {series: tessera_relay_send_failures_total, values: 0x51}
+      - {series: tessera_relay_fast_send_failures_total, values: 0x30 60000+60000x20}
     promql_expr_test:
-      - {expr: ALERTS, eval_time: 30m, exp_samples: []}
-      - expr: count by (alertname, kind) (ALERTS{alertstate="firing"})
-        eval_time: 38m
+      - {expr: ALERTS, eval_time: 29m35s, exp_samples: []}
+      - expr: count by (alertname, kind, pool) (ALERTS{alertstate="firing"})
+        eval_time: 38m45s
         exp_samples:
           - {labels: '{alertname="TesseraRelayDown"}', value: 1}
           - {labels: '{alertname="TesseraRelaySilent"}', value: 1}
@@ -37,3 +47,7 @@ tests:
           - {labels: '{alertname="TesseraClientLoss", kind="pool"}', value: 1}
           - {labels: '{alertname="TesseraPartRestarting"}', value: 1}
           - {labels: '{alertname="TesseraReloadFailed"}', value: 1}
+          - {labels: '{alertname="TesseraLargePoolSilent", pool="large"}', value: 1}
+          - {labels: '{alertname="TesseraDiskFilling"}', value: 1}
+          - {labels: '{alertname="TesseraRostersDiffer"}', value: 1}
+          - {labels: '{alertname="TesseraSendsFailing"}', value: 1}

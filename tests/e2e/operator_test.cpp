@@ -64,19 +64,58 @@ TEST_F(Operator, ARelayIsHealthyWhenItRunsAndReadyWhenItHasResynced) {
   EXPECT_EQ(get("/snapshot").status, 404);
 }
 
-TEST_F(Operator, EveryMetricThatAnAlertUsesExists) {
+TEST_F(Operator, EveryMetricThatAnAlertOrTheDashboardUsesExists) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2));
   const miner::Mined tip = extend();
   ASSERT_TRUE(advertises(0, tip.hash));
+  const Follower pool(files_.roster_file(), {"--key", files_.pool_key_file(0)});
+  ASSERT_TRUE(eventually([&] { return !status(0)["pools"][0]["rtt_s"].is_null(); }));
   const std::string metrics = get("/metrics").body;
   EXPECT_THAT(metrics, HasSubstr(fmt::format("\ntessera_relay_tip_height {}\n", tip.height)));
 
-  const std::string rules = read_text(TESSERA_SOURCE_DIR "/packaging/alerts.yml");
+  const std::string rules =
+      read_text(TESSERA_SOURCE_DIR "/packaging/alerts.yml") +
+      Json::parse(read_text(TESSERA_SOURCE_DIR "/packaging/dashboard.json")).dump();
   const std::regex name("tessera_relay_\\w+");
   const std::set<std::string> used(std::sregex_token_iterator(rules.begin(), rules.end(), name),
                                    {});
   EXPECT_GT(used.size(), 10);
-  for (const std::string& metric : used) EXPECT_THAT(metrics, HasSubstr("# TYPE " + metric + " "));
+  for (const std::string& metric : used) {
+    EXPECT_THAT(metrics, testing::ContainsRegex("\n" + metric + "[ {]"));
+  }
+}
+
+TEST_F(Operator, StatusNamesPoolsAndPeersWithAnotherRoster) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2));
+  const std::string name = files_.roster->pools.at(0).name;
+  EXPECT_THAT(operate("status", 0), Exits(0, fmt::format("{:?}: not heard in", name)));
+  extend(2, 3000, {"--key", files_.pool_key_file(0), "--relay", "0"});
+  const Json now = status(0);
+  EXPECT_EQ(now["pools"][0]["blocks"], 2);
+  EXPECT_TRUE(now["pools"][0]["ever_heard"]);
+  EXPECT_EQ(now["store"]["lowest_block"], 1);
+  EXPECT_GT(now["disk"]["data_bytes"], 6000);
+  EXPECT_GT(now["last_block_s"]["validate"], 0);
+  EXPECT_EQ(now["peers"][0]["version"], now["version"]);
+  EXPECT_EQ(now["peers"][0]["roster"], now["roster"]["digest"]);
+
+  EXPECT_THAT(edit_roster("remove", {"--pool", name}), Succeeds());
+  EXPECT_THAT(operate("reload", 1), Succeeds());
+  EXPECT_TRUE(eventually(
+      [&] { return operate("status", 0).out.find("with another roster") != std::string::npos; }));
+}
+
+TEST_F(Operator, ARejectedBlockIsLoggedWithItsSenderHoweverBusyTheLogIs) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2));
+  std::vector<miner::Mined> mined;
+  while (mined.size() < 30) mined.push_back(miner_->mine({.bytes = 3000}));
+  mined.push_back(miner_->mine({.bytes = 3000, .flaw = miner::Flaw::bad_signature}));
+  std::vector<ByteView> blocks(mined.size());
+  std::ranges::transform(mined, blocks.begin(), &miner::Mined::bytes);
+  EXPECT_EQ(submit(blocks, {"--key", files_.pool_key_file(0), "--relay", "0"}).code, 1);
+  const std::string line = fmt::format("rejected block {} from pool {:?} at ",
+                                       mined.back().hash.hex(), files_.roster->pools.at(0).name);
+  EXPECT_TRUE(eventually([&] { return relays_.at(0).err().find(line) != std::string::npos; }));
 }
 
 }  // namespace

@@ -71,6 +71,7 @@ enum class Type : uint8_t {
   have = 0x52,
   ask_history = 0x49,
   history = 0x4a,
+  about = 0x4b,
 };
 // Set in the type byte of what a relay seals for a client, so that it cannot be reflected.
 inline constexpr uint8_t kToClient = 0x80;

@@ -1,7 +1,6 @@
 #include "daemon/host.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -12,7 +11,6 @@ namespace tessera::daemon {
 namespace {
 
 constexpr size_t kBlocksTracedAtStart = 300;
-constexpr unsigned kLinesPerSecond = 10;
 
 }  // namespace
 
@@ -44,12 +42,15 @@ void Host::on_given(const ledger::Hash& block, Instant last_byte) {
 
 void Host::on_held(const ledger::Entry& entry) {
   trace("held", entry.hash, {});
-  if (may_log()) spdlog::info("holds block {} at height {}", entry.hash.hex(), entry.height);
+  block_lines_.held(entry, monotonic_now());
 }
 
 void Host::on_rejected(const ledger::Hash& block, std::string_view reason) {
   trace("rejected", block, {{"reason", reason}});
-  if (may_log()) spdlog::warn("rejected block {}: {}", block.hex(), reason);
+}
+
+void Host::on_refused(const slowpath::Refusal& refusal) {
+  block_lines_.refused(refusal, monotonic_now());
 }
 
 void Host::on_announced(const wire::Announcement& announcement) {
@@ -73,18 +74,6 @@ void Host::trace(std::string_view event, const ledger::Hash& block,
   const std::string line =
       record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
   checked(write(trace_.get(), line.data(), line.size()), "cannot write the trace");
-}
-
-bool Host::may_log() {
-  const Instant now = monotonic_now();
-  if (now >= ration_ends_) {
-    if (lines_in_ration_ > kLinesPerSecond) {
-      spdlog::info("{} lines about blocks were left out", lines_in_ration_ - kLinesPerSecond);
-    }
-    ration_ends_ = now + 1s;
-    lines_in_ration_ = 0;
-  }
-  return ++lines_in_ration_ <= kLinesPerSecond;
 }
 
 }  // namespace tessera::daemon

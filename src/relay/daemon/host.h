@@ -3,6 +3,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "daemon/block_lines.h"
+#include "daemon/stage_times.h"
 #include "daemon/workers.h"
 #include "settings/relay_config.h"
 #include "slowpath/slow_path.h"
@@ -22,18 +24,21 @@ class Host final : public slowpath::Host {
   void on_given(const ledger::Hash& block, Instant last_byte) override;
   void on_held(const ledger::Entry& entry) override;
   void on_rejected(const ledger::Hash& block, std::string_view reason) override;
+  void on_refused(const slowpath::Refusal& refusal) override;
+  void on_timed(const slowpath::Stages& stages) override { stage_times_.add(stages); }
   void on_announced(const wire::Announcement& announcement) override;
+
+  BlockLines& block_lines() { return block_lines_; }
+  const StageTimes& stage_times() const { return stage_times_; }
 
  private:
   void trace(std::string_view event, const ledger::Hash& block, const nlohmann::ordered_json& more,
              Duration ago = {});
-  // Senders decide how often blocks arrive, so their lines are rationed.
-  bool may_log();
 
   wire::RelayId id_;
   Descriptor trace_;
-  Instant ration_ends_ = kLongAgo;
-  unsigned lines_in_ration_ = 0;
+  BlockLines block_lines_;
+  StageTimes stage_times_;
   std::array<daemon::Worker, 3> workers_;
 };
 

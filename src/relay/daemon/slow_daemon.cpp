@@ -155,7 +155,7 @@ class SlowDaemon {
   }
 
   slowpath::Identity identity() const {
-    return {config_.roster, config_.id, config_.keys, config_.mesh_sources};
+    return {config_.roster, config_.id, config_.keys, config_.mesh_sources, about(*config_.roster)};
   }
 
   void start_logic() {
@@ -196,6 +196,7 @@ class SlowDaemon {
     const slowpath::Report now = report();
     changes_.log(now, monotonic_now());
     snapshots_.observe(now, monotonic_now());
+    host_.block_lines().advance(monotonic_now());
     if (shared_.failed_reloads != failed_reloads_) {
       failed_reloads_ = shared_.failed_reloads;
       answer_reloads({400, "the relay refused the new settings; its log says why"});
@@ -226,15 +227,23 @@ class SlowDaemon {
     for (const Reply& reply : std::exchange(awaiting_reload_, {})) reply(response);
   }
 
+  // The disk is looked at on the server's thread, so that blocks never wait for it.
   monitor::Handler on_loop(void (SlowDaemon::*handle)(const monitor::Request&, const Reply&)) {
-    return [this, handle](const monitor::Request& request, const Reply& reply) {
-      mailbox_.post([=, this](Instant) { (this->*handle)(request, reply); });
+    return [this, handle, data_dir = config_.data_dir](const monitor::Request& request,
+                                                       const Reply& reply) {
+      const bool shows_disk = request.target == "/status" || request.target == "/metrics";
+      mailbox_.post([=, this, disk = shows_disk ? disk_of(data_dir) : Status()](Instant) {
+        disk_use_ = disk;
+        (this->*handle)(request, reply);
+      });
     };
   }
 
   void show(const monitor::Request& request, const Reply& reply) {
-    reply(page(request.target, make_status(config_, report(), shared_, chain_,
-                                           mesh_.failures() + clients_.failures())));
+    const Status status =
+        make_status(config_, report(), shared_, chain_, mesh_.failures() + clients_.failures(),
+                    host_.stage_times(), disk_use_);
+    reply(page(request.target, status, host_.stage_times()));
   }
 
   void control(const monitor::Request& request, const Reply& reply) {
@@ -302,6 +311,7 @@ class SlowDaemon {
   std::optional<slowpath::SlowPath> logic_;
 
   ChangeLog changes_;
+  Status disk_use_;  // for the request at hand
   Instant next_watch_ = kLongAgo;
   uint64_t failed_reloads_ = shared_.failed_reloads;
   std::vector<Reply> awaiting_reload_;

@@ -3,7 +3,8 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
-#include "monitor/metrics.h"
+#include "config/roster_file.h"
+#include "daemon/metrics_page.h"
 
 namespace tessera::daemon {
 namespace {
@@ -36,6 +37,7 @@ Status counts_of(const std::map<std::string_view, uint64_t>& counts) {
 Status store_status(const store::Chain& chain) {
   const store::ScrubProgress scrub = chain.scrub_progress();
   return {{"lowest_block", chain.base().height + 1},
+          {"lowest_block_time", chain.base().header.time},
           {"damaged_blocks", chain.damaged().size()},
           {"scrub",
            {{"passes", scrub.passes},
@@ -45,73 +47,31 @@ Status store_status(const store::Chain& chain) {
             {"faults_found", scrub.faults_found}}}};
 }
 
-// Turns {"a": {"b": 1}} into NAME{OUTER="a", INNER="b"} 1.
-void add_counts(monitor::Metrics& metrics, std::string_view name, std::string_view help,
-                const Status& counts, const std::string& outer, const std::string& inner) {
-  for (const auto& [place, group] : counts.items()) {
-    for (const auto& [label, count] : group.items()) {
-      metrics.counter(name, help, count.get<double>(), {{outer, place}, {inner, label}});
-    }
-  }
+Status peer_of(const slowpath::Report::Peer& peer) {
+  Status shown{{"relay", peer.id},      {"heard", peer.heard}, {"rtt_s", to_seconds(peer.rtt)},
+               {"height", peer.height}, {"version", nullptr},  {"roster", nullptr}};
+  if (!peer.about) return shown;
+  std::string version(peer.about->version.begin(), peer.about->version.end());
+  std::ranges::replace_if(version, [](uint8_t c) { return std::isgraph(c) == 0; }, '?');
+  shown["version"] = version;
+  shown["roster"] = to_hex(peer.about->roster);
+  return shown;
 }
 
-monitor::Response metrics_of(const Status& status) {
-  monitor::Metrics metrics;
-  const auto gauge = [&](std::string_view name, std::string_view help, const Status& value,
-                         const monitor::Metrics::Labels& labels = {}) {
-    metrics.gauge(fmt::format("tessera_relay_{}", name), help,
-                  value.is_boolean() ? value.get<bool>() : value.get<double>(), labels);
-  };
-  gauge("info", "The relay's id and version.", 1,
-        {{"relay", status["relay"].dump()}, {"version", status["version"]}});
-  gauge("advertising", "1 once it has resynced and announces its tip.", status["advertising"]);
-  gauge("behind", "1 while it cannot keep up with its peers, and so proves no freshness.",
-        !status["behind_because"].get<std::string>().empty());
-  gauge("holding_back", "1 while the disk or the validator keeps it from accepting blocks.",
-        !status["held_back_because"].get<std::string>().empty());
-  gauge("gate_loaded", "1 if the kernel gate filters its ports.", status["gate_loaded"]);
-  gauge("tip_height", "The height of its best block.", status["tip"]["height"]);
-  gauge("tip_age_seconds", "Since its tip last moved.", status["tip"]["age_s"]);
-  gauge("block_interval_seconds", "The chain's mean interval.", status["block_interval_s"]);
-  gauge("mempool_transactions", "Transactions sent ahead.", status["mempool_transactions"]);
-  gauge("quarantined_blocks", "Blocks not yet validated.", status["quarantined_blocks"]);
-  gauge("roster_relays", "Relays on its roster, itself included.", status["roster"]["relays"]);
-  gauge("roster_pools", "Pools on its roster.", status["roster"]["pools"]);
-  gauge("lowest_block", "The height from which it keeps blocks.", status["store"]["lowest_block"]);
-  gauge("damaged_blocks", "Stored blocks that must be fetched again.",
-        status["store"]["damaged_blocks"]);
-  const Status& scrub = status["store"]["scrub"];
-  gauge("scrub_blocks_checked", "Blocks that the scrub's latest pass has read.",
-        scrub["blocks_checked"]);
-  gauge("scrub_blocks_in_pass", "Blocks that it has to read.", scrub["blocks_in_pass"]);
-  metrics.counter("tessera_relay_scrub_passes_total", "Whole passes of the scrub.",
-                  scrub["passes"].get<double>());
-  metrics.counter("tessera_relay_scrub_bytes_total", "Read by the scrub.",
-                  scrub["bytes_read"].get<double>());
-  metrics.counter("tessera_relay_scrub_faults_total", "Damage that the scrub found.",
-                  scrub["faults_found"].get<double>());
-  for (const auto& [kind, count] : status["clients"].items()) {
-    gauge("clients", "Subscribed clients.", count, {{"kind", kind}});
+Status pool_of(const slowpath::Report::Pool& pool) {
+  return {{"name", pool.name},
+          {"ever_heard", pool.ever_heard},
+          {"silent_s", to_seconds(pool.silent_for)},
+          {"rtt_s", pool.rtt ? Status(to_seconds(*pool.rtt)) : Status()},
+          {"blocks", pool.blocks}};
+}
+
+Status last_block_of(const StageTimes& times) {
+  Status seconds = Status::object();
+  for (const StageTimes::Stage& stage : times.stages) {
+    if (times.last) seconds[stage.name] = to_seconds((*times.last).*stage.member);
   }
-  for (const Status& peer : status["peers"]) {
-    const monitor::Metrics::Labels labels{{"peer", peer["relay"].dump()}};
-    gauge("peer_heard", "1 while the peer answers.", peer["heard"], labels);
-    gauge("peer_rtt_seconds", "The round trip to the peer.", peer["rtt_s"], labels);
-    gauge("peer_height", "The height that the peer last reported.", peer["height"], labels);
-  }
-  for (const auto& [part, count] : status["restarts"].items()) {
-    metrics.counter("tessera_relay_restarts_total", "Restarts of a child process.",
-                    count.get<double>(), {{"part", part}});
-  }
-  metrics.counter("tessera_relay_failed_reloads_total", "Reloads that were refused.",
-                  status["failed_reloads"].get<double>());
-  metrics.counter("tessera_relay_send_failures_total", "Sends of the slow path that failed.",
-                  status["send_failures"].get<double>());
-  add_counts(metrics, "tessera_relay_drops_total", "Datagrams dropped.", status["drops"], "part",
-             "reason");
-  add_counts(metrics, "tessera_relay_events_total", "Things done.", status["events"], "part",
-             "event");
-  return metrics.response();
+  return seconds;
 }
 
 std::string describe_state(const Status& status) {
@@ -135,24 +95,62 @@ std::string describe_drops(const Status& drops) {
   return lines.empty() ? "none" : fmt::format("{}", fmt::join(lines, "\n          "));
 }
 
-std::string describe_peer(const Status& peer) {
+std::string describe_peer(const Status& peer, const Status& own_roster) {
   if (!peer["heard"]) return "not heard";
-  return fmt::format("height {}, {:.1f} ms away", peer["height"].dump(),
-                     1e3 * peer["rtt_s"].get<double>());
+  std::string text = fmt::format("height {}, {:.1f} ms away", peer["height"].dump(),
+                                 1e3 * peer["rtt_s"].get<double>());
+  if (peer["version"].is_null()) return text;
+  return fmt::format("{}, version {}{}", text, peer["version"].get<std::string>(),
+                     peer["roster"] == own_roster ? "" : ", with another roster");
+}
+
+std::string describe_pool(const Status& pool) {
+  const std::string name = pool["name"].dump();
+  const double silent = pool["silent_s"];
+  if (!pool["ever_heard"]) return fmt::format("{}: not heard in {:.0f} s", name, silent);
+  const Status& rtt = pool["rtt_s"];
+  return fmt::format("{}: heard {:.0f} s ago{}; blocks: {}", name, silent,
+                     rtt.is_null() ? "" : fmt::format(", {:.1f} ms away", 1e3 * rtt.get<double>()),
+                     pool["blocks"].dump());
+}
+
+std::string describe_stages(const Status& seconds) {
+  std::vector<std::string> parts;
+  for (const auto& [stage, time] : seconds.items()) {
+    parts.push_back(fmt::format("{} {:.1f} ms", stage, 1e3 * time.get<double>()));
+  }
+  return parts.empty() ? "none yet" : fmt::format("{}", fmt::join(parts, ", "));
 }
 
 }  // namespace
 
+Status disk_of(const std::filesystem::path& data_dir) {
+  std::error_code error;
+  uintmax_t bytes = 0;
+  for (std::filesystem::recursive_directory_iterator file(data_dir, error), end; file != end;
+       file.increment(error)) {
+    if (const uintmax_t size = file->file_size(error); !error) bytes += size;
+  }
+  const std::filesystem::space_info space = std::filesystem::space(data_dir, error);
+  return {{"data_bytes", bytes},
+          {"free_bytes", error ? 0 : space.available},
+          {"size_bytes", error ? 0 : space.capacity}};
+}
+
+wire::About about(const wire::Roster& roster) {
+  constexpr std::string_view kVersion = TESSERA_VERSION;
+  const ledger::Hash digest = ledger::sha256(bytes_of_text(config::to_text(roster)));
+  return {Reader(digest.bytes).get<decltype(wire::About::roster)>(),
+          {kVersion.begin(), kVersion.end()}};
+}
+
 Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
                    const supervisor::SharedState& shared, const store::Chain& chain,
-                   uint64_t send_failures) {
+                   uint64_t send_failures, const StageTimes& times, const Status& disk) {
   Status peers = Status::array();
-  for (const slowpath::Report::Peer& peer : report.peers) {
-    peers.push_back({{"relay", peer.id},
-                     {"heard", peer.heard},
-                     {"rtt_s", to_seconds(peer.rtt)},
-                     {"height", peer.height}});
-  }
+  for (const slowpath::Report::Peer& peer : report.peers) peers.push_back(peer_of(peer));
+  Status pools = Status::array();
+  for (const slowpath::Report::Pool& pool : report.pools) pools.push_back(pool_of(pool));
   return {
       {"relay", config.id},
       {"version", TESSERA_VERSION},
@@ -167,11 +165,16 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
         {"height", report.height},
         {"work", report.work.hex()},
         {"age_s", to_seconds(report.tip_age)}}},
+      {"last_block_s", last_block_of(times)},
+      {"disk", disk},
       {"block_interval_s", config.roster->chain.block_interval_s},
       {"roster",
-       {{"relays", config.roster->relays.size()}, {"pools", config.roster->pools.size()}}},
+       {{"relays", config.roster->relays.size()},
+        {"pools", config.roster->pools.size()},
+        {"digest", to_hex(about(*config.roster).roster)}}},
       {"key", to_hex(config.roster->find(config.id)->keys.current.bytes)},
       {"peers", peers},
+      {"pools", pools},
       {"clients", {{"node", report.node_subscribers}, {"pool", report.pool_subscribers}}},
       {"mempool_transactions", report.mempool_transactions},
       {"quarantined_blocks", report.quarantined_blocks},
@@ -180,6 +183,7 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"restarts", {{"fast", shared.fast_restarts.load()}, {"slow", shared.slow_restarts.load()}}},
       {"failed_reloads", shared.failed_reloads.load()},
       {"send_failures", send_failures},
+      {"fast_send_failures", shared.fast_send_failures.load()},
       {"drops",
        {{"gate", drops_of(shared.gate)},
         {"fast", drops_of(shared.fast.verdicts)},
@@ -187,8 +191,8 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"events", {{"fast", events_of(shared.fast)}, {"slow", counts_of(report.events)}}}};
 }
 
-monitor::Response page(std::string_view target, const Status& status) {
-  if (target == "/metrics") return metrics_of(status);
+monitor::Response page(std::string_view target, const Status& status, const StageTimes& times) {
+  if (target == "/metrics") return metrics_page(status, times);
   if (target == "/status") {
     return {.body = status.dump(2, ' ', false, Status::error_handler_t::replace) + "\n",
             .content_type = "application/json"};
@@ -209,12 +213,18 @@ std::string describe(const Status& status) {
   row("relay " + status["relay"].dump(), describe_state(status));
   row("tip", fmt::format("{} at height {}, for {:.0f} s", tip["hash"].get<std::string>(),
                          tip["height"].dump(), tip["age_s"].get<double>()));
+  row("last", describe_stages(status["last_block_s"]));
+  row("disk", fmt::format("{:.2f} GB from height {}; {:.2f} GB free",
+                          status["disk"]["data_bytes"].get<double>() / 1e9,
+                          status["store"]["lowest_block"].dump(),
+                          status["disk"]["free_bytes"].get<double>() / 1e9));
   row("key", status["key"]);
   for (const Status& peer : status["peers"]) {
-    row("peer " + peer["relay"].dump(), describe_peer(peer));
+    row("peer " + peer["relay"].dump(), describe_peer(peer, status["roster"]["digest"]));
   }
   row("clients", fmt::format("nodes {}, pools {} of {}", status["clients"]["node"].dump(),
                              status["clients"]["pool"].dump(), status["roster"]["pools"].dump()));
+  for (const Status& pool : status["pools"]) row("pool", describe_pool(pool));
   const Status& scrub = status["store"]["scrub"];
   row("scrub", fmt::format("{} of {} blocks read, passes {}, faults {}, blocks still damaged {}",
                            scrub["blocks_checked"].dump(), scrub["blocks_in_pass"].dump(),

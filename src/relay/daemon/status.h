@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "daemon/stage_times.h"
 #include "monitor/http.h"
 #include "settings/relay_config.h"
 #include "slowpath/slow_path.h"
@@ -13,12 +14,17 @@ namespace tessera::daemon {
 
 using Status = nlohmann::ordered_json;
 
+// It may wait for the disk.
+Status disk_of(const std::filesystem::path& data_dir);
+// The same for rosters that differ only in comments and layout.
+wire::About about(const wire::Roster& roster);
+
 Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
                    const supervisor::SharedState& shared, const store::Chain& chain,
-                   uint64_t send_failures);
+                   uint64_t send_failures, const StageTimes& times, const Status& disk);
 
 // Answers /metrics, /status, /healthz and /readyz.
-monitor::Response page(std::string_view target, const Status& status);
+monitor::Response page(std::string_view target, const Status& status, const StageTimes& times);
 
 // For a terminal.
 std::string describe(const Status& status);

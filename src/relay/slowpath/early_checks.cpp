@@ -58,7 +58,7 @@ void EarlyChecks::advance() {
   if (busy_) return;
   store::Chain& chain = context_.chain;
   if (const Quarantine::Item* next = quarantine_.next_in_line();
-      next != nullptr && next->from != fastpath::SenderKind::node &&
+      next != nullptr && next->from.kind != fastpath::SenderKind::node &&
       next->arrival.novel.bytes() >= kLeastBytes && next->arrival.prepared->hash() != last_whole_) {
     last_whole_ = next->arrival.prepared->hash();
     return start(

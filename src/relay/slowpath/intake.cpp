@@ -31,7 +31,7 @@ transfer::Claim claim_of(bool data_follows, const fastpath::Sender& sender, cons
 }  // namespace
 
 std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const Hash& hash,
-                                            bool member) {
+                                            bool member, std::string_view sender) {
   const ledger::ChainParams& chain = context_.roster().chain;
   if (!ledger::has_claimed_work(info.header, hash, chain)) {
     context_.count("offers_without_work");
@@ -40,7 +40,8 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
   const Entry* validated = inventory_.find_validated(hash);
   if (validated != nullptr && !inventory_.damaged(*validated)) return Answer{State::received};
   if (quarantine_.verdict_on(info.header.parent) != nullptr) {
-    quarantine_.condemn(hash, fmt::format("its parent {} is invalid", info.header.parent.hex()));
+    quarantine_.condemn(hash, fmt::format("its parent {} is invalid", info.header.parent.hex()),
+                        sender);
   }
   if (const std::string* reason = quarantine_.verdict_on(hash))
     return Answer{State::rejected, *reason};
@@ -73,6 +74,26 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
   return std::nullopt;
 }
 
+std::string Intake::name_of(const fastpath::Sender& sender, const wire::Channel& channel) const {
+  if (sender.kind == SenderKind::peer) return fmt::format("relay {}", sender.member);
+  const std::vector<wire::RosterPool>& pools = context_.roster().pools;
+  const std::string address = to_string(channel.path.remote);
+  return sender.kind == SenderKind::pool && sender.member < pools.size()
+             ? fmt::format("pool {:?} at {}", pools[sender.member].name, address)
+             : "a node at " + address;
+}
+
+// The first that offered or announced it. Its bytes may have come from several.
+std::string Intake::peer_that_sent(const wire::BlockInfo& info, const Hash& hash) const {
+  for (const auto& [block, id] : peer_offers_) {
+    if (block == hash) return fmt::format("relay {}", id);
+  }
+  for (const auto& [id, peer] : mesh_.peers()) {
+    if (peer.holdings.tip.header == info.header) return fmt::format("relay {}", id);
+  }
+  return "its peers";
+}
+
 Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire::Channel& channel,
                                      Instant now) {
   const OffererKey key{sender.session.credential.id,
@@ -88,6 +109,7 @@ Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire:
   }
   Offerer& offerer = offerers_[key];
   if (!offerer.source) {
+    offerer.name = name_of(sender, channel);
     offerer.source = std::make_shared<transfer::Source>(
         transfer::Source{channel, std::make_shared<transfer::Link>()});
   }
@@ -175,7 +197,12 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
 void Intake::on_client_offer(const fastpath::Sender& sender, wire::Channel& channel,
                              const wire::Offer& offer, Instant now) {
   const Hash hash = offer.info.header.hash();
-  std::optional<Answer> answer = judge(offer.info, hash, sender.kind == SenderKind::pool);
+  const bool pool = sender.kind == SenderKind::pool;
+  const std::string name = name_of(sender, channel);
+  std::optional<Answer> answer = judge(offer.info, hash, pool, name);
+  if (answer && answer->state == State::rejected) {
+    context_.host.on_refused({hash, name, answer->reason, !pool});
+  }
   if (!answer) answer = collect(sender, channel, offer, hash, now);
   if (!sender.proven) return;
   send_status(channel, hash, answer->state, answer->reason);
@@ -191,7 +218,7 @@ void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wir
   }
   size_t units = 0;
   for (const Job& job : fetcher_.jobs()) units += job.offerer ? 0 : units_of(job.download->info());
-  if (judge(offer.info, hash, true) || units > kPoolUnits) return;
+  if (judge(offer.info, hash, true, name_of(sender, peer.channel())) || units > kPoolUnits) return;
   fetcher_.fetch_from_relay(offer.info, hash, peer.source,
                             claim_of(offer.data_follows, sender, hash), true, now);
 }
@@ -230,8 +257,13 @@ void Intake::forward(const Arrival& arrival, bool with_data) {
 void Intake::on_download_ended(const Job& job, Instant now) {
   const transfer::Download& download = *job.download;
   Offerer* offerer = find_offerer(job.offerer);
+  const SenderKind kind = offerer != nullptr ? offerer->kind : SenderKind::peer;
+  const std::string sender =
+      offerer != nullptr ? offerer->name : peer_that_sent(download.info(), download.hash());
   if (!download.block()) {
     context_.count("bad_bodies");
+    context_.host.on_refused(
+        {download.hash(), sender, to_string(download.fault()), kind == SenderKind::node});
     if (offerer == nullptr) return;
     offerer->bad_info = download.info();
     offerer->fault = download.fault();
@@ -247,7 +279,7 @@ void Intake::on_download_ended(const Job& job, Instant now) {
   context_.host.on_given(hash, download.last_progress());
   const Arrival arrival{std::make_shared<transfer::PreparedBlock>(download.block()),
                         download.novel()};
-  quarantine_.add(arrival, offerer != nullptr ? offerer->kind : SenderKind::peer, now);
+  quarantine_.add(arrival, {kind, sender, now - download.started()}, now);
   const Quarantine::Item* item = quarantine_.find(hash);
   if (item == nullptr || quarantine_.verdict_on(hash) != nullptr) return;
   receipts_.tell(hash, item->waits_because.empty() ? State::received : State::deferred,

@@ -39,6 +39,7 @@ class Intake {
   struct Offerer {
     transfer::SourcePtr source;
     fastpath::SenderKind kind = fastpath::SenderKind::node;
+    std::string name;
     Instant last_offer;
     Instant rest_until = kLongAgo;  // after a bad body
     wire::BlockInfo bad_info;
@@ -52,7 +53,10 @@ class Intake {
   using OffererKey = std::pair<uint64_t, uint64_t>;  // its credential, and a hash of its address
 
   // Nothing if the body should be fetched.
-  std::optional<Answer> judge(const wire::BlockInfo& info, const ledger::Hash& hash, bool member);
+  std::optional<Answer> judge(const wire::BlockInfo& info, const ledger::Hash& hash, bool member,
+                              std::string_view sender);
+  std::string name_of(const fastpath::Sender& sender, const wire::Channel& channel) const;
+  std::string peer_that_sent(const wire::BlockInfo& info, const ledger::Hash& hash) const;
   Answer collect(const fastpath::Sender& sender, const wire::Channel& channel,
                  const wire::Offer& offer, const ledger::Hash& hash, Instant now);
   Offerer& offerer_for(const fastpath::Sender& sender, const wire::Channel& channel, Instant now);

@@ -6,6 +6,7 @@ namespace {
 // A lost forward is made good by the next heartbeat, well within the mesh's 2 s.
 constexpr Duration kBeatPeriod = 150ms;
 constexpr Duration kHeardFor = 2s;
+constexpr Duration kAboutPeriod = 10s;
 // Relays have fast ports. The first reply corrects this if the path between them is slower.
 constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1000);
 // A difference that lasts this long is no block in transit.
@@ -30,6 +31,7 @@ void Mesh::reload() {
     if (relay.id == context_.identity.id) continue;
     Peer& peer = peers_[relay.id];
     peer.id = relay.id;
+    peer.about_due = kLongAgo;
     peer.paths.clear();
     for (size_t local = 0; local < locals.size(); ++local) {
       for (const wire::Endpoint& remote : relay.mesh_addresses) {
@@ -90,6 +92,7 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant ar
     peer.stamp_arrived = arrived;
   }
   if (!echoed) {
+    peer.about_due = kLongAgo;
     // It has restarted or has not heard us. Answering at once saves a period.
     if (arrived - peer.beat_sent > kBeatPeriod / 4) beat(peer, arrived);
     return;
@@ -108,6 +111,10 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant ar
   }
   if (heartbeat.edition != edition_ && !announcement_.empty()) {
     source.channel.send(wire::Notice{.announcement = announcement_});
+  }
+  if (context_.identity.about && (!was_heard || arrived >= peer.about_due)) {
+    source.channel.send(*context_.identity.about);
+    peer.about_due = arrived + kAboutPeriod;
   }
   peer.holdings = heartbeat.holdings;
   tracker_.on_holdings(peer.id, heartbeat.holdings, {}, arrived);

@@ -27,6 +27,8 @@ struct Peer {
   wire::Holdings holdings;
   Bytes announcement;  // its highest, kept in case it forgets
   uint64_t edition = 0;
+  std::optional<wire::About> about;
+  Instant about_due = kLongAgo;
 
   // What its inventory differs from ours by, since when, and how far that has been looked into.
   uint64_t difference = 0;

@@ -97,7 +97,8 @@ void Quarantine::make_room() {
     const auto worth = [&](const auto& entry) {
       const Item& item = entry.second;
       const bool sound = rooted(item, known);
-      return std::tuple(entry.first == validating_, sound, item.from != fastpath::SenderKind::node,
+      return std::tuple(entry.first == validating_, sound,
+                        item.from.kind != fastpath::SenderKind::node,
                         sound ? -item.since.time_since_epoch() : item.since.time_since_epoch());
     };
     const auto least = std::ranges::min_element(items_, {}, worth);
@@ -108,9 +109,10 @@ void Quarantine::make_room() {
   }
 }
 
-void Quarantine::add(Arrival arrival, fastpath::SenderKind from, Instant now) {
+void Quarantine::add(Arrival arrival, Origin from, Instant now) {
   const Hash hash = arrival.prepared->hash();
-  const auto [item, added] = items_.try_emplace(hash, Item{std::move(arrival), from, now});
+  const auto [item, added] =
+      items_.try_emplace(hash, Item{std::move(arrival), std::move(from), now});
   if (!added) return;
   bytes_ += size_of(item->second);
   due_ = kLongAgo;
@@ -119,7 +121,7 @@ void Quarantine::add(Arrival arrival, fastpath::SenderKind from, Instant now) {
   make_room();
 }
 
-void Quarantine::condemn(const Hash& hash, const std::string& reason) {
+void Quarantine::condemn(const Hash& hash, const std::string& reason, std::string_view sender) {
   if (!verdicts_.try_emplace(hash, reason).second) return;
   verdict_order_.push_back(hash);
   if (verdict_order_.size() > kMostVerdicts) {
@@ -129,6 +131,7 @@ void Quarantine::condemn(const Hash& hash, const std::string& reason) {
   due_ = kLongAgo;
   context_.count("rejected");
   context_.host.on_rejected(hash, reason);
+  context_.host.on_refused({hash, sender, reason});
   owner_.on_invalid(hash, reason);
 }
 
@@ -136,7 +139,7 @@ void Quarantine::condemn(const Hash& hash, const std::string& reason) {
 const Entry* Quarantine::ready_entry(const Hash& hash, Item& item, Instant now) {
   const ledger::Header& header = item.arrival.prepared->info().header;
   if (verdict_on(header.parent) != nullptr) {
-    condemn(hash, fmt::format("its parent {} is invalid", header.parent.hex()));
+    condemn(hash, fmt::format("its parent {} is invalid", header.parent.hex()), item.from.name);
     return nullptr;
   }
   ledger::HeaderTree& tree = inventory_.tree();
@@ -148,7 +151,7 @@ const Entry* Quarantine::ready_entry(const Hash& hash, Item& item, Instant now) 
       return nullptr;
     }
     if (verdict != HeaderVerdict::ok) {
-      condemn(hash, std::string(to_string(verdict)));
+      condemn(hash, std::string(to_string(verdict)), item.from.name);
       return nullptr;
     }
     entry = tree.find(hash);
@@ -170,8 +173,9 @@ bool Quarantine::goes_before(const Entry& a, const Entry& b) const {
          std::tuple(extends_tip(b), b.work, find(a.hash)->since);
 }
 
-void Quarantine::validate(const Entry& entry, const Item& item) {
+void Quarantine::validate(const Entry& entry, const Item& item, Instant started) {
   validating_ = entry.hash;
+  validating_since_ = started;
   const auto outcome = std::make_shared<store::Outcome>();
   std::optional<Bytes> record;
   if (owner_.announces() && entry.work > floor_.work()) record = floor_.record_with(entry.work);
@@ -206,11 +210,15 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
   }
   held_back_because_.clear();
   Arrival arrival = item.arrival;
+  const std::string sender = item.from.name;
+  const Stages stages{item.from.receiving, validating_since_ - item.since, now - validating_since_};
   erase(found);
-  if (outcome.kind == store::Outcome::Kind::invalid) return condemn(entry.hash, outcome.reason);
+  if (outcome.kind == store::Outcome::Kind::invalid)
+    return condemn(entry.hash, outcome.reason, sender);
   if (outcome.kind == store::Outcome::Kind::wrong_body) {
     wrong_bodies_.push_back({arrival.prepared->info(), outcome.reason});
     context_.count("bad_bodies");
+    context_.host.on_refused({entry.hash, sender, outcome.reason});
     return owner_.on_lost(entry.hash);
   }
 
@@ -225,6 +233,7 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
                          arrival.prepared->bytes(wire::Part::body_repair));
   context_.count("accepted");
   context_.host.on_held(entry);
+  context_.host.on_timed(stages);
   owner_.on_accepted(entry, std::move(arrival), now);
 }
 
@@ -254,7 +263,7 @@ Instant Quarantine::advance(Instant now) {
     }
   }
   if (items_.empty()) held_back_because_.clear();
-  if (best != nullptr) validate(*best, *find(best->hash));
+  if (best != nullptr) validate(*best, *find(best->hash), now);
   return validating_ ? now : due_;
 }
 

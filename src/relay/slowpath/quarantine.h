@@ -29,9 +29,14 @@ class Quarantine {
     // The store has found damage, or a block was pushed out. It may have to be fetched again.
     virtual void on_lost(const ledger::Hash& hash) = 0;
   };
+  struct Origin {
+    fastpath::SenderKind kind = fastpath::SenderKind::node;
+    std::string name;  // for the log
+    Duration receiving{};
+  };
   struct Item {
     Arrival arrival;
-    fastpath::SenderKind from = fastpath::SenderKind::node;
+    Origin from;
     Instant since;
     Instant retry_at = kLongAgo;
     std::string waits_because;  // empty while only its turn is missing
@@ -41,7 +46,7 @@ class Quarantine {
   Quarantine(Context& context, Inventory& inventory, Floor& floor, Owner& owner)
       : context_(context), inventory_(inventory), floor_(floor), owner_(owner) {}
 
-  void add(Arrival arrival, fastpath::SenderKind from, Instant now);
+  void add(Arrival arrival, Origin from, Instant now);
   const Item* find(const ledger::Hash& hash) const;
   // A child of the block that is being validated, if one waits.
   const Item* next_in_line() const;
@@ -49,7 +54,7 @@ class Quarantine {
   const std::string* verdict_on(const ledger::Hash& hash) const;
   // Why this body is, if a validator has refused it and not its hash.
   const std::string* verdict_on_body(const wire::BlockInfo& info) const;
-  void condemn(const ledger::Hash& hash, const std::string& reason);
+  void condemn(const ledger::Hash& hash, const std::string& reason, std::string_view sender);
   bool has_room_for(const ledger::Entry& entry) const;
   // Whether it has every block of a branch with more work than the tip.
   bool holds_better_tip() const;
@@ -68,7 +73,7 @@ class Quarantine {
   bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
   bool goes_before(const ledger::Entry& a, const ledger::Entry& b) const;
   const ledger::Entry* ready_entry(const ledger::Hash& hash, Item& item, Instant now);
-  void validate(const ledger::Entry& entry, const Item& item);
+  void validate(const ledger::Entry& entry, const Item& item, Instant started);
   void on_outcome(const ledger::Entry& entry, const store::Outcome& outcome, Instant now);
 
   Context& context_;
@@ -79,6 +84,7 @@ class Quarantine {
   size_t bytes_ = 0;
   std::optional<ledger::Hash> validating_;
   std::stop_source side_validation_{std::nostopstate};
+  Instant validating_since_;
   Instant due_ = kNever;
   std::map<ledger::Hash, std::string> verdicts_;
   std::deque<ledger::Hash> verdict_order_;

@@ -6,6 +6,7 @@
 #include "slowpath/early_checks.h"
 #include "slowpath/header_service.h"
 #include "slowpath/listing.h"
+#include "slowpath/pool_watch.h"
 #include "slowpath/transaction_intake.h"
 #include "slowpath/usage_exchange.h"
 #include "wire/dispatch.h"
@@ -34,7 +35,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   std::string_view from_client(const wire::Path& path, ByteView datagram, Instant now);
   std::string_view from_peer(ByteView datagram, bool by_detour, Instant now);
   Instant advance(Instant now, WallTime wall);
-  void reload(Identity identity);
+  void reload(Identity identity, Instant now);
   Report report(Instant now) const;
 
   Listing& listing() { return listing_; }
@@ -94,6 +95,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
 
   Listing listing_{context_};
   Attester attester_{context_};
+  PoolWatch pools_;
+
   Instant last_advance_;
   Instant tip_moved_;
   Instant damage_check_at_ = kLongAgo;
@@ -105,6 +108,7 @@ SlowPath::Impl::Impl(Setup setup, Instant now)
     : context_(std::move(setup)),
       inventory_(context_.chain),
       resync_(context_, inventory_, mesh_, floor_, now),
+      pools_(context_, now),
       last_advance_(now),
       tip_moved_(now) {
   announcer_.advance(now);  // Withdraws whatever the last run left in the cache.
@@ -119,6 +123,7 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
   archive_.keep(arrival.prepared);
   transactions_.on_accepted(arrival.prepared->block(), now);
   receipts_.on_held(entry.hash);
+  pools_.on_accepted(entry.hash);
   resync_.on_progress(now);
   fetcher_.cancel_if(
       [&](const transfer::Fetcher::Job& job) { return job.download->hash() == entry.hash; });
@@ -145,7 +150,10 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       [&](const wire::GetChain& request) { headers_.answer(channel, request, now); },
       [&](const wire::Describe& request) { headers_.answer(channel, request, now); },
       [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
-      [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); });
+      [&](const wire::RequestStatus& status) {
+        fetcher_.on_status(status, now);
+        if (sender.kind == SenderKind::pool) pools_.on_status(sender.member, status, now);
+      });
 }
 
 std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView datagram,
@@ -156,6 +164,7 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
   if (!sender || sender->kind == SenderKind::peer) return "forged";
   const bool pool = sender->kind == SenderKind::pool;
   if (!sender->proven && !(pool && wire::may_be_blind(sealed->type()))) return "unproven";
+  if (pool && sender->proven) pools_.on_heard(sender->member, now);
 
   wire::Channel channel{.outbox = &context_.clients,
                         .path = path,
@@ -166,9 +175,13 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
       from_anyone(*sealed, *sender, channel, now) ||
       wire::dispatch(
           *sealed,
-          [&](const wire::Offer& offer) { intake_.on_client_offer(*sender, channel, offer, now); },
+          [&](const wire::Offer& offer) {
+            if (pool) pools_.on_offer(sender->member, offer.info.header.hash());
+            intake_.on_client_offer(*sender, channel, offer, now);
+          },
           [&](const wire::Subscribe& terms) {
             subscribers_.on_subscribe(channel, pool, terms, now);
+            if (pool) pools_.probe(sender->member, channel, now);
           },
           [&](const wire::Enlist& enlist) {
             if (!pool) listing_.on_enlist(channel, enlist, now);
@@ -203,6 +216,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, In
           *sealed,
           [&](const wire::Heartbeat& heartbeat) { mesh_.on_heartbeat(peer, heartbeat, now); },
           [&](const wire::Usage& usage) { usage_.on_usage(usage, now); },
+          [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) { Mesh::on_notice(peer, notice); },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
@@ -254,9 +268,10 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
       {next, tracker_.advance(now, wall), archive_.advance(now), transactions_.advance(now)});
 }
 
-void SlowPath::Impl::reload(Identity identity) {
+void SlowPath::Impl::reload(Identity identity, Instant now) {
   context_.identity = std::move(identity);
   mesh_.reload();
+  pools_.reload(now);
   announcer_.on_reload();
 }
 
@@ -281,8 +296,10 @@ Report SlowPath::Impl::report(Instant now) const {
     report.silent_because = "it is writing its work floor to disk " + floor_.trouble();
   }
   for (const auto& [id, peer] : mesh_.peers()) {
-    report.peers.push_back({id, peer.heard(), peer.source->path.rtt(), peer.holdings.height});
+    report.peers.push_back(
+        {id, peer.heard(), peer.source->path.rtt(), peer.holdings.height, peer.about});
   }
+  report.pools = pools_.report(now);
   report.events["requests"] = fetcher_.counters().requests;
   report.events["request_timeouts"] = fetcher_.counters().timeouts;
   return report;
@@ -301,7 +318,7 @@ void SlowPath::receive_from_peer(const wire::Path& /*path*/, ByteView datagram, 
 }
 
 Instant SlowPath::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
-void SlowPath::reload(Identity identity, Instant /*now*/) { impl_->reload(std::move(identity)); }
+void SlowPath::reload(Identity identity, Instant now) { impl_->reload(std::move(identity), now); }
 void SlowPath::set_as_map(std::shared_ptr<const directory::AsMap> map) {
   impl_->listing().set_map(std::move(map));
 }

@@ -14,9 +14,25 @@
 #include "fastpath/order.h"
 #include "store/chain.h"
 #include "transfer/pacer.h"
+#include "wire/about.h"
 #include "wire/channel.h"
 
 namespace tessera::slowpath {
+
+// A block, or one body for it, that the relay has turned down.
+struct Refusal {
+  ledger::Hash block;
+  std::string_view sender;
+  std::string_view reason;
+  bool costs_nothing = false;  // Anyone can cause it, with no work and no key.
+};
+
+// How long an accepted block took, stage by stage.
+struct Stages {
+  Duration receive{};   // from its offer to its last byte
+  Duration wait{};      // for its turn, its parent, the clock, or a validator that was down
+  Duration validate{};  // until it was on disk
+};
 
 class Host {
  public:
@@ -33,6 +49,8 @@ class Host {
   virtual void on_given(const ledger::Hash& /*block*/, Instant /*last_byte*/) {}
   virtual void on_held(const ledger::Entry& /*entry*/) {}
   virtual void on_rejected(const ledger::Hash& /*block*/, std::string_view /*reason*/) {}
+  virtual void on_refused(const Refusal& /*refusal*/) {}
+  virtual void on_timed(const Stages& /*stages*/) {}
   // Each new edition, before anyone can see it.
   virtual void on_announced(const wire::Announcement& /*announcement*/) {}
 };
@@ -45,6 +63,7 @@ struct Identity {
   std::vector<wire::SecretKey> keys;
   // What each mesh socket sends from. Empty: one socket for each of its addresses on the roster.
   std::vector<wire::Endpoint> mesh_sources;
+  std::optional<wire::About> about;
 };
 
 // Everything referred to must outlive the slow path.
@@ -69,6 +88,14 @@ struct Report {
     bool heard = false;
     Duration rtt{};
     uint32_t height = 0;
+    std::optional<wire::About> about;  // Release 0.1.0 sends none.
+  };
+  struct Pool {
+    std::string name;
+    bool ever_heard = false;
+    Duration silent_for{};  // If never heard: since this process has known of it.
+    std::optional<Duration> rtt;
+    uint64_t blocks = 0;  // that it was the first to offer
   };
   bool advertising = false;
   std::string silent_because;     // while not advertising
@@ -79,6 +106,7 @@ struct Report {
   ledger::Work work;
   Duration tip_age{};  // since the tip last moved, or since the start
   std::vector<Peer> peers;
+  std::vector<Pool> pools;
   size_t node_subscribers = 0;
   size_t pool_subscribers = 0;
   size_t listed_servers = 0;

@@ -1,0 +1,34 @@
+# A relay that cannot keep up
+
+## Problem
+
+A relay with a full disk went on signing its old tip, and its only client said `fresh` four blocks
+behind. Another answered 200 on `/readyz` 29,000 blocks behind: the restart rule gives up on a tip that
+does not come, and nothing looked again afterwards.
+
+## What counts as behind
+
+| Option | Verdict |
+|---|---|
+| The store or the validator reported an error | Misses a disk that hangs, a slow clock, and blocks that never arrive. |
+| A peer claims more work | One stolen key would make every client stale. |
+| A peer's tip connects in the header tree | Misses the slow clock, and a path that loses the large datagrams that carry headers. One withheld block would still stop all relays. |
+| Most heard peers show a tip with real work; or one does, and the relay holds the blocks for a better tip | Chosen. The second half covers a shared validator or most disks failing at once. |
+
+Time is kept for each amount of work, not for the gap: in a burst of blocks a healthy relay is always
+one behind, but never for 2 s on the same one.
+
+What is left: if most of a relay's peers announce a block with real work and withhold it, that relay
+proves no freshness until the next block. With two relays on the roster, that is one peer.
+
+## What such a relay does
+
+| Option | Verdict |
+|---|---|
+| Fall silent, as after a restart | Lying peers could then take blocks from its clients, although one honest relay must be enough. |
+| Announce that it hears nobody | Clients would turn `isolated` 3.4 s sooner, but by a false signed statement. |
+| Set `overdue` in every answer to a poll | Chosen. Released clients already count no such answer, and still fetch what is announced. |
+
+A released client ignores what follows an `unchanged` answer, so the peers' height goes there, and a new
+client can tell this from other silence. In the simulator the client is `stale` within 6 s of the block
+being saved elsewhere: 2 s of grace, and the 3.4 s that its last proof lasts.

@@ -1,0 +1,120 @@
+#include "daemon/metrics_page.h"
+
+#include <fmt/format.h>
+
+#include "monitor/metrics.h"
+
+namespace tessera::daemon {
+namespace {
+
+// Turns {"a": {"b": 1}} into NAME{OUTER="a", INNER="b"} 1.
+void add_counts(monitor::Metrics& metrics, std::string_view name, std::string_view help,
+                const Status& counts, const std::string& outer, const std::string& inner) {
+  for (const auto& [place, group] : counts.items()) {
+    for (const auto& [label, count] : group.items()) {
+      metrics.counter(name, help, count.get<double>(), {{outer, place}, {inner, label}});
+    }
+  }
+}
+
+void add_pools(monitor::Metrics& metrics, const Status& pools) {
+  for (const Status& pool : pools) {
+    const monitor::Metrics::Labels labels{{"pool", pool["name"]}};
+    metrics.gauge("tessera_relay_pool_silent_seconds", "Since the pool was last heard.",
+                  pool["silent_s"].get<double>(), labels);
+    metrics.counter("tessera_relay_pool_blocks_total", "Valid blocks that it offered first.",
+                    pool["blocks"].get<double>(), labels);
+    if (pool["rtt_s"].is_null()) continue;
+    metrics.gauge("tessera_relay_pool_rtt_seconds", "The round trip to the pool.",
+                  pool["rtt_s"].get<double>(), labels);
+  }
+}
+
+prometheus::MetricFamily family_of(const StageTimes& times) {
+  prometheus::MetricFamily family{"tessera_relay_block_stage_seconds",
+                                  "How long accepted blocks spent in each stage.",
+                                  prometheus::MetricType::Histogram};
+  for (const StageTimes::Stage& stage : times.stages) {
+    family.metric.emplace_back(stage.seconds.Collect()).label = {{"stage", stage.name}};
+  }
+  return family;
+}
+
+}  // namespace
+
+monitor::Response metrics_page(const Status& status, const StageTimes& times) {
+  monitor::Metrics metrics;
+  const auto gauge = [&](std::string_view name, std::string_view help, const Status& value,
+                         const monitor::Metrics::Labels& labels = {}) {
+    metrics.gauge(fmt::format("tessera_relay_{}", name), help,
+                  value.is_boolean() ? value.get<bool>() : value.get<double>(), labels);
+  };
+  gauge("info", "The relay's id, version and roster.", 1,
+        {{"relay", status["relay"].dump()},
+         {"version", status["version"]},
+         {"roster", status["roster"]["digest"]}});
+  gauge("advertising", "1 once it has resynced and announces its tip.", status["advertising"]);
+  gauge("behind", "1 while it cannot keep up with its peers, and so proves no freshness.",
+        !status["behind_because"].get<std::string>().empty());
+  gauge("holding_back", "1 while the disk or the validator keeps it from accepting blocks.",
+        !status["held_back_because"].get<std::string>().empty());
+  gauge("gate_loaded", "1 if the kernel gate filters its ports.", status["gate_loaded"]);
+  gauge("tip_height", "The height of its best block.", status["tip"]["height"]);
+  gauge("tip_age_seconds", "Since its tip last moved.", status["tip"]["age_s"]);
+  gauge("lowest_block", "The height from which it keeps blocks.", status["store"]["lowest_block"]);
+  gauge("damaged_blocks", "Stored blocks that must be fetched again.",
+        status["store"]["damaged_blocks"]);
+  const Status& scrub = status["store"]["scrub"];
+  gauge("scrub_blocks_checked", "Blocks that the scrub's latest pass has read.",
+        scrub["blocks_checked"]);
+  gauge("scrub_blocks_in_pass", "Blocks that it has to read.", scrub["blocks_in_pass"]);
+  metrics.counter("tessera_relay_scrub_passes_total", "Whole passes of the scrub.",
+                  scrub["passes"].get<double>());
+  metrics.counter("tessera_relay_scrub_bytes_total", "Read by the scrub.",
+                  scrub["bytes_read"].get<double>());
+  metrics.counter("tessera_relay_scrub_faults_total", "Damage that the scrub found.",
+                  scrub["faults_found"].get<double>());
+  gauge("lowest_block_time_seconds", "The time from which it keeps blocks.",
+        status["store"]["lowest_block_time"]);
+  gauge("data_bytes", "What its data directory holds.", status["disk"]["data_bytes"]);
+  gauge("disk_free_bytes", "What it may still write there.", status["disk"]["free_bytes"]);
+  gauge("disk_size_bytes", "The size of that file system.", status["disk"]["size_bytes"]);
+  gauge("block_interval_seconds", "The chain's mean interval.", status["block_interval_s"]);
+  gauge("mempool_transactions", "Transactions sent ahead.", status["mempool_transactions"]);
+  gauge("quarantined_blocks", "Blocks not yet validated.", status["quarantined_blocks"]);
+  gauge("roster_relays", "Relays on its roster, itself included.", status["roster"]["relays"]);
+  gauge("roster_pools", "Pools on its roster.", status["roster"]["pools"]);
+  for (const auto& [kind, count] : status["clients"].items()) {
+    gauge("clients", "Subscribed clients.", count, {{"kind", kind}});
+  }
+  for (const Status& peer : status["peers"]) {
+    const monitor::Metrics::Labels labels{{"peer", peer["relay"].dump()}};
+    gauge("peer_heard", "1 while the peer answers.", peer["heard"], labels);
+    gauge("peer_rtt_seconds", "The round trip to the peer.", peer["rtt_s"], labels);
+    gauge("peer_height", "The height that the peer last reported.", peer["height"], labels);
+    if (peer["version"].is_null()) continue;
+    gauge("peer_info", "The peer's version and roster.", 1,
+          {*labels.begin(), {"version", peer["version"]}, {"roster", peer["roster"]}});
+    gauge("peer_same_roster", "1 if the peer has this relay's roster.",
+          peer["roster"] == status["roster"]["digest"], labels);
+  }
+  add_pools(metrics, status["pools"]);
+  metrics.include({family_of(times)});
+  for (const auto& [part, count] : status["restarts"].items()) {
+    metrics.counter("tessera_relay_restarts_total", "Restarts of a child process.",
+                    count.get<double>(), {{"part", part}});
+  }
+  metrics.counter("tessera_relay_failed_reloads_total", "Reloads that were refused.",
+                  status["failed_reloads"].get<double>());
+  metrics.counter("tessera_relay_send_failures_total", "Sends of the slow path that failed.",
+                  status["send_failures"].get<double>());
+  metrics.counter("tessera_relay_fast_send_failures_total", "Sends of the fast path that failed.",
+                  status["fast_send_failures"].get<double>());
+  add_counts(metrics, "tessera_relay_drops_total", "Datagrams dropped.", status["drops"], "part",
+             "reason");
+  add_counts(metrics, "tessera_relay_events_total", "Things done.", status["events"], "part",
+             "event");
+  return metrics.response();
+}
+
+}  // namespace tessera::daemon

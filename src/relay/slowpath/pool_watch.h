@@ -1,0 +1,43 @@
+// What a relay can tell its operator of each pool on the roster. Nothing acts on it.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "slowpath/context.h"
+
+namespace tessera::slowpath {
+
+class PoolWatch {
+ public:
+  PoolWatch(Context& context, Instant now) : context_(context) { reload(now); }
+
+  // Keeps what it knows of the pools that stay.
+  void reload(Instant now);
+
+  // `pool` is an index into the roster's pools.
+  void on_heard(size_t pool, Instant now);
+  // Times the round trip, by asking for a block that the pool cannot have.
+  void probe(size_t pool, wire::Channel& channel, Instant now);
+  void on_status(size_t pool, const wire::RequestStatus& status, Instant now);
+  // A block is credited to the first pool that offered it before this relay held it.
+  void on_offer(size_t pool, const ledger::Hash& block);
+  void on_accepted(const ledger::Hash& block);
+
+  std::vector<Report::Pool> report(Instant now) const;
+
+ private:
+  struct Pool {
+    Report::Pool shown;
+    Instant heard;  // or listed
+    Instant probed = kLongAgo;
+    uint64_t token = 0;
+  };
+  // The keyring takes a new roster a moment before the slow path does.
+  Pool* find(size_t pool) { return pool < pools_.size() ? &pools_[pool] : nullptr; }
+
+  Context& context_;
+  std::vector<Pool> pools_;
+  boost::circular_buffer<std::pair<ledger::Hash, size_t>> offers_{256};
+};
+
+}  // namespace tessera::slowpath
