@@ -44,6 +44,26 @@ TEST_F(Submitting, ANewFarClientThatLosesAWelcomeAndAPollReplyIsInTime) {
   EXPECT_TRUE(is_given(block, kMeshDeadline));
 }
 
+// Nothing else tells a peer of a side block so soon.
+TEST_F(Submitting, ASideBlockThatCameBeforeItsParentIsPushedToThePeers) {
+  const Block& fork = publish(mine());
+  for (const Block* block : world.blocks.mine_branch(fork, 3)) publish(*block);
+  const Block& parent = mine({.parent = fork.hash, .bytes = 1000, .variant = 1});
+  const Block& child = mine_on(parent);
+  size_t pushed = 0;
+  const auto count =
+      apply({{only(0), relays(), Harm::none, [&](Packet& packet) {
+                const auto offer = sealed_message<wire::PeerOffer>(packet);
+                pushed += offer && offer->data_follows && offer->info.header.hash() == child.hash;
+                return true;
+              }}});
+  node.submit(child, {.first = {0}, .only_first = true});
+  world.run_for(200ms);
+  pool.submit(parent);
+  EXPECT_TRUE(arrives(child, 500ms));
+  EXPECT_GT(pushed, 0U);
+}
+
 class DyingHolder : public Submitting, public testing::WithParamInterface<int> {};
 
 // Seed 28054907 of release 0.1.0: a far relay is tried first, loses some, and dies near the end.

@@ -284,7 +284,16 @@ void Intake::on_download_ended(const Job& job, Instant now) {
   if (item == nullptr || quarantine_.verdict_on(hash) != nullptr) return;
   receipts_.tell(hash, item->waits_because.empty() ? State::received : State::deferred,
                  item->waits_because);
-  if (job.urgent && inventory_.tree().find(hash) != nullptr) forward(arrival, offerer != nullptr);
+  if (!job.urgent) return;
+  if (inventory_.tree().find(hash) != nullptr) return forward(arrival, offerer != nullptr);
+  unforwarded_.push_back({hash, offerer != nullptr});
+}
+
+void Intake::on_accepted(const Arrival& arrival) {
+  const auto found = std::ranges::find(unforwarded_, arrival.prepared->hash(), &Unforwarded::first);
+  if (found == unforwarded_.end()) return;
+  forward(arrival, found->second);
+  unforwarded_.erase(found);
 }
 
 }  // namespace tessera::slowpath

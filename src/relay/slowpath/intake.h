@@ -28,6 +28,8 @@ class Intake {
   void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
                      Instant now);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now);
+  // One that came before its parent is passed on now.
+  void on_accepted(const Arrival& arrival);
   // Whether its bytes come from a pool or from peers.
   bool is_from_member(const transfer::Fetcher::Job& job);
 
@@ -50,7 +52,8 @@ class Intake {
     wire::RelayId peer = 0;
     uint64_t job = 0;
   };
-  using OffererKey = std::pair<uint64_t, uint64_t>;  // its credential, and a hash of its address
+  using Unforwarded = std::pair<ledger::Hash, bool>;  // and whether it entered by this relay
+  using OffererKey = std::pair<uint64_t, uint64_t>;   // its credential, and a hash of its address
 
   // Nothing if the body should be fetched.
   std::optional<Answer> judge(const wire::BlockInfo& info, const ledger::Hash& hash, bool member,
@@ -77,6 +80,7 @@ class Intake {
   DeepForks deep_forks_{inventory_};
   // An older one that still waits is dropped. Its peer fetches the block when it hears of the tip.
   boost::circular_buffer<Forward> forwards_{1024};
+  boost::circular_buffer<Unforwarded> unforwarded_{256};
   transfer::Pacer bad_bodies_{20};        // a second, from nodes; each costs about 5 ms
   transfer::Pacer started_bytes_{256e6};  // likewise; clearing that much memory takes 5% of a core
 };

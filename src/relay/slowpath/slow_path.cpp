@@ -122,6 +122,7 @@ void SlowPath::Impl::refetch_damaged() {
 void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant now) {
   archive_.keep(arrival.prepared);
   transactions_.on_accepted(arrival.prepared->block(), now);
+  intake_.on_accepted(arrival);
   receipts_.on_held(entry.hash);
   pools_.on_accepted(entry.hash);
   resync_.on_progress(now);
