@@ -126,6 +126,8 @@ These seeds are not mended:
 | 28077214 | P1 | A node submits as it starts. Its welcome and two polls are lost, at a round trip of 0.3 s. |
 | 27085096 | none | It never ends, and fills the memory: run long ranges under `ulimit -v`. Two attackers each answer every datagram with a replay, and the answers to those multiply. A cap on their rate would weaken the draw. |
 
+These three are mended now: see [upload-lease.md](upload-lease.md) and [sending-ahead.md](sending-ahead.md).
+
 Also not mended: a client may fetch most of a block under a false size before it fetches it under the true
 one. With one such liar, 1.5 MB took 4.5 s at 6 Mbit/s, and missed P2 at 5.
 

@@ -157,7 +157,9 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
       plan =
           pushed_whole_ ? first_plan(UINT32_MAX) : std::make_shared<transfer::SendPlan>(prepared_);
     } else if (route.taker == receiver_) {
-      plan = first_plan(uplink.rate() ? longest_push() : kSharedBytes);
+      // On any but a wide uplink, the taker's own pacing is the faster.
+      const uint32_t most = uplink.rate() ? longest_push() : kSharedBytes;
+      plan = first_plan(uplink.wide() ? most : std::min(most, kSharedBytes));
     } else if (!large() || uplink.wide()) {
       plan = first_plan(0);
       if (!burst && !uploads_.has_room(plan->datagrams())) plan = nullptr;
