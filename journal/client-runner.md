@@ -12,6 +12,12 @@ client would take the stall for a slow link.
 unbounded queue would hold a day's history (4.3 GB) in memory on a slow disk. Hooks have threads of their
 own, and do drop their oldest runs: a user's command must not stop the client.
 
+**The disk and the listener have a thread each.** With one for both and flushes of 2 s, `stale` came 11 s
+after the relays fell silent; now it came after 2.9 s. Letting every status overtake would print `fresh`
+ahead of the tip that makes it true, so only bad news does, and a tip that is stuck for 3.5 s is bad news.
+The lines of `follow` wait in a third queue, so that files and hooks go on when nobody reads them. A kill
+would lose that queue, so the state counts blocks as delivered only when it is empty.
+
 **The tip lives in the header log, not with the tickets.** Headers in a log and the tip in a file that
 is replaced would cost three flushes before each line (log, file, directory). A tip record in the log
 costs one. LMDB would cost two, and has no checksums. These are counts, not measurements. Proof of work

@@ -85,6 +85,44 @@ TEST_F(Bridge, TwoNodesStayOnOneChainThroughReorganisationsAndRestarts) {
   EXPECT_EQ(a.bridge->stop().code, 0);
 }
 
+TEST_F(Bridge, ANewNodeGetsTheBlocksBelowTheRostersSnapshot) {
+  start_relays();
+  Node source;
+  const std::string tip = source.mine(600).back();
+  {
+    const Process bridge(client("bridge", {"--listen", source.peer_port()}));
+    ASSERT_TRUE(reaches(Process(client("follow")), tip));
+  }
+  ASSERT_THAT(run({"tessera-relay", "snapshot", "--config", files_.relay_dir(0) / "relay.toml",
+                   "--update-roster"}),
+              Succeeds());
+  Site site(client("bridge"));
+  site.start_bridge();
+  EXPECT_TRUE(site.node.reaches(tip)) << site.bridge->err();
+}
+
+// bcoin refuses a peer that does not claim every block.
+TEST_F(Bridge, ANodeIsStillServedWhenTheRelaysHaveDroppedOldBlocks) {
+  start_relays("retain_blocks = 100\n");
+  Site site(client("bridge"));
+  const std::string tip = site.node.mine(600).back();
+  site.start_bridge();
+  ASSERT_TRUE(reaches(Process(client("follow")), tip));
+  Site other(client("bridge"));
+  for (int height = 1; height <= 600; ++height) {
+    const Json hash = site.node.call("getblockhash", Json::array({height}));
+    other.node.call("submitblock", Json::array({site.node.call("getblock", {hash, false})}));
+  }
+  ASSERT_TRUE(eventually([&] {
+    return status(0)["store"]["lowest_block"] > 1 && status(1)["store"]["lowest_block"] > 1;
+  }));
+  other.start_bridge();
+  ASSERT_TRUE(
+      eventually([&] { return other.bridge->err().find("is connected") != std::string::npos; }));
+  EXPECT_THAT(other.bridge->err(), testing::HasSubstr("seems to refuse"));
+  EXPECT_TRUE(other.node.reaches(site.node.mine(1).back()));
+}
+
 TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   start_relays();
   miner::Miner miner(kRegtest, {.block_bytes = 60'000,

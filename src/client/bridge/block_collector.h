@@ -34,6 +34,8 @@ class BlockCollector {
 
   // Of the best block that the node has listed or announced.
   const ledger::Work& node_work() const { return node_work_; }
+  // Work is counted anew from another root.
+  void forget_node_work() { node_work_ = {}; }
   void compare_soon() { compare_now_ = true; }
 
  private:

@@ -38,14 +38,14 @@ void BlockSender::on_getdata(const std::vector<Item>& items, Instant now) {
   std::vector<Item> missing;
   for (const Item& item : items) {
     const bool is_block = item.kind() == Item::kBlock || item.kind() == Item::kCompactBlock;
-    const Entry* entry = is_block ? chain.find(item.hash) : nullptr;
-    if (entry == nullptr || entry->parent == nullptr) {
+    if (!is_block) {
       missing.push_back(item);
       continue;
     }
     if (Timing* timing = timing_of(item.hash)) timing->ping.reset();
-    const bool only_the_tip = items.size() == 1 && entry == &chain.tip();
-    if (chain.body(item.hash) && (only_the_tip || !in_turn_.contains(entry->parent->hash))) {
+    const ledger::BlockPtr kept = chain.body(item.hash);
+    const bool only_the_tip = items.size() == 1 && item.hash == chain.tip().hash;
+    if (kept && (only_the_tip || !in_turn_.contains(kept->header().parent))) {
       requested_.insert(requested_.begin() + ahead_++, item);
     } else {
       requested_.push_back(item);
@@ -141,12 +141,14 @@ void BlockSender::fill_window() {
   }
 }
 
+void BlockSender::refetch(Instant now) {
+  refetched_ = now;
+  std::erase_if(window_, [](const auto& slot) { return !slot.second.is_settled(); });
+}
+
 void BlockSender::advance(Instant now) {
-  // The client gives up on a block that no relay has at present.
-  if (now - std::max(progressed_, refetched_) >= kRefetchAfter) {
-    refetched_ = now;
-    std::erase_if(window_, [](const auto& slot) { return !slot.second.is_settled(); });
-  }
+  // A fetch comes to nothing while the client has not read the block's header.
+  if (now - std::max(progressed_, refetched_) >= kRefetchAfter) refetch(now);
   while (!requested_.empty()) {
     fill_window();
     const Item item = requested_.front();
@@ -171,7 +173,7 @@ void BlockSender::refuse(const Item& item) {
   node_.send("notfound", encode(std::vector{item}));
   if (std::exchange(warned_of_pruning_, true)) return;
   relays_.warn(
-      fmt::format("asks for block {}, which no relay holds any more; it needs another peer "
+      fmt::format("asks for block {}, which no relay holds; it needs another peer "
                   "for the old blocks",
                   item.hash.hex()));
 }

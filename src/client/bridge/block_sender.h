@@ -38,6 +38,8 @@ class BlockSender {
   void announce_side_block(const ledger::Entry& entry);
   void on_block(const ledger::BlockPtr& block);
   void on_unavailable(const ledger::Hash& block);
+  // Fetches anew what has not come.
+  void refetch(Instant now);
 
   // Sends what the node has room for. Throws Hangup.
   void advance(Instant now);

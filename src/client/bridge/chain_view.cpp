@@ -27,6 +27,12 @@ void ChainView::set_tip(const Entry& entry) {
   tip_ = &entry;
 }
 
+void ChainView::set_root(const Entry& root, const Entry& tip) {
+  known_.clear();
+  root_ = &root;
+  set_tip(tip);
+}
+
 const Entry* ChainView::find(const ledger::Hash& hash) const {
   const auto found = known_.find(hash);
   return found == known_.end() ? nullptr : found->second;
@@ -49,13 +55,18 @@ std::vector<ledger::Hash> ChainView::locator(uint64_t depth) const {
   return hashes;
 }
 
+const Entry* ChainView::shared(const Locator& locator) const {
+  for (const ledger::Hash& hash : locator.hashes) {
+    if (const Entry* entry = find(hash)) return entry;
+  }
+  return nullptr;
+}
+
 std::vector<const Entry*> ChainView::after(const Locator& locator, size_t most) const {
-  const auto shared =
-      std::ranges::find_if(locator.hashes, [&](const auto& hash) { return find(hash); });
-  // The sender is on another chain, or below the root.
-  if (shared == locator.hashes.end()) return {};
+  const Entry* start = shared(locator);
+  if (start == nullptr) return {};
   std::vector<const Entry*> entries;
-  ledger::Height height = HeaderTree::fork_point(find(*shared), tip_)->height;
+  ledger::Height height = HeaderTree::fork_point(start, tip_)->height;
   while (height < tip_->height && entries.size() < most) {
     entries.push_back(HeaderTree::ancestor(tip_, ++height));
     if (entries.back()->hash == locator.stop) break;

@@ -20,6 +20,10 @@ class ChainView {
   bool add_block(ledger::BlockPtr block, const ledger::Entry& entry);
   void set_tip(const ledger::Entry& entry);
 
+  // The client has another tree of headers. The bodies stay.
+  void set_root(const ledger::Entry& root, const ledger::Entry& tip);
+
+  const ledger::Entry& root() const { return *root_; }
   const ledger::Entry& tip() const { return *tip_; }
   const ledger::Entry* find(const ledger::Hash& hash) const;
   // Null if the body is not kept.
@@ -27,6 +31,9 @@ class ChainView {
 
   // Hashes of the tip's chain, from `depth` below the tip to the root, ever more thinly.
   std::vector<ledger::Hash> locator(uint64_t depth) const;
+  // The newest of the locator's blocks that is known. Null if its sender is on another chain, or
+  // below the root.
+  const ledger::Entry* shared(const Locator& locator) const;
   // The blocks of the tip's chain that the locator's sender lacks, oldest first, up to its stop.
   std::vector<const ledger::Entry*> after(const Locator& locator, size_t most) const;
 

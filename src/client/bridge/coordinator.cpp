@@ -13,7 +13,9 @@ namespace {
 namespace asio = boost::asio;
 using State = client::SubmitResult::State;
 
-constexpr Duration kTick = 1s;
+constexpr Duration kTick = 250ms;
+// After the start, for the relays to say what they hold.
+constexpr Duration kRelaysTime = 2500ms;
 // Nodes announce a transaction within seconds of each other; this is over ten minutes' worth.
 constexpr size_t kClaimsPerGeneration = 100'000;
 // Transactions go to the client in batches: one datagram lists 128 of them.
@@ -62,8 +64,10 @@ class Coordinator::Node : public RelayPort {
 
   const ChainView& chain() const override { return coordinator_.chain_; }
   const ledger::ChainParams& params() const override { return coordinator_.params(); }
+  const Services& services() const override { return coordinator_.services_; }
   bool in_step() const override { return coordinator_.in_step_; }
-  void fetch(const ledger::Hash& block) override { coordinator_.runner_.fetch(block); }
+  void fetch(const ledger::Hash& block) override { coordinator_.fetch(block); }
+  void reach_back() override { coordinator_.reach_back(); }
   bool claim_transaction(const ledger::Hash& txid) override {
     return coordinator_.claim_transaction(txid);
   }
@@ -76,8 +80,10 @@ class Coordinator::Node : public RelayPort {
 
   void submit(ledger::BlockPtr block, bool in_order) override {
     const Quota::Share share = coordinator_.submitted_.take(block->bytes().size());
-    coordinator_.submit_in(in_order ? id_ : ++coordinator_.last_id_, std::move(block), name,
-                           std::bind_front(&Coordinator::tell_node, &coordinator_, id_, share));
+    const auto done = [&coordinator = coordinator_, id = id_, share](const auto& result) {
+      coordinator.drive(id, [&](Peer& each) { each.on_submitted(result, monotonic_now()); });
+    };
+    coordinator_.submit_in(in_order ? id_ : ++coordinator_.last_id_, std::move(block), name, done);
   }
 
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
@@ -90,6 +96,14 @@ class Coordinator::Node : public RelayPort {
     batch_timer_.async_wait([&coordinator = coordinator_, id = id_](boost::system::error_code) {
       if (coordinator.nodes_.contains(id)) coordinator.nodes_.at(id)->hand_over_transactions();
     });
+  }
+
+  void log_connection() const {
+    const Version& version = *peer->version();
+    spdlog::info("{} is connected: {:?} at height {}", name, version.agent, version.height);
+    if (coordinator_.send_all_transactions_ && (version.services & Version::kAnswersMempool) == 0) {
+      spdlog::warn("{} does not list its mempool; only what it announces is sent ahead", name);
+    }
   }
 
   const std::string name;
@@ -143,20 +157,12 @@ void Coordinator::adopt(Socket socket, Dialler* dialler) {
   }
   const uint64_t id = ++last_id_;
   Node& node = *(nodes_[id] = std::make_unique<Node>(*this, id, std::move(socket), dialler));
-  const auto on_message = [this, id, name = node.name](std::string_view command, Bytes payload) {
-    drive(id, [&](Peer& peer) {
-      const bool was_ready = peer.ready();
-      peer.on_message(command, std::move(payload), monotonic_now(), wall_now());
-      if (peer.ready() == was_ready) return;
-      spdlog::info("{} is connected: {:?} at height {}", name, peer.version()->agent,
-                   peer.version()->height);
-      if (send_all_transactions_ && (peer.version()->services & Version::kAnswersMempool) == 0) {
-        spdlog::warn("{} does not list its mempool; only what it announces is sent ahead", name);
-      }
-    });
+  const auto on_message = [this, id](std::string_view command, Bytes payload) {
+    drive(id, [&](Peer& peer) { peer.on_message(command, std::move(payload), monotonic_now()); });
   };
   node.link->start({on_message, [this, id] { drive(id, {}); },
                     [this, id](const std::string& reason) { drop(id, reason); }});
+  drive(id, {});
 }
 
 // Connections that say nothing must not keep a node out.
@@ -174,8 +180,10 @@ void Coordinator::drive(uint64_t node, const std::function<void(Peer&)>& action)
   if (found == nodes_.end()) return;
   try {
     Peer& peer = *found->second->peer;
+    const bool was_ready = peer.ready();
     if (action) action(peer);
     peer.advance(monotonic_now());
+    if (peer.ready() && !was_ready) found->second->log_connection();
   } catch (const Hangup& hangup) {
     drop(node, hangup.what());
   }
@@ -188,10 +196,18 @@ void Coordinator::drive_all(const std::function<void(Peer&)>& action) {
 void Coordinator::drop(uint64_t node, const std::string& reason) {
   const auto dropped = std::move(nodes_.extract(node).mapped());
   spdlog::warn("{} is disconnected: {}", dropped->name, reason);
+  if (dropped->peer->may_have_refused()) {
+    services_.on_refused(*dropped->peer->version());
+    spdlog::warn(
+        "{} seems to refuse a peer that lacks old blocks. It is served when it connects "
+        "again, if it needs none that the relays have dropped",
+        dropped->name);
+  }
   if (dropped->dialler != nullptr) dropped->dialler->redial();
 }
 
 void Coordinator::tick() {
+  update_services();
   drive_all({});
   ticker_.expires_after(kTick);
   ticker_.async_wait([this](boost::system::error_code) { tick(); });
@@ -222,6 +238,23 @@ void Coordinator::on_tip(const ledger::Entry& entry) {
   notifier_.on_tip(entry);
 }
 
+void Coordinator::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
+  notifier_.on_root(root, tip);
+  asio::post(io_, [this, &root, &tip] {
+    chain_.set_root(root, tip);
+    // A node's whole chain is not submitted merely because the bridge has no tip for the moment.
+    in_step_ = false;
+    update_in_step();
+    drive_all([](Peer& peer) { peer.on_root(monotonic_now()); });
+  });
+}
+
+void Coordinator::on_unavailable(const ledger::Entry& entry) {
+  asio::post(io_, [this, block = entry.hash] {
+    drive_all([&](Peer& peer) { peer.on_unavailable(block); });
+  });
+}
+
 void Coordinator::on_status(client::Status status) {
   notifier_.on_status(status);
   asio::post(io_, [this, status] {
@@ -250,13 +283,14 @@ void Coordinator::update_in_step() {
 }
 
 void Coordinator::submit(ledger::BlockPtr block, std::string source,
-                         runner::Runner::SubmitHandler done) {
-  submit_in(++last_id_, std::move(block), std::move(source), std::move(done));
+                         const runner::Runner::SubmitHandler& done) {
+  submit_in(++last_id_, std::move(block), std::move(source), done);
 }
 
 void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
-                            runner::Runner::SubmitHandler done) {
-  auto record = [this, source = std::move(source), done = std::move(done),
+                            const runner::Runner::SubmitHandler& done) {
+  // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
+  auto record = [this, source = std::move(source), done,
                  since = monotonic_now()](const client::SubmitResult& result) {
     done(result);
     ++results_[result.state];
@@ -274,9 +308,28 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, std::string s
       {}, lane);
 }
 
-void Coordinator::tell_node(uint64_t node, const Quota::Share& /*held_until_now*/,
-                            const client::SubmitResult& result) {
-  drive(node, [&](Peer& peer) { peer.on_submitted(result, monotonic_now()); });
+void Coordinator::fetch(const ledger::Hash& block) {
+  runner_.fetch(block, [this, block] {
+    asio::post(io_, [this, block] {
+      // Its header may lie below the root. The node's sender fetches it again.
+      reach_back();
+      if (chain_.root().height > 0 && monotonic_now() - *reached_back_ < Peer::kReachBackTime)
+        return;
+      drive_all([&](Peer& peer) { peer.on_unavailable(block); });
+    });
+  });
+}
+
+void Coordinator::reach_back() {
+  if (!reached_back_) reached_back_ = monotonic_now();
+  if (chain_.root().height > 0) runner_.reach_back();
+}
+
+void Coordinator::update_services() {
+  std::optional<ledger::Height> lowest = runner_.snapshot().lowest_block;
+  // A node must be served although no relay answers.
+  if (!lowest && !services_.truth() && monotonic_now() - started_ >= kRelaysTime) lowest = 1;
+  if (lowest) services_.set_held(*lowest, chain_.tip().height);
 }
 
 bool Coordinator::claim_transaction(const ledger::Hash& txid) {

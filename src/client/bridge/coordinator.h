@@ -34,7 +34,8 @@ class Coordinator : private client::Listener {
   // `dialler` is null if the node made the connection.
   void adopt(Socket socket, Dialler* dialler);
   // Submits at once, behind no other block. `source` is for the log.
-  void submit(ledger::BlockPtr block, std::string source, runner::Runner::SubmitHandler done);
+  void submit(ledger::BlockPtr block, std::string source,
+              const runner::Runner::SubmitHandler& done);
 
   void write_metrics(monitor::Metrics& metrics) const;
 
@@ -44,12 +45,17 @@ class Coordinator : private client::Listener {
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
   void on_tip_announced(const ledger::Entry& entry) override { notifier_.on_tip_announced(entry); }
   void on_tip(const ledger::Entry& entry) override;
+  void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
+  void on_provisional(bool provisional) override { notifier_.on_provisional(provisional); }
+  void on_unavailable(const ledger::Entry& entry) override;
   void on_status(client::Status status) override;
   void on_announcement(const wire::Announcement& announcement) override;
 
   void submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
-                 runner::Runner::SubmitHandler done);
-  void tell_node(uint64_t node, const Quota::Share& share, const client::SubmitResult& result);
+                 const runner::Runner::SubmitHandler& done);
+  void fetch(const ledger::Hash& block);
+  void reach_back();
+  void update_services();
   bool make_room_for_node();
   bool claim_transaction(const ledger::Hash& txid);
   size_t count_nodes(bool (Peer::*is)() const) const;
@@ -71,7 +77,10 @@ class Coordinator : private client::Listener {
   runner::Runner runner_;
   std::optional<NodeRpc> node_rpc_;
 
+  const Instant started_ = monotonic_now();
   ChainView chain_;
+  Services services_;
+  std::optional<Instant> reached_back_;
   std::optional<client::Status> status_;
   std::map<wire::RelayId, ledger::Work> announced_;
   bool in_step_ = false;

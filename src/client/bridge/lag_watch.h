@@ -14,6 +14,10 @@ class LagWatch {
 
   // `node_work` is the most that the node has shown. Returns whether to ask it for more proof.
   bool advance(const ledger::Work& node_work, Instant now);
+  void reset() {
+    awaited_.reset();
+    lags_ = false;
+  }
   bool lags() const { return lags_; }
 
  private:

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::string_view kAgent = "/tessera-bridge/";
 
+bool serves_all(uint64_t services) { return (services & Version::kServesBlocks) != 0; }
+
 template <class T>
 T or_hang_up(std::optional<T> parsed, std::string_view command) {
   if (!parsed) throw Hangup(fmt::format("its {} message is malformed", command));
@@ -25,15 +27,14 @@ Peer::Peer(NodePort& node, RelayPort& relays, const PeerOptions& options, Instan
       transactions_(node, relays),
       lag_(relays),
       started_(now),
+      started_wall_(wall),
       heard_(now),
-      pinged_(now) {
-  if (options_.dialled) send_version(wall);
-}
+      pinged_(now) {}
 
-void Peer::on_message(std::string_view command, Bytes payload, Instant now, WallTime wall) {
+void Peer::on_message(std::string_view command, Bytes payload, Instant now) {
   heard_ = now;
-  if (command == "version") return on_version(or_hang_up(parse_version(payload), command), wall);
-  if (command == "verack") return on_verack();
+  if (command == "version") return on_version(or_hang_up(parse_version(payload), command));
+  if (command == "verack" && version_) heard_verack_ = true;
   if (command == "sendheaders") return sender_.prefer_headers();
   if (command == "sendcmpct") {
     return sender_.on_compact_mode(or_hang_up(parse_compact_mode(payload), command));
@@ -41,11 +42,11 @@ void Peer::on_message(std::string_view command, Bytes payload, Instant now, Wall
   if (!ready_) return;
 
   const auto items = [&] { return or_hang_up(parse_items(payload), command); };
-  const auto locator = [&] { return checked_chain(or_hang_up(parse_locator(payload), command)); };
+  const auto locator = [&] { return or_hang_up(parse_locator(payload), command); };
   if (command == "ping") return node_.send("pong", bytes_of(Reader(payload).get<uint64_t>()));
   if (command == "pong") return sender_.on_pong(Reader(payload).get<uint64_t>(), now);
-  if (command == "getheaders") return sender_.on_getheaders(locator());
-  if (command == "getblocks") return sender_.on_getblocks(locator());
+  if (command == "getheaders") return on_locator(locator(), true, now);
+  if (command == "getblocks") return on_locator(locator(), false, now);
   if (command == "getdata") return sender_.on_getdata(items(), now);
   if (command == "inv") return on_inventory(items());
   if (command == "notfound") return on_missing(items(), now);
@@ -60,23 +61,35 @@ void Peer::on_message(std::string_view command, Bytes payload, Instant now, Wall
   // The protocol grows by messages that older peers ignore.
 }
 
-void Peer::send_version(WallTime wall) {
-  node_.send("version",
-             encode(Version{Version::kServesBlocks | Version::kServesWitnesses, options_.nonce,
-                            std::string(kAgent), relays_.chain().tip().height},
-                    wall));
-}
-
-void Peer::on_version(const Version& version, WallTime wall) {
+void Peer::on_version(const Version& version) {
   if (version_) throw Hangup("it sent its version twice");
   if (version.nonce == options_.nonce) throw Hangup("it is this bridge itself");
   version_ = version;
-  if (!options_.dialled) send_version(wall);
-  node_.send("verack", {});
 }
 
-void Peer::on_verack() {
-  if (!version_ || std::exchange(ready_, true)) return;
+// The bridge's version says what the relays hold, so it waits until that is known.
+void Peer::shake_hands(Instant now) {
+  if (now - started_ > kHandshakeTime) throw Hangup("it did not finish the handshake");
+  const std::optional<uint64_t> truth = relays_.services().truth();
+  if (!held_all_ && truth && (options_.dialled || version_)) {
+    const uint64_t services = options_.dialled ? *truth : relays_.services().for_node(*version_);
+    held_all_ = serves_all(*truth);
+    claimed_all_ = serves_all(services);
+    const Version version{services, options_.nonce, std::string(kAgent),
+                          relays_.chain().tip().height};
+    node_.send("version",
+               encode(version, started_wall_ + floor<std::chrono::seconds>(now - started_)));
+  }
+  if (held_all_ && version_ && !std::exchange(sent_verack_, true)) node_.send("verack", {});
+  if (sent_verack_ && heard_verack_) begin();
+}
+
+bool Peer::may_have_refused() const {
+  return !options_.dialled && sent_verack_ && !claimed_all_ && !heard_verack_;
+}
+
+void Peer::begin() {
+  ready_ = true;
   node_.send("sendheaders", {});
   // The bridge serves compact blocks, and takes whole ones: a node is near.
   node_.send("sendcmpct", encode(CompactMode{}));
@@ -87,16 +100,34 @@ void Peer::on_verack() {
   sender_.announce_tip(std::nullopt);
 }
 
+void Peer::on_locator(Locator locator, bool wants_headers, Instant now) {
+  wants_headers ? sender_.on_getheaders(locator) : sender_.on_getblocks(locator);
+  const Instant since = stranded_ ? stranded_->since : now;
+  stranded_.reset();
+  if (locator.hashes.empty() || relays_.chain().shared(locator) != nullptr) return;
+  stranded_ = {std::move(locator), wants_headers, since};
+  relays_.reach_back();
+}
+
+void Peer::on_root(Instant now) {
+  collector_.forget_node_work();
+  lag_.reset();
+  sender_.refetch(now);
+  if (stranded_) on_locator(stranded_->locator, stranded_->wants_headers, now);
+}
+
 // A node's locator reaches back to its genesis block.
-Locator Peer::checked_chain(Locator locator) {
-  const auto is_known = [&](const ledger::Hash& hash) { return relays_.chain().find(hash); };
-  if (!locator.hashes.empty() && std::ranges::none_of(locator.hashes, is_known) &&
-      !std::exchange(warned_of_chain_, true)) {
-    relays_.warn(
-        "shares no block with the relays: it is on another chain than the roster's, or has not "
-        "reached the roster's snapshot");
-  }
-  return locator;
+void Peer::warn_if_stranded(Instant now) {
+  if (!stranded_ || warned_of_chain_) return;
+  const ledger::Height root = relays_.chain().root().height;
+  if (root > 0 && now - stranded_->since < kReachBackTime) return;
+  warned_of_chain_ = true;
+  relays_.warn(
+      root == 0
+          ? "shares no block with the relays: it is on another chain than the roster's"
+          : fmt::format("is on another chain than the roster's, or below height {}, and the relays "
+                        "have not supplied the headers before that",
+                        root));
 }
 
 void Peer::on_inventory(const std::vector<Item>& items) {
@@ -133,10 +164,13 @@ void Peer::on_side_block(const ledger::Entry& entry) {
 }
 
 void Peer::advance(Instant now) {
-  if (!ready_) {
-    if (now - started_ > kHandshakeTime) throw Hangup("it did not finish the handshake");
-    return;
+  if (!ready_) shake_hands(now);
+  if (!ready_) return;
+  if (held_all_ != serves_all(relays_.services().truth().value())) {
+    throw Hangup(
+        "the relays hold other blocks than it was told, and it learns that by connecting again");
   }
+  warn_if_stranded(now);
   if (now - heard_ > kSilenceLimit) throw Hangup("it has fallen silent");
   if (now - pinged_ >= kPingAfter) {
     pinged_ = now;

@@ -19,16 +19,19 @@ struct PeerOptions {
 class Peer {
  public:
   static constexpr Duration kHandshakeTime = 30s;
+  // For the relays to supply the headers that a node far behind needs.
+  static constexpr Duration kReachBackTime = 8s;
   static constexpr Duration kPingAfter = 60s;
   // Bitcoin's own limit: a node may be busy for minutes with a reorganisation or a flush.
   static constexpr Duration kSilenceLimit = 20min;
 
   Peer(NodePort& node, RelayPort& relays, const PeerOptions& options, Instant now, WallTime wall);
 
-  void on_message(std::string_view command, Bytes payload, Instant now, WallTime wall);
+  void on_message(std::string_view command, Bytes payload, Instant now);
 
   // The relays' tip moved at `now`.
   void on_tip(Instant now);
+  void on_root(Instant now);
   void on_side_block(const ledger::Entry& entry);
   void on_block(const ledger::BlockPtr& block) { sender_.on_block(block); }
   void on_unavailable(const ledger::Hash& block) { sender_.on_unavailable(block); }
@@ -40,15 +43,25 @@ class Peer {
 
   // Whether the handshake is done.
   bool ready() const { return ready_; }
+  // Whether it has been told that old blocks are lacking, and has not gone on since.
+  bool may_have_refused() const;
   bool lags() const { return lag_.lags(); }
   // The node's, once it has said.
   const std::optional<Version>& version() const { return version_; }
 
  private:
-  void send_version(WallTime wall);
-  void on_version(const Version& version, WallTime wall);
-  void on_verack();
-  Locator checked_chain(Locator locator);
+  // A request for what follows a locator of which no block is known.
+  struct Stranded {
+    Locator locator;
+    bool wants_headers = false;
+    Instant since;
+  };
+
+  void shake_hands(Instant now);
+  void on_version(const Version& version);
+  void begin();
+  void on_locator(Locator locator, bool wants_headers, Instant now);
+  void warn_if_stranded(Instant now);
   void on_inventory(const std::vector<Item>& items);
   void on_missing(const std::vector<Item>& items, Instant now);
   void on_compact_block(ByteView payload);
@@ -62,9 +75,16 @@ class Peer {
   LagWatch lag_;
 
   std::optional<Version> version_;
+  bool sent_verack_ = false;
+  bool heard_verack_ = false;
   bool ready_ = false;
+  // Whether the relays held every block when the bridge sent its version, and whether it said so.
+  std::optional<bool> held_all_;
+  bool claimed_all_ = false;
+  std::optional<Stranded> stranded_;
   bool warned_of_chain_ = false;
   const Instant started_;
+  const WallTime started_wall_;
   Instant heard_;
   Instant pinged_;
 };

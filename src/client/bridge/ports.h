@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "bridge/chain_view.h"
+#include "bridge/services.h"
 #include "client/client.h"
 
 namespace tessera::bridge {
@@ -28,11 +29,14 @@ class RelayPort {
   virtual ~RelayPort() = default;
   virtual const ChainView& chain() const = 0;
   virtual const ledger::ChainParams& params() const = 0;
+  virtual const Services& services() const = 0;
   // Whether chain() is up to date, so that what it lacks, the relays lack too.
   virtual bool in_step() const = 0;
 
   // The body comes through Peer::on_block, or else Peer::on_unavailable is called.
   virtual void fetch(const ledger::Hash& block) = 0;
+  // Asks for the headers below the root of chain(). If there are any, Peer::on_root follows.
+  virtual void reach_back() = 0;
   // All nodes together, gone ones too, may have only so much on its way to the relays.
   virtual bool has_room_to_submit() const = 0;
   // The result comes through Peer::on_submitted. `in_order`: after this node's earlier blocks.

@@ -244,8 +244,12 @@ void Runner::reach_back() {
   impl_->post([impl = impl_.get()] { impl->client().reach_back(); });
 }
 
-void Runner::fetch(const ledger::Hash& block) {
-  impl_->post([impl = impl_.get(), block] { impl->client().fetch(block); });
+void Runner::fetch(const ledger::Hash& block, std::function<void()> if_unknown) {
+  impl_->post([impl = impl_.get(), block, if_unknown = std::move(if_unknown)] {
+    const ledger::Entry* entry = impl->client().headers().find(block);
+    if ((entry == nullptr || entry->parent == nullptr) && if_unknown) impl->soon(if_unknown);
+    impl->client().fetch(block);
+  });
 }
 
 }  // namespace tessera::runner

@@ -104,7 +104,8 @@ class Runner {
   void send_ahead(std::vector<ledger::TxPtr> transactions,
                   client::Audience audience = client::Audience::relays);
   // Has on_block called, again if need be, for an ancestor of a block that was reported.
-  void fetch(const ledger::Hash& block);
+  // If the client does not know its header, `if_unknown` is called instead, where the listener is.
+  void fetch(const ledger::Hash& block, std::function<void()> if_unknown = {});
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.
   void reach_back();
 

@@ -45,7 +45,7 @@ void HeaderService::answer(wire::Channel& channel, const wire::GetChain& request
   if (!admits(channel, request.from, now)) return;
   account(channel,
           transfer::send_chain(channel, inventory_.tree(), inventory_.tip(),
-                               inventory_.tree().root()->height + 1, request),
+                               inventory_.lowest_block(), request),
           now);
 }
 

@@ -234,6 +234,9 @@ TEST_F(PeerTest, ABlockThatNoRelayValidatedIsNeverServed) {
   serve_blocks();
   tree.add(all[0]->header(), WallTime::max());
   say("getdata", items_of(all.first(1)));
+  EXPECT_THAT(take("block"), IsEmpty());
+  peer.on_unavailable(all[0]->hash());
+  wait(0s);
   EXPECT_THAT(take("notfound"), ElementsAre(items_of(all.first(1))));
   say("getheaders", encode(Locator{{}, all[0]->hash()}));
   EXPECT_THAT(take("headers"), ElementsAre(headers_of({})));
@@ -356,6 +359,53 @@ TEST_F(PeerTest, MalformedMessagesEndTheConnectionAndUnknownOnesDoNot) {
   EXPECT_THROW(
       say("headers", encode(std::vector{miner.mine({.flaw = miner::Flaw::no_work}).header})),
       Hangup);
+}
+
+TEST_F(PeerTest, ANodeBelowTheRootIsAnsweredWhenOlderHeadersHaveCome) {
+  relays_have(all);
+  const ledger::Entry& tip = view.tip();
+  const ledger::HeaderTree short_tree(kRegtest, tree.anchor_at(&tip));
+  view.set_root(*short_tree.root(), *short_tree.root());
+  say("getheaders", encode(Locator{{all[9]->hash(), kRegtest.genesis.hash()}}));
+  EXPECT_THAT(take("headers"), ElementsAre(headers_of({})));
+  EXPECT_TRUE(reached_back);
+  view.set_root(*tree.root(), tip);
+  peer.on_root(now);
+  EXPECT_THAT(take("headers"), ElementsAre(headers_of(all.subspan(10, kMaxHeaders))));
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
+TEST(Peer, ClaimsOnlyTheBlocksThatTheRelaysHold) {
+  constexpr uint64_t kAll = Version::kServesBlocks;
+  constexpr uint64_t kRecent = Version::kServesRecentBlocks;
+  for (const auto& [lowest, bits] :
+       {std::pair<uint32_t, uint64_t>{1, kAll | kRecent}, {2, kRecent}, {713, kRecent}, {714, 0}}) {
+    Stage stage;
+    stage.held = {};
+    stage.say("version", encode(Version{.nonce = 2}, {}));
+    EXPECT_THAT(stage.take("version"), IsEmpty());
+    stage.held.set_held(lowest, 1000);
+    stage.wait(1s);
+    EXPECT_EQ(parse_version(stage.take("version").at(0))->services,
+              bits | Version::kServesWitnesses);
+    EXPECT_EQ(stage.peer.may_have_refused(), lowest > 1);
+    stage.say("verack");
+    EXPECT_FALSE(stage.peer.may_have_refused());
+    stage.held.set_held(lowest == 1 ? 2 : 1, 1000);
+    EXPECT_THROW(stage.wait(1s), Hangup);
+  }
+}
+
+TEST(Services, ANodeThatRefusedIsToldOfEveryBlockOnlyIfItNeedsNoOlderOne) {
+  Services services;
+  services.set_held(500, 1000);
+  const auto claims_all = [&](const std::string& agent, ledger::Height height) {
+    return (services.for_node({.agent = agent, .height = height}) & Version::kServesBlocks) != 0;
+  };
+  services.on_refused({.agent = "strict"});
+  EXPECT_TRUE(claims_all("strict", 499));
+  EXPECT_FALSE(claims_all("strict", 498));
+  EXPECT_FALSE(claims_all("other", 499));
 }
 
 TEST(Peer, ASilentNodeIsDropped) {

@@ -8,8 +8,9 @@
 namespace tessera::bridge {
 
 struct Stage : NodePort, RelayPort {
-  explicit Stage(const PeerOptions& options = {.nonce = 1})
-      : peer(*this, *this, options, now, {}) {}
+  explicit Stage(const PeerOptions& options = {.nonce = 1}) : peer(*this, *this, options, now, {}) {
+    held.set_held(1, 0);
+  }
 
   void send(std::string_view command, ByteView payload) override {
     sent[std::string(command)].emplace_back(payload.begin(), payload.end());
@@ -18,6 +19,8 @@ struct Stage : NodePort, RelayPort {
 
   const ChainView& chain() const override { return view; }
   const ledger::ChainParams& params() const override { return tree.params(); }
+  const Services& services() const override { return held; }
+  void reach_back() override { reached_back = true; }
   bool in_step() const override { return is_in_step; }
   void fetch(const ledger::Hash& block) override { fetched.push_back(block); }
   bool has_room_to_submit() const override { return has_room; }
@@ -40,7 +43,7 @@ struct Stage : NodePort, RelayPort {
 
   // Passes a message to the peer, as the coordinator does.
   void say(std::string_view command, ByteView payload = {}) {
-    peer.on_message(command, {payload.begin(), payload.end()}, now, {});
+    peer.on_message(command, {payload.begin(), payload.end()}, now);
     peer.advance(now);
   }
   void shake_hands(uint64_t more_services = 0) {
@@ -56,11 +59,13 @@ struct Stage : NodePort, RelayPort {
   ChainView view{*tree.root()};
   bool is_in_step = true;
   bool has_room = true;
+  Services held;
   size_t unread_bytes = 0;
   Instant now{1h};
 
   std::map<std::string, std::vector<Bytes>> sent;
   std::vector<ledger::Hash> fetched;
+  bool reached_back = false;
   std::vector<std::pair<ledger::BlockPtr, bool>> submitted;
   std::set<ledger::Hash> claimed;
   std::map<ledger::Hash, bool> transactions;

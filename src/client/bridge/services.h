@@ -1,0 +1,32 @@
+// Which blocks a bridge tells a node that it serves (BIP 159): those that the relays hold.
+#pragma once
+
+#include <set>
+
+#include "bridge/protocol.h"
+
+namespace tessera::bridge {
+
+class Services {
+ public:
+  // Nodes that refuse are told apart by their software's name.
+  static constexpr size_t kMostAgents = 64;
+
+  // From `lowest` up to `tip`, some relay holds every block.
+  void set_held(ledger::Height lowest, ledger::Height tip);
+  // The bits of a version message. Nothing before set_held().
+  std::optional<uint64_t> truth() const { return truth_; }
+
+  // bcoin and btcd keep no connection of their own to a peer that lacks old blocks. So a node that
+  // has refused the truth is told next time that the bridge has every block, if it has every block
+  // that this node can still need.
+  void on_refused(const Version& node);
+  uint64_t for_node(const Version& node) const;
+
+ private:
+  ledger::Height lowest_ = 0;
+  std::optional<uint64_t> truth_;
+  std::set<std::string> refusing_;
+};
+
+}  // namespace tessera::bridge
