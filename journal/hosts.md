@@ -24,3 +24,8 @@ The share is now written as what it always was, 5.6%.
 pipe for whoever shares it. Ignoring SIGPIPE everywhere would keep `follow | head` running. One thread
 with every signal blocked covers all cases. Capabilities belong to threads, so the supervisor logs nothing
 until it has dropped them.
+
+**The units** were run under systemd 252 in a container, from the package and by the manual's steps: port
+443 behind the gate, a reload, a bridge with a pool's key, and a cookie file in another user's home, first
+unreadable and then readable by group. That caught the manual's example, which gave `--metrics` the
+bridge's own port. A mixed network caught the new `status` aborting on a relay of 0.1.0.

@@ -118,5 +118,14 @@ TEST_F(Operator, ARejectedBlockIsLoggedWithItsSenderHoweverBusyTheLogIs) {
   EXPECT_TRUE(eventually([&] { return relays_.at(0).err().find(line) != std::string::npos; }));
 }
 
+TEST_F(Operator, StatusShowsWhatARelayOfAnotherVersionSays) {
+  create(2);
+  const monitor::Server older(settings::control_socket_of(files_.relay_file(0)),
+                              [](const monitor::Request&, const monitor::Reply& reply) {
+                                reply({.body = R"({"version": "0.1.0", "advertising": true})"});
+                              });
+  EXPECT_THAT(operate("status", 0), Exits(0, "0.1.0"));
+}
+
 }  // namespace
 }  // namespace tessera::e2e

@@ -73,8 +73,10 @@ int check(const fs::path& config_file) {
 int show_status(const fs::path& config_file, bool as_json) {
   return ask_relay(config_file, {.target = "/status"}, 10s, [&](const std::string& body) {
     const Status status = Status::parse(body);
-    fmt::print("{}", as_json ? body : describe(status));
-    return status["ready"] ? EXIT_SUCCESS : kExitSilent;
+    // Between an upgrade and the restart, the relay's document has other fields.
+    const bool readable = status.value("version", "") == TESSERA_VERSION;
+    fmt::print("{}", as_json || !readable ? body : describe(status));
+    return status.value("ready", status.value("advertising", false)) ? EXIT_SUCCESS : kExitSilent;
   });
 }
 

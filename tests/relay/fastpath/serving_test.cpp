@@ -150,6 +150,22 @@ TEST_F(Serving, SendsExactlyTheRangesAskedFor) {
   EXPECT_EQ(total, 89'002);
 }
 
+TEST_F(Serving, ChargesThePortWhatEthernetSpendsInEitherFamily) {
+  for (const auto& [address, framing] :
+       {std::pair{"192.0.2.1:4000", 66}, {"[2001:db8::1]:4000", 86}}) {
+    Caller client = admit(*wire::parse_endpoint(address));
+    now += 1s;
+    Tray tray;
+    const wire::Request request{.block = the_block()->hash(), .ranges = {{0, kBlockBytes}}};
+    path->receive({client.address}, client.seal(request), now, tray);
+    path->advance(now, tray);
+    size_t bytes = 0;
+    for (const Tray::Item& item : tray.items) bytes += item.bytes.size() + framing;
+    EXPECT_GT(bytes, kBlockBytes);
+    EXPECT_NEAR(to_seconds(port.free_at() - now) * kPortBytesPerS, bytes, 100) << address;
+  }
+}
+
 TEST_F(Serving, SaysWhyItCannotAnswer) {
   Caller client = admit(address_number(1));
   const auto answer = [&](const ledger::Hash& block, wire::Part part, wire::Range range) {
