@@ -74,6 +74,9 @@ bool BlockTable::denied_by_all(const Row& row, Instant now) const {
 }
 
 void BlockTable::ask(Row& row, const Owner& owner, Decisions& decisions, Instant now) {
+  const auto silent = [](const auto& cell) { return cell.second.awaited; };
+  if (!row.fetching && row.width <= kWidening && std::ranges::any_of(row.cells, silent))
+    ++decisions.unanswered;
   std::vector<Candidate> candidates = owner.candidates(*row.entry, now);
   std::ranges::stable_sort(candidates, {},
                            [&](const Candidate& one) { return row.word_of(one.id); });

@@ -41,6 +41,7 @@ class BlockTable {
   struct Decisions {
     std::map<HolderId, std::vector<ledger::Hash>> questions;
     std::vector<const ledger::Entry*> unavailable;  // They have left the table.
+    size_t unanswered = 0;                          // blocks whose question to one holder timed out
     Instant next = kNever;
   };
 

@@ -51,6 +51,9 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
     if (!careful_) feed.doubts = 0;
   }
   feed.holds |= claim.segments;
+  feed.archive |= claim.archive;
+  // No crowd is after an old block, so the queue is as the downloads before this one found it.
+  if (claim.archive && !last_wait_) last_wait_ = source->expected_wait(now);
   if (claim.push_token == 0 || feed.push_token != 0 || feed.lied) return;
 
   feed.push_token = claim.push_token;

@@ -23,6 +23,7 @@ struct Claim {
   uint64_t push_token = 0;  // If not 0, it is sending some unasked, under this token.
   uint32_t tail_bytes = 0;  // If not 0, that is just this much of the end of the body.
   Segments segments = kAllSegments;
+  bool archive = false;  // The block is too old for a relay's cache.
 };
 
 // How a receiver goes about all its downloads.
@@ -53,6 +54,9 @@ class Download {
   void add_claim(const SourcePtr& source, Claim claim, Instant now);
   // The only source is now at this address.
   void move_source(const SourcePtr& source, Instant now);
+  // The loser of a race takes only what the relays' ports have to spare, until it is nearly due.
+  void set_yielding(bool yielding) { yielding_ = yielding; }
+  bool yielding() const { return yielding_; }
 
   // Both return false if the token is not this download's.
   bool on_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
@@ -157,6 +161,7 @@ class Download {
   Choice choose(Instant now, Instant& retry_at, const Feed* except = nullptr);
   uint32_t most_in_flight(const Source& source) const;
   bool getting_late(Instant now) const;
+  bool yields(Instant now) const;
   Duration patience(const Source& source, Instant now) const;
   wire::Haste haste(const Source& source, Instant now) const;
   void note_urgency(const Link& link, uint32_t missing_bytes, Instant now);
@@ -187,6 +192,7 @@ class Download {
   RangeSet unasked_;
   bool unasked_is_stale_ = true;
   bool contradicted_ = false;
+  bool yielding_ = false;
   bool lost_some_ = false;
   bool slow_link_ = false;
   bool early_ = false;

@@ -171,6 +171,13 @@ void Download::on_refusal(Feed& feed, Answer answer, Duration wait, Instant arri
   if (answer == Answer::busy) {
     note_wait(feed, wait, arrived);
     feed.not_before = arrived + std::clamp<Duration>(wait / 3, 10ms, 1s);
+    if (yields(arrived) && !source.neighbour) {  // The other relays' queues are as long.
+      for (Feed& other : feeds_) {
+        if (!other.source->neighbour)
+          other.not_before =
+              std::max(other.not_before, arrived + std::min<Duration>(wait / 3, 100ms));
+      }
+    }
     // A neighbour could refuse for ever, and call its queue short.
     if (source.neighbour) source.path.on_delivery(0);
     return;

@@ -41,6 +41,9 @@ constexpr Duration kNeighbourPatience = 150ms;
 constexpr Duration kNeighbourDetour = 150ms;
 // If the neighbours bring nothing, the relays' own herd still ends within the deadline.
 constexpr Duration kLongestSparing = 1s;
+// A yielding request joins only a queue this short, which is enough to keep the port busy.
+constexpr Duration kYieldingPatience = 80ms;
+constexpr Duration kLongestYield = 3500ms;
 
 }  // namespace
 
@@ -127,7 +130,10 @@ uint32_t Download::most_in_flight(const Source& source) const {
 
 bool Download::getting_late(Instant now) const { return now > started_ + kGettingLate; }
 
+bool Download::yields(Instant now) const { return yielding_ && now < started_ + kLongestYield; }
+
 Duration Download::patience(const Source& source, Instant now) const {
+  if (yields(now)) return kYieldingPatience;
   if (!lone_) return source.neighbour && !getting_late(now) ? kNeighbourPatience : kPatience;
   return early_ ? kGettingLate : std::max(started_ + kGettingLate - now, kPatience);
 }
@@ -147,6 +153,10 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
 }
 
 wire::Haste Download::haste(const Source& source, Instant now) const {
+  // A slow link, or a rest this small, takes little from the tip, and cannot afford to wait.
+  const bool little =
+      slow_link_ || (sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes;
+  if (yields(now) && !little) return wire::Haste::ordinary;
   const bool finishing = (sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes;
   const bool seeding = style_.passes_on && now < sparing_until_;
   if (finishing || seeding || (slow_link_ && nearest_ > kFar) || getting_late(now))

@@ -49,6 +49,11 @@ class Fetcher {
   void cancel_if(Predicate predicate) {
     std::erase_if(jobs_, predicate);
   }
+  // Downloads of a lower rank get the link first. Among equals the order stays.
+  template <class Rank>
+  void sort_by(Rank rank) {
+    if (!std::ranges::is_sorted(jobs_, {}, rank)) std::ranges::stable_sort(jobs_, {}, rank);
+  }
 
   // Both return false if no download expects it.
   bool on_data(ByteView payload, Instant arrived);

@@ -37,6 +37,8 @@ class Link {
   Instant ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const;
 
   void on_request(uint32_t bytes, Instant now);
+  // Something else takes this much of the link.
+  void on_overhead(uint32_t bytes, Instant now) { pacer_.charge(bytes, now); }
   // They have come, or never will.
   void on_settled(uint32_t bytes) { in_flight_ -= bytes; }
 

@@ -10,9 +10,10 @@ namespace {
 using ledger::Entry;
 using State = BlockTable::State;
 
-// Blocks under way at once. Small blocks need the number, to fill a long round trip.
-constexpr size_t kMostActive = 32;
+// Of downloads under way at once.
 constexpr size_t kMostActiveBytes = size_t{24} << 20;
+// Deeper blocks have left the relays' caches, and asking there first would cost a round trip.
+constexpr ledger::Height kCachedDepth = 16;
 
 }  // namespace
 
@@ -98,9 +99,12 @@ void Tracker::fetch(HolderId id, const Entry& entry, const wire::BlockInfo& info
                     Instant now) {
   if (!table_.contains(entry) || !may_start(entry, info)) return;
   table_.on_answer(entry, id, true);
+  const bool old = is_relay(id) && entry.height + kCachedDepth < best_tip_->height;
   for (const SourcePtr& path : holders_.at(id).paths) {
     const uint64_t token = path == push.path ? push_token(path->channel.session, entry.hash) : 0;
-    fetcher_.fetch_from_relay(info, entry.hash, path, {token, push.tail_bytes}, urgent(entry), now);
+    fetcher_.fetch_from_relay(info, entry.hash, path,
+                              {.push_token = token, .tail_bytes = push.tail_bytes, .archive = old},
+                              urgent(entry), now);
   }
 }
 
@@ -132,7 +136,19 @@ void Tracker::on_listed(HolderId id, const Entry& entry) {
   if (is_relay(id)) want(entry);
 }
 
+// Small blocks cannot measure the link, but the headers that come before them can.
+void Tracker::time_page(HolderId id, const wire::Headers& page, Instant arrived) {
+  using Then = wire::Headers::Then;
+  const Source* path = holders_.at(id).path(arrived);
+  if (path == nullptr) return;
+  if (std::exchange(next_page_, {id, page.next}) != std::pair(id, page.from)) pages_ = {};
+  if (page.then != Then::done) path->link->on_datagram(pages_, arrived);
+  if (page.then != Then::more_follow)
+    path->link->on_train_ended(std::exchange(pages_, {}), 0, arrived);
+}
+
 void Tracker::on_headers(HolderId id, const wire::Headers& headers, Instant now) {
+  if (is_relay(id)) time_page(id, headers, now);
   if (headers.from.skip == wire::kBestChain) return owner_.on_chain_page(id, headers);
   sync_.on_headers(id, headers, now);
   poke();
@@ -146,6 +162,9 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
   poke();
   const Entry* entry = tree_.find(description.block);
   if (entry == nullptr || !(is_relay(id) || !known || table_.asked(*entry, id))) return;
+  if (const Source* path = table_.asked(*entry, id) ? holders_.at(id).path(now) : nullptr) {
+    window_.on_answer(held ? description.info.body_bytes : 0, *path, now);
+  }
   table_.on_answer(*entry, id, held);
   if (held) fetch(id, *entry, description.info, {}, now);
 }
@@ -182,6 +201,25 @@ bool Tracker::may_give_up(const Entry& entry) const {
   return entry.height + wire::kForkWindow < best_tip_->height || owner_.is_optional(entry);
 }
 
+bool Tracker::is_rival(const Entry& entry) const {
+  return entry.height + wire::kForkWindow >= best_tip_->height &&
+         ledger::HeaderTree::ancestor(best_tip_, entry.height) != &entry;
+}
+
+void Tracker::order_downloads() {
+  const bool starting = owner_.held_height() == tree_.root()->height;
+  const auto rival = [&](const Fetcher::Job& job) {
+    const Entry* entry = job.offerer ? nullptr : tree_.find(job.download->hash());
+    return entry != nullptr && is_rival(*entry);
+  };
+  for (const Fetcher::Job& job : fetcher_.jobs()) job.download->set_yielding(rival(job));
+  fetcher_.sort_by([&](const Fetcher::Job& job) {
+    if (starting && job.download->hash() == best_tip_->hash) return 0;
+    if (job.download->yielding()) return 2;
+    return job.urgent ? 1 : 3;
+  });
+}
+
 // Returns when the first of them will be forgotten, if it gets no further.
 Instant Tracker::survey_downloads(Instant now) {
   Instant next = kNever;
@@ -203,8 +241,10 @@ Instant Tracker::advance(Instant now, WallTime wall) {
   sync_.set_clock(wall);
   if (now < due_) return due_;
   const Instant sync_due = sync_.advance(now);
+  if (!all_sides_) order_downloads();
   const Instant idle_at = survey_downloads(now);
-  const BlockTable::Decisions decisions = table_.advance(*this, kMostActive, now);
+  const BlockTable::Decisions decisions = table_.advance(*this, window_.blocks(), now);
+  window_.on_lost(decisions.unanswered);
   due_ = std::min({sync_due, idle_at, decisions.next});
   for (const auto& [id, blocks] : decisions.questions) holders_.at(id).describe(blocks, now);
   for (const Entry* entry : decisions.unavailable) owner_.on_unavailable(*entry, now);

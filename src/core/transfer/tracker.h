@@ -5,9 +5,13 @@
 // Only a header with its work proven and its parent known is ever wanted, and only if a relay
 // stands for it: a signed tip or side block, a block in a relay's own headers, or an ancestor of
 // one. A neighbour becomes a source of a block only by describing it when asked.
+//
+// A client's link goes first to new tips, in the order heard (but the newest first while it has no
+// tip), then to their rivals, and last to old blocks. Of those, as many are under way as fill it.
 #pragma once
 
 #include "transfer/block_table.h"
+#include "transfer/catch_up_window.h"
 #include "transfer/fetcher.h"
 #include "transfer/header_sync.h"
 
@@ -42,7 +46,11 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
 
   // `all_sides`: want every side block that a relay lists, however old and however many.
   Tracker(ledger::HeaderTree& tree, Fetcher& fetcher, Owner& owner, bool all_sides)
-      : tree_(tree), fetcher_(fetcher), owner_(owner), sync_(tree, holders_, *this, !all_sides) {}
+      : tree_(tree),
+        fetcher_(fetcher),
+        owner_(owner),
+        all_sides_(all_sides),
+        sync_(tree, holders_, *this, !all_sides) {}
 
   void set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& paths);
   // Adding one again changes its paths.
@@ -101,11 +109,15 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   bool may_start(const ledger::Entry& entry, const wire::BlockInfo& info) const;
   void fetch(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info, const Push& push,
              Instant now);
+  void time_page(HolderId id, const wire::Headers& page, Instant arrived);
+  bool is_rival(const ledger::Entry& entry) const;
+  void order_downloads();
   Instant survey_downloads(Instant now);
 
   ledger::HeaderTree& tree_;
   Fetcher& fetcher_;
   Owner& owner_;
+  bool all_sides_;
   Holders holders_;
   HeaderSync sync_;
   BlockTable table_;
@@ -113,6 +125,9 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   // As of the start of the table's pass.
   boost::unordered_flat_map<ledger::Hash, BlockTable::State, std::hash<ledger::Hash>> downloads_;
   size_t active_bytes_ = 0;
+  CatchUpWindow window_;
+  Link::Train pages_;
+  std::pair<HolderId, wire::Cursor> next_page_;  // of that train
   Instant due_ = kNever;
 };
 

@@ -48,6 +48,7 @@ void ClientHost::start() {
   client::Options options{.roster = world_.roster,
                           .locals = port_.locals,
                           .randomness = world_.random.seed(),
+                          .history = spec_.history,
                           .headers = std::move(headers),
                           .memory = memory_};
   if (spec_.pool_key) options.pool_key = world_.pool_keys[*spec_.pool_key];

@@ -18,6 +18,7 @@ struct ClientSpec {
   Line line;
   size_t addresses = 1;
   bool knows_prefix = true;  // starts with the prefix's headers, and not the genesis alone
+  uint32_t history = 0;
 };
 
 // The verdict on each signed announcement seen so far.

@@ -17,6 +17,7 @@ constexpr Duration kTimerSlack = 1ms;
 }  // namespace
 
 void Checker::review() {
+  if (!world_.options.has_deadlines) return;
   if (violation_) return;
   for (const Block& block : world_.blocks.all()) {
     if (!block.valid) continue;
@@ -36,6 +37,7 @@ bool Checker::overdue(Time since, Duration allowed) const {
 }
 
 void Checker::update_sources() {
+  if (!world_.options.has_deadlines) return;
   for (Liveness::Relay& relay : liveness_.relays) relay.intact = {};
   for (const Block& block : world_.blocks.all()) {
     BlockState& self = state(block);

@@ -71,6 +71,7 @@ class Network {
   HostId add_host(std::string name, Line line);
   const std::string& name(HostId host) const { return hosts_[host].name; }
   const Line& line(HostId host) const { return hosts_[host].line; }
+  void set_line(HostId host, Line line) { hosts_[host].line = line; }
   // The datagrams that its own uplink has dropped.
   uint64_t uplink_overflows(HostId host) const { return hosts_[host].up_overflows; }
   Link& link(HostId a, HostId b) { return links_[std::min(a, b)][std::max(a, b)]; }

@@ -19,6 +19,8 @@ struct WorldOptions {
   // The chain that every relay holds at the start is at least this long.
   ledger::Height prefix_blocks = 0;
   TraceOptions trace;
+  // False for a benchmark that moves more blocks than the deadlines are meant for.
+  bool has_deadlines = true;
 };
 
 // Easy work and quick maturity, so that a run spends its time on the protocol.

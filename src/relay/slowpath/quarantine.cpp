@@ -9,7 +9,7 @@ using ledger::Entry;
 using ledger::Hash;
 using ledger::HeaderVerdict;
 
-constexpr size_t kMostItems = 256;
+constexpr size_t kMostItems = 1024;
 constexpr size_t kMostBytes = size_t{160} << 20;
 // Catching up may fill this share, which leaves room for what is on its way and for offers.
 constexpr size_t kCatchUpShare = 3;
@@ -55,6 +55,8 @@ const std::string* Quarantine::verdict_on_body(const wire::BlockInfo& info) cons
 bool Quarantine::has_room_for(const Entry& entry) const {
   if (inventory_.validated(*entry.parent)) return true;
   if (entry.height >= inventory_.tip().height + kMostItems / kCatchUpShare) return false;
+  if (items_.size() < kMostItems / kCatchUpShare && bytes_ < kMostBytes / kCatchUpShare)
+    return true;
   size_t items = 0;
   size_t bytes = 0;
   for (const auto& [hash, item] : items_) {

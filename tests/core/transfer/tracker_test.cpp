@@ -88,9 +88,16 @@ class Following : public testing::Test, protected Fetcher::Owner, protected Trac
     return fetcher.last_progress(entry->hash).has_value();
   }
 
+  std::vector<ledger::Hash> order() const {
+    std::vector<ledger::Hash> blocks;
+    for (const Fetcher::Job& job : fetcher.jobs()) blocks.push_back(job.download->hash());
+    return blocks;
+  }
+
   void on_download_ended(const Fetcher::Job& /*job*/, Instant /*now*/) override {}
   bool wants(const ledger::Entry& entry) const override { return entry.height >= lowest_wanted; }
   bool is_optional(const ledger::Entry& /*entry*/) const override { return true; }
+  ledger::Height held_height() const override { return lowest_wanted - 1; }
   void on_unavailable(const ledger::Entry& entry, Instant /*now*/) override {
     unavailable.push_back(entry.hash);
   }
@@ -186,6 +193,38 @@ TEST_F(Following, ANeighbourThatComesAgainGetsNoNewAllowance) {
   }
   EXPECT_GE(tree.size(), HeaderSync::kMostSideHeaders);
   EXPECT_LE(tree.size(), HeaderSync::kMostSideHeaders + 10);
+}
+
+TEST_F(Following, ARivalWaitsBehindTheTipUntilItsChildComes) {
+  lowest_wanted = 2;
+  const ledger::Entry* parent = grow(truth, truth.root(), 1);
+  const ledger::Entry* first = grow(truth, parent, 1, 1);
+  const ledger::Entry* rival = grow(truth, parent, 1, 2);
+  add(0, truth);
+  add(1, truth);
+  announce(0, first);
+  run(200ms);
+  announce(1, rival);
+  run(10ms);
+  ASSERT_EQ(order(), (std::vector{first->hash, rival->hash}));
+  EXPECT_TRUE(fetcher.jobs().back().download->yielding());
+
+  const ledger::Entry* child = grow(truth, rival, 1);
+  announce(1, child);
+  run(10ms);
+  EXPECT_EQ(order(), (std::vector{rival->hash, child->hash, first->hash}));
+  EXPECT_FALSE(fetcher.jobs().front().download->yielding());
+}
+
+TEST_F(Following, AClientThatHasJustStartedTakesTheNewestBlockFirst) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 2);
+  add(0, truth);
+  add(1, truth);
+  announce(0, tip->parent);
+  run(10ms);
+  announce(1, tip);
+  run(10ms);
+  EXPECT_EQ(order(), (std::vector{tip->hash, tip->parent->hash}));
 }
 
 TEST_F(Following, ALongChainIsReadFromOneRelayWithManyRepliesInFlight) {
