@@ -144,7 +144,7 @@ void Anchoring::on_window(HolderId id, Claimant& claimant, HeaderTree window, In
     const std::optional<Height> fork = fork_height(window);
     adopt(std::move(window), !trusted, fork, now);
   } else if (!trusted && !claimant.rival) {
-    claimant.check.emplace(tree_.params(), window.anchor_at(window.root()));
+    claimant.check.emplace(tree_.params(), window.anchor_at(window.root()), true);
     claimant.fork = fork_height(window);
     claimant.rival = std::move(window);
   }
@@ -173,7 +173,7 @@ Instant Anchoring::advance_check(Instant now, WallTime wall) {
     if (!checker_) return provisional() ? now + transfer::kRetryLimit : kNever;
   }
   Claimant& claimant = claimants_[*checker_];
-  if (!claimant.check) claimant.check.emplace(tree_.params(), tree_.anchor_at(tree_.root()));
+  if (!claimant.check) claimant.check.emplace(tree_.params(), tree_.anchor_at(tree_.root()), false);
   if (older_.busy() || tracker_.fetching_tip(now)) {
     claimant.check->pause(now);
     return now + transfer::kRetryLimit;

@@ -10,8 +10,8 @@
 // - It replaces a provisional tree if its headers hold more recent work, or if it is checked to the
 //   end and has more work than has been checked of that tree.
 //
-// So to keep a new client from an honest relay's chain, a liar must out-mine the network's last
-// hour. Each holder's check is its own, so none can spoil another's. One runs at a time.
+// So to keep a new client from an honest relay's chain, a liar must really mine dozens of blocks.
+// Each holder's check is its own, so none can spoil another's. One runs at a time.
 #pragma once
 
 #include "client/chain_check.h"

@@ -11,12 +11,12 @@ namespace tessera::client {
 
 class ChainCheck {
  public:
-  // 3 MB of tree, and 1.4 MB on the wire.
+  // 1.4 MB on the wire, and 3 MB of tree if its headers are kept.
   static constexpr ledger::Height kStretch = 16'384;
 
   // `top` is what is to be checked. The holder may state it differently, but for its header.
-  ChainCheck(const ledger::ChainParams& chain, const ledger::Anchor& top)
-      : chain_(chain), top_(top), lowest_(top) {}
+  ChainCheck(const ledger::ChainParams& chain, const ledger::Anchor& top, bool keeps_headers)
+      : chain_(chain), top_(top), lowest_(top), keeps_headers_(keeps_headers) {}
 
   void on_anchor(const wire::ChainAnchor& message, Instant now) {
     if (stretch_) stretch_->on_anchor(message, now);
@@ -27,8 +27,9 @@ class ChainCheck {
   void pause(Instant now);
 
   struct Outcome {
-    std::optional<ledger::HeaderTree> passed;  // from the new lowest() up to the last
-    bool failed = false;                       // It may be tried again, from where it was.
+    std::optional<ledger::HeaderTree>
+        passed;           // rooted in the new lowest(), with the stretch if it is kept
+    bool failed = false;  // It may be tried again, from where it was.
     Instant next = kNever;
   };
   // No stretch reaches below `stop`, if it begins above it.
@@ -41,6 +42,7 @@ class ChainCheck {
   std::reference_wrapper<const ledger::ChainParams> chain_;
   ledger::Anchor top_;
   ledger::Anchor lowest_;
+  bool keeps_headers_;
   std::optional<transfer::Stretch> stretch_;
   Instant deadline_;
 };

@@ -1,5 +1,7 @@
 #include "transfer/stretch.h"
 
+#include "transfer/header_pages.h"
+
 namespace tessera::transfer {
 
 Stretch::Stretch(const ledger::ChainParams& chain, ledger::Height from, const ledger::Hash& end,
@@ -17,17 +19,21 @@ void Stretch::on_anchor(const wire::ChainAnchor& message, Instant now) {
   // Neither the height nor the work of what follows may come near wrapping round.
   const bool sound = anchor.height >= from_ && anchor.height <= end_height_ &&
                      end_height_ < INT32_MAX && anchor.work.words.back() < INT64_MAX &&
-                     has_claimed_work(anchor.header, anchor.header.hash(), chain_);
+                     ledger::target_of(anchor.header.bits);
   if (!sound) {
     state_ = State::failed;
     return;
   }
+  anchor_ = anchor;
   tree_.emplace(chain_, anchor);
   last_progress_ = now;
 }
 
 void Stretch::take_pages(Instant now, WallTime wall) {
   while (tree_->best()->height < end_height_) {
+    if (!keeps_headers_ && tree_->size() > kHeadersPerReply) {
+      tree_ = ledger::HeaderTree(chain_, tree_->anchor_at(tree_->best()));
+    }
     const std::optional<wire::Headers> page = reader_.take(now);
     if (!page && !reader_.ended()) return;
     if (!page) break;

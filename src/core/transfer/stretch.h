@@ -16,6 +16,9 @@ class Stretch {
   Stretch(const ledger::ChainParams& chain, ledger::Height from, const ledger::Hash& end,
           ledger::Height end_height, Instant now);
 
+  // Its tree is then only the last few headers, and its memory is fixed.
+  void discard_headers() { keeps_headers_ = false; }
+
   void on_anchor(const wire::ChainAnchor& message, Instant now);
   void on_page(const wire::Headers& page) { reader_.on_page(page); }
   // It fails if the headers do not lead to the end, or none has come for kSilenceLimit.
@@ -25,7 +28,8 @@ class Stretch {
 
   ledger::Height from() const { return from_; }
   State state() const { return state_; }
-  // When done. Its best entry is the end.
+  // When done. The tree's best entry is the end.
+  const ledger::Anchor& anchor() const { return anchor_; }
   ledger::HeaderTree& tree() { return *tree_; }
 
  private:
@@ -37,6 +41,8 @@ class Stretch {
   ledger::Height end_height_;
   HeaderReader reader_;
   std::optional<ledger::HeaderTree> tree_;
+  ledger::Anchor anchor_;
+  bool keeps_headers_ = true;
   Instant last_progress_;
   State state_ = State::running;
 };

@@ -82,14 +82,17 @@ Json describe_classes(const Verdict& verdict) {
                {"time_to_all_ms", rounded(worst)}};
     if (group.join_at && group.count > 0) {
       Waits waits;
+      Waits for_tip;
       for (const ClientFacts& client :
            std::span(verdict.facts.clients).subspan(group.first, group.count)) {
         const Duration wait = client.admitted - *group.join_at;
         if (wait <= scenario::kAdmissionGoal) waits.add(wait);
+        if (!client.tips.empty()) for_tip.add(client.tips.front()->at - *group.join_at);
       }
       entry["admitted_within_10_s_percent"] =
           rounded(100.0 * static_cast<double>(waits.size()) / group.count);
       entry["admission_ms"] = percentiles(waits);
+      entry["first_tip_ms"] = percentiles(for_tip);
     }
     result.push_back(std::move(entry));
   }

@@ -106,6 +106,25 @@ TEST_F(StateTest, RefusesASecondUser) {
   EXPECT_THAT([&] { open(); }, Refuses("another client is using"));
 }
 
+TEST_F(StateTest, OpensTheFirstReleasesStateWhole) {
+  create_directories(directory);
+  copy(std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/client/runner/release-0.1.0/state",
+       directory);
+  roster.relays = {{.id = 0}, {.id = 1}};
+  const auto tip =
+      ledger::Hash::from_hex("2754e3d5f44729b65daeb53164a358902e870209951fc559e86cce933a9d188c");
+  for (int run = 0; run < 2; ++run) {
+    State state(directory, roster);
+    EXPECT_EQ(state.headers()->size(), 15);
+    EXPECT_EQ(state.memory().tip, tip);
+    EXPECT_EQ(state.memory().complete, tip);
+    EXPECT_FALSE(state.memory().provisional);
+    ASSERT_EQ(state.memory().relays.size(), 2);
+    EXPECT_TRUE(state.memory().relays[1].ticket);
+    state.save(state.memory());
+  }
+}
+
 TEST_F(StateTest, ANewSnapshotChangesNothing) {
   prepare(5);
   State(directory, roster).save({.complete = chain[4]->hash()});

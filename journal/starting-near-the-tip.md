@@ -1,0 +1,51 @@
+# Starting near the tip
+
+## Problem
+
+A new client read every header, 336 a round trip, before it had a tip: 28 s on 30,000 blocks from 300 ms
+away, and 19 s for 300 clients on 60,000. A million headers are 80 MB on the wire and 200 MB of tree. For
+14,350 clients that is 1.1 TB, or two minutes of eight full ports, so no faster reading can meet 5 s.
+
+## Options
+
+| Option | Trusts | Why not |
+|---|---|---|
+| A recent snapshot in the roster | Whoever signs the roster | It ages: a week is 20,000 headers. It is kept as a place where the check may end. |
+| The anchor that most relays sign | A majority of those in reach | One honest relay must be enough. |
+| The greatest claimed work | Every relay | One lie pins the tip. |
+| Sampling, as in FlyClient | Nobody | Blocks hold no commitment to their ancestors. |
+| Start at a claim, and check upwards from the genesis block | The claim, until the end | Nothing is known before the end, and a liar can lead the reader down a long cheap branch. |
+| Start at a claim, and check downwards (built) | The claim, for height and total work only | |
+
+Downwards, each stretch is linked by hash to what is already held, so its work is known to lie under the
+tip. A stretch is an ordinary header tree on a claimed anchor, which must lead to exactly the anchor above
+it; the rules are written once. A check belongs to one holder, because a liar can give an anchor that
+leads to the right one and is false in its earlier times, which would fail every later honest stretch.
+
+## Which claim wins meanwhile
+
+"The most work checked so far" was the first design, and was dropped on paper. A liar can serve the real
+chain, cut off 300 blocks early, under an inflated anchor. All of that work is real, and the liar serves it
+faster than an honest relay in a herd. It would hold the tip for the whole check.
+
+Old work can be copied and new work cannot, so provisional chains are compared by their newest 125
+headers, weighted by age with a half-life of 2 h. With that weight alone, a cheap chain with new times
+beats a real one that has paused, so a sixteenth of the weight never fades. A wrong local clock makes the
+weights equal, and the later tip then wins a tie. A proof beats any claim in the end.
+
+## Replacing the tree
+
+Linking older headers under the root would change an entry that other threads read. So the tree is
+replaced, the old entries stay valid, and the listener hears `on_root`. The same step serves history below
+the snapshot, a bridge's lagging node and a fork below the root. The price is one more call for programs
+that walk parents, and the old tree's memory.
+
+The state file changes over only with the new tree's first tip, by one rename, so a kill never leaves less
+work. Its format is the first release's with two more kinds of record, so there is no migration.
+
+## Figures
+
+FIGURES
+
+A client that runs for a year still gains 200 MB of tree, as entries are promised to last. A restart
+drops all but a week.

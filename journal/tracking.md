@@ -1,0 +1,66 @@
+# Header sync, and one table of blocks and holders
+
+## Problem
+
+One class did three jobs, and each retried in its own way: header scans (a timeout, 50 ms within a
+reply, 250 ms to give way, 2.5 s after four fruitless scans), descriptions (a timeout plus 100 ms a try,
+in turn, with the first choice asked again) and second opinions (0.7 s, doubling four times, the first
+two skipped if two relays agreed). Holders were bits of a 64-bit word, so a neighbour could not be one.
+Asking in turn also cannot work with 40 neighbours: 39 silent ones would cost 39 timeouts.
+
+## What was built
+
+| Part | Job |
+|---|---|
+| `Retry` | The one rule: wait as long as the question has been open, between the path's timeout and a limit |
+| `HeaderReader` | Pages in order, with several replies in flight |
+| `HeaderSync` | Connects signed holdings, and rations side headers |
+| `BlockTable` | Whom to ask about which block. It sends nothing, so a model can be run against it. |
+| `Tracker` | Joins them to the fetcher |
+
+The table is compared with a naive model, decision for decision, on 2,000 random scripts in the unit
+tests and by `block_table_fuzz`.
+
+| | Before | After |
+|---|---|---|
+| Tuned numbers for whom to ask and when | 17 | 8 |
+| Tuned numbers for what is new (ration, pipelining, window, cache depth) | 0 | 8 |
+| Lines, with comments | 488 | LINES |
+
+The first row counts named constants and bare numbers alike. Before: 32, 24 MB, 512, 700 ms twice, 4
+doublings, 2 skipped, 250 ms, 4 scans, 24 pages, 5/4, 2 slacks, 10 retries, depth times 8, 50 ms, 4
+times 100 ms, 2 denials a relay. After: 700 ms, 10 s, 32, 24 MB, 512, widening by 3, depth times 8, a
+third of the limit between first reads. **The code grew.** The retry policy is smaller, but rations,
+neighbours, pipelined reads and the order of downloads did not exist.
+
+## Options
+
+- **Rounds that double** in width and in wait took 2.7 s (by arithmetic; the test's limit of 2.5 s
+  failed) to find the one honest neighbour behind 40 silent ones. Tripling passes.
+- **A timer for each cell** was designed and not built: one for each row is enough if answers only
+  order the holders, and none is ever excluded. That also ends the case "all have spoken; start afresh".
+- **A ration by time** is no bound. It is earned by the chain's growth, and a new neighbour inherits
+  what departed ones spent. With 100,000 siblings the tree now stops at 2,048 more entries. Siblings
+  were quadratic through a linked list for each height, walked on every insert and every page.
+
+## Catching up
+
+`catch_up_bench`, 200 ms, 20 Mbit/s. The share of the link that is block bytes, start-up included. The
+runs of the first rows were shorter (4 to 10 s of link time, against 15 s), which costs them up to 12 points.
+
+| Change, each on top of the last | Client, 2 KB | Client, 20 KB | Relay, 2 KB |
+|---|---|---|---|
+| 32 blocks at once (arithmetic: three round trips each, two for a relay) | 4% | at most 43% | 6% |
+| A window that follows the link; old blocks asked of the store at once | | 35% | |
+| A download of an old block starts from the last known queue, not at 255 KB in flight | 29% | 69% | 16% |
+| Header pages measure the link; the window is 2.25 round trips, not 3 | 37% | 81% | |
+| The quarantine takes 341 blocks ahead, not 85 | | | 39% |
+| Descriptions and framing are charged to the link's pacer | 62% | | |
+
+The wrong guess was that the window alone would do. Replies under four datagrams never measure a link, so
+a 20 Mbit/s line was driven at the assumed 50 and lost half of all data. Measured, it still overflowed,
+since a 2 KB block brings 640 bytes that the pacer did not count, and the window swung between full and
+32 every three seconds.
+
+Empty blocks cannot reach half: 175 bytes bring about 600 of description, status and framing. A message
+that streams whole small blocks would, and was not built.
