@@ -263,7 +263,9 @@ Instant Anchoring::advance(Instant now, WallTime wall) {
   if (!options_.follow) return kNever;
   const auto gone = [&](HolderId id) { return !tracker_.holders().contains(id); };
   std::erase_if(claimants_, [&](const auto& claimant) { return gone(claimant.first); });
-  if (checker_ && gone(*checker_)) checker_.reset();
+  if (checker_ && (gone(*checker_) || tracker_.holders().at(*checker_).path(now) == nullptr)) {
+    checker_.reset();
+  }
   replaced_ = false;
   Instant next = kNever;
   for (auto& [id, claimant] : claimants_) {
