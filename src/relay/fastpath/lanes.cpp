@@ -48,7 +48,7 @@ Load Lanes::ahead_of_most_due() const {
 void Lanes::postpone_most_due(Instant promised) {
   Node& node = *by_promise_.begin();
   by_promise_.erase(by_promise_.begin());
-  node.job.promised = promised;
+  node.job.due = node.job.promised = promised;
   by_promise_.insert(node);
 }
 

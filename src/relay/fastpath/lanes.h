@@ -34,6 +34,7 @@ struct Job {
   uint32_t datagrams = 0;
   Instant arrived{};
   Instant promised{};  // its asker expects data or news by then
+  Instant due{};       // to be looked at again, by the promised time at the latest
   Instant expires{};   // its asker would rather be refused than wait longer
   wire::Request request;
 
@@ -60,11 +61,11 @@ class Lanes {
   Job pop_first() { return remove(lanes_.front().jobs.front()); }
   Job pop_last() { return remove(lanes_.back().jobs.back()); }
 
-  // The request whose promised time comes first.
+  // The request that is due first.
   const Job& most_due() const { return by_promise_.begin()->job; }
   // It may still count requests that have left the middle of the lane.
   Load ahead_of_most_due() const;
-  void postpone_most_due(Instant promised);
+  void postpone_most_due(Instant promised);  // It is due again then.
   Job pop_most_due() { return remove(*by_promise_.begin()); }
 
  private:
@@ -72,7 +73,7 @@ class Lanes {
     Load mark;  // all that had entered its lane before it
     Job job;
 
-    bool operator<(const Node& other) const { return job.promised < other.job.promised; }
+    bool operator<(const Node& other) const { return job.due < other.job.due; }
   };
   using List = boost::intrusive::list<Node>;
   struct Lane {

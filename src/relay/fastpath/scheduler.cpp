@@ -8,12 +8,18 @@ namespace {
 using wire::to_wire_ms;
 using Status = wire::RequestStatus::State;
 
+// Pools; seniors' requests that pass; their other hasty ones, by age; then each place by haste.
+constexpr Rank kPassingRank = 1;
 constexpr Rank kHastes = 3;
-constexpr Rank rank_of(Place place, wire::Haste haste) {
-  return kHastes * (place + 1) - 1 - std::min(static_cast<Rank>(haste), kHastes - 1);
+constexpr Rank first_rank(Place place) {
+  return kPassingRank + kHastes * (Cohorts::kSeniorParts + place);
 }
-constexpr bool in_background(Rank rank) { return rank / kHastes >= Order::kBackground; }
+constexpr bool in_background(Rank rank) { return rank >= first_rank(Order::kBackground); }
 
+// Slow and far links are about a tenth of a herd, and need their data early in it.
+constexpr double kPassingPart = 0.25;
+// By then the other relays have told what an asker asked of them at the same time.
+constexpr Duration kMeshDelay = 150ms;
 constexpr Duration kAskersSlack = 20ms;
 
 Asker asker_of(const Job& job) { return {job.session.credential, job.path.remote, job.purpose}; }
@@ -32,9 +38,19 @@ Scheduler::Scheduler(const Setup& setup)
     : port_(setup.port),
       state_(setup.state),
       order_(setup.order),
-      lanes_(setup.sizes.waiting_requests, size_t{kHastes} * Order::kPlaces),
+      lanes_(setup.sizes.waiting_requests, first_rank(Order::kPlaces)),
       background_(setup.port.rate() * Order::kBackgroundPart),
+      passing_(setup.port.rate() * kPassingPart),
       seconds_per_effort_(kFirstSecondsPerEffort) {}
+
+Rank Scheduler::rank_at(Place place, const Job& job) const {
+  if (place == Order::kPools) return 0;
+  const Rank by_haste = kHastes - 1 - std::min(static_cast<Rank>(job.request.haste), kHastes - 1);
+  if (place > Order::kSeniors || job.request.haste == wire::Haste::ordinary)
+    return first_rank(place) + by_haste;
+  return kPassingRank + 1 + kHastes * state_.cohorts.part_of(job.session.credential.admitted) +
+         by_haste;
+}
 
 void Scheduler::charge(const Job& job, int times, Instant now) {
   const auto datagrams = static_cast<int16_t>(times * static_cast<int>(job.datagrams));
@@ -71,6 +87,7 @@ Instant Scheduler::promise(const Job& job, Duration wait, Instant now, StatusRep
 
 void Scheduler::enter(Job& job, Duration wait, Instant now, StatusReplies& replies) {
   job.promised = wait > kAtOnce ? promise(job, wait, now, replies) : now + kAtOnce;
+  job.due = job.demoted ? job.promised : std::min(job.promised, now + kMeshDelay);
   if (lanes_.size() == 0) measured_to_ = now;
   lanes_.push(job);
 }
@@ -83,7 +100,12 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   const uint32_t cohort = state_.cohorts.of(job.session.credential.admitted);
   if (cohort > 0) state_.events.add(Event::requests_junior);
   if (place > Order::kSeniors + cohort) state_.events.add(Event::requests_over_share);
-  job.rank = rank_of(place, job.request.haste);
+  job.rank = rank_at(place, job);
+  if (place == Order::kSeniors && job.request.haste >= wire::Haste::foremost &&
+      passing_.free_at() <= now + kMeshDelay) {
+    passing_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
+    job.rank = kPassingRank;
+  }
 
   const Duration wait = wait_behind(lanes_.ahead_of(job.rank), job.rank, now);
   const bool fits = now + wait <= job.expires && (!lanes_.full() || lanes_.last_rank() > job.rank);
@@ -100,21 +122,23 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   enter(job, wait, now, replies);
 }
 
-// What an asker has asked of the other relays at the same time is known only by now.
-bool Scheduler::demote_first(Instant now, StatusReplies& replies) {
-  const Job& first = lanes_.first();
-  if (first.demoted || !first.paid) return false;
-  const Rank rank = rank_of(order_.own_place(asker_of(first), now), first.request.haste);
-  if (rank <= first.rank) return false;
+// The rank of a request whose asker has since gone over its share, here or at other relays.
+std::optional<Rank> Scheduler::demotion_of(const Job& job, Instant now) const {
+  if (job.demoted || !job.paid) return std::nullopt;
+  const Place place = order_.own_place(asker_of(job), now);
+  const Rank rank = rank_at(place, job);
+  return place > Order::kSeniors && rank > job.rank ? std::optional(rank) : std::nullopt;
+}
+
+void Scheduler::demote(Job job, Rank rank, Instant now, StatusReplies& replies) {
   state_.events.add(Event::demotions);
-  Job job = lanes_.pop_first();
   // No honest client asks for a whole block more while it waits behind a queue.
-  job.refundable = rank < job.rank + kHastes * Order::kPlacesPerBlock;
+  job.refundable =
+      rank < std::max(job.rank, first_rank(Order::kSeniors)) + kHastes * Order::kPlacesPerBlock;
   job.rank = rank;
   job.demoted = true;
   const Duration wait = wait_behind(lanes_.ahead_of(rank), rank, now);
   now + wait > job.expires ? refuse(job, wait, now, replies) : enter(job, wait, now, replies);
-  return true;
 }
 
 void Scheduler::check_promise(const Job& job, Instant now) {
@@ -123,9 +147,17 @@ void Scheduler::check_promise(const Job& job, Instant now) {
 
 // Sends news to those whose promised time has passed.
 void Scheduler::renew_promises(Instant now, StatusReplies& replies) {
-  while (lanes_.size() > 0 && lanes_.most_due().promised <= now &&
+  while (lanes_.size() > 0 && lanes_.most_due().due <= now &&
          replies.size() < StatusReplies::static_capacity) {
     const Job& job = lanes_.most_due();
+    if (const std::optional<Rank> rank = demotion_of(job, now)) {
+      demote(lanes_.pop_most_due(), *rank, now, replies);
+      continue;
+    }
+    if (job.promised > now) {
+      lanes_.postpone_most_due(job.promised);
+      continue;
+    }
     check_promise(job, now);
     const Duration wait = wait_behind(lanes_.ahead_of_most_due(), job.rank, now);
     if (now + wait > job.expires + kAtOnce) {
@@ -156,7 +188,10 @@ Instant Scheduler::next_start(Instant now) const {
 
 Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
   Turn turn;
-  if (lanes_.size() > 0 && next_start(now) <= now + kLead && !demote_first(now, replies)) {
+  const bool ready = lanes_.size() > 0 && next_start(now) <= now + kLead;
+  if (const auto rank = ready ? demotion_of(lanes_.first(), now) : std::nullopt) {
+    demote(lanes_.pop_first(), *rank, now, replies);
+  } else if (ready) {
     const Job& job = turn.job.emplace(lanes_.pop_first());
     turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), job.rank, now));
     const size_t wire_bytes =
@@ -174,8 +209,7 @@ Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
   renew_promises(now, replies);
   if (lanes_.size() > 0) {
     const Instant free_at = next_start(now);
-    turn.next =
-        free_at <= now + kLead ? now : std::min(free_at - kLead / 2, lanes_.most_due().promised);
+    turn.next = free_at <= now + kLead ? now : std::min(free_at - kLead / 2, lanes_.most_due().due);
   }
   return turn;
 }

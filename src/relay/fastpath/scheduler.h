@@ -1,6 +1,8 @@
 // Decides which request the port serves next, and what to tell those that wait.
 //
-// Requests go by their askers' places in the Order, and within a place by haste. A request is
+// Requests go by their askers' places in the Order, and within a place by haste. Anyone can
+// claim haste, so the seniors' hasty requests go oldest first among themselves, except that the
+// foremost may pass with a quarter of the port. A request is
 // served, or refused within its asker's patience; and by each promised time its asker gets data or
 // a new promise.
 //
@@ -44,7 +46,9 @@ class Scheduler {
  private:
   void charge(const Job& job, int times, Instant now);
   void enter(Job& job, Duration wait, Instant now, StatusReplies& replies);
-  bool demote_first(Instant now, StatusReplies& replies);
+  Rank rank_at(Place place, const Job& job) const;
+  std::optional<Rank> demotion_of(const Job& job, Instant now) const;
+  void demote(Job job, Rank rank, Instant now, StatusReplies& replies);
   Duration time_for(const Load& load) const;
   Duration wait_behind(const Load& ahead, Rank rank, Instant now) const;
   void refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies);
@@ -59,6 +63,7 @@ class Scheduler {
   const Order& order_;
   Lanes lanes_;
   transfer::Pacer background_;
+  transfer::Pacer passing_;
 
   // The pace at which requests really leave while some wait, whatever limits it.
   double seconds_per_effort_;

@@ -16,7 +16,7 @@ constexpr Duration kInUseFor = 15s;
 // However small the last blocks were, the next may be of the usual size.
 constexpr uint64_t kUsualBlockBytes = 1'500'000;
 // The rest of the deadline is for framing, round trips, and seniors that take their whole share.
-constexpr Duration kSeniorsTime = 3s;
+constexpr Duration kSeniorsTime = 2500ms;
 constexpr double kCohortGrowth = 1.125;
 // Most of what a reader can take, and five times what a herd sends.
 constexpr double kMostDatagramsPerS = 100'000;
@@ -63,6 +63,7 @@ void Seniority::review(Instant now) {
     const Slot held = slots_[i].load(std::memory_order_relaxed);
     if (held.in_use_until >= time) in_use_.push_back({held.admitted, datagrams_[i].exchange(0)});
   }
+  std::ranges::sort(in_use_, {}, &InUse::admitted);
   draw_cohorts();
   limit_first_queues(std::max(now - reviewed_.exchange(now), kReviewEvery), now);
 }
@@ -74,34 +75,31 @@ void Seniority::limit_first_queues(Duration span, Instant now) {
   const double most = kMostDatagramsPerS * to_seconds(span);
   double sum = 0;
   const auto too_many = [&](const InUse& ticket) { return (sum += ticket.datagrams) > most; };
-  if (std::ranges::any_of(in_use_, too_many)) {
-    sum = 0;
-    std::ranges::sort(in_use_);
-    swamping_from_ = std::min(swamping_from_, std::ranges::find_if(in_use_, too_many)->admitted);
+  if (const auto first = std::ranges::find_if(in_use_, too_many); first != in_use_.end()) {
+    swamping_from_ = std::min(swamping_from_, first->admitted);
     swamping_until_ = now + kInUseFor;
   }
   setup_.state.gate_senior_before =
-      std::min(swamping_from_, setup_.state.cohorts.ends.front().load());
+      std::min(swamping_from_, setup_.state.cohorts.ends[Cohorts::kSeniorParts - 1].load());
 }
 
 void Seniority::draw_cohorts() {
   const auto slots = static_cast<double>(slots_.size());
   const auto block_bytes = std::max(setup_.cache.volume().largest_bytes, kUsualBlockBytes);
   const double relays = 1 + setup_.state.peers_heard;
-  double tickets =
+  const double seniors =
       std::min(relays * (1.0 * kSeniorsTime / setup_.port.time_for(block_bytes)), slots / 2);
-  auto sorted_to = in_use_.begin();
-  for (std::atomic<uint32_t>& end : setup_.state.cohorts.ends) {
+  double tickets = 0;
+  for (uint32_t part = 0; std::atomic<uint32_t> & end : setup_.state.cohorts.ends) {
+    tickets = ++part <= Cohorts::kSeniorParts ? seniors * part / Cohorts::kSeniorParts
+                                              : tickets * kCohortGrowth;
     // So many tickets fill this many slots.
     const double filled = std::ceil(-slots * std::expm1(-tickets / slots));
-    tickets *= kCohortGrowth;
     if (filled >= static_cast<double>(in_use_.size())) {
       end = UINT32_MAX;
       continue;
     }
-    const auto next = in_use_.begin() + static_cast<ptrdiff_t>(filled);
-    std::nth_element(std::exchange(sorted_to, next), next, in_use_.end());
-    end = next->admitted;
+    end = in_use_[static_cast<size_t>(filled)].admitted;
   }
 }
 

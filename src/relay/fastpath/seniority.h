@@ -1,7 +1,7 @@
 // The admission clock, and the cohorts into which it sorts the tickets that are in use.
 //
-// The oldest tickets, as many as the relays can send a whole block to in 3 s, are
-// senior. They are equal, so that their slow links can start first. Each later cohort holds an
+// The oldest tickets, as many as the relays can send a whole block to in 2.5 s, are
+// senior. Their slow links may start before their elders' fast ones. Each later cohort holds an
 // eighth more tickets than all before it, and waits behind them. The gate's first queues take
 // the seniors, oldest first, as far as those queues' readers can keep up with them.
 //
@@ -40,7 +40,6 @@ class Seniority {
   struct InUse {
     uint32_t admitted;
     uint32_t datagrams;  // since the last review
-    auto operator<=>(const InUse&) const = default;
   };
   void draw_cohorts();
   void limit_first_queues(Duration span, Instant now);
@@ -50,7 +49,7 @@ class Seniority {
   std::vector<std::atomic<uint32_t>> datagrams_;  // of each slot's ticket
   std::atomic<Instant> reviewed_;
   std::mutex reviewing_;
-  std::vector<InUse> in_use_;  // as of the last review
+  std::vector<InUse> in_use_;  // as of the last review, oldest first
   uint32_t swamping_from_ = UINT32_MAX;
   Instant swamping_until_ = kLongAgo;
 };

@@ -62,14 +62,21 @@ struct Cohorts {
     std::ranges::for_each(ends, [](auto& end) { end = UINT32_MAX; });
   }
 
+  // The seniors are divided into this many equal parts.
+  static constexpr uint32_t kSeniorParts = 32;
+
   // Pools count as admitted at time 0, and so are senior.
   uint32_t of(uint32_t admitted) const {
-    const auto later = [&](uint32_t end) { return admitted < end; };
-    return std::ranges::find_if(ends, later) - ends.begin();
+    return std::max(part_of(admitted) + 1, kSeniorParts) - kSeniorParts;
+  }
+  uint32_t part_of(uint32_t admitted) const {
+    const auto passed = [&](uint32_t end) { return end <= admitted; };
+    return std::ranges::partition_point(ends, passed) - ends.begin();
   }
 
-  // On the admission clock. The last is at 38 times as many tickets as the first.
-  std::array<std::atomic<uint32_t>, 32> ends;
+  // On the admission clock: of each part, and then of each later cohort. The last is at 43 times as
+  // many tickets as there are seniors.
+  std::array<std::atomic<uint32_t>, kSeniorParts + 32> ends;
 };
 
 struct State {

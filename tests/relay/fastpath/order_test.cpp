@@ -7,8 +7,8 @@ namespace tessera::fastpath {
 namespace {
 
 constexpr uint32_t kBlockDatagrams = 160;
-// A relay sends a thousand blocks of the usual size in 3 s.
-constexpr double kPortBytesPerS = 1000 * 1'500'000 / 3.0;
+// A relay sends a thousand blocks of the usual size in 2.5 s.
+constexpr double kPortBytesPerS = 1000 * 1'500'000 / 2.5;
 
 class Ordering : public testing::Test, protected Rig {
  protected:
@@ -76,15 +76,15 @@ TEST_F(Ordering, CohortsFollowTheCountOfOlderTicketsInUse) {
     seniority.review(now += Seniority::kReviewEvery);
   };
   poll_from(1);
-  EXPECT_NEAR(state.cohorts.ends[0], 1000, 20);
-  EXPECT_NEAR(state.cohorts.ends[20], 10'545, 200);
+  EXPECT_NEAR(state.cohorts.ends[31], 1000, 20);
+  EXPECT_NEAR(state.cohorts.ends[51], 10'545, 200);
   EXPECT_EQ(state.cohorts.of(900), 0);
   EXPECT_EQ(state.cohorts.of(1060), 1);
 
   now += 16s;
   state.peers_heard = 7;
   poll_from(10'001);
-  EXPECT_NEAR(state.cohorts.ends[0], 18'000, 200);
+  EXPECT_NEAR(state.cohorts.ends[31], 18'000, 200);
 }
 
 TEST_F(Ordering, SeniorsWhoSwampTheRelayLeaveTheGatesFirstQueuesToTheirElders) {

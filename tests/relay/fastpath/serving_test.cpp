@@ -11,7 +11,7 @@ using Status = wire::RequestStatus::State;
 using testing::ElementsAre;
 
 constexpr uint32_t kBlockBytes = 100 * wire::kPieceBytes;
-// The port sends one block in 10 ms, so the 25 oldest tickets are senior.
+// The port sends one block in 10 ms, so the 21 oldest tickets are senior.
 constexpr double kPortBytesPerS = 100.0 * transfer::kWireBytesPerDatagram / 0.010;
 
 const store::ValidBlock& the_block() {
@@ -180,7 +180,7 @@ TEST_F(Serving, SaysWhyItCannotAnswer) {
 }
 
 TEST_F(Serving, ServesPoolsThenSlowLinksThenSeniorsThenJuniorsByAge) {
-  std::vector<Caller> seniors = admit_many(26);
+  std::vector<Caller> seniors = admit_many(22);
   run(2s);
   Caller junior = admit_many(10).front();
   run(250ms);
@@ -312,7 +312,7 @@ TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
 
 // Each block takes the port 3 s, and the next comes a little sooner.
 TEST_F(Serving, BlocksThatKeepThePortBusyStarveNoSenior) {
-  state.peers_heard = 12;  // These blocks are a thirteenth of the usual size.
+  state.peers_heard = 14;  // All 300 are senior, though these blocks are small.
   std::vector<Caller> honest;
   while (honest.size() < 300) {
     for (const Caller& member : admit_many(10)) honest.push_back(member);
@@ -354,6 +354,18 @@ TEST_F(Serving, ACrowdThatCameInDropsTakesLittleFromItsElders) {
   }
   const auto attack = greed(crowd);
   EXPECT_LE(time_to_all(honest, attack), kOnTime + 150ms);
+}
+
+TEST_F(Serving, LaterSeniorsWhoClaimHasteTakeLittleFromEldersWhoNeedIt) {
+  state.peers_heard = 14;
+  std::vector<Caller> honest = admit_many(100);
+  run(1s);
+  std::vector<Caller> crowd = admit_many(200);
+  run(1s);
+  for (Caller& member : crowd) ask(member, 5000, Haste::foremost);
+  for (Caller& caller : honest) ask(caller, 5000, Haste::early);
+  run(kOnTime);
+  for (const Fate& fate : std::span(fates).last(honest.size())) EXPECT_TRUE(fate.served);
 }
 
 TEST_F(Serving, AnEarlierCrowdGetsEachBlockOnceAtMostBeforeLaterClients) {

@@ -28,8 +28,8 @@ class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::
  protected:
   Precedence() : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 4096}) {
     roster.chain = params;
-    state.cohorts.ends[0] = kNextCohort;
-    state.cohorts.ends[1] = kJunior;
+    std::fill_n(state.cohorts.ends.begin(), fastpath::Cohorts::kSeniorParts, kNextCohort);
+    state.cohorts.ends[fastpath::Cohorts::kSeniorParts] = kJunior;
     std::vector<ledger::BlockPtr> blocks = miner.prefix();
     blocks.push_back(block);
     for (const ledger::BlockPtr& each : blocks) {
