@@ -29,8 +29,7 @@ struct Job {
   Purpose purpose = Purpose::new_block;
   Rank rank = 0;
   bool paid = false;
-  bool refundable = false;  // if it is refused after all
-  bool demoted = false;
+  Rank refunded_below = 0;  // if it is refused after all
   uint32_t datagrams = 0;
   Instant arrived{};
   Instant promised{};  // its asker expects data or news by then

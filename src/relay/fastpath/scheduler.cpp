@@ -72,7 +72,7 @@ Duration Scheduler::wait_behind(const Load& ahead, Rank rank, Instant now) const
 }
 
 void Scheduler::refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) {
-  if (job.refundable) charge(job, -1, now);
+  if (job.rank < job.refunded_below) charge(job, -1, now);
   state_.events.add(Event::requests_busy);
   replies.push_back({job.path, job.session, {job.request.token, Status::busy, to_wire_ms(wait)}});
 }
@@ -87,7 +87,7 @@ Instant Scheduler::promise(const Job& job, Duration wait, Instant now, StatusRep
 
 void Scheduler::enter(Job& job, Duration wait, Instant now, StatusReplies& replies) {
   job.promised = wait > kAtOnce ? promise(job, wait, now, replies) : now + kAtOnce;
-  job.due = job.demoted ? job.promised : std::min(job.promised, now + kMeshDelay);
+  job.due = std::min(job.promised, now + kMeshDelay);
   if (lanes_.size() == 0) measured_to_ = now;
   lanes_.push(job);
 }
@@ -112,8 +112,12 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   if (!fits) return refuse(job, wait, now, replies);
   // A place is paid for in advance, so that one asker cannot take many. Background work is paid for
   // when served, so that an honest client that is starved there works its debt off.
-  job.paid = job.refundable = !in_background(job.rank);
-  if (job.paid) charge(job, 1, now);
+  job.paid = !in_background(job.rank);
+  if (job.paid) {
+    charge(job, 1, now);
+    // No honest client asks for a whole block more while it waits behind a queue.
+    job.refunded_below = first_rank(place + Order::kPlacesPerBlock);
+  }
   if (lanes_.full()) {
     const Rank last = lanes_.last_rank();
     const Duration longest = wait_behind(lanes_.ahead_of(last), last, now);
@@ -124,7 +128,7 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
 
 // The rank of a request whose asker has since gone over its share, here or at other relays.
 std::optional<Rank> Scheduler::demotion_of(const Job& job, Instant now) const {
-  if (job.demoted || !job.paid) return std::nullopt;
+  if (!job.paid) return std::nullopt;
   const Place place = order_.own_place(asker_of(job), now);
   const Rank rank = rank_at(place, job);
   return place > Order::kSeniors && rank > job.rank ? std::optional(rank) : std::nullopt;
@@ -132,11 +136,7 @@ std::optional<Rank> Scheduler::demotion_of(const Job& job, Instant now) const {
 
 void Scheduler::demote(Job job, Rank rank, Instant now, StatusReplies& replies) {
   state_.events.add(Event::demotions);
-  // No honest client asks for a whole block more while it waits behind a queue.
-  job.refundable =
-      rank < std::max(job.rank, first_rank(Order::kSeniors)) + kHastes * Order::kPlacesPerBlock;
   job.rank = rank;
-  job.demoted = true;
   const Duration wait = wait_behind(lanes_.ahead_of(rank), rank, now);
   now + wait > job.expires ? refuse(job, wait, now, replies) : enter(job, wait, now, replies);
 }
