@@ -16,8 +16,8 @@ constexpr Rank first_rank(Place place) {
 }
 constexpr bool in_background(Rank rank) { return rank >= first_rank(Order::kBackground); }
 
-// Slow and far links are about a tenth of a herd, and need their data early in it.
-constexpr double kPassingPart = 0.25;
+// Slow and far links are about a tenth of a herd. A crowd can take this part from its elders.
+constexpr double kPassingPart = 0.125;
 // By then the other relays have told what an asker asked of them at the same time.
 constexpr Duration kMeshDelay = 150ms;
 constexpr Duration kAskersSlack = 20ms;
@@ -193,7 +193,9 @@ Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
     demote(lanes_.pop_first(), *rank, now, replies);
   } else if (ready) {
     const Job& job = turn.job.emplace(lanes_.pop_first());
-    turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(job.rank), job.rank, now));
+    // An elder hears of all the hasty requests, and so leaves a busy relay to those with no other.
+    const Rank told = job.rank == 0 ? 0 : std::max(job.rank, first_rank(Order::kSeniors));
+    turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(told), told, now));
     const size_t wire_bytes =
         job.datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path));
     port_.charge(wire_bytes, now);

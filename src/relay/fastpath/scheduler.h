@@ -2,7 +2,7 @@
 //
 // Requests go by their askers' places in the Order, and within a place by haste. Anyone can
 // claim haste, so the seniors' hasty requests go oldest first among themselves, except that the
-// foremost may pass with a quarter of the port. A request is
+// foremost may pass with an eighth of the port. A request is
 // served, or refused within its asker's patience; and by each promised time its asker gets data or
 // a new promise.
 //
