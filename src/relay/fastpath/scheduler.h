@@ -2,9 +2,8 @@
 //
 // Requests go by their askers' places in the Order, and within a place by haste. Anyone can
 // claim haste, so the seniors' hasty requests go oldest first among themselves, except that the
-// foremost may pass with an eighth of the port. A request is
-// served, or refused within its asker's patience; and by each promised time its asker gets data or
-// a new promise.
+// foremost may pass with an eighth of the port. A request is served, or refused within its asker's
+// patience; and by each promised time its asker gets data or a new promise.
 //
 // For one thread at a time. It sends nothing: callers do that after leaving their lock.
 #pragma once

@@ -46,8 +46,10 @@ struct RelayConfig {
   std::optional<double> uplink_mbit;  // 0: uncapped. Nothing: the interface's speed.
   unsigned serving_threads = 1;       // At least 1. The default depends on the machine's cores.
   unsigned validation_threads = 1;    // Likewise.
-  std::vector<std::string> xdp_interfaces;  // The gate also runs in their drivers.
-  uint32_t retain_blocks = 0;               // 0: every block.
+  // The gate also runs in their drivers, which should spare a flooded relay the IP layer. Off since
+  // it loses on veth, the only device measured (journal/gate.md). Try it if floods fill the cores.
+  std::vector<std::string> xdp_interfaces;
+  uint32_t retain_blocks = 0;  // 0: every block.
   // CAIDA prefix-to-AS files, for the directory. They are too large to be among `sources`.
   std::vector<std::filesystem::path> prefix_to_as;
   std::optional<ValidatorSettings> validator;
