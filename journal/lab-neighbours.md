@@ -91,3 +91,8 @@ all told. So the lever is the protocol's count of small messages, which `sends_b
 | Huge pages for the heap, again | 27.2 µs against 26.8 | No |
 | Sending a train when its turn on the uplink begins, to save holding a copy | Not built: the holding is under 4% | No |
 | Bundling the small datagrams between two threads into one | Not built. It might save a quarter, but datagrams would no longer cross the kernel under their own addresses. | No |
+
+On an idle 32-core EPYC, with two blocks a run and three runs each by turns, the change to the sockets
+came to almost nothing. The swarm took 184.8 to 190.1 core-seconds before and 185.4 to 186.2 after, and
+the whole machine 476 to 484 against 461 to 471. Time-to-all was 4.0 to 4.8 s before and 4.3 to 4.7 s
+after, with a reach of 100% and a worst lag of 0.6 to 1.1 s.
