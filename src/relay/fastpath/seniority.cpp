@@ -17,9 +17,11 @@ constexpr Duration kInUseFor = 15s;
 constexpr uint64_t kUsualBlockBytes = 1'500'000;
 // The rest of the deadline is for framing, round trips, and seniors that take their whole share.
 constexpr Duration kSeniorsTime = 2500ms;
+constexpr uint32_t kReviewsPerS = 1s / Seniority::kReviewEvery;
 constexpr double kCohortGrowth = 1.125;
-// Most of what a reader can take, and five times what a herd sends.
-constexpr double kMostDatagramsPerS = 100'000;
+// Twice what a herd sends. Only what is read is counted, and a reader on a busy host has taken as
+// little as 42,000.
+constexpr double kMostDatagramsPerS = 30'000;
 
 int64_t units(Instant now) { return now.time_since_epoch() / kAdmissionUnit; }
 
@@ -57,24 +59,29 @@ void Seniority::review(Instant now) {
   if (now < reviewed_.load(std::memory_order_relaxed) + kReviewEvery) return;
   const std::unique_lock lock(reviewing_, std::try_to_lock);
   if (!lock) return;
+  reviewed_ = now;
   in_use_.clear();
   const uint32_t time = admission_time(now);
   for (size_t i = 0; i < slots_.size(); ++i) {
     const Slot held = slots_[i].load(std::memory_order_relaxed);
-    if (held.in_use_until >= time) in_use_.push_back({held.admitted, datagrams_[i].exchange(0)});
+    if (held.in_use_until < time) continue;
+    const uint32_t datagrams = datagrams_[i].load(std::memory_order_relaxed);
+    if (datagrams > 0) datagrams_[i] -= (datagrams + kReviewsPerS - 1) / kReviewsPerS;
+    in_use_.push_back({held.admitted, datagrams});
   }
   std::ranges::sort(in_use_, {}, &InUse::admitted);
   draw_cohorts();
-  limit_first_queues(std::max(now - reviewed_.exchange(now), kReviewEvery), now);
+  limit_first_queues(now);
 }
 
 // Those who are put out lose datagrams in the lower queues and seem quieter, so they stay out a
 // while.
-void Seniority::limit_first_queues(Duration span, Instant now) {
+void Seniority::limit_first_queues(Instant now) {
   if (now >= swamping_until_) swamping_from_ = UINT32_MAX;
-  const double most = kMostDatagramsPerS * to_seconds(span);
   double sum = 0;
-  const auto too_many = [&](const InUse& ticket) { return (sum += ticket.datagrams) > most; };
+  const auto too_many = [&](const InUse& ticket) {
+    return (sum += ticket.datagrams) > kMostDatagramsPerS;
+  };
   if (const auto first = std::ranges::find_if(in_use_, too_many); first != in_use_.end()) {
     swamping_from_ = std::min(swamping_from_, first->admitted);
     swamping_until_ = now + kInUseFor;

@@ -39,10 +39,10 @@ class Seniority {
 
   struct InUse {
     uint32_t admitted;
-    uint32_t datagrams;  // since the last review
+    uint32_t datagrams;  // in about the last second
   };
   void draw_cohorts();
-  void limit_first_queues(Duration span, Instant now);
+  void limit_first_queues(Instant now);
 
   Setup setup_;
   std::vector<std::atomic<Slot>> slots_;

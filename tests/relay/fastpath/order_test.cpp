@@ -99,10 +99,10 @@ TEST_F(Ordering, SeniorsWhoSwampTheRelayLeaveTheGatesFirstQueuesToTheirElders) {
     }
     return state.gate_senior_before.load();
   };
-  EXPECT_EQ(boundary_after(1s, 12'000), UINT32_MAX);
-  EXPECT_EQ(boundary_after(250ms, 40'000), 20);
+  EXPECT_EQ(boundary_after(3s, 5000), UINT32_MAX);
+  EXPECT_EQ(boundary_after(1s, 12'000), 20);
   EXPECT_EQ(boundary_after(10s, 400), 20);
-  EXPECT_EQ(boundary_after(6s, 400), UINT32_MAX);
+  EXPECT_EQ(boundary_after(7s, 400), UINT32_MAX);
 }
 
 }  // namespace
