@@ -31,7 +31,7 @@ ledger::HeaderTree starting_tree(const Options& options) {
 }
 
 Context make_context(const Options& options, wire::Outbox& outbox, transfer::Assembler& assembler,
-                     Listener& listener) {
+                     Listener& listener, Instant now) {
   wire::Entropy entropy(options.randomness);
   const wire::Stamps stamps(entropy.word());
   return {options,
@@ -40,7 +40,8 @@ Context make_context(const Options& options, wire::Outbox& outbox, transfer::Ass
           listener,
           entropy,
           stamps,
-          std::make_shared<transfer::Link>(options.memory.downlink_bytes_per_s)};
+          std::make_shared<transfer::Link>(options.memory.downlink_bytes_per_s),
+          now - options.randomness.back() * 4ms};
 }
 
 }  // namespace
@@ -128,7 +129,7 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
                    Listener& listener, Instant now)
     : options_(std::move(options)),
       outbox_(outbox),
-      context_(make_context(options_, outbox_, assembler, listener)),
+      context_(make_context(options_, outbox_, assembler, listener, now)),
       tree_(starting_tree(options_)),
       progress_(tree_, options_, listener),
       freshness_(tree_, options_.roster->relays.size(), now),

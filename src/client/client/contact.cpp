@@ -24,7 +24,10 @@ constexpr Duration kHurriedMargin = 100ms;
 // Anyone can send stray data to every client. Until there is a new tip, it provokes a poll no more
 // often than this, or the clients would flood their relays for the sender.
 constexpr Duration kLeastProvokedGap = kPollPeriod;
+// A stamp's tag names a path and one of the relay's addresses, in four bits each.
 constexpr size_t kMostPaths = 16;
+// A silent relay's addresses are each tried within this many periods.
+constexpr size_t kPeriodsPerSweep = 3;
 
 Duration repeat_after(Duration rtt) { return rtt * 3 / 2 + 100ms; }
 
@@ -49,15 +52,23 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
       proof_(now) {
   const std::vector<wire::Endpoint>& locals = context.options.locals;
   for (size_t local = 0; local < locals.size() - (context.options.serve ? 1 : 0); ++local) {
+    size_t count = 0;
     for (const wire::Endpoint& remote : relay.addresses) {
-      if (is_ipv4(remote) != is_ipv4(locals[local]) || paths_.size() == kMostPaths) continue;
-      paths_.push_back({remote, static_cast<uint16_t>(local)});
+      if (is_ipv4(remote) != is_ipv4(locals[local]) || count == kMostPaths) continue;
+      routes_.push_back({remote, static_cast<uint16_t>(local)});
+      ++count;
+    }
+    // Clients spread over the prefixes, so that taking one of them moves few.
+    const size_t first = count > 2 ? context.entropy.word() % count : 0;
+    for (size_t i = 0; i < std::min<size_t>(count, 2) && sources_.size() < kMostPaths; ++i) {
       const wire::Channel channel{.outbox = &context.outbox,
-                                  .path = paths_.back(),
+                                  .path = routes_.back(),
                                   .counter = static_cast<uint32_t>(context.entropy.word())};
       sources_.push_back(
           std::make_shared<transfer::Source>(transfer::Source{channel, context.downlink}));
-      polling_.push_back({.poll_at = now, .phase = now + context.entropy.below(kPollPeriod)});
+      polling_.push_back(
+          {.poll_at = now, .phase = now + context.entropy.below(kPollPeriod), .spare = i > 0});
+      move_to(sources_.size() - 1, first + i);
     }
   }
   adopt_session();
@@ -68,6 +79,17 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
     highest_ = highest;
     heard_work_ = announcement->holdings.work;
   }
+}
+
+std::span<const wire::Path> Contact::remotes_of(size_t path) const {
+  return std::ranges::equal_range(routes_, sources_[path]->channel.path.local, {},
+                                  &wire::Path::local);
+}
+
+void Contact::move_to(size_t path, size_t address) {
+  const std::span<const wire::Path> remotes = remotes_of(path);
+  polling_[path].address = static_cast<uint8_t>(address % remotes.size());
+  sources_[path]->channel.path = remotes[polling_[path].address];
 }
 
 void Contact::adopt_session() {
@@ -83,7 +105,7 @@ bool Contact::answers(size_t path, Instant now) const {
 
 void Contact::update_steady() {
   const auto answering = [](const Polling& polling) {
-    return polling.unanswered <= 1 && polling.unproven == 0;
+    return !polling.spare && polling.unanswered <= 1 && polling.unproven == 0;
   };
   steady_ = announcement_ && silent_since_ == kNever && overdue_replies_ <= 1 &&
             std::ranges::any_of(polling_, answering);
@@ -103,12 +125,6 @@ bool Contact::failing(Instant now) const {
   return source == nullptr || source->path.misses() > 1;
 }
 
-Instant Contact::answer_due() const {
-  const auto last = std::ranges::max_element(polling_, {}, &Polling::answered);
-  const Duration rtt = sources_[last - polling_.begin()]->path.rtt();
-  return proof_.answered_until() - kProofLife + kPollPeriod + repeat_after(rtt) + rtt + 50ms;
-}
-
 bool Contact::outlived(const Contact& other) const {
   return last_answered() > other.last_answered() + kPollPeriod;
 }
@@ -116,7 +132,7 @@ bool Contact::outlived(const Contact& other) const {
 transfer::Source* Contact::best_source(Instant now) const {
   transfer::Source* best = nullptr;
   const auto cost = [](const transfer::Source& source) { return source.path.expected_time(); };
-  for (size_t path = 0; path < paths_.size(); ++path) {
+  for (size_t path = 0; path < sources_.size(); ++path) {
     transfer::Source& source = *sources_[path];
     // The margin keeps a client on one of two like paths.
     if (answers(path, now) && (best == nullptr || cost(source) + 5ms < cost(*best))) best = &source;
@@ -125,10 +141,14 @@ transfer::Source* Contact::best_source(Instant now) const {
 }
 
 const transfer::SourcePtr& Contact::source_for(const wire::Path& path) const {
-  auto found = std::ranges::find(paths_, path);
-  // A relay that listens on a wildcard may answer from another of its addresses.
-  if (found == paths_.end()) found = std::ranges::find(paths_, path.local, &wire::Path::local);
-  return sources_[found == paths_.end() ? 0 : static_cast<size_t>(found - paths_.begin())];
+  const auto path_of = [](const transfer::SourcePtr& source) { return source->channel.path; };
+  auto found = std::ranges::find(sources_, path, path_of);
+  // It may answer from an address that this client has just left.
+  if (found == sources_.end()) {
+    found = std::ranges::find(sources_, path.local,
+                              [&](const auto& source) { return path_of(source).local; });
+  }
+  return found != sources_.end() ? *found : sources_.front();
 }
 
 bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
@@ -140,10 +160,11 @@ bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
 void Contact::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
   if (!admission_.on_welcome(sealed, welcome)) return;
   adopt_session();
-  for (size_t path = 0; path < paths_.size(); ++path) {
+  for (size_t path = 0; path < sources_.size(); ++path) {
     if (!answers(path, now)) sources_[path]->channel.pass = welcome.pass;
     polling_[path].poll_at = now;
     polling_[path].unanswered = 0;
+    if (polling_[path].spare) polling_[path].polled = kLongAgo;
   }
   subscribed_on_ = nullptr;
   due_ = kLongAgo;
@@ -152,9 +173,10 @@ void Contact::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcom
 bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply,
                             Instant arrived) {
   using State = wire::PollReply::State;
-  const size_t path = context_.stamps.tag_of(reply.nonce);
+  const size_t path = context_.stamps.tag_of(reply.nonce) % kMostPaths;
+  const size_t address = context_.stamps.tag_of(reply.nonce) / kMostPaths;
   const std::optional<Instant> sent = context_.stamps.made_within(reply.nonce, kReplyLife, arrived);
-  if (!sent || path >= paths_.size() || *sent <= polling_[path].replied) {
+  if (!sent || path >= sources_.size() || *sent <= polling_[path].replied) {
     return reply.state == State::changed && take_announcement(reply.rest, std::nullopt, arrived);
   }
   Polling& polling = polling_[path];
@@ -162,6 +184,17 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   admission_.on_answered(sealed);
   adopt_session();
   source.channel.pass = reply.pass;
+  if (address != polling.address) {
+    move_to(path, address);
+    subscribed_on_ = nullptr;
+  }
+  // Two paths to one address would be no spare.
+  const size_t lead = path - (polling.spare ? 1 : 0);
+  if (remotes_of(path).size() > 1 && lead + 1 < polling_.size() && polling_[lead + 1].spare &&
+      polling_[lead].address == polling_[lead + 1].address) {
+    move_to(lead + 1, polling_[lead].address + 1U);
+    polling_[lead + 1].answered = kLongAgo;
+  }
   source.path.on_answer(arrived - *sent);
   polling.replied = *sent;
   if (reply.state == State::unproven || polling.unanswered >= kPollsOfACut) mended_ = arrived;
@@ -186,7 +219,11 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   if (announcement_ &&
       (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
     overdue_replies_ = reply.overdue ? overdue_replies_ + 1 : 0;
-    if (!reply.overdue) proof_.on_answer(*sent, arrived);
+    if (!reply.overdue) {
+      proof_.on_answer(*sent, arrived);
+      const Duration rtt = source.path.rtt();
+      answer_due_ = *sent + kPollPeriod + repeat_after(rtt) + rtt + source.path.margin();
+    }
     silent_since_ = kNever;
     source.usable = true;
   }
@@ -266,6 +303,11 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
 Instant Contact::next_poll(size_t path) const {
   const Polling& polling = polling_[path];
   const bool regular = polling.poll_at == polling.phase && polling.unanswered == 0;
+  if (polling.spare && polling.unproven == 0) {
+    return covered_                  ? kNever
+           : polling.unanswered == 1 ? polling.poll_at
+                                     : polling.polled + kCrowdedPeriods * kPollPeriod;
+  }
   if (!covered_ && polling.polled < proof_.confirm_at()) {
     return std::min(polling.poll_at, proof_.confirm_at());
   }
@@ -274,25 +316,43 @@ Instant Contact::next_poll(size_t path) const {
          ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
 }
 
-void Contact::poll(size_t path, bool sole, Instant now) {
-  Polling& polling = polling_[path];
-  transfer::Source& source = *sources_[path];
-  const wire::Poll message = poll_with(context_.stamps.make(now, static_cast<uint8_t>(path)));
-  source.channel.send(message);
-  if (sole && polling.unanswered >= kSinglePolls && polling.unanswered < kQuickRepeats) {
-    source.channel.send(message);
-  }
-  if (polling.unanswered > 0 && source.path.measured()) source.path.on_timeout(polling.polled, now);
-  polling.polled = now;
-
-  if (admission_.is_pool() && admission_.other_session() && polling.unanswered >= 2) {
-    wire::Channel other = source.channel;
+void Contact::send_poll(size_t path, size_t address, bool sole, Instant now) {
+  const uint32_t unanswered = polling_[path].unanswered;
+  wire::Channel& channel = sources_[path]->channel;
+  const wire::Path in_use = std::exchange(channel.path, remotes_of(path)[address]);
+  const wire::Poll message =
+      poll_with(context_.stamps.make(now, static_cast<uint8_t>(address * kMostPaths + path)));
+  channel.send(message);
+  if (sole && unanswered >= kSinglePolls && unanswered < kQuickRepeats) channel.send(message);
+  if (admission_.is_pool() && admission_.other_session() && unanswered >= 2) {
+    wire::Channel other = channel;
     other.session = *admission_.other_session();
     other.send(message);
   }
+  channel.path = in_use;
+}
+
+void Contact::poll(size_t path, bool sole, Instant now) {
+  Polling& polling = polling_[path];
+  transfer::Source& source = *sources_[path];
+  const size_t remotes = remotes_of(path).size();
+  const bool repeat = polling.unanswered < kQuickRepeats;
+  size_t count = 1;
+  if (polling.unanswered > 0 && !polling.spare) {
+    count = polling.unanswered <= kQuickRepeats ? remotes : (remotes - 1) / kPeriodsPerSweep + 1;
+  }
+  // A pool that hears nothing sends its blocks down each path, so those go round the addresses.
+  if (polling.unanswered > (polling.spare ? 1 : kQuickRepeats))
+    move_to(path, polling.address + count);
+  for (size_t i = 0; i < count; ++i) send_poll(path, (polling.address + i) % remotes, sole, now);
+
+  if (polling.unanswered++ > 0 && source.path.measured())
+    source.path.on_timeout(polling.polled, now);
+  polling.polled = now;
+  // Silent relays are polled together, so that they cost one wake-up.
+  if (!repeat) polling.phase = context_.beat;
   if (polling.phase <= now)
     polling.phase += ((now - polling.phase) / kPollPeriod + 1) * kPollPeriod;
-  const bool repeat = polling.unanswered++ < kQuickRepeats;
   polling.poll_at =
       repeat ? std::min(polling.phase, now + repeat_after(source.path.rtt())) : polling.phase;
 }
@@ -306,13 +366,13 @@ Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now
   }
   if (std::exchange(covered_, covered) == covered && now < due_) return due_;
   due_ = kNever;
-  if (paths_.empty()) return due_;
+  if (sources_.empty()) return due_;
   bool ignored = true;
   serves_ = false;
-  for (size_t path = 0; path < paths_.size() && has_session(); ++path) {
+  for (size_t path = 0; path < sources_.size() && has_session(); ++path) {
     if (now >= next_poll(path)) poll(path, sole, now);
     due_ = std::min(due_, next_poll(path));
-    ignored &= polling_[path].unanswered > kQuickRepeats;
+    ignored &= polling_[path].unanswered > kQuickRepeats || polling_[path].spare;
     if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
     serves_ |= sources_[path]->usable;
   }
@@ -320,14 +380,16 @@ Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now
   update_steady();
   if (!ignored) return due_;
   proof_.on_cut();
-  due_ = std::min(due_, admission_.advance(context_.outbox, paths_, alone, now));
+  // With a session, a hello only asks whether the relay has changed its key, and rides on a poll.
+  const Instant hello_at = admission_.advance(context_.outbox, routes_, alone, now);
+  if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;
 }
 
 Instant Contact::hurry(Instant now) {
-  for (size_t path = 0; path < paths_.size(); ++path) {
+  for (size_t path = 0; path < sources_.size(); ++path) {
     Polling& polling = polling_[path];
-    if (polling.unanswered == 0) continue;
+    if (polling.unanswered == 0 || polling.spare) continue;
     const Duration wait = polling.unanswered > kQuickRepeats
                               ? kHurriedPeriod
                               : sources_[path]->path.rtt() + kHurriedMargin;

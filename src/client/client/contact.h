@@ -1,10 +1,12 @@
 // A client's standing with one relay: its paths, its polls, its subscription, and what the relay
 // last said.
 //
-// Every path (a local address and a relay address of one family) is polled, so a spare one is known
-// to work before it is needed: once a second, or every third while another relay covers this one. A
-// poll's reply echoes a stamp under the session's secret: that, and never a signed time, is what
-// proves the relay's word recent.
+// From each local address it polls one of the relay's addresses: once a second, or every third
+// while another relay covers this one. When a poll goes unanswered, the repeat goes to all of them,
+// and the first to answer is used from then on; so spare prefixes cost nothing until they are
+// needed. A second address is kept ready by a rare poll, since a path may carry polls and no
+// blocks. A poll's reply echoes a stamp under the session's secret: that, and never a signed time,
+// is what proves the relay's word recent.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -27,6 +29,7 @@ struct Context {
   wire::Entropy entropy;
   wire::Stamps stamps;
   std::shared_ptr<transfer::Link> downlink;
+  Instant beat;  // a moment in the past, of this client's own choosing
 };
 
 class Contact {
@@ -75,7 +78,7 @@ class Contact {
   // That it is advertising that announcement.
   const Proof& proof() const { return proof_; }
   // If no answer has come by then, a regular poll and its repeat have been lost.
-  Instant answer_due() const;
+  Instant answer_due() const { return answer_due_; }
   // The best block that the relay holds, and when it last said so.
   const ledger::Hash& held_tip() const { return held_tip_; }
   Instant last_answered() const {
@@ -95,6 +98,8 @@ class Contact {
     Instant replied = kLongAgo;   // likewise for any reply
     uint32_t unanswered = 0;
     uint32_t unproven = 0;
+    uint8_t address = 0;  // of remotes_of() the path
+    bool spare = false;
   };
 
   bool answers(size_t path, Instant now) const;
@@ -102,6 +107,9 @@ class Contact {
   bool covered_by(const Contact& near) const;
   void adopt_session();
   Instant next_poll(size_t path) const;
+  std::span<const wire::Path> remotes_of(size_t path) const;
+  void move_to(size_t path, size_t address);
+  void send_poll(size_t path, size_t address, bool sole, Instant now);
   void poll(size_t path, bool sole, Instant now);
   void on_silence(const wire::Silence& silence, size_t path, Instant now);
   bool take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived);
@@ -109,11 +117,12 @@ class Contact {
   const wire::RosterRelay& relay_;
   Context& context_;
   Admission admission_;
-  std::vector<wire::Path> paths_;
+  std::vector<wire::Path> routes_;  // from each local address to each of the relay's, by the former
   std::vector<transfer::SourcePtr> sources_;
   std::vector<Polling> polling_;
   Instant due_ = kLongAgo;
   Instant mended_ = kLongAgo;
+  Instant answer_due_ = kLongAgo;
   Instant provoked_ = kLongAgo;  // by stray data
   bool steady_ = false;          // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;

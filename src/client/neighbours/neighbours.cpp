@@ -7,9 +7,10 @@ namespace {
 
 // With fewer, waiting for them in a herd is a gamble.
 constexpr size_t kEnoughForAHerd = 3;
-// A client with no relay polls its guide this often; and all that it watches, while it knows of a
-// block of which nothing has come for kChasePeriod.
-constexpr Duration kGuidePeriod = 1s;
+// A client with no relay polls its guide often enough to learn of a side block in time.
+// Attestations tell it of a tip; if nothing of that has come for a while, it polls all that it
+// watches.
+constexpr Duration kGuidePeriod = 3s;
 constexpr Duration kChasePeriod = 400ms;
 
 }  // namespace
@@ -81,7 +82,9 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
 
 // A push may be lost, and without a relay nothing else would tell of the block.
 Instant Neighbours::chase(Instant now) {
-  if (now < chase_at_) return chase_at_;
+  const bool behind = heard_work_ > setup_.host.tip().work;
+  if (!behind) behind_since_ = now;
+  if (now < chase_at_) return behind ? chase_at_ : kNever;
   chase_at_ = now + kChasePeriod;
   const auto moving = [&](const transfer::Fetcher::Job& job) {
     return now < job.download->last_progress() + kChasePeriod;
@@ -89,11 +92,12 @@ Instant Neighbours::chase(Instant now) {
   const bool stuck =
       heard_work_ > setup_.host.tip().work && std::ranges::none_of(setup_.fetcher.jobs(), moving);
   for (const auto& member : neighbourhood_.members()) {
-    if (member.get() == chain_.guide() || (stuck && member->interest() != Interest::none)) {
-      neighbourhood_.poll_within(*member, kGuidePeriod);
-    }
+    if (member.get() == chain_.guide())
+      neighbourhood_.poll_within(*member, stuck ? kChasePeriod : kGuidePeriod);
+    if (stuck && member->interest() != Interest::none)
+      neighbourhood_.poll_within(*member, kGuidePeriod / 2);
   }
-  return chase_at_;
+  return behind ? chase_at_ : kNever;
 }
 
 Instant Neighbours::advance(Instant now, WallTime wall) {

@@ -50,6 +50,7 @@ class Neighbours {
   News news_{setup_};
   std::unique_ptr<Server> server_;
   ledger::Work heard_work_;  // the most that has been signed for
+  Instant behind_since_ = kLongAgo;
   Instant chase_at_ = kLongAgo;
 };
 
