@@ -90,7 +90,7 @@ Instant Neighbours::chase(Instant now) {
     return now < job.download->last_progress() + kChasePeriod;
   };
   const bool stuck =
-      heard_work_ > setup_.host.tip().work && std::ranges::none_of(setup_.fetcher.jobs(), moving);
+      now >= behind_since_ + kChasePeriod && std::ranges::none_of(setup_.fetcher.jobs(), moving);
   for (const auto& member : neighbourhood_.members()) {
     if (member.get() == chain_.guide())
       neighbourhood_.poll_within(*member, stuck ? kChasePeriod : kGuidePeriod);

@@ -14,9 +14,9 @@ constexpr Duration kAtOnce = 10ms;
 
 }  // namespace
 
-Duration SendQueue::time_for(uint64_t datagrams, Instant now) const {
+Duration SendQueue::wait(Instant now) const {
   return std::max(port_.cap().free_at(), now) - now +
-         port_.cap().time_for(datagrams * transfer::kWireBytesPerDatagram);
+         port_.cap().time_for(datagrams_ * transfer::kWireBytesPerDatagram);
 }
 
 void SendQueue::add(wire::Channel& asker, const wire::Request& request, Instant now) {
@@ -28,32 +28,20 @@ void SendQueue::add(wire::Channel& asker, const wire::Request& request, Instant 
   if (!stock_.bytes(request.block, request.part, {request.ranges.data(), request.ranges.size()})) {
     return tell(State::uncached, {});
   }
-  Job job{asker, request.block, request.token, request.part};
+  const Duration ahead = wait(now);
+  const auto same_network = [network = wire::network_of(asker.path.remote)](const Job& job) {
+    return wire::network_of(job.channel.path.remote) == network;
+  };
+  if (ahead > std::max<Duration>(request.patience_ms * 1ms, kAtOnce) ||
+      jobs_.size() == kMostRequests ||
+      (ahead > transfer::kShortQueue && std::ranges::any_of(jobs_, same_network))) {
+    return tell(State::busy, ahead);
+  }
+  if (ahead > kAtOnce) tell(State::queued, ahead);
+  Job& job = jobs_.emplace_back(Job{asker, request.block, request.token, request.part});
   for (const wire::Range& range : request.ranges) job.rest.add(range);
   job.datagrams = transfer::count_datagrams(job.rest.ranges());
-
-  const wire::Network network = wire::network_of(asker.path.remote);
-  const auto end = ends_.find(network);
-  job.start = std::max(clock_, end != ends_.end() ? end->second : 0);
-  uint64_t ahead = 0;
-  auto place = jobs_.begin();
-  for (; place != jobs_.end() && place->start <= job.start; ++place) ahead += place->datagrams;
-  const Duration wait = time_for(ahead, now);
-  const bool full = jobs_.size() == kMostRequests;
-  if (wait > std::max<Duration>(request.patience_ms * 1ms, kAtOnce) ||
-      (full && place == jobs_.end())) {
-    return tell(State::busy, wait);
-  }
-  if (wait > kAtOnce) tell(State::queued, wait);
-  ends_[network] = job.start + job.datagrams;
   datagrams_ += job.datagrams;
-  jobs_.insert(place, std::move(job));
-  if (full) {
-    datagrams_ -= jobs_.back().datagrams;
-    jobs_.pop_back();
-  }
-  // Forgetting errs toward mercy.
-  if (ends_.size() > 4 * kMostRequests) ends_.clear();
 }
 
 void SendQueue::send_train(Job& job, Instant now) {
@@ -76,11 +64,9 @@ void SendQueue::send_train(Job& job, Instant now) {
 Instant SendQueue::advance(Instant now) {
   while (!jobs_.empty()) {
     if (port_.cap().free_at() > now + kLead) return port_.cap().free_at() - kLead / 2;
-    clock_ = std::max(clock_, jobs_.front().start);
     send_train(jobs_.front(), now);
     if (jobs_.front().datagrams == 0) jobs_.pop_front();
   }
-  ends_.clear();
   return kNever;
 }
 

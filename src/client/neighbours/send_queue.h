@@ -1,8 +1,9 @@
 // The requests that wait for a serving client's uplink.
 //
-// Networks take turns, by start-time fair queueing, so a greedy one gets one share however many
-// addresses and requests it has. A request is served, or refused at once if it would wait longer
-// than its patience.
+// They are served in the order of arrival, so the wait that an asker is told is exact. A request
+// that would wait longer than its patience is refused at once. So is one from a network that is
+// waiting already, unless the queue is short: a greedy network then gets one turn in a round,
+// however many addresses and requests it has.
 #pragma once
 
 #include <list>
@@ -21,7 +22,7 @@ class SendQueue {
   // The asker is told if the data does not leave at once.
   void add(wire::Channel& asker, const wire::Request& request, Instant now);
   // How long it takes to serve all that wait.
-  Duration wait(Instant now) const { return time_for(datagrams_, now); }
+  Duration wait(Instant now) const;
   Instant advance(Instant now);
 
  private:
@@ -32,17 +33,13 @@ class SendQueue {
     wire::Part part = wire::Part::body;
     transfer::RangeSet rest;
     uint32_t datagrams = 0;
-    uint64_t start = 0;  // in datagrams that its network has had
   };
 
-  Duration time_for(uint64_t datagrams, Instant now) const;
   void send_train(Job& job, Instant now);
 
   const ServingPort& port_;
   Stock& stock_;
-  std::list<Job> jobs_;                     // by start
-  std::map<wire::Network, uint64_t> ends_;  // of each network's last request
-  uint64_t clock_ = 0;
+  std::list<Job> jobs_;
   uint64_t datagrams_ = 0;
 };
 

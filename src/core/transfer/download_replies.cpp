@@ -179,7 +179,7 @@ void Download::on_refusal(Feed& feed, Answer answer, Duration wait, Instant arri
       }
     }
     // A neighbour could refuse for ever, and call its queue short.
-    if (source.neighbour) source.path.on_delivery(0);
+    if (source.neighbour && wait < kShortQueue) source.path.on_delivery(0);
     return;
   }
   if (answer == Answer::absent && !source.neighbour) {

@@ -35,12 +35,16 @@ constexpr int64_t kCrowdedTrains = 2;
 constexpr Duration kDistancePerTrain = 15ms;
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
-// A neighbour with a longer queue is slower than a relay in a herd, or than the next neighbour.
-constexpr Duration kNeighbourPatience = 150ms;
+// A neighbour with a longer queue is slower than the next one. Those who pass blocks on wait
+// longer, and so get in when others do not.
+constexpr Duration kNeighbourPatience = 70ms;
+constexpr Duration kServersPatience = 150ms;
 // By way of a neighbour, a block is about this much later than from an idle relay.
 constexpr Duration kNeighbourDetour = 150ms;
 // If the neighbours bring nothing, the relays' own herd still ends within the deadline.
-constexpr Duration kLongestSparing = 1s;
+constexpr Duration kSafeSparing = 1s;
+// Where it would not, they can only help by seeding, and are left to that for longer.
+constexpr Duration kLongestSparing = 3s;
 // A yielding request joins only a queue this short, which is enough to keep the port busy.
 constexpr Duration kYieldingPatience = 80ms;
 constexpr Duration kLongestYield = 3500ms;
@@ -49,7 +53,8 @@ constexpr Duration kLongestYield = 3500ms;
 
 Duration time_to_spare_relays(const FetchStyle& style, uint32_t missing_bytes) {
   const Duration herd = from_seconds(style.herd_seconds_per_byte * missing_bytes);
-  return std::clamp<Duration>(herd / 2 - kNeighbourDetour, 0s, kLongestSparing);
+  return std::clamp<Duration>(herd / 2 - kNeighbourDetour, 0s,
+                              std::clamp(herd / 6, kSafeSparing, kLongestSparing));
 }
 
 Duration Download::cost_of(const Feed& feed, Instant now) const {
@@ -67,8 +72,8 @@ Duration Download::cost_of(const Feed& feed, Instant now) const {
          source.time_for(feed.bytes_due);
 }
 
-// In a herd, only a receiver that passes segments on draws on the relays at first: one segment at a
-// time, and one that none of its neighbours has. Each starts at a segment of its own.
+// In a herd, only a receiver that passes segments on draws on the relays at first: two segments at
+// a time, and ones that none of its neighbours has. Each starts at a segment of its own.
 Segments Download::left_to_relays(Segments lacking, Instant now) {
   if (!sparing_until_) {
     sparing_until_ = started_ + time_to_spare_relays(style_, body_.missing().bytes());
@@ -79,11 +84,12 @@ Segments Download::left_to_relays(Segments lacking, Instant now) {
   }
   if (now >= *sparing_until_ || careful_) return kAllSegments;
   if (!style_.passes_on) return 0;
+  uint32_t due = 0;
   for (const Feed& feed : feeds_) {
     if (feed.source->neighbour && !feed.source->path.seems_dead()) lacking &= ~feed.holds;
-    if (!feed.source->neighbour && feed.bytes_due > 0) return 0;
+    if (!feed.source->neighbour) due += feed.bytes_due;
   }
-  if (lacking == 0) return 0;
+  if (lacking == 0 || due > info_.body_bytes / wire::kSegments * 3 / 2) return 0;
   return segment_bit((first_segment_ + std::countr_zero(std::rotr(lacking, first_segment_))) %
                      wire::kSegments);
 }
@@ -134,7 +140,9 @@ bool Download::yields(Instant now) const { return yielding_ && now < started_ + 
 
 Duration Download::patience(const Source& source, Instant now) const {
   if (yields(now)) return kYieldingPatience;
-  if (!lone_) return source.neighbour && !getting_late(now) ? kNeighbourPatience : kPatience;
+  if (!lone_ && source.neighbour && !getting_late(now))
+    return style_.passes_on ? kServersPatience : kNeighbourPatience;
+  if (!lone_) return kPatience;
   return early_ ? kGettingLate : std::max(started_ + kGettingLate - now, kPatience);
 }
 

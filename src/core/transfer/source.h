@@ -9,6 +9,9 @@
 
 namespace tessera::transfer {
 
+// A neighbour whose queue is shorter than this refuses no request for being busy.
+inline constexpr Duration kShortQueue = 40ms;
+
 struct Source {
   wire::Channel channel;
   std::shared_ptr<Link> link;
