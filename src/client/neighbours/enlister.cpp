@@ -5,6 +5,9 @@ namespace tessera::neighbours {
 // Two renewals in a row may fail.
 constexpr Duration kRenewal = wire::kListingLife * 3 / 10;
 
+// A relay may challenge at each new tip, and anyone on the path may repeat that.
+constexpr Duration kLeastAnswerGap = 20ms;
+
 // A port on [::] takes both families.
 std::vector<RelayPath> Enlister::paths(Instant now) const {
   std::vector<RelayPath> paths = setup_.host.relay_paths(now);
@@ -20,7 +23,7 @@ std::vector<RelayPath> Enlister::paths(Instant now) const {
 void Enlister::on_challenge(wire::RelayId relay, const wire::Endpoint& from,
                             const wire::Challenge& challenge, Instant now) {
   const auto standing = standings_.find({relay, is_ipv4(from)});
-  if (standing == standings_.end() || standing->second.unanswered == 0) return;
+  if (standing == standings_.end() || now < standing->second.challenged + kLeastAnswerGap) return;
   standing->second = {.ask_at = now + kRenewal, .challenged = now};
   for (const auto& [id, source] : paths(now)) {
     if (id != relay || is_ipv4(source->channel.path.remote) != is_ipv4(from)) continue;

@@ -9,6 +9,8 @@ using Kind = Origin::Kind;
 constexpr size_t kMostNear = 8;
 constexpr size_t kMostFar = 24;
 constexpr size_t kWatched = 12;
+// One that passes nothing on needs fewer: each costs a datagram for each block.
+constexpr size_t kWatchedByALeaf = 8;
 constexpr size_t kWatchedNear = 4;
 // The answers to one list come within this, and are judged together.
 constexpr Duration kChoiceDelay = 400ms;
@@ -113,8 +115,8 @@ void Neighbourhood::choose_watched(Instant now) {
     return each->origin.kind == Kind::near && each->answers();
   };
   size_t near_left = std::min<size_t>(kWatchedNear, std::ranges::count_if(ranked, is_near));
-  size_t others_left = kWatched - near_left;
-  const Interest usual = needs_.direct && !needs_.serves ? Interest::blocks : Interest::segments;
+  size_t others_left = (needs_.serves ? kWatched : kWatchedByALeaf) - near_left;
+  const Interest usual = needs_.serves ? Interest::segments : Interest::blocks;
   for (Neighbour* neighbour : ranked) {
     size_t& left = is_near(neighbour) && near_left > 0 ? near_left : others_left;
     const bool watched =

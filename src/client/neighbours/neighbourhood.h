@@ -3,8 +3,8 @@
 // It knows those that it was given by name, up to 8 in its own AS and 24 elsewhere. A listed one
 // keeps its place for as long as it answers and does not lie, so new servers cannot push out those
 // that have served well; but no relay's list keeps more places than another's. It watches the
-// twelve that answer soonest, four of them from its own AS. The others are in reserve, with their
-// sessions ready.
+// eight that answer soonest (twelve if it serves), four of them from its own AS. The others are in
+// reserve, with their sessions ready.
 #pragma once
 
 #include "neighbours/neighbour.h"

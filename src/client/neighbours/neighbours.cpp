@@ -110,6 +110,13 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   Instant next = server_ ? server_->advance(now, wall) : kNever;
   next = std::min(next, chain_.advance(direct, now));
   if (neighbourhood_.members().empty()) return next;
+  // What has cut the relays off may have cut off neighbours. They are polled once, if it lasts.
+  if (!direct && now >= direct_until + kGuidePeriod / 3 &&
+      std::exchange(checked_after_, direct_until) != direct_until) {
+    for (const auto& member : neighbourhood_.members()) {
+      if (member->interest() != Interest::none) neighbourhood_.poll_within(*member, kGuidePeriod);
+    }
+  }
   next = std::min(next, direct ? direct_until : follows_ ? chase(now) : kNever);
   neighbourhood_.set_needs({direct, server_ != nullptr, chain_.guide()});
   return std::min(next, neighbourhood_.advance([this] { return news_.terms(); }, now));

@@ -5,6 +5,10 @@ namespace {
 
 // A watcher waits for a pushed sketch no longer than its path's margin.
 constexpr Duration kLongestPushWait = 15ms;
+// Blocks that come on each other's heels.
+constexpr ptrdiff_t kMostSuperseded = 8;
+// Each wave costs every watcher a wake-up, so those of a part of a block keep this far apart.
+constexpr Duration kWaveGap = 70ms;
 
 }  // namespace
 
@@ -27,7 +31,13 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
                       holdings.work,
                       Bytes(signed_announcement.begin(), signed_announcement.end())});
   }
-  std::erase_if(items_, [](const Item& item) { return item.relays == 0; });
+  // One that no relay stands by any more is kept until its watchers have been told of all of it.
+  std::erase_if(items_, [](const Item& item) {
+    return item.relays == 0 && item.told == transfer::kAllSegments;
+  });
+  if (std::ranges::count(items_, 0U, &Item::relays) > kMostSuperseded) {
+    items_.erase(std::ranges::find(items_, 0U, &Item::relays));
+  }
 }
 
 void Watchers::subscribe(const wire::Channel& channel, Interest interest, Instant now) {
@@ -90,19 +100,23 @@ void Watchers::tell(const Item& item, bool new_tip, Instant now) {
 }
 
 Instant Watchers::advance(Instant now) {
+  Instant next = kNever;
   for (Item& item : items_) {
     if (item.told == transfer::kAllSegments) continue;
     const transfer::Segments segments = stock_.segments(item.tip, item.info);
     const bool whole = segments == transfer::kAllSegments;
-    // Each wave costs every watcher a wake-up, so one goes out only when the number has doubled.
-    if (!whole && (segments == 0 || std::popcount(segments) < 2 * std::popcount(item.told)))
+    if (!whole && std::popcount(segments) < std::max(2 * std::popcount(item.told), 1)) continue;
+    if (!whole && now < item.told_at + kWaveGap) {
+      next = std::min(next, item.told_at + kWaveGap);
       continue;
+    }
     if (waves_.free_at() > now + 200ms) return waves_.free_at();
     waves_.charge(1, now);
     item.told = segments;
+    item.told_at = now;
     tell(item, whole && std::exchange(last_whole_, item.tip) != item.tip, now);
   }
-  return kNever;
+  return next;
 }
 
 }  // namespace tessera::neighbours

@@ -39,6 +39,7 @@ class Watchers {
     ledger::Work work;
     Bytes announcement;
     transfer::Segments told = 0;
+    Instant told_at = kLongAgo;
   };
 
   void subscribe(const wire::Channel& channel, Interest interest, Instant now);

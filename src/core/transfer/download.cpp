@@ -79,6 +79,7 @@ void Download::move_source(const SourcePtr& source, Instant now) {
 }
 
 void Download::assemble(Instant now) {
+  if (sketch_) body_.restore();  // A push may bring the whole body.
   if (sketch_ && !body_.complete()) {
     unasked_is_stale_ |= sketch_->restore();
     if (!sketch_->complete()) return;

@@ -102,6 +102,11 @@ Download::Choice Download::choose(Instant now, Instant& retry_at, const Feed* ex
     const Segments segments = feed.source->neighbour ? feed.holds : of_relays;
     const bool enough = sketch_ ? segments == kAllSegments : (segments & lacking) != 0;
     if (feed.lied || !feed.source->usable || &feed == except || !enough) return {};
+    // Many ask a neighbour at once for what it has just got. One request learns its queue.
+    const bool unknown =
+        feed.reported == kLongAgo || feed.source->expected_wait(feed.reported) > kShortQueue / 2;
+    if (feed.source->neighbour && unknown && feed.bytes_due > (lone_ ? wire::kMaxRequestBytes : 0))
+      return {};
     if (now >= feed.not_before) return {&feed, segments};
     retry_at = std::min(retry_at, feed.not_before);
     return {};
@@ -255,8 +260,9 @@ Instant Download::request_more(Instant now) {
     const Link& link = *source.link;
     note_urgency(link, missing.bytes(), now);
     const uint32_t most = most_in_flight(source);
-    const uint32_t bytes =
-        std::min({unasked_.bytes(), link.request_bytes(source.path.rate()), most});
+    const uint32_t bytes = std::min(
+        {unasked_.bytes(),
+         source.neighbour ? link.request_bytes(source.path.rate()) : link.request_bytes(), most});
     const bool probing = futile_requests_ >= kFutileRequests;
     if (probing && !flights_.empty()) return kNever;
     const bool hedge = lost_some_ && !careful_ && unasked_.bytes() <= kHedgedBytes &&

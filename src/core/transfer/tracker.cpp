@@ -229,6 +229,10 @@ Instant Tracker::survey_downloads(Instant now) {
     if (job.offerer) continue;
     const Download& download = *job.download;
     State& state = downloads_.try_emplace(download.hash(), State::fetching).first->second;
+    if (download.spares_relays(now)) {
+      state = State::waiting;
+      next = std::min(next, now + kRetryLimit);
+    }
     if (download.contradicted()) state = State::doubted;
     // One that stands still may be of a false description, and must not keep others from starting.
     if (now < download.last_progress() + kRetryLimit) active_bytes_ += download.info().body_bytes;

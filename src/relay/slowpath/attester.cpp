@@ -15,7 +15,7 @@ void Attester::sign(Instant now) {
   transfer::AttestationBatch batch = std::exchange(batch_, {});
   sign_at_ = now + kSigningGap;
   const fastpath::Bulletin bulletin = context_.cache.bulletin();
-  if (!bulletin.advertising(now) || now - bulletin.refreshed > wire::kRefreshDue) return;
+  if (!current_ || !bulletin.advertising(now)) return;
   const wire::Announcement current = *wire::peek<wire::Announcement>(bulletin.announcement());
   const wire::Attestation attestation{.relay = current.relay,
                                       .time_ms = context_.wall.time_since_epoch().count(),
@@ -27,7 +27,8 @@ void Attester::sign(Instant now) {
   context_.count("attestations");
 }
 
-Instant Attester::advance(Instant now) {
+Instant Attester::advance(bool current, Instant now) {
+  current_ = current;
   if (!batch_.empty() && now >= sign_at_) sign(now);
   return batch_.empty() ? kNever : sign_at_;
 }

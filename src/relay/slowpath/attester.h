@@ -12,13 +12,15 @@ class Attester {
   explicit Attester(Context& context) : context_(context) {}
 
   void on_ask(const wire::Channel& channel, const wire::AskAttestation& ask, Instant now);
-  Instant advance(Instant now);
+  // `current`: the relay advertises, and is not behind its peers.
+  Instant advance(bool current, Instant now);
 
  private:
   void sign(Instant now);
 
   Context& context_;
   transfer::AttestationBatch batch_;
+  bool current_ = false;
   Instant sign_at_ = kLongAgo;
 };
 

@@ -2,11 +2,28 @@
 
 namespace tessera::slowpath {
 
+constexpr Duration kAnswerLife = 4s;
+
 // From the relay's key, so that a restart gives an asker no further sample.
 Listing::Listing(Context& context)
     : context_(context),
       secret_{context.random(), context.random()},
-      directory_(wire::derive_secret(context.signing_key().master_secret(), {})) {}
+      directory_(wire::derive_secret(context.signing_key().master_secret(), {})),
+      lifelines_(context,
+                 [this](const Lifelines::Server& server, Instant now) { challenge(server, now); }) {
+}
+
+uint64_t Listing::answer_for(const Lifelines::Server& server, Instant at) const {
+  const uint64_t tick = at.time_since_epoch() / kAnswerLife;
+  return wire::siphash({secret_.k0 ^ server.channel.session.credential.id, secret_.k1 ^ tick},
+                       bytes_of(server.port));
+}
+
+void Listing::challenge(const Lifelines::Server& server, Instant now) const {
+  wire::Channel to_port = server.channel;
+  to_port.path.remote = server.port;
+  to_port.send(wire::Challenge{answer_for(server, now)});
+}
 
 void Listing::on_enlist(const wire::Channel& channel, const wire::Enlist& enlist, Instant now) {
   wire::Endpoint port = is_wildcard(enlist.port) ? channel.path.remote : enlist.port;
@@ -16,17 +33,15 @@ void Listing::on_enlist(const wire::Channel& channel, const wire::Enlist& enlist
       is_loopback(port) != is_loopback(channel.path.remote)) {
     return;
   }
-  const uint64_t id = channel.session.credential.id;
-  const uint64_t tick = wire::tick_at(now.time_since_epoch().count());
-  const auto answer_at = [&](uint64_t at) {
-    return wire::siphash({secret_.k0 ^ id, secret_.k1 ^ at}, bytes_of(port));
-  };
-  if (enlist.answer == answer_at(tick) || enlist.answer == answer_at(tick - 1)) {
-    return directory_.add(port, id, enlist.mbit, now);
+  Lifelines::Server server{channel, port, enlist.mbit};
+  if (enlist.answer != answer_for(server, now) &&
+      enlist.answer != answer_for(server, now - kAnswerLife)) {
+    return challenge(server, now);
   }
-  wire::Channel to_port = channel;
-  to_port.path.remote = port;
-  to_port.send(wire::Challenge{answer_at(tick)});
+  if (const auto listed = directory_.add(port, channel.session.credential.id, enlist.mbit, now)) {
+    server.listed = listed->since;
+    lifelines_.on_heard(server, listed->as, listed->networks, now);
+  }
 }
 
 void Listing::on_ask(wire::Channel& channel, const wire::AskNeighbours& ask, size_t nodes,
@@ -42,10 +57,12 @@ void Listing::on_ask(wire::Channel& channel, const wire::AskNeighbours& ask, siz
   channel.send(list);
 }
 
-void Listing::advance(Instant now) {
-  if (now < sweep_at_) return;
-  sweep_at_ = now + 2s;
-  directory_.sweep(now);
+Instant Listing::advance(Instant now) {
+  if (now >= sweep_at_) {
+    sweep_at_ = now + 2s;
+    directory_.sweep(now);
+  }
+  return lifelines_.advance(now);
 }
 
 }  // namespace tessera::slowpath

@@ -131,6 +131,7 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
   tracker_.poke();
   if (&entry == &inventory_.tip()) {
     tip_moved_ = now;
+    listing_.on_new_tip(arrival.prepared);
     announcer_.on_new_tip(std::move(arrival));
   }
 }
@@ -263,8 +264,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
   receipts_.advance(now);
-  listing_.advance(now);
-  next = std::min(next, attester_.advance(now));
+  next = std::min({next, listing_.advance(now), attester_.advance(announcer_.current(), now)});
   return std::min(
       {next, tracker_.advance(now, wall), archive_.advance(now), transactions_.advance(now)});
 }
