@@ -1,15 +1,17 @@
 #include "neighbours/chain.h"
 
+#include <ranges>
+
 namespace tessera::neighbours {
 namespace {
 
 // Each hop delays a request by this at most: under a second for the longest chain.
 constexpr Duration kLeastGap = 100ms;
 constexpr Duration kRoundPeriod = 1s;
-// What asking everyone may be repeated after. It is also the least wait for an answer.
-constexpr Duration kSearchGap = 300ms;
+// The least wait for an answer, and so the least gap between two searches.
+constexpr Duration kSearchGap = 450ms;
 // After this, a search that has found nothing goes on only once a round.
-constexpr Duration kEagerSearch = 10s;
+constexpr Duration kEagerSearch = 3s;
 // A neighbour whose path has come back is found within a deadline of 5 s.
 constexpr Duration kRegreeting = 2s;
 
@@ -73,13 +75,23 @@ Instant Chain::send_at(bool direct, Instant now) const {
     const Duration gap = now < unanswered_ + kEagerSearch ? kSearchGap : kRoundPeriod;
     return direct && waiting_.empty() ? kNever : sent_ + gap;
   }
-  const Instant for_others = waiting_.empty() ? kNever : sent_ + kLeastGap;
+  const Instant for_others =
+      waiting_.empty() ? kNever : sent_ + (direct || guide_ != nullptr ? kLeastGap : kSearchGap);
   return direct ? for_others : std::min({for_others, explored_ + kRoundPeriod, overdue_at()});
 }
 
 void Chain::send(bool direct, Instant now) {
   const bool overdue = now >= overdue_at();
-  const bool desperate = overdue && now >= overdue_at() + (guide_ != nullptr ? kSearchGap : 0s);
+  const bool desperate =
+      overdue && now >= std::max(overdue_at() + kSearchGap, asked_all_ + kRegreeting);
+  if (desperate) asked_all_ = now;
+  // Those whose request met a dead end need not ask again.
+  if (overdue || (!direct && guide_ == nullptr)) {
+    for (const Request& earlier : requests_ | std::views::reverse) {
+      if (earlier.answer == Answer::none && earlier.sent >= unanswered_)
+        waiting_.adopt(earlier.batch);
+    }
+  }
   requests_.remove_if([&](const Request& each) { return now >= each.sent + kAttestationLife; });
   Request& request = requests_.emplace_back(Request{std::exchange(waiting_, {}), now});
   const std::array<uint64_t, 2> own{setup_.entropy.word(), setup_.entropy.word()};

@@ -57,6 +57,7 @@ class Chain {
   Instant attested_ = kLongAgo;  // when the last that got a good answer was sent
   Instant sent_ = kLongAgo;
   Instant explored_ = kLongAgo;
+  Instant asked_all_ = kLongAgo;
   Duration latency_{};
   Neighbour* guide_ = nullptr;
   uint8_t hops_ = 0;

@@ -1,10 +1,20 @@
 #include "transfer/attestation_batch.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 namespace tessera::transfer {
 
 void AttestationBatch::add(const wire::Channel& asker, const wire::Nonce& nonce) {
   assert(!full() && !tree_);
   askers_.emplace_back(asker, nonce);
+}
+
+void AttestationBatch::adopt(const AttestationBatch& earlier) {
+  boost::unordered_flat_set<uint64_t> present;
+  for (const auto& [channel, nonce] : askers_) present.insert(channel.session.secret.k0);
+  for (const auto& [channel, nonce] : earlier.askers_) {
+    if (!full() && present.insert(channel.session.secret.k0).second) add(channel, nonce);
+  }
 }
 
 const wire::Nonce& AttestationBatch::close(const wire::Nonce& own) {

@@ -15,6 +15,8 @@ class AttestationBatch {
   bool full() const { return askers_.size() == kMostAskers; }
   // There must be room, and close() not yet called.
   void add(const wire::Channel& asker, const wire::Nonce& nonce);
+  // Adds those of `earlier` that have not asked again, as far as there is room.
+  void adopt(const AttestationBatch& earlier);
 
   // Adds the caller's own nonce, and returns the root.
   const wire::Nonce& close(const wire::Nonce& own);

@@ -95,6 +95,10 @@ class Download {
     uint64_t push_token = 0;
     Instant not_before = kLongAgo;
     Instant reported = kLongAgo;  // when it last told its queue
+    // The first of its flights that the latest stall ended, and when that was due, without
+    // the margin. If the answer comes after all, the path is slower than was thought.
+    uint64_t expired_token = 0;
+    Instant expired_due;
     uint32_t bytes_due = 0;
     Segments holds = kAllSegments;
     Segments wrote = 0;  // of the body as it now stands
@@ -122,13 +126,6 @@ class Download {
     Instant limit = kNever;  // A trickle of data does not move the deadline past this.
     Duration patience{};
     Link::Train train;
-  };
-
-  // The latest flight that ran out of time. If its answer comes after all, the path is slower than
-  // was thought.
-  struct Expired {
-    uint64_t token = 0;
-    Instant due;  // without the margin
   };
 
   // What a feed may be asked for now.
@@ -188,7 +185,6 @@ class Download {
 
   std::vector<Feed> feeds_;
   std::vector<Flight> flights_;
-  Expired expired_;
   uint64_t late_token_ = 0;
   Link::Train late_train_;
   RangeSet unasked_;

@@ -112,9 +112,10 @@ Download::Feed* Download::on_late_answer(uint64_t token, Instant arrived) {
   });
   if (feed == feeds_.end()) return nullptr;
   // A repeated or overtaken datagram says nothing about how long to wait.
-  if (token == expired_.token) {
+  if (token == feed->expired_token) {
+    feed->expired_token = 0;
     PathEstimator& path = feed->source->path;
-    path.on_answer(path.rtt() + (arrived - std::exchange(expired_, {}).due));
+    path.on_answer(path.rtt() + (arrived - feed->expired_due));
   }
   return &*feed;
 }
@@ -143,7 +144,9 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   const bool queued = status.state == Answer::queued;
   const auto flight = std::ranges::find(flights_, status.token, &Flight::token);
   if (flight == flights_.end()) {
-    Feed* feed = status.token == expired_.token ? on_late_answer(status.token, arrived) : nullptr;
+    Feed* feed = std::ranges::count(feeds_, status.token, &Feed::expired_token) > 0
+                     ? on_late_answer(status.token, arrived)
+                     : nullptr;
     if (feed != nullptr && !queued) on_refusal(*feed, status.state, wait, arrived);
     return feed != nullptr;
   }
@@ -232,7 +235,10 @@ void Download::on_timeout(const Flight& flight, Instant now) {
   PathEstimator& path = feed.source->path;
   counters_.timeouts += flight.train.received == 0 ? 1 : 0;
   if (flight.overtaken) return;  // The path works, and lost one datagram.
-  expired_ = {flight.token, flight.deadline - path.margin()};
+  if (feed.expired_token == 0 || flight.sent > feed.expired_due) {
+    feed.expired_token = flight.token;
+    feed.expired_due = flight.deadline - path.margin();
+  }
   if (flight.train.received > 0) return;
   ++futile_requests_;
   path.on_timeout(flight.sent, now);
