@@ -7,8 +7,10 @@ namespace {
 constexpr Duration kLongestPushWait = 15ms;
 // Blocks that come on each other's heels.
 constexpr ptrdiff_t kMostSuperseded = 8;
-// Each wave costs every watcher a wake-up, so those of a part of a block keep this far apart.
+// Each wave costs every watcher a wake-up, so those for a part of a block keep this far apart, and
+// each tells of this many times as much as the last.
 constexpr Duration kWaveGap = 70ms;
+constexpr int kGrowth = 5;
 
 }  // namespace
 
@@ -105,7 +107,8 @@ Instant Watchers::advance(Instant now) {
     if (item.told == transfer::kAllSegments) continue;
     const transfer::Segments segments = stock_.segments(item.tip, item.info);
     const bool whole = segments == transfer::kAllSegments;
-    if (!whole && std::popcount(segments) < std::max(2 * std::popcount(item.told), 1)) continue;
+    if (!whole && std::popcount(segments) < std::max(kGrowth * std::popcount(item.told), 1))
+      continue;
     if (!whole && now < item.told_at + kWaveGap) {
       next = std::min(next, item.told_at + kWaveGap);
       continue;

@@ -227,7 +227,8 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
     source.channel.send(wire::UploadRequest{request, bytes_received_});
   } else if (feed.archive) {
     source.channel.send(request, wire::Type::archive_request);
-  } else if (early_ && !style_.eager && link.time_for(unasked_.bytes()) < rtt + kLongToFinish) {
+  } else if (early_ && !style_.eager && !source.neighbour &&
+             link.time_for(unasked_.bytes()) < rtt + kLongToFinish) {
     // The loss of one of the last requests shows only once the link has run dry.
     source.channel.send_with_spare(request);
   } else {

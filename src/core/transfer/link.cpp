@@ -72,8 +72,8 @@ void Link::on_request(uint32_t bytes, Instant now) {
 uint32_t Link::request_bytes(double bytes_per_s) const {
   const double pieces =
       std::max<double>(bytes_per_s * kRequestSeconds / wire::kPieceBytes, kLeastTrain);
-  return static_cast<uint32_t>(
-      std::min<double>(std::floor(pieces) * wire::kPieceBytes, request_bytes_));
+  return static_cast<uint32_t>(std::min<double>(
+      std::floor(pieces) * wire::kPieceBytes, std::min(oversize_bytes(), wire::kMaxRequestBytes)));
 }
 
 double Link::Train::rate() const {

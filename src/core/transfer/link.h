@@ -26,7 +26,7 @@ class Link {
   double loss() const { return lost_ / sent_; }
 
   uint32_t request_bytes() const { return request_bytes_; }
-  // The same for a source that sends no faster than this.
+  // The same for a source that sends no faster than this, and so in no one burst.
   uint32_t request_bytes(double bytes_per_s) const;
   // A larger reply was asked for, or pushed, before the link was known to be this slow.
   uint32_t oversize_bytes() const { return 2 * request_bytes(); }
