@@ -8,6 +8,8 @@ constexpr Duration kGreetPeriod = wire::kGreetingLife - kWatchPeriod;
 constexpr Duration kReplyLife = 3s;
 // Until it is measured, it may be on the other side of the world.
 constexpr Duration kAssumedRtt = 350ms;
+// It runs beside a node, and is at its busiest just when a block comes.
+constexpr Duration kLeeway = 50ms;
 // One that was named may simply have been started later.
 constexpr Duration kNamedRetry = 1s;
 
@@ -20,7 +22,7 @@ Neighbour::Neighbour(const wire::Path& path, uint8_t place, Origin its_origin, c
                       .path = path,
                       .session = {.credential = {.id = setup.entropy.word() << 8 | place}}},
           .link = setup.downlink,
-          .path = transfer::PathEstimator(kAssumedRtt),
+          .path = transfer::PathEstimator(kAssumedRtt, kLeeway),
           .neighbour = true})),
       origin(its_origin),
       stamps_(setup.entropy.word()),

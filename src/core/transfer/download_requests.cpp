@@ -37,8 +37,8 @@ constexpr Duration kDistancePerTrain = 15ms;
 constexpr Duration kRepairRtt = 30ms;
 // A neighbour with a longer queue is slower than the next one. Those who pass blocks on wait
 // longer, and so get in when others do not.
-constexpr Duration kNeighbourPatience = 70ms;
-constexpr Duration kServersPatience = 150ms;
+constexpr Duration kNeighbourPatience = 130ms;
+constexpr Duration kServersPatience = 250ms;
 // By way of a neighbour, a block is about this much later than from an idle relay.
 constexpr Duration kNeighbourDetour = 150ms;
 // If the neighbours bring nothing, the relays' own herd still ends within the deadline.

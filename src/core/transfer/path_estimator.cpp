@@ -18,7 +18,8 @@ constexpr double kLeastDelivery = 1.0 / 256;
 }  // namespace
 
 Duration PathEstimator::margin() const {
-  return std::min(smoothed_ - least_ + std::max(4 * variance_, kLeastMargin), kMostMargin);
+  return std::min(smoothed_ - least_ + std::max(4 * variance_, kLeastMargin + leeway_),
+                  kMostMargin);
 }
 
 Duration PathEstimator::backoff() const {

@@ -16,8 +16,9 @@ class PathEstimator {
  public:
   // Until it is measured, a path is taken to cross an ocean.
   PathEstimator() : PathEstimator(150ms) {}
-  explicit PathEstimator(Duration assumed_rtt)
-      : least_(assumed_rtt), smoothed_(assumed_rtt), variance_(assumed_rtt / 32) {}
+  // `leeway` is added to the margin, for a source that has other work too.
+  explicit PathEstimator(Duration assumed_rtt, Duration leeway = {})
+      : leeway_(leeway), least_(assumed_rtt), smoothed_(assumed_rtt), variance_(assumed_rtt / 32) {}
 
   bool measured() const { return measured_; }
   // With no queue on the way.
@@ -50,6 +51,7 @@ class PathEstimator {
   void on_rate(double bytes_per_s);
 
  private:
+  Duration leeway_;
   Duration least_;
   Duration smoothed_;
   Duration variance_;
