@@ -4,6 +4,29 @@ namespace tessera::bridge {
 
 using State = client::SubmitResult::State;
 
+static void write_neighbour_metrics(const runner::Snapshot& client, monitor::Metrics& metrics) {
+  const auto answering =
+      std::ranges::count(client.neighbours, true, &client::NeighbourView::answers);
+  const auto count = [&](const char* state, auto number) {
+    metrics.gauge("tessera_bridge_neighbours", "Serving clients that it knows", number,
+                  {{"state", state}});
+  };
+  count("answering", answering);
+  count("silent", std::ssize(client.neighbours) - answering);
+  metrics.gauge("tessera_bridge_hops",
+                "Neighbours on the way to a relay: 0 if one answers, -1 if there is no way",
+                client.hops ? int64_t{*client.hops} : -1);
+  if (!client.serving) return;
+  metrics.gauge("tessera_bridge_listed_at_relays",
+                "Relays that have lately reached the serving port", client.serving->listed_at);
+  metrics.gauge("tessera_bridge_watchers", "Clients that it tells of new blocks",
+                client.serving->watchers);
+  metrics.counter("tessera_bridge_served_bytes_total", "Sent from the serving port",
+                  client.serving->sent_bytes);
+  metrics.counter("tessera_bridge_carried_blocks_total",
+                  "Neighbours' blocks passed toward the relays", client.serving->carried_blocks);
+}
+
 void Coordinator::write_metrics(monitor::Metrics& metrics) const {
   const runner::Snapshot client = runner_.snapshot();
   for (const auto each : {client::Status::fresh, client::Status::isolated, client::Status::stale}) {
@@ -21,6 +44,7 @@ void Coordinator::write_metrics(monitor::Metrics& metrics) const {
     metrics.gauge("tessera_bridge_relay_round_trip_seconds", "Round trip to the relay",
                   to_seconds(relay.rtt), labels);
   }
+  write_neighbour_metrics(client, metrics);
   for (const auto& [state, name] : {std::pair{State::saved, "saved"},
                                     {State::rejected, "rejected"},
                                     {State::timed_out, "timed_out"}}) {

@@ -1,0 +1,135 @@
+// Neighbours as their users run them: real processes, cut apart by the kernel's routes.
+#include <net/if.h>
+
+#include <thread>
+
+#include "client_cli/rig.h"
+
+namespace tessera::e2e {
+namespace {
+
+using testing::HasSubstr;
+
+bool ip(const std::string& words) {
+  return run({foreign("/bin/sh"), "-c", "ip " + words}).code == 0;
+}
+
+// The relays are at 127.0.0.1. Client N is at 127.0.N.1, and serves on port 8405 if it does.
+class NeighbourCommands : public Rig {
+ protected:
+  void SetUp() override {
+    const bool own_network = if_nametoindex("lo") == 1 &&
+                             if_indextoname(2, std::array<char, IF_NAMESIZE>{}.data()) == nullptr;
+    if (!own_network || !ip("rule add pref 100 lookup local") || !ip("rule del pref 0")) {
+      GTEST_SKIP() << "changing routes needs a network namespace of the test's own";
+    }
+    start_relays();
+    ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
+  }
+
+  static std::string host(int number) { return fmt::format("127.0.{}.1", number); }
+  static std::string port(int number) { return host(number) + ":8405"; }
+  Command on(int number, const std::string& verb, const Command& more = {}) const {
+    return client(verb, Command{"--bind", host(number)} + more);
+  }
+  // Number 0 stands for the relays.
+  static void separate(int a, int b) {
+    for (const auto& [from, to] : {std::pair{a, b}, {b, a}}) {
+      ASSERT_TRUE(
+          ip(fmt::format("rule add pref 10 from {} to {} blackhole", host(from), host(to))));
+    }
+  }
+  static bool turns(const Process& follower, std::string_view state) {
+    return eventually([&] { return last(follower, "status", "state") == state; });
+  }
+  static bool knows(const Process& follower, const std::string& address) {
+    return eventually([&] {
+      return last(follower, "neighbours", "addresses").dump().find(address) != std::string::npos;
+    });
+  }
+  miner::Mined mine_at(int number, const Command& more = {}) {
+    miner::Mined mined = miner.mine({.bytes = 300'000});
+    EXPECT_THAT(run(on(number, "submit", more + Command{block_file(mined.bytes)})), Succeeds());
+    return mined;
+  }
+
+  miner::Miner miner = small_miner();
+};
+
+TEST_F(NeighbourCommands, AClientFindsOneLosesEveryRelayAndGoesOn) {
+  std::optional<Process> server(on(1, "follow", {"--serve", port(1)}));
+  const Command state{"--state", scratch_ / "state"};
+  Process victim(on(2, "follow", state + Command{"--neighbour-events"}));
+  ASSERT_TRUE(knows(victim, port(1)));
+  ASSERT_TRUE(turns(victim, "fresh"));
+
+  separate(2, 0);
+  ASSERT_TRUE(reaches(victim, mine_at(3).hash.hex()));
+  std::this_thread::sleep_for(6s);  // Any relay's own word has run out.
+  EXPECT_TRUE(turns(victim, "fresh"));
+
+  // It remembers the neighbour, and gets a block of its own saved that way.
+  ASSERT_THAT(victim.stop(), Succeeds());
+  const miner::Mined own = mine_at(2, state);
+  for (const size_t relay : {0, 1}) EXPECT_TRUE(advertises(relay, own.hash));
+  const Process again(on(2, "follow", state));
+  EXPECT_TRUE(reaches(again, own.hash.hex()));
+  EXPECT_TRUE(turns(again, "fresh"));
+
+  server.reset();
+  EXPECT_TRUE(turns(again, "stale"));
+}
+
+TEST_F(NeighbourCommands, AChainOfNamedOnesServesAClientThatNoRelayEverAnswered) {
+  for (const int number : {2, 3, 4}) separate(number, 0);
+  const Process last_one(on(4, "follow", {"--neighbour", port(3)}));
+  const Process third(on(3, "follow", {"--serve", port(3), "--neighbour", port(2)}));
+  const Process second(on(2, "follow", {"--serve", "0.0.0.0:8406", "--neighbour", port(1)}));
+  const Process also_second(on(2, "follow", {"--serve", port(2), "--neighbour", "127.0.9.1:8406"}));
+  const Process first(on(1, "follow", {"--serve", port(1)}));
+  ASSERT_TRUE(reaches(last_one, miner.tip().hex()));
+  EXPECT_TRUE(turns(last_one, "fresh"));
+  EXPECT_TRUE(reaches(last_one, mine_at(5).hash.hex()));
+  const miner::Mined own = mine_at(4, {"--neighbour", port(3), "--key", files_.pool_key_file()});
+  EXPECT_TRUE(reaches(last_one, own.hash.hex()));
+}
+
+TEST_F(NeighbourCommands, RelaysOnlyKeepsToTheRelays) {
+  const Process server(on(1, "follow", {"--serve", port(1)}));
+  const Process strict(on(2, "follow", {"--relays-only", "--neighbour-events"}));
+  const Process usual(on(3, "follow", {"--neighbour-events"}));
+  ASSERT_TRUE(knows(usual, port(1)));
+  ASSERT_TRUE(turns(strict, "fresh"));
+  separate(2, 0);
+  EXPECT_TRUE(turns(strict, "stale"));
+  EXPECT_THAT(strict.events("neighbours"), testing::IsEmpty());
+}
+
+TEST_F(NeighbourCommands, APortThatTheRelaysCannotReachIsNotListed) {
+  separate(7, 0);
+  const Process hidden(on(1, "follow", {"--serve", port(7)}));
+  ASSERT_TRUE(turns(hidden, "fresh"));
+  const Process open(on(2, "follow", {"--serve", port(2)}));
+  const Process asker(on(3, "follow", {"--neighbour-events"}));
+  ASSERT_TRUE(knows(asker, port(2)));
+  EXPECT_THAT(asker.out(), testing::Not(HasSubstr(port(7))));
+}
+
+class NeighbourFlags : public Rig {};
+
+TEST_F(NeighbourFlags, BadOnesAreRefusedByName) {
+  create(2);
+  for (const auto& [flags, message] : std::vector<std::pair<Command, std::string>>{
+           {{"--serve", "127.0.0.1:8405", "--key", files_.pool_key_file()}, "excludes"},
+           {{"--serve", "127.0.0.1"}, "--serve must be an address and a port"},
+           {{"--serve", "192.0.2.1:8405"}, "192.0.2.1:8405"},
+           {{"--serve", "127.0.0.1:8405", "--serve-mbit", "0"}, "--serve-mbit must be from"},
+           {{"--neighbour", "224.0.0.1:8405"}, "--neighbour must name one host"},
+           {{"--neighbour", "[::1]:8405", "--bind", "127.0.0.1"}, "not of the family"},
+           {{"--neighbour", "127.0.0.1:8405", "--relays-only"}, "excludes"}}) {
+    EXPECT_THAT(run(client("follow", flags)), Exits(2, message));
+  }
+}
+
+}  // namespace
+}  // namespace tessera::e2e

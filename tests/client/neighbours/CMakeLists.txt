@@ -1,0 +1,1 @@
+tessera_tests(neighbours tessera_client tessera_miner)

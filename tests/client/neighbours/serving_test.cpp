@@ -1,0 +1,151 @@
+// What a serving port gives to whom.
+#include "neighbours/serving_client.h"
+
+namespace tessera::neighbours {
+namespace {
+
+using State = wire::RequestStatus::State;
+
+class Serving : public ServingClient {
+ protected:
+  void hold_block() {
+    supply(announcement, transfer::kAllSegments, mined.bytes);
+    ASSERT_THAT(delivered, testing::ElementsAre(mined.hash));
+  }
+  wire::Request request(wire::Range range, uint16_t patience_ms = 1000) {
+    return {.block = mined.hash,
+            .token = ++tokens << 16,
+            .patience_ms = patience_ms,
+            .ranges = {range}};
+  }
+  wire::Range segment(size_t index) const {
+    return transfer::segment_range(block.info().body_bytes, index);
+  }
+
+  const miner::Mined mined = miner.mine({.bytes = 200'000});
+  const transfer::PreparedBlock block{mined.block};
+  const Bytes announcement = announce(block, mined, relay_key);
+  const wire::Endpoint asker = at("100.1.1.1:5");
+  uint64_t tokens = 0;
+};
+
+TEST_F(Serving, AnUnprovenAddressGetsNoMoreThanItSent) {
+  hold_block();
+  const wire::Endpoint victim = at("100.1.1.2:5");
+  wire::Channel channel = greet(asker);
+  channel.path.remote = victim;
+  channel.send(request({0, 100'000}));
+  channel.send(wire::Watch{.interest = wire::Watch::Interest::blocks});
+  channel.send(wire::GetHeaders{{1, 0}});
+  EXPECT_EQ(bytes_to(victim, run_for(100ms)), 0);
+
+  wire::DatagramBuffer buffer;
+  const ByteView greet = wire::frame(buffer, wire::Greet{});
+  node->receive({victim, kServing}, greet, now);
+  EXPECT_THAT(bytes_to(victim, run_for(1ms)),
+              testing::AllOf(testing::Gt(0), testing::Le(greet.size())));
+
+  channel.path.remote = asker;
+  channel.send(request({0, 100'000}));
+  EXPECT_GT(bytes_to(asker, run_for(100ms)), 100'000);
+}
+
+TEST_F(Serving, AProofOfAnAddressRunsOut) {
+  hold_block();
+  wire::Channel channel = greet(asker);
+  run_for(wire::kGreetingLife - 1s);
+  channel.send(request({0, 1000}));
+  EXPECT_GT(bytes_to(asker, run_for(wire::kGreetingLife)), 1000);
+  channel.send(request({0, 1000}));
+  EXPECT_EQ(bytes_to(asker, run_for(1s)), 0);
+}
+
+TEST_F(Serving, ASegmentIsPassedOnOnceItMatchesItsDigestAndNotOtherwise) {
+  wire::Channel channel = greet(asker);
+  channel.send(wire::Watch{.interest = wire::Watch::Interest::segments});
+  Bytes damaged = mined.bytes;
+  damaged[segment(3).begin] ^= 1;
+  const Sent sent = supply(announcement, 0b1100, damaged);
+  const auto haves = messages_to<wire::Have>(asker, sent);
+  ASSERT_EQ(haves.size(), 1);
+  EXPECT_EQ(haves[0].segments, 0b0100);
+
+  for (const size_t index : {3, 4}) channel.send(request(segment(index)));
+  const auto refusals = messages_to<wire::RequestStatus>(asker, run_for(10ms));
+  EXPECT_EQ(std::ranges::count(refusals, State::uncached, &wire::RequestStatus::state), 2);
+  channel.send(request(segment(2)));
+  EXPECT_GT(bytes_to(asker, run_for(10ms)), segment(2).size());
+}
+
+TEST_F(Serving, ABlockThatNoRelayHasSignedForIsNeitherFetchedNorPassedOn) {
+  greet(asker).send(wire::Watch{.interest = wire::Watch::Interest::segments});
+  const Bytes forged = announce(block, mined, wire::SecretKey(wire::Seed{2}));
+  const Sent sent = supply(forged, transfer::kAllSegments, mined.bytes);
+  EXPECT_THAT(messages_to<wire::Request>(upstream_address, sent), testing::IsEmpty());
+  EXPECT_THAT(messages_to<wire::Have>(asker, sent), testing::IsEmpty());
+  hold_block();
+}
+
+TEST_F(Serving, AnOfferedBlockIsNotServed) {
+  wire::Channel offerer = greet(at("100.2.2.2:5"));
+  offerer.send(wire::Offer{.info = block.info(), .nonce = 1, .rtt_ms = 1});
+  for (int round = 0; round < 50; ++round) {
+    for (const auto& each : messages_to<wire::UploadRequest>(offerer.path.remote, run_for(2ms))) {
+      transfer::TrainBuffer buffer;
+      const wire::Request& wanted = each.request;
+      transfer::Packer packer({.token = wanted.token}, mined.bytes,
+                              {wanted.ranges.data(), wanted.ranges.size()});
+      while (!packer.done()) packer.send_train(offerer, buffer);
+    }
+  }
+  ASSERT_EQ(node->serving(now)->carried_blocks, 1);
+  greet(asker).send(request({0, 1000}));
+  EXPECT_LT(bytes_to(asker, run_for(100ms)), 100);
+  EXPECT_THAT(delivered, testing::IsEmpty());
+}
+
+TEST_F(Serving, AnOfferWithoutWorkCostsNothing) {
+  wire::BlockInfo info = block.info();
+  while (ledger::HeaderTree(roster->chain).check(info.header, WallTime::max()) !=
+         ledger::HeaderVerdict::no_work) {
+    ++info.header.nonce;
+  }
+  greet(asker).send(wire::Offer{.info = info, .nonce = 1});
+  EXPECT_THAT(messages_to<wire::UploadRequest>(asker, run_for(1s)), testing::IsEmpty());
+}
+
+TEST_F(Serving, AGreedyNetworkNeitherPassesTheCapNorKeepsOthersOut) {
+  hold_block();
+  std::vector<wire::Channel> greedy;
+  for (int i = 1; i <= 50; ++i) greedy.push_back(greet(at(fmt::format("100.3.3.{}:5", i))));
+  wire::Channel honest = greet(asker);
+  size_t all = 0;
+  size_t to_honest = 0;
+  for (int round = 0; round < 100; ++round) {
+    for (wire::Channel& channel : greedy) channel.send(request({0, 190'000}, UINT16_MAX));
+    if (round == 50) honest.send(request({0, 100'000}, 100));
+    const Sent sent = run_for(10ms);
+    for (const auto& [path, datagram] : sent) all += path.local == kServing ? datagram.size() : 0;
+    to_honest += bytes_to(asker, sent);
+  }
+  EXPECT_LT(all, transfer::mbit_to_bytes_per_s(kMbit));
+  EXPECT_GT(all, transfer::mbit_to_bytes_per_s(kMbit) / 2);
+  EXPECT_GT(to_honest, 100'000);
+}
+
+TEST_F(Serving, ACrowdOfWatchersFromAFewNetworksLeavesRoomForOthers) {
+  for (int port = 1; port <= 1500; ++port) {
+    greet(at(fmt::format("100.3.{}.1:{}", port % 4, port)))
+        .send(wire::Watch{.interest = wire::Watch::Interest::blocks});
+    run_for(2ms);
+  }
+  EXPECT_EQ(node->serving(now)->watchers, 1024);
+  greet(asker).send(wire::Watch{.interest = wire::Watch::Interest::blocks});
+  EXPECT_EQ(
+      messages_to<wire::Have>(asker, supply(announcement, transfer::kAllSegments, mined.bytes))
+          .size(),
+      1);
+}
+
+}  // namespace
+}  // namespace tessera::neighbours

@@ -1,0 +1,26 @@
+#include "transfer/segments.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera::transfer {
+namespace {
+
+TEST(Segments, EachByteIsInTheSegmentWhoseRangeHoldsIt) {
+  for (const uint32_t size : {1U, 7U, 81U, 1000U, 4'000'000U}) {
+    for (size_t index = 0; index < wire::kSegments; ++index) {
+      const Range range = segment_range(size, index);
+      EXPECT_EQ(segments_of(size, range), range.size() > 0 ? segment_bit(index) : 0) << size;
+    }
+  }
+  EXPECT_EQ(segments_of(1600, Range{199, 401}), 0b11110);
+}
+
+TEST(Segments, AreTakenInTurnFromTheAllowedOnes) {
+  RangeSet lacking({50, 1600});
+  const std::vector<Range> expected{{1400, 1600}, {50, 100}, {200, 230}};
+  EXPECT_EQ(take_from_segments(lacking, 1600, 0xc005, 9, 280), expected);
+  EXPECT_EQ(lacking.ranges(), (std::vector<Range>{{100, 200}, {230, 1400}}));
+}
+
+}  // namespace
+}  // namespace tessera::transfer

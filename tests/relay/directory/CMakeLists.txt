@@ -1,0 +1,1 @@
+tessera_tests(directory tessera_directory)
