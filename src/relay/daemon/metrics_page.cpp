@@ -81,6 +81,7 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
   gauge("disk_size_bytes", "The size of that file system.", status["disk"]["size_bytes"]);
   gauge("block_interval_seconds", "The chain's mean interval.", status["block_interval_s"]);
   gauge("mempool_transactions", "Transactions sent ahead.", status["mempool_transactions"]);
+  gauge("listed_servers", "Serving clients in the directory.", status["listed_servers"]);
   gauge("quarantined_blocks", "Blocks not yet validated.", status["quarantined_blocks"]);
   gauge("roster_relays", "Relays on its roster, itself included.", status["roster"]["relays"]);
   gauge("roster_pools", "Pools on its roster.", status["roster"]["pools"]);

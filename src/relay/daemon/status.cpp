@@ -177,6 +177,7 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"pools", pools},
       {"clients", {{"node", report.node_subscribers}, {"pool", report.pool_subscribers}}},
       {"mempool_transactions", report.mempool_transactions},
+      {"listed_servers", report.listed_servers},
       {"quarantined_blocks", report.quarantined_blocks},
       {"store", store_status(chain)},
       {"gate_loaded", shared.gate_loaded.load()},
