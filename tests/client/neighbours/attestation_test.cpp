@@ -1,4 +1,6 @@
 // What makes a client fresh when no relay is in reach, and what does not.
+#include <fmt/format.h>
+
 #include "neighbours/serving_client.h"
 
 namespace tessera::neighbours {
@@ -60,12 +62,18 @@ TEST_F(Attestations, CountOnlyFromARelayAndForThisQuestion) {
 
 TEST_F(Attestations, DoNotKeepAClientFreshWhoseNeighbourWithholdsTheTip) {
   const miner::Mined withheld = miner.mine({.bytes = 1000});
-  for (const Instant end = now + 5s; now < end;) {
+  const auto attest_withheld = [&] {
     const wire::Nonce nonce = next_ask();
     answer(nonce,
            wire::sign(wire::Attestation{0, 0, true, nonce, withheld.block->header(), withheld.work},
                       roster->chain, relay_key));
-  }
+  };
+  attest_withheld();
+  const Instant due = now + 5s;
+  attest_withheld();
+  attest_withheld();
+  ASSERT_GT(now + 4s, due) << "the last attestation is still good then";
+  run_for(due - now);
   EXPECT_EQ(node->status(), Status::stale);
 }
 

@@ -1,4 +1,6 @@
 // What a serving port gives to whom.
+#include <fmt/format.h>
+
 #include "neighbours/serving_client.h"
 
 namespace tessera::neighbours {
@@ -137,7 +139,9 @@ TEST_F(Serving, ACrowdOfWatchersFromAFewNetworksLeavesRoomForOthers) {
   for (int port = 1; port <= 1500; ++port) {
     greet(at(fmt::format("100.3.{}.1:{}", port % 4, port)))
         .send(wire::Watch{.interest = wire::Watch::Interest::blocks});
-    run_for(2ms);
+    for (const auto& watch : messages_to<wire::Watch>(upstream_address, run_for(2ms))) {
+      upstream.send(wire::Watching{watch.nonce});
+    }
   }
   EXPECT_EQ(node->serving(now)->watchers, 1024);
   greet(asker).send(wire::Watch{.interest = wire::Watch::Interest::blocks});
@@ -145,6 +149,7 @@ TEST_F(Serving, ACrowdOfWatchersFromAFewNetworksLeavesRoomForOthers) {
       messages_to<wire::Have>(asker, supply(announcement, transfer::kAllSegments, mined.bytes))
           .size(),
       1);
+  EXPECT_THAT(delivered, testing::ElementsAre(mined.hash));
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ Endpoint host(int as, int network, int number = 1, int first = 20) {
   return *wire::parse_endpoint(fmt::format("{}.{}.{}.{}:8405", first, as, network, number));
 }
 int as_of(const Endpoint& port) { return port.address[13]; }
-int network_of(const Endpoint& port) { return port.address[14]; }
+int as_number_of(const Endpoint& port) { return port.address[14]; }
 
 class DirectoryTest : public testing::Test {
  protected:
@@ -69,7 +69,7 @@ TEST_F(DirectoryTest, WithoutAMapNearOnesShareTheLongestPrefix) {
   std::set<int> networks;
   for (const Endpoint& port : sample(host(7, 0, 9)).near) {
     EXPECT_EQ(as_of(port), 7);
-    networks.insert(network_of(port));
+    networks.insert(as_number_of(port));
   }
   EXPECT_THAT(networks, testing::ElementsAre(0, 1, 2, 3));
 }
@@ -100,7 +100,7 @@ TEST_F(DirectoryTest, ThousandsOfServersInAFewNetworksCountAsAFewNetworks) {
   for (int network = 90; network < 100; ++network) {
     for (int number = 1; number <= 250; ++number) add(host(7, network, number));
   }
-  const auto rented = [](const Endpoint& port) { return network_of(port) >= 90; };
+  const auto rented = [](const Endpoint& port) { return as_number_of(port) >= 90; };
   EXPECT_LT(share(&wire::NeighbourList::near, 7, rented), 0.2);
   EXPECT_LT(share(&wire::NeighbourList::far, 8, rented), 0.01);
 }
@@ -110,7 +110,7 @@ TEST_F(DirectoryTest, LongListedServersAreLikelier) {
   now += 100h;
   for (int network = 0; network < 200; ++network) add(host(7, network));
   EXPECT_GT(share(&wire::NeighbourList::near, 7,
-                  [](const Endpoint& port) { return network_of(port) < 100; }),
+                  [](const Endpoint& port) { return as_number_of(port) < 100; }),
             0.7);
 }
 
