@@ -7,16 +7,19 @@ namespace {
 
 class SentAhead : public Story {
  protected:
-  // Of the transactions, those of which an id or the middle shows in what these hosts sent.
-  size_t readable_from(Hosts hosts) const {
-    return std::ranges::count_if(transactions, [&](const ledger::TxPtr& transaction) {
-      const ByteView id = ByteView(transaction->wtxid().bytes).first(8);
-      const ByteView middle = transaction->bytes().subspan(10, 16);
-      return std::ranges::any_of(*seen, [&](const Packet& packet) {
-        return hosts[packet.from] &&
-               (std::ranges::search(packet.bytes, id) || std::ranges::search(packet.bytes, middle));
-      });
-    });
+  // Of the transactions, those of which an id or the middle shows in what these hosts sent to
+  // those. The first `skipped` do not count.
+  size_t readable_from(Hosts hosts, Hosts to = ~Hosts{}, size_t skipped = 0) const {
+    return std::ranges::count_if(
+        std::span(transactions).subspan(skipped), [&](const ledger::TxPtr& transaction) {
+          const ByteView id = ByteView(transaction->wtxid().bytes).first(8);
+          const ByteView middle = transaction->bytes().last(60).first(16);  // of a signature
+          return std::ranges::any_of(*seen, [&](const Packet& packet) {
+            return hosts[packet.from] && to[packet.to] &&
+                   (std::ranges::search(packet.bytes, id) ||
+                    std::ranges::search(packet.bytes, middle));
+          });
+        });
   }
   void expect_everywhere(size_t held, size_t of_them_public) {
     world.run_for(1s);
@@ -36,24 +39,18 @@ TEST_F(SentAhead, NothingOfItCanBeReadAndItsMarksReachEveryRelay) {
   pool.send_ahead(some, client::Audience::everyone);
   pool.send_ahead({transactions.begin() + 5, transactions.end()});
   expect_everywhere(transactions.size(), 5);
+  world.run_for(2s);
+  EXPECT_EQ(readable_from(~Hosts{}, ~Hosts{}, 5), 0U);
   pool.send_ahead(transactions, client::Audience::everyone);
   expect_everywhere(transactions.size(), transactions.size());
-  EXPECT_EQ(readable_from(~Hosts{}), 0U);
+  // Public ones go to clients in the forecast, which does not say who sent them.
+  EXPECT_EQ(readable_from(~Hosts{}, relays()), 0U);
 }
 
 TEST_F(SentAhead, WhatAReleasedPoolSendsIsPrivateAndEncryptedOnTheMesh) {
   Puppet released(world, 1);
   world.run_for(1s);
-  for (const ledger::TxPtr& transaction : transactions) {
-    released.send(0, wire::TxList{1, {transfer::brief_id(transaction->wtxid())}});
-    Bytes stream;
-    ledger::append_sized(stream, transaction->bytes());
-    const auto total = static_cast<uint32_t>(stream.size());
-    for (uint32_t at = 0; at < total; at += 1188) {
-      released.send(
-          0, wire::TxData{1, at, total, ByteView(stream).subspan(at, std::min(total - at, 1188U))});
-    }
-  }
+  for (const ledger::TxPtr& transaction : transactions) send_unmarked(released, *transaction);
   expect_everywhere(transactions.size(), 0);
   EXPECT_TRUE(std::ranges::any_of(*seen, [&](const Packet& packet) {
     const auto want = sealed_message<wire::TxWant>(packet);

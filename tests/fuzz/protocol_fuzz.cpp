@@ -76,8 +76,8 @@ void play(World& world) {
   world.start_all();
   world.run_for(2s);
   world.relay(1).back_up_disk();
-  pool.send_ahead(transactions);
-  world.run_for(200ms);
+  pool.send_ahead(transactions, client::Audience::everyone);
+  world.run_for(1500ms);
   pool.submit(invalid);
   pool.submit(known);
   node.submit(rival);

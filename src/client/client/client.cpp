@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "client/anchoring.h"
 #include "client/catch_up_offers.h"
+#include "client/forecast_follower.h"
 #include "client/freshness.h"
 #include "client/neighbour_side.h"
 #include "client/progress.h"
@@ -110,6 +111,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Anchoring anchoring_{tree_, options_, tracker_, progress_,
                        [this](Instant now) { on_tree_replaced(now); }};
   Subscriptions subscriptions_;
+  ForecastFollower forecast_{context_};
   UplinkProbe uplink_;
   Uploads uploads_;
   CatchUpOffers catch_up_offers_;
@@ -180,7 +182,7 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
 }
 
 bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instant arrived) {
-  if (fetcher_.on_data(payload, arrived)) return true;
+  if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
   Reader in(payload);
   wire::DataHeader header;
   wire::decode(in, header);
@@ -210,11 +212,22 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       },
       [&](const wire::Notice& notice) {
         const bool changed = contact.on_notice(notice, now);
+        forecast_.on_plain_notice(contact);
         if (changed || (notice.data_follows && contact.announcement())) {
           on_announced(index, {notice.data_follows ? source : nullptr, notice.tail_bytes}, now);
         }
       },
-      [&](const wire::RequestStatus& status) { fetcher_.on_status(status, now); },
+      [&](const wire::RecipeNotice& notice) {
+        contact.on_notice({.announcement = notice.announcement}, now);
+        if (contact.announcement()) on_announced(index, {source, 0, notice.recipe_bytes}, now);
+      },
+      [&](const wire::PageList& list) {
+        subscriptions_.on_wave(contact.id(), list.wave_ms * 1ms);
+        forecast_.on_list(contact, *source, list, now);
+      },
+      [&](const wire::RequestStatus& status) {
+        if (!fetcher_.on_status(status, now)) forecast_.on_status(status, now);
+      },
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
       [&](const wire::ChainAnchor& anchor) { anchoring_.on_anchor(contact.id(), anchor, now); },
       [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
@@ -282,6 +295,7 @@ void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry,
   neighbours_.on_block(block, entry, info);
   if (requested_.erase(entry.hash) == 0 && !progress_.lacks(entry)) return;
   context_.listener.on_block(block, entry);
+  if (entry.work >= progress_.tip().work) context_.assembler.stock().add_block(block);
   progress_.on_held(entry, now);
   tracker_.poke();
   contacts_due_ = kLongAgo;
@@ -356,6 +370,10 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   next = std::min({next, progress_.advance(now), advance_contacts(now)});
   next = std::min(next, neighbours_.advance(now, wall));
   uploads_.meter(now);
+  if (options_.forecasts) {
+    const bool busy = std::ranges::any_of(fetcher_.jobs(), &transfer::Fetcher::Job::urgent);
+    next = std::min(next, forecast_.advance(subscriptions_.nearest(), busy, now));
+  }
   return std::min(next, contacts_due_);  // A neighbour's block may have to be carried at once.
 }
 
@@ -406,7 +424,8 @@ std::optional<ServingView> Client::serving(Instant now) const {
 std::optional<uint32_t> Client::hops(Instant now) const { return impl_->neighbours_.hops(now); }
 
 Counters Client::counters() const {
-  return {impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_};
+  return {impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_,
+          impl_->forecast_.bytes_fetched()};
 }
 
 Memory Client::memory() const {

@@ -134,6 +134,9 @@ struct Options {
   std::vector<wire::Endpoint> neighbours;
   // It sends to nobody but the roster's relays.
   bool relays_only = false;
+  // It fetches the transactions that its relay expects before their block exists, into at most
+  // 20 MB. False saves those bytes that are never mined, and costs a round trip for each block.
+  bool forecasts = true;
 };
 
 struct SubmitOptions {
@@ -176,7 +179,8 @@ struct ServingView {
 
 struct Counters : transfer::FetchCounters {
   uint64_t datagrams = 0;
-  uint64_t dropped = 0;  // malformed, forged or late
+  uint64_t dropped = 0;         // malformed, forged or late
+  uint64_t forecast_bytes = 0;  // fetched ahead of blocks, and no part of data_bytes
 };
 
 class Client {

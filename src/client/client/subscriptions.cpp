@@ -19,6 +19,9 @@ constexpr int64_t kPoolDatagrams = 4 * kTrainDatagrams;
 constexpr Duration kHandicap = 300ms;
 // Restoring more than this takes longer than asking for it.
 constexpr double kMostDamagedPieces = 250;
+// A relay whose subscribers take longer than this to push to has more than its share.
+constexpr Duration kEvenWave = 100ms;
+constexpr Duration kWidestSpread = 60ms;
 
 }  // namespace
 
@@ -69,6 +72,18 @@ void Subscriptions::spare_small_ports(std::deque<Contact>& contacts, Instant now
   }
 }
 
+// Where many nodes are near the same relays, a few milliseconds of distance matter less than the
+// queue for the push. So each relay counts as further by a lot of the node's own, which is the
+// wider the longer the wave. A wave includes the backups, so it does not change when nodes swap
+// their first and second relay, and nothing oscillates.
+Duration Subscriptions::spread(const Contact& contact) const {
+  if (context_.options.pool_key) return 0s;
+  Duration longest{};
+  for (const auto& [relay, wave] : waves_) longest = std::max(longest, wave);
+  const auto draw = static_cast<int64_t>(wire::siphash({lot_, 1}, bytes_of(contact.id())) % 1000);
+  return std::clamp<Duration>((longest - kEvenWave) / 2, 0s, kWidestSpread) * draw / 1000;
+}
+
 void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
   if (!context_.options.pool_key) spare_small_ports(contacts, now);
   wire::List<std::pair<Duration, Contact*>, wire::kMaxRelays> ranked;
@@ -81,7 +96,8 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
     }
     // What cut off the first relay, as a hijack does, may have cut off others.
     const bool doubtful = contact.failing(now) || (replacing && !contact.outlived(*nearest_));
-    const Duration distance = source->path.rtt() + source->handicap + (doubtful ? 1s : 0s);
+    const Duration distance =
+        source->path.rtt() + source->handicap + spread(contact) + (doubtful ? 1s : 0s);
     // The relay that is first stays first until another is clearly better.
     ranked.emplace_back(&contact == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
   }

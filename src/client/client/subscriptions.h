@@ -13,6 +13,8 @@ class Subscriptions {
 
   // A sketch left these parts of a block unknown. The next block will be much the same.
   void on_gaps(const transfer::RangeSet& unknown);
+  // That relay would need this long to push a block to all who have it as first or second.
+  void on_wave(wire::RelayId relay, Duration wave) { waves_[relay] = wave; }
   void renew(std::deque<Contact>& contacts, Instant now);
   // The relay that pushes first; null until there is one.
   Contact* nearest() const { return nearest_; }
@@ -21,11 +23,13 @@ class Subscriptions {
 
  private:
   void spare_small_ports(std::deque<Contact>& contacts, Instant now) const;
+  Duration spread(const Contact& contact) const;
   wire::Subscribe pushed_terms(Duration rtt) const;
 
   Context& context_;
   uint64_t lot_;
   double damaged_pieces_ = 0;
+  std::map<wire::RelayId, Duration> waves_;
   Contact* nearest_ = nullptr;
 };
 

@@ -45,7 +45,9 @@ class CommonFlags {
         ->excludes("--neighbour");
   }
 
-  void add_serving_to(CLI::App& command) {
+  void add_following_to(CLI::App& command) {
+    command.add_flag("--no-forecasts", no_forecasts_,
+                     "Fetch no transaction before its block exists");
     command.add_option("--serve", serve_, "Also serve other clients on this UDP port")
         ->type_name("ADDR:PORT")
         ->excludes("--key", "--relays-only");
@@ -73,6 +75,7 @@ class CommonFlags {
       }
     }
     options.relays_only = relays_only_;
+    options.forecasts = !no_forecasts_;
     if (serve_) options.serve = udp_port("--serve", *serve_);
     if (!(serve_mbit_ >= kLeastServeMbit && serve_mbit_ <= kMostServeMbit)) {
       throw InputError("--serve-mbit must be from {} to {}, not {}", kLeastServeMbit,
@@ -98,6 +101,7 @@ class CommonFlags {
   std::vector<std::string> bind_;
   std::vector<std::string> neighbours_;
   bool relays_only_ = false;
+  bool no_forecasts_ = false;
   std::optional<std::string> serve_;
   double serve_mbit_ = client::Serving{}.mbit;
 };
@@ -155,7 +159,7 @@ class FollowCommand : public Command {
  public:
   explicit FollowCommand(CLI::App& app)
       : Command(app, "follow", "Follow the chain, and print events as JSON lines") {
-    common_.add_serving_to(flags_);
+    common_.add_following_to(flags_);
     flags_.add_flag("--neighbour-events", follow_.neighbour_events,
                     "Also print the neighbours that it knows, when they change");
     flags_.add_option("--blocks", blocks_, "Write each block to DIR/HASH.raw")->type_name("DIR");
@@ -240,7 +244,7 @@ class BridgeCommand : public Command {
  public:
   explicit BridgeCommand(CLI::App& app)
       : Command(app, "bridge", "Join unmodified full nodes to the relays") {
-    common_.add_serving_to(flags_);
+    common_.add_following_to(flags_);
     flags_.add_option("--listen", listen_, "Where nodes connect to the bridge")
         ->type_name("ADDR")
         ->capture_default_str();

@@ -91,7 +91,8 @@ class Runner::Impl : public Reporter {
                          ? std::optional(client::Serving{last_local, options_.serve_mbit})
                          : std::nullopt,
             .neighbours = options_.neighbours,
-            .relays_only = options_.relays_only};
+            .relays_only = options_.relays_only,
+            .forecasts = options_.forecasts};
   }
 
   void report_remembered_tip() {

@@ -50,6 +50,7 @@ struct Options {
   std::vector<wire::Endpoint> neighbours;
   // It sends to nobody but the roster's relays.
   bool relays_only = false;
+  bool forecasts = true;
   // For a listener that queues what it hears. While this is false, `state` does not count blocks as
   // delivered, so a restart brings them again. It is called where the listener is.
   std::function<bool()> listener_is_done;

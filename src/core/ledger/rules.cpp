@@ -130,7 +130,7 @@ class SpendingCheck {
     if (first) {
       claimed_ = *total_value(tx.outputs);
     } else {
-      fees_ += *total_value(spent) - *total_value(tx.outputs);
+      fees_ += fee_of(tx, spent);
     }
     sigops_ += sigop_cost(tx);
     if (fees_ > kMaxMoney) return Violation::bad_amount;
@@ -236,6 +236,10 @@ Violation check_amounts(const TxFields& tx, std::span<const Coin> spent) {
   const std::optional<Amount> out = total_value(tx.outputs);
   if (!in || !out) return Violation::bad_amount;
   return tx.is_coinbase() || *out <= *in ? Violation::none : Violation::overspend;
+}
+
+Amount fee_of(const TxFields& tx, std::span<const Coin> spent) {
+  return *total_value(spent) - *total_value(tx.outputs);
 }
 
 CheckedBlock check_spending(const Block& block, BlockContext context, const ChainParams& params,

@@ -37,6 +37,8 @@ Violation check_size(const Block& block, const ChainParams& params);
 
 // The rules for one transaction that hold wherever it stands. `spent` has a coin for each input.
 Violation check_amounts(const TxFields& tx, std::span<const Coin> spent);
+// Of one whose amounts are right.
+Amount fee_of(const TxFields& tx, std::span<const Coin> spent);
 
 struct CheckedBlock {
   Violation violation = Violation::none;

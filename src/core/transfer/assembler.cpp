@@ -1,7 +1,7 @@
 #include "transfer/assembler.h"
 
+#include "transfer/recipe.h"
 #include "transfer/segments.h"
-#include "transfer/sketch.h"
 
 namespace tessera::transfer {
 namespace {
@@ -25,17 +25,15 @@ class OwnBuffer final : public PartBuffer {
   Bytes bytes_;
 };
 
-// For each slot, the one known transaction that has its short id and its size, if there is just
-// one.
-std::vector<ledger::TxPtr> match(const Sketch& sketch, const ledger::Hash& block,
-                                 const Mempool& mempool) {
-  boost::unordered_flat_map<uint64_t, uint32_t> slot_of;
-  slot_of.reserve(sketch.slots.size());
-  for (uint32_t i = 0; i < sketch.slots.size(); ++i) slot_of.emplace(sketch.slots[i].short_id, i);
+using SlotOfId = boost::unordered_flat_map<uint64_t, uint32_t>;
 
+// For each slot, the one transaction of the mempool that has its short id and its size, if there is
+// just one.
+std::vector<ledger::TxPtr> match(std::span<const Sketch::Slot> slots, const SlotOfId& slot_of,
+                                 const ledger::Hash& block, const Mempool& mempool) {
   // The transactions are cold, so they are asked for here and read only once all are on their way.
   std::vector<std::pair<uint32_t, const ledger::TxPtr*>> candidates;
-  candidates.reserve(sketch.slots.size());
+  candidates.reserve(slots.size());
   const std::vector<uint64_t> ids = short_ids(block, mempool.wtxids());
   for (size_t i = 0; i < ids.size(); ++i) {
     const auto found = slot_of.find(ids[i]);
@@ -45,11 +43,11 @@ std::vector<ledger::TxPtr> match(const Sketch& sketch, const ledger::Hash& block
     candidates.emplace_back(found->second, &transaction);
   }
 
-  std::vector<ledger::TxPtr> matches(sketch.slots.size());
+  std::vector<ledger::TxPtr> matches(slots.size());
   std::vector<uint32_t> ambiguous;
   for (const auto& [slot, transaction] : candidates) {
     const ByteView bytes = (*transaction)->bytes();
-    if (bytes.size() != sketch.slots[slot].range.size()) continue;
+    if (bytes.size() != slots[slot].range.size()) continue;
     __builtin_prefetch(bytes.data());
     if (matches[slot] != nullptr) ambiguous.push_back(slot);
     matches[slot] = *transaction;
@@ -58,7 +56,27 @@ std::vector<ledger::TxPtr> match(const Sketch& sketch, const ledger::Hash& block
   return matches;
 }
 
+// Writes what `source` has of the slots that are still `open`, and closes them.
+void copy_from(const ledger::Block& source, std::span<const Sketch::Slot> slots, SlotOfId& open,
+               const ledger::Hash& block, PartBuffer& body, RangeSet& unknown) {
+  const std::vector<ledger::BlockTx>& transactions = source.transactions();
+  std::vector<ledger::Hash> wtxids(transactions.size());
+  std::ranges::transform(transactions, wtxids.begin(), &ledger::BlockTx::wtxid);
+  const std::vector<uint64_t> ids = short_ids(block, wtxids);
+  for (size_t i = 0; i < ids.size(); ++i) {
+    const auto found = open.find(ids[i]);
+    if (found == open.end() || slots[found->second].range.size() != transactions[i].size) continue;
+    body.write(slots[found->second].range.begin, source.bytes(transactions[i]));
+    unknown.remove(slots[found->second].range);
+    open.erase(found);
+  }
+}
+
 }  // namespace
+
+std::unique_ptr<PartBuffer> make_own_buffer(size_t size) {
+  return std::make_unique<OwnBuffer>(size);
+}
 
 ledger::ParsedBlock PartBuffer::parse() {
   const ByteView part = bytes();
@@ -66,27 +84,53 @@ ledger::ParsedBlock PartBuffer::parse() {
 }
 
 std::unique_ptr<PartBuffer> Assembler::make_buffer(const wire::BlockInfo& info, wire::Part part) {
-  return std::make_unique<OwnBuffer>(part == wire::Part::body ? info.body_bytes
-                                                              : info.sketch_bytes);
+  return make_own_buffer(part == wire::Part::body ? info.body_bytes : info.sketch_bytes);
+}
+
+// `from_mempool` gets an entry for each slot.
+RangeSet Assembler::fill_slots(const wire::BlockInfo& info, std::span<const Sketch::Slot> slots,
+                               PartBuffer& body, std::vector<ledger::TxPtr>& from_mempool) {
+  if (slots.empty()) return {};
+  const ledger::Hash block = info.header.hash();
+  SlotOfId open;
+  open.reserve(slots.size());
+  for (uint32_t i = 0; i < slots.size(); ++i) open.emplace(slots[i].short_id, i);
+  if (mempool_ != nullptr) from_mempool = match(slots, open, block, *mempool_);
+  from_mempool.resize(slots.size());
+  RangeSet unknown;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    if (from_mempool[i] == nullptr) {
+      unknown.add(slots[i].range);
+    } else {
+      body.write(slots[i].range.begin, from_mempool[i]->bytes());
+      open.erase(slots[i].short_id);
+    }
+  }
+  for (const ledger::Block* source : stock_.sources_for(info.header)) {
+    if (!open.empty()) copy_from(*source, slots, open, block, body, unknown);
+  }
+  return unknown;
 }
 
 RangeSet Assembler::fill(const wire::BlockInfo& info, PartBuffer& sketch, PartBuffer& body) {
   const std::optional<Sketch> parsed = parse_sketch(info, sketch.bytes());
-  if (!parsed || mempool_ == nullptr) return RangeSet({0, info.body_bytes});
+  if (!parsed) return RangeSet({0, info.body_bytes});
   body.write(0, parsed->prefix);
-  auto matches = match(*parsed, info.header.hash(), *mempool_);
-  RangeSet unknown;
-  for (size_t i = 0; i < matches.size(); ++i) {
-    const Range range = parsed->slots[i].range;
-    if (matches[i] == nullptr) {
-      unknown.add(range);
-    } else {
-      body.write(range.begin, matches[i]->bytes());
-    }
-  }
+  std::vector<ledger::TxPtr> matches;
+  RangeSet unknown = fill_slots(info, parsed->slots, body, matches);
   matches.insert(matches.begin(), nullptr);  // the coinbase
   body.filled_from = std::move(matches);
   return unknown;
+}
+
+std::optional<RangeSet> Assembler::follow(const wire::BlockInfo& info, ByteView recipe,
+                                          PartBuffer& body) {
+  const auto pages = pages_of_recipe(recipe, stock_);
+  const std::optional<Recipe> parsed = pages ? parse_recipe(info, recipe, *pages) : std::nullopt;
+  if (!parsed) return std::nullopt;
+  for (const Recipe::Piece& piece : parsed->pieces) body.write(piece.offset, piece.bytes);
+  std::vector<ledger::TxPtr> matches;
+  return fill_slots(info, parsed->slots, body, matches);
 }
 
 bool Assembler::segment_matches(const wire::BlockInfo& info, PartBuffer& body, size_t index) {

@@ -8,6 +8,8 @@
 #include "ledger/block.h"
 #include "transfer/mempool.h"
 #include "transfer/prepared_block.h"
+#include "transfer/sketch.h"
+#include "transfer/stock.h"
 
 namespace tessera::transfer {
 
@@ -26,15 +28,25 @@ class PartBuffer {
   std::vector<ledger::TxPtr> filled_from;
 };
 
+// Zeroed bytes in memory of its own.
+std::unique_ptr<PartBuffer> make_own_buffer(size_t size);
+
 // This class does every step itself, in memory of its own.
 class Assembler {
  public:
-  // Without a mempool, sketches are of no use. `witness_time` is the chain's.
+  // `witness_time` is the chain's.
   explicit Assembler(const Mempool* mempool = nullptr, uint32_t witness_time = 0)
       : mempool_(mempool), witness_time_(witness_time) {}
   virtual ~Assembler() = default;
 
+  // Whether its mempool holds any.
   virtual bool knows_transactions() const { return mempool_ != nullptr && !mempool_->empty(); }
+  // Whether to fetch this block's sketch before its body.
+  bool wants_sketch(const wire::BlockInfo& info) const {
+    return info.sketch_bytes > 0 && (knows_transactions() || stock_.promises(info));
+  }
+  // The client fills it.
+  Stock& stock() { return stock_; }
 
   // `part` is the body or the sketch.
   virtual std::unique_ptr<PartBuffer> make_buffer(const wire::BlockInfo& info, wire::Part part);
@@ -42,6 +54,9 @@ class Assembler {
   // Writes to `body` all that the sketch and the known transactions give, and returns what they do
   // not give: all of the body if the sketch is malformed.
   virtual RangeSet fill(const wire::BlockInfo& info, PartBuffer& sketch, PartBuffer& body);
+  // The same for a recipe. Nothing if that is malformed, or refers to a page that is not held.
+  virtual std::optional<RangeSet> follow(const wire::BlockInfo& info, ByteView recipe,
+                                         PartBuffer& body);
 
   // Whether a segment, all of which has been written, matches its digest.
   virtual bool segment_matches(const wire::BlockInfo& info, PartBuffer& body, size_t index);
@@ -59,6 +74,10 @@ class Assembler {
   }
 
  private:
+  RangeSet fill_slots(const wire::BlockInfo& info, std::span<const Sketch::Slot> slots,
+                      PartBuffer& body, std::vector<ledger::TxPtr>& from_mempool);
+
+  Stock stock_;
   const Mempool* mempool_;
   uint32_t witness_time_;
 };

@@ -27,9 +27,14 @@ Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assemb
       last_progress_(now),
       body_(assembler, info, Part::body),
       novel_({0, info.body_bytes}) {
-  if (info.sketch_bytes > 0 && assembler.knows_transactions()) {
-    sketch_.emplace(assembler, info, Part::sketch);
-  }
+  reconsider_sketch();
+}
+
+void Download::reconsider_sketch() {
+  if (sketch_ || filled_ || careful_ || !assembler_.wants_sketch(info_)) return;
+  if (body_.missing().bytes() < info_.body_bytes / 2) return;
+  sketch_.emplace(assembler_, info_, Part::sketch);
+  unasked_is_stale_ = true;
 }
 
 Download::~Download() {
@@ -64,6 +69,9 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
                                    .sent = now,
                                    .deadline = now + std::min(source->path.margin(), kLongestPush),
                                    .limit = now + kLongestPush});
+  if (claim.recipe_bytes > 0 && claim.recipe_bytes / 2 <= info_.body_bytes && !careful_) {
+    recipe_.emplace(claim.recipe_bytes);
+  }
   if (claim.tail_bytes == 0 || claim.tail_bytes > info_.body_bytes) return;
   flight.ranges = {{info_.body_bytes - claim.tail_bytes, info_.body_bytes}};
   flight.datagrams = count_datagrams(flight.ranges);
@@ -78,21 +86,46 @@ void Download::move_source(const SourcePtr& source, Instant now) {
   futile_requests_ = 0;
 }
 
+// The part that these bytes belong to or repair; null if it is not needed.
+PartialPart* Download::partial_of(Part part) {
+  if (part == Part::body || part == Part::body_repair) return &body_;
+  auto& partial = part == Part::sketch || part == Part::sketch_repair ? sketch_ : recipe_;
+  return partial ? &*partial : nullptr;
+}
+
+void Download::on_filled(RangeSet unknown, Instant now) {
+  novel_ = std::move(unknown);
+  body_.keep_missing_only(novel_);
+  sketch_.reset();
+  // A request for it may wait in some queue, and must not hold up those for the rest.
+  for (size_t i = flights_.size(); i-- > 0;) {
+    const Flight& flight = flights_[i];
+    if (flight.part == Part::sketch && flight.train.received == 0) end_flight(i, now);
+  }
+  filled_ = true;
+  unasked_is_stale_ = true;
+}
+
+void Download::follow_recipe(Instant now) {
+  recipe_->restore();
+  if (!recipe_->complete()) return;
+  auto unknown = assembler_.follow(info_, recipe_->buffer().bytes(), body_.buffer());
+  recipe_.reset();
+  if (!unknown) return;
+  on_filled(std::move(*unknown), now);
+  // The rest of the push is repair data, which need not be waited for.
+  for (Flight& flight : flights_) {
+    if (flight.pushed && flight.ranges.empty()) flight.deadline = now;
+  }
+}
+
 void Download::assemble(Instant now) {
   if (sketch_) body_.restore();  // A push may bring the whole body.
+  if (recipe_ && !body_.complete()) follow_recipe(now);
   if (sketch_ && !body_.complete()) {
     unasked_is_stale_ |= sketch_->restore();
     if (!sketch_->complete()) return;
-    novel_ = assembler_.fill(info_, sketch_->buffer(), body_.buffer());
-    body_.keep_missing_only(novel_);
-    sketch_.reset();
-    // A request for it may wait in some queue, and must not hold up those for the rest.
-    for (size_t i = flights_.size(); i-- > 0;) {
-      const Flight& flight = flights_[i];
-      if (flight.part == Part::sketch && flight.train.received == 0) end_flight(i, now);
-    }
-    filled_ = true;
-    unasked_is_stale_ = true;
+    on_filled(assembler_.fill(info_, sketch_->buffer(), body_.buffer()), now);
   }
   unasked_is_stale_ |= body_.restore();
   if (body_.complete()) return check_body(now);
@@ -149,6 +182,7 @@ void Download::recover_from_bad_body(Instant now) {
     state_ = State::failed;
   }
   sketch_.reset();
+  recipe_.reset();
   filled_ = false;
   careful_ = true;
   sole_feed_.reset();
@@ -163,13 +197,13 @@ Instant Download::forgive(Instant now) {
   return kNever;
 }
 
-Instant Download::advance(Instant now) {
+Instant Download::advance(Instant now, Instant hold_until) {
   if (state_ != State::running) return kNever;
   assemble(now);
   if (state_ != State::running) return kNever;
   expire_flights(now);
   Instant next = forgive(now);
-  next = std::min(next, request_more(now));
+  next = std::min(next, now < hold_until ? hold_until : request_more(now));
   for (const Flight& flight : flights_) next = std::min(next, flight.deadline);
   return next;
 }

@@ -23,7 +23,8 @@ struct Claim {
   uint64_t push_token = 0;  // If not 0, it is sending some unasked, under this token.
   uint32_t tail_bytes = 0;  // If not 0, that is just this much of the end of the body.
   Segments segments = kAllSegments;
-  bool archive = false;  // The block is too old for a relay's cache.
+  bool archive = false;       // The block is too old for a relay's cache.
+  uint32_t recipe_bytes = 0;  // If not 0, what it sends unasked is a recipe of this size.
 };
 
 // How a receiver goes about all its downloads.
@@ -61,7 +62,12 @@ class Download {
   // Both return false if the token is not this download's.
   bool on_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
   bool on_status(const wire::RequestStatus& status, Instant arrived);
-  Instant advance(Instant now);
+  // It asks for nothing before `hold_until`.
+  Instant advance(Instant now, Instant hold_until = kLongAgo);
+  // The assembler knows more transactions than it did, so a sketch may pay now.
+  void reconsider_sketch();
+  // Neither a sketch nor a recipe is of use to it.
+  bool needs_whole_body() const { return !sketch_ && !recipe_ && !filled_; }
 
   State state() const { return state_; }
   const wire::BlockInfo& info() const { return info_; }
@@ -148,6 +154,9 @@ class Download {
   void on_timeout(const Flight& flight, Instant now);
   void expire_flights(Instant now);
 
+  PartialPart* partial_of(wire::Part part);
+  void on_filled(RangeSet unknown, Instant now);
+  void follow_recipe(Instant now);
   void assemble(Instant now);
   void check_segments();
   void check_body(Instant now);
@@ -177,6 +186,7 @@ class Download {
   uint32_t bytes_received_ = 0;
 
   std::optional<PartialPart> sketch_;  // until it has been used
+  std::optional<PartialPart> recipe_;  // likewise
   PartialPart body_;
   bool filled_ = false;  // The body as it stands owes something to a sketch.
   RangeSet novel_;

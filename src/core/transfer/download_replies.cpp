@@ -23,9 +23,9 @@ void Download::expect_at_most(Flight& flight, uint32_t bytes) {
 
 void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived) {
   if (feed.lied || (careful_ && sole_feed_ != index_of(feed))) return;
-  const bool for_sketch = part == Part::sketch || part == Part::sketch_repair;
-  const bool repair = part == Part::body_repair || part == Part::sketch_repair;
-  PartialPart* partial = !for_sketch ? &body_ : sketch_ ? &*sketch_ : nullptr;
+  const bool repair =
+      part == Part::body_repair || part == Part::sketch_repair || part == Part::recipe_repair;
+  PartialPart* partial = partial_of(part);
   uint32_t fresh = 0;
   uint32_t all = 0;
   for_each_chunk(chunks, [&](uint32_t offset, ByteView bytes) {
@@ -212,7 +212,7 @@ void Download::end_flight(size_t index, Instant now) {
   }
   if (flight.part == Part::body_repair) return;
 
-  const PartialPart* partial = flight.part == Part::body ? &body_ : sketch_ ? &*sketch_ : nullptr;
+  const PartialPart* partial = partial_of(flight.part);
   uint32_t undelivered = 0;
   if (partial != nullptr) {
     for (const Range& range : flight.ranges) {

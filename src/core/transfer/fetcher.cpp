@@ -5,6 +5,10 @@ namespace {
 
 // Each relay could describe a block in its own way. Beyond this many, the idlest gives way.
 constexpr ptrdiff_t kDescriptionsPerBlock = 3;
+// A download waits for its rival's while that has brought something this lately, and no longer than
+// leaves it time of its own.
+constexpr Duration kRivalStalled = 1500ms;
+constexpr Duration kLongestWaitForRival = 3s;
 
 }  // namespace
 
@@ -78,7 +82,7 @@ bool Fetcher::on_data(ByteView payload, Instant arrived) {
   Reader in(payload);
   wire::DataHeader header;
   wire::decode(in, header);
-  if (!in.ok() || header.part > wire::Part::sketch_repair) return false;
+  if (!in.ok() || header.part > wire::Part::recipe_repair) return false;
   return std::ranges::any_of(
       jobs_, [&](const Job& job) { return job.download->on_data(header, in, arrived); });
 }
@@ -103,12 +107,28 @@ void Fetcher::demote_disputed() {
   }
 }
 
+// The sides of a race share most of their transactions. So the second of two whole bodies waits for
+// the first, and then needs only a sketch and the difference.
+Instant Fetcher::held_for_rival(size_t index) const {
+  const Download& download = *jobs_[index].download;
+  if (style_.eager || !download.needs_whole_body() || download.info().sketch_bytes == 0)
+    return kLongAgo;
+  for (const Job& job : std::span(jobs_).first(index)) {
+    if (are_rivals(job.download->info().header, download.info().header)) {
+      return std::min(job.download->last_progress() + kRivalStalled,
+                      download.started() + kLongestWaitForRival);
+    }
+  }
+  return kLongAgo;
+}
+
 Instant Fetcher::advance(Instant now) {
   demote_disputed();
   Instant next = kNever;
   for (size_t i = 0; i < jobs_.size();) {
     Download& download = *jobs_[i].download;
-    next = std::min({next, download.advance(now), download.last_progress() + kIdleLimit});
+    next = std::min(
+        {next, download.advance(now, held_for_rival(i)), download.last_progress() + kIdleLimit});
     if (download.state() == Download::State::running &&
         now < download.last_progress() + kIdleLimit) {
       ++i;
@@ -121,6 +141,10 @@ Instant Fetcher::advance(Instant now) {
         cancel_if([&](const Job& job) { return job.download->hash() == download.hash(); });
       }
       if (download.state() != Download::State::running) owner_.on_download_ended(ended, now);
+      for (const Job& job : jobs_) {
+        if (are_rivals(job.download->info().header, download.info().header))
+          job.download->reconsider_sketch();
+      }
     }
     // That freed the link, and the owner may have changed the jobs.
     i = 0;

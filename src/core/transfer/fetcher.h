@@ -69,6 +69,7 @@ class Fetcher {
   Job& job_for(const wire::BlockInfo& info, const ledger::Hash& hash, const SourcePtr& offerer,
                bool urgent, Instant now);
   void demote_disputed();
+  Instant held_for_rival(size_t index) const;
 
   Assembler& assembler_;
   Owner& owner_;

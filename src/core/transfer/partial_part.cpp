@@ -16,6 +16,9 @@ PartialPart::PartialPart(Assembler& assembler, const wire::BlockInfo& info, wire
       short_splits_left_(size_ / (2 * kShortBytes) + 64),
       code_(size_) {}
 
+PartialPart::PartialPart(uint32_t size)
+    : size_(size), buffer_(make_own_buffer(size)), missing_({0, size}), code_(size) {}
+
 uint32_t PartialPart::write(uint32_t offset, ByteView bytes) {
   if (offset > size_ || bytes.size() > size_ - offset) return 0;
   const Range range{offset, offset + static_cast<uint32_t>(bytes.size())};

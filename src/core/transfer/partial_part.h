@@ -8,6 +8,8 @@ namespace tessera::transfer {
 class PartialPart {
  public:
   PartialPart(Assembler& assembler, const wire::BlockInfo& info, wire::Part part);
+  // In memory of its own.
+  explicit PartialPart(uint32_t size);
 
   // Both return how many bytes were new. The first writer of a byte wins, and anything that does
   // not fit the part is ignored. So is a short chunk in the middle of a gap, once there have been

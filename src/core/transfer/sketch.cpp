@@ -53,18 +53,38 @@ std::vector<uint64_t> short_ids(const ledger::Hash& block, std::span<const ledge
   return ids;
 }
 
+void append_short_id(Bytes& out, uint64_t id) { append(out, bytes_of(id).first(kShortIdBytes)); }
+
+uint64_t read_short_id(Reader& in) {
+  const auto bytes = in.get<std::array<uint8_t, kShortIdBytes>>();
+  uint64_t id = 0;
+  std::memcpy(&id, bytes.data(), bytes.size());
+  return id;
+}
+
+void append_varint(Bytes& out, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) out.push_back(static_cast<uint8_t>(value | 0x80));
+  out.push_back(static_cast<uint8_t>(value));
+}
+
+uint64_t read_varint(Reader& in) {
+  uint64_t value = 0;
+  for (int shift = 0; shift < 35; shift += 7) {
+    const auto byte = in.get<uint8_t>();
+    value |= uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) break;
+  }
+  return value;
+}
+
 Bytes make_sketch(const ledger::Block& block) {
   const auto& transactions = block.transactions();
   Bytes sketch;
   append_compact_size(sketch, transactions.size());
   ledger::append_sized(sketch, block.bytes(transactions.front()));
   for (const ledger::BlockTx& transaction : std::span(transactions).subspan(1)) {
-    const uint64_t id = short_id(block.hash(), transaction.wtxid);
-    append(sketch, bytes_of(id).first(kShortIdBytes));
-    // Seven bits a byte: most transactions take one or two.
-    uint32_t size = transaction.size;
-    for (; size >= 0x80; size >>= 7) sketch.push_back(static_cast<uint8_t>(size | 0x80));
-    sketch.push_back(static_cast<uint8_t>(size));
+    append_short_id(sketch, short_id(block.hash(), transaction.wtxid));
+    append_varint(sketch, transaction.size);
   }
   const size_t body_bytes = block.bytes().size();
   if (body_bytes < kLeastBodyBytes || 2 * sketch.size() > body_bytes) return {};
@@ -83,14 +103,8 @@ std::optional<Sketch> parse_sketch(const wire::BlockInfo& info, ByteView bytes) 
   uint64_t offset = sketch.prefix.size();
   sketch.slots.resize(count - 1);
   for (Sketch::Slot& slot : sketch.slots) {
-    const auto id = in.get<std::array<uint8_t, kShortIdBytes>>();
-    std::memcpy(&slot.short_id, id.data(), id.size());
-    uint64_t size = 0;
-    for (int shift = 0; shift < 28; shift += 7) {
-      const auto byte = in.get<uint8_t>();
-      size |= uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) break;
-    }
+    slot.short_id = read_short_id(in);
+    const uint64_t size = read_varint(in);
     if (size == 0 || offset + size > info.body_bytes) return std::nullopt;
     slot.range = {static_cast<uint32_t>(offset), static_cast<uint32_t>(offset + size)};
     offset += size;

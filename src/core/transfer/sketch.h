@@ -14,6 +14,12 @@ uint64_t short_id(const ledger::Hash& block, const ledger::Hash& wtxid);
 // The same for many, and faster.
 std::vector<uint64_t> short_ids(const ledger::Hash& block, std::span<const ledger::Hash> wtxids);
 
+void append_short_id(Bytes& out, uint64_t id);
+uint64_t read_short_id(Reader& in);
+// Seven bits a byte, the lowest first, in at most five bytes.
+void append_varint(Bytes& out, uint64_t value);
+uint64_t read_varint(Reader& in);
+
 // Empty if a sketch would not pay: the block is tiny, or mostly coinbase.
 Bytes make_sketch(const ledger::Block& block);
 

@@ -103,7 +103,10 @@ void Tracker::fetch(HolderId id, const Entry& entry, const wire::BlockInfo& info
   for (const SourcePtr& path : holders_.at(id).paths) {
     const uint64_t token = path == push.path ? push_token(path->channel.session, entry.hash) : 0;
     fetcher_.fetch_from_relay(info, entry.hash, path,
-                              {.push_token = token, .tail_bytes = push.tail_bytes, .archive = old},
+                              {.push_token = token,
+                               .tail_bytes = push.tail_bytes,
+                               .archive = old,
+                               .recipe_bytes = push.recipe_bytes},
                               urgent(entry), now);
   }
 }

@@ -61,6 +61,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   struct Push {
     SourcePtr path;
     uint32_t tail_bytes = 0;
+    uint32_t recipe_bytes = 0;
   };
   // A relay's own holdings, or some relay's signed ones that a neighbour has passed on. The
   // neighbour can be asked about them, but need not have the blocks.

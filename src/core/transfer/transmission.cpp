@@ -32,6 +32,18 @@ SendPlan& SendPlan::add_protected(wire::Part part, std::vector<Range> ranges, do
   return add(part, std::move(ranges)).add_repair(part, symbols);
 }
 
+SendPlan& SendPlan::add_recipe(Bytes recipe, double loss) {
+  recipe_ = std::make_shared<OwnRecipe>(OwnRecipe{.bytes = std::move(recipe)});
+  const auto& [bytes, repair] = *recipe_;
+  add_stretch(wire::Part::recipe, bytes, {{0, recipe_bytes()}});
+  const RepairCode code(bytes.size());
+  // It cannot be asked for again, and one client in thousands that must start over ends the block.
+  const uint32_t symbols = code.symbols_for(loss * stretches_.back().datagrams) + code.groups();
+  code.extend(bytes, symbols, recipe_->repair);
+  add_stretch(wire::Part::recipe_repair, repair, {{0, static_cast<uint32_t>(repair.size())}});
+  return *this;
+}
+
 SendPlanPtr plan_for(const wire::Request& request, PreparedBlockPtr prepared) {
   std::vector<Range> ranges(request.ranges.begin(), request.ranges.end());
   if (!ranges_fit(ranges, prepared->bytes(request.part).size())) return nullptr;

@@ -26,15 +26,26 @@ class SendPlan {
   SendPlan& add_repair(wire::Part part, uint32_t symbols);
   // Adds the ranges with enough repair data for a path that loses this share of its datagrams.
   SendPlan& add_protected(wire::Part part, std::vector<Range> ranges, double loss);
+  // Adds a recipe of the block, with repair data for such a path. Once at most.
+  SendPlan& add_recipe(Bytes recipe, double loss);
 
+  // 0 if it has none.
+  uint32_t recipe_bytes() const {
+    return recipe_ ? static_cast<uint32_t>(recipe_->bytes.size()) : 0;
+  }
   const PreparedBlock& prepared() const { return *prepared_; }
   const std::vector<Stretch>& stretches() const { return stretches_; }
   uint32_t datagrams() const { return datagrams_; }
 
  private:
+  struct OwnRecipe {
+    Bytes bytes;
+    Bytes repair;
+  };
   void add_stretch(wire::Part part, ByteView bytes, std::vector<Range> ranges);
 
   PreparedBlockPtr prepared_;
+  std::shared_ptr<OwnRecipe> recipe_;
   std::vector<Stretch> stretches_;
   uint32_t datagrams_ = 0;
 };

@@ -56,6 +56,8 @@ enum class Type : uint8_t {
   chain_anchor = 0x37,
   marked_tx_list = 0x38,
   marked_tx_data = 0x39,
+  forecast = 0x3a,
+  recipe_notice = 0x3b,
   // Sealed; between relays only.
   heartbeat = 0x40,
   inquiry = 0x41,

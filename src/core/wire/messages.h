@@ -162,7 +162,8 @@ struct Description {
 
 // Fetching.
 
-enum class Part : uint8_t { body, sketch, body_repair, sketch_repair };
+// A recipe is only ever pushed.
+enum class Part : uint8_t { body, sketch, body_repair, sketch_repair, recipe, recipe_repair };
 
 struct Range {
   uint32_t begin = 0;

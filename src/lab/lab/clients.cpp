@@ -34,6 +34,7 @@ check::Json counted(const swarm::Counters& all) {
           {"refusals", own.refusals},
           {"data_bytes", own.data_bytes},
           {"duplicate_bytes", own.duplicate_bytes},
+          {"forecast_bytes", own.forecast_bytes},
           {"failed_checks", own.failed_checks},
           {"cpu_ms", all.cpu / 1ms}};
 }

@@ -3,6 +3,7 @@
 
 #include "sim/forger.h"
 #include "sim/world.h"
+#include "transfer/page.h"
 
 namespace tessera::sim {
 namespace {
@@ -74,7 +75,12 @@ void Checker::watch_client_traffic(const Packet& packet) {
     wire::DataHeader header;
     wire::decode(in, header);
     const auto asked = requests_.find(header.token);
-    if (asked != requests_.end()) valid_block(asked->second, who, "served");
+    if (asked != requests_.end() && !pages_.contains(asked->second))
+      valid_block(asked->second, who, "served");
+  } else if (const auto list = sealed_message<wire::PageList>(packet)) {
+    // No block can have a page's header.
+    for (const wire::PageInfo& page : list->pages)
+      pages_.insert(transfer::block_info(page).header.hash());
   } else if (const auto said = sealed_message<wire::Description>(packet)) {
     if (said->held) valid_block(said->block, who, "described");
   } else if (const auto page = sealed_message<wire::Headers>(packet)) {

@@ -145,6 +145,7 @@ class Checker {
   std::array<ClientState, kMaxHosts> clients_;
   std::vector<Submission> submissions_;
   std::map<uint64_t, ledger::Hash> requests_;  // by token
+  std::set<ledger::Hash> pages_;               // of forecasts
   Hosts liars_;
   Time last_release_{};
   std::optional<Violation> violation_;

@@ -50,7 +50,8 @@ void ClientHost::start() {
                           .randomness = world_.random.seed(),
                           .history = spec_.history,
                           .headers = std::move(headers),
-                          .memory = memory_};
+                          .memory = memory_,
+                          .forecasts = spec_.forecasts};
   if (spec_.pool_key) options.pool_key = world_.pool_keys[*spec_.pool_key];
   client_ = std::make_unique<client::Client>(std::move(options), port_,
                                              static_cast<transfer::Assembler&>(*this),
@@ -66,6 +67,7 @@ void ClientHost::stop(bool keep_state) {
   process_.kill();
   world_.checker.client_stopped(*this, keep_state);
   client_.reset();
+  stock() = {};
   status_.reset();
   if (!keep_state) forget();
 }

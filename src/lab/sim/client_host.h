@@ -19,6 +19,7 @@ struct ClientSpec {
   size_t addresses = 1;
   bool knows_prefix = true;  // starts with the prefix's headers, and not the genesis alone
   uint32_t history = 0;
+  bool forecasts = true;
 };
 
 // The verdict on each signed announcement seen so far.

@@ -1,8 +1,10 @@
 #include "swarm/known_blocks.h"
 
+#include <mutex>
 #include <unordered_set>
 
 #include "transfer/mempool.h"
+#include "transfer/page.h"
 #include "transfer/prepared_block.h"
 
 namespace tessera::swarm {
@@ -53,13 +55,6 @@ std::vector<LooseTx> mixed(std::span<const LooseTx> mined, std::span<const ledge
 
 }  // namespace
 
-MempoolShare MempoolShare::for_block(const KnownBlock* known) const {
-  MempoolShare share = *this;
-  if (known != nullptr && client_ < known->withheld.size() && known->withheld[client_])
-    share.share_ = Chance(0);
-  return share;
-}
-
 void MempoolShare::add_share(std::span<const LooseTx> all, std::vector<ledger::TxPtr>& held) const {
   for (const LooseTx& loose : all) {
     if (holds(loose.tag)) held.push_back(loose.transaction);
@@ -68,6 +63,64 @@ void MempoolShare::add_share(std::span<const LooseTx> all, std::vector<ledger::T
 
 KnownBlocks::KnownBlocks(uint64_t seed, std::span<const ledger::TxPtr> others) : seed_(seed) {
   for (const ledger::TxPtr& transaction : others) others_.push_back(tagged(transaction));
+  spread(others_, nullptr);
+}
+
+void KnownBlocks::spread(std::span<const LooseTx> transactions, const KnownBlock* with) {
+  for (const LooseTx& loose : transactions) {
+    if (!spread_index_.emplace(loose.transaction->wtxid(), spread_.size()).second) continue;
+    spread_.push_back({loose, with});
+    spread_wtxids_.push_back(loose.transaction->wtxid());
+  }
+}
+
+void KnownBlocks::number(KnownBlock& known) const {
+  for (const ledger::BlockTx& tx : std::span(known.block->transactions()).subspan(1)) {
+    known.numbers.push_back(numbers_.emplace(tx.wtxid, numbers_.size()).first->second);
+  }
+  known.has_number.resize(numbers_.size());
+  for (const uint32_t number : known.numbers) known.has_number[number] = true;
+}
+
+const KnownBlock* KnownBlocks::add_page(const ledger::BlockPtr& page) const {
+  KnownBlock known{.block = page, .sketch = transfer::make_sketch(*page)};
+  const auto transactions = std::span(page->transactions()).subspan(1);
+  const ledger::BlockTx& coinbase = page->transactions().front();
+  const ByteView prefix = page->bytes().first(coinbase.offset + coinbase.size);
+  known.match = SketchMatch{.prefix = {prefix.begin(), prefix.end()}};
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = blocks_.find(page->hash()); found != blocks_.end()) return &found->second;
+  for (const ledger::BlockTx& tx : transactions) {
+    SketchMatch::Slot slot{.range = {tx.offset, tx.offset + tx.size}};
+    if (const auto index = spread_index_.find(tx.wtxid); index != spread_index_.end()) {
+      const auto& [loose, with] = spread_[index->second];
+      slot = {slot.range, loose.transaction.get(), loose.tag, with, with == nullptr, true};
+    }
+    known.match->slots.push_back(slot);
+  }
+  number(known);
+  return &blocks_.try_emplace(page->hash(), std::move(known)).first->second;
+}
+
+const KnownBlock* KnownBlocks::find_page(const wire::BlockInfo& info, ByteView sketch) const {
+  const ledger::Hash hash = info.header.hash();
+  if (const KnownBlock* known = find(hash)) return known;
+  const std::optional<transfer::Sketch> parsed = transfer::parse_sketch(info, sketch);
+  if (!parsed) return nullptr;
+  boost::unordered_flat_map<uint64_t, size_t> slot_of;
+  for (size_t i = 0; i < parsed->slots.size(); ++i) slot_of.emplace(parsed->slots[i].short_id, i);
+  std::vector<ledger::TxPtr> transactions(parsed->slots.size());
+  {
+    const std::shared_lock lock(mutex_);
+    const std::vector<uint64_t> ids = transfer::short_ids(hash, spread_wtxids_);
+    for (size_t i = 0; i < ids.size(); ++i) {
+      const auto slot = slot_of.find(ids[i]);
+      if (slot != slot_of.end()) transactions[slot->second] = spread_[i].loose.transaction;
+    }
+  }
+  if (std::ranges::count(transactions, nullptr) > 0) return nullptr;
+  const ledger::BlockPtr page = transfer::make_page(transactions);
+  return page && page->hash() == hash ? add_page(page) : nullptr;
 }
 
 void KnownBlocks::add(const ledger::BlockPtr& block, double unseen,
@@ -78,7 +131,9 @@ void KnownBlocks::add(const ledger::BlockPtr& block, double unseen,
   known.match =
       match(transfer::describe_bytes(block->bytes(), known.sketch.size()), known.sketch, &known);
   const std::scoped_lock lock(mutex_);
-  blocks_.try_emplace(block->hash(), std::move(known));
+  number(known);
+  const KnownBlock& added = blocks_.try_emplace(block->hash(), std::move(known)).first->second;
+  spread(added.ahead, &added);
 }
 
 void KnownBlocks::withhold(const ledger::Hash& block, std::vector<bool> clients) {
@@ -87,7 +142,7 @@ void KnownBlocks::withhold(const ledger::Hash& block, std::vector<bool> clients)
 }
 
 const KnownBlock* KnownBlocks::find(const ledger::Hash& block) const {
-  const std::scoped_lock lock(mutex_);
+  const std::shared_lock lock(mutex_);
   const auto found = blocks_.find(block);
   return found == blocks_.end() ? nullptr : &found->second;
 }
@@ -120,7 +175,11 @@ std::optional<SketchMatch> KnownBlocks::match(const wire::BlockInfo& info, ByteV
     SketchMatch::Slot& slot = result.slots[found->second];
     const ByteView bytes = loose.transaction->bytes();
     if (bytes.size() != slot.range.size()) return;
-    slot = {slot.range, loose.transaction.get(), loose.tag, in_every_mempool,
+    slot = {slot.range,
+            loose.transaction.get(),
+            loose.tag,
+            nullptr,
+            in_every_mempool,
             slot.range.end <= truth.size() &&
                 std::ranges::equal(bytes, truth.subspan(slot.range.begin, bytes.size()))};
   };

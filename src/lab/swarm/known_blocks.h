@@ -1,7 +1,12 @@
 // The true bytes of a rehearsal's blocks, and which transactions each client holds.
+//
+// The pages of the relays' forecasts become known as they turn up. A page's true bytes are those
+// that its header commits to. They only serve for comparison: a client still holds no more of a
+// page than its mempool gives or it has received.
 #pragma once
 
-#include <mutex>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <shared_mutex>
 #include <unordered_map>
 
 #include "swarm/dice.h"
@@ -41,6 +46,7 @@ struct SketchMatch {
     wire::Range range;
     const ledger::Transaction* transaction = nullptr;  // null: no one has it
     uint64_t tag = 0;
+    const KnownBlock* spread_with = nullptr;  // the block that it was sent ahead of, if another
     bool in_every_mempool = false;
     bool is_true = false;  // its bytes are the block's at this place
   };
@@ -56,7 +62,17 @@ struct KnownBlock {
       ahead;  // what pools send ahead: `seen`, mixed with some that are never mined
   std::vector<bool> withheld;        // by client; may be empty
   std::optional<SketchMatch> match;  // of `sketch`
+  // Each distinct transaction of the rehearsal has a number.
+  std::vector<uint32_t> numbers;  // of those after the coinbase
+  std::vector<bool> has_number;
 };
+
+inline MempoolShare MempoolShare::for_block(const KnownBlock* known) const {
+  MempoolShare share = *this;
+  if (known != nullptr && client_ < known->withheld.size() && known->withheld[client_])
+    share.share_ = Chance(0);
+  return share;
+}
 
 // Any thread may use it. What it returns lasts as long as it does.
 class KnownBlocks {
@@ -66,6 +82,10 @@ class KnownBlocks {
   void add(const ledger::BlockPtr& block, double unseen,
            std::span<const ledger::TxPtr> unmined = {});
   void withhold(const ledger::Hash& block, std::vector<bool> clients);
+  // `page` has been checked against its header.
+  const KnownBlock* add_page(const ledger::BlockPtr& page) const;
+  // The page that `info` describes, if this sketch and the transactions sent ahead make it up.
+  const KnownBlock* find_page(const wire::BlockInfo& info, ByteView sketch) const;
   const KnownBlock* find(const ledger::Hash& block) const;
   const std::vector<LooseTx>& others() const { return others_; }
   // All that a client holds: the others, and its share of each block.
@@ -76,10 +96,23 @@ class KnownBlocks {
                                    const KnownBlock* known) const;
 
  private:
+  struct Spread {
+    LooseTx loose;
+    const KnownBlock* with = nullptr;  // null: it is in every mempool
+  };
+  // Both need the lock.
+  void spread(std::span<const LooseTx> transactions, const KnownBlock* with);
+  void number(KnownBlock& known) const;
+
   uint64_t seed_;
   std::vector<LooseTx> others_;
-  mutable std::mutex mutex_;
-  std::unordered_map<ledger::Hash, KnownBlock> blocks_;
+  mutable std::shared_mutex mutex_;
+  mutable std::unordered_map<ledger::Hash, KnownBlock> blocks_;
+  mutable boost::unordered_flat_map<ledger::Hash, uint32_t, std::hash<ledger::Hash>> numbers_;
+  // All that pools may send ahead, in one order.
+  std::vector<Spread> spread_;
+  std::vector<ledger::Hash> spread_wtxids_;
+  boost::unordered_flat_map<ledger::Hash, uint32_t, std::hash<ledger::Hash>> spread_index_;
 };
 
 }  // namespace tessera::swarm

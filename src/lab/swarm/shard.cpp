@@ -385,7 +385,7 @@ void Shard::send_ahead(std::span<const LooseTx> transactions, const KnownBlock* 
     shared_.share_of(station.id).for_block(of).add_share({at(from), at(to)}, held);
     if (held.empty()) continue;
     now_ = monotonic_now();
-    station.client()->send_ahead(held, now_);
+    station.client()->send_ahead(held, now_, client::Audience::everyone);
     advance_soon(station);
   }
 }
@@ -444,7 +444,7 @@ void Shard::add_counters(Counters& total) const {
     const Own own = station.client()->counters();
     for (const auto field : std::initializer_list<uint64_t Own::*>{
              &Own::datagrams, &Own::dropped, &Own::requests, &Own::timeouts, &Own::refusals,
-             &Own::data_bytes, &Own::duplicate_bytes, &Own::failed_checks}) {
+             &Own::data_bytes, &Own::duplicate_bytes, &Own::forecast_bytes, &Own::failed_checks}) {
       total.clients.*field += own.*field;
     }
   }

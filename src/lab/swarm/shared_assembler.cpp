@@ -1,5 +1,10 @@
 #include "swarm/shared_assembler.h"
 
+#include <ranges>
+
+#include "transfer/page.h"
+#include "transfer/recipe.h"
+
 namespace tessera::swarm {
 namespace {
 
@@ -8,18 +13,22 @@ using wire::Range;
 
 // Eight relays sign about this many announcements in two minutes.
 constexpr size_t kCachedStatements = 4096;
+constexpr size_t kCachedRecipes = 256;
 
 class ComparingBuffer final : public transfer::PartBuffer {
  public:
-  // It is private from the start unless `truth` has `size` bytes.
-  ComparingBuffer(const KnownBlock* known, ByteView truth, uint32_t size, Counters& counters)
-      : known_(known), truth_(truth), size_(size), counters_(counters) {
-    if (truth.size() != size) make_private();
-  }
+  ComparingBuffer(const KnownBlocks& blocks, const wire::BlockInfo& info, wire::Part part,
+                  Counters& counters)
+      : blocks_(blocks),
+        block_(info.header.hash()),
+        is_body_(part == wire::Part::body),
+        size_(is_body_ ? info.body_bytes : info.sketch_bytes),
+        counters_(counters) {}
 
   void write(uint32_t offset, ByteView bytes) override {
     assert(offset + bytes.size() <= size_);
     if (bytes.empty()) return;
+    look_up();
     if (!own_) {
       counters_.compared_bytes += bytes.size();
       if (std::memcmp(&truth_[offset], bytes.data(), bytes.size()) == 0) {
@@ -30,21 +39,28 @@ class ComparingBuffer final : public transfer::PartBuffer {
     copy_bytes(bytes, ByteSpan(*own_).subspan(offset));
   }
 
-  ByteView bytes() override { return own_ ? ByteView(*own_) : truth_; }
+  ByteView bytes() override { return shared() ? truth_ : ByteView(*own_); }
 
-  const KnownBlock* known() const { return known_; }
-  bool shared() const { return !own_; }
+  const KnownBlock* known() {
+    look_up();
+    return known_;
+  }
+  bool shared() {
+    look_up();
+    return !own_;
+  }
 
   // Writes the true bytes of this range, if the block is known.
   void write_true(Range range) {
     if (range.size() == 0) return;
-    if (!own_) return mark_true(range);
+    if (shared()) return mark_true(range);
     write(range.begin, known_->block->bytes().subspan(range.begin, range.size()));
   }
 
   // Whether every byte was written and is true. If not, bytes() is from now on only what was.
   bool settle() { return settle({0, size_}); }
   bool settle(Range range) {
+    look_up();
     close_run();
     uint32_t written = 0;
     written_.for_each_within(range, [&](Range part) { written += part.size(); });
@@ -53,6 +69,15 @@ class ComparingBuffer final : public transfer::PartBuffer {
   }
 
  private:
+  // As late as can be, since a page may become known meanwhile. The buffer is private from then on
+  // unless the true part has its size.
+  void look_up() {
+    if (std::exchange(looked_up_, true)) return;
+    known_ = blocks_.find(block_);
+    if (known_ != nullptr) truth_ = is_body_ ? known_->block->bytes() : ByteView(known_->sketch);
+    if (truth_.size() != size_) make_private();
+  }
+
   // A run of neighbours costs one entry in the set.
   void mark_true(Range range) {
     if (range.begin != run_.end) {
@@ -76,7 +101,11 @@ class ComparingBuffer final : public transfer::PartBuffer {
     }
   }
 
-  const KnownBlock* known_;
+  const KnownBlocks& blocks_;
+  ledger::Hash block_;
+  bool is_body_;
+  bool looked_up_ = false;
+  const KnownBlock* known_ = nullptr;
   ByteView truth_;
   uint32_t size_;
   Range run_;
@@ -87,6 +116,52 @@ class ComparingBuffer final : public transfer::PartBuffer {
 
 ComparingBuffer& ours(transfer::PartBuffer& buffer) {
   return dynamic_cast<ComparingBuffer&>(buffer);
+}
+
+// Writes what a mempool and a stock have of these slots, and the true bytes between them. Returns
+// the rest. `in_stock` has a bit for each slot, or is empty.
+template <class Indices>
+RangeSet fill_known(const SketchMatch& match, const Indices& indices, MempoolShare mempool,
+                    std::span<const uint64_t> in_stock, uint32_t body_bytes,
+                    ComparingBuffer& buffer) {
+  RangeSet missing;
+  auto run = static_cast<uint32_t>(match.prefix.size());  // From here on, all were held and true.
+  for (const size_t index : indices) {
+    const SketchMatch::Slot& slot = match.slots[index];
+    const bool held = slot.transaction != nullptr &&
+                      (slot.in_every_mempool ? mempool.any()
+                                             : mempool.for_block(slot.spread_with).holds(slot.tag));
+    if (held ? slot.is_true : !in_stock.empty() && (in_stock[index / 64] >> index % 64 & 1) != 0)
+      continue;
+    buffer.write_true({std::exchange(run, slot.range.end), slot.range.begin});
+    if (held) {
+      buffer.write(slot.range.begin, slot.transaction->bytes());
+    } else {
+      missing.add(slot.range);
+    }
+  }
+  buffer.write_true({run, body_bytes});
+  return missing;
+}
+
+std::optional<std::vector<uint32_t>> check_recipe(const KnownBlock& known,
+                                                  const transfer::Recipe& recipe) {
+  for (const auto& [offset, bytes] : recipe.pieces) {
+    if (!std::ranges::equal(bytes, known.block->bytes().subspan(offset, bytes.size())))
+      return std::nullopt;
+  }
+  const auto transactions = std::span(known.block->transactions()).subspan(1);
+  std::vector<uint32_t> slots;
+  for (const auto& [id, range] : recipe.slots) {
+    const auto tx =
+        std::ranges::lower_bound(transactions, range.begin, {}, &ledger::BlockTx::offset);
+    if (tx == transactions.end() || tx->offset != range.begin || tx->size != range.size() ||
+        id != transfer::short_id(known.block->hash(), tx->wtxid)) {
+      return std::nullopt;
+    }
+    slots.push_back(tx - transactions.begin());
+  }
+  return slots;
 }
 
 template <class Statement, class Cache, class OnNew>
@@ -121,43 +196,91 @@ transfer::PreparedBlockPtr SharedChecks::prepare(const ledger::BlockPtr& block) 
   return prepared;
 }
 
+const std::vector<uint64_t>& SharedChecks::slots_in(const KnownBlock& known,
+                                                    const ledger::Block& source,
+                                                    const KnownBlocks& blocks) {
+  static const std::vector<uint64_t> none;
+  if (const auto found = slots_in_.find({&known, &source}); found != slots_in_.end())
+    return found->second;
+  // The address of any other block may be used again.
+  const KnownBlock* other = blocks.find(source.hash());
+  if (other == nullptr || other->block.get() != &source) return none;
+  std::vector<uint64_t>& bits = slots_in_[{&known, &source}];
+  for (size_t i = 0; i < known.numbers.size(); ++i) {
+    if (known.numbers[i] >= other->has_number.size() || !other->has_number[known.numbers[i]])
+      continue;
+    bits.resize(known.numbers.size() / 64 + 1);
+    bits[i / 64] |= uint64_t{1} << i % 64;
+  }
+  return bits;
+}
+
+const std::vector<uint32_t>* SharedChecks::slots_left_by(
+    const KnownBlock& known, const wire::BlockInfo& info, ByteView recipe,
+    const std::vector<const ledger::Block*>& pages) {
+  auto found = std::ranges::find_if(followed_, [&](const Followed& followed) {
+    return followed.known == &known && followed.pages == pages &&
+           std::ranges::equal(followed.recipe, recipe);
+  });
+  if (found == followed_.end()) {
+    const auto parsed = transfer::parse_recipe(info, recipe, pages);
+    if (followed_.size() == kCachedRecipes) followed_.pop_back();
+    followed_.push_front({&known,
+                          {recipe.begin(), recipe.end()},
+                          pages,
+                          parsed ? check_recipe(known, *parsed) : std::nullopt});
+    found = followed_.begin();
+  }
+  return found->slots_left ? &*found->slots_left : nullptr;
+}
+
 std::unique_ptr<transfer::PartBuffer> SharedAssembler::make_buffer(const wire::BlockInfo& info,
                                                                    wire::Part part) {
-  const KnownBlock* known = blocks_.find(info.header.hash());
-  const bool is_body = part == wire::Part::body;
-  ByteView truth;
-  if (known != nullptr) truth = is_body ? known->block->bytes() : ByteView(known->sketch);
-  return std::make_unique<ComparingBuffer>(
-      known, truth, is_body ? info.body_bytes : info.sketch_bytes, counters_);
+  return std::make_unique<ComparingBuffer>(blocks_, info, part, counters_);
+}
+
+std::vector<uint64_t> SharedAssembler::slots_in_stock(const KnownBlock& known) {
+  std::vector<uint64_t> all;
+  for (const ledger::Block* source : stock().sources_for(known.block->header())) {
+    const std::vector<uint64_t>& bits = checks_.slots_in(known, *source, blocks_);
+    all.resize(std::max(all.size(), bits.size()));
+    for (size_t i = 0; i < bits.size(); ++i) all[i] |= bits[i];
+  }
+  return all;
 }
 
 RangeSet SharedAssembler::fill(const wire::BlockInfo& info, transfer::PartBuffer& sketch,
                                transfer::PartBuffer& body) {
+  const bool sketch_shared = ours(sketch).settle();
+  if (!sketch_shared && transfer::is_page(info.header)) blocks_.find_page(info, sketch.bytes());
   ComparingBuffer& buffer = ours(body);
   const KnownBlock* known = buffer.known();
-  const bool as_known = ours(sketch).settle() && known != nullptr && buffer.shared();
+  const bool as_known = known != nullptr && buffer.shared() &&
+                        (sketch_shared || std::ranges::equal(sketch.bytes(), known->sketch));
   std::optional<SketchMatch> own_match;
   if (!as_known) own_match = blocks_.match(info, sketch.bytes(), known);
   const std::optional<SketchMatch>& match = as_known ? known->match : own_match;
   if (!match) return RangeSet({0, info.body_bytes});
 
-  RangeSet missing;
   buffer.write(0, match->prefix);
-  const MempoolShare mempool = mempool_.for_block(known);  // A copy stays in registers.
-  auto run = static_cast<uint32_t>(match->prefix.size());  // From here on, all were held and true.
-  for (const SketchMatch::Slot& slot : match->slots) {
-    const bool held =
-        slot.transaction != nullptr && (slot.in_every_mempool || mempool.holds(slot.tag));
-    if (held && slot.is_true) continue;
-    buffer.write_true({std::exchange(run, slot.range.end), slot.range.begin});
-    if (held) {
-      buffer.write(slot.range.begin, slot.transaction->bytes());
-    } else {
-      missing.add(slot.range);
-    }
-  }
-  if (!match->slots.empty()) buffer.write_true({run, match->slots.back().range.end});
-  return missing;
+  return fill_known(
+      *match, std::views::iota(size_t{0}, match->slots.size()), mempool_.for_block(known),
+      as_known ? slots_in_stock(*known) : std::vector<uint64_t>(), info.body_bytes, buffer);
+}
+
+std::optional<RangeSet> SharedAssembler::follow(const wire::BlockInfo& info, ByteView recipe,
+                                                transfer::PartBuffer& body) {
+  ComparingBuffer& buffer = ours(body);
+  const KnownBlock* known = buffer.known();
+  const auto pages = transfer::pages_of_recipe(recipe, stock());
+  const bool comparable = pages && buffer.shared() && known->match;
+  const auto* left = comparable ? checks_.slots_left_by(*known, info, recipe, *pages) : nullptr;
+  if (left == nullptr) return Assembler::follow(info, recipe, body);
+  counters_.compared_bytes += recipe.size();
+  buffer.write(0, known->match->prefix);
+  return fill_known(*known->match, *left, mempool_.for_block(known),
+                    left->empty() ? std::vector<uint64_t>() : slots_in_stock(*known),
+                    info.body_bytes, buffer);
 }
 
 bool SharedAssembler::segment_matches(const wire::BlockInfo& info, transfer::PartBuffer& body,
@@ -180,7 +303,14 @@ ledger::ParsedBlock SharedAssembler::finish(const wire::BlockInfo& info,
                                             transfer::PartBuffer& body) {
   ComparingBuffer& buffer = ours(body);
   if (buffer.settle() && buffer.known() != nullptr) return {buffer.known()->block};
-  return Assembler::finish(info, body);
+  if (!transfer::is_page(info.header)) return Assembler::finish(info, body);
+  // Every page in a stock is the known one, so that its address stands for its bytes.
+  const KnownBlock* page = blocks_.find(info.header.hash());
+  if (page != nullptr && std::ranges::equal(body.bytes(), page->block->bytes()))
+    return {page->block};
+  ledger::ParsedBlock parsed = Assembler::finish(info, body);
+  if (parsed.block) parsed.block = blocks_.add_page(parsed.block)->block;
+  return parsed;
 }
 
 }  // namespace tessera::swarm

@@ -24,7 +24,23 @@ class SharedChecks {
   // For a block that lasts as long as this does.
   transfer::PreparedBlockPtr prepare(const ledger::BlockPtr& block);
 
+  // The slots of `known` whose transactions `source` has too, a bit each; empty if there are none.
+  const std::vector<uint64_t>& slots_in(const KnownBlock& known, const ledger::Block& source,
+                                        const KnownBlocks& blocks);
+  // If this recipe and these very pages give only true bytes of the block, and name its other
+  // transactions rightly: the slots of those. Otherwise null.
+  const std::vector<uint32_t>* slots_left_by(const KnownBlock& known, const wire::BlockInfo& info,
+                                             ByteView recipe,
+                                             const std::vector<const ledger::Block*>& pages);
+
  private:
+  struct Followed {
+    const KnownBlock* known = nullptr;
+    Bytes recipe;
+    std::vector<const ledger::Block*> pages;
+    std::optional<std::vector<uint32_t>> slots_left;
+  };
+
   // By the signature's last bytes.
   template <class Statement>
   using Verified = boost::unordered_flat_map<uint64_t, std::pair<Bytes, std::optional<Statement>>>;
@@ -33,6 +49,10 @@ class SharedChecks {
   Verified<wire::Announcement> announcements_;
   Verified<wire::Attestation> attestations_;
   boost::unordered_flat_map<const ledger::Block*, transfer::PreparedBlockPtr> prepared_;
+  boost::unordered_flat_map<std::pair<const KnownBlock*, const ledger::Block*>,
+                            std::vector<uint64_t>>
+      slots_in_;
+  std::deque<Followed> followed_;  // the latest first
 };
 
 class SharedAssembler final : public transfer::Assembler {
@@ -46,6 +66,8 @@ class SharedAssembler final : public transfer::Assembler {
                                                     wire::Part part) override;
   transfer::RangeSet fill(const wire::BlockInfo& info, transfer::PartBuffer& sketch,
                           transfer::PartBuffer& body) override;
+  std::optional<transfer::RangeSet> follow(const wire::BlockInfo& info, ByteView recipe,
+                                           transfer::PartBuffer& body) override;
   bool segment_matches(const wire::BlockInfo& info, transfer::PartBuffer& body,
                        size_t index) override;
   transfer::PreparedBlockPtr prepare(const ledger::BlockPtr& block) override;
@@ -60,6 +82,8 @@ class SharedAssembler final : public transfer::Assembler {
   }
 
  private:
+  std::vector<uint64_t> slots_in_stock(const KnownBlock& known);
+
   const KnownBlocks& blocks_;
   MempoolShare mempool_;
   SharedChecks& checks_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fastpath/published.h"
+#include "transfer/page.h"
 
 namespace tessera::fastpath {
 
@@ -15,6 +16,7 @@ struct Cache::Slot {
   uint32_t body_bytes;
   uint32_t sketch_bytes;
   uint32_t repair_bytes;
+  bool is_page;
 
   uint64_t end() const { return offset + body_bytes + sketch_bytes + repair_bytes; }
   bool overlaps(uint64_t start, uint64_t size) const {
@@ -61,11 +63,16 @@ std::optional<uint64_t> Cache::find_room(uint64_t size) const {
 }
 
 // Empties the slots in the way, and returns an empty one.
-Cache::Slot& Cache::evict_for(uint64_t offset, uint64_t size) {
+Cache::Slot& Cache::evict_for(uint64_t offset, uint64_t size, bool for_page) {
   for (Slot& slot : index_->slots) {
     if (slot.overlaps(offset, size)) slot.serial = 0;
   }
+  const auto holds_page = [](const Slot& slot) { return slot.serial != 0 && slot.is_page; };
+  const bool only_pages =
+      for_page &&
+      std::cmp_greater_equal(std::ranges::count_if(index_->slots, holds_page), kMaxPages);
   Slot& oldest = *std::ranges::min_element(index_->slots, {}, [&](const Slot& slot) {
+    if (only_pages && !holds_page(slot)) return UINT64_MAX;
     const uint64_t serial = slot.serial;
     return serial != 0 && serial == index_->tip_serial ? UINT64_MAX : serial;
   });
@@ -74,29 +81,42 @@ Cache::Slot& Cache::evict_for(uint64_t offset, uint64_t size) {
   return oldest;
 }
 
-bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip, ByteView repair) {
-  Slot* slot = slot_of(block->hash());
-  if (slot == nullptr) {
-    const ByteView body = block->bytes();
-    const uint64_t size = body.size() + sketch.size() + repair.size();
-    const std::optional<uint64_t> offset = find_room(size);
-    if (!offset) return false;
-    slot = &evict_for(*offset, size);
-    slot->block = block->hash();
-    slot->offset = *offset;
-    slot->body_bytes = body.size();
-    slot->sketch_bytes = sketch.size();
-    slot->repair_bytes = repair.size();
-    ByteSpan out = arena_.subspan(*offset);
-    for (const ByteView part : {body, sketch, repair}) out = copy_bytes(part, out);
-    index_->cursor = slot->end();
+Cache::Slot* Cache::copy_in(const ledger::Block& block, ByteView sketch, ByteView repair,
+                            bool is_page) {
+  if (Slot* slot = slot_of(block.hash())) return slot;
+  const ByteView body = block.bytes();
+  const uint64_t size = body.size() + sketch.size() + repair.size();
+  const std::optional<uint64_t> offset = find_room(size);
+  if (!offset) return nullptr;
+  Slot& slot = evict_for(*offset, size, is_page);
+  slot.block = block.hash();
+  slot.offset = *offset;
+  slot.body_bytes = body.size();
+  slot.sketch_bytes = sketch.size();
+  slot.repair_bytes = repair.size();
+  slot.is_page = is_page;
+  ByteSpan out = arena_.subspan(*offset);
+  for (const ByteView part : {body, sketch, repair}) out = copy_bytes(part, out);
+  index_->cursor = slot.end();
+  if (!is_page) {
     index_->total_bytes += body.size();
     // A large block is forgotten by an eighth with each later one.
     index_->largest_bytes = std::max(body.size(), index_->largest_bytes / 8 * 7);
-    slot->serial = ++index_->last_serial;
   }
-  if (is_tip) index_->tip_serial = slot->serial;
-  return true;
+  slot.serial = ++index_->last_serial;
+  return &slot;
+}
+
+bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip, ByteView repair) {
+  const Slot* slot = copy_in(*block.block(), sketch, repair, false);
+  if (slot != nullptr && is_tip) index_->tip_serial = slot->serial;
+  return slot != nullptr;
+}
+
+bool Cache::publish_page(const transfer::PreparedBlock& page) {
+  assert(transfer::is_page(page.info().header));
+  return copy_in(*page.block(), page.bytes(wire::Part::sketch), page.bytes(wire::Part::body_repair),
+                 true) != nullptr;
 }
 
 void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
@@ -128,6 +148,7 @@ std::optional<Cache::Found> Cache::find(const ledger::Hash& block) const {
   const uint32_t body_bytes = slot->body_bytes;
   const uint32_t sketch_bytes = slot->sketch_bytes;
   const uint32_t repair_bytes = slot->repair_bytes;
+  found.is_page = slot->is_page;
   if (!same_block || found.serial == 0 || !intact(found)) return std::nullopt;
   found.body = arena_.subspan(offset, body_bytes);
   found.sketch = arena_.subspan(offset + body_bytes, sketch_bytes);

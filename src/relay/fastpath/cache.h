@@ -8,7 +8,8 @@
 #pragma once
 
 #include "store/chain.h"
-#include "wire/messages.h"
+#include "transfer/prepared_block.h"
+#include "wire/forecast.h"
 
 namespace tessera::fastpath {
 
@@ -33,6 +34,7 @@ struct Bulletin {
 class Cache {
  public:
   static constexpr size_t kMaxBlocks = 256;
+  static constexpr size_t kMaxPages = wire::kMostForecastPages;
   // The memory for `block_bytes` of blocks and sketches. Three times the largest block is enough
   // to always find room beside the tip.
   static size_t memory_for(size_t block_bytes);
@@ -44,6 +46,8 @@ class Cache {
 
   // Copies the block in, unless it is there. False if it is too large for this cache.
   bool publish(const store::ValidBlock& block, ByteView sketch, bool is_tip, ByteView repair = {});
+  // The same for a page of the forecast. Pages leave kMaxBlocks - kMaxPages slots to blocks.
+  bool publish_page(const transfer::PreparedBlock& page);
   void announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
                 const ledger::Hash& tip, Instant now, std::optional<wire::Behind> behind = {});
   void fall_silent(const wire::Silence& silence);
@@ -57,6 +61,7 @@ class Cache {
     ByteView repair;  // of the body
     size_t slot = 0;
     uint64_t serial = 0;
+    bool is_page = false;
 
     ByteView part(wire::Part which) const {
       if (which == wire::Part::body_repair) return repair;
@@ -83,7 +88,8 @@ class Cache {
   struct Slot;
   Slot* slot_of(const ledger::Hash& block) const;
   std::optional<uint64_t> find_room(uint64_t size) const;
-  Slot& evict_for(uint64_t offset, uint64_t size);
+  Slot& evict_for(uint64_t offset, uint64_t size, bool for_page);
+  Slot* copy_in(const ledger::Block& block, ByteView sketch, ByteView repair, bool is_page);
 
   Index* index_;
   ByteSpan arena_;

@@ -207,7 +207,9 @@ class FastPath::Impl {
     wire::decode(in, job.request);
     if (!in.finished()) return Verdict::malformed;
     state_.events.add(Event::requests);
-    if (!look_up(job, visit)) return Verdict::accepted;
+    const std::optional<Cache::Found> found = look_up(job, visit);
+    if (!found) return Verdict::accepted;
+    if (found->is_page) job.purpose = Purpose::forecast;
 
     StatusReplies replies;
     std::unique_lock lock(mutex_);

@@ -45,7 +45,8 @@ Order::Terms Order::terms(Purpose purpose, int64_t bytes, Instant now) const {
   const uint64_t block_bytes = std::max(volume.largest_bytes, kLeastBlockBytes);
   const uint64_t share = purpose == Purpose::new_block
                              ? share_of(std::max(volume.due_bytes, kLeastBlockBytes))
-                             : kBlocksAtOnce * block_bytes;
+                         : purpose == Purpose::forecast ? wire::kMostForecastBytes
+                                                        : kBlocksAtOnce * block_bytes;
   // No debt grows beyond the last place.
   const uint64_t ceiling = share + (kBlocksAtOnce + kPlaces - kBackground - 1) * block_bytes;
   return {{bytes, share, ceiling},

@@ -82,7 +82,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Mesh mesh_{context_, inventory_, tracker_};
   UsageExchange usage_{context_, mesh_};
   Resync resync_;
-  Subscribers subscribers_{context_};
+  Forecast forecast_{context_, mempool_};
+  Subscribers subscribers_{context_, forecast_};
   Quarantine quarantine_{context_, inventory_, floor_, *this};
   Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, quarantine_, subscribers_};
   Receipts receipts_{context_, inventory_, mesh_};
@@ -91,7 +92,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
   HeaderService headers_{inventory_, context_.port,
                          std::bind_front(&Archive::charge_answers, &archive_)};
-  TransactionIntake transactions_{context_, mesh_, mempool_};
+  TransactionIntake transactions_{context_, mesh_, mempool_, forecast_};
 
   Listing listing_{context_};
   Attester attester_{context_};
@@ -123,6 +124,7 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
   archive_.keep(arrival.prepared);
   transactions_.on_accepted(arrival.prepared->block(), now);
   intake_.on_accepted(arrival);
+  forecast_.on_accepted(arrival.prepared->block());
   receipts_.on_held(entry.hash);
   pools_.on_accepted(entry.hash);
   resync_.on_progress(now);
@@ -193,6 +195,7 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
             listing_.on_ask(channel, ask, subscribers_.nodes() / 2, now);
           },
           [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
+          [&](const wire::Follow& follow) { subscribers_.on_follow(channel, pool, follow, now); },
           [&](const wire::Witness& witness) { resync_.on_witness(witness.announcement, now); });
   return taken ? "" : "unexpected";
 }
@@ -265,6 +268,11 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
   receipts_.advance(now);
   next = std::min({next, listing_.advance(now), attester_.advance(announcer_.current(), now)});
+  if (!subscribers_.pushing() && !quarantine_.validating()) {
+    const uint64_t edition = forecast_.edition();
+    next = std::min(next, forecast_.advance(subscribers_.followers() > 0, now));
+    if (forecast_.edition() != edition) next = now;  // Its followers are to be told.
+  }
   return std::min(
       {next, tracker_.advance(now, wall), archive_.advance(now), transactions_.advance(now)});
 }

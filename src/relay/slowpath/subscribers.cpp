@@ -1,14 +1,12 @@
 #include "slowpath/subscribers.h"
 
 #include "transfer/packer.h"
-#include "transfer/repair.h"
 #include "transfer/source.h"
 
 namespace tessera::slowpath {
 namespace {
 
 using fastpath::Order;
-using wire::Part;
 
 constexpr size_t kMostNodes = 1 << 16;
 constexpr uint64_t kProcessesPerPool = 16;
@@ -16,6 +14,8 @@ constexpr uint16_t kMostNodeDatagrams = 324;
 constexpr uint16_t kMostPoolDatagrams = 1296;
 // Pushes to nodes leave this much of the port to pools' requests and to polls.
 constexpr double kNodeShare = 0.85;
+// Few requests follow a wave of recipes.
+constexpr double kRecipeShare = 0.96;
 // Pushes run no further ahead of the port than this. It is more than the fast path's lead, so they
 // go first; and little enough that no answer waits long in the kernel's queue behind them.
 constexpr Duration kLead = 7ms;
@@ -24,21 +24,31 @@ constexpr Duration kLongestWave = 150ms;
 // By then a node's first relay has told it, unless that one has failed. A node that hears from its
 // second relay first asks for what is about to be pushed to it.
 constexpr Duration kBackupDelay = 250ms;
-constexpr double kExpectedLoss = 0.005;
+// A recipe with 2% of a block, its repair data and its notices.
+constexpr size_t kTypicalPushDatagrams = 32;
 
 // What a node is pushed.
 enum Wave : uint8_t { kBody, kSketch, kNoticeOnly };
 
-// A client asks for a body from its start, so its end can be sent unasked without overlap.
-uint32_t tail_bytes(const wire::Subscribe& terms, const wire::BlockInfo& info) {
-  if (terms.sketch && info.sketch_bytes > 0) return 0;
-  return std::min(terms.body_datagrams * wire::kPieceBytes, info.body_bytes);
+uint64_t key_of(const wire::Channel& channel, bool pool) {
+  const uint64_t process = wire::siphash({}, bytes_of(channel.path.remote)) % kProcessesPerPool;
+  return channel.session.credential.id + (pool ? process : 0);
+}
+
+// Data is wasted on a client that gets no notice, so of a recipe there are three.
+void send_recipe_notice(wire::Channel& channel, ByteView announcement, uint32_t recipe_bytes) {
+  const size_t spare = wire::kDataBytes - sizeof(wire::Envelope) - sizeof recipe_bytes -
+                       wire::kMacBytes - announcement.size();
+  const wire::RecipeNotice notice{recipe_bytes, {static_cast<uint16_t>(spare)}, announcement};
+  channel.send_all(wire::List<wire::RecipeNotice, 3>(3, notice));
 }
 
 }  // namespace
 
-Subscribers::Subscribers(Context& context)
+Subscribers::Subscribers(Context& context, Forecast& forecast)
     : context_(context),
+      forecast_(forecast),
+      followers_(context, forecast),
       to_pools_(context.port.rate(), &context.port),
       to_nodes_(context.port.rate() * kNodeShare, &context.port) {}
 
@@ -49,8 +59,7 @@ void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
   subscriber.terms.body_datagrams =
       std::min(terms.body_datagrams, pool ? kMostPoolDatagrams : kMostNodeDatagrams);
   if (pool) {
-    const uint64_t process = wire::siphash({}, bytes_of(channel.path.remote)) % kProcessesPerPool;
-    pools_.insert_or_assign(credential.id + process, subscriber);
+    pools_.insert_or_assign(key_of(channel, true), subscriber);
     return;
   }
   subscriber.terms.damaged_pieces = 0;
@@ -60,8 +69,20 @@ void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
   }
 }
 
+void Subscribers::on_follow(wire::Channel& channel, bool pool, const wire::Follow& follow,
+                            Instant now) {
+  const uint64_t key = key_of(channel, pool);
+  if ((pool ? pools_ : nodes_).contains(key)) followers_.on_follow(key, channel, follow, now);
+}
+
 void Subscribers::sweep(Instant now) {
-  const auto expired = [&](const auto& entry) { return entry.second.expires <= now; };
+  const auto leaves = [&](const auto& entry) {
+    followers_.remove(entry.first);
+    return true;
+  };
+  const auto expired = [&](const auto& entry) {
+    return entry.second.expires <= now && leaves(entry);
+  };
   boost::unordered::erase_if(pools_, expired);
   boost::unordered::erase_if(nodes_, expired);
   if (nodes_.size() < kMostNodes / 2) admitted_limit_ = UINT32_MAX;
@@ -74,48 +95,26 @@ void Subscribers::sweep(Instant now) {
   for (const auto& entry : nodes_) times.push_back(admitted(entry));
   std::ranges::nth_element(times, times.begin() + kMostNodes * 7 / 8);
   admitted_limit_ = times[kMostNodes * 7 / 8];
-  boost::unordered::erase_if(nodes_,
-                             [&](const auto& entry) { return admitted(entry) > admitted_limit_; });
+  boost::unordered::erase_if(nodes_, [&](const auto& entry) {
+    return admitted(entry) > admitted_limit_ && leaves(entry);
+  });
 }
 
-transfer::SendPlanPtr Subscribers::plan_for(const wire::Subscribe& terms) {
-  if (!news_->tip || (!terms.sketch && terms.body_datagrams == 0)) return nullptr;
-  transfer::SendPlanPtr& known =
-      news_->plans[{terms.sketch, terms.body_datagrams, terms.damaged_pieces}];
-  if (known) return known;
-  const Arrival& tip = *news_->tip;
-  const wire::BlockInfo& info = tip.prepared->info();
-  const uint32_t budget = terms.body_datagrams * wire::kPieceBytes;
-  auto plan = std::make_shared<transfer::SendPlan>(tip.prepared);
-  if (!terms.sketch || info.sketch_bytes == 0) {
-    if (budget > 0)
-      plan->add(Part::body, {{info.body_bytes - tail_bytes(terms, info), info.body_bytes}});
-    return known = plan;
-  }
-  plan->add_protected(Part::sketch, {{0, info.sketch_bytes}}, kExpectedLoss);
-  // What few had sent to the relay, the client will lack too. If most of the block was news, that
-  // says more about the relay's mempool than about the client's.
-  if (tip.novel.bytes() < info.body_bytes / 2) {
-    plan->add(Part::body, transfer::RangeSet(tip.novel).take_front(budget, SIZE_MAX));
-    plan->add_repair(Part::body,
-                     transfer::RepairCode(info.body_bytes).symbols_for(terms.damaged_pieces));
-  }
-  return known = plan;
-}
-
-void Subscribers::tell_one(Subscriber& subscriber, bool with_data,
+void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
                            transfer::Dispatcher& dispatcher) {
   if (subscriber.terms.heard_work > news_->work) return;
-  transfer::SendPlanPtr plan = with_data ? plan_for(subscriber.terms) : nullptr;
   const uint32_t datagrams = plan ? plan->datagrams() : 0;
   const uint64_t token =
       plan ? transfer::push_token(subscriber.channel.session, plan->prepared().hash()) : 0;
-  const uint32_t tail = plan ? tail_bytes(subscriber.terms, plan->prepared().info()) : 0;
+  const uint32_t tail = plan ? PushPlans::tail_bytes(subscriber.terms, *plan) : 0;
+  const uint32_t recipe = plan ? plan->recipe_bytes() : 0;
+  if (recipe > 0) context_.count("recipes_pushed");
   // Where one relay is the first to tell, a lost notice would cost most.
   const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.backup : datagrams > 0;
   dispatcher.enqueue(
       subscriber.channel, std::move(plan), token,
-      [announcement = news_->announcement, datagrams, tail, twice](wire::Channel& channel) {
+      [announcement = news_->announcement, datagrams, tail, recipe, twice](wire::Channel& channel) {
+        if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe);
         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
         const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
         const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
@@ -134,13 +133,23 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   }
   to_pools_.set_rate(context_.port.rate());
   to_nodes_.set_rate(context_.port.rate() * kNodeShare);
-  news_ = News{std::make_shared<const Bytes>(std::move(signed_announcement)), work, std::move(tip)};
-  // A pool that is sent data asks for nothing more if that comes first.
-  for (const bool data : {true, false}) {
-    for (auto& [key, pool] : pools_) {
-      if ((pool.terms.body_datagrams > 0) == data) tell_one(pool, true, to_pools_);
-    }
+  news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
+  if (tip) news_->plans.emplace(std::move(*tip), forecast_);
+  tell_pools();
+}
+
+// A recipe needs no answer. A pool that is sent other data asks for nothing more if that comes
+// first.
+void Subscribers::tell_pools() {
+  std::vector<std::pair<Subscriber*, transfer::SendPlanPtr>> turns;
+  for (auto& [key, pool] : pools_) {
+    turns.emplace_back(
+        &pool, news_->plans ? news_->plans->full(pool.terms, followers_.find(key), true) : nullptr);
   }
+  std::ranges::stable_sort(turns, {}, [](const auto& turn) {
+    return !turn.second ? 2 : turn.second->recipe_bytes() == 0 ? 1 : 0;
+  });
+  for (auto& [pool, plan] : turns) tell_one(*pool, std::move(plan), to_pools_);
 }
 
 void Subscribers::stop_telling() {
@@ -150,13 +159,15 @@ void Subscribers::stop_telling() {
 }
 
 // The oldest tickets of the first places are sent data. Within a place, those who need the whole
-// block start first, since they need longest.
+// block start first, since they need longest, and then the farthest.
 void Subscribers::tell_nodes(bool backups, Instant now) {
   struct Turn {
     fastpath::Place place;
     Wave wave;
     uint32_t admitted;
     Subscriber* node;
+    const wire::Follow* follow;
+    transfer::SendPlanPtr plan;
   };
   const auto asker = [](const Subscriber& node) {
     return fastpath::Asker{node.channel.session.credential, node.channel.path.remote};
@@ -165,25 +176,32 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
   for (auto& [id, node] : nodes_) {
     if (node.terms.backup != backups) continue;
     turns.push_back({context_.order.place(asker(node), 0, now), kNoticeOnly,
-                     node.channel.session.credential.admitted, &node});
+                     node.channel.session.credential.admitted, &node, followers_.find(id)});
   }
   std::ranges::stable_sort(turns, {},
                            [](const Turn& turn) { return std::pair(turn.place, turn.admitted); });
   double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
   for (Turn& turn : turns) {
-    const transfer::SendPlanPtr plan = plan_for(turn.node->terms);
-    if (!plan) continue;
+    if (!news_->plans || turn.place >= Order::kBackground) break;
+    turn.plan = news_->plans->full(turn.node->terms, turn.follow, false);
+    if (!turn.plan) continue;
     // Pushes go ahead of all requests, so later places get only a part of what the first leaves.
-    budget -= plan->datagrams() / (turn.place == Order::kSeniors ? 1 : Order::kBackgroundPart);
-    if (budget < 0 || turn.place >= Order::kBackground) break;
-    turn.wave = turn.node->terms.sketch ? kSketch : kBody;
-    context_.order.charge(asker(*turn.node), plan->datagrams(), now);
+    budget -= turn.plan->datagrams() / (turn.place == Order::kSeniors ? 1 : Order::kBackgroundPart);
+    if (budget < 0) turn.plan = news_->plans->brief(turn.follow);
+    if (!turn.plan) continue;
+    turn.wave = turn.node->terms.sketch || turn.plan->recipe_bytes() > 0 ? kSketch : kBody;
+    context_.order.charge(asker(*turn.node), turn.plan->datagrams(), now);
   }
-  std::ranges::stable_sort(turns, {},
-                           [](const Turn& turn) { return std::pair(turn.place, turn.wave); });
-  for (const Turn& turn : turns) tell_one(*turn.node, turn.wave != kNoticeOnly, to_nodes_);
-  news_->tip.reset();
-  news_->plans.clear();
+  std::ranges::stable_sort(turns, {}, [](const Turn& turn) {
+    return std::tuple(turn.place, turn.wave, turn.follow != nullptr ? -turn.follow->rtt_ms : 0);
+  });
+  const auto has_recipe = [](const Turn& turn) {
+    return turn.plan && turn.plan->recipe_bytes() > 0;
+  };
+  if (2 * std::ranges::count_if(turns, has_recipe) > std::ssize(turns))
+    to_nodes_.set_rate(context_.port.rate() * kRecipeShare);
+  for (Turn& turn : turns) tell_one(*turn.node, std::move(turn.plan), to_nodes_);
+  news_->plans.reset();
   news_->nodes_told = true;
 }
 
@@ -208,7 +226,12 @@ Instant Subscribers::advance(Instant now) {
     sweep_at_ = now + 1s;
     sweep(now);
   }
-  return std::min(send(to_nodes_), backups_at_);
+  const bool was_pushing = pushing();
+  const Instant next = std::min(send(to_nodes_), backups_at_);
+  if (was_pushing) return pushing() ? next : now;
+  const Duration wave = context_.port.time_for(nodes_.size() * kTypicalPushDatagrams *
+                                               transfer::kWireBytesPerDatagram);
+  return std::min(next, followers_.advance(wave, now));
 }
 
 }  // namespace tessera::slowpath

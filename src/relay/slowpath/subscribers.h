@@ -5,29 +5,29 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "slowpath/context.h"
-#include "transfer/dispatcher.h"
+#include "slowpath/followers.h"
+#include "slowpath/push_plans.h"
 
 namespace tessera::slowpath {
 
-// A block that has just been accepted, and the part of it that was news to this relay.
-struct Arrival {
-  transfer::PreparedBlockPtr prepared;
-  transfer::RangeSet novel;
-};
-
 class Subscribers {
  public:
-  explicit Subscribers(Context& context);
+  Subscribers(Context& context, Forecast& forecast);
 
   void on_subscribe(const wire::Channel& channel, bool pool, const wire::Subscribe& terms,
                     Instant now);
+  void on_follow(wire::Channel& channel, bool pool, const wire::Follow& follow, Instant now);
   // `tip` is set if the tip is new and its block at hand.
   void tell(Bytes signed_announcement, const ledger::Work& work, std::optional<Arrival> tip,
             Instant now);
   void stop_telling();
   Instant advance(Instant now);
 
+  // Whether a new block is being told of.
+  bool pushing() const {
+    return (news_ && !news_->nodes_told) || !to_pools_.idle() || !to_nodes_.idle();
+  }
+  size_t followers() const { return followers_.size(); }
   size_t pools() const { return pools_.size(); }
   size_t nodes() const { return nodes_.size(); }
 
@@ -41,17 +41,19 @@ class Subscribers {
   struct News {
     std::shared_ptr<const Bytes> announcement;
     ledger::Work work;
-    std::optional<Arrival> tip;
-    std::map<std::tuple<bool, uint16_t, uint16_t>, transfer::SendPlanPtr> plans;
+    std::optional<PushPlans> plans;  // for a new tip
     bool nodes_told = false;
   };
 
-  transfer::SendPlanPtr plan_for(const wire::Subscribe& terms);
-  void tell_one(Subscriber& subscriber, bool with_data, transfer::Dispatcher& dispatcher);
+  void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
+                transfer::Dispatcher& dispatcher);
+  void tell_pools();
   void tell_nodes(bool backups, Instant now);
   void sweep(Instant now);
 
   Context& context_;
+  const Forecast& forecast_;
+  Followers followers_;
   Table pools_;
   Table nodes_;
   uint32_t admitted_limit_ = UINT32_MAX;  // Later nodes found the table full.

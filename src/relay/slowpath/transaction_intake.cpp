@@ -23,6 +23,7 @@ uint64_t account_of(const fastpath::Sender& sender) {
 bool TransactionIntake::receive(const wire::Sealed& sealed, const fastpath::Sender& sender,
                                 wire::Channel& channel, Instant now) {
   const auto on_list = [&](const wire::MarkedTxList& message) {
+    note_names(sender, message);
     if (sender.proven) channel.send(receiver_.on_list(message, account_of(sender), now));
   };
   wire::DatagramBuffer buffer;
@@ -39,19 +40,34 @@ bool TransactionIntake::receive(const wire::Sealed& sealed, const fastpath::Send
       [&](const wire::TxData& data) { on_data(sender, {.data = data}, now); });
 }
 
+wire::PoolId TransactionIntake::pool_of(const fastpath::Sender& sender) const {
+  // The keyring and the roster are not reloaded in the same instant.
+  const auto& pools = context_.roster().pools;
+  return sender.member < pools.size() ? wire::pool_id(pools[sender.member].name)
+                                      : wire::kUnknownPool;
+}
+
+void TransactionIntake::note_names(const fastpath::Sender& sender,
+                                   const wire::MarkedTxList& message) {
+  if (sender.kind != fastpath::SenderKind::pool) return;
+  const wire::PoolId pool = pool_of(sender);
+  for (size_t i = 0; i < message.list.ids.size(); ++i) {
+    if ((message.is_public[i / 64] >> i % 64 & 1) != 0)
+      forecast_.candidates().on_named(message.list.ids[i], pool);
+  }
+}
+
 void TransactionIntake::on_data(const fastpath::Sender& sender, const wire::MarkedTxData& message,
                                 Instant now) {
   const bool from_pool = sender.kind == fastpath::SenderKind::pool;
   wire::TxMark mark = message.mark;
-  if (from_pool) {
-    // The keyring and the roster are not reloaded in the same instant.
-    const auto& pools = context_.roster().pools;
-    mark.pool = sender.member < pools.size() ? wire::pool_id(pools[sender.member].name)
-                                             : wire::kUnknownPool;
-  }
+  if (from_pool) mark.pool = pool_of(sender);
   for (const ledger::TxPtr& transaction : receiver_.on_data(message, account_of(sender))) {
     if (!mempool_.add(transaction, account_of(sender), mark)) continue;
-    if (mark.is_public) context_.count("public_transactions");
+    if (mark.is_public) {
+      context_.count("public_transactions");
+      forecast_.candidates().add(transaction, mark.pool, now);
+    }
     unchecked_.push_back({transaction});
     if (unchecked_.size() > kMostUnchecked) unchecked_.pop_front();
     if (!from_pool) continue;
@@ -80,20 +96,27 @@ void TransactionIntake::precheck() {
   if (batch->empty()) return;
   checking_ = true;
   const auto results = std::make_shared<std::vector<store::Precheck>>();
+  const auto fees = std::make_shared<std::vector<ledger::Amount>>(batch->size());
   context_.host.run(
       Host::Worker::precheck,
-      [&chain = context_.chain, transactions = std::move(transactions), results] {
-        *results = chain.precheck(transactions);
+      [&chain = context_.chain, transactions = std::move(transactions), results, fees] {
+        *results = chain.precheck(transactions, *fees);
       },
-      [this, batch, results](Instant now) { on_prechecked(*batch, *results, now); });
+      [this, batch, results, fees](Instant now) { on_prechecked(*batch, *results, *fees, now); });
 }
 
 void TransactionIntake::on_prechecked(const std::vector<Unchecked>& batch,
-                                      const std::vector<store::Precheck>& results, Instant now) {
+                                      const std::vector<store::Precheck>& results,
+                                      std::span<const ledger::Amount> fees, Instant now) {
   checking_ = false;
   for (size_t i = 0; i < batch.size(); ++i) {
     if (results[i] == store::Precheck::valid) {
       context_.count("prechecked");
+      forecast_.on_checked(*batch[i].transaction, fees[i], now);
+    } else if (context_.has_validator) {
+      // The relay has no coins. The pool's node has checked it, and all pay alike as far as is
+      // known.
+      forecast_.on_checked(*batch[i].transaction, std::ssize(batch[i].transaction->bytes()), now);
     } else if (results[i] == store::Precheck::invalid) {
       context_.count("invalid_transactions");
       mempool_.remove(batch[i].transaction->wtxid());

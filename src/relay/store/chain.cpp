@@ -322,9 +322,10 @@ std::optional<ValidBlock> Chain::load(const ledger::Hash& hash) const {
   }
 }
 
-std::vector<Precheck> Chain::precheck(std::span<const ledger::TxPtr> transactions) {
+std::vector<Precheck> Chain::precheck(std::span<const ledger::TxPtr> transactions,
+                                      std::span<ledger::Amount> fees) {
   if (impl_->options.validator) return std::vector(transactions.size(), Precheck::unknown_input);
-  return impl_->signatures.precheck(transactions, impl_->coins, impl_->accepting);
+  return impl_->signatures.precheck(transactions, impl_->coins, impl_->accepting, fees);
 }
 
 void Chain::check_early(ByteView pieces) {

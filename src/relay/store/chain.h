@@ -167,7 +167,9 @@ class Chain {
   // Any thread. Checks signatures ahead of the block, in bounded memory, and pauses while
   // accept() runs. Inputs come from the coin set, and then stay in memory, or from transactions
   // prechecked before.
-  std::vector<Precheck> precheck(std::span<const ledger::TxPtr> transactions);
+  // `fees`, if given, gets the fee of each valid one at its index.
+  std::vector<Precheck> precheck(std::span<const ledger::TxPtr> transactions,
+                                 std::span<ledger::Amount> fees = {});
   // Any thread. The same for whatever transactions can be found in pieces of a block that is about
   // to be accepted. It stops when accept() next checks signatures itself.
   void check_early(ByteView pieces);

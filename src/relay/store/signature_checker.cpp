@@ -133,11 +133,14 @@ void SignatureChecker::work_in_a_pause(std::span<Job> jobs, const Busy& urgent) 
 }
 
 std::vector<Precheck> SignatureChecker::precheck(std::span<const ledger::TxPtr> transactions,
-                                                 CoinState& coins, const Busy& urgent) {
+                                                 CoinState& coins, const Busy& urgent,
+                                                 std::span<ledger::Amount> fees) {
   std::vector<Job> jobs = prepare(transactions, coins);
   std::vector<Precheck> results;
   for (const Job& job : jobs) {
     while (!job.result) work_in_a_pause(jobs, urgent);
+    if (job.result == Precheck::valid && !fees.empty())
+      fees[results.size()] = ledger::fee_of(ledger::fields_of(job.tx->bytes()), job.spent);
     results.push_back(*job.result);
   }
   return results;

@@ -39,7 +39,7 @@ class SignatureChecker {
                                          const std::stop_token& interrupt);
   // Any thread. Starts no signature while `urgent` is set.
   std::vector<Precheck> precheck(std::span<const ledger::TxPtr> transactions, CoinState& coins,
-                                 const Busy& urgent);
+                                 const Busy& urgent, std::span<ledger::Amount> fees);
   // Any thread. Waits for a check() that is under way, and leaves what remains to the next.
   void check_early(std::span<const ledger::TxPtr> transactions, CoinState& coins);
 

@@ -4,7 +4,9 @@
 
 #include "miner/miner.h"
 #include "swarm/shared_assembler.h"
+#include "transfer/page.h"
 #include "transfer/prepared_block.h"
+#include "transfer/recipe.h"
 
 namespace tessera::swarm {
 namespace {
@@ -102,6 +104,52 @@ TEST_F(SharedAssemblerTest, FillsWhatARealMempoolWouldFromTrueAndDamagedSketches
     if (client % 2 == 1) continue;
     EXPECT_EQ(got, block);
     EXPECT_NEAR(missing.bytes(), (1 - 0.8 * 0.7) * info.body_bytes, 0.25 * info.body_bytes);
+  }
+}
+
+TEST_F(SharedAssemblerTest, FillsPagesAndFollowsRecipesAsARealClientWould) {
+  blocks.add(block, 0);
+  const std::vector<ledger::TxPtr> transactions = miner::loose_transactions(*block);
+  const size_t paged = transactions.size() / 2;
+  const transfer::PreparedBlock page(transfer::make_page(std::span(transactions).first(paged)));
+  transfer::RecipeWriter writer(*block, {1, 0, 1});
+  for (uint32_t i = 1; i <= transactions.size(); ++i) {
+    i <= paged ? writer.refer(i) : writer.name(block->transactions()[i]);
+  }
+  const Bytes recipe = writer.finish();
+
+  // What the page's sketch, the recipe and the block's sketch leave, and whether the block results.
+  const auto receive = [&](transfer::Assembler& with, ByteView some_recipe) {
+    const auto sketch = with.make_buffer(page.info(), Part::sketch);
+    const auto page_body = with.make_buffer(page.info(), Part::body);
+    sketch->write(0, page.bytes(Part::sketch));
+    const transfer::RangeSet of_page = with.fill(page.info(), *sketch, *page_body);
+    for (const wire::Range& range : of_page.ranges()) {
+      page_body->write(range.begin, page.bytes(Part::body).subspan(range.begin, range.size()));
+    }
+    const auto body = with.make_buffer(info, Part::body);
+    EXPECT_FALSE(with.follow(info, some_recipe, *body));
+    with.stock().add_page(1, 0, with.finish(page.info(), *page_body).block);
+    const transfer::RangeSet of_recipe = with.follow(info, some_recipe, *body).value();
+    for (const wire::Range& range : of_recipe.ranges()) write_body(*body, range);
+    const transfer::RangeSet of_sketch =
+        fill(with, prepared.bytes(Part::sketch), *with.make_buffer(info, Part::body));
+    return std::tuple(with.finish(info, *body).block != nullptr, of_page.ranges(),
+                      of_sketch.ranges(),
+                      some_recipe.data() == recipe.data() ? of_recipe.bytes() : 0);
+  };
+  for (uint64_t client = 0; client < 10; ++client) {
+    const MempoolShare share(client < 2 ? 0 : 0.7, Dice(1, client));
+    transfer::Mempool mempool;
+    for (const ledger::TxPtr& held : blocks.mempool_of(share)) mempool.add(held);
+    transfer::Assembler real(&mempool);
+    SharedAssembler shared = assembler_of(share);
+    Bytes wrong = recipe;
+    wrong[120] ^= 1;  // in the coinbase
+    const ByteView given = client % 2 == 0 ? recipe : wrong;
+    const auto result = receive(shared, given);
+    EXPECT_EQ(result, receive(real, given));
+    EXPECT_EQ(std::get<bool>(result), client % 2 == 0);
   }
 }
 

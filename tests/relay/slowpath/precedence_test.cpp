@@ -102,6 +102,7 @@ class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::
   fastpath::Tray sent;
   fastpath::Tray to_peers;
   std::vector<std::pair<std::function<void()>, std::function<void(Instant)>>> jobs;
+  transfer::Mempool mempool;
   uint32_t callers = 0;
 };
 
@@ -135,7 +136,8 @@ TEST_P(Precedence, RequestsThatEldersKeepWaitingAreDropped) {
 
 TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
   Context context(setup());
-  Subscribers subscribers(context);
+  Forecast forecast(context, mempool);
+  Subscribers subscribers(context, forecast);
   const std::array nodes{caller(GetParam()), caller(kElder)};
   for (const Caller& node : nodes) {
     subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
@@ -157,7 +159,8 @@ TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
 
 TEST_P(Precedence, PushesWaitWhileOthersHaveFilledThePort) {
   Context context(setup());
-  Subscribers subscribers(context);
+  Forecast forecast(context, mempool);
+  Subscribers subscribers(context, forecast);
   const Caller node = caller(GetParam());
   subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
                            {.body_datagrams = kBlockDatagrams}, now);
@@ -170,7 +173,8 @@ TEST_P(Precedence, PushesWaitWhileOthersHaveFilledThePort) {
 
 TEST_P(Precedence, ANoticeAndItsDataLeaveAsOneTrain) {
   Context context(setup());
-  Subscribers subscribers(context);
+  Forecast forecast(context, mempool);
+  Subscribers subscribers(context, forecast);
   const Caller node = caller(GetParam());
   subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
                            {.body_datagrams = 4, .backup = false}, now);
@@ -183,7 +187,8 @@ TEST_P(Precedence, ANoticeAndItsDataLeaveAsOneTrain) {
 
 TEST_P(Precedence, ACrowdIsToldAfterItsEldersAndGetsLittleData) {
   Context context(setup());
-  Subscribers subscribers(context);
+  Forecast forecast(context, mempool);
+  Subscribers subscribers(context, forecast);
   std::vector<wire::Endpoint> elders;
   for (int i = 0; i < 1000; ++i) {
     // 30 elders want data, which takes a fifth of a wave, and 30 only a notice.
