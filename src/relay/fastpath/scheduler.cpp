@@ -52,6 +52,15 @@ Rank Scheduler::rank_at(Place place, const Job& job) const {
          by_haste;
 }
 
+// Honest juniors share the gate's queue, and its reader, with a crowd that asks without end.
+void Scheduler::report_if_overdrawn(const Job& job, Instant now) {
+  const Place own = order_.own_place(asker_of(job), now);
+  const wire::Credential& ticket = job.session.credential;
+  if (ticket.epoch != 0 && own > state_.cohorts.of(ticket.admitted) + 2 * Order::kPlacesPerBlock) {
+    state_.overdrawn.push(ticket.id);
+  }
+}
+
 void Scheduler::charge(const Job& job, int times, Instant now) {
   const auto datagrams = static_cast<int16_t>(times * static_cast<int>(job.datagrams));
   order_.charge(asker_of(job), datagrams, now);
@@ -101,6 +110,7 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   if (cohort > 0) state_.events.add(Event::requests_junior);
   if (place > Order::kSeniors + cohort) state_.events.add(Event::requests_over_share);
   job.rank = rank_at(place, job);
+  if (place > Order::kSeniors + cohort) report_if_overdrawn(job, now);
   if (place == Order::kSeniors && job.request.haste >= wire::Haste::foremost &&
       passing_.free_at() <= now + kMeshDelay) {
     passing_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
@@ -136,6 +146,7 @@ std::optional<Rank> Scheduler::demotion_of(const Job& job, Instant now) const {
 
 void Scheduler::demote(Job job, Rank rank, Instant now, StatusReplies& replies) {
   state_.events.add(Event::demotions);
+  report_if_overdrawn(job, now);
   job.rank = rank;
   const Duration wait = wait_behind(lanes_.ahead_of(rank), rank, now);
   now + wait > job.expires ? refuse(job, wait, now, replies) : enter(job, wait, now, replies);

@@ -45,6 +45,7 @@ class Scheduler {
  private:
   void charge(const Job& job, int times, Instant now);
   void enter(Job& job, Duration wait, Instant now, StatusReplies& replies);
+  void report_if_overdrawn(const Job& job, Instant now);
   Rank rank_at(Place place, const Job& job) const;
   std::optional<Rank> demotion_of(const Job& job, Instant now) const;
   void demote(Job job, Rank rank, Instant now, StatusReplies& replies);

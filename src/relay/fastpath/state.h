@@ -91,6 +91,8 @@ struct State {
   std::atomic<uint32_t> peers_heard{0};
   // For the slow path to tell the peers. What finds it full is not told.
   boost::lockfree::spsc_queue<wire::Taken, boost::lockfree::capacity<8192>> untold;
+  // For the gate: tickets that are two blocks over their share.
+  boost::lockfree::spsc_queue<uint64_t, boost::lockfree::capacity<8192>> overdrawn;
 };
 
 }  // namespace tessera::fastpath

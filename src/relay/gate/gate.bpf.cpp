@@ -179,6 +179,8 @@ class Sighting {
 };
 
 Queue charge(const Claim& claim, uint64_t now) {
+  const State::Overdrawn& slot = state.overdrawn_slot(claim.payer.id);
+  if (slot.id == claim.payer.id && now < slot.until_ns) return claim.overflow;
   return over_share(&claim.payer, &claim.tariff, now) != 0 ? claim.overflow : claim.queue;
 }
 

@@ -75,6 +75,10 @@ void Gate::set_senior_before(uint32_t admitted) {
   std::atomic_ref(state_->senior_before) = admitted;
 }
 
+void Gate::set_overdrawn(uint64_t ticket, Instant until) {
+  state_->overdrawn_slot(ticket) = {ticket, static_cast<uint64_t>(until.time_since_epoch() / 1ns)};
+}
+
 int Gate::program(const char* name) const {
   return bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name));
 }

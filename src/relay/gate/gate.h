@@ -33,6 +33,8 @@ class Gate {
 
   void load_keys(const fastpath::Keyring& keyring);
   void set_senior_before(uint32_t admitted);
+  // Sends the ticket's datagrams to the lowest queues until then.
+  void set_overdrawn(uint64_t ticket, Instant until);
 
   void guard_clients(SocketGroup group) const;
   void guard_mesh(int socket) const;

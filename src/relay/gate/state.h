@@ -33,6 +33,12 @@ struct State {
   uint32_t senior_before;
   uint32_t current_keys;
   fastpath::KeyTable keys[2];
+  // Tickets that count as over their share. Each replaces whichever had its slot.
+  struct Overdrawn {
+    uint64_t id;
+    uint64_t until_ns;
+  } overdrawn[1 << 16];
+  constexpr Overdrawn& overdrawn_slot(uint64_t id) { return overdrawn[id >> 48]; }
 
   // The kernel writes these.
   struct alignas(64) Budget {

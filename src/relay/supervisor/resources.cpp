@@ -118,6 +118,9 @@ std::array<int, gate::kQueues> Resources::bind_client_address(const wire::Endpoi
 void Resources::exchange_with_gate() {
   if (!gate_) return;
   gate_->set_senior_before(shared().fast.gate_senior_before);
+  const Instant until = monotonic_now() + fastpath::kDeadline;
+  for (uint64_t ticket = 0; shared().fast.overdrawn.pop(ticket);)
+    gate_->set_overdrawn(ticket, until);
   for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
     const auto verdict = static_cast<fastpath::Verdict>(i);
     shared().gate.add(verdict, gate_->count(verdict) - shared().gate[verdict]);

@@ -399,6 +399,7 @@ TEST_F(Serving, ThoseFarOverTheirShareGetAQuarterOfThePort) {
   const size_t before = served.size();
   run(2s, attack);
   EXPECT_NEAR(served.size() - before, 50, 2);
+  EXPECT_GE(state.overdrawn.read_available(), crowd.size());
 }
 
 TEST_F(Serving, TwoHundredBehindOneAddressAreWithinTheirShareAndThousandsAreNot) {

@@ -276,6 +276,13 @@ TEST_P(GateTest, WhatIsOverAShareGoesToALowerQueueAndHarmsNoNeighbour) {
   EXPECT_EQ(offer(neighbour.seal(wire::Poll{})), into(Queue::polls));
 }
 
+TEST_P(GateTest, AnOverdrawnTicketGoesToTheLowestQueueForAWhile) {
+  gate->set_overdrawn(junior.session.credential.id, now + 1h);
+  gate->set_overdrawn(senior.session.credential.id, now);
+  EXPECT_EQ(offer(junior.seal(wire::Request{})), into(Queue::over_share));
+  EXPECT_EQ(offer(senior.seal(wire::Request{})), into(Queue::requests));
+}
+
 TEST_P(GateTest, FitsInTheSocketMemoryThatOlderKernelsAllow) {
   std::array<uint32_t, SK_MEMINFO_VARS> used{};
   socklen_t size = sizeof used;
