@@ -42,7 +42,8 @@ swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const
                            .link = {client.rtt, client.loss_percent / 100, client.downlink_mbit,
                                     client.uplink_mbit, group.mtu, group.relays},
                            .known_tx = client.known_tx_percent / 100,
-                           .joins_later = group.join_at.has_value()};
+                           .joins_later = group.join_at.has_value(),
+                           .knows_prefix = group.knows_chain};
     while (spec.addresses.size() < client.addresses) {
       spec.addresses.push_back(options.host.value_or(further_address(further_addresses++)));
     }

@@ -27,9 +27,9 @@ constexpr double kMostMbit = 1'000'000;
 constexpr double kShareTolerance = 0.015;
 
 config::Keys class_keys(config::Keys keys) {
-  keys.insert(keys.end(),
-              {"name", "rtt_ms", "access_ms", "loss_percent", "downlink_mbit", "uplink_mbit", "mtu",
-               "known_tx_percent", "relays", "clients_per_address", "addresses", "join_at_s"});
+  keys.insert(keys.end(), {"name", "rtt_ms", "access_ms", "loss_percent", "downlink_mbit",
+                           "uplink_mbit", "mtu", "known_tx_percent", "relays",
+                           "clients_per_address", "addresses", "join_at_s", "knows_chain"});
   return keys;
 }
 
@@ -48,6 +48,8 @@ ClientClass& add_class(const Table& table, Scenario& scenario, bool pool) {
                     .clients_per_address = table.get("clients_per_address", 1U, 1U, kMostNodes),
                     .addresses = table.get("addresses", 1U, 1U, kMostAddresses)};
   if (const auto join = table.find("join_at_s")) group.join_at = read_seconds(*join);
+  group.knows_chain = table.get("knows_chain", true);
+  if (!group.knows_chain && !group.join_at) table.find("knows_chain")->fail("needs join_at_s");
   if (const auto access = table.find("access_ms"); access && !scenario.map) {
     access->fail("needs a map in [network]; without one, give rtt_ms");
   }

@@ -45,6 +45,7 @@ struct ClientClass {
   uint32_t clients_per_address = 1;
   uint32_t addresses = 1;
   std::optional<Duration> join_at;
+  bool knows_chain = true;
 };
 
 inline constexpr size_t kDefaultBlockBytes = 1'500'000;

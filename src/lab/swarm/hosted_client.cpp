@@ -24,8 +24,8 @@ client::Options options_of(const SharedState& shared, ClientId id,
                           .locals = std::move(locals),
                           .pool_key = spec.pool_key,
                           .randomness = wire::SecretKey::random_seed(),
-                          .headers = shared.headers,
-                          .memory = shared.memory()};
+                          .headers = spec.knows_prefix ? shared.headers : nullptr,
+                          .memory = spec.knows_prefix ? shared.memory() : client::Memory{}};
   if (spec.serves_mbit)
     options.serve = {static_cast<uint16_t>(spec.addresses.size()), *spec.serves_mbit};
   return options;

@@ -32,6 +32,7 @@ struct ClientSpec {
   std::optional<double> serves_mbit;  // it serves its neighbours, at up to this rate
   MakeMiddleman middleman;            // may be empty; if not, the client is never a process
   bool joins_later = false;           // it does nothing until Swarm::join()
+  bool knows_prefix = true;           // else it starts with no headers and no memory
 };
 
 struct Setup {
