@@ -41,10 +41,8 @@ class Printer : public client::Listener {
   }
 
   void on_tip(const ledger::Entry& entry) override {
-    nlohmann::ordered_json line{{"event", "tip"},
-                                {"hash", entry.hash.hex()},
-                                {"height", entry.height},
-                                {"work", entry.work.hex()}};
+    tip_ = &entry;
+    nlohmann::ordered_json line = tip_line("tip");
     if (notifier_.provisional()) line["provisional"] = true;
     print(line);
     notifier_.on_tip(entry);
@@ -56,12 +54,13 @@ class Printer : public client::Listener {
   }
 
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override {
+    tip_ = &tip != &root ? &tip : nullptr;
     notifier_.on_root(root, tip);
   }
 
   void on_provisional(bool provisional) override {
     notifier_.on_provisional(provisional);
-    if (!provisional) print({{"event", "confirmed"}});
+    if (!provisional && tip_ != nullptr) print(tip_line("confirmed"));
   }
 
   void on_status(client::Status status) override {
@@ -88,11 +87,18 @@ class Printer : public client::Listener {
   }
 
  private:
+  nlohmann::ordered_json tip_line(std::string_view event) const {
+    return {{"event", event},
+            {"hash", tip_->hash.hex()},
+            {"height", tip_->height},
+            {"work", tip_->work.hex()}};
+  }
   void print(const nlohmann::ordered_json& line) { output_->print(line.dump()); }
 
   const FollowOptions& options_;
   notify::Notifier notifier_;
   Output* output_ = nullptr;
+  const ledger::Entry* tip_ = nullptr;
 };
 
 // The first SIGINT or SIGTERM stops the runner, and a second one ends the process at once.

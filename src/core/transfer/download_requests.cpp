@@ -166,11 +166,12 @@ void Download::note_urgency(const Link& link, uint32_t missing_bytes, Instant no
 }
 
 wire::Haste Download::haste(const Source& source, Instant now) const {
-  // A slow link, or a rest this small, takes little from the tip, and cannot afford to wait.
-  const bool little =
-      slow_link_ || (sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes;
-  if (yields(now) && !little) return wire::Haste::ordinary;
-  const bool finishing = (sketch_ ? *sketch_ : body_).missing().bytes() <= kFinishingBytes;
+  const uint32_t missing = (sketch_ ? *sketch_ : body_).missing().bytes();
+  const bool finishing = missing <= kFinishingBytes;
+  // A small rest takes little from the tip, and a link this slow cannot afford to wait.
+  if (yields(now) && !finishing && source.link->time_for(missing) < kGettingLate / 2) {
+    return wire::Haste::ordinary;
+  }
   const bool seeding = style_.passes_on && now < sparing_until_;
   if (finishing || seeding || (slow_link_ && nearest_ > kFar) || getting_late(now))
     return wire::Haste::foremost;

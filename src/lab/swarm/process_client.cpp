@@ -170,10 +170,12 @@ void prepare_process(const SharedState& shared, ClientId id) {
   const std::filesystem::path folder = folder_of(shared, id);
   std::filesystem::remove_all(folder / "state");
   std::filesystem::create_directories(folder);
-  runner::State state(folder / "state", *shared.setup.roster);
-  for (const ledger::Header& header : shared.setup.prefix) state.log().add(header);
-  state.log().set_tip(shared.headers->best()->header);
-  state.save(shared.memory());
+  if (shared.setup.clients[id].knows_prefix) {
+    runner::State state(folder / "state", *shared.setup.roster);
+    for (const ledger::Header& header : shared.setup.prefix) state.log().add(header);
+    state.log().set_tip(shared.headers->best()->header);
+    state.save(shared.memory());
+  }
 
   std::ofstream mempool(folder / "mempool.txt");
   for (const ledger::TxPtr& transaction : shared.blocks.mempool_of(shared.share_of(id))) {
