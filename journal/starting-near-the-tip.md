@@ -45,7 +45,21 @@ work. Its format is the first release's with two more kinds of record, so there 
 
 ## Figures
 
-FIGURES
+In the lab, on a machine that was building other things, one run each. All nodes start in the same instant,
+up to 300 ms from the relays.
+
+| Blocks | Clients | Last admitted | Tip: median, last |
+|---|---|---|---|
+| 100,000 | 1,435 | 1.7 s | 0.8 s (near) and 1.4 s (far), 2.7 s |
+| 1,000,000 | 14,350 | 3.0 s | 3.0 s and 4.1 s, 4.87 s |
+
+In the large run the lab's own clients ran up to 1.5 s late, and its whole process, with all clients and the
+chain, took 5.2 GB. The margin is thin. A likely cause, not measured: when the first relay's answer is
+dropped or late, a client asks all eight for a window within a few timeouts, which multiplies the load.
+300 real processes on 60,000 blocks, which took 19 s, had the tip within 0.1 s.
+
+A check first kept each stretch's tree, 3 MB, which 14,350 clients in one process cannot afford. It now
+keeps only the last 336 headers, unless it is looking for a fork.
 
 A client that runs for a year still gains 200 MB of tree, as entries are promised to last. A restart
 drops all but a week.

@@ -25,7 +25,7 @@ tests and by `block_table_fuzz`.
 |---|---|---|
 | Tuned numbers for whom to ask and when | 17 | 8 |
 | Tuned numbers for what is new (ration, pipelining, window, cache depth) | 0 | 8 |
-| Lines, with comments | 488 | LINES |
+| Lines, with comments | 488 | 1,204 |
 
 The first row counts named constants and bare numbers alike. Before: 32, 24 MB, 512, 700 ms twice, 4
 doublings, 2 skipped, 250 ms, 4 scans, 24 pages, 5/4, 2 slacks, 10 retries, depth times 8, 50 ms, 4
@@ -62,5 +62,21 @@ a 20 Mbit/s line was driven at the assumed 50 and lost half of all data. Measure
 since a 2 KB block brings 640 bytes that the pacer did not count, and the window swung between full and
 32 every three seconds.
 
-Empty blocks cannot reach half: 175 bytes bring about 600 of description, status and framing. A message
+The final figures are in [performance](../docs/performance.md#long-chains). Two cases miss half of the link.
+A relay on a 2 Mbit/s line gets 39% with 2 KB blocks; the cause was not looked into. Empty blocks cannot reach half: 175 bytes bring about 600 of description, status and framing. A message
 that streams whole small blocks would, and was not built.
+
+## A rival behind the tip
+
+The order on a client's own link is not enough: whoever has the tip then asks for the rival, and those
+requests queue at the relay beside other clients' requests for the tip. A rival is therefore asked for
+with the lowest haste and a patience of 80 ms, so a relay takes it only when its queue is nearly empty.
+That needs no new message.
+
+Whole blocks for 1,435 clients on eight 1 Gbit/s ports, two rivals 50 ms apart, three seeds by turns, on a
+machine that was building other things. Seconds until the last client has:
+
+| | A lone block | One of the rivals | Both |
+|---|---|---|---|
+| The order on the link alone | 2.91, 2.92, 2.93 | 4.76, 4.78, 4.91 | 5.08, 5.18, 5.25 |
+| Yielding, except on slow links | 2.80, 2.88, 2.80 | 3.79, 3.91, 3.88 | 5.12, 5.14, 5.19 |
