@@ -80,3 +80,7 @@ machine that was building other things. Seconds until the last client has:
 |---|---|---|---|
 | The order on the link alone | 2.91, 2.92, 2.93 | 4.76, 4.78, 4.91 | 5.08, 5.18, 5.25 |
 | Yielding, except on slow links | 2.80, 2.88, 2.80 | 3.79, 3.91, 3.88 | 5.12, 5.14, 5.19 |
+| Yielding, unless the link needs over 1.25 s (run alone, afterwards) | 2.93, 2.91, 2.88 | 3.20, 3.26, 3.26 | 5.21, 5.30, 5.35 |
+
+Sparing every slow link was a wrong guess: home lines finish the tip first, and then took the rival ahead
+of everyone. Two whole blocks for everyone still miss P2; the ports need 4.6 s for the bytes alone.
