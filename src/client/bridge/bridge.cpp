@@ -58,7 +58,8 @@ class Bridge::Impl {
   }
 
   void stop_on_signals() {
-    signals_.emplace(io_, SIGINT, SIGTERM).async_wait([this](auto, int) { stop(); });
+    signals_.emplace(io_, SIGINT, SIGTERM, SIGHUP);
+    await_signal();
   }
 
   Ports ports() const {
@@ -67,6 +68,14 @@ class Bridge::Impl {
   }
 
  private:
+  void await_signal() {
+    signals_->async_wait([this](auto, int number) {
+      if (number != SIGHUP) return stop();
+      coordinator_.runner().reread_roster();
+      await_signal();
+    });
+  }
+
   // If either thread ends, for whatever reason, so does the other.
   std::shared_ptr<void> stop_at_exit() {
     return {nullptr, [this](void*) { stop(); }};

@@ -47,7 +47,7 @@ class Bridge {
   void run();
   // From any thread.
   void stop();
-  // SIGINT and SIGTERM call stop().
+  // SIGINT and SIGTERM call stop(). SIGHUP has the roster read again.
   void stop_on_signals();
 
   // For addresses given with port 0.

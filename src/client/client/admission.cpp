@@ -23,16 +23,46 @@ std::optional<wire::Session> pool_session(const wire::SecretKey& pool,
   return wire::member_session(*shared, pool.public_key(), relay);
 }
 
+std::optional<wire::PublicKey> issuer_of(const wire::Session& ticket, const wire::KeyPair& keys) {
+  for (const wire::PublicKey& key : keys.all()) {
+    if (key.epoch() == ticket.credential.epoch) return key;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Admission::Admission(const wire::RosterRelay& relay, const std::optional<wire::SecretKey>& pool_key,
                      const std::optional<wire::Session>& ticket, wire::Entropy& entropy)
-    : relay_(relay),
+    : keys_(relay.keys),
       entropy_(entropy),
       is_pool_(pool_key.has_value()),
       session_(pool_key ? pool_session(*pool_key, relay.keys.current) : ticket),
       hello_nonce_(entropy.word() & ~kPathMask) {
   if (pool_key && relay.keys.next) other_ = pool_session(*pool_key, *relay.keys.next);
+  if (!pool_key && ticket && !issuer_of(*ticket, keys_)) session_.reset();
+}
+
+bool Admission::set_keys(const wire::KeyPair& keys,
+                         const std::optional<wire::SecretKey>& pool_key) {
+  const wire::KeyPair former = std::exchange(keys_, keys);
+  if (pool_key) {
+    const std::optional<wire::Session> used = session_;
+    session_ = pool_session(*pool_key, keys.current);
+    other_ = keys.next ? pool_session(*pool_key, *keys.next) : std::nullopt;
+    const auto is_used = [&](const std::optional<wire::Session>& session) {
+      return session && used && session->credential.id == used->credential.id;
+    };
+    if (is_used(other_)) std::swap(session_, other_);
+    return is_used(session_);
+  }
+  if (keys.has(former.current) && (!former.next || keys.has(*former.next))) return true;
+  joining_.reset();
+  other_.reset();
+  const std::optional<wire::PublicKey> issuer =
+      session_ ? issuer_of(*session_, former) : std::nullopt;
+  if (!issuer || !keys.has(*issuer)) session_.reset();
+  return session_.has_value();
 }
 
 bool Admission::authenticates(const wire::Sealed& sealed) const {
@@ -59,7 +89,7 @@ bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
   }
   if (joining_ || is_pool_) return true;
   if (session_ && (session_->credential.epoch == cookie.epoch || ++doubts_ < 3)) return true;
-  for (const wire::PublicKey& key : relay_.keys.all()) {
+  for (const wire::PublicKey& key : keys_.all()) {
     if (key.epoch() != cookie.epoch) continue;
     const std::optional<wire::JoinSecret> secret = wire::start_join(entropy_.key(), key);
     if (!secret) continue;

@@ -20,6 +20,9 @@ class Admission {
   const std::optional<wire::Session>& other_session() const { return other_; }
   bool is_pool() const { return is_pool_; }
 
+  // Drops whatever came from a key that is not among these. False if the session did.
+  bool set_keys(const wire::KeyPair& keys, const std::optional<wire::SecretKey>& pool_key);
+
   // Whether the datagram was sealed for this client by this relay.
   bool authenticates(const wire::Sealed& sealed) const;
   // The relay answered a poll in this session.
@@ -42,7 +45,7 @@ class Admission {
     uint32_t tries = 0;
   };
 
-  const wire::RosterRelay& relay_;
+  wire::KeyPair keys_;  // the relay's
   wire::Entropy& entropy_;
   bool is_pool_;
   std::optional<wire::Session> session_;

@@ -9,7 +9,7 @@
 #include "client/freshness.h"
 #include "client/neighbour_side.h"
 #include "client/progress.h"
-#include "client/relay_taker.h"
+#include "client/relay_list.h"
 #include "client/submitter.h"
 #include "client/subscriptions.h"
 #include "client/transaction_sender.h"
@@ -68,6 +68,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
                   Instant now);
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
+  void set_roster(wire::RosterPtr roster, Instant now);
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
   bool wants(const Entry& entry) const override {
@@ -118,6 +119,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   TransactionSender transactions_;
   std::deque<RelayTaker> relay_takers_;  // one for each contact
   Submitter submitter_{context_, uploads_};
+  RelayList relay_list_{{context_, contacts_, relay_takers_, freshness_, tracker_, submitter_}};
+  RosterWatch roster_watch_{context_};
   std::set<ledger::Hash> requested_;
   ledger::Work announced_work_;
   uint64_t datagrams_ = 0;
@@ -141,19 +144,21 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       uploads_(uplink_, outbox_),
       catch_up_offers_(context_, tree_, uploads_),
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
-                   anchoring_, uploads_, submitter_, contacts_due_},
+                   anchoring_, uploads_, submitter_, roster_watch_, contacts_due_},
                   now) {
-  std::map<wire::RelayId, std::vector<transfer::SourcePtr>> paths;
-  for (const wire::RosterRelay& relay : options_.roster->relays) {
-    Contact& contact = contacts_.emplace_back(relay, context_, now);
-    submitter_.add(relay_takers_.emplace_back(contact));
-    if (!contact.sources().empty()) paths[relay.id] = contact.sources();
-  }
-  if (paths.empty() && neighbours_.empty()) {
+  if (!relay_list_.follow_roster(now) && neighbours_.empty()) {
     throw InputError(
         "no relay in the roster has an address of the family that the client is bound to");
   }
-  tracker_.set_relays(paths);
+}
+
+void Client::Impl::set_roster(wire::RosterPtr roster, Instant now) {
+  const wire::RosterPtr former = std::exchange(options_.roster, std::move(roster));
+  relay_list_.follow_roster(now);
+  contacts_due_ = review_at_ = kLongAgo;
+  if (options_.roster->serial() > 0 && options_.roster->editions != former->editions) {
+    context_.listener.on_roster(options_.roster);
+  }
 }
 
 bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
@@ -197,6 +202,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
   Contact& contact = contacts_[index];
   const transfer::SourcePtr& source = contact.source_for(path);
   if (neighbours_.from_relay(contact.id(), *source, sealed, now)) return true;
+  if (roster_watch_.receive(contact.id(), source->channel, sealed)) return true;
   return wire::dispatch(
       sealed,
       [&](const wire::Welcome& welcome) {
@@ -361,6 +367,9 @@ Instant Client::Impl::advance_uplink(Instant now) {
 }
 
 Instant Client::Impl::advance(Instant now, WallTime wall) {
+  if (wire::RosterPtr newer = roster_watch_.advance(contacts_, neighbours_.all(), now)) {
+    set_roster(std::move(newer), now);
+  }
   Instant next = advance_uplink(now);
   tracker_.advance(now, wall);
   next = std::min(next, anchoring_.advance(now, wall));
@@ -401,6 +410,15 @@ void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now
   if (impl_->options_.pool_key) impl_->transactions_.add(transactions, audience, now);
 }
 
+void Client::set_roster(const wire::RosterPtr& roster, Instant now) {
+  const wire::Roster& held = *impl_->options_.roster;
+  if (roster->chain != held.chain) throw InputError("changing the roster's chain needs a restart");
+  auto newest = std::make_shared<wire::Roster>(*roster);
+  wire::take_editions(*newest, held.editions);
+  impl_->set_roster(std::move(newest), now);
+  impl_->roster_watch_.restart();
+}
+
 void Client::fetch(const ledger::Hash& block) { impl_->request(block); }
 void Client::reach_back() { impl_->anchoring_.reach_back(); }
 std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.lowest_block(); }
@@ -413,7 +431,9 @@ size_t Client::unsent_transactions() const { return impl_->transactions_.waiting
 std::vector<RelayView> Client::relays(Instant now) const {
   std::vector<RelayView> views;
   views.reserve(impl_->contacts_.size());
-  for (const Contact& contact : impl_->contacts_) views.push_back(contact.view(now));
+  for (const Contact& contact : impl_->contacts_) {
+    if (contact.listed()) views.push_back(contact.view(now));
+  }
   return views;
 }
 

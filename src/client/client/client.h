@@ -64,6 +64,9 @@ class Listener {
   virtual void on_header(const ledger::Entry& /*entry*/) {}
   // The serving ports that the client knows have changed.
   virtual void on_neighbours(const std::vector<wire::Endpoint>& /*known*/) {}
+  // The client has taken another signed edition of the roster. One that came from the network lists
+  // no pools.
+  virtual void on_roster(const wire::RosterPtr& /*roster*/) {}
   // No relay has a block that fetch() asked for.
   virtual void on_unavailable(const ledger::Entry& /*entry*/) {}
   // The blocks of these heights, both included, were due to be delivered, and no relay has them.
@@ -204,6 +207,10 @@ class Client {
   // only with a pool's key. This does not add them to the assembler's mempool.
   void send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
                   Audience audience = Audience::relays);
+
+  // Takes this in place of Options::roster, with the later editions that the client holds and its
+  // signers have signed. Throws InputError if it has another chain.
+  void set_roster(const wire::RosterPtr& roster, Instant now);
 
   // Fetches a block whose header is known, whether or not it was delivered before, and calls
   // on_block for it. The tip goes first.

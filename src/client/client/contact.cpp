@@ -36,19 +36,13 @@ bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
          std::tie(b.sketch, b.body_datagrams, b.damaged_pieces, b.backup);
 }
 
-const Memory::Relay& remembered(const Options& options, wire::RelayId id) {
-  static const Memory::Relay kNothing;
-  const auto found = std::ranges::find(options.memory.relays, id, &Memory::Relay::id);
-  return found != options.memory.relays.end() ? *found : kNothing;
-}
-
 }  // namespace
 
-Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
+Contact::Contact(const wire::RosterRelay& relay, Context& context, const Memory::Relay& memory,
+                 Instant now)
     : relay_(relay),
       context_(context),
-      admission_(relay, context.options.pool_key, remembered(context.options, relay.id).ticket,
-                 context.entropy),
+      admission_(relay, context.options.pool_key, memory.ticket, context.entropy),
       proof_(now) {
   const std::vector<wire::Endpoint>& locals = context.options.locals;
   for (size_t local = 0; local < locals.size() - (context.options.serve ? 1 : 0); ++local) {
@@ -72,7 +66,7 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, Instant now)
     }
   }
   adopt_session();
-  const Bytes& highest = remembered(context.options, relay.id).announcement;
+  const Bytes& highest = memory.announcement;
   if (highest.empty()) return;
   const auto announcement = context.assembler.verify_announcement(highest, *context.options.roster);
   if (announcement && announcement->relay == relay.id) {
@@ -90,6 +84,13 @@ void Contact::move_to(size_t path, size_t address) {
   const std::span<const wire::Path> remotes = remotes_of(path);
   polling_[path].address = static_cast<uint8_t>(address % remotes.size());
   sources_[path]->channel.path = remotes[polling_[path].address];
+}
+
+bool Contact::follow(const wire::RosterRelay& relay) {
+  const bool same_paths = std::exchange(relay_, relay).addresses == relay.addresses;
+  return admission_.set_keys(relay.keys, context_.options.pool_key) && same_paths &&
+         (highest_.empty() ||
+          context_.assembler.verify_announcement(highest_, *context_.options.roster));
 }
 
 void Contact::adopt_session() {

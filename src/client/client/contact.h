@@ -34,9 +34,15 @@ struct Context {
 
 class Contact {
  public:
-  Contact(const wire::RosterRelay& relay, Context& context, Instant now);
+  Contact(const wire::RosterRelay& relay, Context& context, const Memory::Relay& memory,
+          Instant now);
 
   wire::RelayId id() const { return relay_.id; }
+  // False for the place that a relay has left.
+  bool listed() const { return !relay_.addresses.empty(); }
+  // Follows a change of the relay's entry, which Context's roster must have. False if that has
+  // taken away an address or a key in use, so that the contact must be made anew.
+  bool follow(const wire::RosterRelay& relay);
   const std::vector<transfer::SourcePtr>& sources() const { return sources_; }
   // The path on which the relay answers best; null if it answers on none.
   transfer::Source* best_source(Instant now) const;
@@ -82,6 +88,7 @@ class Contact {
   // The best block that the relay holds, and when it last said so.
   const ledger::Hash& held_tip() const { return held_tip_; }
   Instant last_answered() const {
+    if (polling_.empty()) return kLongAgo;
     return std::ranges::max(polling_, {}, &Polling::answered).answered;
   }
   // What was sent before this was probably lost: the pass was bad, or the path was cut.
@@ -114,7 +121,7 @@ class Contact {
   void on_silence(const wire::Silence& silence, size_t path, Instant now);
   bool take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived);
 
-  const wire::RosterRelay& relay_;
+  wire::RosterRelay relay_;
   Context& context_;
   Admission admission_;
   std::vector<wire::Path> routes_;  // from each local address to each of the relay's, by the former

@@ -31,6 +31,13 @@ void Freshness::on_attested(size_t contact, bool hears_half, Instant until) {
   if (hears_half) attested.well_until = std::max(attested.well_until, until);
 }
 
+void Freshness::reset(size_t contact) {
+  debts_.resize(std::max(debts_.size(), contact + 1));
+  attested_.resize(debts_.size());
+  debts_[contact].clear();
+  attested_[contact] = {};
+}
+
 // Whatever the local clock says: if that keeps the client from a real block, its host must know.
 bool Freshness::proves_more(const ledger::Header& header, const ledger::Work& held) const {
   const ledger::Entry* parent = tree_.find(header.parent);

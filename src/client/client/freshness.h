@@ -19,6 +19,8 @@ class Freshness {
                     Instant now);
   // That relay is proven current until then, by way of neighbours. Pass its tip to on_announced().
   void on_attested(size_t contact, bool hears_half, Instant until);
+  // What was heard from that contact counts no more. It may be one behind the last.
+  void reset(size_t contact);
 
   // Returns when it must be called again, if nothing else changes.
   Instant update(const std::deque<Contact>& contacts, const ledger::Work& held, Instant now);

@@ -113,6 +113,7 @@ bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) 
     if (taker != takers_.end()) act({taker->get(), neighbour->source.get()});
   };
   return neighbours_.from_neighbour(*neighbour, sealed, arrived) ||
+         parts_.roster_watch.receive(neighbour->holder(), neighbour->source->channel, sealed) ||
          wire::dispatch(
              sealed,
              [&](const wire::RequestStatus& status) { parts_.fetcher.on_status(status, arrived); },

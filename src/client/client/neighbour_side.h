@@ -4,6 +4,7 @@
 #include "client/anchoring.h"
 #include "client/freshness.h"
 #include "client/progress.h"
+#include "client/roster_watch.h"
 #include "client/submitter.h"
 #include "neighbours/neighbours.h"
 
@@ -23,6 +24,7 @@ class NeighbourSide final : neighbours::Host {
     Anchoring& anchoring;
     Uploads& uploads;
     Submitter& submitter;
+    RosterWatch& roster_watch;
     Instant& review_at;  // of the client's status
   };
 
@@ -46,6 +48,7 @@ class NeighbourSide final : neighbours::Host {
   Instant choose_takers(Instant now);
   Instant advance(Instant now, WallTime wall);
 
+  const neighbours::Neighbours& all() const { return neighbours_; }
   bool empty() const { return neighbours_.neighbourhood().members().empty(); }
   std::vector<NeighbourView> views() const;
   std::optional<ServingView> serving(Instant now) const;

@@ -59,6 +59,7 @@ class CommonFlags {
 
   runner::Options load() const {
     runner::Options options{.roster = config::load_roster(roster_), .state = state_};
+    options.read_roster = [file = roster_] { return config::load_roster(file); };
     if (!key_.empty()) options.pool_key = load_pool_key(*options.roster);
     for (const std::string& text : bind_) {
       const auto address = wire::parse_endpoint(text);

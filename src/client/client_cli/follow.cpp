@@ -68,6 +68,10 @@ class Printer : public client::Listener {
     notifier_.on_status(status);
   }
 
+  void on_roster(const wire::RosterPtr& roster) override {
+    print({{"event", "roster"}, {"serial", roster->serial()}});
+  }
+
   void on_neighbours(const std::vector<wire::Endpoint>& known) override {
     if (!options_.neighbour_events) return;
     std::vector<std::string> addresses(known.size());
@@ -102,16 +106,21 @@ class Printer : public client::Listener {
 };
 
 // The first SIGINT or SIGTERM stops the runner, and a second one ends the process at once.
-class StopOnSignal {
+// SIGHUP has it read the roster again.
+class Signals {
  public:
-  explicit StopOnSignal(runner::Runner& runner) {
+  explicit Signals(runner::Runner& runner) {
     target = &runner;
+    std::signal(SIGHUP, [](int) { target.load()->reread_roster(); });
     handle_with([](int) {
       handle_with(SIG_DFL);
       target.load()->stop();
     });
   }
-  ~StopOnSignal() { handle_with(SIG_DFL); }
+  ~Signals() {
+    handle_with(SIG_DFL);
+    std::signal(SIGHUP, SIG_IGN);
+  }
 
  private:
   static void handle_with(void (*handler)(int)) {
@@ -135,7 +144,7 @@ void follow(runner::Options options, const FollowOptions& follow) {
   Output output([&] { runner.stop(); });
   printer.print_to(output);
   runner.add_transactions(std::move(transactions));
-  const StopOnSignal signals(runner);
+  const Signals signals(runner);
   {
     const std::shared_ptr<void> print_the_rest(nullptr, [&](void*) { output.is_written(1s); });
     runner.run();

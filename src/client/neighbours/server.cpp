@@ -1,6 +1,7 @@
 #include "neighbours/server.h"
 
 #include "transfer/header_pages.h"
+#include "transfer/roster_exchange.h"
 #include "wire/dispatch.h"
 
 namespace tessera::neighbours {
@@ -51,6 +52,7 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
         transfer::send_descriptions(channel, setup_.tree, request,
                                     [&](const ledger::Hash& hash) { return stock.describe(hash); });
       },
+      [&](const wire::AskRoster& ask) { transfer::send_roster(channel, *setup_.roster, ask); },
       [&](const wire::Offer& offer) { offers.on_offer(channel, offer, now); },
       [&](const wire::RequestStatus& status) { offers.on_status(status, now); });
 }

@@ -100,6 +100,11 @@ void Reporter::on_neighbours(const std::vector<wire::Endpoint>& known) {
   soon([this, known] { listener_.on_neighbours(known); });
 }
 
+void Reporter::on_roster(const wire::RosterPtr& roster) {
+  record([this, roster](HeaderLog& /*log*/) { state_->keep(roster); });
+  later([this, roster] { listener_.on_roster(roster); });
+}
+
 void Reporter::on_unavailable(const ledger::Entry& entry) {
   soon([this, &entry] { listener_.on_unavailable(entry); });
 }

@@ -34,6 +34,7 @@ class Reporter : public client::Listener {
   void on_delivered(const ledger::Hash& block) override;
   void on_header(const ledger::Entry& entry) override;
   void on_neighbours(const std::vector<wire::Endpoint>& known) override;
+  void on_roster(const wire::RosterPtr& roster) override;
   void on_unavailable(const ledger::Entry& entry) override;
   void on_gap(ledger::Height first, ledger::Height last) override;
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;

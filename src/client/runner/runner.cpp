@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/log.h"
 #include "runner/reporter.h"
 #include "runner/sockets.h"
 #include "runner/submit_queue.h"
@@ -51,6 +52,11 @@ class Runner::Impl : public Reporter {
     sockets_.wake();
   }
 
+  void reread_roster() noexcept {
+    reread_roster_ = true;
+    sockets_.wake();
+  }
+
   void post(Worker::Task task) {
     {
       const std::scoped_lock lock(mutex_);
@@ -79,7 +85,7 @@ class Runner::Impl : public Reporter {
       memory.held.clear();
     }
     const auto last_local = static_cast<uint16_t>(sockets_.locals().size() - 1);
-    return {.roster = options_.roster,
+    return {.roster = state_ ? state_->roster() : options_.roster,
             .locals = sockets_.locals(),
             .pool_key = options_.pool_key,
             .randomness = wire::SecretKey::random_seed(),
@@ -103,8 +109,18 @@ class Runner::Impl : public Reporter {
     tip_work_ = tip.work;
   }
 
+  void read_roster() {
+    try {
+      client_.set_roster(options_.read_roster(), monotonic_now());
+      log_line("the roster was read again");
+    } catch (const std::exception& error) {
+      log_line("the roster stays as it was: {}", error.what());
+    }
+  }
+
   void step() {
     for (const auto& task : take_posted()) task();
+    if (reread_roster_.exchange(false) && options_.read_roster) read_roster();
     sockets_.drain_into(client_);
     Instant deadline;
     do {
@@ -204,6 +220,7 @@ class Runner::Impl : public Reporter {
   Instant housekeeping_due_ = kLongAgo;
 
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> reread_roster_ = false;
   mutable std::mutex mutex_;
   std::vector<Worker::Task> posted_;
   Snapshot snapshot_;
@@ -218,6 +235,7 @@ Runner::~Runner() = default;
 
 void Runner::run() { impl_->run(); }
 void Runner::stop() noexcept { impl_->stop(); }
+void Runner::reread_roster() noexcept { impl_->reread_roster(); }
 Snapshot Runner::snapshot() const { return impl_->snapshot(); }
 const ledger::Entry& Runner::root() const { return impl_->root(); }
 

@@ -21,6 +21,8 @@ inline constexpr size_t kMaxLaneBytes = size_t{256} << 20;
 
 struct Options {
   wire::RosterPtr roster;
+  // Gives it anew, for reread_roster(). If it throws, that is logged, and the roster stays.
+  std::function<wire::RosterPtr()> read_roster;
   std::optional<wire::SecretKey> pool_key;
   // Local addresses. Default: a wildcard of each family that the roster uses and the host has.
   // The host must have one of them at the start. The others are used when it gets them.
@@ -92,6 +94,8 @@ class Runner {
   void run();
   // Also safe in a signal handler.
   void stop() noexcept;
+  // Likewise. It needs Options::read_roster.
+  void reread_roster() noexcept;
 
   // Blocks of one lane start in order, each once a relay has the one before, or right behind it if
   // that is its parent; lanes do not wait for each other. The timeout counts from the block's turn.

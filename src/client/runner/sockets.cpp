@@ -20,7 +20,8 @@ std::vector<Descriptor> bind_wildcards(const wire::Roster& roster) {
       return std::ranges::count(relay.addresses, is_ipv4(wildcard), wire::is_ipv4) > 0;
     };
     try {
-      if (std::ranges::any_of(roster.relays, uses_family)) {
+      // A later edition may bring a relay of the other family.
+      if (!roster.signers.keys.empty() || std::ranges::any_of(roster.relays, uses_family)) {
         sockets.push_back(net::bind_udp(wildcard, kSocketOptions));
       }
     } catch (const InputError&) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "config/kept_roster.h"
 #include "ledger/transaction.h"
 #include "runner/neighbour_file.h"
 #include "runner/stored.h"
@@ -22,6 +23,11 @@ Descriptor lock_directory(const fs::path& directory) {
                      directory.string());
   }
   return lock;
+}
+
+wire::RosterPtr newest(const wire::Roster& own, const fs::path& kept) {
+  return config::with_kept(std::make_shared<wire::Roster>(own),
+                           fs::exists(kept) ? read_file(kept) : Bytes{}, false);
 }
 
 template <Plain T>
@@ -82,6 +88,8 @@ client::Memory decode_memory(ByteView bytes, const fs::path& path) {
 State::State(const fs::path& directory, const wire::Roster& roster)
     : memory_path_(directory / "memory"),
       lock_(lock_directory(directory)),
+      roster_(newest(roster, directory / config::kKeptRoster)),
+      unkept_(roster.serial() > 0 && roster.serial() == roster_->serial() ? roster_ : nullptr),
       saved_(fs::exists(memory_path_) ? read_file(memory_path_) : encode_memory({})),
       memory_(decode_memory(saved_, memory_path_)),
       log_(directory / "headers", roster.chain,
@@ -100,11 +108,23 @@ State::State(const fs::path& directory, const wire::Roster& roster)
   memory_.provisional = provisional;
   if (memory_.tip && !provisional)
     memory_.confirmed_work = std::max(memory_.confirmed_work, tip->work);
-  std::erase_if(memory_.relays, [&](const auto& relay) { return !roster.find(relay.id); });
+  std::erase_if(memory_.relays, [&](const auto& relay) { return !roster_->find(relay.id); });
+}
+
+void State::keep(wire::RosterPtr roster) {
+  unkept_ = std::move(roster);
+  write_roster();
+}
+
+void State::write_roster() {
+  if (!unkept_) return;
+  write_file(memory_path_.parent_path() / config::kKeptRoster, config::keep_roster(*unkept_));
+  unkept_ = nullptr;
 }
 
 void State::save(const client::Memory& memory) {
   log_.flush();
+  write_roster();
   if (memory.neighbours != saved_neighbours_) {
     write_neighbours(memory_path_.parent_path() / "neighbours", memory.neighbours);
     saved_neighbours_ = memory.neighbours;

@@ -1,6 +1,6 @@
-// A client's state directory: `headers` (see HeaderLog) and `memory`, which holds the tickets and
-// is therefore private. A power cut at any moment leaves both usable. One process uses it at a
-// time.
+// A client's state directory: `headers` (see HeaderLog), `signed-roster`, and `memory`, which holds
+// the tickets and is therefore private. A power cut at any moment leaves all usable. One process
+// uses it at a time.
 #pragma once
 
 #include "client/client.h"
@@ -23,13 +23,22 @@ class State {
   }
   const client::Memory& memory() const { return memory_; }
 
+  // The roster that it was opened with, or a later edition of it that was kept here.
+  const wire::RosterPtr& roster() const { return roster_; }
+  // If that fails, save() tries again.
+  void keep(wire::RosterPtr roster);
+
   HeaderLog& log() { return log_; }
   // Flushes the log, and writes `memory` if it changed. The tip is the log's business.
   void save(const client::Memory& memory);
 
  private:
+  void write_roster();
+
   std::filesystem::path memory_path_;
   Descriptor lock_;
+  wire::RosterPtr roster_;
+  wire::RosterPtr unkept_;
   Bytes saved_;
   std::vector<client::Memory::Neighbour> saved_neighbours_;
   client::Memory memory_;

@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <sstream>
 
+#include "config/addresses.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"
+#include "config/roster_signing.h"
 
 namespace tessera::config {
 namespace {
@@ -60,14 +62,17 @@ void RosterEditor::add(const wire::RosterPool& pool) {
   save();
 }
 
-void RosterEditor::remove(const Member& member) {
-  const Value table = table_of(member);
+void RosterEditor::erase_table(const Value& table) {
   uint32_t last_line = table.line();
   for (const Value& value : table.table().values()) {
     last_line = std::max(last_line, value.last_line());
   }
   const bool gap_above = table.line() > 1 && lines_[table.line() - 2].empty();
   erase(table.line() - (gap_above ? 1 : 0), last_line);
+}
+
+void RosterEditor::remove(const Member& member) {
+  erase_table(table_of(member));
   std::erase_if(roster_.relays, [&](const auto& relay) { return is(member, relay); });
   std::erase_if(roster_.pools, [&](const auto& pool) { return is(member, pool); });
   save();
@@ -106,6 +111,63 @@ void RosterEditor::set_snapshot(const wire::RosterSnapshot& snapshot) {
   save();
 }
 
+void RosterEditor::move(wire::RelayId relay, const std::vector<wire::Endpoint>& addresses,
+                        const std::vector<wire::Endpoint>& mesh_addresses) {
+  const auto set = [&](std::string_view key, auto member, const std::vector<wire::Endpoint>& to) {
+    if (to.empty()) return;
+    rewrite(table_of(relay).table().at(key), key, to_text(to));
+    (*std::ranges::find(roster_.relays, relay, &wire::RosterRelay::id)).*member = to;
+  };
+  set("addresses", &wire::RosterRelay::addresses, addresses);
+  set("mesh_addresses", &wire::RosterRelay::mesh_addresses, mesh_addresses);
+  save();
+}
+
+void RosterEditor::add_signer(const wire::PublicKey& key) {
+  roster_.signers.keys.push_back(key);
+  save_signing();
+}
+
+void RosterEditor::remove_signer(const wire::PublicKey& key) {
+  if (std::erase(roster_.signers.keys, key) == 0) {
+    throw InputError("{} lists no signer {}", file_.string(), to_text(key));
+  }
+  if (roster_.signers.keys.empty()) throw InputError("that is the last signer; add another first");
+  save_signing();
+}
+
+void RosterEditor::set_quorum(uint32_t signers) {
+  if (roster_.signers.keys.empty()) throw InputError("{} lists no signer yet", file_.string());
+  roster_.signers.quorum = signers;
+  save_signing();
+}
+
+void RosterEditor::sign(const wire::SecretKey& key) {
+  // Only the last edition and the draft can change.
+  const size_t settled = std::max(roster_.serial(), 1U) - 1;
+  sign_roster(roster_, key);
+  const std::vector<Value> tables = document().list("edition");
+  for (size_t i = tables.size(); i > settled; --i) erase_table(tables[i - 1]);
+  for (const Bytes& edition : std::span(roster_.editions).subspan(settled)) {
+    append(edition_table(edition));
+  }
+  if (!roster_.draft.empty()) append(edition_table(roster_.draft));
+  save_signing();
+}
+
+void RosterEditor::save_signing() {
+  uint32_t line = document().at("version").last_line();
+  for (const auto& [key, value] : signing_values(roster_)) {
+    if (const std::optional<Value> old = document().find(key)) {
+      rewrite(*old, key, value);
+    } else {
+      lines_.insert(lines_.begin() + line, fmt::format("{} = {}", key, value));
+    }
+    line = document().at(key).last_line();
+  }
+  save();
+}
+
 Table RosterEditor::document() const { return Table::parse(text(), file_); }
 
 Value RosterEditor::table_of(const Member& member) const {
@@ -137,6 +199,18 @@ void RosterEditor::replace(const Value& value, std::string_view text) {
   const size_t at = line.find(old);
   if (at == std::string::npos) value.fail("is not written plainly; edit it by hand");
   line.replace(at, old.size(), text);
+}
+
+// For numbers, keys and addresses, in which a '#' cannot occur.
+void RosterEditor::rewrite(const Value& old, std::string_view key, std::string_view value) {
+  const std::string& last = lines_[old.last_line() - 1];
+  const size_t comment =
+      last.find_last_not_of(" \t", std::min(last.find('#'), last.size()) - 1) + 1;
+  const std::string& first = lines_[old.line() - 1];
+  std::string line = fmt::format("{}{} = {}{}", first.substr(0, first.find_first_not_of(" \t")),
+                                 key, value, last.substr(comment));
+  erase(old.line() + 1, old.last_line());
+  lines_[old.line() - 1] = std::move(line);
 }
 
 void RosterEditor::erase(uint32_t first_line, uint32_t last_line) {

@@ -29,6 +29,15 @@ class RosterEditor {
   // The next key becomes the only one.
   void promote(const Member& member);
   void set_snapshot(const wire::RosterSnapshot& snapshot);
+  // An empty list leaves those addresses as they are.
+  void move(wire::RelayId relay, const std::vector<wire::Endpoint>& addresses,
+            const std::vector<wire::Endpoint>& mesh_addresses);
+
+  void add_signer(const wire::PublicKey& key);
+  void remove_signer(const wire::PublicKey& key);
+  void set_quorum(uint32_t signers);
+  // See sign_roster().
+  void sign(const wire::SecretKey& key);
 
  private:
   Table document() const;
@@ -36,6 +45,9 @@ class RosterEditor {
   wire::KeyPair& keys_of(const Member& member);
   void append(std::string_view table);
   void replace(const Value& value, std::string_view text);
+  void rewrite(const Value& old, std::string_view key, std::string_view value);
+  void save_signing();
+  void erase_table(const Value& table);
   void erase(uint32_t first_line, uint32_t last_line);
   std::string text() const;
   void save() const;

@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "config/addresses.h"
 #include "config/key_file.h"
+#include "config/roster_signing.h"
 
 namespace tessera::config {
 namespace {
@@ -143,10 +144,12 @@ wire::Roster parse_roster(std::string_view text, const std::filesystem::path& fi
     top.at("version").fail(fmt::format("is {}, and this program reads only rosters of version {}",
                                        version, kRosterVersion));
   }
-  top.allow_only({"version", "chain", "relay", "pool", "snapshot"});
+  top.allow_only(
+      {"version", "chain", "relay", "pool", "snapshot", "serial", "quorum", "signers", "edition"});
   top.at("version");
 
   wire::Roster roster{.chain = read_chain(top.at("chain"))};
+  read_signing(top, roster);
   MemberReader members;
   for (const Table& relay :
        top.tables("relay", {"id", "key", "next_key", "addresses", "mesh_addresses"})) {
@@ -186,11 +189,20 @@ std::string to_text(const wire::RosterSnapshot& snapshot) {
 }
 
 std::string to_text(const wire::Roster& roster) {
-  std::string text = fmt::format("version = {}\n\n{}", kRosterVersion, to_text(roster.chain));
+  std::string text = fmt::format("version = {}\n", kRosterVersion);
+  for (const auto& [key, value] : signing_values(roster))
+    text += fmt::format("{} = {}\n", key, value);
+  text += "\n" + to_text(roster.chain);
   if (roster.snapshot) text += "\n" + to_text(*roster.snapshot);
   for (const wire::RosterRelay& relay : roster.relays) text += "\n" + to_text(relay);
   for (const wire::RosterPool& pool : roster.pools) text += "\n" + to_text(pool);
+  for (const Bytes& edition : roster.editions) text += "\n" + edition_table(edition);
+  if (!roster.draft.empty()) text += "\n" + edition_table(roster.draft);
   return text;
+}
+
+wire::Roster without_signing(const wire::Roster& roster) {
+  return {roster.chain, roster.relays, roster.pools, roster.snapshot};
 }
 
 void save_roster(const std::filesystem::path& file, const wire::Roster& roster) {

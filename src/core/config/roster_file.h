@@ -23,6 +23,9 @@ std::string to_text(const wire::RosterRelay& relay);
 std::string to_text(const wire::RosterPool& pool);
 std::string to_text(const wire::RosterSnapshot& snapshot);
 
+// Only who takes part, which is all that release 0.1.0 reads.
+wire::Roster without_signing(const wire::Roster& roster);
+
 // Writes only what parse_roster() accepts.
 void save_roster(const std::filesystem::path& file, const wire::Roster& roster);
 

@@ -58,6 +58,8 @@ enum class Type : uint8_t {
   marked_tx_data = 0x39,
   forecast = 0x3a,
   recipe_notice = 0x3b,
+  ask_roster = 0x3c,
+  roster_piece = 0x3d,
   // Sealed; between relays only.
   heartbeat = 0x40,
   inquiry = 0x41,

@@ -1,5 +1,5 @@
-// Who takes part: the chain, the relays and the pools. It comes from a file, never from the
-// network.
+// Who takes part: the chain, the relays and the pools. It comes from a file. If that names signers,
+// later editions that they have signed come from the network too (wire/roster_edition.h).
 #pragma once
 
 #include <memory>
@@ -24,6 +24,7 @@ struct KeyPair {
   std::vector<PublicKey> all() const {
     return next ? std::vector{current, *next} : std::vector{current};
   }
+  bool has(const PublicKey& key) const { return key == current || key == next; }
 };
 
 struct RosterRelay {
@@ -44,12 +45,24 @@ struct RosterSnapshot {
   ledger::Hash digest;
 };
 
+// Who may sign the next edition of a roster, and how many of them must.
+struct Signers {
+  std::vector<PublicKey> keys;
+  uint32_t quorum = 1;
+};
+
 struct Roster {
   ledger::ChainParams chain;
   std::vector<RosterRelay> relays;
   std::vector<RosterPool> pools;
   std::optional<RosterSnapshot> snapshot;
+  Signers signers;
+  // Every edition that has its signatures, from serial 1 on.
+  std::vector<Bytes> editions;
+  // The next one, while it has too few. Only a file has that.
+  Bytes draft;
 
+  uint32_t serial() const { return static_cast<uint32_t>(editions.size()); }
   const RosterRelay* find(RelayId id) const {
     for (const RosterRelay& relay : relays) {
       if (relay.id == id) return &relay;

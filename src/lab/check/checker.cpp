@@ -1,5 +1,6 @@
 #include "check/checker.h"
 
+#include "check/roster_rule.h"
 #include "check/status_rules.h"
 
 namespace tessera::check {
@@ -52,6 +53,7 @@ class Checker {
     }
     for (uint32_t client = 0; client < facts_.clients.size(); ++client) check_tips(client);
     judge_statuses(duties_, findings_);
+    judge_rosters(duties_, history, findings_);
     std::ranges::stable_sort(findings_.violations, {}, &Violation::at);
     return findings_;
   }

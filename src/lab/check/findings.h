@@ -12,6 +12,8 @@ namespace tessera::check {
 inline constexpr int kPromises = 8;
 // In place of a promise's number: a program crashed, whatever came of it.
 inline constexpr int kCrash = 0;
+// Likewise: a client did not take a signed roster in time.
+inline constexpr int kRoster = -1;
 
 // One rule, broken once or more in the same way.
 struct Violation {
@@ -23,6 +25,7 @@ struct Violation {
   Duration late_by{};  // At worst. kForever unless every case met its deadline in the end.
 
   std::string promise_name() const {
+    if (promise == kRoster) return "roster";
     return promise == kCrash ? "crash" : fmt::format("P{}", promise);
   }
 };

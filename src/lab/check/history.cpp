@@ -37,7 +37,7 @@ struct Layout {
 };
 
 // In the order of Record::Kind.
-constexpr std::array<Layout, 22> kLayouts{{
+constexpr std::array<Layout, 23> kLayouts{{
     {"submit", "pool", kBlock | kParent | kWork | kValid, "bytes"},
     {"given", "relay", kBlock},
     {"saved", nullptr, kBlock | kRelays},
@@ -60,6 +60,7 @@ constexpr std::array<Layout, 22> kLayouts{{
     {"neighbour_traffic", nullptr, 0, "bytes"},
     {"crash", "relay", kReason},
     {"serves", "client", kPorts},
+    {"roster", "client", kSeq},
 }};
 // In the order of client::Status.
 constexpr std::array<std::string_view, 3> kStates{"fresh", "isolated", "stale"};

@@ -33,6 +33,7 @@ struct Record {
     neighbour_traffic,  // bytes: of IP packets from one swarm's clients to other clients
     crash,   // relay, reason: a process of it ended, and the scenario did not ask for that
     serves,  // client, ports: its serving port
+    roster,  // client, seq: it has taken the signed roster of that serial
   };
   Kind kind = Kind::have;
   bool valid = true;

@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"
+#include "config/roster_signing.h"
 #include "config/toml.h"
 
 namespace tessera::deployment {
@@ -118,9 +119,25 @@ Deployment create_deployment(const fs::path& dir, const DeploymentSpec& spec) {
     roster.pools.push_back(
         {fmt::format("pool-{}", pool), {deployment.pool_keys.back().public_key()}});
   }
+  if (spec.signed_roster) {
+    const wire::SecretKey signer = create_key(deployment.signer_file());
+    roster.signers.keys = {signer.public_key()};
+    sign_roster(roster, signer);
+  }
   save_roster(deployment.roster_file(), roster);
   deployment.roster = std::make_shared<const wire::Roster>(std::move(roster));
   return deployment;
+}
+
+void replace_keys(const Deployment& deployment, const std::vector<uint32_t>& relays) {
+  wire::Roster roster = *load_roster(deployment.roster_file());
+  for (const uint32_t relay : relays) {
+    const fs::path file = deployment.relay_dir(relay) / "relay.key";
+    fs::remove(file);
+    roster.relays.at(relay).keys = {create_key(file).public_key()};
+  }
+  sign_roster(roster, load_key(deployment.signer_file()));
+  save_roster(deployment.roster_file(), roster);
 }
 
 }  // namespace tessera::deployment

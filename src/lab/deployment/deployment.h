@@ -23,6 +23,7 @@ struct DeploymentSpec {
   ledger::ChainParams chain = ledger::ChainParams::tessera();
   std::vector<RelaySpec> relays;  // Their ids are their indexes.
   size_t pools = 1;
+  bool signed_roster = false;  // by signer.key
 };
 
 struct Deployment {
@@ -31,6 +32,7 @@ struct Deployment {
   std::vector<wire::SecretKey> pool_keys;
 
   std::filesystem::path roster_file() const { return dir / "roster.toml"; }
+  std::filesystem::path signer_file() const { return dir / "signer.key"; }
   std::filesystem::path relay_dir(size_t relay) const;
   std::filesystem::path relay_file(size_t relay) const { return relay_dir(relay) / "relay.toml"; }
   std::filesystem::path data_dir(size_t relay) const { return relay_dir(relay) / "data"; }
@@ -39,5 +41,8 @@ struct Deployment {
 
 // Creates the folder if needed. Throws InputError, and writes nothing, if any of the files exists.
 Deployment create_deployment(const std::filesystem::path& dir, const DeploymentSpec& spec);
+
+// Gives these relays new keys, in the files and in the next edition of a signed roster.
+void replace_keys(const Deployment& deployment, const std::vector<uint32_t>& relays);
 
 }  // namespace tessera::deployment

@@ -92,7 +92,8 @@ std::string timeline_chart(const check::Verdict& verdict) {
   for (const scenario::Event& event : plan.scenario.events) {
     top += kRow;
     const std::string text = fmt::format("{}: {}", event.name, event.details);
-    const bool momentary = event.as<scenario::Fork>() || event.as<scenario::Rebind>();
+    const bool momentary =
+        event.as<scenario::Fork>() || event.as<scenario::Rebind>() || event.as<scenario::Revoke>();
     name_row(text);
     svg += bar(x(event.when.begin), x(momentary ? event.when.begin : event.when.end), top, kBar,
                "fault", text);

@@ -205,9 +205,9 @@ void Clients::collect() {
 
 void Clients::record(const swarm::Record& seen) {
   // In the order of swarm::Record::Kind.
-  constexpr std::array kKinds{Kind::submit,   Kind::saved,      Kind::unsaved,
-                              Kind::announce, Kind::have,       Kind::tip,
-                              Kind::status,   Kind::neighbours, Kind::serves};
+  constexpr std::array kKinds{Kind::submit, Kind::saved, Kind::unsaved, Kind::announce,
+                              Kind::have,   Kind::tip,   Kind::status,  Kind::neighbours,
+                              Kind::serves, Kind::roster};
   check::Record record{.kind = kKinds.at(static_cast<size_t>(seen.kind)),
                        .state = seen.status,
                        .who = clients_[seen.client],

@@ -28,7 +28,7 @@ Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch
 ClientOptions read_setting(const scenario::Scenario& scenario, const HostOptions& options) {
   for (const scenario::Event& event : scenario.events) {
     if (event.as<scenario::Flood>() || event.as<scenario::Greedy>() ||
-        event.as<scenario::Poison>()) {
+        event.as<scenario::Poison>() || event.as<scenario::Revoke>()) {
       throw InputError("a {} event needs `tessera-lab run`: attacks stay in its sandbox",
                        event.name);
     }

@@ -46,7 +46,8 @@ RelayOptions sized(RelayOptions threads, const scenario::Scenario& scenario) {
 
 deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayOptions threads,
                                    bool has_map) {
-  deployment::DeploymentSpec spec{.pools = scenario.pools};
+  deployment::DeploymentSpec spec{.pools = scenario.pools,
+                                  .signed_roster = !scenario.during<scenario::Revoke>().empty()};
   for (uint32_t id = 0; id < scenario.relays; ++id) {
     std::vector<wire::Endpoint> addresses;
     while (addresses.size() < scenario.prefixes_per_relay)
@@ -171,6 +172,9 @@ void Relays::wait_until_calm() const {
 
 void Relays::schedule(Timeline& timeline) {
   for (const scenario::Event& event : plan_.scenario.events) {
+    if (event.as<scenario::Revoke>()) {
+      timeline.add(event.when.begin, [this, &event] { revoke(event.relays); });
+    }
     const auto* kill = event.as<scenario::Kill>();
     if (!kill && !event.as<scenario::Pause>() && !event.as<scenario::Clock>()) continue;
     for (const uint32_t id : scenario::members(event.relays)) {
@@ -179,6 +183,20 @@ void Relays::schedule(Timeline& timeline) {
       if (!kill || kill->disk == Disk::kept) continue;
       timeline.add(event.when.begin, [this, id, kill] { relays_[id].next_disk = kill->disk; });
     }
+  }
+}
+
+// The operator reloads those relays and one other. The rest must get the roster from their peers.
+void Relays::revoke(scenario::RelaySet stolen) {
+  deployment::replace_keys(deployment_, scenario::members(stolen));
+  bool other_knows = false;
+  for (uint32_t id = 0; id < relays_.size(); ++id) {
+    const Condition& condition = relays_[id].condition;
+    const bool runs = condition == Condition{.dead = false, .skew_s = condition.skew_s};
+    if (scenario::has(stolen, id) ? condition.dead : !runs || std::exchange(other_knows, true))
+      continue;
+    wait_for_part(id, kSlow, !condition.killed[kSlow]);  // so the supervisor takes signals
+    kill(relays_[id].supervisor, SIGHUP);
   }
 }
 

@@ -35,7 +35,7 @@ class Relays {
   void notice_crashes(Duration now);
   // Waits, for a while, until they have checked the transactions that were sent ahead.
   void wait_until_calm() const;
-  // Takes the copies for `disk = "old"`, and adds the `kill`, `pause` and `clock` events.
+  // Takes the copies for `disk = "old"`, and adds the `kill`, `pause`, `clock` and `revoke` events.
   void schedule(Timeline& timeline);
   // Each relay's Prometheus counters and gauges. Empty for one that does not answer.
   std::vector<std::map<std::string, double>> metrics() const;
@@ -61,6 +61,7 @@ class Relays {
     scenario::Kill::Disk next_disk = scenario::Kill::Disk::kept;
   };
 
+  void revoke(scenario::RelaySet stolen);
   Condition condition_at(uint32_t id, Duration at) const;
   void bring_to(uint32_t id, const Condition& wanted);
   void apply_part_faults(uint32_t id, const Condition& before, const Condition& wanted);

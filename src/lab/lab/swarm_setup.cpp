@@ -30,7 +30,8 @@ swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const
                      .remember_traffic = std::ranges::any_of(scenario.events, replays),
                      .threads = options.threads,
                      .processes = kSeparateProcesses,
-                     .process_namespaces = !options.host && plan.anyone_serves(),
+                     .process_namespaces = !options.host && (plan.anyone_serves() ||
+                                                             !options.roster->signers.keys.empty()),
                      .client_program = program("tessera-client"),
                      .directory = options.scratch};
   for (const ledger::BlockPtr& block : blocks.prefix()) setup.prefix.push_back(block->header());

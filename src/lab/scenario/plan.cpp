@@ -275,6 +275,7 @@ Span run_span(const Plan& plan) {
       if (event.as<Partition>() || event.as<Hijack>()) settled += kHealGrace;
     }
     run = {std::min(run.begin, event.when.begin), std::max(run.end, settled + kClientDeadline)};
+    if (event.as<Revoke>()) run.end = std::max(run.end, event.when.begin + kRosterDeadline);
   }
   run.end += kRunMargin;
   return run;

@@ -149,6 +149,15 @@ void read_rogue(const Table& table, const Scenario& scenario, Event& event) {
       fmt::format("{:g}% of the servers, {}", 100 * rogue.share, text_of(table, "kind", "mixed"));
 }
 
+void read_revoke(const Table& table, const Scenario& scenario, Event& event) {
+  if (event.relays == all_of(scenario.relays)) {
+    table.fail("`relays` must leave out a relay, from which the clients can get the new roster");
+  }
+  if (table.find("for_s")) table.at("for_s").fail("has no meaning here: a key is revoked for good");
+  event.action = Revoke{};
+  event.details = "a signed roster replaces the key";
+}
+
 struct Verb {
   std::string_view name;
   config::Keys keys;
@@ -168,6 +177,7 @@ std::vector<Verb> verbs() {
       {"clock", {"relays", "skew_s"}, read_clock},
       {"rebind", {"share"}, read_rebind},
       {"rogue", {"share", "kind"}, read_rogue},
+      {"revoke", {"relays"}, read_revoke},
       {"fork", {"depth", "bytes"}, read_fork}};
 }
 

@@ -144,9 +144,13 @@ struct Rogue {
   double share = 1;  // Of the serving clients.
 };
 
+// The keys of the event's relays are replaced, by a signed roster.
+struct Revoke {};
+inline constexpr Duration kRosterDeadline = 15s;  // for every client to take it
+
 struct Event {
   using Action = std::variant<Flood, Greedy, Poison, Hijack, Cut, Kill, Pause, Partition, Clock,
-                              Rebind, Fork, Rogue>;
+                              Rebind, Fork, Rogue, Revoke>;
   Span when;  // Without `for_s` it ends at kForever.
   RelaySet relays = 0;
   Action action;

@@ -74,6 +74,9 @@ class LibraryClient final : public HostedClient, client::Listener {
   void on_tip(const ledger::Entry& entry) override {
     shared_.log.add({.kind = Kind::tip, .client = id_, .block = entry.hash, .work = entry.work});
   }
+  void on_roster(const wire::RosterPtr& roster) override {
+    shared_.log.add({.kind = Kind::roster, .client = id_, .seq = roster->serial()});
+  }
   void on_status(client::Status status) override {
     shared_.log.add({.kind = Kind::status, .client = id_, .status = status});
   }

@@ -93,6 +93,7 @@ struct Record {
     status,      // client, status
     neighbours,  // client, servers, ports: all that it now knows, in this swarm and outside
     serves,      // client, ports: its serving port
+    roster,      // client, seq: the serial that it has taken
   };
   Kind kind = Kind::have;
   Instant at;  // CLOCK_MONOTONIC, read when it happened

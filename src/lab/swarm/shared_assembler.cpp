@@ -168,7 +168,7 @@ template <class Statement, class Cache, class OnNew>
 std::optional<Statement> verify_once(Cache& cache, ByteView bytes, const wire::Roster& roster,
                                      OnNew on_new) {
   if (bytes.size() < sizeof(wire::Signature)) return std::nullopt;
-  const auto key = Reader(bytes.last(sizeof(uint64_t))).get<uint64_t>();
+  const auto key = Reader(bytes.last(sizeof(uint64_t))).get<uint64_t>() + roster.serial();
   const auto found = cache.find(key);
   if (found != cache.end() && std::ranges::equal(found->second.first, bytes))
     return found->second.second;

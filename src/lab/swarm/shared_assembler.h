@@ -12,7 +12,7 @@
 namespace tessera::swarm {
 
 // Does each distinct piece of work once: checking a signature, preparing a block. For one thread
-// and one roster.
+// and the editions of one roster.
 class SharedChecks {
  public:
   // `on_new` is told of each valid announcement that is not in the cache.

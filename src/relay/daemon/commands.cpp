@@ -6,6 +6,7 @@
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
 #include "daemon/host_check.h"
+#include "daemon/signed_roster.h"
 #include "daemon/status.h"
 #include "directory/as_map.h"
 #include "monitor/logging.h"
@@ -66,6 +67,9 @@ int check(const fs::path& config_file) {
                role_of(key.public_key(), config.roster->find(config.id)->keys));
   }
   if (map.prefixes() > 0) fmt::print("AS map   {} prefixes\n", map.prefixes());
+  if (const std::string edition = describe_edition(config); !edition.empty()) {
+    fmt::print("roster   {}", edition);
+  }
   for (const std::string& remark : remarks) fmt::print("note     {}\n", remark);
   return EXIT_SUCCESS;
 }

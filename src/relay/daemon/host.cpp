@@ -1,11 +1,14 @@
 #include "daemon/host.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "daemon/signed_roster.h"
 
 namespace tessera::daemon {
 namespace {
@@ -16,6 +19,7 @@ constexpr size_t kBlocksTracedAtStart = 300;
 
 Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox)
     : id_(config.id),
+      data_dir_(config.data_dir),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}} {
@@ -51,6 +55,15 @@ void Host::on_rejected(const ledger::Hash& block, std::string_view reason) {
 
 void Host::on_refused(const slowpath::Refusal& refusal) {
   block_lines_.refused(refusal, monotonic_now());
+}
+
+// The supervisor checks it once more, and then has this process reload.
+void Host::on_roster(const wire::RosterPtr& roster) {
+  const auto keep = [data_dir = data_dir_, roster] {
+    if (keep_roster(data_dir, *roster)) kill(getppid(), SIGUSR1);
+  };
+  spdlog::info("a peer has given the signed roster of serial {}", roster->serial());
+  run(Worker::archive, keep, [](Instant) {});
 }
 
 void Host::on_announced(const wire::Announcement& announcement) {

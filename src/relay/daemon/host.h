@@ -27,6 +27,7 @@ class Host final : public slowpath::Host {
   void on_refused(const slowpath::Refusal& refusal) override;
   void on_timed(const slowpath::Stages& stages) override { stage_times_.add(stages); }
   void on_announced(const wire::Announcement& announcement) override;
+  void on_roster(const wire::RosterPtr& roster) override;
 
   BlockLines& block_lines() { return block_lines_; }
   const StageTimes& stage_times() const { return stage_times_; }
@@ -36,6 +37,7 @@ class Host final : public slowpath::Host {
              Duration ago = {});
 
   wire::RelayId id_;
+  std::filesystem::path data_dir_;
   Descriptor trace_;
   BlockLines block_lines_;
   StageTimes stage_times_;

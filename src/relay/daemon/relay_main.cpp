@@ -4,6 +4,7 @@
 #include "config/key_file.h"
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
+#include "config/roster_signing.h"
 #include "daemon/commands.h"
 #include "wire/statements.h"
 
@@ -22,6 +23,8 @@ struct Arguments {
   unsigned id = 0;
   std::string pool;
   std::string key;
+  std::string key_file;
+  uint32_t quorum = 1;
   std::vector<std::string> addresses;
   std::vector<std::string> mesh_addresses;
   std::string block;
@@ -84,7 +87,8 @@ void add_key_commands(CLI::App& app, Arguments& args) {
   const auto print = [](const wire::SecretKey& key) {
     fmt::print("{}\n", config::to_text(key.public_key()));
   };
-  app.add_subcommand("keygen", "Write a new secret key for a relay or a pool; print its public key")
+  app.add_subcommand("keygen",
+                     "Write a new secret key for a relay, a pool or a signer; print its public key")
       ->callback([&args, print] { print(config::create_key(args.file)); })
       ->add_option("FILE", args.file)
       ->required();
@@ -112,6 +116,12 @@ void add_roster_commands(CLI::App& roster, Arguments& args) {
     return added->add_option("--pool", args.pool, "The pool's name")
         ->check([](const std::string& name) { return name.empty() ? "must not be empty" : ""; });
   };
+  const auto address_options = [&](CLI::App* added, bool required) {
+    added->add_option("--address", args.addresses, "IP:PORT for clients; repeatable")
+        ->required(required);
+    added->add_option("--mesh-address", args.mesh_addresses, "IP:PORT for relays; repeatable")
+        ->required(required);
+  };
   const auto with_member = [&](CLI::App* added) {
     CLI::App* either = added->add_option_group("Whose")->require_option(1);
     relay_option(either);
@@ -135,9 +145,7 @@ void add_roster_commands(CLI::App& roster, Arguments& args) {
                                  parse_addresses(args.mesh_addresses)});
   }));
   relay_option(add_relay)->required();
-  add_relay->add_option("--address", args.addresses, "IP:PORT for clients; repeatable")->required();
-  add_relay->add_option("--mesh-address", args.mesh_addresses, "IP:PORT for relays; repeatable")
-      ->required();
+  address_options(add_relay, true);
 
   pool_option(with_key(command("add-pool", "Add a pool", [&] {
     RosterEditor(args.file).add(wire::RosterPool{args.pool, {args.public_key()}});
@@ -150,6 +158,34 @@ void add_roster_commands(CLI::App& roster, Arguments& args) {
       })));
   with_member(command("promote", "Make the next key the only one",
                       [&] { RosterEditor(args.file).promote(args.member()); }));
+
+  CLI::App* move = command("move", "Give a relay other addresses", [&] {
+    RosterEditor(args.file).move(static_cast<wire::RelayId>(args.id),
+                                 parse_addresses(args.addresses),
+                                 parse_addresses(args.mesh_addresses));
+  });
+  relay_option(move)->required();
+  address_options(move->add_option_group("To")->require_option(1, 2), false);
+
+  with_key(command("add-signer", "Name a key that may sign later rosters",
+                   [&] { RosterEditor(args.file).add_signer(args.public_key()); }));
+  with_key(command("remove-signer", "Remove such a key",
+                   [&] { RosterEditor(args.file).remove_signer(args.public_key()); }));
+  command("quorum", "Say how many signers must sign later rosters",
+          [&] { RosterEditor(args.file).set_quorum(args.quorum); })
+      ->add_option("--signers", args.quorum, "How many")
+      ->required();
+  command("sign", "Sign the roster, so that relays and clients hand it on",
+          [&] {
+            RosterEditor editor(args.file);
+            editor.sign(config::load_key(args.key_file));
+            fmt::print("{}\n", config::signing_state(editor.roster()));
+          })
+      ->add_option("--key-file", args.key_file, "A signer's secret key")
+      ->required();
+  command("unsigned", "Print the roster without signers, as release 0.1.0 reads it", [&] {
+    fmt::print("{}", config::to_text(config::without_signing(*config::load_roster(args.file))));
+  });
 }
 
 int run(int argc, char** argv) {

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "daemon/change_log.h"
 #include "daemon/scrub.h"
+#include "daemon/signed_roster.h"
 #include "daemon/snapshots.h"
 #include "daemon/status.h"
 #include "monitor/logging.h"
@@ -28,6 +29,8 @@ constexpr size_t kMeshBatches = 8;
 constexpr std::array<size_t, supervisor::kSlowQueues.size()> kClientBatches{8, 2, 1};
 // How often a change of state is looked for, to log it.
 constexpr Duration kWatchPeriod = 100ms;
+// For the answer to a reload to leave, before the process ends to take up new addresses.
+constexpr Duration kLastWords = 100ms;
 // Writing a large snapshot takes minutes.
 const monitor::ServerLimits kControlLimits{.reply_within = 1h};
 
@@ -57,6 +60,7 @@ class SlowDaemon {
       spdlog::warn("{} is damaged; what is missing will come from peers",
                    config_.data_dir.string());
     }
+    keep_roster(config_.data_dir, *config_.roster);
     watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
     add_inputs(resources_.mesh_sockets(), kMeshBatches, true);
     for (size_t i = 0; i < supervisor::kSlowQueues.size(); ++i) {
@@ -132,7 +136,8 @@ class SlowDaemon {
 
   Instant advance() {
     Instant next = snapshots_.advance(monotonic_now());
-    ending_ |= snapshots_.replaced_chain();  // The supervisor starts this process again.
+    // The supervisor starts this process again.
+    ending_ |= snapshots_.replaced_chain() || monotonic_now() >= move_at_;
     if (!logic_ && !snapshots_.starting()) start_logic();
     const Instant now = monotonic_now();
     if (logic_) {
@@ -212,14 +217,19 @@ class SlowDaemon {
     }
     const auto fresh = std::make_shared<settings::RelayConfig>();
     host_.run(
-        Host::Worker::archive, [this, fresh] { *fresh = read_config(); },
+        Host::Worker::archive,
+        [this, fresh] {
+          *fresh = read_config();
+          keep_roster(fresh->data_dir, *fresh->roster);
+        },
         [this, fresh](Instant now) {
+          if (!fresh->listens_as(config_)) move_at_ = now + kLastWords;
           config_ = std::move(*fresh);
           if (logic_) logic_->reload(identity(), now);
           load_as_map();
-          answer_reloads(
-              {.body = fmt::format("Reloaded. Relays: {}, pools: {}.\n",
-                                   config_.roster->relays.size(), config_.roster->pools.size())});
+          answer_reloads({.body = fmt::format(
+                              "Reloaded. Relays: {}, pools: {}.\n{}", config_.roster->relays.size(),
+                              config_.roster->pools.size(), describe_edition(config_))});
         });
   }
 
@@ -313,6 +323,7 @@ class SlowDaemon {
   ChangeLog changes_;
   Status disk_use_;  // for the request at hand
   Instant next_watch_ = kLongAgo;
+  Instant move_at_ = kNever;
   uint64_t failed_reloads_ = shared_.failed_reloads;
   std::vector<Reply> awaiting_reload_;
   bool ending_ = false;

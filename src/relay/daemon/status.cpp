@@ -139,7 +139,8 @@ Status disk_of(const std::filesystem::path& data_dir) {
 
 wire::About about(const wire::Roster& roster) {
   constexpr std::string_view kVersion = TESSERA_VERSION;
-  const ledger::Hash digest = ledger::sha256(bytes_of_text(config::to_text(roster)));
+  const ledger::Hash digest =
+      ledger::sha256(bytes_of_text(config::to_text(config::without_signing(roster))));
   return {Reader(digest.bytes).get<decltype(wire::About::roster)>(),
           {kVersion.begin(), kVersion.end()}};
 }
@@ -171,6 +172,7 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"roster",
        {{"relays", config.roster->relays.size()},
         {"pools", config.roster->pools.size()},
+        {"serial", config.roster->serial()},
         {"digest", to_hex(about(*config.roster).roster)}}},
       {"key", to_hex(config.roster->find(config.id)->keys.current.bytes)},
       {"peers", peers},
@@ -220,6 +222,7 @@ std::string describe(const Status& status) {
                           status["store"]["lowest_block"].dump(),
                           status["disk"]["free_bytes"].get<double>() / 1e9));
   row("key", status["key"]);
+  if (status["roster"]["serial"] != 0) row("roster", "serial " + status["roster"]["serial"].dump());
   for (const Status& peer : status["peers"]) {
     row("peer " + peer["relay"].dump(), describe_peer(peer, status["roster"]["digest"]));
   }

@@ -94,6 +94,11 @@ void Gate::guard_clients(SocketGroup group) const {
   list_address(group.front(), state_->clients);
 }
 
+void Gate::forget_addresses() const {
+  std::ranges::fill(state_->clients, State::Address{});
+  std::ranges::fill(state_->mesh, State::Address{});
+}
+
 void Gate::guard_mesh(int socket) const {
   attach(socket, SO_ATTACH_BPF, "guard_mesh");
   list_address(socket, state_->mesh);

@@ -38,6 +38,8 @@ class Gate {
 
   void guard_clients(SocketGroup group) const;
   void guard_mesh(int socket) const;
+  // For a relay that moves. Guard the sockets that stay again.
+  void forget_addresses() const;
   // Needs `for_interfaces`. Also drops in this interface's driver what is sent to the guarded
   // sockets, for as long as the result is open. Throws Unavailable if the driver has no XDP, or
   // another program has it.

@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "config/addresses.h"
+#include "config/kept_roster.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"
 
@@ -42,6 +43,11 @@ fs::path read_control_socket(const Table& top, const fs::path& file) {
 }
 
 std::string read_public_text(const fs::path& file) { return read_text(file); }
+
+std::string read_if_there(const fs::path& file) {
+  const Bytes bytes = fs::exists(file) ? read_file(file) : Bytes{};
+  return {bytes.begin(), bytes.end()};
+}
 
 // Reads the file only if the settings do not have its text yet.
 const std::string& source(RelayConfig& config, const fs::path& file,
@@ -136,10 +142,18 @@ RelayConfig complete(RelayConfig config) {
   config.roster_file = top.get<fs::path>("roster");
   config.roster = std::make_shared<const wire::Roster>(
       parse_roster(source(config, config.roster_file), config.roster_file));
+  config.file_serial = config.roster->serial();
+  if (!config.roster->signers.keys.empty()) {
+    const std::string& kept = source(config, config.data_dir / kKeptRoster, read_if_there);
+    config.roster = with_kept(config.roster, bytes_of_text(kept), true);
+  }
   const wire::RosterRelay* self = config.roster->find(config.id);
   if (self == nullptr) {
-    top.at("id").fail(
-        fmt::format("is {}, but {} lists no such relay", config.id, config.roster_file.string()));
+    const std::string roster =
+        config.roster->serial() > config.file_serial
+            ? fmt::format("the signed roster of serial {}", config.roster->serial())
+            : config.roster_file.string();
+    top.at("id").fail(fmt::format("is {}, but {} lists no such relay", config.id, roster));
   }
   config.keys = read_keys(config, top.at("keys"), *self);
   config.listen = read_listen(top, "listen", self->addresses);
@@ -211,8 +225,6 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   keep("the roster's chain", running.roster->chain, fresh.roster->chain);
   keep("data_dir", running.data_dir, fresh.data_dir);
   keep("control_socket", running.control_socket, fresh.control_socket);
-  keep("the relay's own addresses", running.listen, fresh.listen);
-  keep("the relay's own mesh addresses", running.mesh_listen, fresh.mesh_listen);
   keep("monitor", running.monitor, fresh.monitor);
   keep("uplink_mbit", running.uplink_mbit, fresh.uplink_mbit);
   keep("xdp_interfaces", running.xdp_interfaces, fresh.xdp_interfaces);
@@ -222,6 +234,12 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   keep("[validator]", running.validator, fresh.validator);
   keep("lab.trace", running.lab.trace, fresh.lab.trace);
   return fresh;
+}
+
+RelayConfig reload_kept_roster(const RelayConfig& running) {
+  RelayConfig fresh{.file = running.file, .sources = running.sources};
+  fresh.sources.erase(running.data_dir / kKeptRoster);
+  return complete(std::move(fresh));
 }
 
 fs::path control_socket_of(const fs::path& file) {

@@ -31,7 +31,8 @@ struct RelayConfig {
   std::filesystem::path file;
   wire::RelayId id = 0;  // On the roster.
   std::filesystem::path roster_file;
-  wire::RosterPtr roster;
+  wire::RosterPtr roster;  // The file's, or a later edition that the data directory keeps.
+  uint32_t file_serial = 0;
   // One of them is the roster's current key for this relay. Their epochs differ.
   std::vector<wire::SecretKey> keys;
   std::filesystem::path data_dir;
@@ -57,14 +58,21 @@ struct RelayConfig {
 
   // The text of each file that all this was read from, secret keys included.
   std::map<std::filesystem::path, std::string> sources;
+
+  bool listens_as(const RelayConfig& other) const {
+    return listen == other.listen && mesh_listen == other.mesh_listen;
+  }
 };
 
 // Throws InputError or std::system_error, naming the file, the line and the fix.
 RelayConfig load_relay_config(const std::filesystem::path& file);
 
 // Reads the file of a running relay again. It also throws if a setting changed that needs a
-// restart: anything but the roster's members and snapshot, the keys, and lab.clock_skew_s.
+// restart: anything but the roster's members and snapshot, the addresses, the keys, and
+// lab.clock_skew_s.
 RelayConfig reload_relay_config(const RelayConfig& running);
+// Reads only the kept roster again, so that no edit of the other files is applied or in the way.
+RelayConfig reload_kept_roster(const RelayConfig& running);
 
 // Hand accepted settings to a child process through a memory file. A child that is restarted thus
 // gets the settings in force, whatever has since been done to the files. Either may run at any

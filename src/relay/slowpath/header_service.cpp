@@ -55,4 +55,10 @@ void HeaderService::answer(wire::Channel& channel, const wire::Describe& request
   account(channel, transfer::send_descriptions(channel, inventory_.tree(), request, describe), now);
 }
 
+void HeaderService::answer(wire::Channel& channel, const wire::Roster& roster,
+                           const wire::AskRoster& ask, Instant now) {
+  if (ask.serial > roster.serial() || !admits(channel, inventory_.tip().height, now)) return;
+  account(channel, transfer::send_roster(channel, roster, ask), now);
+}
+
 }  // namespace tessera::slowpath

@@ -8,6 +8,7 @@
 #include "slowpath/inventory.h"
 #include "transfer/header_pages.h"
 #include "transfer/pacer.h"
+#include "transfer/roster_exchange.h"
 
 namespace tessera::slowpath {
 
@@ -21,6 +22,8 @@ class HeaderService {
   void answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
   void answer(wire::Channel& channel, const wire::GetChain& request, Instant now);
   void answer(wire::Channel& channel, const wire::Describe& request, Instant now);
+  void answer(wire::Channel& channel, const wire::Roster& roster, const wire::AskRoster& ask,
+              Instant now);
 
  private:
   bool admits(const wire::Channel& channel, ledger::Height from, Instant now) const;

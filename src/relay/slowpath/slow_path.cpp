@@ -7,6 +7,7 @@
 #include "slowpath/header_service.h"
 #include "slowpath/listing.h"
 #include "slowpath/pool_watch.h"
+#include "slowpath/roster_watch.h"
 #include "slowpath/transaction_intake.h"
 #include "slowpath/usage_exchange.h"
 #include "wire/dispatch.h"
@@ -97,6 +98,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Listing listing_{context_};
   Attester attester_{context_};
   PoolWatch pools_;
+  RosterWatch roster_watch_{context_, mesh_};
 
   Instant last_advance_;
   Instant tip_moved_;
@@ -153,6 +155,7 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       sealed, [&](const wire::GetHeaders& request) { headers_.answer(channel, request, now); },
       [&](const wire::GetChain& request) { headers_.answer(channel, request, now); },
       [&](const wire::Describe& request) { headers_.answer(channel, request, now); },
+      [&](const wire::AskRoster& ask) { headers_.answer(channel, context_.roster(), ask, now); },
       [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
       [&](const wire::RequestStatus& status) {
         fetcher_.on_status(status, now);
@@ -221,6 +224,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, In
           *sealed,
           [&](const wire::Heartbeat& heartbeat) { mesh_.on_heartbeat(peer, heartbeat, now); },
           [&](const wire::Usage& usage) { usage_.on_usage(usage, now); },
+          [&](const wire::RosterPiece& piece) { roster_watch_.on_piece(peer, piece, now); },
           [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) { Mesh::on_notice(peer, notice); },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
@@ -273,6 +277,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
     next = std::min(next, forecast_.advance(subscribers_.followers() > 0, now));
     if (forecast_.edition() != edition) next = now;  // Its followers are to be told.
   }
+  roster_watch_.advance(now);
   return std::min(
       {next, tracker_.advance(now, wall), archive_.advance(now), transactions_.advance(now)});
 }
@@ -281,6 +286,7 @@ void SlowPath::Impl::reload(Identity identity, Instant now) {
   context_.identity = std::move(identity);
   mesh_.reload();
   pools_.reload(now);
+  roster_watch_.reload();
   announcer_.on_reload();
 }
 

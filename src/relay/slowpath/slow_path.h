@@ -53,6 +53,9 @@ class Host {
   virtual void on_timed(const Stages& /*stages*/) {}
   // Each new edition, before anyone can see it.
   virtual void on_announced(const wire::Announcement& /*announcement*/) {}
+
+  // A peer has given a newer signed roster. It is in force only after a reload() with it.
+  virtual void on_roster(const wire::RosterPtr& /*roster*/) {}
 };
 
 // What a reload may change.

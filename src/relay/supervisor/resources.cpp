@@ -1,13 +1,11 @@
 #include "supervisor/resources.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "base/error.h"
-#include "net/udp.h"
 
 namespace tessera::supervisor {
 namespace {
@@ -51,7 +49,7 @@ Resources::Resources(const settings::RelayConfig& config)
   }
   std::construct_at(&keyring_.mapping.as<fastpath::Keyring>(), random_secret());
   open_gate(config);
-  adopt(config);
+  adopt(config, false);
 
   Descriptors& descriptors = *std::construct_at(&descriptors_.mapping.as<Descriptors>());
   descriptors.shared = shared_.file.get();
@@ -59,14 +57,8 @@ Resources::Resources(const settings::RelayConfig& config)
   descriptors.cache = cache_.file.get();
   descriptors.config = config_.get();
   descriptors.threads = config.serving_threads;
-  for (const wire::Endpoint& address : ports_.clients) {
-    descriptors.clients.push_back(bind_client_address(address));
-  }
-  for (const wire::Endpoint& address : ports_.mesh) {
-    descriptors.mesh.push_back(
-        keep(net::bind_udp(address, {.timestamps = true, .one_family = true})));
-    if (gate_) gate_->guard_mesh(descriptors.mesh.back());
-  }
+  listening_ = listening_.moved(ports_, {});
+  publish_sockets();
   for (const std::string& name : config.xdp_interfaces) {
     if (gate_) interfaces_.push_back(gate_->guard_interface(name));
   }
@@ -77,42 +69,52 @@ void Resources::open_gate(const settings::RelayConfig& config) {
     gate_.emplace(!config.xdp_interfaces.empty());
     shared().gate_loaded = true;
   } catch (const gate::Unavailable& error) {
-    const bool on_loopback = std::ranges::all_of(ports_.clients, wire::is_loopback) &&
-                             std::ranges::all_of(ports_.mesh, wire::is_loopback);
-    if (!on_loopback && !config.lab.allow_no_gate) throw;
     no_gate_because_ = error.what();
+  }
+  require_gate(config, ports_);
+}
+
+void Resources::require_gate(const settings::RelayConfig& config,
+                             const settings::Ports& ports) const {
+  const bool on_loopback = std::ranges::all_of(ports.clients, wire::is_loopback) &&
+                           std::ranges::all_of(ports.mesh, wire::is_loopback);
+  if (!gate_ && !on_loopback && !config.lab.allow_no_gate) {
+    throw gate::Unavailable("{}", no_gate_because_);
   }
 }
 
-void Resources::adopt(const settings::RelayConfig& config) {
+void Resources::adopt(const settings::RelayConfig& config, bool moves) {
+  const settings::Ports ports = moves ? settings::choose_ports(config) : ports_;
+  if (moves) require_gate(config, ports);
+  Listening listening = moves ? listening_.moved(ports, ports_) : Listening{};
   auto& keyring = keyring_.mapping.as<fastpath::Keyring>();
   keyring.load(*config.roster, config.id, config.keys);
   if (gate_) gate_->load_keys(keyring);
   settings::share_config(config_.get(), config);
+  if (!moves) return;
+  ports_ = ports;
+  listening_ = std::move(listening);
+  publish_sockets();
 }
 
-int Resources::keep(Descriptor socket) {
-  checked(fcntl(socket.get(), F_SETFD, 0), "passing a socket on");
-  return sockets_.emplace_back(std::move(socket)).get();
-}
-
-std::array<int, gate::kQueues> Resources::bind_client_address(const wire::Endpoint& address) {
-  std::array<int, gate::kQueues> group{};
-  for (size_t i = 0; i < group.size(); ++i) {
-    const bool slow = std::ranges::count(kSlowQueues, static_cast<gate::Queue>(i)) > 0;
-    group[i] =
-        keep(net::bind_udp(address, {.timestamps = slow, .reuse_port = i > 0, .one_family = true}));
-    // The first socket offers to share its port only once it has it, so it cannot join the group
-    // of another relay.
-    const int on = 1;
-    checked(setsockopt(group[i], SOL_SOCKET, SO_REUSEPORT, &on, sizeof on), "sharing a port");
+void Resources::publish_sockets() {
+  auto& descriptors = descriptors_.mapping.as<Descriptors>();
+  descriptors.clients.clear();
+  descriptors.mesh.clear();
+  if (gate_) gate_->forget_addresses();
+  for (const auto& port : listening_.clients) {
+    auto& group = descriptors.clients.emplace_back();
+    std::ranges::transform(port->sockets, group.begin(), &Descriptor::get);
+    if (gate_) {
+      gate_->guard_clients(group);
+    } else {
+      gate::steer_by_type(group);
+    }
   }
-  if (gate_) {
-    gate_->guard_clients(group);
-  } else {
-    gate::steer_by_type(group);
+  for (const auto& port : listening_.mesh) {
+    descriptors.mesh.push_back(port->sockets.front().get());
+    if (gate_) gate_->guard_mesh(descriptors.mesh.back());
   }
-  return group;
 }
 
 void Resources::exchange_with_gate() {

@@ -4,6 +4,7 @@
 #include "gate/gate.h"
 #include "settings/relay_config.h"
 #include "supervisor/child_resources.h"
+#include "supervisor/listening.h"
 
 namespace tessera::supervisor {
 
@@ -13,8 +14,9 @@ class Resources {
   // be loaded and this relay may not run without it.
   explicit Resources(const settings::RelayConfig& config);
 
-  // Puts the settings and their keys in force. Changes nothing if it refuses them.
-  void adopt(const settings::RelayConfig& config);
+  // Puts the settings and their keys in force. Changes nothing if it refuses them. New addresses
+  // are for children that start afterwards.
+  void adopt(const settings::RelayConfig& config, bool moves);
   // Tells the gate who is senior, and the shared state what the gate has counted.
   void exchange_with_gate();
 
@@ -31,8 +33,8 @@ class Resources {
     Mapping mapping;
   };
   void open_gate(const settings::RelayConfig& config);
-  int keep(Descriptor socket);
-  std::array<int, gate::kQueues> bind_client_address(const wire::Endpoint& address);
+  void require_gate(const settings::RelayConfig& config, const settings::Ports& ports) const;
+  void publish_sockets();
 
   settings::Ports ports_;
   Memory descriptors_;
@@ -42,7 +44,7 @@ class Resources {
   Descriptor config_;
   std::optional<gate::Gate> gate_;
   std::string no_gate_because_;
-  std::vector<Descriptor> sockets_;
+  Listening listening_;
   std::vector<Descriptor> interfaces_;  // that the gate is on
 };
 

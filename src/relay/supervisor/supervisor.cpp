@@ -26,20 +26,26 @@ void drop_privileges() {
 sigset_t block_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int number : {SIGCHLD, SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);
+  for (const int number : {SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1}) sigaddset(&signals, number);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   // An inherited SIG_IGN would have the kernel reap the children unseen.
   std::signal(SIGCHLD, SIG_DFL);
   return signals;
 }
 
-bool reload(settings::RelayConfig& running, Resources& resources) {
+bool reload(int signal, settings::RelayConfig& running, Resources& resources, const Child& fast) {
   try {
-    settings::RelayConfig next = settings::reload_relay_config(running);
-    resources.adopt(next);
+    settings::RelayConfig next = signal == SIGHUP ? settings::reload_relay_config(running)
+                                                  : settings::reload_kept_roster(running);
+    const bool moves = !next.listens_as(running);
+    resources.adopt(next, moves);
+    if (moves) {
+      spdlog::info("moving to {}; both paths start again", to_string(next.listen.front()));
+      fast.signal(SIGTERM);  // The slow path ends by itself, once it has answered the operator.
+    }
     running = std::move(next);
-    spdlog::info("reloaded: {} relays and {} pools", running.roster->relays.size(),
-                 running.roster->pools.size());
+    spdlog::info("reloaded: {} relays and {} pools, serial {}", running.roster->relays.size(),
+                 running.roster->pools.size(), running.roster->serial());
     return true;
   } catch (const std::exception& error) {
     ++resources.shared().failed_reloads;
@@ -71,7 +77,8 @@ int supervise(const std::filesystem::path& config_path) {
 
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
        signal = sigtimedwait(&signals, nullptr, &kTick)) {
-    if (signal == SIGHUP && reload(config, resources)) slow.signal(SIGHUP);
+    const bool reloads = signal == SIGHUP || signal == SIGUSR1;
+    if (reloads && reload(signal, config, resources, fast)) slow.signal(SIGHUP);
     if (!fast.tend(monotonic_now()) || !slow.tend(monotonic_now())) return kExitBadInput;
     resources.exchange_with_gate();
   }

@@ -6,7 +6,9 @@
 // is restarted; the children never outlive the supervisor.
 //
 // SIGHUP reloads the configuration, the roster and the keys, and is passed on to the slow path only
-// if they are sound. SIGINT and SIGTERM end the relay, and reach the children as SIGTERM.
+// if they are sound. SIGUSR1, from the slow path, does so for a roster that peers have given. For
+// new addresses both children are restarted. SIGINT and SIGTERM end the relay, and reach the
+// children as SIGTERM.
 #pragma once
 
 #include <filesystem>

@@ -464,6 +464,15 @@ TEST_F(Checker, AWeakFloodALateLabOrAMissingBlockVoidsTheRun) {
   EXPECT_EQ(exit_code_, 2);
 }
 
+TEST_F(Checker, EveryClientWithAPathTakesASignedRosterInTime) {
+  constexpr auto kRevoke = R"({at_s = 1, do = "revoke", relays = [2]})";
+  for (const uint32_t client : {0, 1, 3}) add({.kind = roster, .who = client, .at = 2s, .seq = 2});
+  add({.kind = roster, .who = 4, .at = 16001ms, .seq = 2});
+  EXPECT_THAT(broken(kRevoke), ElementsAre(kRoster));
+  add({.kind = roster, .who = 4, .at = 16s, .seq = 2});
+  EXPECT_THAT(broken(kRevoke), IsEmpty());  // Client 2 reaches only the revoked relay.
+}
+
 TEST_F(Checker, AHistoryReadsBackTheSame) {
   say(0, client::Status::isolated, -1s);
   know(2, {0, 1}, 1s);

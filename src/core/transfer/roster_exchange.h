@@ -1,0 +1,45 @@
+// Giving and fetching the editions of a signed roster.
+//
+// Nobody is believed, and anyone may withhold. So the owner asks several holders, again and again,
+// and each holder has a transfer of its own, which can hold up no other. A transfer takes at most
+// the size of one edition and one pool list. What is lost comes when that holder is next asked.
+#pragma once
+
+#include "transfer/holder.h"
+#include "wire/roster_edition.h"
+#include "wire/roster_messages.h"
+
+namespace tessera::transfer {
+
+// Returns the number of datagrams.
+uint32_t send_roster(wire::Channel& channel, const wire::Roster& roster,
+                     const wire::AskRoster& ask);
+
+class RosterFetch {
+ public:
+  RosterFetch(wire::RosterPtr held, bool needs_pools)
+      : newest_(std::move(held)), needs_pools_(needs_pools) {}
+
+  // Asks for the next edition. It costs one small datagram unless there is one.
+  void ask(HolderId holder, wire::Channel& channel);
+  // True if the holder has no more to give, and take() has something.
+  bool on_piece(HolderId holder, wire::Channel& channel, const wire::RosterPiece& piece);
+  // The newest roster that is whole, once. Otherwise null.
+  wire::RosterPtr take() { return std::exchange(untaken_, nullptr); }
+
+ private:
+  using Part = wire::RosterPart;
+
+  uint32_t serial_of(Part part) const;
+  void ask_for(Part part, HolderId holder, wire::Channel& channel);
+  bool accept(Part part, ByteView bytes);
+
+  wire::RosterPtr newest_;
+  wire::RosterPtr untaken_;
+  bool needs_pools_;
+  bool lacks_pools_ = false;  // of newest_
+  // What has come so far, from those who were asked.
+  std::map<std::pair<HolderId, Part>, Bytes> transfers_;
+};
+
+}  // namespace tessera::transfer

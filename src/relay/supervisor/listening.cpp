@@ -1,0 +1,63 @@
+#include "supervisor/listening.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "net/udp.h"
+#include "supervisor/child_resources.h"
+
+namespace tessera::supervisor {
+namespace {
+
+using Port = Listening::Port;
+using Addresses = std::vector<wire::Endpoint>;
+
+Port bind_for_clients(const wire::Endpoint& address) {
+  Port port{address};
+  for (size_t i = 0; i < gate::kQueues; ++i) {
+    const bool slow = std::ranges::count(kSlowQueues, static_cast<gate::Queue>(i)) > 0;
+    port.sockets.push_back(
+        net::bind_udp(address, {.timestamps = slow, .reuse_port = i > 0, .one_family = true}));
+    // The first socket offers to share its port only once it has it, so it cannot join the group
+    // of another relay.
+    const int on = 1;
+    checked(setsockopt(port.sockets[i].get(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on),
+            "sharing a port");
+  }
+  return port;
+}
+
+Port bind_for_mesh(const wire::Endpoint& address) {
+  Port port{address};
+  port.sockets.push_back(net::bind_udp(address, {.timestamps = true, .one_family = true}));
+  return port;
+}
+
+Listening::Ports arrange(const Listening::Ports& open, Addresses wanted, const Addresses& former,
+                         Port (*bind)(const wire::Endpoint&)) {
+  for (const wire::Endpoint& address : former) {
+    if (wanted.size() < settings::kMaxAddresses && std::ranges::count(wanted, address) == 0) {
+      wanted.push_back(address);
+    }
+  }
+  Listening::Ports ports;
+  for (const wire::Endpoint& address : wanted) {
+    const auto found = std::ranges::find(open, address, &Port::address);
+    ports.push_back(found != open.end() ? *found : std::make_shared<Port>(bind(address)));
+    for (const Descriptor& socket : ports.back()->sockets) {
+      checked(fcntl(socket.get(), F_SETFD, 0), "passing a socket on");
+    }
+  }
+  return ports;
+}
+
+}  // namespace
+
+Listening Listening::moved(const settings::Ports& wanted, const settings::Ports& former) const {
+  return {arrange(clients, wanted.clients, former.clients, bind_for_clients),
+          arrange(mesh, wanted.mesh, former.mesh, bind_for_mesh)};
+}
+
+}  // namespace tessera::supervisor

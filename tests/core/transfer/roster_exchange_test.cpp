@@ -1,0 +1,87 @@
+#include "transfer/roster_exchange.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "wire/dispatch.h"
+
+namespace tessera::transfer {
+namespace {
+
+using wire::RosterPiece;
+
+class RosterExchange : public testing::Test, wire::Outbox {
+ protected:
+  RosterExchange() {
+    roster_.signers.keys = {signer_.public_key()};
+    const std::vector<wire::Endpoint> addresses(4);
+    for (wire::RelayId id = 0; id < wire::kMaxRelays; ++id) {
+      roster_.relays.push_back({id, {}, addresses, addresses});
+    }
+    first_ = std::make_shared<wire::Roster>(roster_);
+    for (uint32_t serial = 1; serial <= 3; ++serial) {
+      roster_.pools.resize(size_t{350} * serial, {"a pool"});
+      wire::Edition edition = wire::Edition::of(roster_, serial);
+      edition.sign(roster_.chain, signer_);
+      roster_.editions.push_back(edition.bytes());
+    }
+  }
+
+  void send_train(const wire::Path& /*path*/, ByteView datagram, size_t /*stride*/) override {
+    if (lose_every_ == 0 || ++sent_ % lose_every_ != 0)
+      air_.emplace_back(datagram.begin(), datagram.end());
+  }
+  // Asks holder 0 once, and delivers all that follows.
+  void turn(RosterFetch& fetch, bool by_client) {
+    wire::Channel down{.outbox = this, .to_client = by_client};
+    for (fetch.ask(0, up_); !air_.empty(); air_.pop_front()) {
+      wire::dispatch(
+          wire::Sealed::split(air_.front()).value(),
+          [&](const wire::AskRoster& ask) { given_ += send_roster(down, roster_, ask); },
+          [&](const RosterPiece& piece) { fetch.on_piece(0, up_, piece); });
+    }
+  }
+
+  wire::SecretKey signer_{{1}};
+  wire::Roster roster_{ledger::ChainParams::tessera()};
+  wire::RosterPtr first_;
+  wire::Channel up_{.outbox = this};
+  std::deque<Bytes> air_;
+  uint32_t lose_every_ = 0;
+  uint32_t sent_ = 0;
+  uint32_t given_ = 0;
+};
+
+TEST_F(RosterExchange, AClientIsGivenNoPoolsAndNothingOnceItIsUpToDate) {
+  RosterFetch fetch(first_, false);
+  turn(fetch, true);
+  const wire::RosterPtr taken = fetch.take();
+  ASSERT_TRUE(taken);
+  EXPECT_EQ(taken->editions, roster_.editions);
+  EXPECT_EQ(std::exchange(given_, 0), 3 * (roster_.editions[0].size() / RosterPiece::kBytes + 1));
+  turn(fetch, true);
+  EXPECT_EQ(given_, 0);
+  wire::Channel down{.outbox = up_.outbox, .to_client = true};
+  EXPECT_EQ(send_roster(down, roster_, {3, wire::RosterPart::pools}), 0);
+}
+
+TEST_F(RosterExchange, ARelayGetsThePoolsTooDespiteLossAndAHolderThatStalls) {
+  RosterFetch fetch(first_, true);
+  const Bytes junk(RosterPiece::kBytes);
+  fetch.ask(1, up_);
+  fetch.on_piece(1, up_, {{1}, RosterPiece::Then::more_follow, junk});
+  air_.clear();
+  lose_every_ = 7;
+  wire::RosterPtr taken;
+  for (int turns = 0; turns < 100 && !taken; ++turns) {
+    turn(fetch, false);
+    taken = fetch.take();
+  }
+  ASSERT_TRUE(taken);
+  EXPECT_EQ(taken->serial(), 3);
+  EXPECT_EQ(taken->pools.size(), roster_.pools.size());
+}
+
+}  // namespace
+}  // namespace tessera::transfer

@@ -1,0 +1,195 @@
+// Signed rosters and moves, with relays and clients that keep running.
+#include "config/roster_file.h"
+#include "e2e/network.h"
+
+namespace tessera::e2e {
+namespace {
+
+namespace fs = std::filesystem;
+
+class SignedRoster : public Network {
+ protected:
+  std::string keygen(const std::string& name) const {
+    return first_line(run({"tessera-relay", "keygen", scratch_ / name}).out);
+  }
+  void edit(const std::string& verb, const Command& more) const {
+    ASSERT_THAT(edit_roster(verb, more), Succeeds());
+  }
+  void sign(const std::string& name) const { edit("sign", {"--key-file", scratch_ / name}); }
+  fs::path copy_of_roster(std::string_view name) const {
+    return scratch_.write(name, read_text(files_.roster_file()));
+  }
+  // Serial 1 is in force. Only relay 0 reads the file that the test edits.
+  void bring_up_signed(size_t relays) {
+    create(relays);
+    first_signer_ = keygen("a");
+    edit("add-signer", {"--key", first_signer_});
+    sign("a");
+    first_ = copy_of_roster("first.toml");
+    for (size_t relay = 0; relay < relays; ++relay) {
+      if (relay > 0) replace_in(files_.relay_file(relay), "../roster.toml", first_.string());
+      start(relay);
+    }
+    for (size_t relay = 0; relay < relays; ++relay) ASSERT_TRUE(becomes_ready(relay));
+    submit_prefix();
+  }
+  Command follow(const fs::path& roster) const {
+    return {"tessera-client", "follow", "--roster", roster, "--announcements"};
+  }
+  bool relay_takes(size_t relay, int serial) const {
+    return eventually([&] { return status(relay)["roster"]["serial"] == serial; });
+  }
+  static bool prints(const Process& client, std::string_view event, const Json& fields) {
+    return eventually([&] { return has_printed(client, event, fields); });
+  }
+  static bool has_printed(const Process& client, std::string_view event, const Json& fields) {
+    return std::ranges::any_of(client.events(event), [&](Json line) {
+      const Json before = line;
+      line.update(fields);
+      return line == before;
+    });
+  }
+  // Addresses that are free.
+  Command new_place() {
+    const Command spare = prepare_relay(9);
+    fs::remove_all(files_.relay_dir(9));
+    return {spare.begin() + 4, spare.end()};
+  }
+
+  std::string first_signer_;
+  fs::path first_;
+};
+
+TEST_F(SignedRoster, AKeyIsRefusedFromItsRemovalOnThoughItsThiefRunsOn) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(4));
+  const Command keeping = follow(first_) + Command{"--state", scratch_ / "state"};
+  std::optional<Process> node(keeping);
+  const Process pool(follow(first_) + Command{"--key", files_.pool_key_file()});
+  const Process unsigned_node(
+      follow(scratch_.write("plain.toml", edit_roster("unsigned", {}).out)));
+  ASSERT_TRUE(prints(*node, "announce", {{"relay", 3}}));
+
+  edit("remove", {"--relay", "3"});
+  edit("add-pool", {"--pool", "new", "--key", keygen("new-pool")});
+  sign("a");
+  EXPECT_THAT(operate("reload", 0), Exits(0, "Serial 2 is signed"));
+  EXPECT_TRUE(prints(*node, "roster", {{"serial", 2}}));
+  EXPECT_TRUE(prints(pool, "roster", {{"serial", 2}}));
+  ASSERT_TRUE(relay_takes(1, 2) && relay_takes(2, 2));
+  EXPECT_EQ(status(2)["roster"]["pools"], 2);
+  EXPECT_THAT(operate("reload", 2), Exits(0, "Serial 2 is in force"));
+
+  // It signs for a block of its own, which only a client without signers believes.
+  const auto thief_mines = [&] {
+    const miner::Mined block = miner_->mine({.bytes = 3000});
+    wire::Roster alone = config::without_signing(*config::load_roster(first_));
+    alone.relays = {alone.relays.back()};
+    config::save_roster(scratch_ / "alone.toml", alone);
+    run({"tessera-client", "submit", "--roster", scratch_ / "alone.toml", "--timeout", "1",
+         block_file(block.bytes)});
+    EXPECT_TRUE(prints(unsigned_node, "announce", {{"relay", 3}, {"hash", block.hash.hex()}}));
+    ASSERT_THAT(submit({block.bytes}, {"--key", scratch_ / "new-pool"}), Succeeds());
+    for (const Process* client : {&std::as_const(*node), &pool}) {
+      EXPECT_TRUE(prints(*client, "tip", {{"hash", block.hash.hex()}}));
+      EXPECT_FALSE(has_printed(*client, "announce", {{"relay", 3}, {"hash", block.hash.hex()}}));
+    }
+  };
+  thief_mines();
+  node->stop(SIGKILL);
+  node.emplace(keeping);
+  ASSERT_TRUE(prints(*node, "status", {{"state", "fresh"}}));
+  node->signal(SIGHUP);  // Its file still lists the key.
+  thief_mines();
+  EXPECT_FALSE(has_printed(*node, "announce", {{"relay", 3}}));
+  EXPECT_THAT(node->events("roster"), testing::IsEmpty());
+}
+
+TEST_F(SignedRoster, AClientBehindANeighbourCatchesUpOverChangesOfSigners) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  edit("add-signer", {"--key", keygen("b")});
+  edit("remove-signer", {"--key", first_signer_});
+  sign("a");
+  edit("add-signer", {"--key", keygen("c")});
+  edit("quorum", {"--signers", "2"});
+  sign("b");
+  edit("next-key", {"--relay", "1", "--key", keygen("next")});
+  sign("b");
+  EXPECT_THAT(operate("reload", 0), Exits(0, "until 1 more"));
+  EXPECT_TRUE(relay_takes(1, 3));
+  sign("c");
+  EXPECT_THAT(operate("reload", 0), Succeeds());
+
+  const Command free = new_place();
+  const Process server(follow(first_) + Command{"--serve", free[1]});
+  wire::Roster cut_off = *config::load_roster(first_);
+  cut_off.relays = {cut_off.relays.front()};
+  cut_off.relays[0].addresses = {*wire::parse_endpoint(free[3])};
+  config::save_roster(scratch_ / "cut-off.toml", cut_off);
+  const Process client(follow(scratch_ / "cut-off.toml") + Command{"--neighbour", free[1]});
+  EXPECT_TRUE(prints(client, "roster", {{"serial", 4}}));
+  EXPECT_TRUE(prints(client, "tip", {{"hash", extend().hash.hex()}}));
+}
+
+TEST_F(SignedRoster, ARelayLearnsFromItsPeerThatItsNextKeyIsPromoted) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  const Process node(follow(first_));
+  const std::string next = keygen("next");
+  replace_in(files_.relay_file(1), "\"relay.key\"", "\"relay.key\", \"../../next\"");
+  ASSERT_THAT(operate("reload", 1), Succeeds());
+  edit("next-key", {"--relay", "1", "--key", next});
+  sign("a");
+  ASSERT_THAT(operate("reload", 0), Succeeds());
+  ASSERT_TRUE(relay_takes(1, 2));
+  edit("promote", {"--relay", "1"});
+  sign("a");
+  ASSERT_THAT(operate("reload", 0), Succeeds());
+  ASSERT_TRUE(relay_takes(1, 3));
+  EXPECT_EQ(status(1)["key"], next);
+  EXPECT_TRUE(prints(node, "announce", {{"relay", 1}, {"hash", extend().hash.hex()}}));
+}
+
+TEST_F(SignedRoster, EveryoneFollowsARelayThatMoves) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  const Process node(follow(first_));
+  // The second move closes the first addresses.
+  for (const int serial : {2, 3}) {
+    edit("move", Command{"--relay", "0"} + new_place());
+    sign("a");
+    EXPECT_THAT(operate("reload", 0), Succeeds());
+    EXPECT_TRUE(relay_takes(1, serial));
+    EXPECT_TRUE(prints(node, "roster", {{"serial", serial}}));
+    ASSERT_TRUE(eventually([&] { return status(0)["restarts"]["slow"] == serial - 1; }));
+    EXPECT_TRUE(prints(node, "announce", {{"relay", 0}, {"hash", extend().hash.hex()}}));
+  }
+}
+
+TEST_F(SignedRoster, AMoveToATakenAddressChangesNothing) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2));
+  const fs::path before = copy_of_roster("before.toml");
+  const std::string taken = new_place()[1];
+  const Process server(follow(before) + Command{"--serve", taken});
+  ASSERT_TRUE(prints(server, "status", {{"state", "fresh"}}));
+  edit("move", {"--relay", "0", "--address", taken});
+  EXPECT_THAT(operate("reload", 0), Exits(2, "refused"));
+  fs::copy_file(before, files_.roster_file(), fs::copy_options::overwrite_existing);
+  EXPECT_TRUE(prints(server, "announce", {{"relay", 0}, {"hash", extend().hash.hex()}}));
+}
+
+TEST_F(SignedRoster, SighupMakesAClientReadEvenAnUnsignedOneAgain) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2));
+  wire::Roster roster = *files_.roster;
+  roster.relays.pop_back();
+  const fs::path own = scratch_.write("own.toml", config::to_text(roster));
+  const Process node(follow(own));
+  ASSERT_TRUE(prints(node, "announce", {{"relay", 0}}));
+  roster.chain.maturity += 1;
+  config::save_roster(own, roster);
+  node.signal(SIGHUP);
+  EXPECT_TRUE(eventually([&] { return node.err().find("needs a restart") != std::string::npos; }));
+  config::save_roster(own, *files_.roster);
+  node.signal(SIGHUP);
+  EXPECT_TRUE(prints(node, "announce", {{"relay", 1}, {"hash", extend().hash.hex()}}));
+}
+
+}  // namespace
+}  // namespace tessera::e2e
