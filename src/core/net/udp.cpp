@@ -76,17 +76,27 @@ wire::Endpoint SocketAddress::endpoint() const {
   return endpoint;
 }
 
+Descriptor open_udp(bool ipv4, int buffer_bytes) {
+  Descriptor socket(::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (socket.get() < 0) return socket;
+  set_buffer(socket.get(), SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes);
+  set_buffer(socket.get(), SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes);
+  return socket;
+}
+
 Descriptor bind_udp(const wire::Endpoint& address, const SocketOptions& options) {
+  return bind_udp(open_udp(is_ipv4(address), options.buffer_bytes), address, options);
+}
+
+Descriptor bind_udp(Descriptor socket, const wire::Endpoint& address,
+                    const SocketOptions& options) {
   const auto refuse = [&] {
     const std::string cause = std::generic_category().message(errno);
     return InputError("cannot bind UDP address {}: {}", wire::to_string(address), cause);
   };
   const SocketAddress local = SocketAddress::of(address);
-  Descriptor socket(::socket(local.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const int fd = socket.get();
   if (fd < 0) throw refuse();
-  set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF, options.buffer_bytes);
-  set_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
   if (local.any.sa_family == AF_INET6)
     set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, options.one_family);
   // A server learns which of its addresses was asked.

@@ -26,6 +26,9 @@ struct SocketOptions {
 
 // Port 0 picks a free port. Throws InputError naming the address.
 Descriptor bind_udp(const wire::Endpoint& address, const SocketOptions& options = {});
+// Its two steps, of which only the first gains from privileges. A failure of it gives no socket.
+Descriptor open_udp(bool ipv4, int buffer_bytes = SocketOptions{}.buffer_bytes);
+Descriptor bind_udp(Descriptor socket, const wire::Endpoint& address, const SocketOptions& options);
 wire::Endpoint local_address(int socket);
 
 // The payload of a control message, which need not be aligned for its type.

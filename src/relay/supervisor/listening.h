@@ -8,6 +8,17 @@
 
 namespace tessera::supervisor {
 
+// Sockets for later moves. Only a privileged process can give them buffers of full size.
+class SpareSockets {
+ public:
+  void fill();
+  // A new socket, if none is left.
+  Descriptor take(const wire::Endpoint& address);
+
+ private:
+  std::array<std::vector<Descriptor>, 2> by_family_;  // IPv6, IPv4
+};
+
 struct Listening {
   struct Port {
     wire::Endpoint address;
@@ -18,7 +29,8 @@ struct Listening {
   // The sockets for `wanted`: these, where they fit, and new ones. Those of `former` come after
   // them as far as there is room, since whoever has an older roster asks there for the new one.
   // Throws InputError if an address is taken.
-  Listening moved(const settings::Ports& wanted, const settings::Ports& former) const;
+  Listening moved(const settings::Ports& wanted, const settings::Ports& former,
+                  SpareSockets& spares) const;
 
   Ports clients;
   Ports mesh;

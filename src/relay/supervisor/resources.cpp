@@ -57,7 +57,8 @@ Resources::Resources(const settings::RelayConfig& config)
   descriptors.cache = cache_.file.get();
   descriptors.config = config_.get();
   descriptors.threads = config.serving_threads;
-  listening_ = listening_.moved(ports_, {});
+  listening_ = listening_.moved(ports_, {}, spares_);
+  spares_.fill();
   publish_sockets();
   for (const std::string& name : config.xdp_interfaces) {
     if (gate_) interfaces_.push_back(gate_->guard_interface(name));
@@ -86,7 +87,7 @@ void Resources::require_gate(const settings::RelayConfig& config,
 void Resources::adopt(const settings::RelayConfig& config, bool moves) {
   const settings::Ports ports = moves ? settings::choose_ports(config) : ports_;
   if (moves) require_gate(config, ports);
-  Listening listening = moves ? listening_.moved(ports, ports_) : Listening{};
+  Listening listening = moves ? listening_.moved(ports, ports_, spares_) : Listening{};
   auto& keyring = keyring_.mapping.as<fastpath::Keyring>();
   keyring.load(*config.roster, config.id, config.keys);
   if (gate_) gate_->load_keys(keyring);

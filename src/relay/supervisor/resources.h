@@ -44,6 +44,7 @@ class Resources {
   Descriptor config_;
   std::optional<gate::Gate> gate_;
   std::string no_gate_because_;
+  SpareSockets spares_;
   Listening listening_;
   std::vector<Descriptor> interfaces_;  // that the gate is on
 };
