@@ -44,7 +44,7 @@ class Progress {
 
   // The root, if it has none.
   const ledger::Entry& tip() const { return *tip_; }
-  bool has_tip() const { return tip_ != tree_.root(); }
+  bool has_tip() const { return tip_->parent != nullptr; }
   void save(Memory& memory) const;
 
  private:

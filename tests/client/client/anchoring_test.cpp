@@ -62,6 +62,10 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
       EXPECT_GT(entry.work, std::exchange(confirmed_work, entry.work));
     }
   }
+  void on_root(const Entry& root, const Entry& tip) override {
+    const bool held = std::ranges::count(delivered, tip.hash) > 0 || options.memory.tip == tip.hash;
+    EXPECT_TRUE(&tip == &root || held) << "an old root became the tip";
+  }
   void on_gap(Height first, Height last) override { gaps.emplace_back(first, last); }
 
   Options options;
