@@ -49,3 +49,27 @@ now a tail call each. All 13 tests then passed on 6.1.0-61. The jump is about 1%
 
 A cheaper generator was looked for and not found: its own code is under 1% of that profile, and
 most of the rest is the kernel cutting trains up.
+
+## Separate packets, and XDP
+
+Trains of 64 spared the relay the IP layer, so the 0.8 us above was too good. `bench/flood/cost` sends 3
+million separate packets a second, each from another source, and charges the relay with the machine's soft
+interrupts and the fast path's time. On 32 idle cores, at 2da7f73, two turns:
+
+| Gate | Arrived, a second | Core-seconds for each million: kernel | Fast path | Promises |
+|---|---|---|---|---|
+| Socket filter | 2.93 and 2.90 million | 2.10, 2.10 | 0.23, 0.25 | held |
+| XDP before it | 0.65 and 0.67 million | 2.49, 2.29 | 1.27, 1.25 | broken or void |
+
+So such a flood takes seven cores. At full size (`single-packets.toml`) the generator, the clients and
+eight relays share the cores, and only 2.3 million arrived, which makes the run void; the worst block took
+4.2 s. With XDP 0.48 million arrived, and the nodes with only that relay never got a block. `typical` took
+647 to 707 ms without it and 710 to 777 ms with it.
+
+XDP was expected to win. A veth has no frames: with XDP it takes a finished socket buffer through a ring of
+256, copies it to make headroom, and cuts every train up at the sender. The likely cause of the loss is that
+ring, which drops honest packets with the rest; that was not profiled. So these figures say nothing of a
+network card, where XDP should be far cheaper. None was at hand, so the default is what was measured to work.
+
+XDP cannot choose a socket, and does not see loopback, other interfaces or fragments. So it is the same code
+with nothing charged or recorded, in front of the socket filter and not in its place.

@@ -69,3 +69,25 @@ are not. Mean time-to-all of four blocks, one run each, beside some other work:
 | 32 + 32 | serving below the swarm | 929 |
 
 On a real port none of this shows: two threads fill 10 Gbit/s, and `herd-wan` keeps all eight ports 99% busy.
+
+## CPU time for each gigabyte
+
+The aim was 1.5 times nginx's. `scripts/bench` now reports both. One turn at 2da7f73, on 32 idle cores: nginx's
+workers 0.26 core-seconds, so an aim of 0.39, and the fast paths 0.84, or 3.2 times. It was not cut.
+
+A profile of two relays and 3,000 clients, on a busy machine, divides the fast path's time:
+
+| Part | Share | Core-seconds a gigabyte |
+|---|---|---|
+| The system call for each train, with the veth and the receiver's socket | 39% | 0.33 |
+| Packing | 12% | 0.10 |
+| Reading requests and telling of waits | 31% | 0.26 |
+| Polls | 9% | 0.08 |
+| Lanes, shares and the rest | 9% | 0.07 |
+
+The first two alone exceed the aim. `serving_bench` shows how far they could fall; for 63,720 bytes, one run on
+a busy machine: 13.7 us as now, 11.5 by iovec, 10.1 from frames made ahead, and 8.5 with no token at all.
+`sendfile` over TCP took 13.6 us of the sender's time. So one hot send costs what nginx's does, and a token in each
+datagram rules out sending from the page cache. What nginx does not pay for is the request: one for a
+block, where a client here makes about twelve and is told of a wait for most. Frames made ahead and no
+requests at all would still leave about 0.47. Larger requests where no port is full are the next thing to try.

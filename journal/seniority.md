@@ -1,5 +1,7 @@
 # Who waits when the port is full
 
+This is the design of 0.1.0. [order-of-service.md](order-of-service.md) has what replaced it, and why.
+
 **Problem.** 15,000 newcomers with real addresses, who ask without end, must not make an earlier
 client miss 5 s. Shares cannot see them: on a 10 Gbit/s port each gets 83 KB/s, which is less than
 an honest client takes when blocks come every 5 s. Only the age of a ticket tells them apart.

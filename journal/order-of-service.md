@@ -1,0 +1,82 @@
+# One order of service
+
+**Problem.** In 0.1.0 whoever was admitted first won for as long as a relay ran
+([seniority.md](seniority.md) has that design). At a tenth of the size, a crowd of 2,000 (full-size
+counts throughout) before 5,600 honest nodes made the first block take 19.5 s. Behind 15,000 it never
+came, nor after a restart, nor behind a crowd that trickled in or renewed its tickets. A crowd draws its
+share at each of eight relays, and what told it from honest clients was kept in memory.
+
+## Two candidates
+
+- **Places** (81dc1c8). The oldest tickets that the ports can serve are senior, and later cohorts go by
+  the count of older tickets. Whatever a client takes beyond its share, summed over the mesh, moves it back.
+- **A weighted fair queue over admission cohorts** (8021870), with no sum over the mesh. A cohort spans a
+  quarter to a half of its age, and weighs the square of that age. No other weights were tried.
+
+A tenth of the size, seven runs at once on 32 otherwise idle cores, three seeds; each block's worst
+time-to-all in seconds. "Never" is the end of the run. Places is 2da7f73, before the repairs below.
+
+| Scenario | Fair queue | Places |
+|---|---|---|
+| `calm`, worst block | 3.9 (3.1 in two seeds) | 3.2 |
+| `crowd-first` | 8.9, 6.7, 3.8 | 4.2, 4.4, 3.6 |
+| `crowd-first-large` | never, never, never | 9.1, 4.7, 3.4 |
+| `ambush-after-restart` | 7.4, 9.9, never, never | 6.0, 6.2, 6.6, 3.6 |
+| `crowd-renewing` | never, never, never | 10.0, 3.6, 3.3 |
+| `crowd-modest` | 5.1, 4.7, 4.7 | 5.3, 5.2, 4.6 |
+| `ambush-modest` | 5.9, never, never | 4.8, 5.5, 5.7 |
+
+A fair queue has to give a later cohort a real part of the port, or late honest nodes starve. Nodes with
+one relay need nearly all of that relay, so any such part makes them late. Places were kept.
+
+Reasoned out, and not built:
+
+- **Least taken first, then oldest.** 15,000 newcomers and 14,350 elders who take one block each need
+  4.7 s of the ports, so the elders miss 5 s. Within a share, age has to come first.
+- **Least taken at each relay, with no sum.** A node with one relay takes 1.5 MB there, and would wait
+  until all 15,000 had as much: 18 s.
+- **Shares that can be saved,** as in 0.1.0 (three blocks). A crowd in wait saves them too. The price is that an
+  elder who needs two blocks at once waits behind newcomers, until later blocks pay its debt.
+
+## What was wrong with the first version
+
+Full size showed what a tenth did not. Runs marked * shared the machine. "Model" is eight real schedulers
+with modelled clients and a delayed mesh, on a simulated clock; it was not kept.
+
+| Fault | How it showed | Change | Then |
+|---|---|---|---|
+| Seniors were equal, and anyone can claim haste. 5,450 of a crowd were senior, and took their whole share from one relay. | `crowd-on-one` 12.8 s; `ambush-after-restart` 16.1 s, both for nodes with one relay | Seniors' hasty requests go oldest first, but for an eighth of the port. Seniors are 2.5 s of the ports, not 3. | With the next row, at a tenth*: 3.5 s and 3.7 s |
+| Elders saw no queue at a busy relay, and stayed. | Reasoned | They are told of the whole hasty queue. | Not measured alone |
+| Requests that would go back at their turn made waits look seconds long. | `crowd-first-large` 19.7 s | Each is looked at again after 150 ms. | With the first row*: 8.6 s |
+| A request went back only once, on the first relay's report. | Model, first block of `crowd-first-large`: 6.8 s if the crowd strikes within 1.5 s, 7.9 s within 4 s | It goes back as often as its debt grows. | Model: 3.6 s and 5.2 s |
+| The gate's first queues were kept below 100,000 datagrams a second, counted as read. The reader saturated at 42,000. | `crowd-on-one` 12.0 s*, with half of the crowd's datagrams lost at the socket | 30,000, over about a second | See below |
+| Honest juniors shared a reader with the crowd. | `crowd-first-large` 19.9 s*, with 104,000 timeouts | Tickets two blocks over go to the gate's lowest queues. | See below |
+
+The model showed none of the last two, and was wrong about `crowd-on-one` (3.0 s) for that reason. A
+request was at first ranked without its own bytes, which gave a crowd 255 KB more at each relay.
+
+What remains by design: a crowd that strikes member by member holds the port until each has asked once,
+however fast the mesh reports, since the request at the head of a lane is always the one not yet reported.
+
+## Full size
+
+RESULTS
+
+## Size
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Named constants in seniority, scheduler, hush and generations; now seniority, scheduler and order | 43 | 34 |
+| Those of them that tune who goes first (not the clock, labels of ranks, or the estimate of waits) | 26 | 16 |
+| Further ones of the order, for pushes and old blocks; now for the cohorts, the deadline and the reports | 6 | 4 |
+| Lines of code in those files, without comments | 483 | 482 |
+
+The aim of under half the constants and less code is missed. The sum over the mesh adds about 50 lines, and
+the repairs above put back what the first version had saved.
+
+## Tests that changed
+
+Tests of influxes, generations and the hush went with them. Their attacks (lying in wait, coming in drops,
+swamping with polls) are tested against the new order. The starved client now works its debt off by new
+blocks, not by time alone, and the test of a busy port has ports for all its clients: beyond that
+count the youngest do wait behind each next block, which 0.1.0 avoided for clients that came slowly.
