@@ -90,4 +90,4 @@ a busy machine: 13.7 us as now, 11.5 by iovec, 10.1 from frames made ahead, and 
 `sendfile` over TCP took 13.6 us of the sender's time. So one hot send costs what nginx's does, and a token in each
 datagram rules out sending from the page cache. What nginx does not pay for is the request: one for a
 block, where a client here makes about twelve and is told of a wait for most. Frames made ahead and no
-requests at all would still leave about 0.47. Larger requests where no port is full are the next thing to try.
+requests at all would still leave about 0.48. Larger requests where no port is full are the next thing to try.
