@@ -58,15 +58,29 @@ request was at first ranked without its own bytes, which gave a crowd 255 KB mor
 What remains by design: a crowd that strikes member by member holds the port until each has asked once,
 however fast the mesh reports, since the request at the head of a lane is always the one not yet reported.
 
-## Full size
+## The last version
 
-RESULTS
+`docs/flood.md` has 23383cd at a tenth of the size, where every promise held. No idle machine was free for it
+at full size. These runs shared 32 cores with other work:
+
+| Scenario | Size | Build | Load | Swarm's lag | Each block, s |
+|---|---|---|---|---|---|
+| `crowd-on-one` | full | d056b47 | 76 | 1.1 s | 4.3, 4.3, 3.9 |
+| `crowd-first-large` | full | 23383cd | 130 | 0.8 s | 16.4, 6.4, 4.8 |
+| `ambush-after-restart` | full | 23383cd | 134 | 1.0 s | never, for some nodes with one relay |
+| 15,000 that trickled in (10 a second at that size) | a tenth | 23383cd | 119 | 1.4 s | 8.0, 6.8, 6.9 |
+
+In the third the crowd got only 22 GB and the ports were about half idle, so the cores were the limit; that does
+not show that an idle machine holds. Once a block is late the next one makes it worse: the youngest wait behind
+their elders again, and now need more than one share. The gate's queue for those over a share never reached its
+budget in these runs, so the last change has no measured gain. On idle cores the first version held
+`crowd-first` at full size (4.6, 3.1, 3.2 s).
 
 ## Size
 
 | | 0.1.0 | Now |
 |---|---|---|
-| Named constants in seniority, scheduler, hush and generations; now seniority, scheduler and order | 43 | 34 |
+| Named constants in seniority, scheduler, hush and generations; now seniority, scheduler and order | 43 | 33 |
 | Those of them that tune who goes first (not the clock, labels of ranks, or the estimate of waits) | 26 | 16 |
 | Further ones of the order, for pushes and old blocks; now for the cohorts, the deadline and the reports | 6 | 4 |
 | Lines of code in those files, without comments | 483 | 482 |
