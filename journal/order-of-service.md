@@ -66,11 +66,12 @@ at full size. These runs shared 32 cores with other work:
 | Scenario | Size | Build | Load | Swarm's lag | Each block, s |
 |---|---|---|---|---|---|
 | `crowd-on-one` | full | d056b47 | 76 | 1.1 s | 4.3, 4.3, 3.9 |
+| `crowd-first` | full | 23383cd | 171 | 1.1 s | 5.4, 4.4, 4.9 |
 | `crowd-first-large` | full | 23383cd | 130 | 0.8 s | 16.4, 6.4, 4.8 |
 | `ambush-after-restart` | full | 23383cd | 134 | 1.0 s | never, for some nodes with one relay |
 | 15,000 that trickled in (10 a second at that size) | a tenth | 23383cd | 119 | 1.4 s | 8.0, 6.8, 6.9 |
 
-In the third the crowd got only 22 GB and the ports were about half idle, so the cores were the limit; that does
+In `ambush-after-restart` the crowd got only 22 GB and the ports were about half idle, so the cores were the limit; that does
 not show that an idle machine holds. Once a block is late the next one makes it worse: the youngest wait behind
 their elders again, and now need more than one share. The gate's queue for those over a share never reached its
 budget in these runs, so the last change has no measured gain. On idle cores the first version held
