@@ -298,7 +298,7 @@ void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
 void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry,
                               const wire::BlockInfo& info, Instant now) {
   if (!wants(entry)) return;
-  neighbours_.on_block(block, entry, info);
+  neighbours_.on_block(block, entry, info, now);
   if (requested_.erase(entry.hash) == 0 && !progress_.lacks(entry)) return;
   context_.listener.on_block(block, entry);
   if (entry.work >= progress_.tip().work) context_.assembler.stock().add_block(block);
@@ -355,9 +355,6 @@ Instant Client::Impl::advance_uplink(Instant now) {
   }
   next = std::min(next, submitter_.advance(now));
   next = std::min(next, uploads_.advance(now));
-  if (!submitter_.idle()) {
-    for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
-  }
   if (!options_.pool_key) return next;
   const bool busy = now < uploads_.busy_until();
   next = std::min(next, busy ? uploads_.busy_until() : uplink_.advance(contacts_, context_, now));
@@ -377,6 +374,9 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, wall));
   next = std::min({next, progress_.advance(now), advance_contacts(now)});
+  if (!submitter_.idle()) {
+    for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
+  }
   next = std::min(next, neighbours_.advance(now, wall));
   uploads_.meter(now);
   if (options_.forecasts) {

@@ -5,6 +5,8 @@ namespace {
 
 // The client says so within 5 s of the announcement leaving the relay.
 constexpr Duration kOverdue = 4500ms;
+// What a client is given to find a chain in, before its own proof runs out.
+constexpr Duration kSearchTime = 1500ms;
 constexpr size_t kMostDebts = 16;
 
 }  // namespace
@@ -78,6 +80,7 @@ Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Wor
   Instant fresh_until = kLongAgo;
   Instant answered_until = kLongAgo;
   Instant confirmed_until = kLongAgo;
+  Instant answer_due = kLongAgo;
   for (size_t i = 0; i < contacts.size(); ++i) {
     if (!contacts[i].announcement()) continue;
     const Proof& proof = contacts[i].proof();
@@ -86,8 +89,13 @@ Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Wor
     confirmed_until = std::max(confirmed_until, proof.confirmed_until());
     if (!contacts[i].announcement()->hears_half()) continue;
     fresh_until = std::max(fresh_until, until);
-    direct_until_ = std::max(direct_until_, contacts[i].answer_due());
+    answer_due = std::max(answer_due,
+                          std::min(contacts[i].answer_due(), proof.answered_until() - kSearchTime));
     well_confirmed_until_ = std::max(well_confirmed_until_, proof.confirmed_until());
+  }
+  if (answer_due > kLongAgo) {
+    direct_until_ =
+        std::max(direct_until_, std::min(answer_due, well_confirmed_until_ - kSearchTime));
   }
   fresh_until = std::min(fresh_until, well_confirmed_until_);
   answered_until = std::min(answered_until, confirmed_until);

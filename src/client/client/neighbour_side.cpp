@@ -153,14 +153,13 @@ void NeighbourSide::on_receipt(ByteView signed_receipt, Instant arrived) {
 }
 
 void NeighbourSide::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
-                             const wire::BlockInfo& info) {
-  if (neighbours::Server* server = neighbours_.server()) server->stock.add(block, entry, info);
+                             const wire::BlockInfo& info, Instant now) {
+  if (neighbours::Server* server = neighbours_.server()) server->on_block(block, entry, info, now);
 }
 
 bool NeighbourSide::wants(const ledger::Entry& entry) const {
   const neighbours::Server* server = neighbours_.server();
-  return server != nullptr && &entry == &tip() && entry.parent != nullptr &&
-         !server->stock.holds(entry.hash);
+  return server != nullptr && server->stock.wants(entry);
 }
 
 std::vector<neighbours::RelayPath> NeighbourSide::relay_paths(Instant /*now*/) const {

@@ -40,8 +40,8 @@ class NeighbourSide final : neighbours::Host {
   void on_announcement(const Contact& contact);
   void on_receipt(ByteView signed_receipt, Instant arrived);
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
-                const wire::BlockInfo& info);
-  // A serving client needs its tip at hand, also after a restart.
+                const wire::BlockInfo& info, Instant now);
+  // A serving client needs its tip at hand, also after a restart, and what it is asked for.
   bool wants(const ledger::Entry& entry) const;
 
   // Call the first before the submitter advances, and the second after the downloads have.
@@ -60,6 +60,7 @@ class NeighbourSide final : neighbours::Host {
 
   std::vector<neighbours::RelayPath> relay_paths(Instant now) const override;
   Instant direct_until() const override;
+  bool upload_stalled(Instant now) const override { return parts_.submitter.stalled(now); }
   const ledger::Entry& tip() const override { return parts_.progress.tip(); }
   bool lacks(const ledger::Entry& entry) const override { return parts_.progress.lacks(entry); }
   void on_forwarded(const wire::Announcement& announcement, Instant now) override;

@@ -66,6 +66,12 @@ void Submission::remove(const Taker& taker) {
   std::erase_if(targets_, [&](const Target& target) { return target.taker == &taker; });
 }
 
+bool Submission::stalled(Instant now) const {
+  if (options_.only_first) return false;
+  return delivered() ? now >= delivered_at_ + kReceiptLife
+                     : now >= began_ + kHeadStart && !uploads_.holder(now);
+}
+
 bool Submission::large() const { return unconfirmed_.bytes() > kSharedBytes; }
 
 size_t Submission::units_offered() const {
@@ -91,7 +97,12 @@ Instant Submission::starts(const Target& target, const Company& company, Instant
   if (!follows_) return now;
   if (delivered()) return delivered_at_ + kHeadStart * patience_;
   const std::optional<Route> holder = uploads_.holder(now);
-  if (!holder) return company.parent == nullptr ? now : kNever;
+  if (!holder) {
+    const Submission* parent = company.parent;
+    const bool parent_may_come =
+        parent != nullptr && (!parent->options_.only_first || parent->is_first(*target.taker));
+    return parent_may_come ? kNever : now;
+  }
   // Whatever makes room also calls advance().
   const bool has_room = (company.parent == nullptr || company.parent->started()) &&
                         uploads_.backlog() < kLongestPush &&

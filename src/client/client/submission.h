@@ -44,6 +44,9 @@ class Submission {
   const transfer::PreparedBlock& prepared() const { return *prepared_; }
   bool started() const { return receiver_ != nullptr; }
   bool delivered() const { return delivered_at_ != kNever; }
+  // The relays have had their head start, and the block is not getting through to any, or their
+  // receipts are not getting back.
+  bool stalled(Instant now) const;
   // Its share of what a relay collects from one offerer at once.
   size_t units_offered() const;
   // It will take the uplink for long enough that its rate is worth knowing.

@@ -27,6 +27,9 @@ class Submitter {
   Instant advance(Instant now);
 
   bool idle() const { return submissions_.empty(); }
+  bool stalled(Instant now) const {
+    return std::ranges::any_of(submissions_, [&](const auto& each) { return each.stalled(now); });
+  }
   // Whether to measure the uplink although it is in use.
   bool needs_rate() const;
 

@@ -12,6 +12,11 @@ constexpr size_t kEnoughForAHerd = 3;
 // watches.
 constexpr Duration kGuidePeriod = 3s;
 constexpr Duration kChasePeriod = 400ms;
+// In a herd a block may be a second late in starting, with nothing wrong.
+constexpr Duration kRelaysGrace = 1200ms;
+// Relays that have failed a client may answer now and then, and fail it again. It keeps its chain
+// for this long, so that it need not search each time.
+constexpr Duration kWariness = 5s;
 
 }  // namespace
 
@@ -58,7 +63,7 @@ void Neighbours::on_announcement(const wire::Announcement& announcement,
 
 Neighbourhood::Members Neighbours::upstream(Instant now) const {
   Neighbourhood::Members upstream;
-  if (now < setup_.host.direct_until()) return upstream;
+  if (direct(now)) return upstream;
   std::ranges::copy_if(
       neighbourhood_.members(), std::back_inserter(upstream),
       [&](const auto& each) { return each->answers() && each->attested != kLongAgo; });
@@ -68,20 +73,25 @@ Neighbourhood::Members Neighbours::upstream(Instant now) const {
   return upstream;
 }
 
-// By two ways, since one may be dead or false.
+// By two ways of each kind, since one may be dead or false.
 void Neighbours::pass_up(wire::Offer offer, Instant now) {
   std::vector<transfer::Source*> ways;
   for (const auto& neighbour : upstream(now)) ways.push_back(neighbour->source.get());
-  for (const RelayPath& path : setup_.host.relay_paths(now)) ways.push_back(path.source);
   ways.resize(std::min<size_t>(ways.size(), 2));
+  if (const std::vector<RelayPath> paths = setup_.host.relay_paths(now); !paths.empty()) {
+    ways.push_back(paths.front().source);
+    const auto other = std::ranges::find_if(
+        paths, [&](const RelayPath& path) { return path.relay != paths.front().relay; });
+    if (other != paths.end()) ways.push_back(other->source);
+  }
   for (transfer::Source* way : ways) {
     offer.rtt_ms = wire::to_wire_ms(way->path.rtt());
     way->channel.send(offer);
   }
 }
 
-// A push may be lost, and without a relay nothing else would tell of the block.
-Instant Neighbours::chase(Instant now) {
+// A push may be lost, and nothing else would tell who has a block that no relay delivers.
+Instant Neighbours::chase(bool direct, Instant now) {
   const bool behind = heard_work_ > setup_.host.tip().work;
   if (!behind) behind_since_ = now;
   if (now < chase_at_) return behind ? chase_at_ : kNever;
@@ -89,8 +99,8 @@ Instant Neighbours::chase(Instant now) {
   const auto moving = [&](const transfer::Fetcher::Job& job) {
     return now < job.download->last_progress() + kChasePeriod;
   };
-  const bool stuck =
-      now >= behind_since_ + kChasePeriod && std::ranges::none_of(setup_.fetcher.jobs(), moving);
+  const bool stuck = now >= behind_since_ + (direct ? kRelaysGrace : kChasePeriod) &&
+                     std::ranges::none_of(setup_.fetcher.jobs(), moving);
   for (const auto& member : neighbourhood_.members()) {
     if (member.get() == chain_.guide())
       neighbourhood_.poll_within(*member, stuck ? kChasePeriod : kGuidePeriod);
@@ -102,22 +112,27 @@ Instant Neighbours::chase(Instant now) {
 
 Instant Neighbours::advance(Instant now, WallTime wall) {
   const Instant direct_until = setup_.host.direct_until();
-  const bool direct = now < direct_until;
+  const bool in_reach = now < direct_until;
+  const bool stalled = setup_.host.upload_stalled(now);
+  if ((!in_reach && direct_until != kLongAgo) || stalled) wary_until_ = now + kWariness;
+  const bool direct = this->direct(now);
   finder_.advance(now);
-  const bool trades = direct && !setup_.pool && neighbourhood_.answering() >= kEnoughForAHerd;
+  const bool trades = in_reach && !setup_.pool && neighbourhood_.answering() >= kEnoughForAHerd;
   setup_.fetcher.style().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
 
   Instant next = server_ ? server_->advance(now, wall) : kNever;
   next = std::min(next, chain_.advance(direct, now));
   if (neighbourhood_.members().empty()) return next;
   // What has cut the relays off may have cut off neighbours. They are polled once, if it lasts.
-  if (!direct && now >= direct_until + kGuidePeriod / 3 &&
-      std::exchange(checked_after_, direct_until) != direct_until) {
+  // A stalled block needs sessions that work, which a new port or a restart may have ended.
+  if (stalled || (now >= direct_until + kGuidePeriod / 3 &&
+                  std::exchange(checked_after_, direct_until) != direct_until)) {
     for (const auto& member : neighbourhood_.members()) {
       if (member->interest() != Interest::none) neighbourhood_.poll_within(*member, kGuidePeriod);
     }
   }
-  next = std::min(next, direct ? direct_until : follows_ ? chase(now) : kNever);
+  if (in_reach) next = std::min(next, direct_until);
+  if (follows_) next = std::min(next, chase(direct, now));
   neighbourhood_.set_needs({direct, server_ != nullptr, chain_.guide()});
   return std::min(next, neighbourhood_.advance([this] { return news_.terms(); }, now));
 }

@@ -34,13 +34,15 @@ class Neighbours {
 
   Instant advance(Instant now, WallTime wall);
 
-  // Those by which a block may get to the relays, the likeliest first. None while one is in reach.
+  // Those by which a block may get to the relays, the likeliest first. None while those serve.
   Neighbourhood::Members upstream(Instant now) const;
 
  private:
   void on_attested(Neighbour* from, const wire::Attested& attested, Instant now);
   void pass_up(wire::Offer offer, Instant now);
-  Instant chase(Instant now);
+  // Whether the relays alone give the client all that it needs.
+  bool direct(Instant now) const { return now < setup_.host.direct_until() && now >= wary_until_; }
+  Instant chase(bool direct, Instant now);
 
   Setup setup_;
   bool follows_;
@@ -51,6 +53,7 @@ class Neighbours {
   std::unique_ptr<Server> server_;
   ledger::Work heard_work_;           // the most that has been signed for
   Instant checked_after_ = kLongAgo;  // the loss of the relays
+  Instant wary_until_ = kLongAgo;
   Instant behind_since_ = kLongAgo;
   Instant chase_at_ = kLongAgo;
 };

@@ -12,7 +12,8 @@ uint64_t News::digest_of(const wire::Holdings& holdings) const {
 void News::on_signed(const wire::Holdings& holdings) {
   const uint64_t digest = digest_of(holdings);
   if (std::ranges::count(signed_, digest, &Signed::digest) > 0) return;
-  signed_.push_back({digest, mark_of(holdings), holdings.tip.header.hash()});
+  signed_.push_back({digest, mark_of(holdings), {holdings.sides.begin(), holdings.sides.end()}});
+  signed_.back().blocks.push_back(holdings.tip.header.hash());
 }
 
 std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire::Have& have,
@@ -45,9 +46,12 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
 
 wire::Watch News::terms() const {
   wire::Watch watch{.work = setup_.host.tip().work};
+  const auto settled = [&](const ledger::Hash& hash) {
+    const ledger::Entry* entry = setup_.tree.find(hash);
+    return entry != nullptr && !setup_.host.lacks(*entry);
+  };
   for (const Signed& each : signed_) {
-    const ledger::Entry* tip = setup_.tree.find(each.tip);
-    if (tip != nullptr && !setup_.host.lacks(*tip)) watch.settled.push_back(each.mark);
+    if (std::ranges::all_of(each.blocks, settled)) watch.settled.push_back(each.mark);
   }
   return watch;
 }

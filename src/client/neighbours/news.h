@@ -25,7 +25,7 @@ class News {
   struct Signed {
     uint64_t digest = 0;
     uint64_t mark = 0;
-    ledger::Hash tip;
+    std::vector<ledger::Hash> blocks;  // the tip and the side blocks
   };
 
   uint64_t digest_of(const wire::Holdings& holdings) const;

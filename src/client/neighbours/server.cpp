@@ -49,12 +49,31 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
         transfer::send_chain(channel, setup_.tree, tip, tip.height, request);
       },
       [&](const wire::Describe& request) {
-        transfer::send_descriptions(channel, setup_.tree, request,
-                                    [&](const ledger::Hash& hash) { return stock.describe(hash); });
+        for (const ledger::Hash& hash : request.blocks) {
+          if (stock.holds(hash)) continue;
+          stock.on_asked(hash);
+          denied_.push_back({channel, hash});
+        }
+        describe(channel, request);
       },
       [&](const wire::AskRoster& ask) { transfer::send_roster(channel, *setup_.roster, ask); },
       [&](const wire::Offer& offer) { offers.on_offer(channel, offer, now); },
       [&](const wire::RequestStatus& status) { offers.on_status(status, now); });
+}
+
+void Server::describe(wire::Channel& channel, const wire::Describe& request) {
+  transfer::send_descriptions(channel, setup_.tree, request,
+                              [&](const ledger::Hash& hash) { return stock.describe(hash); });
+}
+
+void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
+                      const wire::BlockInfo& info, Instant now) {
+  stock.add(block, entry, info);
+  port.set_time(now);
+  for (auto& [channel, hash] : denied_) {
+    if (hash == entry.hash)
+      port.ration(channel.path, now, [&] { describe(channel, {.blocks = {hash}}); });
+  }
 }
 
 Instant Server::advance(Instant now, WallTime wall) {

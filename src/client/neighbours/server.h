@@ -16,6 +16,9 @@ class Server {
 
   // False if it is dropped.
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
+  // It is the client's own now, on a relay's word.
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
+                const wire::BlockInfo& info, Instant now);
   Instant advance(Instant now, WallTime wall);
 
   ServingPort port;
@@ -27,9 +30,13 @@ class Server {
 
  private:
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
+  void describe(wire::Channel& channel, const wire::Describe& request);
 
   const Setup& setup_;
   Chain& chain_;
+  // Who was told that a block is not here. They are told when it comes, or a side block would wait
+  // at each hop for the question to be repeated.
+  boost::circular_buffer_space_optimized<std::pair<wire::Channel, ledger::Hash>> denied_{1024};
 };
 
 }  // namespace tessera::neighbours

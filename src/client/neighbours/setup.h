@@ -20,6 +20,8 @@ class Host {
   virtual std::vector<RelayPath> relay_paths(Instant now) const = 0;
   // From then on, unless it answers again, no relay that hears half of the roster is in reach.
   virtual Instant direct_until() const = 0;
+  // Whether or not the relays answer, a block is not getting saved by way of them.
+  virtual bool upload_stalled(Instant now) const = 0;
   virtual const ledger::Entry& tip() const = 0;
   virtual bool lacks(const ledger::Entry& entry) const = 0;
 

@@ -16,6 +16,24 @@ void Stock::add(const ledger::BlockPtr& block, const ledger::Entry& entry,
   }
 }
 
+bool Stock::just_below_tip(const ledger::Entry& entry) const {
+  const ledger::Entry& tip = setup_.host.tip();
+  return entry.height < tip.height && entry.height + kFetchedDepth > tip.height &&
+         ledger::HeaderTree::ancestor(&tip, entry.height) == &entry;
+}
+
+bool Stock::wants(const ledger::Entry& entry) const {
+  return entry.parent != nullptr && !holds(entry.hash) &&
+         (&entry == &setup_.host.tip() || (entry.height >= lowest_asked_ && just_below_tip(entry)));
+}
+
+void Stock::on_asked(const ledger::Hash& hash) {
+  const ledger::Entry* entry = setup_.tree.find(hash);
+  if (entry == nullptr || holds(hash) || !just_below_tip(*entry)) return;
+  lowest_asked_ = std::min(lowest_asked_, entry->height);
+  setup_.tracker.want(*entry);
+}
+
 std::optional<wire::BlockInfo> Stock::describe(const ledger::Hash& hash) const {
   const auto held = held_.find(hash);
   return held != held_.end() ? std::optional(held->second.info) : std::nullopt;

@@ -16,6 +16,11 @@ class Stock {
 
   void add(const ledger::BlockPtr& block, const ledger::Entry& entry, const wire::BlockInfo& info);
   bool holds(const ledger::Hash& hash) const { return held_.contains(hash); }
+  // Whether to fetch it although the client itself has no need of it.
+  bool wants(const ledger::Entry& entry) const;
+  // A neighbour lacks it. It is fetched if it lies just below the tip, since a server that has
+  // started lately may be that neighbour's only source.
+  void on_asked(const ledger::Hash& hash);
   // Nothing unless it is whole.
   std::optional<wire::BlockInfo> describe(const ledger::Hash& hash) const;
   transfer::Segments segments(const ledger::Hash& hash, const wire::BlockInfo& info) const;
@@ -25,6 +30,9 @@ class Stock {
                                 std::span<const wire::Range> ranges);
 
  private:
+  // So many of the largest blocks fit, so no asker can have one fetched twice.
+  static constexpr ledger::Height kFetchedDepth = 16;
+
   struct Held {
     ledger::BlockPtr block;
     ledger::Height height = 0;
@@ -32,9 +40,12 @@ class Stock {
     transfer::PreparedBlockPtr prepared;  // once its sketch has been asked for
   };
 
+  bool just_below_tip(const ledger::Entry& entry) const;
+
   const Setup& setup_;
   std::map<ledger::Hash, Held> held_;
   size_t bytes_ = 0;
+  ledger::Height lowest_asked_ = std::numeric_limits<ledger::Height>::max();
 };
 
 }  // namespace tessera::neighbours

@@ -47,6 +47,11 @@ bool BlockTable::asked(const ledger::Entry& entry, HolderId id) const {
   return cell != row->second.cells.end() && cell->second.awaited;
 }
 
+bool BlockTable::denied(const ledger::Entry& entry, HolderId id) const {
+  const auto row = rows_.find({entry.height, entry.hash});
+  return row != rows_.end() && row->second.word_of(id) == Word::denied;
+}
+
 void BlockTable::on_listed(const ledger::Entry& entry, HolderId id) {
   Row* row = find(entry);
   if (row != nullptr && row->word_of(id) != Word::described) row->cells[id].word = Word::listed;

@@ -55,6 +55,7 @@ class BlockTable {
     return rows_.contains({entry.height, entry.hash});
   }
   bool asked(const ledger::Entry& entry, HolderId id) const;
+  bool denied(const ledger::Entry& entry, HolderId id) const;
   // The holder is likely to have it, whatever it said before.
   void on_listed(const ledger::Entry& entry, HolderId id);
   void on_answer(const ledger::Entry& entry, HolderId id, bool held);

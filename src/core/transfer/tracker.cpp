@@ -164,7 +164,9 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
   if (held) sync_.on_description(id, description, now);
   poke();
   const Entry* entry = tree_.find(description.block);
-  if (entry == nullptr || !(is_relay(id) || !known || table_.asked(*entry, id))) return;
+  if (entry == nullptr) return;
+  // A neighbour that has denied a block may answer again when it gets it.
+  if (!is_relay(id) && known && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
   if (const Source* path = table_.asked(*entry, id) ? holders_.at(id).path(now) : nullptr) {
     window_.on_answer(held ? description.info.body_bytes : 0, *path, now);
   }
