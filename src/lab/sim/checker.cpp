@@ -4,6 +4,7 @@
 #include "sim/forger.h"
 #include "sim/world.h"
 #include "transfer/page.h"
+#include "wire/neighbour_messages.h"
 
 namespace tessera::sim {
 namespace {
@@ -58,7 +59,8 @@ const Block* Checker::valid_block(const ledger::Hash& hash, std::string_view who
   return nullptr;
 }
 
-// P5 on the wire: nothing that a relay sends to a client carries or names an invalid block.
+// P5 on the wire: nothing that a relay or an honest server sends to a client carries or names an
+// invalid block.
 void Checker::watch_client_traffic(const Packet& packet) {
   const size_t relays = world_.relays.size();
   if (packet.from >= relays) {
@@ -68,7 +70,31 @@ void Checker::watch_client_traffic(const Packet& packet) {
       }
     }
   }
-  if (packet.from >= relays || packet.to < relays) return;
+  if (packet.to < relays) return;
+  if (packet.from < relays) {
+    if (const auto answer = sealed_message<wire::Attested>(packet)) {
+      attested_.try_emplace(wire::peek<wire::Attestation>(answer->attestation).value().root,
+                            world_.now());
+    }
+    return check_served(packet);
+  }
+  const auto sender = std::ranges::find(world_.clients, packet.from, &ClientHost::host);
+  if (sender != world_.clients.end() && !sender->rogue()) watch_neighbour_traffic(*sender, packet);
+}
+
+void Checker::watch_neighbour_traffic(const ClientHost& sender, const Packet& packet) {
+  if (sender.spec().pool_key && packet.source != sender.locals().front()) {
+    fail("privacy", "{} showed a neighbour its second address", name(sender));
+  }
+  if (!sender.spec().serves_mbit || packet.source != sender.serving_port()) return;
+  check_served(packet);
+  if (const auto have = sealed_message<wire::Have>(packet)) {
+    const auto said = wire::peek<wire::Announcement>(have->announcement).value();
+    valid_block(said.holdings.tip.header.hash(), name(sender), "passed on word of");
+  }
+}
+
+void Checker::check_served(const Packet& packet) {
   const std::string& who = world_.network.name(packet.from);
   if (wire::type_of(packet.bytes) == wire::Type::data) {
     Reader in(wire::unsealed_payload(packet.bytes));
@@ -126,8 +152,8 @@ void Checker::relay_started(const RelayHost& relay) {
   ++tally_["relay starts"];
 }
 
-// The most that the peer held when the relay started, short of any block that had rotted there and
-// was sound neither at the relay nor at another peer that it has heard all along.
+// The most that the peer held when the relay started, short of any block that had rotted there
+// and was sound neither at the relay nor at another peer that it has heard all along.
 ledger::Work Checker::fetchable_work(size_t relay, size_t peer) const {
   const RelayState& self = relays_[relay];
   std::set<const Block*> whole{nullptr};
@@ -275,8 +301,8 @@ std::optional<std::string> Checker::reachable_witness(const RelayHost& relay,
   for (const RelayHost& peer : world_.relays) {
     const ledger::Work& seen = relays_[peer.id()].seen[id].work;
     const Seen& asked = relays_[peer.id()].asked[id];
-    // A relay that finds its disk empty must wait for every peer, however long that takes. It need
-    // not wait again for what a replay shows a peer after that has answered.
+    // A relay that finds its disk empty must wait for every peer, however long that takes. It
+    // need not wait again for what a replay shows a peer after that has answered.
     const bool in_answer = relays_[id].emptied && (asked.time <= started || asked.work > work);
     if (seen > work && (in_answer || liveness_.relays[id].hears[peer.id()].time() <= started)) {
       return relay_name(peer);
@@ -309,10 +335,15 @@ void Checker::peer_received(const RelayHost& relay, const Packet& packet) {
   if (tip != nullptr && said->relay == packet.from) seen.work = std::max(seen.work, tip->work);
 }
 
+void Checker::client_started(const ClientHost& client) {
+  clients_[client.index()].started = world_.now();
+}
+
 void Checker::client_stopped(const ClientHost& client, bool keeps_state) {
   review();
   ClientState& self = clients_[client.index()];
   self.announced.clear();
+  self.told = {};
   if (!keeps_state) self = {};
   std::erase_if(submissions_, [&](const Submission& each) { return each.client == &client; });
 }
@@ -377,16 +408,29 @@ void Checker::client_tip(const ClientHost& client, const ledger::Entry& entry) {
   std::erase_if(self.announced, [&](const auto& each) { return each.first->work <= tip->work; });
 }
 
-void Checker::client_heard(const ClientHost& client, const wire::Announcement& announcement) {
+void Checker::client_took(const ClientHost& client, const wire::Attestation& attestation) {
+  ledger::Work& told = clients_[client.index()].told;
+  told = std::max(told, attestation.work);
+  Time& latest = liveness_.clients[client.index()].attested[attestation.relay];
+  latest = std::max(latest, attested_.at(attestation.root));
+  ++tally_["attestations taken"];
+}
+
+void Checker::client_heard(const ClientHost& client, const wire::Announcement& announcement,
+                           bool directly) {
   if (liars_[announcement.relay]) return;
+  const Block* tip =
+      valid_block(announcement.holdings.tip.header.hash(), name(client), "believed in");
+  if (tip == nullptr) return;
   const ledger::Work& work = announcement.holdings.work;
   ClientState& self = clients_[client.index()];
   Seen& seen = self.seen[announcement.relay];
   if (work < seen.work) return;  // It was overtaken on the way.
-  if (work > seen.work) seen = {work, world_.now()};
+  // Only what a relay has said to the client itself makes that a witness.
+  if (!directly) self.told = std::max(self.told, work);
+  if (directly && work > seen.work) seen = {work, world_.now()};
   if (client.tip() != nullptr && work > client.tip()->work) {
-    self.announced.emplace_back(world_.blocks.find(announcement.holdings.tip.header.hash()),
-                                world_.now());
+    self.announced.emplace_back(tip, world_.now());
   }
 }
 

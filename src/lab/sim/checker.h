@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "sim/liveness.h"
+#include "wire/nonce_tree.h"
 
 namespace tessera::sim {
 
@@ -51,12 +52,15 @@ class Checker {
   void peer_received(const RelayHost& relay, const Packet& packet);
 
   // From the clients, before they record it themselves.
+  void client_started(const ClientHost& client);
   void client_stopped(const ClientHost& client, bool keeps_state);
   void submitted(const ClientHost& client, const Block& block, const client::SubmitOptions& how);
   void submission_ended(const ClientHost& client, const client::SubmitResult& result);
   void client_has(const ClientHost& client, const ledger::Block& block, const ledger::Entry& entry);
   void client_tip(const ClientHost& client, const ledger::Entry& entry);
-  void client_heard(const ClientHost& client, const wire::Announcement& announcement);
+  void client_heard(const ClientHost& client, const wire::Announcement& announcement,
+                    bool directly);
+  void client_took(const ClientHost& client, const wire::Attestation& attestation);
 
   // What these hosts sign and seal may be false from now on.
   void expect_lies_from(Hosts hosts) { liars_ |= hosts; }
@@ -104,7 +108,9 @@ class Checker {
     PerRelay<Seen> asked;  // the same, as it was at the first inquiry since that peer's start
   };
   struct ClientState {
+    Time started = kForever;
     Time first_tip = kForever;
+    ledger::Work told;  // the most, by way of neighbours
     PerRelay<Seen> seen;
     std::vector<std::pair<const Block*, Time>> announced;  // tips above its own, and when
   };
@@ -121,6 +127,8 @@ class Checker {
   // Null, after failing P5, unless the block is valid.
   const Block* valid_block(const ledger::Hash& hash, std::string_view who, std::string_view did);
   void watch_client_traffic(const Packet& packet);
+  void watch_neighbour_traffic(const ClientHost& sender, const Packet& packet);
+  void check_served(const Packet& packet);
   ledger::Work fetchable_work(size_t relay, size_t peer) const;
   void check_resynced(const RelayHost& relay, const ledger::Work& work);
   void check_not_less(const RelayHost& relay, const ledger::Work& work);
@@ -134,6 +142,7 @@ class Checker {
   void check_client_holds(const ClientHost& client, const Block& block);
   void check_submission(const Submission& submission);
   void check_saved(const Submission& submission, size_t relay, Time path_since);
+  void check_carried(const Submission& submission, Duration uplink);
   void check_advertising(const RelayHost& relay);
   void check_staleness(const ClientHost& client);
   void check_freshness(const ClientHost& client);
@@ -146,6 +155,7 @@ class Checker {
   std::vector<Submission> submissions_;
   std::map<uint64_t, ledger::Hash> requests_;  // by token
   std::set<ledger::Hash> pages_;               // of forecasts
+  std::map<wire::Nonce, Time> attested_;       // when each root was signed
   Hosts liars_;
   Time last_release_{};
   std::optional<Violation> violation_;

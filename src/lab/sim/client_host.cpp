@@ -4,6 +4,8 @@
 
 namespace tessera::sim {
 
+constexpr uint16_t kServingPort = 9400;
+
 ClientHost::ClientHost(World& world, size_t index, const ClientSpec& spec)
     : transfer::Assembler(&mempool_),
       clock{world.scheduler, world.random.between(1s, 1000h)},
@@ -13,9 +15,11 @@ ClientHost::ClientHost(World& world, size_t index, const ClientSpec& spec)
       host_(
           world.network.add_host(fmt::format("{}{}", spec.pool_key ? 'p' : 'c', index), spec.line)),
       port_(world.network, host_, {}),
-      process_(world.scheduler, clock,
-               [this] { return client_->advance(clock.now(), clock.wall()); }) {
-  while (port_.locals.size() < spec.addresses) port_.locals.push_back(world.new_endpoint());
+      process_(world.scheduler, clock, [this] { return advance(); }) {
+  while (port_.locals.size() < spec.addresses)
+    port_.locals.push_back(world.new_endpoint(spec.shared_as));
+  if (spec.serves_mbit)
+    port_.locals.emplace_back(wire::Endpoint(port_.locals.front())).port = kServingPort;
   listen();
   forget();
 }
@@ -24,10 +28,31 @@ const std::string& ClientHost::name() const { return world_.network.name(host_);
 
 void ClientHost::listen() {
   port_.listen([this](const wire::Path& path, const Packet& packet) {
-    process_.post_datagram([this, path, bytes = packet.bytes, arrived = clock.now()] {
-      client_->receive(path, bytes, arrived);
+    process_.post_datagram([this, path, packet, arrived = clock.now()] {
+      from_relay_ = packet.from < world_.relays.size();
+      if (!middleman_ || middleman_->receive(path, packet.bytes, arrived)) {
+        client_->receive(path, packet.bytes, arrived);
+      }
     });
   });
+}
+
+Instant ClientHost::advance() {
+  const Instant middleman_due = middleman_ ? middleman_->advance(clock.now()) : kNever;
+  return std::min(middleman_due, client_->advance(clock.now(), clock.wall()));
+}
+
+const adversary::Forgery* ClientHost::forgery() {
+  const Block& base = world_.blocks.prefix_tip();
+  const Block* parent = tip_ != nullptr && tip_->height > base.height ? tip_ : &base;
+  if (!forgeries_.contains(parent)) {
+    const Block& block = world_.blocks.mine({.parent = parent->hash,
+                                             .bytes = 1000,
+                                             .time = block_time(world_.now()),
+                                             .flaw = miner::Flaw::bad_signature});
+    forgeries_.try_emplace(parent, block.bytes, block.work, block.height, *world_.roster);
+  }
+  return &forgeries_.at(parent);
 }
 
 void ClientHost::forget() {
@@ -51,12 +76,22 @@ void ClientHost::start() {
                           .history = spec_.history,
                           .headers = std::move(headers),
                           .memory = memory_,
+                          .neighbours = named_,
                           .forecasts = spec_.forecasts};
+  if (spec_.serves_mbit) {
+    options.serve = {static_cast<uint16_t>(spec_.addresses), *spec_.serves_mbit};
+    middleman_ = adversary::rogue({.serving_local = options.serve->local,
+                                   .kind_at = [this](Instant) { return rogue_kind_; },
+                                   .forgery_at = [this](Instant) { return forgery(); }},
+                                  port_);
+  }
+  wire::Outbox& outbox = middleman_ ? static_cast<wire::Outbox&>(*middleman_) : port_;
   if (spec_.pool_key) options.pool_key = world_.pool_keys[*spec_.pool_key];
-  client_ = std::make_unique<client::Client>(std::move(options), port_,
+  client_ = std::make_unique<client::Client>(std::move(options), outbox,
                                              static_cast<transfer::Assembler&>(*this),
                                              static_cast<client::Listener&>(*this), clock.now());
   process_.start();
+  world_.checker.client_started(*this);
   world_.checker.review();
 }
 
@@ -68,6 +103,7 @@ void ClientHost::stop(bool keep_state) {
   world_.checker.client_stopped(*this, keep_state);
   client_.reset();
   stock() = {};
+  known_.clear();
   status_.reset();
   if (!keep_state) forget();
 }
@@ -86,11 +122,44 @@ void ClientHost::resume() {
 
 void ClientHost::change_port() {
   world_.trace.event("{} gets a new port", name());
-  for (wire::Endpoint& local : port_.locals) {
+  for (wire::Endpoint& local : std::span(port_.locals).first(spec_.addresses)) {
     world_.network.unbind(local);
     ++local.port;
   }
   listen();
+}
+
+void ClientHost::move_serving_port() {
+  world_.trace.event("{} will serve on another port", name());
+  world_.network.unbind(serving_port());
+  ++port_.locals.back().port;
+  listen();
+  world_.checker.review();
+}
+
+void ClientHost::turn_rogue(adversary::RogueKind kind) {
+  constexpr std::array kKinds{"silent", "stall", "corrupt", "old", "invalid", "leave"};
+  world_.trace.event("{} turns rogue: {}", name(), kKinds.at(static_cast<size_t>(kind)));
+  rogue_kind_ = kind;
+  process_.post([] {});
+  world_.checker.review();
+}
+
+bool ClientHost::knows(const ClientHost& server) const {
+  return server.spec_.serves_mbit && std::ranges::count(known_, server.serving_port()) > 0;
+}
+
+void ClientHost::on_neighbours(const std::vector<wire::Endpoint>& known) {
+  world_.trace.event("{} knows {} neighbours", name(), known.size());
+  known_ = known;
+  world_.checker.review();
+}
+
+std::optional<wire::Attestation> ClientHost::verify_attestation(ByteView bytes,
+                                                                const wire::Roster& roster) {
+  const auto attestation = Assembler::verify_attestation(bytes, roster);
+  if (attestation) world_.checker.client_took(*this, *attestation);
+  return attestation;
 }
 
 void ClientHost::set_skew(Duration skew) {
@@ -152,7 +221,7 @@ void ClientHost::on_status(client::Status status) {
 }
 
 void ClientHost::on_announcement(const wire::Announcement& announcement) {
-  world_.checker.client_heard(*this, announcement);
+  world_.checker.client_heard(*this, announcement, from_relay_);
 }
 
 void ClientHost::on_submitted(const client::SubmitResult& result) {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "adversary/rogue.h"
 #include "client/client.h"
 #include "sim/blocks.h"
 #include "sim/network.h"
@@ -20,6 +21,8 @@ struct ClientSpec {
   bool knows_prefix = true;  // starts with the prefix's headers, and not the genesis alone
   uint32_t history = 0;
   bool forecasts = true;
+  std::optional<double> serves_mbit;
+  bool shared_as = false;  // see World::new_endpoint()
 };
 
 // The verdict on each signed announcement seen so far.
@@ -34,9 +37,16 @@ class ClientHost final : client::Listener, transfer::Assembler {
   void stop(bool keep_state = true);
   void pause();
   void resume();
-  // As a NAT does, and without telling the client.
+  // As a NAT does, and without telling the client. A serving port is forwarded, and stays.
   void change_port();
   void set_skew(Duration skew);
+
+  // From its next start on.
+  void name_neighbour(const ClientHost& server) { named_.push_back(server.serving_port()); }
+  // It must serve, and not be running.
+  void move_serving_port();
+  // It must serve. It stays so across restarts.
+  void turn_rogue(adversary::RogueKind kind);
 
   // These do nothing unless the client runs.
   void submit(const Block& block, const client::SubmitOptions& options = {});
@@ -48,6 +58,11 @@ class ClientHost final : client::Listener, transfer::Assembler {
   size_t index() const { return index_; }
   HostId host() const { return host_; }
   const ClientSpec& spec() const { return spec_; }
+  const std::vector<wire::Endpoint>& locals() const { return port_.locals; }
+  const wire::Endpoint& serving_port() const { return port_.locals.back(); }
+  bool rogue() const { return rogue_kind_.has_value(); }
+  // Whether that is among its neighbours, with the port on which it serves at present.
+  bool knows(const ClientHost& server) const;
   bool running() const { return process_.running(); }
   const client::Client& client() const { return *client_; }
   std::optional<client::Status> status() const { return status_; }
@@ -67,9 +82,14 @@ class ClientHost final : client::Listener, transfer::Assembler {
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
   void on_header(const ledger::Entry& entry) override;
+  void on_neighbours(const std::vector<wire::Endpoint>& known) override;
+  std::optional<wire::Attestation> verify_attestation(ByteView bytes,
+                                                      const wire::Roster& roster) override;
   std::optional<wire::Announcement> verify_announcement(ByteView bytes,
                                                         const wire::Roster& roster) override;
 
+  Instant advance();
+  const adversary::Forgery* forgery();
   void forget();
   void listen();
   const std::string& name() const;
@@ -81,7 +101,13 @@ class ClientHost final : client::Listener, transfer::Assembler {
   Port port_;
   Process process_;
   transfer::Mempool mempool_;
+  std::vector<wire::Endpoint> named_;
+  std::vector<wire::Endpoint> known_;
+  std::optional<adversary::RogueKind> rogue_kind_;
+  std::map<const Block*, adversary::Forgery> forgeries_;  // by parent
+  std::unique_ptr<swarm::Middleman> middleman_;           // It lets all pass until it turns.
   std::unique_ptr<client::Client> client_;
+  bool from_relay_ = false;  // the datagram that the client is reading
   std::optional<client::Status> status_;
   std::map<ledger::Hash, client::SubmitResult> results_;
 

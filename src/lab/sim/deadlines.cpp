@@ -84,19 +84,25 @@ void Checker::check_relays_hold(const Block& block) {
   }
 }
 
-// P2. A client is owed the tip, and every block that was new after it had its first one.
+// P2. A client is owed the tip, and every block that was new after it had its first one. A chain
+// owes it the tip too, and the blocks that were new to every server on it since that last started.
 void Checker::check_client_holds(const ClientHost& client, const Block& block) {
   const bool is_new = state(block).released != kForever &&
                       state(block).released > clients_[client.index()].first_tip;
   const bool lacks_block = is_new && !client.holds(block);
   const bool lacks_work = client.tip() == nullptr || client.tip()->work < block.work;
   if (!lacks_block && !lacks_work) return;
+  const PerRelay<Time> chains = liveness_.chains(client.index(), [&](size_t server) {
+    const Time following = std::max(clients_[server].started, clients_[server].first_tip);
+    return lacks_work || state(block).released > following ? Time{} : kForever;
+  });
   for (size_t relay = 0; relay < world_.relays.size(); ++relay) {
-    const Time since =
-        std::max(owed_since(block, relay), liveness_.clients[client.index()].path[relay].time());
+    const Time path = liveness_.clients[client.index()].path[relay].time();
+    const Time since = std::max(owed_since(block, relay), std::min(path, chains[relay]));
     if (!overdue(since, kClientDeadline) || !in_fork_window(block)) continue;
-    fail("P2", "{} lacks {}{}, owed through r{} since {:.3f} s", name(client),
-         lacks_work ? "the work of " : "", brief(block.hash), relay, to_seconds(since));
+    fail("P2", "{} lacks {}{}, owed through {}r{} since {:.3f} s", name(client),
+         lacks_work ? "the work of " : "", brief(block.hash),
+         chains[relay] < path ? "a chain to " : "", relay, to_seconds(since));
   }
 }
 
@@ -128,6 +134,27 @@ void Checker::check_submission(const Submission& submission) {
     if (world_.now() > state(block).arrived + kSavedDeadline && in_fork_window(block)) {
       fail("P1", "no relay was given {}, though {} could give it to r{} since {:.3f} s",
            brief(block.hash), name(client), relay, to_seconds(since));
+    }
+    check_saved(submission, relay, since + uplink);
+  }
+  if (!submission.how.only_first) check_carried(submission, uplink);
+}
+
+// A server takes a block only if it can check the work. Finding the way, and getting the block
+// along it, may take as long as getting one down.
+void Checker::check_carried(const Submission& submission, Duration uplink) {
+  const Block& parent = *submission.block->parent;
+  const PerRelay<Time> chains = liveness_.chains(submission.client->index(), [&](size_t server) {
+    return world_.clients[server].knows_header_since(parent);
+  });
+  for (size_t relay = 0; relay < world_.relays.size(); ++relay) {
+    const Liveness::Relay& model = liveness_.relays[relay];
+    const Time since = std::max({submission.time, chains[relay], model.live.time(),
+                                 model.hears_half.time(), state(parent).source[relay].time()});
+    if (!overdue(since, kClientDeadline + uplink) || !in_fork_window(*submission.block)) continue;
+    if (world_.now() > state(*submission.block).arrived + kSavedDeadline) {
+      fail("P1", "no relay was given {}, though {} has had a chain to r{} since {:.3f} s",
+           brief(submission.block->hash), name(*submission.client), relay, to_seconds(since));
     }
     check_saved(submission, relay, since + uplink);
   }
@@ -181,14 +208,17 @@ void Checker::check_freshness(const ClientHost& client) {
   if (client.status() == client::Status::fresh || liars_.any()) return;
   const ClientState& self = clients_[client.index()];
   if (!self.announced.empty() || world_.now() <= last_release_ + kFreshDeadline) return;
+  if (self.told > (client.tip() != nullptr ? client.tip()->work : ledger::Work{})) return;
+  const PerRelay<Time> chains = liveness_.chains(client.index(), [](size_t) { return Time{}; });
   for (const RelayHost& relay : world_.relays) {
     const Liveness::Relay& model = liveness_.relays[relay.id()];
     const bool behind = self.seen[relay.id()].work > model.held ||
                         std::ranges::any_of(self.seen, [&](const Seen& seen) {
                           return client.tip() == nullptr || seen.work > client.tip()->work;
                         });
-    const Time since = std::max({model.live.time(), model.hears_half.time(),
-                                 liveness_.clients[client.index()].path[relay.id()].time()});
+    const Time way =
+        std::min(liveness_.clients[client.index()].path[relay.id()].time(), chains[relay.id()]);
+    const Time since = std::max({model.live.time(), model.hears_half.time(), way});
     if (behind || !overdue(since, kFreshDeadline)) continue;
     fail("P8", "{} does not say fresh, though r{} could serve it since {:.3f} s", name(client),
          relay.id(), to_seconds(since));

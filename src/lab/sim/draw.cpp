@@ -1,12 +1,14 @@
 #include "sim/draw.h"
 
+#include <ranges>
+
 namespace tessera::sim {
 namespace {
 
 // After the last fault, a relay resyncs, the mesh heals and the clients catch up.
 constexpr Duration kSettleTime = kResyncTime + kHealTime + kClientDeadline + 500ms;
 
-WorldOptions draw_options(uint64_t seed, const TraceOptions& trace) {
+WorldOptions draw_options(uint64_t seed, const TraceOptions& trace, Family family) {
   Random random(~seed);
   WorldOptions options{.seed = seed,
                        .relays = random.one_of<size_t>({2, 3, 3, 3, 3, 4, 4, 5}),
@@ -16,6 +18,8 @@ WorldOptions draw_options(uint64_t seed, const TraceOptions& trace) {
   if (random.chance(0.02)) options.relays = random.one_of<size_t>({1, kMaxSimulatedRelays});
   // Larger than one request, and a sketch of several datagrams.
   if (random.chance(0.01)) options.block_bytes = wire::kMaxRequestBytes + 50'000;
+  if (family == Family::neighbours)
+    options.addresses_per_relay = random.one_of<size_t>({1, 1, 2, 8});
   return options;
 }
 
@@ -28,15 +32,20 @@ Link draw_link(Random& random, Duration longest_delay, double most_loss) {
   return link;
 }
 
-void draw_client(World& world, std::optional<size_t> pool_key) {
+void draw_client(World& world, ClientSpec spec) {
   Random& random = world.random;
   // The slowest line carries all the blocks of a run in about a second.
   const double least_mbit = std::max(1.0, static_cast<double>(world.options.block_bytes) / 10'000);
-  ClientHost& client = world.add_client({.pool_key = pool_key,
-                                         .line = {least_mbit * random.one_of({1, 4, 20, 400}),
-                                                  least_mbit * random.one_of({1, 4, 20, 400})},
-                                         .addresses = random.one_of<size_t>({1, 1, 1, 2}),
-                                         .knows_prefix = random.chance(0.5)});
+  spec.line = {least_mbit * random.one_of({1, 4, 20, 400}),
+               least_mbit * random.one_of({1, 4, 20, 400})};
+  spec.addresses = random.one_of<size_t>({1, 1, 1, 2});
+  spec.knows_prefix = random.chance(0.5);
+  if (spec.serves_mbit) {
+    // A server's uplink does so for each of the others, within a cap that is set truly.
+    spec.serves_mbit = least_mbit * random.one_of({10, 200});
+    spec.line.up_mbit += *spec.serves_mbit;
+  }
+  ClientHost& client = world.add_client(spec);
   for (const RelayHost& relay : world.relays) {
     world.network.link(client.host(), relay.host()) = draw_link(random, 150ms, 0.05);
   }
@@ -58,19 +67,38 @@ void draw_machines(World& world) {
     world.scheduler.at(random.between(0ms, 300ms), [&relay] { relay.start(); });
   }
   for (size_t pool = 0, pools = random.between(1, 2); pool < pools; ++pool) {
-    draw_client(world, pool);
+    draw_client(world, {.pool_key = pool});
   }
-  for (size_t nodes = random.between(1, 3); nodes > 0; --nodes) draw_client(world, std::nullopt);
+  for (size_t nodes = random.between(1, 3); nodes > 0; --nodes) draw_client(world, {});
+}
+
+// Clients find the servers through the relays, or are given their names.
+void draw_servers(World& world) {
+  Random& random = world.random;
+  const size_t first = world.clients.size();
+  const bool shared_as = random.chance(0.4);
+  for (size_t servers = random.between(2, 6); servers > 0; --servers) {
+    draw_client(world, {.serves_mbit = 0, .shared_as = shared_as});
+  }
+  for (ClientHost& client : world.clients) {
+    const bool by_name = random.chance(0.5);
+    for (const ClientHost& server : world.clients | std::views::drop(first)) {
+      if (&server == &client) continue;
+      world.network.link(client.host(), server.host()) = draw_link(random, 60ms, 0.02);
+      if (by_name) client.name_neighbour(server);
+    }
+  }
 }
 
 }  // namespace
 
-Outcome run_seed(uint64_t seed, const TraceOptions& trace) {
-  World world(draw_options(seed, trace));
+Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {
+  World world(draw_options(seed, trace, family));
   std::deque<Puppet> puppets;
   Outcome outcome;
   try {
     draw_machines(world);
+    if (family == Family::neighbours) draw_servers(world);
     const std::vector<Time> block_times = draw_blocks(world, puppets, outcome.tally);
     world.run_for(std::max(draw_faults(world, block_times, outcome.tally), kLastEvent) +
                   kSettleTime + 2 * world.checker.liveness().catch_up);

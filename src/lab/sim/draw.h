@@ -12,7 +12,13 @@ struct Outcome {
   Tally tally;  // the checker's, and what was drawn
 };
 
-Outcome run_seed(uint64_t seed, const TraceOptions& trace = {});
+// The same seed gives a different run in each.
+enum class Family : uint8_t {
+  relays,      // No client serves.
+  neighbours,  // Several do, relays may have spare addresses, and a hijack leaves only chains.
+};
+
+Outcome run_seed(uint64_t seed, const TraceOptions& trace = {}, Family family = Family::relays);
 
 // The parts of a draw. Each schedules what it draws between these two times.
 inline constexpr Time kFirstEvent = 3s;

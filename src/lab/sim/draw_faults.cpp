@@ -1,4 +1,6 @@
 // The faults of a run. They overlap freely: the checker reads the machines' state, not this plan.
+#include <utility>
+
 #include "sim/draw.h"
 #include "sim/taps.h"
 
@@ -13,15 +15,7 @@ class FaultDraw {
     using D = FaultDraw;
     if (random_.chance(0.15)) amnesia(random_.one_of(block_times));
     for (int count = random_.one_of({0, 1, 1, 2, 2, 3, 4, 6}); count > 0; --count) {
-      // Faults often come together, which is when they are dangerous.
-      if (begin_ == Time{} || random_.chance(0.6)) {
-        // So is the moment when a block is on its way.
-        begin_ =
-            random_.chance(0.5) ? random_.one_of(block_times) : random_.between(1s, kLastEvent);
-      }
-      begin_ += random_.between(0ms, random_.one_of<Duration>({20ms, 300ms}));
-      end_ = begin_ + random_.between(10ms, random_.one_of<Duration>({300ms, 3s, 7s}));
-      if (random_.chance(0.1)) end_ = kForever;
+      draw_spell(block_times);
       (this->*random_.one_of(
                   {&D::crash,          &D::crash,        &D::crash_at_a_write, &D::crash_at_a_write,
                    &D::lose_disk,      &D::lose_disk,    &D::lose_disk,        &D::fill_disk,
@@ -32,10 +26,25 @@ class FaultDraw {
     }
     // Decided apart, so that a seed without one is the same run as before these were drawn.
     if (Random(world_.options.seed).below(20) == 0) hand_over();
+    for (ClientHost& client : world_.clients) {
+      if (client.spec().serves_mbit) servers_.push_back(&client);
+    }
+    if (!servers_.empty()) trouble_neighbours(block_times);
     return last_;
   }
 
  private:
+  void draw_spell(const std::vector<Time>& block_times) {
+    // Faults often come together, which is when they are dangerous.
+    if (begin_ == Time{} || random_.chance(0.6)) {
+      // So is the moment when a block is on its way.
+      begin_ = random_.chance(0.5) ? random_.one_of(block_times) : random_.between(1s, kLastEvent);
+    }
+    begin_ += random_.between(0ms, random_.one_of<Duration>({20ms, 300ms}));
+    end_ = begin_ + random_.between(10ms, random_.one_of<Duration>({300ms, 3s, 7s}));
+    if (random_.chance(0.1)) end_ = kForever;
+  }
+
   RelayHost& any_relay() { return world_.relay(random_.below(world_.relays.size())); }
   ClientHost& any_client() { return world_.clients[random_.below(world_.clients.size())]; }
   Part any_part() { return random_.one_of({Part::all, Part::all, Part::fast, Part::slow}); }
@@ -290,8 +299,95 @@ class FaultDraw {
     });
   }
 
+  ClientHost& any_server() { return *random_.one_of(servers_); }
+
+  void trouble_neighbours(const std::vector<Time>& block_times) {
+    using D = FaultDraw;
+    if (random_.chance(0.85)) hijack(random_.one_of(block_times));
+    for (int count = random_.one_of({0, 1, 1, 2, 3}); count > 0; --count) {
+      draw_spell(block_times);
+      (this->*random_.one_of({&D::break_chain, &D::break_chain, &D::restart_server, &D::move_server,
+                              &D::change_servers_port, &D::turn_rogue, &D::turn_rogue,
+                              &D::take_addresses}))();
+    }
+  }
+
+  // One or two servers keep the relays. The rest hang on them in a line, or all reach each other.
+  void hijack(Time block_time) {
+    begin_ =
+        random_.chance(0.3) ? block_time + random_.between(0ms, 300ms) : random_.between(2s, 8s);
+    end_ = random_.chance(0.6) ? kForever : begin_ + random_.between(1s, 10s);
+    Hosts lost = world_.client_hosts() & ~only(servers_.front()->host());
+    if (random_.chance(0.3)) lost &= ~only(any_server().host());
+    ++drawn_["hijacks"];
+    sever(lost, world_.relay_hosts());
+    if (random_.chance(0.4)) return;
+    ++drawn_["chains of several hops"];
+    std::vector<Tap> taps;
+    for (const ClientHost& client : world_.clients) {
+      const ClientHost& at = client.spec().serves_mbit ? client : any_server();
+      Hosts beyond;
+      for (const ClientHost* server : servers_) {
+        beyond[server->host()] = server->index() + (&at == &client ? 1 : 0) < at.index();
+      }
+      std::ranges::copy(both_ways(cut(only(client.host()), beyond)), std::back_inserter(taps));
+    }
+    schedule_taps("cut between clients", [taps] { return taps; });
+  }
+
+  void break_chain() {
+    ++drawn_["chains broken"];
+    const Hosts server = only(any_server().host());
+    sever(server,
+          ~server & (random_.chance(0.6) ? world_.client_hosts() : only(any_server().host())));
+  }
+
+  void restart_server() {
+    ClientHost& server = any_server();
+    schedule(
+        "server restarts", [&server, keep = random_.chance(0.8)] { server.stop(keep); },
+        [&server] { server.start(); });
+  }
+
+  void move_server() {
+    ClientHost& server = any_server();
+    const auto move = [&server] {
+      server.stop();
+      server.move_serving_port();
+    };
+    schedule("serving ports moved", move, [&server] { server.start(); });
+  }
+
+  void change_servers_port() {
+    schedule("port changes", [&server = any_server()] { server.change_port(); });
+  }
+
+  void turn_rogue() {
+    constexpr std::array kKinds{"rogues: silent", "rogues: stall",   "rogues: corrupt",
+                                "rogues: old",    "rogues: invalid", "rogues: leave"};
+    const size_t kind = random_.below(kKinds.size());
+    schedule(kKinds.at(kind),
+             [&server = any_server(), kind] { server.turn_rogue(adversary::RogueKind(kind)); });
+  }
+
+  // Every relay keeps one address, the same for the whole run. A client has 2 s to find it.
+  void take_addresses() {
+    if (world_.options.addresses_per_relay == 1) return;
+    const auto finding = [from = world_.client_hosts(), to = world_.relay_hosts()] {
+      return std::vector{Tap{from, to, Harm::impairs, [](Packet&) { return true; }}};
+    };
+    const Time end = std::exchange(end_, begin_ + kSpareAddressTime);
+    schedule_taps("searches for a spare address", finding);
+    end_ = end;
+    schedule_taps("addresses taken", [&world = world_] {
+      return std::vector{
+          take_addresses_but(world, world.options.seed % world.options.addresses_per_relay)};
+    });
+  }
+
   World& world_;
   Random& random_;
+  std::vector<ClientHost*> servers_;
   Tally& drawn_;
   Time begin_{};
   Time end_{};

@@ -3,6 +3,14 @@
 #include "sim/world.h"
 
 namespace tessera::sim {
+namespace {
+
+bool is_sound(const ClientHost& client, const World& world) {
+  return client.running() && !client.rogue() &&
+         clock_is_usable(client.clock.skew, world.blocks.params());
+}
+
+}  // namespace
 
 bool clock_is_usable(Duration skew, const ledger::ChainParams& params) {
   return skew > -std::chrono::seconds(params.max_future_s) + 1min;
@@ -95,7 +103,13 @@ void Liveness::update_client(size_t client) {
   const ClientHost& host = world_.clients[client];
   Client& self = clients[client];
   const Time now = world_.now();
-  const bool sound = host.running() && clock_is_usable(host.clock.skew, world_.blocks.params());
+  const bool sound = is_sound(host, world_);
+  for (const ClientHost& server : world_.clients) {
+    self.link[server.index()].update(
+        sound && host.knows(server) && is_sound(server, world_) &&
+            world_.network.round_trip_harm(host.host(), server.host()) == Harm::none,
+        now);
+  }
   self.running.update(host.running(), now);
   self.cut_off_since = self.isolated_since = self.running.time();
   for (const RelayHost& relay : world_.relays) {
@@ -106,11 +120,34 @@ void Liveness::update_client(size_t client) {
     const bool speaks =
         relay.fast_running() && relay.slow_running() && relays[id].announced_since_start;
     self.silent[id].update(harm == Harm::severs || !speaks, now);
-    const Time silent = self.silent[id].time();
+    // Whatever neighbours do, they prove nothing later than the relay's signing.
+    const Time silent = std::max(self.silent[id].time(), self.attested[id]);
     self.cut_off_since = std::max(self.cut_off_since, silent);
     self.isolated_since =
         std::max(self.isolated_since, std::min(silent, relays[id].hears_less.time() + kNoticeTime));
   }
+}
+
+PerRelay<Time> Liveness::chains(size_t client,
+                                const std::function<Time(size_t)>& counts_from) const {
+  std::array<Time, kMaxHosts> reached{};  // since when the client has had a chain to each server
+  reached.fill(kForever);
+  PerRelay<Time> since{};
+  since.fill(kForever);
+  const auto visit = [&](const auto& recurse, size_t at, Time from) -> void {
+    for (size_t server = 0; server < world_.clients.size(); ++server) {
+      if (server == client || !clients[at].link[server]) continue;
+      const Time time = std::max({from, clients[at].link[server].time(), counts_from(server)});
+      if (time >= reached[server]) continue;
+      reached[server] = time;
+      for (size_t relay = 0; relay < world_.relays.size(); ++relay) {
+        since[relay] = std::min(since[relay], std::max(time, clients[server].path[relay].time()));
+      }
+      recurse(recurse, server, time);
+    }
+  };
+  visit(visit, client, Time{});
+  return since;
 }
 
 }  // namespace tessera::sim

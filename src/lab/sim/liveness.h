@@ -51,15 +51,21 @@ class Liveness {
   };
   struct Client {
     Since running;
-    PerRelay<Since> path;            // both ways and unharmed, to a running relay
-    PerRelay<Since> silent;          // for whatever reasons, one after another
-    Time cut_off_since = kForever;   // nothing new can come from any relay
-    Time isolated_since = kForever;  // nor from any that may hear half of the roster
+    PerRelay<Since> path;               // both ways and unharmed, to a running relay
+    std::array<Since, kMaxHosts> link;  // the same, to an honest server that it knows; by its index
+    PerRelay<Since> silent;             // for whatever reasons, one after another
+    PerRelay<Time> attested{};          // when the latest attestation that it has taken was signed
+    Time cut_off_since = kForever;      // nothing new can come from any relay
+    Time isolated_since = kForever;     // nor from any that may hear half of the roster
   };
 
   explicit Liveness(World& world) : world_(world) {}
 
   void update();
+
+  // Since when a client has had one and the same chain of honest servers to each relay. A server
+  // counts from the time that `counts_from` gives for its index.
+  PerRelay<Time> chains(size_t client, const std::function<Time(size_t)>& counts_from) const;
 
   // Added to every deadline, in a run that has a long chain to move at once.
   Duration catch_up{};

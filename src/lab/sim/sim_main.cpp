@@ -21,6 +21,7 @@ struct Settings {
   unsigned threads = 1;
   uint64_t max_failures = UINT64_MAX;
   std::string promise;
+  bool neighbours = false;
   bool trace = false;
   bool packets = false;
   bool tally = false;
@@ -48,7 +49,8 @@ int run(const Settings& settings) {
          at = next++) {
       const uint64_t seed = settings.first + at;
       last_words = fmt::format("seed {}: crash\n", seed);
-      const sim::Outcome outcome = sim::run_seed(seed, trace);
+      const sim::Outcome outcome = sim::run_seed(
+          seed, trace, settings.neighbours ? sim::Family::neighbours : sim::Family::relays);
       const std::lock_guard lock(mutex);
       ++finished;
       for (const auto& [what, count] : outcome.tally) tally[what] += count;
@@ -79,6 +81,8 @@ int main(int argc, char** argv) {
     app.add_option("--threads", settings.threads)->check(CLI::PositiveNumber);
     app.add_option("--max-failures", settings.max_failures, "Stop after this many");
     app.add_option("--promise", settings.promise, "Count only failures of this one, such as P4");
+    app.add_flag("--neighbours", settings.neighbours,
+                 "Draw serving clients too, and a hijack that leaves only chains of them");
     app.add_flag("--trace", settings.trace, "Print every event");
     app.add_flag("--packets", settings.packets, "Print every event and every datagram");
     app.add_flag("--tally", settings.tally, "Print what was drawn and what was checked");

@@ -132,6 +132,12 @@ Tap block_bodies(Hosts from, Hosts to) {
   return {from, to, Harm::impairs, [](Packet& packet) { return !carries_data(packet); }};
 }
 
+Tap take_addresses_but(const World& world, size_t spared) {
+  return {world.client_hosts(), world.relay_hosts(), Harm::none, [&world, spared](Packet& packet) {
+            return packet.destination == world.roster->relays[packet.to].addresses[spared];
+          }};
+}
+
 Tap garble(World& world, Hosts from, Hosts to, double share) {
   world.checker.expect_lies_from(from);
   return {from, to, Harm::impairs, [&world, share, forger = Forger(world)](Packet& packet) mutable {

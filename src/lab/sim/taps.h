@@ -17,6 +17,9 @@ Tap delay(World& world, Hosts from, Hosts to, Duration by = 20s);
 Tap tamper(World& world, Hosts from, Hosts to);
 // Drops blocks' bytes, and lets announcements and all else through.
 Tap block_bodies(Hosts from, Hosts to);
+// Drops what clients send to any but one of each relay's addresses, the one with this index.
+Tap take_addresses_but(const World& world, size_t spared);
+inline constexpr Duration kSpareAddressTime = 2s;  // for a client to find that one
 // The sender lies at random: a share of its messages are altered, and then sealed again.
 Tap garble(World& world, Hosts from, Hosts to, double share);
 

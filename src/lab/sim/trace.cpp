@@ -1,6 +1,6 @@
 #include "sim/trace.h"
 
-#include "wire/channel.h"
+#include "wire/neighbour_messages.h"
 
 namespace tessera::sim {
 namespace {
@@ -101,6 +101,36 @@ std::string describe_transfer(Type type, ByteView payload) {
   }
 }
 
+std::string describe_neighbourly(Type type, ByteView payload) {
+  switch (type) {
+    case Type::enlist:
+      return "enlist";
+    case Type::challenge:
+      return "challenge";
+    case Type::ask_neighbours:
+      return "ask-neighbours";
+    case Type::neighbour_list:
+      return "neighbour-list";
+    case Type::ask_attestation:
+      return "ask-attestation";
+    case Type::attested:
+      return say<Attested>("attested", payload,
+                           [](const auto& m) { return fmt::format("hops {}", m.hops); });
+    case Type::watch:
+      return say<Watch>("watch", payload, [](const auto& m) {
+        return named(m.interest, {"none", "blocks", "segments", "first", "sketch"});
+      });
+    case Type::watching:
+      return "watching";
+    case Type::have:
+      return say<Have>("have", payload, [](const auto& m) {
+        return fmt::format("{:x} {}", m.segments, say_announcement(m.announcement));
+      });
+    default:
+      return describe_transfer(type, payload);
+  }
+}
+
 std::string describe_sealed(Type type, ByteView payload) {
   switch (type) {
     case Type::welcome:
@@ -135,7 +165,7 @@ std::string describe_sealed(Type type, ByteView payload) {
                            say_announcement(m.announcement));
       });
     default:
-      return describe_transfer(type, payload);
+      return describe_neighbourly(type, payload);
   }
 }
 
@@ -147,6 +177,8 @@ std::string describe(ByteView datagram) {
   const auto type = type_of(datagram);
   if (type == Type::hello) return "hello";
   if (type == Type::cookie) return "cookie";
+  if (type == Type::greet) return "greet";
+  if (type == Type::greeting) return "greeting";
   if (type == Type::join) return "join";
   if (type == Type::data) return say_data("data", unsealed_payload(datagram));
   const auto sealed = Sealed::split(datagram);

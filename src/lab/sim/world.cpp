@@ -39,6 +39,8 @@ wire::RosterPtr World::make_roster() {
                             .keys = {key.public_key()},
                             .addresses = {new_endpoint()},
                             .mesh_addresses = {new_endpoint()}});
+    std::vector<wire::Endpoint>& addresses = made->relays.back().addresses;
+    while (addresses.size() < options.addresses_per_relay) addresses.push_back(new_endpoint());
   }
   for (size_t index = 0; index < options.pool_keys; ++index) {
     const wire::SecretKey& key = pool_keys.emplace_back(random.seed());
@@ -47,8 +49,12 @@ wire::RosterPtr World::make_roster() {
   return made;
 }
 
-wire::Endpoint World::new_endpoint() {
+wire::Endpoint World::new_endpoint(bool shared_as) {
   const uint32_t number = ++endpoints_;
+  if (shared_as) {
+    return *wire::parse_endpoint(options.ipv6 ? fmt::format("[3fff:0:{:x}::1]:8400", number)
+                                              : fmt::format("10.0.{}.1:8400", number));
+  }
   return *wire::parse_endpoint(options.ipv6 ? fmt::format("[2001:db8:{:x}::1]:8400", number)
                                             : fmt::format("10.{}.0.1:8400", number));
 }

@@ -12,6 +12,7 @@ namespace tessera::sim {
 struct WorldOptions {
   uint64_t seed = 1;
   size_t relays = 3;
+  size_t addresses_per_relay = 1;  // for clients, each in a prefix of its own
   size_t pool_keys = 4;
   bool ipv6 = false;
   // The size of the largest block that will be mined.
@@ -33,8 +34,9 @@ class World {
 
   // It is not running yet.
   ClientHost& add_client(const ClientSpec& spec = {});
-  // A new address, of the world's family.
-  wire::Endpoint new_endpoint();
+  // A new address, of the world's family, in a network of its own. So is its AS, unless
+  // `shared_as`.
+  wire::Endpoint new_endpoint(bool shared_as = false);
   // Starts every relay and client that is not running.
   void start_all();
 

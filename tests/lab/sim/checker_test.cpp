@@ -66,5 +66,39 @@ TEST_F(Deceived, NothingIsOwedAcrossACutThatItKnowsOf) {
   EXPECT_FALSE(world.relay(2).holds(block) || node.holds(block));
 }
 
+class DeceivedAboutAChain : public Deceived {
+ protected:
+  DeceivedAboutAChain() {
+    ClientHost& server = world.add_client({.serves_mbit = 200});
+    relay_side = only(server.host());
+    server.start();
+    world.run_for(10s);
+    world.network.add_tap(cut(only(node.host()), world.relay_hosts()));
+    world.network.add_tap(cut(world.relay_hosts(), only(node.host())));
+    world.run_for(5s);
+  }
+
+  Hosts relay_side;
+};
+
+TEST_F(DeceivedAboutAChain, OneThatBringsNoBodyBreaksP2) {
+  secretly(block_bodies(relay_side, only(node.host())));
+  pool.submit(world.blocks.mine({.bytes = 4000}));
+  expect_broken("P2", kClientDeadline);
+}
+
+TEST_F(DeceivedAboutAChain, OneThatTakesNoBodyBreaksP1) {
+  secretly(block_bodies(only(node.host()), relay_side));
+  node.submit(world.blocks.mine({.bytes = 4000}));
+  expect_broken("P1", kClientDeadline);
+}
+
+TEST_F(DeceivedAboutAChain, OneThatBringsNoProofBreaksP8) {
+  secretly(cut(only(node.host()), relay_side));
+  world.run_for(6s);
+  ASSERT_TRUE(world.checker.violation());
+  EXPECT_EQ(world.checker.violation()->promise, "P8");
+}
+
 }  // namespace
 }  // namespace tessera::sim

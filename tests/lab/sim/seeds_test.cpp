@@ -24,6 +24,16 @@ TEST_P(Seeds, KeepEveryPromise) {
     }
   }
 }
+
+TEST_P(Seeds, KeepEveryPromiseAlongChains) {
+  constexpr uint64_t kCount = kSeedsPerBatch / 4;
+  for (uint64_t seed = GetParam() * kCount; seed < (GetParam() + 1) * kCount; ++seed) {
+    if (const auto violation = run_seed(seed, {}, Family::neighbours).violation) {
+      ADD_FAILURE() << *violation << "\nTo see why: tessera-sim --neighbours --packets --seed "
+                    << seed;
+    }
+  }
+}
 INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 
 // In turn: a false description and a lost second opinion (two); an overrun uplink; a new port and

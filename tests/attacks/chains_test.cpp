@@ -1,0 +1,225 @@
+// Clients that have lost the relays, and have only a chain of neighbours.
+#include "chain_story.h"
+
+namespace tessera::sim {
+namespace {
+
+using adversary::RogueKind;
+
+class Chains : public ChainStory {
+ protected:
+  // Two blocks of one height. Whichever loses must arrive too.
+  std::array<const Block*, 2> race() {
+    const Block& parent = world.blocks.best();
+    const std::array rivals{&mine_on(parent), &mine_on(parent)};
+    for (const Block* rival : rivals) {
+      servers.front()->submit(*rival);
+      world.run_for(100ms);
+    }
+    return rivals;
+  }
+};
+
+TEST_F(Chains, KeepAClientFreshWithoutABreakAndCarryBlocksBothWays) {
+  const auto line = line_up(), attack = hijack();
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 30s));
+  EXPECT_EQ(node.client().hops(node.clock.now()), servers.size());
+  publish(mine());
+
+  const Block& own = mine();
+  node.submit(own);
+  EXPECT_TRUE(arrives(own, 2s));
+  ASSERT_TRUE(world.run_until([&] { return node.result(own) != nullptr; }, 2s));
+  EXPECT_EQ(node.result(own)->state, Submitted::saved);
+}
+
+TEST_F(Chains, ThatBreakLeaveAClientStaleAndThatHealBringWhatItMissed) {
+  const auto line = line_up(), attack = hijack();
+  world.run_for(5s);
+  auto gap = separate(only(servers[1]->host()), only(servers[2]->host()));
+  EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+  const auto missed = world.blocks.mine_branch(world.blocks.best(), 3, 1000);
+  for (const Block* block : missed) servers.front()->submit(*block);
+  world.run_for(30s);
+  EXPECT_FALSE(node.holds(*missed.front()));
+  gap.lift();
+  for (const Block* block : missed) EXPECT_TRUE(arrives(*block, kClientDeadline));
+  EXPECT_TRUE(becomes(node, Status::fresh, 2s));
+}
+
+TEST_F(Chains, AServerThatComesBackFetchesWhatThoseBehindItMissed) {
+  const auto line = line_up(), attack = hijack();
+  servers[1]->stop(false);
+  const auto missed = world.blocks.mine_branch(world.blocks.best(), 4, 1000);
+  for (const Block* block : missed) servers.front()->submit(*block);
+  world.run_for(6s);
+  servers[1]->name_neighbour(*servers[0]);
+  servers[1]->start();
+  const auto has_all = [&] {
+    return std::ranges::all_of(missed, [&](const Block* block) { return node.holds(*block); });
+  };
+  EXPECT_TRUE(world.run_until(has_all, kClientDeadline));
+}
+
+TEST_F(Chains, OutliveNewPortsAndRestartsOfTheirServers) {
+  const auto line = line_up(), attack = hijack();
+  for (ClientHost* server : servers) {
+    world.run_for(3s);
+    server->change_port();
+    publish(mine());
+    server->stop();
+    world.run_for(1s);
+    server->start();
+    publish(mine());
+  }
+}
+
+TEST_F(Chains, BringTheLoserOfARaceWithoutAWaitAtEachHop) {
+  const auto line = line_up(), attack = hijack();
+  for (ClientHost* server : servers)
+    world.network.link(server->host(), server->host() - 1).delay = 50ms;
+  world.run_for(5s);
+  EXPECT_TRUE(arrives(*race().back(), 2s));
+}
+
+// The rogue is the first to tell of the race, and then denies the loser.
+TEST_F(Chains, OneNeighbourCannotHideTheLoserOfARace) {
+  const auto attack = hijack();
+  for (ClientHost* server : servers) {
+    world.network.link(node.host(), server->host()).delay = server == servers.back() ? 1ms : 100ms;
+  }
+  const auto denial =
+      apply({{only(servers.back()->host()), only(node.host()), Harm::impairs, [](Packet& packet) {
+                return wire::type_of(packet.bytes) != wire::Type::description;
+              }}});
+  world.run_for(5s);
+  node.stop();
+  const Block& loser = *race().back();
+  world.run_for(3s);
+  node.start();
+  EXPECT_TRUE(arrives(loser, kClientDeadline));
+}
+
+// Polls are answered all the while, so nobody has lost the relays.
+TEST_F(Chains, CarryBlocksPastAnAttackerWhoDropsOnlyTheirBytes) {
+  const auto line = line_up(), attack = apply(both_ways(block_bodies(stranded(), relays())));
+  servers[2]->change_port();
+  world.run_for(3s);
+  publish(mine());
+}
+
+TEST_F(Chains, KeepAClientFreshWhoseRelaysAnswerTooLate) {
+  const auto line = line_up(), attack = apply(both_ways(delay(world, stranded(), relays(), 1s)));
+  world.run_for(6s);
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 30s));
+  publish(mine());
+}
+
+TEST_F(Chains, BringReceiptsThatTheRelaysOwnPathLoses) {
+  const auto attack = apply({{relays(), only(pool.host()), Harm::impairs, [](Packet& packet) {
+                                return wire::type_of(packet.bytes) != wire::Type::receipt;
+                              }}});
+  publish(mine());
+}
+
+// The server has two paths to each relay, and those to the nearest are the best two.
+TEST_F(Chains, BringReceiptsWhenTheServersNearestRelayHasStopped) {
+  ClientHost& server = world.add_client({.addresses = 2, .serves_mbit = 200});
+  world.network.link(server.host(), 1).delay = 1ms;
+  server.start();
+  ASSERT_TRUE(world.run_until([&] { return pool.knows(server); }, 15s));
+  const auto attack = separate(only(pool.host()), ~only(server.host()));
+  world.run_for(5s);
+  world.relay(1).pause(Part::slow);
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return saved(block); }, 1s));
+}
+
+TEST_F(Chains, ABlockDoesNotWaitForAParentThatWasKeptToOneRelay) {
+  const auto attack = hijack();
+  world.run_for(3s);
+  const Block& parent = mine();
+  pool.submit(parent, {.first = {0}, .only_first = true});
+  servers.front()->submit(parent);
+  world.run_for(1s);
+  publish(mine_on(parent));
+}
+
+class Rogues : public Chains, public testing::WithParamInterface<RogueKind> {};
+
+// Rogues are nearest, and one of them is the guide when it turns.
+TEST_P(Rogues, CostOnlyTimeWhileOneNeighbourIsHonest) {
+  for (ClientHost* client : {&pool, &node})
+    world.network.link(client->host(), servers.front()->host()).delay = 100ms;
+  const auto attack = separate(only(pool.host()) | only(node.host()), relays());
+  world.run_for(5s);
+  for (size_t place = 1; place < servers.size(); ++place) servers[place]->turn_rogue(GetParam());
+  for (int count = 0; count < 3; ++count) {
+    const Block& block = mine();
+    pool.submit(block);
+    EXPECT_TRUE(world.run_until([&] { return saved(block) && node.holds(block); }, 5s));
+    world.run_for(3s);
+  }
+  EXPECT_EQ(node.status(), Status::fresh);
+}
+
+// The checker fails the story if anything invalid is believed.
+TEST_P(Rogues, CannotKeepAClientFreshOrHaveItsBlockSaved) {
+  const auto line = line_up(), attack = hijack();
+  world.run_for(5s);
+  servers.back()->turn_rogue(GetParam());
+  const auto gap = separate(only(servers.front()->host()), relays());
+  const Block* tip = node.tip();
+  const Block& block = mine();
+  pool.submit(block, {.timeout = 10s});
+  EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+  EXPECT_FALSE(becomes(node, Status::fresh, 15s));
+  EXPECT_EQ(node.tip(), tip);
+  ASSERT_NE(pool.result(block), nullptr);
+  EXPECT_EQ(pool.result(block)->state, Submitted::timed_out);
+}
+INSTANTIATE_TEST_SUITE_P(OfEachKind, Rogues,
+                         testing::Values(RogueKind::silent, RogueKind::stall, RogueKind::corrupt,
+                                         RogueKind::old, RogueKind::invalid, RogueKind::leave));
+
+class SealedAs : public ChainStory {
+ protected:
+  SealedAs() : ChainStory(0) {
+    while (servers.size() < 5) {
+      inside.set(
+          servers.emplace_back(&world.add_client({.serves_mbit = 200, .shared_as = true}))->host());
+    }
+    inside.set(node.host());
+  }
+
+  Hosts inside;
+};
+
+// Relays push to their subscribers too, until those have been silent for long enough.
+TEST_F(SealedAs, StillLearnsBlocksByALifelineAndSaysStale) {
+  world.run_for(30s);
+  const auto attack = apply({cut(inside, ~inside)});
+  world.run_for(wire::kSubscriptionLife + 5s);
+  size_t pushed = 0;
+  const auto count = apply({counting(relays(), inside, wire::Type::data, pushed)});
+  publish(mine());
+  EXPECT_EQ(node.status(), Status::stale);
+  // Two servers for each relay, with repair data.
+  EXPECT_LE(pushed, 2 * world.relays.size() * 2 * kBlockBytes / wire::kPieceBytes);
+}
+
+TEST_F(SealedAs, IsSentNothingOnceItsConsentHasRunOut) {
+  const auto attack = apply({cut(inside, ~inside)});
+  world.run_for(wire::kListingLife + 5s);
+  size_t pushed = 0;
+  const auto count = apply({counting(relays(), inside, wire::Type::data, pushed)});
+  const Block& block = mine();
+  pool.submit(block);
+  world.run_for(3s);
+  EXPECT_TRUE(saved(block));
+  EXPECT_EQ(pushed, 0U);
+}
+
+}  // namespace
+}  // namespace tessera::sim
