@@ -2,6 +2,7 @@
 // reach the handler, and the connection ends when the caller does.
 #include <sys/socket.h>
 
+#include "base/error.h"
 #include "base/files.h"
 #include "monitor/http_connection.h"
 
