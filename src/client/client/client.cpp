@@ -378,6 +378,10 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
     for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
   }
   next = std::min(next, neighbours_.advance(now, wall));
+  // After the polls, since each sets the time of the next.
+  if (!submitter_.idle()) {
+    for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
+  }
   uploads_.meter(now);
   if (options_.forecasts) {
     const bool busy = std::ranges::any_of(fetcher_.jobs(), &transfer::Fetcher::Job::urgent);
