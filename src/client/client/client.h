@@ -138,7 +138,7 @@ struct Options {
   // It sends to nobody but the roster's relays.
   bool relays_only = false;
   // It fetches the transactions that its relay expects before their block exists, into at most
-  // 20 MB. False saves those bytes that are never mined, and costs a round trip for each block.
+  // 20 MiB. False saves those bytes that are never mined, and costs a round trip for each block.
   bool forecasts = true;
 };
 

@@ -11,7 +11,7 @@ constexpr size_t kPagesAtOnce = 8;
 constexpr Duration kFirstRetry = 250ms;
 constexpr Duration kRenewal = wire::kSubscriptionLife / 4;
 // While more pages are on their way, those that have come share a report.
-constexpr Duration kReportDelay = 100ms;
+constexpr Duration kReportDelay = 200ms;
 constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace
@@ -154,8 +154,11 @@ Instant ForecastFollower::report(transfer::Source& path, Instant now) {
 }
 
 Instant ForecastFollower::advance(Contact* relay, bool busy, Instant now) {
+  // A crowded relay has no time to tell each node of every page. Its pools still follow.
+  if (relay != nullptr && !context_.options.pool_key && relay->announcement() &&
+      relay->announcement()->crowded)
+    relay = nullptr;
   if (relay != relay_) change_relay(relay, now);
-  if (busy) stop_fetching();
   if (wanted_.empty() && now < std::min(ask_at_, report_at_)) return std::min(ask_at_, report_at_);
   transfer::Source* path = relay_ != nullptr ? relay_->best_source(now) : nullptr;
   if (path == nullptr) {

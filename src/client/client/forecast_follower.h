@@ -25,6 +25,8 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   bool on_status(const wire::RequestStatus& status, Instant arrived) {
     return fetcher_.on_status(status, arrived);
   }
+  // Frees the link for a block. The pages under way are fetched afresh.
+  void stop_fetching();
   // `relay` may be null. `busy`: a block is being fetched.
   Instant advance(Contact* relay, bool busy, Instant now);
 
@@ -33,7 +35,6 @@ class ForecastFollower final : transfer::Fetcher::Owner {
  private:
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
   void change_relay(Contact* relay, Instant now);
-  void stop_fetching();
   void note_held(Instant now);
   Instant fetch(transfer::Source& path, Instant now);
   Instant report(transfer::Source& path, Instant now);

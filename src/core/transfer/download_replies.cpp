@@ -115,7 +115,8 @@ Download::Feed* Download::on_late_answer(uint64_t token, Instant arrived) {
   if (token == feed->expired_token) {
     feed->expired_token = 0;
     PathEstimator& path = feed->source->path;
-    path.on_answer(path.rtt() + (arrived - feed->expired_due));
+    // A host that was late may pass in what arrived long before the flight was ended.
+    path.on_answer(path.rtt() + std::max(arrived - feed->expired_due, Duration{}));
   }
   return &*feed;
 }

@@ -12,7 +12,7 @@ namespace tessera::transfer {
 
 class Stock {
  public:
-  static constexpr size_t kMostBytes = wire::kMostForecastBytes + 4 * wire::kPageBytes;
+  static constexpr size_t kMostBytes = wire::kMostForecastBytes + 2 * wire::kPageBytes;
   static constexpr size_t kMostPages = 2 * wire::kMostForecastPages;
   // A tip, its rival, and a block on either.
   static constexpr size_t kBlocks = 3;

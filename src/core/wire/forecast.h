@@ -9,7 +9,7 @@ namespace tessera::wire {
 inline constexpr size_t kMostForecastBytes = size_t{18} << 20;
 inline constexpr size_t kMostForecastPages = 128;
 // A page holds this much, and at most one transaction more.
-inline constexpr size_t kPageBytes = size_t{512} << 10;
+inline constexpr size_t kPageBytes = size_t{1} << 20;
 
 // The pages of one forecast with numbers from `begin` to before `end`.
 struct PageRange {

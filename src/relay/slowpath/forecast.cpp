@@ -9,7 +9,8 @@ namespace {
 // block. So one is due when the bytes that wait, times how long, reach this: every 0.6 s at 50
 // KB/s.
 constexpr double kDueByteSeconds = 16'000;
-constexpr Duration kLeastGap = 200ms;
+// A page also costs a relay two requests, a list and a report for each follower.
+constexpr Duration kShortestWait = 300ms;
 constexpr Duration kLongestWait = 1s;
 // Blocks that come without a pause teach nothing that the last few do not.
 constexpr size_t kMostAccepted = 8;
@@ -113,7 +114,6 @@ void Forecast::retire_used_pages() {
     current_bytes -= bytes;
     retire_first();
   }
-  if (!pages_.empty()) ++edition_;
 }
 
 Instant Forecast::advance(bool followed, Instant now) {
@@ -123,14 +123,11 @@ Instant Forecast::advance(bool followed, Instant now) {
     note_fresh(wire::kPageBytes, now);  // There is room for others now.
   }
   if (fresh_bytes_ == 0 || !followed) return kNever;
-  const Instant due = std::max(
-      chosen_at_ + kLeastGap,
-      fresh_since_ + std::min(kLongestWait,
-                              from_seconds(kDueByteSeconds / static_cast<double>(fresh_bytes_))));
+  const Duration wait = from_seconds(kDueByteSeconds / static_cast<double>(fresh_bytes_));
+  const Instant due = fresh_since_ + std::clamp(wait, kShortestWait, kLongestWait);
   if (now < due) return due;
   fresh_bytes_ = 0;
   fresh_since_ = kNever;
-  chosen_at_ = now;
   add_pages(candidates_.choose());
   return kNever;
 }

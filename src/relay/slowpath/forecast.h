@@ -32,7 +32,7 @@ class Forecast {
   // pages.
   Instant advance(bool followed, Instant now);
 
-  // It changes with all that a list says.
+  // It changes with each new page.
   uint64_t edition() const { return edition_; }
   wire::PageRange current() const { return {id_, first_, end()}; }
   // The first current page that a follower with these lacks.
@@ -76,7 +76,6 @@ class Forecast {
   std::vector<ledger::BlockPtr> accepted_;
   size_t fresh_bytes_ = 0;  // since the last choice
   Instant fresh_since_ = kNever;
-  Instant chosen_at_ = kLongAgo;
 };
 
 }  // namespace tessera::slowpath

@@ -127,6 +127,21 @@ class Fetching : public testing::Test, Fetcher::Owner {
   ledger::BlockPtr block_;
 };
 
+// With a round trip below zero, a download would ask for nothing, without end.
+TEST_F(Fetching, TakesNoRoundTripFromAnAnswerThatItsHostPassedInLate) {
+  Recorder sent;
+  const auto source = std::make_shared<Source>(
+      Source{{.outbox = &sent}, std::make_shared<Link>(), true, PathEstimator(40ms)});
+  fetcher_.fetch_from_relay(prepared_.info(), prepared_.hash(), source, {}, true, Instant{});
+  fetcher_.advance(Instant{});
+  const Bytes first = sent.take().front().second;
+  const uint64_t token = wire::parse<wire::Request>(wire::Sealed::split(first)->payload)->token;
+  fetcher_.on_status({token, wire::RequestStatus::State::queued, 500}, Instant{40ms});
+  fetcher_.advance(Instant{5s});
+  ASSERT_TRUE(fetcher_.on_status({token, wire::RequestStatus::State::queued, 1}, Instant{50ms}));
+  EXPECT_GE(source->path.rtt(), 40ms);
+}
+
 TEST_F(Fetching, TakesOneRoundTripAndTheLinksTimeFromTheNearestRelay) {
   add_relay(Manner::honest, 150ms);
   add_relay(Manner::honest, 40ms);
