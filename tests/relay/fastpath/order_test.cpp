@@ -57,7 +57,9 @@ TEST_F(Ordering, QuickBlocksAddUpButSharesCannotBeSaved) {
 
 TEST_F(Ordering, OldBlocksAndForecastsCostNoPlaceForNewBlocks) {
   EXPECT_EQ(take(3, Purpose::old_block), Order::kSeniors);
-  EXPECT_EQ(take(3, Purpose::forecast), Order::kForecasts);
+  const double forecast =
+      std::round(1.0 * wire::kMostForecastBytes / kBlockDatagrams / wire::kPieceBytes);
+  EXPECT_EQ(take(forecast, Purpose::forecast), Order::kForecasts);
   EXPECT_GE(take(3, Purpose::old_block), Order::kBackground);
   EXPECT_GE(take(1, Purpose::forecast), Order::kBackground);
   EXPECT_EQ(take(1), Order::kSeniors);
