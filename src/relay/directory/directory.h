@@ -1,14 +1,8 @@
 // The serving ports that a relay has seen answer, and the sample of them that each client gets.
 //
-// | Rule | Against |
-// |---|---|
-// | Near ones are in the asker's own AS; without a map, they share most of its address. | No
-// announcement diverts traffic inside an AS. | | Far ones are drawn by AS, and within an AS by
-// network, never by count. | Thousands of servers rented in a few networks | | A server that has
-// long been listed is up to four times as likely. | Servers rented for the attack | | A sample
-// follows from the asker's network and a secret. | Reading the whole list with free tickets | |
-// When the table is nearly full, the fullest ASes lose their newest. | Filling it from one IPv6
-// allocation |
+// Near ones are in the asker's own AS; without a map, they share most of its address. Far ones are
+// drawn by AS, and within an AS by network, never by count. docs/neighbours.md has each rule, and
+// the attack that it is for.
 //
 // It holds 65,536 servers at most, in about 20 MB. A sample costs a few dozen steps in sorted maps.
 #pragma once

@@ -1,0 +1,57 @@
+# Freshness and blocks over a chain of neighbours
+
+**Problem.** `attack.toml` said "every promise held" while 8,700 to 12,100 of 14,350 clients got nothing.
+The [model](reach-model.md) shows that nearly all of them can still reach another client, and that one a
+relay. Passing blocks down such a chain is easy, since a relay has signed their digests. The hard parts
+are P8 and P3: a client must know that a relay spoke *just now*, and that two relays hold *its* block,
+while every hop may lie.
+
+## Option 1: a tunnel (not built)
+
+The first design had a serving client carry its neighbours' sealed datagrams to a relay and back. All
+existing logic would then work unchanged. Going through it message by message gave four objections:
+
+- An upload fills 1,230 of 1,232 bytes, so it does not fit a wrapper. Every size would need a second
+  value for each depth of chain.
+- A carried poll's reply holds a pass for the *carrier's* address under the *client's* ticket. The client
+  could then spoof that address, and aim a relay's data at its carrier.
+- The relay's shares are by ticket and by network. 2,000 clients behind one carrier are one network, and
+  look just like the crowd that the shares are there to stop.
+- A pool's session is recognisable, so each hop would learn that its neighbour is a pool.
+
+The load settled it. In the fullest AS about 2,000 clients may hang on one link. At a poll each second
+for each, that link and its relay would see 2,000 a second, for as long as the hijack lasts.
+
+## Option 2: pass the newest announcement down (not built)
+
+It has the relay's wall-clock time, and costs nothing. But P8 holds "whatever its own clock says", and a
+neighbour can replay an old one to a client whose clock is slow.
+
+## Chosen: one signature over a tree of nonces
+
+Each hop hashes the nonces that it has been sent into one, and a relay signs the root of all of them.
+The answer gains a branch at each hop on its way back. A link carries ten requests a second at most, and
+a relay signs 22 times a second at most, however many clients there are. No hop keeps routes. A loop brings
+no answer, so it needs no detection.
+
+The price is the batching delay, up to 100 ms a hop, and a signature check a second for each client
+without a relay. The proof lasts 4.5 s from the *choice of the nonce*, so delay on the way shortens it and
+cannot stretch it.
+
+Blocks go up hop by hop: each carrier checks work and body and submits with its own ticket, while the
+first submitter's nonce rides along, so the receipts are the relays' word to that submitter. A chain of
+*n* hops therefore uploads *n* times in a row. Passing pieces on before the body is checked would save
+that, but would let anyone with an old header fill every uplink above it.
+
+## What went wrong
+
+- **The search swamped the neighbours.** At first, an overdue answer made a client ask everyone, and each
+  of those that was also cut off did the same at once. With 8,500 clients losing their relays in the same
+  second, time-to-all was 5.3 s. Now a repeat adopts the askers of the unanswered request, searches are
+  450 ms apart, and only the second one goes beyond the watched. With the other changes of that hour it
+  came to 2.9–4.1 s on a busy machine.
+- **A block could be announced and never connect.** A client that polls most relays every third second
+  took that long to find a parent which only one of them had. It now polls all while a tip does not connect.
+- **Lag feeds itself.** A client whose process runs over a second late takes its relays for lost, starts a
+  search and changes whom it watches. In the lab, where 14,350 clients share the cores, that adds work just
+  when there is none to spare.
