@@ -204,7 +204,7 @@ Instant Download::advance(Instant now, Instant hold_until) {
   expire_flights(now);
   Instant next = forgive(now);
   next = std::min(next, now < hold_until ? hold_until : request_more(now));
-  for (const Flight& flight : flights_) next = std::min(next, flight.deadline);
+  for (const Flight& flight : flights_) next = std::min(next, expiry_of(flight));
   return next;
 }
 

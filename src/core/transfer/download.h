@@ -152,6 +152,8 @@ class Download {
   void end_flight(size_t index, Instant now);
   void end_all_flights(Instant now);
   void on_timeout(const Flight& flight, Instant now);
+  Duration leeway(const Source& source) const;
+  Instant expiry_of(const Flight& flight) const;
   void expire_flights(Instant now);
 
   PartialPart* partial_of(wire::Part part);

@@ -9,6 +9,14 @@ using wire::Part;
 // The slowest link spaces datagrams 40 ms apart. Separate pushes share a token, but not a train.
 constexpr Duration kLongestTrainGap = 100ms;
 
+// In a herd every neighbour is at its busiest. Asking another for what is only late would add to
+// the load that made it late.
+constexpr Duration kHerdLeeway = 400ms;
+
+Duration Download::leeway(const Source& source) const {
+  return source.neighbour && sparing_until_ > started_ ? kHerdLeeway : 0s;
+}
+
 // How long after its source starts to send a reply may take to begin arriving.
 static Duration allowance(const Source& source) {
   return source.link->drain_time(source.path.rtt()) + source.path.margin();
@@ -247,12 +255,17 @@ void Download::on_timeout(const Flight& flight, Instant now) {
   feed.not_before = std::max(feed.not_before, now + path.backoff());
 }
 
+Instant Download::expiry_of(const Flight& flight) const {
+  return flight.deadline +
+         (flight.pushed || flight.overtaken ? 0s : leeway(*feeds_[flight.feed].source));
+}
+
 void Download::expire_flights(Instant now) {
   for (size_t i = flights_.size(); i-- > 0;) {
     Flight& flight = flights_[i];
     // It may have been asked for before the link was known to be this slow.
     expect_at_most(flight, feeds_[flight.feed].source->link->oversize_bytes());
-    if (now < flight.deadline) continue;
+    if (now < expiry_of(flight)) continue;
     if (!flight.pushed) on_timeout(flight, now);
     end_flight(i, now);
   }
