@@ -12,6 +12,8 @@ constexpr Duration kFirstRetry = 250ms;
 constexpr Duration kRenewal = wire::kSubscriptionLife / 4;
 // While more pages are on their way, those that have come share a report.
 constexpr Duration kReportDelay = 200ms;
+// Pages wait behind all other work. To ask a busy relay again would only make it busier.
+constexpr Duration kLeeway = 250ms;
 constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace
@@ -116,7 +118,10 @@ Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
     source_.reset();
     return kNever;
   }
-  if (!source_) source_ = std::make_shared<transfer::Source>(path);
+  if (!source_) {
+    source_ = std::make_shared<transfer::Source>(transfer::Source{
+        .link = path.link, .path = transfer::PathEstimator(path.path.rtt(), kLeeway)});
+  }
   source_->channel = path.channel;
   source_->usable = path.usable;
   Instant next = kNever;

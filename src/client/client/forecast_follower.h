@@ -14,7 +14,9 @@ namespace tessera::client {
 class ForecastFollower final : transfer::Fetcher::Owner {
  public:
   explicit ForecastFollower(Context& context)
-      : context_(context), fetcher_(context.assembler, *this, false) {}
+      : context_(context), fetcher_(context.assembler, *this, false) {
+    fetcher_.style().unhurried = true;
+  }
 
   void on_list(const Contact& from, transfer::Source& source, const wire::PageList& list,
                Instant now);

@@ -35,6 +35,8 @@ struct FetchStyle {
   bool passes_on = false;
   // Above 0, its neighbours can carry a herd, for which the relays need this long for each byte.
   double herd_seconds_per_byte = 0;
+  // A loss may cost it a round trip, so it asks for nothing twice, and for no repair data.
+  bool unhurried = false;
 };
 
 // How long a receiver that lacks this much leaves the relays to the pools and to those who pass

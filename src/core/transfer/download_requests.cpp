@@ -228,7 +228,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
     source.channel.send(wire::UploadRequest{request, bytes_received_});
   } else if (feed.archive) {
     source.channel.send(request, wire::Type::archive_request);
-  } else if (early_ && !style_.eager && !source.neighbour &&
+  } else if (early_ && !style_.eager && !style_.unhurried && !source.neighbour &&
              link.time_for(unasked_.bytes()) < rtt + kLongToFinish) {
     // The loss of one of the last requests shows only once the link has run dry.
     source.channel.send_with_spare(request);
@@ -267,7 +267,8 @@ Instant Download::request_more(Instant now) {
          source.neighbour ? link.request_bytes(source.path.rate()) : link.request_bytes(), most});
     const bool probing = futile_requests_ >= kFutileRequests;
     if (probing && !flights_.empty()) return kNever;
-    const bool hedge = lost_some_ && !careful_ && unasked_.bytes() <= kHedgedBytes &&
+    const bool hedge = lost_some_ && !careful_ && !style_.unhurried &&
+                       unasked_.bytes() <= kHedgedBytes &&
                        link.time_for(unasked_.bytes()) <= kLongestHedge;
     const Instant ready = link.ready_at(bytes, source.path.rtt(), most);
     if (ready > now && !hedge && !probing) return ready;
@@ -284,7 +285,7 @@ Instant Download::request_more(Instant now) {
       send_request(near ? *second.feed : *feed, part, ranges, now);
     }
     send_request(*feed, part, std::move(ranges), now);
-    if (unasked_.empty()) request_repair(*feed, now);
+    if (unasked_.empty() && !style_.unhurried) request_repair(*feed, now);
   }
   return kNever;
 }
