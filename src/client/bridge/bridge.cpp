@@ -62,6 +62,8 @@ class Bridge::Impl {
     await_signal();
   }
 
+  const runner::Runner& runner() { return coordinator_.runner(); }
+
   Ports ports() const {
     const auto port_of = [](const auto& server) { return server ? server->port() : uint16_t{0}; };
     return {acceptor_.port(), port_of(rpc_), port_of(metrics_)};
@@ -91,8 +93,9 @@ class Bridge::Impl {
 
   monitor::Response page(std::string_view target) const {
     if (target == "/ready") {
-      return coordinator_.fresh() ? monitor::Response{200, "fresh\n"}
-                                  : monitor::Response{503, "not fresh\n"};
+      return coordinator_.fresh()
+                 ? monitor::Response{200, "fresh\n"}
+                 : monitor::Response{503, "not fresh\n" + coordinator_.status_text() + "\n"};
     }
     if (target != "/metrics") return {404, "There are /metrics and /ready.\n"};
     monitor::Metrics metrics;
@@ -122,6 +125,7 @@ Bridge::~Bridge() = default;
 void Bridge::run() { impl_->run(); }
 void Bridge::stop() { impl_->stop(); }
 void Bridge::stop_on_signals() { impl_->stop_on_signals(); }
+const runner::Runner& Bridge::runner() const { return impl_->runner(); }
 Bridge::Ports Bridge::ports() const { return impl_->ports(); }
 
 }  // namespace tessera::bridge

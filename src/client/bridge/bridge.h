@@ -52,6 +52,7 @@ class Bridge {
 
   // For addresses given with port 0.
   Ports ports() const;
+  const runner::Runner& runner() const;
 
  private:
   class Impl;

@@ -255,12 +255,19 @@ void Coordinator::on_unavailable(const ledger::Entry& entry) {
   });
 }
 
+void Coordinator::on_diagnosis(const client::Diagnosis& diagnosis) {
+  notifier_.on_diagnosis(diagnosis);
+  asio::post(io_, [this, diagnosis] {
+    diagnosis_ = diagnosis;
+    const bool well = diagnosis.reason == client::Reason::none;
+    spdlog::log(well ? spdlog::level::info : spdlog::level::warn, "status: {}", status_text());
+  });
+}
+
 void Coordinator::on_status(client::Status status) {
   notifier_.on_status(status);
   asio::post(io_, [this, status] {
     status_ = status;
-    spdlog::log(fresh() ? spdlog::level::info : spdlog::level::warn, "status: {}",
-                to_string(status));
     update_in_step();
     drive_all({});
   });

@@ -29,6 +29,7 @@ class Coordinator : private client::Listener {
   const ChainView& chain() const { return chain_; }
   // Null without --node-rpc.
   NodeRpc* node_rpc() { return node_rpc_ ? &*node_rpc_ : nullptr; }
+  std::string status_text() const { return diagnosis_ ? to_string(*diagnosis_) : "starting"; }
   bool fresh() const { return status_ == client::Status::fresh; }
 
   // `dialler` is null if the node made the connection.
@@ -48,6 +49,7 @@ class Coordinator : private client::Listener {
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_provisional(bool provisional) override { notifier_.on_provisional(provisional); }
   void on_unavailable(const ledger::Entry& entry) override;
+  void on_diagnosis(const client::Diagnosis& diagnosis) override;
   void on_status(client::Status status) override;
   void on_announcement(const wire::Announcement& announcement) override;
 
@@ -82,6 +84,7 @@ class Coordinator : private client::Listener {
   Services services_;
   std::optional<Instant> reached_back_;
   std::optional<client::Status> status_;
+  std::optional<client::Diagnosis> diagnosis_;
   std::map<wire::RelayId, ledger::Work> announced_;
   bool in_step_ = false;
 

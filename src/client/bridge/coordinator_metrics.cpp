@@ -33,6 +33,12 @@ void Coordinator::write_metrics(monitor::Metrics& metrics) const {
     metrics.gauge("tessera_bridge_status", "1 for the client's present state", status_ == each,
                   {{"state", std::string(to_string(each))}});
   }
+  for (size_t i = 1; i < client::kReasons; ++i) {
+    const auto each = static_cast<client::Reason>(i);
+    metrics.gauge("tessera_bridge_status_reason", "1 for what is wrong with the client now",
+                  diagnosis_ && diagnosis_->reason == each,
+                  {{"reason", std::string(to_string(each))}});
+  }
   metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", chain_.tip().height);
   metrics.gauge("tessera_bridge_nodes", "Connected nodes", count_nodes(&Peer::ready));
   metrics.gauge("tessera_bridge_lagging_nodes", "Nodes that have lacked a tip for 5 s or more",

@@ -87,7 +87,7 @@ bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
     joining_->path = cookie.nonce & kPathMask;
     send_at_ = now;
   }
-  if (joining_ || is_pool_) return true;
+  if (joining_) return true;
   if (session_ && (session_->credential.epoch == cookie.epoch || ++doubts_ < 3)) return true;
   for (const wire::PublicKey& key : keys_.all()) {
     if (key.epoch() != cookie.epoch) continue;
@@ -102,7 +102,7 @@ bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
 
 bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome) {
   const bool joined = joining_ && sealed_in(sealed, joining_->secret.session);
-  if (is_pool_ || (!joined && !(session_ && sealed_in(sealed, *session_)))) return false;
+  if (!joined && !(session_ && sealed_in(sealed, *session_))) return false;
   const wire::Secret carrier = joined ? joining_->secret.session.secret : session_->secret;
   // Replies in the old session are still on their way.
   other_ = std::exchange(
@@ -115,7 +115,6 @@ bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welc
 
 Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> paths, bool urgent,
                            Instant now) {
-  if (is_pool_) return kNever;
   if (now < send_at_) return send_at_;
   wire::DatagramBuffer buffer;
   if (joining_ && joining_->tries++ < kJoinTries) {

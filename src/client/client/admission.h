@@ -18,7 +18,6 @@ class Admission {
   const std::optional<wire::Session>& session() const { return session_; }
   // A pool's session with the relay's other key, which the relay may have moved to.
   const std::optional<wire::Session>& other_session() const { return other_; }
-  bool is_pool() const { return is_pool_; }
 
   // Drops whatever came from a key that is not among these. False if the session did.
   bool set_keys(const wire::KeyPair& keys, const std::optional<wire::SecretKey>& pool_key);
@@ -27,6 +26,8 @@ class Admission {
   bool authenticates(const wire::Sealed& sealed) const;
   // The relay answered a poll in this session.
   void on_answered(const wire::Sealed& sealed);
+
+  // The rest is not for a pool's session.
 
   // False if the cookie answers no hello of ours.
   bool on_cookie(const wire::Cookie& cookie, Instant now);

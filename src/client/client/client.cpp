@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "client/anchoring.h"
 #include "client/catch_up_offers.h"
+#include "client/diagnoser.h"
 #include "client/forecast_follower.h"
 #include "client/freshness.h"
 #include "client/neighbour_side.h"
@@ -111,6 +112,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Progress progress_;
   Freshness freshness_;
   transfer::Fetcher fetcher_;
+  Diagnoser diagnoser_{context_, contacts_, tree_, freshness_, fetcher_.counters()};
   transfer::Tracker tracker_;
   Anchoring anchoring_{tree_, options_, tracker_, progress_,
                        [this](Instant now) { on_tree_replaced(now); }};
@@ -169,6 +171,9 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
     return neighbours_.at_serving_port(path, datagram, arrived);
   }
   const std::optional<Type> type = wire::type_of(datagram);
+  if (!type && datagram.size() >= 2) {
+    for (Contact& contact : contacts_) contact.on_other_version(path, arrived);
+  }
   if (type == Type::data) return receive_data(path, wire::unsealed_payload(datagram), arrived);
   if (type == Type::greeting)
     return neighbours_.on_greeting(wire::unsealed_payload(datagram), arrived);
@@ -344,9 +349,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
   } else if (options_.follow && review_at_ <= now + 50ms) {
     contacts_due_ = std::min(contacts_due_, review_at_);
   }
-  const std::optional<Status> before = freshness_.status();
   contacts_due_ = std::min(contacts_due_, freshness_.update(contacts_, progress_.tip().work, now));
-  if (freshness_.status() != before) context_.listener.on_status(*freshness_.status());
   return contacts_due_;
 }
 
@@ -378,9 +381,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, wall));
   next = std::min({next, progress_.advance(now), advance_contacts(now)});
-  if (!submitter_.idle()) {
-    for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
-  }
+  diagnoser_.advance(now, wall);
   next = std::min(next, neighbours_.advance(now, wall));
   // After the polls, since each sets the time of the next.
   if (!submitter_.idle()) {
@@ -401,7 +402,9 @@ Client::~Client() = default;
 
 void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
   ++impl_->datagrams_;
-  if (!impl_->receive(path, datagram, arrived)) ++impl_->dropped_;
+  const bool taken = impl_->receive(path, datagram, arrived);
+  if (!taken) ++impl_->dropped_;
+  impl_->diagnoser_.on_datagram(datagram, taken, arrived);
 }
 
 Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
@@ -433,6 +436,7 @@ std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.
 const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }
 const Entry& Client::tip() const { return impl_->progress_.tip(); }
 std::optional<Status> Client::status() const { return impl_->freshness_.status(); }
+std::optional<Diagnosis> Client::diagnosis() const { return impl_->diagnoser_.diagnosis(); }
 size_t Client::unsent_transactions() const { return impl_->transactions_.waiting(); }
 
 std::vector<RelayView> Client::relays(Instant now) const {

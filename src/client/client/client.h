@@ -11,6 +11,7 @@
 
 #include <memory>
 
+#include "client/status.h"
 #include "ledger/block.h"
 #include "transfer/counters.h"
 #include "wire/endpoint.h"
@@ -21,13 +22,6 @@ class Assembler;  // transfer/assembler.h
 }
 
 namespace tessera::client {
-
-enum class Status : uint8_t {
-  fresh,     // a relay that hears half of the roster answers, and no announced tip is overdue
-  isolated,  // only relays that hear less answer
-  stale,
-};
-std::string_view to_string(Status status);
 
 struct SubmitResult {
   enum class State : uint8_t {
@@ -54,6 +48,8 @@ class Listener {
   // they take over two seconds, the tip goes ahead.
   virtual void on_tip(const ledger::Entry& /*entry*/) {}
   virtual void on_status(Status /*status*/) {}
+  // The status with its reason: just before each on_status, and when only the reason has changed.
+  virtual void on_diagnosis(const Diagnosis& /*diagnosis*/) {}
   // Every validly signed announcement that differs from that relay's last, lower ones included.
   virtual void on_announcement(const wire::Announcement& /*announcement*/) {}
   // Once for each submit().
@@ -154,12 +150,27 @@ enum class Audience : uint8_t {
   everyone,  // It is public: the network knows it already.
 };
 
+// From one local address to one of a relay's.
+struct PathView {
+  wire::Endpoint local{};
+  wire::Endpoint remote{};
+  bool in_use = false;
+  std::optional<Duration> answered_ago;  // in full
+  Duration rtt{};                        // 0: not measured
+  uint32_t unanswered = 0;               // polls in a row
+};
+
 struct RelayView {
   wire::RelayId id = 0;
   bool admitted = false;     // it has answered a poll in full
   bool reachable = false;    // it did so lately
   bool advertising = false;  // and had a tip to announce
   Duration rtt{};
+  Reason trouble = Reason::none;
+  bool as_pool = false;                        // The client speaks to it with the pool's key.
+  std::optional<ledger::Height> height;        // of its last announcement
+  std::optional<ledger::Height> peers_height;  // if it says that it is behind
+  std::vector<PathView> paths;
 };
 
 struct NeighbourView {
@@ -226,6 +237,7 @@ class Client {
   const ledger::Entry& tip() const;
   // Nothing in the first seconds, until it is known.
   std::optional<Status> status() const;
+  std::optional<Diagnosis> diagnosis() const;
   std::vector<RelayView> relays(Instant now) const;
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.

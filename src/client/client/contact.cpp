@@ -42,7 +42,7 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, const Memory:
                  Instant now)
     : relay_(relay),
       context_(context),
-      admission_(relay, context.options.pool_key, memory.ticket, context.entropy),
+      identity_(relay, context.options.pool_key, memory.ticket, context.entropy),
       proof_(now) {
   const std::vector<wire::Endpoint>& locals = context.options.locals;
   for (size_t local = 0; local < locals.size() - (context.options.serve ? 1 : 0); ++local) {
@@ -88,15 +88,14 @@ void Contact::move_to(size_t path, size_t address) {
 
 bool Contact::follow(const wire::RosterRelay& relay) {
   const bool same_paths = std::exchange(relay_, relay).addresses == relay.addresses;
-  return admission_.set_keys(relay.keys, context_.options.pool_key) && same_paths &&
+  return identity_.set_keys(relay.keys, context_.options.pool_key) && same_paths &&
          (highest_.empty() ||
           context_.assembler.verify_announcement(highest_, *context_.options.roster));
 }
 
 void Contact::adopt_session() {
   if (!has_session()) return;
-  for (const transfer::SourcePtr& source : sources_)
-    source->channel.session = *admission_.session();
+  for (const transfer::SourcePtr& source : sources_) source->channel.session = *identity_.session();
 }
 
 bool Contact::answers(size_t path, Instant now) const {
@@ -152,14 +151,33 @@ const transfer::SourcePtr& Contact::source_for(const wire::Path& path) const {
   return found != sources_.end() ? *found : sources_.front();
 }
 
+bool Contact::knows_key(uint16_t epoch) const {
+  return std::ranges::count(relay_.keys.all(), epoch, &wire::PublicKey::epoch) > 0;
+}
+
+void Contact::on_other_version(const wire::Path& path, Instant now) {
+  if (std::ranges::count(routes_, path) > 0) symptoms_.on_other_version(now);
+}
+
 bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
-  if (!admission_.on_cookie(cookie, now)) return false;
+  if (!identity_.on_cookie(cookie, now)) return false;
+  if (!knows_key(cookie.epoch)) {
+    symptoms_.on_unknown_key(now);
+  } else if (identity_.ticket()) {
+    symptoms_.on_short_answer(now);
+  }
   due_ = kLongAgo;
   return true;
 }
 
 void Contact::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
-  if (!admission_.on_welcome(sealed, welcome)) return;
+  if (!identity_.on_welcome(sealed, welcome)) return;
+  symptoms_.on_short_answer(now);
+  due_ = kLongAgo;
+  if (is_pool()) {  // The ticket is only there to compare with.
+    for (Polling& polling : polling_) polling.poll_at = std::min(polling.poll_at, now);
+    return;
+  }
   adopt_session();
   for (size_t path = 0; path < sources_.size(); ++path) {
     if (!answers(path, now)) sources_[path]->channel.pass = welcome.pass;
@@ -168,7 +186,19 @@ void Contact::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcom
     if (polling_[path].spare) polling_[path].polled = kLongAgo;
   }
   subscribed_on_ = nullptr;
-  due_ = kLongAgo;
+}
+
+bool Contact::is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, Instant now) {
+  const Identity::Answer answer = identity_.on_answer(sealed, sent);
+  Polling& polling = polling_[path];
+  if (answer == Identity::Answer::switched) {
+    polling.replied = kLongAgo;  // The same poll may have been answered in the other session.
+  } else if (answer == Identity::Answer::aside && polling.unanswered > kQuickRepeats) {
+    polling.poll_at = std::min(polling.poll_at, now + kHurriedMargin);
+    due_ = kLongAgo;
+  }
+  adopt_session();
+  return answer != Identity::Answer::aside;
 }
 
 bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply,
@@ -177,13 +207,12 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   const size_t path = context_.stamps.tag_of(reply.nonce) % kMostPaths;
   const size_t address = context_.stamps.tag_of(reply.nonce) / kMostPaths;
   const std::optional<Instant> sent = context_.stamps.made_within(reply.nonce, kReplyLife, arrived);
-  if (!sent || path >= sources_.size() || *sent <= polling_[path].replied) {
+  if (!sent || path >= sources_.size() || !is_in_use(sealed, path, *sent, arrived) ||
+      *sent <= polling_[path].replied) {
     return reply.state == State::changed && take_announcement(reply.rest, std::nullopt, arrived);
   }
   Polling& polling = polling_[path];
   transfer::Source& source = *sources_[path];
-  admission_.on_answered(sealed);
-  adopt_session();
   source.channel.pass = reply.pass;
   if (address != polling.address) {
     move_to(path, address);
@@ -203,12 +232,14 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   polling.poll_at = polling.phase;
   due_ = kLongAgo;
   if (reply.state == State::unproven) {
+    symptoms_.on_short_answer(arrived);
     if (++polling.unproven <= kQuickRepeats) polling.poll_at = arrived;
     subscribed_on_ = nullptr;  // The port changed, or the relay restarted.
     return false;
   }
   polling.unproven = 0;
   polling.answered = *sent;
+  symptoms_.on_full_answer(reply);
   if (reply.state == State::silent) {
     if (const auto silence = wire::parse<wire::Silence>(reply.rest)) {
       on_silence(*silence, path, arrived);
@@ -257,10 +288,19 @@ bool Contact::on_stray_data(const wire::Path& path, uint64_t token, Instant arri
 bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_at,
                                 Instant arrived) {
   const std::optional<wire::Announcement> claimed = wire::peek<wire::Announcement>(bytes);
-  if (!claimed || claimed->relay != id()) return false;
+  if (!claimed || claimed->relay != id()) {
+    symptoms_.on_bad_announcement(claimed ? Reason::wrong_keys : Reason::other_version);
+    return false;
+  }
   if (announcement_ && claimed->edition == announcement_->edition) return false;
   const auto verified = context_.assembler.verify_announcement(bytes, *context_.options.roster);
-  if (!verified) return false;
+  if (!verified) {
+    // The seal proves who sent it, and a ticket names the key that it signs with. What else the
+    // signature covers is the chain.
+    const bool known = is_pool() || knows_key(identity_.session()->credential.epoch);
+    symptoms_.on_bad_announcement(known ? Reason::other_chain : Reason::wrong_keys);
+    return false;
+  }
   if (std::ranges::find(seen_editions_, verified->edition) == seen_editions_.end()) {
     seen_editions_.push_back(verified->edition);
     context_.listener.on_announcement(*verified);
@@ -290,7 +330,7 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
   if (source == nullptr || now < subscribe_at_ || (!terms && !changed)) return;
   // A relay takes each address of a pool for another process, and would push to the old one too.
   transfer::Source* former = std::exchange(last_subscribed_on_, source);
-  if (context_.options.pool_key && former != nullptr && former != source) {
+  if (is_pool() && former != nullptr && former != source) {
     former->channel.send(wire::Subscribe{.heard_work = heard_work_});
   }
   wire::Subscribe message = terms.value_or(wire::Subscribe{.backup = true});
@@ -325,10 +365,9 @@ void Contact::send_poll(size_t path, size_t address, bool sole, Instant now) {
       poll_with(context_.stamps.make(now, static_cast<uint8_t>(address * kMostPaths + path)));
   channel.send(message);
   if (sole && unanswered >= kSinglePolls && unanswered < kQuickRepeats) channel.send(message);
-  if (admission_.is_pool() && admission_.other_session() && unanswered >= 2) {
-    wire::Channel other = channel;
-    other.session = *admission_.other_session();
-    other.send(message);
+  for (const wire::Session& session :
+       identity_.trials(unanswered >= 2, unanswered > kQuickRepeats)) {
+    wire::Channel{channel.outbox, channel.path, session, false, 0, channel.counter}.send(message);
   }
   channel.path = in_use;
 }
@@ -382,7 +421,7 @@ Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now
   if (!ignored) return due_;
   proof_.on_cut();
   // With a session, a hello only asks whether the relay has changed its key, and rides on a poll.
-  const Instant hello_at = admission_.advance(context_.outbox, routes_, alone, now);
+  const Instant hello_at = identity_.advance(context_.outbox, routes_, alone, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;
 }
@@ -408,18 +447,46 @@ void Contact::poll_unless_polled_since(Instant sent, Instant now) {
   }
 }
 
+bool Contact::advertises(Instant now) const {
+  return best_source(now) != nullptr && silent_since_ == kNever && announcement_;
+}
+
+Reason Contact::trouble(Instant now) const {
+  const bool reachable = best_source(now) != nullptr;
+  const Reason reason = symptoms_.reason(reachable, now);
+  // A relay that lacks the key gives only short answers at first.
+  if (reason == Reason::small_datagrams_only && identity_.key_in_doubt())
+    return Reason::unknown_pool_key;
+  if (reason != Reason::none) return reason;
+  if (announcement_ && !announcement_->hears_half()) return Reason::relay_isolated;
+  return key_refused() ? Reason::unknown_pool_key : Reason::none;
+}
+
 RelayView Contact::view(Instant now) const {
-  const transfer::Source* source = best_source(now);
-
-  return {.id = id(),
-          .admitted = last_answered() != kLongAgo,
-          .reachable = source != nullptr,
-          .advertising = source != nullptr && silent_since_ == kNever && announcement_,
-          .rtt = source != nullptr ? source->path.rtt() : Duration{}};
+  const transfer::Source* best = best_source(now);
+  RelayView view{.id = id(),
+                 .admitted = last_answered() != kLongAgo,
+                 .reachable = best != nullptr,
+                 .advertising = advertises(now),
+                 .rtt = best != nullptr ? best->path.rtt() : Duration{},
+                 .trouble = trouble(now),
+                 .as_pool = is_pool(),
+                 .peers_height = symptoms_.peers_height()};
+  if (announcement_) view.height = announcement_->holdings.height;
+  for (size_t path = 0; path < sources_.size(); ++path) {
+    const transfer::Source& source = *sources_[path];
+    const Instant answered = polling_[path].answered;
+    view.paths.push_back(
+        {.local = context_.options.locals[source.channel.path.local],
+         .remote = source.channel.path.remote,
+         .in_use = &source == best,
+         .answered_ago = answered != kLongAgo ? std::optional(now - answered) : std::nullopt,
+         .rtt = source.path.measured() ? source.path.rtt() : Duration{},
+         .unanswered = polling_[path].unanswered});
+  }
+  return view;
 }
 
-Memory::Relay Contact::memory() const {
-  return {id(), admission_.is_pool() ? std::nullopt : admission_.session(), highest_};
-}
+Memory::Relay Contact::memory() const { return {id(), identity_.ticket(), highest_}; }
 
 }  // namespace tessera::client

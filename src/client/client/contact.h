@@ -11,9 +11,10 @@
 
 #include <boost/circular_buffer.hpp>
 
-#include "client/admission.h"
 #include "client/client.h"
+#include "client/identity.h"
 #include "client/proof.h"
+#include "client/symptoms.h"
 #include "transfer/assembler.h"
 #include "transfer/source.h"
 #include "wire/stamps.h"
@@ -53,13 +54,16 @@ class Contact {
   // The path to which this datagram should be answered.
   const transfer::SourcePtr& source_for(const wire::Path& path) const;
 
-  bool has_session() const { return admission_.session().has_value(); }
-  bool authenticates(const wire::Sealed& sealed) const { return admission_.authenticates(sealed); }
+  bool has_session() const { return identity_.session().has_value(); }
+  bool is_pool() const { return identity_.is_pool(); }
+  bool key_refused() const { return identity_.key_refused(); }
+  bool authenticates(const wire::Sealed& sealed) const { return identity_.authenticates(sealed); }
   bool on_cookie(const wire::Cookie& cookie, Instant now);
   void on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now);
   // These two return whether announcement() changed.
   bool on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply, Instant arrived);
   bool on_notice(const wire::Notice& notice, Instant arrived);
+  void on_other_version(const wire::Path& path, Instant now);
   // Data that no download took. Returns whether it suggests that a notice was lost.
   bool on_stray_data(const wire::Path& path, uint64_t token, Instant arrived);
 
@@ -93,6 +97,8 @@ class Contact {
   }
   // What was sent before this was probably lost: the pass was bad, or the path was cut.
   Instant mended() const { return mended_; }
+  bool advertises(Instant now) const;
+  Reason trouble(Instant now) const;
   RelayView view(Instant now) const;
   Memory::Relay memory() const;
 
@@ -113,6 +119,8 @@ class Contact {
   void update_steady();
   bool covered_by(const Contact& near) const;
   void adopt_session();
+  bool is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, Instant now);
+  bool knows_key(uint16_t epoch) const;
   Instant next_poll(size_t path) const;
   std::span<const wire::Path> remotes_of(size_t path) const;
   void move_to(size_t path, size_t address);
@@ -123,7 +131,8 @@ class Contact {
 
   wire::RosterRelay relay_;
   Context& context_;
-  Admission admission_;
+  Identity identity_;
+  Symptoms symptoms_;
   std::vector<wire::Path> routes_;  // from each local address to each of the relay's, by the former
   std::vector<transfer::SourcePtr> sources_;
   std::vector<Polling> polling_;

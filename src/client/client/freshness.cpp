@@ -11,11 +11,6 @@ constexpr size_t kMostDebts = 16;
 
 }  // namespace
 
-std::string_view to_string(Status status) {
-  constexpr std::array<std::string_view, 3> kNames{"fresh", "isolated", "stale"};
-  return kNames.at(static_cast<size_t>(status));
-}
-
 void Freshness::on_announced(size_t contact, const ledger::Header& tip, const ledger::Work& work,
                              Instant now) {
   std::vector<Debt>& debts = debts_[contact];
@@ -53,6 +48,20 @@ bool Freshness::doubts_a_tip(const ledger::Work& held) const {
     return !debts.empty() && debts.back().work > held &&
            tree_.find(debts.back().header.parent) == nullptr;
   });
+}
+
+std::optional<ledger::Header> Freshness::overdue_tip(const std::deque<Contact>& contacts,
+                                                     Instant now) const {
+  const auto is_heard = [&](size_t i) {
+    return now < std::max(contacts[i].proof().answered_until(), attested_[i].until);
+  };
+  bool any_heard = false;
+  for (size_t i = 0; i < contacts.size(); ++i) any_heard |= is_heard(i);
+  for (size_t i = 0; i < contacts.size(); ++i) {
+    if (debts_[i].empty() || now < debts_[i].front().overdue_at) continue;
+    if (is_heard(i) || (behind_ && any_heard)) return debts_[i].front().header;
+  }
+  return std::nullopt;
 }
 
 Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Work& held,

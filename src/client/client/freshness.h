@@ -27,6 +27,8 @@ class Freshness {
   std::optional<Status> status() const { return status_; }
   // A relay has announced a tip above the client's, whose header does not connect.
   bool doubts_a_tip(const ledger::Work& held) const;
+  // A tip whose lateness is what keeps a relay that answers from making the client fresh.
+  std::optional<ledger::Header> overdue_tip(const std::deque<Contact>& contacts, Instant now) const;
   // As of the last update(): until then a relay that hears half of the roster is in reach, and
   // answers soon and often enough to keep the client fresh.
   Instant direct_until() const { return direct_until_; }

@@ -32,9 +32,8 @@ void Subscriptions::on_gaps(const transfer::RangeSet& unknown) {
   damaged_pieces_ = damaged_pieces_ == 0 ? damaged : (damaged_pieces_ + damaged) / 2;
 }
 
-wire::Subscribe Subscriptions::pushed_terms(Duration rtt) const {
+wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool) const {
   const transfer::Link& link = *context_.downlink;
-  const bool pool = context_.options.pool_key.has_value();
   const auto datagrams_in = [&](Duration time) {
     const int64_t count = time / std::max(link.time_for(wire::kPieceBytes), Duration(1));
     return count < kTrainDatagrams ? count / 8 * 8 : count / kTrainDatagrams * kTrainDatagrams;
@@ -60,7 +59,7 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt) const {
 // could oscillate. Pools are served first everywhere, and take the nearest.
 void Subscriptions::spare_small_ports(std::deque<Contact>& contacts, Instant now) const {
   const auto port_of = [&](const Contact& contact) {
-    return contact.view(now).advertising ? contact.announcement()->port_mbit : 0.0;
+    return contact.advertises(now) ? contact.announcement()->port_mbit : 0.0;
   };
   double largest = 0;
   for (const Contact& contact : contacts) largest = std::max(largest, port_of(contact));
@@ -110,11 +109,11 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
         std::cmp_less(3 * ranked.size(), std::popcount(contact->announcement()->heard));
     for (const transfer::SourcePtr& source : contact->sources()) source->scarce = scarce;
   }
-  const bool pool = context_.options.pool_key.has_value();
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
+    const bool pool = ranked[rank].second->is_pool();
     std::optional<wire::Subscribe> terms;
     if (pool || rank < kNodeNotices) terms = {.backup = !pool};
-    if (rank < (pool ? kPoolPushes : kNodePushes)) terms = pushed_terms(ranked[rank].first);
+    if (rank < (pool ? kPoolPushes : kNodePushes)) terms = pushed_terms(ranked[rank].first, pool);
     ranked[rank].second->subscribe(terms, now);
   }
 }

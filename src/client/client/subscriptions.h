@@ -24,7 +24,7 @@ class Subscriptions {
  private:
   void spare_small_ports(std::deque<Contact>& contacts, Instant now) const;
   Duration spread(const Contact& contact) const;
-  wire::Subscribe pushed_terms(Duration rtt) const;
+  wire::Subscribe pushed_terms(Duration rtt, bool pool) const;
 
   Context& context_;
   uint64_t lot_;

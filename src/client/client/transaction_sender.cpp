@@ -63,7 +63,7 @@ Instant TransactionSender::advance(const std::deque<Contact>& contacts, const Up
   transfer::Source* nearest = nullptr;
   for (const Contact& contact : contacts) {
     transfer::Source* source = contact.best_source(now);
-    if (source == nullptr || !source->usable) continue;
+    if (source == nullptr || !source->usable || !contact.is_pool()) continue;
     if (nearest == nullptr || source->cost(now) < nearest->cost(now)) nearest = source;
   }
   return nearest != nullptr ? sender_.advance(nearest->channel, nearest->path.rtt(), now)

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "bridge/bridge.h"
 #include "client_cli/follow.h"
+#include "client_cli/status.h"
 #include "client_cli/submit.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"
@@ -56,6 +57,9 @@ class CommonFlags {
         ->capture_default_str()
         ->needs("--serve");
   }
+
+  const std::string& state() const { return state_; }
+  bool has_roster() const { return !roster_.empty(); }
 
   runner::Options load() const {
     runner::Options options{.roster = config::load_roster(roster_), .state = state_};
@@ -293,6 +297,7 @@ class BridgeCommand : public Command {
     }
     monitor::start_logging("bridge");
     bridge::Bridge bridge(common_.load(), bridge_);
+    const StatusSocket status(common_.state(), bridge.runner());
     bridge.stop_on_signals();
     bridge.run();
     return 0;
@@ -308,17 +313,40 @@ class BridgeCommand : public Command {
   bridge::Options bridge_;
 };
 
+class StatusCommand : public Command {
+ public:
+  explicit StatusCommand(CLI::App& app)
+      : Command(app, "status", "Show each relay, path and neighbour") {
+    flags_.get_option("--roster")->required(false)->description("Try these relays afresh");
+    flags_.get_option("--state")->description("Ask the running client that has this directory");
+    flags_.add_flag("--json", json_, "Print JSON");
+    flags_.footer("Exit: 0 fresh, 1 not fresh, 2 bad input, 3 no client is running.");
+  }
+
+  int run() const {
+    if (!common_.state().empty()) return show_running_client(common_.state(), json_);
+    if (common_.has_roster()) return show_new_client(common_.load(), json_);
+    throw InputError(
+        "give --state DIR to ask a running client, or --roster FILE to try the relays");
+  }
+
+ private:
+  bool json_ = false;
+};
+
 int run(int argc, char** argv) {
   CLI::App app("A client of the Tessera block relays", "tessera-client");
   app.require_subcommand(1);
   FollowCommand follow(app);
   SubmitCommand submit(app);
   BridgeCommand bridge(app);
+  StatusCommand status(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitBadInput;
   }
+  if (status) return status.run();
   return follow ? follow.run() : submit ? submit.run() : bridge.run();
 }
 

@@ -7,6 +7,8 @@
 #include "base/log.h"
 #include "client_cli/block_file.h"
 #include "client_cli/output.h"
+#include "client_cli/status.h"
+#include "client_cli/status_report.h"
 
 namespace tessera::client_cli {
 namespace {
@@ -63,14 +65,18 @@ class Printer : public client::Listener {
     if (!provisional && tip_ != nullptr) print(tip_line("confirmed"));
   }
 
-  void on_status(client::Status status) override {
-    print({{"event", "status"}, {"state", to_string(status)}});
-    notifier_.on_status(status);
+  void on_diagnosis(const client::Diagnosis& diagnosis) override {
+    nlohmann::ordered_json line{{"event", "status"}};
+    line.update(to_json(diagnosis));
+    print(line);
+    notifier_.on_diagnosis(diagnosis);
   }
 
   void on_roster(const wire::RosterPtr& roster) override {
     print({{"event", "roster"}, {"serial", roster->serial()}});
   }
+
+  void on_status(client::Status status) override { notifier_.on_status(status); }
 
   void on_neighbours(const std::vector<wire::Endpoint>& known) override {
     if (!options_.neighbour_events) return;
@@ -140,7 +146,9 @@ void follow(runner::Options options, const FollowOptions& follow) {
   }
   Printer printer(follow, options.blocks);
   options.listener_is_done = [&] { return printer.has_printed_all(); };
+  const std::filesystem::path state = options.state;
   runner::Runner runner(std::move(options), printer);
+  const StatusSocket status(state, runner);
   Output output([&] { runner.stop(); });
   printer.print_to(output);
   runner.add_transactions(std::move(transactions));

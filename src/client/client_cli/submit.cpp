@@ -64,6 +64,9 @@ class Batch : public client::Listener {
   }
 
   void on_delivered(const ledger::Hash& block) override { delivered_.insert(block); }
+  void on_diagnosis(const client::Diagnosis& diagnosis) override {
+    if (diagnosis.reason != client::Reason::none) log_line("tessera-client: {}", diagnosis.detail);
+  }
 
  private:
   void start_more() {

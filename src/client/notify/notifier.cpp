@@ -63,6 +63,7 @@ void Notifier::on_status(client::Status status) {
   if (status == client::Status::fresh) return;
   Hook::Variables variables = tip_variables();
   variables["TESSERA_STATE"] = to_string(status);
+  variables["TESSERA_REASON"] = to_string(reason_);
   on_stale_.trigger(std::move(variables));
 }
 

@@ -28,6 +28,7 @@ class Notifier : public client::Listener {
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
+  void on_diagnosis(const client::Diagnosis& diagnosis) override { reason_ = diagnosis.reason; }
   void on_status(client::Status status) override;
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_provisional(bool provisional) override { provisional_ = provisional; }
@@ -44,6 +45,7 @@ class Notifier : public client::Listener {
   Hook on_stale_;
   std::unique_ptr<Publisher> publisher_;
   const ledger::Entry* tip_ = nullptr;
+  client::Reason reason_ = client::Reason::none;
   bool provisional_ = false;
   // The most work that has been told of, as a header and as a whole block.
   ledger::Work header_work_;

@@ -150,14 +150,25 @@ void Reporter::flush(Instant now) {
   while (!wait_for_room(1h)) continue;
 }
 
+std::optional<client::Diagnosis> Reporter::own_diagnosis() const {
+  constexpr client::Reason kReason = client::Reason::slow_disk;
+  if (!overdue_) return std::nullopt;
+  return client::Diagnosis{client::Status::stale, kReason, std::string(explain(kReason))};
+}
+
 void Reporter::review_status(bool overdue) {
-  const auto status = overdue ? client::Status::stale : client_status_;
-  if (!status || std::exchange(posted_status_, status) == status) return;
-  const auto call = [this, status, change = ++status_changes_] {
-    if (status == client::Status::fresh && change != status_changes_) return;
-    if (std::exchange(told_status_, status) != status) listener_.on_status(*status);
+  overdue_ = overdue;
+  const auto latest = overdue ? own_diagnosis() : client_diagnosis_;
+  if (!latest || posted_diagnosis_ == latest) return;
+  posted_diagnosis_ = latest;
+  const bool fresh = latest->status == client::Status::fresh;
+  const auto call = [this, diagnosis = *latest, fresh, change = ++status_changes_] {
+    if (fresh && change != status_changes_) return;
+    const auto before = std::exchange(told_diagnosis_, diagnosis);
+    if (before != diagnosis) listener_.on_diagnosis(diagnosis);
+    if (!before || before->status != diagnosis.status) listener_.on_status(diagnosis.status);
   };
-  status == client::Status::fresh ? later(call) : soon(call);
+  fresh ? later(call) : soon(call);
 }
 
 void Reporter::hand_over() {

@@ -28,7 +28,7 @@ class Reporter : public client::Listener {
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
-  void on_status(client::Status status) override { client_status_ = status; }
+  void on_diagnosis(const client::Diagnosis& diagnosis) override { client_diagnosis_ = diagnosis; }
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
   void on_delivered(const ledger::Hash& block) override;
@@ -46,6 +46,9 @@ class Reporter : public client::Listener {
   void later(Worker::Task call) { batch_.calls.push_back(std::move(call)); }
   void soon(Worker::Task call);
   void remember(client::Memory memory) { batch_.memory = std::move(memory); }
+
+  // What overrides the client's own diagnosis just now, if anything. From any thread.
+  std::optional<client::Diagnosis> own_diagnosis() const;
 
   // Ends the batch. Waits while kMaxBacklogBytes are on their way.
   void flush(Instant now);
@@ -91,9 +94,10 @@ class Reporter : public client::Listener {
   Batch batch_;
   Batch prompt_;
   std::deque<Instant> untold_tips_;  // when each was flushed
-  std::optional<client::Status> client_status_;
-  std::optional<client::Status> posted_status_;
-  std::optional<client::Status> told_status_;
+  std::optional<client::Diagnosis> client_diagnosis_;
+  std::optional<client::Diagnosis> posted_diagnosis_;
+  std::optional<client::Diagnosis> told_diagnosis_;
+  std::atomic<bool> overdue_ = false;
   std::atomic<ptrdiff_t> tips_told_ = 0;  // since the last flush
   std::atomic<uint64_t> status_changes_ = 0;
   bool state_fails_ = false;

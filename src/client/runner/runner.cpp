@@ -67,7 +67,12 @@ class Runner::Impl : public Reporter {
 
   Snapshot snapshot() const {
     const std::scoped_lock lock(mutex_);
-    return snapshot_;
+    Snapshot snapshot = snapshot_;
+    if (auto own = own_diagnosis()) {
+      snapshot.status = own->status;
+      snapshot.diagnosis = std::move(own);
+    }
+    return snapshot;
   }
 
   const ledger::Entry& root() const { return root_; }
@@ -164,6 +169,9 @@ class Runner::Impl : public Reporter {
     const std::scoped_lock lock(mutex_);
     snapshot_ = {client_.status(),     client_.relays(now),  client_.counters(), mempool_.size(),
                  client_.neighbours(), client_.serving(now), client_.hops(now)};
+    snapshot_.diagnosis = client_.diagnosis();
+    snapshot_.tip = client_.tip().hash;
+    snapshot_.height = client_.tip().height;
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
   }
 

@@ -68,6 +68,9 @@ struct Snapshot {
   std::optional<uint32_t> hops;
   // The lowest height from which a relay has every block. Only with Options::watch_lowest_block.
   std::optional<ledger::Height> lowest_block;
+  std::optional<client::Diagnosis> diagnosis;  // the status, with its reason
+  ledger::Hash tip;
+  ledger::Height height = 0;
 };
 
 // Every member but run() may be called from any thread, from the listener too, and before run().

@@ -13,6 +13,7 @@ using testing::ElementsAre;
 class ReporterTest : public testing::Test, public client::Listener {
  protected:
   void on_tip(const ledger::Entry& entry) override { at_tip(entry); }
+  void on_diagnosis(const client::Diagnosis& diagnosis) override { reason = diagnosis.reason; }
   void on_status(client::Status status) override {
     const std::scoped_lock lock(mutex);
     statuses.push_back(status);
@@ -51,6 +52,7 @@ class ReporterTest : public testing::Test, public client::Listener {
   std::function<void(const ledger::Entry&)> at_tip = [](const ledger::Entry&) {};
   Instant now{1h};
   std::promise<void> stalled;
+  std::atomic<client::Reason> reason = client::Reason::none;
   std::mutex mutex;
   std::condition_variable changed;
   std::vector<client::Status> statuses;
@@ -93,7 +95,7 @@ TEST_F(ReporterTest, BadNewsOvertakesASlowDiskAndFreshWaitsForItsTip) {
   at_tip = [&](const ledger::Entry&) { ++tips; };
   Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
   const auto turn = [&](client::Status status) {
-    reporter.on_status(status);
+    reporter.on_diagnosis({status});
     reporter.flush(now);
   };
   reporter.remember({.downlink_bytes_per_s = 1});
@@ -106,6 +108,7 @@ TEST_F(ReporterTest, BadNewsOvertakesASlowDiskAndFreshWaitsForItsTip) {
   reporter.flush(now += Reporter::kOverdueAfter);
   EXPECT_THAT(wait_for_statuses(3), ElementsAre(fresh, isolated, stale));
   EXPECT_EQ(tips, 0);
+  EXPECT_EQ(reason, client::Reason::slow_disk);
 
   stall.reset();
   while (wait_for_statuses(0).size() < 4) reporter.flush(now);
@@ -125,7 +128,7 @@ TEST_F(ReporterTest, AListenerThatHearsAtOnceNeverWaitsForTheState) {
     reporter.on_block(chain[0], *tree.best());
     reporter.flush(now);
   }
-  reporter.on_status(fresh);
+  reporter.on_diagnosis({fresh});
   reporter.flush(now + 1h);
   EXPECT_THAT(statuses, ElementsAre(fresh));
   stall.reset();

@@ -1,0 +1,86 @@
+#include "client/diagnoser.h"
+
+#include <fmt/ranges.h>
+
+namespace tessera::client {
+namespace {
+
+constexpr Duration kReviewPeriod = 300ms;
+constexpr Duration kSettling = 1s;
+// A full page of headers is 1,170 bytes, and a piece of a block more.
+constexpr size_t kLargeBytes = 1100;
+// A tip is overdue after 4.5 s, and its first pushed bytes do not count.
+constexpr Duration kDrought = 4s;
+// Requests that get nothing are repeated more often than this.
+constexpr Duration kStillAsking = 10s;
+
+}  // namespace
+
+void Diagnoser::on_datagram(ByteView datagram, bool taken, Instant arrived) {
+  if (!taken) return;
+  if (datagram.size() >= kLargeBytes || wire::type_of(datagram) == wire::Type::request_status)
+    supplied_ = arrived;
+}
+
+void Diagnoser::advance(Instant now, WallTime wall) {
+  if (std::exchange(timeouts_, fetching_.timeouts) != fetching_.timeouts) timed_out_ = now;
+  const std::optional<Status> status = freshness_.status();
+  if (!status) return;
+  const bool new_status = !told_ || told_->status != *status;
+  if (!new_status && now < review_at_) return;
+  review_at_ = now + kReviewPeriod;
+  Diagnosis found = diagnose(*status, now, wall);
+  const bool differs = new_status || found.reason != told_->reason;
+  if (differs && !new_status) {
+    differs_since_ = std::min(differs_since_, now);
+    if (now < differs_since_ + kSettling) return;
+  }
+  differs_since_ = kNever;
+  told_ = std::move(found);
+  if (differs) context_.listener.on_diagnosis(*told_);
+  if (new_status) context_.listener.on_status(*status);
+}
+
+Diagnosis Diagnoser::diagnose(Status status, Instant now, WallTime wall) const {
+  if (status == Status::fresh && !context_.options.pool_key) return {status};
+  const auto tip = status == Status::fresh ? std::nullopt : freshness_.overdue_tip(contacts_, now);
+  if (status == Status::isolated && !tip) {
+    Diagnosis found = of_relays(status, now);
+    found.reason = Reason::relay_isolated;
+    return found;
+  }
+  if (!tip) return of_relays(status, now);
+  const Reason reason = why_overdue(*tip, now, wall);
+  return {status, reason, fmt::format("block {}: {}", tip->hash().hex(), explain(reason))};
+}
+
+Diagnosis Diagnoser::of_relays(Status status, Instant now) const {
+  std::map<Reason, std::vector<unsigned>, std::greater<>> relays;
+  for (const Contact& contact : contacts_) {
+    const Reason reason = status != Status::fresh ? contact.trouble(now)
+                          : contact.key_refused() ? Reason::unknown_pool_key
+                                                  : Reason::none;
+    if (reason != Reason::none && contact.listed()) relays[reason].push_back(contact.id());
+  }
+  if (relays.empty() && status == Status::fresh) return {status};
+  if (relays.empty()) return {status, Reason::no_answer, "too few polls are answered in time"};
+  std::vector<std::string> findings;
+  findings.reserve(relays.size());
+  for (const auto& [reason, ids] : relays) {
+    findings.push_back(fmt::format("relay{} {}: {}", ids.size() > 1 ? "s" : "",
+                                   fmt::join(ids, ", "), explain(reason)));
+  }
+  return {status, relays.begin()->first, fmt::to_string(fmt::join(findings, "; "))};
+}
+
+Reason Diagnoser::why_overdue(const ledger::Header& tip, Instant now, WallTime wall) const {
+  using enum ledger::HeaderVerdict;
+  const ledger::HeaderVerdict verdict = tree_.check(tip, wall);
+  if (verdict == too_early) return Reason::clock_behind;
+  if (verdict != ok && verdict != known && verdict != parent_unknown) return Reason::other_chain;
+  const bool asking = verdict == parent_unknown || now < timed_out_ + kStillAsking;
+  return asking && now > supplied_ + kDrought ? Reason::small_datagrams_only
+                                              : Reason::block_overdue;
+}
+
+}  // namespace tessera::client

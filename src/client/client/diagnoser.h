@@ -1,0 +1,48 @@
+// Tells the listener a client's status, with the reason. It only watches: the status is
+// Freshness's, and nothing that the client does depends on the reason.
+//
+// A new status is told at once. A new reason for the same status is told when it has lasted a
+// second, so that neither a recovery's steps nor forged datagrams can fill a log.
+#pragma once
+
+#include "client/freshness.h"
+
+namespace tessera::client {
+
+class Diagnoser {
+ public:
+  Diagnoser(const Context& context, const std::deque<Contact>& contacts,
+            const ledger::HeaderTree& tree, const Freshness& freshness,
+            const transfer::FetchCounters& fetching)
+      : context_(context),
+        contacts_(contacts),
+        tree_(tree),
+        freshness_(freshness),
+        fetching_(fetching) {}
+
+  // `taken`: it was authentic, and of use.
+  void on_datagram(ByteView datagram, bool taken, Instant arrived);
+  // Call after Freshness::update(). It needs no wake-up of its own, since polls go on.
+  void advance(Instant now, WallTime wall);
+  const std::optional<Diagnosis>& diagnosis() const { return told_; }
+
+ private:
+  Diagnosis diagnose(Status status, Instant now, WallTime wall) const;
+  Diagnosis of_relays(Status status, Instant now) const;
+  Reason why_overdue(const ledger::Header& tip, Instant now, WallTime wall) const;
+
+  const Context& context_;
+  const std::deque<Contact>& contacts_;
+  const ledger::HeaderTree& tree_;
+  const Freshness& freshness_;
+  const transfer::FetchCounters& fetching_;
+
+  std::optional<Diagnosis> told_;
+  Instant review_at_ = kLongAgo;
+  Instant differs_since_ = kNever;
+  Instant supplied_ = kLongAgo;  // A large datagram came, or word of a queue that explains none.
+  uint64_t timeouts_ = 0;
+  Instant timed_out_ = kLongAgo;
+};
+
+}  // namespace tessera::client

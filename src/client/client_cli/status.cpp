@@ -1,0 +1,79 @@
+#include "client_cli/status.h"
+
+#include <future>
+#include <iostream>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "client_cli/status_report.h"
+
+namespace tessera::client_cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::string_view kSocketName = "status.sock";
+constexpr int kExitNotFresh = 1;
+constexpr int kExitNotRunning = 3;
+// A tip is overdue after 4.5 s, a reason takes one more to settle, and a snapshot another.
+constexpr Duration kLongestTrial = 7s;
+
+int show(const Json& report, bool json) {
+  std::cout << (json ? report.dump(2) + "\n" : as_text(report)) << std::flush;
+  return report.at("state") == to_string(client::Status::fresh) ? 0 : kExitNotFresh;
+}
+
+bool all_is_well(const runner::Snapshot& snapshot) {
+  return snapshot.status == client::Status::fresh &&
+         std::ranges::all_of(snapshot.relays, [&](const client::RelayView& relay) {
+           return relay.trouble == client::Reason::none && relay.height <= snapshot.height;
+         });
+}
+
+}  // namespace
+
+StatusSocket::StatusSocket(const std::filesystem::path& state, const runner::Runner& runner)
+    : path_(state / kSocketName) {
+  if (state.empty()) return;
+  try {
+    server_.emplace(path_,
+                    [&runner](const monitor::Request& /*request*/, const monitor::Reply& reply) {
+                      reply({200, status_report(runner.snapshot()).dump(), "application/json"});
+                    });
+  } catch (const std::runtime_error& error) {
+    log_line("tessera-client: {}; `status` cannot ask this client", error.what());
+  }
+}
+
+StatusSocket::~StatusSocket() {
+  std::error_code ignored;  // The next start replaces it.
+  if (server_) remove(path_, ignored);
+}
+
+int show_running_client(const std::filesystem::path& state, bool json) {
+  monitor::Response answer;
+  try {
+    answer = monitor::ask(state / kSocketName, {.target = "/status"});
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::permission_denied) {
+      throw InputError("{}; run this as the client's user", error.what());
+    }
+    log_line("no `follow` or `bridge` answers in {} ({})", state.string(), error.what());
+    return kExitNotRunning;
+  }
+  return show(Json::parse(answer.body), json);
+}
+
+int show_new_client(runner::Options options, bool json) {
+  client::Listener nobody;
+  runner::Runner runner(std::move(options), nobody);
+  auto running = std::async(std::launch::async, [&] { runner.run(); });
+  const Instant deadline = monotonic_now() + kLongestTrial;
+  while (running.wait_for(50ms) == std::future_status::timeout) {
+    if (monotonic_now() >= deadline || all_is_well(runner.snapshot())) runner.stop();
+  }
+  running.get();
+  return show(status_report(runner.snapshot()), json);
+}
+
+}  // namespace tessera::client_cli

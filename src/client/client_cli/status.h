@@ -1,0 +1,26 @@
+// `tessera-client status`, and the socket on which a running client answers it.
+#pragma once
+
+#include "monitor/http.h"
+#include "runner/runner.h"
+
+namespace tessera::client_cli {
+
+// Answers in the state directory, which the runner has locked. Without one it does nothing. If it
+// cannot listen it logs why, and the client goes on.
+class StatusSocket {
+ public:
+  StatusSocket(const std::filesystem::path& state, const runner::Runner& runner);
+  ~StatusSocket();
+
+ private:
+  std::filesystem::path path_;
+  std::optional<monitor::Server> server_;
+};
+
+// Both print, and return the exit code.
+int show_running_client(const std::filesystem::path& state, bool json);
+// Runs a client until it has heard from every relay, or for a few seconds.
+int show_new_client(runner::Options options, bool json);
+
+}  // namespace tessera::client_cli
