@@ -30,7 +30,9 @@ void Diagnoser::advance(Instant now, WallTime wall) {
   if (!new_status && now < review_at_) return;
   review_at_ = now + kReviewPeriod;
   Diagnosis found = diagnose(*status, now, wall);
-  const bool differs = new_status || found.reason != told_->reason;
+  // Relays refuse a key one after another, and whoever mends it needs them all.
+  const bool differs = new_status || found.reason != told_->reason ||
+                       (found.reason == Reason::unknown_pool_key && found != told_);
   if (differs && !new_status) {
     differs_since_ = std::min(differs_since_, now);
     if (now < differs_since_ + kSettling) return;

@@ -3,8 +3,8 @@
 namespace tessera::client {
 namespace {
 
-// Each is two polls with the key lost beside one with the ticket answered, after five lost before.
-// Where half of all polls are lost, chance does that once in 8,000 and is undone within seconds.
+// Each is two polls with the key lost, beside one with the ticket answered. With the five lost
+// before, that is 13 in a row. If chance does it, the key's next answer undoes it.
 constexpr uint32_t kRefusals = 4;
 
 }  // namespace

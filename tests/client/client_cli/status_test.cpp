@@ -85,6 +85,7 @@ TEST_F(Status, APoolThatTheRelaysLackFollowsAsANodeUntilTheyHaveIt) {
   const Process pool(with_roster("follow", add_pool) +
                      Command{"--key", key_file, "--state", scratch_ / "state"});
   EXPECT_TRUE(says(pool, "fresh", "unknown_pool_key")) << pool.out();
+  EXPECT_TRUE(eventually([&] { return pool.out().find("relays 0, 1: ") != std::string::npos; }));
   const miner::Mined mined = miner.mine({.bytes = 100'000});
   EXPECT_THAT(
       run(with_roster("submit", add_pool) + Command{"--key", key_file, block_file(mined.bytes)}),
