@@ -4,6 +4,8 @@
 
 A relay may announce a block only after validation and fsync, so both lie on every block's path. The budget for a 1.5 MB block whose signatures were checked ahead is 7 ms on four cores. The same code must run on a simulated disk that tears writes, and it must tell damage from a torn write, because damage makes the relay distrust its own work floor.
 
+The coins have since moved to disk, and side branches to views: see [coin-database.md](coin-database.md).
+
 ## The coin set: LMDB or memory
 
 A throwaway probe applied eight blocks (7,000 lookups and deletions, 7,000 insertions) to 2 million coins with random keys. The machine was shared and busy.

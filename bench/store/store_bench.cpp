@@ -5,8 +5,10 @@
 
 #include "base/error.h"
 #include "base/files.h"
+#include "miner/long_chain.h"
 #include "miner/miner.h"
 #include "store/chain.h"
+#include "timings.h"
 
 namespace tessera {
 namespace {
@@ -17,61 +19,27 @@ struct Settings {
   unsigned threads = 4;
   size_t blocks = 30;
   size_t bytes = 1'500'000;
-  size_t coins = 0;
-  size_t headers = 0;
   uint64_t seed = std::random_device()();
 };
 
 // As long as the relay's.
 const Bytes kNote(150);
 
-class Timings {
- public:
-  template <class Body>
-  void time(const std::string& name, const Body& body) {
-    const Instant start = monotonic_now();
-    const bool right = body();
-    milliseconds_[name].push_back(1000 * to_seconds(monotonic_now() - start));
-    if (!right) throw std::runtime_error(name + " gave a wrong result");
-  }
-
-  void print() {
-    fmt::print("{:<34}{:>6}{:>10}{:>10}{:>10}\n", "ms", "runs", "best", "median", "worst");
-    for (auto& [name, values] : milliseconds_) {
-      std::ranges::sort(values);
-      fmt::print("{:<34}{:>6}{:>10.2f}{:>10.2f}{:>10.2f}\n", name, values.size(), values.front(),
-                 values[values.size() / 2], values.back());
-    }
-  }
-
- private:
-  std::map<std::string, std::vector<double>> milliseconds_;
-};
-
 class Bench {
  public:
   explicit Bench(const Settings& settings)
       : settings_(settings),
         disk_(store::open_directory(settings.directory)),
-        miner_(params(), {.seed = settings.seed,
-                          .block_bytes = settings.blocks > 0 ? settings.bytes : 0,
-                          .spare_bytes = 200 * settings.coins,
-                          .threads = settings.threads}) {
+        miner_(miner::long_chain_params(), {.seed = settings.seed,
+                                            .block_bytes = settings.blocks > 0 ? settings.bytes : 0,
+                                            .threads = settings.threads}) {
     if (!disk_->list().empty()) throw InputError("{} is not empty", settings.directory.string());
-    open();
+    chain_.emplace(*disk_, miner::long_chain_params(), store::Options{.threads = settings.threads});
   }
 
   void run() {
     for (const ledger::BlockPtr& block : miner_.prefix()) chain_->accept(block);
-    for (size_t count = 0; count < settings_.headers; ++count) {
-      chain_->accept(miner_.mine().block, kNote);
-    }
     for (size_t round = 0; round < settings_.blocks; ++round) time_blocks();
-    for (int round = 0; round < 3; ++round) {
-      chain_.reset();
-      timings_.time("open", [&] { return open().holds(miner_.tip()); });
-      timings_.time("list the held blocks", [&] { return !chain_->held().empty(); });
-    }
     if (!settings_.block_file.empty()) {
       const Bytes bytes = read_file(settings_.block_file);
       for (int round = 0; round < 100; ++round) time_parse("parse the given block", bytes);
@@ -82,19 +50,6 @@ class Bench {
   }
 
  private:
-  // Without mining time, so that long chains can be made.
-  static ledger::ChainParams params() {
-    ledger::ChainParams params = ledger::ChainParams::tessera();
-    params.genesis = ledger::ChainParams::regtest().genesis;
-    params.pow_limit_bits = params.genesis.bits;
-    params.retarget_interval = 0;
-    return params;
-  }
-
-  store::Chain& open() {
-    return chain_.emplace(*disk_, params(), store::Options{.threads = settings_.threads});
-  }
-
   void time_parse(const std::string& name, Bytes bytes) {
     timings_.time(name, [&] { return ledger::parse_block(std::move(bytes)).block != nullptr; });
   }
@@ -162,8 +117,6 @@ int main(int argc, char** argv) {
     app.add_option("--threads", settings.threads);
     app.add_option("--blocks", settings.blocks, "Rounds of four blocks");
     app.add_option("--bytes", settings.bytes, "The size of a block");
-    app.add_option("--coins", settings.coins, "Further coins in the coin set");
-    app.add_option("--headers", settings.headers, "Empty blocks to store first");
     app.add_option("--parse", settings.block_file, "A raw block to parse as well");
     app.add_option("--seed", settings.seed);
     CLI11_PARSE(app, argc, argv);

@@ -43,6 +43,8 @@ Blocks::Blocks(const scenario::Plan& plan, const ledger::ChainParams& chain)
       miner_(chain, {.seed = plan.scenario.seed,
                      .block_bytes = circulating_bytes(plan),
                      .spare_bytes = spare_bytes(plan),
+                     .min_prefix_blocks = plan.scenario.old_blocks,
+                     .idle_coins = plan.scenario.old_coins,
                      .threads = usable_cores()}),
       prefix_(miner_.prefix()) {
   const int deepest = std::ranges::min(plan.blocks, {}, &scenario::PlannedBlock::parent).parent;

@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "lab/relay_records.h"
+
 namespace tessera::lab {
 namespace {
 
@@ -249,8 +251,9 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
   const ledger::Anchor genesis = ledger::Anchor::genesis(chain_);
   ledger::Work work = genesis.work;
   history.push_back({.kind = Kind::prefix, .block = genesis.header.hash(), .work = work});
-  for (const ledger::BlockPtr& block : blocks_.prefix()) {
+  for (size_t left = blocks_.prefix().size(); const ledger::BlockPtr& block : blocks_.prefix()) {
     work = work + ledger::work_of(block->header().bits);
+    if (left-- > kRecordedBlocks) continue;
     history.push_back({.kind = Kind::prefix,
                        .block = block->hash(),
                        .parent = block->header().parent,

@@ -41,8 +41,9 @@ check::History relay_records(const settings::RelayConfig& relay, TraceOrigin ori
   read_trace(relay, origin, history);
   const std::unique_ptr<store::Disk> disk = store::open_directory(relay.data_dir);
   const store::Chain chain(*disk, relay.roster->chain);
+  const size_t traced = std::ranges::count(history, Kind::held, &check::Record::kind);
   history.push_back({.kind = Kind::inspected, .who = relay.id, .at = end});
-  for (const store::HeldBlock& held : chain.held()) {
+  for (const store::HeldBlock& held : chain.held(std::max(kRecordedBlocks, traced))) {
     const ledger::Hash hash = held.header.hash();
     if (!chain.load(hash)) continue;
     history.push_back({.kind = Kind::stored, .who = relay.id, .at = end, .block = hash});

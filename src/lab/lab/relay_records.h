@@ -6,6 +6,9 @@
 
 namespace tessera::lab {
 
+// Of a long chain, a history names only so many of the blocks before the run's.
+inline constexpr size_t kRecordedBlocks = 30'000;
+
 // The time of the first block, on one of the two clocks that a trace has.
 struct TraceOrigin {
   enum class Clock : uint8_t { monotonic, wall };

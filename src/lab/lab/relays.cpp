@@ -1,5 +1,6 @@
 #include "lab/relays.h"
 
+#include <fcntl.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -12,6 +13,7 @@
 #include "lab/console.h"
 #include "lab/process.h"
 #include "lab/relay_records.h"
+#include "miner/long_chain.h"
 #include "monitor/http.h"
 #include "slowpath/inventory.h"
 #include "transfer/prepared_block.h"
@@ -48,6 +50,7 @@ deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayOpti
                                    bool has_map) {
   deployment::DeploymentSpec spec{.pools = scenario.pools,
                                   .signed_roster = !scenario.during<scenario::Revoke>().empty()};
+  if (scenario.old_blocks + scenario.old_coins > 0) spec.chain = miner::long_chain_params();
   for (uint32_t id = 0; id < scenario.relays; ++id) {
     std::vector<wire::Endpoint> addresses;
     while (addresses.size() < scenario.prefixes_per_relay)
@@ -65,6 +68,22 @@ deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayOpti
                      scenario.during<scenario::Flood>().empty())});
   }
   return spec;
+}
+
+void store_prefix(std::span<const ledger::BlockPtr> prefix, const fs::path& folder,
+                  const ledger::ChainParams& params) {
+  const std::unique_ptr<store::Disk> disk = store::open_directory(folder, store::Syncs::skipped);
+  const auto store = [&](std::span<const ledger::BlockPtr> blocks, const store::Options& options) {
+    store::Chain chain(*disk, params, options);
+    for (const ledger::BlockPtr& block : blocks) {
+      const store::Outcome outcome =
+          chain.accept(block, slowpath::Inventory::note_for(transfer::PreparedBlock(block).info()));
+      if (!outcome.block) throw InputError("cannot store the first blocks: {}", outcome.reason);
+    }
+  };
+  // Only the last block brings an image of the coins, which is done when the call returns.
+  store(prefix.first(prefix.size() - 1), {.threads = 1, .checkpoint_blocks = INT32_MAX});
+  store(prefix.last(1), {});
 }
 
 void replace_folder(const fs::path& folder, const fs::path& with) {
@@ -95,18 +114,12 @@ fs::path Relays::log_file(uint32_t id) const { return logs_ / fmt::format("relay
 fs::path Relays::old_disk(uint32_t id) const { return deployment_.relay_dir(id) / "old-data"; }
 
 void Relays::start(const std::vector<ledger::BlockPtr>& prefix) {
-  {
-    const std::unique_ptr<store::Disk> disk = store::open_directory(deployment_.data_dir(0));
-    store::Chain chain(*disk, deployment_.roster->chain);
-    for (const ledger::BlockPtr& block : prefix) {
-      const store::Outcome outcome =
-          chain.accept(block, slowpath::Inventory::note_for(transfer::PreparedBlock(block).info()));
-      if (!outcome.block) throw InputError("cannot store the first blocks: {}", outcome.reason);
-    }
-  }
+  store_prefix(prefix, deployment_.data_dir(0), deployment_.roster->chain);
   for (uint32_t id = 1; id < relays_.size(); ++id) {
     replace_folder(deployment_.data_dir(id), deployment_.data_dir(0));
   }
+  // Or a relay's first sync would wait for all of that.
+  syncfs(Descriptor(open(deployment_.data_dir(0).c_str(), O_RDONLY | O_CLOEXEC)).get());
   for (uint32_t id = 0; id < relays_.size(); ++id) bring_to(id, {.dead = false});
 }
 

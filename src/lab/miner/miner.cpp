@@ -63,6 +63,11 @@ class Miner::Impl {
     while (coins.size() < level_ + spare_level) {
       fund(std::min(level_ + spare_level - coins.size(), kMaxCoinsPerFundingBlock), coins);
     }
+    for (size_t left = options.idle_coins; left > 0;) {
+      std::vector<OwnCoin> idle;
+      fund(std::min(left, kMaxCoinsPerFundingBlock), idle);
+      left -= idle.size();
+    }
     const size_t length = std::max<size_t>(prefix.size() + std::max(params_.maturity, 2U) - 1,
                                            options.min_prefix_blocks);
     for (std::vector<OwnCoin> unused; prefix.size() < length;) fund(1, unused);

@@ -50,6 +50,8 @@ struct Options {
   uint32_t start_time = 0;
   // bcoin's regtest allows witnesses only after 432 blocks.
   ledger::Height min_prefix_blocks = 0;
+  // Further coins that the prefix makes, and nothing spends.
+  size_t idle_coins = 0;
   // For signing, the caller's included. 0: no thread is started.
   unsigned threads = 0;
 };

@@ -182,6 +182,10 @@ struct Scenario {
   Range mesh_rtt_ms;
   Range mesh_loss_percent;
 
+  // What the chain has before the run, beyond the little that the run needs.
+  uint32_t old_blocks = 0;
+  uint32_t old_coins = 0;
+
   std::vector<ClientClass> classes;
   std::variant<BlockSeries, std::vector<ListedBlock>> blocks;
   std::vector<Event> events;

@@ -16,7 +16,14 @@ constexpr size_t kListedFor = 16;
 Inventory::Inventory(const store::Chain& chain, const store::Headers& headers)
     : chain_(chain), tree_(headers.tree), tip_(tree_.root()) {
   order_.add(tip_, accepted_++);
-  for (const Entry* entry : headers.validated) insert(*entry);
+  const auto entries = std::span(headers.validated).subspan(1);
+  for (size_t i = 0; i < entries.size(); ++i) {
+    count(*entries[i]);
+    // Of a run in which each builds on the one before, only the ends matter to the leaves.
+    const bool continues = i > 0 && entries[i]->parent == entries[i - 1];
+    if (!continues) forget_leaf(*entries[i]->parent);
+    if (i + 1 == entries.size() || entries[i + 1]->parent != entries[i]) add_leaf(*entries[i]);
+  }
   summarise();
 }
 
@@ -43,17 +50,19 @@ std::optional<wire::BlockInfo> Inventory::describe(const ledger::Hash& hash) con
 }
 
 void Inventory::forget_leaf(const Entry& entry) {
+  if (!validated(entry)) return;
   const size_t order = *order_.find(&entry);
   leaves_.erase(order);
   leaves_by_height_.erase({entry.height, order});
 }
 
-void Inventory::insert(const Entry& entry) {
-  if (validated(entry)) return;
+void Inventory::count(const Entry& entry) {
   order_.add(&entry, ++accepted_);
   holdings_.inventory += Reader(entry.hash.bytes).get<uint64_t>();
   if (entry.work > tip_->work) tip_ = &entry;
-  if (validated(*entry.parent)) forget_leaf(*entry.parent);
+}
+
+void Inventory::add_leaf(const Entry& entry) {
   // This passes over kListedFor leaves at most.
   for (auto leaf = leaves_by_height_.begin();
        leaf != leaves_by_height_.end() && leaf->first + wire::kForkWindow < tip_->height;) {
@@ -79,7 +88,11 @@ void Inventory::summarise() {
 
 void Inventory::add(const Entry& entry) {
   damaged_.erase(entry.hash);
-  insert(entry);
+  if (!validated(entry)) {
+    count(entry);
+    forget_leaf(*entry.parent);
+    add_leaf(entry);
+  }
   summarise();
 }
 

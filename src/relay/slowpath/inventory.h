@@ -48,7 +48,8 @@ class Inventory {
   };
   Inventory(const store::Chain& chain, const store::Headers& headers);
   static wire::BlockInfo info_of(const ledger::Entry& entry, ByteView note);
-  void insert(const ledger::Entry& entry);
+  void count(const ledger::Entry& entry);
+  void add_leaf(const ledger::Entry& entry);
   void forget_leaf(const ledger::Entry& entry);
   void summarise();
 

@@ -241,9 +241,10 @@ class Chain::Impl {
     if (!writes_early) log.begin_block(block->bytes());
     Commit stored;
     LayerPtr layer;
+    // The layer first, and so on this thread: spread over malloc's arenas, each would keep some.
     workers.both(
-        [&] { stored = log.commit_block(*block, note, checked->change.undo_record(), state); },
-        [&] { layer = std::make_shared<CoinLayer>(checked->change, parent->height + 1); });
+        [&] { layer = std::make_shared<CoinLayer>(checked->change, parent->height + 1); },
+        [&] { stored = log.commit_block(*block, note, checked->change.undo_record(), state); });
     const Entry* entry = held.add(std::move(stored));
     coins.add(entry, std::move(layer));
     return accepted(block, entry);

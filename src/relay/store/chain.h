@@ -54,7 +54,7 @@ struct Options {
   // The newest segment is read in full on opening: about 0.1 s.
   uint64_t segment_bytes = 256 << 20;
   // Changes to the coins are written to the database once they take this much memory: about 25
-  // typical blocks, which opening reads again.
+  // typical blocks, which opening reads again. The other limits on coins in memory are multiples.
   uint64_t batch_bytes = 32 << 20;
   // A damaged database is built again from an image that is at most this old: a week.
   ledger::Height checkpoint_blocks = 20'000;

@@ -46,14 +46,14 @@ struct NoLog final : rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-rocksdb::Options options_for(rocksdb::Env* env) {
+rocksdb::Options options_for(rocksdb::Env* env, bool threads) {
   rocksdb::Options options;
   options.env = env;
   options.db_host_id = "";
   options.info_log = std::make_shared<NoLog>();
   options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
   options.max_bgerror_resume_count = 0;
-  options.max_file_opening_threads = 1;
+  options.max_file_opening_threads = threads ? 8 : 1;
   options.max_manifest_file_size = 4 << 20;
   options.compression = rocksdb::kNoCompression;  // Keys and owners are hashes.
   options.disable_auto_compactions = true;
@@ -71,10 +71,10 @@ rocksdb::Options options_for(rocksdb::Env* env) {
 }  // namespace
 
 struct CoinDb::Instance {
-  Instance(Disk& disk, bool for_writing)
+  Instance(Disk& disk, bool threads, bool for_writing)
       : files(std::make_shared<DiskFileSystem>(disk, kPrefix)),
         env(rocksdb::NewCompositeEnv(files)),
-        options(options_for(env.get())),
+        options(options_for(env.get(), threads)),
         writable(for_writing) {
     rocksdb::DB* opened = nullptr;
     options.create_if_missing = writable;
@@ -150,7 +150,7 @@ void CoinDb::Version::for_each(const OutPoint& from,
 
 CoinDb::VersionPtr CoinDb::open() {
   if (disk_.size(kPrefix + "CURRENT") == 0) return nullptr;
-  instance_ = std::make_shared<Instance>(disk_, false);
+  instance_ = std::make_shared<Instance>(disk_, threads_, false);
   VersionPtr version = std::make_shared<Version>(instance_);
   block_ = version->block();
   return version;
@@ -163,7 +163,7 @@ void CoinDb::prepare_to_write() {
   for (const std::string& name : disk_.list(kPrefix)) {
     if (name.ends_with(".log")) disk_.remove(name);
   }
-  auto opened = std::make_shared<Instance>(disk_, true);
+  auto opened = std::make_shared<Instance>(disk_, threads_, true);
   if (Version(opened).block() != block_) throw CoinDamage("a write that failed has taken effect");
   retired_.push_back(std::exchange(instance_, std::move(opened)));
 }

@@ -21,7 +21,7 @@ CoinState::CoinState(const Images& images, const HeldBlocks& held, Workers& read
     : images_(images),
       held_(held),
       batch_weight_(options.batch_bytes),
-      stored_(images.disk(), options.threads > 0, readers) {
+      stored_(images.disk(), options, readers) {
   stored_.open([&](const ledger::Hash& hash) { return held.find_or_base(hash); });
 }
 

@@ -17,7 +17,7 @@ std::string errno_text() { return std::generic_category().message(errno); }
 
 class Directory final : public Disk {
  public:
-  explicit Directory(const std::filesystem::path& path) : path_(path) {
+  Directory(const std::filesystem::path& path, Syncs syncs) : path_(path), syncs_(syncs) {
     std::error_code error;
     std::filesystem::create_directories(path, error);
     fd_ = Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -83,10 +83,11 @@ class Directory final : public Disk {
 
   void sync(const std::string& name) override {
     const Descriptor file = open_for_writing(name);
-    require(::fdatasync(file.get()) == 0, "sync", name);
+    require(syncs_ == Syncs::skipped || ::fdatasync(file.get()) == 0, "sync", name);
   }
 
   void start_sync(const std::string& name) override {
+    if (syncs_ == Syncs::skipped) return;
     ::sync_file_range(open_for_writing(name).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
 
@@ -107,7 +108,9 @@ class Directory final : public Disk {
     throw DiskError(fmt::format("cannot {} {}: {}", verb, (path_ / name).string(), cause));
   }
 
-  void sync_directory() const { require(::fsync(fd_.get()) == 0, "sync", "."); }
+  void sync_directory() const {
+    require(syncs_ == Syncs::skipped || ::fsync(fd_.get()) == 0, "sync", ".");
+  }
 
   Descriptor open_for_writing(const std::string& name) const {
     Descriptor file(::openat(fd_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
@@ -119,13 +122,14 @@ class Directory final : public Disk {
   }
 
   std::filesystem::path path_;
+  Syncs syncs_;
   Descriptor fd_;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory) {
-  return std::make_unique<Directory>(directory);
+std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory, Syncs syncs) {
+  return std::make_unique<Directory>(directory, syncs);
 }
 
 }  // namespace tessera::store

@@ -56,8 +56,12 @@ class Disk {
   virtual void remove(const std::string& name) = 0;
 };
 
+// Skipping them is for filling a directory with test data, which a power cut may then spoil.
+enum class Syncs : uint8_t { real, skipped };
+
 // The real thing. Creates the directory if needed and locks it until destroyed. Throws InputError
 // if it cannot be used, or if it is locked already.
-std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory);
+std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory,
+                                     Syncs syncs = Syncs::real);
 
 }  // namespace tessera::store

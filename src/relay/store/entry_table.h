@@ -2,7 +2,7 @@
 // by height: it fills in order, and no insertion ever moves a million values.
 #pragma once
 
-#include <boost/container/deque.hpp>
+#include <deque>
 #include <map>
 
 #include "ledger/header_tree.h"
@@ -62,7 +62,7 @@ class EntryTable {
   const Slot& slot(const Entry* entry) const { return slots_[entry->height - lowest_]; }
 
   ledger::Height lowest_ = 0;
-  boost::container::deque<Slot> slots_;
+  std::deque<Slot> slots_;
   std::map<Key, Value> siblings_;
 };
 

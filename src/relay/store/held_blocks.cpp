@@ -23,6 +23,7 @@ HeldBlocks::HeldBlocks(BlockLog& log, const ledger::ChainParams& params, const O
   std::vector<Commit> ready;
   log.read_commits(readers, [&](Commit& commit) {
     tried_any_ = true;
+    if (orphans.empty() && insert(commit)) return;
     for (ready.push_back(std::move(commit)); !ready.empty();) {
       Commit next = std::move(ready.back());
       ready.pop_back();
@@ -85,8 +86,9 @@ Headers HeldBlocks::share_headers() {
   validated.reserve(headers.tree->size());
   for (const Entry* old = base_; old != nullptr; old = old->parent) validated.push_back(old);
   std::ranges::reverse(validated);
-  std::ranges::copy_if(order_, std::back_inserter(validated),
-                       [&](const Entry* entry) { return places_.find(entry) != nullptr; });
+  std::ranges::copy_if(order_, std::back_inserter(validated), [&](const Entry* entry) {
+    return !pruned_ || places_.find(entry) != nullptr;
+  });
   return headers;
 }
 
@@ -155,8 +157,7 @@ std::vector<Hash> HeldBlocks::damaged() const {
 const Entry* HeldBlocks::insert(Commit& commit) {
   const Hash& parent = commit.header.parent;
   if (parent != best()->hash && parent != base()->hash && !held(parent)) return nullptr;
-  const Entry* entry = tree_.find(commit.hash);
-  if (!entry) entry = tree_.add_checked(commit.header, commit.hash);
+  const Entry* entry = tree_.add_checked(commit.header, commit.hash);
   if (Place* place = places_.find(entry)) {
     place->newest = commit.location;
     damaged_.erase(entry->hash);
@@ -164,7 +165,7 @@ const Entry* HeldBlocks::insert(Commit& commit) {
   }
   places_.add(entry, {commit.location, commit.location, std::move(commit.note)});
   order_.push_back(entry);
-  if (entry->work > best()->work) best_ = entry;
+  if (entry->work > best()->work) best_.store(entry, std::memory_order_release);
   return entry;
 }
 
@@ -198,6 +199,7 @@ void HeldBlocks::drop_branch(const Entry* first) {
 void HeldBlocks::move_base(const Entry* base) {
   const std::lock_guard lock(mutex_);
   base_ = base;
+  pruned_ = true;
   places_.erase_below(base->height + 1);
   drop_orphans_from(base->height + 1);
 }

@@ -82,6 +82,7 @@ class HeldBlocks {
   std::atomic<const Entry*> base_;
   std::atomic<const Entry*> best_;
   bool tried_any_ = false;
+  bool pruned_ = false;  // Since opening, so that order_ has blocks that are not held.
   EntryTable<Place> places_;
   boost::container::deque<const Entry*> order_;
   mutable std::set<ledger::Hash> damaged_;

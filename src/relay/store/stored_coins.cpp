@@ -10,6 +10,9 @@ using Change = CoinDb::Change;
 // A thread's share of the lookups: 0.5 ms from the page cache, 10 ms from a slow SSD.
 constexpr size_t kLookupsAtOnce = 64;
 
+// By default the inputs of 60 typical blocks or more, in 72 MB.
+constexpr size_t kBatchBytesPerCachedCoin = 80;
+
 // One change for each outpoint, in order. A coin that comes and goes again needs none.
 std::vector<Change> net_changes(std::vector<Change> all) {
   std::ranges::stable_sort(all, {}, [](const Change& change) -> auto& { return change.coin->at; });
@@ -22,6 +25,11 @@ std::vector<Change> net_changes(std::vector<Change> all) {
 }
 
 }  // namespace
+
+StoredCoins::StoredCoins(Disk& disk, const Options& options, Workers& readers)
+    : db_(disk, options.threads > 0),
+      readers_(readers),
+      cached_coins_(options.batch_bytes / kBatchBytesPerCachedCoin) {}
 
 StoredCoins::PositionPtr StoredCoins::position() const {
   const std::lock_guard lock(mutex_);
@@ -110,7 +118,7 @@ void StoredCoins::clear() {
   {
     const std::lock_guard lock(mutex_);
     position_.reset();
-    cache_ = RecentSet<ledger::CoinSet>(kCachedCoins);
+    cache_ = RecentSet<ledger::CoinSet>(cached_coins_);
   }
   db_.clear();
 }

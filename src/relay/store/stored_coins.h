@@ -27,7 +27,7 @@ class StoredCoins {
     const ledger::Entry* end() const { return forward ? block : block->parent; }
   };
 
-  StoredCoins(Disk& disk, bool threads, Workers& readers) : db_(disk, threads), readers_(readers) {}
+  StoredCoins(Disk& disk, const Options& options, Workers& readers);
 
   // Null while the database is missing, damaged, or at a block that is not held.
   PositionPtr position() const;
@@ -48,17 +48,15 @@ class StoredCoins {
                   const std::stop_token& stop);
 
  private:
-  // The inputs of 57 typical blocks or more, in 72 MB.
-  static constexpr size_t kCachedCoins = 400'000;
-
   void publish(Position position, std::span<const CoinDb::Change> changes);
 
   CoinDb db_;
   Workers& readers_;
   mutable std::mutex mutex_;
   PositionPtr position_;
-  RecentSet<ledger::CoinSet> cache_{kCachedCoins};  // Only coins that exist at position_.
-  bool moving_ = false;                             // Nothing may enter the cache.
+  size_t cached_coins_;
+  RecentSet<ledger::CoinSet> cache_{cached_coins_};  // Only coins that exist at position_.
+  bool moving_ = false;                              // Nothing may enter the cache.
 };
 
 }  // namespace tessera::store

@@ -1,0 +1,97 @@
+# Coins on disk, and a view for each block
+
+## The problem
+
+The coins were one hash table in memory ([store.md](store.md)). At release 0.1.0 the table doubled
+inside `accept`, on every relay at the same block: 7 to 12 s at 28 million coins, and 14 GB at 55
+million. A restart read all of it (15 to 19 s at 30 million). And since there was one table, an empty
+side block 98 deep rewound it and held the next tip back for up to 9.6 s.
+
+## Which store, and how to write to it
+
+A throwaway probe wrote 10 million coins with random keys in 40 sorted, durable batches, as fast as
+each store took them, and then looked up 20,000. One run each, with Debian's builds, on a machine at a
+load of about 90, so the processor times say more than the others.
+
+| | Writer's CPU | All CPU | Elapsed | Slowest batch | Lookup just after |
+|---|---|---|---|---|---|
+| LevelDB 1.23 | 4.7 s | 18.2 s | 13.9 s | 6.08 s | 19 µs |
+| RocksDB 7.8, a write batch and a flush | 7.1 s | 25.2 s | 14.8 s | 0.39 s | 12 µs |
+| RocksDB 7.8, a table made outside and ingested | 2.7 s | 10.7 s | 6.1 s | 0.16 s | 48 µs |
+
+LevelDB stops its writer while it merges, and that stall would reach blocks. Ingesting never waits,
+and is atomic with no write-ahead log to replay: each table carries the hash of the block that it
+leads to. Its lookups were slow because it had outrun the merging, which also flatters its total. That
+happens only in a bulk load: a relay writes one such batch in twelve minutes.
+
+Debian builds RocksDB with its assertions on. The full-disk test found one: after `DB::Resume()`, the
+next ingestion aborted. So a failed write now opens the database anew, and checks that it stands at
+the expected block, because a write that reported a failure may have taken effect.
+
+## Keeping the power-cut tests
+
+A stand-in for the database in tests would have left the real one untested. Instead RocksDB sees the
+`Disk` as its file system, in production too, so the tests tear and lose its writes like any others.
+That costs an `open` and a `close` for each read. Without threads, tables are merged inside the write,
+so a seed repeats. The database is opened read-only until the first batch, so that a relay starts on a
+full disk and opening changes nothing. A short chain never fills a batch, and never starts RocksDB.
+200 simulator seeds took 10.2 s of CPU, against 10.1 s for the release.
+
+One test changed. When a side block needed a later block that was damaged, the store used to replay
+the chain from an image. That would now take a relay out of service for minutes, where fetching the
+block takes a round trip. The damage test does that fetch, and demands the same verdicts.
+
+## Views
+
+Each block's changes are an immutable table, a layer. The database stands up to 25 blocks below the
+tip, and a view is the database plus the layers on the way to its block. Going *back* needs almost
+nothing: a coin records its height, so one that is still unspent existed at the fork exactly if it is
+no higher. Only coins that were spent since must be found, in the undo records. An empty side block
+therefore reads nothing.
+
+A side block that does read is interrupted by a child of the tip, and remembers which blocks it has
+searched. A second validation thread was the alternative. It would still have competed for the cores
+and the log, and would have made the store concurrent for the sake of a rare case.
+
+The price: nothing moves towards a side branch until it is the best, so each of its blocks may read
+the branch again, beyond the hundred layers that stay in memory. Moving the database along a deep fork
+would make that linear, and would make the tip the far view. It was not built.
+
+## The cache
+
+It holds only coins that exist where the database stands. A batch first closes it, removes what the
+batch touches, and then opens it at the new position, so that a lookup which raced with the batch
+cannot put a spent coin back. The batch's new coins go in too. A transaction that was sent ahead finds
+those in a layer and warms nothing, and its block would otherwise read the disk after every batch.
+
+The first version reserved the cache's 72 MB at every opening, which the fault tests do thousands of
+times. It now scales with the batch.
+
+## Opening
+
+Opening built two header trees, with every rule checked twice, and read each index three times: 2.7 µs
+a block in the store alone. Now the indexes are read and hashed on 16 threads while the batch before is
+inserted, unchecked, into one tree that the store and the inventory share. What they keep for each block
+is in arrays by height, which also ends the doubling of two tables with a million entries.
+
+Keeping only recent headers in memory would make opening constant. But the slow path must not wait for
+the disk, and forks are taken at any depth, so it would reach into the tracker and the header service.
+
+@@FIGURES
+
+## The scrub, and what it uncovered
+
+Mending a block appends a new copy. Opening took commits in the log's order and dropped any whose parent
+it had not met, so a mended block in the newest log, or from a lost log, still cost all its descendants
+at the next start. Opening now keeps such commits until their parent comes.
+
+Undo records are not scrubbed: no peer has them, and without one the database is built again from an
+image. That is why a relay writes an image every 20,000 blocks although it no longer needs one to start.
+
+## A relay beyond its peers' retention
+
+"No progress for a while" was the simple sign, and the wrong one: a full disk looks the same, and a
+snapshot makes a relay give up its history. So it asks the peers that are ahead, and acts only if all
+say that they cannot continue its chain and one can continue the snapshot's. The slow path then ends,
+and its supervisor starts it again. Replacing the chain under a running slow path would have needed
+every part that holds a header to let go of it.
