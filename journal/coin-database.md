@@ -28,6 +28,14 @@ Debian builds RocksDB with its assertions on. The full-disk test found one: afte
 next ingestion aborted. So a failed write now opens the database anew, and checks that it stands at
 the expected block, because a write that reported a failure may have taken effect.
 
+**A wrong answer, which no unit test saw.** In the first lab run on a million blocks, all eight relays
+rejected a valid block for a missing input. The same block passed in a second run. Wrong guesses: the
+miner, the read-only opening, and a merge cut off by closing; stress tests of the last two lost nothing.
+The cause is a known fault of RocksDB (pull request 13155). The first table of an empty database gets
+sequence number 0, and a merge drops such keys while a snapshot at 0 is alive, which takes a view that
+outlives four batches. Each ingestion now holds a snapshot, which forces a higher number.
+`coin_db_test.cpp` fails without that.
+
 ## Keeping the power-cut tests
 
 A stand-in for the database in tests would have left the real one untested. Instead RocksDB sees the
@@ -77,7 +85,10 @@ is in arrays by height, which also ends the doubling of two tables with a millio
 Keeping only recent headers in memory would make opening constant. But the slow path must not wait for
 the disk, and forks are taken at any depth, so it would reach into the tracker and the header service.
 
-@@FIGURES
+A lone relay with 50 million coins and a million blocks first advertised 3.1 to 3.9 s after its start,
+at a load of about 90, of which 1.7 s is the restart rule's listening. A profile showed a second lookup
+in the tree for each block, and the inventory making and dropping a leaf for each. Without those,
+opening fell from 2.5–4.7 s to 0.75–0.94 s (three runs each, at loads of 130 and 100).
 
 ## The scrub, and what it uncovered
 

@@ -174,7 +174,7 @@ class Bench {
     open(store::Syncs::real, 20);
     while (chain_->base().height < settings_.blocks || disk_->list("blocks-").size() > 10) {
       time_tip("tip while pruning");
-      std::this_thread::sleep_for(200ms);
+      std::this_thread::sleep_for(500ms);
     }
   }
 

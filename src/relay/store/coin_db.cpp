@@ -3,6 +3,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 
@@ -206,6 +207,9 @@ void CoinDb::ingest(std::span<const Change> changes,
   rocksdb::IngestExternalFileOptions how;
   how.move_files = true;
   how.write_global_seqno = false;
+  // With a snapshot alive, the table gets a sequence number above 0. A later Version at 0 would
+  // make a merge drop its coins (RocksDB pull request 13155).
+  const rocksdb::ManagedSnapshot alive(instance.db.get());
   instance.check(instance.db->IngestExternalFile({kNewTable}, how));
   instance.files->rethrow();
 }

@@ -72,7 +72,7 @@ void Housekeeper::settle() {
 
 void Housekeeper::after_block() {
   if (database_lane_.idle() && coins_.has_batch()) settle();
-  if (image_lane_.idle()) try_to([&] { tend_images(); });
+  try_to([&] { tend_images(); });
 }
 
 void Housekeeper::read_images() {
@@ -125,29 +125,32 @@ void Housekeeper::store_base() {
   });
 }
 
+void Housekeeper::remove_pruned_files() {
+  if (!image_lane_.idle() || log_follows_base_ || held_.empty()) return;
+  std::vector<std::string> files = log_.release_before(held_.oldest_segment().value());
+  log_follows_base_ = true;
+  for (const std::string& name : {kCheckpointFile, kOlderCheckpointFile}) {
+    const std::optional<ledger::Anchor> at = images_.anchor(name);
+    if (at && at->height < held_.base()->height) files.push_back(name);
+  }
+  image_lane_.run([this, files = std::move(files)] {
+    for (const std::string& file : files) records_.disk().remove(file);
+  });
+}
+
 void Housekeeper::tend_images() {
+  remove_pruned_files();
+  if (!image_lane_.idle()) return;
   if (!images_known_.exchange(true)) read_images();
   const ledger::Height height = held_.best()->height;
-  if (options_.retain_blocks != 0) {
-    if (!next_base_ || !descends(held_.best(), next_base_)) {
-      write_image(kNextBaseFile);
-    } else if (next_base_ == held_.base() ||
-               (height >= next_base_->height + options_.retain_blocks && move_base())) {
-      store_base();
-    }
-  }
-  if (!image_lane_.idle()) return;
-  if (!log_follows_base_ && !held_.empty()) {
-    std::vector<std::string> files = log_.release_before(held_.oldest_segment().value());
-    log_follows_base_ = true;
-    for (const std::string& name : {kCheckpointFile, kOlderCheckpointFile}) {
-      const std::optional<ledger::Anchor> at = images_.anchor(name);
-      if (at && at->height < held_.base()->height) files.push_back(name);
-    }
-    image_lane_.run([this, files = std::move(files)] {
-      for (const std::string& file : files) records_.disk().remove(file);
-    });
-  } else if (!options_.validator && images_known_ && height >= checkpoint_at_) {
+  const ledger::Height retained = options_.retain_blocks;
+  if (retained != 0 && (!next_base_ || !descends(held_.best(), next_base_))) {
+    write_image(kNextBaseFile);
+  } else if (retained != 0 && (next_base_ == held_.base() ||
+                               (height >= next_base_->height + retained && move_base()))) {
+    store_base();
+    remove_pruned_files();
+  } else if (!options_.validator && height >= checkpoint_at_) {
     write_image(kCheckpointFile);
   }
 }

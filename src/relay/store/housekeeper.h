@@ -43,6 +43,7 @@ class Housekeeper {
   void tend_images();
   bool move_base();
   void store_base();
+  void remove_pruned_files();
 
   const Records& records_;
   BlockLog& log_;
