@@ -88,7 +88,9 @@ the disk, and forks are taken at any depth, so it would reach into the tracker a
 A lone relay with 50 million coins and a million blocks first advertised 3.1 to 3.9 s after its start,
 at a load of about 90, of which 1.7 s is the restart rule's listening. A profile showed a second lookup
 in the tree for each block, and the inventory making and dropping a leaf for each. Without those,
-opening fell from 2.5–4.7 s to 0.75–0.94 s (three runs each, at loads of 130 and 100).
+opening fell from 2.5–4.7 s to 0.75–0.94 s (three runs each, at loads of 130 and 100). The whole start did not
+follow: it took 3.6 to 3.9 s at a load of 130, and has not been timed on a quiet machine. Listening
+while the store opens would take up to 1.7 s off it.
 
 ## The scrub, and what it uncovered
 
