@@ -13,7 +13,10 @@ using namespace tessera;
 
 class Script final : neighbours::ServingClient {
  public:
-  explicit Script(ByteView input) : input_(input) {}
+  using ServingClient::make_miner;
+
+  Script(ByteView input, miner::Miner& shared, const miner::Mined& mined)
+      : ServingClient(&shared), input_(input), mined_(mined) {}
 
   void TestBody() override {
     constexpr int kMostSteps = 64;
@@ -93,7 +96,7 @@ class Script final : neighbours::ServingClient {
   }
 
   Reader input_;
-  const miner::Mined mined_ = miner.mine({.bytes = 40'000});
+  const miner::Mined& mined_;
   const Bytes announcement_ = announce(transfer::PreparedBlock(mined_.block), mined_, relay_key);
   wire::Channel user_ = greet(neighbours::at("100.1.1.1:5"));
   const wire::Endpoint unproven_ = neighbours::at("100.1.2.1:5");
@@ -105,6 +108,8 @@ class Script final : neighbours::ServingClient {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  Script({data, size}).TestBody();
+  static miner::Miner miner = Script::make_miner();
+  static const miner::Mined kMined = miner.mine({.bytes = 40'000});
+  Script({data, size}, miner, kMined).TestBody();
   return 0;
 }

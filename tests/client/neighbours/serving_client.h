@@ -21,7 +21,13 @@ class ServingClient : public testing::Test, protected client::Listener {
   static constexpr double kMbit = 80;
   using Sent = std::vector<std::pair<wire::Path, Bytes>>;
 
-  ServingClient() {
+  static miner::Miner make_miner() {
+    return miner::Miner(ledger::ChainParams::tessera(), {.seed = 2, .block_bytes = 200'000});
+  }
+
+  // A fuzzer brings its own, since making one takes longer than a run.
+  explicit ServingClient(miner::Miner* shared = nullptr)
+      : miner(shared != nullptr ? *shared : own_miner.emplace(make_miner())) {
     auto made =
         std::make_shared<wire::Roster>(wire::Roster{.chain = ledger::ChainParams::tessera()});
     made->relays.push_back({0, {relay_key.public_key()}, {at("198.51.100.1:8400")}});
@@ -126,7 +132,8 @@ class ServingClient : public testing::Test, protected client::Listener {
 
   const wire::SecretKey relay_key{wire::Seed{1}};
   const wire::Endpoint upstream_address = at("203.0.113.1:8405");
-  miner::Miner miner{ledger::ChainParams::tessera(), {.seed = 2, .block_bytes = 200'000}};
+  std::optional<miner::Miner> own_miner;
+  miner::Miner& miner;
   wire::RosterPtr roster;
   transfer::Recorder in;
   transfer::Recorder out;
