@@ -88,6 +88,17 @@ TEST_F(Forks, ABranchWithMoreWorkIsTakenAtAnyDepth) {
   EXPECT_TRUE(arrives(*branch.front(), kClientDeadline));
 }
 
+TEST_F(Forks, ANodesDeepBranchIsTakenAlthoughItsFirstOfferComesLate) {
+  const Block& fork = publish(mine());
+  for (const Block* block : world.blocks.mine_branch(fork, wire::kForkWindow + 10)) publish(*block);
+
+  const auto branch = world.blocks.mine_branch(fork, wire::kForkWindow + 11);
+  for (size_t i = 1; i < branch.size(); ++i) node.submit(*branch[i]);
+  world.run_for(2s);
+  node.submit(*branch.front());
+  EXPECT_TRUE(world.run_until([&] { return pool.tip() == branch.back(); }, 20s));
+}
+
 TEST_F(Forks, AVeryDeepBranchIsFetchedOnce) {
   const Block& fork = publish(mine());
   for (const Block* block : world.blocks.mine_branch(fork, 3 * wire::kForkWindow)) publish(*block);

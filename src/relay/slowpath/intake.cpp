@@ -49,6 +49,8 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
     return Answer{State::rejected, *reason};
   }
   if (const Quarantine::Item* item = quarantine_.find(hash)) {
+    // If it came before its parent, its header has not yet been counted toward a deep fork.
+    if (!item->waits_because.empty()) deep_forks_.defers(info.header, hash, member, context_.wall);
     return Answer{item->waits_because.empty() ? State::received : State::deferred,
                   item->waits_because};
   }
