@@ -20,7 +20,7 @@ that the old seeds keep their draws.
 
 | State | Seeds that failed |
 |---|---|
-| As built | 32 of 500 (8 by the checker's false alarm) |
+| As built | 32 of 500 (10 under the first model of `stale`) |
 | With mends 1 to 4 | 11 of 1,000 |
 | With 5 to 9 | 2 of 2,000 |
 
@@ -44,8 +44,9 @@ The mends were made in those groups, so there is no figure for each alone. Stori
 10. **Both ways for a receipt went to one relay** if the server had two paths to it.
 
 **Left.** Seed 912: a race's loser took 5.01 s over six hops, while an attacker delayed the relays by seconds. A
-download that stands still at a relay asks other holders only every 3 s. Among fresh seeds, 100012 is
-`stale` beside a chain after a cut and a new port within 0.3 s, and 101307 gets a block late; neither is traced to its cause.
+download that stands still at a relay asks other holders only every 3 s. Of 3,000 fresh seeds, four miss a deadline,
+and none is traced to its cause: 100012 (`stale` beside a chain, after a cut and a new port within 0.3 s), and 101307,
+102011 and 102499 (a block is late along a line of servers whose relays answer polls and carry no bytes).
 
 ## The two checkers, rule by rule
 

@@ -70,9 +70,9 @@ void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
                       const wire::BlockInfo& info, Instant now) {
   stock.add(block, entry, info);
   port.set_time(now);
-  for (auto& [channel, hash] : denied_) {
-    if (hash == entry.hash)
-      port.ration(channel.path, now, [&] { describe(channel, {.blocks = {hash}}); });
+  for (auto& asker : denied_) {
+    if (asker.second != entry.hash) continue;
+    port.ration(asker.first.path, now, [&] { describe(asker.first, {.blocks = {entry.hash}}); });
   }
 }
 
