@@ -355,7 +355,8 @@ Instant Client::Impl::advance_contacts(Instant now) {
 
 // Blocks go first. Probes and transactions have the uplink in between.
 Instant Client::Impl::advance_uplink(Instant now) {
-  Instant next = neighbours_.choose_takers(now);
+  neighbours_.rank_takers(now);
+  Instant next = kNever;
   if (submitter_.needs_rate() && uploads_.idle_at() <= now + transfer::Transmission::kBurst) {
     next = std::min(next, uplink_.advance(contacts_, context_, now));
   }

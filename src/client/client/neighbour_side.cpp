@@ -9,10 +9,6 @@ namespace {
 using neighbours::Neighbour;
 using Kind = neighbours::Origin::Kind;
 
-// A block is offered to two neighbours at once. While it is not saved, two more join this often.
-constexpr size_t kTakersAtOnce = 2;
-constexpr Duration kWidening = 600ms;
-
 std::vector<wire::Endpoint> own_locals(const Options& options) {
   if (!options.serve) return options.locals;
   if (options.pool_key)
@@ -33,6 +29,8 @@ class NeighbourSide::NeighbourTaker final : public Taker {
 
   const Neighbour* neighbour() const { return neighbour_.get(); }
   std::optional<wire::RelayId> relay() const override { return std::nullopt; }
+  std::optional<uint32_t> rank() const override { return rank_; }
+  void set_rank(std::optional<uint32_t> rank) { rank_ = rank; }
   std::span<const transfer::SourcePtr> paths() const override { return {&neighbour_->source, 1}; }
   transfer::Source* best_path(Instant now) const override {
     return transfer::best_path(paths(), now);
@@ -45,6 +43,7 @@ class NeighbourSide::NeighbourTaker final : public Taker {
  private:
   neighbours::Neighbourhood& neighbourhood_;
   std::shared_ptr<Neighbour> neighbour_;
+  std::optional<uint32_t> rank_;
 };
 
 NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
@@ -203,24 +202,20 @@ void NeighbourSide::carry(const transfer::PreparedBlockPtr& block, Instant now) 
   parts_.review_at = kLongAgo;
 }
 
-Instant NeighbourSide::choose_takers(Instant now) {
+void NeighbourSide::rank_takers(Instant now) {
   if (parts_.submitter.idle()) {
     for (const auto& taker : std::exchange(takers_, {})) parts_.submitter.remove(*taker);
-    takers_wanted_ = 0;
-    widen_at_ = kLongAgo;
-    return kNever;
+    return;
   }
-  if (now >= widen_at_) {
-    takers_wanted_ = takers_.size() + kTakersAtOnce;
-    widen_at_ = now + kWidening;
+  for (const auto& taker : takers_) taker->set_rank(std::nullopt);
+  for (uint32_t rank = 0; const auto& neighbour : neighbours_.upstream(now)) {
+    auto taker = std::ranges::find(takers_, neighbour.get(), &NeighbourTaker::neighbour);
+    if (taker == takers_.end()) {
+      taker = takers_.insert(taker, std::make_shared<NeighbourTaker>(neighbours_.neighbourhood(), neighbour));
+      parts_.submitter.add(**taker);
+    }
+    (*taker)->set_rank(rank++);
   }
-  for (auto& neighbour : neighbours_.upstream(now)) {
-    if (takers_.size() >= takers_wanted_) break;
-    if (std::ranges::count(takers_, neighbour.get(), &NeighbourTaker::neighbour) > 0) continue;
-    takers_.push_back(std::make_shared<NeighbourTaker>(neighbours_.neighbourhood(), neighbour));
-    parts_.submitter.add(*takers_.back());
-  }
-  return empty() ? kNever : widen_at_;
 }
 
 Instant NeighbourSide::advance(Instant now, WallTime wall) {

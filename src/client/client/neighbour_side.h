@@ -45,7 +45,7 @@ class NeighbourSide final : neighbours::Host {
   bool wants(const ledger::Entry& entry) const;
 
   // Call the first before the submitter advances, and the second after the downloads have.
-  Instant choose_takers(Instant now);
+  void rank_takers(Instant now);
   Instant advance(Instant now, WallTime wall);
 
   const neighbours::Neighbours& all() const { return neighbours_; }
@@ -74,8 +74,6 @@ class NeighbourSide final : neighbours::Host {
   std::vector<wire::Endpoint> locals_;  // without the serving port
   neighbours::Neighbours neighbours_;
   std::vector<std::shared_ptr<NeighbourTaker>> takers_;
-  Instant widen_at_ = kLongAgo;
-  size_t takers_wanted_ = 0;
   ledger::Work forwarded_work_;
   uint64_t changes_reported_ = 0;
 };

@@ -23,6 +23,11 @@ constexpr Duration kHeadStart = 500ms;
 // Those behind this many repeat themselves less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
+// A block is offered to two neighbours at once. While it is not saved, two more join this often.
+// Each hop of a chain does the same, so those that only carry it are slower to.
+constexpr uint32_t kNeighboursAtOnce = 2;
+constexpr Duration kWidening = 600ms;
+constexpr Duration kCarriersWidening = 1500ms;
 constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
 // 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the path.
@@ -92,7 +97,11 @@ Instant Submission::starts(const Target& target, const Company& company, Instant
         !target.taker->relay() && std::ranges::none_of(targets_, [&](const Target& other) {
           return other.taker->relay() && other.taker->best_path(now) != nullptr;
         });
-    if (!no_relay && now < began_ + kHeadStart) return began_ + kHeadStart;
+    const std::optional<uint32_t> rank = target.taker->rank();
+    if (!rank) return kNever;
+    const Instant turn = began_ + (no_relay ? 0s : kHeadStart) +
+                         *rank / kNeighboursAtOnce * (carried ? kCarriersWidening : kWidening);
+    if (now < turn) return turn;
   }
   if (!follows_) return now;
   if (delivered()) return delivered_at_ + kHeadStart * patience_;
@@ -136,10 +145,16 @@ uint32_t Submission::longest_push() const {
   return static_cast<uint32_t>(std::min<double>(bytes, UINT32_MAX));
 }
 
+// A neighbour passes each nonce on toward the relays. A carrier needs no receipts by that way.
+wire::Offer Submission::offer_to(const Route& route, Instant now) const {
+  const bool wants_receipt = !carried || route.taker->relay();
+  return offer_of(prepared_->info(), *route.path, wants_receipt ? context_.stamps.make(now) : 0);
+}
+
 // With no plan, only the offer goes, and at once.
 void Submission::push(const Route& route, transfer::SendPlanPtr plan, Class kind, Instant now,
                       double most_bytes_per_s) {
-  wire::Offer offer = offer_of(prepared_->info(), *route.path, context_.stamps.make(now));
+  wire::Offer offer = offer_to(route, now);
   if (!plan) return route.path->channel.send_twice(offer);
   offer.data_follows = plan->datagrams() > 0;
   uploads_.push(kind, route, std::move(plan), offer, most_bytes_per_s);
@@ -188,7 +203,7 @@ void Submission::repeat_offer(const Target& target, transfer::Source& best, Inst
   const transfer::Source* chosen = holder && holder->taker == target.taker ? holder->path : &best;
   for (const transfer::SourcePtr& path : target.taker->paths()) {
     if (settled && path.get() != chosen) continue;
-    path->channel.send(offer_of(prepared_->info(), *path, context_.stamps.make(now)));
+    path->channel.send(offer_to({target.taker, path.get()}, now));
   }
 }
 
@@ -202,6 +217,7 @@ bool Submission::push_was_lost(const Target& target) const {
 Instant Submission::next_offer(const Target& target, const transfer::Source& best,
                                const Company& company, Instant now) const {
   if (target.pushes == 0) return starts(target, company, now);
+  if (carried && !target.taker->relay() && target.state == State::received) return kNever;
   if (push_was_lost(target) || (!target.state && best.channel.pass != target.pass)) return now;
   // While the block is getting through, repeats would only take from the uplink.
   const bool calm = target.state && !delivered() && uploads_.holder(now);

@@ -74,6 +74,7 @@ class Submission {
   Instant starts(const Target& target, const Company& company, Instant now) const;
   transfer::SendPlanPtr first_plan(uint32_t most_body_bytes) const;
   uint32_t longest_push() const;
+  wire::Offer offer_to(const Route& route, Instant now) const;
   void push(const Route& route, transfer::SendPlanPtr plan, UploadQueue::Class kind, Instant now,
             double most_bytes_per_s = HUGE_VAL);
   void first_pushes(std::vector<Route> routes, Instant now);

@@ -12,6 +12,8 @@ class Taker {
 
   // Nothing for a neighbour. Only a relay's word says that a block is delivered or rejected.
   virtual std::optional<wire::RelayId> relay() const = 0;
+  // Of a neighbour: how many are likelier to have a way to the relays. Nothing if it has none.
+  virtual std::optional<uint32_t> rank() const { return 0; }
   // Those on which it has a session, whether or not they work.
   virtual std::span<const transfer::SourcePtr> paths() const = 0;
   // The one of these on which it should answer soonest; null if it answers on none.

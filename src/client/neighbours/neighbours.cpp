@@ -68,7 +68,7 @@ Neighbourhood::Members Neighbours::upstream(Instant now) const {
       neighbourhood_.members(), std::back_inserter(upstream),
       [&](const auto& each) { return each->answers() && each->attested != kLongAgo; });
   std::ranges::stable_sort(upstream, std::greater(), [&](const auto& each) {
-    return std::pair(each.get() == chain_.guide(), each->attested);
+    return std::tuple(!each->source->lied, each.get() == chain_.guide(), each->attested);
   });
   return upstream;
 }
@@ -133,7 +133,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   }
   if (in_reach) next = std::min(next, direct_until);
   if (follows_) next = std::min(next, chase(direct, now));
-  neighbourhood_.set_needs({direct, server_ != nullptr, chain_.guide()});
+  neighbourhood_.set_needs({direct, server_ != nullptr, chain_.guide(), setup_.fetcher.counters().failed_checks});
   return std::min(next, neighbourhood_.advance([this] { return news_.terms(); }, now));
 }
 

@@ -13,6 +13,9 @@ using wire::Part;
 constexpr Duration kLongestPush = 300ms;
 // A source that lied is tried again when no other has brought anything for this long.
 constexpr Duration kForgiveAfter = 1s;
+// A wrong byte among those that a sketch leaves spoils every segment. If a neighbour may have sent
+// it, the sketch is tried with so many others before the whole body is fetched.
+constexpr uint8_t kMostSketchRetries = 3;
 
 }  // namespace
 
@@ -43,7 +46,8 @@ Download::~Download() {
 
 Download::Feed& Download::feed_of(const SourcePtr& source) {
   const auto found = std::ranges::find(feeds_, source, &Feed::source);
-  return found != feeds_.end() ? *found : feeds_.emplace_back(Feed{.source = source});
+  if (found != feeds_.end()) return *found;
+  return feeds_.emplace_back(Feed{.source = source, .lied = source->neighbour && source->lied});
 }
 
 void Download::add_source(const SourcePtr& source) { feed_of(source); }
@@ -59,7 +63,8 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   feed.archive |= claim.archive;
   // No crowd is after an old block, so the queue is as the downloads before this one found it.
   if (claim.archive && !last_wait_) last_wait_ = source->expected_wait(now);
-  if (claim.push_token == 0 || feed.push_token != 0 || feed.lied) return;
+  if (claim.push_token == 0 || feed.push_token != 0 || feed.lied || (careful_ && source->neighbour))
+    return;
 
   feed.push_token = claim.push_token;
   Flight& flight =
@@ -147,6 +152,7 @@ void Download::check_body(Instant now) {
   if (parsed.block && parsed.block->hash() == hash_) {
     block_ = std::move(parsed.block);
     state_ = State::done;
+    for (const Feed& feed : feeds_) feed.source->lied &= feed.wrote == 0;
     return;
   }
   ++counters_.failed_checks;
@@ -163,7 +169,10 @@ void Download::recover_from_bad_body(Instant now) {
   }
   examined_ &= ~bad;
   Segments once = 0;
-  Segments shared = filled_ ? kAllSegments : 0;
+  // A sketch may also fill a body wrongly by chance, which must not cost a client its relay.
+  const bool by_neighbour = std::ranges::any_of(
+      feeds_, [](const Feed& feed) { return feed.source->neighbour && feed.wrote != 0; });
+  Segments shared = filled_ && !by_neighbour ? kAllSegments : 0;
   for (const Feed& feed : feeds_) {
     shared |= once & feed.wrote;
     once |= feed.wrote;
@@ -182,6 +191,9 @@ void Download::recover_from_bad_body(Instant now) {
     state_ = State::failed;
   }
   sketch_.reset();
+  if (filled_ && by_neighbour && info_.sketch_bytes > 0 && sketch_retries_++ < kMostSketchRetries) {
+    sketch_.emplace(assembler_, info_, Part::sketch);
+  }
   recipe_.reset();
   filled_ = false;
   careful_ = true;
@@ -191,7 +203,7 @@ void Download::recover_from_bad_body(Instant now) {
 
 // The path may have been at fault and not the source, and it may be the only one in reach.
 Instant Download::forgive(Instant now) {
-  if (!careful_ || std::ranges::none_of(feeds_, &Feed::lied)) return kNever;
+  if (std::ranges::none_of(feeds_, &Feed::lied)) return kNever;
   if (now < last_progress_ + kForgiveAfter) return last_progress_ + kForgiveAfter;
   for (Feed& feed : feeds_) feed.lied = false;
   return kNever;

@@ -218,6 +218,7 @@ class Download {
   uint16_t next_request_ = 0;
 
   bool careful_ = false;
+  uint8_t sketch_retries_ = 0;
   std::optional<uint32_t> sole_feed_;  // when careful
 
   State state_ = State::running;
