@@ -134,10 +134,22 @@ void Download::assemble(Instant now) {
   }
   unasked_is_stale_ |= body_.restore();
   if (body_.complete()) return check_body(now);
-  if (style_.passes_on) check_segments();
+  // A neighbour that lies is found out after one segment, and not after the whole body.
+  const Segments doubtful = written_by_neighbours();
+  if ((style_.passes_on || doubtful != 0) && (check_segments() & doubtful) != 0) {
+    ++counters_.failed_checks;
+    recover_from_bad_body(now);
+  }
 }
 
-void Download::check_segments() {
+Segments Download::written_by_neighbours() const {
+  Segments segments = 0;
+  for (const Feed& feed : feeds_) segments |= feed.source->neighbour ? feed.wrote : 0;
+  return segments;
+}
+
+// Returns the whole segments that do not match their digests.
+Segments Download::check_segments() {
   const Segments whole = ~segments_of(info_.body_bytes, body_.missing());
   const Segments fresh = whole & ~std::exchange(examined_, whole);
   for (size_t i = 0; i < wire::kSegments; ++i) {
@@ -145,6 +157,7 @@ void Download::check_segments() {
       checked_ |= segment_bit(i);
     }
   }
+  return whole & ~checked_;
 }
 
 void Download::check_body(Instant now) {
@@ -161,17 +174,14 @@ void Download::check_body(Instant now) {
 }
 
 void Download::recover_from_bad_body(Instant now) {
-  Segments bad = 0;
+  const Segments bad = check_segments();
   for (size_t i = 0; i < wire::kSegments; ++i) {
-    if (assembler_.segment_matches(info_, body_.buffer(), i)) continue;
-    body_.reopen(segment_range(info_.body_bytes, i));
-    bad |= segment_bit(i);
+    if ((checked_ & segment_bit(i)) == 0) body_.reopen(segment_range(info_.body_bytes, i));
   }
-  examined_ &= ~bad;
+  examined_ = checked_;
   Segments once = 0;
   // A sketch may also fill a body wrongly by chance, which must not cost a client its relay.
-  const bool by_neighbour = std::ranges::any_of(
-      feeds_, [](const Feed& feed) { return feed.source->neighbour && feed.wrote != 0; });
+  const bool by_neighbour = (written_by_neighbours() & bad) != 0;
   Segments shared = filled_ && !by_neighbour ? kAllSegments : 0;
   for (const Feed& feed : feeds_) {
     shared |= once & feed.wrote;
@@ -187,7 +197,7 @@ void Download::recover_from_bad_body(Instant now) {
   // If every digest matches, the description itself is of a bad body.
   const auto stands_by_it = [](const Feed& feed) { return feed.claimed && !feed.lied; };
   if (bad == 0 || std::ranges::all_of(feeds_, &Feed::lied) ||
-      (careful_ && std::ranges::none_of(feeds_, stands_by_it))) {
+      (careful_ && !by_neighbour && std::ranges::none_of(feeds_, stands_by_it))) {
     state_ = State::failed;
   }
   sketch_.reset();

@@ -162,7 +162,8 @@ class Download {
   void on_filled(RangeSet unknown, Instant now);
   void follow_recipe(Instant now);
   void assemble(Instant now);
-  void check_segments();
+  Segments written_by_neighbours() const;
+  Segments check_segments();
   void check_body(Instant now);
   void recover_from_bad_body(Instant now);
   Instant forgive(Instant now);
