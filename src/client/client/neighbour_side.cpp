@@ -211,7 +211,8 @@ void NeighbourSide::rank_takers(Instant now) {
   for (uint32_t rank = 0; const auto& neighbour : neighbours_.upstream(now)) {
     auto taker = std::ranges::find(takers_, neighbour.get(), &NeighbourTaker::neighbour);
     if (taker == takers_.end()) {
-      taker = takers_.insert(taker, std::make_shared<NeighbourTaker>(neighbours_.neighbourhood(), neighbour));
+      taker = takers_.insert(
+          taker, std::make_shared<NeighbourTaker>(neighbours_.neighbourhood(), neighbour));
       parts_.submitter.add(**taker);
     }
     (*taker)->set_rank(rank++);

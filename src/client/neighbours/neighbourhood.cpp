@@ -124,7 +124,9 @@ void Neighbourhood::choose_watched(Instant now) {
     if (watched && left > 0) --left;
     Interest interest = watched ? usual : Interest::none;
     if (neighbour == needs_.guide) {
-      interest = setup_.assembler.knows_transactions() && !neighbour->source->lied ? Interest::sketch : Interest::first;
+      interest = setup_.assembler.knows_transactions() && !neighbour->source->lied
+                     ? Interest::sketch
+                     : Interest::first;
     }
     neighbour->set_interest(interest);
     neighbour->source->handicap = setup_.pool && needs_.direct ? kPoolsHandicap : 0s;

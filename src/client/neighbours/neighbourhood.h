@@ -20,7 +20,7 @@ class Neighbourhood {
     bool direct = true;  // A relay is in reach.
     bool serves = false;
     const Neighbour* guide = nullptr;  // the way to the relays, if none is in reach
-    uint64_t bad_bodies = 0;  // One more may have shown up a liar.
+    uint64_t bad_bodies = 0;           // One more may have shown up a liar.
 
     bool operator==(const Needs&) const = default;
   };

@@ -133,7 +133,8 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   }
   if (in_reach) next = std::min(next, direct_until);
   if (follows_) next = std::min(next, chase(direct, now));
-  neighbourhood_.set_needs({direct, server_ != nullptr, chain_.guide(), setup_.fetcher.counters().failed_checks});
+  neighbourhood_.set_needs(
+      {direct, server_ != nullptr, chain_.guide(), setup_.fetcher.counters().failed_checks});
   return std::min(next, neighbourhood_.advance([this] { return news_.terms(); }, now));
 }
 

@@ -131,15 +131,16 @@ void Download::assemble(Instant now) {
     unasked_is_stale_ |= sketch_->restore();
     if (!sketch_->complete()) return;
     on_filled(assembler_.fill(info_, sketch_->buffer(), body_.buffer()), now);
+    // A true sketch gives the header at least.
+    if (novel_.bytes() == info_.body_bytes && written_by_neighbours() != 0)
+      return recover_from_bad_body(kAllSegments, now);
   }
   unasked_is_stale_ |= body_.restore();
   if (body_.complete()) return check_body(now);
   // A neighbour that lies is found out after one segment, and not after the whole body.
   const Segments doubtful = written_by_neighbours();
-  if ((style_.passes_on || doubtful != 0) && (check_segments() & doubtful) != 0) {
-    ++counters_.failed_checks;
-    recover_from_bad_body(now);
-  }
+  if (!style_.passes_on && doubtful == 0) return;
+  if (const Segments bad = check_segments(); (bad & doubtful) != 0) recover_from_bad_body(bad, now);
 }
 
 Segments Download::written_by_neighbours() const {
@@ -168,32 +169,36 @@ void Download::check_body(Instant now) {
     for (const Feed& feed : feeds_) feed.source->lied &= feed.wrote == 0;
     return;
   }
-  ++counters_.failed_checks;
   fault_ = parsed.block ? ledger::BodyFault::malformed : parsed.fault;
-  recover_from_bad_body(now);
+  recover_from_bad_body(check_segments(), now);
 }
 
-void Download::recover_from_bad_body(Instant now) {
-  const Segments bad = check_segments();
+// Marks the sources that alone wrote a bad segment. Between a relay and a neighbour, the neighbour
+// is taken for the liar. A sketch may also fill a body wrongly by chance, which must not cost a
+// client its relay.
+void Download::blame(Segments bad) {
+  for (Feed& feed : feeds_) {
+    if ((feed.wrote & bad) == 0) continue;
+    Segments shared = filled_ && !feed.source->neighbour ? kAllSegments : 0;
+    for (const Feed& other : feeds_) {
+      if (&other != &feed && other.source->neighbour >= feed.source->neighbour)
+        shared |= other.wrote;
+    }
+    feed.doubts += 2;
+    feed.lied = (feed.wrote & bad & ~shared) != 0;
+    feed.source->lied |= feed.lied;
+  }
+  for (Feed& feed : feeds_) feed.wrote = 0;
+}
+
+void Download::recover_from_bad_body(Segments bad, Instant now) {
+  ++counters_.failed_checks;
   for (size_t i = 0; i < wire::kSegments; ++i) {
     if ((checked_ & segment_bit(i)) == 0) body_.reopen(segment_range(info_.body_bytes, i));
   }
   examined_ = checked_;
-  Segments once = 0;
-  // A sketch may also fill a body wrongly by chance, which must not cost a client its relay.
   const bool by_neighbour = (written_by_neighbours() & bad) != 0;
-  Segments shared = filled_ && !by_neighbour ? kAllSegments : 0;
-  for (const Feed& feed : feeds_) {
-    shared |= once & feed.wrote;
-    once |= feed.wrote;
-  }
-  for (Feed& feed : feeds_) {
-    const Segments blamed = std::exchange(feed.wrote, 0) & bad;
-    if (blamed == 0) continue;
-    feed.doubts += 2;
-    feed.lied = (blamed & ~shared) != 0;
-    feed.source->lied |= feed.lied;
-  }
+  blame(bad);
   // If every digest matches, the description itself is of a bad body.
   const auto stands_by_it = [](const Feed& feed) { return feed.claimed && !feed.lied; };
   if (bad == 0 || std::ranges::all_of(feeds_, &Feed::lied) ||

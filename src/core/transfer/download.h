@@ -165,7 +165,8 @@ class Download {
   Segments written_by_neighbours() const;
   Segments check_segments();
   void check_body(Instant now);
-  void recover_from_bad_body(Instant now);
+  void blame(Segments bad);
+  void recover_from_bad_body(Segments bad, Instant now);
   Instant forgive(Instant now);
 
   Instant request_more(Instant now);

@@ -118,8 +118,8 @@ Download::Choice Download::choose(Instant now, Instant& retry_at, const Feed* ex
     const Choice choice = offer_of(feed);
     if (choice.feed == nullptr) continue;
     // A change of source would leave in doubt who is to blame for the next bad segment.
-    const bool kept = sole_feed_ == index_of(feed) || (filled_ && feed.source->neighbour && feed.wrote != 0);
-    const Duration cost = cost_of(feed, now) / (kept ? 4 : 1);
+    const bool kept = sole_feed_ == index_of(feed) || (filled_ && feed.source->neighbour);
+    const Duration cost = cost_of(feed, now) / (kept && feed.wrote != 0 ? 4 : 1);
     if (cost < least) std::tie(best, least) = std::pair(choice, cost);
   }
   if (careful_ && best.feed != nullptr) sole_feed_ = index_of(*best.feed);

@@ -68,6 +68,14 @@ class ComparingBuffer final : public transfer::PartBuffer {
     return !own_;
   }
 
+  // Whether this range holds the true bytes, though wrong ones may have been written before.
+  bool is_true(Range range) {
+    if (settle(range)) return known_ != nullptr;
+    if (truth_.size() != size_) return false;
+    counters_.compared_bytes += range.size();
+    return std::memcmp(truth_.data() + range.begin, own_->data() + range.begin, range.size()) == 0;
+  }
+
  private:
   // As late as can be, since a page may become known meanwhile. The buffer is private from then on
   // unless the true part has its size.
@@ -286,8 +294,7 @@ std::optional<RangeSet> SharedAssembler::follow(const wire::BlockInfo& info, Byt
 bool SharedAssembler::segment_matches(const wire::BlockInfo& info, transfer::PartBuffer& body,
                                       size_t index) {
   ComparingBuffer& buffer = ours(body);
-  if (!buffer.settle(transfer::segment_range(info.body_bytes, index)) ||
-      buffer.known() == nullptr) {
+  if (!buffer.is_true(transfer::segment_range(info.body_bytes, index))) {
     return Assembler::segment_matches(info, body, index);
   }
   return checks_.prepare(buffer.known()->block)->info().digests[index] == info.digests[index];
@@ -302,7 +309,7 @@ transfer::PreparedBlockPtr SharedAssembler::prepare(const ledger::BlockPtr& bloc
 ledger::ParsedBlock SharedAssembler::finish(const wire::BlockInfo& info,
                                             transfer::PartBuffer& body) {
   ComparingBuffer& buffer = ours(body);
-  if (buffer.settle() && buffer.known() != nullptr) return {buffer.known()->block};
+  if (buffer.is_true({0, info.body_bytes})) return {buffer.known()->block};
   if (!transfer::is_page(info.header)) return Assembler::finish(info, body);
   // Every page in a stock is the known one, so that its address stands for its bytes.
   const KnownBlock* page = blocks_.find(info.header.hash());
