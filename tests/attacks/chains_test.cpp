@@ -183,6 +183,31 @@ INSTANTIATE_TEST_SUITE_P(OfEachKind, Rogues,
                          testing::Values(RogueKind::silent, RogueKind::stall, RogueKind::corrupt,
                                          RogueKind::old, RogueKind::invalid, RogueKind::leave));
 
+class FullBlocks : public ChainStory {
+ protected:
+  static constexpr size_t kBytes = 600'000;
+  FullBlocks() : ChainStory(2, {.block_bytes = kBytes}) {}
+};
+
+// The few transactions that a node lacks lie in every segment, so wrong ones spoil them all.
+TEST_F(FullBlocks, ACorruptNeighbourCostsOneMoreSketchAndIsNotAskedAgain) {
+  world.network.link(node.host(), servers.front()->host()).delay = 60ms;
+  world.network.link(node.host(), servers.back()->host()).delay = 1ms;
+  const auto attack = separate(only(node.host()), relays());
+  world.run_for(5s);
+  servers.back()->turn_rogue(RogueKind::corrupt);
+  for (int count = 0; count < 3; ++count) {
+    const Block& block = mine({.bytes = kBytes});
+    std::vector<ledger::TxPtr> known = miner::loose_transactions(*block.block);
+    std::erase_if(known, [index = 0](const auto&) mutable { return index++ % 30 == 0; });
+    node.learn(known);
+    const uint64_t before = node.client().counters().data_bytes;
+    publish(block);
+    EXPECT_LT(node.client().counters().data_bytes - before, kBytes / 3);
+    EXPECT_EQ(node.client().counters().failed_checks, 1U);
+  }
+}
+
 class SealedAs : public ChainStory {
  protected:
   SealedAs() : ChainStory(0) {

@@ -27,7 +27,7 @@ constexpr size_t kSubmissionsAtFullPace = 32;
 // Each hop of a chain does the same, so those that only carry it are slower to.
 constexpr uint32_t kNeighboursAtOnce = 2;
 constexpr Duration kWidening = 600ms;
-constexpr Duration kCarriersWidening = 1500ms;
+constexpr Duration kCarriersWidening = 1s;
 constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
 // 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the path.
@@ -217,7 +217,9 @@ bool Submission::push_was_lost(const Target& target) const {
 Instant Submission::next_offer(const Target& target, const transfer::Source& best,
                                const Company& company, Instant now) const {
   if (target.pushes == 0) return starts(target, company, now);
-  if (carried && !target.taker->relay() && target.state == State::received) return kNever;
+  // It may yet drop the block for another.
+  if (carried && !target.taker->relay() && target.state == State::received)
+    return target.offered + kCarriersWidening;
   if (push_was_lost(target) || (!target.state && best.channel.pass != target.pass)) return now;
   // While the block is getting through, repeats would only take from the uplink.
   const bool calm = target.state && !delivered() && uploads_.holder(now);

@@ -67,10 +67,7 @@ TEST_F(SharedAssemblerTest, OneWrongByteFailsTheRealCheckUntilItIsWrittenAgain) 
   write_body(*body, {5001, info.body_bytes});
   EXPECT_EQ(assembler.finish(info, *body).block, nullptr);
   write_body(*body, {5000, 5001});
-  const ledger::BlockPtr own = assembler.finish(info, *body).block;
-  ASSERT_NE(own, nullptr);
-  EXPECT_NE(own, block);
-  EXPECT_EQ(own->hash(), block->hash());
+  EXPECT_EQ(assembler.finish(info, *body).block, block);
 }
 
 TEST_F(SharedAssemblerTest, AnUnknownBlockIsCheckedInFull) {
