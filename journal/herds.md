@@ -23,6 +23,7 @@ passed on before the block is whole, with no new trust.
 |---|---|
 | Fair queueing between the askers of a port | Everyone finishes last, and no wait that an asker is told holds. It broke P2 at full size. Order of arrival, with one turn for each network, replaced it. |
 | A `Have` for each new segment | The datagrams cost more than the data. Waves are now 70 ms apart, and each tells of five times as much as the last. Clients that do not serve hear only of whole blocks. |
+| Timing out on a neighbour in a herd as at any other time | Late data was asked for again elsewhere, which made more of it late: 18.5 GB of duplicates in five blocks at full size. With 400 ms of leeway, duplicates in an overloaded eighth-size run fell from 2.2 to 0.5 GB. Its time did not (3.0–4.3 s against 3.9–4.1 s, on two machines). |
 | Asking a neighbour for all that it has | Dozens ask at once, and all but the first are refused. One request now learns its queue first. |
 
 ## What limits it in the lab
