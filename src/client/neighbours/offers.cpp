@@ -1,5 +1,7 @@
 #include "neighbours/offers.h"
 
+#include <ranges>
+
 namespace tessera::neighbours {
 namespace {
 
@@ -88,13 +90,13 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
 // The latest offer of each offerer is enough.
 void Offers::pass_up(const ledger::Hash& hash, Instant now) {
   std::vector<wire::Path> passed;
-  for (auto waiter = waiters_.rbegin(); waiter != waiters_.rend(); ++waiter) {
-    if (waiter->hash != hash || std::exchange(waiter->passed_up, true) ||
-        std::ranges::count(passed, waiter->channel.path) > 0) {
+  for (auto& waiter : std::views::reverse(waiters_)) {
+    if (waiter.hash != hash || std::exchange(waiter.passed_up, true) ||
+        std::ranges::count(passed, waiter.channel.path) > 0) {
       continue;
     }
-    passed.push_back(waiter->channel.path);
-    pass_up_({.info = *in_hand(hash), .nonce = waiter->nonce}, now);
+    passed.push_back(waiter.channel.path);
+    pass_up_({.info = *in_hand(hash), .nonce = waiter.nonce}, now);
   }
 }
 
