@@ -7,6 +7,9 @@
 
 namespace tessera::fastpath {
 
+// A crowd can take a missed block too, so most blocks must never count as one.
+constexpr Duration kMissedUntil = 3 * kDeadline;
+
 struct Cache::Slot {
   // Unique to one stay of one block, and larger for later ones. 0 while the slot is empty or being
   // written.
@@ -17,6 +20,7 @@ struct Cache::Slot {
   uint32_t sketch_bytes;
   uint32_t repair_bytes;
   bool is_page;
+  std::atomic<Instant> due_from;
 
   uint64_t end() const { return offset + body_bytes + sketch_bytes + repair_bytes; }
   bool overlaps(uint64_t start, uint64_t size) const {
@@ -29,9 +33,9 @@ struct Cache::Index {
   std::atomic<uint64_t> total_bytes;
   std::atomic<uint64_t> past_bytes;
   std::atomic<uint64_t> largest_bytes;
-  // Only the writer uses these five.
+  std::atomic<Instant> announced_at;  // the latest block's due_from
+  // Only the writer uses these four.
   uint64_t announced_bytes;  // total_bytes when it last grew between announcements
-  Instant announced_at;
   uint64_t last_serial;
   uint64_t tip_serial;
   uint64_t cursor;  // the arena is a ring, and the next block goes here if it can
@@ -95,6 +99,7 @@ Cache::Slot* Cache::copy_in(const ledger::Block& block, ByteView sketch, ByteVie
   slot.sketch_bytes = sketch.size();
   slot.repair_bytes = repair.size();
   slot.is_page = is_page;
+  slot.due_from = kNever;
   ByteSpan out = arena_.subspan(*offset);
   for (const ByteView part : {body, sketch, repair}) out = copy_bytes(part, out);
   index_->cursor = slot.end();
@@ -122,11 +127,11 @@ bool Cache::publish_page(const transfer::PreparedBlock& page) {
 void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
                      const ledger::Hash& tip, Instant now, std::optional<wire::Behind> behind) {
   if (index_->announced_bytes != index_->total_bytes) {
-    const double over =
-        std::min(1.0 * (now - std::exchange(index_->announced_at, now)) / kDeadline, 1.0);
+    const double over = std::min(1.0 * (now - index_->announced_at.exchange(now)) / kDeadline, 1.0);
     const uint64_t due =
         std::exchange(index_->announced_bytes, index_->total_bytes) - index_->past_bytes;
     index_->past_bytes += static_cast<uint64_t>(static_cast<double>(due) * over);
+    for (Slot& slot : index_->slots) slot.due_from = std::min(slot.due_from.load(), now);
   }
   index_->bulletin.write([&](Bulletin& next) {
     next = {now, edition, {work, tip}, static_cast<uint32_t>(signed_announcement.size())};
@@ -149,6 +154,7 @@ std::optional<Cache::Found> Cache::find(const ledger::Hash& block) const {
   const uint32_t sketch_bytes = slot->sketch_bytes;
   const uint32_t repair_bytes = slot->repair_bytes;
   found.is_page = slot->is_page;
+  found.due_from = slot->due_from;
   if (!same_block || found.serial == 0 || !intact(found)) return std::nullopt;
   found.body = arena_.subspan(offset, body_bytes);
   found.sketch = arena_.subspan(offset + body_bytes, sketch_bytes);
@@ -159,6 +165,11 @@ std::optional<Cache::Found> Cache::find(const ledger::Hash& block) const {
 bool Cache::intact(const Found& found) const {
   std::atomic_thread_fence(std::memory_order_acquire);
   return index_->slots[found.slot].serial.load(std::memory_order_relaxed) == found.serial;
+}
+
+bool Cache::is_missed(const Found& found, Instant now) const {
+  return found.due_from < index_->announced_at.load() && now >= found.due_from + kDeadline &&
+         now < found.due_from + kMissedUntil;
 }
 
 Bulletin Cache::bulletin() const {

@@ -62,6 +62,7 @@ class Cache {
     size_t slot = 0;
     uint64_t serial = 0;
     bool is_page = false;
+    Instant due_from = kNever;  // its first announcement
 
     ByteView part(wire::Part which) const {
       if (which == wire::Part::body_repair) return repair;
@@ -70,6 +71,8 @@ class Cache {
   };
   std::optional<Found> find(const ledger::Hash& block) const;
   bool intact(const Found& found) const;
+  // Its deadline has just passed and a later block has come, so whoever lacks it needs both.
+  bool is_missed(const Found& found, Instant now) const;
 
   Bulletin bulletin() const;
 

@@ -35,8 +35,8 @@ Order::Order(const State& state, std::span<ShareLine> accounts, const Cache& cac
              const wire::Secret& key)
     : state_(state), cache_(cache), shares_(accounts.data(), accounts.size(), key) {}
 
-uint64_t Order::socket_name(const wire::Endpoint& socket) {
-  return wire::siphash({}, bytes_of(socket));
+uint64_t Order::socket_name(const Asker& asker) {
+  return wire::siphash({}, bytes_of(asker.from)) + static_cast<uint8_t>(asker.purpose);
 }
 
 // A share that was not taken while its block was due is gone, so a crowd cannot save up.
@@ -45,8 +45,9 @@ Order::Terms Order::terms(Purpose purpose, int64_t bytes, Instant now) const {
   const uint64_t block_bytes = std::max(volume.largest_bytes, kLeastBlockBytes);
   const uint64_t share = purpose == Purpose::new_block
                              ? share_of(std::max(volume.due_bytes, kLeastBlockBytes))
-                         : purpose == Purpose::forecast ? wire::kMostForecastBytes
-                                                        : kBlocksAtOnce * block_bytes;
+                         : purpose == Purpose::missed_block ? share_of(block_bytes)
+                         : purpose == Purpose::forecast     ? wire::kMostForecastBytes
+                                                            : kBlocksAtOnce * block_bytes;
   // No debt grows beyond the last place.
   const uint64_t ceiling = share + (kBlocksAtOnce + kPlaces - kBackground - 1) * block_bytes;
   return {{bytes, share, ceiling},
@@ -55,10 +56,9 @@ Order::Terms Order::terms(Purpose purpose, int64_t bytes, Instant now) const {
 }
 
 uint64_t Order::own_debt(const Asker& asker, const Terms& terms) const {
-  const auto debt = [&](uint64_t name, Realm whose) {
-    return shares_.debt(name, realm(whose, asker.purpose), terms.tariff, terms.clock);
-  };
-  return std::max(debt(asker.ticket.id, kTicket), debt(socket_name(asker.from), kSocket));
+  return std::max(
+      shares_.debt(asker.ticket.id, realm(kTicket, asker.purpose), terms.tariff, terms.clock),
+      shares_.debt(socket_name(asker), kSocket, terms.tariff, terms.clock));
 }
 
 uint64_t Order::network_debt(const Asker& asker, const Terms& terms) const {
@@ -78,8 +78,12 @@ Place Order::place_of(const Asker& asker, uint64_t own, uint64_t network,
   const uint64_t steps = excess(std::max(own, network)) * kPlacesPerBlock / terms.block_bytes;
   if (asker.purpose == Purpose::forecast) return steps == 0 ? kForecasts : kBackground;
   if (is_pool(asker) && steps == 0) return kPools;
-  return std::min<uint64_t>(kSeniors + state_.cohorts.of(asker.ticket.admitted) + steps,
-                            kForecasts - 1);
+  return std::min<uint64_t>(due_place(asker) + steps, kForecasts - 1);
+}
+
+Place Order::due_place(const Asker& asker) const {
+  return kSeniors + state_.cohorts.of(asker.ticket.admitted) +
+         (asker.purpose == Purpose::missed_block ? 1 : 0);
 }
 
 Place Order::place(const Asker& asker, uint32_t datagrams, Instant now) const {
@@ -102,7 +106,7 @@ void Order::charge(const Asker& asker, int64_t datagrams, Instant now) const {
 void Order::charge(const wire::Taken& taken, Instant now) const {
   const Terms current =
       terms(Purpose::new_block, int64_t{taken.datagrams} * wire::kPieceBytes, now);
-  shares_.debt(taken.socket, realm(kSocket, Purpose::new_block), current.tariff, current.clock);
+  shares_.debt(taken.socket, kSocket, current.tariff, current.clock);
 }
 
 }  // namespace tessera::fastpath

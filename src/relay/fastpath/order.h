@@ -4,7 +4,8 @@
 // Pools within their share go first. A node's place is its cohort by age (see Seniority), and one
 // further back for each sixteenth of a block that it has taken beyond its share. So newcomers
 // cannot delay earlier clients, however many they are, and an earlier crowd gets each block about
-// once before later clients are served. Whoever is three blocks over is background work.
+// once before later clients are served. Whoever is three blocks over is background work. A block
+// that was missed has a share of its own, one place back, so being late once is not being greedy.
 //
 // What was taken is kept for the ticket, for the socket (address and port), and with room for a NAT
 // for the address and its prefix; the greatest debt counts. Relays tell each other what each socket
@@ -22,7 +23,7 @@ namespace tessera::fastpath {
 using Place = uint32_t;
 
 // Each has accounts of its own, so catching up or fetching ahead costs no place for a new block.
-enum class Purpose : uint8_t { new_block, old_block, forecast };
+enum class Purpose : uint8_t { new_block, missed_block, old_block, forecast };
 
 struct Asker {
   const wire::Credential& ticket;
@@ -55,13 +56,15 @@ class Order {
   Place place(const Asker& asker, uint32_t datagrams, Instant now) const;
   // Its place if it were alone at its address and in its prefix.
   Place own_place(const Asker& asker, Instant now) const;
+  // Its place as a node within its share.
+  Place due_place(const Asker& asker) const;
   // A negative count refunds.
   void charge(const Asker& asker, int64_t datagrams, Instant now) const;
   // What another relay has reported.
   void charge(const wire::Taken& taken, Instant now) const;
 
-  // The same at every relay.
-  static uint64_t socket_name(const wire::Endpoint& socket);
+  // Of the account of its socket for its purpose. The same at every relay.
+  static uint64_t socket_name(const Asker& asker);
 
  private:
   // The terms of the accounts at one moment.

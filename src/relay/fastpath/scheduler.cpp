@@ -65,8 +65,8 @@ void Scheduler::charge(const Job& job, int times, Instant now) {
   const auto datagrams = static_cast<int16_t>(times * static_cast<int>(job.datagrams));
   order_.charge(asker_of(job), datagrams, now);
   // Pools' addresses are not for the mesh's eavesdroppers.
-  if (job.purpose == Purpose::new_block && job.session.credential.epoch != 0) {
-    state_.untold.push({Order::socket_name(job.path.remote), datagrams});
+  if (job.purpose != Purpose::forecast && job.session.credential.epoch != 0) {
+    state_.untold.push({Order::socket_name(asker_of(job)), datagrams});
   }
 }
 
@@ -106,11 +106,14 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   job.arrived = now;
   job.expires = now + std::clamp<Duration>(job.request.patience_ms * 1ms, kAtOnce, kDeadline);
   const Place place = order_.place(asker_of(job), job.datagrams, now);
-  const uint32_t cohort = state_.cohorts.of(job.session.credential.admitted);
-  if (cohort > 0) state_.events.add(Event::requests_junior);
-  if (place > Order::kSeniors + cohort) state_.events.add(Event::requests_over_share);
+  if (state_.cohorts.of(job.session.credential.admitted) > 0) {
+    state_.events.add(Event::requests_junior);
+  }
+  if (place > order_.due_place(asker_of(job))) {
+    state_.events.add(Event::requests_over_share);
+    report_if_overdrawn(job, now);
+  }
   job.rank = rank_at(place, job);
-  if (place > Order::kSeniors + cohort) report_if_overdrawn(job, now);
   if (place == Order::kSeniors && job.request.haste >= wire::Haste::foremost &&
       passing_.free_at() <= now + kMeshDelay) {
     passing_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);

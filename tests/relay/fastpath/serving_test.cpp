@@ -51,15 +51,16 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
     fates.push_back({&caller, now, now + Scheduler::kAtOnce});
     const uint64_t token = fates.size() - 1;
     prove(caller);
-    const wire::Request request{the_block()->hash(), token, {}, haste, patience_ms,
-                                {{0, kBlockBytes}}};
+    const wire::Request request{wanted, token, {}, haste, patience_ms, {{0, kBlockBytes}}};
     path->receive({caller.address}, caller.seal(request), now, *this);
     return token;
   }
 
-  // Callers go on asking for the_block(), but this gives them a new share.
+  // From now on callers ask for a new block.
   void publish() {
-    cache.publish(mint.next(kBlockBytes), {}, false);
+    const store::ValidBlock block = mint.next(kBlockBytes);
+    wanted = block->hash();
+    cache.publish(block, {}, true);
     cache.announce({}, 0, {}, {}, now);
   }
 
@@ -121,6 +122,7 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
   }
 
   Mint mint;
+  ledger::Hash wanted = the_block()->hash();
   std::vector<Caller> polling;
   uint32_t addresses = 0;
   std::vector<Fate> fates;  // by token
@@ -294,6 +296,51 @@ TEST_F(Serving, AClientThatIsStarvedOverItsShareWorksItsDebtOff) {
   EXPECT_THAT(time_to_all(behind, with_blocks), testing::AllOf(testing::Gt(1s), testing::Lt(10s)));
 }
 
+// The next block may be an hour away. Time alone pays a debt of one such block in 9 s.
+TEST_F(Serving, AClientOverItsShareIsServedBesideALastingCrowdWithoutANewBlock) {
+  std::vector<Caller> behind = admit_many(1);
+  run(2s);
+  for (int i = 0; i < 4; ++i) time_to_all(behind, [] {});
+  std::vector<Caller> crowd = admit_many(1500);
+  const auto attack = greed(crowd);
+  run(100ms, attack);
+  EXPECT_THAT(time_to_all(behind, attack), testing::AllOf(testing::Gt(1s), testing::Lt(15s)));
+}
+
+TEST_F(Serving, EldersWhoMissedABlockGetItAndTheNextBeforeACrowd) {
+  std::vector<Caller> late = admit_many(20);
+  run(1s);
+  std::vector<Caller> crowd = admit_many(1500);
+  publish();
+  publish();
+  const ledger::Hash missed = wanted;
+  run(kDeadline);
+  publish();
+  const auto attack = greed(crowd);
+  run(100ms, attack);
+  for (const ledger::Hash& block : {missed, ledger::Hash(wanted)}) {
+    const ledger::Hash tip = std::exchange(wanted, block);
+    for (Caller& caller : late) ask(caller, 5000);
+    wanted = tip;
+  }
+  const size_t end = fates.size();
+  run(kOnTime, attack);
+  for (size_t i = end - 2 * late.size(); i < end; ++i) EXPECT_TRUE(fates[i].served) << i;
+}
+
+TEST_F(Serving, ABlockThatWasDueLongAgoHasNoShareOfItsOwn) {
+  std::vector<Caller> caller = admit_many(1);
+  publish();
+  publish();
+  const ledger::Hash old = wanted;
+  run(3 * kDeadline);
+  publish();
+  time_to_all(caller, [] {});
+  wanted = old;
+  time_to_all(caller, [] {});
+  EXPECT_EQ(state.events[Event::requests_over_share], 1);
+}
+
 TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
   std::vector<Caller> honest = admit_many(50);
   run(2s);
@@ -327,6 +374,29 @@ TEST_F(Serving, BlocksThatKeepThePortBusyStarveNoSenior) {
   run(1s);
   const auto late = [](const Fate& fate) { return !fate.served || *fate.served > fate.asked + 4s; };
   EXPECT_EQ(std::ranges::count_if(fates, late), 0);
+}
+
+// The same with 21 seniors. What the port cannot carry is put off, and only for the youngest.
+TEST_F(Serving, BlocksThatKeepThePortBusyDelayOnlyTheYoungestJuniors) {
+  std::vector<Caller> honest;
+  while (honest.size() < 300) {
+    for (const Caller& member : admit_many(10)) honest.push_back(member);
+    run(1s);
+  }
+  run(2s);
+  for (int block = 0; block < 5; ++block) {
+    publish();
+    for (Caller& caller : honest) ask(caller, 5000);
+    run(2900ms);
+  }
+  run(1s);
+  size_t late = 0;
+  for (const Fate& fate : fates) {
+    if (fate.served && *fate.served <= fate.asked + 4s) continue;
+    ++late;
+    EXPECT_GE(fate.caller - honest.data(), 260);
+  }
+  EXPECT_LE(late, fates.size() / 30);
 }
 
 TEST_F(Serving, ACrowdThatLayInWaitTakesLittleFromItsEldersThoughTheRelayForgetsAll) {
