@@ -324,7 +324,7 @@ TEST_F(Serving, EldersWhoMissedABlockGetItAndTheNextBeforeACrowd) {
     wanted = tip;
   }
   const size_t end = fates.size();
-  run(kOnTime, attack);
+  run(500ms, attack);  // They need the port for 400 ms.
   for (size_t i = end - 2 * late.size(); i < end; ++i) EXPECT_TRUE(fates[i].served) << i;
 }
 
