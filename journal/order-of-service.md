@@ -60,8 +60,8 @@ however fast the mesh reports, since the request at the head of a lane is always
 
 ## The last version
 
-`docs/flood.md` has 23383cd at a tenth of the size, where every promise held. No idle machine was free for it
-at full size. These runs shared 32 cores with other work:
+At a tenth of the size 23383cd held every promise: `crowd-first` 3.5 s at worst, `crowd-first-large` 4.5,
+`crowd-renewing` 4.9 and `ambush-after-restart` 3.4. These runs shared 32 cores with other work:
 
 | Scenario | Size | Build | Load | Swarm's lag | Each block, s |
 |---|---|---|---|---|---|
@@ -76,6 +76,37 @@ not show that an idle machine holds. Once a block is late the next one makes it 
 their elders again, and now need more than one share. The gate's queue for those over a share never reached its
 budget in these runs, so the last change has no measured gain. On idle cores the first version held
 `crowd-first` at full size (4.6, 3.1, 3.2 s).
+
+## At full size on idle cores
+
+One run each of 8fec1a3. The lab's core time includes the clients and the crowd.
+
+| Scenario | Seed | Each block, s | Last class | Swarm's lag | Core-seconds: fast, slow, lab | Crowd, honest GB |
+|---|---|---|---|---|---|---|
+| `crowd-first` | 103 | 3.57, 3.25 | Hosted | 0.48 s | 151, 55, 270 | 63, 45 |
+| `crowd-first-large` | 104 | 6.58, 3.81, 5.01 | Home, who joined last | 0.61 s | 646, 232, 860 | 294, 70 |
+| `ambush` | 102 | 4.39, 5.03, 4.49 | One relay 5.03, hosted 4.94 | 0.58 s | 219, 60, 243 | 41, 69 |
+| `ambush-after-restart` | 101 | 8.67, 4.46, 4.02, 3.95 | One relay 8.67, home 5.97 | 0.47 s | 318, 96, 409 | 73, 91 |
+
+The 16.4 s and the "never" above were mostly the shared machine. Two causes remain.
+
+**The cores.** In `ambush` the ports carried 110 GB, about two thirds of what they could during the blocks, while the machine
+averaged 21 busy cores over the whole run, set-up included. 0.1.0 held it, and quieted such a crowd during a block. Now a
+relay answers about 550,000 polls and sends 640,000 statuses in `ambush-after-restart`, most of them to the crowd.
+The 2,150 of the crowd that count as seniors also go before honest requests without haste. These were not measured apart.
+A pause for juniors while seniors are busy was reasoned out and not built: with cores of its own a relay gains nothing
+by it, and a senior crowd could use it to double the wait of honest juniors.
+
+**A late node counted as greedy.** Its share lapsed when the next block came, so two blocks put it up to 12 places
+back, behind the whole crowd. On a busy machine half of the nodes with one relay had the first block by 7.1 s, and
+the last quarter after 20.8 s. A block that is 5 to 15 s old and has a successor now has a share of its own, summed over the mesh.
+
+- A longer life for every share is one constant, but any crowd in wait could then spend the savings on the tip.
+- The accounts of old blocks are three blocks at each relay, which is 24 for a crowd.
+- The new share is one place back, so a senior crowd cannot use it against other seniors. An earlier crowd can
+  take one more share before later clients, but only where blocks come under 15 s apart.
+
+Its gain at full size is not measured: both runs were void, with the swarm 5 to 6 s late.
 
 ## Size
 
@@ -95,3 +126,11 @@ Tests of influxes, generations and the hush went with them. Their attacks (lying
 swamping with polls) are tested against the new order. The starved client now works its debt off by new
 blocks, not by time alone, and the test of a busy port has ports for all its clients: beyond that
 count the youngest do wait behind each next block, which 0.1.0 avoided for clients that came slowly.
+
+An independent review ran both with the workloads of 0.1.0, and kept those as further tests.
+
+| Test | With the old workload | Verdict |
+|---|---|---|
+| The starved client | Served after 13.9 s with no new block. The limit was 10 s. | Weaker, since three blocks can no longer be saved. The added test allows 15 s. |
+| The busy port | 41 of 1,500 requests are late or refused, all of the youngest 40 clients. None was. | Weaker by design: honest nodes that came slowly look like a crowd that trickled in. |
+| `ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart` | Not run | Its second fetch is now of a new block, for the first row's reason. |
