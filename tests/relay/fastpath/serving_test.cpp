@@ -310,7 +310,8 @@ TEST_F(Serving, AClientOverItsShareIsServedBesideALastingCrowdWithoutANewBlock) 
 TEST_F(Serving, EldersWhoMissedABlockGetItAndTheNextBeforeACrowd) {
   std::vector<Caller> late = admit_many(20);
   run(1s);
-  std::vector<Caller> crowd = admit_many(1500);
+  // A far larger crowd would be behind them by its cohort alone.
+  std::vector<Caller> crowd = admit_many(40);
   publish();
   publish();
   const ledger::Hash missed = wanted;
