@@ -108,3 +108,18 @@ snapshot makes a relay give up its history. So it asks the peers that are ahead,
 say that they cannot continue its chain and one can continue the snapshot's. The slow path then ends,
 and its supervisor starts it again. Replacing the chain under a running slow path would have needed
 every part that holds a header to let go of it.
+
+## A damaged block that nobody has
+
+A side block finds the coins that were spent above its fork in the blocks above the fork. Seed 23011757 rots one of
+those where it is the only copy, and the relay then put off a valid rival for ever. The first guess was that it should
+take the block again from clients. The trace shows that none has it: the only one that did has restarted.
+
+| Option | Verdict |
+|---|---|
+| Build the database again at the fork | Not built. The tip's children would then wait for the lost block, and one bad sector would cost a rebuild. |
+| Drop the damaged branch | Not built. The relay has announced that work, and a peer nearly always has the block. |
+| Search below the fork: its blocks, down to an image, and then the image | Kept. It changes nothing on disk. |
+
+The search may read 20,000 blocks and a whole image; its time at that size is not measured. So the first attempt still
+only asks for the block, and both a new copy and a child of the tip interrupt the search.

@@ -119,7 +119,7 @@ void Quarantine::add(Arrival arrival, Origin from, Instant now) {
   bytes_ += size_of(item->second);
   due_ = kLongAgo;
   const Entry* entry = ready_entry(hash, item->second, now);
-  if (entry != nullptr && extends_tip(*entry)) side_validation_.request_stop();
+  if (entry != nullptr && is_urgent(*entry)) side_validation_.request_stop();
   make_room();
 }
 
@@ -171,8 +171,8 @@ const Entry* Quarantine::ready_entry(const Hash& hash, Item& item, Instant now) 
 }
 
 bool Quarantine::goes_before(const Entry& a, const Entry& b) const {
-  return std::tuple(extends_tip(a), a.work, find(b.hash)->since) >
-         std::tuple(extends_tip(b), b.work, find(a.hash)->since);
+  return std::tuple(is_urgent(a), a.work, find(b.hash)->since) >
+         std::tuple(is_urgent(b), b.work, find(a.hash)->since);
 }
 
 void Quarantine::validate(const Entry& entry, const Item& item, Instant started) {

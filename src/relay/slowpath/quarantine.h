@@ -71,6 +71,10 @@ class Quarantine {
   void make_room();
   bool rooted(const Item& item, std::map<const Item*, bool>& known) const;
   bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
+  // A new copy of a damaged block takes no time, and may spare a side block a long search.
+  bool is_urgent(const ledger::Entry& entry) const {
+    return extends_tip(entry) || inventory_.damaged(entry);
+  }
   bool goes_before(const ledger::Entry& a, const ledger::Entry& b) const;
   const ledger::Entry* ready_entry(const ledger::Hash& hash, Item& item, Instant now);
   void validate(const ledger::Entry& entry, const Item& item, Instant started);

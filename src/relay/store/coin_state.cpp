@@ -97,6 +97,42 @@ void CoinState::search_layer(Search& search, const Entry* block, const Entry* fo
   });
 }
 
+// Without the database: in the blocks from `fork` down to an image, and then in that.
+void CoinState::search_below(Search& search, const Entry* fork, const std::stop_token& stop) {
+  const std::map<std::string, ledger::Anchor> images = images_.list();
+  for (const Entry* block = fork; block->height > 0; block = block->parent) {
+    if (search.wanted.empty()) return;
+    for (const auto& [name, anchor] : images) {
+      if (anchor.header == block->header && search_image(search, name, block, stop)) return;
+    }
+    if (stop.stop_requested()) return;
+    if (block == held_.base()) throw BaseLost();
+    search_layer(search, block, fork, true);
+  }
+}
+
+// False if the image is damaged or has been replaced, or if the search was stopped.
+bool CoinState::search_image(Search& search, const std::string& name, const Entry* at,
+                             const std::stop_token& stop) const {
+  std::vector<Coin> found;
+  const auto take = [&](std::span<const Coin> coins) {
+    throw_if_stopped(stop);
+    throw_if_stopped(stopping_.get_token());
+    std::ranges::copy_if(coins, std::back_inserter(found),
+                         [&](const Coin& coin) { return search.wanted.contains(coin.at); });
+  };
+  try {
+    if (!images_.read(name, Images::kImportCoins, take)) return false;
+  } catch (const DiskError&) {
+    if (stop.stop_requested()) return false;
+    throw;
+  }
+  const std::optional<ledger::Anchor> anchor = images_.anchor(name);
+  if (!anchor || anchor->header != at->header) return false;
+  search.found.insert(found.begin(), found.end());
+  return true;
+}
+
 bool CoinState::search(Search& search, bool keep, const std::stop_token& stop) {
   if (search.wanted.empty()) return true;
   const View view = view_of(search.at);
@@ -115,6 +151,11 @@ bool CoinState::search(Search& search, bool keep, const std::stop_token& stop) {
     }
   }
   for (const Entry* block = view.position->at; block != fork && goes_on(); block = block->parent) {
+    // Whoever finds damage first throws, which has the block fetched. But nobody may have it.
+    if (held_.is_damaged(block->hash) && !layer_in_memory(block)) {
+      search_below(search, fork, stop);
+      break;
+    }
     search_layer(search, block, fork, false);
   }
   if (stop.stop_requested()) return false;

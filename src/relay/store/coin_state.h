@@ -96,6 +96,9 @@ class CoinState {
   LayerPtr layer_of(const Entry* block, bool forward) const;
   Way way(const Entry* from, const Entry* to, size_t most_weight) const;
   void search_layer(Search& search, const Entry* block, const Entry* fork, bool forward);
+  void search_below(Search& search, const Entry* fork, const std::stop_token& stop);
+  bool search_image(Search& search, const std::string& name, const Entry* at,
+                    const std::stop_token& stop) const;
   bool search(Search& search, bool keep, const std::stop_token& stop);
   std::optional<ledger::OutPoint> visit_some(const Position& stored, const Entry* at,
                                              const ledger::OutPoint& from, const Visit& visit);

@@ -248,6 +248,30 @@ TEST(Faults, ABlockDamagedWhileRunningIsReportedAndTakenAgain) {
   EXPECT_TRUE(rig.reopen().load(victim->hash()));
 }
 
+// The victim spent the coins that its rivals spend, and nobody has another copy of it.
+TEST(Faults, ABlockLostForGoodHoldsUpNeitherItsRivalsNorTheTip) {
+  for (const int below : {1, 3, 7, 12}) {
+    Rig rig;
+    const Hash fork = rig.grow(below);
+    const BlockPtr earlier = rig.blocks.back();
+    rig.grow(1);
+    const BlockPtr victim = rig.blocks.back();
+    const Hash tip = rig.grow(20);
+    const BlockPtr later = rig.blocks.back();
+    damage_block(rig.disk, *victim);
+    ASSERT_FALSE(rig.reopen().load(victim->hash()));
+
+    const BlockPtr rival =
+        rig.miner.mine({.parent = fork, .bytes = Rig::kBlockBytes, .variant = 1}).block;
+    EXPECT_THAT(rig.chain->accept(rival), IsAccepted()) << below;
+    const auto on = [&](const Hash& parent) { return rig.miner.mine({.parent = parent}); };
+    EXPECT_THAT(rig.chain->accept(transplant(*later, on(fork))), IsInvalid("")) << below;
+    EXPECT_THAT(rig.chain->accept(transplant(*earlier, on(fork))), IsInvalid("")) << below;
+    rig.grow(1, tip);
+    EXPECT_THAT(rig.chain->damaged(), testing::ElementsAre(victim->hash()));
+  }
+}
+
 TEST(Faults, DataOfAnotherVersionOrChainIsLeftAlone) {
   Rig rig;
   rig.grow(10);
