@@ -108,6 +108,39 @@ TEST_F(Chains, CarryBlocksPastAnAttackerWhoDropsOnlyTheirBytes) {
   publish(mine());
 }
 
+// Its sessions with neighbours have ended, and each new block starts a download that gets nothing.
+TEST_F(Chains, AreNotForgottenInARunOfBlocksWhoseBytesAreDropped) {
+  const auto attack = apply({block_bodies(relays(), only(node.host()))});
+  node.change_port();
+  world.run_for(2s);
+  const auto run = world.blocks.mine_branch(world.blocks.best(), 12, 1000);
+  for (const Block* block : run) {
+    pool.submit(*block);
+    world.run_for(300ms);
+  }
+  EXPECT_TRUE(node.holds(*run.front()));
+}
+
+// The server has just searched, so it would not greet its neighbours again for two seconds.
+TEST_F(Chains, AreSoonWholeAfterANewPortThatFollowsASearch) {
+  const auto line = line_up(), attack = hijack();
+  world.run_for(5s);
+  for (Duration outage = 1s; outage < 4s; outage += 300ms) {
+    auto gap = separate(only(servers[2]->host()), only(servers[3]->host()));
+    world.run_for(outage);
+    gap.lift();
+    size_t answers = 0;
+    const auto count = apply(
+        {counting(only(servers[3]->host()), only(node.host()), wire::Type::attested, answers)});
+    ASSERT_TRUE(world.run_until([&] { return answers > 0; }, 4s));
+    world.run_for(200ms);
+    servers[3]->change_port();
+    answers = 0;
+    EXPECT_TRUE(world.run_until([&] { return answers > 0; }, 2200ms)) << to_seconds(outage);
+    world.run_for(5s);
+  }
+}
+
 TEST_F(Chains, KeepAClientFreshWhoseRelaysAnswerTooLate) {
   const auto line = line_up(), attack = apply(both_ways(delay(world, stranded(), relays(), 1s)));
   world.run_for(6s);

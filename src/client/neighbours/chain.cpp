@@ -72,8 +72,10 @@ Instant Chain::overdue_at() const {
 
 Instant Chain::send_at(bool direct, Instant now) const {
   if (now >= overdue_at()) {
-    const Duration gap = now < unanswered_ + kEagerSearch ? kSearchGap : kRoundPeriod;
-    return direct && waiting_.empty() ? kNever : sent_ + gap;
+    if (direct && waiting_.empty()) return kNever;
+    // What was asked in a session that had ended was lost.
+    if (guide_ != nullptr && guide_->renewed() > sent_) return sent_ + kLeastGap;
+    return sent_ + (now < unanswered_ + kEagerSearch ? kSearchGap : kRoundPeriod);
   }
   const Instant for_others =
       waiting_.empty() ? kNever : sent_ + (direct || guide_ != nullptr ? kLeastGap : kSearchGap);
@@ -115,6 +117,7 @@ void Chain::send(bool direct, Instant now) {
     if (member.get() != guide_ && member.get() != explored && !searched && !desperate) continue;
     if (member->has_session(now)) member->source->channel.send(ask);
     if (desperate) neighbourhood_.poll_within(*member, kRegreeting);
+    if (overdue && member.get() == guide_) neighbourhood_.poll_within(*member, kRoundPeriod);
   }
 }
 
