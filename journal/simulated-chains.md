@@ -42,11 +42,23 @@ The mends were made in those groups, so there is no figure for each alone. Stori
 8. **Receipts that the relays' own path lost** were never sought through a neighbour.
 9. **A child waited for ever** behind a parent that had been kept to one unreachable relay.
 10. **Both ways for a receipt went to one relay** if the server had two paths to it.
+11. **Each new download counted as moving** for its first 0.4 s, so in a run of blocks whose bytes were dropped a client
+    never polled its neighbours (seed 171, after a new port had ended its sessions). Now only bytes count.
+12. **A new port just after a search** cost a server 2.7 s (seed 192): it greeted nobody for 2 s, and then waited for its
+    next round. It now polls a guide whose answer is overdue, and asks again as soon as that session is renewed.
 
-**Left.** Seed 912: a race's loser took 5.01 s over six hops, while an attacker delayed the relays by seconds. A
-download that stands still at a relay asks other holders only every 3 s. Of 3,000 fresh seeds, four miss a deadline,
-and none is traced to its cause: 100012 (`stale` beside a chain, after a cut and a new port within 0.3 s), and 101307,
-102011 and 102499 (a block is late along a line of servers whose relays answer polls and carry no bytes).
+Neither 11 nor 12 sends anything while blocks and answers come in time. Each has a story that fails without it.
+
+**Left.** Seeds 100012, 101307 and 102499 missed a deadline once, and passed again before mends 11 and 12, so their cause
+is unknown. Seeds 912 and 102011 passed just before those two mends and miss after them.
+
+| Seed | What is late | Cause |
+|---|---|---|
+| 912 | A race's loser, while an attacker delays the relays | As first traced: a download that stands still at a relay asks other holders ever more rarely. |
+| 1035 | A race's loser, while relays answer polls and carry no bytes | The same: rounds come 0.7, 1.4 and 2.8 s apart at each hop. Also, a neighbour's denial is not recorded while the header is unknown, so its second answer is ignored, which cost one hop 3 s. Recording such denials was tried, and did not mend the seed alone. |
+| 102011 | A tip, after 4 s of tampering with one server's datagrams | Not traced. |
+
+Asking more often whenever a download has no bytes would also do so in a herd, and was not tried.
 
 ## The two checkers, rule by rule
 
