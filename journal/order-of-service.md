@@ -106,7 +106,9 @@ the last quarter after 20.8 s. A block that is 5 to 15 s old and has a successor
 - The new share is one place back, so a senior crowd cannot use it against other seniors. An earlier crowd can
   take one more share before later clients, but only where blocks come under 15 s apart.
 
-Its gain at full size is not measured: both runs were void, with the swarm 5 to 6 s late.
+Its gain is shown only by a test in simulated time. On the busy machine three runs of `ambush-after-restart` at full size
+were void, with the swarm 5.1 to 6.4 s late, and so was one with the change taken out (5.3 s). At a tenth of the size, at a load
+of 94, the blocks took 5.2, 4.7, 5.0 and 6.0 s; two more such runs were void.
 
 ## Size
 
