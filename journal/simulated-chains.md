@@ -46,17 +46,19 @@ The mends were made in those groups, so there is no figure for each alone. Stori
     never polled its neighbours (seed 171, after a new port had ended its sessions). Now only bytes count.
 12. **A new port just after a search** cost a server 2.7 s (seed 192): it greeted nobody for 2 s, and then waited for its
     next round. It now polls a guide whose answer is overdue, and asks again as soon as that session is renewed.
+13. **A client that had given up its neighbours** did not greet them for 20 s if its relays answered polls and carried no
+    bytes (seed 102011). While it lacks a signed tip and nothing moves, it now greets those too, every 1.5 s.
 
-Neither 11 nor 12 sends anything while blocks and answers come in time. Each has a story that fails without it.
+None of 11 to 13 sends anything while blocks and answers come in time. Each has a story that fails without it.
 
 **Left.** Seeds 100012, 101307 and 102499 missed a deadline once, and passed again before mends 11 and 12, so their cause
-is unknown. Seeds 912 and 102011 passed just before those two mends and miss after them.
+is unknown. Seeds 912 and 102011 passed just before those two mends and miss after them, and after 13.
 
 | Seed | What is late | Cause |
 |---|---|---|
 | 912 | A race's loser, while an attacker delays the relays | As first traced: a download that stands still at a relay asks other holders ever more rarely. |
 | 1035 | A race's loser, while relays answer polls and carry no bytes | The same: rounds come 0.7, 1.4 and 2.8 s apart at each hop. Also, a neighbour's denial is not recorded while the header is unknown, so its second answer is ignored, which cost one hop 3 s. Recording such denials was tried, and did not mend the seed alone. |
-| 102011 | A tip, after 4 s of tampering with one server's datagrams | Not traced. |
+| 102011 | A tip, after 4 s of tampering with one server's datagrams | Mend 13 is of one cause in its trace. The seed still misses, and the rest is not traced. |
 
 Asking more often whenever a download has no bytes would also do so in a herd, and was not tried.
 

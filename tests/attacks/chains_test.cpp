@@ -108,6 +108,17 @@ TEST_F(Chains, CarryBlocksPastAnAttackerWhoDropsOnlyTheirBytes) {
   publish(mine());
 }
 
+// Its relays answer, so it never searches for a chain.
+TEST_F(Chains, AreFoundAgainByAClientThatHadGivenUpItsNeighbours) {
+  const auto attack = apply({block_bodies(relays(), only(node.host()))});
+  auto gap = separate(only(node.host()), world.client_hosts());
+  const Block& block = mine();
+  pool.submit(block);
+  world.run_for(7s);
+  gap.lift();
+  EXPECT_TRUE(arrives(block, 3s));
+}
+
 // Its sessions with neighbours have ended, and each new block starts a download that gets nothing.
 TEST_F(Chains, AreNotForgottenInARunOfBlocksWhoseBytesAreDropped) {
   const auto attack = apply({block_bodies(relays(), only(node.host()))});

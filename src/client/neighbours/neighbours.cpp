@@ -104,7 +104,8 @@ Instant Neighbours::chase(bool direct, Instant now) {
   for (const auto& member : neighbourhood_.members()) {
     if (member.get() == chain_.guide())
       neighbourhood_.poll_within(*member, stuck ? kChasePeriod : kGuidePeriod);
-    if (stuck && member->interest() != Interest::none)
+    // One that was given up may be back, and be the only way.
+    if (stuck && (member->interest() != Interest::none || member->given_up()))
       neighbourhood_.poll_within(*member, kGuidePeriod / 2);
   }
   return behind ? chase_at_ : kNever;
