@@ -119,6 +119,37 @@ TEST_F(Chains, AreFoundAgainByAClientThatHadGivenUpItsNeighbours) {
   EXPECT_TRUE(arrives(block, 3s));
 }
 
+// Each server denies the loser before the next has learnt its header from a relay.
+TEST_F(Chains, BringALoserThatWasDeniedBeforeItsHeaderWasKnown) {
+  const auto line = line_up(), attack = apply({block_bodies(relays(), stranded())});
+  for (const ClientHost& client : world.clients) {
+    for (const RelayHost& relay : world.relays)
+      world.network.link(client.host(), relay.host()).delay =
+          stranded()[client.host()] ? 60ms : 40ms;
+    for (const ClientHost* server : servers)
+      if (server != &client) world.network.link(client.host(), server->host()).delay = 2ms;
+  }
+  world.run_for(5s);
+  const Block& parent = world.blocks.best();
+  publish(mine_on(parent));
+  world.run_for(2s);
+  const Block& loser = mine_on(parent);
+  pool.submit(loser);
+  EXPECT_TRUE(arrives(loser, 2s));
+}
+
+// It lacks no work, and a new port has ended its sessions with neighbours.
+TEST_F(Chains, BringALoserToAClientWhoseRelaysCarryNoBytes) {
+  const Block& parent = world.blocks.best();
+  publish(mine_on(parent));
+  const auto attack = apply({block_bodies(relays(), only(node.host()))});
+  node.change_port();
+  world.run_for(2s);
+  const Block& loser = mine_on(parent);
+  pool.submit(loser);
+  EXPECT_TRUE(arrives(loser, kClientDeadline));
+}
+
 // Its sessions with neighbours have ended, and each new block starts a download that gets nothing.
 TEST_F(Chains, AreNotForgottenInARunOfBlocksWhoseBytesAreDropped) {
   const auto attack = apply({block_bodies(relays(), only(node.host()))});

@@ -92,7 +92,12 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
 
 // A push may be lost, and nothing else would tell who has a block that no relay delivers.
 Instant Neighbours::chase(bool direct, Instant now) {
-  const bool behind = heard_work_ > setup_.host.tip().work;
+  // A race's loser adds no work, and shows only by its download.
+  const auto unanswered = [](const transfer::Fetcher::Job& job) {
+    return !job.offerer && job.download->unanswered();
+  };
+  const bool behind = heard_work_ > setup_.host.tip().work ||
+                      std::ranges::any_of(setup_.fetcher.jobs(), unanswered);
   if (!behind) behind_since_ = now;
   if (now < chase_at_) return behind ? chase_at_ : kNever;
   chase_at_ = now + kChasePeriod;

@@ -3,8 +3,8 @@
 //
 // A block is asked about in rounds, timed by retry.h. Each round asks three times as many holders
 // as the last, and those that have not answered go first, so no number of liars or silent holders
-// can hide an honest one for long. Rounds go on during a download, ever more rarely, since its
-// description may be false.
+// can hide an honest one for long. Rounds go on during a download, since its description may
+// be false: ever more rarely, unless it is in doubt.
 //
 // Blocks are taken lowest first, a window at a time. A block is unavailable once a relay has denied
 // it and every other relay has too, or has been silent for kSilenceLimit. Neighbours have no say.
@@ -23,7 +23,7 @@ class BlockTable {
     waiting,   // Its bytes have come, or there is no room for them.
     lacking,
     fetching,
-    doubted,  // It is being fetched, but a source has contradicted the description.
+    doubted,  // It is being fetched, but its sources contradict the description, or are silent.
   };
   struct Candidate {
     HolderId id = 0;

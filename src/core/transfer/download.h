@@ -79,6 +79,8 @@ class Download {
   uint32_t bytes_received() const { return bytes_received_; }
   // A relay has said that it holds no such bytes, so the description may be false.
   bool contradicted() const { return contradicted_; }
+  // Its last requests have brought nothing, not even word of a queue.
+  bool unanswered() const { return futile_requests_ > 1; }
   // It leaves the relays to others for now, so its standing still says nothing of its description.
   bool spares_relays(Instant now) const { return now < sparing_until_; }
   // While running: the body so far, and what it lacks.

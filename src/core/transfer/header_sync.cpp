@@ -7,6 +7,9 @@ namespace tessera::transfer {
 using ledger::Entry;
 using ledger::HeaderVerdict;
 
+// Twice the side blocks that one announcement names.
+constexpr size_t kMostSought = 16;
+
 // Two side headers for each block of the best chain; one block in a hundred is a side block. Held
 // blocks count apart, or headers whose bodies never come would keep the real chain out.
 uint64_t HeaderSync::earned() const {
@@ -89,16 +92,32 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
   if (all) task = {.reader = std::move(task.reader)};
 }
 
-void HeaderSync::on_description(HolderId id, const wire::Description& description, Instant now) {
+void HeaderSync::seek_sides(HolderId id, const wire::Holdings& holdings, Instant now) {
+  std::vector<ledger::Hash> unknown;
+  std::ranges::copy_if(holdings.sides, std::back_inserter(unknown),
+                       [&](const ledger::Hash& side) { return tree_.find(side) == nullptr; });
+  holders_.at(id).describe(unknown, now);
+  std::vector<ledger::Hash>& sought = account(id).sought;
+  for (const ledger::Hash& side : unknown) {
+    std::erase(sought, side);
+    if (sought.size() == kMostSought) sought.erase(sought.begin());
+    sought.push_back(side);
+  }
+}
+
+bool HeaderSync::on_description(HolderId id, const wire::Description& description, Instant now) {
+  if (std::erase(account(id).sought, description.block) == 0) return false;
+  const HeaderVerdict verdict = add(id, description.info.header, description.block);
+  if (const Entry* entry = tree_.find(description.block)) owner_.on_side(id, *entry);
   const auto found = tasks_.find(id);
-  if (found == tasks_.end() || !found->second.holdings) return;
+  if (found == tasks_.end() || !found->second.holdings) return true;
   Task& task = found->second;
-  if (std::ranges::count(task.holdings->sides, description.block) == 0) return;
-  if (add(id, description.info.header, description.block) == HeaderVerdict::parent_unknown) {
+  if (verdict == HeaderVerdict::parent_unknown) {
     task.orphan = {description.height - 1, description.info.header.parent};
   } else {
     connect(id, task, now);
   }
+  return true;
 }
 
 void HeaderSync::read(HolderId id, ledger::Height from) {
@@ -188,12 +207,7 @@ Instant HeaderSync::advance(HolderId id, Task& task, Instant now) {
   if (task.holdings && !task.reader && !task.orphan && now >= task.retry.due(holder.timeout(now))) {
     task.retry.on_asked(now);
     connect(id, task, now);
-    if (task.holdings && !task.reader && !task.orphan) {
-      std::vector<ledger::Hash> unknown;
-      std::ranges::copy_if(task.holdings->sides, std::back_inserter(unknown),
-                           [&](const ledger::Hash& side) { return tree_.find(side) == nullptr; });
-      holder.describe(unknown, now);
-    }
+    if (task.holdings && !task.reader && !task.orphan) seek_sides(id, *task.holdings, now);
   }
   const Instant next = task.orphan && !task.reader ? read_deeper(id, task, now)
                        : task.holdings             ? task.retry.due(holder.timeout(now))

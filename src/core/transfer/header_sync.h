@@ -42,8 +42,9 @@ class HeaderSync {
   // Returns false if they are the same as the holder's last.
   bool on_holdings(HolderId id, const wire::Holdings& holdings, Instant now);
   void on_headers(HolderId id, const wire::Headers& page, Instant now);
-  // `description` must be of the header that it names.
-  void on_description(HolderId id, const wire::Description& description, Instant now);
+  // `description` must be of the header that it names. Returns whether it is of a side block whose
+  // header was sought of this holder. It may have denied that at first.
+  bool on_description(HolderId id, const wire::Description& description, Instant now);
   void on_removed(HolderId id);
   // Holdings that were connected must be passed in again.
   void on_tree_replaced();
@@ -77,12 +78,15 @@ class HeaderSync {
     uint64_t holdings = 0;    // a digest of the last
     uint64_t sides_read = 0;  // the inventory at which all its side blocks were read
     uint64_t spent = 0;       // on the scale of earned()
+    // The side blocks last asked for. Later holdings, perhaps of another relay, need not name them.
+    std::vector<ledger::Hash> sought;
   };
 
   uint64_t earned() const;
   Account& account(HolderId id);
   ledger::HeaderVerdict add(HolderId id, const ledger::Header& header, const ledger::Hash& hash);
   void connect(HolderId id, Task& task, Instant now);
+  void seek_sides(HolderId id, const wire::Holdings& holdings, Instant now);
   void take_page(HolderId id, Task& task, const wire::Headers& page, Instant now);
   Instant read_deeper(HolderId id, Task& task, Instant now);
   Instant advance(HolderId id, Task& task, Instant now);

@@ -160,13 +160,12 @@ void Tracker::on_headers(HolderId id, const wire::Headers& headers, Instant now)
 void Tracker::on_description(HolderId id, const wire::Description& description, Instant now) {
   const bool held = description.held && description.info.header.hash() == description.block &&
                     plausible(description.info, tree_.params());
-  const bool known = tree_.find(description.block) != nullptr;
-  if (held) sync_.on_description(id, description, now);
+  const bool sought = held && sync_.on_description(id, description, now);
   poke();
   const Entry* entry = tree_.find(description.block);
   if (entry == nullptr) return;
   // A neighbour that has denied a block may answer again when it gets it.
-  if (!is_relay(id) && known && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
+  if (!is_relay(id) && !sought && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
   if (const Source* path = table_.asked(*entry, id) ? holders_.at(id).path(now) : nullptr) {
     window_.on_answer(held ? description.info.body_bytes : 0, *path, now);
   }
@@ -238,7 +237,7 @@ Instant Tracker::survey_downloads(Instant now) {
       state = State::waiting;
       next = std::min(next, now + kRetryLimit);
     }
-    if (download.contradicted()) state = State::doubted;
+    if (download.contradicted() || download.unanswered()) state = State::doubted;
     // One that stands still may be of a false description, and must not keep others from starting.
     if (now < download.last_progress() + kRetryLimit) active_bytes_ += download.info().body_bytes;
     next = std::min(next, download.last_progress() + Fetcher::kIdleLimit);

@@ -55,6 +55,15 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
   }
 }
 
+// In turn: a race's loser that later holdings did not name; one asked of a neighbour in a session
+// that had ended; a parent that neighbours were asked for too rarely.
+TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
+  for (const uint64_t seed : {912, 1035, 102011}) {
+    if (const auto violation = run_seed(seed, {}, Family::neighbours).violation)
+      ADD_FAILURE() << *violation;
+  }
+}
+
 TEST(Replay, ASeedGivesTheSameRunAgainAndAnotherSeedDoesNot) {
   std::set<uint64_t> hashes;
   for (uint64_t seed = 0; seed < kSeedsPerBatch / 2; ++seed) {
