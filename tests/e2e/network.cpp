@@ -172,4 +172,31 @@ miner::Mined Network::extend(size_t count, size_t bytes, const Command& more) {
   return mined.back();
 }
 
+bool Network::have_pruned(const std::vector<size_t>& relays) const {
+  return std::ranges::all_of(relays, [&](size_t relay) {
+    if (!advertises(relay, miner_->tip())) return false;
+    const Json now = status(relay);
+    return now["tip"]["height"].get<int>() - now["store"]["lowest_block"].get<int>() < 249;
+  });
+}
+
+void Network::extend_until_pruned(const std::vector<size_t>& relays) {
+  for (int round = 0; !have_pruned(relays); ++round) {
+    ASSERT_LT(round, 20);
+    extend(20, 1000);
+  }
+}
+
+void Network::restart_pruned(const std::vector<size_t>& relays) {
+  // A crash may come before the last pruning has reached the disk.
+  for (int round = 0; round == 0 || !have_pruned(relays); ++round) {
+    ASSERT_LT(round, 5);
+    ASSERT_NO_FATAL_FAILURE(extend_until_pruned(relays));
+    for (const size_t relay : relays) {
+      crash(relay);
+      start(relay);
+    }
+  }
+}
+
 }  // namespace tessera::e2e

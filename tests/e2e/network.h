@@ -56,6 +56,11 @@ class Network : public testing::Test {
   void submit_prefix();
   // Mines and submits blocks, which must be saved, and returns the last.
   miner::Mined extend(size_t count = 1, size_t bytes = 3000, const Command& more = {});
+  // Extends the chain until these relays, which retain 100 blocks, hold fewer than 250. A relay
+  // prunes in the background, and takes each next step only with a new block.
+  void extend_until_pruned(const std::vector<size_t>& relays);
+  // The same, and then restarts them, so that they know nothing of what they have dropped.
+  void restart_pruned(const std::vector<size_t>& relays);
 
   Scratch scratch_;
   deployment::Deployment files_{.dir = scratch_ / "net"};
@@ -63,6 +68,8 @@ class Network : public testing::Test {
   std::map<size_t, Process> relays_;
 
  private:
+  bool have_pruned(const std::vector<size_t>& relays) const;
+
   size_t block_files_ = 0;
 };
 

@@ -71,13 +71,12 @@ TEST_F(Restart, OnlyARelayWithARetentionForgetsOldBlocks) {
   replace_in(files_.relay_file(0), "id = 0", "id = 0\nretain_blocks = 100");
   for (const size_t relay : {0, 1}) start(relay);
   submit_prefix();
-  const miner::Mined tip = extend(350, 1000);
-  for (const size_t relay : {0, 1}) {
-    ASSERT_TRUE(advertises(relay, tip.hash));
-    crash(relay);
-    start(relay);
-    ASSERT_TRUE(advertises(relay, tip.hash));
-  }
+  extend(350, 1000);
+  ASSERT_NO_FATAL_FAILURE(restart_pruned({0}));
+  ASSERT_TRUE(advertises(1, miner_->tip()));
+  crash(1);
+  start(1);
+  ASSERT_TRUE(advertises(1, miner_->tip()));
   // A snapshot can be made at exactly the blocks that are held.
   EXPECT_THAT(operate("snapshot", 0, {"--depth", "99"}), Succeeds());
   EXPECT_THAT(operate("snapshot", 0, {"--depth", "300"}), Exits(2, "no block is held"));

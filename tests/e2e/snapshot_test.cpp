@@ -51,14 +51,15 @@ using Retention = Network;
 TEST_F(Retention, ARelayThatLostItsDiskRejoinsPeersThatDroppedOldBlocks) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));
   const Follower witness(files_.roster_file());
-  const miner::Mined tip = extend(350, 1000);
-  ASSERT_TRUE(witness.hears_from(1, tip.hash));
-  ASSERT_TRUE(advertises(0, tip.hash));
+  extend(350, 1000);
+  ASSERT_NO_FATAL_FAILURE(extend_until_pruned({0}));
+  const ledger::Hash tip = miner_->tip();
+  ASSERT_TRUE(witness.hears_from(1, tip));
   ASSERT_THAT(operate("snapshot", 0, {"--update-roster"}), Succeeds());
   crash(1);
   std::filesystem::remove_all(files_.data_dir(1));
   start(1);
-  EXPECT_TRUE(advertises(1, tip.hash));
+  EXPECT_TRUE(advertises(1, tip));
   const miner::Mined next = extend(1, 3000, {"--relay", "1"});
   EXPECT_TRUE(witness.reaches(next));
   EXPECT_TRUE(Follower(files_.roster_file()).reaches(next));
@@ -69,6 +70,7 @@ TEST_F(Retention, ARelayThatWasDownForLongerSaysSoAndRecoversOnceTheRosterNamesA
   ASSERT_TRUE(advertises(2, extend(3).hash));
   crash(2);
   extend(350, 1000);
+  ASSERT_NO_FATAL_FAILURE(extend_until_pruned({0, 1}));
   start(2);
   const auto says = [&](std::string_view words) {
     return eventually(
@@ -124,11 +126,7 @@ TEST_F(Retention, BlocksThatWereDroppedCountAsSavedOnceADescendantIs) {
   for (int i = 0; i < 350; ++i)
     submit_all.push_back(block_file(miner_->mine({.bytes = 1000}).bytes));
   ASSERT_THAT(run(submit_all), Succeeds());
-  for (const size_t relay : {0, 1}) {
-    crash(relay);
-    start(relay);
-    ASSERT_TRUE(advertises(relay, miner_->tip()));
-  }
+  ASSERT_NO_FATAL_FAILURE(restart_pruned({0, 1}));
   ASSERT_THAT(operate("snapshot", 0, {"--depth", "340"}), Exits(2, "no block is held"));
   EXPECT_THAT(run(submit_all), Succeeds());
 }
@@ -137,11 +135,9 @@ TEST_F(Retention, FollowersThatAreNewOrWereAwayForLongerStillReachTheTip) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));
   const Command with_state{"--state", scratch_ / "state"};
   ASSERT_TRUE(Follower(files_.roster_file(), with_state).reaches(extend()));
-  const miner::Mined tip = extend(350, 1000);
-  for (const size_t relay : {0, 1}) {
-    crash(relay);
-    start(relay);
-  }
+  extend(350, 1000);
+  ASSERT_NO_FATAL_FAILURE(restart_pruned({0, 1}));
+  const miner::Mined tip = extend();
   const Follower returned(files_.roster_file(), with_state);
   const Follower newcomer(files_.roster_file());
   EXPECT_TRUE(returned.reaches(tip));

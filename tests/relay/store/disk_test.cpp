@@ -1,6 +1,8 @@
 #include <fstream>
+#include <thread>
 
 #include "base/error.h"
+#include "store/disk_file_system.h"
 #include "store/fixture.h"
 
 namespace tessera::store {
@@ -56,6 +58,37 @@ TEST_F(RealDisk, NamesWhatItCannotUse) {
   std::filesystem::create_directory(root_ / "folder");
   EXPECT_THAT([&] { open_directory(root_)->write("folder", 0, text("x")); },
               ThrowsMessage<DiskError>(HasSubstr("/folder")));
+}
+
+// As RocksDB does: each thread writes files of its own, and all read the same ones.
+TEST_F(RealDisk, ServesAsAFileSystemForSeveralThreadsUntilOneThrows) {
+  const auto disk = open_directory(root_, Syncs::skipped);
+  disk->write("db-old", 0, text("table"));
+  DiskFileSystem files(*disk, "db-");
+  std::unique_ptr<rocksdb::FSRandomAccessFile> old;
+  ASSERT_TRUE(files.NewRandomAccessFile("/old", {}, &old, nullptr).ok());
+  const auto on_four_threads = [](const std::function<void(const std::string&)>& work) {
+    std::vector<std::jthread> threads;
+    for (const char* name : {"a", "b", "c", "d"}) threads.emplace_back(work, name);
+  };
+
+  on_four_threads([&](const std::string& name) {
+    std::array<char, 8> scratch{};
+    rocksdb::Slice read;
+    std::unique_ptr<rocksdb::FSWritableFile> copy;
+    ASSERT_TRUE(old->Read(0, scratch.size(), {}, &read, scratch.data(), nullptr).ok());
+    ASSERT_TRUE(files.NewWritableFile("/new-" + name, {}, &copy, nullptr).ok());
+    ASSERT_TRUE(copy->Append(read, {}, nullptr).ok() && copy->Sync({}, nullptr).ok());
+    ASSERT_TRUE(files.RenameFile("/new-" + name, "/" + name, {}, nullptr).ok());
+    EXPECT_EQ(disk->read("db-" + name, 0, 8), text("table"));
+    files.rethrow();
+  });
+  on_four_threads([&](const std::string& name) {
+    EXPECT_FALSE(files.read([](const Disk&) { throw PowerCut{}; }).ok());
+    EXPECT_FALSE(files.DeleteFile("/" + name, {}, nullptr).ok());
+    EXPECT_THROW(files.rethrow(), PowerCut);
+  });
+  EXPECT_THAT(disk->list(), testing::SizeIs(5));
 }
 
 TEST(MemoryDisk, ACrashKeepsSyncedBytesAndDrawsTheFateOfOthers) {

@@ -76,11 +76,16 @@ struct History {
   std::map<size_t, BlockPtr> poison;
 };
 
-TEST(Faults, ACrashAtAnyWriteLosesNothingConfirmedAndAddsNothingInvalid) {
+// Each takes an equal share of the seeds, so that they can run side by side.
+constexpr int kShares = 6;
+using ManyFaults = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(Share, ManyFaults, testing::Range(0, kShares));
+
+TEST_P(ManyFaults, ACrashAtAnyWriteLosesNothingConfirmedAndAddsNothingInvalid) {
   History history;
   const uint64_t changes = history.full_disk().changes();
   ASSERT_GT(changes, 150);
-  for (uint64_t seed = 0; seed < 6 * changes; ++seed) {
+  for (uint64_t seed = GetParam(); seed < 6 * changes; seed += kShares) {
     SCOPED_TRACE(seed);
     MemoryDisk disk;
     size_t confirmed = 0;
@@ -156,11 +161,12 @@ TEST(Faults, AFullDiskDelaysBlocksAndLosesNone) {
   }
 }
 
-TEST(Faults, AnyDamageIsReportedOrHarmless) {
+TEST_P(ManyFaults, AnyDamageIsReportedOrHarmless) {
   History history;
   const MemoryDisk sound = history.full_disk();
   std::map<Opened, int> seen;
-  for (uint64_t seed = 0; seed < 1500; ++seed) {
+  constexpr uint64_t kSeeds = 1500 / kShares;
+  for (uint64_t seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     SCOPED_TRACE(seed);
     MemoryDisk disk = sound;
     if (seed % 10 == 0) {
@@ -185,8 +191,8 @@ TEST(Faults, AnyDamageIsReportedOrHarmless) {
     }
     history.expect_recovery(disk, history.blocks().size());
   }
-  EXPECT_GT(seen[Opened::damaged], 300);
-  EXPECT_GT(seen[Opened::intact], 100);
+  EXPECT_GT(seen[Opened::damaged], 300 / kShares);
+  EXPECT_GT(seen[Opened::intact], 100 / kShares);
 }
 
 TEST(Faults, DamageCostsTheBlockAndItsDescendantsButNoOtherBranch) {
