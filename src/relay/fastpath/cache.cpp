@@ -167,6 +167,10 @@ bool Cache::intact(const Found& found) const {
   return index_->slots[found.slot].serial.load(std::memory_order_relaxed) == found.serial;
 }
 
+bool Cache::is_overtaken(Instant due_from, Instant now) const {
+  return due_from < index_->announced_at.load() && now < due_from + kDeadline;
+}
+
 bool Cache::is_missed(const Found& found, Instant now) const {
   return found.due_from < index_->announced_at.load() && now >= found.due_from + kDeadline &&
          now < found.due_from + kMissedUntil;

@@ -71,6 +71,8 @@ class Cache {
   };
   std::optional<Found> find(const ledger::Hash& block) const;
   bool intact(const Found& found) const;
+  // A later block has come before the deadline of the one that was due from then.
+  bool is_overtaken(Instant due_from, Instant now) const;
   // Its deadline has just passed and a later block has come, so whoever lacks it needs both.
   bool is_missed(const Found& found, Instant now) const;
 

@@ -209,8 +209,12 @@ class FastPath::Impl {
     state_.events.add(Event::requests);
     const std::optional<Cache::Found> found = look_up(job, visit);
     if (!found) return Verdict::accepted;
-    if (cache_.is_missed(*found, visit.now)) job.purpose = Purpose::missed_block;
-    if (found->is_page) job.purpose = Purpose::forecast;
+    if (found->is_page) {
+      job.purpose = Purpose::forecast;
+    } else {
+      job.block_due_from = found->due_from;
+      if (cache_.is_missed(*found, visit.now)) job.purpose = Purpose::missed_block;
+    }
 
     StatusReplies replies;
     std::unique_lock lock(mutex_);

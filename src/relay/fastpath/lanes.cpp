@@ -4,16 +4,16 @@
 
 namespace tessera::fastpath {
 
-Lanes::Lanes(size_t capacity, size_t ranks) : nodes_(capacity) {
+Lanes::Lanes(size_t capacity) : nodes_(capacity) {
   for (Node& node : nodes_) free_.push_back(node);
-  lanes_.reserve(ranks);
+  lanes_.reserve(capacity);
 }
 
-Load Lanes::ahead_of(Rank rank) const {
-  Load ahead;
+uint64_t Lanes::ahead_of(Rank rank) const {
+  uint64_t ahead = 0;
   for (const Lane& lane : lanes_) {
     if (lane.rank > rank) break;
-    ahead += lane.load;
+    ahead += lane.datagrams;
   }
   return ahead;
 }
@@ -22,7 +22,6 @@ void Lanes::push(const Job& job) {
   assert(!full());
   auto lane = std::ranges::lower_bound(lanes_, job.rank, {}, &Lane::rank);
   if (lane == lanes_.end() || lane->rank != job.rank) {
-    assert(lanes_.size() < lanes_.capacity());
     lane = lanes_.insert(lane, {job.rank});
   }
   Node& node = free_.front();
@@ -30,19 +29,16 @@ void Lanes::push(const Job& job) {
   node.job = job;
   node.mark = lane->entered;
   lane->jobs.push_back(node);
-  lane->load += job.load();
-  lane->entered += job.load();
+  lane->datagrams += job.datagrams;
+  lane->entered += job.datagrams;
   by_promise_.insert(by_promise_.end(), node);
 }
 
-Load Lanes::ahead_of_most_due() const {
+uint64_t Lanes::ahead_of_most_due() const {
   const Node& node = *by_promise_.begin();
   const Lane& lane = *std::ranges::lower_bound(lanes_, node.job.rank, {}, &Lane::rank);
-  Load in_lane = node.mark;
-  in_lane -= lane.jobs.front().mark;
-  Load ahead = ahead_of(lane.rank);
-  if (in_lane.requests < lane.load.requests) (ahead -= lane.load) += in_lane;
-  return ahead;
+  const uint64_t in_lane = std::min(node.mark - lane.jobs.front().mark, lane.datagrams);
+  return ahead_of(lane.rank) - lane.datagrams + in_lane;
 }
 
 void Lanes::postpone_most_due(Instant promised) {
@@ -55,7 +51,7 @@ void Lanes::postpone_most_due(Instant promised) {
 Job Lanes::remove(Node& node) {
   const auto lane = std::ranges::lower_bound(lanes_, node.job.rank, {}, &Lane::rank);
   lane->jobs.erase(List::s_iterator_to(node));
-  lane->load -= node.job.load();
+  lane->datagrams -= node.job.datagrams;
   if (lane->jobs.empty()) lanes_.erase(lane);
   by_promise_.erase(by_promise_.iterator_to(node));
   free_.push_front(node);  // The node used last is the likeliest to be in the CPU's cache.

@@ -9,27 +9,23 @@
 
 namespace tessera::fastpath {
 
-using Rank = uint32_t;
+struct Rank {
+  enum class Tier : uint8_t { pools, passing, in_turn };
+  Tier tier = Tier::pools;
+  Place place = Order::kPools;
+  uint32_t youth = 0;
+  uint32_t leisure = 0;  // the reverse of haste
 
-struct Load {
-  uint64_t datagrams = 0;
-  uint64_t requests = 0;
-
-  Load& operator+=(const Load& other) {
-    return *this = {datagrams + other.datagrams, requests + other.requests};
-  }
-  Load& operator-=(const Load& other) {
-    return *this = {datagrams - other.datagrams, requests - other.requests};
-  }
+  auto operator<=>(const Rank&) const = default;
 };
 
 struct Job {
   wire::Path path;
   wire::Session session;
   Purpose purpose = Purpose::new_block;
-  Rank rank = 0;
-  bool paid = false;
-  Rank refunded_below = 0;  // if it is refused after all
+  Instant block_due_from = kNever;
+  Rank rank;
+  std::optional<Place> paid_at;  // where it stood when its asker was charged
   uint32_t datagrams = 0;
   Instant arrived{};
   Instant promised{};  // its asker expects data or news by then
@@ -37,18 +33,17 @@ struct Job {
   Instant expires{};   // its asker would rather be refused than wait longer
   wire::Request request;
 
-  Load load() const { return {datagrams, 1}; }
+  Asker asker() const { return {session.credential, path.remote, purpose}; }
 };
 
 class Lanes {
  public:
-  // `ranks` is how many different ranks jobs can have.
-  Lanes(size_t capacity, size_t ranks);
+  explicit Lanes(size_t capacity);
 
   size_t size() const { return by_promise_.size(); }
   bool full() const { return free_.empty(); }
-  // All that a new request of this rank would wait for.
-  Load ahead_of(Rank rank) const;
+  // The datagrams that a new request of this rank would wait for.
+  uint64_t ahead_of(Rank rank) const;
 
   // There must be room.
   void push(const Job& job);
@@ -63,22 +58,22 @@ class Lanes {
   // The request that is due first.
   const Job& most_due() const { return by_promise_.begin()->job; }
   // It may still count requests that have left the middle of the lane.
-  Load ahead_of_most_due() const;
+  uint64_t ahead_of_most_due() const;
   void postpone_most_due(Instant promised);  // It is due again then.
   Job pop_most_due() { return remove(*by_promise_.begin()); }
 
  private:
   struct Node : boost::intrusive::list_base_hook<>, boost::intrusive::set_base_hook<> {
-    Load mark;  // all that had entered its lane before it
+    uint64_t mark = 0;  // the datagrams that had entered its lane before it
     Job job;
 
     bool operator<(const Node& other) const { return job.due < other.job.due; }
   };
   using List = boost::intrusive::list<Node>;
   struct Lane {
-    Rank rank = 0;
-    Load load;
-    Load entered;
+    Rank rank;
+    uint64_t datagrams = 0;
+    uint64_t entered = 0;
     List jobs;  // never empty
   };
   Job remove(Node& node);

@@ -9,8 +9,9 @@ namespace {
 
 // The quarter is for sketches, repair data and what is lost.
 constexpr uint64_t share_of(uint64_t block_bytes) { return block_bytes * 5 / 4; }
-// Debts also drain by themselves, and tiny blocks count as this large.
-constexpr uint64_t kTrickleBytesPerS = 16'000;
+// Debts also drain by themselves: a usual block in 47 s. For 15,000 that is 5% of eight ports.
+constexpr uint64_t kTrickleBytesPerS = 32'000;
+// Tiny blocks count as this large.
 constexpr uint64_t kLeastBlockBytes = 100'000;
 // An honest client that was cut off for a while takes this many blocks at once.
 constexpr uint64_t kBlocksAtOnce = 3;
@@ -23,10 +24,8 @@ constexpr uint8_t realm(Realm whose, Purpose purpose) {
   return static_cast<uint8_t>(purpose) * kRealms + whose;
 }
 
-bool is_pool(const Asker& asker) { return asker.ticket.epoch == 0; }
-
 int64_t cost_of(const Asker& asker, int64_t datagrams) {
-  return datagrams * wire::kPieceBytes / (is_pool(asker) ? kPoolShares : 1);
+  return datagrams * wire::kPieceBytes / (asker.is_pool() ? kPoolShares : 1);
 }
 
 }  // namespace
@@ -62,7 +61,7 @@ uint64_t Order::own_debt(const Asker& asker, const Terms& terms) const {
 }
 
 uint64_t Order::network_debt(const Asker& asker, const Terms& terms) const {
-  const Realm whose = is_pool(asker)                                  ? kPoolNetwork
+  const Realm whose = asker.is_pool()                                 ? kPoolNetwork
                       : state_.cohorts.of(asker.ticket.admitted) == 0 ? kSeniorNetwork
                                                                       : kJuniorNetwork;
   return shares_.network_debt(asker.from, realm(whose, asker.purpose), terms.tariff, terms.clock);
@@ -77,11 +76,12 @@ Place Order::place_of(const Asker& asker, uint64_t own, uint64_t network,
   }
   const uint64_t steps = excess(std::max(own, network)) * kPlacesPerBlock / terms.block_bytes;
   if (asker.purpose == Purpose::forecast) return steps == 0 ? kForecasts : kBackground;
-  if (is_pool(asker) && steps == 0) return kPools;
+  if (asker.is_pool() && steps == 0) return kPools;
   return std::min<uint64_t>(due_place(asker) + steps, kForecasts - 1);
 }
 
 Place Order::due_place(const Asker& asker) const {
+  if (asker.purpose == Purpose::forecast) return kForecasts;
   return kSeniors + state_.cohorts.of(asker.ticket.admitted) +
          (asker.purpose == Purpose::missed_block ? 1 : 0);
 }

@@ -29,6 +29,8 @@ struct Asker {
   const wire::Credential& ticket;
   const wire::Endpoint& from;  // proven
   Purpose purpose = Purpose::new_block;
+
+  bool is_pool() const { return ticket.epoch == 0; }
 };
 
 class Order {

@@ -5,99 +5,104 @@
 namespace tessera::fastpath {
 namespace {
 
+using wire::Haste;
 using wire::to_wire_ms;
 using Status = wire::RequestStatus::State;
+using enum Rank::Tier;
 
-// Pools; seniors' requests that pass; their other hasty ones, by age; then each place by haste.
-constexpr Rank kPassingRank = 1;
-constexpr Rank kHastes = 3;
-constexpr Rank first_rank(Place place) {
-  return kPassingRank + kHastes * (Cohorts::kSeniorParts + place);
-}
-constexpr bool in_background(Rank rank) { return rank >= first_rank(Order::kBackground); }
-
-// Slow and far links are about a tenth of a herd. A crowd can take this part from its elders.
-constexpr double kPassingPart = 0.125;
 // By then the other relays have told what an asker asked of them at the same time.
 constexpr Duration kMeshDelay = 150ms;
-constexpr Duration kAskersSlack = 20ms;
+// The pace is that of the last 500 requests, which is about 60 ms of a herd.
+constexpr double kPaceMemory = 0.998;
 
-Asker asker_of(const Job& job) { return {job.session.credential, job.path.remote, job.purpose}; }
-
-// Effort is CPU time in datagrams. A request's system call costs about as much as ten more.
-constexpr uint64_t effort(const Load& load) { return load.datagrams + 10 * load.requests; }
-constexpr double kFirstSecondsPerEffort = 200e-9;
-constexpr Duration kSampleTime = 10ms;
-constexpr double kSampleWeight = 0.125;
-// A longer gap between two requests is a stall, and says nothing about the pace.
-constexpr Duration kLongestGap = 20ms;
+bool in_background(Rank rank) { return rank.place >= Order::kBackground; }
 
 }  // namespace
 
-Scheduler::Scheduler(const Setup& setup)
-    : port_(setup.port),
-      state_(setup.state),
-      order_(setup.order),
-      lanes_(setup.sizes.waiting_requests, first_rank(Order::kPlaces)),
-      background_(setup.port.rate() * Order::kBackgroundPart),
-      passing_(setup.port.rate() * kPassingPart),
-      seconds_per_effort_(kFirstSecondsPerEffort) {}
-
-Rank Scheduler::rank_at(Place place, const Job& job) const {
-  if (place == Order::kPools) return 0;
-  const Rank by_haste = kHastes - 1 - std::min(static_cast<Rank>(job.request.haste), kHastes - 1);
-  if (place > Order::kSeniors || job.request.haste == wire::Haste::ordinary)
-    return first_rank(place) + by_haste;
-  return kPassingRank + 1 + kHastes * state_.cohorts.part_of(job.session.credential.admitted) +
-         by_haste;
+Rank Scheduler::rank_at(Place place, const Job& job, Instant now) const {
+  if (place == Order::kPools) return {};
+  const Haste haste = std::min(job.request.haste, Haste::foremost);
+  const bool senior = place == Order::kSeniors;
+  const bool urgent = senior ? haste == Haste::foremost && !job.paid_at
+                             : setup_.cache.is_overtaken(job.block_due_from, now) &&
+                                   place == setup_.order.due_place(job.asker());
+  // What is left of an overtaken block comes all at once, and at most once in a deadline.
+  if (urgent && passing_.free_at() <= now + (senior ? kMeshDelay : kDeadline))
+    return {passing, place};
+  const uint32_t youth = senior && haste != Haste::ordinary
+                             ? setup_.state.cohorts.part_of(job.session.credential.admitted)
+                             : Cohorts::kSeniorParts;
+  return {in_turn, place, youth,
+          static_cast<uint32_t>(Haste::foremost) - static_cast<uint32_t>(haste)};
 }
 
-// Honest juniors share the gate's queue, and its reader, with a crowd that asks without end.
-void Scheduler::report_if_overdrawn(const Job& job, Instant now) {
-  const Place own = order_.own_place(asker_of(job), now);
-  const wire::Credential& ticket = job.session.credential;
-  if (ticket.epoch != 0 && own > state_.cohorts.of(ticket.admitted) + 2 * Order::kPlacesPerBlock) {
-    state_.overdrawn.push(ticket.id);
-  }
+// A waiting request goes back as its asker's debt grows, here or at other relays.
+Rank Scheduler::rank_now(const Job& job, Instant now) const {
+  if (!job.paid_at) return job.rank;
+  return rank_at(std::max(job.rank.place, setup_.order.own_place(job.asker(), now)), job, now);
 }
 
-void Scheduler::charge(const Job& job, int times, Instant now) {
-  const auto datagrams = static_cast<int16_t>(times * static_cast<int>(job.datagrams));
-  order_.charge(asker_of(job), datagrams, now);
-  // Pools' addresses are not for the mesh's eavesdroppers.
-  if (job.purpose != Purpose::forecast && job.session.credential.epoch != 0) {
-    state_.untold.push({Order::socket_name(asker_of(job)), datagrams});
-  }
-}
-
-Duration Scheduler::time_for(const Load& load) const {
-  return std::max(port_.time_for(load.datagrams * transfer::kWireBytesPerDatagram),
-                  from_seconds(static_cast<double>(effort(load)) * seconds_per_effort_));
-}
-
-Duration Scheduler::wait_behind(const Load& ahead, Rank rank, Instant now) const {
-  const Duration wait = std::max(port_.free_at(), now) - now + time_for(ahead);
+Duration Scheduler::wait_behind(uint64_t datagrams, Rank rank, Instant now) const {
+  const Duration wait =
+      std::max(setup_.port.free_at(), now) - now +
+      std::max(setup_.port.time_for(datagrams * transfer::kWireBytesPerDatagram),
+               from_seconds(static_cast<double>(datagrams) * busy_seconds_ / busy_datagrams_));
   return in_background(rank) ? from_seconds(to_seconds(wait) / Order::kBackgroundPart) : wait;
 }
 
-void Scheduler::refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) {
-  if (job.rank < job.refunded_below) charge(job, -1, now);
-  state_.events.add(Event::requests_busy);
+// A request must be waiting.
+Instant Scheduler::next_start(Instant now) const {
+  if (!in_background(lanes_.first().rank)) return setup_.port.free_at();
+  // A better request may come at any time.
+  return std::max(setup_.port.free_at(), std::min(background_.free_at(), now + kLead + 1ns));
+}
+
+void Scheduler::charge(const Job& job, int times, Instant now) const {
+  const auto datagrams = static_cast<int16_t>(times * static_cast<int>(job.datagrams));
+  setup_.order.charge(job.asker(), datagrams, now);
+  // Pools' addresses are not for the mesh's eavesdroppers.
+  if (job.purpose != Purpose::forecast && !job.asker().is_pool())
+    setup_.state.untold.push({Order::socket_name(job.asker()), datagrams});
+}
+
+void Scheduler::refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) const {
+  // No honest client asks for a whole block more while it waits behind a queue.
+  if (job.paid_at && job.rank.place < *job.paid_at + Order::kPlacesPerBlock) charge(job, -1, now);
+  setup_.state.events.add(Event::requests_busy);
   replies.push_back({job.path, job.session, {job.request.token, Status::busy, to_wire_ms(wait)}});
 }
 
-Instant Scheduler::promise(const Job& job, Duration wait, Instant now, StatusReplies& replies) {
+Instant Scheduler::promise(const Job& job, Duration wait, Instant now,
+                           StatusReplies& replies) const {
   // The pace wavers, and being a little early costs nothing.
   wait = std::max(std::min(wait + wait / 8, job.expires - now), kAtOnce);
-  state_.events.add(Event::requests_queued);
+  setup_.state.events.add(Event::requests_queued);
   replies.push_back({job.path, job.session, {job.request.token, Status::queued, to_wire_ms(wait)}});
   return now + wait;
 }
 
-void Scheduler::enter(Job& job, Duration wait, Instant now, StatusReplies& replies) {
-  job.promised = wait > kAtOnce ? promise(job, wait, now, replies) : now + kAtOnce;
+// Puts a new or moved request in its lane, or refuses it.
+void Scheduler::enter(Job job, Rank rank, Instant now, StatusReplies& replies) {
+  if (job.paid_at && rank.place > job.rank.place) setup_.state.events.add(Event::demotions);
+  // Honest juniors share the gate's queue, and its reader, with a crowd that asks without end.
+  if (in_background(rank) && job.purpose != Purpose::forecast && !job.asker().is_pool())
+    setup_.state.overdrawn.push(job.session.credential.id);
+  job.rank = rank;
+  const Duration wait = wait_behind(lanes_.ahead_of(rank), rank, now);
+  if (now + wait > job.expires || (lanes_.full() && lanes_.last_rank() <= rank))
+    return refuse(job, wait, now, replies);
+  if (lanes_.full()) refuse(lanes_.pop_last(), kDeadline, now, replies);
+  // A place is paid for in advance, so that one asker cannot take many. Background work is paid for
+  // when served, so that an honest client that is starved there works its debt off.
+  if (!job.paid_at && !in_background(rank)) {
+    charge(job, 1, now);
+    job.paid_at = rank.place;
+  }
+  if (rank.tier == passing)
+    passing_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
+  if (job.promised <= now)
+    job.promised = wait > kAtOnce ? promise(job, wait, now, replies) : now + kAtOnce;
   job.due = std::min(job.promised, now + kMeshDelay);
-  if (lanes_.size() == 0) measured_to_ = now;
   lanes_.push(job);
 }
 
@@ -105,76 +110,27 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   job.datagrams = transfer::count_datagrams({job.request.ranges.data(), job.request.ranges.size()});
   job.arrived = now;
   job.expires = now + std::clamp<Duration>(job.request.patience_ms * 1ms, kAtOnce, kDeadline);
-  const Place place = order_.place(asker_of(job), job.datagrams, now);
-  if (state_.cohorts.of(job.session.credential.admitted) > 0) {
-    state_.events.add(Event::requests_junior);
-  }
-  if (place > order_.due_place(asker_of(job))) {
-    state_.events.add(Event::requests_over_share);
-    report_if_overdrawn(job, now);
-  }
-  job.rank = rank_at(place, job);
-  if (place == Order::kSeniors && job.request.haste >= wire::Haste::foremost &&
-      passing_.free_at() <= now + kMeshDelay) {
-    passing_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
-    job.rank = kPassingRank;
-  }
-
-  const Duration wait = wait_behind(lanes_.ahead_of(job.rank), job.rank, now);
-  const bool fits = now + wait <= job.expires && (!lanes_.full() || lanes_.last_rank() > job.rank);
-  if (!fits) return refuse(job, wait, now, replies);
-  // A place is paid for in advance, so that one asker cannot take many. Background work is paid for
-  // when served, so that an honest client that is starved there works its debt off.
-  job.paid = !in_background(job.rank);
-  if (job.paid) {
-    charge(job, 1, now);
-    // No honest client asks for a whole block more while it waits behind a queue.
-    job.refunded_below = first_rank(place + Order::kPlacesPerBlock);
-  }
-  if (lanes_.full()) {
-    const Rank last = lanes_.last_rank();
-    const Duration longest = wait_behind(lanes_.ahead_of(last), last, now);
-    refuse(lanes_.pop_last(), longest, now, replies);
-  }
-  enter(job, wait, now, replies);
+  const Place place = setup_.order.place(job.asker(), job.datagrams, now);
+  if (setup_.state.cohorts.of(job.session.credential.admitted) > 0)
+    setup_.state.events.add(Event::requests_junior);
+  if (place > setup_.order.due_place(job.asker()))
+    setup_.state.events.add(Event::requests_over_share);
+  enter(job, rank_at(place, job, now), now, replies);
 }
 
-// The rank of a request whose asker has since gone over its share, here or at other relays.
-std::optional<Rank> Scheduler::demotion_of(const Job& job, Instant now) const {
-  if (!job.paid) return std::nullopt;
-  const Place place = order_.own_place(asker_of(job), now);
-  const Rank rank = rank_at(place, job);
-  return place > Order::kSeniors && rank > job.rank ? std::optional(rank) : std::nullopt;
-}
-
-void Scheduler::demote(Job job, Rank rank, Instant now, StatusReplies& replies) {
-  state_.events.add(Event::demotions);
-  report_if_overdrawn(job, now);
-  job.rank = rank;
-  const Duration wait = wait_behind(lanes_.ahead_of(rank), rank, now);
-  now + wait > job.expires ? refuse(job, wait, now, replies) : enter(job, wait, now, replies);
-}
-
-void Scheduler::check_promise(const Job& job, Instant now) {
-  if (now > job.promised + kAskersSlack) state_.events.add(Event::promises_missed);
-}
-
-// Sends news to those whose promised time has passed.
-void Scheduler::renew_promises(Instant now, StatusReplies& replies) {
+// Moves the requests that are due, and sends news to those whose promised time has passed.
+void Scheduler::review(Instant now, StatusReplies& replies) {
   while (lanes_.size() > 0 && lanes_.most_due().due <= now &&
          replies.size() < StatusReplies::static_capacity) {
     const Job& job = lanes_.most_due();
-    if (const std::optional<Rank> rank = demotion_of(job, now)) {
-      demote(lanes_.pop_most_due(), *rank, now, replies);
-      continue;
-    }
-    if (job.promised > now) {
+    if (now > job.promised + kAtOnce) setup_.state.events.add(Event::promises_missed);
+    if (const Rank rank = rank_now(job, now);
+        rank.place > job.rank.place || rank.tier < job.rank.tier) {
+      enter(lanes_.pop_most_due(), rank, now, replies);
+    } else if (job.promised > now) {
       lanes_.postpone_most_due(job.promised);
-      continue;
-    }
-    check_promise(job, now);
-    const Duration wait = wait_behind(lanes_.ahead_of_most_due(), job.rank, now);
-    if (now + wait > job.expires + kAtOnce) {
+    } else if (const Duration wait = wait_behind(lanes_.ahead_of_most_due(), job.rank, now);
+               now + wait > job.expires + kAtOnce) {
       refuse(lanes_.pop_most_due(), wait, now, replies);
     } else {
       // It has been overtaken, and the longer that has gone on, the longer it will.
@@ -183,50 +139,41 @@ void Scheduler::renew_promises(Instant now, StatusReplies& replies) {
   }
 }
 
-void Scheduler::measure(const Job& job, Instant now) {
-  sample_time_ += std::clamp(now - measured_to_, Duration{}, kLongestGap);
-  measured_to_ = std::max(measured_to_, now);
-  sample_effort_ += effort(job.load());
-  if (sample_time_ < kSampleTime) return;
-  const double sample = to_seconds(std::exchange(sample_time_, {})) /
-                        static_cast<double>(std::exchange(sample_effort_, 0));
-  seconds_per_effort_ += kSampleWeight * (sample - seconds_per_effort_);
-}
-
-// A request must be waiting.
-Instant Scheduler::next_start(Instant now) const {
-  if (!in_background(lanes_.first().rank)) return port_.free_at();
-  // A better request may come at any time.
-  return std::max(port_.free_at(), std::min(background_.free_at(), now + kLead + 1ns));
+void Scheduler::start(const Job& job, Instant now) {
+  const size_t wire_bytes = job.datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path));
+  setup_.port.charge(wire_bytes, now);
+  if (!job.paid_at) charge(job, 1, now);
+  if (in_background(job.rank)) background_.charge(wire_bytes, now);
+  if (now > job.promised + kAtOnce) setup_.state.events.add(Event::promises_missed);
+  if (busy_since_) {
+    // A longer gap is a stall, and says nothing about the pace.
+    const Duration gap = std::clamp(now - *busy_since_, Duration{}, kAtOnce);
+    busy_seconds_ = busy_seconds_ * kPaceMemory + to_seconds(gap);
+    busy_datagrams_ = busy_datagrams_ * kPaceMemory + job.datagrams;
+  }
+  busy_since_ = std::max(now, busy_since_.value_or(now));
 }
 
 Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
   Turn turn;
-  const bool ready = lanes_.size() > 0 && next_start(now) <= now + kLead;
-  if (const auto rank = ready ? demotion_of(lanes_.first(), now) : std::nullopt) {
-    demote(lanes_.pop_first(), *rank, now, replies);
-  } else if (ready) {
-    const Job& job = turn.job.emplace(lanes_.pop_first());
-    // An elder hears of all the hasty requests, and so leaves a busy relay to those with no other.
-    const Rank told = job.rank == 0 ? 0 : std::max(job.rank, first_rank(Order::kSeniors));
-    turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(told), told, now));
-    const size_t wire_bytes =
-        job.datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path));
-    port_.charge(wire_bytes, now);
-    if (!job.paid) charge(job, 1, now);
-    check_promise(job, now);
-    if (in_background(job.rank)) {
-      background_.charge(wire_bytes, now);
-      measured_to_ = now;  // Its wait says nothing about the pace.
+  if (lanes_.size() > 0 && next_start(now) <= now + kLead) {
+    if (const Rank rank = rank_now(lanes_.first(), now); rank.place > lanes_.first().rank.place) {
+      enter(lanes_.pop_first(), rank, now, replies);
     } else {
-      measure(job, now);
+      const Job& job = turn.job.emplace(lanes_.pop_first());
+      // An elder hears of all the hasty requests, and so leaves a busy relay to those with no
+      // other.
+      const Rank hasty{in_turn, Order::kSeniors, Cohorts::kSeniorParts};
+      const Rank told = job.rank.tier == pools ? job.rank : std::max(job.rank, hasty);
+      turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(told), told, now));
+      start(job, now);
     }
   }
-  renew_promises(now, replies);
-  if (lanes_.size() > 0) {
-    const Instant free_at = next_start(now);
-    turn.next = free_at <= now + kLead ? now : std::min(free_at - kLead / 2, lanes_.most_due().due);
-  }
+  review(now, replies);
+  if (lanes_.size() == 0 || in_background(lanes_.first().rank)) busy_since_.reset();
+  if (lanes_.size() == 0) return turn;
+  const Instant free_at = next_start(now);
+  turn.next = free_at <= now + kLead ? now : std::min(free_at - kLead / 2, lanes_.most_due().due);
   return turn;
 }
 

@@ -1,9 +1,10 @@
 // Decides which request the port serves next, and what to tell those that wait.
 //
-// Requests go by their askers' places in the Order, and within a place by haste. Anyone can
-// claim haste, so the seniors' hasty requests go oldest first among themselves, except that the
-// foremost may pass with an eighth of the port. A request is served, or refused within its asker's
-// patience; and by each promised time its asker gets data or a new promise.
+// Requests go by their askers' places in the Order, and within a place by haste. Anyone can claim
+// haste, so the seniors' hasty requests go oldest first. An eighth of the port lets urgent requests
+// pass all other nodes': a senior's foremost one, and a junior's for a block that the next has
+// overtaken. A request is served, or refused within its asker's patience; and by each promised time
+// its asker gets data or a new promise.
 //
 // For one thread at a time. It sends nothing: callers do that after leaving their lock.
 #pragma once
@@ -28,9 +29,9 @@ class Scheduler {
   // data or a poll's reply finds in the kernel's queue.
   static constexpr Duration kLead = 4ms;
 
-  explicit Scheduler(const Setup& setup);
+  explicit Scheduler(const Setup& setup) : setup_(setup) {}
 
-  // `job` has its path, session and request set, and the request fits its block.
+  // The job's request fits its block.
   void admit(Job& job, Instant now, StatusReplies& replies);
 
   struct Turn {
@@ -43,33 +44,29 @@ class Scheduler {
   size_t waiting() const { return lanes_.size(); }
 
  private:
-  void charge(const Job& job, int times, Instant now);
-  void enter(Job& job, Duration wait, Instant now, StatusReplies& replies);
-  void report_if_overdrawn(const Job& job, Instant now);
-  Rank rank_at(Place place, const Job& job) const;
-  std::optional<Rank> demotion_of(const Job& job, Instant now) const;
-  void demote(Job job, Rank rank, Instant now, StatusReplies& replies);
-  Duration time_for(const Load& load) const;
-  Duration wait_behind(const Load& ahead, Rank rank, Instant now) const;
-  void refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies);
-  Instant promise(const Job& job, Duration wait, Instant now, StatusReplies& replies);
-  void renew_promises(Instant now, StatusReplies& replies);
-  void check_promise(const Job& job, Instant now);
-  void measure(const Job& job, Instant now);
-  Instant next_start(Instant now) const;
+  // Slow and far links are about a tenth of a herd. A crowd can take this part from its elders.
+  static constexpr double kPassingPart = 0.125;
 
-  transfer::Pacer& port_;
-  State& state_;
-  const Order& order_;
-  Lanes lanes_;
-  transfer::Pacer background_;
-  transfer::Pacer passing_;
+  Rank rank_at(Place place, const Job& job, Instant now) const;
+  Rank rank_now(const Job& job, Instant now) const;
+  Duration wait_behind(uint64_t datagrams, Rank rank, Instant now) const;
+  Instant next_start(Instant now) const;
+  void charge(const Job& job, int times, Instant now) const;
+  void refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) const;
+  Instant promise(const Job& job, Duration wait, Instant now, StatusReplies& replies) const;
+  void enter(Job job, Rank rank, Instant now, StatusReplies& replies);
+  void review(Instant now, StatusReplies& replies);
+  void start(const Job& job, Instant now);
+
+  Setup setup_;
+  Lanes lanes_{setup_.sizes.waiting_requests};
+  transfer::Pacer background_{setup_.port.rate() * Order::kBackgroundPart};
+  transfer::Pacer passing_{setup_.port.rate() * kPassingPart};
 
   // The pace at which requests really leave while some wait, whatever limits it.
-  double seconds_per_effort_;
-  Instant measured_to_ = kLongAgo;
-  Duration sample_time_{};
-  uint64_t sample_effort_ = 0;
+  double busy_seconds_ = 0;
+  double busy_datagrams_ = 1;
+  std::optional<Instant> busy_since_;
 };
 
 }  // namespace tessera::fastpath

@@ -6,68 +6,59 @@
 namespace tessera::fastpath {
 namespace {
 
-constexpr Duration kAdmissionUnit = 250ms;
 constexpr WallTime kAdmissionOrigin{std::chrono::sys_days{std::chrono::year{2025} / 1 / 1}};
-// A wall clock before 2025 or after 2042 is wrong; the clock must still have years to run.
-constexpr int64_t kEarliestStart = 1000;
-constexpr int64_t kLatestStart = INT32_MAX;
 // Two of a client's rarest polls.
 constexpr Duration kInUseFor = 15s;
 // However small the last blocks were, the next may be of the usual size.
 constexpr uint64_t kUsualBlockBytes = 1'500'000;
-// The rest of the deadline is for framing, round trips, and seniors that take their whole share.
-constexpr Duration kSeniorsTime = 2500ms;
-constexpr uint32_t kReviewsPerS = 1s / Seniority::kReviewEvery;
 constexpr double kCohortGrowth = 1.125;
 // Twice what a herd sends. Only what is read is counted, and a reader on a busy host has taken as
 // little as 42,000.
 constexpr double kMostDatagramsPerS = 30'000;
 
-int64_t units(Instant now) { return now.time_since_epoch() / kAdmissionUnit; }
+int64_t ticks(Instant now) { return now.time_since_epoch() / Seniority::kTick; }
 
 }  // namespace
 
 Seniority::Seniority(const Setup& setup, Instant now, WallTime wall)
-    : setup_(setup), slots_(setup.sizes.ticket_slots), datagrams_(slots_.size()), reviewed_(now) {
+    : setup_(setup), slots_(setup.sizes.ticket_slots), reviewed_(now) {
   in_use_.reserve(slots_.size());
   if (setup_.state.admission_offset != 0) return;
-  const int64_t start = (wall - kAdmissionOrigin) / 1ms / (kAdmissionUnit / 1ms);
-  setup_.state.admission_offset = std::clamp(start, kEarliestStart, kLatestStart) - units(now);
+  // A wall clock before 2025 or after 2042 is wrong; this one must still have years to run.
+  const int64_t start = (wall - kAdmissionOrigin) / 1ms / (kTick / 1ms);
+  setup_.state.admission_offset = std::clamp<int64_t>(start, 1, INT32_MAX) - ticks(now);
 }
 
 uint32_t Seniority::admission_time(Instant now) const {
-  return static_cast<uint32_t>(units(now) + setup_.state.admission_offset);
+  return static_cast<uint32_t>(ticks(now) + setup_.state.admission_offset);
 }
 
 void Seniority::witness(const wire::Credential& ticket, Instant now) {
   // Another thread may have issued the ticket just after this one read the time.
-  const int64_t needed = int64_t{ticket.admitted} - units(now);
+  const int64_t needed = int64_t{ticket.admitted} - ticks(now);
   int64_t offset = setup_.state.admission_offset;
   while (needed > offset + 1 &&
          !setup_.state.admission_offset.compare_exchange_weak(offset, needed + 1)) {
   }
-  const uint64_t hash = wire::siphash(setup_.keyring.pass_key(), bytes_of(ticket.id));
-  std::atomic<Slot>& slot = slots_[hash % slots_.size()];
-  const Slot held = slot.load(std::memory_order_relaxed);
-  if (ticket.admitted <= held.admitted || held.in_use_until < admission_time(now)) {
-    datagrams_[hash % slots_.size()].fetch_add(1, std::memory_order_relaxed);
-    slot.store({ticket.admitted, admission_time(now + kInUseFor)}, std::memory_order_relaxed);
-  }
+  Slot& slot =
+      slots_[wire::siphash(setup_.keyring.pass_key(), bytes_of(ticket.id)) % slots_.size()];
+  if (ticket.admitted > slot.admitted && slot.in_use_until >= admission_time(now)) return;
+  slot.admitted = ticket.admitted;
+  slot.in_use_until = admission_time(now + kInUseFor);
+  ++slot.datagrams;
 }
 
 void Seniority::review(Instant now) {
-  if (now < reviewed_.load(std::memory_order_relaxed) + kReviewEvery) return;
+  if (now < reviewed_.load() + kTick) return;
   const std::unique_lock lock(reviewing_, std::try_to_lock);
   if (!lock) return;
   reviewed_ = now;
   in_use_.clear();
-  const uint32_t time = admission_time(now);
-  for (size_t i = 0; i < slots_.size(); ++i) {
-    const Slot held = slots_[i].load(std::memory_order_relaxed);
-    if (held.in_use_until < time) continue;
-    const uint32_t datagrams = datagrams_[i].load(std::memory_order_relaxed);
-    if (datagrams > 0) datagrams_[i] -= (datagrams + kReviewsPerS - 1) / kReviewsPerS;
-    in_use_.push_back({held.admitted, datagrams});
+  for (const uint32_t time = admission_time(now); Slot & slot : slots_) {
+    if (slot.in_use_until < time) continue;
+    const uint32_t datagrams = slot.datagrams;
+    if (datagrams > 0) slot.datagrams -= 1 + (datagrams - 1) / (1s / kTick);
+    in_use_.push_back({slot.admitted, datagrams});
   }
   std::ranges::sort(in_use_, {}, &InUse::admitted);
   draw_cohorts();
@@ -94,19 +85,18 @@ void Seniority::draw_cohorts() {
   const auto slots = static_cast<double>(slots_.size());
   const auto block_bytes = std::max(setup_.cache.volume().largest_bytes, kUsualBlockBytes);
   const double relays = 1 + setup_.state.peers_heard;
+  // The rest of the deadline is for framing, round trips, and seniors that take their whole share.
   const double seniors =
-      std::min(relays * (1.0 * kSeniorsTime / setup_.port.time_for(block_bytes)), slots / 2);
+      std::min(relays * (0.5 * kDeadline / setup_.port.time_for(block_bytes)), slots / 2);
   double tickets = 0;
   for (uint32_t part = 0; std::atomic<uint32_t> & end : setup_.state.cohorts.ends) {
     tickets = ++part <= Cohorts::kSeniorParts ? seniors * part / Cohorts::kSeniorParts
                                               : tickets * kCohortGrowth;
     // So many tickets fill this many slots.
     const double filled = std::ceil(-slots * std::expm1(-tickets / slots));
-    if (filled >= static_cast<double>(in_use_.size())) {
-      end = UINT32_MAX;
-      continue;
-    }
-    end = in_use_[static_cast<size_t>(filled)].admitted;
+    end = filled < static_cast<double>(in_use_.size())
+              ? in_use_[static_cast<size_t>(filled)].admitted
+              : UINT32_MAX;
   }
 }
 

@@ -1,9 +1,8 @@
 // The admission clock, and the cohorts into which it sorts the tickets that are in use.
 //
-// The oldest tickets, as many as the relays can send a whole block to in 2.5 s, are
-// senior. Their slow links may start before their elders' fast ones. Each later cohort holds an
-// eighth more tickets than all before it, and waits behind them. The gate's first queues take
-// the seniors, oldest first, as far as those queues' readers can keep up with them.
+// The oldest tickets, as many as the relays can send a whole block to in half the deadline, are
+// senior. Each later cohort holds an eighth more tickets than all before it, and waits behind them.
+// The gate's first queues take the seniors, oldest first, as far as their readers can keep up.
 //
 // Nothing is learnt from how or when a crowd came. A ticket carries its age, and the count is of
 // the last 15 s, so a restart loses nothing. Any number of threads may call it at once.
@@ -17,7 +16,8 @@ namespace tessera::fastpath {
 
 class Seniority {
  public:
-  static constexpr Duration kReviewEvery = 250ms;
+  // The unit of the admission clock, which tickets record.
+  static constexpr Duration kTick = 250ms;
 
   Seniority(const Setup& setup, Instant now, WallTime wall);
 
@@ -27,26 +27,25 @@ class Seniority {
   // Counts a node's ticket as in use. One from the future shows that the wall clock was behind at
   // the start. The admission clock moves up to it, or newcomers would pass for the oldest.
   void witness(const wire::Credential& ticket, Instant now);
-  // Draws the cohorts again, if that is due.
+  // Draws the cohorts again, once in a tick.
   void review(Instant now);
 
  private:
-  // The oldest of the tickets in use that hash to one slot.
+  // The oldest of the tickets in use that hash to one place. A race may lose an update.
   struct Slot {
-    uint32_t admitted;
-    uint32_t in_use_until;
+    std::atomic<uint32_t> admitted;
+    std::atomic<uint32_t> in_use_until;
+    std::atomic<uint32_t> datagrams;  // in about the last second
   };
-
   struct InUse {
     uint32_t admitted;
-    uint32_t datagrams;  // in about the last second
+    uint32_t datagrams;
   };
   void draw_cohorts();
   void limit_first_queues(Instant now);
 
   Setup setup_;
-  std::vector<std::atomic<Slot>> slots_;
-  std::vector<std::atomic<uint32_t>> datagrams_;  // of each slot's ticket
+  std::vector<Slot> slots_;
   std::atomic<Instant> reviewed_;
   std::mutex reviewing_;
   std::vector<InUse> in_use_;  // as of the last review, oldest first

@@ -91,7 +91,7 @@ struct State {
   std::atomic<uint32_t> peers_heard{0};
   // For the slow path to tell the peers. What finds it full is not told.
   boost::lockfree::spsc_queue<wire::Taken, boost::lockfree::capacity<8192>> untold;
-  // For the gate: tickets that are two blocks over their share.
+  // For the gate: tickets whose requests for blocks are background work.
   boost::lockfree::spsc_queue<uint64_t, boost::lockfree::capacity<8192>> overdrawn;
 };
 

@@ -75,7 +75,7 @@ TEST_F(Ordering, CohortsFollowTheCountOfOlderTicketsInUse) {
   Seniority seniority({*keyring, cache, port, state, order, sizes}, now, kWall);
   const auto poll_from = [&](uint32_t first) {
     for (uint32_t i = first; i <= 30'000; ++i) seniority.witness({.id = i, .admitted = i}, now);
-    seniority.review(now += Seniority::kReviewEvery);
+    seniority.review(now += Seniority::kTick);
   };
   poll_from(1);
   EXPECT_NEAR(state.cohorts.ends[31], 1000, 20);
@@ -92,8 +92,7 @@ TEST_F(Ordering, CohortsFollowTheCountOfOlderTicketsInUse) {
 TEST_F(Ordering, SeniorsWhoSwampTheRelayLeaveTheGatesFirstQueuesToTheirElders) {
   Seniority seniority({*keyring, cache, port, state, order, sizes}, now, kWall);
   const auto boundary_after = [&](Duration span, uint32_t crowds_datagrams_per_review) {
-    for (const Instant end = now + span; now < end;
-         seniority.review(now += Seniority::kReviewEvery)) {
+    for (const Instant end = now + span; now < end; seniority.review(now += Seniority::kTick)) {
       for (uint32_t i = 1; i <= 400; ++i) seniority.witness({.id = i, .admitted = 10}, now);
       for (uint32_t i = 0; i < crowds_datagrams_per_review; ++i) {
         seniority.witness({.id = 1000 + i % 400, .admitted = 20}, now);

@@ -2,6 +2,7 @@
 
 #include "fastpath/rig.h"
 #include "fastpath/scheduler.h"
+#include "transfer/page.h"
 
 namespace tessera::fastpath {
 namespace {
@@ -282,29 +283,15 @@ TEST_F(Serving, AFewGreedySeniorsFallBehindEvenLaterJoiners) {
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
+// The next block may be an hour away, so time alone must pay.
 TEST_F(Serving, AClientThatIsStarvedOverItsShareWorksItsDebtOff) {
   std::vector<Caller> behind = admit_many(1);
   run(2s);
   for (int i = 0; i < 4; ++i) time_to_all(behind, [] {});
   std::vector<Caller> crowd = admit_many(1500);
   const auto attack = greed(crowd);
-  const auto with_blocks = [&] {
-    if (now.time_since_epoch() % 3s == 0s) publish();
-    attack();
-  };
-  run(300ms, attack);
-  EXPECT_THAT(time_to_all(behind, with_blocks), testing::AllOf(testing::Gt(1s), testing::Lt(10s)));
-}
-
-// The next block may be an hour away. Time alone pays a debt of one such block in 9 s.
-TEST_F(Serving, AClientOverItsShareIsServedBesideALastingCrowdWithoutANewBlock) {
-  std::vector<Caller> behind = admit_many(1);
-  run(2s);
-  for (int i = 0; i < 4; ++i) time_to_all(behind, [] {});
-  std::vector<Caller> crowd = admit_many(1500);
-  const auto attack = greed(crowd);
   run(100ms, attack);
-  EXPECT_THAT(time_to_all(behind, attack), testing::AllOf(testing::Gt(1s), testing::Lt(15s)));
+  EXPECT_THAT(time_to_all(behind, attack), testing::AllOf(testing::Gt(1s), testing::Lt(10s)));
 }
 
 TEST_F(Serving, EldersWhoMissedABlockGetItAndTheNextBeforeACrowd) {
@@ -354,13 +341,18 @@ TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
   restart(kWall);
   run(1s);
   run(2s, attack);
+  EXPECT_LE(time_to_all(honest, attack), kOnTime);
   publish();
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
+// By the count of peers: with 14, all 300 clients are senior, and with none only 21.
+class BusyPort : public Serving, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Peers, BusyPort, testing::Values(0, 14));
+
 // Each block takes the port 3 s, and the next comes a little sooner.
-TEST_F(Serving, BlocksThatKeepThePortBusyStarveNoSenior) {
-  state.peers_heard = 14;  // All 300 are senior, though these blocks are small.
+TEST_P(BusyPort, StarvesNobody) {
+  state.peers_heard = GetParam();
   std::vector<Caller> honest;
   while (honest.size() < 300) {
     for (const Caller& member : admit_many(10)) honest.push_back(member);
@@ -377,27 +369,33 @@ TEST_F(Serving, BlocksThatKeepThePortBusyStarveNoSenior) {
   EXPECT_EQ(std::ranges::count_if(fates, late), 0);
 }
 
-// The same with 21 seniors. What the port cannot carry is put off, and only for the youngest.
-TEST_F(Serving, BlocksThatKeepThePortBusyDelayOnlyTheYoungestJuniors) {
-  std::vector<Caller> honest;
-  while (honest.size() < 300) {
-    for (const Caller& member : admit_many(10)) honest.push_back(member);
-    run(1s);
-  }
-  run(2s);
-  for (int block = 0; block < 5; ++block) {
-    publish();
-    for (Caller& caller : honest) ask(caller, 5000);
-    run(2900ms);
-  }
+TEST_F(Serving, ACrowdThatWaitsForTheNextBlockToAskForTheLastTakesABoundedPart) {
+  std::vector<Caller> honest = admit_many(100);
   run(1s);
-  size_t late = 0;
-  for (const Fate& fate : fates) {
-    if (fate.served && *fate.served <= fate.asked + 4s) continue;
-    ++late;
-    EXPECT_GE(fate.caller - honest.data(), 260);
-  }
-  EXPECT_LE(late, fates.size() / 30);
+  std::vector<Caller> crowd = admit_many(400);
+  publish();
+  run(1s);
+  const ledger::Hash overtaken = wanted;
+  publish();
+  const ledger::Hash tip = std::exchange(wanted, overtaken);
+  for (Caller& member : crowd) ask(member, 5000);
+  wanted = tip;
+  const Duration honest_time = time_to_all(honest, [] {});
+  EXPECT_LE(honest_time, 1s + (kDeadline + honest_time) / 8 + 20ms);
+}
+
+TEST_F(Serving, FetchingAForecastCostsNoPlaceInTheGate) {
+  std::vector<Caller> callers = admit_many(1);
+  const store::ValidBlock block = mint.next(size_t{2} * kBlockBytes);
+  const transfer::PreparedBlock page(
+      transfer::make_page(miner::loose_transactions(*block.block())));
+  ASSERT_TRUE(cache.publish_page(page));
+  wanted = page.hash();
+  ask(callers[0]);
+  run(100ms);
+  EXPECT_TRUE(fates[0].served);
+  EXPECT_EQ(state.overdrawn.read_available(), 0);
+  EXPECT_EQ(state.events[Event::requests_over_share], 0);
 }
 
 TEST_F(Serving, ACrowdThatLayInWaitTakesLittleFromItsEldersThoughTheRelayForgetsAll) {
