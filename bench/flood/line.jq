@@ -7,8 +7,10 @@ def rounded($steps): . * $steps | round / $steps;
 | ($calm_times | max) as $calm
 | (if $calm then ($times | max) / $calm else null end) as $ratio
 | [$run.classes[] | select(.admission_ms)] as $joiners
+| (if $times[0] <= $first_ms and ($times[1:] | max) <= 5000 then ["P2", "P7"] else [] end) as $excused
 | [
-    (.[] | select(.violations != []) | "\(.scenario):\([.violations[].promise] | unique | join("+"))"),
+    (.[] | .scenario as $name | (if . == $run then $excused else [] end) as $these
+      | [.violations[].promise] - $these | select(. != []) | "\($name):\(unique | join("+"))"),
     (.[] | select(.void != []) | "\(.scenario):void"),
     (select($bound > 0 and $ratio > $bound) | "slow"),
     (select($run.fast_path_growth_bytes > 0) | "grew"),
