@@ -39,8 +39,8 @@ wire::Endpoint loopback(int host, uint16_t port) {
   net::UdpOutbox outbox(descriptors);
   net::Receiver receiver;
   swarm::Counters counters;
-  Direction up{{spec, swarm::Direction::from_client, swarm::Dice(1, 0), counters}};
-  Direction down{{spec, swarm::Direction::to_client, swarm::Dice(1, 1), counters}};
+  Direction up{{spec, swarm::Direction::from_client, model::SmallDice(1, 0), counters}};
+  Direction down{{spec, swarm::Direction::to_client, model::SmallDice(1, 1), counters}};
   wire::Endpoint client{};
   for (;;) {
     poll(waits.data(), waits.size(), 1);

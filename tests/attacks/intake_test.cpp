@@ -5,7 +5,7 @@
 namespace tessera::sim {
 namespace {
 
-using Manner = Goods::Manner;
+using Manner = FalseOffer::Manner;
 
 // On these links an undisturbed block is everywhere in about 0.1 s.
 constexpr Duration kPrompt = 1s;
@@ -14,9 +14,9 @@ class Intake : public Story {
  protected:
   // The liar offers first and keeps on, every relay asks it for the body, and only then does the
   // pool submit.
-  void race(const Block& block, const Goods& goods) {
+  void race(const Block& block, const FalseOffer& offered) {
     const uint64_t asked = liar.requests_received();
-    liar.offer(goods, relays(), 3s);
+    liar.offer(offered, relays(), 3s);
     world.run_for(100ms);
     EXPECT_GT(liar.requests_received(), asked);
     for (const RelayHost& relay : world.relays) EXPECT_FALSE(relay.holds(block));
@@ -31,12 +31,12 @@ class Intake : public Story {
 
 TEST_F(Intake, ASilentSourceDoesNotHoldTheDownload) {
   const Block& block = mine();
-  race(block, Goods::of(block.bytes, Manner::silent));
+  race(block, FalseOffer::of(block.bytes, Manner::silent));
 }
 
 TEST_F(Intake, ASourceThatStallsHalfWayDoesNotHoldTheDownload) {
   const Block& block = mine();
-  race(block, Goods::of(block.bytes, Manner::half));
+  race(block, FalseOffer::of(block.bytes, Manner::half));
 }
 
 TEST_F(Intake, AMutantBodyDoesNotGetTheTrueHashBlacklisted) {
@@ -47,7 +47,7 @@ TEST_F(Intake, AMutantBodyDoesNotGetTheTrueHashBlacklisted) {
     while (!miner::mutate(*block->block, mutation))
       block =
           &mine({.parent = block->header.parent, .bytes = world.random.between(5000, kBlockBytes)});
-    race(*block, Goods::of(mutant_of(*block, mutation)));
+    race(*block, FalseOffer::of(mutant_of(*block->block, mutation)));
     world.run_for(5s);  // The relays ignore a liar for a while.
   }
 }
@@ -57,12 +57,13 @@ TEST_F(Intake, AMutantUnderTheTrueDescriptionDoesNotCancelASlowHonestDownload) {
   slow_pool.start();
   world.run_for(2s);
   const Block& block = mine();
-  Goods goods = Goods::of(mutant_of(block, miner::Mutation::altered_witness));
-  goods.info = Goods::of(block.bytes, Manner::willing, transfer::make_sketch(*block.block)).info;
+  FalseOffer offered = FalseOffer::of(mutant_of(*block.block, miner::Mutation::altered_witness));
+  offered.info =
+      FalseOffer::of(block.bytes, Manner::willing, transfer::make_sketch(*block.block)).info;
 
   slow_pool.submit(block);
   world.run_for(30ms);
-  liar.offer(goods, relays());
+  liar.offer(offered, relays());
 
   EXPECT_TRUE(arrives(block, kPrompt));
 }
@@ -70,7 +71,7 @@ TEST_F(Intake, AMutantUnderTheTrueDescriptionDoesNotCancelASlowHonestDownload) {
 TEST_F(Intake, RepeatedOversizedAndMisplacedPiecesDoNoHarm) {
   for (int round = 0; round < 5; ++round) {
     const Block& block = mine();
-    race(block, Goods::of(block.bytes, Manner::vandal, transfer::make_sketch(*block.block)));
+    race(block, FalseOffer::of(block.bytes, Manner::vandal, transfer::make_sketch(*block.block)));
   }
 }
 
@@ -80,9 +81,9 @@ TEST_F(Intake, ACrowdOfStallingSourcesLeavesRoomForThePool) {
   while (crowd.size() < 20) crowd.emplace_back(world);
   world.run_for(100ms);
   for (Puppet& each : crowd) {
-    Goods goods = Goods::of(block.bytes, Manner::half);
-    goods.info.digests[0] = world.random.next();
-    each.offer(goods, relays());
+    FalseOffer offered = FalseOffer::of(block.bytes, Manner::half);
+    offered.info.digests[0] = world.random.roll();
+    each.offer(offered, relays());
   }
   world.run_for(100ms);
 
@@ -94,7 +95,7 @@ TEST_F(Intake, EverChangingDescriptionsCannotMakeARelayClearMemoryWithoutEnd) {
   const Block& block = mine();
   Puppet attacker(world);
   world.run_for(100ms);
-  wire::BlockInfo info = Goods::of(block.bytes).info;
+  wire::BlockInfo info = FalseOffer::of(block.bytes).info;
   info.body_bytes = simulated_chain().max_block_bytes;
   constexpr uint64_t kOffers = 200;
   for (uint64_t offer = 0; offer < kOffers; ++offer) {
@@ -225,8 +226,8 @@ TEST_P(Flawed, BlockNeverReachesAClient) {
   world.run_for(100ms);
 
   for (const Block* block : {&bad, &child}) {
-    liar.offer(Goods::of(block->bytes), relays(), 2s);
-    lying_pool.offer(Goods::of(block->bytes), relays(), 2s);
+    liar.offer(FalseOffer::of(block->bytes), relays(), 2s);
+    lying_pool.offer(FalseOffer::of(block->bytes), relays(), 2s);
     liar.pry(*block, 2s);
   }
   world.run_for(3s);
@@ -282,7 +283,7 @@ TEST_F(Sketches, AShortIdCollisionCostsARelayOnlyTime) {
   Puppet unlucky_pool(world, 1);
   world.run_for(100ms);
 
-  unlucky_pool.offer(Goods::of(block.bytes, Manner::willing, sketch), only(0));
+  unlucky_pool.offer(FalseOffer::of(block.bytes, Manner::willing, sketch), only(0));
   EXPECT_TRUE(arrives(block, kPrompt));
 }
 
@@ -309,9 +310,9 @@ TEST_F(Sketches, HostileSketchesDoNotDelayTheTrueBlock) {
     if (round % 3 == 0) world.random.fill(sketch);
     if (round % 3 == 1) sketch.resize(world.random.between(1, 2 * sketch.size()), 0xff);
     if (round % 3 == 2) sketch = with_collision(block, sketch);
-    Goods goods = Goods::of(block.bytes, Manner::willing, sketch);
-    world.random.fill(goods.body);
-    race(block, goods);
+    FalseOffer offered = FalseOffer::of(block.bytes, Manner::willing, sketch);
+    world.random.fill(offered.body);
+    race(block, offered);
   }
 }
 

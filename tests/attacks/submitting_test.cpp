@@ -120,7 +120,7 @@ TEST_F(FullMesh, AnOfferDrawsThreeReceiptsAtMost) {
                                return true;
                              }}});
   for (wire::RelayId relay = 0; relay < 8; ++relay)
-    asker.send(relay, wire::Offer{Goods::of(block.bytes).info, 77});
+    asker.send(relay, wire::Offer{FalseOffer::of(block.bytes).info, 77});
   world.run_for(1s);
   EXPECT_EQ(receipts, 8U * 3);
 }

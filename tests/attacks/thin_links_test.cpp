@@ -182,5 +182,24 @@ TEST_P(ThinUplink, IsNotOverrunByAPoolsPushesOrItsTransactions) {
 }
 INSTANTIATE_TEST_SUITE_P(InMbit, ThinUplink, testing::Values(1, 3, 10, 50));
 
+// IPv6 has the longest framing, and the first probe leaves while the pool is joining other relays.
+TEST(ThinUplinkOverIpv6, IsNotOverrunWhateverThePhaseOrTheRoster) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    World world(
+        traced({.seed = seed, .relays = 3 + seed % 6, .ipv6 = true, .block_bytes = 100'000}));
+    ClientHost& thin =
+        world.add_client({.pool_key = 0, .line = {.up_mbit = 1}, .addresses = 1 + seed / 6});
+    world.start_all();
+    world.run_for(kResyncTime + 1s);
+    const Block& block = world.blocks.mine({.bytes = 50'000});
+    thin.send_ahead(miner::loose_transactions(*world.blocks.mine({.bytes = 100'000}).block));
+    world.run_for(100ms);
+    thin.submit(block);
+    world.run_for(5s);
+    EXPECT_TRUE(world.relay(0).holds(block)) << seed;
+    EXPECT_EQ(world.network.uplink_overflows(thin.host()), 0) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tessera::sim

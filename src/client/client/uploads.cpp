@@ -239,8 +239,12 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
     path.channel.send(
         wire::RequestStatus{request.token, State::queued, static_cast<uint16_t>(wait / 1ms)});
   }
-  enqueue(at_once ? Class::burst : Class::spare, route, std::move(plan), request.token, nullptr,
-          rate());
+  // A thin uplink's queue may be nearly full with the last train of a push.
+  const bool crowded = uplink_.thin() && queue_.idle_at() > now + kUplinkQueue * 3 / 4;
+  enqueue(!at_once  ? Class::spare
+          : crowded ? Class::push
+                    : Class::burst,
+          route, std::move(plan), request.token, nullptr, rate());
 }
 
 Instant Uploads::advance(Instant now) {

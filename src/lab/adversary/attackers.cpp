@@ -181,7 +181,7 @@ void Attackers::on_sealed(Contact& contact, const wire::Sealed& sealed) {
 
 wire::Request grasping_request(const ledger::Hash& block, uint32_t body_bytes, uint64_t token) {
   const uint32_t size = std::min(body_bytes, wire::kMaxRequestBytes);
-  const auto begin = static_cast<uint32_t>(swarm::scramble(token) % (body_bytes - size + 1));
+  const auto begin = static_cast<uint32_t>(model::scramble(token) % (body_bytes - size + 1));
   return {.block = block,
           .token = token,
           .haste = wire::Haste::foremost,

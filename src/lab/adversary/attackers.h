@@ -3,7 +3,7 @@
 #pragma once
 
 #include "adversary/scope.h"
-#include "swarm/dice.h"
+#include "model/dice.h"
 #include "swarm/ports.h"
 #include "swarm/worker.h"
 
@@ -61,7 +61,7 @@ class Attackers final : wire::Outbox {
 
   Scope scope_;
   Tactic& tactic_;
-  swarm::Dice dice_;
+  model::SmallDice dice_;
   swarm::PacketPool pool_;
   swarm::Ports ports_;
   std::vector<swarm::Port> members_;

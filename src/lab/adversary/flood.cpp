@@ -171,7 +171,7 @@ class Sender {
   Duration train_gap_;
   Instant due_ = std::max(order_.start, monotonic_now());
   uint64_t trains_ = 0;
-  swarm::Dice dice_;
+  model::SmallDice dice_;
   Bytes request_payload_ = any_request();
   Recorder::Recording recording_;
   std::array<uint8_t, wire::kMaxTrainBytes> train_{};

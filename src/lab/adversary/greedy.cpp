@@ -91,7 +91,7 @@ class Greed final : public Tactic {
     if (order_.modest && appetite.lacks == 0) return;
     const uint64_t token = ++requests_ * kOpenRequests + slot;
     if (slot + 1 == kOpenRequests && !old_blocks_.empty()) {
-      const uint64_t draw = swarm::scramble(token);
+      const uint64_t draw = model::scramble(token);
       const OldBlock& old = old_blocks_[draw / 2 % old_blocks_.size()];
       contact.channel.send(grasping_request(old.hash, old.bytes, token),
                            draw % 2 == 0 ? wire::Type::archive_request : wire::Type::request);

@@ -2,8 +2,7 @@
 #include <deque>
 
 #include "adversary/attackers.h"
-#include "miner/miner.h"
-#include "transfer/packer.h"
+#include "adversary/false_offer.h"
 #include "transfer/prepared_block.h"
 #include "transfer/sketch.h"
 
@@ -19,8 +18,7 @@ constexpr size_t kOffersEach = 4;
 
 struct BadBlock {
   ledger::Hash hash;
-  wire::BlockInfo info;  // what is claimed
-  Bytes sent;            // what is uploaded, which may end early
+  FalseOffer offer;
   Instant until;
   uint64_t judged_by = 0;  // a bit for each target
 };
@@ -30,28 +28,22 @@ class Poison final : public Poisoner, Tactic {
   explicit Poison(const Scope& scope)
       : targets_(scope.relays.size()), attackers_(scope, 0, kAttackers, *this) {}
 
-  void offer(Bytes body) override {
-    const wire::BlockInfo info = transfer::describe_bytes(body, 0);
-    start(info, std::move(body));
-  }
+  void offer(Bytes body) override { start(FalseOffer::of(std::move(body))); }
 
   // One attacker describes the altered body, and another hides it behind the true description.
   void offer_mutant(const ledger::Block& block) override {
-    Bytes flipped(block.bytes().begin(), block.bytes().end());
-    flipped[(flipped.size() + sizeof(ledger::Header)) / 2] ^= 1;
-    const auto mutation = static_cast<miner::Mutation>(mutants_++ % 3);
-    offer(miner::mutate(block, mutation).value_or(flipped));
-    start(transfer::describe_bytes(block.bytes(), transfer::make_sketch(block).size()),
-          std::move(flipped));
+    offer(mutant_of(block, static_cast<miner::Mutation>(mutants_++ % 3)));
+    start({transfer::describe_bytes(block.bytes(), transfer::make_sketch(block).size()),
+           flipped(block)});
   }
 
   // One attacker claims no sketch, so it is asked for the body. Another never sends its sketch.
   void offer_stalled(const ledger::Block& block) override {
-    const ByteView half = block.bytes().first(block.bytes().size() / 2);
-    wire::BlockInfo info = transfer::describe_bytes(block.bytes(), 0);
-    start(info, {half.begin(), half.end()});
-    info.sketch_bytes = transfer::make_sketch(block).size();
-    start(info, {half.begin(), half.end()});
+    FalseOffer stalled =
+        FalseOffer::of({block.bytes().begin(), block.bytes().end()}, FalseOffer::Manner::stalling);
+    start(stalled);
+    stalled.info.sketch_bytes = transfer::make_sketch(block).size();
+    start(std::move(stalled));
   }
 
   Tally tally() const override {
@@ -61,12 +53,13 @@ class Poison final : public Poisoner, Tactic {
   }
 
  private:
-  void start(const wire::BlockInfo& info, Bytes sent) {
-    attackers_.post([this, info, sent = std::move(sent)]() mutable {
+  void start(FalseOffer offer) {
+    attackers_.post([this, offer = std::move(offer)]() mutable {
+      const wire::BlockInfo info = offer.info;
       const uint32_t member = next_member_++ % kAttackers;
       std::deque<BadBlock>& blocks = blocks_[member];
       if (blocks.size() == kOffersEach) blocks.pop_front();
-      blocks.push_back({info.header.hash(), info, std::move(sent), monotonic_now() + kOfferLife});
+      blocks.push_back({info.header.hash(), std::move(offer), monotonic_now() + kOfferLife});
       for (Contact& contact : attackers_.contacts_of(member)) {
         if (!contact.admitted) continue;
         contact.channel.send(wire::Offer{.info = info});
@@ -86,7 +79,7 @@ class Poison final : public Poisoner, Tactic {
   void visit(Contact& contact, Instant now) override {
     for (const BadBlock& block : blocks_[contact.index / targets_]) {
       if (now < block.until && (block.judged_by & bit_of(contact)) == 0) {
-        contact.channel.send(wire::Offer{.info = block.info});
+        contact.channel.send(wire::Offer{.info = block.offer.info});
       }
     }
   }
@@ -101,32 +94,17 @@ class Poison final : public Poisoner, Tactic {
         block->judged_by |= bit_of(contact);
       }
     } else if (sealed.type() == wire::Type::request) {
-      if (const auto message = wire::parse<wire::UploadRequest>(sealed.payload))
-        upload(contact, message->request);
+      const auto message = wire::parse<wire::UploadRequest>(sealed.payload);
+      const BadBlock* block = message ? find(contact, message->request.block) : nullptr;
+      if (block != nullptr) block->offer.answer(contact.channel, message->request, dice_);
     }
-  }
-
-  void upload(Contact& contact, const wire::Request& request) {
-    const BadBlock* block = find(contact, request.block);
-    if (block == nullptr || request.part != wire::Part::body) return;
-    std::vector<wire::Range> ranges;
-    for (wire::Range range : request.ranges) {
-      range.end = std::min<uint32_t>(range.end, block->sent.size());
-      if (range.begin < range.end) ranges.push_back(range);
-    }
-    // A reply that is cut short still promises the rest.
-    const uint32_t withheld =
-        transfer::count_datagrams({request.ranges.data(), request.ranges.size()}) -
-        transfer::count_datagrams(ranges);
-    transfer::Packer packer({.token = request.token}, block->sent, ranges, withheld);
-    while (!packer.done()) packer.send_train(contact.channel, train_);
   }
 
   size_t targets_;
   uint32_t mutants_ = 0;
   uint32_t next_member_ = 0;
   std::array<std::deque<BadBlock>, kAttackers> blocks_;
-  transfer::TrainBuffer train_{};
+  model::Dice dice_{0};
   std::atomic<uint64_t> offers_ = 0;
   Attackers attackers_;
 };

@@ -14,11 +14,6 @@ constexpr Duration kCollectPeriod = 250ms;
 constexpr Duration kMempoolPatience = 10s;
 constexpr uint64_t kIpAndUdpHeaderBytes = 28;
 
-swarm::Fate fate_of(scenario::Hijack::Mode mode) {
-  using enum swarm::Fate;
-  return std::array{drop, delay, tamper, replay}[static_cast<size_t>(mode)];
-}
-
 check::Json counted(const swarm::Counters& all) {
   const client::Counters& own = all.clients;
   return {{"datagrams_in", all.datagrams_in},
@@ -125,8 +120,7 @@ void Clients::apply_hijacks(Duration at) {
   std::vector<std::pair<const routing::Hijack*, swarm::Fate>> active;
   for (const auto& [index, hijack] : plan_.hijacks) {
     const scenario::Event& event = plan_.scenario.events[index];
-    if (event.when.contains(at))
-      active.emplace_back(&hijack, fate_of(event.as<scenario::Hijack>()->mode));
+    if (event.when.contains(at)) active.emplace_back(&hijack, event.as<scenario::Hijack>()->mode);
   }
   if (active.empty()) return swarm_.set_fates({});
   swarm_.set_fates(

@@ -4,8 +4,8 @@
 #include <sys/resource.h>
 
 #include "lab/network.h"
+#include "model/link.h"
 #include "net/udp.h"
-#include "scenario/dice.h"
 
 namespace tessera::lab {
 namespace {
@@ -15,7 +15,7 @@ using Mode = scenario::Hijack::Mode;
 // Every peer may send the largest block at once.
 constexpr int kSocketBytes = 64 << 20;
 constexpr size_t kMostDatagramsInTrain = 64;
-constexpr size_t kRememberedDatagrams = 1024;
+constexpr size_t kRememberedOfAKind = 256;
 constexpr Duration kStopCheck = 50ms;
 // A real link does not slow down when the relays are busy.
 constexpr int kNiceness = -15;
@@ -29,7 +29,7 @@ class Inlet {
         to_(to),
         socket_(sockets[to]),
         outbox_(std::move(sockets)),
-        dice_(plan.scenario.seed, scenario::Dice::Purpose::mesh_fate, to),
+        dice_(plan.scenario.seed, scenario::Purpose::mesh_fate, to),
         seen_(plan.scenario.relays) {
     for (uint32_t relay = 0; relay < seen_.size(); ++relay)
       relays_.push_back(mesh_listen_address(relay));
@@ -62,8 +62,7 @@ class Inlet {
     }
   };
 
-  // Nothing: the datagram passes.
-  std::optional<Mode> interference(uint32_t from, Duration at) const {
+  Mode fate_of(uint32_t from, Duration at) const {
     const std::vector<scenario::Event>& events = plan_.scenario.events;
     for (const scenario::Event& event : events) {
       const auto* partition = event.as<scenario::Partition>();
@@ -74,31 +73,26 @@ class Inlet {
         return events[index].as<scenario::Hijack>()->mode;
       }
     }
-    return std::nullopt;
+    return Mode::pass;
   }
 
   void take(uint32_t from, ByteView datagram, Instant arrived) {
-    const scenario::MeshLink& link = plan_.mesh[from][to_];
-    if (dice_.chance(link.loss_percent / 100)) return;
-    const Instant due = arrived + link.rtt / 2;
-    const std::optional<Mode> mode = interference(from, clock_.at(arrived));
-    if (!mode) {
-      if (!plan_.hijacks.empty()) remember(from, datagram);
+    const scenario::MeshLink& planned = plan_.mesh[from][to_];
+    const model::Link link{.delay = planned.rtt / 2, .loss = planned.loss_percent / 100};
+    if (link.copies(dice_) == 0) return;
+    const Instant due = arrived + link.transit(dice_);
+    const Mode fate = fate_of(from, clock_.at(arrived));
+    if (fate == Mode::pass) {
       queue(from, datagram, due);
-    } else if (mode == Mode::delay) {
-      queue(from, datagram, due + scenario::kHijackDelay);
-    } else if (mode == Mode::tamper) {
-      queue(from, datagram, due)[dice_.below(datagram.size())] ^= 1 + dice_.below(255);
-    } else if (mode == Mode::replay && !seen_[from].empty()) {
-      queue(from, dice_.one_of(seen_[from]), due);
+      if (plan_.hijacks.empty()) return;
+      seen_[from].place_for(datagram, kRememberedOfAKind).assign(datagram.begin(), datagram.end());
+    } else if (fate == Mode::delay) {
+      queue(from, datagram, due + model::kAttackDelay);
+    } else if (fate == Mode::tamper) {
+      model::tamper(queue(from, datagram, due), dice_);
+    } else if (const Bytes* old = fate == Mode::replay ? seen_[from].pick(dice_) : nullptr) {
+      queue(from, *old, due);
     }
-  }
-
-  void remember(uint32_t from, ByteView datagram) {
-    std::vector<Bytes>& seen = seen_[from];
-    Bytes& slot =
-        seen.size() < kRememberedDatagrams ? seen.emplace_back() : seen[dice_.below(seen.size())];
-    slot.assign(datagram.begin(), datagram.end());
   }
 
   // The datagrams of one train arrive at the same instant, so they find each other again here.
@@ -133,7 +127,7 @@ class Inlet {
   net::UdpOutbox outbox_;
   scenario::Dice dice_;
   std::vector<wire::Endpoint> relays_;
-  std::vector<std::vector<Bytes>> seen_;  // By sender: what a hijacker can replay.
+  std::vector<model::Replayer<>> seen_;  // By sender: what a hijacker can replay.
   std::multimap<Instant, Train> waiting_;
   Duration worst_lag_{};
 };

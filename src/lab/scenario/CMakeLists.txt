@@ -1,1 +1,1 @@
-tessera_library(scenario tessera_config tessera_miner tessera_routing)
+tessera_library(scenario tessera_config tessera_model tessera_miner tessera_routing)

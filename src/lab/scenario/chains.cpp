@@ -3,8 +3,6 @@
 #include <deque>
 #include <numeric>
 
-#include "scenario/dice.h"
-
 namespace tessera::scenario {
 
 void replace_known(KnownServers& known, Duration at, const std::vector<uint32_t>& servers) {
@@ -84,7 +82,7 @@ std::vector<Duration> Chains::delays(std::vector<Duration> from, Span span) cons
 
 void choose_stranded_miners(Plan& plan, const Reach& reach, const Chains& chains) {
   const Scenario& scenario = plan.scenario;
-  Dice dice(scenario.seed, Dice::Purpose::miners, 1);
+  Dice dice(scenario.seed, Purpose::miners, 1);
   const std::vector<Spans> chained = chains.extend(chains.direct());
   for (PlannedBlock& block : plan.blocks) {
     if (!block.via_neighbours) continue;

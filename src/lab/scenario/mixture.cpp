@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "config/toml.h"
-#include "scenario/dice.h"
 #include "scenario/plan.h"
 
 namespace tessera::scenario {
@@ -17,7 +16,7 @@ constexpr Range kSeconds{0.2, 8};
 class Mixer {
  public:
   explicit Mixer(const Scenario& scenario)
-      : scenario_(scenario), dice_(scenario.seed, Dice::Purpose::mixture) {
+      : scenario_(scenario), dice_(scenario.seed, Purpose::mixture) {
     for (const PlannedBlock& block : draw_plan(scenario).blocks)
       block_times_.push_back(to_seconds(block.at));
     fragile_ = shuffled_relays();

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "scenario/dice.h"
 #include "scenario/reach.h"
 #include "scenario/series.h"
 
@@ -22,7 +21,7 @@ Duration draw_rtt(Dice& dice, Range rtt_ms) { return from_seconds(dice.within(rt
 
 void draw_clients(Plan& plan) {
   const Scenario& scenario = plan.scenario;
-  Dice dice(scenario.seed, Dice::Purpose::links);
+  Dice dice(scenario.seed, Purpose::links);
   double total_hash = 0;
   for (uint32_t id = 0; id < scenario.clients(); ++id) {
     PlannedClient& client = plan.clients.emplace_back();
@@ -47,7 +46,7 @@ void draw_clients(Plan& plan) {
 
 void place_clients(Plan& plan) {
   const Scenario& scenario = plan.scenario;
-  Dice dice(scenario.seed, Dice::Purpose::places);
+  Dice dice(scenario.seed, Purpose::places);
   for (PlannedClient& client : plan.clients) {
     const ClientClass& group = scenario.classes[client.client_class];
     if (!scenario.map) {
@@ -67,7 +66,7 @@ void place_clients(Plan& plan) {
 void draw_tx_lags(Plan& plan) {
   const auto* series = std::get_if<BlockSeries>(&plan.scenario.blocks);
   if (!series || !series->steady) return;
-  Dice dice(plan.scenario.seed, Dice::Purpose::links, 1);
+  Dice dice(plan.scenario.seed, Purpose::links, 1);
   for (PlannedClient& pool : std::span(plan.clients).last(plan.scenario.pools)) {
     pool.tx_lag = from_seconds(dice.unit() * to_seconds(series->spread));
   }
@@ -87,7 +86,7 @@ std::vector<uint32_t> numbers(uint32_t first, uint32_t count) {
 }
 
 void draw_servers(Plan& plan) {
-  Dice dice(plan.scenario.seed, Dice::Purpose::servers);
+  Dice dice(plan.scenario.seed, Purpose::servers);
   for (const ClientClass& group : plan.scenario.classes) {
     for (const uint32_t id :
          sample(numbers(group.first, group.count), group.serving_percent / 100, dice)) {
@@ -99,7 +98,7 @@ void draw_servers(Plan& plan) {
 void draw_rogues(Plan& plan) {
   std::vector<uint32_t> servers = numbers(0, plan.scenario.nodes);
   std::erase_if(servers, [&](uint32_t id) { return !plan.clients[id].serves; });
-  Dice dice(plan.scenario.seed, Dice::Purpose::rogues);
+  Dice dice(plan.scenario.seed, Purpose::rogues);
   for (const Event& event : plan.scenario.events) {
     const auto* rogue = event.as<Rogue>();
     if (!rogue) continue;
@@ -113,7 +112,7 @@ void draw_rogues(Plan& plan) {
 
 void draw_mesh(Plan& plan) {
   const Scenario& scenario = plan.scenario;
-  Dice dice(scenario.seed, Dice::Purpose::mesh);
+  Dice dice(scenario.seed, Purpose::mesh);
   plan.mesh.assign(scenario.relays, std::vector<MeshLink>(scenario.relays));
   for (uint32_t a = 0; a < scenario.relays; ++a) {
     for (uint32_t b = 0; b < a; ++b) {
@@ -157,8 +156,8 @@ class BlockPlanner {
       : plan_(plan),
         blocks_(plan.blocks),
         reach_(plan),
-        miners_(plan.scenario.seed, Dice::Purpose::miners),
-        flaws_(plan.scenario.seed, Dice::Purpose::flaws) {}
+        miners_(plan.scenario.seed, Purpose::miners),
+        flaws_(plan.scenario.seed, Purpose::flaws) {}
 
   void lay_out() {
     std::multimap<Duration, Fork> forks;
@@ -309,7 +308,7 @@ int Plan::tip_at(Duration moment) const {
 }
 
 std::vector<uint32_t> Plan::rebound(size_t event) const {
-  Dice dice(scenario.seed, Dice::Purpose::rebinds, event);
+  Dice dice(scenario.seed, Purpose::rebinds, event);
   return sample(numbers(0, scenario.clients()), scenario.events[event].as<Rebind>()->share, dice);
 }
 

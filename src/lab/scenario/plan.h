@@ -23,8 +23,6 @@ inline constexpr Duration kNeighbourWait = 12s;
 inline constexpr Duration kSendAheadLead = 1500ms;
 // No promise covers a client that joins under flood; the summary counts those in by this time.
 inline constexpr Duration kAdmissionGoal = 10s;
-// How long a hijacker in `delay` mode holds a packet.
-inline constexpr Duration kHijackDelay = 20s;
 
 struct MeshLink {
   Duration rtt{};

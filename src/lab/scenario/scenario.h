@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "miner/miner.h"
+#include "model/on_path.h"
 #include "routing/rehearsal.h"
 #include "scenario/spans.h"
 #include "scenario/world_map.h"
@@ -21,10 +22,23 @@ constexpr RelaySet only(uint32_t relay) { return RelaySet{1} << relay; }
 constexpr RelaySet all_of(uint32_t relays) { return relays < 64 ? only(relays) - 1 : ~RelaySet{0}; }
 std::vector<uint32_t> members(RelaySet set);
 
-// A plain number has both ends equal.
-struct Range {
-  double low = 0;
-  double high = 0;
+using model::Range;
+
+// Of a draw from the seed. Each has a stream of its own, so adding an event to a scenario changes
+// no link or miner.
+enum class Purpose : uint8_t {
+  links,
+  mesh,
+  arrivals,
+  miners,
+  flaws,
+  rebinds,
+  mixture,
+  mesh_fate,
+  places,
+  servers,
+  rogues,
+  rivals,
 };
 
 struct ClientClass {
@@ -105,7 +119,7 @@ struct Poison {
   std::optional<size_t> bytes;  // Of each flawed block.
 };
 struct Hijack {
-  enum class Mode : uint8_t { drop, delay, tamper, replay };
+  using Mode = model::Fate;
   routing::HijackOrder order;
   Mode mode = Mode::drop;
 };

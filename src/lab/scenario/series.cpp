@@ -1,7 +1,5 @@
 #include "scenario/series.h"
 
-#include "scenario/dice.h"
-
 namespace tessera::scenario {
 namespace {
 
@@ -23,8 +21,8 @@ void take_waiting(const BlockSeries& series, Duration& taken_until, ListedBlock&
 std::vector<ListedBlock> listed_blocks(const Scenario& scenario) {
   const auto* series = std::get_if<BlockSeries>(&scenario.blocks);
   if (!series) return std::get<std::vector<ListedBlock>>(scenario.blocks);
-  Dice dice(scenario.seed, Dice::Purpose::arrivals);
-  Dice races(scenario.seed, Dice::Purpose::rivals);
+  Dice dice(scenario.seed, Purpose::arrivals);
+  Dice races(scenario.seed, Purpose::rivals);
   std::vector<ListedBlock> blocks;
   std::optional<int> winner;
   Duration at{};

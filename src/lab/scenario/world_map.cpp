@@ -5,7 +5,6 @@
 
 #include "base/error.h"
 #include "routing/sheet.h"
-#include "scenario/dice.h"
 
 namespace tessera::scenario {
 namespace {

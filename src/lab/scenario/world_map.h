@@ -6,10 +6,11 @@
 #include <vector>
 
 #include "base/time.h"
+#include "model/dice.h"
 
 namespace tessera::scenario {
 
-class Dice;
+using model::Dice;
 
 // A unit vector from the Earth's centre. Without a map, everyone is at the same place.
 struct Place {

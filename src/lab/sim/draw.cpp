@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kSettleTime = kResyncTime + kHealTime + kClientDeadline + 500ms;
 
 WorldOptions draw_options(uint64_t seed, const TraceOptions& trace, Family family) {
-  Random random(~seed);
+  Dice random(~seed);
   WorldOptions options{.seed = seed,
                        .relays = random.one_of<size_t>({2, 3, 3, 3, 3, 4, 4, 5}),
                        .ipv6 = random.chance(0.3),
@@ -23,7 +23,7 @@ WorldOptions draw_options(uint64_t seed, const TraceOptions& trace, Family famil
   return options;
 }
 
-Link draw_link(Random& random, Duration longest_delay, double most_loss) {
+Link draw_link(Dice& random, Duration longest_delay, double most_loss) {
   Link link{.delay = random.between(200us, longest_delay)};
   if (random.chance(0.5)) link.jitter = random.between(0ms, 5ms);
   if (random.chance(0.4)) link.loss = most_loss * random.one_of({0.1, 0.4, 1.0});
@@ -33,7 +33,7 @@ Link draw_link(Random& random, Duration longest_delay, double most_loss) {
 }
 
 void draw_client(World& world, ClientSpec spec) {
-  Random& random = world.random;
+  Dice& random = world.random;
   // The slowest line carries all the blocks of a run in about a second.
   const double least_mbit = std::max(1.0, static_cast<double>(world.options.block_bytes) / 10'000);
   spec.line = {least_mbit * random.one_of({1, 4, 20, 400}),
@@ -55,7 +55,7 @@ void draw_client(World& world, ClientSpec spec) {
 }
 
 void draw_machines(World& world) {
-  Random& random = world.random;
+  Dice& random = world.random;
   for (RelayHost& relay : world.relays) {
     for (HostId peer = 0; peer < relay.host(); ++peer) {
       world.network.link(peer, relay.host()) = draw_link(random, 100ms, 0.03);
@@ -74,7 +74,7 @@ void draw_machines(World& world) {
 
 // Clients find the servers through the relays, or are given their names.
 void draw_servers(World& world) {
-  Random& random = world.random;
+  Dice& random = world.random;
   const size_t first = world.clients.size();
   const bool shared_as = random.chance(0.4);
   for (size_t servers = random.between(2, 6); servers > 0; --servers) {

@@ -43,7 +43,7 @@ class BlockDraw {
                                .bytes = bytes,
                                .time = block_time(time),
                                .flaw = flaw,
-                               .variant = random_.below(2)});
+                               .variant = random_.below(2U)});
   }
 
   ClientHost& submitter() {
@@ -83,22 +83,22 @@ class BlockDraw {
 
   // A liar offers the block's header first, with anything but its body.
   void counterfeit(const Block& block, Time time) {
-    using Manner = Goods::Manner;
+    using Manner = FalseOffer::Manner;
     Bytes sketch = random_.chance(0.5) ? transfer::make_sketch(*block.block) : Bytes{};
     if (!sketch.empty() && random_.chance(0.5)) sketch[random_.below(sketch.size())] ^= 1;
     const auto manner = random_.one_of(
         {Manner::willing, Manner::willing, Manner::half, Manner::silent, Manner::vandal});
     const bool mutant = manner == Manner::willing;
-    Goods goods =
-        Goods::of(mutant ? mutant_of(block, miner::Mutation(random_.below(3))) : block.bytes,
-                  manner, std::move(sketch));
+    FalseOffer offered = FalseOffer::of(
+        mutant ? mutant_of(*block.block, miner::Mutation(random_.below(3))) : block.bytes, manner,
+        std::move(sketch));
     // A true description with a false body passes for one more source of the true block.
-    if (mutant && goods.body.size() == block.bytes.size() && random_.chance(0.5)) {
-      goods.info = Goods::of(block.bytes, manner, goods.sketch).info;
+    if (mutant && offered.body.size() == block.bytes.size() && random_.chance(0.5)) {
+      offered.info = FalseOffer::of(block.bytes, manner, offered.sketch).info;
     }
     ++drawn_[mutant ? "mutant offers" : "stalling offers"];
     world_.scheduler.at(time - random_.one_of<Duration>({0ms, 5ms, 500ms}),
-                        [&puppet = puppets_.front(), goods] { puppet.offer(goods, ~Hosts{}); });
+                        [&puppet = puppets_.front(), offered] { puppet.offer(offered, ~Hosts{}); });
   }
 
   void extension(Time time) {
@@ -158,7 +158,7 @@ class BlockDraw {
     const Block* block = &mine(world_.blocks.best(), time, flaw);
     for (bool more = true; more; more = random_.chance(0.3)) {
       world_.scheduler.at(time, [&puppet = puppets_.front(), block] {
-        puppet.offer(Goods::of(block->bytes), ~Hosts{}, 1s);
+        puppet.offer(FalseOffer::of(block->bytes), ~Hosts{}, 1s);
         puppet.pry(*block, 1s);
       });
       if (block->block != nullptr && random_.chance(0.5)) {
@@ -176,7 +176,7 @@ class BlockDraw {
   }
 
   World& world_;
-  Random& random_;
+  Dice& random_;
   std::deque<Puppet>& puppets_;
   Tally& drawn_;
   size_t large_blocks_ = 0;

@@ -25,7 +25,7 @@ class FaultDraw {
                    &D::relay_lies,     &D::client_lies}))();
     }
     // Decided apart, so that a seed without one is the same run as before these were drawn.
-    if (Random(world_.options.seed).below(20) == 0) hand_over();
+    if (Dice(world_.options.seed).below(20) == 0) hand_over();
     for (ClientHost& client : world_.clients) {
       if (client.spec().serves_mbit) servers_.push_back(&client);
     }
@@ -386,7 +386,7 @@ class FaultDraw {
   }
 
   World& world_;
-  Random& random_;
+  Dice& random_;
   std::vector<ClientHost*> servers_;
   Tally& drawn_;
   Time begin_{};

@@ -1,13 +1,8 @@
 #include "sim/network.h"
 
-#include "transfer/pacer.h"
+#include "transfer/packer.h"
 
 namespace tessera::sim {
-namespace {
-
-constexpr size_t kFramingBytes = 42;  // Ethernet, IPv4 and UDP
-
-}  // namespace
 
 Network::Network(Scheduler& scheduler, Trace& trace, uint64_t seed, std::function<void()> on_change)
     : scheduler_(scheduler), trace_(trace), random_(seed), on_change_(std::move(on_change)) {}
@@ -16,6 +11,12 @@ HostId Network::add_host(std::string name, Line line) {
   assert(hosts_.size() < kMaxHosts);
   hosts_.push_back({std::move(name), line});
   return hosts_.size() - 1;
+}
+
+void Network::set_line(HostId host, Line line) {
+  hosts_[host].line = line;
+  hosts_[host].up.set_rate(line.up_mbit);
+  hosts_[host].down.set_rate(line.down_mbit);
 }
 
 void Network::bind(HostId host, const wire::Endpoint& endpoint, Receiver receiver) {
@@ -31,31 +32,28 @@ void Network::send(HostId from, const wire::Endpoint& source, const wire::Endpoi
   if (socket == sockets_.end()) return;
   Packet packet{from, socket->second.host, source, destination, {datagram.begin(), datagram.end()}};
   Host& sender = hosts_[from];
-  if (!enqueue(sender.up_free_at, sender.line.up_mbit, packet)) {
+  const std::optional<Duration> queued = enqueue(sender.up, packet);
+  if (!queued) {
     ++sender.up_overflows;
     return note(packet, "OVERFLOWS");
   }
   if (!passes_taps(packet)) return note(packet, "TAPPED");
   const Link& way = link(from, packet.to);
-  if (random_.chance(way.loss)) return note(packet, "LOST");
-
+  const int copies = way.copies(random_);
+  note(packet, copies > 0 ? "sends" : "LOST");
   const auto launch = [&](Packet copy) {
-    Duration delay = way.delay + random_.between(0ns, way.jitter);
-    if (random_.chance(way.reordering)) delay += random_.between(0ns, kReorderDelay);
-    scheduler_.at(sender.up_free_at + delay,
-                  [this, copy = std::move(copy)]() mutable { arrive(std::move(copy)); });
+    scheduler_.after(*queued + way.transit(random_),
+                     [this, copy = std::move(copy)]() mutable { arrive(std::move(copy)); });
   };
-  note(packet, "sends");
-  if (random_.chance(way.duplication)) launch(packet);
-  launch(std::move(packet));
+  if (copies > 1) launch(packet);
+  if (copies > 0) launch(std::move(packet));
 }
 
-bool Network::enqueue(Time& free_at, double mbit, const Packet& packet) const {
-  if (free_at > scheduler_.now() + kLineQueue) return false;
-  const auto bytes = static_cast<double>(packet.bytes.size() + kFramingBytes);
-  free_at = std::max(free_at, scheduler_.now()) +
-            from_seconds(bytes / transfer::mbit_to_bytes_per_s(mbit));
-  return true;
+std::optional<Duration> Network::enqueue(model::Bottleneck& line, const Packet& packet) const {
+  const Instant now{scheduler_.now()};
+  const Instant exit =
+      line.carry(packet.bytes.size() + transfer::framing_bytes({packet.destination}), now);
+  return exit != kNever ? std::optional(exit - now) : std::nullopt;
 }
 
 bool Network::passes_taps(Packet& packet) {
@@ -66,11 +64,9 @@ bool Network::passes_taps(Packet& packet) {
 }
 
 void Network::arrive(Packet packet) {
-  Host& receiver = hosts_[packet.to];
-  if (!enqueue(receiver.down_free_at, receiver.line.down_mbit, packet)) {
-    return note(packet, "OVERFLOWS");
-  }
-  inject(std::move(packet), receiver.down_free_at - scheduler_.now());
+  const std::optional<Duration> queued = enqueue(hosts_[packet.to].down, packet);
+  if (!queued) return note(packet, "OVERFLOWS");
+  inject(std::move(packet), *queued);
 }
 
 void Network::inject(Packet packet, Duration delay) {

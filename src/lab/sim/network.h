@@ -8,11 +8,14 @@
 #include <bitset>
 #include <map>
 
-#include "sim/random.h"
+#include "model/link.h"
 #include "sim/trace.h"
 #include "wire/endpoint.h"
 
 namespace tessera::sim {
+
+using model::Dice;
+using model::Link;
 
 using HostId = size_t;
 inline constexpr size_t kMaxHosts = 32;
@@ -25,25 +28,15 @@ struct Packet {
   wire::Endpoint source{};
   wire::Endpoint destination{};
   Bytes bytes;
-  bool tampered = false;  // its seal is broken
+  bool tampered = false;            // its seal is broken
+  bool answered_by_replay = false;  // An attacker has sent a copy of another for it.
 };
 
-// The same in both directions.
-struct Link {
-  Duration delay = 10ms;
-  Duration jitter{};
-  double loss = 0;
-  double duplication = 0;
-  double reordering = 0;  // the share of datagrams held back by up to kReorderDelay
-};
-inline constexpr Duration kReorderDelay = 30ms;
-
-// A machine's own line. Each direction queues kLineQueue of traffic and drops the rest.
+// A machine's own line. The rates include Ethernet's framing.
 struct Line {
   double down_mbit = 1000;
   double up_mbit = 1000;
 };
-inline constexpr Duration kLineQueue = 100ms;
 
 // What a tap does to the promises that depend on its path.
 enum class Harm : uint8_t {
@@ -71,7 +64,7 @@ class Network {
   HostId add_host(std::string name, Line line);
   const std::string& name(HostId host) const { return hosts_[host].name; }
   const Line& line(HostId host) const { return hosts_[host].line; }
-  void set_line(HostId host, Line line) { hosts_[host].line = line; }
+  void set_line(HostId host, Line line);
   // The datagrams that its own uplink has dropped.
   uint64_t uplink_overflows(HostId host) const { return hosts_[host].up_overflows; }
   Link& link(HostId a, HostId b) { return links_[std::min(a, b)][std::max(a, b)]; }
@@ -94,8 +87,8 @@ class Network {
   struct Host {
     std::string name;
     Line line;
-    Time up_free_at{};
-    Time down_free_at{};
+    model::Bottleneck up{line.up_mbit};
+    model::Bottleneck down{line.down_mbit};
     uint64_t up_overflows = 0;
   };
   struct Socket {
@@ -108,14 +101,15 @@ class Network {
     }
   };
 
-  bool enqueue(Time& free_at, double mbit, const Packet& packet) const;
+  // How long until it has come out; nothing if it does not.
+  std::optional<Duration> enqueue(model::Bottleneck& line, const Packet& packet) const;
   bool passes_taps(Packet& packet);
   void arrive(Packet packet);
   void note(const Packet& packet, std::string_view fate);
 
   Scheduler& scheduler_;
   Trace& trace_;
-  Random random_;
+  Dice random_;
   std::function<void()> on_change_;
   std::vector<Host> hosts_;
   std::array<std::array<Link, kMaxHosts>, kMaxHosts> links_;

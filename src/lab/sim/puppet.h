@@ -2,6 +2,7 @@
 // as it likes, and asks for blocks that it should never get.
 #pragma once
 
+#include "adversary/false_offer.h"
 #include "sim/blocks.h"
 #include "sim/network.h"
 #include "wire/channel.h"
@@ -10,27 +11,8 @@ namespace tessera::sim {
 
 class World;
 
-// What a puppet offers and serves under one header.
-struct Goods {
-  enum class Manner : uint8_t {
-    willing,
-    half,    // it serves the first half of the body and no more
-    silent,  // it serves nothing
-    vandal,  // it answers with repeated, oversized and misplaced pieces
-  };
-
-  // Any bytes that start with a header, described truthfully.
-  static Goods of(Bytes body, Manner manner = Manner::willing, Bytes sketch = {});
-
-  wire::BlockInfo info;
-  Bytes body;
-  Bytes sketch;
-  Manner manner = Manner::willing;
-};
-
-// The block's header with a body that is not its own: one of the classic tricks where the block
-// allows it, and otherwise one wrong byte.
-Bytes mutant_of(const Block& block, miner::Mutation mutation);
+using adversary::FalseOffer;
+using adversary::mutant_of;
 
 class Puppet {
  public:
@@ -40,7 +22,7 @@ class Puppet {
   Puppet& operator=(const Puppet&) = delete;
 
   // Repeats the offer for `duration`.
-  void offer(const Goods& goods, Hosts relays, Duration duration = 3s);
+  void offer(const FalseOffer& offered, Hosts relays, Duration duration = 3s);
   // Asks every relay for the block in every way that there is, again and again for `duration`.
   void pry(const Block& block, Duration duration = 3s);
 
@@ -57,14 +39,12 @@ class Puppet {
 
  private:
   void receive(const Packet& packet);
-  void serve(wire::Channel& channel, const wire::Request& request);
-  void vandalise(wire::Channel& channel, const wire::Request& request, ByteView part);
 
   World& world_;
   HostId host_;
   Port port_;
   std::vector<wire::Channel> channels_;
-  std::map<ledger::Hash, Goods> goods_;
+  std::map<ledger::Hash, FalseOffer> offers_;
   std::map<ledger::Hash, wire::OfferStatus::State> verdicts_;
   uint64_t requests_received_ = 0;
   uint64_t data_received_ = 0;

@@ -20,7 +20,7 @@ size_t cache_bytes(const World& world) { return 8 * world.options.block_bytes + 
 struct RelayHost::Memory {
   Memory(World& world, wire::RelayId id)
       : bytes(fastpath::Cache::memory_for(cache_bytes(world))),
-        keyring({world.random.next(), world.random.next()}) {
+        keyring({world.random.roll(), world.random.roll()}) {
     keyring.load(*world.roster, id, std::span(&world.relay_keys[id], 1));
   }
 
@@ -126,7 +126,7 @@ void RelayHost::start_slow() {
                       .clients = clients_,
                       .mesh = mesh_,
                       .host = *this,
-                      .seed = world_.random.next()},
+                      .seed = world_.random.roll()},
       clock_.now());
 }
 
@@ -154,7 +154,7 @@ void RelayHost::kill(Part part) {
 void RelayHost::cut_power() {
   world_.trace.event("r{} loses power", id_);
   kill();
-  disk_.crash(world_.random.next());
+  disk_.crash(world_.random.roll());
   clock_.uptime_at_zero = 10s - world_.now();
   if (const auto outage = std::exchange(outage_, std::nullopt)) {
     world_.scheduler.after(*outage, [this] { start(); });
@@ -184,8 +184,8 @@ void RelayHost::harm_disk(DiskFault fault) {
   const ledger::Work written = most_work_on_disk();
   if (fault == DiskFault::empty) disk_ = {};
   if (fault == DiskFault::old) disk_ = backup_;
-  if (fault == DiskFault::flipped_byte) disk_.flip_byte(world_.random.next());
-  if (fault == DiskFault::cut_file) disk_.cut_file(world_.random.next());
+  if (fault == DiskFault::flipped_byte) disk_.flip_byte(world_.random.roll());
+  if (fault == DiskFault::cut_file) disk_.cut_file(world_.random.roll());
   // The harm may spare the floor of a tip that was written, but not reported before the relay died.
   world_.checker.found_on_disk(*this, std::min(written, floor_on_disk()));
   world_.checker.disk_harmed(*this, fault == DiskFault::empty);

@@ -9,12 +9,16 @@
 namespace tessera::sim {
 namespace {
 
+// The largest drawn block is under 300 datagrams. So this many come only if the answers to copies
+// draw more copies than there were. The real gate drops repeats, but clients and servers have none.
+constexpr int kStormPerSecond = 2000;
+
 bool carries_data(const Packet& packet) {
   const auto type = wire::type_of(packet.bytes);
   return type == wire::Type::data || type == wire::Type::upload;
 }
 
-void alter(Random& random, Bytes& payload) {
+void alter(Dice& random, Bytes& payload) {
   if (payload.empty() || random.chance(0.1)) {
     payload.resize(random.below(2 * payload.size() + 40));
     return;
@@ -23,7 +27,7 @@ void alter(Random& random, Bytes& payload) {
   const size_t reach = random.chance(0.5) ? std::min<size_t>(payload.size(), 64) : payload.size();
   for (uint64_t count = random.between(1, 3); count > 0; --count) {
     payload[random.below(reach)] =
-        random.one_of<uint8_t>({0, 1, 0x7f, 0xff, static_cast<uint8_t>(random.next())});
+        random.one_of<uint8_t>({0, 1, 0x7f, 0xff, static_cast<uint8_t>(random.roll())});
   }
 }
 
@@ -122,7 +126,7 @@ Tap delay(World& world, Hosts from, Hosts to, Duration by) {
 
 Tap tamper(World& world, Hosts from, Hosts to) {
   return {from, to, Harm::severs, [&world](Packet& packet) {
-            packet.bytes[world.random.below(packet.bytes.size())] ^= 1 << world.random.below(8);
+            model::tamper(packet.bytes, world.random);
             packet.tampered = true;
             return true;
           }};
@@ -163,18 +167,24 @@ Recording record(World& world, Hosts from, Hosts to) {
 
 Tap replay(World& world, Hosts from, Hosts to, const Recording& recording, bool instead) {
   // Only what is older than the attack: a fresh datagram sent on is no replay.
-  const auto old = std::make_shared<std::map<std::pair<HostId, HostId>, std::vector<Packet>>>();
-  for (const Packet& packet : *recording) (*old)[{packet.from, packet.to}].push_back(packet);
-  // The real gate drops repeats, and this network has none. Two attackers who each sent a copy for
-  // every answer to a copy would double the traffic for ever, so each has a finite line.
-  constexpr int kCopiesPerSecond = 2000;
+  const auto old = std::make_shared<std::map<std::pair<HostId, HostId>, model::Replayer<Packet>>>();
+  for (const Packet& packet : *recording)
+    (*old)[{packet.from, packet.to}].place_for(packet.bytes) = packet;
   const auto sent = std::make_shared<std::map<std::tuple<HostId, HostId, int64_t>, int>>();
   return {from, to, instead ? Harm::severs : Harm::none,
           [&world, old, sent, instead](Packet& packet) {
-            const std::vector<Packet>& choices = (*old)[{packet.from, packet.to}];
-            int& copies = (*sent)[{packet.from, packet.to, world.now() / 1s}];
-            if (!choices.empty() && ++copies <= kCopiesPerSecond)
-              world.network.inject(world.random.one_of(choices), 1ms);
+            const Packet* copy = (*old)[{packet.from, packet.to}].pick(world.random);
+            // Two attackers who each sent a copy would double the traffic at each round by
+            // themselves.
+            if (copy == nullptr || std::exchange(packet.answered_by_replay, true)) return !instead;
+            // A puppet may answer one datagram with many, and that is no fault of the product.
+            const Hosts product = world.relay_hosts() | world.client_hosts();
+            if (++(*sent)[{packet.from, packet.to, world.now() / 1s}] <= kStormPerSecond) {
+              world.network.inject(*copy, 1ms);
+            } else if (product[packet.from] && product[packet.to]) {
+              world.checker.fail("amplification", "replays have set off a storm from {} to {}",
+                                 world.network.name(packet.from), world.network.name(packet.to));
+            }
             return !instead;
           }};
 }

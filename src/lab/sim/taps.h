@@ -1,6 +1,7 @@
 // What can happen to datagrams on their way: the network's faults, and attacks made on the path.
 #pragma once
 
+#include "model/on_path.h"
 #include "sim/blocks.h"
 #include "sim/network.h"
 #include "wire/roster.h"
@@ -12,8 +13,8 @@ class World;
 // Each acts on one direction, from any of `from` to any of `to`.
 Tap cut(Hosts from, Hosts to);
 Tap heavy_loss(World& world, Hosts from, Hosts to, double loss);
-Tap delay(World& world, Hosts from, Hosts to, Duration by = 20s);
-// Flips one bit of every datagram.
+Tap delay(World& world, Hosts from, Hosts to, Duration by = model::kAttackDelay);
+// Changes one byte of every datagram.
 Tap tamper(World& world, Hosts from, Hosts to);
 // Drops blocks' bytes, and lets announcements and all else through.
 Tap block_bodies(Hosts from, Hosts to);
@@ -27,8 +28,8 @@ Tap garble(World& world, Hosts from, Hosts to, double share);
 using Recording = std::shared_ptr<std::vector<Packet>>;
 // Copies, from now on, what travels unharmed.
 Recording record(World& world, Hosts from, Hosts to);
-// For each datagram, delivers copies of ones that went the same way earlier: `instead` of it, or
-// beside it.
+// For each datagram, delivers a copy of one that went the same way earlier: `instead` of it, or
+// beside it. If that sets off a storm, the run fails.
 Tap replay(World& world, Hosts from, Hosts to, const Recording& recording, bool instead);
 
 // How a relay lies to its clients. It signs and seals its lies with its real keys.

@@ -19,7 +19,7 @@ World::World(const WorldOptions& world_options)
     : options(world_options),
       trace(scheduler, options.trace),
       random(options.seed),
-      network(scheduler, trace, random.next(), [this] { checker.review(); }),
+      network(scheduler, trace, random.roll(), [this] { checker.review(); }),
       blocks(simulated_chain(), {.seed = options.seed,
                                  .block_bytes = options.block_bytes,
                                  .min_prefix_blocks = options.prefix_blocks}),

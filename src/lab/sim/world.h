@@ -53,7 +53,7 @@ class World {
   const WorldOptions options;
   Scheduler scheduler;
   Trace trace;
-  Random random;
+  Dice random;
   Network network;
   Blocks blocks;
   std::vector<wire::SecretKey> relay_keys;

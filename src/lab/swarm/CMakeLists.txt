@@ -1,1 +1,1 @@
-tessera_library(swarm tessera_client tessera_config tessera_runner nlohmann_json::nlohmann_json)
+tessera_library(swarm tessera_client tessera_config tessera_model tessera_runner nlohmann_json::nlohmann_json)

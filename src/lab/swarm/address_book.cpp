@@ -1,13 +1,13 @@
 #include "swarm/address_book.h"
 
-#include "swarm/dice.h"
+#include "model/dice.h"
 
 namespace tessera::swarm {
 
 size_t EndpointHash::operator()(const wire::Endpoint& endpoint) const {
   std::array<uint64_t, 2> words{};
   std::memcpy(words.data(), endpoint.address, sizeof words);
-  return scramble(words[0] * 31 + words[1]) + endpoint.port;
+  return model::scramble(words[0] * 31 + words[1]) + endpoint.port;
 }
 
 void AddressBook::add(const wire::Endpoint& port, ClientId client) {

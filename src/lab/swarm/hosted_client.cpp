@@ -104,7 +104,7 @@ SharedState::SharedState(Setup from)
       blocks(setup.seed, setup.other_transactions) {}
 
 MempoolShare SharedState::share_of(ClientId client) const {
-  return {setup.clients[client].known_tx, Dice(~setup.seed, client), client};
+  return {setup.clients[client].known_tx, SmallDice(~setup.seed, client), client};
 }
 
 client::Memory SharedState::memory() const {

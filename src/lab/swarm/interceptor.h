@@ -3,17 +3,14 @@
 
 #include <map>
 
-#include "swarm/dice.h"
 #include "swarm/packet.h"
 #include "swarm/setup.h"
 
 namespace tessera::swarm {
 
-inline constexpr Duration kHijackDelay = 20s;
-
 class Interceptor {
  public:
-  explicit Interceptor(Dice dice) : dice_(dice) {}
+  explicit Interceptor(SmallDice dice) : dice_(dice) {}
 
   // Changes one byte of each datagram.
   void tamper(Packet& packet);
@@ -27,16 +24,11 @@ class Interceptor {
 
  private:
   using PathKey = std::tuple<Peer, uint16_t, Direction>;
-  struct Kept {
-    uint8_t type = 0;
-    bool announces = false;
-    Bytes datagram;
-  };
 
   ByteView pick(const PathKey& path, bool only_announcements);
 
-  Dice dice_;
-  std::map<PathKey, std::vector<Kept>> kept_;
+  SmallDice dice_;
+  std::map<PathKey, model::Replayer<>> kept_;
 };
 
 }  // namespace tessera::swarm

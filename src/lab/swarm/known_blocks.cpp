@@ -39,7 +39,7 @@ std::vector<LooseTx> seen_transactions(const ledger::Block& block,
 
 // Both lists in a random order that keeps the order within each, so parents stay first.
 std::vector<LooseTx> mixed(std::span<const LooseTx> mined, std::span<const ledger::TxPtr> unmined,
-                           Dice dice) {
+                           SmallDice dice) {
   std::vector<LooseTx> all;
   while (!mined.empty() || !unmined.empty()) {
     if (dice.below(mined.size() + unmined.size()) < mined.size()) {
@@ -126,8 +126,8 @@ const KnownBlock* KnownBlocks::find_page(const wire::BlockInfo& info, ByteView s
 void KnownBlocks::add(const ledger::BlockPtr& block, double unseen,
                       std::span<const ledger::TxPtr> unmined) {
   KnownBlock known{.block = block, .sketch = transfer::make_sketch(*block)};
-  known.seen = seen_transactions(*block, MempoolShare(unseen, Dice(seed_, UINT64_MAX)));
-  known.ahead = mixed(known.seen, unmined, Dice(seed_, UINT64_MAX - 1));
+  known.seen = seen_transactions(*block, MempoolShare(unseen, SmallDice(seed_, UINT64_MAX)));
+  known.ahead = mixed(known.seen, unmined, SmallDice(seed_, UINT64_MAX - 1));
   known.match =
       match(transfer::describe_bytes(block->bytes(), known.sketch.size()), known.sketch, &known);
   const std::scoped_lock lock(mutex_);

@@ -9,7 +9,7 @@
 #include <shared_mutex>
 #include <unordered_map>
 
-#include "swarm/dice.h"
+#include "swarm/packet.h"
 #include "transfer/sketch.h"
 
 namespace tessera::swarm {
@@ -25,7 +25,7 @@ struct KnownBlock;
 // One client's mempool, as a rule instead of a table.
 class MempoolShare {
  public:
-  MempoolShare(double share, Dice dice, uint32_t client = 0)
+  MempoolShare(double share, SmallDice dice, uint32_t client = 0)
       : share_(share), salt_(dice.roll()), client_(client) {}
 
   // The same; or an empty one, if that block's transactions were withheld from this client.

@@ -1,17 +1,13 @@
 #include "swarm/link.h"
 
-#include <cmath>
-
 namespace tessera::swarm {
 
-Lane::Lane(const LinkSpec& spec, Direction direction, Dice dice, Counters& counters)
+Lane::Lane(const LinkSpec& spec, Direction direction, SmallDice dice, Counters& counters)
     : mtu_(spec.mtu == 0 ? SIZE_MAX : spec.mtu),
       loss_(spec.loss),
+      line_(direction == Direction::to_client ? spec.downlink_mbit : spec.uplink_mbit),
       dice_(dice),
-      counters_(counters) {
-  const double mbit = direction == Direction::to_client ? spec.downlink_mbit : spec.uplink_mbit;
-  if (mbit > 0) ps_per_byte_ = static_cast<uint64_t>(std::ceil(8e6 / mbit));
-}
+      counters_(counters) {}
 
 void LinkQueue::push(Packet* packet) {
   packet->next = nullptr;

@@ -1,13 +1,12 @@
 // The narrow part of a client's link: its loss, MTU, rate and queue. It reads no clock.
 #pragma once
 
-#include "swarm/dice.h"
+#include "model/link.h"
 #include "swarm/packet.h"
 #include "swarm/setup.h"
 
 namespace tessera::swarm {
 
-inline constexpr Duration kLinkQueue = 100ms;
 // At 200 Mbit/s, the longest train takes 2.7 ms.
 inline constexpr Duration kLongestTrain = 3ms;
 inline constexpr size_t kMostInTrain = 64;  // The kernel's limit for one send.
@@ -18,7 +17,7 @@ inline size_t header_bytes(const wire::Endpoint& remote) { return wire::is_ipv4(
 // One direction of a link.
 class Lane {
  public:
-  Lane(const LinkSpec& spec, Direction direction, Dice dice, Counters& counters);
+  Lane(const LinkSpec& spec, Direction direction, SmallDice dice, Counters& counters);
 
   // When the last bit of an IP packet that enters at `at` comes out; kNever if it does not.
   // Packets must be offered in the order in which they enter.
@@ -27,13 +26,9 @@ class Lane {
       ++counters_.lost;
       return kNever;
     }
-    if (ps_per_byte_ == 0) return at;
-    if (free_at_ - at > kLinkQueue) {
-      ++counters_.queue_drops;
-      return kNever;
-    }
-    free_at_ = std::max(free_at_, at) + time_for(ip_bytes);
-    return free_at_;
+    const Instant exit = line_.carry(ip_bytes, at);
+    if (exit == kNever) ++counters_.queue_drops;
+    return exit;
   }
   // Calls `take(part, exit)` for each run of a train's datagrams that comes out. A run leaves with
   // its last bit, so it is cut where it would hold its first datagram back for too long.
@@ -57,16 +52,13 @@ class Lane {
     }
     if (first_exit != kNever) take(train.subspan(begin), last_exit);
   }
-  Duration time_for(size_t ip_bytes) const {
-    return Duration((ip_bytes * ps_per_byte_ + 999) / 1000);
-  }
+  Duration time_for(size_t ip_bytes) const { return line_.time_for(ip_bytes); }
 
  private:
   size_t mtu_;
   Chance loss_;
-  uint64_t ps_per_byte_ = 0;
-  Instant free_at_ = kLongAgo;
-  Dice dice_;
+  model::Bottleneck line_;
+  SmallDice dice_;
   Counters& counters_;
 };
 

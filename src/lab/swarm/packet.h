@@ -4,9 +4,15 @@
 #include <memory>
 
 #include "base/time.h"
+#include "model/on_path.h"
 #include "wire/endpoint.h"
 
 namespace tessera::swarm {
+
+using model::Chance;
+using model::Fate;
+using model::scramble;
+using model::SmallDice;
 
 // The other end of a client's path.
 struct Peer {

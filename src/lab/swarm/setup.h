@@ -61,14 +61,6 @@ struct Setup {
 
 enum class Direction : uint8_t { from_client, to_client };
 
-// What becomes of the datagrams in one direction of one path.
-enum class Fate : uint8_t {
-  pass,
-  drop,
-  delay,   // by 20 s
-  tamper,  // one byte of each is changed
-  replay,  // an earlier datagram of the path arrives instead
-};
 // Called from several threads at once, for every train of datagrams. What one client sends another
 // is asked about once, as it comes to the receiver.
 using Fates = std::function<Fate(ClientId client, uint32_t address, Peer, Direction)>;

@@ -55,13 +55,13 @@ Shard::Station::Station(Shard& its_shard, ClientId its_id, const ClientSpec& its
       capped(its_spec.link.downlink_mbit > 0),
       is_process(process),
       delays(shard.shared_.setup.roster->relays.size()),
-      downlink(Lane(its_spec.link, Direction::to_client, Dice(shard.shared_.setup.seed, 3 * id),
-                    shard.counters_),
+      downlink(Lane(its_spec.link, Direction::to_client,
+                    SmallDice(shard.shared_.setup.seed, 3 * id), shard.counters_),
                shard.pool_),
-      uplink(its_spec.link, Direction::from_client, Dice(shard.shared_.setup.seed, 3 * id + 1),
+      uplink(its_spec.link, Direction::from_client, SmallDice(shard.shared_.setup.seed, 3 * id + 1),
              shard.counters_),
       spec(its_spec),
-      interceptor(Dice(shard.shared_.setup.seed, 3 * id + 2)) {
+      interceptor(SmallDice(shard.shared_.setup.seed, 3 * id + 2)) {
   std::ranges::transform(spec.link.rtt, delays.begin(), [](Duration rtt) { return rtt / 2; });
 }
 
@@ -264,7 +264,7 @@ Packet* Shard::travel(Station& station, Packet* packet, Direction direction) {
       if (shared_.setup.remember_traffic) station.interceptor.remember(*packet, direction);
       break;
     case Fate::delay:
-      packet->at += kHijackDelay;
+      packet->at += model::kAttackDelay;
       break;
     case Fate::tamper:
       station.interceptor.tamper(*packet);

@@ -37,7 +37,7 @@ class SharedAssemblerTest : public testing::Test {
   int new_announcements = 0;
   SharedChecks announcements{[this](const wire::Announcement&) { ++new_announcements; }};
   Counters counters;
-  SharedAssembler assembler = assembler_of({0, Dice(1, 1)});
+  SharedAssembler assembler = assembler_of({0, SmallDice(1, 1)});
 };
 
 TEST_F(SharedAssemblerTest, TrueBytesInAnyOrderGiveTheSharedBlock) {
@@ -80,7 +80,7 @@ TEST_F(SharedAssemblerTest, AnUnknownBlockIsCheckedInFull) {
 TEST_F(SharedAssemblerTest, FillsWhatARealMempoolWouldFromTrueAndDamagedSketches) {
   blocks.add(block, 0.2);
   for (uint64_t client = 0; client < 40; ++client) {
-    const MempoolShare share(0.7, Dice(1, client));
+    const MempoolShare share(0.7, SmallDice(1, client));
     transfer::Mempool mempool;
     for (const ledger::TxPtr& held : blocks.mempool_of(share)) mempool.add(held);
     transfer::Assembler real(&mempool);
@@ -136,7 +136,7 @@ TEST_F(SharedAssemblerTest, FillsPagesAndFollowsRecipesAsARealClientWould) {
                       some_recipe.data() == recipe.data() ? of_recipe.bytes() : 0);
   };
   for (uint64_t client = 0; client < 10; ++client) {
-    const MempoolShare share(client < 2 ? 0 : 0.7, Dice(1, client));
+    const MempoolShare share(client < 2 ? 0 : 0.7, SmallDice(1, client));
     transfer::Mempool mempool;
     for (const ledger::TxPtr& held : blocks.mempool_of(share)) mempool.add(held);
     transfer::Assembler real(&mempool);
@@ -165,7 +165,7 @@ TEST_F(SharedAssemblerTest, AnAlteredAnnouncementIsNotTakenForTheCachedOne) {
 TEST_F(SharedAssemblerTest, NobodyHoldsWhatItCouldNotHaveReceived) {
   blocks.add(block, 0.2);
   blocks.withhold(block->hash(), {false, true});
-  std::vector<ledger::TxPtr> held = blocks.mempool_of(MempoolShare(1, Dice(1, 0), 0));
+  std::vector<ledger::TxPtr> held = blocks.mempool_of(MempoolShare(1, SmallDice(1, 0), 0));
   held.erase(held.begin(), held.begin() + std::ssize(blocks.others()));
   EXPECT_NEAR(held.size(), 0.8 * block->transactions().size(), 0.1 * block->transactions().size());
   std::set<ledger::Hash> unseen;
@@ -176,7 +176,7 @@ TEST_F(SharedAssemblerTest, NobodyHoldsWhatItCouldNotHaveReceived) {
       EXPECT_FALSE(unseen.contains(input.spends.txid));
   }
 
-  const MempoolShare cut_off(1, Dice(1, 1), 1);
+  const MempoolShare cut_off(1, SmallDice(1, 1), 1);
   EXPECT_EQ(blocks.mempool_of(cut_off).size(), blocks.others().size());
   SharedAssembler starved = assembler_of(cut_off);
   EXPECT_GT(

@@ -9,7 +9,7 @@ TEST(Interceptor, TamperingChangesOneByteOfEachDatagram) {
   PacketPool pool;
   Packet& train = *pool.copy_of(Bytes(3 * 100 + 1));
   train.stride = 100;
-  Interceptor(Dice(1, 0)).tamper(train);
+  Interceptor(SmallDice(1, 0)).tamper(train);
   for (size_t offset = 0; offset < train.size; offset += train.stride) {
     EXPECT_EQ(std::ranges::count_if(train.datagram_at(offset), std::identity()), 1);
   }
@@ -17,7 +17,7 @@ TEST(Interceptor, TamperingChangesOneByteOfEachDatagram) {
 
 TEST(Interceptor, ReplaysOnlyWhatCrossedThatPathInThatDirection) {
   PacketPool pool;
-  Interceptor interceptor(Dice(1, 0));
+  Interceptor interceptor(SmallDice(1, 0));
   const Bytes notice{wire::kVersion, uint8_t(wire::Type::notice) | wire::kToClient, 1};
   Packet& data = *pool.copy_of(Bytes{wire::kVersion, uint8_t(wire::Type::data)});
   interceptor.remember(data, Direction::to_client);

@@ -11,7 +11,7 @@ constexpr Instant kStart{1s};
 
 TEST(Lane, SpacesPacketsAtItsRateAndQueuesAHundredMilliseconds) {
   Counters counters;
-  Lane lane({.downlink_mbit = 10}, Direction::to_client, Dice(1, 0), counters);
+  Lane lane({.downlink_mbit = 10}, Direction::to_client, SmallDice(1, 0), counters);
   for (int i = 1; i <= 101; ++i) ASSERT_EQ(lane.carry(1250, kStart), kStart + i * 1ms);
   EXPECT_EQ(lane.carry(1250, kStart), kNever);
   EXPECT_EQ(counters.queue_drops, 1);
@@ -22,13 +22,14 @@ TEST(Lane, SpacesPacketsAtItsRateAndQueuesAHundredMilliseconds) {
 
 TEST(Lane, EachDirectionHasItsOwnCap) {
   Counters counters;
-  Lane lane({.downlink_mbit = 10, .uplink_mbit = 1}, Direction::from_client, Dice(1, 0), counters);
+  Lane lane({.downlink_mbit = 10, .uplink_mbit = 1}, Direction::from_client, SmallDice(1, 0),
+            counters);
   EXPECT_EQ(lane.carry(1250, kStart), kStart + 10ms);
 }
 
 TEST(Lane, LosesWhatIsLargerThanTheMtu) {
   Counters counters;
-  Lane lane({.mtu = 1280}, Direction::to_client, Dice(1, 0), counters);
+  Lane lane({.mtu = 1280}, Direction::to_client, SmallDice(1, 0), counters);
   EXPECT_EQ(lane.carry(1280, kStart), kStart);
   EXPECT_EQ(lane.carry(1281, kStart), kNever);
 }
@@ -36,7 +37,7 @@ TEST(Lane, LosesWhatIsLargerThanTheMtu) {
 TEST(Lane, LosesItsShare) {
   for (const double loss : {0.0, 0.005, 0.3, 1.0}) {
     Counters counters;
-    Lane lane({.loss = loss}, Direction::to_client, Dice(7, 0), counters);
+    Lane lane({.loss = loss}, Direction::to_client, SmallDice(7, 0), counters);
     int lost = 0;
     for (int i = 0; i < 400'000; ++i) lost += lane.carry(100, kStart) == kNever ? 1 : 0;
     EXPECT_NEAR(lost, 400'000 * loss, 40'000 * loss);
@@ -47,7 +48,7 @@ using Parts = std::vector<std::pair<size_t, Duration>>;  // datagrams, and when 
 
 Parts carried(const LinkSpec& spec, Counters& counters) {
   Parts parts;
-  Lane(spec, Direction::from_client, Dice(1, 0), counters)
+  Lane(spec, Direction::from_client, SmallDice(1, 0), counters)
       .carry_train(Bytes(size_t{50} * 1222), 1222, 28, kStart, [&](ByteView part, Instant exit) {
         parts.emplace_back(part.size() / 1222, exit - kStart);
       });
@@ -67,7 +68,8 @@ TEST(Lane, KeepsATrainWholeUnlessItIsSlowOrLosesAPart) {
 TEST(LinkQueue, HandsOverEachDatagramOfATrainAtItsOwnTimeAndNeverEarly) {
   Counters counters;
   PacketPool pool;
-  LinkQueue queue(Lane({.downlink_mbit = 8}, Direction::to_client, Dice(1, 0), counters), pool);
+  LinkQueue queue(Lane({.downlink_mbit = 8}, Direction::to_client, SmallDice(1, 0), counters),
+                  pool);
   // With their headers, datagrams of 1,000, 1,000 and 500 bytes.
   for (int i = 0; i < 2; ++i) {
     Packet* train = pool.copy_of(Bytes(972 + 972 + 472));

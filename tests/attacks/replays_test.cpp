@@ -1,0 +1,68 @@
+// Whoever reads a datagram can repeat it. A relay's gate drops repeats, but it may not be loaded,
+// and clients and serving ports have none. So a repeat must not draw more than it costs.
+#include <ranges>
+
+#include "chain_story.h"
+
+namespace tessera::sim {
+namespace {
+
+class Replays : public ChainStory {
+ protected:
+  static constexpr size_t kCopies = 1000;
+
+  Replays() : ChainStory(2) {}
+
+  // Between relays, pools, nodes or servers.
+  std::string kind_of(const Packet& packet) const {
+    const auto role = [&](HostId host) {
+      const bool serves = std::ranges::count(servers, host, &ClientHost::host) > 0;
+      return serves ? 's' : world.network.name(host).front();
+    };
+    return fmt::format("{}>{} type {}", role(packet.from), role(packet.to),
+                       static_cast<int>(wire::type_of(packet.bytes).value()));
+  }
+
+  // The datagrams that all machines send in the second that the copies take.
+  size_t sent_during(const Packet* repeated) {
+    size_t sent = 0;
+    const auto count =
+        apply({{~Hosts{}, ~Hosts{}, Harm::none, [&](Packet&) { return ++sent > 0; }}});
+    for (size_t copy = 0; repeated != nullptr && copy < kCopies; ++copy)
+      world.network.inject(*repeated, 1ms * copy);
+    world.run_for(1200ms);
+    return sent;
+  }
+};
+
+TEST_F(Replays, DrawNoMoreThanOneDatagramEach) {
+  const Recording recording = record(world, ~Hosts{}, ~Hosts{});
+  world.relay(2).kill();
+  node.stop(false);
+  publish(mine());
+  world.relay(2).start();
+  node.start();
+  world.run_for(5s);
+  {
+    const auto attack = hijack();
+    world.run_for(5s);
+    publish(mine());
+  }
+  std::set<std::string> kinds;
+  for (const Packet& packet : *recording) kinds.insert(kind_of(packet));
+  EXPECT_GT(kinds.size(), 40U);
+  for (const std::string& kind : kinds) {
+    const size_t quiet = sent_during(nullptr);
+    publish(mine());  // Most kinds are then fresh.
+    const Packet latest = *std::ranges::find(*recording | std::views::reverse, kind,
+                                             [&](const Packet& each) { return kind_of(each); });
+    const bool mesh_request = relays()[latest.from] && relays()[latest.to] &&
+                              wire::type_of(latest.bytes) == wire::Type::request;
+    // Between relays, only the gate drops a repeated request. Without it, each is answered in full.
+    const size_t each = mesh_request ? kBlockBytes / wire::kPieceBytes + 1 : 1;
+    EXPECT_LE(sent_during(&latest), 2 * quiet + kCopies * each) << kind;
+  }
+}
+
+}  // namespace
+}  // namespace tessera::sim
