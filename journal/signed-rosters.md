@@ -51,6 +51,12 @@ A socket made without privileges has its buffers capped by `rmem_max`, so the su
 ones at its start. The former addresses stay open, since peers and clients ask there for the roster that
 names the new ones.
 
+A trial under systemd showed the same trap for a move. When another relay was reloaded first, it and its
+peers sent only to the new address, where nobody listened yet. The relay that was to move still asked for
+the roster from its old one, got no answer, and stayed cut off from the mesh. An unheard peer is now
+answered where it asked from, if some signed edition lists that address for it. Answering any source
+would have let a replayed question aim 16 datagrams at a stranger.
+
 ## Measured
 
 `scenarios/faults/revoke.toml` against its base, `herd-wan.toml` with seed 24: 14,350 clients, five whole

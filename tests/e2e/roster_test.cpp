@@ -74,10 +74,15 @@ TEST_F(SignedRoster, AKeyIsRefusedFromItsRemovalOnThoughItsThiefRunsOn) {
   sign("a");
   EXPECT_THAT(operate("reload", 0), Exits(0, "Serial 2 is signed"));
   EXPECT_TRUE(prints(*node, "roster", {{"serial", 2}}));
+  EXPECT_THAT(run({"tessera-client", "status", "--state", scratch_ / "state"}).out,
+              testing::HasSubstr("roster serial: 2"));
   EXPECT_TRUE(prints(pool, "roster", {{"serial", 2}}));
   ASSERT_TRUE(relay_takes(1, 2) && relay_takes(2, 2));
   EXPECT_EQ(status(2)["roster"]["pools"], 2);
   EXPECT_THAT(operate("reload", 2), Exits(0, "Serial 2 is in force"));
+
+  EXPECT_TRUE(
+      eventually([&] { return operate("status", 3).out.find("isolated") != std::string::npos; }));
 
   // It signs for a block of its own, which only a client without signers believes.
   const auto thief_mines = [&] {
@@ -161,6 +166,16 @@ TEST_F(SignedRoster, EveryoneFollowsARelayThatMoves) {
     ASSERT_TRUE(eventually([&] { return status(0)["restarts"]["slow"] == serial - 1; }));
     EXPECT_TRUE(prints(node, "announce", {{"relay", 0}, {"hash", extend().hash.hex()}}));
   }
+}
+
+TEST_F(SignedRoster, ARelayLearnsFromItsPeerThatItIsToMove) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  const Process node(follow(first_));
+  edit("move", Command{"--relay", "1"} + new_place());
+  sign("a");
+  ASSERT_THAT(operate("reload", 0), Succeeds());
+  ASSERT_TRUE(relay_takes(1, 2));
+  EXPECT_TRUE(prints(node, "announce", {{"relay", 1}, {"hash", extend().hash.hex()}}));
 }
 
 TEST_F(SignedRoster, AMoveToATakenAddressChangesNothing) {

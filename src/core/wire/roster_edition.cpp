@@ -152,6 +152,8 @@ uint32_t Edition::lacks(const ledger::ChainParams& chain, const Signers& signers
 
 Signers Edition::next_signers() const { return read_content(content).value().signers; }
 
+std::vector<RosterRelay> Edition::relays() const { return read_content(content).value().relays; }
+
 bool is_as_signed(const Roster& roster) {
   return !roster.editions.empty() && Edition::parse(roster.editions.back()).value().content ==
                                          content_of(roster, roster.serial());

@@ -34,6 +34,7 @@ struct Edition {
   uint32_t serial() const { return Reader(content).get<uint32_t>(); }
   // Whose signatures the next one needs.
   Signers next_signers() const;
+  std::vector<RosterRelay> relays() const;
 };
 
 bool fits_an_edition(const Roster& roster);

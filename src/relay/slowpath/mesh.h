@@ -1,7 +1,7 @@
 // A relay's links to the other relays: who is heard, what they hold, and what they last announced.
 //
 // A peer is heard while it echoes a recent stamp, which takes both directions and which no replay
-// can fake. Replies go only to addresses in the roster.
+// can fake. Replies go only to addresses that the roster lists, or did in a signed edition.
 #pragma once
 
 #include <boost/circular_buffer.hpp>

@@ -12,6 +12,22 @@ constexpr Duration kRetryAfter = 10s;
 void RosterWatch::reload() {
   fetch_ = {context_.identity.roster, true};
   retry_at_ = kNever;
+  signed_addresses_.clear();
+  for (const Bytes& edition : context_.roster().editions) {
+    for (const wire::RosterRelay& relay : wire::Edition::parse(edition).value().relays()) {
+      std::ranges::copy(relay.mesh_addresses, std::back_inserter(signed_addresses_[relay.id]));
+    }
+  }
+}
+
+void RosterWatch::on_ask(Peer& peer, const wire::Path& from, const wire::AskRoster& ask) {
+  wire::Channel& channel = peer.channel();
+  const wire::Path in_use = channel.path;
+  if (!peer.heard() && std::ranges::count(signed_addresses_[peer.id], from.remote) > 0) {
+    channel.path = from;
+  }
+  transfer::send_roster(channel, context_.roster(), ask);
+  channel.path = in_use;
 }
 
 void RosterWatch::on_piece(Peer& peer, const wire::RosterPiece& piece, Instant now) {

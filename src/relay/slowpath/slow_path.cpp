@@ -34,7 +34,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
 
   // Both return the reason for which the datagram was dropped, if it was.
   std::string_view from_client(const wire::Path& path, ByteView datagram, Instant now);
-  std::string_view from_peer(ByteView datagram, bool by_detour, Instant now);
+  // Without a path, it came by a detour.
+  std::string_view from_peer(ByteView datagram, const wire::Path* path, Instant now);
   Instant advance(Instant now, WallTime wall);
   void reload(Identity identity, Instant now);
   Report report(Instant now) const;
@@ -155,7 +156,6 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       sealed, [&](const wire::GetHeaders& request) { headers_.answer(channel, request, now); },
       [&](const wire::GetChain& request) { headers_.answer(channel, request, now); },
       [&](const wire::Describe& request) { headers_.answer(channel, request, now); },
-      [&](const wire::AskRoster& ask) { headers_.answer(channel, context_.roster(), ask, now); },
       [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
       [&](const wire::RequestStatus& status) {
         fetcher_.on_status(status, now);
@@ -197,13 +197,17 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
           [&](const wire::AskNeighbours& ask) {
             listing_.on_ask(channel, ask, subscribers_.nodes() / 2, now);
           },
+          [&](const wire::AskRoster& ask) {
+            headers_.answer(channel, context_.roster(), ask, now);
+          },
           [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
           [&](const wire::Follow& follow) { subscribers_.on_follow(channel, pool, follow, now); },
           [&](const wire::Witness& witness) { resync_.on_witness(witness.announcement, now); });
   return taken ? "" : "unexpected";
 }
 
-std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, Instant now) {
+std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* path, Instant now) {
+  const bool by_detour = path == nullptr;
   const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
   if (!sealed) return "malformed";
   std::optional<fastpath::Sender> sender = context_.keyring.open(*sealed, {}, now);
@@ -224,6 +228,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, In
           *sealed,
           [&](const wire::Heartbeat& heartbeat) { mesh_.on_heartbeat(peer, heartbeat, now); },
           [&](const wire::Usage& usage) { usage_.on_usage(usage, now); },
+          [&](const wire::AskRoster& ask) { roster_watch_.on_ask(peer, *path, ask); },
           [&](const wire::RosterPiece& piece) { roster_watch_.on_piece(peer, piece, now); },
           [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) { Mesh::on_notice(peer, notice); },
@@ -239,7 +244,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, bool by_detour, In
           },
           [&](const wire::Detour& detour) {
             if (detour.to != context_.identity.id) return mesh_.pass_on(detour, peer.id);
-            if (mesh_.is_new(detour)) count_drop(from_peer(detour.datagram, true, now));
+            if (mesh_.is_new(detour)) count_drop(from_peer(detour.datagram, nullptr, now));
           });
   return taken ? "" : "unexpected";
 }
@@ -328,8 +333,8 @@ void SlowPath::receive_from_client(const wire::Path& path, ByteView datagram, In
   impl_->count_drop(impl_->from_client(path, datagram, arrived));
 }
 
-void SlowPath::receive_from_peer(const wire::Path& /*path*/, ByteView datagram, Instant arrived) {
-  impl_->count_drop(impl_->from_peer(datagram, false, arrived));
+void SlowPath::receive_from_peer(const wire::Path& path, ByteView datagram, Instant arrived) {
+  impl_->count_drop(impl_->from_peer(datagram, &path, arrived));
 }
 
 Instant SlowPath::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
