@@ -29,7 +29,8 @@ std::optional<wire::PublicKey> parse_public_key(std::string_view text) {
 }
 
 std::string read_private_text(const fs::path& file) {
-  std::string text = read_text(file);
+  constexpr size_t kMostBytes = 64 << 10;
+  std::string text = read_text(file, kMostBytes);
   const fs::perms open_to = fs::perms::group_all | fs::perms::others_all;
   if ((fs::status(file).permissions() & open_to) != fs::perms::none) {
     throw InputError("the secret key {} is open to other users; make it private with chmod 600",

@@ -5,37 +5,29 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <sstream>
 
 #include "base/files.h"
+#include "base/spelling.h"
 
 namespace tessera::config {
 namespace {
 
 constexpr int kMostNesting = 16;
+// Each costs the parser about 300 bytes. A roster of 10,000 pools has 50,000.
+constexpr size_t kMostValues = 500'000;
+// For a key or a word that an error repeats.
+constexpr size_t kShownBytes = 200;
 
 struct Document {
   std::filesystem::path file;
   toml::table root;
 };
 
-size_t edit_distance(std::string_view a, std::string_view b) {
-  std::vector<size_t> row(b.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char letter : a) {
-    size_t diagonal = row[0]++;
-    for (size_t j = 0; j < b.size(); ++j) {
-      const size_t replaced = diagonal + (std::tolower(static_cast<uint8_t>(letter)) != b[j]);
-      diagonal = std::exchange(row[j + 1], std::min({replaced, row[j] + 1, row[j + 1] + 1}));
-    }
-  }
-  return row.back();
-}
-
 // Names the candidate that `word` is a slip for, or else lists them all.
 std::string advice(std::string_view word, const Keys& candidates) {
   if (candidates.empty()) return "none is allowed here";
+  word = word.substr(0, kShownBytes);
   const std::string_view nearest =
       std::ranges::min(candidates, {}, [&](std::string_view c) { return edit_distance(word, c); });
   if (edit_distance(word, nearest) <= std::max<size_t>(2, nearest.size() / 3)) {
@@ -58,23 +50,32 @@ size_t token_length(std::string_view text) {
 }
 
 // The parser recurses for each bracket and for each part of a dotted key.
-void refuse_deep_nesting(std::string_view text, const std::filesystem::path& file) {
+void refuse_beyond_limits(std::string_view text, const std::filesystem::path& file) {
   int brackets = 0;
   int dots = 0;
+  size_t values = 0;
   for (size_t at = 0; at < text.size(); at += token_length(text.substr(at))) {
     const char mark = text[at];
     brackets += (mark == '[' || mark == '{') - (mark == ']' || mark == '}');
     dots = mark == '\n' || mark == ',' || mark == '=' ? 0 : dots + (mark == '.');
+    values += mark == '[' || mark == ',' || mark == '=' || mark == '.';
+    if (values > kMostValues) {
+      throw InputError("{} has too many values: the limit is {}", file.string(), kMostValues);
+    }
     if (std::max(brackets, dots) <= kMostNesting) continue;
     throw InputError("{}:{}: nested too deeply: the limit is {} levels", file.string(),
                      std::ranges::count(text.substr(0, at), '\n') + 1, kMostNesting);
   }
 }
 
+std::string shown(std::string_view text) {
+  return config::quoted(text.substr(0, kShownBytes)) + (text.size() > kShownBytes ? "..." : "");
+}
+
 std::string printed(const toml::node& node) {
   if (node.is_table()) return "a table";
   if (node.is_array()) return "a list";
-  if (node.is_string()) return config::quoted(node.as_string()->get());
+  if (node.is_string()) return shown(node.as_string()->get());
   std::ostringstream out;
   out << toml::toml_formatter(node);
   return out.str();
@@ -148,7 +149,7 @@ std::filesystem::path Value::path() const {
 std::string Value::one_of(const Keys& choices) const {
   std::string value = text();
   if (std::ranges::find(choices, value) == choices.end()) {
-    fail(fmt::format("cannot be {}; {}", config::quoted(value), advice(value, choices)));
+    fail(fmt::format("cannot be {}; {}", shown(value), advice(value, choices)));
   }
   return value;
 }
@@ -182,7 +183,7 @@ Table Table::parse(std::string_view text, const std::filesystem::path& file, con
 }
 
 Table Table::parse(std::string_view text, const std::filesystem::path& file) {
-  refuse_deep_nesting(text, file);
+  refuse_beyond_limits(text, file);
   try {
     const auto document = std::make_shared<const Document>(Document{file, toml::parse(text)});
     return Table(Value(std::make_shared<Value::Place>(Value::Place{document, document->root, ""})));
@@ -196,7 +197,7 @@ void Table::allow_only(const Keys& allowed) const {
   for (const auto& [key, node] : *place.node.as_table()) {
     if (std::ranges::find(allowed, key.str()) != allowed.end()) continue;
     place.fail_at(key.source().begin.line,
-                  fmt::format("unknown key {}; {}", config::quoted(place.name_of(key.str())),
+                  fmt::format("unknown key {}; {}", shown(place.name_of(key.str())),
                               advice(key.str(), allowed)));
   }
 }

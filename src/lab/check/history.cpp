@@ -5,9 +5,11 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <unordered_set>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "scenario/scenario.h"
 
 namespace tessera::check {
@@ -101,7 +103,7 @@ T hex_field(const json& object, const char* key) {
   return *value;
 }
 
-std::optional<Record> parse_line(const std::string& line) {
+std::optional<Record> parse_line(std::string_view line) {
   const json object = json::parse(line);
   const auto* layout =
       std::ranges::find(kLayouts, object.at("event").get<std::string>(), &Layout::event);
@@ -160,12 +162,16 @@ void write_history(const std::filesystem::path& file, const History& history) {
 }
 
 void read_history(const std::filesystem::path& file, History& history) {
-  std::ifstream in(file);
-  if (!in) throw_errno(fmt::format("cannot read {}", file.string()));
-  std::string line;
-  for (size_t number = 1; std::getline(in, line); ++number) {
-    if (line.find_first_not_of(" \r") == std::string::npos) continue;
+  constexpr size_t kMostBytes = size_t{2} << 30;
+  constexpr size_t kMostLineBytes = size_t{1} << 20;
+  const std::string text = read_text(file, kMostBytes);
+  size_t number = 0;
+  for (const auto piece : std::views::split(text, '\n')) {
+    const std::string_view line(piece.begin(), piece.end());
+    ++number;
+    if (line.find_first_not_of(" \r") == std::string_view::npos) continue;
     try {
+      if (line.size() > kMostLineBytes) throw InputError("the limit for a line is 1 MiB");
       if (std::optional<Record> record = parse_line(line)) history.push_back(*std::move(record));
     } catch (const std::exception& error) {
       throw InputError("{}:{}: {}", file.string(), number, error.what());

@@ -7,12 +7,12 @@
 #include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <cmath>
-#include <numeric>
 #include <regex>
 
 #include "base/error.h"
 #include "base/files.h"
 #include "base/log.h"
+#include "base/spelling.h"
 
 namespace tessera::routing {
 namespace {
@@ -21,6 +21,10 @@ using Row = Sheet::Row;
 
 constexpr size_t kShownBytes = 60;
 constexpr size_t kMostCells = 2'000'000;  // About 100 MB.
+// The header is looked for in this much of the file's start, with each separator.
+constexpr size_t kMostHeadBytes = 64 << 10;
+
+bool is_line_break(char c) { return c == '\n' || c == '\r'; }
 
 // An unclosed quote makes the rest of the text one cell, which then fails as a number. Nothing if
 // there are too many cells.
@@ -40,11 +44,14 @@ std::optional<std::vector<Row>> split_rows(std::string_view text, char separator
   csv_parser parser{};
   csv_init(&parser, 0);
   csv_set_delim(&parser, separator);
-  for (size_t at = 0; at < text.size() && state.cells <= kMostCells; ++at) {
-    const bool line_break = text[at] == '\n' || text[at] == '\r';
+  for (size_t at = 0; at < text.size() && state.cells <= kMostCells;) {
+    const bool line_break = is_line_break(text[at]);
     if (state.rows.back().line == 0 && !line_break) state.rows.back().line = state.line;
-    csv_parse(&parser, &text[at], 1, on_cell, on_row, &state);
-    if (line_break && !text.substr(at).starts_with("\r\n")) ++state.line;
+    const std::string_view ahead = text.substr(at, kMostHeadBytes);
+    const size_t size = line_break ? 1 : std::ranges::find_if(ahead, is_line_break) - ahead.begin();
+    csv_parse(&parser, ahead.data(), size, on_cell, on_row, &state);
+    if (line_break && !ahead.starts_with("\r\n")) ++state.line;
+    at += size;
   }
   csv_fini(&parser, on_cell, on_row, &state);
   csv_free(&parser);
@@ -57,7 +64,7 @@ std::optional<std::vector<Row>> split_rows(std::string_view text, char separator
 // "Hash power (%)" becomes "hash_power".
 std::string heading_of(const std::string& cell) {
   std::vector<std::string> words;
-  boost::split(words, boost::to_lower_copy(cell), !boost::is_alnum());
+  boost::split(words, boost::to_lower_copy(cell.substr(0, kMostHeadBytes)), !boost::is_alnum());
   std::erase(words, "");
   return boost::join(words, "_");
 }
@@ -72,21 +79,6 @@ double number_in(std::string text) {
   double value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   return error == std::errc{} && end == text.data() + text.size() ? value : NAN;
-}
-
-// Letters to add, drop or change.
-size_t edit_distance(std::string_view from, std::string_view to) {
-  std::vector<size_t> costs(to.size() + 1);
-  std::iota(costs.begin(), costs.end(), 0);
-  for (const char letter : from) {
-    size_t diagonal = costs[0]++;
-    for (size_t i = 0; i < to.size(); ++i) {
-      const size_t changed = diagonal + (letter == to[i] ? 0 : 1);
-      diagonal = costs[i + 1];
-      costs[i + 1] = std::min({changed, diagonal + 1, costs[i] + 1});
-    }
-  }
-  return costs.back();
 }
 
 // Short names are too near to other words: "notes" is no misspelling of "nodes".
@@ -107,21 +99,28 @@ Sheet::Sheet(const std::filesystem::path& path, std::string key)
   if (text.find('\0') != std::string::npos) {
     throw InputError("{}: this is not UTF-8 text; save it as \"CSV UTF-8\"", path.string());
   }
-  // A separator that does not split the header suits only a file of one column.
+  if (!choose_separator(std::string_view(text).substr(0, kMostHeadBytes))) {
+    throw InputError("{}: no line names {} column; start the file with a header{}", path.string(),
+                     key_ == "asn" ? "an \"asn\"" : fmt::format("a {:?}", key_),
+                     key_ == "asn" ? " such as asn,nodes" : "");
+  }
+  auto rows = split_rows(text, separator_);
+  if (!rows) fail(fmt::format("it has over {} cells, which is the limit", kMostCells));
+  if (!find_header(std::move(*rows))) fail("its header is too long");
+  keep_data_rows();
+}
+
+// A separator that does not split the header suits only a file of one column.
+bool Sheet::choose_separator(std::string_view head) {
   for (const size_t fewest_columns : {2, 1}) {
     for (const char separator : {',', ';', '\t'}) {
       separator_ = separator;
-      auto rows = split_rows(text, separator);
-      if (!rows) fail(fmt::format("it has over {} cells, which is the limit", kMostCells));
-      if (find_header(std::move(*rows)) && headings().size() >= fewest_columns) {
-        keep_data_rows();
-        return;
+      if (find_header(split_rows(head, separator).value()) && headings().size() >= fewest_columns) {
+        return true;
       }
     }
   }
-  throw InputError("{}: no line names {} column; start the file with a header{}", path.string(),
-                   key_ == "asn" ? "an \"asn\"" : fmt::format("a {:?}", key_),
-                   key_ == "asn" ? " such as asn,nodes" : "");
+  return false;
 }
 
 bool Sheet::find_header(std::vector<Row> rows) {

@@ -3,7 +3,7 @@
 // The header is the first line with a column named "asn". Its separator (comma, semicolon or tab)
 // is the file's. Lines above it are a title, and empty rows and "# " comments are skipped. A file
 // of numbers without a header is taken as "asn,nodes". Every error names the file and the line.
-// The limits are 16 MiB and two million cells.
+// The limits are 64 MiB and two million cells, with the header in the first 64 KiB.
 #pragma once
 
 #include <filesystem>
@@ -50,6 +50,7 @@ class Sheet {
   [[noreturn]] void fail(const Row& row, size_t column, std::string_view expected) const;
 
  private:
+  bool choose_separator(std::string_view head);
   bool find_header(std::vector<Row> rows);
   void keep_data_rows();
 

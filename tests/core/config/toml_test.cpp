@@ -53,6 +53,14 @@ TEST(Toml, RefusesDeepNestingOfEveryKind) {
             '"' + marks);
 }
 
+TEST(Toml, RefusesTooManyValuesAndCutsLongWords) {
+  std::string list = "name = [";
+  for (int i = 0; i < 500'000; ++i) list += "1,";
+  EXPECT_THAT([&] { parse(list + "]"); }, Refuses("too many values: the limit is 500000"));
+  EXPECT_THAT([&] { parse(std::string(100'000, 'x') + " = 1"); },
+              Refuses("unknown key \"" + std::string(200, 'x') + "\"...; choose"));
+}
+
 TEST(Toml, QuotedTextStaysText) {
   const std::string text = "a\"\\\n[b]\t'é";
   EXPECT_EQ(parse("name = " + config::quoted(text)).get<std::string>("name"), text);

@@ -486,6 +486,9 @@ TEST_F(Checker, AHistoryReadsBackTheSame) {
   EXPECT_EQ(read_text(folder / "a"), read_text(folder / "b"));
   EXPECT_THAT([&] { read_history(folder.write("c", "\n{\"event\":\"have\"}\n"), again); },
               Refuses("c:2"));
+  EXPECT_THAT([&] { read_history(folder.write("d", std::string(2 << 20, '[')), again); },
+              Refuses("d:1: the limit for a line"));
+  EXPECT_THAT([&] { read_history("/dev/zero", again); }, Refuses("is a device"));
 }
 
 }  // namespace

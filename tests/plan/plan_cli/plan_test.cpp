@@ -112,8 +112,10 @@ TEST_F(Plan, RefusesSheetsPastTheLimits) {
   for (int row = 0; row < 2000; ++row) wide += "20\n";
   folder_.write("clients.csv", wide);
   expect_refusal(score_, "clients.csv: it has over 2000000 cells");
-  std::filesystem::resize_file(folder_ / "clients.csv", 17 << 20);
-  expect_refusal(score_, "clients.csv");
+  std::filesystem::resize_file(folder_ / "clients.csv", 65 << 20);
+  expect_refusal(score_, "clients.csv is too large");
+  folder_.write("clients.csv", std::string(64 << 10, '\n') + "asn,nodes\n20,1\n");
+  expect_refusal(score_, "clients.csv: no line names");
 }
 
 TEST_F(Plan, PlaceSaysWhyEachNamedHostFails) {
