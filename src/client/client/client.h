@@ -14,12 +14,10 @@
 #include "client/status.h"
 #include "ledger/block.h"
 #include "transfer/counters.h"
+#include "transfer/workshop.h"
+#include "wire/channel.h"
 #include "wire/endpoint.h"
 #include "wire/statements.h"
-
-namespace tessera::transfer {
-class Assembler;  // transfer/assembler.h
-}
 
 namespace tessera::client {
 
