@@ -2,6 +2,7 @@
 install(FILES relay.toml alerts.yml dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tessera)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tessera)
 install(FILES tessera-relay.service tessera-bridge.service DESTINATION lib/systemd/system)
 
 set(CPACK_GENERATOR DEB)

@@ -55,10 +55,11 @@ TEST_F(Operator, ARelayIsHealthyWhenItRunsAndReadyWhenItHasResynced) {
   ASSERT_TRUE(eventually([&] { return !status(0).empty(); }));
   EXPECT_EQ(get("/healthz").status, 200);
   EXPECT_EQ(get("/readyz").status, 503);
+  EXPECT_THAT(operate("status", 0, {"--wait", "1"}), Exits(1, "silent"));
   start(1);
+  EXPECT_THAT(operate("status", 1, {"--wait", "60"}), Exits(0, "peer 0"));
   ASSERT_TRUE(becomes_ready(0));
   EXPECT_EQ(get("/readyz").status, 200);
-  EXPECT_THAT(operate("status", 0), Exits(0, "peer 1"));
   // Anyone may be let in to read metrics, so that port must change nothing.
   EXPECT_EQ(get("/reload").status, 404);
   EXPECT_EQ(get("/snapshot").status, 404);

@@ -282,6 +282,10 @@ void Coordinator::on_announcement(const wire::Announcement& announcement) {
   });
 }
 
+void Coordinator::on_roster(const wire::RosterPtr& roster) {
+  spdlog::info("the signed roster of serial {} is in force", roster->serial());
+}
+
 // In step from the moment when the tip has reached some relay's, for as long as relays answer.
 void Coordinator::update_in_step() {
   const auto reached = [&](const auto& relay) { return relay.second <= chain_.tip().work; };

@@ -52,6 +52,7 @@ class Coordinator : private client::Listener {
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
   void on_status(client::Status status) override;
   void on_announcement(const wire::Announcement& announcement) override;
+  void on_roster(const wire::RosterPtr& roster) override;
 
   void submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
                  const runner::Runner::SubmitHandler& done);

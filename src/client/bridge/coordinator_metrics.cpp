@@ -40,6 +40,8 @@ void Coordinator::write_metrics(monitor::Metrics& metrics) const {
                   {{"reason", std::string(to_string(each))}});
   }
   metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", chain_.tip().height);
+  metrics.gauge("tessera_bridge_roster_serial", "Of the signed roster in force, or 0",
+                client.roster_serial);
   metrics.gauge("tessera_bridge_nodes", "Connected nodes", count_nodes(&Peer::ready));
   metrics.gauge("tessera_bridge_lagging_nodes", "Nodes that have lacked a tip for 5 s or more",
                 count_nodes(&Peer::lags));

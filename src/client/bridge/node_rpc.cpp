@@ -37,9 +37,8 @@ std::optional<std::string> objection(const monitor::Response& response) {
 NodeRpc::NodeRpc(asio::any_io_executor executor, rpc::Url url, std::filesystem::path credentials)
     : executor_(std::move(executor)), url_(std::move(url)), credentials_(std::move(credentials)) {
   if (credentials_.empty()) return;
-  if (exists(credentials_)) {
-    authorization_ = rpc::read_authorization(credentials_);
-  } else {
+  authorization_ = rpc::read_cookie(credentials_).value_or("");
+  if (authorization_.empty()) {
     spdlog::warn("{} is not there; it is read when the node has written it", credentials_.string());
   }
 }

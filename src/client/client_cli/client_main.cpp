@@ -336,6 +336,7 @@ class StatusCommand : public Command {
 
 int run(int argc, char** argv) {
   CLI::App app("A client of the Tessera block relays", "tessera-client");
+  app.set_version_flag("--version", TESSERA_VERSION);
   app.require_subcommand(1);
   FollowCommand follow(app);
   SubmitCommand submit(app);

@@ -15,7 +15,7 @@ using Json = nlohmann::ordered_json;
 constexpr std::string_view kSocketName = "status.sock";
 constexpr int kExitNotFresh = 1;
 constexpr int kExitNotRunning = 3;
-// A tip is overdue after 4.5 s, a reason takes one more to settle, and a snapshot another.
+// A tip is overdue after 4.5 s, and a reason takes one more to settle.
 constexpr Duration kLongestTrial = 7s;
 
 int show(const Json& report, bool json) {

@@ -129,6 +129,7 @@ Json to_json(const client::Diagnosis& diagnosis) {
 Json status_report(const runner::Snapshot& snapshot) {
   Json report = snapshot.diagnosis ? to_json(*snapshot.diagnosis) : Json{{"state", "starting"}};
   report["tip"] = {{"hash", snapshot.tip.hex()}, {"height", snapshot.height}};
+  report["roster_serial"] = snapshot.roster_serial;
   report["hops"] = or_null(snapshot.hops);
   report["received_bytes"] = snapshot.counters.data_bytes;
   if (const auto& serving = snapshot.serving) {
@@ -149,6 +150,8 @@ std::string as_text(const Json& report) {
   page.trouble(report);
   page.field("tip", report.at("tip").at("hash"));
   page.field("height", report.at("tip").at("height"));
+  if (const Json& serial = report.at("roster_serial"); serial > 0)
+    page.field("roster serial", serial);
   if (const Json& hops = report.at("hops"); hops > 0)
     page.field("neighbours on the way to a relay", hops);
   page.field("received", report.at("received_bytes"), " bytes of blocks");

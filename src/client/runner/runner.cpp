@@ -11,7 +11,7 @@
 namespace tessera::runner {
 namespace {
 
-// How often the snapshot is taken, and the client's memory saved if it changed.
+// How often the snapshot is taken at least, and the client's memory saved if it changed.
 constexpr Duration kHousekeepingPeriod = 1s;
 // A block's rivals and their children hold mostly the same transactions, so those stay in the
 // mempool until this many more blocks have come.
@@ -133,6 +133,7 @@ class Runner::Impl : public Reporter {
     } while (start_submissions());
     sockets_.outbox().flush();
     if (monotonic_now() >= housekeeping_due_) keep_house();
+    if (has_news_) take_snapshot();  // Before the listener hears of it.
     flush(monotonic_now());
     for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front()) {
       mempool_.remove_mined(*recent_blocks_.front());
@@ -155,8 +156,7 @@ class Runner::Impl : public Reporter {
   }
 
   void keep_house() {
-    const Instant now = monotonic_now();
-    housekeeping_due_ = now + kHousekeepingPeriod;
+    housekeeping_due_ = monotonic_now() + kHousekeepingPeriod;
     if (state_) {
       client::Memory memory = client_.memory();
       if (!options_.follow) {
@@ -166,10 +166,17 @@ class Runner::Impl : public Reporter {
       }
       remember(std::move(memory));
     }
+    take_snapshot();
+  }
+
+  void take_snapshot() {
+    has_news_ = false;
+    const Instant now = monotonic_now();
     const std::scoped_lock lock(mutex_);
     snapshot_ = {client_.status(),     client_.relays(now),  client_.counters(), mempool_.size(),
                  client_.neighbours(), client_.serving(now), client_.hops(now)};
     snapshot_.diagnosis = client_.diagnosis();
+    snapshot_.roster_serial = roster_serial_;
     snapshot_.tip = client_.tip().hash;
     snapshot_.height = client_.tip().height;
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
@@ -184,11 +191,28 @@ class Runner::Impl : public Reporter {
   void on_tip(const ledger::Entry& entry) override {
     if (entry.work <= tip_work_) return;
     tip_work_ = entry.work;
+    has_news_ = true;
     Reporter::on_tip(entry);
   }
 
   void on_tip_announced(const ledger::Entry& entry) override {
     if (entry.work > tip_work_) Reporter::on_tip_announced(entry);
+  }
+
+  void on_diagnosis(const client::Diagnosis& diagnosis) override {
+    has_news_ = true;
+    Reporter::on_diagnosis(diagnosis);
+  }
+
+  void on_announcement(const wire::Announcement& announcement) override {
+    has_news_ = true;
+    Reporter::on_announcement(announcement);
+  }
+
+  void on_roster(const wire::RosterPtr& roster) override {
+    roster_serial_ = roster->serial();
+    has_news_ = true;
+    Reporter::on_roster(roster);
   }
 
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override {
@@ -225,7 +249,9 @@ class Runner::Impl : public Reporter {
   const ledger::Entry& root_;
   ledger::Work tip_work_;
   bool provisional_ = state_ && state_->memory().provisional;
+  uint32_t roster_serial_ = (state_ ? state_->roster() : options_.roster)->serial();
   Instant housekeeping_due_ = kLongAgo;
+  bool has_news_ = false;  // for the snapshot
 
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> reread_roster_ = false;

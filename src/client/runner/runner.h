@@ -71,6 +71,7 @@ struct Snapshot {
   std::optional<client::Diagnosis> diagnosis;  // the status, with its reason
   ledger::Hash tip;
   ledger::Height height = 0;
+  uint32_t roster_serial = 0;  // 0: it is not signed.
 };
 
 // Every member but run() may be called from any thread, from the listener too, and before run().
@@ -117,7 +118,7 @@ class Runner {
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.
   void reach_back();
 
-  // At most a second old.
+  // At most a second old, and never older than a tip, status or roster that the listener has heard.
   Snapshot snapshot() const;
   // Where the headers begin at the start. The listener's on_root tells of any change.
   const ledger::Entry& root() const;

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include <cerrno>
+#include <csignal>
+#include <filesystem>
 #include <system_error>
 
 #include "base/log.h"
@@ -28,7 +30,12 @@ int run_program(std::string_view program, const std::function<int()>& body) noex
   int code = kExitBadInput;
   try {
     fill_standard_descriptors();
+    // A write beyond `ulimit -f` then fails like one to a full disk. Unlike SIG_IGN, a handler is
+    // not passed on to other programs.
+    std::signal(SIGXFSZ, [](int) {});
     code = body();
+  } catch (const std::filesystem::filesystem_error& error) {
+    log_line("{}: cannot use {}: {}", program, error.path1().string(), error.code().message());
   } catch (const std::exception& error) {
     log_line("{}: {}", program, error.what());
   }

@@ -16,6 +16,7 @@ constexpr size_t kReadBytes = 65'536;
 constexpr size_t kMostHeadBytes = 8192;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 constexpr unsigned kUnauthorized = 401;
+constexpr unsigned kHttp10 = 10;
 
 // Removes a request's head from `text`, and returns it with each line ended as the standard says.
 // Nothing if the head is not whole. Empty lines before it are skipped.
@@ -116,9 +117,10 @@ bool Connection::parse_head() {
     return false;
   }
   stream_.expires_after(kTransferTime);
-  if (parser_->is_done() || !boost::beast::iequals(request[http::field::expect], "100-continue")) {
-    return true;
-  }
+  // HTTP 1.0 has no interim answers, so its callers would take this one for the last.
+  const bool waits = request.version() > kHttp10 &&
+                     boost::beast::iequals(request[http::field::expect], "100-continue");
+  if (parser_->is_done() || !waits) return true;
   asio::async_write(stream_, asio::buffer(kContinue),
                     [self = shared_from_this()](Error failure, size_t) {
                       if (!failure) self->parse();

@@ -22,4 +22,14 @@ std::string read_authorization(const std::filesystem::path& file) {
   return fmt::format("Basic {}", encoded.data());
 }
 
+std::optional<std::string> read_cookie(const std::filesystem::path& file) try {
+  return read_authorization(file);
+} catch (const std::system_error& error) {
+  if (error.code() == std::errc::no_such_file_or_directory) return std::nullopt;
+  throw InputError(
+      "{}. Have the node make its cookie file readable by a group, add this program's user to that "
+      "group, and let the group enter the folders above it",
+      error.what());
+}
+
 }  // namespace tessera::rpc

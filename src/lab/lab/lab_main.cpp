@@ -14,6 +14,7 @@ namespace {
 class CommandLine {
  public:
   CommandLine() {
+    app_.set_version_flag("--version", TESSERA_VERSION);
     app_.require_subcommand(1);
     add_local_commands();
     add_run_commands();

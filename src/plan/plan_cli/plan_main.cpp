@@ -156,6 +156,7 @@ int run(int argc, char** argv) {
   CLI::App program("Plans where Tessera's relays go, and shows what a BGP hijack would do.",
                    "tessera-plan");
   program.option_defaults()->always_capture_default();
+  program.set_version_flag("--version", TESSERA_VERSION);
   program.require_subcommand(1);
   add_command<PlaceCommand>(program, "place", "Choose the ASes that host the relays");
   add_command<ScoreCommand>(program, "score", "Rate a given placement");

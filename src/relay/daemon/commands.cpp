@@ -1,5 +1,7 @@
 #include "daemon/commands.h"
 
+#include <thread>
+
 #include "base/log.h"
 #include "config/addresses.h"
 #include "config/key_file.h"
@@ -34,6 +36,12 @@ int ask_relay(const fs::path& config_file, const monitor::Request& request, Dura
   }
   if (response.status != 200) throw InputError("{}", response.body);
   return use(response.body);
+}
+
+bool is_ready(const fs::path& socket) try {
+  return monitor::ask(socket, {.target = "/readyz"}, 1s).status == 200;
+} catch (const std::system_error&) {
+  return false;
 }
 
 std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed) {
@@ -74,7 +82,11 @@ int check(const fs::path& config_file) {
   return EXIT_SUCCESS;
 }
 
-int show_status(const fs::path& config_file, bool as_json) {
+int show_status(const fs::path& config_file, bool as_json, Duration wait) {
+  const fs::path socket = settings::control_socket_of(config_file);
+  for (const Instant end = monotonic_now() + wait; monotonic_now() < end && !is_ready(socket);) {
+    std::this_thread::sleep_for(100ms);
+  }
   return ask_relay(config_file, {.target = "/status"}, 10s, [&](const std::string& body) {
     const Status status = Status::parse(body);
     // Between an upgrade and the restart, the relay's document has other fields.

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/time.h"
 #include "wire/roster.h"
 
 namespace tessera::daemon {
@@ -17,8 +18,8 @@ int run_relay(const std::filesystem::path& config_file);
 // Reads every file that `run` would, and touches no data and no port.
 int check(const std::filesystem::path& config_file);
 
-// These ask the running relay through its control socket.
-int show_status(const std::filesystem::path& config_file, bool as_json);
+// These ask the running relay through its control socket. The first gives it `wait` to get ready.
+int show_status(const std::filesystem::path& config_file, bool as_json, Duration wait);
 int reload(const std::filesystem::path& config_file);
 
 struct SnapshotOrder {

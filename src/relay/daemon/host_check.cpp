@@ -83,18 +83,9 @@ class HostCheck {
   }
 
   void credentials(const fs::path& file) {
-    try {
-      rpc::read_authorization(file);
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::no_such_file_or_directory) {
-        refuse("validator.credentials_file", file.string(),
-               error.code().message() +
-                   ". Have the node make it readable by a group, add the relay's user to that "
-                   "group, and let the group enter the folders above it");
-      }
-      remarks.push_back(fmt::format("{} does not exist; blocks wait until the node has written it",
-                                    file.string()));
-    }
+    if (rpc::read_cookie(file)) return;
+    remarks.push_back(
+        fmt::format("{} does not exist; blocks wait until the node has written it", file.string()));
   }
 
   std::vector<std::string> remarks;

@@ -30,6 +30,7 @@ struct Arguments {
   std::string block;
   SnapshotOrder snapshot{.depth = wire::kForkWindow};
   bool json = false;
+  uint32_t wait_s = 0;
   int exit_code = EXIT_SUCCESS;
 
   wire::PublicKey public_key() const {
@@ -63,9 +64,11 @@ void add_relay_commands(CLI::App& app, Arguments& args) {
   command("run", "Run a relay in the foreground", [&] { return run_relay(args.config); });
   command("check", "Check the settings, the roster and the keys",
           [&] { return check(args.config); });
-  command("status", "Show a running relay's tip, peers, clients and drops", [&] {
-    return show_status(args.config, args.json);
-  })->add_flag("--json", args.json, "Print everything, as JSON");
+  CLI::App* status = command("status", "Show a running relay's tip, peers, clients and drops", [&] {
+    return show_status(args.config, args.json, std::chrono::seconds(args.wait_s));
+  });
+  status->add_flag("--json", args.json, "Print everything, as JSON");
+  status->add_option("--wait", args.wait_s, "First wait this many seconds for it to get ready");
   command("reload", "Make a running relay read its roster and keys again",
           [&] { return reload(args.config); });
 

@@ -11,6 +11,9 @@ namespace {
 
 using fastpath::Verdict;
 
+// As in the alert TesseraLargePoolSilent.
+constexpr int kPoolSilentSeconds = 45;
+
 Status drops_of(const fastpath::VerdictCounters& verdicts) {
   Status drops;
   for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
@@ -81,6 +84,11 @@ std::string describe_state(const Status& status) {
                           ? "silent: " + status["silent_because"].get<std::string>()
                       : behind.empty() ? "advertising"
                                        : "behind its peers: " + behind;
+  const auto heard =
+      std::ranges::count_if(status["peers"], [](auto& peer) { return peer["heard"] == true; });
+  if (status["advertising"] && 2 * (heard + 1) < status["roster"]["relays"]) {
+    state += "; isolated: it hears less than half of the roster";
+  }
   if (held_back.empty() || state.ends_with(held_back)) return state;
   return state + "; holding blocks back: " + held_back;
 }
@@ -226,8 +234,12 @@ std::string describe(const Status& status) {
   for (const Status& peer : status["peers"]) {
     row("peer " + peer["relay"].dump(), describe_peer(peer, status["roster"]["digest"]));
   }
+  // A pool may be several clients.
+  const auto pools_heard = std::ranges::count_if(status["pools"], [](auto& pool) {
+    return pool["ever_heard"] == true && pool["silent_s"] < kPoolSilentSeconds;
+  });
   row("clients", fmt::format("nodes {}, pools {} of {}", status["clients"]["node"].dump(),
-                             status["clients"]["pool"].dump(), status["roster"]["pools"].dump()));
+                             pools_heard, status["roster"]["pools"].dump()));
   for (const Status& pool : status["pools"]) row("pool", describe_pool(pool));
   const Status& scrub = status["store"]["scrub"];
   row("scrub", fmt::format("{} of {} blocks read, passes {}, faults {}, blocks still damaged {}",

@@ -146,6 +146,9 @@ TEST_F(Commands, BadArgumentsAreNamed) {
   EXPECT_THAT(run(client("follow", {"--zmq", "here"})), Exits(2, "--zmq"));
   EXPECT_THAT(run(client("bridge", {"--connect", "node"})), Exits(2, "--connect"));
   EXPECT_THAT(run(client("bridge", {"--node-rpc", "8332"})), Exits(2, "--node-rpc must look like"));
+  EXPECT_THAT(run(client("bridge", {"--node-rpc", "http://127.0.0.1:1", "--node-rpc-credentials",
+                                    block + "/cookie"})),
+              Exits(2, "readable by a group"));
   EXPECT_THAT(run(client("follow", {"--blokcs"})), Exits(2, "--blokcs"));
   EXPECT_THAT(run(client("bridge", {"--listen", "0", "--rpc", "0.0.0.0:0"})),
               Exits(2, "--rpc-credentials"));

@@ -1,8 +1,10 @@
 #include "base/log.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include "base/files.h"
 #include "support/scratch.h"
 
 namespace tessera {
@@ -47,6 +49,17 @@ TEST(LogDeathTest, TheLogSaysHowManyLinesItLost) {
   };
   EXPECT_EXIT(exit_with(lose_two), ExitedWithCode(kExitBadInput),
               "^\\(2 lines of the log were lost\\)\ntest: three\n$");
+}
+
+TEST(LogDeathTest, AFileBeyondTheSizeLimitIsAnErrorLikeAFullDisk) {
+  const Scratch folder;
+  const auto write_too_much = [&] {
+    const rlimit limit{4096, 4096};
+    setrlimit(RLIMIT_FSIZE, &limit);
+    write_file(folder / "state", Bytes(8192));
+    return 0;
+  };
+  EXPECT_EXIT(exit_with(write_too_much), ExitedWithCode(kExitBadInput), "state: File too large");
 }
 
 TEST(LogDeathTest, NoFileTakesThePlaceOfAClosedDescriptor) {

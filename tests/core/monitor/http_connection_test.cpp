@@ -79,6 +79,13 @@ TEST_F(HttpConnection, LetsABodyFollowItsHeaders) {
   EXPECT_THAT(caller.receive_until("<a>"), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(HttpConnection, GivesAnOldCallerNoInterimAnswer) {
+  std::string head = kPost;
+  head.replace(head.find("1.1"), 3, "1.0");
+  caller.send(head + "Content-Length: 1\r\nExpect: 100-continue\r\n\r\na");
+  EXPECT_THAT(caller.receive_until("<a>"), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(HttpConnection, AsksForThePasswordBeforeTheBody) {
   caller.send(
       "POST / HTTP/1.1\r\nAuthorization: Basic ABC\r\nExpect: 100-continue\r\n"
