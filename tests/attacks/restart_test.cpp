@@ -83,6 +83,26 @@ TEST_F(Restart, ItListensForAPollPeriodSoThatAClientCanShowWhatItAnnounced) {
   EXPECT_EQ(relay.report().tip, block.hash);
 }
 
+TEST_F(Restart, WhatAClientShowsWhileTheStoreOpensCounts) {
+  const Block& block = announce_to_clients_alone();
+  const auto one_relay = separate(only(node.host()), peers());
+  relay.harm_disk(DiskFault::old);
+  relay.start_slowly(2500ms);
+  ASSERT_TRUE(advertises_within(10s));
+  EXPECT_EQ(relay.report().tip, block.hash);
+}
+
+TEST_F(Restart, OpeningTheStoreAndListeningTakeTheirTimeSideBySide) {
+  publish(mine());
+  for (const Duration opening : {1000ms, 2500ms}) {
+    relay.kill(Part::slow);
+    const Time began = world.now();
+    relay.start_slowly(opening);
+    ASSERT_TRUE(advertises_within(kResyncTime - opening));
+    EXPECT_GE(world.now() - began, 1700ms);
+  }
+}
+
 TEST_F(Restart, ATrustedDiskDoesNotWaitForADeadPeer) {
   publish(mine());
   world.relay(2).kill();

@@ -115,6 +115,7 @@ class Bridge::Impl {
 Bridge::Bridge(runner::Options client, const Options& options) {
   client.catch_up = false;  // Old blocks are fetched only if a node asks for them.
   client.watch_lowest_block = true;
+  client.kept_heights = client::kWeekOfHeights;
   client.on_state_error = [](std::string_view cause) {
     if (cause.empty()) return spdlog::info("the state is being saved again");
     spdlog::error("{}; the bridge goes on, and tries again every second", cause);

@@ -249,6 +249,11 @@ void Coordinator::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
   });
 }
 
+// What was posted before may still use its entries.
+void Coordinator::on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) {
+  asio::post(io_, [old] {});
+}
+
 void Coordinator::on_unavailable(const ledger::Entry& entry) {
   asio::post(io_, [this, block = entry.hash] {
     drive_all([&](Peer& peer) { peer.on_unavailable(block); });

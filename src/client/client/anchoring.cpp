@@ -12,7 +12,7 @@ using ledger::HeaderTree;
 using ledger::Height;
 using transfer::HolderId;
 
-// A replaced tree stays in memory, and on a cheap chain a liar could bring new ones without end.
+// A replaced tree may stay in memory, and on a cheap chain a liar could bring new ones without end.
 constexpr uint32_t kMostReplacements = 8;
 
 // The work of the newest headers. Anyone can copy old work, so it counts for less, by the local
@@ -39,7 +39,7 @@ bool holds(const HeaderTree& tree, const ledger::Anchor& anchor) {
 }  // namespace
 
 Anchoring::Anchoring(HeaderTree& tree, const Options& options, transfer::Tracker& tracker,
-                     Progress& progress, std::function<void(Instant)> on_replaced)
+                     Progress& progress, OnReplaced on_replaced)
     : tree_(tree),
       options_(options),
       tracker_(tracker),
@@ -78,7 +78,10 @@ std::optional<Height> Anchoring::fork_height(const HeaderTree& stretch) const {
   for (const Entry* entry = stretch.best(); entry != nullptr; entry = entry->parent) {
     if (tree_.find(entry->hash) != nullptr) return entry->height;
   }
-  return std::nullopt;
+  // It has passed the root by. How far below that it forks cannot be told.
+  const Height root = tree_.root()->height;
+  const bool passes = root > 0 && HeaderTree::ancestor(stretch.best(), root) != nullptr;
+  return passes && !provisional() ? std::optional(root - 1) : std::nullopt;
 }
 
 void Anchoring::on_unexplained(HolderId id, const wire::Holdings& holdings, Instant now) {
@@ -227,6 +230,19 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   return outcome.next;
 }
 
+// At a quiet moment, since a new tree ends every request for headers and every check.
+void Anchoring::forget_old_headers(Instant now) {
+  const Entry& tip = progress_.tip();
+  const Height kept = options_.kept_heights;
+  if (kept == 0 || tip.height < uint64_t{began_at_} + kept || !progress_.owes_nothing() ||
+      provisional() || tracker_.fetching_tip(now)) {
+    return;
+  }
+  wants_all_ = false;
+  const Entry* root = HeaderTree::ancestor(&tip, tip.height - kept);
+  rebuild_on(HeaderTree(tree_.params(), tree_.anchor_at(root)), false, now);
+}
+
 void Anchoring::adopt(HeaderTree window, bool unchecked, std::optional<Height> fork, Instant now) {
   const bool disputed = provisional() && now < disputed_until_;
   // A client that holds nothing yet owes nothing that a better window could not replace.
@@ -234,7 +250,7 @@ void Anchoring::adopt(HeaderTree window, bool unchecked, std::optional<Height> f
   replace(std::move(window), {.provisional = unchecked, .fork = fork, .void_debts = disputed}, now);
 }
 
-// Keeps every header of the tree, on top of a base that holds its root's.
+// Keeps every header of the tree that descends from the base.
 void Anchoring::rebuild_on(HeaderTree base, bool unchecked, Instant now) {
   for (const Entry* entry : tree_.entries_from(tree_.root()->height + 1)) {
     base.add(entry->header, entry->hash, WallTime::max());
@@ -243,14 +259,15 @@ void Anchoring::rebuild_on(HeaderTree base, bool unchecked, Instant now) {
 }
 
 void Anchoring::replace(HeaderTree tree, Progress::Restart restart, Instant now) {
-  tree_.replace_by(std::move(tree));
+  HeaderTree old = std::exchange(tree_, std::move(tree));
+  began_at_ = tree_.best()->height;
   older_.on_tree_replaced();
   claimants_.clear();
   checker_.reset();
   check_at_ = kLongAgo;
   replaced_ = true;
   progress_.restart(restart);
-  on_replaced_(now);
+  on_replaced_(std::move(old), now);
 }
 
 void Anchoring::confirm() {
@@ -267,6 +284,8 @@ Instant Anchoring::advance(Instant now, WallTime wall) {
     checker_.reset();
   }
   replaced_ = false;
+  forget_old_headers(now);
+  if (replaced_) return now;
   Instant next = kNever;
   for (auto& [id, claimant] : claimants_) {
     if (claimant.probe) next = std::min(next, advance_probe(id, claimant, now, wall));

@@ -12,6 +12,8 @@
 //
 // So to keep a new client from an honest relay's chain, a liar must really mine dozens of blocks.
 // Each holder's check is its own, so none can spoil another's. One runs at a time.
+//
+// With Options::kept_heights it also moves the root up as the chain grows.
 #pragma once
 
 #include "client/chain_check.h"
@@ -26,9 +28,11 @@ class Anchoring {
   // Every side block that is still owed to a client forks within it. It is nine datagrams.
   static constexpr ledger::Height kWindow = wire::kForkWindow + 25;
 
+  using OnReplaced = std::function<void(ledger::HeaderTree old, Instant now)>;
+
   // `on_replaced` must forget all entries of the old tree, and announce all holdings again.
   Anchoring(ledger::HeaderTree& tree, const Options& options, transfer::Tracker& tracker,
-            Progress& progress, std::function<void(Instant)> on_replaced);
+            Progress& progress, OnReplaced on_replaced);
 
   // Whether a tip at this height is better reached by a window than by reading up to it.
   bool is_far(ledger::Height height) const;
@@ -67,6 +71,7 @@ class Anchoring {
   Instant advance_check(Instant now, WallTime wall);
   void on_checked(Claimant& claimant, const ledger::HeaderTree& stretch, Instant now);
   Instant advance_older(Instant now, WallTime wall);
+  void forget_old_headers(Instant now);
   void adopt(ledger::HeaderTree window, bool unchecked, std::optional<ledger::Height> fork,
              Instant now);
   void rebuild_on(ledger::HeaderTree base, bool unchecked, Instant now);
@@ -77,7 +82,7 @@ class Anchoring {
   const Options& options_;
   transfer::Tracker& tracker_;
   Progress& progress_;
-  std::function<void(Instant)> on_replaced_;
+  OnReplaced on_replaced_;
   OlderHeaders older_{tree_, tracker_.holders()};
   std::map<transfer::HolderId, Claimant> claimants_;
   std::optional<transfer::HolderId> checker_;
@@ -86,6 +91,7 @@ class Anchoring {
   std::map<transfer::HolderId, uint32_t> replacements_;
   // Until then, the blocks that a provisional tree made the client owe go with that tree.
   Instant disputed_until_ = kLongAgo;
+  ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new
   bool wants_all_ = false;
   bool surveys_ = false;
   bool replaced_ = false;  // in this advance()

@@ -100,7 +100,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_chain_page(transfer::HolderId id, const wire::Headers& page) override {
     anchoring_.on_page(id, page);
   }
-  void on_tree_replaced(Instant now);
+  void on_tree_replaced(ledger::HeaderTree old, Instant now);
   void request(const ledger::Hash& block);
   void adopt_own_block(const Entry& entry, Instant now);
 
@@ -108,6 +108,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   MeteredOutbox outbox_;
   Context context_;
   ledger::HeaderTree tree_;
+  std::vector<ledger::HeaderTree> old_trees_;  // so that their entries last
   std::deque<Contact> contacts_;
   Progress progress_;
   Freshness freshness_;
@@ -115,7 +116,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Diagnoser diagnoser_{context_, contacts_, tree_, freshness_, fetcher_.counters()};
   transfer::Tracker tracker_;
   Anchoring anchoring_{tree_, options_, tracker_, progress_,
-                       [this](Instant now) { on_tree_replaced(now); }};
+                       std::bind_front(&Impl::on_tree_replaced, this)};
   Subscriptions subscriptions_;
   ForecastFollower forecast_{context_};
   UplinkProbe uplink_;
@@ -278,7 +279,7 @@ void Client::Impl::on_header(const Entry& entry) {
   contacts_due_ = kLongAgo;  // It may prove an overdue tip.
 }
 
-void Client::Impl::on_tree_replaced(Instant now) {
+void Client::Impl::on_tree_replaced(ledger::HeaderTree old, Instant now) {
   tracker_.on_tree_replaced();
   catch_up_offers_.forget();
   announced_work_ = progress_.tip().work;
@@ -286,6 +287,8 @@ void Client::Impl::on_tree_replaced(Instant now) {
   for (size_t i = 0; i < contacts_.size(); ++i) {
     if (contacts_[i].announcement()) on_announced(i, {}, now);
   }
+  if (options_.kept_heights == 0) return old_trees_.push_back(std::move(old));
+  context_.listener.on_forgotten(std::make_shared<const ledger::HeaderTree>(std::move(old)));
 }
 
 void Client::Impl::request(const ledger::Hash& block) {

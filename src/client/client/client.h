@@ -70,6 +70,9 @@ class Listener {
   // entry, or `root` if that is not in the new tree. on_header is not called for what the tree
   // begins with.
   virtual void on_root(const ledger::Entry& /*root*/, const ledger::Entry& /*tip*/) {}
+  // Only with Options::kept_heights, after each on_root: the earlier entries last for as long as
+  // someone holds `old`.
+  virtual void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& /*old*/) {}
   // While true, the root's height and work are a relay's claim, which is being checked. If it
   // proves false, on_root follows, and later tips may show less work than provisional ones did.
   virtual void on_provisional(bool /*provisional*/) {}
@@ -112,6 +115,9 @@ struct Serving {
   double mbit = 200;   // the cap on all that leaves it
 };
 
+// A week of 30 s blocks: 4 MB of headers. Older ones can be had from the relays again.
+inline constexpr ledger::Height kWeekOfHeights = 20'160;
+
 struct Options {
   wire::RosterPtr roster;
   // The bound addresses, which wire::Path::local indexes. Only their families matter here.
@@ -124,6 +130,11 @@ struct Options {
   uint32_t history = 0;
   // Headers known at the start; it must hold Memory's blocks. Clients may share it.
   std::shared_ptr<const ledger::HeaderTree> headers;
+  // If not 0, it forgets all but the headers of so many heights, each time that the chain has grown
+  // by as many. That bounds a memory which else grows by 200 MB a year, and suits any program that
+  // runs for months and handles on_root. It is off because entries then stop being valid: see
+  // on_forgotten, and journal/starting-near-the-tip.md.
+  ledger::Height kept_heights = 0;
   Memory memory;
 
   std::optional<Serving> serve;  // not for a pool
@@ -230,7 +241,7 @@ class Client {
   // asking.
   std::optional<ledger::Height> lowest_block();
 
-  // Its entries never change, and last as long as the client.
+  // Its entries never change, and last as long as the client, unless Options::kept_heights is set.
   const ledger::HeaderTree& headers() const;
   const ledger::Entry& tip() const;
   // Nothing in the first seconds, until it is known.

@@ -29,6 +29,8 @@ class Progress {
   // The lowest height that is owed, if that is not above the tree's root.
   std::optional<ledger::Height> owed_below_root() const;
   void on_no_older_headers();
+  // Every block up to the tip has been delivered, or reported as part of a gap.
+  bool owes_nothing() const { return complete_ == tip_ && !owed_from_ && gap_ == nullptr; }
 
   struct Restart {
     bool provisional = false;

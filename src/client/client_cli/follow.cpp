@@ -144,6 +144,7 @@ void follow(runner::Options options, const FollowOptions& follow) {
     transactions = read_transactions(follow.mempool);
     options.mempool_bytes = SIZE_MAX;  // Nothing is added later.
   }
+  options.kept_heights = client::kWeekOfHeights;
   Printer printer(follow, options.blocks);
   options.listener_is_done = [&] { return printer.has_printed_all(); };
   const std::filesystem::path state = options.state;

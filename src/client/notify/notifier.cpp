@@ -69,7 +69,8 @@ void Notifier::on_status(client::Status status) {
 
 // The work that was told of under the old root may have been a false claim.
 void Notifier::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
-  if (&tip == &root) header_work_ = block_work_ = {};
+  tip_ = &tip != &root ? &tip : nullptr;
+  if (tip_ == nullptr) header_work_ = block_work_ = {};
 }
 
 Hook::Variables Notifier::tip_variables() const {

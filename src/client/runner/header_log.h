@@ -9,14 +9,13 @@
 #pragma once
 
 #include "base/files.h"
-#include "ledger/header_tree.h"
+#include "client/client.h"
 
 namespace tessera::runner {
 
 class HeaderLog {
  public:
-  // A week of 30 s blocks: 4 MB in memory. Older headers can be had from the relays again.
-  static constexpr ledger::Height kKeptHeights = 20'160;
+  static constexpr ledger::Height kKeptHeights = client::kWeekOfHeights;
 
   struct Content {
     std::shared_ptr<const ledger::HeaderTree> headers;

@@ -117,6 +117,12 @@ void Reporter::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
   later([this, &root, &tip] { listener_.on_root(root, tip); });
 }
 
+// It lasts until both the disk and the listener are done with its entries.
+void Reporter::on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) {
+  record([old](HeaderLog& /*log*/) {});
+  later([this, old] { listener_.on_forgotten(old); });
+}
+
 void Reporter::on_provisional(bool provisional) {
   if (!provisional) record([](HeaderLog& log) { log.confirm(); });
   later([this, provisional] { listener_.on_provisional(provisional); });

@@ -97,6 +97,7 @@ class Runner::Impl : public Reporter {
             .follow = options_.follow,
             .history = options_.history,
             .headers = state_ ? state_->headers() : nullptr,
+            .kept_heights = options_.kept_heights,
             .memory = std::move(memory),
             .serve = options_.serve
                          ? std::optional(client::Serving{last_local, options_.serve_mbit})

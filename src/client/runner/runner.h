@@ -39,6 +39,8 @@ struct Options {
   bool catch_up = true;
   // Asks the relays for Snapshot::lowest_block.
   bool watch_lowest_block = false;
+  // As in client::Options. If it is set, root() is valid only until the first on_root.
+  ledger::Height kept_heights = 0;
   size_t mempool_bytes = transfer::Mempool::kDefaultBytes;
   // If set, a failure to write to `state` does not end the run: the write is tried again every
   // second, and a restart meanwhile may report less work. It is called on the disk's thread, with
@@ -89,7 +91,7 @@ class Runner {
 
   // Opens the sockets and the directories, or throws with the cause. The listener's first on_tip is
   // the tip of the last run, if there is one. Entries stay valid, with their ancestors, as long as
-  // the runner.
+  // the runner, unless Options::kept_heights is set.
   Runner(Options options, client::Listener& listener, Delivery delivery = Delivery::after_disk);
   ~Runner();
 

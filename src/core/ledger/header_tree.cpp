@@ -72,11 +72,6 @@ HeaderTree::HeaderTree(std::shared_ptr<const HeaderTree> base)
       root_(base_->root_),
       best_(base_->best_) {}
 
-void HeaderTree::replace_by(HeaderTree other) {
-  other.replaced_ = std::make_shared<const HeaderTree>(std::move(*this));
-  *this = std::move(other);
-}
-
 HeaderVerdict HeaderTree::check(const Header& header, WallTime now) const {
   return judge(header, header.hash(), now);
 }

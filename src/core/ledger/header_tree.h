@@ -67,9 +67,6 @@ class HeaderTree {
   HeaderTree(HeaderTree&&) = default;
   HeaderTree& operator=(HeaderTree&&) = default;
 
-  // Becomes `other`. The present entries stay valid, but are no longer of this tree.
-  void replace_by(HeaderTree other);
-
   // Pass WallTime::max() for a header that has been checked against a clock before.
   HeaderVerdict check(const Header& header, WallTime now) const;
   // Adds the header if the verdict is `ok`.
@@ -130,7 +127,6 @@ class HeaderTree {
 
   std::shared_ptr<const Origin> origin_;
   std::shared_ptr<const HeaderTree> base_;
-  std::shared_ptr<const HeaderTree> replaced_;
   boost::container::deque<Entry> entries_;
   // In parts, so that a doubling at a million entries takes a few milliseconds at a time.
   std::array<boost::unordered_flat_set<const Entry*, ByHash, ByHash>, kIndexParts> by_hash_;

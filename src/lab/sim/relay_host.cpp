@@ -67,6 +67,7 @@ void RelayHost::preload() {
 void RelayHost::receive_from_client(const wire::Path& path, const Packet& packet) {
   if (!heeds_clients && wire::type_of(packet.bytes) == wire::Type::witness) return;
   if (fastpath::is_for_slow_path(packet.bytes)) {
+    if (witnesses_) return witnesses_->receive(path, packet.bytes, clock_.now());
     slow_process_.post_datagram([this, path, bytes = packet.bytes, arrived = clock_.now()] {
       slow_->receive_from_client(path, bytes, arrived);
     });
@@ -100,6 +101,16 @@ void RelayHost::start() {
   world_.checker.review();
 }
 
+void RelayHost::start_slowly(Duration opening) {
+  if (!memory_) memory_ = std::make_unique<Memory>(world_, id_);
+  if (!fast_) start_fast();
+  witnesses_.emplace(slowpath::Identity{world_.roster, id_, {world_.relay_keys[id_]}},
+                     memory_->cache, memory_->keyring, clock_.now());
+  world_.run_for(opening);
+  start();
+  witnesses_.reset();
+}
+
 void RelayHost::start_fast() {
   world_.trace.event("r{} starts its fast path", id_);
   fast_ = std::make_unique<fastpath::FastPath>(
@@ -126,7 +137,8 @@ void RelayHost::start_slow() {
                       .clients = clients_,
                       .mesh = mesh_,
                       .host = *this,
-                      .seed = world_.random.roll()},
+                      .seed = world_.random.roll(),
+                      .witnessed = witnesses_ ? witnesses_->witnessed() : slowpath::Witnessed{}},
       clock_.now());
 }
 

@@ -8,7 +8,7 @@
 #include "sim/blocks.h"
 #include "sim/network.h"
 #include "sim/process.h"
-#include "slowpath/slow_path.h"
+#include "slowpath/early_witnesses.h"
 #include "store/memory_disk.h"
 
 namespace tessera::sim {
@@ -25,6 +25,8 @@ class RelayHost final : slowpath::Host {
 
   // Starts whichever of its processes is not alive.
   void start();
+  // The same, for a relay that is down and whose store takes so long to open. It runs the world.
+  void start_slowly(Duration opening);
   // The disk keeps what was written. The cache lasts while either process does.
   void kill(Part part = Part::all);
   // Kills both, loses or tears what was not synced, and restarts the monotonic clock.
@@ -96,6 +98,7 @@ class RelayHost final : slowpath::Host {
   std::optional<Duration> outage_;
   std::unique_ptr<Memory> memory_;
   std::unique_ptr<fastpath::FastPath> fast_;
+  std::optional<slowpath::EarlyWitnesses> witnesses_;  // while the store opens
   std::unique_ptr<store::Chain> chain_;
   std::unique_ptr<slowpath::SlowPath> slow_;
   Process fast_process_;

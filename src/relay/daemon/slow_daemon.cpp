@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "base/error.h"
 #include "daemon/change_log.h"
@@ -16,6 +17,7 @@
 #include "daemon/status.h"
 #include "monitor/logging.h"
 #include "net/udp.h"
+#include "slowpath/early_witnesses.h"
 #include "validator/rpc_validator.h"
 
 namespace tessera::daemon {
@@ -31,6 +33,8 @@ constexpr std::array<size_t, supervisor::kSlowQueues.size()> kClientBatches{8, 2
 constexpr Duration kWatchPeriod = 100ms;
 // For the answer to a reload to leave, before the process ends to take up new addresses.
 constexpr Duration kLastWords = 100ms;
+// How often the thread that listens while the store opens looks whether that is over.
+constexpr int kOpeningPollMs = 10;
 // Writing a large snapshot takes minutes.
 const monitor::ServerLimits kControlLimits{.reply_within = 1h};
 
@@ -127,6 +131,8 @@ class SlowDaemon {
         logic_->receive_from_peer(path, datagram, arrived);
       } else if (logic_) {
         logic_->receive_from_client(path, datagram, arrived);
+      } else if (!input.mesh) {
+        witnesses_.receive(path, datagram, arrived);
       }
     };
     for (size_t batch = 0; batch < input.batches; ++batch) {
@@ -138,6 +144,7 @@ class SlowDaemon {
     Instant next = snapshots_.advance(monotonic_now());
     // The supervisor starts this process again.
     ending_ |= snapshots_.replaced_chain() || monotonic_now() >= move_at_;
+    if (!logic_) witnesses_.advance(monotonic_now());
     if (!logic_ && !snapshots_.starting()) start_logic();
     const Instant now = monotonic_now();
     if (logic_) {
@@ -163,13 +170,35 @@ class SlowDaemon {
     return {config_.roster, config_.id, config_.keys, config_.mesh_sources, about(*config_.roster)};
   }
 
+  store::Chain open_chain() {
+    const std::jthread listener([this](const std::stop_token& stop) { hear_witnesses(stop); });
+    return {*disk_, config_.roster->chain, chain_options(config_)};
+  }
+
+  void hear_witnesses(const std::stop_token& stop) {
+    std::vector<pollfd> sockets;
+    for (const gate::Queue queue : supervisor::kSlowQueues) {
+      for (const int socket : resources_.client_sockets(queue)) sockets.push_back({socket, POLLIN});
+    }
+    net::Receiver receiver;
+    while (!stop.stop_requested()) {
+      witnesses_.advance(monotonic_now());
+      if (poll(sockets.data(), sockets.size(), kOpeningPollMs) <= 0) continue;
+      for (const pollfd& socket : sockets) {
+        if (socket.revents == 0) continue;
+        receiver.receive(socket.fd, 0,
+                         std::bind_front(&slowpath::EarlyWitnesses::receive, &witnesses_));
+      }
+    }
+  }
+
   void start_logic() {
     std::random_device random;
-    logic_.emplace(
-        slowpath::Setup{identity(), chain_, resources_.cache(), resources_.keyring(), shared_.fast,
-                        resources_.order(), shared_.port, clients_, mesh_, host_,
-                        uint64_t{random()} << 32 | random(), config_.validator.has_value()},
-        monotonic_now());
+    logic_.emplace(slowpath::Setup{identity(), chain_, resources_.cache(), resources_.keyring(),
+                                   shared_.fast, resources_.order(), shared_.port, clients_, mesh_,
+                                   host_, uint64_t{random()} << 32 | random(),
+                                   config_.validator.has_value(), witnesses_.witnessed()},
+                   monotonic_now());
     load_as_map();
   }
 
@@ -305,7 +334,9 @@ class SlowDaemon {
   supervisor::SharedState& shared_ = resources_.shared();
   settings::RelayConfig config_ = read_config();
   std::unique_ptr<store::Disk> disk_ = store::open_directory(config_.data_dir);
-  store::Chain chain_{*disk_, config_.roster->chain, chain_options(config_)};
+  slowpath::EarlyWitnesses witnesses_{identity(), resources_.cache(), resources_.keyring(),
+                                      monotonic_now()};
+  store::Chain chain_ = open_chain();
 
   std::vector<pollfd> watched_;
   std::vector<Input> inputs_;

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "slowpath/early_witnesses.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -18,11 +20,14 @@ constexpr Duration kNoProgress = 2s;
 Resync::Resync(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor, Instant now)
     : context_(context), inventory_(inventory), mesh_(mesh), floor_(floor) {
   start_again(now);
+  listens_until_ = std::min(context.witnessed.since, now) + kListen;
+  on_witness(context.witnessed.highest, now);
 }
 
 void Resync::start_again(Instant now) {
   nonce_ = context_.random();
   started_ = inquire_at_ = last_progress_ = now;
+  listens_until_ = now + kListen;
   answers_.clear();
   silent_because_ = obstacle(now);
   context_.count("resyncs");
@@ -35,11 +40,8 @@ void Resync::on_witness(ByteView signed_announcement, Instant now) {
       (announcement->holdings.work == floor_.work() && done())) {
     return;  // Nothing to learn, so no signature to check.
   }
-  const auto signs = [&](const wire::SecretKey& key) {
-    return wire::signed_by<wire::Announcement>(signed_announcement, context_.roster().chain,
-                                               key.public_key());
-  };
-  if (std::ranges::none_of(context_.identity.keys, signs) || !floor_.witness(*announcement)) return;
+  if (!is_signed_by(context_.identity, signed_announcement) || !floor_.witness(*announcement))
+    return;
   context_.count("contradicted");
   if (done()) start_again(now);
 }
@@ -97,7 +99,7 @@ std::string Resync::missing_answers() const {
 }
 
 std::string Resync::obstacle(Instant now) const {
-  if (now < started_ + kListen) return "it is listening for its earlier announcements";
+  if (now < listens_until_) return "it is listening for its earlier announcements";
   if (std::string missing = missing_answers(); !missing.empty()) return missing;
   const ledger::Entry& tip = inventory_.tip();
   if (tip.work < floor_.work()) {
@@ -133,7 +135,7 @@ Instant Resync::advance(bool validating, Instant now) {
     floor_.restore_trust();
     return kNever;
   }
-  return now < started_ + kListen ? std::min(inquire_at_, started_ + kListen) : inquire_at_;
+  return now < listens_until_ ? std::min(inquire_at_, listens_until_) : inquire_at_;
 }
 
 }  // namespace tessera::slowpath

@@ -4,6 +4,7 @@
 #include "slowpath/archive.h"
 #include "slowpath/attester.h"
 #include "slowpath/early_checks.h"
+#include "slowpath/early_witnesses.h"
 #include "slowpath/header_service.h"
 #include "slowpath/listing.h"
 #include "slowpath/pool_watch.h"
@@ -20,9 +21,6 @@ using ledger::Entry;
 using ledger::Hash;
 using wire::Type;
 
-// Longer than any stall under load. Whatever stopped the relay for this long may also have taken
-// it back in time, as a restored machine image does.
-constexpr Duration kLongPause = 3s;
 // For what the scrub finds, and for damaged blocks that no peer could give before.
 constexpr Duration kDamageCheckPeriod = 2s;
 

@@ -69,6 +69,12 @@ struct Identity {
   std::optional<wire::About> about;
 };
 
+// What clients have shown of the relay's earlier announcements before the slow path started.
+struct Witnessed {
+  Instant since = kNever;
+  Bytes highest;  // A signed announcement, or empty.
+};
+
 // Everything referred to must outlive the slow path.
 struct Setup {
   Identity identity;
@@ -83,6 +89,7 @@ struct Setup {
   Host& host;
   uint64_t seed = 0;           // new at every start
   bool has_validator = false;  // The built-in rules have BIP141 in force from the start.
+  Witnessed witnessed;
 };
 
 struct Report {

@@ -16,13 +16,14 @@ using ledger::Coin;
 using ledger::OutPoint;
 using rocksdb::Slice;
 
-const std::string kPrefix = "coindb-";
 const std::string kDirectory = "/coindb";
 const std::string kNewTable = "incoming";
 // It sorts before every coin.
 const Slice kBlockKey = "";
 constexpr size_t kMostUnmergedTables = 4;
 constexpr size_t kReadAheadBytes = 2 << 20;
+// A thread's share of the lookups: 0.5 ms from the page cache, 10 ms from a slow SSD.
+constexpr size_t kLookupsAtOnce = 64;
 
 // A key is the outpoint with its index big-endian, so that both sort alike.
 OutPoint swap_index(OutPoint at) {
@@ -72,8 +73,8 @@ rocksdb::Options options_for(rocksdb::Env* env, bool threads) {
 }  // namespace
 
 struct CoinDb::Instance {
-  Instance(Disk& disk, bool threads, bool for_writing)
-      : files(std::make_shared<DiskFileSystem>(disk, kPrefix)),
+  Instance(Disk& disk, const std::string& prefix, bool threads, bool for_writing)
+      : files(std::make_shared<DiskFileSystem>(disk, prefix)),
         env(rocksdb::NewCompositeEnv(files)),
         options(options_for(env.get(), threads)),
         writable(for_writing) {
@@ -136,6 +137,19 @@ std::vector<Coin> CoinDb::Version::find(std::span<const OutPoint> outpoints) con
   return coins;
 }
 
+std::vector<Coin> CoinDb::Version::find(std::span<const OutPoint> outpoints, Workers& readers,
+                                        const std::stop_token& stop) const {
+  std::vector<std::vector<Coin>> shares((outpoints.size() + kLookupsAtOnce - 1) / kLookupsAtOnce);
+  readers.in_parallel(shares.size(), [&](size_t share) {
+    const auto rest = outpoints.subspan(share * kLookupsAtOnce);
+    if (stop.stop_requested()) return;
+    shares[share] = find(rest.first(std::min(rest.size(), kLookupsAtOnce)));
+  });
+  std::vector<Coin> coins;
+  for (const auto& share : shares) coins.insert(coins.end(), share.begin(), share.end());
+  return coins;
+}
+
 void CoinDb::Version::for_each(const OutPoint& from,
                                const std::function<bool(const Coin&)>& visit) const {
   rocksdb::ReadOptions options;
@@ -150,8 +164,8 @@ void CoinDb::Version::for_each(const OutPoint& from,
 }
 
 CoinDb::VersionPtr CoinDb::open() {
-  if (disk_.size(kPrefix + "CURRENT") == 0) return nullptr;
-  instance_ = std::make_shared<Instance>(disk_, threads_, false);
+  if (disk_.size(prefix_ + "CURRENT") == 0) return nullptr;
+  instance_ = std::make_shared<Instance>(disk_, prefix_, threads_, false);
   VersionPtr version = std::make_shared<Version>(instance_);
   block_ = version->block();
   return version;
@@ -161,10 +175,10 @@ void CoinDb::prepare_to_write() {
   if (!instance_) clear();
   if (instance_ && instance_->writable) return;
   // Each opening starts a write-ahead log, which stays empty and so is never given up.
-  for (const std::string& name : disk_.list(kPrefix)) {
+  for (const std::string& name : disk_.list(prefix_)) {
     if (name.ends_with(".log")) disk_.remove(name);
   }
-  auto opened = std::make_shared<Instance>(disk_, threads_, true);
+  auto opened = std::make_shared<Instance>(disk_, prefix_, threads_, true);
   if (Version(opened).block() != block_) throw CoinDamage("a write that failed has taken effect");
   retired_.push_back(std::exchange(instance_, std::move(opened)));
 }
@@ -225,7 +239,7 @@ CoinDb::VersionPtr CoinDb::write(std::span<const Change> changes,
     instance_->files->freeze();
     rocksdb::CancelAllBackgroundWork(instance_->db.get(), true);
     instance_->writable = false;
-    disk_.remove(kPrefix + kNewTable);
+    disk_.remove(prefix_ + kNewTable);
     throw;
   }
   block_ = block;
@@ -235,8 +249,8 @@ CoinDb::VersionPtr CoinDb::write(std::span<const Change> changes,
 void CoinDb::clear() {
   instance_.reset();
   block_.reset();
-  const std::vector<std::string> names = disk_.list(kPrefix);
-  if (!names.empty()) disk_.remove(kPrefix + "CURRENT");  // Without it the rest is never read.
+  const std::vector<std::string> names = disk_.list(prefix_);
+  if (!names.empty()) disk_.remove(prefix_ + "CURRENT");  // Without it the rest is never read.
   for (const std::string& name : names) disk_.remove(name);
 }
 

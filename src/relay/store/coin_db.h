@@ -9,6 +9,7 @@
 
 #include "ledger/coin.h"
 #include "store/disk.h"
+#include "store/workers.h"
 
 namespace rocksdb {
 class DB;
@@ -38,6 +39,9 @@ class CoinDb {
     // Nothing while an import is unfinished.
     std::optional<ledger::Hash> block() const;
     std::vector<ledger::Coin> find(std::span<const ledger::OutPoint> outpoints) const;
+    // The same on several threads. It finds only some if it is stopped.
+    std::vector<ledger::Coin> find(std::span<const ledger::OutPoint> outpoints, Workers& readers,
+                                   const std::stop_token& stop) const;
     // In order, for as long as `visit` returns true.
     void for_each(const ledger::OutPoint& from,
                   const std::function<bool(const ledger::Coin&)>& visit) const;
@@ -54,7 +58,9 @@ class CoinDb {
   };
 
   // Without `threads`, tables are merged inside write(), and the same calls give the same writes.
-  CoinDb(Disk& disk, bool threads) : disk_(disk), threads_(threads) {}
+  // The names of its files start with `prefix`.
+  CoinDb(Disk& disk, bool threads, std::string prefix = "coindb-")
+      : disk_(disk), threads_(threads), prefix_(std::move(prefix)) {}
 
   // Null if there is no database.
   VersionPtr open();
@@ -71,6 +77,7 @@ class CoinDb {
 
   Disk& disk_;
   bool threads_;
+  std::string prefix_;
   std::shared_ptr<Instance> instance_;
   std::vector<std::weak_ptr<Instance>> retired_;
   std::optional<ledger::Hash> block_;

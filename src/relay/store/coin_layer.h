@@ -20,6 +20,11 @@ class CoinLayer {
   // The coins that it spends and those that it creates, without any that it does both to.
   const ledger::CoinSet& coins() const { return coins_; }
   bool creates(const ledger::Coin& coin) const { return coin.height == height_; }
+  // Whether a coin of this layer exists for a block that lies beyond it, or else for one on another
+  // branch, which forks at `fork` below it.
+  bool leaves(const ledger::Coin& coin, bool forward, ledger::Height fork) const {
+    return forward ? creates(coin) : coin.height <= fork;
+  }
   bool reversible() const { return reversible_; }
   // Its memory, and as much again as it takes to read a block however small.
   size_t weight() const { return coins_.bucket_count() * sizeof(ledger::Coin) + (16 << 10); }

@@ -13,6 +13,11 @@ constexpr size_t kRecentBatches = 4;
 // A view that differs from the database in many coins is walked in several passes. Each notes one
 // coin, in 150 bytes, for so many bytes of a batch: by default a million.
 constexpr size_t kBatchBytesPerDifference = 32;
+// A side branch of this many blocks will probably go on. Merging a layer costs about as much as
+// reading it four times.
+constexpr ledger::Height kLongBranch = 4;
+// By default a typical block at a time, so that a child of the tip waits for no more.
+constexpr size_t kMergesPerBatch = 32;
 
 }  // namespace
 
@@ -20,8 +25,11 @@ CoinState::CoinState(const Images& images, const HeldBlocks& held, Workers& read
                      const Options& options)
     : images_(images),
       held_(held),
+      readers_(readers),
       batch_weight_(options.batch_bytes),
-      stored_(images.disk(), options, readers) {
+      stored_(images.disk(), options, readers),
+      merged_side_(images.disk(), "fork-side-", options.threads > 0),
+      merged_main_(images.disk(), "fork-main-", options.threads > 0) {
   stored_.open([&](const ledger::Hash& hash) { return held.find_or_base(hash); });
 }
 
@@ -82,7 +90,7 @@ void CoinState::search_layer(Search& search, const Entry* block, const Entry* fo
   const LayerPtr layer = layer_of(block, forward);
   if (!in_memory) search.read.insert(block);
   const auto take = [&](const Coin& coin) {
-    if (forward ? layer->creates(coin) : coin.height <= fork->height) search.found.insert(coin);
+    if (layer->leaves(coin, forward, fork->height)) search.found.insert(coin);
   };
   if (layer->coins().size() < search.wanted.size()) {
     for (const Coin& coin : layer->coins()) {
@@ -133,31 +141,75 @@ bool CoinState::search_image(Search& search, const std::string& name, const Entr
   return true;
 }
 
+// Merges blocks up to `end`, until one is in memory or damaged. Returns the last that is merged.
+const Entry* CoinState::merge(MergedLayers& merged, const Entry* fork, const Entry* end,
+                              bool forward, const std::stop_token& stop) {
+  const auto next_after = [&](const Entry* block) -> const Entry* {
+    const Entry* next = HeaderTree::ancestor(end, block->height + 1);
+    return next && !layer_in_memory(next) && !held_.is_damaged(next->hash) ? next : nullptr;
+  };
+  const Entry* top = merged.top(fork, end);
+  ledger::CoinSet coins;
+  size_t weight = 0;
+  for (const Entry* block = next_after(top); block && !stop.stop_requested();) {
+    const LayerPtr layer = layer_of(block, forward);
+    for (Coin coin : layer->coins()) {
+      if (!layer->leaves(coin, forward, fork->height)) coin.value = MergedLayers::kAbsent;
+      coins.erase(coin);
+      coins.insert(coin);
+    }
+    weight += layer->weight();
+    const Entry* next = next_after(block);
+    if ((!next || weight >= batch_weight_ / kMergesPerBatch) && !stop.stop_requested()) {
+      merged.add(std::exchange(coins, {}), top = block);
+      weight = 0;
+    }
+    block = next;
+  }
+  return top;
+}
+
+// From `end` down to the child of `fork`.
+void CoinState::search_layers(Search& search, const Entry* fork, const Entry* end, bool forward,
+                              bool may_merge, const std::stop_token& stop) {
+  const auto goes_on = [&] { return !search.wanted.empty() && !stop.stop_requested(); };
+  if (end == fork || !goes_on()) return;
+  MergedLayers& merged = forward ? merged_side_ : merged_main_;
+  std::unique_lock lock(merging_, std::defer_lock);
+  if (may_merge && !layer_in_memory(HeaderTree::ancestor(end, fork->height + 1))) lock.lock();
+  const Entry* top = lock ? merge(merged, fork, end, forward, stop) : fork;
+
+  for (const Entry* block = end; block != top && goes_on(); block = block->parent) {
+    // Whoever finds damage first throws, which has the block fetched. But nobody may have it.
+    if (!forward && held_.is_damaged(block->hash) && !layer_in_memory(block)) {
+      return search_below(search, fork, stop);
+    }
+    search_layer(search, block, fork, forward);
+  }
+  if (top == fork || !goes_on()) return;
+  const std::vector<OutPoint> wanted(search.wanted.begin(), search.wanted.end());
+  for (const Coin& coin : merged.find(wanted, readers_, stop)) {
+    search.wanted.erase(coin.at);
+    if (coin.value != MergedLayers::kAbsent) search.found.insert(coin);
+  }
+}
+
 bool CoinState::search(Search& search, bool keep, const std::stop_token& stop) {
   if (search.wanted.empty()) return true;
   const View view = view_of(search.at);
   const Entry* fork = HeaderTree::fork_point(view.position->at, search.at);
-  const auto goes_on = [&] { return !search.wanted.empty() && !stop.stop_requested(); };
+  const bool may_merge = !keep && search.at->height >= fork->height + kLongBranch;
   search.found.reserve(search.found.size() + search.wanted.size());
 
-  for (const Entry* block = search.at; block != fork && goes_on(); block = block->parent) {
-    search_layer(search, block, fork, true);
-  }
-  if (goes_on()) {
+  search_layers(search, fork, search.at, true, may_merge, stop);
+  if (!search.wanted.empty() && !stop.stop_requested()) {
     const std::vector<OutPoint> wanted(search.wanted.begin(), search.wanted.end());
     for (const Coin& coin : stored_.find(*view.position, wanted, keep, stop)) {
       search.wanted.erase(coin.at);
       if (coin.height <= fork->height) search.found.insert(coin);
     }
   }
-  for (const Entry* block = view.position->at; block != fork && goes_on(); block = block->parent) {
-    // Whoever finds damage first throws, which has the block fetched. But nobody may have it.
-    if (held_.is_damaged(block->hash) && !layer_in_memory(block)) {
-      search_below(search, fork, stop);
-      break;
-    }
-    search_layer(search, block, fork, false);
-  }
+  search_layers(search, fork, view.position->at, false, may_merge, stop);
   if (stop.stop_requested()) return false;
   search.wanted.clear();
   return true;
@@ -304,6 +356,10 @@ void CoinState::move_towards(const Entry* target, bool by_less) {
 }
 
 void CoinState::settle() {
+  if (const std::unique_lock lock(merging_, std::try_to_lock); lock) {
+    merged_side_.clear_if_idle();
+    merged_main_.clear_if_idle();
+  }
   for (bool first = true;; first = false) {
     throw_if_stopped(stopping_.get_token());
     View view = this->view();

@@ -3,6 +3,7 @@
 // The database stands a few blocks below the best one. A view adds the layers on the way from there
 // to its block, and moves nothing. Going back costs nothing for coins that are still unspent, since
 // a coin's height tells whether it existed; only for the others are blocks and undo records read.
+// A long side branch reads each of those once (see merged_layers.h).
 //
 // The layers up to the best block stay in memory, so the tip never waits for the log. They weigh at
 // most kMostBatches batches; beyond that a block waits for the database to catch up.
@@ -12,6 +13,7 @@
 #include <shared_mutex>
 
 #include "store/held_blocks.h"
+#include "store/merged_layers.h"
 #include "store/stored_coins.h"
 
 namespace tessera::store {
@@ -96,6 +98,10 @@ class CoinState {
   LayerPtr layer_of(const Entry* block, bool forward) const;
   Way way(const Entry* from, const Entry* to, size_t most_weight) const;
   void search_layer(Search& search, const Entry* block, const Entry* fork, bool forward);
+  const Entry* merge(MergedLayers& merged, const Entry* fork, const Entry* end, bool forward,
+                     const std::stop_token& stop);
+  void search_layers(Search& search, const Entry* fork, const Entry* end, bool forward,
+                     bool may_merge, const std::stop_token& stop);
   void search_below(Search& search, const Entry* fork, const std::stop_token& stop);
   bool search_image(Search& search, const std::string& name, const Entry* at,
                     const std::stop_token& stop) const;
@@ -107,11 +113,16 @@ class CoinState {
 
   const Images& images_;
   const HeldBlocks& held_;
+  Workers& readers_;
   size_t batch_weight_;
   StoredCoins stored_;
   std::stop_source stopping_;
   mutable std::shared_mutex rebuilding_;  // Locked before writing_.
   std::mutex writing_;
+
+  std::mutex merging_;
+  MergedLayers merged_side_;
+  MergedLayers merged_main_;  // The branch that the database is on.
 
   mutable std::mutex mutex_;
   // The way from the database to the best block, as of the last keep_up().

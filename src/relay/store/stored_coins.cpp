@@ -7,9 +7,6 @@ using ledger::Coin;
 using ledger::OutPoint;
 using Change = CoinDb::Change;
 
-// A thread's share of the lookups: 0.5 ms from the page cache, 10 ms from a slow SSD.
-constexpr size_t kLookupsAtOnce = 64;
-
 // By default the inputs of 60 typical blocks or more, in 72 MB.
 constexpr size_t kBatchBytesPerCachedCoin = 80;
 
@@ -53,15 +50,7 @@ std::vector<Coin> StoredCoins::find(const Position& position, std::span<const Ou
   }
   lock.unlock();
 
-  std::vector<std::vector<Coin>> shares((missing.size() + kLookupsAtOnce - 1) / kLookupsAtOnce);
-  readers_.in_parallel(shares.size(), [&](size_t share) {
-    const auto rest = std::span(missing).subspan(share * kLookupsAtOnce);
-    if (stop.stop_requested()) return;
-    shares[share] = position.coins->find(rest.first(std::min(rest.size(), kLookupsAtOnce)));
-  });
-  for (const std::vector<Coin>& share : shares)
-    coins.insert(coins.end(), share.begin(), share.end());
-
+  std::ranges::copy(position.coins->find(missing, readers_, stop), std::back_inserter(coins));
   if (!keep) return coins;
   lock.lock();
   if (&position == position_.get() && !moving_) {

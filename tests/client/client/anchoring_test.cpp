@@ -74,7 +74,7 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
   transfer::Fetcher fetcher{assembler, *this, false};
   transfer::Tracker tracker{tree, fetcher, *this, false};
   Progress progress{tree, options, *this};
-  Anchoring anchoring{tree, options, tracker, progress, [this](Instant) {
+  Anchoring anchoring{tree, options, tracker, progress, [this](const HeaderTree& /*old*/, Instant) {
                         tracker.on_tree_replaced();
                         for (const auto& [id, holdings] : std::map(said)) announce(id, holdings);
                       }};
@@ -182,6 +182,35 @@ TEST_F(Anchors, ANewClientHasTheTipInOneRoundTripAndChecksTheRestInBoundedMemory
   EXPECT_TRUE(confirms());
   EXPECT_EQ(client->tree.size(), Anchoring::kWindow + 1);
   expect_delivered(kLength, kLength);
+}
+
+TEST_F(Anchors, AClientThatKeepsRunningForgetsOldHeadersAndMissesNoBlock) {
+  static constexpr Height kKept = 300;
+  start({.kept_heights = kKept});
+  HeaderTree& chain = copy(0, 100);
+  join(0, chain).lost_per_mille = 10;
+  ASSERT_TRUE(reaches(chain.best(), 1s));
+  for (Height height = 101; height <= 3000; ++height) {
+    chain.add_checked(at(height)->header, at(height)->hash);
+    if (height % 50 != 0) continue;
+    client->announce(0, transfer::holdings_at(*chain.best()));
+    ASSERT_TRUE(reaches(chain.best(), 5s));
+    ASSERT_THAT(client->tree.size(),
+                testing::AllOf(testing::Gt(std::min(height, kKept)), testing::Le(2 * kKept + 101)));
+    ASSERT_FALSE(client->progress.provisional());
+  }
+  expect_delivered(100, 3000);
+
+  // A fork below all that it has kept replaces all that it has kept.
+  const Height root = client->tree.root()->height;
+  client->delivered.clear();
+  const Entry* rival = grow(chain, HeaderTree::ancestor(chain.best(), 2000), 1001, 1, kSpacing);
+  client->announce(0, transfer::holdings_at(*rival));
+  EXPECT_TRUE(reaches(rival, 10s));
+  run_for(20s);
+  std::vector<ledger::Hash> expected;
+  for (; rival->height >= root; rival = rival->parent) expected.push_back(rival->hash);
+  EXPECT_THAT(client->delivered, testing::UnorderedElementsAreArray(expected));
 }
 
 TEST_F(Anchors, TheRostersSnapshotEndsTheCheck) {

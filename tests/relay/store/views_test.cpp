@@ -1,4 +1,6 @@
 // What a block costs the disk, and what it costs the tip.
+#include <random>
+
 #include "store/fixture.h"
 
 namespace tessera::store {
@@ -104,6 +106,55 @@ TEST_F(Views, AnInterruptedCheckOfSignaturesPassesNothing) {
   interrupt.request_stop();
   EXPECT_TRUE(chain->accept(bad, {}, {}, interrupt.get_token()).interrupted);
   EXPECT_FALSE(chain->holds(bad->hash()));
+}
+
+// Both branches are far longer than what stays in memory, and they spend the same coins.
+TEST(DeepFork, ReadsEachBlockAFewTimesAndJudgesAsAChainThatHasOnlyTheBranch) {
+  constexpr int kDepth = 80;
+  Rig rig({.batch_bytes = 70'000});
+  const Hash fork = rig.grow(10);
+  const std::vector<BlockPtr> below = rig.blocks;
+  rig.grow(kDepth);
+  rig.chain.reset();
+  WatchedDisk disk(rig.disk);
+  Chain chain(disk, rig.params, rig.options);
+  MemoryDisk other_disk;
+  Chain alone(other_disk, rig.params);
+  for (const BlockPtr& block : below) ASSERT_THAT(alone.accept(block), IsAccepted());
+
+  int log_reads = 0;
+  std::stop_source interrupt;
+  std::mt19937 random(1);
+  disk.on_read = [&](const std::string& name) {
+    log_reads += name.ends_with(".log") ? 1 : 0;
+    if (random() % 100 == 0) interrupt.request_stop();
+  };
+  const auto expect_alike = [&](const BlockPtr& block) {
+    Outcome outcome{.interrupted = true};
+    while (outcome.interrupted) outcome = chain.accept(block, {}, {}, (interrupt = {}).get_token());
+    const Outcome expected = alone.accept(block);
+    EXPECT_EQ(std::pair(outcome.kind, outcome.reason), std::pair(expected.kind, expected.reason));
+    return outcome.block.has_value();
+  };
+  std::vector<BlockPtr> side;
+  for (Hash parent = fork; side.size() < kDepth + 20; parent = side.back()->hash()) {
+    // What the branch has spent already, and what only the other one has made.
+    const auto empty = [&] { return rig.miner.mine({.parent = parent}); };
+    if (!side.empty()) {
+      EXPECT_FALSE(expect_alike(transplant(*side[random() % side.size()], empty())));
+      EXPECT_FALSE(expect_alike(transplant(*rig.blocks.back(), empty())));
+    }
+    side.push_back(
+        rig.miner.mine({.parent = parent, .bytes = Rig::kBlockBytes, .variant = 1}).block);
+    ASSERT_TRUE(expect_alike(side.back()));
+    if (side.size() == kDepth) {
+      EXPECT_THAT(disk.list(), testing::Contains("fork-side-CURRENT"));
+      EXPECT_LT(log_reads, 80 * kDepth);  // Each block again for each would be 1,400 * kDepth.
+    }
+  }
+  EXPECT_THAT(rig.disk.list("fork-"), testing::IsEmpty());
+  const Hash tip = side.back()->hash();
+  EXPECT_EQ(chain.write_snapshot(tip).digest, alone.write_snapshot(tip).digest);
 }
 
 TEST(CoinCache, ForgetsACoinWhoseSpendingHasReachedTheDatabase) {

@@ -1,0 +1,39 @@
+// Listens for a relay's earlier announcements while its store opens, so that the restart rule's
+// listening (see resync.h) and the opening take their time side by side.
+//
+// The floor is not known yet, so the relay tells every client that it is 0, and each shows the
+// highest announcement that it has. Only one that is higher than all before costs a signature
+// check.
+#pragma once
+
+#include "slowpath/slow_path.h"
+
+namespace tessera::slowpath {
+
+// Longer than any stall under load. Whatever stopped the relay for this long may also have taken
+// it back in time, as a restored machine image does.
+inline constexpr Duration kLongPause = 3s;
+
+bool is_signed_by(const Identity& identity, ByteView announcement);
+
+class EarlyWitnesses {
+ public:
+  // Withdraws whatever the last run left in the cache. `keyring` must outlive it.
+  EarlyWitnesses(Identity identity, fastpath::Cache& cache, const fastpath::Keyring& keyring,
+                 Instant now);
+
+  // It must be given every datagram from clients until the slow path takes them.
+  void receive(const wire::Path& path, ByteView datagram, Instant now);
+  // Several times a second. After a long pause the listening starts again.
+  void advance(Instant now);
+  const Witnessed& witnessed() const { return witnessed_; }
+
+ private:
+  Identity identity_;
+  const fastpath::Keyring& keyring_;
+  Witnessed witnessed_;
+  Instant last_advance_;
+  std::pair<ledger::Work, uint64_t> highest_;  // work and seq
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,122 @@
+// What a follower tells of a chain that it does not read whole.
+#include "miner/long_chain.h"
+
+#include <thread>
+
+#include "config/roster_file.h"
+#include "e2e/network.h"
+#include "runner/runner.h"
+
+namespace tessera::e2e {
+namespace {
+
+using testing::ElementsAre;
+
+class LongChain : public Network {
+ protected:
+  Command follow() const {
+    return {"tessera-client", "follow",           "--roster",      files_.roster_file(),
+            "--state",        scratch_ / "state", "--block-events"};
+  }
+  static bool reports(const Process& follower, std::string_view event, const ledger::Hash& block) {
+    return eventually([&] {
+      const std::vector<Json> events = follower.events(event);
+      return !events.empty() && events.back().at("hash") == block.hex();
+    });
+  }
+};
+
+TEST_F(LongChain, ANewFollowersTipIsProvisionalUntilItIsConfirmed) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2, "", miner::long_chain_params()));
+  const miner::Mined tip = extend(700, 0);
+  for (const size_t relay : {0, 1}) ASSERT_TRUE(advertises(relay, tip.hash));
+  const auto line = [](std::string_view event, const miner::Mined& block) {
+    return Json{{"event", event},
+                {"hash", block.hash.hex()},
+                {"height", block.height},
+                {"work", block.work.hex()}};
+  };
+  Json provisional = line("tip", tip);
+  provisional["provisional"] = true;
+
+  const Process follower(follow());
+  ASSERT_TRUE(reports(follower, "confirmed", tip.hash));
+  const miner::Mined next = extend();
+  ASSERT_TRUE(reports(follower, "tip", next.hash));
+  EXPECT_THAT(follower.events("tip"), ElementsAre(provisional, line("tip", next)));
+  EXPECT_THAT(follower.events("confirmed"), ElementsAre(line("confirmed", tip)));
+}
+
+TEST_F(LongChain, AFollowerThatWasAwayReportsTheGapAndDeliversAllAboveIt) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n", miner::long_chain_params()));
+  const miner::Mined last_seen = extend();
+  for (const size_t relay : {0, 1}) ASSERT_TRUE(advertises(relay, last_seen.hash));
+  {
+    Process before(follow());
+    ASSERT_TRUE(reports(before, "tip", last_seen.hash));
+    ASSERT_THAT(before.stop(), Succeeds());
+  }
+  extend(350, 0);
+  ASSERT_NO_FATAL_FAILURE(restart_pruned({0, 1}));
+  const int height = status(0)["tip"]["height"];
+  const auto lowest_at = [&](size_t relay) -> int {
+    return status(relay)["store"]["lowest_block"];
+  };
+  const int lowest = std::min(lowest_at(0), lowest_at(1));
+
+  const Process follower(follow());
+  ASSERT_TRUE(eventually([&] {
+    return !follower.events("gap").empty() &&
+           std::ssize(follower.events("block")) > height - lowest;
+  }));
+  EXPECT_THAT(follower.events("gap"), ElementsAre(Json{{"event", "gap"},
+                                                       {"from_height", last_seen.height + 1},
+                                                       {"to_height", lowest - 1}}));
+  std::multiset<int> expected;
+  std::multiset<int> delivered;
+  for (int each = lowest; each <= height; ++each) expected.insert(each);
+  for (const Json& block : follower.events("block"))
+    delivered.insert(block.at("height").get<int>());
+  EXPECT_EQ(delivered, expected);
+}
+
+// It dawdles over the tips, so that the trees which they are of are long replaced.
+struct SlowListener final : client::Listener {
+  void on_tip(const ledger::Entry& entry) override {
+    std::this_thread::sleep_for(5ms);
+    EXPECT_EQ(entry.parent->hash, entry.header.parent);
+    height = entry.height;
+  }
+  void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override {
+    forgotten.push_back(old);
+  }
+
+  std::atomic<ledger::Height> height = 0;
+  std::vector<std::weak_ptr<const ledger::HeaderTree>> forgotten;
+};
+
+TEST_F(LongChain, ARunnerFreesOldHeadersOnceItsListenerIsDoneAndItsStateFollows) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2, "", miner::long_chain_params()));
+  const runner::Options options{.roster = config::load_roster(files_.roster_file()),
+                                .state = scratch_ / "state",
+                                .kept_heights = 20};
+  SlowListener listener;
+  ledger::Height height = 0;
+  {
+    runner::Runner runner(options, listener);
+    std::thread running([&] { runner.run(); });
+    for (int round = 0; round < 6; ++round) {
+      height = extend(25, 0).height;
+      EXPECT_TRUE(eventually([&] { return listener.height == height; }));
+    }
+    runner.stop();
+    running.join();
+    EXPECT_GE(listener.forgotten.size(), 3);
+    for (const auto& tree : listener.forgotten) EXPECT_TRUE(tree.expired());
+  }
+  const runner::Runner again(options, listener);
+  EXPECT_THAT(height - again.root().height, testing::AllOf(testing::Ge(20), testing::Le(70)));
+}
+
+}  // namespace
+}  // namespace tessera::e2e
