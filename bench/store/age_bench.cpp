@@ -9,6 +9,7 @@
 #include "aged_chain.h"
 #include "base/error.h"
 #include "base/files.h"
+#include "lone_relay.h"
 #include "slowpath/inventory.h"
 #include "timings.h"
 
@@ -28,6 +29,7 @@ struct Settings {
 
 constexpr size_t kBlockBytes = 1'500'000;
 constexpr uint32_t kSideDepth = 98;
+constexpr uint32_t kForkDepth = 200;
 const Bytes kNote = slowpath::Inventory::note_for({});
 
 class Bench {
@@ -39,8 +41,10 @@ class Bench {
     if (!std::filesystem::exists(settings_.directory)) grow_old();
     if (settings_.only_grow) return timings_.print();
     for (int round = 0; round < 3; ++round) time_opening("open");
-    for (uint32_t block = 0; block < kSideDepth + 2; ++block) time_tip("tip, sent ahead");
+    for (uint32_t block = 0; block < kForkDepth; ++block) time_tip("tip, sent ahead");
+    time_deep_fork();
     for (int round = 0; round < 3; ++round) {
+      time_restart();
       drop_page_cache();
       time_opening("open, nothing cached");
       time_unseen("tip, unseen, nothing cached");
@@ -92,6 +96,13 @@ class Bench {
       }
       return true;
     });
+    open();
+    timings_.time("write the weekly image", [&] {
+      const bool due = settings_.blocks > store::Options{}.checkpoint_blocks;
+      const bool accepted = accept(aged_.block_on(chain_->below_best(0)));
+      while (accepted && due && disk_->size("coins") == 0) std::this_thread::sleep_for(100ms);
+      return accepted;
+    });
     drop_page_cache();
   }
 
@@ -115,6 +126,15 @@ class Bench {
     });
   }
 
+  void time_restart() {
+    close();
+    LoneRelay relay(settings_.directory, miner::long_chain_params());
+    timings_.time("start a relay, until it announces", [&] { return relay.start(); });
+    relay.kill();
+    drop_page_cache();
+    timings_.time("start a relay, nothing cached", [&] { return relay.start(); });
+  }
+
   BlockPtr sent_ahead() {
     const std::vector<ledger::TxPtr> payments = aged_.payments(kBlockBytes);
     timings_.time("precheck a block's transactions", [&] {
@@ -133,11 +153,35 @@ class Bench {
     timings_.time(name, [&] { return accept(block); });
   }
 
-  // Tips come ever later into the side block's validation, until that gets through.
   void time_tip_behind_side(const std::string& name, bool valid) {
     std::vector<ledger::TxPtr> payments = aged_.payments(kBlockBytes);
     if (!valid) payments.push_back(aged_.forgery());  // It is looked for in every later block.
-    const BlockPtr side = aged_.block_on(chain_->below_best(kSideDepth), payments);
+    time_tips_behind(name, aged_.block_on(chain_->below_best(kSideDepth), payments), valid);
+  }
+
+  // The same payments again, block for block, until their branch is the best.
+  void time_deep_fork() {
+    ledger::Anchor parent = chain_->below_best(kForkDepth);
+    for (uint32_t number = 1; chain_->below_best(0).header != parent.header; ++number) {
+      const ledger::Height height = chain_->below_best(0).height;
+      std::vector<ledger::TxPtr> payments;
+      if (parent.height < height) {
+        const ledger::Hash rival = chain_->below_best(height - parent.height - 1).header.hash();
+        payments = miner::loose_transactions(*chain_->load(rival).value().block());
+      }
+      const BlockPtr side = aged_.block_on(parent, std::move(payments));
+      if (number == 5 || number == kForkDepth / 2) {
+        time_tips_behind("tip behind a deep fork", side, true);
+      } else {
+        timings_.time("a block of a deep fork", [&] { return accept(side); });
+      }
+      parent = {.header = side->header(), .height = parent.height + 1};
+    }
+    time_tip("the first tip after a deep fork");
+  }
+
+  // Tips come ever later into the side block's validation, until that gets through.
+  void time_tips_behind(const std::string& name, const BlockPtr& side, bool valid) {
     store::Outcome outcome{.interrupted = true};
     for (Duration head_start = 5ms; outcome.interrupted; head_start *= 2) {
       const BlockPtr tip = sent_ahead();
@@ -195,7 +239,7 @@ int main(int argc, char** argv) {
     CLI::App app(
         "Times opening, tips, side blocks, snapshots, the scrub and pruning on an old chain.");
     app.add_option("--dir", settings.directory, "A new directory on the disk to test")->required();
-    app.add_option("--coins", settings.coins, "The run spends about 3 million");
+    app.add_option("--coins", settings.coins, "The run spends about 4.5 million");
     app.add_option("--blocks", settings.blocks, "Empty blocks to store first")
         ->check(CLI::PositiveNumber);
     app.add_option("--threads", settings.threads);
