@@ -61,8 +61,14 @@ asio::awaitable<monitor::Response> NodeRpc::call(monitor::Request request, Durat
   co_return response;
 }
 
+asio::awaitable<void> NodeRpc::submit_now(ledger::BlockPtr block) {
+  const auto call = out_of_turn_.insert(block->hash());
+  co_await submit(std::move(block));
+  out_of_turn_.erase(call);
+  start_submitting();
+}
+
 asio::awaitable<bool> NodeRpc::submit(ledger::BlockPtr block) {
-  given_.push_back(block->hash());
   monitor::Request request;
   request.body =
       fmt::format(R"({{"id":1,"method":"submitblock","params":["{}"]}})", to_hex(block->bytes()));
@@ -71,6 +77,8 @@ asio::awaitable<bool> NodeRpc::submit(ledger::BlockPtr block) {
     if (const auto reason = objection(response)) {
       spdlog::warn("the node at {} did not take block {}: {:?}", url_.server.text(),
                    block->hash().hex(), reason->substr(0, 200));
+    } else {
+      taken_.push_back(block->hash());
     }
     if (std::exchange(failing_, false)) spdlog::info("the node at {} answers", url_.server.text());
     co_return true;
@@ -79,7 +87,6 @@ asio::awaitable<bool> NodeRpc::submit(ledger::BlockPtr block) {
   } catch (const std::runtime_error& error) {
     note_failure(error.what());
   }
-  std::ranges::replace(given_, block->hash(), ledger::Hash{});
   co_return false;
 }
 
@@ -114,7 +121,8 @@ void NodeRpc::start_submitting() {
 asio::awaitable<void> NodeRpc::submit_waiting() {
   while (!waiting_.empty() && waiting_.begin()->first.first <= tip_work_) {
     const Place place = waiting_.begin()->first;
-    bool done = std::ranges::count(given_, place.second) > 0;
+    if (out_of_turn_.contains(place.second)) break;
+    bool done = std::ranges::count(taken_, place.second) > 0;
     if (!done) done = co_await submit(waiting_.begin()->second);
     if (done) {
       drop_waiting(place);

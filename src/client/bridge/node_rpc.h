@@ -8,6 +8,7 @@
 #include <boost/circular_buffer.hpp>
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "ledger/block.h"
 #include "ledger/header_tree.h"
@@ -32,8 +33,9 @@ class NodeRpc {
   // has as much work. While the node does not answer, it is tried again every second.
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry);
   void on_tip(const ledger::Entry& entry);
-  // At once, and once only. Returns whether the node answered.
-  boost::asio::awaitable<bool> submit(ledger::BlockPtr block);
+  // A pool's block, at once. Those that build on it wait for the answer. If the node does not take
+  // it, as when its parent is still waiting, it goes again in its turn.
+  boost::asio::awaitable<void> submit_now(ledger::BlockPtr block);
 
   // With the bridge's credentials, and as given. An empty target is the URL's. Both throw
   // std::runtime_error if there is no answer.
@@ -43,6 +45,8 @@ class NodeRpc {
  private:
   using Place = std::pair<ledger::Work, ledger::Hash>;
 
+  // Returns whether the node answered.
+  boost::asio::awaitable<bool> submit(ledger::BlockPtr block);
   void start_submitting();
   void drop_waiting(Place place);
   boost::asio::awaitable<void> submit_waiting();
@@ -56,7 +60,8 @@ class NodeRpc {
   std::map<Place, ledger::BlockPtr> waiting_;
   size_t waiting_bytes_ = 0;
   ledger::Work tip_work_;
-  boost::circular_buffer<ledger::Hash> given_{256};
+  std::multiset<ledger::Hash> out_of_turn_;  // unanswered calls of submit_now()
+  boost::circular_buffer<ledger::Hash> taken_{256};
   bool submitting_ = false;
   bool failing_ = false;
 };

@@ -146,7 +146,7 @@ asio::awaitable<void> PoolServer::ask_node(std::shared_ptr<Exchange> exchange) {
   for (size_t i = 0; i < exchange->answers.size(); ++i) {
     const PoolCall& call = exchange->request.calls[i];
     Response& answer = exchange->answers[i];
-    if (call.block) co_await node_->submit(call.block);
+    if (call.block) co_await node_->submit_now(call.block);
     if (call.for_node.empty()) continue;
     if (answer_bytes > NodeRpc::kMostAnswerBytes) {
       answer = call.error(RpcError::internal, "The answers to this batch are too large");

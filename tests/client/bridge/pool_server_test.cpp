@@ -52,6 +52,10 @@ class PoolServer : public Rig {
     const std::string method = asked["method"];
     heard.push_back(method == "submitblock" ? asked["params"][0].get<std::string>() : method);
     if (asked.contains("wait")) return;
+    if (std::exchange(holds_next, false)) {
+      held = reply;
+      return;
+    }
     const Json result = method == "submitblock" ? Json() : Json(method + request.target);
     reply({200, Json{{"id", asked.value("id", Json())}, {"result", result}}.dump()});
   }
@@ -64,6 +68,8 @@ class PoolServer : public Rig {
   std::filesystem::path cookie = scratch_.write("cookie", "__cookie__:first", 0600);
   std::mutex mutex;
   std::vector<std::string> heard;
+  bool holds_next = false;
+  monitor::Reply held;  // That call is answered by the test.
   std::atomic<bool> is_down = false;
   monitor::Server node{kAnyPort, std::bind_front(&PoolServer::play_node, this), {1 << 20, 1h}};
   std::optional<bridge::Bridge> bridge;
@@ -123,6 +129,26 @@ TEST_F(PoolServer, WithAPasswordAllCallsDoAlsoAfterTheNodesCookieChanged) {
   EXPECT_EQ(post({{"method", "getblocktemplate"}}).status, 401);
   EXPECT_THAT(post({{"method", "getbalance"}}, rpc::read_authorization(password), "/wallet/w").body,
               HasSubstr("getbalance/wallet/w"));
+}
+
+TEST_F(PoolServer, APoolsBlockThatTheNodeDidNotTakeGoesAgainAheadOfItsChild) {
+  start_relays();
+  {
+    const std::scoped_lock lock(mutex);
+    holds_next = true;
+  }
+  start_bridge();
+  ASSERT_TRUE(
+      eventually([&] { return bridge->runner().snapshot().status == client::Status::fresh; }));
+  auto pool = std::async(std::launch::async, [&] { return call(submission(chain[0])); });
+  ASSERT_TRUE(eventually([&] { return node_heard().size() == 1; }));
+  ASSERT_THAT(submit_all({chain[0], chain[1]}), Succeeds());
+  ASSERT_TRUE(eventually([&] { return bridge->runner().snapshot().height == 2; }));
+  held({200, R"({"result":"prev-blk-not-found"})"});
+  pool.get();
+  EXPECT_TRUE(eventually([&] { return node_heard().size() == 3; }));
+  const std::string parent = to_hex(chain[0]->bytes());
+  EXPECT_THAT(node_heard(), ElementsAre(parent, parent, to_hex(chain[1]->bytes())));
 }
 
 TEST_F(PoolServer, ANodeThatWasDownGetsEachBlockOnceParentsFirst) {
