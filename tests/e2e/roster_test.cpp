@@ -178,6 +178,17 @@ TEST_F(SignedRoster, ARelayLearnsFromItsPeerThatItIsToMove) {
   EXPECT_TRUE(prints(node, "announce", {{"relay", 1}, {"hash", extend().hash.hex()}}));
 }
 
+TEST_F(SignedRoster, AChangeToAnOlderFileIsNotMistakenForARevocation) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  edit("add-pool", {"--pool", "new", "--key", keygen("new-pool")});
+  sign("a");
+  ASSERT_THAT(operate("reload", 0), Succeeds());
+  fs::copy_file(first_, files_.roster_file(), fs::copy_options::overwrite_existing);
+  edit("remove", {"--relay", "1"});
+  sign("a");
+  EXPECT_THAT(operate("reload", 0), Exits(2, "another serial 2 has been handed on"));
+}
+
 TEST_F(SignedRoster, AMoveToATakenAddressChangesNothing) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2));
   const fs::path before = copy_of_roster("before.toml");

@@ -88,6 +88,7 @@ class SiteReader {
 
   RouterSite& site_of(const Sheet::Row& row, bool ipv4) {
     const Asn asn = sheet_.asn(row);
+    if (asn == 0) sheet_.fail(row, sheet_.asn_column(), "an AS number other than 0");
     const std::string role = boost::to_lower_copy(row.cells[role_]);
     if (role != "relay" && role != "pool") sheet_.fail(row, role_, "relay or pool");
     auto& [site, first] =
@@ -116,7 +117,10 @@ class SiteReader {
   template <class Network>
   std::string checked(const Sheet::Row& row, const RouterSite& site, const Network& network,
                       const boost::system::error_code& error, int longest) const {
-    if (error || network != network.canonical() || !is_unicast(network.address()) ||
+    if (!error && network != network.canonical()) {
+      sheet_.fail(row, prefix_, "the start of a prefix, as in " + network.canonical().to_string());
+    }
+    if (error || !is_unicast(network.address()) ||
         row.cells[prefix_].find('%') != std::string::npos) {
       sheet_.fail(row, prefix_,
                   "a prefix such as 192.0.2.0/24, of the same family as the router's address");

@@ -11,6 +11,7 @@
 #include "config/kept_roster.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"
+#include "wire/roster_edition.h"
 
 namespace tessera::settings {
 
@@ -161,6 +162,14 @@ RelayConfig complete(RelayConfig config) {
   return config;
 }
 
+// Whether the same signers have given one serial to two rosters, as by editing an older file.
+bool is_rival(const wire::Roster& a, const wire::Roster& b) {
+  if (a.serial() == 0 || a.serial() != b.serial()) return false;
+  const wire::Edition first = wire::Edition::parse(a.editions.back()).value();
+  const wire::Edition second = wire::Edition::parse(b.editions.back()).value();
+  return first.content != second.content && a.signers.keys == b.signers.keys;
+}
+
 // Excludes other processes from the whole file.
 class FileLock {
  public:
@@ -233,6 +242,12 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   keep("retain_blocks", running.retain_blocks, fresh.retain_blocks);
   keep("[validator]", running.validator, fresh.validator);
   keep("lab.trace", running.lab.trace, fresh.lab.trace);
+  if (is_rival(*fresh.roster, *running.roster)) {
+    throw InputError(
+        "{}: another serial {} has been handed on, so no client would take this one. Make the "
+        "change in the newest file",
+        fresh.roster_file.string(), fresh.roster->serial());
+  }
   return fresh;
 }
 

@@ -227,6 +227,10 @@ TEST_F(Plan, RoutersRefusesAddressesThatCannotCarryASession) {
     folder_.write("sites.csv", fmt::format("role,asn,prefix,router\nrelay,10,{}\n", row));
     expect_refusal("routers --sites sites.csv --out pinned", "sites.csv: line 2");
   }
+  folder_.write("sites.csv", "role,asn,prefix,router\nrelay,0,192.0.2.0/24,10.0.0.1\n");
+  expect_refusal("routers --sites sites.csv --out pinned", "other than 0");
+  folder_.write("sites.csv", "role,asn,prefix,router\nrelay,10,192.0.2.1/24,10.0.0.1\n");
+  expect_refusal("routers --sites sites.csv --out pinned", "as in 192.0.2.0/24");
 }
 
 TEST_F(Plan, RoutersMeetsEachNeighbourOnItsLinkInFilesThatBirdLoads) {
