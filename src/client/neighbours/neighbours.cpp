@@ -102,7 +102,9 @@ Instant Neighbours::chase(bool direct, Instant now) {
   if (now < chase_at_) return behind ? chase_at_ : kNever;
   chase_at_ = now + kChasePeriod;
   const auto moving = [&](const transfer::Fetcher::Job& job) {
-    return job.download->bytes_received() > 0 && now < job.download->last_progress() + kChasePeriod;
+    const transfer::Download& download = *job.download;
+    return download.spares_relays(now) ||
+           (download.bytes_received() > 0 && now < download.last_progress() + kChasePeriod);
   };
   const bool stuck = now >= behind_since_ + (direct ? kRelaysGrace : kChasePeriod) &&
                      std::ranges::none_of(setup_.fetcher.jobs(), moving);

@@ -47,7 +47,10 @@ Download::~Download() {
 Download::Feed& Download::feed_of(const SourcePtr& source) {
   const auto found = std::ranges::find(feeds_, source, &Feed::source);
   if (found != feeds_.end()) return *found;
-  return feeds_.emplace_back(Feed{.source = source, .lied = source->neighbour && source->lied});
+  const uint64_t lot = wire::siphash(source->channel.session.secret, hash_.bytes) >> 56;
+  return feeds_.emplace_back(Feed{.source = source,
+                                  .lot = static_cast<uint8_t>(lot),
+                                  .lied = source->neighbour && source->lied});
 }
 
 void Download::add_source(const SourcePtr& source) { feed_of(source); }
@@ -101,7 +104,9 @@ PartialPart* Download::partial_of(Part part) {
 void Download::on_filled(RangeSet unknown, Instant now) {
   novel_ = std::move(unknown);
   body_.keep_missing_only(novel_);
+  body_.restore();
   sketch_.reset();
+  examined_ = checked_ = 0;  // What it gave was written over whatever was there.
   // A request for it may wait in some queue, and must not hold up those for the rest.
   for (size_t i = flights_.size(); i-- > 0;) {
     const Flight& flight = flights_[i];
@@ -125,7 +130,7 @@ void Download::follow_recipe(Instant now) {
 }
 
 void Download::assemble(Instant now) {
-  if (sketch_) body_.restore();  // A push may bring the whole body.
+  unasked_is_stale_ |= body_.restore();  // A push may bring the whole body.
   if (recipe_ && !body_.complete()) follow_recipe(now);
   if (sketch_ && !body_.complete()) {
     unasked_is_stale_ |= sketch_->restore();
@@ -135,7 +140,6 @@ void Download::assemble(Instant now) {
     if (novel_.bytes() == info_.body_bytes && written_by_neighbours() != 0)
       return recover_from_bad_body(kAllSegments, now);
   }
-  unasked_is_stale_ |= body_.restore();
   if (body_.complete()) return check_body(now);
   // A neighbour that lies is found out after one segment, and not after the whole body.
   const Segments doubtful = written_by_neighbours();
@@ -181,8 +185,8 @@ void Download::blame(Segments bad) {
     if ((feed.wrote & bad) == 0) continue;
     Segments shared = filled_ && !feed.source->neighbour ? kAllSegments : 0;
     for (const Feed& other : feeds_) {
-      if (&other != &feed && other.source->neighbour >= feed.source->neighbour)
-        shared |= other.wrote;
+      const bool as_suspect = other.source->neighbour || !feed.source->neighbour;
+      if (&other != &feed && as_suspect) shared |= other.wrote;
     }
     feed.doubts += 2;
     feed.lied = (feed.wrote & bad & ~shared) != 0;

@@ -86,7 +86,8 @@ class Download {
   // While running: the body so far, and what it lacks.
   ByteView body() { return body_.buffer().bytes(); }
   const RangeSet& missing() const { return body_.missing(); }
-  // With FetchStyle::passes_on, the segments of body() that match their digests. They never change.
+  // With FetchStyle::passes_on, the segments of body() that match their digests. Only a
+  // false sketch can take one away again.
   Segments checked() const { return checked_; }
 
   // When done: the block, and the part of it that known transactions did not give.
@@ -114,6 +115,7 @@ class Download {
     Segments wrote = 0;  // of the body as it now stands
     // Each halves the chance that it has the right bytes: a denial, or a part in a bad segment.
     uint8_t doubts = 0;
+    uint8_t lot = 0;  // differs between receivers, sources and blocks
     bool claimed = false;
     bool archive = false;
     bool lied = false;
@@ -156,7 +158,7 @@ class Download {
   void end_flight(size_t index, Instant now);
   void end_all_flights(Instant now);
   void on_timeout(const Flight& flight, Instant now);
-  Duration leeway(const Source& source) const;
+  void note_lateness(const Source& source, Duration late);
   Instant expiry_of(const Flight& flight) const;
   void expire_flights(Instant now);
 
@@ -216,6 +218,7 @@ class Download {
   Duration nearest_{};                 // round trip
   std::optional<Duration> last_wait_;  // that any relay reported
   std::optional<Instant> sparing_until_;
+  Duration leeway_{};  // for neighbours, beyond their paths' margins
   uint8_t first_segment_ = 0;
   bool repair_asked_ = false;
   uint32_t futile_requests_ = 0;  // since the last new byte

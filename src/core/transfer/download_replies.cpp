@@ -9,12 +9,13 @@ using wire::Part;
 // The slowest link spaces datagrams 40 ms apart. Separate pushes share a token, but not a train.
 constexpr Duration kLongestTrainGap = 100ms;
 
-// In a herd every neighbour is at its busiest. Asking another for what is only late would add to
-// the load that made it late.
-constexpr Duration kHerdLeeway = 400ms;
+constexpr Duration kMostLeeway = 400ms;
 
-Duration Download::leeway(const Source& source) const {
-  return source.neighbour && sparing_until_ > started_ ? kHerdLeeway : 0s;
+// In a herd, when one neighbour is late, so probably are the others. To ask elsewhere for what is
+// only late would add to the load that made it so.
+void Download::note_lateness(const Source& source, Duration late) {
+  if (source.neighbour && sparing_until_ > started_)
+    leeway_ = std::clamp(3 * late, leeway_, kMostLeeway);
 }
 
 // How long after its source starts to send a reply may take to begin arriving.
@@ -62,6 +63,7 @@ void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
   Source& source = *feed.source;
   note_wait(feed, wait, arrived);
   PathEstimator& path = source.path;
+  note_lateness(source, arrived - (flight.deadline - path.margin()));
   const Duration queued = flight.deadline - path.margin() - flight.sent - path.rtt();
   path.on_round_trip(std::max(arrived - flight.sent, path.rtt() / 2), std::max(queued, Duration{}));
   flight.limit = arrived + 3 * (allowance(source) + source.time_for(flight.bytes));
@@ -123,6 +125,7 @@ Download::Feed* Download::on_late_answer(uint64_t token, Instant arrived) {
   if (token == feed->expired_token) {
     feed->expired_token = 0;
     PathEstimator& path = feed->source->path;
+    note_lateness(*feed->source, arrived - feed->expired_due);
     // A host that was late may pass in what arrived long before the flight was ended.
     path.on_answer(path.rtt() + std::max(arrived - feed->expired_due, Duration{}));
   }
@@ -256,8 +259,8 @@ void Download::on_timeout(const Flight& flight, Instant now) {
 }
 
 Instant Download::expiry_of(const Flight& flight) const {
-  return flight.deadline +
-         (flight.pushed || flight.overtaken ? 0s : leeway(*feeds_[flight.feed].source));
+  const bool may_be_late = feeds_[flight.feed].source->neighbour && !flight.overtaken;
+  return flight.deadline + (may_be_late && !flight.pushed ? leeway_ : 0s);
 }
 
 void Download::expire_flights(Instant now) {

@@ -32,7 +32,7 @@ constexpr uint32_t kFutileBytes = 2 * wire::kPieceBytes;
 // Behind a queue this long, not even a slow link is what limits a download.
 constexpr Duration kLongQueue = 400ms;
 constexpr int64_t kCrowdedTrains = 2;
-constexpr Duration kDistancePerTrain = 15ms;
+constexpr Duration kDistancePerTrain = 10ms;
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
 // A neighbour with a longer queue is slower than the next one. Those who pass blocks on wait
@@ -63,11 +63,11 @@ Duration Download::cost_of(const Feed& feed, Instant now) const {
   const int doubts = feed.doubts + (!feed.claimed && now - started_ < kMeshSpread ? 1 : 0);
   const Duration vain =
       (source.path.rtt() + source.path.margin()) * ((1 << std::min(doubts, 8)) - 1);
-  // When one relay has a queue, so most likely have those that have not been heard from.
+  // When one relay has a queue, another may have as long a one, or few clients near it. Each
+  // receiver guesses differently, so some go and see, and an even herd does not all move at once.
   const Duration known = source.expected_wait(now);
-  const Duration guessed = source.neighbour || now < feed.reported + kReportLife
-                               ? known
-                               : std::min(last_wait_.value_or(0s) * 3 / 4, kPatience);
+  const bool guess = last_wait_ && !source.neighbour && now >= feed.reported + kReportLife;
+  const Duration guessed = guess ? std::min(*last_wait_, 2 * kPatience) * feed.lot / 256 : known;
   return source.cost(now) + std::max(guessed - known, Duration{}) + vain +
          source.time_for(feed.bytes_due);
 }
@@ -77,10 +77,7 @@ Duration Download::cost_of(const Feed& feed, Instant now) const {
 Segments Download::left_to_relays(Segments lacking, Instant now) {
   if (!sparing_until_) {
     sparing_until_ = started_ + time_to_spare_relays(style_, body_.missing().bytes());
-    if (now < *sparing_until_) {
-      const wire::Secret& secret = feeds_.front().source->channel.session.secret;
-      first_segment_ = static_cast<uint8_t>(wire::siphash(secret, hash_.bytes) >> 60);
-    }
+    if (now < *sparing_until_) first_segment_ = feeds_.front().lot % wire::kSegments;
   }
   if (now >= *sparing_until_ || careful_) return kAllSegments;
   if (!style_.passes_on) return 0;
@@ -134,10 +131,10 @@ uint32_t Download::most_in_flight(const Source& source) const {
   if (slow_link_ && last_wait_.value_or(0s) < kLongQueue) return UINT32_MAX;
   if (!last_wait_) return wire::kMaxRequestBytes;
   if (*last_wait_ <= 20ms) return UINT32_MAX;
-  // The last to finish need a round trip or two with the ports idle. So let those be the nearest.
-  const int64_t trains = kCrowdedTrains + nearest_ / kDistancePerTrain;
-  return static_cast<uint32_t>(
-      std::min<int64_t>(trains * wire::kTrainPieces * wire::kPieceBytes, wire::kMaxRequestBytes));
+  // A far port is kept busy only by more in flight. And the last to finish need a round trip or two
+  // with the ports idle, so those should be the nearest.
+  const int64_t trains = kCrowdedTrains + source.path.rtt() / kDistancePerTrain;
+  return static_cast<uint32_t>(trains * wire::kTrainPieces * wire::kPieceBytes);
 }
 
 bool Download::getting_late(Instant now) const { return now > started_ + kGettingLate; }

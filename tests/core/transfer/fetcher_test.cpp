@@ -252,6 +252,47 @@ TEST_F(Fetching, DataWithoutTheTokenIsIgnored) {
   EXPECT_EQ(fetcher_.counters().failed_checks, 0U);
 }
 
+// A server passes on what checked() names, so a liar's sketch must not get in among those bytes.
+TEST(CheckedSegments, HoldOnlyTrueBytesAfterAFalseSketch) {
+  const PreparedBlock& prepared = *sample_prepared();
+  const wire::BlockInfo& info = prepared.info();
+  Mempool mempool;
+  Assembler assembler{&mempool};
+  FetchCounters counters;
+  Download download(info, prepared.hash(), assembler, counters, {.passes_on = true}, Instant{});
+  Recorder requests;
+  const auto liar = std::make_shared<Source>(Source{
+      .channel = {.outbox = &requests}, .link = std::make_shared<Link>(), .neighbour = true});
+  download.add_claim(liar, {kRequestNumberMask}, Instant{});
+  const auto push = [&](Part part, ByteView bytes, Range range) {
+    Recorder out;
+    wire::Channel channel{.outbox = &out, .to_client = true};
+    TrainBuffer buffer;
+    Packer packer({.part = part, .token = kRequestNumberMask}, bytes, {&range, 1});
+    while (!packer.done()) packer.send_train(channel, buffer);
+    for (const auto& [path, datagram] : out.sent) {
+      Reader in(wire::unsealed_payload(datagram));
+      wire::DataHeader header;
+      wire::decode(in, header);
+      download.on_data(header, in, Instant{});
+    }
+    download.advance(Instant{});
+  };
+  push(Part::body, prepared.bytes(Part::body), segment_range(info.body_bytes, 0));
+  ASSERT_EQ(download.checked(), segment_bit(0));
+
+  const auto transactions = miner::loose_transactions(*prepared.block());
+  for (size_t i = 0; i + 1 < transactions.size(); ++i) mempool.add(transactions[i]);
+  download.reconsider_sketch();
+  Bytes sketch(prepared.bytes(Part::sketch).begin(), prepared.bytes(Part::sketch).end());
+  const ByteView coinbase = prepared.bytes(Part::body).subspan(sizeof(ledger::Header) + 8, 32);
+  std::ranges::search(sketch, coinbase).back() ^= 1;
+  push(Part::sketch, sketch, {0, info.sketch_bytes});
+  EXPECT_EQ(counters.failed_checks, 1U);
+  EXPECT_EQ(download.checked() & segment_bit(0), 0);
+  EXPECT_NE(download.checked() & segment_bit(1), 0);
+}
+
 // A pool that hears nothing pushes again and again under one token.
 TEST(LatePushes, AreNotTakenForOneTrainOnASlowLink) {
   const PreparedBlock& prepared = *sample_prepared();
