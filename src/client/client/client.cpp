@@ -63,6 +63,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   bool receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed,
                       Instant now);
   void on_announced(size_t index, const transfer::Tracker::Push& push, Instant now);
+  void on_polled_news(size_t index, Instant now);
   void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
                        Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, const wire::BlockInfo& info,
@@ -221,7 +222,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       [&](const wire::PollReply& reply) {
         uplink_.on_poll_reply(reply.nonce, now);
         const bool was_usable = source->usable;
-        if (contact.on_poll_reply(sealed, reply, now)) on_announced(index, {}, now);
+        if (contact.on_poll_reply(sealed, reply, now)) on_polled_news(index, now);
         if (source->usable && !was_usable) review_at_ = std::min(review_at_, now + 50ms);
         contacts_due_ = kLongAgo;
       },
@@ -264,6 +265,15 @@ void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& pus
   neighbours_.on_announcement(contacts_[index]);
   tracker_.on_holdings(announcement.relay, announcement.holdings, push, now);
   contacts_due_ = kLongAgo;
+}
+
+// A poll often overtakes the push, while the relay is still pushing to others.
+void Client::Impl::on_polled_news(size_t index, Instant now) {
+  on_announced(index, {}, now);
+  for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
+    if (job.urgent && job.download->started() == now)
+      job.download->await_push(now + subscriptions_.wait_for_push(now));
+  }
 }
 
 void Client::Impl::on_offer_status(size_t index, transfer::Source& source,

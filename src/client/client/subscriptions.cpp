@@ -21,7 +21,8 @@ constexpr Duration kHandicap = 300ms;
 constexpr double kMostDamagedPieces = 250;
 // A relay whose subscribers take longer than this to push to has more than its share.
 constexpr Duration kEvenWave = 100ms;
-constexpr Duration kWidestSpread = 60ms;
+constexpr Duration kWidestSpan = 60ms;
+constexpr Duration kLongestWaitForPush = 250ms;
 
 }  // namespace
 
@@ -72,21 +73,34 @@ void Subscriptions::spare_small_ports(std::deque<Contact>& contacts, Instant now
 }
 
 // Where many nodes are near the same relays, a few milliseconds of distance matter less than the
-// queue for the push. So each relay counts as further by a lot of the node's own, which is the
-// wider the longer the wave. A wave includes the backups, so it does not change when nodes swap
-// their first and second relay, and nothing oscillates.
-Duration Subscriptions::spread(const Contact& contact) const {
-  if (context_.options.pool_key) return 0s;
+// queue for the push. So all relays within a span count as equally near, and a lot of the node's
+// own decides. The span is the wider the longer the wave. A wave includes the backups, so it does
+// not change when nodes swap their first and second relay, and nothing oscillates.
+Duration Subscriptions::distance_to(const Contact& contact, Duration rtt,
+                                    Duration least_rtt) const {
+  if (context_.options.pool_key) return rtt;
   Duration longest{};
   for (const auto& [relay, wave] : waves_) longest = std::max(longest, wave);
+  const Duration span = std::clamp<Duration>((longest - kEvenWave) / 2, 0s, kWidestSpan);
   const auto draw = static_cast<int64_t>(wire::siphash({lot_, 1}, bytes_of(contact.id())) % 1000);
-  return std::clamp<Duration>((longest - kEvenWave) / 2, 0s, kWidestSpread) * draw / 1000;
+  return rtt > least_rtt + span ? rtt : least_rtt + span * draw / 1000;
+}
+
+Duration Subscriptions::wait_for_push(Instant now) const {
+  if (context_.options.pool_key || nearest_ == nullptr || adrift(now)) return 0s;
+  const auto wave = waves_.find(nearest_->id());
+  return wave != waves_.end() ? std::min(wave->second, kLongestWaitForPush) : 0s;
 }
 
 void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
   if (!context_.options.pool_key) spare_small_ports(contacts, now);
   wire::List<std::pair<Duration, Contact*>, wire::kMaxRelays> ranked;
   const bool replacing = adrift(now);
+  Duration least_rtt = 1h;
+  for (const Contact& contact : contacts) {
+    if (const transfer::Source* source = contact.best_source(now))
+      least_rtt = std::min(least_rtt, source->path.rtt());
+  }
   for (Contact& contact : contacts) {
     const transfer::Source* source = contact.best_source(now);
     if (source == nullptr || !source->usable) {
@@ -96,7 +110,7 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
     // What cut off the first relay, as a hijack does, may have cut off others.
     const bool doubtful = contact.failing(now) || (replacing && !contact.outlived(*nearest_));
     const Duration distance =
-        source->path.rtt() + source->handicap + spread(contact) + (doubtful ? 1s : 0s);
+        distance_to(contact, source->path.rtt(), least_rtt) + source->handicap + (doubtful ? 1s : 0s);
     // The relay that is first stays first until another is clearly better.
     ranked.emplace_back(&contact == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
   }

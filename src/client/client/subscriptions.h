@@ -20,10 +20,12 @@ class Subscriptions {
   Contact* nearest() const { return nearest_; }
   // That relay is failing, so renew() is due with each piece of news.
   bool adrift(Instant now) const { return nearest_ != nullptr && nearest_->failing(now); }
+  // How long after that relay has a block its push may leave.
+  Duration wait_for_push(Instant now) const;
 
  private:
   void spare_small_ports(std::deque<Contact>& contacts, Instant now) const;
-  Duration spread(const Contact& contact) const;
+  Duration distance_to(const Contact& contact, Duration rtt, Duration least_rtt) const;
   wire::Subscribe pushed_terms(Duration rtt, bool pool) const;
 
   Context& context_;

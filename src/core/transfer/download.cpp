@@ -64,6 +64,7 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   }
   feed.holds |= claim.segments;
   feed.archive |= claim.archive;
+  if (claim.push_token != 0) push_due_ = kLongAgo;
   // No crowd is after an old block, so the queue is as the downloads before this one found it.
   if (claim.archive && !last_wait_) last_wait_ = source->expected_wait(now);
   if (claim.push_token == 0 || feed.push_token != 0 || feed.lied || (careful_ && source->neighbour))
@@ -234,6 +235,7 @@ Instant Download::advance(Instant now, Instant hold_until) {
   if (state_ != State::running) return kNever;
   expire_flights(now);
   Instant next = forgive(now);
+  hold_until = std::max(hold_until, push_due_);
   next = std::min(next, now < hold_until ? hold_until : request_more(now));
   for (const Flight& flight : flights_) next = std::min(next, expiry_of(flight));
   return next;

@@ -55,6 +55,8 @@ class Download {
   // A source that may hold the block.
   void add_source(const SourcePtr& source);
   void add_claim(const SourcePtr& source, Claim claim, Instant now);
+  // A relay should start a push by then, which would cross any request.
+  void await_push(Instant until) { push_due_ = until; }
   // The only source is now at this address.
   void move_source(const SourcePtr& source, Instant now);
   // The loser of a race takes only what the relays' ports have to spare, until it is nearly due.
@@ -218,6 +220,7 @@ class Download {
   Duration nearest_{};                 // round trip
   std::optional<Duration> last_wait_;  // that any relay reported
   std::optional<Instant> sparing_until_;
+  Instant push_due_ = kLongAgo;
   Duration leeway_{};  // for neighbours, beyond their paths' margins
   uint8_t first_segment_ = 0;
   bool repair_asked_ = false;

@@ -186,7 +186,9 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
     turn.plan = news_->plans->full(turn.node->terms, turn.follow, false);
     if (!turn.plan) continue;
     // Pushes go ahead of all requests, so later places get only a part of what the first leaves.
-    budget -= turn.plan->datagrams() / (turn.place == Order::kSeniors ? 1 : Order::kBackgroundPart);
+    // A recipe counts half, since a node that gets none asks for as much.
+    const double datagrams = turn.plan->datagrams() * (turn.plan->recipe_bytes() > 0 ? 0.5 : 1);
+    budget -= datagrams / (turn.place == Order::kSeniors ? 1 : Order::kBackgroundPart);
     if (budget < 0) turn.plan = news_->plans->brief(turn.follow);
     if (!turn.plan) continue;
     turn.wave = turn.node->terms.sketch || turn.plan->recipe_bytes() > 0 ? kSketch : kBody;
