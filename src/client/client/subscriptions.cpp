@@ -109,8 +109,8 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
     }
     // What cut off the first relay, as a hijack does, may have cut off others.
     const bool doubtful = contact.failing(now) || (replacing && !contact.outlived(*nearest_));
-    const Duration distance =
-        distance_to(contact, source->path.rtt(), least_rtt) + source->handicap + (doubtful ? 1s : 0s);
+    const Duration distance = distance_to(contact, source->path.rtt(), least_rtt) +
+                              source->handicap + (doubtful ? 1s : 0s);
     // The relay that is first stays first until another is clearly better.
     ranked.emplace_back(&contact == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
   }

@@ -12,6 +12,8 @@ constexpr double kDueByteSeconds = 16'000;
 // A page also costs a relay two requests, a list and a report for each follower.
 constexpr Duration kShortestWait = 300ms;
 constexpr Duration kLongestWait = 1s;
+// So much takes the port long enough that it should start at once.
+constexpr size_t kBulkBytes = wire::kPageBytes / 2;
 // Blocks that come without a pause teach nothing that the last few do not.
 constexpr size_t kMostAccepted = 8;
 
@@ -120,12 +122,12 @@ Instant Forecast::advance(bool followed, Instant now) {
   if (!accepted_.empty()) {
     for (const ledger::BlockPtr& block : std::exchange(accepted_, {})) candidates_.on_block(*block);
     retire_used_pages();
-    note_fresh(wire::kPageBytes, now);  // There is room for others now.
+    note_fresh(kBulkBytes / 2, now);  // There is room for others now.
   }
   if (fresh_bytes_ == 0 || !followed) return kNever;
   const Duration wait = from_seconds(kDueByteSeconds / static_cast<double>(fresh_bytes_));
   const Instant due = fresh_since_ + std::clamp(wait, kShortestWait, kLongestWait);
-  if (now < due) return due;
+  if (now < due && fresh_bytes_ < kBulkBytes) return due;
   fresh_bytes_ = 0;
   fresh_since_ = kNever;
   add_pages(candidates_.choose());
