@@ -325,7 +325,7 @@ TEST(SteerByType, SortsWithoutAGate) {
   steer_by_type(port.group);
   Caller pool{};
   Caller node{.session = {.credential = {.epoch = 256}}};
-  const std::vector<std::pair<Bytes, Queue>> table{
+  std::vector<std::pair<Bytes, Queue>> table{
       {framed(wire::Hello{}), Queue::hellos},
       {framed(wire::Join{}), Queue::joins},
       {node.seal(wire::Poll{}), Queue::polls},
@@ -333,6 +333,11 @@ TEST(SteerByType, SortsWithoutAGate) {
       {node.seal(wire::Subscribe{}), Queue::slow_nodes},
       {pool.seal(wire::TxData{}), Queue::slow_pools},
       {Bytes(1), Queue::hellos}};
+  for (uint8_t type = 0x20; type != 0; ++type) {
+    Bytes datagram = node.seal(wire::Subscribe{});
+    datagram[offsetof(wire::Envelope, type)] = type;
+    table.emplace_back(datagram, wire::is_slow_path_type(type) ? Queue::slow_nodes : Queue::hellos);
+  }
   for (const auto& [datagram, queue] : table) {
     port.send(port.address, datagram, datagram.size());
     EXPECT_EQ(port.drain(1)[queue], 1) << static_cast<int>(queue);
