@@ -17,7 +17,7 @@ using gate::Queue;
 struct QueueReader {
   Queue queue;
   const char* name;
-  int niceness;
+  int niceness;  // Low for those that take the scheduler's lock, and may be preempted with it.
   // A pause after draining the queue, so that a steady trickle is read in batches: a wake-up costs
   // more than a poll.
   Duration nap;
@@ -28,7 +28,7 @@ constexpr std::array kReaders{
     QueueReader{Queue::polls, "polls", 0, 1ms},
     QueueReader{Queue::requests, "requests", 0, 400us},
     QueueReader{Queue::juniors, "juniors", 2, 400us},
-    QueueReader{Queue::over_share, "over-share", 10, 1ms},
+    QueueReader{Queue::over_share, "over-share", 2, 1ms},
 };
 // A join is 50 us of arithmetic, so this reader has as many threads as serving has.
 constexpr QueueReader kJoinReader{Queue::joins, "joins", 5, 0us};

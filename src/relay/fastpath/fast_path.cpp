@@ -93,7 +93,7 @@ class FastPath::Impl {
 
   Instant serve(Instant now, wire::Outbox& outbox, transfer::TrainBuffer& buffer) {
     StatusReplies replies;
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = lock_scheduler();
     const Scheduler::Turn turn = scheduler_.take(now, replies);
     waiting_ = scheduler_.waiting();
     lock.unlock();
@@ -106,6 +106,15 @@ class FastPath::Impl {
   size_t waiting() const { return waiting_; }
 
  private:
+  // It is held for microseconds, and a thread that sleeps on a busy host is gone for milliseconds.
+  std::unique_lock<std::mutex> lock_scheduler() {
+    constexpr int kTries = 2000;
+    for (int i = 0; i < kTries; ++i) {
+      if (mutex_.try_lock()) return {mutex_, std::adopt_lock};
+    }
+    return std::unique_lock(mutex_);
+  }
+
   Verdict dispatch(ByteView datagram, const Visit& visit) {
     if (!wire::type_of(datagram)) return Verdict::malformed;
     const auto type = static_cast<Type>(datagram[1]);
@@ -217,7 +226,7 @@ class FastPath::Impl {
     }
 
     StatusReplies replies;
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = lock_scheduler();
     scheduler_.admit(job, visit.now, replies);
     waiting_ = scheduler_.waiting();
     lock.unlock();

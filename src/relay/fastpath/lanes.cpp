@@ -4,7 +4,7 @@
 
 namespace tessera::fastpath {
 
-Lanes::Lanes(size_t capacity) : nodes_(capacity) {
+Lanes::Lanes(size_t capacity) : nodes_(capacity), latest_(4 * capacity) {
   for (Node& node : nodes_) free_.push_back(node);
   lanes_.reserve(capacity);
 }
@@ -32,6 +32,25 @@ void Lanes::push(const Job& job) {
   lane->datagrams += job.datagrams;
   lane->entered += job.datagrams;
   by_promise_.insert(by_promise_.end(), node);
+  latest_like(job) = &node;
+}
+
+Lanes::Node*& Lanes::latest_like(const Job& job) {
+  const uint64_t begin = job.request.ranges.front().begin;
+  return latest_[wire::SipHash({}).add(job.session.credential.id).add(begin).finish(16) %
+                 latest_.size()];
+}
+
+std::optional<Job> Lanes::pop_repeated(const Job& job, Instant asked_by) {
+  const auto identity = [](const Job& it) {
+    return std::tie(it.session.credential.id, it.path.remote, it.purpose, it.request.block,
+                    it.request.part, it.request.ranges);
+  };
+  Node* node = latest_like(job);
+  if (node == nullptr || !static_cast<Promised*>(node)->is_linked() ||
+      node->job.arrived > asked_by || identity(node->job) != identity(job))
+    return std::nullopt;
+  return remove(*node);
 }
 
 uint64_t Lanes::ahead_of_most_due() const {
@@ -41,10 +60,11 @@ uint64_t Lanes::ahead_of_most_due() const {
   return ahead_of(lane.rank) - lane.datagrams + in_lane;
 }
 
-void Lanes::postpone_most_due(Instant promised) {
+void Lanes::postpone_most_due(Instant promised, Instant now) {
   Node& node = *by_promise_.begin();
   by_promise_.erase(by_promise_.begin());
-  node.job.due = node.job.promised = promised;
+  node.job.promised = promised;
+  node.job.due = node.job.confirmed > now ? std::min(node.job.confirmed, promised) : promised;
   by_promise_.insert(node);
 }
 

@@ -10,7 +10,7 @@
 namespace tessera::fastpath {
 
 struct Rank {
-  enum class Tier : uint8_t { pools, passing, in_turn };
+  enum class Tier : uint8_t { pools, passing, in_turn, unconfirmed, spare };
   Tier tier = Tier::pools;
   Place place = Order::kPools;
   uint32_t youth = 0;
@@ -28,9 +28,10 @@ struct Job {
   std::optional<Place> paid_at;  // where it stood when its asker was charged
   uint32_t datagrams = 0;
   Instant arrived{};
-  Instant promised{};  // its asker expects data or news by then
-  Instant due{};       // to be looked at again, by the promised time at the latest
-  Instant expires{};   // its asker would rather be refused than wait longer
+  Instant confirmed{};  // Until then it may be one of as many at every relay.
+  Instant promised{};   // its asker expects data or news by then
+  Instant due{};        // to be looked at again, by the promised time at the latest
+  Instant expires{};    // its asker would rather be refused than wait longer
   wire::Request request;
 
   Asker asker() const { return {session.credential, path.remote, purpose}; }
@@ -47,6 +48,9 @@ class Lanes {
 
   // There must be room.
   void push(const Job& job);
+  // Takes out the request that `job` repeats, if that came by `asked_by`. One is overlooked now and
+  // then.
+  std::optional<Job> pop_repeated(const Job& job, Instant asked_by);
 
   // The rest need a request to be waiting.
 
@@ -59,11 +63,13 @@ class Lanes {
   const Job& most_due() const { return by_promise_.begin()->job; }
   // It may still count requests that have left the middle of the lane.
   uint64_t ahead_of_most_due() const;
-  void postpone_most_due(Instant promised);  // It is due again then.
+  // It is due again at the promised time, or once it is confirmed.
+  void postpone_most_due(Instant promised, Instant now);
   Job pop_most_due() { return remove(*by_promise_.begin()); }
 
  private:
-  struct Node : boost::intrusive::list_base_hook<>, boost::intrusive::set_base_hook<> {
+  using Promised = boost::intrusive::set_base_hook<>;
+  struct Node : boost::intrusive::list_base_hook<>, Promised {
     uint64_t mark = 0;  // the datagrams that had entered its lane before it
     Job job;
 
@@ -76,9 +82,11 @@ class Lanes {
     uint64_t entered = 0;
     List jobs;  // never empty
   };
+  Node*& latest_like(const Job& job);
   Job remove(Node& node);
 
   std::vector<Node> nodes_;
+  std::vector<Node*> latest_;  // by a hash of the asker and the start of what it asks for
   List free_;
   std::vector<Lane> lanes_;
   boost::intrusive::multiset<Node> by_promise_;

@@ -19,7 +19,15 @@ constexpr uint64_t kBlocksAtOnce = 3;
 constexpr int64_t kPoolShares = 16;
 
 // Shares::Payer::realm. Newcomers cannot run up the debt of an address that they share with others.
-enum Realm : uint8_t { kTicket, kSocket, kPoolNetwork, kSeniorNetwork, kJuniorNetwork, kRealms };
+enum Realm : uint8_t {
+  kTicket,
+  kSocket,
+  kPace,
+  kPoolNetwork,
+  kSeniorNetwork,
+  kJuniorNetwork,
+  kRealms
+};
 constexpr uint8_t realm(Realm whose, Purpose purpose) {
   return static_cast<uint8_t>(purpose) * kRealms + whose;
 }
@@ -95,6 +103,17 @@ Place Order::place(const Asker& asker, uint32_t datagrams, Instant now) const {
 Place Order::own_place(const Asker& asker, Instant now) const {
   const Terms current = terms(asker.purpose, 0, now);
   return place_of(asker, own_debt(asker, current), 0, current);
+}
+
+bool Order::outruns_mesh(const Asker& asker, uint32_t datagrams, Instant now) const {
+  if (asker.purpose == Purpose::forecast) return false;
+  const uint64_t at_once = std::max<uint64_t>(
+      share_of(cache_.volume().largest_bytes) / (1 + state_.peers_heard), wire::kMaxRequestBytes);
+  const uint64_t delay = kMeshDelay / 1us;
+  const Tariff time{static_cast<int64_t>(cost_of(asker, datagrams) * delay / at_once), delay,
+                    2 * delay};
+  return shares_.debt(socket_name(asker), kPace, time, now.time_since_epoch() / 1us) >
+         time.allowance;
 }
 
 // Whoever is over a share of their own is not charged to their neighbours.

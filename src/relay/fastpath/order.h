@@ -50,6 +50,9 @@ class Order {
   // many older tickets, and a crowd just ahead of a client gains a few sixteenths by its age.
   static constexpr Place kPlacesPerBlock = 16;
 
+  // By then the other relays have told what an asker asked of them at the same time.
+  static constexpr Duration kMeshDelay = 150ms;
+
   // Zeroed `accounts` are empty. Their count is a power of two.
   Order(const State& state, std::span<ShareLine> accounts, const Cache& cache,
         const wire::Secret& key);
@@ -60,6 +63,9 @@ class Order {
   Place own_place(const Asker& asker, Instant now) const;
   // Its place as a node within its share.
   Place due_place(const Asker& asker) const;
+  // Notes a request. True if the asker would be over its share, unseen, had it asked as much of
+  // every relay within the mesh's delay.
+  bool outruns_mesh(const Asker& asker, uint32_t datagrams, Instant now) const;
   // A negative count refunds.
   void charge(const Asker& asker, int64_t datagrams, Instant now) const;
   // What another relay has reported.

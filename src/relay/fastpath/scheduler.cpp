@@ -10,8 +10,6 @@ using wire::to_wire_ms;
 using Status = wire::RequestStatus::State;
 using enum Rank::Tier;
 
-// By then the other relays have told what an asker asked of them at the same time.
-constexpr Duration kMeshDelay = 150ms;
 // The pace is that of the last 500 requests, which is about 60 ms of a herd.
 constexpr double kPaceMemory = 0.998;
 
@@ -21,13 +19,15 @@ bool in_background(Rank rank) { return rank.place >= Order::kBackground; }
 
 Rank Scheduler::rank_at(Place place, const Job& job, Instant now) const {
   if (place == Order::kPools) return {};
+  if (place >= Order::kForecasts) return {spare, place};
+  if (now < job.confirmed) return {unconfirmed, place};
   const Haste haste = std::min(job.request.haste, Haste::foremost);
   const bool senior = place == Order::kSeniors;
   const bool urgent = senior ? haste == Haste::foremost && !job.paid_at
                              : setup_.cache.is_overtaken(job.block_due_from, now) &&
                                    place == setup_.order.due_place(job.asker());
   // What is left of an overtaken block comes all at once, and at most once in a deadline.
-  if (urgent && passing_.free_at() <= now + (senior ? kMeshDelay : kDeadline))
+  if (urgent && passing_.free_at() <= now + (senior ? Order::kMeshDelay : kDeadline))
     return {passing, place};
   const uint32_t youth = senior && haste != Haste::ordinary
                              ? setup_.state.cohorts.part_of(job.session.credential.admitted)
@@ -48,6 +48,14 @@ Duration Scheduler::wait_behind(uint64_t datagrams, Rank rank, Instant now) cons
       std::max(setup_.port.time_for(datagrams * transfer::kWireBytesPerDatagram),
                from_seconds(static_cast<double>(datagrams) * busy_seconds_ / busy_datagrams_));
   return in_background(rank) ? from_seconds(to_seconds(wait) / Order::kBackgroundPart) : wait;
+}
+
+// An unconfirmed request is expected to move up to its turn.
+Duration Scheduler::wait_of(const Job& job, uint64_t datagrams_ahead, Instant now) const {
+  const Duration wait = wait_behind(datagrams_ahead, job.rank, now);
+  if (job.rank.tier != unconfirmed) return wait;
+  const Rank turn{in_turn, job.rank.place, Cohorts::kSeniorParts};
+  return std::min(wait, job.confirmed - now + wait_behind(lanes_.ahead_of(turn), turn, now));
 }
 
 // A request must be waiting.
@@ -88,7 +96,7 @@ void Scheduler::enter(Job job, Rank rank, Instant now, StatusReplies& replies) {
   if (in_background(rank) && job.purpose != Purpose::forecast && !job.asker().is_pool())
     setup_.state.overdrawn.push(job.session.credential.id);
   job.rank = rank;
-  const Duration wait = wait_behind(lanes_.ahead_of(rank), rank, now);
+  const Duration wait = wait_of(job, lanes_.ahead_of(rank), now);
   if (now + wait > job.expires || (lanes_.full() && lanes_.last_rank() <= rank))
     return refuse(job, wait, now, replies);
   if (lanes_.full()) refuse(lanes_.pop_last(), kDeadline, now, replies);
@@ -101,8 +109,9 @@ void Scheduler::enter(Job job, Rank rank, Instant now, StatusReplies& replies) {
   if (rank.tier == passing)
     passing_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
   if (job.promised <= now)
-    job.promised = wait > kAtOnce ? promise(job, wait, now, replies) : now + kAtOnce;
-  job.due = std::min(job.promised, now + kMeshDelay);
+    job.promised =
+        wait > kAtOnce || now > job.arrived ? promise(job, wait, now, replies) : now + kAtOnce;
+  job.due = std::min(job.promised, now + Order::kMeshDelay);
   lanes_.push(job);
 }
 
@@ -110,7 +119,15 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   job.datagrams = transfer::count_datagrams({job.request.ranges.data(), job.request.ranges.size()});
   job.arrived = now;
   job.expires = now + std::clamp<Duration>(job.request.patience_ms * 1ms, kAtOnce, kDeadline);
-  const Place place = setup_.order.place(job.asker(), job.datagrams, now);
+  // An asker whose news was late or lost asks again, and must not pay twice. One that sends two at
+  // once wants both.
+  if (const std::optional<Job> given_up = lanes_.pop_repeated(job, now - kAtOnce)) {
+    std::tie(job.paid_at, job.rank, job.confirmed) =
+        std::tie(given_up->paid_at, given_up->rank, given_up->confirmed);
+  } else if (setup_.order.outruns_mesh(job.asker(), job.datagrams, now)) {
+    job.confirmed = now + Order::kMeshDelay;
+  }
+  const Place place = setup_.order.place(job.asker(), job.paid_at ? 0 : job.datagrams, now);
   if (setup_.state.cohorts.of(job.session.credential.admitted) > 0)
     setup_.state.events.add(Event::requests_junior);
   if (place > setup_.order.due_place(job.asker()))
@@ -120,21 +137,21 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
 
 // Moves the requests that are due, and sends news to those whose promised time has passed.
 void Scheduler::review(Instant now, StatusReplies& replies) {
-  while (lanes_.size() > 0 && lanes_.most_due().due <= now &&
-         replies.size() < StatusReplies::static_capacity) {
+  for (size_t left = StatusReplies::static_capacity - replies.size();
+       left > 0 && lanes_.size() > 0 && lanes_.most_due().due <= now; --left) {
     const Job& job = lanes_.most_due();
     if (now > job.promised + kAtOnce) setup_.state.events.add(Event::promises_missed);
     if (const Rank rank = rank_now(job, now);
         rank.place > job.rank.place || rank.tier < job.rank.tier) {
       enter(lanes_.pop_most_due(), rank, now, replies);
     } else if (job.promised > now) {
-      lanes_.postpone_most_due(job.promised);
-    } else if (const Duration wait = wait_behind(lanes_.ahead_of_most_due(), job.rank, now);
+      lanes_.postpone_most_due(job.promised, now);
+    } else if (const Duration wait = wait_of(job, lanes_.ahead_of_most_due(), now);
                now + wait > job.expires + kAtOnce) {
       refuse(lanes_.pop_most_due(), wait, now, replies);
     } else {
       // It has been overtaken, and the longer that has gone on, the longer it will.
-      lanes_.postpone_most_due(promise(job, std::max(wait, (now - job.arrived) / 2), now, replies));
+      lanes_.postpone_most_due(promise(job, std::max(wait, now - job.arrived), now, replies), now);
     }
   }
 }

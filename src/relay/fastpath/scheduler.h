@@ -3,7 +3,8 @@
 // Requests go by their askers' places in the Order, and within a place by haste. Anyone can claim
 // haste, so the seniors' hasty requests go oldest first. An eighth of the port lets urgent requests
 // pass all other nodes': a senior's foremost one, and a junior's for a block that the next has
-// overtaken. A request is served, or refused within its asker's patience; and by each promised time
+// overtaken. Whoever outruns the mesh's reports waits behind all others until those have come.
+// A request is served, or refused within its asker's patience; and by each promised time
 // its asker gets data or a new promise.
 //
 // For one thread at a time. It sends nothing: callers do that after leaving their lock.
@@ -19,7 +20,8 @@ struct StatusReply {
   wire::Session session;
   wire::RequestStatus status;
 };
-using StatusReplies = wire::List<StatusReply, 128>;
+// Their number also bounds the time for which a caller holds its lock.
+using StatusReplies = wire::List<StatusReply, 64>;
 
 class Scheduler {
  public:
@@ -50,6 +52,7 @@ class Scheduler {
   Rank rank_at(Place place, const Job& job, Instant now) const;
   Rank rank_now(const Job& job, Instant now) const;
   Duration wait_behind(uint64_t datagrams, Rank rank, Instant now) const;
+  Duration wait_of(const Job& job, uint64_t datagrams_ahead, Instant now) const;
   Instant next_start(Instant now) const;
   void charge(const Job& job, int times, Instant now) const;
   void refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) const;

@@ -461,6 +461,35 @@ TEST_F(Serving, ARequestGoesBackForWhatItsSocketHasAskedOfOtherRelaysMeanwhile) 
   EXPECT_LE(worst_overrun, 1ms);
 }
 
+TEST_F(Serving, WhatMayHaveBeenAskedOfEveryRelayAtOnceWaitsForTheirReports) {
+  state.peers_heard = 7;
+  for (int i = 0; i < 3; ++i) publish();  // It is within its share here.
+  std::vector<Caller> elder = admit_many(1);
+  run(1s);
+  std::vector<Caller> later = admit_many(30);
+  run(1s);
+  for (int i = 0; i < 3; ++i) ask(elder[0], 2000, Haste::early);
+  for (Caller& caller : later) ask(caller);
+  run(1s);
+  EXPECT_LE(fates[1].served.value() - fates[1].asked, 10ms);
+  EXPECT_NEAR((fates[2].served.value() - fates[2].asked) / 1ms, Order::kMeshDelay / 1ms, 10);
+  EXPECT_LE(worst_overrun, 1ms);
+}
+
+TEST_F(Serving, ARequestThatIsAskedAgainWhileItWaitsIsServedAndChargedOnce) {
+  std::vector<Caller> callers = admit_many(20);
+  run(1s);
+  for (Caller& caller : callers) ask(caller);
+  for (int again = 0; again < 3; ++again) {
+    run(30ms);
+    ask(callers.back());
+  }
+  run(1s);
+  EXPECT_EQ(served.size(), callers.size());
+  EXPECT_TRUE(fates.back().served);
+  EXPECT_EQ(state.events[Event::requests_over_share], 0);
+}
+
 TEST_F(Serving, ThoseFarOverTheirShareGetAQuarterOfThePort) {
   std::vector<Caller> crowd = admit_many(20);
   const auto attack = greed(crowd);

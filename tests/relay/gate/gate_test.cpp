@@ -325,14 +325,13 @@ TEST(SteerByType, SortsWithoutAGate) {
   steer_by_type(port.group);
   Caller pool{};
   Caller node{.session = {.credential = {.epoch = 256}}};
-  std::vector<std::pair<Bytes, Queue>> table{
-      {framed(wire::Hello{}), Queue::hellos},
-      {framed(wire::Join{}), Queue::joins},
-      {node.seal(wire::Poll{}), Queue::polls},
-      {pool.seal(wire::Request{}), Queue::requests},
-      {node.seal(wire::Subscribe{}), Queue::slow_nodes},
-      {pool.seal(wire::TxData{}), Queue::slow_pools},
-      {Bytes(1), Queue::hellos}};
+  std::vector<std::pair<Bytes, Queue>> table{{framed(wire::Hello{}), Queue::hellos},
+                                             {framed(wire::Join{}), Queue::joins},
+                                             {node.seal(wire::Poll{}), Queue::polls},
+                                             {pool.seal(wire::Request{}), Queue::requests},
+                                             {node.seal(wire::Subscribe{}), Queue::slow_nodes},
+                                             {pool.seal(wire::TxData{}), Queue::slow_pools},
+                                             {Bytes(1), Queue::hellos}};
   for (uint8_t type = 0x20; type != 0; ++type) {
     Bytes datagram = node.seal(wire::Subscribe{});
     datagram[offsetof(wire::Envelope, type)] = type;
