@@ -63,6 +63,7 @@ asio::awaitable<monitor::Response> NodeRpc::call(monitor::Request request, Durat
 
 asio::awaitable<void> NodeRpc::submit_now(ledger::BlockPtr block) {
   const auto call = out_of_turn_.insert(block->hash());
+  // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): the analyser knows no coroutines.
   co_await submit(std::move(block));
   out_of_turn_.erase(call);
   start_submitting();
