@@ -1,5 +1,6 @@
-// A herd of HTTP clients on loopback: each has a connection open, all ask for one file at the same
-// moment, and each compares every byte. Prints the milliseconds until the last has it, per round.
+// A herd of HTTP clients: each has a connection open, all ask for one file at the same moment, and
+// each compares every byte. Prints the milliseconds until the last has it, per round. With one
+// --start and --interval, the herds of several hosts ask together.
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
@@ -18,10 +19,13 @@ namespace {
 
 struct Settings {
   std::filesystem::path file;
+  std::vector<std::string> servers{"127.0.0.1"};
   uint16_t port = 0;
   size_t clients = 14'350;
   size_t threads = 16;
   size_t rounds = 5;
+  double start_s = 0;
+  double interval_s = 6;
   size_t window = SIZE_MAX;
   size_t read_bytes = 256 << 10;
   int socket_bytes = 0;
@@ -38,7 +42,9 @@ class Flock {
         epoll_(checked(epoll_create1(0), "making an epoll")),
         connections_(clients),
         buffer_(settings.read_bytes) {
-    for (Connection& connection : connections_) open(connection);
+    for (size_t i = 0; i < clients; ++i) {
+      open(connections_[i], settings.servers[i % settings.servers.size()]);
+    }
   }
 
   void fetch() {
@@ -63,14 +69,14 @@ class Flock {
     size_t compared = 0;
   };
 
-  void open(Connection& connection) {
+  void open(Connection& connection, const std::string& address) {
     connection.socket = Descriptor(checked(socket(AF_INET, SOCK_STREAM, 0), "opening a socket"));
     const int fd = connection.socket.get();
     if (settings_.socket_bytes > 0) {
       checked(setsockopt(fd, SOL_SOCKET, SO_RCVBUF, &settings_.socket_bytes, sizeof(int)),
               "sizing a socket");
     }
-    const sockaddr_in server{AF_INET, htons(settings_.port), {htonl(INADDR_LOOPBACK)}};
+    const sockaddr_in server{AF_INET, htons(settings_.port), {inet_addr(address.c_str())}};
     checked(connect(fd, reinterpret_cast<const sockaddr*>(&server), sizeof server), "connecting");
     epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = &connection}};
     checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "watching a socket");
@@ -117,6 +123,16 @@ class Flock {
   Bytes buffer_;
 };
 
+// A round that begins late, because the one before has overrun, is timed from when it was due.
+Instant wait_for_round(const Settings& settings, size_t round) {
+  if (round == 0 || settings.start_s == 0) return monotonic_now();
+  const double due_s = settings.start_s + static_cast<double>(round - 1) * settings.interval_s;
+  const Instant due =
+      monotonic_now() + from_seconds(due_s) - std::chrono::system_clock::now().time_since_epoch();
+  std::this_thread::sleep_until(due);
+  return due;
+}
+
 void run(const Settings& settings) {
   rlimit files{};
   checked(getrlimit(RLIMIT_NOFILE, &files), "reading the limit on open files");
@@ -130,7 +146,7 @@ void run(const Settings& settings) {
   }
   // Round 0 is not timed: it lets every connection grow its windows.
   for (size_t round = 0; round <= settings.rounds; ++round) {
-    const Instant began = monotonic_now();
+    const Instant began = wait_for_round(settings, round);
     std::vector<std::future<void>> fetches;
     fetches.reserve(flocks.size());
     for (Flock& flock : flocks) fetches.push_back(std::async(&Flock::fetch, &flock));
@@ -146,14 +162,18 @@ void run(const Settings& settings) {
 int main(int argc, char** argv) {
   return tessera::run_program("http_herd", [&] {
     tessera::Settings settings;
-    CLI::App app("Times a herd of HTTP clients on loopback.");
+    CLI::App app("Times a herd of HTTP clients.");
     app.option_defaults()->always_capture_default();
     app.add_option("file", settings.file, "The file that the server has under this name")
         ->required();
+    app.add_option("--server", settings.servers, "Servers, which share the clients evenly")
+        ->check(CLI::ValidIPV4);
     app.add_option("--port", settings.port, "The server's port")->required();
     app.add_option("--clients", settings.clients, "Connections");
     app.add_option("--threads", settings.threads, "Client threads")->check(CLI::PositiveNumber);
     app.add_option("--rounds", settings.rounds, "Timed rounds");
+    app.add_option("--start", settings.start_s, "Unix time of the first timed round; 0 is at once");
+    app.add_option("--interval", settings.interval_s, "Seconds between rounds, with --start");
     app.add_option("--window", settings.window, "Clients of a thread that may ask at once")
         ->check(CLI::PositiveNumber);
     app.add_option("--read-bytes", settings.read_bytes, "Size of a read");
