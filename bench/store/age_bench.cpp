@@ -22,6 +22,7 @@ struct Settings {
   std::filesystem::path directory;
   uint64_t coins = 50'000'000;
   uint32_t blocks = 1'000'000;
+  uint32_t fork_depth = 200;
   unsigned threads = 4;
   uint64_t seed = std::random_device()();
   bool only_grow = false;
@@ -29,7 +30,6 @@ struct Settings {
 
 constexpr size_t kBlockBytes = 1'500'000;
 constexpr uint32_t kSideDepth = 98;
-constexpr uint32_t kForkDepth = 200;
 const Bytes kNote = slowpath::Inventory::note_for({});
 
 class Bench {
@@ -41,7 +41,7 @@ class Bench {
     if (!std::filesystem::exists(settings_.directory)) grow_old();
     if (settings_.only_grow) return timings_.print();
     for (int round = 0; round < 3; ++round) time_opening("open");
-    for (uint32_t block = 0; block < kForkDepth; ++block) time_tip("tip, sent ahead");
+    for (uint32_t block = 0; block < settings_.fork_depth; ++block) time_tip("tip, sent ahead");
     time_deep_fork();
     for (int round = 0; round < 3; ++round) {
       time_restart();
@@ -161,7 +161,7 @@ class Bench {
 
   // The same payments again, block for block, until their branch is the best.
   void time_deep_fork() {
-    ledger::Anchor parent = chain_->below_best(kForkDepth);
+    ledger::Anchor parent = chain_->below_best(settings_.fork_depth);
     for (uint32_t number = 1; chain_->below_best(0).header != parent.header; ++number) {
       const ledger::Height height = chain_->below_best(0).height;
       std::vector<ledger::TxPtr> payments;
@@ -170,7 +170,7 @@ class Bench {
         payments = miner::loose_transactions(*chain_->load(rival).value().block());
       }
       const BlockPtr side = aged_.block_on(parent, std::move(payments));
-      if (number == 5 || number == kForkDepth / 2) {
+      if (number == 5 || number == settings_.fork_depth / 2) {
         time_tips_behind("tip behind a deep fork", side, true);
       } else {
         timings_.time("a block of a deep fork", [&] { return accept(side); });
@@ -241,6 +241,8 @@ int main(int argc, char** argv) {
     app.add_option("--dir", settings.directory, "A new directory on the disk to test")->required();
     app.add_option("--coins", settings.coins, "The run spends about 4.5 million");
     app.add_option("--blocks", settings.blocks, "Empty blocks to store first")
+        ->check(CLI::PositiveNumber);
+    app.add_option("--fork-depth", settings.fork_depth, "Full blocks to add, and then to replace")
         ->check(CLI::PositiveNumber);
     app.add_option("--threads", settings.threads);
     app.add_option("--seed", settings.seed);

@@ -11,6 +11,7 @@ namespace tessera {
 
 LoneRelay::LoneRelay(const std::filesystem::path& data, const ledger::ChainParams& chain)
     : files_(deployment::create_deployment(data.string() + "-relay", {chain, {{}}})) {
+  remove(files_.data_dir(0));
   create_directory_symlink(absolute(data), files_.data_dir(0));
 }
 
