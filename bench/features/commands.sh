@@ -124,7 +124,7 @@ catch_up() {
 }
 
 commands() {
-  write_chain "$chain" --group empty 1 0 --group one 1 1500000 --group largest 1 4000000 \
+  write_chain "$chain" --seed $RANDOM --group empty 1 0 --group one 1 1500000 --group largest 1 4000000 \
     --group huge 1 1500000 --group deaf 1 1500000 --group small $small_blocks 1000 \
     --group full "$full_blocks" 1500000 --group live $live_blocks 1500000
   tessera-lab init --dir "$net" --relays 3 --trace >/dev/null

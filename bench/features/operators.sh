@@ -40,7 +40,7 @@ moved_relay_is_ready() { has_serial 1 2 && relay_command status 1 >/dev/null; }
 
 operators() {
   net=$work/signed-net chain=$work/pool-chain
-  write_chain "$chain" --group empty 1 0 --group one 1 1500000 --group largest 1 4000000 \
+  write_chain "$chain" --seed $RANDOM --group empty 1 0 --group one 1 1500000 --group largest 1 4000000 \
     --group burst $burst_blocks 1000
   start_with_signed_roster
   submit prefix

@@ -4,7 +4,8 @@
 rehearse() {
   local name=$1
   shift
-  tessera-lab run "scenarios/edges/$name.toml" --out "$work/$name" "$@" >"$work/$name.log" 2>&1 ||
+  tessera-lab run "scenarios/edges/$name.toml" --out "$work/$name" --seed $RANDOM "$@" \
+    >"$work/$name.log" 2>&1 ||
     fail "$name: $(tail -n 25 "$work/$name.log")"
 }
 
