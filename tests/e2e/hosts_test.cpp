@@ -56,12 +56,24 @@ TEST_F(Hosts, CheckRefusesWhatCouldNotRun) {
            {"control_socket = 'missing/control'", "for control_socket: No such file"},
            {"control_socket = 'relay.key'", "is not a socket"},
            {"data_dir = 'relay.key/data'", "for data_dir: Not a directory"},
+           {"xdp_interfaces = ['absent0']", "absent0 for xdp_interfaces: No such device"},
            {"uplink_mbit = 1e-300", "must be from"},
            {"[validator]\nurl = 'http://127.0.0.1:1'\ncredentials_file = '.'", "readable by"}}) {
     plain_ = "id = 0\nroster = '../roster.toml'\nkeys = 'relay.key'\nmonitor = 'off'\n";
     set(settings);
     EXPECT_THAT(operate("check", 0), Exits(2, message)) << settings;
   }
+}
+
+TEST_F(Hosts, CheckRefusesDataThatARestartWouldRefuse) {
+  set("");
+  start(0);
+  start(1);
+  ASSERT_TRUE(becomes_ready(0));
+  submit_prefix();
+  EXPECT_THAT(operate("check", 0), Succeeds());
+  set("[validator]\nurl = 'http://127.0.0.1:1'");
+  EXPECT_THAT(operate("check", 0), Exits(2, "another kind of validator"));
 }
 
 TEST_F(Hosts, ARosterAddressThatTheServerLacksIsTakenOnTheWildcard) {

@@ -15,7 +15,7 @@ inline constexpr int kExitNotRunning = 3;
 // Call it before any thread is started.
 int run_relay(const std::filesystem::path& config_file);
 
-// Reads every file that `run` would, and touches no data and no port.
+// Reads every file that `run` would, tries the host, and changes nothing.
 int check(const std::filesystem::path& config_file);
 
 // These ask the running relay through its control socket. The first gives it `wait` to get ready.

@@ -1,5 +1,6 @@
 #include "daemon/host_check.h"
 
+#include <net/if.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -8,6 +9,7 @@
 #include "monitor/http.h"
 #include "net/udp.h"
 #include "rpc/credentials.h"
+#include "store/records.h"
 
 namespace tessera::daemon {
 namespace {
@@ -66,6 +68,18 @@ class HostCheck {
     folder("data_dir", nearest);
   }
 
+  // A frame of another version, chain or kind of validator throws.
+  void stored_data() const {
+    if (!fs::exists(config_.data_dir)) return;
+    const auto disk = store::inspect_directory(config_.data_dir);
+    const store::Records records(*disk, config_.roster->chain, config_.validator.has_value());
+    if (const auto logs = disk->list("blocks-"); !logs.empty()) records.read_frame(logs.back(), 0);
+  }
+
+  void xdp_interface(const std::string& name) const {
+    if (if_nametoindex(name.c_str()) == 0) refuse("xdp_interfaces", name, std::strerror(errno));
+  }
+
   void new_file(std::string_view key, const fs::path& file) const {
     if (file.parent_path() / "" != config_.data_dir / "") folder(key, file.parent_path());
   }
@@ -105,7 +119,9 @@ std::vector<std::string> check_host(const settings::RelayConfig& config,
                                     const settings::Ports& ports) {
   HostCheck check(config);
   check.data_dir();
+  check.stored_data();
   check.control_socket();
+  for (const std::string& name : config.xdp_interfaces) check.xdp_interface(name);
   if (!config.lab.trace.empty()) check.new_file("lab.trace", config.lab.trace);
   for (const wire::Endpoint& address : ports.clients) check.address("listen", address, SOCK_DGRAM);
   for (const wire::Endpoint& address : ports.mesh)

@@ -25,8 +25,11 @@ class Directory final : public Disk {
       throw InputError("cannot use the data directory {}: {}", path.string(),
                        error ? error.message() : errno_text());
     }
+  }
+
+  void claim() {
     if (::flock(fd_.get(), LOCK_EX | LOCK_NB) != 0) {
-      throw InputError("the data directory {} is in use by another process", path.string());
+      throw InputError("the data directory {} is in use by another process", path_.string());
     }
     // The directory may be new, and an earlier process may have died before syncing it.
     const Descriptor parent(::openat(fd_.get(), "..", O_RDONLY | O_CLOEXEC));
@@ -129,7 +132,13 @@ class Directory final : public Disk {
 }  // namespace
 
 std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory, Syncs syncs) {
-  return std::make_unique<Directory>(directory, syncs);
+  auto disk = std::make_unique<Directory>(directory, syncs);
+  disk->claim();
+  return disk;
+}
+
+std::unique_ptr<Disk> inspect_directory(const std::filesystem::path& directory) {
+  return std::make_unique<Directory>(directory, Syncs::real);
 }
 
 }  // namespace tessera::store

@@ -63,5 +63,7 @@ enum class Syncs : uint8_t { real, skipped };
 // if it cannot be used, or if it is locked already.
 std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory,
                                      Syncs syncs = Syncs::real);
+// Without the lock, so only for reading a directory that exists.
+std::unique_ptr<Disk> inspect_directory(const std::filesystem::path& directory);
 
 }  // namespace tessera::store
