@@ -77,8 +77,9 @@ int main(int argc, char** argv) {
     tessera::swarm::LinkSpec spec;
     app.add_option("ports", ports)->required();
     app.add_option("--rtt-ms", rtt_ms);
-    app.add_option("--mbit", spec.uplink_mbit, "The uplink's rate");
+    app.add_option("--mbit", spec.uplink_mbit, "The rate each way");
     CLI11_PARSE(app, argc, argv);
+    spec.downlink_mbit = spec.uplink_mbit;
     tessera::carry(ports, spec, tessera::from_seconds(rtt_ms / 2000));
   });
 }

@@ -1,26 +1,101 @@
 // Clients and relays that are far behind, on the production code from end to end.
 #include "attacks/story.h"
+#include "wire/small_blocks.h"
 
 namespace tessera::sim {
 namespace {
 
-TEST(CatchingUp, SmallBlocksFillHalfOfAFarLink) {
-  constexpr size_t kBlocks = 1500;
-  constexpr size_t kBytes = 4000;
-  constexpr double kMbit = 5;
-  World world({.relays = 1, .block_bytes = kBytes, .has_deadlines = false});
+// One relay has a chain, and someone 200 ms from it has none of that.
+class CatchingUp : public testing::Test {
+ protected:
+  explicit CatchingUp(size_t relays = 1)
+      : world({.relays = relays, .block_bytes = 5000, .has_deadlines = false}) {}
+
+  void TearDown() override { EXPECT_FALSE(world.checker.violation()); }
+
+  // Returns how long a link of this rate needs for their bytes.
+  Duration mine(size_t count, size_t bytes, double mbit) {
+    double bits = 0;
+    while (blocks.size() < count) {
+      const uint32_t time = world.blocks.best().header.time + 1;
+      blocks.push_back(&world.blocks.mine({.bytes = bytes, .time = time}));
+      bits += 8.0 * static_cast<double>(blocks.back()->bytes.size());
+    }
+    world.relay(0).preload();
+    line = {mbit, mbit};
+    return from_seconds(bits / 1e6 / mbit);
+  }
+  bool a_client_has_all_within(Duration limit) {
+    if (!world.relay(0).slow_running()) world.relay(0).start();
+    world.run_for(kResyncTime);
+    ClientHost& client =
+        world.add_client({.line = line, .history = static_cast<uint32_t>(blocks.size() - 1)});
+    world.network.link(world.relay(0).host(), client.host()).delay = 100ms;
+    client.start();
+    world.run_for(limit);
+    return std::ranges::all_of(blocks, [&](const Block* block) { return client.holds(*block); });
+  }
+  bool a_relay_has_all_within(Duration limit) {
+    world.network.set_line(world.relay(1).host(), line);
+    world.network.link(world.relay(0).host(), world.relay(1).host()).delay = 100ms;
+    world.start_all();
+    return world.run_until([&] { return world.relay(1).holds(*blocks.back()); }, limit);
+  }
+
+  World world;
   std::vector<const Block*> blocks;
-  while (blocks.size() < kBlocks) blocks.push_back(&world.blocks.mine({.bytes = kBytes}));
-  world.relay(0).preload();
-  world.relay(0).start();
-  world.run_for(kResyncTime);
-  ClientHost& client = world.add_client({.line = {kMbit, kMbit}, .history = kBlocks});
-  world.network.link(world.relay(0).host(), client.host()).delay = 100ms;
-  client.start();
-  world.run_for(from_seconds(2 * kBlocks * kBytes * 8 / (kMbit * 1e6)));
-  EXPECT_TRUE(
-      std::ranges::all_of(blocks, [&](const Block* block) { return client.holds(*block); }));
-  EXPECT_FALSE(world.checker.violation());
+  Line line;
+};
+
+class CatchingUpWithAPeer : public CatchingUp {
+ protected:
+  CatchingUpWithAPeer() : CatchingUp(2) {}
+};
+
+TEST_F(CatchingUp, SmallBlocksFillHalfOfAFarLink) {
+  EXPECT_TRUE(a_client_has_all_within(2 * mine(1500, 4000, 5)));
+}
+
+TEST_F(CatchingUp, BlocksTooLargeToBeSentWholeFillHalfOfAFarLink) {
+  EXPECT_TRUE(a_client_has_all_within(2 * mine(400, 5000, 2)));
+}
+
+// Admission, the tip, and the first replies of headers take the three seconds.
+TEST_F(CatchingUp, EmptyBlocksFillHalfOfAFarLink) {
+  EXPECT_TRUE(a_client_has_all_within(3s + 2 * mine(10'000, 0, 5)));
+}
+
+TEST_F(CatchingUpWithAPeer, ARelayFillsHalfOfAThinFarLink) {
+  EXPECT_TRUE(a_relay_has_all_within(2 * mine(1000, 2000, 2)));
+}
+
+TEST_F(CatchingUp, FromARelayThatSendsNoBlockWhole) {
+  const Interference released(world.network, {{~Hosts{}, only(0), Harm::none, [](Packet& packet) {
+                                                 return wire::type_of(packet.bytes) !=
+                                                        wire::Type::ask_blocks;
+                                               }}});
+  mine(300, 1000, 5);
+  EXPECT_TRUE(a_client_has_all_within(15s));
+}
+
+TEST_F(CatchingUpWithAPeer, WholeBlocksWithWrongBytesAreFetchedAgain) {
+  Forger forger(world);
+  size_t altered = 0;
+  const Interference lies(world.network,
+                          {{only(0), ~Hosts{}, Harm::none, [&](Packet& packet) {
+                              if (auto slice = sealed_message<wire::BlockSlice>(packet)) {
+                                Bytes bytes(slice->bytes.begin(), slice->bytes.end());
+                                bytes[bytes.size() / 2] ^= 1;
+                                slice->bytes = bytes;
+                                forger.reseal(packet, wire::Type::block_slice, encoded(*slice));
+                                ++altered;
+                              }
+                              return true;
+                            }}});
+  mine(200, 1000, 5);
+  EXPECT_TRUE(a_relay_has_all_within(15s));
+  EXPECT_TRUE(a_client_has_all_within(15s));
+  EXPECT_GT(altered, 100U);
 }
 
 class LongChain : public Story {

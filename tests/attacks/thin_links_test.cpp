@@ -30,6 +30,20 @@ TEST_F(ThinLinks, AClientsFirstBlockKeepsItsLinkBusy) {
   EXPECT_TRUE(arrives(block, 4700ms));
 }
 
+// When a whole herd is slow, its questions would add to the load.
+TEST_F(ThinLinks, ASlowDownloadThatMovesAsksForNoDescriptions) {
+  ClientHost& slow = settle({.line = {.down_mbit = 3}}, 40ms);
+  size_t questions = 0;
+  const auto count = apply({{only(slow.host()), relays(), Harm::none, [&](Packet& packet) {
+                               questions += wire::type_of(packet.bytes) == wire::Type::describe;
+                               return true;
+                             }}});
+  const Block& block = mine({.bytes = kFullBytes});
+  pool.submit(block);
+  EXPECT_TRUE(arrives(block, 5s));
+  EXPECT_EQ(questions, 0U);
+}
+
 // The datagrams alone take 2.6 s for each relay that fetches them.
 TEST_F(ThinLinks, APoolUploadsItsBlockOnce) {
   ClientHost& thin = settle({.pool_key = 1, .line = {.up_mbit = 5}}, 20ms);

@@ -93,6 +93,12 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     if (requested_.erase(entry.hash) > 0) context_.listener.on_unavailable(entry);
     progress_.on_unavailable(entry, now);
   }
+  void on_small_block(transfer::HolderId /*id*/, const Entry& entry, Bytes&& bytes,
+                      Instant now) override {
+    const ledger::BlockPtr block =
+        ledger::parse_block(std::move(bytes), {}, tree_.params().witness_time).block;
+    if (block) take_block(block, entry, transfer::PreparedBlock(block).info(), now);
+  }
   bool is_far(ledger::Height height) const override { return anchoring_.is_far(height); }
   void on_unexplained(transfer::HolderId id, const wire::Holdings& holdings, Instant now) override {
     anchoring_.on_unexplained(id, holdings, now);
@@ -247,6 +253,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
       [&](const wire::ChainAnchor& anchor) { anchoring_.on_anchor(contact.id(), anchor, now); },
       [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
+      [&](const wire::BlockSlice& slice) { tracker_.on_slice(contact.id(), slice, now); },
       [&](const wire::UploadRequest& request) {
         uploads_.on_request({&relay_takers_[index], source.get()}, request, now);
       },

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "transfer/offer_limits.h"
-
 namespace tessera::client {
 namespace {
 
@@ -15,6 +13,8 @@ using wire::Part;
 constexpr uint32_t kSharedBytes = 100 * wire::kPieceBytes;
 // A relay waits a little longer than this for a push to end, and then asks for the rest.
 constexpr Duration kLongestPush = 200ms;
+// Well within what a relay collects from one offerer at once.
+constexpr double kMostAhead = 5e6;
 // Two receipts count together only if both are this recent, or the first disk may be gone.
 constexpr Duration kReceiptLife = 1500ms;
 // After this long, the first way has probably failed: the relays named as first, any relay as
@@ -79,10 +79,6 @@ bool Submission::stalled(Instant now) const {
 
 bool Submission::large() const { return unconfirmed_.bytes() > kSharedBytes; }
 
-size_t Submission::units_offered() const {
-  return started() && !delivered() && !pushed_whole_ ? transfer::units_of(prepared_->info()) : 0;
-}
-
 bool Submission::is_first(const Taker& taker) const {
   return taker.relay() &&
          (options_.first.empty() ||
@@ -113,9 +109,11 @@ Instant Submission::starts(const Target& target, const Company& company, Instant
     return parent_may_come ? kNever : now;
   }
   // Whatever makes room also calls advance().
+  const double window = std::min(
+      uploads_.rate() * to_seconds(2 * holder->path->path.rtt() + kLongestPush), kMostAhead);
   const bool has_room = (company.parent == nullptr || company.parent->started()) &&
                         uploads_.backlog() < kLongestPush &&
-                        company.units_offered < transfer::kOffererUnits;
+                        static_cast<double>(company.bytes_ahead.value_or(0)) < window;
   return holder->taker == target.taker && has_room ? now
                                                    : std::max(uploads_.lease_ends(), now + 1ms);
 }
@@ -179,9 +177,8 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
     if (delivered()) {
       // It should have the block from the mesh.
     } else if (follows_) {
-      pushed_whole_ = route.taker == receiver_ && unconfirmed_.bytes() <= longest_push();
-      plan =
-          pushed_whole_ ? first_plan(UINT32_MAX) : std::make_shared<transfer::SendPlan>(prepared_);
+      const bool whole = route.taker == receiver_ && unconfirmed_.bytes() <= longest_push();
+      plan = whole ? first_plan(UINT32_MAX) : std::make_shared<transfer::SendPlan>(prepared_);
     } else if (route.taker == receiver_) {
       // On any but a wide uplink, the taker's own pacing is the faster.
       const uint32_t most = uplink.rate() ? longest_push() : kSharedBytes;

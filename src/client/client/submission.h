@@ -22,8 +22,8 @@ class Submission {
   struct Company {
     size_t count = 1;
     size_t older = 0;
-    // Of those before it, what the holder has been offered and must still ask for.
-    size_t units_offered = 0;
+    // Of those before it that are on their way, the oldest aside.
+    std::optional<size_t> bytes_ahead;
     const Submission* parent = nullptr;  // if that is being submitted, and no relay has it yet
   };
 
@@ -47,8 +47,6 @@ class Submission {
   // The relays have had their head start, and the block is not getting through to any, or their
   // receipts are not getting back.
   bool stalled(Instant now) const;
-  // Its share of what a relay collects from one offerer at once.
-  size_t units_offered() const;
   // It will take the uplink for long enough that its rate is worth knowing.
   bool needs_rate() const { return !delivered() && (follows_ || large()); }
   // Set once it has ended.
@@ -98,9 +96,8 @@ class Submission {
   Instant began_;
   Instant deadline_;
   std::vector<Target> targets_;
-  int patience_ = 1;                 // multiplies the time between repeats
-  const Taker* receiver_ = nullptr;  // of the first push; only ever compared
-  bool pushed_whole_ = false;
+  int patience_ = 1;                   // multiplies the time between repeats
+  const Taker* receiver_ = nullptr;    // of the first push; only ever compared
   Instant unanswered_since_ = kNever;  // by any relay
   Instant answer_due_ = kNever;
   bool answered_ = false;

@@ -80,7 +80,10 @@ Instant Submitter::advance(Instant now) {
   for (auto it = submissions_.begin(); it != submissions_.end();) {
     company.parent = undelivered(it->prepared().info().header.parent);
     next = std::min(next, it->advance(company, now));
-    company.units_offered += it->units_offered();
+    if (it->started() && !it->delivered()) {
+      company.bytes_ahead =
+          company.bytes_ahead ? *company.bytes_ahead + it->prepared().info().body_bytes : 0;
+    }
     if (!it->result()) {
       ++company.older;
       ++it;

@@ -93,6 +93,7 @@ void BlockTable::ask(Row& row, const Owner& owner, Decisions& decisions, Instant
   row.retry.on_asked(now);
   row.timeout = candidates.empty() ? kRetryLimit : candidates.front().timeout;
   if (candidates.empty()) return;
+  ++decisions.asked;
   row.first_asked = std::min(row.first_asked, now);
   row.width = std::max(row.width, kWidening * static_cast<uint32_t>(candidates.size()));
   if (!row.denied_by_a_relay()) return;
@@ -116,11 +117,16 @@ Instant BlockTable::advance(Row& row, State state, const Owner& owner, Decisions
   return due();
 }
 
-BlockTable::Decisions BlockTable::advance(const Owner& owner, size_t window, Instant now) {
+BlockTable::Decisions BlockTable::advance(const Owner& owner, size_t window, Instant now,
+                                          size_t batch) {
   Decisions decisions;
   size_t active = 0;
   size_t passed = 0;
   for (auto it = rows_.begin(); it != rows_.end() && active < window && passed < kMostPassed;) {
+    if (decisions.asked == batch) {
+      decisions.next = now;
+      break;
+    }
     Row& row = it->second;
     const State state = owner.state_of(*row.entry);
     const bool gone =

@@ -41,6 +41,7 @@ class BlockTable {
   struct Decisions {
     std::map<HolderId, std::vector<ledger::Hash>> questions;
     std::vector<const ledger::Entry*> unavailable;  // They have left the table.
+    size_t asked = 0;                               // blocks
     size_t unanswered = 0;                          // blocks whose question to one holder timed out
     Instant next = kNever;
   };
@@ -55,14 +56,20 @@ class BlockTable {
     return rows_.contains({entry.height, entry.hash});
   }
   bool asked(const ledger::Entry& entry, HolderId id) const;
+  uint32_t rounds(const ledger::Entry& entry) const {
+    return rows_.at({entry.height, entry.hash}).retry.times();
+  }
   bool denied(const ledger::Entry& entry, HolderId id) const;
   // The holder is likely to have it, whatever it said before.
   void on_listed(const ledger::Entry& entry, HolderId id);
   void on_answer(const ledger::Entry& entry, HolderId id, bool held);
-  // `window`: how many blocks may be under way.
-  Decisions advance(const Owner& owner, size_t window, Instant now);
+  // `window`: how many blocks may be under way. The pass ends once it has asked about `batch`.
+  Decisions advance(const Owner& owner, size_t window, Instant now, size_t batch = SIZE_MAX);
 
   size_t size() const { return rows_.size(); }
+  const ledger::Entry* lowest() const {
+    return rows_.empty() ? nullptr : rows_.begin()->second.entry;
+  }
 
  private:
   // In the order in which they are asked.

@@ -9,23 +9,17 @@ using Then = wire::Headers::Then;
 
 // Heights between requests. Replies overlap, unless over a twentieth of all blocks are side blocks.
 constexpr uint32_t kStride = kHeadersPerReply - kHeadersPerReply / 20;
-constexpr size_t kReplyBytes = kPagesPerReply * wire::kMaxDatagram;
+constexpr uint32_t kHeaderBytes = kPagesPerReply * wire::kPieceBytes / kHeadersPerReply;
 // 1.9 MB: 75 Mbit/s at a round trip of 200 ms.
 constexpr uint32_t kMostAhead = 64;
 
 }  // namespace
 
-HeaderReader::HeaderReader(wire::Cursor from, ledger::Height expected_end)
-    : cursor_(from),
-      expected_end_(expected_end),
-      first_ahead_(from.height + kStride),
-      end_ahead_(first_ahead_) {}
-
 void HeaderReader::on_page(const wire::Headers& page) {
+  if (page.then != Then::more_follow && under_way_ > 0) --under_way_;
   if (page.from < cursor_ && page.next <= cursor_) return;
   pages_.try_emplace(page.from, page);
-  const size_t replies = 2 + (end_ahead_ - first_ahead_) / kStride;
-  if (pages_.size() > replies * kPagesPerReply) pages_.erase(std::prev(pages_.end()));
+  if (pages_.size() > size_t{kMostAhead} * kPagesPerReply) pages_.erase(std::prev(pages_.end()));
 }
 
 std::optional<wire::Headers> HeaderReader::take(Instant now) {
@@ -33,14 +27,9 @@ std::optional<wire::Headers> HeaderReader::take(Instant now) {
     wire::Headers page = std::move(pages_.extract(pages_.begin()).mapped());
     if (page.from < cursor_ && page.next <= cursor_) continue;
     ended_ = page.then == Then::done || page.next <= cursor_;
-    cursor_ = page.next;
-    mid_reply_ = asked_ = page.then == Then::more_follow;
-    if (!mid_reply_) {
+    if (page.next.height / kStride > cursor_.height / kStride)
       window_ = std::min(window_ + 1, kMostAhead);
-      for (; first_ahead_ < end_ahead_ && first_ahead_ <= cursor_.height; first_ahead_ += kStride) {
-        asked_ = true;
-      }
-    }
+    cursor_ = page.next;
     retry_ = {};
     retry_.on_asked(now);
     return page;
@@ -48,44 +37,37 @@ std::optional<wire::Headers> HeaderReader::take(Instant now) {
   return std::nullopt;
 }
 
-Instant HeaderReader::due(const Holder& holder, Instant now) const {
-  const Source* path = holder.path(now);
-  if (!mid_reply_ || path == nullptr) return retry_.due(holder.timeout(now));
-  return retry_.due(holder.timeout(now) - path->path.rtt());
-}
-
-void HeaderReader::ask_for_gaps(Source& path, const Ask& ask) const {
+std::optional<wire::Cursor> HeaderReader::next_request() const {
   wire::Cursor reached = cursor_;
-  ledger::Height covered = cursor_.height + kStride;
   for (const auto& [from, page] : pages_) {
-    if (from > reached && reached.height >= covered && reached.height < end_ahead_) {
-      ask(path, reached);
-      covered = reached.height + kStride;
-    }
+    if (from > reached && reached.height >= mended_to_) return reached;
     reached = std::max(reached, page.next);
   }
+  if (under_way_ == 0) return reached;
+  const bool room = asked_to_ < std::min(expected_end_, cursor_.height + window_ * kStride);
+  return room ? std::optional(std::max(reached, {asked_to_, 0})) : std::nullopt;
 }
 
 Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask) {
   Source* path = holder.path(now);
-  if (!asked_ || now >= due(holder, now)) {
-    if (path != nullptr) ask(*path, cursor_);
-    if (path != nullptr && asked_) ask_for_gaps(*path, ask);
-    if (asked_) window_ /= 2;
-    asked_ = true;
-    mid_reply_ = false;
+  if (path == nullptr) return now + kRetryLimit;
+  if (now >= retry_.due(holder.timeout(now))) {
+    window_ = std::max(window_ / 2, 1U);
+    under_way_ = asked_to_ = mended_to_ = 0;
     retry_.on_asked(now);
-    if (first_ahead_ == end_ahead_) first_ahead_ = end_ahead_ = cursor_.height + kStride;
   }
-  if (path != nullptr) {
-    const auto carried =
-        static_cast<uint64_t>(path->path.rtt() / path->link->time_for(kReplyBytes));
-    const uint64_t end = cursor_.height + (1 + std::min<uint64_t>(window_, 1 + carried)) * kStride;
-    for (; end_ahead_ < expected_end_ && end_ahead_ + kStride <= end; end_ahead_ += kStride) {
-      ask(*path, {end_ahead_, 0});
-    }
+  while (const std::optional<wire::Cursor> from = next_request()) {
+    // A short read waits for nothing, since a new tip may depend on it.
+    if (window_ > 1 && now < path->link->free_at()) return path->link->free_at();
+    ask(*path, *from);
+    ++under_way_;
+    const uint32_t headers = expected_end_ - std::min(expected_end_, from->height);
+    path->link->on_overhead(std::min(headers, kHeadersPerReply) * kHeaderBytes, now);
+    if (*from == cursor_) retry_.on_asked(now);
+    const bool gap = !pages_.empty() && *from < pages_.rbegin()->first;
+    (gap ? mended_to_ : asked_to_) = from->height + kStride;
   }
-  return due(holder, now);
+  return retry_.due(holder.timeout(now));
 }
 
 }  // namespace tessera::transfer

@@ -1,9 +1,8 @@
-// Reads one holder's headers upwards from a height, and hands them over in
-// order.
+// Reads one holder's header pages in order, with several replies in flight.
 //
-// A long read keeps several replies in flight: one more with each that arrives, up to what the link
-// carries in a round trip, and half as many after a loss. Pages that overtake others wait, in
-// bounded memory. What is missing is asked for again by the rule of retry.h.
+// Requests go a reply's worth of heights apart, at the link's pace. Replies come in order, so a gap
+// below a page that has come is asked for at once. The number under way grows by one with each
+// reply, and halves when nothing comes in time.
 #pragma once
 
 #include <functional>
@@ -17,7 +16,8 @@ class HeaderReader {
   using Ask = std::function<void(Source& path, wire::Cursor from)>;
 
   // It goes on until the holder has no more, but asks ahead only below `expected_end`.
-  HeaderReader(wire::Cursor from, ledger::Height expected_end);
+  HeaderReader(wire::Cursor from, ledger::Height expected_end)
+      : cursor_(from), expected_end_(expected_end) {}
 
   void on_page(const wire::Headers& page);
   // The next page in order, if it has come. It may repeat some headers.
@@ -26,19 +26,16 @@ class HeaderReader {
   Instant advance(const Holder& holder, Instant now, const Ask& ask);
 
  private:
-  Instant due(const Holder& holder, Instant now) const;
-  void ask_for_gaps(Source& path, const Ask& ask) const;
+  std::optional<wire::Cursor> next_request() const;
 
   wire::Cursor cursor_;
   ledger::Height expected_end_;
-  std::map<wire::Cursor, wire::Headers> pages_;
-  // Requests beyond the reply at the cursor start at these heights.
-  ledger::Height first_ahead_;
-  ledger::Height end_ahead_;
-  uint32_t window_ = 0;  // of such requests
+  std::map<wire::Cursor, wire::Headers> pages_;  // beyond the cursor
+  ledger::Height asked_to_ = 0;                  // Replies should cover the heights below this,
+  ledger::Height mended_to_ = 0;                 // and gaps below this have been asked for again.
+  uint32_t under_way_ = 0;
+  uint32_t window_ = 1;
   Retry retry_;
-  bool asked_ = false;      // A reply that covers the cursor is on its way.
-  bool mid_reply_ = false;  // It has begun to arrive.
   bool ended_ = false;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "ledger/header_tree.h"
+#include "transfer/block_slices.h"
 #include "transfer/retry.h"
 #include "transfer/source.h"
 
@@ -17,9 +18,10 @@ struct Holder {
   std::vector<SourcePtr> paths;
   const ledger::Entry* tip = nullptr;  // the last of its tips that connected
   bool announced = false;              // It has passed on holdings, so it may know something.
+  SliceReader slices;
 
-  // Asks for a description of each, if a path is usable.
-  void describe(std::span<const ledger::Hash> blocks, Instant now) const;
+  // Asks about each, if a path is usable. `whole`: for small ones themselves.
+  void describe(std::span<const ledger::Hash> blocks, Instant now, bool whole = false) const;
   Source* path(Instant now) const { return best_path(paths, now); }
   // With a second margin, as the slow path answers after it has seen to new blocks.
   Duration timeout(Instant now) const;

@@ -30,6 +30,8 @@ class Link {
   uint32_t request_bytes(double bytes_per_s) const;
   // A larger reply was asked for, or pushed, before the link was known to be this slow.
   uint32_t oversize_bytes() const { return 2 * request_bytes(); }
+  // When all that has been asked for should have passed.
+  Instant free_at() const { return pacer_.free_at(); }
   uint32_t in_flight() const { return in_flight_; }
   // How long all that is in flight from a source this far away may take to arrive.
   Duration drain_time(Duration rtt) const;

@@ -19,7 +19,9 @@ class Retry {
   void on_asked(Instant now) {
     first_ = std::min(first_, now);
     last_ = now;
+    ++times_;
   }
+  uint32_t times() const { return times_; }
   // At once, if it has not been asked yet. `most` outweighs `least`.
   Instant due(Duration least, Duration most = kRetryLimit) const {
     return first_ == kNever ? kLongAgo : last_ + std::min(std::max(last_ - first_, least), most);
@@ -28,6 +30,7 @@ class Retry {
  private:
   Instant first_ = kNever;
   Instant last_;
+  uint32_t times_ = 0;
 };
 
 }  // namespace tessera::transfer

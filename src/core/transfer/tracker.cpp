@@ -95,17 +95,20 @@ const Entry* Tracker::fetchable(const wire::BlockInfo& info) const {
 
 bool Tracker::urgent(const Entry& entry) const { return entry.work >= best_tip_->work; }
 
+bool Tracker::is_old(const Entry& entry) const {
+  return entry.height + kCachedDepth < best_tip_->height;
+}
+
 void Tracker::fetch(HolderId id, const Entry& entry, const wire::BlockInfo& info, const Push& push,
                     Instant now) {
   if (!table_.contains(entry) || !may_start(entry, info)) return;
   table_.on_answer(entry, id, true);
-  const bool old = is_relay(id) && entry.height + kCachedDepth < best_tip_->height;
   for (const SourcePtr& path : holders_.at(id).paths) {
     const uint64_t token = path == push.path ? push_token(path->channel.session, entry.hash) : 0;
     fetcher_.fetch_from_relay(info, entry.hash, path,
                               {.push_token = token,
                                .tail_bytes = push.tail_bytes,
-                               .archive = old,
+                               .archive = is_relay(id) && is_old(entry),
                                .recipe_bytes = push.recipe_bytes},
                               urgent(entry), now);
   }
@@ -139,19 +142,23 @@ void Tracker::on_listed(HolderId id, const Entry& entry) {
   if (is_relay(id)) want(entry);
 }
 
-// Small blocks cannot measure the link, but the headers that come before them can.
-void Tracker::time_page(HolderId id, const wire::Headers& page, Instant arrived) {
-  using Then = wire::Headers::Then;
+// Small blocks that are fetched one by one cannot measure the link, but pages and slices can.
+void Tracker::time_answer(HolderId id, bool continues, Instant arrived) {
   const Source* path = holders_.at(id).path(arrived);
   if (path == nullptr) return;
-  if (std::exchange(next_page_, {id, page.next}) != std::pair(id, page.from)) pages_ = {};
-  if (page.then != Then::done) path->link->on_datagram(pages_, arrived);
-  if (page.then != Then::more_follow)
-    path->link->on_train_ended(std::exchange(pages_, {}), 0, arrived);
+  if (std::exchange(answerer_, id) != id) answer_ = {};
+  // A reply that has lost its end is taken up again after a pause.
+  if (!continues || arrived > answer_.last + path->path.rtt() / 2 + path->path.margin())
+    path->link->on_train_ended(std::exchange(answer_, {}), 0, arrived);
+  path->link->on_datagram(answer_, arrived);
 }
 
 void Tracker::on_headers(HolderId id, const wire::Headers& headers, Instant now) {
-  if (is_relay(id)) time_page(id, headers, now);
+  using Then = wire::Headers::Then;
+  if (is_relay(id) && headers.then != Then::done) {
+    const auto next = headers.then == Then::more_follow ? headers.next : wire::Cursor{};
+    time_answer(id, std::exchange(next_page_, next) == headers.from, now);
+  }
   if (headers.from.skip == wire::kBestChain) return owner_.on_chain_page(id, headers);
   sync_.on_headers(id, headers, now);
   poke();
@@ -167,28 +174,65 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
   // A neighbour that has denied a block may answer again when it gets it.
   if (!is_relay(id) && !sought && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
   if (const Source* path = table_.asked(*entry, id) ? holders_.at(id).path(now) : nullptr) {
-    window_.on_answer(held ? description.info.body_bytes : 0, *path, now);
+    window_.on_described(held ? description.info.body_bytes : 0, *path, now);
   }
   table_.on_answer(*entry, id, held);
   if (held) fetch(id, *entry, description.info, {}, now);
+}
+
+void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now) {
+  Holder& holder = holders_.at(relay);
+  time_answer(relay, holder.slices.expects(slice), now);
+  for (const SliceReader::Body& body : holder.slices.read(slice)) {
+    const Entry* entry = tree_.find(body.block);
+    if (entry == nullptr || !table_.asked(*entry, relay)) continue;
+    Bytes bytes;
+    append_plain(bytes, entry->header);
+    append(bytes, body.bytes);
+    if (const Source* path = holder.path(now))
+      window_.note(sizeof(wire::BlockSlice::Start) + body.bytes.size(), *path);
+    table_.on_answer(*entry, relay, true);
+    if (owner_.wants(*entry)) owner_.on_small_block(relay, *entry, std::move(bytes), now);
+    poke();
+  }
+}
+
+// A busy relay, or one of release 0.1.0, sends no block whole, so that is tried only twice.
+void Tracker::ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now) {
+  const auto whole = std::ranges::stable_partition(blocks, [&](const ledger::Hash& block) {
+    const Entry& entry = *tree_.find(block);
+    return !is_relay(id) || !window_.small() || !is_old(entry) || table_.rounds(entry) > 2;
+  });
+  holders_.at(id).describe({blocks.begin(), whole.begin()}, now);
+  holders_.at(id).describe(whole, now, true);
+  if (!whole.empty()) window_.on_asked_whole(whole.size(), now);
 }
 
 State Tracker::state_of(const Entry& entry) const {
   if (!owner_.wants(entry)) return State::unwanted;
   if (owner_.has_arrived(entry)) return State::waiting;
   if (const auto found = downloads_.find(entry.hash); found != downloads_.end()) {
-    return found->second;
+    return found->second.state;
   }
   const bool room = active_bytes_ < kMostActiveBytes && owner_.has_room_for(entry);
   return room ? State::lacking : State::waiting;
 }
 
 // First those whose tip descends from the block, then the nearest.
+//
+// A download draws on every relay, and one that lacks those bytes says so. Unless it is suspect,
+// only a neighbour's answer can add to it, and that matters only if the relays bring nothing.
 std::vector<BlockTable::Candidate> Tracker::candidates(const Entry& entry, Instant now) const {
   std::vector<std::tuple<bool, Duration, HolderId>> ranked;
+  const auto download = downloads_.find(entry.hash);
+  const bool sound = download != downloads_.end() && !download->second.suspect;
   for (const auto& [id, holder] : holders_) {
     const Source* path = holder.announced ? holder.path(now) : nullptr;
     if (path == nullptr) continue;
+    if (sound && is_relay(id)) {
+      if (download->second.moving) return {};
+      continue;
+    }
     ranked.emplace_back(ledger::HeaderTree::ancestor(holder.tip, entry.height) != &entry,
                         path->cost(now), id);
   }
@@ -232,14 +276,18 @@ Instant Tracker::survey_downloads(Instant now) {
   for (const Fetcher::Job& job : fetcher_.jobs()) {
     if (job.offerer) continue;
     const Download& download = *job.download;
-    State& state = downloads_.try_emplace(download.hash(), State::fetching).first->second;
+    Survey& survey = downloads_[download.hash()];
     if (download.spares_relays(now)) {
-      state = State::waiting;
+      survey.state = State::waiting;
       next = std::min(next, now + kRetryLimit);
     }
-    if (download.contradicted() || download.unanswered()) state = State::doubted;
+    if (download.contradicted() || download.unanswered()) survey.state = State::doubted;
+    survey.suspect |= download.contradicted() || download.fault() != ledger::BodyFault::none;
     // One that stands still may be of a false description, and must not keep others from starting.
-    if (now < download.last_progress() + kRetryLimit) active_bytes_ += download.info().body_bytes;
+    if (now < download.last_progress() + kRetryLimit) {
+      active_bytes_ += download.info().body_bytes;
+      survey.moving |= download.bytes_received() > 0;
+    }
     next = std::min(next, download.last_progress() + Fetcher::kIdleLimit);
   }
   return next;
@@ -250,11 +298,14 @@ Instant Tracker::advance(Instant now, WallTime wall) {
   if (now < due_) return due_;
   const Instant sync_due = sync_.advance(now);
   if (!all_sides_) order_downloads();
+  const bool paced = window_.small() && table_.lowest() != nullptr && is_old(*table_.lowest());
+  if (paced && now < window_.free_at()) return due_ = std::min(sync_due, window_.free_at());
   const Instant idle_at = survey_downloads(now);
-  const BlockTable::Decisions decisions = table_.advance(*this, window_.blocks(), now);
+  const BlockTable::Decisions decisions =
+      table_.advance(*this, window_.blocks(), now, paced ? window_.batch() : SIZE_MAX);
   window_.on_lost(decisions.unanswered);
   due_ = std::min({sync_due, idle_at, decisions.next});
-  for (const auto& [id, blocks] : decisions.questions) holders_.at(id).describe(blocks, now);
+  for (const auto& [id, blocks] : decisions.questions) ask(id, blocks, now);
   for (const Entry* entry : decisions.unavailable) owner_.on_unavailable(*entry, now);
   return due_;
 }

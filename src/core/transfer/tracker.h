@@ -33,6 +33,10 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
     virtual void on_header(const ledger::Entry& /*entry*/) {}
     // A signed tip, before wants() is asked about it.
     virtual void on_tip_heard(const ledger::Entry& /*entry*/, Instant /*now*/) {}
+    // Bytes that start with the header of a wanted block, which a relay has sent whole. Nothing
+    // else of them is checked.
+    virtual void on_small_block(HolderId /*id*/, const ledger::Entry& /*entry*/, Bytes&& /*bytes*/,
+                                Instant /*now*/) {}
     // It is old or optional, and no relay has it.
     virtual void on_unavailable(const ledger::Entry& /*entry*/, Instant /*now*/) {}
     // For an owner whose tree need not begin where the holders' do. See HeaderSync::Owner.
@@ -68,6 +72,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   void on_holdings(HolderId id, const wire::Holdings& holdings, const Push& push, Instant now);
   void on_headers(HolderId id, const wire::Headers& headers, Instant now);
   void on_description(HolderId id, const wire::Description& description, Instant now);
+  void on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now);
   Instant advance(Instant now, WallTime wall);
 
   // Fetches the block and the ancestors that the owner wants.
@@ -90,6 +95,13 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   void poke() { due_ = kLongAgo; }
 
  private:
+  // Of a block's downloads.
+  struct Survey {
+    BlockTable::State state = BlockTable::State::fetching;
+    bool suspect = false;  // A description may be false.
+    bool moving = false;
+  };
+
   void on_header(const ledger::Entry& entry) override { owner_.on_header(entry); }
   void on_tip(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info,
               Instant now) override;
@@ -107,10 +119,12 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   bool may_give_up(const ledger::Entry& entry) const override;
 
   void remove(HolderId id);
+  bool is_old(const ledger::Entry& entry) const;
+  void ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now);
   bool may_start(const ledger::Entry& entry, const wire::BlockInfo& info) const;
   void fetch(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info, const Push& push,
              Instant now);
-  void time_page(HolderId id, const wire::Headers& page, Instant arrived);
+  void time_answer(HolderId id, bool continues, Instant arrived);
   bool is_rival(const ledger::Entry& entry) const;
   void order_downloads();
   Instant survey_downloads(Instant now);
@@ -124,11 +138,12 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   BlockTable table_;
   const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first
   // As of the start of the table's pass.
-  boost::unordered_flat_map<ledger::Hash, BlockTable::State, std::hash<ledger::Hash>> downloads_;
+  boost::unordered_flat_map<ledger::Hash, Survey, std::hash<ledger::Hash>> downloads_;
   size_t active_bytes_ = 0;
   CatchUpWindow window_;
-  Link::Train pages_;
-  std::pair<HolderId, wire::Cursor> next_page_;  // of that train
+  Link::Train answer_;
+  HolderId answerer_ = 0;
+  wire::Cursor next_page_;  // of that answer
   Instant due_ = kNever;
 };
 

@@ -60,6 +60,8 @@ enum class Type : uint8_t {
   recipe_notice = 0x3b,
   ask_roster = 0x3c,
   roster_piece = 0x3d,
+  ask_blocks = 0x3e,
+  block_slice = 0x4c,  // only ever from a relay
   // Sealed; between relays only.
   heartbeat = 0x40,
   inquiry = 0x41,

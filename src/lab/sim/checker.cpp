@@ -5,6 +5,7 @@
 #include "sim/world.h"
 #include "transfer/page.h"
 #include "wire/neighbour_messages.h"
+#include "wire/small_blocks.h"
 
 namespace tessera::sim {
 namespace {
@@ -109,6 +110,8 @@ void Checker::check_served(const Packet& packet) {
       pages_.insert(transfer::block_info(page).header.hash());
   } else if (const auto said = sealed_message<wire::Description>(packet)) {
     if (said->held) valid_block(said->block, who, "described");
+  } else if (const auto slice = sealed_message<wire::BlockSlice>(packet)) {
+    for (const auto& start : slice->starts) valid_block(start.block, who, "served");
   } else if (const auto page = sealed_message<wire::Headers>(packet)) {
     for (const ledger::Header& header : page->headers) valid_block(header.hash(), who, "listed");
   }

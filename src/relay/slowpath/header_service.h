@@ -25,10 +25,11 @@ class HeaderService {
   void answer(wire::Channel& channel, const wire::Roster& roster, const wire::AskRoster& ask,
               Instant now);
 
- private:
+  // `from`: the lowest height that the question is about.
   bool admits(const wire::Channel& channel, ledger::Height from, Instant now) const;
   void account(const wire::Channel& channel, uint32_t datagrams, Instant now);
 
+ private:
   const Inventory& inventory_;
   const transfer::Pacer& port_;
   Charge charge_;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "transfer/offer_limits.h"
-
 namespace tessera::slowpath {
 namespace {
 
@@ -13,10 +11,11 @@ using ledger::Hash;
 using ledger::HeaderVerdict;
 using State = wire::OfferStatus::State;
 using Job = transfer::Fetcher::Job;
-using transfer::kOffererUnits;
-using transfer::units_of;
 
-// Bodies being collected at once.
+// Bodies being collected at once. They are counted in 64 KB, with a charge for each, so that small
+// ones can be many.
+size_t units_of(const wire::BlockInfo& info) { return (info.body_bytes >> 16) + 4; }
+constexpr size_t kOffererUnits = 128;
 constexpr size_t kNodeUnits = 1024;
 constexpr size_t kPoolUnits = 2048;
 // A download must have had this long before it is pushed out for being slow.
@@ -289,6 +288,19 @@ void Intake::on_download_ended(const Job& job, Instant now) {
   if (!job.urgent) return;
   if (inventory_.tree().find(hash) != nullptr) return forward(arrival, offerer != nullptr);
   unforwarded_.push_back({hash, offerer != nullptr});
+}
+
+void Intake::on_small_block(uint32_t peer, const Hash& hash, const ledger::ParsedBlock& parsed,
+                            Instant now) {
+  const std::string sender = fmt::format("relay {}", peer);
+  if (!parsed.block) {
+    context_.count("bad_bodies");
+    return context_.host.on_refused({hash, sender, to_string(parsed.fault)});
+  }
+  context_.host.on_given(hash, now);
+  const auto prepared = std::make_shared<transfer::PreparedBlock>(parsed.block);
+  quarantine_.add({prepared, transfer::RangeSet({0, prepared->info().body_bytes})},
+                  {SenderKind::peer, sender}, now);
 }
 
 void Intake::on_accepted(const Arrival& arrival) {

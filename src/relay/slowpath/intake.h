@@ -28,6 +28,8 @@ class Intake {
   void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
                      Instant now);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now);
+  void on_small_block(uint32_t peer, const ledger::Hash& hash, const ledger::ParsedBlock& parsed,
+                      Instant now);
   // One that came before its parent is passed on now.
   void on_accepted(const Arrival& arrival);
   // Whether its bytes come from a pool or from peers.

@@ -179,8 +179,14 @@ void Mesh::pass_on(const wire::Detour& detour, wire::RelayId from) {
 
 Instant Mesh::advance(Instant now) {
   const uint64_t inventory = inventory_.holdings().inventory;
-  const bool beats = std::exchange(told_inventory_, inventory) != inventory || now >= beat_at_;
-  if (beats) beat_at_ = now + kBeatPeriod;
+  // A change is told at once, but a run of them must not fill the link over which they come.
+  if (std::exchange(told_inventory_, inventory) != inventory)
+    beat_at_ = std::min(beat_at_, std::max(beats_.free_at(), now) - kBeatPeriod);
+  const bool beats = now >= beat_at_;
+  if (beats) {
+    beat_at_ = now + kBeatPeriod;
+    beats_.charge(1, now);
+  }
   Instant next = beat_at_;
   for (auto& [id, peer] : peers_) {
     peer.source->usable = now < peer.heard_until;

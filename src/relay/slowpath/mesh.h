@@ -77,6 +77,7 @@ class Mesh {
   transfer::Tracker& tracker_;
   wire::Stamps stamps_;
   std::map<wire::RelayId, Peer> peers_;
+  transfer::Pacer beats_{50};  // a second
   Instant beat_at_ = kLongAgo;
   uint64_t told_inventory_ = 0;
   Bytes announcement_;

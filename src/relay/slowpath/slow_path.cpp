@@ -9,6 +9,7 @@
 #include "slowpath/listing.h"
 #include "slowpath/pool_watch.h"
 #include "slowpath/roster_watch.h"
+#include "slowpath/small_blocks.h"
 #include "slowpath/transaction_intake.h"
 #include "slowpath/usage_exchange.h"
 #include "wire/dispatch.h"
@@ -60,6 +61,11 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   bool has_arrived(const Entry& entry) const override {
     return quarantine_.find(entry.hash) != nullptr;
   }
+  void on_small_block(transfer::HolderId id, const Entry& entry, Bytes&& bytes,
+                      Instant now) override {
+    intake_.on_small_block(id, entry.hash, ledger::parse_block(std::move(bytes), {}, witness_time_),
+                           now);
+  }
   void on_header(const Entry& /*entry*/) override { headers_came_ = true; }
 
   bool announces() const override { return resync_.done(); }
@@ -74,8 +80,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Inventory inventory_;
   Floor floor_{context_};
   transfer::Mempool mempool_;
-  transfer::Assembler assembler_{&mempool_,
-                                 context_.has_validator ? context_.roster().chain.witness_time : 0};
+  const uint32_t witness_time_ = context_.has_validator ? context_.roster().chain.witness_time : 0;
+  transfer::Assembler assembler_{&mempool_, witness_time_};
   transfer::Fetcher fetcher_{assembler_, *this, true};
   transfer::Tracker tracker_{inventory_.tree(), fetcher_, *this, true};
   transfer::Dispatcher to_peers_{context_.port.rate(), &context_.port};
@@ -92,6 +98,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
   HeaderService headers_{inventory_, context_.port,
                          std::bind_front(&Archive::charge_answers, &archive_)};
+  SmallBlocks small_blocks_{context_, inventory_, headers_};
   TransactionIntake transactions_{context_, mesh_, mempool_, forecast_};
 
   Listing listing_{context_};
@@ -154,6 +161,7 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       sealed, [&](const wire::GetHeaders& request) { headers_.answer(channel, request, now); },
       [&](const wire::GetChain& request) { headers_.answer(channel, request, now); },
       [&](const wire::Describe& request) { headers_.answer(channel, request, now); },
+      [&](const wire::AskBlocks& ask) { small_blocks_.answer(channel, ask, now); },
       [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
       [&](const wire::RequestStatus& status) {
         fetcher_.on_status(status, now);
@@ -233,6 +241,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
           [&](const wire::Description& answer) { tracker_.on_description(peer.id, answer, now); },
+          [&](const wire::BlockSlice& slice) { tracker_.on_slice(peer.id, slice, now); },
           [&](const wire::AskReceipt& ask) {
             receipts_.ask(peer.channel(), SenderKind::peer, ask.block, ask.nonce, now);
           },

@@ -61,6 +61,13 @@ struct FakeHolder {
   }
 
   void answer(wire::Channel& back, const wire::Sealed& question) const {
+    const auto describe = [&](const wire::Describe& request) {
+      send_descriptions(back, *tree, request, [&](const ledger::Hash& block) {
+        const ledger::Entry& entry = *tree->find(block);
+        const bool held = has_bodies && entry.height >= lowest_block;
+        return held ? std::optional(info_of(entry)) : std::nullopt;
+      });
+    };
     wire::dispatch(
         question,
         [&](const wire::GetHeaders& request) {
@@ -70,13 +77,9 @@ struct FakeHolder {
           if (request.from >= lists_from)
             send_chain(back, *tree, *tree->best(), lowest_block, request);
         },
-        [&](const wire::Describe& request) {
-          send_descriptions(back, *tree, request, [&](const ledger::Hash& block) {
-            const ledger::Entry& entry = *tree->find(block);
-            const bool held = has_bodies && entry.height >= lowest_block;
-            return held ? std::optional(info_of(entry)) : std::nullopt;
-          });
-        });
+        describe,
+        // As if none were small.
+        [&](const wire::AskBlocks& request) { describe({request.blocks}); });
   }
 
   const ledger::HeaderTree* tree;

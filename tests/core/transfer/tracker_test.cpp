@@ -25,17 +25,23 @@ TEST_F(Tracking, AsksEverMoreRarelyAboutAStalledBlock) {
   Recorder out;
   const auto relay = std::make_shared<Source>(
       Source{wire::Channel{.outbox = &out}, std::make_shared<Link>(), true, PathEstimator(40ms)});
+  Recorder to_neighbour;
+  const auto neighbour = std::make_shared<Source>(*relay);
+  neighbour->channel.outbox = &to_neighbour;
   tracker.set_relays({{0, {relay}}});
+  tracker.add_neighbour(100, {neighbour});
   tracker.advance({}, wall_now());
-  tracker.on_holdings(0, {.tip = prepared.info(), .height = 1}, {}, {});
+  for (const HolderId id : {0, 100})
+    tracker.on_holdings(id, {.tip = prepared.info(), .height = 1}, {}, {});
 
   const auto questions_between = [&](Duration from, Duration to) {
     for (Duration at = from; at < to; at += 10ms) tracker.advance(Instant{at}, wall_now());
-    return out.take().size();
+    return to_neighbour.take().size();
   };
   EXPECT_EQ(questions_between(0s, 1s), 1U);
   EXPECT_LE(questions_between(1s, 30s), 5U);
   EXPECT_GE(questions_between(30s, 60s), 2U);
+  EXPECT_TRUE(out.take().empty()) << "the download itself asks the relay";
 }
 
 TEST(BlockTable, DecidesAsItsModelDoes) {
