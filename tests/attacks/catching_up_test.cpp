@@ -11,7 +11,7 @@ class CatchingUp : public testing::Test {
   explicit CatchingUp(size_t relays = 1)
       : world({.relays = relays, .block_bytes = 5000, .has_deadlines = false}) {}
 
-  void TearDown() override { EXPECT_FALSE(world.checker.violation()); }
+  void TearDown() override { EXPECT_FALSE(world.observer.violation()); }
 
   // Returns how long a link of this rate needs for their bytes.
   Duration mine(size_t count, size_t bytes, double mbit) {

@@ -1,5 +1,5 @@
 // The stage on which each story is told: three relays, a pool and a node, all running and settled.
-// The checker watches throughout, so every story also fails if any promise breaks.
+// The checker judges it all, so every story also fails if any promise breaks.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -50,8 +50,7 @@ class Story : public testing::Test {
     ASSERT_EQ(node.status(), Status::fresh);
   }
   void TearDown() override {
-    world.checker.review();
-    if (const auto& violation = world.checker.violation()) ADD_FAILURE() << *violation;
+    for (const Violation& violation : world.observer.violations()) ADD_FAILURE() << violation;
   }
 
   const Block& mine(miner::BlockSpec spec = {.bytes = kBlockBytes}) {

@@ -93,7 +93,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::vector<Edit> edits = read_edits(Reader({data, size}));
   World world({.relays = 2, .pool_keys = 1, .block_bytes = kBlockBytes});
   Forger forger(world);
-  world.checker.expect_lies_from(~Hosts{});
+  world.observer.expect_lies_from(~Hosts{});
   world.network.add_tap({~Hosts{}, ~Hosts{}, Harm::impairs, [&](Packet& packet) {
                            for (Edit& edit : edits) apply(edit, forger, packet);
                            return true;
@@ -101,7 +101,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   play(world);
 
   // Lying relays and pools can delay or mislead each other, but cannot break these two.
-  const auto& violation = world.checker.violation();
+  const auto& violation = world.observer.violation();
   if (violation && (violation->promise == "P5" || violation->promise == "P6")) {
     std::cerr << *violation << '\n';
     std::abort();

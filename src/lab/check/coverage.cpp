@@ -13,7 +13,7 @@ double Coverage::percent() const {
   return 100.0 * static_cast<double>(reached()) / static_cast<double>(reached() + unreached);
 }
 
-Coverage coverage_of(const Duties& duties, const BlockFacts& block) {
+Coverage coverage_of(const PlannedDuties& duties, const BlockFacts& block) {
   const Span window{block.submit->at, block.submit->at + scenario::kClientDeadline};
   // By client, from the block's first byte and from each event in the window on.
   std::map<Duration, std::vector<uint32_t>> hops{{window.begin, {}}};

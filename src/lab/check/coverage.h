@@ -1,7 +1,7 @@
 // Who had a block within 5 s, and how far from a relay they were.
 #pragma once
 
-#include "check/duties.h"
+#include "check/planned.h"
 
 namespace tessera::check {
 
@@ -16,6 +16,6 @@ struct Coverage {
   double percent() const;
 };
 
-Coverage coverage_of(const Duties& duties, const BlockFacts& block);
+Coverage coverage_of(const PlannedDuties& duties, const BlockFacts& block);
 
 }  // namespace tessera::check

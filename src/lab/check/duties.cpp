@@ -3,68 +3,46 @@
 namespace tessera::check {
 namespace {
 
-using scenario::Reach;
-
-Spans on_disk(const Reach& reach, const BlockFacts& block, uint32_t relay) {
-  Spans spans;
-  for (const Duration at : block.held[relay]) spans |= Span{at, reach.next_disk_loss(relay, at)};
-  return spans;
-}
-
-Reach reach_of(const scenario::Plan& plan, const Facts& facts) {
-  const Reach outages(plan);
-  return Reach(plan, [&](uint32_t relay, Duration moment) {
-    ledger::Work floor;
-    for (const Record* statement : facts.statements[relay]) {
-      if (statement->at < moment) floor = std::max(floor, statement->work);
+// Relays may refuse a block from when they could have been given a rival with as much work, whose
+// branch leaves the block's kForkWindow or more below the rival.
+Duration too_deep_from(const Facts& facts, size_t index) {
+  const BlockFacts& block = facts.blocks[index];
+  if (facts.blocks.back().height < wire::kForkWindow) return kForever;
+  std::vector<bool> is_ancestor(facts.blocks.size());
+  uint32_t root = block.height;
+  for (std::optional<size_t> at = index; at; at = facts.blocks[*at].parent, --root)
+    is_ancestor[*at] = true;
+  std::vector<uint32_t> fork_heights;
+  Duration from = kForever;
+  for (const BlockFacts& rival : facts.blocks) {
+    const uint32_t fork = is_ancestor[fork_heights.size()] ? rival.height
+                          : rival.parent                   ? fork_heights[*rival.parent]
+                                                           : std::min(root, rival.height - 1);
+    fork_heights.push_back(fork);
+    if (rival.valid && rival.work >= block.work && fork < block.height &&
+        rival.height >= fork + wire::kForkWindow) {
+      from = std::min(from, rival.released);
     }
-    Spans exists;
-    for (uint32_t holder = 0; holder < plan.scenario.relays; ++holder) {
-      if (floor <= facts.prefix_work) {
-        exists |= Span{-kForever, outages.next_disk_loss(holder, -kForever)};
-      }
-      for (const BlockFacts& block : facts.blocks) {
-        if (block.submit->work >= floor) exists |= on_disk(outages, block, holder);
-      }
-    }
-    return exists;
-  });
-}
-
-// Relays may refuse a branch that starts far below the tip, unless it comes to have most work.
-std::vector<bool> too_deep(const Facts& facts) {
-  std::vector<bool> refused(facts.blocks.size());
-  std::optional<size_t> best;
-  for (size_t index = 0; index < facts.blocks.size(); ++index) {
-    const BlockFacts& block = facts.blocks[index];
-    if (block.submit->valid) best = index;
-    refused[index] = std::ranges::any_of(facts.blocks, [&](const BlockFacts& other) {
-      return other.height >= block.height + wire::kForkWindow && other.submit->valid &&
-             other.submit->at < block.submit->at;
-    });
   }
-  for (; best; best = facts.blocks[*best].parent) refused[*best] = false;
-  return refused;
+  return from;
 }
 
-// When a client may hear the relay: it runs, and is live or has announced since its last restart.
-// One that only waits for its peers leaves its clients cut off.
-Spans audible(const scenario::Plan& plan, const Reach& reach, const Facts& facts, uint32_t relay) {
-  Spans silent;
-  for (const scenario::Event& event : plan.scenario.events) {
-    const auto* kill = event.as<scenario::Kill>();
-    if (!kill || kill->part == scenario::Part::fast || !scenario::has(event.relays, relay))
-      continue;
-    Duration first = kForever;
-    for (const Record* statement : facts.statements[relay]) {
-      if (statement->at >= event.when.end) first = std::min(first, statement->at);
-    }
-    silent |= Span{event.when.end, first};
+Spans undamaged(const BlockFacts& block, uint32_t relay) {
+  Spans damaged;
+  for (const Duration at : block.damaged[relay]) {
+    const auto again = std::ranges::upper_bound(block.held[relay], at);
+    damaged |= Span{at, again != block.held[relay].end() ? *again : kForever};
   }
-  return reach.live(relay) | (reach.running(relay) & ~silent);
+  return ~damaged;
 }
 
 }  // namespace
+
+Spans on_disk(const std::vector<Duration>& held, const RelayConditions& relay) {
+  Spans spans;
+  for (const Duration at : held) spans |= Span{at, relay.next_disk_loss(at)};
+  return spans;
+}
 
 Spans Ways::through(const std::vector<Spans>& by_relay) const {
   Spans spans;
@@ -73,79 +51,121 @@ Spans Ways::through(const std::vector<Spans>& by_relay) const {
   return spans;
 }
 
-Duties::Duties(const scenario::Plan& run_plan, const Facts& run_facts)
-    : plan(run_plan),
+Duties::Duties(Conditions run_conditions, const Facts& run_facts)
+    : conditions(std::move(run_conditions)),
       facts(run_facts),
-      reach(reach_of(plan, facts)),
-      chains(plan, reach, facts.known) {
-  for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) live.push_back(reach.live(relay));
+      liveness(conditions.relays, conditions.leeway.resync, conditions.leeway.backlog) {
+  for (uint32_t relay = 0; relay < conditions.relays.size(); ++relay)
+    live.push_back(liveness.live(relay));
   find_sources();
   form_cohorts();
 }
 
 void Duties::find_sources() {
-  const uint32_t relays = plan.scenario.relays;
-  const std::vector<bool> refused = too_deep(facts);
   for (const BlockFacts& block : facts.blocks) {
-    BlockDuties duties{.owed = std::vector<Spans>(relays)};
-    for (uint32_t relay = 0; relay < relays; ++relay) {
-      Spans has = duties.on_disk.emplace_back(on_disk(reach, block, relay));
-      for (const Duration at : block.given[relay]) has |= Span{at, reach.next_crash(relay, at)};
-      if (!block.submit->valid || refused[blocks.size()]) has = {};
+    BlockDuties duties{.owed = std::vector<Spans>(relays())};
+    if (block.valid) duties.wanted = Span{-kForever, too_deep_from(facts, blocks.size())};
+    for (uint32_t relay = 0; relay < relays(); ++relay) {
+      const RelayConditions& its = conditions.relays[relay];
+      duties.on_disk.push_back(on_disk(block.held[relay], its));
+      duties.intact.push_back(duties.on_disk.back() & undamaged(block, relay));
+      Spans& given = duties.given.emplace_back();
+      for (const Duration at : block.given[relay]) given |= Span{at, its.next_crash(at)};
+      const Spans has = block.valid ? duties.intact.back() | given : Spans{};
       const Spans& source = duties.source.emplace_back(
           has & (block.parent ? blocks[*block.parent].source[relay] : live[relay]));
-      for (uint32_t peer = 0; peer < relays; ++peer) {
-        duties.owed[peer] |= source & reach.connected(relay, peer);
+      for (uint32_t peer = 0; peer < relays(); ++peer) {
+        duties.owed[peer] |= source & liveness.connected(relay, peer) & duties.wanted;
       }
     }
     blocks.push_back(std::move(duties));
   }
 }
 
-std::vector<Spans> Duties::own_paths(const std::vector<Spans>& by_relay) const {
-  std::vector<Spans> paths(plan.clients.size());
-  for (uint32_t client = 0; client < paths.size(); ++client) {
-    for (uint32_t relay = 0; relay < by_relay.size(); ++relay) {
-      paths[client] |= reach.path(client, relay) & by_relay[relay];
-    }
-  }
-  return paths;
+Spans Duties::path(uint32_t client, uint32_t relay) const {
+  const ClientConditions& its = conditions.clients[client];
+  Spans path = its.relays[relay].whole & its.running & ~its.unfit;
+  if (!its.joined) return path;
+  const Span outside{-kForever, facts.clients[client].admitted};
+  return path & ~(conditions.relays[relay].flooded & outside);
 }
 
-std::vector<Spans> Duties::ways_to(uint32_t relay) const {
-  const Spans flooded = plan.scenario.during<scenario::Flood>(scenario::only(relay));
-  std::vector<Spans> paths;
-  for (uint32_t client = 0; client < plan.clients.size(); ++client) {
-    Spans& path = paths.emplace_back(reach.path(client, relay));
-    if (!plan.scenario.class_of(client).join_at) continue;
-    path = path & ~(flooded & Span{-kForever, facts.clients[client].admitted});
+Spans Duties::by_path(uint32_t client, const std::vector<Spans>& by_relay) const {
+  Spans spans;
+  for (uint32_t relay = 0; relay < relays(); ++relay) {
+    if (!by_relay[relay].empty()) spans |= path(client, relay) & by_relay[relay];
   }
-  return chains.extend(std::move(paths));
+  return spans;
+}
+
+std::vector<Spans> Duties::by_links(const scenario::ServerLinks& links,
+                                    const std::vector<Spans>& by_relay) const {
+  std::vector<Spans> ways(conditions.clients.size());
+  for (uint32_t client = 0; client < ways.size(); ++client)
+    ways[client] = by_path(client, by_relay);
+  ways = links.extend(std::move(ways));
+  for (size_t client = 0; const ClientConditions& its : conditions.clients) {
+    ways[client] = ways[client] & its.running & ~its.unfit;
+    ++client;
+  }
+  return ways;
+}
+
+// When a client may hear the relay: it runs, and is live or has announced since its last restart.
+// One that only waits for its peers leaves its clients cut off.
+Spans Duties::audible(uint32_t relay) const {
+  Spans silent;
+  for (const Span& crash : conditions.relays[relay].crashes)
+    silent |= Span{crash.end, facts.first_statement(relay, crash.end)};
+  return live[relay] | (liveness.running(relay) & ~silent);
+}
+
+std::vector<Spans> Duties::deaf_to(const std::vector<Spans>& by_relay) const {
+  std::vector<Spans> hears;
+  for (const ClientConditions& client : conditions.clients) {
+    Spans& own = hears.emplace_back();
+    for (uint32_t relay = 0; relay < relays(); ++relay)
+      own |= client.relays[relay].passable() & by_relay[relay];
+  }
+  hears = conditions.links.extend(std::move(hears), scenario::ServerLinks::Through::any);
+  for (size_t client = 0; client < hears.size(); ++client)
+    hears[client] = conditions.clients[client].running & ~hears[client];
+  return hears;
 }
 
 void Duties::form_cohorts() {
-  using Through = scenario::Chains::Through;
   std::vector<Spans> audibles;
   std::vector<Spans> well_linked;
+  std::vector<Spans> unaware;
   std::vector<std::vector<Spans>> to_relay;
-  for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
-    audibles.push_back(audible(plan, reach, facts, relay));
-    well_linked.push_back(audibles.back() & reach.hears_half(relay, false));
-    to_relay.push_back(ways_to(relay));
+  for (uint32_t relay = 0; relay < relays(); ++relay) {
+    const Spans hears_half = liveness.hears_half(relay, false);
+    audibles.push_back(audible(relay));
+    well_linked.push_back(audibles.back() & hears_half);
+    unaware.push_back(audibles.back() & ~(~hears_half).settled(kNoticeTime));
+    std::vector<Spans> only_it(relays());
+    only_it[relay] = kAlways;
+    to_relay.push_back(by_links(conditions.links, only_it));
   }
-  const std::vector<Spans> chained = chains.extend(chains.direct());
-  const std::vector<Spans> hears_any = chains.extend(own_paths(audibles), Through::any);
-  const std::vector<Spans> hears_well_linked = chains.extend(own_paths(well_linked), Through::any);
+  std::vector<Spans> direct;
+  for (const ClientConditions& client : conditions.clients) {
+    Spans& own = direct.emplace_back();
+    for (uint32_t relay = 0; relay < relays(); ++relay)
+      own |= client.relays[relay].whole & live[relay];
+  }
+  const std::vector<Spans> chained = conditions.links.extend(direct);
+  const std::vector<Spans> unheard = deaf_to(audibles);
+  const std::vector<Spans> isolated = deaf_to(well_linked);
+  const std::vector<Spans> told_isolated = deaf_to(unaware);
   std::map<Ways, uint32_t> numbers;
-  for (uint32_t client = 0; client < plan.clients.size(); ++client) {
-    const Spans joined = Span{plan.scenario.class_of(client).join_at.value_or(-kForever)};
-    const Spans honest = joined & ~chains.rogue(client);
-    Ways ways{.no_relay_path = joined & ~chains.direct()[client],
+  for (uint32_t client = 0; client < direct.size(); ++client) {
+    const Spans joined = Span{conditions.clients[client].joined.value_or(-kForever)};
+    Ways ways{.no_relay_path = joined & ~direct[client],
               .cut_off = joined & ~chained[client],
-              .unheard = honest & ~hears_any[client],
-              .isolated = honest & ~hears_well_linked[client]};
-    for (const std::vector<Spans>& by_client : to_relay)
-      ways.to_relay.push_back(by_client[client] & honest);
+              .unheard = unheard[client],
+              .isolated = isolated[client],
+              .told_isolated = told_isolated[client]};
+    for (const std::vector<Spans>& by_client : to_relay) ways.to_relay.push_back(by_client[client]);
     ways.served = ways.through(live);
     const auto [entry, is_new] = numbers.try_emplace(ways, cohorts.size());
     if (is_new) cohorts.push_back({std::move(ways)});
@@ -155,22 +175,26 @@ void Duties::form_cohorts() {
 }
 
 std::vector<Span> Duties::deadlines(const Spans& owed, Duration allowed) const {
+  allowed += conditions.leeway.backlog;
   std::vector<Span> due;
-  for (const Span& span : owed& plan.run) {
+  for (const Span& span : owed& conditions.run) {
     if (span.length() >= allowed) due.push_back({span.begin, span.begin + allowed});
   }
   return due;
 }
 
 bool Duties::predates(const BlockFacts& block, uint32_t client) const {
-  const std::optional<Duration> join = plan.scenario.class_of(client).join_at;
+  const std::optional<Duration> join = conditions.clients[client].joined;
   if (!join) return false;
   const ClientFacts& seen = facts.clients[client];
-  const bool flooded = plan.scenario.during<scenario::Flood>().contains(*join);
-  if (block.submit->at < (flooded ? seen.admitted : *join)) return true;
+  const bool flooded = std::ranges::any_of(conditions.relays, [&](const RelayConditions& relay) {
+    return relay.flooded.contains(*join);
+  });
+  if (block.released < (flooded ? seen.admitted : *join)) return true;
   // A block can also be overtaken while the client is still being admitted.
-  return !seen.tips.empty() && seen.tips.front()->work > block.submit->work &&
-         seen.tips.front()->at <= *join + scenario::kClientDeadline;
+  const Record* first = seen.tips.empty() ? nullptr : seen.tips.front();
+  return first != nullptr && first->work > block.work && block.released < first->at &&
+         first->at <= *join + scenario::kClientDeadline;
 }
 
 }  // namespace tessera::check

@@ -1,27 +1,27 @@
 // When each relay and client was owed each block.
 //
-// It follows from the plan, from which relays were given which blocks, and from which neighbours
-// each client knew. What a client received plays no part, except that one that joins under flood is
-// owed nothing until it is admitted.
+// It follows from the conditions, and from which relays were given which blocks. What a client
+// received plays no part, except that one that joins under flood is owed nothing until it is
+// admitted.
 #pragma once
 
 #include "check/facts.h"
-#include "scenario/reach.h"
 
 namespace tessera::check {
 
 // What one client can reach. A way is a path of its own, or a chain of honest neighbours to a
 // client that has one.
 struct Ways {
-  std::vector<Spans>
-      to_relay;         // By relay. None while a flood keeps the client out, or it is rogue.
+  // By relay. None while a flood keeps the client out, or it is unfit.
+  std::vector<Spans> to_relay;
   Spans served;         // It has one of those to a live relay.
   Spans no_relay_path;  // It has joined, and has no path of its own to a live relay.
   Spans cut_off;        // Nor any way.
-  // Through whatever neighbours, it can hear no relay that is live or already announces; and none
-  // such that may hear half of the roster.
+  // Through whatever neighbours, it can hear no relay that is live or already announces; none such
+  // that may hear half of the roster; and none that could still believe that it does.
   Spans unheard;
   Spans isolated;
+  Spans told_isolated;
 
   // When some way is open to a relay at a moment that `by_relay` has for it.
   Spans through(const std::vector<Spans>& by_relay) const;
@@ -36,37 +36,52 @@ struct Cohort : Ways {
 struct BlockDuties {
   // By relay:
   std::vector<Spans> on_disk;
+  std::vector<Spans> intact;  // and not damaged there
+  std::vector<Spans> given;   // to the slow path that runs
   std::vector<Spans> source;  // It is live, and has been given the block and its ancestors.
   std::vector<Spans> owed;    // It is connected to a source. Empty for an invalid block.
+  Spans wanted;               // It is valid, and its branch does not start too far below a tip.
 };
 
-struct Duties {
-  // Both must outlive it.
-  Duties(const scenario::Plan& run_plan, const Facts& run_facts);
+// A relay has this long to notice that a peer has gone, before its clients must.
+inline constexpr Duration kNoticeTime = 3s;
 
-  // The deadlines that `owed` sets: `allowed` after the start of each span that lasts so long
-  // within the run. Each result runs from that start to the deadline.
+struct Duties {
+  // The facts must outlive it.
+  Duties(Conditions run_conditions, const Facts& run_facts);
+
+  // The deadlines that `owed` sets: `allowed`, and the leeway for a backlog, after the start of
+  // each span that lasts so long within the run. Each result runs from that start to the deadline.
   std::vector<Span> deadlines(const Spans& owed, Duration allowed) const;
   // A joiner is owed only the tip, and what is mined afterwards.
   bool predates(const BlockFacts& block, uint32_t client) const;
   const Ways& ways_of(uint32_t client) const { return cohorts[cohort_of_[client]]; }
+  // When the client has a path of its own to a relay at a moment that `by_relay` has for it.
+  Spans by_path(uint32_t client, const std::vector<Spans>& by_relay) const;
+  // By client: the same for a path or a chain of these links.
+  std::vector<Spans> by_links(const scenario::ServerLinks& links,
+                              const std::vector<Spans>& by_relay) const;
+  uint32_t relays() const { return live.size(); }
 
-  const scenario::Plan& plan;
+  Conditions conditions;
   const Facts& facts;
-  scenario::Reach reach;
-  scenario::Chains chains;
+  scenario::Liveness liveness;
   std::vector<Spans> live;          // By relay.
   std::vector<BlockDuties> blocks;  // As in Facts.
   std::vector<Cohort> cohorts;
 
  private:
   void find_sources();
-  // By client: when it has a path of its own to a relay at a moment that `by_relay` has for it.
-  std::vector<Spans> own_paths(const std::vector<Spans>& by_relay) const;
-  std::vector<Spans> ways_to(uint32_t relay) const;
+  Spans path(uint32_t client, uint32_t relay) const;
+  Spans audible(uint32_t relay) const;
+  // By client: when it runs, and can hear no relay at a moment that `by_relay` has for it.
+  std::vector<Spans> deaf_to(const std::vector<Spans>& by_relay) const;
   void form_cohorts();
 
   std::vector<uint32_t> cohort_of_;  // By client.
 };
+
+// From each of the moments at which a relay came to hold a block, until it next lost its disk.
+Spans on_disk(const std::vector<Duration>& held, const RelayConditions& relay);
 
 }  // namespace tessera::check

@@ -26,24 +26,27 @@ Duration ClientFacts::reached(const ledger::Work& work) const {
   return tip == tips.end() ? kForever : (*tip)->at;
 }
 
-Facts::Facts(const scenario::Scenario& scenario, const History& history)
-    : clients(scenario.clients()), known(scenario.clients()), statements(scenario.relays) {
-  index_blocks(scenario, history);
+Duration ClientFacts::knew_header(std::optional<size_t> block) const {
+  if (!block) return -kForever;
+  const auto found = headers.find(*block);
+  return found != headers.end() ? found->second : kForever;
+}
+
+Facts::Facts(const History& history, uint32_t relays, uint32_t client_count, uint32_t first_pool)
+    : clients(client_count), known(client_count), statements(relays), first_pool_(first_pool) {
+  index_blocks(history);
   for (const Record& record : history) {
     if (record.kind == Kind::serves && !record.ports.empty())
       server_at_[record.ports[0]] = record.who;
   }
-  size_t submitted = 0;
-  for (const Record& record : history) {
-    if (record.kind == Kind::submit) blocks[index_.at(record.block)].number = submitted++;
-    note(record);
-  }
+  for (const Record& record : history) note(record);
 }
 
-void Facts::index_blocks(const scenario::Scenario& scenario, const History& history) {
+void Facts::index_blocks(const History& history) {
   std::vector<const Record*> chain;
   for (const Record& record : history) {
-    if (record.kind == Kind::submit || record.kind == Kind::prefix) chain.push_back(&record);
+    if (record.kind == Kind::submit || record.kind == Kind::mined || record.kind == Kind::prefix)
+      chain.push_back(&record);
   }
   // A block without work claims as much as its valid siblings, so this puts parents first.
   std::ranges::stable_sort(chain, {}, &Record::work);
@@ -55,12 +58,11 @@ void Facts::index_blocks(const scenario::Scenario& scenario, const History& hist
       prefix.emplace(record->block, record);
       prefix_work = record->work;
     } else if (index_.emplace(record->block, blocks.size()).second) {
-      if (record->who >= scenario.pools) throw InputError("there is no pool {}", record->who);
-      BlockFacts& block = blocks.emplace_back(BlockFacts{.submit = record, .height = height});
+      BlockFacts& block = blocks.emplace_back(BlockFacts{
+          .hash = record->block, .work = record->work, .valid = record->valid, .height = height});
       if (index_.contains(record->parent)) block.parent = index_.at(record->parent);
-      block.given.resize(scenario.relays);
-      block.held.resize(scenario.relays);
-      block.have.assign(scenario.clients(), kForever);
+      block.given = block.held = block.damaged = decltype(block.held)(statements.size());
+      block.have.assign(clients.size(), kForever);
     }
   }
 }
@@ -70,15 +72,37 @@ void Facts::note(const Record& record) {
   BlockFacts* block = found == index_.end() ? nullptr : &blocks[found->second];
   const auto client = [&]() -> ClientFacts& { return member(clients, record.who, "client"); };
   const auto earliest = [&](Duration& time) { time = std::min(time, record.at); };
+  const bool releases =
+      record.kind == Kind::submit || record.kind == Kind::given || record.kind == Kind::held;
+  if (block && releases && block->released == kForever) {
+    block->released = record.at;
+    block->number = released_++;
+  }
   switch (record.kind) {
+    case Kind::submit:
+      if (block) note_submission(record, *block);
+      break;
     case Kind::given:
       if (block) member(block->given, record.who, "relay").push_back(record.at);
+      if (block) earliest(block->first_given);
       break;
     case Kind::held:
       if (block) member(block->held, record.who, "relay").push_back(record.at);
       break;
+    case Kind::damaged:
+      if (block) member(block->damaged, record.who, "relay").push_back(record.at);
+      break;
     case Kind::saved:
-      if (block) earliest(block->saved);
+    case Kind::refused:
+    case Kind::withdrawn:
+      if (block) note_result(record, *block);
+      break;
+    case Kind::heard:
+    case Kind::attested:
+      client().news.push_back(&record);
+      break;
+    case Kind::header:
+      if (block) client().headers.try_emplace(found->second, record.at);
       break;
     case Kind::announce:
       if (block) earliest(block->announced);
@@ -127,6 +151,30 @@ void Facts::note(const Record& record) {
   }
 }
 
+void Facts::note_submission(const Record& submit, BlockFacts& block) {
+  const uint64_t client = uint64_t{first_pool_} + submit.who;
+  if (client >= clients.size()) throw InputError("there is no pool {}", submit.who);
+  if (block.submit == nullptr) block.submit = &submit;
+  block.submissions.push_back({&submit, static_cast<uint32_t>(client)});
+}
+
+// A `saved` need not name its submitter if there is only one.
+void Facts::note_result(const Record& result, BlockFacts& block) {
+  const bool saved = result.kind == Kind::saved;
+  if (saved) block.saved = std::min(block.saved, result.at);
+  const auto open = std::ranges::find_if(block.submissions, [&](const Submission& each) {
+    return (block.submissions.size() == 1 || each.client == result.who) &&
+           std::min(each.saved, each.withdrawn) == kForever;
+  });
+  if (open == block.submissions.end()) return stray_results.push_back(&result);
+  (saved ? open->saved : open->withdrawn) = result.at;
+}
+
+Duration Facts::first_statement(uint32_t relay, Duration moment) const {
+  const auto first = std::ranges::lower_bound(statements[relay], moment, {}, &Record::at);
+  return first != statements[relay].end() ? (*first)->at : kForever;
+}
+
 // A port that no client has is an attacker's.
 void Facts::note_neighbours(const Record& record) {
   std::vector<uint32_t> servers = record.servers;
@@ -144,8 +192,7 @@ const BlockFacts* Facts::find(const ledger::Hash& hash) const {
 }
 
 std::optional<ledger::Work> Facts::valid_work(const ledger::Hash& hash) const {
-  if (const BlockFacts* block = find(hash); block && block->submit->valid)
-    return block->submit->work;
+  if (const BlockFacts* block = find(hash); block && block->valid) return block->work;
   if (const auto found = prefix.find(hash); found != prefix.end()) return found->second->work;
   return std::nullopt;
 }
@@ -153,7 +200,7 @@ std::optional<ledger::Work> Facts::valid_work(const ledger::Hash& hash) const {
 std::string Facts::name(const ledger::Hash& hash) const {
   const std::string digits = hash.hex().substr(0, 12);
   const BlockFacts* block = find(hash);
-  if (!block) return fmt::format("block {}", digits);
+  if (!block || block->released == kForever) return fmt::format("block {}", digits);
   return fmt::format("block {} ({})", block->number, digits);
 }
 

@@ -18,6 +18,10 @@ std::string lateness(Span due, Duration done) {
                      to_seconds(due.end), when(done));
 }
 
+std::string client_name(const Conditions& conditions, uint32_t client) {
+  return fmt::format("client {} ({})", client, conditions.clients[client].name);
+}
+
 Duration first_from(const Spans& spans, Duration moment) {
   const Spans later = spans & Span{moment};
   return later.empty() ? kForever : later.begin()->begin;

@@ -14,6 +14,8 @@ inline constexpr int kPromises = 8;
 inline constexpr int kCrash = 0;
 // Likewise: a client did not take a signed roster in time.
 inline constexpr int kRoster = -1;
+// Or a pool gave its second address away.
+inline constexpr int kPrivacy = -2;
 
 // One rule, broken once or more in the same way.
 struct Violation {
@@ -26,6 +28,7 @@ struct Violation {
 
   std::string promise_name() const {
     if (promise == kRoster) return "roster";
+    if (promise == kPrivacy) return "privacy";
     return promise == kCrash ? "crash" : fmt::format("P{}", promise);
   }
 };
@@ -47,6 +50,8 @@ struct Findings {
     missed(promise, rule, at, kForever, example, std::forward<Args>(args)...);
   }
 
+  void sort() { std::ranges::stable_sort(violations, {}, &Violation::at); }
+
   std::vector<Violation> violations;
   // By promise: the run held what it is about, such as a restart for P4.
   std::bitset<kPromises + 1> tested;
@@ -62,6 +67,7 @@ struct Findings {
 // For the examples: "at 1.250 s" or "never"; and a deadline with when it was met.
 std::string when(Duration moment);
 std::string lateness(Span due, Duration done);
+std::string client_name(const Conditions& conditions, uint32_t client);
 // The first moment of `spans` from `moment` on.
 Duration first_from(const Spans& spans, Duration moment);
 

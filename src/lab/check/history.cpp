@@ -38,7 +38,7 @@ struct Layout {
   const char* amount = nullptr;
 };
 
-// In the order of Record::Kind.
+// In the order of Record::Kind. The kinds from `mined` on are never in a file.
 constexpr std::array<Layout, 23> kLayouts{{
     {"submit", "pool", kBlock | kParent | kWork | kValid, "bytes"},
     {"given", "relay", kBlock},
@@ -69,7 +69,7 @@ constexpr std::array<std::string_view, 3> kStates{"fresh", "isolated", "stale"};
 
 // By hand, because a run has millions of lines.
 void format_line(const Record& record, std::string& line) {
-  const Layout& layout = kLayouts[static_cast<size_t>(record.kind)];
+  const Layout& layout = kLayouts.at(static_cast<size_t>(record.kind));
   const auto number = [&](std::string_view key, const auto& value) {
     line += fmt::format(FMT_COMPILE(",\"{}\":{}"), key, value);
   };

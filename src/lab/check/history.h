@@ -34,9 +34,22 @@ struct Record {
     crash,   // relay, reason: a process of it ended, and the scenario did not ask for that
     serves,  // client, ports: its serving port
     roster,  // client, seq: it has taken the signed roster of that serial
+    // The lab's runs have none of these. See Conditions::sees_inside.
+    mined,       // block, parent, work, valid: it exists, whoever comes to offer it
+    withdrawn,   // client, block: the submitter stopped, or ran out of the time that it was given
+    refused,     // client, block, reason: the submitter was told that it is rejected
+    rejected,    // relay, block, reason
+    damaged,     // relay, block: its copy has become unreadable, and it does not know
+    silent,      // relay, reason: its slow path runs and does not advertise
+    heard_peer,  // relay: for the first time since it started
+    served,      // host, block, reason: a relay or an honest server named it or sent some of it
+    heard,     // client, block, work, relays: of an honest relay's tip; from that one if it is set
+    attested,  // client, work, relays, age_us: it took an attestation that was signed so long ago
+    header,    // client, block: it has the header
+    exposed,   // client: a pool sent to a neighbour from its second address
   };
   Kind kind = Kind::have;
-  bool valid = true;
+  bool valid = true;  // Of a `have`: the bytes are the block's own.
   client::Status state = client::Status::stale;
   uint32_t who = 0;  // The relay, client or pool.
   Duration at{};     // Since the first block.
@@ -45,8 +58,8 @@ struct Record {
   ledger::Work work;
   int64_t time_ms = 0;
   uint64_t seq = 0;
-  uint64_t amount = 0;  // `bytes` or `lag_us`.
-  uint64_t relays = 0;  // Bit I: relay I.
+  uint64_t amount = 0;  // `bytes`, `lag_us` or `age_us`.
+  uint64_t relays = 0;  // Bit I: relay I. Of a `submit`, if any is set: it may go to no others.
   std::vector<uint32_t> servers;
   std::vector<std::string> ports;
   std::string reason;

@@ -2,7 +2,7 @@
 
 namespace tessera::check {
 
-std::vector<Duration> light_times(const Duties& duties, uint32_t miner, Duration at) {
+std::vector<Duration> light_times(const PlannedDuties& duties, uint32_t miner, Duration at) {
   const scenario::Plan& plan = duties.plan;
   const uint32_t relays = plan.scenario.relays;
   const Span moment{at, at + 1ns};

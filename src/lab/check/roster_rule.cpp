@@ -3,8 +3,8 @@
 namespace tessera::check {
 namespace {
 
-void judge_edition(const Duties& duties, const History& history, const scenario::Event& event,
-                   uint64_t serial, Findings& findings) {
+void judge_edition(const PlannedDuties& duties, const History& history,
+                   const scenario::Event& event, uint64_t serial, Findings& findings) {
   const scenario::Scenario& scenario = duties.plan.scenario;
   std::vector<Duration> taken(scenario.clients(), kForever);
   for (const Record& record : history) {
@@ -30,7 +30,7 @@ void judge_edition(const Duties& duties, const History& history, const scenario:
 
 }  // namespace
 
-void judge_rosters(const Duties& duties, const History& history, Findings& findings) {
+void judge_rosters(const PlannedDuties& duties, const History& history, Findings& findings) {
   std::multimap<Duration, const scenario::Event*> revocations;
   for (const scenario::Event& event : duties.plan.scenario.events) {
     if (event.as<scenario::Revoke>()) revocations.emplace(event.when.begin, &event);

@@ -2,9 +2,10 @@
 #pragma once
 
 #include "check/findings.h"
+#include "check/planned.h"
 
 namespace tessera::check {
 
-void judge_rosters(const Duties& duties, const History& history, Findings& findings);
+void judge_rosters(const PlannedDuties& duties, const History& history, Findings& findings);
 
 }  // namespace tessera::check

@@ -1,13 +1,13 @@
-#include "check/status_rules.h"
+#include "check/checker.h"
 
 namespace tessera::check {
 namespace {
 
+using Kind = Record::Kind;
 using scenario::kStaleDeadline;
 
-constexpr Duration kIsolatedDeadline = 8s;
 constexpr Duration kFreshDeadline = 6s;
-// The history says when relays signed, not when each client heard of it. A poll takes no longer.
+// From a relay's signing to a client's hearing of it. A poll takes no longer.
 constexpr Duration kTimeToHear = 1s;
 // A client that gets a block this quickly has no reason to doubt meanwhile.
 constexpr Duration kPromptDelivery = 1s;
@@ -15,62 +15,114 @@ constexpr Duration kPromptDelivery = 1s;
 class StatusRules {
  public:
   StatusRules(const Duties& duties, Findings& findings)
-      : duties_(duties), facts_(duties.facts), findings_(findings) {
-    for (uint32_t relay = 0; relay < duties.live.size(); ++relay) {
-      well_linked_.push_back(duties.live[relay] & duties.reach.hears_half(relay, true));
+      : duties_(duties),
+        conditions_(duties.conditions),
+        facts_(duties.facts),
+        findings_(findings),
+        stale_time_(kStaleDeadline + conditions_.leeway.timer) {
+    for (uint32_t relay = 0; relay < duties.relays(); ++relay) {
+      well_linked_.push_back(duties.live[relay] & duties.liveness.hears_half(relay, true));
+      long_isolated_.push_back(
+          (~duties.liveness.hears_half(relay, false)).settled(kNoticeTime + stale_time_));
     }
     for (const BlockFacts& block : facts_.blocks) {
-      std::vector<Spans>& by_relay = announced_.emplace_back(duties.live.size());
-      for (uint32_t relay = 0; block.submit->valid && relay < by_relay.size(); ++relay) {
+      const Spans& wanted = duties.blocks[announced_.size()].wanted;
+      std::vector<Spans>& by_relay = announced_.emplace_back(duties.relays());
+      for (uint32_t relay = 0; block.valid && relay < by_relay.size(); ++relay) {
         const auto& statements = facts_.statements[relay];
-        const auto first = std::ranges::find_if(statements, [&](const Record* statement) {
-          return statement->work >= block.submit->work;
-        });
-        if (first != statements.end()) by_relay[relay] = duties.live[relay] & Span{(*first)->at};
+        const auto first = std::ranges::find_if(
+            statements, [&](const Record* statement) { return statement->work >= block.work; });
+        if (first != statements.end())
+          by_relay[relay] = duties.live[relay] & Span{(*first)->at} & wanted;
+        for (const Duration at : block.given[relay]) busy_ |= Span{at, at + kFreshDeadline};
       }
     }
   }
 
   void judge(const Cohort& cohort) {
-    const Spans could_be_fresh = cohort.through(well_linked_);
+    const Spans could_be_fresh = cohort.through(well_linked_) & ~conditions_.lies;
     std::vector<Spans> told;  // By block.
     told.reserve(announced_.size());
     for (const std::vector<Spans>& by_relay : announced_) told.push_back(cohort.through(by_relay));
     for (const uint32_t client : cohort.clients) {
       const ClientFacts& said = facts_.clients[client];
-      const Duration longest = require(client, cohort.unheard, kStaleDeadline, said.stale,
-                                       "a cut-off client did not say stale");
-      findings_.stale_wait = std::max(findings_.stale_wait, longest);
-      require(client, cohort.isolated, kIsolatedDeadline, ~said.fresh,
-              "a client said fresh with no relay that hears half of the roster");
+      check_cut_off(client, cohort);
       Spans behind;
-      for (size_t block = 0; block < told.size(); ++block) {
-        const Record& submit = *facts_.blocks[block].submit;
-        if (!submit.valid) continue;
-        const Duration reached = said.reached(submit.work);
-        behind |= Span{submit.at + kPromptDelivery, reached};
-        require(client, told[block] & Span{submit.at, reached}, kTimeToHear + kStaleDeadline,
-                ~said.fresh, "a client said fresh though an announced tip had not come");
+      for (size_t index = 0; index < told.size(); ++index) {
+        const BlockFacts& block = facts_.blocks[index];
+        if (!block.valid) continue;
+        const Duration reached = said.reached(block.work);
+        behind |= Span{block.released + kPromptDelivery, reached};
+        require(client, told[index] & Span{block.released, reached},
+                kTimeToHear + kStaleDeadline + conditions_.leeway.backlog, ~said.fresh,
+                "a client said fresh though an announced tip had not come");
       }
       // Without these two, a client that never said fresh would pass.
-      forbid(client, said.stale & cohort.served & ~behind, kStaleDeadline,
+      forbid(client, said.stale & cohort.served & ~behind & ~conditions_.lies, kStaleDeadline,
              "a client with a path stayed stale");
       forbid(client, ~said.fresh & could_be_fresh & ~behind, kFreshDeadline,
              "a client with a path did not say fresh");
+      if (conditions_.sees_inside) check_against_what_it_heard(client, could_be_fresh);
     }
   }
 
  private:
+  // Whatever neighbours do, an attestation proves nothing later than its signing.
+  void check_cut_off(uint32_t client, const Ways& ways) {
+    const ClientFacts& said = facts_.clients[client];
+    Spans attested;
+    Spans attested_well = conditions_.lies;
+    for (const Record* news : said.news) {
+      if (news->kind != Kind::attested) continue;
+      const Span proof{news->at, news->at - news->amount * 1us + stale_time_};
+      attested |= proof;
+      attested_well |= proof & ~long_isolated_[std::countr_zero(news->relays)];
+    }
+    const Duration longest = require(client, ways.unheard, stale_time_, said.stale | attested,
+                                     "a cut-off client did not say stale");
+    findings_.stale_wait = std::max(findings_.stale_wait, longest);
+    constexpr auto kRule = "a client said fresh with no relay that hears half of the roster";
+    const Spans in_order = ~said.fresh | attested_well;
+    require(client, ways.isolated, kNoticeTime + stale_time_, in_order, kRule);
+    // The relays' time to notice may have passed before the client lost the last good one.
+    require(client, ways.told_isolated, stale_time_, in_order, kRule);
+  }
+
+  void check_against_what_it_heard(uint32_t client, const Spans& could_be_fresh) {
+    const ClientFacts& said = facts_.clients[client];
+    const ClientConditions& its = conditions_.clients[client];
+    Spans expecting = Span{-kForever, said.reached({})};
+    for (const Record* news : said.news) {
+      const Duration reached = said.reached(news->work);
+      if (reached <= news->at) continue;
+      // A restart makes it forget all but what a relay has told it directly.
+      const Spans later = its.following & Span{news->at};
+      const Span lacking{news->at,
+                         std::min(reached, later.empty() ? kForever : later.begin()->end)};
+      const bool directly = news->kind == Kind::heard && news->relays != 0;
+      expecting |= directly ? Span{news->at, reached} : lacking;
+      const BlockFacts* tip = news->kind == Kind::heard ? facts_.find(news->block) : nullptr;
+      if (tip == nullptr || !its.following.contains(news->at)) continue;
+      // Until its header connects, a tip is only one relay's claim. A paused client gets a turn.
+      const Spans can_tell =
+          (its.running & Span{said.knew_header(tip->parent)}).settled(conditions_.leeway.timer);
+      require(client, lacking, stale_time_, ~(said.fresh & can_tell),
+              "a client said fresh though a tip that it had heard of had not come");
+    }
+    require(client, could_be_fresh, kFreshDeadline + conditions_.leeway.backlog,
+            said.fresh | expecting | busy_, "a client was not fresh in a quiet spell");
+  }
+
   // From `allowed` after each span of `cause` begins until it ends, `effect` must hold. Returns the
   // longest wait for it.
   Duration require(uint32_t client, const Spans& cause, Duration allowed, const Spans& effect,
                    const char* rule) {
     Duration longest{};
-    for (const Span& span : cause& duties_.plan.run) {
+    for (const Span& span : cause& conditions_.run) {
       if (span.length() <= allowed) continue;
       findings_.tested[8] = true;
       longest = std::max(
-          longest, std::min(first_from(effect, span.begin), duties_.plan.run.end) - span.begin);
+          longest, std::min(first_from(effect, span.begin), conditions_.run.end) - span.begin);
       for (const Span& wrong : Span{span.begin + allowed, span.end} & ~effect) {
         report(client, rule, {span.begin, wrong.begin}, first_from(effect, wrong.begin));
       }
@@ -84,16 +136,21 @@ class StatusRules {
   }
 
   void report(uint32_t client, const char* rule, Span due, Duration done) {
-    findings_.missed(8, rule, due.end, done, "client {} ({}): {}", client,
-                     duties_.plan.scenario.class_of(client).name, lateness(due, done));
+    findings_.missed(8, rule, due.end, done, "{}: {}", client_name(conditions_, client),
+                     lateness(due, done));
   }
 
   const Duties& duties_;
+  const Conditions& conditions_;
   const Facts& facts_;
   Findings& findings_;
-  std::vector<Spans> well_linked_;  // By relay.
-  std::vector<std::vector<Spans>>
-      announced_;  // By block and relay: it is live, and has announced as much work.
+  Duration stale_time_;
+  // By relay: it is live and hears half of the roster; and its clients must know that it does not.
+  std::vector<Spans> well_linked_;
+  std::vector<Spans> long_isolated_;
+  // By block and relay: it is live, and has announced as much work.
+  std::vector<std::vector<Spans>> announced_;
+  Spans busy_;  // A relay has lately been given a block.
 };
 
 }  // namespace

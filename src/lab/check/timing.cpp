@@ -25,7 +25,7 @@ class WeightedMean {
 
 // When the deadlines first start and stay started: a relay that dies with the only copy does not
 // count.
-Duration first_owed(const Duties& duties, size_t index) {
+Duration first_owed(const PlannedDuties& duties, size_t index) {
   Spans anywhere;
   for (const Spans& source : duties.blocks[index].source) anywhere |= source;
   const std::vector<Span> lasting = duties.deadlines(anywhere, scenario::kMeshDeadline);
@@ -35,7 +35,7 @@ Duration first_owed(const Duties& duties, size_t index) {
 
 // By relay: when it was connected to one of those that got the block first. The far side of a
 // partition is not.
-std::vector<Spans> near_origin(const Duties& duties, size_t index, Duration start) {
+std::vector<Spans> near_origin(const PlannedDuties& duties, size_t index, Duration start) {
   const uint32_t relays = duties.plan.scenario.relays;
   std::vector<Spans> near(relays);
   for (uint32_t origin = 0; origin < relays; ++origin) {
@@ -49,7 +49,7 @@ std::vector<Spans> near_origin(const Duties& duties, size_t index, Duration star
   return near;
 }
 
-void time_relays(const Duties& duties, Duration start, BlockTiming& timing) {
+void time_relays(const PlannedDuties& duties, Duration start, BlockTiming& timing) {
   const BlockFacts& block = duties.facts.blocks[timing.block];
   for (uint32_t relay = 0; relay < duties.plan.scenario.relays; ++relay) {
     const auto first = [&](const std::vector<Duration>& times) {
@@ -64,7 +64,7 @@ void time_relays(const Duties& duties, Duration start, BlockTiming& timing) {
   }
 }
 
-BlockTiming time_block(const Duties& duties, size_t index) {
+BlockTiming time_block(const PlannedDuties& duties, size_t index) {
   const scenario::Plan& plan = duties.plan;
   const BlockFacts& block = duties.facts.blocks[index];
   const Duration submitted = block.submit->at;
@@ -120,7 +120,7 @@ double Waits::quantile(double share) const {
   return waits_[std::clamp<size_t>(rank, 1, waits_.size()) - 1];
 }
 
-std::vector<BlockTiming> time_blocks(const Duties& duties) {
+std::vector<BlockTiming> time_blocks(const PlannedDuties& duties) {
   std::vector<BlockTiming> timings;
   for (size_t index = 0; index < duties.blocks.size(); ++index) {
     if (duties.facts.blocks[index].submit->valid) timings.push_back(time_block(duties, index));
@@ -131,7 +131,7 @@ std::vector<BlockTiming> time_blocks(const Duties& duties) {
   return timings;
 }
 
-std::vector<CutOffStep> cut_off_steps(const Duties& duties) {
+std::vector<CutOffStep> cut_off_steps(const PlannedDuties& duties) {
   const Span run = duties.plan.run;
   std::set<Duration> changes{run.begin};
   for (const Cohort& cohort : duties.cohorts) {

@@ -39,7 +39,7 @@ struct BlockTiming {
 };
 
 // One for each valid block, in order of submission.
-std::vector<BlockTiming> time_blocks(const Duties& duties);
+std::vector<BlockTiming> time_blocks(const PlannedDuties& duties);
 
 // Those with no way to a live relay, from `at` until the next step.
 struct CutOffStep {
@@ -48,6 +48,6 @@ struct CutOffStep {
   double mining_percent = 0;
   size_t no_relay_path = 0;  // With those that have only a chain of neighbours.
 };
-std::vector<CutOffStep> cut_off_steps(const Duties& duties);
+std::vector<CutOffStep> cut_off_steps(const PlannedDuties& duties);
 
 }  // namespace tessera::check

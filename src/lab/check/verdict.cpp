@@ -1,6 +1,7 @@
 #include "check/verdict.h"
 
 #include "base/error.h"
+#include "check/roster_rule.h"
 
 namespace tessera::check {
 namespace {
@@ -120,7 +121,7 @@ Json describe_hijacks(const scenario::Plan& plan) {
 }
 
 // Clients that said stale though they had had a path for long enough. No promise forbids it.
-size_t count_false_alarms(const Duties& duties) {
+size_t count_false_alarms(const PlannedDuties& duties) {
   size_t count = 0;
   for (const Cohort& cohort : duties.cohorts) {
     const Spans settled = cohort.served.settled(scenario::kStaleDeadline) & duties.plan.run;
@@ -151,7 +152,7 @@ Json describe_promises(const Verdict& verdict) {
   return promises;
 }
 
-size_t count_attacker_clients(const Duties& duties) {
+size_t count_attacker_clients(const PlannedDuties& duties) {
   size_t count = 0;
   for (uint32_t client = 0; client < duties.plan.clients.size(); ++client)
     count += !duties.reach.inside_attacker(client).empty();
@@ -230,11 +231,14 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
 }  // namespace
 
 Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measurements& measured)
-    : facts(plan.scenario, history),
+    : facts(history, plan.scenario.relays, plan.scenario.clients(),
+            plan.scenario.client_of_pool(0)),
       duties(plan, facts),
       findings(judge(duties, history)),
       timings(time_blocks(duties)),
       cut_off(cut_off_steps(duties)) {
+  judge_rosters(duties, history, findings);
+  findings.sort();
   if (facts.blocks.size() != plan.blocks.size()) {
     void_because.push_back(fmt::format("{} blocks were submitted, but the scenario has {}",
                                        facts.blocks.size(), plan.blocks.size()));

@@ -38,7 +38,7 @@ struct Verdict {
   int exit_code() const;
 
   Facts facts;
-  Duties duties;
+  PlannedDuties duties;
   Findings findings;
   std::vector<BlockTiming> timings;
   std::vector<CutOffStep> cut_off;

@@ -1,8 +1,5 @@
 #include "scenario/chains.h"
 
-#include <deque>
-#include <numeric>
-
 namespace tessera::scenario {
 
 void replace_known(KnownServers& known, Duration at, const std::vector<uint32_t>& servers) {
@@ -11,7 +8,7 @@ void replace_known(KnownServers& known, Duration at, const std::vector<uint32_t>
 }
 
 Chains::Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServers>& known)
-    : plan_(plan), rogue_(known.size()), links_(known.size()) {
+    : ServerLinks(known.size()), plan_(plan), rogue_(known.size()) {
   std::vector<Spans> mute(known.size());
   for (const PlannedRogue& rogue : plan.rogues) {
     using enum Rogue::Kind;
@@ -24,37 +21,9 @@ Chains::Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServ
     for (const auto& [server, when] : known[client]) {
       if (!plan.clients[server].serves) continue;
       const Spans path = reach.between(client, server);
-      links_[server].push_back({client, {path & when & ~rogue_[server], path & ~mute[server]}});
+      add(server, {client, {path & when & ~rogue_[server], path & ~mute[server]}});
     }
   }
-}
-
-template <class Improves>
-void Chains::relax(Improves improves) const {
-  std::deque<uint32_t> waiting(links_.size());
-  std::iota(waiting.begin(), waiting.end(), 0);
-  std::vector<bool> waits(links_.size(), true);
-  for (; !waiting.empty(); waiting.pop_front()) {
-    const uint32_t server = waiting.front();
-    waits[server] = false;
-    for (const Link& link : links_[server]) {
-      if (!improves(server, link) || waits[link.client]) continue;
-      waits[link.client] = true;
-      waiting.push_back(link.client);
-    }
-  }
-}
-
-std::vector<Spans> Chains::extend(std::vector<Spans> own, Through through) const {
-  relax([&](uint32_t server, const Link& link) {
-    Spans& has = own[link.client];
-    if (has.covers({-kForever / 2, kForever})) return false;
-    Spans more = has | (own[server] & link.open[static_cast<size_t>(through)]);
-    if (more == has) return false;
-    has = std::move(more);
-    return true;
-  });
-  return own;
 }
 
 std::vector<uint32_t> Chains::hops(Span span) const {

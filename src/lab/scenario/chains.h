@@ -1,11 +1,9 @@
-// Which clients are joined by chains of neighbours, at every moment.
-//
-// A chain leads from a client to a serving client that it knows, from that to one that it knows,
-// and so on. Whom each client knows is an outcome of the run. Whether the path between the two
-// works, and who is honest, follows from the plan alone.
+// The chains of neighbours in a run of the lab. Whom each client knows is an outcome of the run.
+// Whether the path between the two works, and who is honest, follows from the plan alone.
 #pragma once
 
 #include "scenario/reach.h"
+#include "scenario/server_links.h"
 
 namespace tessera::scenario {
 
@@ -14,22 +12,12 @@ using KnownServers = std::map<uint32_t, Spans>;
 // From `at` on it knows these, and no others.
 void replace_known(KnownServers& known, Duration at, const std::vector<uint32_t>& servers);
 
-class Chains {
+class Chains : public ServerLinks {
  public:
-  enum class Through : uint8_t {
-    // What a client is owed: servers that it knows at the time, and that are not rogue.
-    honest,
-    // What it may hear: any server that it ever knew, except a rogue that passes nothing new on.
-    any,
-  };
   static constexpr uint32_t kNoChain = UINT32_MAX;
 
   // `known` is by client. The plan must outlive it.
   Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServers>& known);
-
-  // `own` says by client when something holds for it. The result adds the moments at which it has
-  // a chain to a client for which that holds.
-  std::vector<Spans> extend(std::vector<Spans> own, Through through = Through::honest) const;
 
   // These two are by client, and about honest chains that last throughout `span`.
   // The neighbours between it and a live relay: 0 with a path of its own, or kNoChain.
@@ -42,19 +30,9 @@ class Chains {
   const Spans& rogue(uint32_t client) const { return rogue_[client]; }
 
  private:
-  struct Link {
-    uint32_t client = 0;
-    std::array<Spans, 2> open;  // By Through.
-  };
-
-  // Calls `improves(server, link)` until it returns false for every link.
-  template <class Improves>
-  void relax(Improves improves) const;
-
   const Plan& plan_;
   std::vector<Spans> direct_;
   std::vector<Spans> rogue_;
-  std::vector<std::vector<Link>> links_;  // By server.
 };
 
 // Gives each block marked `via_neighbours` to a pool with no path to a live relay but a lasting

@@ -312,10 +312,14 @@ std::vector<uint32_t> Plan::rebound(size_t event) const {
   return sample(numbers(0, scenario.clients()), scenario.events[event].as<Rebind>()->share, dice);
 }
 
+double Plan::uplink_seconds_per_byte(uint32_t client) const {
+  const double mbit = clients[client].uplink_mbit;
+  return mbit > 0 ? kUplinkFraming * 8 / (mbit * 1e6) : 0;
+}
+
 Duration Plan::uplink_time(uint32_t pool, size_t bytes) const {
-  const double mbit = clients[scenario.client_of_pool(pool)].uplink_mbit;
-  if (mbit == 0) return 0s;
-  return from_seconds(static_cast<double>(bytes) * kUplinkFraming * 8 / (mbit * 1e6));
+  return from_seconds(static_cast<double>(bytes) *
+                      uplink_seconds_per_byte(scenario.client_of_pool(pool)));
 }
 
 routing::RehearsalSetup rehearsal_setup(const Plan& plan) {

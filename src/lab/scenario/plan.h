@@ -4,17 +4,16 @@
 
 #include <map>
 
+#include "scenario/liveness.h"
 #include "scenario/scenario.h"
 
 namespace tessera::scenario {
 
-// The promises' deadlines, and what the rules grant after a fault.
+// The promises' deadlines.
 inline constexpr Duration kMeshDeadline = 2s;
 inline constexpr Duration kClientDeadline = 5s;
 inline constexpr Duration kSubmitDeadline = 2s;  // Plus the uplink's time.
 inline constexpr Duration kStaleDeadline = 5s;
-inline constexpr Duration kRestartGrace = 3s;
-inline constexpr Duration kHealGrace = 1s;
 // Where clients serve, the first block waits this long after admission, so that they are listed and
 // found.
 inline constexpr Duration kNeighbourWait = 12s;
@@ -88,6 +87,8 @@ struct Plan {
   int tip_at(Duration moment) const;
   // The clients that a `rebind` event moves.
   std::vector<uint32_t> rebound(size_t event) const;
+  // With the framing of a block's datagrams. 0 if it has no cap.
+  double uplink_seconds_per_byte(uint32_t client) const;
   // How long the pool's uplink needs for so many bytes of blocks.
   Duration uplink_time(uint32_t pool, size_t bytes) const;
 };

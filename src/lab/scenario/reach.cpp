@@ -3,33 +3,11 @@
 #include <algorithm>
 
 namespace tessera::scenario {
+namespace {
 
-Reach::Reach(const Plan& plan, const AnnouncedWork& announced_work)
-    : plan_(plan), relays_(plan.scenario.relays), live_(relays_) {
-  for (uint32_t relay = 0; relay < relays_; ++relay) {
-    slow_running_.push_back(~stopped(relay, Part::slow));
-    running_.push_back(slow_running_.back() & ~stopped(relay, Part::fast));
-  }
-  // One relay's return can let another's resync finish. Each round only adds live moments.
-  for (std::vector<Spans> before; before != live_;) {
-    before = live_;
-    const Matrix ways = routes(0s);
-    for (uint32_t relay = 0; relay < relays_; ++relay) {
-      live_[relay] |=
-          running_[relay].settled(kRestartGrace) & resynced(relay, ways[relay], announced_work);
-    }
-  }
-  connected_ = routes(kHealGrace);
-  for (uint32_t a = 0; a < relays_; ++a) {
-    for (uint32_t b = 0; b < relays_; ++b) {
-      connected_[a][b] = a == b ? live_[a] : connected_[a][b] & live_[a] & live_[b];
-    }
-  }
-}
-
-Spans Reach::stopped(uint32_t relay, Part part) const {
+Spans stopped(const Plan& plan, uint32_t relay, Part part) {
   Spans spans;
-  for (const Event& event : plan_.scenario.events) {
+  for (const Event& event : plan.scenario.events) {
     std::optional<Part> hit;
     if (const auto* kill = event.as<Kill>()) hit = kill->part;
     if (const auto* pause = event.as<Pause>()) hit = pause->part;
@@ -38,96 +16,42 @@ Spans Reach::stopped(uint32_t relay, Part part) const {
   return spans;
 }
 
-Spans Reach::link(uint32_t a, uint32_t b) const {
-  const std::vector<Event>& events = plan_.scenario.events;
+Spans link_between(const Plan& plan, uint32_t a, uint32_t b) {
+  const std::vector<Event>& events = plan.scenario.events;
   Spans down;
   for (const Event& event : events) {
     const auto* partition = event.as<Partition>();
     if (partition && (partition->loses(a, b) || partition->loses(b, a))) down |= event.when;
   }
-  for (const auto& [index, hijack] : plan_.hijacks) {
+  for (const auto& [index, hijack] : plan.hijacks) {
     if (hijack.takes_mesh(a, b) || hijack.takes_mesh(b, a)) down |= events[index].when;
   }
   return ~down;
 }
 
-// The transitive closure of the links, through live relays. The two ends need not be live.
-Reach::Matrix Reach::routes(Duration heal_grace) const {
-  Matrix ways(relays_);
-  for (uint32_t a = 0; a < relays_; ++a) {
-    for (uint32_t b = 0; b < relays_; ++b) ways[a].push_back(link(a, b).settled(heal_grace));
-  }
-  for (uint32_t through = 0; through < relays_; ++through) {
-    for (std::vector<Spans>& from : ways) {
-      const Spans first_leg = from[through] & live_[through];
-      for (uint32_t to = 0; to < relays_; ++to) from[to] |= first_leg & ways[through][to];
+}  // namespace
+
+std::vector<RelayConditions> relay_conditions(const Plan& plan) {
+  const Scenario& scenario = plan.scenario;
+  std::vector<RelayConditions> relays;
+  for (uint32_t id = 0; id < scenario.relays; ++id) {
+    RelayConditions& relay =
+        relays.emplace_back(RelayConditions{.fast_running = ~stopped(plan, id, Part::fast),
+                                            .slow_running = ~stopped(plan, id, Part::slow),
+                                            .flooded = scenario.during<Flood>(only(id))});
+    for (uint32_t peer = 0; peer < scenario.relays; ++peer)
+      relay.mesh.push_back({peer == id ? kAlways : link_between(plan, id, peer)});
+    for (const Event& event : scenario.events) {
+      if (!has(event.relays, id)) continue;
+      if (const auto* clock = event.as<Clock>())
+        relay.most_skew += from_seconds(std::abs(clock->skew_s));
+      const auto* kill = event.as<Kill>();
+      if (!kill || kill->part == Part::fast) continue;
+      relay.crashes.push_back(event.when);
+      if (kill->disk != Kill::Disk::kept) relay.disk_losses.push_back(event.when);
     }
   }
-  return ways;
-}
-
-// The restart rule: all peers answer; or the disk is trusted, and a live peer or half of the roster
-// answers.
-Spans Reach::hears_enough(uint32_t relay, bool trusted, const std::vector<Spans>& routes) const {
-  std::vector<Spans> answers;
-  Spans live_peer;
-  for (uint32_t peer = 0; peer < relays_; ++peer) {
-    if (peer == relay) continue;
-    answers.push_back(routes[peer] & slow_running_[peer]);
-    live_peer |= routes[peer] & live_[peer];
-  }
-  if (!trusted || relays_ == 1) return at_least(answers.size(), answers);
-  return live_peer | at_least(std::max(1U, (relays_ - 1) / 2), answers);
-}
-
-Spans Reach::hears_half(uint32_t relay, bool surely) const {
-  std::vector<Spans> heard;
-  heard.reserve(relays_);
-  for (uint32_t peer = 0; peer < relays_; ++peer) {
-    heard.push_back(surely ? link(relay, peer) & live_[peer]
-                           : link(relay, peer) & slow_running_[peer]);
-  }
-  return at_least((relays_ + 1) / 2, heard);
-}
-
-Spans Reach::resynced(uint32_t relay, const std::vector<Spans>& routes,
-                      const AnnouncedWork& announced_work) const {
-  Spans spans;
-  Duration last_resync = -kForever;
-  for (const Span& life : slow_running_[relay]) {
-    if (life.begin == kAlways.begin) {
-      spans |= life;
-      continue;
-    }
-    const bool trusted = next_disk_loss(relay, last_resync) > life.begin;
-    Spans able = hears_enough(relay, trusted, routes) & life;
-    if (!trusted && announced_work) able = able & announced_work(relay, life.begin);
-    able = able.settled(kHealGrace) & Span{life.begin + kRestartGrace, life.end};
-    if (able.empty()) continue;
-    last_resync = able.begin()->begin;
-    spans |= Span{last_resync, life.end};
-  }
-  return spans;
-}
-
-Duration Reach::next_kill(uint32_t relay, Duration moment, bool with_disk) const {
-  Duration next = kForever;
-  for (const Event& event : plan_.scenario.events) {
-    const auto* kill = event.as<Kill>();
-    if (!kill || kill->part == Part::fast || !has(event.relays, relay)) continue;
-    if (with_disk && kill->disk == Kill::Disk::kept) continue;
-    // The signal lands a little after its time, so what is recorded meanwhile is lost as well.
-    if (event.when.end > moment) next = std::min(next, std::max(moment, event.when.begin));
-  }
-  return next;
-}
-
-Duration Reach::next_crash(uint32_t relay, Duration moment) const {
-  return next_kill(relay, moment, false);
-}
-
-Duration Reach::next_disk_loss(uint32_t relay, Duration moment) const {
-  return next_kill(relay, moment, true);
+  return relays;
 }
 
 Spans Reach::open(uint32_t client, uint32_t relay, bool both_ways) const {
@@ -183,13 +107,14 @@ Spans Reach::between(uint32_t client, uint32_t other) const {
 
 Spans Reach::to_live_relay(uint32_t client) const {
   Spans spans;
-  for (uint32_t relay = 0; relay < relays_; ++relay) spans |= path(client, relay) & live_[relay];
+  for (uint32_t relay = 0; relay < plan_.scenario.relays; ++relay)
+    spans |= path(client, relay) & live(relay);
   return spans;
 }
 
 bool Reach::sends_to_live_relay(uint32_t client, Duration at) const {
-  for (uint32_t relay = 0; relay < relays_; ++relay) {
-    if ((way_to_relay(client, relay) & live_[relay]).contains(at)) return true;
+  for (uint32_t relay = 0; relay < plan_.scenario.relays; ++relay) {
+    if ((way_to_relay(client, relay) & live(relay)).contains(at)) return true;
   }
   return false;
 }

@@ -61,15 +61,14 @@ void ClientHost::forget() {
   held_.clear();
   tip_ = nullptr;
   if (!spec_.knows_prefix) return;
-  for (const ledger::BlockPtr& block : world_.blocks.prefix())
-    headers_.emplace_back(block->header(), Time{});
+  for (const ledger::BlockPtr& block : world_.blocks.prefix()) learn_header(block->header());
 }
 
 void ClientHost::start() {
   if (process_.alive()) return;
   world_.trace.event("{} starts", name());
   auto headers = std::make_shared<ledger::HeaderTree>(world_.blocks.params());
-  for (const auto& [header, came] : headers_) headers->add(header, WallTime::max());
+  for (const ledger::Header& header : headers_) headers->add(header, WallTime::max());
   client::Options options{.roster = world_.roster,
                           .locals = port_.locals,
                           .randomness = world_.random.seed(),
@@ -91,8 +90,7 @@ void ClientHost::start() {
                                              static_cast<transfer::Assembler&>(*this),
                                              static_cast<client::Listener&>(*this), clock.now());
   process_.start();
-  world_.checker.client_started(*this);
-  world_.checker.review();
+  world_.observer.client_started(*this);
 }
 
 void ClientHost::stop(bool keep_state) {
@@ -100,7 +98,7 @@ void ClientHost::stop(bool keep_state) {
   world_.trace.event("{} stops{}", name(), keep_state ? "" : " and loses its state");
   memory_ = client_->memory();
   process_.kill();
-  world_.checker.client_stopped(*this, keep_state);
+  world_.observer.client_stopped(*this, keep_state);
   client_.reset();
   stock() = {};
   known_.clear();
@@ -111,13 +109,13 @@ void ClientHost::stop(bool keep_state) {
 void ClientHost::pause() {
   world_.trace.event("{} pauses", name());
   process_.pause();
-  world_.checker.review();
+  world_.observer.review();
 }
 
 void ClientHost::resume() {
   world_.trace.event("{} resumes", name());
   process_.resume();
-  world_.checker.review();
+  world_.observer.review();
 }
 
 void ClientHost::change_port() {
@@ -134,7 +132,7 @@ void ClientHost::move_serving_port() {
   world_.network.unbind(serving_port());
   ++port_.locals.back().port;
   listen();
-  world_.checker.review();
+  world_.observer.review();
 }
 
 void ClientHost::turn_rogue(adversary::RogueKind kind) {
@@ -142,7 +140,7 @@ void ClientHost::turn_rogue(adversary::RogueKind kind) {
   world_.trace.event("{} turns rogue: {}", name(), kKinds.at(static_cast<size_t>(kind)));
   rogue_kind_ = kind;
   process_.post([] {});
-  world_.checker.review();
+  world_.observer.review();
 }
 
 bool ClientHost::knows(const ClientHost& server) const {
@@ -152,20 +150,20 @@ bool ClientHost::knows(const ClientHost& server) const {
 void ClientHost::on_neighbours(const std::vector<wire::Endpoint>& known) {
   world_.trace.event("{} knows {} neighbours", name(), known.size());
   known_ = known;
-  world_.checker.review();
+  world_.observer.review();
 }
 
 std::optional<wire::Attestation> ClientHost::verify_attestation(ByteView bytes,
                                                                 const wire::Roster& roster) {
   const auto attestation = Assembler::verify_attestation(bytes, roster);
-  if (attestation) world_.checker.client_took(*this, *attestation);
+  if (attestation) world_.observer.client_took(*this, *attestation);
   return attestation;
 }
 
 void ClientHost::set_skew(Duration skew) {
   world_.trace.event("{}'s clock is off by {} s", name(), skew / 1s);
   clock.skew = skew;
-  world_.checker.review();
+  world_.observer.review();
 }
 
 void ClientHost::submit(const Block& block, const client::SubmitOptions& options) {
@@ -174,7 +172,7 @@ void ClientHost::submit(const Block& block, const client::SubmitOptions& options
                      block.height, block.bytes.size(), brief(block.header.parent),
                      block.valid ? "" : ", invalid");
   results_.erase(block.hash);
-  world_.checker.submitted(*this, block, options);
+  world_.observer.submitted(*this, block, options);
   process_.post([&] { client_->submit(block.block, options, clock.now()); });
 }
 
@@ -192,43 +190,40 @@ const client::SubmitResult* ClientHost::result(const Block& block) const {
   return found == results_.end() ? nullptr : &found->second;
 }
 
-Time ClientHost::knows_header_since(const Block& block) const {
-  const auto found =
-      std::ranges::find(headers_, block.header, &std::pair<ledger::Header, Time>::first);
-  return found == headers_.end() ? kForever : found->second;
+void ClientHost::learn_header(const ledger::Header& header) {
+  headers_.push_back(header);
+  world_.observer.add({.kind = check::Record::Kind::header, .block = header.hash()}, *this);
 }
 
-void ClientHost::on_header(const ledger::Entry& entry) {
-  headers_.emplace_back(entry.header, world_.now());
-}
+void ClientHost::on_header(const ledger::Entry& entry) { learn_header(entry.header); }
 
 void ClientHost::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
   world_.trace.event("{} has {}", name(), brief(entry.hash));
-  world_.checker.client_has(*this, *block, entry);
+  world_.observer.client_has(*this, *block, entry.hash);
   held_.insert(entry.hash);
 }
 
 void ClientHost::on_tip(const ledger::Entry& entry) {
   world_.trace.event("{} tip {} (height {})", name(), brief(entry.hash), entry.height);
-  world_.checker.client_tip(*this, entry);
+  world_.observer.client_tip(*this, entry);
   tip_ = world_.blocks.find(entry.hash);
 }
 
 void ClientHost::on_status(client::Status status) {
   world_.trace.event("{} is {}", name(), to_string(status));
-  world_.checker.review();
+  world_.observer.add({.kind = check::Record::Kind::status, .state = status}, *this);
   status_ = status;
 }
 
 void ClientHost::on_announcement(const wire::Announcement& announcement) {
-  world_.checker.client_heard(*this, announcement, from_relay_);
+  world_.observer.client_heard(*this, announcement, from_relay_);
 }
 
 void ClientHost::on_submitted(const client::SubmitResult& result) {
   constexpr std::array kStates{"saved", "rejected", "timed out"};
   world_.trace.event("{} finds {} {} {}", name(), brief(result.block),
                      kStates.at(static_cast<size_t>(result.state)), result.reason);
-  world_.checker.submission_ended(*this, result);
+  world_.observer.submission_ended(*this, result);
   results_[result.block] = result;
 }
 

@@ -1,4 +1,4 @@
-// A machine that runs the production client, and remembers for the checker what it was told.
+// A machine that runs the production client, and tells the observer what that reports.
 #pragma once
 
 #include <set>
@@ -67,7 +67,6 @@ class ClientHost final : client::Listener, transfer::Assembler {
   const client::Client& client() const { return *client_; }
   std::optional<client::Status> status() const { return status_; }
   bool holds(const Block& block) const { return held_.contains(block.hash); }
-  Time knows_header_since(const Block& block) const;  // kForever if it does not
   // The last one that it reported, across restarts that kept its state.
   const Block* tip() const { return tip_; }
   // Null until the submission has ended.
@@ -91,6 +90,7 @@ class ClientHost final : client::Listener, transfer::Assembler {
   Instant advance();
   const adversary::Forgery* forgery();
   void forget();
+  void learn_header(const ledger::Header& header);
   void listen();
   const std::string& name() const;
 
@@ -113,7 +113,7 @@ class ClientHost final : client::Listener, transfer::Assembler {
 
   // What survives a restart.
   client::Memory memory_;
-  std::vector<std::pair<ledger::Header, Time>> headers_;  // and when each came
+  std::vector<ledger::Header> headers_;
   std::set<ledger::Hash> held_;
   const Block* tip_ = nullptr;
 };

@@ -6,7 +6,7 @@ namespace tessera::sim {
 namespace {
 
 // After the last fault, a relay resyncs, the mesh heals and the clients catch up.
-constexpr Duration kSettleTime = kResyncTime + kHealTime + kClientDeadline + 500ms;
+constexpr Duration kSettleTime = kResyncTime + scenario::kHealGrace + kClientDeadline + 500ms;
 
 WorldOptions draw_options(uint64_t seed, const TraceOptions& trace, Family family) {
   Dice random(~seed);
@@ -101,14 +101,13 @@ Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {
     if (family == Family::neighbours) draw_servers(world);
     const std::vector<Time> block_times = draw_blocks(world, puppets, outcome.tally);
     world.run_for(std::max(draw_faults(world, block_times, outcome.tally), kLastEvent) +
-                  kSettleTime + 2 * world.checker.liveness().catch_up);
-    world.checker.review();
+                  kSettleTime + 2 * world.observer.backlog());
   } catch (const std::exception& error) {
-    world.checker.fail("crash", "{}", error.what());
+    world.observer.fail("crash", "{}", error.what());
   }
-  outcome.violation = world.checker.violation();
+  outcome.violations = world.observer.violations();
   outcome.trace_hash = world.trace.hash();
-  outcome.tally.insert(world.checker.tally().begin(), world.checker.tally().end());
+  outcome.tally.insert(world.observer.tally().begin(), world.observer.tally().end());
   return outcome;
 }
 

@@ -7,9 +7,9 @@
 namespace tessera::sim {
 
 struct Outcome {
-  std::optional<Violation> violation;
+  std::vector<Violation> violations;  // in order of time
   uint64_t trace_hash = 0;
-  Tally tally;  // the checker's, and what was drawn
+  Tally tally;  // the observer's, and what was drawn
 };
 
 // The same seed gives a different run in each.

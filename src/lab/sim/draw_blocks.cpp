@@ -133,7 +133,7 @@ class BlockDraw {
   void deep_reorganisation(Time time) {
     ++drawn_["reorganisations beyond the fork window"];
     const Block& fork = world_.blocks.prefix_tip();
-    world_.checker.expect_backlog(kDeepFork);
+    world_.observer.expect_backlog(kDeepFork);
     world_.blocks.mine_branch(fork, kDeepFork);
     for (RelayHost& relay : world_.relays) relay.preload();
     ClientHost& client = submitter();

@@ -80,7 +80,7 @@ void RelayHost::receive_from_client(const wire::Path& path, const Packet& packet
 
 void RelayHost::receive_from_peer(const wire::Path& path, const Packet& packet) {
   slow_process_.post_datagram([this, path, packet, arrived = clock_.now()] {
-    world_.checker.peer_received(*this, packet);
+    world_.observer.peer_received(*this, packet);
     slow_->receive_from_peer(path, packet.bytes, arrived);
   });
 }
@@ -98,7 +98,7 @@ void RelayHost::start() {
     end_slow_path();
     world_.scheduler.after(1s, [this] { start(); });
   }
-  world_.checker.review();
+  world_.observer.review();
 }
 
 void RelayHost::start_slowly(Duration opening) {
@@ -123,7 +123,7 @@ void RelayHost::start_fast() {
 void RelayHost::start_slow() {
   world_.trace.event("r{} starts its slow path", id_);
   chain_ = std::make_unique<store::Chain>(disk_, world_.blocks.params(), store_options);
-  world_.checker.relay_started(*this);
+  world_.observer.relay_started(*this);
   worker_free_at_ = {};
   slow_process_.start();
   slow_ = std::make_unique<slowpath::SlowPath>(
@@ -158,7 +158,7 @@ void RelayHost::kill(Part part) {
   if (part != Part::slow) fast_.reset();
   if (part != Part::fast) {
     end_slow_path();
-    world_.checker.relay_stopped(*this);
+    world_.observer.relay_stopped(*this);
   }
   if (!fast_ && !slow_) memory_.reset();
 }
@@ -186,7 +186,7 @@ void RelayHost::for_part(Part part, std::string_view verb, void (Process::*chang
   world_.trace.event("r{}{} {}", id_, kParts.at(static_cast<size_t>(part)), verb);
   if (part != Part::slow) (fast_process_.*change)();
   if (part != Part::fast) (slow_process_.*change)();
-  world_.checker.review();
+  world_.observer.review();
 }
 
 void RelayHost::harm_disk(DiskFault fault) {
@@ -199,8 +199,7 @@ void RelayHost::harm_disk(DiskFault fault) {
   if (fault == DiskFault::flipped_byte) disk_.flip_byte(world_.random.roll());
   if (fault == DiskFault::cut_file) disk_.cut_file(world_.random.roll());
   // The harm may spare the floor of a tip that was written, but not reported before the relay died.
-  world_.checker.found_on_disk(*this, std::min(written, floor_on_disk()));
-  world_.checker.disk_harmed(*this, fault == DiskFault::empty);
+  world_.observer.disk_harmed(*this, fault == DiskFault::empty, std::min(written, floor_on_disk()));
   if (!disk_full_) disk_.set_capacity(store::MemoryDisk::kUnlimited);
 }
 
@@ -241,13 +240,13 @@ void RelayHost::fill_disk(std::optional<uint64_t> spare_bytes) {
   world_.trace.event("r{}'s disk {}", id_, spare_bytes ? "fills up" : "has room again");
   disk_full_ = spare_bytes.has_value();
   disk_.set_capacity(spare_bytes ? disk_.used() + *spare_bytes : store::MemoryDisk::kUnlimited);
-  world_.checker.review();
+  world_.observer.review();
 }
 
 void RelayHost::set_skew(Duration skew) {
   world_.trace.event("r{}'s clock is off by {} s", id_, skew / 1s);
   clock_.skew = skew;
-  world_.checker.review();
+  world_.observer.review();
 }
 
 const fastpath::Cache& RelayHost::cache() const { return memory_->cache; }
@@ -264,17 +263,17 @@ void RelayHost::run(Worker worker, std::function<void()> work, std::function<voi
 
 void RelayHost::on_given(const ledger::Hash& block, Instant /*last_byte*/) {
   world_.trace.event("r{} is given {}", id_, brief(block));
-  world_.checker.given(*this, block);
+  world_.observer.given(*this, block);
 }
 
 void RelayHost::on_held(const ledger::Entry& entry) {
   world_.trace.event("r{} holds {} (height {})", id_, brief(entry.hash), entry.height);
-  world_.checker.held(*this, entry);
+  world_.observer.held(*this, entry.hash);
 }
 
 void RelayHost::on_rejected(const ledger::Hash& block, std::string_view reason) {
   world_.trace.event("r{} rejects {}: {}", id_, brief(block), reason);
-  world_.checker.rejected(*this, block, reason);
+  world_.observer.rejected(*this, block, reason);
 }
 
 void RelayHost::on_announced(const wire::Announcement& announcement) {
@@ -282,7 +281,7 @@ void RelayHost::on_announced(const wire::Announcement& announcement) {
   world_.trace.event("r{} announces {} (height {}, {} sides, hears {:b}, seq {})", id_,
                      brief(holdings.tip.header.hash()), holdings.height, holdings.side_count,
                      announcement.heard, announcement.seq);
-  world_.checker.announced(*this, announcement);
+  world_.observer.announced(*this, announcement);
 }
 
 }  // namespace tessera::sim

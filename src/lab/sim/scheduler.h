@@ -6,13 +6,13 @@
 #include <tuple>
 #include <vector>
 
-#include "base/time.h"
+#include "scenario/spans.h"
 
 namespace tessera::sim {
 
 // True time since the run began. No simulated machine's clock shows it.
 using Time = Duration;
-inline constexpr Time kForever = 24h * 365;
+using scenario::kForever;
 
 class Scheduler {
  public:

@@ -54,9 +54,13 @@ int run(const Settings& settings) {
       const std::lock_guard lock(mutex);
       ++finished;
       for (const auto& [what, count] : outcome.tally) tally[what] += count;
-      if (!outcome.violation || !outcome.violation->promise.starts_with(settings.promise)) continue;
-      ++failures;
-      std::cout << "seed " << seed << ": " << *outcome.violation << '\n' << std::flush;
+      bool failed = false;
+      for (const sim::Violation& violation : outcome.violations) {
+        if (!violation.promise.starts_with(settings.promise)) continue;
+        if (std::exchange(failed, true) && settings.count > 1) break;
+        std::cout << "seed " << seed << ": " << violation << '\n' << std::flush;
+      }
+      failures += failed ? 1 : 0;
     }
   };
   {

@@ -143,7 +143,7 @@ Tap take_addresses_but(const World& world, size_t spared) {
 }
 
 Tap garble(World& world, Hosts from, Hosts to, double share) {
-  world.checker.expect_lies_from(from);
+  world.observer.expect_lies_from(from);
   return {from, to, Harm::impairs, [&world, share, forger = Forger(world)](Packet& packet) mutable {
             const auto sealed = wire::Sealed::split(packet.bytes);
             if (!sealed || !world.random.chance(share)) return true;
@@ -182,15 +182,15 @@ Tap replay(World& world, Hosts from, Hosts to, const Recording& recording, bool 
             if (++(*sent)[{packet.from, packet.to, world.now() / 1s}] <= kStormPerSecond) {
               world.network.inject(*copy, 1ms);
             } else if (product[packet.from] && product[packet.to]) {
-              world.checker.fail("amplification", "replays have set off a storm from {} to {}",
-                                 world.network.name(packet.from), world.network.name(packet.to));
+              world.observer.fail("amplification", "replays have set off a storm from {} to {}",
+                                  world.network.name(packet.from), world.network.name(packet.to));
             }
             return !instead;
           }};
 }
 
 Tap lying_relay(World& world, wire::RelayId relay, Lie lie) {
-  world.checker.expect_lies_from(only(relay));
+  world.observer.expect_lies_from(only(relay));
   world.relay(relay).heeds_clients = false;
   Tap tap{only(relay), ~world.relay_hosts(), Harm::impairs, FalseAnnouncer(world, relay, lie)};
   if (lie == Lie::corrupt_data) {

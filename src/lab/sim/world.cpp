@@ -19,15 +19,15 @@ World::World(const WorldOptions& world_options)
     : options(world_options),
       trace(scheduler, options.trace),
       random(options.seed),
-      network(scheduler, trace, random.roll(), [this] { checker.review(); }),
+      network(scheduler, trace, random.roll(), [this] { observer.review(); }),
       blocks(simulated_chain(), {.seed = options.seed,
                                  .block_bytes = options.block_bytes,
                                  .min_prefix_blocks = options.prefix_blocks}),
       signatures(std::make_shared<store::SignatureCache>()),
-      checker(*this) {
+      observer(*this) {
   roster = make_roster();
   for (const wire::RosterRelay& listed : roster->relays) relays.emplace_back(*this, listed);
-  checker.begin();
+  observer.begin();
 }
 
 wire::RosterPtr World::make_roster() {

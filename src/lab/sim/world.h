@@ -1,10 +1,10 @@
-// One simulated network: relays and clients that run the production code, a miner, and the checker
+// One simulated network: relays and clients that run the production code, a miner, and the observer
 // that watches them. Given the same options and calls, every run is the same.
 #pragma once
 
 #include "sim/blocks.h"
-#include "sim/checker.h"
 #include "sim/client_host.h"
+#include "sim/observer.h"
 #include "sim/relay_host.h"
 
 namespace tessera::sim {
@@ -41,7 +41,6 @@ class World {
   void start_all();
 
   Time now() const { return scheduler.now(); }
-  // Stops at the first broken promise.
   void run_for(Duration duration) { scheduler.run_until(now() + duration); }
   // False if `done` has not come true within `limit`.
   bool run_until(const std::function<bool()>& done, Duration limit);
@@ -65,7 +64,7 @@ class World {
   // Relay I is host I.
   std::deque<RelayHost> relays;
   std::deque<ClientHost> clients;
-  Checker checker;
+  Observer observer;
 
  private:
   wire::RosterPtr make_roster();

@@ -22,8 +22,8 @@ class Deceived : public testing::Test {
   void expect_broken(std::string_view promise, Duration after) {
     const Time start = world.now();
     world.run_for(20s);
-    ASSERT_TRUE(world.checker.violation());
-    const Violation& violation = *world.checker.violation();
+    ASSERT_TRUE(world.observer.violation());
+    const Violation violation = *world.observer.violation();
     EXPECT_EQ(violation.promise, promise) << violation;
     EXPECT_GT(violation.time, start + after) << violation;
     EXPECT_LT(violation.time, start + after + 400ms) << violation;
@@ -62,7 +62,7 @@ TEST_F(Deceived, NothingIsOwedAcrossACutThatItKnowsOf) {
   const Block& block = world.blocks.mine({.bytes = 4000});
   pool.submit(block);
   world.run_for(20s);
-  EXPECT_FALSE(world.checker.violation());
+  EXPECT_FALSE(world.observer.violation());
   EXPECT_FALSE(world.relay(2).holds(block) || node.holds(block));
 }
 
@@ -96,8 +96,8 @@ TEST_F(DeceivedAboutAChain, OneThatTakesNoBodyBreaksP1) {
 TEST_F(DeceivedAboutAChain, OneThatBringsNoProofBreaksP8) {
   secretly(cut(only(node.host()), relay_side));
   world.run_for(6s);
-  ASSERT_TRUE(world.checker.violation());
-  EXPECT_EQ(world.checker.violation()->promise, "P8");
+  ASSERT_TRUE(world.observer.violation());
+  EXPECT_EQ(world.observer.violation()->promise, "P8");
 }
 
 }  // namespace

@@ -19,8 +19,8 @@ class Seeds : public testing::TestWithParam<uint64_t> {};
 TEST_P(Seeds, KeepEveryPromise) {
   const uint64_t first = GetParam() * kSeedsPerBatch;
   for (uint64_t seed = first; seed < first + kSeedsPerBatch; ++seed) {
-    if (const auto violation = run_seed(seed).violation) {
-      ADD_FAILURE() << *violation << "\nTo see why: tessera-sim --packets --seed " << seed;
+    for (const Violation& violation : run_seed(seed).violations) {
+      ADD_FAILURE() << violation << "\nTo see why: tessera-sim --packets --seed " << seed;
     }
   }
 }
@@ -28,8 +28,8 @@ TEST_P(Seeds, KeepEveryPromise) {
 TEST_P(Seeds, KeepEveryPromiseAlongChains) {
   constexpr uint64_t kCount = kSeedsPerBatch / 4;
   for (uint64_t seed = GetParam() * kCount; seed < (GetParam() + 1) * kCount; ++seed) {
-    if (const auto violation = run_seed(seed, {}, Family::neighbours).violation) {
-      ADD_FAILURE() << *violation << "\nTo see why: tessera-sim --neighbours --packets --seed "
+    for (const Violation& violation : run_seed(seed, {}, Family::neighbours).violations) {
+      ADD_FAILURE() << violation << "\nTo see why: tessera-sim --neighbours --packets --seed "
                     << seed;
     }
   }
@@ -51,7 +51,7 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
         8008640,  8160729,  4012084,  6025862,  8161289,  9029912,  9098070,  10026856,
         10088736, 20099450, 23011757, 23038374, 23083331, 23101230, 24009376, 27014527,
         27021787, 31046158, 31132812, 31295368, 28059573}) {
-    if (const auto violation = run_seed(seed).violation) ADD_FAILURE() << *violation;
+    for (const Violation& violation : run_seed(seed).violations) ADD_FAILURE() << violation;
   }
 }
 
@@ -59,8 +59,8 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
 // that had ended; a parent that neighbours were asked for too rarely.
 TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
   for (const uint64_t seed : {912, 1035, 102011}) {
-    if (const auto violation = run_seed(seed, {}, Family::neighbours).violation)
-      ADD_FAILURE() << *violation;
+    for (const Violation& violation : run_seed(seed, {}, Family::neighbours).violations)
+      ADD_FAILURE() << violation;
   }
 }
 

@@ -1,0 +1,42 @@
+// Which clients are joined by chains of neighbours, at every moment. A chain leads from a client to
+// a serving client that it knows, from that to one that it knows, and so on.
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "scenario/spans.h"
+
+namespace tessera::scenario {
+
+class ServerLinks {
+ public:
+  enum class Through : uint8_t {
+    // What a client is owed: servers that it knows at the time, and that are not rogue.
+    honest,
+    // What it may hear: any server that it ever knew, except a rogue that passes nothing new on.
+    any,
+  };
+  struct Link {
+    uint32_t client = 0;
+    std::array<Spans, 2> open;  // By Through.
+  };
+
+  explicit ServerLinks(size_t clients = 0) : links_(clients) {}
+  void add(uint32_t server, Link link) { links_[server].push_back(std::move(link)); }
+
+  // `own` says by client when something holds for it. The result adds the moments at which it has
+  // a chain to a client for which that holds.
+  std::vector<Spans> extend(std::vector<Spans> own, Through through = Through::honest) const;
+  // The same links, but each server's only at the moments that `counts` gives for it.
+  ServerLinks restricted(const std::function<Spans(uint32_t server)>& counts) const;
+
+ protected:
+  // Calls `improves(server, link)` until it returns false for every link.
+  void relax(const std::function<bool(uint32_t server, const Link& link)>& improves) const;
+
+ private:
+  std::vector<std::vector<Link>> links_;  // By server.
+};
+
+}  // namespace tessera::scenario

@@ -1,0 +1,105 @@
+#include "sim/condition_log.h"
+
+#include "sim/world.h"
+#include "transfer/pacer.h"
+
+namespace tessera::sim {
+namespace {
+
+// Whether a machine with this error takes a block that was mined just now.
+bool clock_is_usable(const Clock& clock, const World& world) {
+  return clock.skew > -std::chrono::seconds(world.blocks.params().max_future_s) + 1min;
+}
+
+bool is_fit(const ClientHost& client, const World& world) {
+  return !client.rogue() && clock_is_usable(client.clock, world);
+}
+
+}  // namespace
+
+void ConditionLog::ConnectionTrail::update(Harm harm, Time now) {
+  whole.update(harm == Harm::none, now);
+  impaired.update(harm == Harm::impairs, now);
+}
+
+uint32_t ConditionLog::number_of(const ClientHost& host) {
+  const auto [entry, is_new] = numbers_.try_emplace(&host, clients.size());
+  if (is_new) clients.push_back({&host});
+  return entry->second;
+}
+
+Time ConditionLog::hears_since(size_t relay, size_t peer) const {
+  return std::max({relays[relay].slow_running.since(), relays[peer].slow_running.since(),
+                   relays[relay].mesh[peer].whole.since()});
+}
+
+void ConditionLog::update(Time now) {
+  for (const RelayHost& host : world_.relays) {
+    Relay& relay = relays[host.id()];
+    relay.fast_running.update(host.fast_running(), now);
+    relay.slow_running.update(host.slow_running(), now);
+    relay.unfit.update(host.disk_full() || !clock_is_usable(host.clock(), world_), now);
+    for (HostId peer = 0; peer < world_.relays.size(); ++peer) {
+      relay.mesh[peer].update(
+          peer == host.id() ? Harm::none : world_.network.round_trip_harm(host.id(), peer), now);
+    }
+  }
+  for (const ClientHost& host : world_.clients) update_client(clients[number_of(host)], now);
+}
+
+void ConditionLog::update_client(Client& client, Time now) {
+  const ClientHost& host = *client.host;
+  client.running.update(host.running(), now);
+  client.unfit.update(!is_fit(host, world_), now);
+  for (HostId relay = 0; relay < world_.relays.size(); ++relay)
+    client.relays[relay].update(world_.network.round_trip_harm(host.host(), relay), now);
+  for (const ClientHost& server : world_.clients) {
+    if (!server.spec().serves_mbit) continue;
+    client.servers[number_of(server)].update(
+        host.running() && is_fit(host, world_) && host.knows(server) && server.running() &&
+            is_fit(server, world_) &&
+            world_.network.round_trip_harm(host.host(), server.host()) == Harm::none,
+        now);
+  }
+}
+
+check::Conditions ConditionLog::conditions(Time end) const {
+  const size_t count = world_.relays.size();
+  check::Conditions all{
+      .run = {0s, end}, .links = scenario::ServerLinks(clients.size()), .sees_inside = true};
+  for (const auto& [host, since] : liars) all.lies |= check::Span{since};
+  for (const Relay& relay : std::span(relays).first(count)) {
+    all.relays.push_back({.fast_running = relay.fast_running.spans(),
+                          .slow_running = relay.slow_running.spans(),
+                          .unfit = relay.unfit.spans(),
+                          .crashes = relay.crashes,
+                          .disk_losses = relay.disk_losses,
+                          .recoveries = relay.recoveries,
+                          .work_lost = relay.work_lost.spans(),
+                          .misled = relay.misled.spans(),
+                          .forgetful = relay.forgetful.spans()});
+    for (const ConnectionTrail& link : std::span(relay.mesh).first(count))
+      all.relays.back().mesh.push_back(link.connection());
+  }
+  for (uint32_t number = 0; const Client& client : clients) {
+    const ClientHost& host = *client.host;
+    const auto liar = liars.find(host.host());
+    all.clients.push_back(
+        {.name = world_.network.name(host.host()),
+         .running = client.running.spans(),
+         .unfit = client.unfit.spans(),
+         .garbles = check::Span{liar != liars.end() ? liar->second : kForever},
+         .joined = client.first_tip,
+         .following = client.following.spans(),
+         .uplink_seconds_per_byte = 1 / transfer::mbit_to_bytes_per_s(host.spec().line.up_mbit)});
+    for (const ConnectionTrail& path : std::span(client.relays).first(count))
+      all.clients.back().relays.push_back(path.connection());
+    // What it may hear through any chain needs no links, since each attestation is recorded.
+    for (const auto& [server, link] : client.servers)
+      all.links.add(server, {number, {link.spans()}});
+    ++number;
+  }
+  return all;
+}
+
+}  // namespace tessera::sim

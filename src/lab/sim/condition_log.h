@@ -1,0 +1,92 @@
+// Reads off the simulated machines and taps which faults are in force, and keeps that as the
+// conditions by which the run is judged.
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "check/conditions.h"
+#include "sim/network.h"
+
+namespace tessera::sim {
+
+class ClientHost;
+class World;
+
+inline constexpr size_t kMaxSimulatedRelays = 8;
+template <class T>
+using PerRelay = std::array<T, kMaxSimulatedRelays>;
+
+// When something has been true.
+class Trail {
+ public:
+  void update(bool holds, Time now) {
+    if (holds) since_ = std::min(since_, now);
+    if (!holds && since_ != kForever) past_ |= check::Span{std::exchange(since_, kForever), now};
+  }
+  // kForever while it is false.
+  Time since() const { return since_; }
+  explicit operator bool() const { return since_ != kForever; }
+  check::Spans spans() const { return past_ | check::Span{since_}; }
+
+ private:
+  check::Spans past_;
+  Time since_ = kForever;
+};
+
+class ConditionLog {
+ public:
+  struct ConnectionTrail {
+    void update(Harm harm, Time now);
+    check::Connection connection() const { return {whole.spans(), impaired.spans()}; }
+
+    Trail whole;
+    Trail impaired;
+  };
+  struct Relay {
+    Trail fast_running;
+    Trail slow_running;
+    Trail unfit;
+    PerRelay<ConnectionTrail> mesh;
+    // The rest follows from its process's life and its disk, and is kept by Disks.
+    std::vector<check::Span> crashes{check::kAlways};
+    std::vector<check::Span> disk_losses{check::Span{0s, 0s}};  // A new disk is not trusted either.
+    std::vector<Time> recoveries;
+    Trail work_lost;
+    Trail misled;
+    Trail forgetful;
+  };
+  // From its start until it loses its state. After that its machine runs another.
+  struct Client {
+    const ClientHost* host = nullptr;
+    Trail running;
+    Trail unfit;
+    Trail following;
+    Time first_tip = kForever;
+    PerRelay<ConnectionTrail> relays;
+    std::map<uint32_t, Trail> servers;  // the honest ones that it knows, and can reach
+  };
+
+  explicit ConditionLog(World& world) : world_(world) {}
+
+  void update(Time now);
+  check::Conditions conditions(Time end) const;
+
+  // Its index in `clients`.
+  uint32_t number_of(const ClientHost& host);
+  void forget(const ClientHost& host) { numbers_.erase(&host); }
+  // Since when both slow paths have run, with a whole link between them.
+  Time hears_since(size_t relay, size_t peer) const;
+
+  PerRelay<Relay> relays;
+  std::deque<Client> clients;
+  std::map<HostId, Time> liars;  // and since when
+
+ private:
+  void update_client(Client& client, Time now);
+
+  World& world_;
+  std::map<const ClientHost*, uint32_t> numbers_;
+};
+
+}  // namespace tessera::sim

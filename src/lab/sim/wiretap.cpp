@@ -1,0 +1,74 @@
+#include "sim/wiretap.h"
+
+#include "sim/forger.h"
+#include "sim/world.h"
+#include "transfer/page.h"
+#include "wire/neighbour_messages.h"
+#include "wire/small_blocks.h"
+
+namespace tessera::sim {
+
+// Once for each block is enough, since a block is valid for good or not at all.
+void Wiretap::served(HostId host, const ledger::Hash& block, const char* how) {
+  if (!served_.insert(block).second) return;
+  observer_.add({.kind = check::Record::Kind::served,
+                 .who = static_cast<uint32_t>(host),
+                 .block = block,
+                 .reason = how});
+}
+
+void Wiretap::on_packet(const Packet& packet) {
+  const size_t relays = world_.relays.size();
+  if (packet.from >= relays) {
+    for (const wire::Type type : {wire::Type::request, wire::Type::archive_request}) {
+      if (const auto request = sealed_message<wire::Request>(packet, type)) {
+        requests_[request->token] = request->block;
+      }
+    }
+  }
+  if (packet.to < relays) return;
+  if (packet.from < relays) {
+    if (const auto answer = sealed_message<wire::Attested>(packet)) {
+      attested_.try_emplace(wire::peek<wire::Attestation>(answer->attestation).value().root,
+                            world_.now());
+    }
+    return on_served(packet);
+  }
+  const auto sender = std::ranges::find(world_.clients, packet.from, &ClientHost::host);
+  if (sender != world_.clients.end() && !sender->rogue()) on_neighbour_packet(*sender, packet);
+}
+
+void Wiretap::on_neighbour_packet(const ClientHost& sender, const Packet& packet) {
+  if (sender.spec().pool_key && packet.source != sender.locals().front()) {
+    observer_.add({.kind = check::Record::Kind::exposed}, sender);
+  }
+  if (!sender.spec().serves_mbit || packet.source != sender.serving_port()) return;
+  on_served(packet);
+  if (const auto have = sealed_message<wire::Have>(packet)) {
+    const auto said = wire::peek<wire::Announcement>(have->announcement).value();
+    served(packet.from, said.holdings.tip.header.hash(), "passed on");
+  }
+}
+
+void Wiretap::on_served(const Packet& packet) {
+  if (wire::type_of(packet.bytes) == wire::Type::data) {
+    Reader in(wire::unsealed_payload(packet.bytes));
+    wire::DataHeader header;
+    wire::decode(in, header);
+    const auto asked = requests_.find(header.token);
+    if (asked != requests_.end() && !pages_.contains(asked->second))
+      served(packet.from, asked->second, "served");
+  } else if (const auto list = sealed_message<wire::PageList>(packet)) {
+    // No block can have a page's header.
+    for (const wire::PageInfo& page : list->pages)
+      pages_.insert(transfer::block_info(page).header.hash());
+  } else if (const auto said = sealed_message<wire::Description>(packet)) {
+    if (said->held) served(packet.from, said->block, "described");
+  } else if (const auto slice = sealed_message<wire::BlockSlice>(packet)) {
+    for (const auto& start : slice->starts) served(packet.from, start.block, "served");
+  } else if (const auto page = sealed_message<wire::Headers>(packet)) {
+    for (const ledger::Header& header : page->headers) served(packet.from, header.hash(), "listed");
+  }
+}
+
+}  // namespace tessera::sim
