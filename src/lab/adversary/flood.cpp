@@ -13,8 +13,8 @@ namespace {
 constexpr size_t kGarbageBytes = 64;
 constexpr uint32_t kDatagramsPerStep = 1024;
 // About twice what they take of a thread, so it keeps the rate on a host that is busy with a block.
-constexpr Duration kSendTime = 4us;
-constexpr Duration kDatagramTime = 1900ns;
+constexpr Duration kSendTime = 7us;
+constexpr Duration kDatagramTime = 1880ns;
 // A thread that has fallen further behind forgets the rest, and the flood is then short.
 constexpr Duration kLongestCatchUp = 200ms;
 // Sockets that send from another's port are bound here, where they take none of its datagrams.

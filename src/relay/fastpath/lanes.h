@@ -14,7 +14,7 @@ struct Rank {
   Tier tier = Tier::pools;
   Place place = Order::kPools;
   uint32_t youth = 0;
-  uint32_t leisure = 0;  // the reverse of haste
+  int leisure = 0;  // the reverse of haste
 
   auto operator<=>(const Rank&) const = default;
 };

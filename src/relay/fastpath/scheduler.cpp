@@ -20,20 +20,20 @@ bool in_background(Rank rank) { return rank.place >= Order::kBackground; }
 Rank Scheduler::rank_at(Place place, const Job& job, Instant now) const {
   if (place == Order::kPools) return {};
   if (place >= Order::kForecasts) return {spare, place};
-  if (now < job.confirmed) return {unconfirmed, place};
   const Haste haste = std::min(job.request.haste, Haste::foremost);
   const bool senior = place == Order::kSeniors;
+  const uint32_t youth = senior && haste != Haste::ordinary
+                             ? setup_.state.cohorts.part_of(job.session.credential.admitted)
+                             : Cohorts::kSeniorParts;
+  const int leisure = static_cast<int>(Haste::foremost) - static_cast<int>(haste);
+  if (now < job.confirmed) return {unconfirmed, place, youth, leisure};
   const bool urgent = senior ? haste == Haste::foremost && !job.paid_at
                              : setup_.cache.is_overtaken(job.block_due_from, now) &&
                                    place == setup_.order.due_place(job.asker());
   // What is left of an overtaken block comes all at once, and at most once in a deadline.
   if (urgent && passing_.free_at() <= now + (senior ? Order::kMeshDelay : kDeadline))
     return {passing, place};
-  const uint32_t youth = senior && haste != Haste::ordinary
-                             ? setup_.state.cohorts.part_of(job.session.credential.admitted)
-                             : Cohorts::kSeniorParts;
-  return {in_turn, place, youth,
-          static_cast<uint32_t>(Haste::foremost) - static_cast<uint32_t>(haste)};
+  return {in_turn, place, youth, leisure};
 }
 
 // A waiting request goes back as its asker's debt grows, here or at other relays.
@@ -42,20 +42,16 @@ Rank Scheduler::rank_now(const Job& job, Instant now) const {
   return rank_at(std::max(job.rank.place, setup_.order.own_place(job.asker(), now)), job, now);
 }
 
-Duration Scheduler::wait_behind(uint64_t datagrams, Rank rank, Instant now) const {
-  const Duration wait =
-      std::max(setup_.port.free_at(), now) - now +
-      std::max(setup_.port.time_for(datagrams * transfer::kWireBytesPerDatagram),
-               from_seconds(static_cast<double>(datagrams) * busy_seconds_ / busy_datagrams_));
-  return in_background(rank) ? from_seconds(to_seconds(wait) / Order::kBackgroundPart) : wait;
-}
-
-// An unconfirmed request is expected to move up to its turn.
-Duration Scheduler::wait_of(const Job& job, uint64_t datagrams_ahead, Instant now) const {
-  const Duration wait = wait_behind(datagrams_ahead, job.rank, now);
-  if (job.rank.tier != unconfirmed) return wait;
-  const Rank turn{in_turn, job.rank.place, Cohorts::kSeniorParts};
-  return std::min(wait, job.confirmed - now + wait_behind(lanes_.ahead_of(turn), turn, now));
+// An unconfirmed request is expected to move up to its turn after `held`.
+Duration Scheduler::wait_at(Rank rank, uint64_t ahead, Duration held, Instant now) const {
+  const auto behind = [&](uint64_t datagrams) {
+    return std::max(setup_.port.free_at(), now) - now +
+           std::max(setup_.port.time_for(datagrams * transfer::kWireBytesPerDatagram),
+                    from_seconds(static_cast<double>(datagrams) * busy_seconds_ / busy_datagrams_));
+  };
+  if (in_background(rank)) return from_seconds(to_seconds(behind(ahead)) / Order::kBackgroundPart);
+  if (std::exchange(rank.tier, in_turn) != unconfirmed) return behind(ahead);
+  return std::min(behind(ahead), held + behind(lanes_.ahead_of(rank)));
 }
 
 // A request must be waiting.
@@ -96,7 +92,7 @@ void Scheduler::enter(Job job, Rank rank, Instant now, StatusReplies& replies) {
   if (in_background(rank) && job.purpose != Purpose::forecast && !job.asker().is_pool())
     setup_.state.overdrawn.push(job.session.credential.id);
   job.rank = rank;
-  const Duration wait = wait_of(job, lanes_.ahead_of(rank), now);
+  const Duration wait = wait_at(rank, lanes_.ahead_of(rank), job.confirmed - now, now);
   if (now + wait > job.expires || (lanes_.full() && lanes_.last_rank() <= rank))
     return refuse(job, wait, now, replies);
   if (lanes_.full()) refuse(lanes_.pop_last(), kDeadline, now, replies);
@@ -146,14 +142,26 @@ void Scheduler::review(Instant now, StatusReplies& replies) {
       enter(lanes_.pop_most_due(), rank, now, replies);
     } else if (job.promised > now) {
       lanes_.postpone_most_due(job.promised, now);
-    } else if (const Duration wait = wait_of(job, lanes_.ahead_of_most_due(), now);
+    } else if (const Duration wait =
+                   wait_at(job.rank, lanes_.ahead_of_most_due(), job.confirmed - now, now);
                now + wait > job.expires + kAtOnce) {
       refuse(lanes_.pop_most_due(), wait, now, replies);
     } else {
       // It has been overtaken, and the longer that has gone on, the longer it will.
-      lanes_.postpone_most_due(promise(job, std::max(wait, now - job.arrived), now, replies), now);
+      lanes_.postpone_most_due(promise(job, std::max(wait, (now - job.arrived) / 2), now, replies),
+                               now);
     }
   }
+}
+
+// A node times its next requests by this, and those may be unconfirmed. An elder hears of all the
+// hasty requests, and so leaves a busy relay to those with no other.
+Duration Scheduler::wait_to_tell(Rank rank, Instant now) const {
+  if (rank.tier != pools) {
+    rank = std::max(rank, {in_turn, Order::kSeniors, Cohorts::kSeniorParts});
+    rank.tier = std::max(rank.tier, unconfirmed);
+  }
+  return wait_at(rank, lanes_.ahead_of(rank), Order::kMeshDelay, now);
 }
 
 void Scheduler::start(const Job& job, Instant now) {
@@ -177,13 +185,8 @@ Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
     if (const Rank rank = rank_now(lanes_.first(), now); rank.place > lanes_.first().rank.place) {
       enter(lanes_.pop_first(), rank, now, replies);
     } else {
-      const Job& job = turn.job.emplace(lanes_.pop_first());
-      // An elder hears of all the hasty requests, and so leaves a busy relay to those with no
-      // other.
-      const Rank hasty{in_turn, Order::kSeniors, Cohorts::kSeniorParts};
-      const Rank told = job.rank.tier == pools ? job.rank : std::max(job.rank, hasty);
-      turn.wait_ms = to_wire_ms(wait_behind(lanes_.ahead_of(told), told, now));
-      start(job, now);
+      turn.wait_ms = to_wire_ms(wait_to_tell(turn.job.emplace(lanes_.pop_first()).rank, now));
+      start(*turn.job, now);
     }
   }
   review(now, replies);

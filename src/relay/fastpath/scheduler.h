@@ -51,8 +51,8 @@ class Scheduler {
 
   Rank rank_at(Place place, const Job& job, Instant now) const;
   Rank rank_now(const Job& job, Instant now) const;
-  Duration wait_behind(uint64_t datagrams, Rank rank, Instant now) const;
-  Duration wait_of(const Job& job, uint64_t datagrams_ahead, Instant now) const;
+  Duration wait_at(Rank rank, uint64_t ahead, Duration held, Instant now) const;
+  Duration wait_to_tell(Rank rank, Instant now) const;
   Instant next_start(Instant now) const;
   void charge(const Job& job, int times, Instant now) const;
   void refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) const;
