@@ -91,3 +91,23 @@ a busy machine: 13.7 us as now, 11.5 by iovec, 10.1 from frames made ahead, and 
 datagram rules out sending from the page cache. What nginx does not pay for is the request: one for a
 block, where a client here makes about twelve and is told of a wait for most. Frames made ahead and no
 requests at all would still leave about 0.48. Larger requests where no port is full are the next thing to try.
+
+### On idle cores
+
+At db67d2c nginx took 0.25 core-seconds a gigabyte and the fast paths 0.84, or 3.4 times; the medians of the herd were 498 and 1,274 ms.
+`perf record` of `herd-loopback.toml` at 8bc65a6, 110 GB, divides it by thread:
+
+| Part | Core-seconds | For each gigabyte | Times nginx's whole |
+|---|---|---|---|
+| Serving threads, in the kernel | 52.2 | 0.47 | 1.9 |
+| of which the copy into socket buffers | 25.7 | 0.23 | 0.9 |
+| Serving threads, our code: packing and the lanes | 12.6 | 0.11 | 0.5 |
+| Polls, mostly between the blocks | 19.2 | 0.17 | 0.7 |
+| Reading requests and telling of waits | 9.1 | 0.08 | 0.3 |
+| Admission | 6.5 | 0.06 | 0.2 |
+
+So the send calls alone are over the aim of 1.5, with no packing, request or poll, and my guess about requests was wrong.
+They cost twice what `serving_bench` shows, probably because a herd's socket buffers are never in the cache. nginx makes no such
+copy, since `sendfile` hands the receiver the file's pages. Datagrams can do that only if they are alike for every client, which the
+token rules out. `MSG_ZEROCOPY` would spare the copy on a network card, but loopback and veth copy on delivery, so it
+could not be measured here and was not built.

@@ -58,7 +58,7 @@ request was at first ranked without its own bytes, which gave a crowd 255 KB mor
 What remains by design: a crowd that strikes member by member holds the port until each has asked once,
 however fast the mesh reports, since the request at the head of a lane is always the one not yet reported.
 
-## The last version
+## The second version
 
 At a tenth of the size 23383cd held every promise: `crowd-first` 3.5 s at worst, `crowd-first-large` 4.5,
 `crowd-renewing` 4.9 and `ambush-after-restart` 3.4. These runs shared 32 cores with other work:
@@ -110,29 +110,69 @@ Its gain is shown only by a test in simulated time. On the busy machine three ru
 were void, with the swarm 5.1 to 6.4 s late, and so was one with the change taken out (5.3 s). At a tenth of the size, at a load
 of 94, the blocks took 5.2, 4.7, 5.0 and 6.0 s; two more such runs were void.
 
+## What a trace of the port showed
+
+Guesses from totals had run out, so each relay printed, twice a second, the port time that it gave each rank (the crowd
+apart) and the time for which its serving threads waited for the lock. All runs are at full size; "idle" ones had a
+machine to themselves, and traced ones a machine whose other work was paused.
+
+**A crowd went round the mesh.** The first block of `crowd-first-large` took 9.9 s (idle) and 9.2 s (traced). The 7,750
+senior members have a share of 1.6 s of the ports, and took 4.3 s at the seniors' place. Each asked eight relays for
+765 KB at once, which each relay saw as within the share and served before any report came. The section above calls that
+a limit by design, which was wrong.
+
+| Option | Result |
+|---|---|
+| Count each request as many times as there are relays | Reasoned out: it puts every honest node back near the end of its block. |
+| Refuse what exceeds one request in the mesh's delay | Reasoned out: it costs honest nodes a round trip, and leaves the crowd uncharged. |
+| Hold it behind the others for that delay (kept) | `crowd-first-large` 5.6 s (traced); `crowd-renewing` 8.1 s before, 5.6 s after (idle) |
+
+Holding first made the ambushes worse (8bc65a6): 137,000 timeouts in `ambush-after-restart` against 26,000, and two late
+blocks in four. A client times its later requests by the wait that came with an earlier one's data, and that left the hold out.
+In a modest ambush at a tenth of the size there were 510 timeouts with no hold, 1,236 with it, and 454 with the hold in the told
+wait. A status at every move did not help (1,820, on a busier machine).
+
+**A late status made an honest node a debtor.** In `ambush-after-restart` 43 nodes with one relay had a block after 8.7 s,
+though their relays were serving the crowd from 3.5 s on. A log of one relay's requests showed such nodes asking for the same
+ranges up to three times, after promises that came late, and so falling up to eight places, behind the whole crowd. A wider
+margin would have been the earlier crowd's too. A repeated request now replaces the waiting one. That was not measured apart.
+
+**The lock.** Two serving threads together waited 150 to 280 ms for it in each half second, because a thread that sleeps on a
+saturated host stays away for milliseconds. Spinning first, and a niceness of 2 in place of 10 for the reader of those over
+their share, left 100 to 180 ms. Cutting a review from 128 requests to 16 was a mistake: missed promises rose from 7,000 to 59,000.
+Four serving threads in place of two gave 3.06 to 3.18 s against 3.18 to 3.39 s in `calm`, but doubled the duplicates in an ambush.
+
+**Forecasts looked like greed.** Found by reading: a forecast's place was over every threshold, so each request for one sent
+its honest asker to the gate's lowest queue for 5 s.
+
+## The three weakened tests
+
+A review found three tests weaker than those of 0.1.0. All have their old limits again.
+
+| Test | Was | Mend |
+|---|---|---|
+| The starved client | Served after 13.9 s; the limit is 10 s | Shares can no longer be saved, so the same client owes twice as much. Debts drain twice as fast. |
+| `ACrowdOfNewcomers...` | Its second fetch had become one of a new block | It fetches the same block again as before, and then a new one too. |
+| The busy port | 41 of 1,500 requests late, all of the youngest | A junior's request for an overtaken block may pass, with the eighth of the port that seniors' urgent requests have. |
+
+For the busy port I also reasoned out serving by promised time, which is the fair queue that lost above, and promoting whatever has
+waited 2.5 s, which no real client with a choice of relays ever does. The price of the one kept is that a crowd can take 0.6 s
+and an eighth of the port from its elders, where blocks come under 5 s apart. A test holds it to that.
+
 ## Size
+
+Both columns count the same way: seniority, scheduler, hush and generations then; seniority, scheduler and order now.
 
 | | 0.1.0 | Now |
 |---|---|---|
-| Named constants in seniority, scheduler, hush and generations; now seniority, scheduler and order | 43 | 33 |
-| Those of them that tune who goes first (not the clock, labels of ranks, or the estimate of waits) | 26 | 16 |
-| Further ones of the order, for pushes and old blocks; now for the cohorts, the deadline and the reports | 6 | 4 |
-| Lines of code in those files, without comments | 483 | 482 |
+| Named constants | 43 | 22 |
+| Those that are tuned values, and not labels of ranks or the clock's origin | 36 | 16 |
+| Lines of code, without comments | 483 | 465 |
 
-The aim of under half the constants and less code is missed. The sum over the mesh adds about 50 lines, and
-the repairs above put back what the first version had saved.
+Most of the cut came from one way into a lane for new and moved requests, ranks that are tuples, and one running mean for the
+pace. Not counted in either column are numbers written in place, such as the quarter in a share, and the lanes and shares.
+Outside these files the order has four more constants, for the seniors' parts, the deadline, the missed block and the reports, where
+0.1.0 had six for pushes and old blocks. The hold and the repeats added about 40 lines. They also took the lanes from 119 lines to 138, so with those the code is no smaller.
 
-## Tests that changed
-
-Tests of influxes, generations and the hush went with them. Their attacks (lying in wait, coming in drops,
-swamping with polls) are tested against the new order. The starved client now works its debt off by new
-blocks, not by time alone, and the test of a busy port has ports for all its clients: beyond that
-count the youngest do wait behind each next block, which 0.1.0 avoided for clients that came slowly.
-
-An independent review ran both with the workloads of 0.1.0, and kept those as further tests.
-
-| Test | With the old workload | Verdict |
-|---|---|---|
-| The starved client | Served after 13.9 s with no new block. The limit was 10 s. | Weaker, since three blocks can no longer be saved. The added test allows 15 s. |
-| The busy port | 41 of 1,500 requests are late or refused, all of the youngest 40 clients. None was. | Weaker by design: honest nodes that came slowly look like a crowd that trickled in. |
-| `ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart` | Not run | Its second fetch is now of a new block, for the first row's reason. |
+Tests of influxes, generations and the hush went with those. Their attacks (lying in wait, coming in drops,
+swamping with polls) are tested against the new order.

@@ -4,9 +4,9 @@
 
 namespace tessera::fastpath {
 
-Lanes::Lanes(size_t capacity) : nodes_(capacity), latest_(4 * capacity) {
+Lanes::Lanes(size_t capacity) : nodes_(capacity), latest_(4 * capacity), lanes_(capacity) {
   for (Node& node : nodes_) free_.push_back(node);
-  lanes_.reserve(capacity);
+  lanes_.clear();  // Its memory has been touched, so the process will not grow.
 }
 
 uint64_t Lanes::ahead_of(Rank rank) const {

@@ -3,9 +3,11 @@
 // Requests go by their askers' places in the Order, and within a place by haste. Anyone can claim
 // haste, so the seniors' hasty requests go oldest first. An eighth of the port lets urgent requests
 // pass all other nodes': a senior's foremost one, and a junior's for a block that the next has
-// overtaken. Whoever outruns the mesh's reports waits behind all others until those have come.
-// A request is served, or refused within its asker's patience; and by each promised time
-// its asker gets data or a new promise.
+// overtaken. What outruns the mesh's reports is unconfirmed, and waits behind the rest until they
+// have come.
+//
+// A request is served, or refused within its asker's patience; and by each promised time its asker
+// gets data or a new promise.
 //
 // For one thread at a time. It sends nothing: callers do that after leaving their lock.
 #pragma once

@@ -21,8 +21,7 @@ int64_t ticks(Instant now) { return now.time_since_epoch() / Seniority::kTick; }
 }  // namespace
 
 Seniority::Seniority(const Setup& setup, Instant now, WallTime wall)
-    : setup_(setup), slots_(setup.sizes.ticket_slots), reviewed_(now) {
-  in_use_.reserve(slots_.size());
+    : setup_(setup), slots_(setup.sizes.ticket_slots), reviewed_(now), in_use_(slots_.size()) {
   if (setup_.state.admission_offset != 0) return;
   // A wall clock before 2025 or after 2042 is wrong; this one must still have years to run.
   const int64_t start = (wall - kAdmissionOrigin) / 1ms / (kTick / 1ms);
