@@ -26,7 +26,8 @@ Rank Scheduler::rank_at(Place place, const Job& job, Instant now) const {
                              ? setup_.state.cohorts.part_of(job.session.credential.admitted)
                              : Cohorts::kSeniorParts;
   const int leisure = static_cast<int>(Haste::foremost) - static_cast<int>(haste);
-  if (now < job.confirmed) return {unconfirmed, place, youth, leisure};
+  // It keeps its turn until that comes, so behind a longer queue it loses nothing.
+  if (now < job.confirmed) return {job.paid_at ? unconfirmed : in_turn, place, youth, leisure};
   const bool urgent = senior ? haste == Haste::foremost && !job.paid_at
                              : setup_.cache.is_overtaken(job.block_due_from, now) &&
                                    place == setup_.order.due_place(job.asker());
@@ -107,7 +108,7 @@ void Scheduler::enter(Job job, Rank rank, Instant now, StatusReplies& replies) {
   if (job.promised <= now)
     job.promised =
         wait > kAtOnce || now > job.arrived ? promise(job, wait, now, replies) : now + kAtOnce;
-  job.due = std::min(job.promised, now + Order::kMeshDelay);
+  job.due = std::min(job.promised, now < job.confirmed ? job.confirmed : now + Order::kMeshDelay);
   lanes_.push(job);
 }
 
@@ -182,7 +183,10 @@ void Scheduler::start(const Job& job, Instant now) {
 Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
   Turn turn;
   if (lanes_.size() > 0 && next_start(now) <= now + kLead) {
-    if (const Rank rank = rank_now(lanes_.first(), now); rank.place > lanes_.first().rank.place) {
+    const Job& first = lanes_.first();
+    if (const Rank rank = rank_now(first, now);
+        rank.place > first.rank.place ||
+        (rank.tier == unconfirmed && first.rank.tier != unconfirmed)) {
       enter(lanes_.pop_first(), rank, now, replies);
     } else {
       turn.wait_ms = to_wire_ms(wait_to_tell(turn.job.emplace(lanes_.pop_first()).rank, now));

@@ -3,8 +3,8 @@
 // Requests go by their askers' places in the Order, and within a place by haste. Anyone can claim
 // haste, so the seniors' hasty requests go oldest first. An eighth of the port lets urgent requests
 // pass all other nodes': a senior's foremost one, and a junior's for a block that the next has
-// overtaken. What outruns the mesh's reports is unconfirmed, and waits behind the rest until they
-// have come.
+// overtaken. What outruns the mesh's reports is unconfirmed, and lets the rest pass until they have
+// come.
 //
 // A request is served, or refused within its asker's patience; and by each promised time its asker
 // gets data or a new promise.
