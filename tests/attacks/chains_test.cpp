@@ -150,6 +150,19 @@ TEST_F(Chains, BringALoserToAClientWhoseRelaysCarryNoBytes) {
   EXPECT_TRUE(arrives(loser, kClientDeadline));
 }
 
+// Offers that leave in one instant have the same nonce.
+TEST_F(Chains, BringReceiptsForBlocksThatAreOfferedTogether) {
+  const auto line = line_up(), attack = hijack();
+  world.run_for(5s);
+  const Block& parent = world.blocks.best();
+  const std::array rivals{&mine_on(parent), &mine_on(parent), &mine_on(parent)};
+  for (const Block* block : rivals) pool.submit(*block);
+  const auto all_saved = [&] {
+    return std::ranges::all_of(rivals, [&](const Block* block) { return saved(*block); });
+  };
+  EXPECT_TRUE(world.run_until(all_saved, kClientDeadline));
+}
+
 // Its sessions with neighbours have ended, and each new block starts a download that gets nothing.
 TEST_F(Chains, AreNotForgottenInARunOfBlocksWhoseBytesAreDropped) {
   const auto attack = apply({block_bodies(relays(), only(node.host()))});

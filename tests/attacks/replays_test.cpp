@@ -24,12 +24,12 @@ class Replays : public ChainStory {
   }
 
   // The datagrams that all machines send in the second that the copies take.
-  size_t sent_during(const Packet* repeated) {
+  size_t sent_during(const std::vector<Packet>& repeated) {
     size_t sent = 0;
     const auto count =
         apply({{~Hosts{}, ~Hosts{}, Harm::none, [&](Packet&) { return ++sent > 0; }}});
-    for (size_t copy = 0; repeated != nullptr && copy < kCopies; ++copy)
-      world.network.inject(*repeated, 1ms * copy);
+    for (size_t copy = 0; !repeated.empty() && copy < kCopies; ++copy)
+      world.network.inject(repeated[copy % repeated.size()], 1ms * copy);
     world.run_for(1200ms);
     return sent;
   }
@@ -52,15 +52,17 @@ TEST_F(Replays, DrawNoMoreThanOneDatagramEach) {
   for (const Packet& packet : *recording) kinds.insert(kind_of(packet));
   EXPECT_GT(kinds.size(), 40U);
   for (const std::string& kind : kinds) {
-    const size_t quiet = sent_during(nullptr);
+    const size_t quiet = sent_during({});
     publish(mine());  // Most kinds are then fresh.
-    const Packet latest = *std::ranges::find(*recording | std::views::reverse, kind,
-                                             [&](const Packet& each) { return kind_of(each); });
-    const bool mesh_request = relays()[latest.from] && relays()[latest.to] &&
-                              wire::type_of(latest.bytes) == wire::Type::request;
-    // Between relays, only the gate drops a repeated request. Without it, each is answered in full.
-    const size_t each = mesh_request ? kBlockBytes / wire::kPieceBytes + 1 : 1;
-    EXPECT_LE(sent_during(&latest), 2 * quiet + kCopies * each) << kind;
+    // Two take turns, so that remembering the last one is not enough.
+    std::vector<Packet> latest;
+    for (const Packet& packet : *recording | std::views::reverse) {
+      const bool same_way =
+          latest.empty() || (packet.from == latest[0].from && packet.to == latest[0].to);
+      if (same_way && kind_of(packet) == kind) latest.push_back(packet);
+      if (latest.size() == 2) break;
+    }
+    EXPECT_LE(sent_during(latest), 2 * quiet + kCopies) << kind;
   }
 }
 

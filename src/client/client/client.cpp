@@ -66,8 +66,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_polled_news(size_t index, Instant now);
   void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
                        Instant now);
-  void take_block(const ledger::BlockPtr& block, const Entry& entry, const wire::BlockInfo& info,
-                  Instant now);
+  void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
   void set_roster(wire::RosterPtr roster, Instant now);
@@ -97,7 +96,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
                       Instant now) override {
     const ledger::BlockPtr block =
         ledger::parse_block(std::move(bytes), {}, tree_.params().witness_time).block;
-    if (block) take_block(block, entry, transfer::PreparedBlock(block).info(), now);
+    if (block) take_block(block, entry, now);
   }
   bool is_far(ledger::Height height) const override { return anchoring_.is_far(height); }
   void on_unexplained(transfer::HolderId id, const wire::Holdings& holdings, Instant now) override {
@@ -319,14 +318,13 @@ void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
   if (!progress_.lacks(entry)) return;
   if (const Uploads::Item* own = uploads_.find(entry.hash)) {
     tracker_.want(entry);  // and with it any ancestors
-    take_block(ledger::BlockPtr(own->block), entry, wire::BlockInfo(own->info), now);
+    take_block(ledger::BlockPtr(own->block), entry, now);
   }
 }
 
-void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry,
-                              const wire::BlockInfo& info, Instant now) {
+void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now) {
   if (!wants(entry)) return;
-  neighbours_.on_block(block, entry, info, now);
+  neighbours_.on_block(block, entry, now);
   if (requested_.erase(entry.hash) == 0 && !progress_.lacks(entry)) return;
   context_.listener.on_block(block, entry);
   if (entry.work >= progress_.tip().work) context_.assembler.stock().add_block(block);
@@ -342,7 +340,7 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
   const Entry& entry = *tree_.find(download.hash());
   if (progress_.lacks(entry)) uploads_.keep(download.block(), download.info());
   if (download.info().sketch_bytes > 0) subscriptions_.on_gaps(download.novel());
-  take_block(download.block(), entry, download.info(), now);
+  take_block(download.block(), entry, now);
 }
 
 Instant Client::Impl::advance_contacts(Instant now) {

@@ -152,10 +152,10 @@ void NeighbourSide::on_receipt(ByteView signed_receipt, Instant arrived) {
 }
 
 void NeighbourSide::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
-                             const wire::BlockInfo& info, Instant now) {
+                             Instant now) {
   neighbours::Server* server = neighbours_.server();
   if (server == nullptr) return;
-  server->on_block(block, entry, info, now);
+  server->on_block(block, entry, now);
   parts_.submitter.stop_carrying(entry.hash);
 }
 

@@ -39,8 +39,7 @@ class NeighbourSide final : neighbours::Host {
 
   void on_announcement(const Contact& contact);
   void on_receipt(ByteView signed_receipt, Instant arrived);
-  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
-                const wire::BlockInfo& info, Instant now);
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now);
   // A serving client needs its tip at hand, also after a restart, and what it is asked for.
   bool wants(const ledger::Entry& entry) const;
 

@@ -123,6 +123,8 @@ void Chain::send(bool direct, Instant now) {
 
 Instant Chain::advance(bool direct, Instant now) {
   if (direct) guide_ = nullptr;
+  // It has given up that request, and a later search must not start out as a long one.
+  if (direct && waiting_.empty() && now >= unanswered_ + kEagerSearch) unanswered_ = kNever;
   if (neighbourhood_.members().empty() && waiting_.empty()) return kNever;
   if (now >= send_at(direct, now)) send(direct, now);
   return send_at(direct, now);

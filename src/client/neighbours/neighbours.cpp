@@ -136,7 +136,8 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   if (stalled || (now >= direct_until + kGuidePeriod / 3 &&
                   std::exchange(checked_after_, direct_until) != direct_until)) {
     for (const auto& member : neighbourhood_.members()) {
-      if (member->interest() != Interest::none) neighbourhood_.poll_within(*member, kGuidePeriod);
+      if (member->interest() != Interest::none || (stalled && member->given_up()))
+        neighbourhood_.poll_within(*member, stalled ? kGuidePeriod / 2 : kGuidePeriod);
     }
   }
   if (in_reach) next = std::min(next, direct_until);

@@ -82,9 +82,15 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   answer(whole ? State::received : State::fetching);
 
   // An offer that has come round a loop goes no further.
-  if (offer.nonce == 0 || std::ranges::count(waiters_, offer.nonce, &Waiter::nonce) > 0) return;
+  // Offers that leave together have the same nonce.
+  const auto same = [&](const Waiter& each) {
+    return each.nonce == offer.nonce && each.hash == hash;
+  };
+  if (offer.nonce == 0 || std::ranges::any_of(waiters_, same)) return;
   waiters_.push_back({channel, hash, offer.nonce});
-  if (whole) pass_up(hash, now);
+  if (whole) return pass_up(hash, now);
+  // A relay has stood for every header in the tree, so receipts need not wait for the body.
+  if (setup_.tree.find(hash) != nullptr) pass_up_({.info = offer.info, .nonce = offer.nonce}, now);
 }
 
 // The latest offer of each offerer is enough.
@@ -112,13 +118,19 @@ void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
   pass_up(place.hash, now);
 }
 
+// The same one may come by several ways, and round a loop.
 void Offers::on_receipt(ByteView signed_receipt) {
   const auto receipt = wire::peek<wire::Receipt>(signed_receipt);
+  if (!receipt) return;
+  const uint64_t digest = wire::siphash({receipt->nonce, 0}, signed_receipt);
   for (Waiter& waiter : waiters_) {
-    if (receipt && waiter.nonce == receipt->nonce && waiter.hash == receipt->block &&
-        waiter.receipts++ < 2 * setup_.roster->relays.size()) {
-      waiter.channel.send(wire::SignedReceipt{signed_receipt});
+    if (waiter.nonce != receipt->nonce || waiter.hash != receipt->block ||
+        waiter.receipts.size() >= 2 * setup_.roster->relays.size() ||
+        std::ranges::count(waiter.receipts, digest) > 0) {
+      continue;
     }
+    waiter.receipts.push_back(digest);
+    waiter.channel.send(wire::SignedReceipt{signed_receipt});
   }
 }
 

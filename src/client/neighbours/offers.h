@@ -46,7 +46,7 @@ class Offers final : transfer::Fetcher::Owner {
     wire::Channel channel;
     ledger::Hash hash;
     uint64_t nonce = 0;
-    size_t receipts = 0;  // that it has been passed
+    std::vector<uint64_t> receipts;  // digests of those that it has been passed
     bool passed_up = false;
   };
 

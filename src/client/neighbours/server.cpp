@@ -66,9 +66,8 @@ void Server::describe(wire::Channel& channel, const wire::Describe& request) {
                               [&](const ledger::Hash& hash) { return stock.describe(hash); });
 }
 
-void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
-                      const wire::BlockInfo& info, Instant now) {
-  stock.add(block, entry, info);
+void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {
+  stock.add(block, entry);
   port.set_time(now);
   for (auto& asker : denied_) {
     if (asker.second != entry.hash) continue;

@@ -17,8 +17,7 @@ class Server {
   // False if it is dropped.
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
   // It is the client's own now, on a relay's word.
-  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
-                const wire::BlockInfo& info, Instant now);
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now);
   Instant advance(Instant now, WallTime wall);
 
   ServingPort port;

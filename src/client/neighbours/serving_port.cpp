@@ -53,9 +53,7 @@ std::optional<wire::Channel> ServingPort::open(const wire::Path& path, const wir
   if (age > 2) return std::nullopt;
   const wire::Secret secret = secret_for(path.remote, tick_at(now) - age);
   if (!sealed.authentic(secret)) return std::nullopt;
-  // Clients send a spare of some requests, right behind the first.
-  const auto mac = Reader(sealed.whole.last(wire::kMacBytes)).get<uint64_t>();
-  if (std::exchange(last_mac_, mac) == mac) return std::nullopt;
+  if (recent_.repeats(sealed)) return std::nullopt;
   return wire::Channel{.outbox = this,
                        .path = path,
                        .session = {sealed.credential(), secret},

@@ -8,6 +8,7 @@
 #include "transfer/pacer.h"
 #include "wire/neighbour_messages.h"
 #include "wire/networks.h"
+#include "wire/recent_seals.h"
 
 namespace tessera::neighbours {
 
@@ -58,7 +59,7 @@ class ServingPort final : public wire::Outbox {
   Instant all_spent_to_ = kLongAgo;
   Instant now_ = kLongAgo;
   uint64_t sent_bytes_ = 0;
-  uint64_t last_mac_ = 0;
+  wire::RecentSeals recent_;
 };
 
 }  // namespace tessera::neighbours

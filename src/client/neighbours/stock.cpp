@@ -4,9 +4,8 @@
 
 namespace tessera::neighbours {
 
-void Stock::add(const ledger::BlockPtr& block, const ledger::Entry& entry,
-                const wire::BlockInfo& info) {
-  if (!held_.try_emplace(entry.hash, Held{block, entry.height, info}).second) return;
+void Stock::add(const ledger::BlockPtr& block, const ledger::Entry& entry) {
+  if (!held_.try_emplace(entry.hash, Held{block, entry.height}).second) return;
   bytes_ += block->bytes().size();
   while (held_.size() > kMostBlocks || bytes_ > kMostBytes) {
     const auto lowest =
@@ -34,9 +33,15 @@ void Stock::on_asked(const ledger::Hash& hash) {
   setup_.tracker.want(*entry);
 }
 
+const transfer::PreparedBlock& Stock::prepared(const Held& held) const {
+  if (!held.prepared) held.prepared = setup_.assembler.prepare(held.block);
+  return *held.prepared;
+}
+
+// The description by which it was fetched may have been a lying relay's, with false digests.
 std::optional<wire::BlockInfo> Stock::describe(const ledger::Hash& hash) const {
   const auto held = held_.find(hash);
-  return held != held_.end() ? std::optional(held->second.info) : std::nullopt;
+  return held != held_.end() ? std::optional(prepared(held->second).info()) : std::nullopt;
 }
 
 transfer::Segments Stock::segments(const ledger::Hash& hash, const wire::BlockInfo& info) const {
@@ -51,13 +56,10 @@ transfer::Segments Stock::segments(const ledger::Hash& hash, const wire::BlockIn
 std::optional<ByteView> Stock::bytes(const ledger::Hash& hash, wire::Part part,
                                      std::span<const wire::Range> ranges) {
   if (const auto found = held_.find(hash); found != held_.end()) {
-    Held& held = found->second;
+    const Held& held = found->second;
     if (part > wire::Part::sketch) return std::nullopt;
-    if (part == wire::Part::sketch && !held.prepared) {
-      held.prepared = setup_.assembler.prepare(held.block);
-    }
     const ByteView whole =
-        part == wire::Part::body ? held.block->bytes() : held.prepared->bytes(part);
+        part == wire::Part::body ? held.block->bytes() : prepared(held).bytes(part);
     return transfer::ranges_fit(ranges, whole.size()) ? std::optional(whole) : std::nullopt;
   }
   if (part != wire::Part::body) return std::nullopt;

@@ -14,7 +14,7 @@ class Stock {
 
   explicit Stock(const Setup& setup) : setup_(setup) {}
 
-  void add(const ledger::BlockPtr& block, const ledger::Entry& entry, const wire::BlockInfo& info);
+  void add(const ledger::BlockPtr& block, const ledger::Entry& entry);
   bool holds(const ledger::Hash& hash) const { return held_.contains(hash); }
   // Whether to fetch it although the client itself has no need of it.
   bool wants(const ledger::Entry& entry) const;
@@ -36,10 +36,10 @@ class Stock {
   struct Held {
     ledger::BlockPtr block;
     ledger::Height height = 0;
-    wire::BlockInfo info;
-    transfer::PreparedBlockPtr prepared;  // once its sketch has been asked for
+    mutable transfer::PreparedBlockPtr prepared;  // once its sketch or description is asked for
   };
 
+  const transfer::PreparedBlock& prepared(const Held& held) const;
   bool just_below_tip(const ledger::Entry& entry) const;
 
   const Setup& setup_;

@@ -218,28 +218,30 @@ State Tracker::state_of(const Entry& entry) const {
   return room ? State::lacking : State::waiting;
 }
 
-// First those whose tip descends from the block, then the nearest.
+// First those whose tip descends from the block, then the nearest. A neighbour that has passed on
+// nothing comes last: it may only have had nothing new to tell.
 //
 // A download draws on every relay, and one that lacks those bytes says so. Unless it is suspect,
 // only a neighbour's answer can add to it, and that matters only if the relays bring nothing.
 std::vector<BlockTable::Candidate> Tracker::candidates(const Entry& entry, Instant now) const {
-  std::vector<std::tuple<bool, Duration, HolderId>> ranked;
+  std::vector<std::tuple<bool, bool, Duration, HolderId>> ranked;
   const auto download = downloads_.find(entry.hash);
   const bool sound = download != downloads_.end() && !download->second.suspect;
   for (const auto& [id, holder] : holders_) {
-    const Source* path = holder.announced ? holder.path(now) : nullptr;
+    const Source* path = holder.announced || !is_relay(id) ? holder.path(now) : nullptr;
     if (path == nullptr) continue;
     if (sound && is_relay(id)) {
       if (download->second.moving) return {};
       continue;
     }
-    ranked.emplace_back(ledger::HeaderTree::ancestor(holder.tip, entry.height) != &entry,
+    ranked.emplace_back(!holder.announced,
+                        ledger::HeaderTree::ancestor(holder.tip, entry.height) != &entry,
                         path->cost(now), id);
   }
   std::ranges::sort(ranked);
   std::vector<BlockTable::Candidate> candidates;
   candidates.reserve(ranked.size());
-  for (const auto& [unlikely, cost, id] : ranked) {
+  for (const auto& [quiet, unlikely, cost, id] : ranked) {
     candidates.push_back({id, holders_.at(id).timeout(now)});
   }
   return candidates;

@@ -118,10 +118,13 @@ std::optional<std::string> Disks::reachable_witness(size_t relay, const ledger::
     const Time path = std::max({client.running.since(), client.relays[relay].whole.since(),
                                 logged.fast_running.since(), logged.slow_running.since()});
     const bool fit = (client.unfit.spans() & check::Span{started}).empty();
-    // A poll period holds one poll of each client, and loss can take that one.
+    // A poll period holds one poll of each client, and loss can take that one. So can an attacker
+    // who holds all but one of the relay's addresses.
+    const HostId host = client.host->host();
     if (seen[relay].work > work && seen[relay].time <= started && throughout(path) && fit &&
-        world_.network.link(client.host->host(), relay).loss == 0) {
-      return world_.network.name(client.host->host());
+        world_.network.link(host, relay).loss == 0 &&
+        world_.network.last_tapped(host, relay) < started) {
+      return world_.network.name(host);
     }
   }
   return std::nullopt;

@@ -37,7 +37,10 @@ void Network::send(HostId from, const wire::Endpoint& source, const wire::Endpoi
     ++sender.up_overflows;
     return note(packet, "OVERFLOWS");
   }
-  if (!passes_taps(packet)) return note(packet, "TAPPED");
+  if (!passes_taps(packet)) {
+    sender.tapped[packet.to] = scheduler_.now();
+    return note(packet, "TAPPED");
+  }
   const Link& way = link(from, packet.to);
   const int copies = way.copies(random_);
   note(packet, copies > 0 ? "sends" : "LOST");

@@ -67,6 +67,8 @@ class Network {
   void set_line(HostId host, Line line);
   // The datagrams that its own uplink has dropped.
   uint64_t uplink_overflows(HostId host) const { return hosts_[host].up_overflows; }
+  // When a tap last dropped one that went this way.
+  Time last_tapped(HostId from, HostId to) const { return hosts_[from].tapped[to]; }
   Link& link(HostId a, HostId b) { return links_[std::min(a, b)][std::max(a, b)]; }
 
   void bind(HostId host, const wire::Endpoint& endpoint, Receiver receiver);
@@ -90,6 +92,7 @@ class Network {
     model::Bottleneck up{line.up_mbit};
     model::Bottleneck down{line.down_mbit};
     uint64_t up_overflows = 0;
+    std::array<Time, kMaxHosts> tapped{};
   };
   struct Socket {
     HostId host = 0;

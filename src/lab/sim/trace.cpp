@@ -171,7 +171,7 @@ std::string describe_sealed(Type type, ByteView payload) {
 
 }  // namespace
 
-std::string brief(const ledger::Hash& block) { return block.hex().substr(56); }
+std::string brief(const ledger::Hash& block) { return block.hex().substr(0, 8); }
 
 std::string describe(ByteView datagram) {
   const auto type = type_of(datagram);

@@ -4,6 +4,7 @@
 
 #include "fastpath/scheduler.h"
 #include "fastpath/seniority.h"
+#include "wire/recent_seals.h"
 
 namespace tessera::fastpath {
 namespace {
@@ -133,12 +134,6 @@ class FastPath::Impl {
                               : on_request(*sealed, *sender, visit);
   }
 
-  // Clients send a spare of some requests. The gate drops those too, but a relay may have none.
-  bool just_seen(const wire::Sealed& sealed) {
-    const auto mac = Reader(sealed.whole.last(wire::kMacBytes)).get<uint64_t>();
-    return recent_macs_[mac % recent_macs_.size()].exchange(mac, std::memory_order_relaxed) == mac;
-  }
-
   Verdict on_hello(ByteView payload, const Visit& visit) {
     const auto hello = wire::parse<wire::Hello>(payload);
     if (!hello) return Verdict::malformed;
@@ -210,7 +205,7 @@ class FastPath::Impl {
 
   Verdict on_request(const wire::Sealed& sealed, const Sender& sender, const Visit& visit) {
     if (!sender.proven) return Verdict::unproven;
-    if (just_seen(sealed)) return Verdict::repeated;
+    if (recent_.repeats(sealed)) return Verdict::repeated;
     Job job{.path = visit.path, .session = sender.session};
     Reader in(sealed.payload);
     wire::decode(in, job.request);
@@ -285,7 +280,7 @@ class FastPath::Impl {
   State& state_;
   Budget cookies_;
   Budget juniors_;
-  std::array<std::atomic<uint64_t>, 1024> recent_macs_{};
+  wire::RecentSeals recent_;
   Seniority seniority_;
   // Guards the scheduler. Nothing is sent while it is held.
   std::mutex mutex_;

@@ -13,6 +13,7 @@
 #include "slowpath/transaction_intake.h"
 #include "slowpath/usage_exchange.h"
 #include "wire/dispatch.h"
+#include "wire/recent_seals.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -77,6 +78,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   }
 
   Context context_;
+  wire::RecentSeals recent_;
   Inventory inventory_;
   Floor floor_{context_};
   transfer::Mempool mempool_;
@@ -221,6 +223,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   const auto found = mesh_.peers().find(static_cast<wire::RelayId>(sender->member));
   if (found == mesh_.peers().end()) return "forged";
   Peer& peer = found->second;
+  if (sealed->type() == wire::Type::request && recent_.repeats(*sealed)) return "repeated";
   sender->proven = true;  // Replies go to its address in the roster.
 
   const bool restarting = wire::dispatch(

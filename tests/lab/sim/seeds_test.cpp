@@ -56,9 +56,13 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
 }
 
 // In turn: a race's loser that later holdings did not name; one asked of a neighbour in a session
-// that had ended; a parent that neighbours were asked for too rarely.
+// that had ended; a parent that neighbours were asked for too rarely; offers with one nonce;
+// receipts that went round a loop; receipts behind a restarted server; a block that waited for a
+// neighbour that was given up; a holder that had told nothing; false digests that a server passed
+// on; replayed requests on the mesh, and at a serving port; a witness whose poll was dropped.
 TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
-  for (const uint64_t seed : {912, 1035, 102011}) {
+  for (const uint64_t seed : {912, 1035, 102011, 41031441, 41099033, 41022651, 41077139, 41026819,
+                              41055469, 41093724, 41033479, 41086046}) {
     for (const Violation& violation : run_seed(seed, {}, Family::neighbours).violations)
       ADD_FAILURE() << violation;
   }
