@@ -62,7 +62,8 @@ Draft Wallet::pay(Shape shape) {
     draft.inputs.push_back(take(chained && draft.inputs.empty()));
   }
   const ledger::Amount funds = draft.fee();
-  const ledger::Amount fee = std::min(static_cast<ledger::Amount>(shape.bytes()), funds / 1000);
+  // One rate for all, since this miner does not choose by fee.
+  const ledger::Amount fee = std::min(static_cast<ledger::Amount>(shape.bytes()) / 32, funds / 2);
   const ledger::Amount each = (funds - fee) / static_cast<ledger::Amount>(shape.outputs);
 
   std::vector<uint32_t> keys(shape.outputs);
