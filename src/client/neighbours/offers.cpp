@@ -36,7 +36,7 @@ void Offers::release(const Place& place) {
   if (place.info) setup_.host.stop_carrying(place.hash);
 }
 
-Offers::Place* Offers::find_place(const wire::Channel& channel, const ledger::Hash& hash,
+Offers::Place* Offers::find_place(const wire::Channel& channel, const wire::BlockInfo& offered,
                                   Instant now) {
   for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
     Place& place = *std::ranges::find(places_, job.offerer, &Place::source);
@@ -44,7 +44,7 @@ Offers::Place* Offers::find_place(const wire::Channel& channel, const ledger::Ha
   }
   const wire::Network network = wire::network_of(channel.path.remote);
   auto place = std::ranges::find(places_, network, &Place::network);
-  if (place != places_.end() && place->hash == hash &&
+  if (place != places_.end() && place->offered == offered &&
       place->source->channel.path == channel.path) {
     return &*place;
   }
@@ -55,7 +55,7 @@ Offers::Place* Offers::find_place(const wire::Channel& channel, const ledger::Ha
     if (now < place->active + kSafeFor && !stock_.holds(place->hash)) return nullptr;
     release(*place);
   }
-  *place = {network, hash,
+  *place = {network, offered.header.hash(), offered,
             std::make_shared<transfer::Source>(
                 transfer::Source{channel, std::make_shared<transfer::Link>(), true}),
             now};
@@ -69,7 +69,7 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   if (!whole) {
     const bool sound =
         transfer::plausible(offer.info, setup_.roster->chain) && has_work(offer.info.header);
-    Place* place = sound ? find_place(channel, hash, now) : nullptr;
+    Place* place = sound ? find_place(channel, offer.info, now) : nullptr;
     if (place == nullptr) return answer(State::deferred);
     transfer::Source& source = *place->source;
     source.channel.session = channel.session;

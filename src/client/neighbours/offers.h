@@ -37,6 +37,7 @@ class Offers final : transfer::Fetcher::Owner {
   struct Place {
     wire::Network network = 0;
     ledger::Hash hash;
+    wire::BlockInfo offered;
     transfer::SourcePtr source;
     Instant active;  // when it began, or last brought something
     // Once the block is whole. The offerer's own description may be false.
@@ -53,7 +54,7 @@ class Offers final : transfer::Fetcher::Owner {
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
   bool has_work(const ledger::Header& header) const;
   std::optional<wire::BlockInfo> in_hand(const ledger::Hash& hash) const;
-  Place* find_place(const wire::Channel& channel, const ledger::Hash& hash, Instant now);
+  Place* find_place(const wire::Channel& channel, const wire::BlockInfo& offered, Instant now);
   void release(const Place& place);
   void pass_up(const ledger::Hash& hash, Instant now);
 

@@ -129,10 +129,11 @@ BlockTable::Decisions BlockTable::advance(const Owner& owner, size_t window, Ins
     }
     Row& row = it->second;
     const State state = owner.state_of(*row.entry);
-    const bool gone =
-        state == State::lacking && denied_by_all(row, now) && owner.may_give_up(*row.entry);
+    const bool denied = state == State::lacking && denied_by_all(row, now);
+    const bool gone = denied && owner.may_give_up(*row.entry);
     if (gone) decisions.unavailable.push_back(row.entry);
-    if (gone || state == State::unwanted) {
+    const bool in_the_way = denied && rows_.size() > kMostPassed && owner.is_rival(*row.entry);
+    if (gone || in_the_way || state == State::unwanted) {
       it = rows_.erase(it);
       continue;
     }

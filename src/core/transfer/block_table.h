@@ -37,6 +37,8 @@ class BlockTable {
     virtual std::vector<Candidate> candidates(const ledger::Entry& entry, Instant now) const = 0;
     // Whether the relays' word that they lack it is final. It is not, for a block that is new.
     virtual bool may_give_up(const ledger::Entry& entry) const = 0;
+    // If so it may still leave a crowded table, until it is wanted again.
+    virtual bool is_rival(const ledger::Entry& /*entry*/) const { return false; }
   };
   struct Decisions {
     std::map<HolderId, std::vector<ledger::Hash>> questions;

@@ -19,7 +19,7 @@ void HeaderReader::on_page(const wire::Headers& page) {
   if (page.then != Then::more_follow && under_way_ > 0) --under_way_;
   if (page.from < cursor_ && page.next <= cursor_) return;
   pages_.try_emplace(page.from, page);
-  if (pages_.size() > size_t{kMostAhead} * kPagesPerReply) pages_.erase(std::prev(pages_.end()));
+  if (pages_.size() > size_t{window_ + 2} * kPagesPerReply) pages_.erase(std::prev(pages_.end()));
 }
 
 std::optional<wire::Headers> HeaderReader::take(Instant now) {

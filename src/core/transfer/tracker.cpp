@@ -171,8 +171,8 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
   poke();
   const Entry* entry = tree_.find(description.block);
   if (entry == nullptr) return;
-  // A neighbour that has denied a block may answer again when it gets it.
-  if (!is_relay(id) && !sought && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
+  // A holder that has denied a block may answer again when it gets it.
+  if (!sought && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
   if (const Source* path = table_.asked(*entry, id) ? holders_.at(id).path(now) : nullptr) {
     window_.on_described(held ? description.info.body_bytes : 0, *path, now);
   }

@@ -117,6 +117,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   std::vector<BlockTable::Candidate> candidates(const ledger::Entry& entry,
                                                 Instant now) const override;
   bool may_give_up(const ledger::Entry& entry) const override;
+  bool is_rival(const ledger::Entry& entry) const override;
 
   void remove(HolderId id);
   bool is_old(const ledger::Entry& entry) const;
@@ -125,7 +126,6 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   void fetch(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info, const Push& push,
              Instant now);
   void time_answer(HolderId id, bool continues, Instant arrived);
-  bool is_rival(const ledger::Entry& entry) const;
   void order_downloads();
   Instant survey_downloads(Instant now);
 

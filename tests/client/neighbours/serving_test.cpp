@@ -116,6 +116,20 @@ TEST_F(Serving, AnOfferWithoutWorkCostsNothing) {
   EXPECT_THAT(messages_to<wire::UploadRequest>(asker, run_for(1s)), testing::IsEmpty());
 }
 
+// Each would cost a buffer of the size that it states, and would keep the offerer's place.
+TEST_F(Serving, OffersThatDescribeOneBlockInManyWaysStartFewDownloads) {
+  wire::Channel offerer = greet(asker);
+  wire::BlockInfo info = block.info();
+  size_t taken = 0;
+  for (int round = 0; round < 100; ++round) {
+    ++info.digests[0];
+    offerer.send(wire::Offer{.info = info});
+    for (const auto& status : messages_to<wire::OfferStatus>(asker, run_for(10ms)))
+      taken += status.state == wire::OfferStatus::State::fetching ? 1 : 0;
+  }
+  EXPECT_EQ(taken, 2);
+}
+
 TEST_F(Serving, AGreedyNetworkNeitherPassesTheCapNorKeepsOthersOut) {
   hold_block();
   std::vector<wire::Channel> greedy;

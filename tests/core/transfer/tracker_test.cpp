@@ -102,7 +102,7 @@ class Following : public testing::Test, protected Fetcher::Owner, protected Trac
 
   void on_download_ended(const Fetcher::Job& /*job*/, Instant /*now*/) override {}
   bool wants(const ledger::Entry& entry) const override { return entry.height >= lowest_wanted; }
-  bool is_optional(const ledger::Entry& /*entry*/) const override { return true; }
+  bool is_optional(const ledger::Entry& /*entry*/) const override { return optional; }
   ledger::Height held_height() const override { return lowest_wanted - 1; }
   void on_unavailable(const ledger::Entry& entry, Instant /*now*/) override {
     unavailable.push_back(entry.hash);
@@ -118,6 +118,7 @@ class Following : public testing::Test, protected Fetcher::Owner, protected Trac
   std::map<wire::RelayId, std::vector<SourcePtr>> relays;
   std::vector<ledger::Hash> unavailable;
   ledger::Height lowest_wanted = 1;
+  bool optional = true;
   Instant now;
 };
 
@@ -185,6 +186,35 @@ TEST_F(Following, SiblingsFromALyingRelayAreBoundedAndTheHonestForkIsTaken) {
   announce(1, grow(truth, truth.root(), 4));
   run(1s);
   EXPECT_EQ(tree.best()->hash, truth.best()->hash);
+}
+
+TEST_F(Following, SiblingsThatNobodyHasDoNotHideTheBlocksAboveThem) {
+  optional = false;
+  const ledger::Entry* first = grow(lies, lies.root(), 1, 1);
+  for (uint32_t tag = 2; tag < 2000; ++tag) grow(lies, lies.root(), 1, tag);
+  add(0, lies).has_bodies = false;
+  add(1, truth);
+  announce(0, grow(lies, first, 2));
+  run(1s);
+  const ledger::Entry* tip = grow(truth, truth.root(), 4);
+  announce(1, tip);
+  run(4s);
+  EXPECT_TRUE(fetching(tip->parent));
+  EXPECT_TRUE(unavailable.empty());
+}
+
+// Each would cost a buffer of the size that it states.
+TEST_F(Following, DescriptionsThatWereNotAskedForStartNoDownloads) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 2);
+  add(0, truth);
+  announce(0, tip);
+  run(100ms);
+  const size_t downloads = fetcher.jobs().size();
+  wire::BlockInfo info = info_of(*tip->parent);
+  ++info.body_bytes;
+  tracker.on_description(0, {tip->parent->hash, true, 1, info}, now);
+  EXPECT_TRUE(fetching(tip->parent));
+  EXPECT_EQ(fetcher.jobs().size(), downloads);
 }
 
 TEST_F(Following, ANeighbourThatComesAgainGetsNoNewAllowance) {
