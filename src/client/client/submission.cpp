@@ -188,7 +188,6 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
       if (!burst && !uploads_.has_room(plan->datagrams())) plan = nullptr;
     }
     push(route, plan, burst ? Class::burst : Class::push, now);
-    if (route.taker == receiver_ && large() && !holder) uploads_.lend(route, now);
   }
 }
 
@@ -214,14 +213,11 @@ bool Submission::push_was_lost(const Target& target) const {
 Instant Submission::next_offer(const Target& target, const transfer::Source& best,
                                const Company& company, Instant now) const {
   if (target.pushes == 0) return starts(target, company, now);
-  // It may yet drop the block for another.
-  if (carried && !target.taker->relay() && target.state == State::received)
-    return target.offered + kCarriersWidening;
   if (push_was_lost(target) || (!target.state && best.channel.pass != target.pass)) return now;
-  // While the block is getting through, repeats would only take from the uplink.
-  const bool calm = target.state && !delivered() && uploads_.holder(now);
-  const Instant due = target.offered + target.wait * patience_;
-  return calm ? std::max(due, std::min(target.offered + kHeadStart, uploads_.lease_ends())) : due;
+  // A neighbour that has the block is told again only in case it drops that for another.
+  const bool kept = carried && !target.taker->relay() && target.state == State::received;
+  const Duration most = patience_ * (kept || follows_ ? 2 * kHeadStart : kHeadStart);
+  return target.retry.due(kept || follows_ ? most : patience_ * target.timeout, most);
 }
 
 Instant Submission::advance_offers(const Company& company, Instant now) {
@@ -232,9 +228,8 @@ Instant Submission::advance_offers(const Company& company, Instant now) {
     transfer::Source* best = target.taker->best_path(now);
     if (best == nullptr) continue;
     if (now >= next_offer(target, *best, company, now)) {
-      ++target.offers;
       if (target.pushes == 0 || push_was_lost(target)) {
-        target.offers = 1;
+        target.retry = {};
         target.pushed = now;
         ++target.pushes;
         fresh.push_back({target.taker, best});
@@ -242,14 +237,11 @@ Instant Submission::advance_offers(const Company& company, Instant now) {
         repeat_offer(target, *best, now);
       }
       target.pass = best->channel.pass;
-      const Duration timeout = uploads_.backlog() + best->path.timeout();
-      target.offered = now;
-      target.wait = follows_
-                        ? timeout + kHeadStart
-                        : std::min(timeout + (target.offers - 1) * best->path.margin(), kHeadStart);
+      target.timeout = uploads_.backlog() + best->path.timeout();
+      target.retry.on_asked(now);
       if (target.taker->relay()) {
         unanswered_since_ = std::min(unanswered_since_, now);
-        answer_due_ = std::min(answer_due_, now + timeout);
+        answer_due_ = std::min(answer_due_, now + target.timeout);
         if (!answered_ && blind_rounds_ == 0 && !started()) blind_at_ = now + kHeadStart;
       }
     }

@@ -13,6 +13,7 @@
 #pragma once
 
 #include "client/uploads.h"
+#include "transfer/retry.h"
 
 namespace tessera::client {
 
@@ -58,10 +59,9 @@ class Submission {
  private:
   struct Target {
     Taker* taker = nullptr;
-    Instant offered = kLongAgo;
-    Duration wait{};  // until the next offer
+    transfer::Retry retry;
+    Duration timeout{};  // of the last offer
     Instant pushed = kLongAgo;
-    uint32_t offers = 0;  // since the last push, its own included
     uint32_t pushes = 0;
     wire::Pass pass = 0;  // of the last offer
     std::optional<wire::OfferStatus::State> state;

@@ -128,9 +128,11 @@ void Uploads::push(Class kind, const Route& route, transfer::SendPlanPtr plan,
                    const wire::Offer& offer, double most_bytes_per_s) {
   const uint64_t token = transfer::push_token(route.path->channel.session, plan->prepared().hash());
   const bool guessing = kind == Class::blind && !uplink_.rate();
+  // In a run of small blocks a spare offer would cost more than the loss of one does.
+  const bool once = lease_ && plan->datagrams() < transfer::Link::kLeastTrain && queue_.size() > 0;
   enqueue(
       kind, route, std::move(plan), token,
-      [offer](wire::Channel& channel) { channel.send_twice(offer); },
+      [=](wire::Channel& channel) { once ? channel.send(offer) : channel.send_twice(offer); },
       std::min(most_bytes_per_s, guessing ? HUGE_VAL : rate()));
 }
 
@@ -151,14 +153,9 @@ std::optional<Route> Uploads::holder(Instant now) const {
   return now < lease_ends() && lease_->urgent ? std::optional(lease_->route) : std::nullopt;
 }
 
-void Uploads::grant(const Route& route, bool urgent, Instant from) {
-  lease_ = {route, urgent, from};
+void Uploads::grant(const Route& route, bool urgent, Instant now) {
+  lease_ = {route, urgent, now};
   lease_->earned = lease_->silent_at();
-}
-
-void Uploads::lend(const Route& route, Instant now) {
-  grant(route, true, now + backlog());
-  lease_->on_credit = true;
 }
 
 // Whether the lease keeps this path from getting this block.
@@ -176,8 +173,7 @@ void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Insta
     if (bytes == 0) return;
     const double rate_due = std::min(rate() / 3, kMostDemandedRate) / leeway_;
     lease_->urgent |= item.urgent();
-    lease_->on_credit &= !item.accounts[route.path].has_measured();
-    lease_->renewed = std::max(lease_->renewed, now);
+    lease_->renewed = now;
     lease_->earned =
         std::min(lease_->earned + from_seconds(bytes / rate_due), lease_->silent_at() + kPatience);
     return;
@@ -218,13 +214,17 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   if (account.is_copy(request)) return;
   update_lease(route, *item, account.acknowledge(message, item->info.body_bytes), now);
 
+  const auto own = [&](const Job& job) { return job.route == route && job.block == request.block; };
+  account.first_asked = std::min(account.first_asked, now);
+  if (account.acknowledged == 0 && now > account.first_asked + patience_with(route)) {
+    queue_.cancel_if([&](const Job& job) { return own(job) && job.kind == Class::push; });
+  }
   const bool leased = lease_ && lease_->route == route && now < lease_ends();
   const bool waits = queue_.holds([&](const Job& job) {
-    return job.route == route && job.block == request.block && job.kind != Class::burst &&
-           job.kind != Class::blind;
+    return own(job) && job.kind != Class::burst && job.kind != Class::blind;
   });
-  const bool at_once = leased && (uplink_.wide() || (!lease_->on_credit && !waits));
-  const bool spare = uplink_.wide() || (!waits && (leased || !bars(route, *item, now)));
+  const bool at_once = leased && (uplink_.wide() || !waits);
+  const bool spare = uplink_.wide() || (!waits && !bars(route, *item, now));
   const Duration wait =
       std::max(queue_.idle_at() - now, Duration{}) + queue_.backlog(Class::spare, rank_of(account));
   if (!at_once && (!spare || wait > kPatience || queue_.size() >= kMostQueued))
@@ -247,8 +247,14 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
           route, std::move(plan), request.token, nullptr, rate());
 }
 
+// What was sent last may yet win its taker the lease.
+Instant Uploads::busy_until() const {
+  return queue_.size() > 0 ? kNever : std::max(lease_ends(), last_sent_ + kPatience);
+}
+
 Instant Uploads::advance(Instant now) {
   meter(now);
+  if (queue_.size() > 0) last_sent_ = now;
   const Instant next = queue_.advance(now);
   outbox_.take_wire_bytes();  // The queue has charged itself.
   return next;

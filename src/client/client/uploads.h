@@ -11,6 +11,7 @@
 //   was once too slow itself.
 // - A lease for a neighbour, or for a block that some relay has, never holds up a relay that is
 //   taking in a new block.
+// - A push stops if its taker keeps asking, and acknowledges none of it within that timeout.
 // - A wide uplink's spare time goes to anyone. Any other has none while the lease is live, and
 //   otherwise carries one sample at a time for each path, to find those that data reaches.
 #pragma once
@@ -32,8 +33,9 @@ class Uploads {
   // What has become of a block's data on one path.
   struct Account {
     const Taker* taker = nullptr;
-    uint64_t download = 0;      // the secret part of its requests' tokens
-    uint32_t reported = 0;      // the most that any of them has shown
+    uint64_t download = 0;  // the secret part of its requests' tokens
+    uint32_t reported = 0;  // the most that any of them has shown
+    Instant first_asked = kNever;
     uint32_t sent = 0;          // bytes
     uint32_t acknowledged = 0;  // of those; twice the block at most
     bool renewed = false;       // It has acknowledged more since it last took the lease.
@@ -80,8 +82,6 @@ class Uploads {
   bool pushes_blindly(const ledger::Hash& hash) const;
   void stop_blind_pushes();
 
-  // Gives the lease on credit to a path that has just been pushed the start of a block.
-  void lend(const Route& route, Instant now);
   // Who holds a live lease for a block that no relay has yet, if anyone.
   std::optional<Route> holder(Instant now) const;
   Instant lease_ends() const;
@@ -97,25 +97,28 @@ class Uploads {
   // When all that has been sent should have left it.
   Instant idle_at() const { return queue_.idle_at(); }
   // A block needs it until then at least.
-  Instant busy_until() const { return queue_.size() > 0 ? kNever : lease_ends(); }
+  Instant busy_until() const;
 
  private:
   struct Lease {
     Route route;
     bool urgent = false;
     Instant renewed;
-    bool on_credit = false;  // Its taker has not measured the link yet.
-    Instant earned;          // Each acknowledged byte moves this on.
+    Instant earned;  // Each acknowledged byte moves this on.
 
-    Instant silent_at() const { return renewed + kUplinkQueue + route.path->path.timeout(); }
+    Instant silent_at() const { return renewed + patience_with(route); }
   };
 
+  // How soon what has been sent should be acknowledged.
+  static Duration patience_with(const Route& route) {
+    return kUplinkQueue + route.path->path.timeout();
+  }
   uint32_t rank_of(const Account& account) const;
   void enqueue(UploadQueue::Class kind, const Route& route, transfer::SendPlanPtr plan,
                uint64_t token, transfer::Transmission::Opening opening, double bytes_per_s);
   bool bars(const Route& route, const Item& item, Instant now) const;
   void update_lease(const Route& route, Item& item, uint32_t bytes, Instant now);
-  void grant(const Route& route, bool urgent, Instant from);
+  void grant(const Route& route, bool urgent, Instant now);
 
   const UplinkProbe& uplink_;
   MeteredOutbox& outbox_;
@@ -123,6 +126,7 @@ class Uploads {
   std::list<ledger::Hash> kept_;  // those that nothing holds, the oldest first
   UploadQueue queue_;
   std::optional<Lease> lease_;
+  Instant last_sent_ = kLongAgo;
   double leeway_ = 1;  // doubles with each lease that is too slow, until a block is delivered
 };
 

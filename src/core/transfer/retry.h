@@ -1,5 +1,6 @@
-// The one rule for repeating a question about headers or blocks: wait as long as the question has
-// been open, within bounds. So waits double, and silence never makes an overload worse.
+// The one rule for repeating an offer, or a question about headers or blocks: wait as long as the
+// question has been open, within bounds. So waits double, and silence never makes an overload
+// worse.
 #pragma once
 
 #include <algorithm>
