@@ -51,65 +51,55 @@ The mends were made in those groups, so there is no figure for each alone. Stori
 
 None of 11 to 13 sends anything while blocks and answers come in time. Each has a story that fails without it.
 
-**Left.** Seeds 100012, 101307 and 102499 missed a deadline once, and passed again before mends 11 and 12, so their cause
-is unknown. Seeds 912 and 102011 passed just before those two mends and miss after them, and after 13.
+Seeds 912, 1035 and 102011 then still missed P2:
 
-| Seed | What is late | Cause |
-|---|---|---|
-| 912 | A race's loser, while an attacker delays the relays | As first traced: a download that stands still at a relay asks other holders ever more rarely. |
-| 1035 | A race's loser, while relays answer polls and carry no bytes | The same: rounds come 0.7, 1.4 and 2.8 s apart at each hop. Also, a neighbour's denial is not recorded while the header is unknown, so its second answer is ignored, which cost one hop 3 s. Recording such denials was tried, and did not mend the seed alone. |
-| 102011 | A tip, after 4 s of tampering with one server's datagrams | Mend 13 is of one cause in its trace. The seed still misses, and the rest is not traced. |
+14. **A download that got no answer asked other holders ever more rarely,** 0.7, 1.4 and 2.8 s apart at each hop. It is now in
+    doubt after two unanswered requests. The sign is silence and not a lack of bytes, since in a herd relays answer with their queues.
+15. **A neighbour's second answer was ignored** if its denial had come before the header, or if it had since passed on
+    another relay's holdings. The side blocks that were asked of it are now remembered. Taking any first description
+    would be simpler, but three rogues could then push the true download out.
+16. **A race's loser adds no work,** so a client whose port had changed never renewed its sessions for it.
 
-Asking more often whenever a download has no bytes would also do so in a herd, and was not tried.
+14 and 15 together mended 912 and 102011, and 16 mended 1035.
 
-## The two checkers, rule by rule
+## A hundred thousand seeds
 
-They are still two. This is what a merged one must hold. The lab's judges a finished history by spans of time. The
-simulator's judges as events happen, and can see disks and datagrams.
+With those mends, 3 of 100,000 fresh seeds without neighbours failed, and 127 of 100,000 with them. All but one were
+deadlines; checker.md has that one. Once links counted true framing, 67 of the 127 still failed. The causes:
 
-| Rule | Simulator | Lab |
-|---|---|---|
-| P1: every connected relay in 2 s | yes | yes |
-| P1: first relay in 2 s plus the uplink's time | the uplink's time for all open blocks; 5 s by a chain | stricter: earlier blocks only; 2 s by a chain too |
-| P1: no valid block is rejected | yes | only as a late block |
-| P2: bytes and tip in 5 s, by path or chain | yes | yes |
-| P3: two holders before `saved` | on disk during that submission | the receipts' own relays held it |
-| P3: `saved` within 5 s | yes | yes |
-| P3: nothing held is lost | at every start, with rot and rollback | on the disks after the run |
-| P4: work and `seq` never fall | excused for a lost disk with no witness | stricter: never excused |
-| P4: resynced before advertising | stricter: up to every peer heard throughout | up to the least of the peers |
-| P4: a live relay advertises | yes | only through P2 and P8 |
-| P4, P5: the announced tip is held, and has that work | yes | yes |
-| P5: nothing invalid is held, announced or taken | also on the wire, with side blocks and exact bytes | by the records |
-| P6: more work, true work, held | yes | yes |
-| P7 | no floods | yes |
-| P8: the signed time | within 1 s of the relay's clock | not missing or in the future |
-| P8: `stale` in 5 s | stricter: from the last signing | from the loss of every chain |
-| P8: not `fresh` 8 s after isolation | yes | yes |
-| P8: not `fresh` while a tip is overdue | 5 s from hearing of it | 6 s from its signing |
-| P8: `fresh` in 6 s | not within 6 s of a block, or with liars | stricter: excused only while behind; also not `stale` for 5 s |
-| A pool's second address stays hidden | yes | not by the checker |
-| No crash | also no busy loop | relays' processes |
+17. **Offers that left in one instant had one nonce,** and a server took all but the first for a loop.
+18. **Copies of one receipt used up a waiter's allowance,** also by going round between two servers.
+19. **A restarted server passed no offer up until it had the body,** which the carrier below had dropped once the block was saved.
+    A header in the tree is now enough.
+20. **A stalled submission did not greet neighbours that had been given up.**
+21. **A neighbour that had had no news to tell was never asked for a block.**
+22. **A server described a block as a lying relay had,** so those behind it refused true bytes. It now works the description out.
+23. **A search began at its slow pace** if a request had gone unanswered long before, while the relays were in reach.
+24. **A relay asked for an upload from the address of the first offer,** even when only another one worked.
+25. **A dead session was not renewed** while polls came sooner than the timeout of a path that had been slow.
+26. **Two near peers that sent no bytes took turns,** and a far one was never asked. Each timeout of an unanswered download now counts against its source.
 
-The rogues are one piece of code for both. The links' queues and the three sources of dice are not: one source would
-change what every recorded seed and scenario draws.
+The mends were made in groups, so there is no figure for each alone. Of those 127 seeds, 26 still fail.
 
-## The cap on replays
+## Replays
 
-The replay attacker sends at most 2,000 copies a second for each ordered pair of hosts. Reviewed by reading: where it
-replaces the traffic, the real datagrams are still all dropped, so P8 is tested as before. The largest drawn block is
-under 300 datagrams, so the cap binds only where copies provoke answers that provoke copies. No promise is checked
-less. One thing is: a product that answered each repeat with more than one datagram used to blow the run up, and now
-would pass. Nothing in the simulator asserts that bound.
+The replay attacker was capped at 2,000 copies a second, because two of them doubled each other's traffic. That hid
+any amplification by the product. Now a datagram draws one copy however many attackers see it, and reaching the cap between
+two honest machines fails the run. `Replays.*` also repeats each kind of datagram 1,000 times and counts what is sent.
+
+- A request between relays drew its whole answer each time, 17 datagrams for one, wherever the gate is not loaded.
+- A serving port remembered only the last seal, so two datagrams in turn were each answered. The story missed that at
+  first, since it repeated one. Seed 41033479 found it.
+
+Both now use the fast path's table of 1,024 recent seals. An attacker who has recorded many more than that can still
+push them out. What leaves a serving port is then bounded by the sender's ration.
 
 ## Framing
 
-Simulated links still count 42 bytes for each datagram, where Ethernet has 66, or 86 over IPv6. With the true figure:
+Simulated lines counted 42 bytes for each datagram, where Ethernet has 66, or 86 over IPv6. With the true figure:
 
 | Tried | Result |
 |---|---|
-| No change to the product | `ThinUplink` passes. A sweep of rosters and phases over IPv6 at 1 Mbit/s loses 2 datagrams in 1 run of 12: a request is answered as a burst behind a push's last train of 83 ms. `SwallowedUploads` misses its 6.8 s for a pool's 600 KB at 1 Mbit/s. |
-| Pace an answer that finds the queue three quarters full | The sweep passes. `SwallowedUploads` still misses: 1 s goes to the relays that get nothing, the bytes take 5.3 s, and about one datagram in 40 overflows, the last two among them. |
+| No change to the product | A sweep of rosters and phases over IPv6 at 1 Mbit/s overflows in 1 run of 12: a request is answered as a burst behind a push's last train of 83 ms. |
 | Hold each burst until the queue has room for it | Worse: three stories fail, one of them `HeldLease`. |
-
-So the true figure is not in yet. At 1 Mbit/s the queue holds under ten datagrams, and a relay seems to ask for more at once.
+| Pace an answer that finds the queue three quarters full | Kept. The sweep passes. `SwallowedUploads` missed its 6.8 s in a first try of this, and passed in the second, on later code; what made the difference was not traced. |

@@ -253,6 +253,8 @@ void Download::on_timeout(const Flight& flight, Instant now) {
   }
   if (flight.train.received > 0) return;
   ++futile_requests_;
+  // Or two near sources that bring nothing would take turns, and a far one never be asked.
+  if (unanswered()) feed.doubts = static_cast<uint8_t>(std::min(feed.doubts + 1, 5));
   path.on_timeout(flight.sent, now);
   // Its requests are not given longer, since what they ask for could then be asked of no one else.
   feed.not_before = std::max(feed.not_before, now + path.backoff());

@@ -37,6 +37,9 @@ struct Leeway {
   Duration backlog{};   // Added to each deadline but staleness, if a long chain must move at once.
   Duration resync = scenario::kHealGrace;  // From when a restarted relay's peers can answer.
   Duration submit_by_chain{};              // Added to a submitter's deadline, if it has no path.
+  bool any_first_relay = false;            // A block is delivered even to a relay that is not live.
+  // A client whose path returns may for a moment believe a relay that has just lost its peers.
+  bool isolation_by_relay = false;
 };
 
 struct Conditions {

@@ -86,7 +86,8 @@ class DeliveryRules {
       somewhere |= duties_.blocks[index].given[relay] | duties_.blocks[index].on_disk[relay];
       // It may have been on the disk from the start.
       const auto& times = (block.given[relay].empty() ? block.held : block.given)[relay];
-      if (!times.empty()) given |= Span{times.front()} & duties_.live[relay];
+      const Spans counts = conditions_.leeway.any_first_relay ? kAlways : duties_.live[relay];
+      if (!times.empty()) given |= Span{times.front()} & counts;
     }
     const Duration done = first_from(given, -kForever);
     const Spans long_lost = (~somewhere).settled(kSaveDeadline) & Span{done, submission.saved};

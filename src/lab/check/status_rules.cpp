@@ -83,7 +83,8 @@ class StatusRules {
     findings_.stale_wait = std::max(findings_.stale_wait, longest);
     constexpr auto kRule = "a client said fresh with no relay that hears half of the roster";
     const Spans in_order = ~said.fresh | attested_well;
-    require(client, ways.isolated, kNoticeTime + stale_time_, in_order, kRule);
+    if (!conditions_.leeway.isolation_by_relay)
+      require(client, ways.isolated, kNoticeTime + stale_time_, in_order, kRule);
     // The relays' time to notice may have passed before the client lost the last good one.
     require(client, ways.told_isolated, stale_time_, in_order, kRule);
   }

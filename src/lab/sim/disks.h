@@ -28,6 +28,9 @@ class Disks {
   // These two make witnesses.
   void on_peer_packet(const RelayHost& relay, const Packet& packet);
   void on_client_told(uint32_t client, wire::RelayId relay, const ledger::Work& work);
+  const ledger::Work& told(uint32_t client, wire::RelayId relay) {
+    return clients_[client][relay].work;
+  }
   // Tells the log whose resync the disks hold up. Call it after the log's own update.
   void update(Time now);
 

@@ -92,7 +92,9 @@ std::vector<Violation> Observer::violations() {
   conditions.leeway = {.timer = 1ms,
                        .backlog = backlog_,
                        .resync = kResyncTime,
-                       .submit_by_chain = kClientDeadline - scenario::kSubmitDeadline};
+                       .submit_by_chain = kClientDeadline - scenario::kSubmitDeadline,
+                       .any_first_relay = true,
+                       .isolation_by_relay = true};
   const check::Facts facts(history_, world_.relays.size(), conditions.clients.size(), 0);
   check::Findings findings;
   if (world_.options.has_deadlines) {
@@ -247,8 +249,12 @@ void Observer::client_heard(const ClientHost& client, const wire::Announcement& 
                             bool directly) {
   if (log_.liars.contains(announcement.relay)) return;
   const wire::Holdings& holdings = announcement.holdings;
+  const uint32_t number = log_.number_of(client);
+  // One that was overtaken on the way says nothing new.
+  if (holdings.work < disks_.told(number, announcement.relay))
+    return wiretap_.served(client.host(), holdings.tip.header.hash(), "believed");
   // Only what a relay has said to the client itself makes that a witness.
-  if (directly) disks_.on_client_told(log_.number_of(client), announcement.relay, holdings.work);
+  if (directly) disks_.on_client_told(number, announcement.relay, holdings.work);
   const ledger::Hash tip = holdings.tip.header.hash();
   const uint64_t from = directly ? scenario::only(announcement.relay) : 0;
   if (!heard_[&client].emplace(tip, from, client.tip() != nullptr).second) return;

@@ -115,6 +115,8 @@ Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire:
         transfer::Source{channel, std::make_shared<transfer::Link>()});
   }
   offerer.source->channel.session = channel.session;
+  // It answers to the address that asks, and may have lost its way to the one that it used first.
+  if (sender.proven) offerer.source->channel.path = channel.path;
   // Requests are larger than offers, so they go only to a proven address.
   offerer.source->usable |= sender.proven;
   offerer.kind = sender.kind;

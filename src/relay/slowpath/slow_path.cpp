@@ -261,7 +261,9 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
 
 Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   context_.wall = wall;
-  if (now - std::exchange(last_advance_, now) > kLongPause) resync_.start_again(now);
+  // A resync must not give up on its peers for time in which it did not run itself.
+  const Duration longest = resync_.done() ? kLongPause : kLongPause / 3;
+  if (now - std::exchange(last_advance_, now) > longest) resync_.start_again(now);
 
   if (now >= damage_check_at_) {
     damage_check_at_ = now + kDamageCheckPeriod;

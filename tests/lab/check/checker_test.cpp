@@ -191,6 +191,39 @@ TEST_F(Checker, P3SavedNeedsTwoHolders) {
   EXPECT_THAT(broken(), ElementsAre(3));
 }
 
+TEST_F(Checker, P1ABlockThatDiesWithItsOnlyRelayMustBeSentAgain) {
+  std::erase_if(history_, [](const Record& r) { return r.kind != submit && r.block == hash(2); });
+  add({.kind = given, .who = 1, .at = 10100ms, .block = hash(2)});
+  constexpr auto kDies = R"({at_s = 10.15, for_s = 1, do = "kill", relays = [1]})";
+  EXPECT_THAT(broken(kDies), ElementsAre(1));
+}
+
+TEST_F(Checker, P3ASubmissionHasOneResult) {
+  add({.kind = saved, .at = 1s, .block = hash(1), .relays = 0b011});
+  EXPECT_THAT(broken(), ElementsAre(3));
+}
+
+TEST_F(Checker, P4OnePeerThatIsAheadSetsTheBar) {
+  constexpr auto kAway = R"({at_s = 9, for_s = 2, do = "kill", relays = [0]})";
+  erase({given, held, announce, saved}, 0, 2);
+  erase({held, announce}, 2, 2);
+  hold(2, 2, 11200ms);
+  hold(0, 2, 12s);
+  add({.kind = saved, .at = 11300ms, .block = hash(2), .relays = 0b110});
+  EXPECT_THAT(broken(kAway), IsEmpty());
+  state(sign, 0, 1, 11500ms, 5);
+  EXPECT_THAT(broken(kAway), ElementsAre(4));
+}
+
+TEST_F(Checker, P5ARelaySignsOnlyForWhatIsOnItsDiskNow) {
+  constexpr auto kLoss = R"({at_s = 1, for_s = 1, do = "kill", relays = [0], disk = "empty"})";
+  state(sign, 0, 1, 3s, 1);
+  hold(0, 1, 4s);
+  EXPECT_THAT(broken(kLoss), ElementsAre(5));
+  hold(0, 1, 3s);
+  EXPECT_THAT(broken(kLoss), IsEmpty());
+}
+
 TEST_F(Checker, P3ALostDiskMustBeRefilled) {
   constexpr auto kLoss = R"({at_s = 1, for_s = 1, do = "kill", relays = [0], disk = "empty"})";
   EXPECT_THAT(broken(kLoss), ElementsAre(1, 3));

@@ -44,13 +44,13 @@ INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 // rotten block under a peer's tip; a liar with too short a chain; replayed requests; a witness by
 // replay; a peer that starts on a harmed disk at the same instant; several false sizes; a refused
 // second request; two pushes measured as one; futile requests that kept out others (two); damage
-// that a start found.
+// that a start found; a short pause during a resync.
 TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
   for (const uint64_t seed :
        {2011095,  2090787,  3064497,  4009508,  4026663,  4035955,  5006529,  5008480,
         8008640,  8160729,  4012084,  6025862,  8161289,  9029912,  9098070,  10026856,
         10088736, 20099450, 23011757, 23038374, 23083331, 23101230, 24009376, 27014527,
-        27021787, 31046158, 31132812, 31295368, 28059573}) {
+        27021787, 31046158, 31132812, 31295368, 28059573, 42041937}) {
     for (const Violation& violation : run_seed(seed).violations) ADD_FAILURE() << violation;
   }
 }
@@ -59,10 +59,13 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
 // that had ended; a parent that neighbours were asked for too rarely; offers with one nonce;
 // receipts that went round a loop; receipts behind a restarted server; a block that waited for a
 // neighbour that was given up; a holder that had told nothing; false digests that a server passed
-// on; replayed requests on the mesh, and at a serving port; a witness whose poll was dropped.
+// on; replayed requests on the mesh, and at a serving port; a witness whose poll was dropped; an
+// upload asked for from an address that was taken; a dead session on a path that had been slow; two
+// near peers that sent no bytes.
 TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
-  for (const uint64_t seed : {912, 1035, 102011, 41031441, 41099033, 41022651, 41077139, 41026819,
-                              41055469, 41093724, 41033479, 41086046}) {
+  for (const uint64_t seed :
+       {912, 1035, 102011, 41031441, 41099033, 41022651, 41077139, 41026819, 41055469, 41093724,
+        41033479, 41086046, 41005271, 41083957, 41004120}) {
     for (const Violation& violation : run_seed(seed, {}, Family::neighbours).violations)
       ADD_FAILURE() << violation;
   }
