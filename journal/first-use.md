@@ -27,6 +27,7 @@ with other inputs.
 | A history of `/dev/zero`, or a line of `[` | No end; 1.1 GB | Limits for the file and for a line |
 | A TOML list of 7 million numbers | 550 MB | 500,000 values at most |
 | A program with its own event loop, written for 0.1.0 | It did not compile, for a renamed class. | The old name stays. |
+| An opening as in BIP 324, which Bitcoin Core 27 tries first | The log said that the node was on another network. | It says what happens. |
 | `routers` with AS 0 | Files that BIRD refused | The row is refused. |
 
 ## What held

@@ -45,6 +45,12 @@ void Link::read_frame() {
 }
 
 void Link::read_payload() {
+  // BIP 324 opens with random bytes. A node that is hung up on in silence tries again without it.
+  const auto is_letter = [](uint8_t c) { return std::isalnum(c) != 0; };
+  if (frame_.magic != magic_ && !std::ranges::all_of(frame_.command(), is_letter)) {
+    return handlers_.on_failure(
+        "it does not speak the unencrypted protocol. Bitcoin Core now connects again, and does");
+  }
   if (!magic_) magic_ = frame_.magic;
   if (frame_.magic != *magic_) {
     return handlers_.on_failure(

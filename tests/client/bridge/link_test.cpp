@@ -68,6 +68,14 @@ TEST_F(LinkTest, HangsUpOnBadFramesAndDialsAgain) {
   EXPECT_EQ(receive(), "verack");
 }
 
+TEST_F(LinkTest, AnEncryptedOpeningGetsNoByteSoThatTheNodeFallsBack) {
+  socket.connect({asio::ip::address_v4::loopback(), bridge.ports().nodes});
+  asio::write(socket, asio::buffer(Bytes(64, 0xA5)));
+  std::array<uint8_t, 1> byte{};
+  boost::system::error_code error;
+  EXPECT_EQ(asio::read(socket, asio::buffer(byte), error), 0);
+}
+
 TEST_F(LinkTest, ConnectionsThatSayNothingMakeWayForANode) {
   std::deque<Socket> mute;
   const asio::ip::tcp::endpoint address(asio::ip::address_v4::loopback(), bridge.ports().nodes);
