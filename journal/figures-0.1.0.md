@@ -67,3 +67,78 @@ runs and up to twofold between machines. [The journal](separate-machines.md) lis
 | Power cuts, kills, pauses, partitions, an emptied disk and clock steps | 1,232 | Every promise held; P7 was not tested. The longest waits in five runs were 0.55 s for P1, 4.53 s for P2 and 3.39 s for P8. After a power cut of all relays, each served all 54 saved blocks. |
 
 The relays' network limits `typical`: at 14,350 clients a block fills it for all of the 3 s until the next.
+
+## Every feature, timed
+
+`bench/features/run`. The script checks each answer: the lab's verdict, a receipt for every submitted block, and every byte
+that `follow` writes. The machine was otherwise idle, with 32 virtual AMD EPYC (Zen 3) cores. Its host withheld
+19 core-seconds from the third run on loopback, and at most 8 from any other. The Zen 3 figures are from a
+slightly earlier build. Blocks are 1.5 MB unless a row says otherwise.
+
+### One relay on four cores
+
+Three runs of three blocks each, in ms, here also on Zen 4. The pool and the clients run on other cores.
+
+| From, to the announcement | Goal | Cores | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|
+| Last datagram, transactions sent ahead | 15 | Zen 4 | 9.3, 8.3, 7.6 | 9.8, 7.7, 8.1 | 8.8, 8.3, 8.3 |
+| | | Zen 3 | 11.8, 11.0, 11.3 | 11.2, 12.1, 13.1 | 11.5, 11.2, 12.5 |
+| Last datagram, unseen | 130 | Zen 4 | 101, 83, 92 | 102, 122, 99 | 100, 105, 88 |
+| | | Zen 3 | **137**, **133**, 112 | **137**, **156**, 115 | 107, 108, 112 |
+| First byte, unseen | | Zen 4 | 110, 89, 98 | 111, 129, 106 | 109, 111, 95 |
+| | | Zen 3 | 158, 141, 128 | 147, 167, 126 | 122, 123, 128 |
+
+On Zen 3, four of the nine unseen blocks miss their goal, by up to 20%. A block's signatures alone keep
+four cores busy for about 100 ms. A relay checks them while the block arrives, but here that takes 21 ms at
+most. A slower upload shortens the time from the last datagram; that from the first byte counts both.
+
+### Over emulated links
+
+A cell holds the worst block of its run, in seconds.
+
+| Case | Goal | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| To all clients at 3 Mbit/s with no transactions, first block included | 5 | 4.56 | 4.52 | 4.46 |
+| At round trips of 300 to 600 ms | 5 | 1.50 | 1.42 | 1.45 |
+| With 5% loss | 5 | 0.92 | 0.86 | 0.74 |
+| With 20% loss | 5 | 2.30 | 1.23 | 1.17 |
+| With an MTU of 1,280 | 5 | 0.61 | 0.54 | 0.52 |
+| On a plain 50 Mbit/s line, for comparison | 5 | 0.61 | 0.53 | 0.53 |
+| An empty block, to all | 5 | 0.10 | 0.10 | 0.14 |
+| 4 MB, sent ahead; unseen | 5 | 0.87; 1.46 | 0.86; 1.47 | 0.86; 1.44 |
+| 20 blocks of 5 KB at once; 5 full blocks at once | 5 | 0.55; 1.58 | 0.53; 1.58 | 0.52; 1.53 |
+| A 5 Mbit/s pool to a relay, unseen; sent 1.5 s ahead | 4.6 | 2.71; 0.08 | 2.70; 0.08 | 2.70; 0.08 |
+| A 20 Mbit/s pool, likewise | 2.6 | 0.74; 0.04 | 0.74; 0.04 | 0.78; 0.04 |
+| A relay with an empty disk replays 50 blocks | 15 | 2.82 | 2.77 | 2.42 |
+| To its network's 300 clients, before that; from then on | 5 | 0.34; 0.66 | 0.34; 0.72 | 0.33; 0.63 |
+
+### On loopback
+
+| Case | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Three new relays and `follow`, started together, to `fresh` | 1.90 s | 2.01 s | 2.00 s |
+| A relay with 3,100 blocks (160 MB), start to announcement | 2.19 s | 2.09 s | 2.16 s |
+| The same from an empty disk; times real time, of the 100 full blocks (goal: 100) | 9.6 s; 313 | 8.7 s; 343 | 11.8 s; 254 |
+| An idle relay, at worst (goal: 5% of a core) | 0.75% | 0.5% | 0.75% |
+| `submit`: empty; 1.5 MB; 4 MB, unseen | 42; 177; 434 ms | 34; 131; 787 ms | 44; 173; 307 ms |
+| `submit`: 1.5 MB in transactions of 100 KB | 146 ms | 124 ms | 155 ms |
+| `submit`: 3,000 blocks of 1 KB; 100 full blocks | 3.9; 8.7 s | 3.7; 7.1 s | 4.9; 8.7 s |
+| A pool that cannot hear, from its start to the announcement | 0.64 s | 0.61 s | 0.62 s |
+| `follow`: start to first tip | 52 ms | 50 ms | 57 ms |
+| `follow`: catching up with 3,100 blocks, 100 of them full, to disk | 2.4 s | 2.0 s | 2.4 s |
+| The slowest of four new blocks to another client meanwhile | 207 ms | 131 ms | 362 ms |
+
+A start includes the 1.7 s for which a relay listens before it announces.
+
+### Away for 1,000 full blocks
+
+`FULL_BLOCKS=1000 bench/features/run commands`, once, on a busy machine: all three relays and the clients
+shared six cores at the lowest priority, under a load of 15 to 60.
+
+| Case | Result |
+|---|---|
+| `follow` catches up with 1,000 full blocks and 3,000 small ones, to disk | 16.9 s |
+| Four new blocks to another client meanwhile | 0.48, 0.35, 0.34, 0.31 s |
+| Requests for the tip that then missed a cache | 0 |
+| A relay replays that chain from an empty disk | 130 s, or 230 times real time |
+| A relay with that chain, start to announcement | 2.1 s |
