@@ -37,6 +37,10 @@ Rank Scheduler::rank_at(Place place, const Job& job, Instant now) const {
   return {in_turn, place, youth, leisure};
 }
 
+bool Scheduler::is_doubted(const Job& job, Instant now) const {
+  return now < doubted_until_ && job.session.credential.admitted >= doubted_from_;
+}
+
 // A waiting request goes back as its asker's debt grows, here or at other relays.
 Rank Scheduler::rank_now(const Job& job, Instant now) const {
   if (!job.paid_at) return job.rank;
@@ -92,6 +96,12 @@ void Scheduler::enter(Job job, Rank rank, Instant now, StatusReplies& replies) {
   // Honest juniors share the gate's queue, and its reader, with a crowd that asks without end.
   if (in_background(rank) && job.purpose != Purpose::forecast && !job.asker().is_pool())
     setup_.state.overdrawn.push(job.session.credential.id);
+  if (rank.place >= setup_.order.due_place(job.asker()) + Order::kPlacesPerBlock &&
+      !job.asker().is_pool() &&
+      (job.session.credential.admitted <= doubted_from_ || now >= doubted_until_)) {
+    doubted_from_ = job.session.credential.admitted;
+    doubted_until_ = now + kDeadline;
+  }
   job.rank = rank;
   const Duration wait = wait_at(rank, lanes_.ahead_of(rank), job.confirmed - now, now);
   if (now + wait > job.expires || (lanes_.full() && lanes_.last_rank() <= rank))
@@ -121,7 +131,7 @@ void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
   if (const std::optional<Job> given_up = lanes_.pop_repeated(job, now - kAtOnce)) {
     std::tie(job.paid_at, job.rank, job.confirmed) =
         std::tie(given_up->paid_at, given_up->rank, given_up->confirmed);
-  } else if (setup_.order.outruns_mesh(job.asker(), job.datagrams, now)) {
+  } else if (is_doubted(job, now) && setup_.order.outruns_mesh(job.asker(), job.datagrams, now)) {
     job.confirmed = now + Order::kMeshDelay;
   }
   const Place place = setup_.order.place(job.asker(), job.paid_at ? 0 : job.datagrams, now);
@@ -157,11 +167,10 @@ void Scheduler::review(Instant now, StatusReplies& replies) {
 
 // A node times its next requests by this, and those may be unconfirmed. An elder hears of all the
 // hasty requests, and so leaves a busy relay to those with no other.
-Duration Scheduler::wait_to_tell(Rank rank, Instant now) const {
-  if (rank.tier != pools) {
-    rank = std::max(rank, {in_turn, Order::kSeniors, Cohorts::kSeniorParts});
-    rank.tier = std::max(rank.tier, unconfirmed);
-  }
+Duration Scheduler::wait_to_tell(const Job& job, Instant now) const {
+  const Rank hasty{in_turn, Order::kSeniors, Cohorts::kSeniorParts};
+  Rank rank = job.rank.tier == pools ? job.rank : std::max(job.rank, hasty);
+  if (is_doubted(job, now)) rank.tier = std::max(rank.tier, unconfirmed);
   return wait_at(rank, lanes_.ahead_of(rank), Order::kMeshDelay, now);
 }
 
@@ -189,7 +198,7 @@ Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
         (rank.tier == unconfirmed && first.rank.tier != unconfirmed)) {
       enter(lanes_.pop_first(), rank, now, replies);
     } else {
-      turn.wait_ms = to_wire_ms(wait_to_tell(turn.job.emplace(lanes_.pop_first()).rank, now));
+      turn.wait_ms = to_wire_ms(wait_to_tell(turn.job.emplace(lanes_.pop_first()), now));
       start(*turn.job, now);
     }
   }

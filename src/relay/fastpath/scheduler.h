@@ -3,8 +3,11 @@
 // Requests go by their askers' places in the Order, and within a place by haste. Anyone can claim
 // haste, so the seniors' hasty requests go oldest first. An eighth of the port lets urgent requests
 // pass all other nodes': a senior's foremost one, and a junior's for a block that the next has
-// overtaken. What outruns the mesh's reports is unconfirmed, and lets the rest pass until they have
-// come.
+// overtaken.
+//
+// A client can ask every relay at once, and be served before they have told each other. So once a
+// ticket is a block over its share, it and all younger ones are doubted for a while: what they ask
+// faster than the mesh reports is unconfirmed, and lets the rest pass until the reports have come.
 //
 // A request is served, or refused within its asker's patience; and by each promised time its asker
 // gets data or a new promise.
@@ -52,9 +55,10 @@ class Scheduler {
   static constexpr double kPassingPart = 0.125;
 
   Rank rank_at(Place place, const Job& job, Instant now) const;
+  bool is_doubted(const Job& job, Instant now) const;
   Rank rank_now(const Job& job, Instant now) const;
   Duration wait_at(Rank rank, uint64_t ahead, Duration held, Instant now) const;
-  Duration wait_to_tell(Rank rank, Instant now) const;
+  Duration wait_to_tell(const Job& job, Instant now) const;
   Instant next_start(Instant now) const;
   void charge(const Job& job, int times, Instant now) const;
   void refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) const;
@@ -67,6 +71,10 @@ class Scheduler {
   Lanes lanes_{setup_.sizes.waiting_requests};
   transfer::Pacer background_{setup_.port.rate() * Order::kBackgroundPart};
   transfer::Pacer passing_{setup_.port.rate() * kPassingPart};
+
+  // The oldest ticket that was lately a block over its share.
+  uint32_t doubted_from_ = 0;
+  Instant doubted_until_ = kLongAgo;
 
   // The pace at which requests really leave while some wait, whatever limits it.
   double busy_seconds_ = 0;

@@ -461,18 +461,25 @@ TEST_F(Serving, ARequestGoesBackForWhatItsSocketHasAskedOfOtherRelaysMeanwhile) 
   EXPECT_LE(worst_overrun, 1ms);
 }
 
-TEST_F(Serving, WhatMayHaveBeenAskedOfEveryRelayAtOnceWaitsForTheirReports) {
+TEST_F(Serving, BehindOneWhoOverdrewWhatMayHaveBeenAskedOfEveryRelayWaitsForTheirReports) {
   state.peers_heard = 7;
-  for (int i = 0; i < 3; ++i) publish();  // It is within its share here.
-  std::vector<Caller> elder = admit_many(1);
+  for (int i = 0; i < 3; ++i) publish();  // Three requests are within a share.
+  std::vector<Caller> by_age;
+  for (int i = 0; i < 3; ++i, run(1s)) by_age.push_back(admit_many(1).front());
+  std::vector<Caller> others = admit_many(30);
   run(1s);
-  std::vector<Caller> later = admit_many(30);
+  for (int i = 0; i < 9; ++i) ask(by_age[1]);
   run(1s);
-  for (int i = 0; i < 3; ++i) ask(elder[0], 2000, Haste::early);
-  for (Caller& caller : later) ask(caller);
-  run(1s);
-  EXPECT_LE(fates[1].served.value() - fates[1].asked, 10ms);
-  EXPECT_NEAR((fates[2].served.value() - fates[2].asked) / 1ms, Order::kMeshDelay / 1ms, 10);
+  const auto thirds_wait = [&](Caller& caller) {
+    ask(caller, 2000, Haste::early);
+    ask(caller, 2000, Haste::early);
+    const uint64_t third = ask(caller, 2000, Haste::early);
+    for (Caller& other : others) ask(other);
+    run(1s);
+    return (fates[third].served.value() - fates[third].asked) / 1ms;
+  };
+  EXPECT_LE(thirds_wait(by_age[0]), 20);
+  EXPECT_NEAR(thirds_wait(by_age[2]), Order::kMeshDelay / 1ms, 10);
   EXPECT_LE(worst_overrun, 1ms);
 }
 
