@@ -13,7 +13,7 @@ constexpr Duration kRenewal = wire::kSubscriptionLife / 4;
 // While more pages are on their way, those that have come share a report.
 constexpr Duration kReportDelay = 200ms;
 // Pages wait behind all other work. To ask a busy relay again would only make it busier.
-constexpr Duration kLeeway = 250ms;
+constexpr Duration kLeeway = 100ms;
 constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace

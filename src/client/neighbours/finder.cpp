@@ -20,7 +20,8 @@ void Finder::on_list(wire::RelayId relay, const wire::Endpoint& from,
   if (list.nonce != nonce_) return;
   if (relay == nearest_) {
     nearest_answered_ = now;
-    herd_seconds_per_byte_ = list.herd_ns_per_byte * 1e-9;
+    // Each node is the client of two relays, and needs a byte from only one.
+    herd_seconds_per_byte_ = list.herd_ns_per_byte * 1e-9 / 2;
   }
   const auto add = [&](const wire::Endpoint& address, Origin::Kind kind) {
     // A relay on the Internet must not point a client at the hosts of that client's own network.

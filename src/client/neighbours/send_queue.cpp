@@ -7,8 +7,10 @@ namespace {
 
 using State = wire::RequestStatus::State;
 
-// How far ahead of the cap sending may run: a full train at the default cap.
+// How far ahead of the cap sending may run: a full train at the default cap. A host that wakes late
+// runs further ahead, or its uplink would stand idle meanwhile.
 constexpr Duration kLead = 3ms;
+constexpr Duration kMostLead = 50ms;
 // A request that will start sooner gets no word.
 constexpr Duration kAtOnce = 10ms;
 
@@ -62,8 +64,11 @@ void SendQueue::send_train(Job& job, Instant now) {
 }
 
 Instant SendQueue::advance(Instant now) {
+  if (const Instant due = std::exchange(wake_at_, kNever); due <= now)
+    lead_ = std::min(std::max(4 * (now - due), lead_ * 7 / 8), kMostLead);
+  const Duration lead = std::max(lead_, kLead);
   while (!jobs_.empty()) {
-    if (port_.cap().free_at() > now + kLead) return port_.cap().free_at() - kLead / 2;
+    if (port_.cap().free_at() > now + lead) return wake_at_ = port_.cap().free_at() - lead / 2;
     send_train(jobs_.front(), now);
     if (jobs_.front().datagrams == 0) jobs_.pop_front();
   }

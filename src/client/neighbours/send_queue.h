@@ -41,6 +41,8 @@ class SendQueue {
   Stock& stock_;
   std::list<Job> jobs_;
   uint64_t datagrams_ = 0;
+  Duration lead_{};  // how far ahead of the cap it sends
+  Instant wake_at_ = kNever;
 };
 
 }  // namespace tessera::neighbours

@@ -10,6 +10,7 @@ struct FetchCounters {
   uint64_t timeouts = 0;
   uint64_t refusals = 0;
   uint64_t data_bytes = 0;
+  uint64_t neighbour_bytes = 0;  // that were new
   uint64_t duplicate_bytes = 0;
   uint64_t failed_checks = 0;
 };

@@ -29,7 +29,8 @@ Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assemb
       started_(now),
       last_progress_(now),
       body_(assembler, info, Part::body),
-      novel_({0, info.body_bytes}) {
+      novel_({0, info.body_bytes}),
+      neighbour_bytes_before_(counters.neighbour_bytes) {
   reconsider_sketch();
 }
 

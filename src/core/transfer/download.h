@@ -15,6 +15,7 @@
 #include "transfer/partial_part.h"
 #include "transfer/segments.h"
 #include "transfer/source.h"
+#include "transfer/sparing.h"
 
 namespace tessera::transfer {
 
@@ -38,10 +39,6 @@ struct FetchStyle {
   // A loss may cost it a round trip, so it asks for nothing twice, and for no repair data.
   bool unhurried = false;
 };
-
-// How long a receiver that lacks this much leaves the relays to the pools and to those who pass
-// blocks on, and waits for its neighbours instead.
-Duration time_to_spare_relays(const FetchStyle& style, uint32_t missing_bytes);
 
 class Download {
  public:
@@ -161,6 +158,7 @@ class Download {
   void end_all_flights(Instant now);
   void on_timeout(const Flight& flight, Instant now);
   void note_lateness(const Source& source, Duration late);
+  bool nearly_done(const Flight& flight) const;
   Instant expiry_of(const Flight& flight) const;
   void expire_flights(Instant now);
 
@@ -180,6 +178,7 @@ class Download {
   Segments left_to_relays(Segments lacking, Instant now);
   Choice choose(Instant now, Instant& retry_at, const Feed* except = nullptr);
   uint32_t most_in_flight(const Source& source) const;
+  bool in_herd() const { return sparing_ && sparing_->herd(); }
   bool getting_late(Instant now) const;
   bool yields(Instant now) const;
   Duration patience(const Source& source, Instant now) const;
@@ -219,7 +218,9 @@ class Download {
   bool lone_ = false;
   Duration nearest_{};                 // round trip
   std::optional<Duration> last_wait_;  // that any relay reported
-  std::optional<Instant> sparing_until_;
+  std::optional<Sparing> sparing_;     // once it knows how much it lacks
+  Instant sparing_until_ = kLongAgo;
+  uint64_t neighbour_bytes_before_;
   Instant push_due_ = kLongAgo;
   Duration leeway_{};  // for neighbours, beyond their paths' margins
   uint8_t first_segment_ = 0;

@@ -10,12 +10,19 @@ using wire::Part;
 constexpr Duration kLongestTrainGap = 100ms;
 
 constexpr Duration kMostLeeway = 400ms;
+// The end of a neighbour's reply costs little to ask for again, so it is not waited for.
+constexpr uint32_t kCheapBytes = 4 * wire::kPieceBytes;
+constexpr Duration kShortMargin = 25ms;
+
+bool Download::nearly_done(const Flight& flight) const {
+  return feeds_[flight.feed].source->neighbour && flight.train.received > 0 &&
+         flight.bytes_due <= kCheapBytes;
+}
 
 // In a herd, when one neighbour is late, so probably are the others. To ask elsewhere for what is
 // only late would add to the load that made it so.
 void Download::note_lateness(const Source& source, Duration late) {
-  if (source.neighbour && sparing_until_ > started_)
-    leeway_ = std::clamp(3 * late, leeway_, kMostLeeway);
+  if (source.neighbour && in_herd()) leeway_ = std::clamp(3 * late, leeway_, kMostLeeway);
 }
 
 // How long after its source starts to send a reply may take to begin arriving.
@@ -55,6 +62,7 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   // The start of a falsely long body can be had, and must not excuse all that was denied.
   futile_requests_ = contradicted_ ? std::max(futile_requests_, 1U) - 1 : 0;
   bytes_received_ += fresh;
+  if (feed.source->neighbour) counters_.neighbour_bytes += fresh;
   last_progress_ = std::max(last_progress_, arrived);
 }
 
@@ -107,9 +115,9 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
   } else {
     // A reply too large for the link's queue loses its end, and the link would idle while it waits.
     const uint32_t rest = std::min(header.left * wire::kPieceBytes, source.link->oversize_bytes());
+    const Duration margin = nearly_done(*flight) ? kShortMargin : source.path.margin();
     flight->deadline = std::min(
-        arrived + source.link->time_for(rest) + source.time_for(rest) + source.path.margin(),
-        flight->limit);
+        arrived + source.link->time_for(rest) + source.time_for(rest) + margin, flight->limit);
   }
   return true;
 }
@@ -185,7 +193,7 @@ void Download::on_refusal(Feed& feed, Answer answer, Duration wait, Instant arri
   Source& source = *feed.source;
   if (answer == Answer::busy) {
     note_wait(feed, wait, arrived);
-    feed.not_before = arrived + std::clamp<Duration>(wait / 3, 10ms, 1s);
+    feed.not_before = arrived + std::clamp<Duration>(source.neighbour ? wait : wait / 3, 10ms, 1s);
     if (yields(arrived) && !source.neighbour) {  // The other relays' queues are as long.
       for (Feed& other : feeds_) {
         if (!other.source->neighbour)
@@ -262,7 +270,7 @@ void Download::on_timeout(const Flight& flight, Instant now) {
 
 Instant Download::expiry_of(const Flight& flight) const {
   const bool may_be_late = feeds_[flight.feed].source->neighbour && !flight.overtaken;
-  return flight.deadline + (may_be_late && !flight.pushed ? leeway_ : 0s);
+  return flight.deadline + (may_be_late && !flight.pushed && !nearly_done(flight) ? leeway_ : 0s);
 }
 
 void Download::expire_flights(Instant now) {

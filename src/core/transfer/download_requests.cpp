@@ -39,23 +39,11 @@ constexpr Duration kRepairRtt = 30ms;
 // longer, and so get in when others do not.
 constexpr Duration kNeighbourPatience = 130ms;
 constexpr Duration kServersPatience = 250ms;
-// By way of a neighbour, a block is about this much later than from an idle relay.
-constexpr Duration kNeighbourDetour = 150ms;
-// If the neighbours bring nothing, the relays' own herd still ends within the deadline.
-constexpr Duration kSafeSparing = 1s;
-// Where it would not, they can only help by seeding, and are left to that for longer.
-constexpr Duration kLongestSparing = 3s;
 // A yielding request joins only a queue this short, which is enough to keep the port busy.
 constexpr Duration kYieldingPatience = 80ms;
 constexpr Duration kLongestYield = 3500ms;
 
 }  // namespace
-
-Duration time_to_spare_relays(const FetchStyle& style, uint32_t missing_bytes) {
-  const Duration herd = from_seconds(style.herd_seconds_per_byte * missing_bytes);
-  return std::clamp<Duration>(herd / 2 - kNeighbourDetour, 0s,
-                              std::clamp(herd / 6, kSafeSparing, kLongestSparing));
-}
 
 Duration Download::cost_of(const Feed& feed, Instant now) const {
   const Source& source = *feed.source;
@@ -75,11 +63,13 @@ Duration Download::cost_of(const Feed& feed, Instant now) const {
 // In a herd, only a receiver that passes segments on draws on the relays at first: two segments at
 // a time, and ones that none of its neighbours has. Each starts at a segment of its own.
 Segments Download::left_to_relays(Segments lacking, Instant now) {
-  if (!sparing_until_) {
-    sparing_until_ = started_ + time_to_spare_relays(style_, body_.missing().bytes());
-    if (now < *sparing_until_) first_segment_ = feeds_.front().lot % wire::kSegments;
-  }
-  if (now >= *sparing_until_ || careful_) return kAllSegments;
+  const uint32_t missing = body_.missing().bytes();
+  if (!sparing_) sparing_.emplace(style_.herd_seconds_per_byte, missing);
+  if (!in_herd()) return kAllSegments;
+  first_segment_ = feeds_.front().lot % wire::kSegments;
+  sparing_until_ =
+      started_ + sparing_->length(counters_.neighbour_bytes - neighbour_bytes_before_, missing);
+  if (now >= sparing_until_ || careful_ || missing <= kHedgedBytes) return kAllSegments;
   if (!style_.passes_on) return 0;
   uint32_t due = 0;
   for (const Feed& feed : feeds_) {
@@ -94,7 +84,7 @@ Segments Download::left_to_relays(Segments lacking, Instant now) {
 Download::Choice Download::choose(Instant now, Instant& retry_at, const Feed* except) {
   const Segments lacking = sketch_ ? kAllSegments : segments_of(info_.body_bytes, unasked_);
   const Segments of_relays = sketch_ ? kAllSegments : left_to_relays(lacking, now);
-  if (of_relays != kAllSegments) retry_at = std::min(retry_at, *sparing_until_);
+  if (of_relays != kAllSegments) retry_at = std::min(retry_at, sparing_until_);
   const auto offer_of = [&](Feed& feed) -> Choice {
     const Segments segments = feed.source->neighbour ? feed.holds : of_relays;
     const bool enough = sketch_ ? segments == kAllSegments : (segments & lacking) != 0;
@@ -127,7 +117,7 @@ Download::Choice Download::choose(Instant now, Instant& retry_at, const Feed* ex
 // bytes to a relay before its load is known.
 uint32_t Download::most_in_flight(const Source& source) const {
   if (futile_requests_ >= kFutileRequests) return kFutileBytes;
-  if (style_.eager || source.neighbour) return UINT32_MAX;
+  if (style_.eager || style_.unhurried || source.neighbour) return UINT32_MAX;
   if (slow_link_ && last_wait_.value_or(0s) < kLongQueue) return UINT32_MAX;
   if (!last_wait_) return wire::kMaxRequestBytes;
   if (*last_wait_ <= 20ms) return UINT32_MAX;
@@ -167,10 +157,10 @@ wire::Haste Download::haste(const Source& source, Instant now) const {
   const uint32_t missing = (sketch_ ? *sketch_ : body_).missing().bytes();
   const bool finishing = missing <= kFinishingBytes;
   // A small rest takes little from the tip, and a link this slow cannot afford to wait.
-  if (yields(now) && !finishing && source.link->time_for(missing) < kGettingLate / 2) {
-    return wire::Haste::ordinary;
-  }
-  const bool seeding = style_.passes_on && now < sparing_until_;
+  const bool behind_others = yields(now) || (in_herd() && !style_.passes_on && !getting_late(now));
+  const bool gives_way = behind_others && source.link->time_for(missing) < kGettingLate / 2;
+  if ((gives_way || style_.unhurried) && !finishing) return wire::Haste::ordinary;
+  const bool seeding = style_.passes_on && in_herd();
   if (finishing || seeding || (slow_link_ && nearest_ > kFar) || getting_late(now))
     return wire::Haste::foremost;
   return early_ || source.scarce ? wire::Haste::early : wire::Haste::ordinary;
@@ -226,9 +216,10 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
     source.channel.send(wire::UploadRequest{request, bytes_received_});
   } else if (feed.archive) {
     source.channel.send(request, wire::Type::archive_request);
-  } else if (early_ && !style_.eager && !style_.unhurried && !source.neighbour &&
-             link.time_for(unasked_.bytes()) < rtt + kLongToFinish) {
-    // The loss of one of the last requests shows only once the link has run dry.
+  } else if (source.neighbour || (early_ && !style_.eager && !style_.unhurried &&
+                                  link.time_for(unasked_.bytes()) < rtt + kLongToFinish)) {
+    // The loss of one of the last requests shows only once the link has run dry, and a neighbour is
+    // given long to answer.
     source.channel.send_with_spare(request);
   } else {
     source.channel.send(request);

@@ -64,10 +64,10 @@ struct Channel {
   // One datagram, two times. Only for a receiver that drops repeats.
   template <class Message>
   void send_with_spare(const Message& message) {
-    DatagramBuffer buffer;
-    const ByteView datagram = seal(buffer, message);
-    outbox->send(path, datagram);
-    outbox->send(path, datagram);
+    std::array<uint8_t, 2 * kMaxDatagram> buffer;
+    const ByteView datagram = seal(ByteSpan(buffer).first(kMaxDatagram), message);
+    copy_bytes(datagram, ByteSpan(buffer).subspan(datagram.size()));
+    outbox->send_train(path, ByteView(buffer).first(2 * datagram.size()), datagram.size());
   }
   // Messages that are all of one size, as one train.
   template <class Message, size_t Most>
