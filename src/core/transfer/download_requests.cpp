@@ -36,7 +36,7 @@ constexpr Duration kDistancePerTrain = 10ms;
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
 // A neighbour with a longer queue is slower than the next one. Those who pass blocks on wait
-// longer, and so get in when others do not. So does the download of an earlier block.
+// longer, and so get in when others do not.
 constexpr Duration kNeighbourPatience = 130ms;
 constexpr Duration kServersPatience = 250ms;
 // A yielding request joins only a queue this short, which is enough to keep the port busy.
@@ -133,10 +133,8 @@ bool Download::yields(Instant now) const { return yielding_ && now < started_ + 
 
 Duration Download::patience(const Source& source, Instant now) const {
   if (yields(now)) return kYieldingPatience;
-  if (!lone_ && source.neighbour) {
-    const Duration least = style_.passes_on ? kServersPatience : kNeighbourPatience;
-    return std::clamp<Duration>((now - started_) / 3, least, 2 * kPatience);
-  }
+  if (!lone_ && source.neighbour && !getting_late(now))
+    return style_.passes_on ? kServersPatience : kNeighbourPatience;
   if (!lone_) return kPatience;
   return early_ ? kGettingLate : std::max(started_ + kGettingLate - now, kPatience);
 }
