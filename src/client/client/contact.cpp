@@ -405,6 +405,8 @@ Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now
     for (Polling& polling : polling_) polling.poll_at = std::min(polling.poll_at, now);
   }
   if (std::exchange(covered_, covered) == covered && now < due_) return due_;
+  // A poll that this host sends late says nothing against the relay.
+  if (due_ != kLongAgo && due_ < now && due_ < answer_due_) answer_due_ += now - due_;
   due_ = kNever;
   if (sources_.empty()) return due_;
   bool ignored = true;
