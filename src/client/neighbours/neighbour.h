@@ -55,6 +55,7 @@ class Neighbour {
   const transfer::SourcePtr source;
   const Origin origin;
   Instant attested = kLongAgo;  // when it last passed on an attestation
+  ledger::Work told_work{};     // the most in the announcements that it has passed on
 
  private:
   static constexpr uint32_t kQuickPolls = 3;

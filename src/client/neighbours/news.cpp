@@ -1,6 +1,15 @@
 #include "neighbours/news.h"
 
 namespace tessera::neighbours {
+namespace {
+
+std::vector<ledger::Hash> blocks_of(const wire::Holdings& holdings) {
+  std::vector<ledger::Hash> blocks(holdings.sides.begin(), holdings.sides.end());
+  blocks.push_back(holdings.tip.header.hash());
+  return blocks;
+}
+
+}  // namespace
 
 uint64_t News::digest_of(const wire::Holdings& holdings) const {
   wire::DatagramBuffer buffer;
@@ -12,8 +21,14 @@ uint64_t News::digest_of(const wire::Holdings& holdings) const {
 void News::on_signed(const wire::Holdings& holdings) {
   const uint64_t digest = digest_of(holdings);
   if (std::ranges::count(signed_, digest, &Signed::digest) > 0) return;
-  signed_.push_back({digest, mark_of(holdings), {holdings.sides.begin(), holdings.sides.end()}});
-  signed_.back().blocks.push_back(holdings.tip.header.hash());
+  signed_.push_back({digest, mark_of(holdings), blocks_of(holdings)});
+}
+
+bool News::settled(const std::vector<ledger::Hash>& blocks) const {
+  return std::ranges::all_of(blocks, [&](const ledger::Hash& hash) {
+    const ledger::Entry* entry = setup_.tree.find(hash);
+    return entry != nullptr && !setup_.host.lacks(*entry);
+  });
 }
 
 std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire::Have& have,
@@ -34,6 +49,9 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
 
   const transfer::SourcePtr& source = neighbour.source;
   source->note_wait(have.wait_ms * 1ms, now);
+  // It passes on each relay's word. One that is behind must not end the search for another's tip.
+  neighbour.told_work = std::max(neighbour.told_work, holdings.work);
+  if (holdings.work < neighbour.told_work && settled(blocks_of(holdings))) return news;
   setup_.tracker.on_holdings(neighbour.holder(), holdings, {}, now);
   if (const ledger::Entry* entry = setup_.tracker.fetchable(holdings.tip)) {
     const uint64_t token =
@@ -46,12 +64,8 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
 
 wire::Watch News::terms() const {
   wire::Watch watch{.work = setup_.host.tip().work};
-  const auto settled = [&](const ledger::Hash& hash) {
-    const ledger::Entry* entry = setup_.tree.find(hash);
-    return entry != nullptr && !setup_.host.lacks(*entry);
-  };
   for (const Signed& each : signed_) {
-    if (std::ranges::all_of(each.blocks, settled)) watch.settled.push_back(each.mark);
+    if (settled(each.blocks)) watch.settled.push_back(each.mark);
   }
   return watch;
 }

@@ -29,6 +29,7 @@ class News {
   };
 
   uint64_t digest_of(const wire::Holdings& holdings) const;
+  bool settled(const std::vector<ledger::Hash>& blocks) const;
 
   const Setup& setup_;
   wire::Secret secret_;

@@ -33,6 +33,7 @@ constexpr uint32_t kFutileBytes = 2 * wire::kPieceBytes;
 constexpr Duration kLongQueue = 400ms;
 constexpr int64_t kCrowdedTrains = 2;
 constexpr Duration kDistancePerTrain = 10ms;
+constexpr double kThinLink = mbit_to_bytes_per_s(6);
 // Below this, asking again for a lost datagram is cheaper than repair data.
 constexpr Duration kRepairRtt = 30ms;
 // A neighbour with a longer queue is slower than the next one. Those who pass blocks on wait
@@ -117,7 +118,10 @@ Download::Choice Download::choose(Instant now, Instant& retry_at, const Feed* ex
 // bytes to a relay before its load is known.
 uint32_t Download::most_in_flight(const Source& source) const {
   if (futile_requests_ >= kFutileRequests) return kFutileBytes;
-  if (style_.eager || style_.unhurried || source.neighbour) return UINT32_MAX;
+  // Requests cannot be taken back, and on a thin link a block has no time to wait behind many.
+  if (style_.unhurried)
+    return source.link->measured_rate() < kThinLink ? source.link->request_bytes() : UINT32_MAX;
+  if (style_.eager || source.neighbour) return UINT32_MAX;
   if (slow_link_ && last_wait_.value_or(0s) < kLongQueue) return UINT32_MAX;
   if (!last_wait_) return wire::kMaxRequestBytes;
   if (*last_wait_ <= 20ms) return UINT32_MAX;
