@@ -52,6 +52,15 @@ TEST_F(ThinLinks, APoolUploadsItsBlockOnce) {
   EXPECT_TRUE(arrives(block, 3500ms));
 }
 
+// From 50 ms away, a holder keeps the uplink's queue nearly full.
+TEST_F(ThinLinks, AThinUplinkIsKeptBusy) {
+  ClientHost& thin = settle({.pool_key = 1, .line = {.up_mbit = 5}}, 27ms);
+  const Block& block = mine({.bytes = kFullBytes});
+  thin.submit(block);
+  const auto held = [&](const RelayHost& relay) { return relay.holds(block); };
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::any_of(world.relays, held); }, 2950ms));
+}
+
 // The datagrams alone take 65 ms, and a request would add 200.
 TEST_F(ThinLinks, AWideUplinkDoesNotWaitToBeAskedForAnUnseenBlock) {
   ClientHost& wide = settle({.pool_key = 1, .line = {.up_mbit = 200}}, 100ms);

@@ -45,7 +45,7 @@ Instant UploadQueue::advance(Instant now) {
     if (burst) {
       charge(bytes, job.bytes_per_s, now);
     } else {
-      idle_at_ = std::max(idle_at_, now) + time_for(static_cast<double>(bytes), job);
+      paced_until_ = idle_at_ = std::max(idle_at_, now) + time_for(static_cast<double>(bytes), job);
     }
     if (job.transmission.datagrams_left() == 0) jobs_.pop_front();
   }

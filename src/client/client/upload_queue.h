@@ -45,11 +45,14 @@ class UploadQueue {
   void charge(size_t wire_bytes, double bytes_per_s, Instant now);
   // When all that has been sent should have left the uplink.
   Instant idle_at() const { return idle_at_; }
+  // The same for the last train that was no burst.
+  Instant paced_until() const { return paced_until_; }
   Instant advance(Instant now);
 
  private:
   std::list<Job> jobs_;
   Instant idle_at_ = kLongAgo;
+  Instant paced_until_ = kLongAgo;
 };
 
 }  // namespace tessera::client

@@ -240,7 +240,7 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
         wire::RequestStatus{request.token, State::queued, static_cast<uint16_t>(wait / 1ms)});
   }
   // A thin uplink's queue may be nearly full with the last train of a push.
-  const bool crowded = uplink_.thin() && queue_.idle_at() > now + kUplinkQueue * 3 / 4;
+  const bool crowded = uplink_.thin() && queue_.paced_until() > now + kUplinkQueue * 3 / 4;
   enqueue(!at_once  ? Class::spare
           : crowded ? Class::push
                     : Class::burst,
