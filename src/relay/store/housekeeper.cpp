@@ -37,8 +37,8 @@ void Housekeeper::Lane::wait() {
 
 void Housekeeper::Lane::run(std::function<void()> job) {
   if (!threads_) return try_to(job);
-  job_ = std::async(std::launch::async, [job = std::move(job)] {
-    [[maybe_unused]] const int now_at = nice(kBackgroundNiceness);  // Of this thread alone.
+  job_ = std::async(std::launch::async, [niceness = niceness_, job = std::move(job)] {
+    [[maybe_unused]] const int now_at = nice(niceness);  // Of this thread alone.
     try_to(job);
   });
 }
@@ -52,8 +52,8 @@ Housekeeper::Housekeeper(const Records& records, BlockLog& log, HeldBlocks& held
       coins_(coins),
       options_(options),
       stored_base_(held.base()),
-      database_lane_(options.threads > 0),
-      image_lane_(options.threads > 0) {}
+      database_lane_(options.threads > 0, 0),
+      image_lane_(options.threads > 0, kBackgroundNiceness) {}
 
 void Housekeeper::wait() {
   database_lane_.wait();

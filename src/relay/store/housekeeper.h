@@ -27,13 +27,14 @@ class Housekeeper {
   // Runs one job at a time.
   class Lane {
    public:
-    explicit Lane(bool threads) : threads_(threads) {}
+    Lane(bool threads, int niceness) : threads_(threads), niceness_(niceness) {}
     bool idle();
     void run(std::function<void()> job);
     void wait();
 
    private:
     bool threads_;
+    int niceness_;
     std::future<void> job_;
   };
 
@@ -60,6 +61,7 @@ class Housekeeper {
   ledger::Height checkpoint_at_ = 0;
   ledger::Height next_try_ = 0;
 
+  // Blocks wait for the database when it falls far behind, so it gives way to no other thread.
   Lane database_lane_;
   Lane image_lane_;
 };
