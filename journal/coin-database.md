@@ -61,9 +61,20 @@ A side block that does read is interrupted by a child of the tip, and remembers 
 searched. A second validation thread was the alternative. It would still have competed for the cores
 and the log, and would have made the store concurrent for the sake of a rare case.
 
-The price: nothing moves towards a side branch until it is the best, so each of its blocks may read
-the branch again, beyond the hundred layers that stay in memory. Moving the database along a deep fork
-would make that linear, and would make the tip the far view. It was not built.
+The price: nothing moves towards a side branch until it is the best, so each of its blocks read both
+branches again, beyond the hundred layers that stay in memory. That is quadratic in the depth.
+
+| Option | Verdict |
+|---|---|
+| Move the database along the fork | Not built. Linear, but the tip becomes the far view, and an invalid branch would delay it. |
+| A filter for each block | Not built. A block's 7,000 inputs truly lie in hundreds of blocks. |
+| Merge the layers in memory | Not built. 128 MB holds about a hundred blocks. |
+| Merge them into two scratch databases | Kept. It only adds, so a failure costs no answer. |
+
+A block of a fork 200 deep takes 156 ms at the median, most of it signatures, and a tip behind it at most
+16 ms. The old way was not timed at that depth. What is left: once the branch wins, the next block waits
+6 s for the database to change over. It could use the merged layers meanwhile, if they stayed valid as the
+database moves; they are now tied to its fork point.
 
 ## The cache
 
@@ -89,8 +100,18 @@ A lone relay with 50 million coins and a million blocks first advertised 3.1 to 
 at a load of about 90, of which 1.7 s is the restart rule's listening. A profile showed a second lookup
 in the tree for each block, and the inventory making and dropping a leaf for each. Without those,
 opening fell from 2.5–4.7 s to 0.75–0.94 s (three runs each, at loads of 130 and 100). The whole start did not
-follow: it took 3.6 to 3.9 s at a load of 130, and has not been timed on a quiet machine. Listening
-while the store opens would take up to 1.7 s off it.
+follow: it took 3.6 to 3.9 s at a load of 130.
+
+So the relay now listens while the store opens. Leaving the witnesses in the socket's queue would have needed
+no thread, but a flood could push the only one out. Idle, opening takes 0.4 to 1.0 s and the start 1.9 s, so
+the opening is hidden and may take nearly three times as long before the 3 s are missed.
+
+## A block that took 4 s
+
+With 128,000 new coins in each block, back to back, one block in a run took 4 s on a loaded machine; idle,
+the worst took 0.3 to 1.1 s. The first guess was the database's writer, which ran at a low priority although
+blocks wait for it at 256 MB. It now runs at the normal one. That was not the whole cause: on four cores
+beside twelve busy loops, the worst block took 4.04 s before, and 4.02, 1.10 and 1.15 s after.
 
 ## The scrub, and what it uncovered
 

@@ -61,5 +61,18 @@ dropped or late, a client asks all eight for a window within a few timeouts, whi
 A check first kept each stretch's tree, 3 MB, which 14,350 clients in one process cannot afford. It now
 keeps only the last 336 headers, unless it is looking for a fork.
 
-A client that runs for a year still gains 200 MB of tree, as entries are promised to last. A restart
-drops all but a week.
+On idle machines, four seeds of `scenarios/scale/new-clients.toml` gave the last client its tip after 3.96,
+4.42, 4.73 and 4.89 s. The lab's clients ran 1.1 to 1.3 s late in the last three, and that counts against them.
+
+## A client that runs for years
+
+Its tree grew by 200 MB a year, as the first release promises that entries last. Dropping entries under
+a live tree would break `parent` for other threads. So the tree is replaced each week by one that starts a
+week back, and the old one goes to the listener as a shared pointer, behind every call that uses its
+entries. Freeing it a week later needed no new call, but a blocked listener can be further behind than that.
+
+`follow` and `bridge` do this. The library does not by default: a released program that keeps an entry
+would read freed memory after three weeks, with no warning from the compiler.
+
+The test for it found a fault. After a fork below the root, the client delivered the new tip and none of the
+blocks that replaced those it had delivered. It now owes them from its root's height.
