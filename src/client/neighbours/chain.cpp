@@ -117,7 +117,8 @@ void Chain::send(bool direct, Instant now) {
     if (member.get() != guide_ && member.get() != explored && !searched && !desperate) continue;
     if (member->has_session(now)) member->source->channel.send(ask);
     if (desperate) neighbourhood_.poll_within(*member, kRegreeting);
-    if (overdue && member.get() == guide_) neighbourhood_.poll_within(*member, kRoundPeriod);
+    // A new port may have ended every session.
+    if (overdue && (searched || member.get() == guide_)) neighbourhood_.poll_within(*member, kRoundPeriod);
   }
 }
 
