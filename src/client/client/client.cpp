@@ -338,7 +338,7 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
   tracker_.poke();
   if (!download.block()) return;
   const Entry& entry = *tree_.find(download.hash());
-  if (progress_.lacks(entry)) uploads_.keep(download.block(), download.info());
+  if (wants(entry)) uploads_.keep(download.block(), download.info());
   if (download.info().sketch_bytes > 0) subscriptions_.on_gaps(download.novel());
   take_block(download.block(), entry, now);
 }
