@@ -40,7 +40,7 @@ std::optional<wire::Headers> HeaderReader::take(Instant now) {
 std::optional<wire::Cursor> HeaderReader::next_request() const {
   wire::Cursor reached = cursor_;
   for (const auto& [from, page] : pages_) {
-    if (from > reached && reached.height >= mended_to_) return reached;
+    if (from > reached && reached.height >= mended_to_ && mended_to_ < UINT32_MAX) return reached;
     reached = std::max(reached, page.next);
   }
   if (under_way_ == 0) return reached;
@@ -64,8 +64,11 @@ Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask)
     const uint32_t headers = expected_end_ - std::min(expected_end_, from->height);
     path->link->on_overhead(std::min(headers, kHeadersPerReply) * kHeaderBytes, now);
     if (*from == cursor_) retry_.on_asked(now);
-    const bool gap = !pages_.empty() && *from < pages_.rbegin()->first;
-    (gap ? mended_to_ : asked_to_) = from->height + kStride;
+    // Both only grow, so the loop ends whatever heights the holder has put on its pages.
+    const ledger::Height covered = from->height + std::min(kStride, UINT32_MAX - from->height);
+    asked_to_ = std::max(asked_to_, covered);
+    if (!pages_.empty() && *from < pages_.rbegin()->first)
+      mended_to_ = std::max(mended_to_, covered);
   }
   return retry_.due(holder.timeout(now));
 }

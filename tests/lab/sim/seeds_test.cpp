@@ -44,13 +44,13 @@ INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 // rotten block under a peer's tip; a liar with too short a chain; replayed requests; a witness by
 // replay; a peer that starts on a harmed disk at the same instant; several false sizes; a refused
 // second request; two pushes measured as one; futile requests that kept out others (two); damage
-// that a start found; a short pause during a resync.
+// that a start found; a short pause during a resync; a page of headers with a false height (two).
 TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
   for (const uint64_t seed :
        {2011095,  2090787,  3064497,  4009508,  4026663,  4035955,  5006529,  5008480,
         8008640,  8160729,  4012084,  6025862,  8161289,  9029912,  9098070,  10026856,
         10088736, 20099450, 23011757, 23038374, 23083331, 23101230, 24009376, 27014527,
-        27021787, 31046158, 31132812, 31295368, 28059573, 42041937}) {
+        27021787, 31046158, 31132812, 31295368, 28059573, 42041937, 42019584, 42073541}) {
     for (const Violation& violation : run_seed(seed).violations) ADD_FAILURE() << violation;
   }
 }
