@@ -174,8 +174,15 @@ same seeds. An old report counts as matched if the new checker names the same pr
 
 The first comparison left 7 unmatched. Five were of the quiet spell, which a restarted relay's disk had
 interrupted; only a block that is given does so now. Two were a silent relay found up to 126 ms later,
-since it was only asked now and then. A silence now lasts until the relay signs, and that is the one left
-above. The lab's tests of each rule pass unchanged.
+since it was only asked now and then. One of those is left above. A silence now lasts until the relay signs, and the
+comparison was not repeated after that, or after the last two rows of `Leeway` were added.
+
+The lab's tests of each rule pass unchanged. Its old and new checkers listed the same 34 violations, with the same
+counts, for four histories of 650 clients, two of them from an overloaded machine. `scripts/mutation-check` caught all
+14 mutants in the simulator, and the 7 that have a scenario in the lab.
+
+The code did not shrink. The five folders `check`, `sim`, `scenario`, `adversary` and `model` went from 9,870 lines
+to about 10,500: recording conditions costs about what the second set of rules did.
 
 ### Dice, links and attackers
 

@@ -78,8 +78,22 @@ deadlines; checker.md has that one. Once links counted true framing, 67 of the 1
 24. **A relay asked for an upload from the address of the first offer,** even when only another one worked.
 25. **A dead session was not renewed** while polls came sooner than the timeout of a path that had been slow.
 26. **Two near peers that sent no bytes took turns,** and a far one was never asked. Each timeout of an unanswered download now counts against its source.
+27. **A search for a chain renewed only the guide's session,** so a new port at the start of a hijack cost up to 2 s.
+    Polling all that are searched took the brief spells of `stale` from 18 to 9, in 208 seeds that had failed.
+28. **A restarted server could not upload a block that it had fetched again,** when the relays had lost it.
+29. **A client never returned from reading headers** after one page with a false height: 4 seeds in 150,000 did not end.
 
-The mends were made in groups, so there is no figure for each alone. Of those 127 seeds, 26 still fail.
+The others were made in groups, so there is no figure for each alone.
+
+**Left.** After mend 27, 21 of those 208 seeds still missed a deadline. The causes that were traced:
+
+| Seeds | What is late | Cause |
+|---|---|---|
+| 41040063, 41067873 | A client says `stale` for under half a second | The search along several servers ends just after its last proof. |
+| 41062985 | A block by a chain | A server has one place for each network, and five of the pool's blocks took turns in it. |
+| 43048088 | The same, by 0.5 s | Each server's relays answer and take no bytes, which costs it 0.75 s to find out. |
+| 41022306 | A new client's first tip | Its only server's tip was a block that the relays had lost, so it had nothing to pass on. Inferred, and not confirmed. |
+| 42033499, no neighbours | An upload, by 0.3 s | A relay died during it. Not traced further. |
 
 ## Replays
 
@@ -87,7 +101,7 @@ The replay attacker was capped at 2,000 copies a second, because two of them dou
 any amplification by the product. Now a datagram draws one copy however many attackers see it, and reaching the cap between
 two honest machines fails the run. `Replays.*` also repeats each kind of datagram 1,000 times and counts what is sent.
 
-- A request between relays drew its whole answer each time, 17 datagrams for one, wherever the gate is not loaded.
+- A request between relays, for bytes or headers, drew its whole answer each time, 17 datagrams for one in the story, wherever the gate is not loaded.
 - A serving port remembered only the last seal, so two datagrams in turn were each answered. The story missed that at
   first, since it repeated one. Seed 41033479 found it.
 

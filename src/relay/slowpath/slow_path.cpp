@@ -223,7 +223,9 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   const auto found = mesh_.peers().find(static_cast<wire::RelayId>(sender->member));
   if (found == mesh_.peers().end()) return "forged";
   Peer& peer = found->second;
-  if (sealed->type() == wire::Type::request && recent_.repeats(*sealed)) return "repeated";
+  constexpr std::array kDrawMany{Type::request, Type::get_headers, Type::describe};
+  if (std::ranges::count(kDrawMany, sealed->type()) > 0 && recent_.repeats(*sealed))
+    return "repeated";
   sender->proven = true;  // Replies go to its address in the roster.
 
   const bool restarting = wire::dispatch(
