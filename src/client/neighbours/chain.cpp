@@ -118,7 +118,8 @@ void Chain::send(bool direct, Instant now) {
     if (member->has_session(now)) member->source->channel.send(ask);
     if (desperate) neighbourhood_.poll_within(*member, kRegreeting);
     // A new port may have ended every session.
-    if (overdue && (searched || member.get() == guide_)) neighbourhood_.poll_within(*member, kRoundPeriod);
+    if (overdue && (searched || member.get() == guide_))
+      neighbourhood_.poll_within(*member, kRoundPeriod);
   }
 }
 
