@@ -80,3 +80,36 @@ The two "about" values are the longer of the steps that now overlap, and were no
 
 The sync stays on the path: it also writes the work floor, which must be on disk before the
 announcement. Clearing fresh memory for the body, before the sketch is read, takes about 1.2 ms more.
+
+## Against 0.1.0, with forecasts and neighbours
+
+`scenarios/edges/`, by turns, seeds 601, 602 and 603, in ms, the worst client of the worst block. Seed 601 ran on idle
+cores, and the others (and 601 for the uplinks of this build) at raised priority on a machine with a load of 50 to 160.
+The commit before forecasts (b438e55) ran seed 601 only.
+
+| Case | 0.1.0 | Before forecasts | Now |
+|---|---|---|---|
+| Uplink of 5 Mbit/s, unseen block | 2,751, 2,785, 2,724 | 2,743 | 2,752, 2,744, 2,727 |
+| Uplink of 20 Mbit/s | 755, 702, 722 | 781 | 753, 699, 728 |
+| Sent ahead, 5 Mbit/s | 112, 102, 82 | 110 | 120, 85, 82 |
+| Sent ahead, 20 Mbit/s | 46, 38, 35 | 54 | 54, 30, **77** |
+| Downlink of 3 Mbit/s | 4,636, 4,643, 4,665 | 4,663 | 4,582, 4,839, 4,630 |
+| Far | 1,301, 1,646, 1,388 | 1,305 | 1,369, 1,616, 1,377 |
+| Far, with a mempool | 1,686, 1,507, 1,367 | 1,592 | 1,576, 1,514, 1,377 |
+| 5% loss | 737, 713, 744 | 755 | 701, 771, 725 |
+| 20% loss | 1,150, 1,055, 1,211 | 1,082 | 1,017, 1,214, 1,013 |
+| 20% loss, with a mempool | 1,771, 1,501, 966 | 947 | 1,134, 1,030, 1,343 |
+| MTU of 1,280 | 669, 742, 650 | 636 | 630, 772, 652 |
+| Empty block | 112, 142, 107 | 112 | 111, 100, 106 |
+| 4 MB, sent ahead | 992, 851, 834 | 1,007 | 885, 736, 644 |
+| 4 MB, unseen | 1,912, 1,902, 1,960 | 2,345 | **2,193, 2,094, 2,086** |
+| 20 small blocks at once | 670, 569, 791 | 628 | 712, 632, 734 |
+| 5 full blocks at once | 1,649, 1,589, 1,643 | 1,597 | 1,393, 1,568, 1,774 |
+| Wrong forecast, 3 Mbit/s | 4,761, 4,674, 4,727 | 4,776 | **5,000, 4,909, 5,061** |
+| Wrong forecast, 10 Mbit/s | 1,872, 1,886, 1,822 | 1,872 | 1,813, 1,885, 1,989 |
+| Wrong forecast, 50 Mbit/s | 857, 760, 796 | 841 | 816, 791, 766 |
+| An idle relay, one run: % of a core alone; with 20 clients | 0.41; 0.71 | 0.39; 0.71 | 0.45; **0.87** |
+| All traffic of three such relays, KB/s | 14.3; 28.4 | 14.7; 29.2 | 14.9; 29.4 |
+
+A wrong forecast costs a 3 Mbit/s client 0.2 to 0.3 s, at the edge of P2, probably for pages that are in flight when
+the block comes. The unseen 4 MB block is 6 to 15% slower, and was so before forecasts; that was not traced.

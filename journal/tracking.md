@@ -62,9 +62,29 @@ a 20 Mbit/s line was driven at the assumed 50 and lost half of all data. Measure
 since a 2 KB block brings 640 bytes that the pacer did not count, and the window swung between full and
 32 every three seconds.
 
-The final figures are in [performance](../docs/performance.md#long-chains). Two cases miss half of the link.
-A relay on a 2 Mbit/s line gets 39% with 2 KB blocks; the cause was not looked into. Empty blocks cannot reach half: 175 bytes bring about 600 of description, status and framing. A message
-that streams whole small blocks would, and was not built.
+## Whole small blocks
+
+That left empty blocks at 6 to 8%, and a relay at 39% with 2 KB blocks at 2 Mbit/s. An empty block of 175 bytes
+needs 88 on the wire for its header, read first, and 140 for its hash and the rest, so the roofline is 77%; with a
+description, a status and a datagram of its own it is under 25%. `AskBlocks` answers with such blocks themselves.
+
+| Change, each on top of the last; 20 Mbit/s | Client, empty | Client, 2 KB | Relay, 2 KB |
+|---|---|---|---|
+| Before | 8% | 55% | 55% |
+| Whole blocks, held back by a window of one timeout | 20% | 41% | 34% |
+| Questions paced by the link, and slices that measure it | 19% | 69% | 81% |
+| Header reads paced too, and every gap asked for at once | 55% | 83% | 85% |
+
+The window alone was a wrong guess: the timeout grows with the queue that the window makes. In the third row blocks
+came at the link's rate, and 20 s of 26 went on headers, where an overflow lost many replies and each took a round
+trip to mend. The relay's 39% was a link that was never measured: a reply that lost its end ran on into the next.
+Letting the second question be for whole blocks too took a relay at 1% loss from 39% to 52%, and asking only in
+batches took it back to 44%; batches spare a pass over the table for each block.
+
+Still missed ([figures](../docs/performance.md#long-chains)): a relay with empty blocks, or with 2 KB ones and loss. It
+looks 341 blocks ahead, so each loss stops it, and half of 20 Mbit/s would be 7,100 syncs a second. Its 13% at
+2 Mbit/s is not explained; a shorter run got 31%, and lost most time while headers and slices shared the line.
+Limiting heartbeats to 50 a second did not help it.
 
 ## A rival behind the tip
 

@@ -76,9 +76,12 @@ machine with three times as many busy threads as cores.
 In the simulator, where validation is nearly free, 200 of 100 KB at 50 Mbit/s reach 57% and 56%, and 20 of 1.5 MB at
 100 Mbit/s 58% and 56%. About 1.5 s of each run is admission, the probe and the last receipts.
 
-The last four rows miss half of the link, and longer runs are worse. The cause is not established. The relays
-probably validate and sync more slowly than the link delivers, and nothing holds the submitter back to that: with
-over 256 blocks or 160 MB waiting, a relay drops some, which are then uploaded again.
+The guess was that the relays validated too slowly. It was wrong: idle cores also gave 35% and 34% for the last row.
+Blocks that were pushed whole counted against no window. After some loss the relay was collecting all that it takes
+from one offerer, and dropped the later pushes, 20,000 datagrams at one relay; those acknowledged nothing, so the
+lease moved. Now all that is on its way counts against two round trips and 0.2 s of the uplink, and the row is 59% and
+68%. On a loaded machine one of two runs at 50 Mbit/s gave a node 39%; that was not traced. Empty blocks got 8% and 16% of 2 Mbit/s, before small ones were spared their second offer. They would need
+`BlockSlice` toward the relay, which was not built.
 
 ## Thin uplinks
 
@@ -92,3 +95,6 @@ over 256 blocks or 160 MB waiting, a relay drops some, which are then uploaded a
 
 That was 5 to 11% slower at 20 Mbit/s, so below 80 Mbit/s the first push is 118 KB at most again, as in 0.1.0. Three
 runs after that, without priority on the overloaded machine, gave 749, 796 and 2,628 ms. They settle nothing.
+
+A lease was once lent to the path that got the first push. With two relays that swallow uploads, a 1 Mbit/s pool then
+spent 1.7 s on them. Without the loan, 40 simulated draws each at 5, 20 and 200 Mbit/s kept their medians to 5 ms.

@@ -1,0 +1,26 @@
+# Work that grows faster than its input: a second reading
+
+The tables that a sender can fill were read again: intake, receipts, quarantine, archive, deep forks and transaction
+intake in the slow path; the tracker, header sync, fetcher and gossip; uploads; and a serving client's offers,
+watchers, stock and queue. Subscribers, forecasts, the directory and the finder were not.
+
+| Found | Cost | Mended by |
+|---|---|---|
+| A neighbour offers one header with ever new digests | A buffer of up to 4 MB for each 300 bytes, and its place never lapsed | Another description is another offer, and waits for the place |
+| A relay sends descriptions unasked | The same buffer, and the honest download could be pushed out | Only answers count, as from neighbours |
+| A relay lists over 512 siblings that nobody has | The table's pass ended among them, so no higher block was asked about | Rivals that all relays deny leave a crowded table |
+
+Each has a test that failed before.
+
+A slow download asked ever more holders for a second description: about 110 questions for each client in a late
+herd, and a quarter of all that relays received in an overload. A download already draws on every relay, so relays
+are now asked only once it is contradicted or fails a check. The first try left the failed check out, and a false
+size then kept a download moving for ever (`--neighbours` seed 700021).
+
+## Seen by reading, and not mended
+
+- A relay that *describes* its siblings, and serves none, can still fill the window of downloads. Each costs it a
+  header with real work. The table would have to share its window between holders.
+- A pool's slice of 1.2 KB can make a relay clear 400 KB. Memory stays bounded.
+- These are quadratic up to a fixed bound of 1,024: `Fetcher::advance` starts again after each finished download,
+  and the quarantine looks at every item for each block that it accepts.
