@@ -43,7 +43,7 @@ std::optional<wire::Cursor> HeaderReader::next_request() const {
     if (from > reached && reached.height >= mended_to_ && mended_to_ < UINT32_MAX) return reached;
     reached = std::max(reached, page.next);
   }
-  if (under_way_ == 0) return reached;
+  if (under_way_ == 0) return cursor_;
   const bool room = asked_to_ < std::min(expected_end_, cursor_.height + window_ * kStride);
   return room ? std::optional(std::max(reached, {asked_to_, 0})) : std::nullopt;
 }

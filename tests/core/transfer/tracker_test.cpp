@@ -44,6 +44,19 @@ TEST_F(Tracking, AsksEverMoreRarelyAboutAStalledBlock) {
   EXPECT_TRUE(out.take().empty()) << "the download itself asks the relay";
 }
 
+TEST(HeaderReader, WithAGapLeftItAsksForThatAndNotPastTheEnd) {
+  Recorder out;
+  const Holder holder{{std::make_shared<Source>(
+      Source{wire::Channel{.outbox = &out}, std::make_shared<Link>(), true, PathEstimator(40ms)})}};
+  HeaderReader reader({1, 0}, 20);
+  for (int reply = 0; reply < 5; ++reply) {
+    std::vector<wire::Cursor> asked;
+    reader.advance(holder, Instant{}, [&](Source&, wire::Cursor from) { asked.push_back(from); });
+    EXPECT_EQ(asked, (std::vector<wire::Cursor>{{1, 0}})) << reply;
+    reader.on_page({.from = {15, 0}, .next = {21, 0}, .then = wire::Headers::Then::done});
+  }
+}
+
 TEST(BlockTable, DecidesAsItsModelDoes) {
   std::mt19937 dice(1);
   size_t questions = 0;
