@@ -111,7 +111,24 @@ the opening is hidden and may take nearly three times as long before the 3 s are
 With 128,000 new coins in each block, back to back, one block in a run took 4 s on a loaded machine; idle,
 the worst took 0.3 to 1.1 s. The first guess was the database's writer, which ran at a low priority although
 blocks wait for it at 256 MB. It now runs at the normal one. That was not the whole cause: on four cores
-beside twelve busy loops, the worst block took 4.04 s before, and 4.02, 1.10 and 1.15 s after.
+beside twelve busy loops, the worst block took 4.04 s before. After, it took 4.02 s in one run and 0.8 to 1.2 s
+in six. The 4 s are the bridge's limit for an answer, so the stall was at least that long. It did not come
+again once the logs were kept, and is not traced. The blocks of about 1 s that were looked at were the first of
+their run, with an empty store.
+
+## The long chain in the lab
+
+`scenarios/scale/long-chain.toml` broke P2 in both of its full-size runs, from its fork of 20 blocks on: 7.1 s at
+worst in the second, where P1 (0.86 s) and P4 held. The lab's clients ran 0.95 s late, and the machine waited
+171 s for its host's processors over the two runs. `scenarios/faults/fork.toml`, with such a fork on a short chain
+and no restart or invalid blocks, held with 4.07 s on another machine. Whether the chain's length plays a part is
+not known: run both on one idle machine. Runs at a tenth of the size were void, beside other work.
+
+## The first release's data
+
+Besides the power cut at every write in `migration_test.cpp`: the first release's relay stored 1.9 million coins,
+and today's was started on them and killed ten times, 0.3 to 1.7 s in. It then advertised, reported no damage, and
+made a snapshot with the same digest.
 
 ## The scrub, and what it uncovered
 
