@@ -108,7 +108,7 @@ Files without a folder are in `check/`. "Inside" marks a rule that needs records
 | Connected | Any route for 1 s | Each link for 1 s | `scenario/liveness`: either |
 | Hears half | Running peers | Live peers | `scenario/liveness`: running peers |
 | A deadline's clock | One relay, one source, one chain | Unbroken over changing ones | `duties`: the lab's |
-| Too deep to be owed | A rival leaves its branch 100 below | A block 100 higher came first, and it never wins | `duties`: the simulator's. See below |
+| Too deep to be owed | A rival leaves its branch 100 below | A block 100 higher came first, and it never wins | `duties`: the simulator's, until the branch has won. See below |
 | P1: each connected relay in 2 s | yes | yes | `delivery_rules`: `check_mesh` |
 | P1: first relay in 2 s | from when that relay has the parent; any relay counts; uplink time for all open blocks, without framing | from when it is owed the parent; a live relay counts; earlier blocks only, with framing | `check_submission`: the lab's, at each one's own cost of a byte, and with `Leeway::any_first_relay`. See below |
 | P1: the same by a chain | 5 s, to a relay that hears half, once servers know the parent | 2 s | `chances`: to any relay. `Leeway::submit_by_chain` keeps the 5 s |
@@ -123,7 +123,7 @@ Files without a folder are in `check/`. "Inside" marks a rule that needs records
 | P4: work never falls, `seq` grows | strictly; excused after a harmed disk | in the order of signing and of `seq`; never excused | `safety_rules`: strictly, and in both orders. Only the first announcement of a `forgetful` start is excused |
 | P4: that excuse needs there to be no witness | yes | no excuse | `sim/disks`. See below |
 | P4: resynced first | up to each peer heard throughout, if nothing was in its way | up to the least of the peers | `restart_rules`: both |
-| P4: it has heard a peer first | yes | no | `restart_rules` (inside) |
+| P4: it has heard a peer first | yes | no | `safety_rules` (inside) |
 | P4: a live relay advertises | when it becomes live | no | `restart_rules`: for as long as it is live (inside) |
 | P4: the announced work is the tip's | as P5 | yes | `safety_rules`, as P4 |
 | P5: the announced tip is held | when signed | by when a client sees it | `safety_rules`: both |
@@ -157,9 +157,14 @@ Files without a folder are in `check/`. "Inside" marks a rule that needs records
 - The simulator took a block's uplink time away as soon as an earlier block was saved, although that
   block had used the uplink. A deadline is now fixed when it starts.
 - The lab owed a block whose branch starts 100 or more below a heavier tip, if the block was itself
-  within 100 of that tip or its branch won later. Relays are specified to refuse it meanwhile. No scenario forks so deep.
-- A client is no witness if an attacker dropped its poll. Seed 41086046 reported P4 for a client whose one
+  within 100 of that tip or its branch won later. Relays are specified to refuse it until then. No scenario forks so deep.
+- A client is no witness if an attacker dropped some of its datagrams, and none of its polls arrived in the first poll period. Seed 41086046 reported P4 for a client whose one
   poll in the relay's listening time went to an address that the attacker held. This was changed after the merge.
+
+An independent review, by a model that wrote none of this, found four more, which are mended. The winning block of a
+deep branch had no deadline at the first relay, because its parent was not owed: a mutant that dropped it passed 40 seeds
+of 40. The bytes of a deep branch that had won were never owed. The witness's excuse covered any dropped datagram. And
+hearing a peer first was not checked in runs without deadlines.
 
 ### How it was compared
 

@@ -85,6 +85,14 @@ deadlines; checker.md has that one. Once links counted true framing, 67 of the 1
 
 The others were made in groups, so there is no figure for each alone.
 
+| Fresh seeds that failed | Without neighbours | With |
+|---|---|---|
+| After mend 16, by the old checker | 3 of 100,000 | 127 of 100,000 |
+| After mend 26, by the merged one | 5 of 100,000 | 95 of 100,000 |
+
+Three of those last 100 did not end (mend 29). Two were storms of replays between a relay and a pool, which are not
+traced (44009140, and 45070218 with neighbours). One was `fresh` for 2 ms too long. The rest were late.
+
 **Left.** After mend 27, 21 of those 208 seeds still missed a deadline. The causes that were traced:
 
 | Seeds | What is late | Cause |

@@ -91,8 +91,11 @@ class DeliveryRules {
     }
     const Duration done = first_from(given, -kForever);
     const Spans long_lost = (~somewhere).settled(kSaveDeadline) & Span{done, submission.saved};
-    const std::vector<Spans>& able =
-        block.parent ? duties_.blocks[*block.parent].owed : duties_.live;
+    std::vector<Spans> able = duties_.live;
+    for (uint32_t relay = 0; block.parent && relay < able.size(); ++relay) {
+      const BlockDuties& parent = duties_.blocks[*block.parent];
+      able[relay] = parent.owed[relay] | parent.source[relay];
+    }
     for (const bool chains : {false, true}) {
       const Duration extra = chains ? conditions_.leeway.submit_by_chain : 0s;
       if (!chains && conditions_.leeway.submit_by_chain == 0s) continue;  // The ways include these.

@@ -58,6 +58,7 @@ Duties::Duties(Conditions run_conditions, const Facts& run_facts)
   for (uint32_t relay = 0; relay < conditions.relays.size(); ++relay)
     live.push_back(liveness.live(relay));
   find_sources();
+  find_debts();
   form_cohorts();
 }
 
@@ -72,13 +73,24 @@ void Duties::find_sources() {
       Spans& given = duties.given.emplace_back();
       for (const Duration at : block.given[relay]) given |= Span{at, its.next_crash(at)};
       const Spans has = block.valid ? duties.intact.back() | given : Spans{};
-      const Spans& source = duties.source.emplace_back(
-          has & (block.parent ? blocks[*block.parent].source[relay] : live[relay]));
-      for (uint32_t peer = 0; peer < relays(); ++peer) {
-        duties.owed[peer] |= source & liveness.connected(relay, peer) & duties.wanted;
-      }
+      duties.source.push_back(has &
+                              (block.parent ? blocks[*block.parent].source[relay] : live[relay]));
     }
     blocks.push_back(std::move(duties));
+  }
+}
+
+// A deep branch is wanted again, whole, while a relay can give a block of it that is.
+void Duties::find_debts() {
+  for (size_t index = blocks.size(); index-- > 0;) {
+    BlockDuties& duties = blocks[index];
+    const std::optional<size_t> parent = facts.blocks[index].parent;
+    for (uint32_t relay = 0; relay < relays(); ++relay) {
+      const Spans source = duties.source[relay] & duties.wanted;
+      if (parent) blocks[*parent].wanted |= source;
+      for (uint32_t peer = 0; peer < relays(); ++peer)
+        duties.owed[peer] |= source & liveness.connected(relay, peer);
+    }
   }
 }
 

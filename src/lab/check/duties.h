@@ -40,7 +40,7 @@ struct BlockDuties {
   std::vector<Spans> given;   // to the slow path that runs
   std::vector<Spans> source;  // It is live, and has been given the block and its ancestors.
   std::vector<Spans> owed;    // It is connected to a source. Empty for an invalid block.
-  Spans wanted;               // It is valid, and its branch does not start too far below a tip.
+  Spans wanted;               // It is valid, and not on a losing branch from too far below a tip.
 };
 
 // A relay has this long to notice that a peer has gone, before its clients must.
@@ -72,6 +72,7 @@ struct Duties {
 
  private:
   void find_sources();
+  void find_debts();
   Spans path(uint32_t client, uint32_t relay) const;
   Spans audible(uint32_t relay) const;
   // By client: when it runs, and can hear no relay at a moment that `by_relay` has for it.

@@ -55,10 +55,8 @@ void check_resync(const Duties& duties, Duration restart, const Record& first, F
 }  // namespace
 
 void judge_restarts(const Duties& duties, const History& history, Findings& findings) {
-  std::vector<Duration> heard_peer(duties.relays(), -kForever);
   std::vector<Duration> signed_at(duties.relays(), -kForever);
   for (const Record& record : history) {
-    if (record.kind == Kind::heard_peer) heard_peer[record.who] = record.at;
     if (record.kind == Kind::silent) {
       const Span silence{record.at, duties.facts.first_statement(record.who, record.at)};
       for (const Span& wrong : duties.live[record.who] & silence & duties.conditions.run) {
@@ -72,11 +70,6 @@ void judge_restarts(const Duties& duties, const History& history, Findings& find
       if (!since.contains(crash.end)) continue;
       findings.tested[4] = true;
       check_resync(duties, crash.end, record, findings);
-      if (duties.conditions.sees_inside && duties.relays() > 1 &&
-          heard_peer[record.who] < crash.end) {
-        findings.broke(4, "a restarted relay advertised before it had heard any peer", record.at,
-                       "relay {}", record.who);
-      }
     }
   }
 }

@@ -22,6 +22,9 @@ class SafetyRules {
       case Kind::held:
       case Kind::stored:
         return check_valid(record, "a relay held or announced an invalid block", "relay");
+      case Kind::heard_peer:
+        heard_peer_.at(record.who) = record.at;
+        return;
       case Kind::served:
         return check_valid(record, "an invalid block was named or sent to a client", "host");
       case Kind::saved:
@@ -143,6 +146,9 @@ class SafetyRules {
       wrong(5, "a relay announced a block before it had validated it");
 
     if (traced && !conditions_.sees_inside) return;  // A relay's trace lacks the signed time.
+    if (traced && conditions_.relays.size() > 1 &&
+        conditions_.relays[relay].next_crash(heard_peer_[relay]) < statement.at)
+      wrong(4, "a restarted relay advertised before it had heard any peer");
     const Duration claimed = (statement.time_ms - facts_.start_ms.value_or(0)) * 1ms;
     const Duration tolerance = conditions_.relays[relay].most_skew + kTimestampTolerance;
     const bool untimely = claimed > signing.end + tolerance || claimed < signing.begin - tolerance;
@@ -153,6 +159,7 @@ class SafetyRules {
   const Conditions& conditions_;
   const Facts& facts_;
   Findings& findings_;
+  std::vector<Duration> heard_peer_ = std::vector(conditions_.relays.size(), -kForever);
 };
 
 }  // namespace

@@ -7,6 +7,9 @@ namespace tessera::sim {
 
 using Kind = check::Record::Kind;
 
+// A client's, and the longest delay of a drawn link.
+constexpr Duration kPollPeriod = 1200ms;
+
 void Disks::find_most(Relay& relay) const {
   relay.most_held = relay.most_intact = {};
   std::vector<bool> intact;
@@ -50,6 +53,7 @@ void Disks::on_started(const RelayHost& relay) {
   }
   find_most(self);
   self.started = world_.now();
+  self.polled = {};
   observer_.count("starts on a harmed disk", self.just_harmed);
   self.just_harmed = self.has_announced = false;
 }
@@ -123,11 +127,16 @@ std::optional<std::string> Disks::reachable_witness(size_t relay, const ledger::
     const HostId host = client.host->host();
     if (seen[relay].work > work && seen[relay].time <= started && throughout(path) && fit &&
         world_.network.link(host, relay).loss == 0 &&
-        world_.network.last_tapped(host, relay) < started) {
+        (relays_[relay].polled[host] || world_.network.last_tapped(host, relay) < started)) {
       return world_.network.name(host);
     }
   }
   return std::nullopt;
+}
+
+void Disks::on_poll(const RelayHost& relay, HostId from) {
+  Relay& self = relays_[relay.id()];
+  if (world_.now() <= self.started + kPollPeriod) self.polled.set(from);
 }
 
 void Disks::on_peer_packet(const RelayHost& relay, const Packet& packet) {

@@ -25,7 +25,8 @@ class Disks {
   void on_harmed(const RelayHost& relay, bool emptied, const ledger::Work& floor);
   void on_held(const RelayHost& relay, const Block& block);
   void on_announced(const RelayHost& relay, const ledger::Work& work);
-  // These two make witnesses.
+  // These three make witnesses.
+  void on_poll(const RelayHost& relay, HostId from);
   void on_peer_packet(const RelayHost& relay, const Packet& packet);
   void on_client_told(uint32_t client, wire::RelayId relay, const ledger::Work& work);
   const ledger::Work& told(uint32_t client, wire::RelayId relay) {
@@ -51,6 +52,7 @@ class Disks {
     bool emptied = false;        // by the last harm, so that it must know
     bool just_harmed = false;    // and it has not started since
     bool ever_harmed = false;
+    Hosts polled;            // within a poll period of that start
     PerRelay<bool> heard{};  // at the last update
     PerRelay<Seen> seen;     // the most that this process has seen each peer announce
     PerRelay<Seen> asked;    // the same, as it was at the first inquiry since that peer's start

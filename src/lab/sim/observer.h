@@ -43,6 +43,7 @@ class Observer {
   void held(const RelayHost& relay, const ledger::Hash& hash);
   void rejected(const RelayHost& relay, const ledger::Hash& hash, std::string_view reason);
   void announced(const RelayHost& relay, const wire::Announcement& announcement);
+  void polled(const RelayHost& relay, HostId from) { disks_.on_poll(relay, from); }
   void peer_received(const RelayHost& relay, const Packet& packet);
 
   // From the clients.

@@ -65,6 +65,7 @@ void RelayHost::preload() {
 }
 
 void RelayHost::receive_from_client(const wire::Path& path, const Packet& packet) {
+  if (wire::type_of(packet.bytes) == wire::Type::poll) world_.observer.polled(*this, packet.from);
   if (!heeds_clients && wire::type_of(packet.bytes) == wire::Type::witness) return;
   if (fastpath::is_for_slow_path(packet.bytes)) {
     if (witnesses_) return witnesses_->receive(path, packet.bytes, clock_.now());
