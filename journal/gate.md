@@ -73,3 +73,7 @@ network card, where XDP should be far cheaper. None was at hand, so the default 
 
 XDP cannot choose a socket, and does not see loopback, other interfaces or fragments. So it is the same code
 with nothing charged or recorded, in front of the socket filter and not in its place.
+
+At 5a824db the generator had 27 threads in place of 18, and `single-packets-pair.toml` left it the cores: two relays, each with the
+load of one in eight. 2.99 million packets a second arrived, and the worst block took 3.3 s. With all eight relays only 2.1
+million arrived (db67d2c, 18 threads). The gate's programs have not changed since the table above, so the socket filter stays the default.

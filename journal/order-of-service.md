@@ -125,12 +125,26 @@ a limit by design, which was wrong.
 |---|---|
 | Count each request as many times as there are relays | Reasoned out: it puts every honest node back near the end of its block. |
 | Refuse what exceeds one request in the mesh's delay | Reasoned out: it costs honest nodes a round trip, and leaves the crowd uncharged. |
-| Hold it behind the others for that delay (kept) | `crowd-first-large` 5.6 s (traced); `crowd-renewing` 8.1 s before, 5.6 s after (idle) |
+| Hold it behind the others for that delay | `crowd-first-large` 5.6 s (traced); `crowd-renewing` 8.1 s before, 5.6 s after (idle) |
 
 Holding first made the ambushes worse (8bc65a6): 137,000 timeouts in `ambush-after-restart` against 26,000, and two late
 blocks in four. A client times its later requests by the wait that came with an earlier one's data, and that left the hold out.
 In a modest ambush at a tenth of the size there were 510 timeouts with no hold, 1,236 with it, and 454 with the hold in the told
 wait. A status at every move did not help (1,820, on a busier machine).
+
+That was not enough at full size, nor was holding a request only once its turn had come (c94bed7). `ambush` with two blocks, one
+run each, other work paused:
+
+| Variant | Each block, s | Timeouts |
+|---|---|---|
+| Everyone is held | 5.6, 5.6 | 58,000 |
+| The same, and clients never shorten a promised time | 8.9, 6.9 | 89,000 |
+| That, and clients keep four trains in flight and guess queues as 0.1.0 did | 5.1, 4.4 | 4,900 |
+| Nobody is held | 4.3, 4.0 | 18,000 |
+
+So the hold now needs a reason: it applies only to tickets no older than one that was lately a block over its share. A crowd in
+ambush is younger than all its victims, who are then never held. A crowd with one old ticket can still have everyone held, and
+so cause the first row; that case was not run.
 
 **A late status made an honest node a debtor.** In `ambush-after-restart` 43 nodes with one relay had a block after 8.7 s,
 though their relays were serving the crowd from 3.5 s on. A log of one relay's requests showed such nodes asking for the same
@@ -144,6 +158,26 @@ Four serving threads in place of two gave 3.06 to 3.18 s against 3.18 to 3.39 s 
 
 **Forecasts looked like greed.** Found by reading: a forecast's place was over every threshold, so each request for one sent
 its honest asker to the gate's lowest queue for 5 s.
+
+### The result, at 5a824db
+
+`docs/flood.md` has the times. The three `crowd-first` runs shared the machine with the quiet minutes of `crowd-trickling`.
+
+| Scenario | Seeds | Timeouts | Core-seconds withheld by the host |
+|---|---|---|---|
+| `ambush-after-restart` | 30688 (held); 23321 and 32504 (3 and 6 late) | 48,000; 100,000 and 112,000 | 14; 54 and 23 |
+| `crowd-first` | 29877, 4498, 8386 | 10,000 to 36,000 | 1 to 3 |
+| `crowd-first-large`, `crowd-renewing`, `crowd-trickling` | 11445, 29498, 11855 | 46,000, 50,000, 31,000 | 10, 1, 22 |
+| `ambush`, `crowd-on-one`, `everywhere` | 28627, 12798, 24592 | 35,000, 14,000, 48,000 | 0 to 1 |
+
+The late nodes of `ambush-after-restart` were not traced. The likely chain is the old one: timeouts, bytes asked twice in other
+ranges or of other relays, a debt, and a place behind the crowd. Timeouts were 26,000 at db67d2c, before clients kept more in flight
+to far relays, and the third row above points there too. `ambush-modest` missed in every run (9.5 s at db67d2c, 10.8 s at 8bc65a6)
+and was not run again. On separate machines with 1.5 Gbit/s ports four in five honest requests were juniors', and under overload some
+of those clients never had a block; that is not mended.
+
+The fast path held 129.7 MB with 105 clients and 130.1 MB with 14,350 and a crowd, on one machine with two serving threads. It used to
+grow by 256 KB in some runs, probably as the list of tickets in use was first touched; the tables are now touched at the start.
 
 ## The three weakened tests
 
@@ -167,12 +201,12 @@ Both columns count the same way: seniority, scheduler, hush and generations then
 |---|---|---|
 | Named constants | 43 | 22 |
 | Those that are tuned values, and not labels of ranks or the clock's origin | 36 | 16 |
-| Lines of code, without comments | 483 | 465 |
+| Lines of code, without comments | 483 (455 without generations) | 479 |
 
 Most of the cut came from one way into a lane for new and moved requests, ranks that are tuples, and one running mean for the
 pace. Not counted in either column are numbers written in place, such as the quarter in a share, and the lanes and shares.
 Outside these files the order has four more constants, for the seniors' parts, the deadline, the missed block and the reports, where
-0.1.0 had six for pushes and old blocks. The hold and the repeats added about 40 lines. They also took the lanes from 119 lines to 138, so with those the code is no smaller.
+0.1.0 had six for pushes and old blocks. The hold and the repeats added about 50 lines. They also took the lanes from 119 lines to 138, so with those the code is slightly larger.
 
 Tests of influxes, generations and the hush went with those. Their attacks (lying in wait, coming in drops,
 swamping with polls) are tested against the new order.
