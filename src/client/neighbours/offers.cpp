@@ -7,7 +7,9 @@ namespace {
 
 using State = wire::OfferStatus::State;
 
-constexpr size_t kPlaces = 4;
+constexpr size_t kPlaces = 8;
+// An honest carrier brings invalid blocks too, which must not hold up the valid one behind them.
+constexpr ptrdiff_t kPlacesOfANetwork = 3;
 // A place is safe for this long after it last got anywhere. A block needs no more to go on a hop.
 constexpr Duration kSafeFor = 700ms;
 // By then the block has been saved, or its offerer tries others.
@@ -43,15 +45,23 @@ Offers::Place* Offers::find_place(const wire::Channel& channel, const wire::Bloc
     place.active = std::max(place.active, job.download->last_progress());
   }
   const wire::Network network = wire::network_of(channel.path.remote);
-  auto place = std::ranges::find(places_, network, &Place::network);
+  const auto own = [&](const Place& each) { return each.network == network; };
+  auto place = std::ranges::find_if(places_, [&](const Place& each) {
+    return own(each) && each.offered.header == offered.header;
+  });
   if (place != places_.end() && place->offered == offered &&
       place->source->channel.path == channel.path) {
     return &*place;
   }
-  if (place == places_.end() && places_.size() < kPlaces) {
+  const bool has_its_share = std::ranges::count_if(places_, own) >= kPlacesOfANetwork;
+  if (place == places_.end() && !has_its_share && places_.size() < kPlaces) {
     place = places_.emplace(place);
   } else {
-    if (place == places_.end()) place = std::ranges::min_element(places_, {}, &Place::active);
+    if (place == places_.end()) {
+      place = std::ranges::min_element(places_, {}, [&](const Place& each) {
+        return std::pair(has_its_share && !own(each), each.active);
+      });
+    }
     if (now < place->active + kSafeFor && !stock_.holds(place->hash)) return nullptr;
     release(*place);
   }

@@ -4,7 +4,8 @@
 // goes only upward, and never into the stock: that takes a relay's signature. The offerer's nonce
 // follows it, so the receipts that come back are the relays' own word to that offerer.
 //
-// It handles four blocks at once, one for each network, and one that stands still yields its place.
+// It handles eight blocks at once, three for each network, and one that stands still yields its
+// place.
 #pragma once
 
 #include <boost/circular_buffer.hpp>

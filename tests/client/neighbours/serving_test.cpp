@@ -130,6 +130,23 @@ TEST_F(Serving, OffersThatDescribeOneBlockInManyWaysStartFewDownloads) {
   EXPECT_EQ(taken, 2);
 }
 
+// The first may be invalid, and an honest carrier cannot know.
+TEST_F(Serving, ANetworkHasPlacesForAFewBlocksAndNoMore) {
+  wire::Channel offerer = greet(asker);
+  wire::BlockInfo info = block.info();
+  size_t taken = 0;
+  for (int round = 0; round < 10; ++round) {
+    do {
+      ++info.header.nonce;
+    } while (ledger::HeaderTree(roster->chain).check(info.header, WallTime::max()) ==
+             ledger::HeaderVerdict::no_work);
+    offerer.send(wire::Offer{.info = info});
+    for (const auto& status : messages_to<wire::OfferStatus>(asker, run_for(10ms)))
+      taken += status.state == wire::OfferStatus::State::fetching ? 1 : 0;
+  }
+  EXPECT_EQ(taken, 3);
+}
+
 TEST_F(Serving, AGreedyNetworkNeitherPassesTheCapNorKeepsOthersOut) {
   hold_block();
   std::vector<wire::Channel> greedy;
