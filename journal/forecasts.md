@@ -66,3 +66,34 @@ quiet moment, took 258 ms.
   without end. That is mended and tested. The hang did not recur in one run, and its cause is not proven.
 - A client dropped its old relay's pages when the new relay's first list was empty, and fetched them
   all again.
+
+## The tail, traced
+
+A trace of each slow download, at an eighth of the size, showed that my guess above was only the third cause.
+
+| Cause | Mend |
+|---|---|
+| Frankfurt's wave ran just over its 150 ms, so its youngest nodes got a recipe without the news, and then asked for the same bytes behind everyone's pushes | A recipe counts half against that budget |
+| One node in eight polls during the wave, learns of the block, and fetches sketch and gaps just before its push comes. That lengthened the wave. | It waits for the push |
+| A lot added to the distance left Frankfurt with 60% of Europe | Relays within the span are equal, and the lot alone decides |
+| The last page of a burst came 0.6 to 1.1 s after it, and the port then needs 0.7 s | Half a MiB is paged at once. Pages are fetched without the herd's window, with 100 ms of leeway for 250. |
+
+| Seed 3, an eighth, ms | Each block |
+|---|---|
+| Before | 613 391 350 255 546 645 533 520 |
+| The first three mends; twice | 660 562 257 210 276 319 311 310; 639 255 401 248 260 233 249 254 |
+
+**The first block was the lab's doing, and I changed the lab.** Its wallet paid a thousandth of its inputs, so fee rates fell as coins were split,
+and its miner took no notice of them. A relay rightly forecast the dearest transactions of the never-mined backlog, and 30% of the first block
+was missing from the forecast. That is what the 640 ms above measure: a forecast that is 30% wrong. All transactions now pay one rate, so
+nothing tells the backlog or the unmined ones from those that will be mined. The first block then took 319 ms (seed 4, where it had taken 654).
+
+I first tried a backlog that pays a hundredth, as a real one pays less. The first block took 210 ms, but a weakness showed that still stands: a backlog
+that stays fills the spare capacity after each block, is pushed out by the next burst, and is sent again to clients without a mempool. That cost 438 KB a
+client for 347. It needs transactions that come in bursts.
+
+At full size one or two nodes of 14,350 decide the worst block, and the 99th percentile of each class is under 270 ms. They have no mempool, are far
+from their relay or lost a datagram twice, and had not finished their last page. Frankfurt's port is busy for 0.9 s of the 1.5 s between a burst and its block.
+
+On a 3 Mbit/s link, requests for the pages of a wholly wrong forecast held the block back: 4,909 to 5,061 ms against 4,674 to 4,761 with 0.1.0. With one
+request at a time on such links it took 4,658 ms (one run, seed 601).

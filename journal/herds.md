@@ -33,3 +33,31 @@ with 182 KB a client from the relays. At full size the lab's own cores are the l
 two clients crosses the kernel, a send costs about 28 µs there, and a block takes 2.5 million sends, of which
 320,000 are data ([the swarm's profile](lab-neighbours.md)). That is 41 to 60 core-seconds a block, so 24
 threads cannot finish in under about 2 s, whatever the protocol does with its time.
+
+## The lab's lag showed three faults of the product
+
+I had blamed the cores for all of the 3.7 s. With every clock slowed twelve times the herd still took 2.1 s, nearly all of it a tail, and traces
+of the slowest downloads at full size showed what lag did beyond that. These are full size, three blocks of one run each, seed 63, on the same 32 cores.
+
+| Change, each on top of the last | Each block, ms | KB a client from relays | Duplicates, GB | Timeouts, thousands |
+|---|---|---|---|---|
+| A learned leeway for the fixed 400 ms; a download that spares the relays is not stuck | 3121 3222 3126 | 594 | 4.3 | 38 |
+| A server that wakes late sends further ahead; the last 4 datagrams of a reply get 25 ms; a refused asker stays away for the whole queue | 2502 2718 2904 | 459 | 1.0 | 5 |
+| Neighbours keep the job while they are faster than the relays; requests to them go twice in one send; at a relay, leaves go behind servers | 2354 2360 2287 | 261 | 1.2 | 4 |
+
+The changes within a row were not timed apart.
+
+- **A server sent one train each time that it woke.** It ran 3 ms ahead of its cap, so on a host that wakes 20 ms late its uplink stood idle
+  six sevenths of the time, and each wait that it promised was wrong. That is as true of a busy node as of the lab.
+- **A lost last datagram cost 700 to 900 ms**, the path's margin and the leeway together, to save asking for 1 KB twice.
+- **After 1 s everyone fell on the relays**, also those whose neighbours were delivering. With three blocks the servers then lost their own
+  place there, so the neighbours had nothing to give: 7.2 s, with two thirds of the bytes from relays. With the last row it took 5.4 and 5.5 s.
+
+| Failed | Three herds, worst block |
+|---|---|
+| 30 swarm threads for 24 | 6.3 s, under a profiler. The relays then validated later. |
+| Patience at a neighbour that grows with a download's age, so that the oldest block gets in first. Traces had shown it being refused in favour of later ones. | 9.2 s, in one run on a slower moment of the machine. It commits a link's window to the slowest queues. |
+
+Three herds still miss P2 in the lab, by 0.4 s at best. With the clocks slowed eight times, even the earlier build held them in 2.9 s.
+Past about 0.3 s of lag, clients took their own late polls for a lost relay and began to search for chains, half a million
+messages more. A poll that the host sends late no longer counts against the relay; I have not timed that alone.

@@ -65,3 +65,30 @@ The first row's `herd-wan` runs had 16 validation threads a relay instead of 4; 
 block did not change visibly. Pool delay in `typical` was 86, 84 and 94 ms in the first row and 100,
 102, 90 and 100 ms in the second, so that repair data stays, at 8 KB a client. Uneven ports were not
 measured again.
+
+## On a map: guessing by lot
+
+**Problem.** With nobody serving, the herd on the world map took 4.5 to 5.2 s where the ports need 2.3 s. The relays' own
+counters showed why: over five blocks the two European ones sent 23 GB each and Sydney 2 GB. Running every clock
+twelve times slower, so that the lab had cores to spare, gave the same 4.4 to 5.1 s. The guess above was made for an even
+herd. It says that a far relay has three quarters of the near one's queue, and with the distance added nobody ever went to look.
+The few that went had two or three trains in flight, which is 0.5 MB/s at that distance.
+
+These are an eighth of the size on a busy machine, three blocks of one run each. The figure is from when the median relay held the block
+to the last client, in ms; the floor is 2,300.
+
+| Guess, as a share of the last queue | One more train in flight for each | Map | Even herd | Refusals on the map, thousands |
+|---|---|---|---|---|
+| 3/4 (before) | 15 ms to the nearest relay; 4 trains at most | 4,320 to 5,109 from the first byte | 2,481 to 2,725 | 22 |
+| 3/4 | 8 ms to the relay asked | 2,835 to 2,991 | | 74 |
+| By lot, 0 to 1 | As before | 4,138 to 4,833 from the first byte | | 21 |
+| By lot, 0 to 1 | 30 ms | 3,848 to 4,009 from the first byte | | 21 |
+| By lot, 0 to 1 | 15 ms | 2,684 to 2,760 | | 37 |
+| By lot, 0 to 1 | 8 ms | 2,518 to 2,608 | 2,517 to 2,634 | 70 |
+| By lot, 0 to 1.5 | 8 ms | 2,651 to 2,735 | | 75 |
+| By lot, with 1,200 ms of patience | 15 ms | 2,707 to 3,098 | | 23 |
+| By lot, and distance ignored until the last 160 KB | 15 ms | 2,600 to 2,755 | 2,496 to 2,590 | 36 |
+
+So the window gains most, and the lot gains about 300 ms more. I had expected ignoring distance to matter, since a pipeline hides it, but
+it gained nothing that the noise did not. I also designed a load figure for each relay, which would let exactly the excess move. It needs a new
+message that every client has from every relay before its first block, and the lot came within 10% of the floor without one.

@@ -43,3 +43,9 @@ counted as delivered and its child waited for it. So carrying ends when a relay 
 
 A relay's rejection is not signed, and so cannot be passed down. An invalid block with real work therefore
 still crosses the cut-off region once. It costs its miner a block's reward.
+
+## An invalid block held the valid one up at each hop
+
+With mixed rogues, a block from a stranded pool took 2.4 s to its first relay, and the trace was full of offers that found no place. A port had one place for each
+network. An honest carrier had already filled its own with a rogue's invalid rival, which has real work and cannot be told apart, so the valid block waited 0.7 s at each
+hop. A network now has three of eight places. On that seed, at an eighth of the size, the block took 0.46 s. With every rogue of the `invalid` kind it still takes up to 1.4 s.
