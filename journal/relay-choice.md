@@ -92,3 +92,12 @@ to the last client, in ms; the floor is 2,300.
 So the window gains most, and the lot gains about 300 ms more. I had expected ignoring distance to matter, since a pipeline hides it, but
 it gained nothing that the noise did not. I also designed a load figure for each relay, which would let exactly the excess move. It needs a new
 message that every client has from every relay before its first block, and the lot came within 10% of the floor without one.
+
+With no bound on the window, relays' bursts met on slow links, and timeouts under a crowd rose from 26,000 to 100,000. Full size, one run each, with one
+more train for each 10 ms:
+
+| Trains at most | Map, each block, ms | Its timeouts | `ambush-after-restart`, worst block | Its timeouts |
+|---|---|---|---|---|
+| 5 | 4216 3795 3889 | 10,000 | 4,396 ms | 36,000 |
+| 8 (kept) | 3488 3256 3221 | 8,000 | | |
+| No bound | 3389 3207 3250 | 64,000 | 4,924 ms | 64,000 |

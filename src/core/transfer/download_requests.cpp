@@ -32,6 +32,7 @@ constexpr uint32_t kFutileBytes = 2 * wire::kPieceBytes;
 // Behind a queue this long, not even a slow link is what limits a download.
 constexpr Duration kLongQueue = 400ms;
 constexpr int64_t kCrowdedTrains = 2;
+constexpr int64_t kMostCrowdedTrains = 8;
 constexpr Duration kDistancePerTrain = 10ms;
 constexpr double kThinLink = mbit_to_bytes_per_s(6);
 // Below this, asking again for a lost datagram is cheaper than repair data.
@@ -127,7 +128,8 @@ uint32_t Download::most_in_flight(const Source& source) const {
   if (*last_wait_ <= 20ms) return UINT32_MAX;
   // A far port is kept busy only by more in flight. And the last to finish need a round trip or two
   // with the ports idle, so those should be the nearest.
-  const int64_t trains = kCrowdedTrains + source.path.rtt() / kDistancePerTrain;
+  const int64_t trains =
+      std::min(kCrowdedTrains + source.path.rtt() / kDistancePerTrain, kMostCrowdedTrains);
   return static_cast<uint32_t>(trains * wire::kTrainPieces * wire::kPieceBytes);
 }
 
