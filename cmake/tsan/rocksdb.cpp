@@ -2,6 +2,7 @@
 // Debian's build of RocksDB, and so takes each merge for a race. Building RocksDB with it would
 // take longer than all other checks together.
 //
-// The only code of ours that RocksDB calls is DiskFileSystem. disk_test.cpp calls that from several
-// threads without RocksDB, so a race in it is still found.
+// This also hides races in the only code of ours that RocksDB calls: DiskFileSystem and its Disk.
+// So disk_test.cpp calls those from several threads without RocksDB. That they outlive a running
+// merge is left to AddressSanitizer.
 extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so"; }

@@ -169,7 +169,7 @@ miner::Mined Network::extend(size_t count, size_t bytes, const Command& more) {
   while (blocks.size() < count)
     blocks.emplace_back(mined.emplace_back(miner_->mine({.bytes = bytes})).bytes);
   EXPECT_THAT(submit(blocks, more), Succeeds());
-  return mined.back();
+  return last_extended_ = mined.back();
 }
 
 bool Network::have_pruned(const std::vector<size_t>& relays) const {

@@ -65,6 +65,7 @@ class Network : public testing::Test {
   Scratch scratch_;
   deployment::Deployment files_{.dir = scratch_ / "net"};
   std::optional<miner::Miner> miner_;
+  miner::Mined last_extended_;
   std::map<size_t, Process> relays_;
 
  private:

@@ -137,7 +137,7 @@ TEST_F(Retention, FollowersThatAreNewOrWereAwayForLongerStillReachTheTip) {
   ASSERT_TRUE(Follower(files_.roster_file(), with_state).reaches(extend()));
   extend(350, 1000);
   ASSERT_NO_FATAL_FAILURE(restart_pruned({0, 1}));
-  const miner::Mined tip = extend();
+  const miner::Mined tip = last_extended_;  // from before the restart
   const Follower returned(files_.roster_file(), with_state);
   const Follower newcomer(files_.roster_file());
   EXPECT_TRUE(returned.reaches(tip));

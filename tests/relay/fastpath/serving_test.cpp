@@ -294,6 +294,20 @@ TEST_F(Serving, AClientThatIsStarvedOverItsShareWorksItsDebtOff) {
   EXPECT_THAT(time_to_all(behind, attack), testing::AllOf(testing::Gt(1s), testing::Lt(10s)));
 }
 
+TEST_F(Serving, AStarvedClientWorksItsDebtOffWhileNewBlocksRenewTheCrowdsShares) {
+  std::vector<Caller> behind = admit_many(1);
+  run(2s);
+  for (int i = 0; i < 4; ++i) time_to_all(behind, [] {});
+  std::vector<Caller> crowd = admit_many(1500);
+  const auto attack = greed(crowd);
+  const auto with_blocks = [&] {
+    if (now.time_since_epoch() % 3s == 0s) publish();
+    attack();
+  };
+  run(300ms, attack);
+  EXPECT_THAT(time_to_all(behind, with_blocks), testing::AllOf(testing::Gt(1s), testing::Lt(10s)));
+}
+
 TEST_F(Serving, EldersWhoMissedABlockGetItAndTheNextBeforeACrowd) {
   std::vector<Caller> late = admit_many(20);
   run(1s);
@@ -423,6 +437,9 @@ TEST_F(Serving, ACrowdThatCameInDropsTakesLittleFromItsElders) {
   }
   const auto attack = greed(crowd);
   EXPECT_LE(time_to_all(honest, attack), kOnTime + 150ms);
+  run(3s, attack);
+  publish();
+  EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
 TEST_F(Serving, LaterSeniorsWhoClaimHasteTakeLittleFromEldersWhoNeedIt) {

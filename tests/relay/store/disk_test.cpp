@@ -81,6 +81,17 @@ TEST_F(RealDisk, ServesAsAFileSystemForSeveralThreadsUntilOneThrows) {
     ASSERT_TRUE(copy->Append(read, {}, nullptr).ok() && copy->Sync({}, nullptr).ok());
     ASSERT_TRUE(files.RenameFile("/new-" + name, "/" + name, {}, nullptr).ok());
     EXPECT_EQ(disk->read("db-" + name, 0, 8), text("table"));
+    disk->write("db-spare-" + name, 0, text("log"));
+    std::vector<std::string> names;
+    uint64_t size = 0;
+    std::unique_ptr<rocksdb::FSSequentialFile> log;
+    EXPECT_TRUE(files.GetChildren("/", {}, &names, nullptr).ok());
+    EXPECT_THAT(names, testing::Contains("spare-" + name));
+    EXPECT_TRUE(files.FileExists("/old", {}, nullptr).ok());
+    EXPECT_TRUE(files.GetFileSize("/old", {}, &size, nullptr).ok() && size == 5);
+    ASSERT_TRUE(files.NewSequentialFile("/spare-" + name, {}, &log, nullptr).ok());
+    EXPECT_TRUE(log->Read(scratch.size(), {}, &read, scratch.data(), nullptr).ok());
+    EXPECT_TRUE(files.DeleteFile("/spare-" + name, {}, nullptr).ok());
     files.rethrow();
   });
   on_four_threads([&](const std::string& name) {
