@@ -1,8 +1,8 @@
 # The promises on separate machines
 
 One host cannot show a power cut, a stepped clock, or a kernel that handles each 1,500-byte packet.
-So the relays were run on machines of their own, and judged twice. The latest runs are in
-[the second round](#the-second-round); everything before it describes earlier builds.
+So the relays were run on machines of their own, and judged by a second checker. The latest runs are in
+[the third round](#the-third-round); everything before it describes 0.1.0 and earlier builds.
 
 ## Method
 
@@ -232,3 +232,173 @@ after that change, the client needed whole blocks, and got the late one within 0
 **Open: a round trip more on the mesh.** In three of the five runs of `d2f33b7`, one or two blocks reached
 both of the farthest relays about 160 ms later than usual, which is their round trip to the pools. None
 of the 25 earlier runs had that. The cause is not known, and P1 still has 1.7 s to spare.
+
+## The third round
+
+With neighbours and a flood. The harness, the recorder and the checker were again written by a model that
+wrote none of the product. Sites, delays and loss are as above. The tunnel is limited by packets more than
+by bytes: about 130,000 a second for each machine, in and out together, with cores that vary twofold.
+
+### What is promised, and what was checked
+
+From the design's list, `docs/promises.md`, `clients.md`, `neighbours.md` and `pools.md`.
+
+| Promise | Rule in the checker |
+|---|---|
+| P1 | A block reaches a relay within 2 s by a path or 5 s by a chain, and each connected live relay holds it within 2 s. No valid block is rejected. |
+| P2, P7 | Each client with a path or a chain has each block, losers of races too, and a tip of that work within 5 s. It is P7 during a flood. All end on the best tip. |
+| P3 | `submitblock` says saved only once two relays hold the block, and within 5 s. What a relay held before a crash comes from its own disk afterwards. After a last power cut of all, each relay alone serves the whole chain. |
+| P4 | A relay's work never falls and its `seq` grows, as signed and as heard. After a start or a pause of 3 s it first announces at least what every live peer had. |
+| P5 | No invalid block is held, signed, announced, delivered or called saved. Every file has the miner's bytes. |
+| P6 | A tip has its true work, which is more than the last, across restarts too. Each reported block is on the client's disk, after a power cut too. |
+| P8 | `stale` within 5 s of losing every path and chain; not `fresh` within 8 s of hearing only a minority; `fresh` within 6 s of a path or chain to a majority; no signed time is ahead. |
+| No process ends unasked | |
+
+Not checked: lying relays and rogue neighbours, crowds, newcomers under flood, signed rosters, spare prefixes,
+IPv6, stepped clocks, full or damaged disks, pruning, snapshots, and a relay that is `behind`.
+
+### Faults
+
+Nothing of the lab takes part. On 22 machines ran 8 relays (4 cores, gate loaded, `uplink_mbit` 600), 317
+`tessera-client follow` processes with `--state` and `--blocks`, of which 15 serve, and three bridges that are
+given blocks by `submitblock`: two pools', and one with no key that is two hops from any relay. A recorder on each
+machine stamps every line that they print, every call and answer, and every fault. The times at which relays are
+given, hold and sign a block come from their own traces. Who was live and reachable follows from the faults alone.
+
+A regtest block of 1.5 MB, made without the product's code, comes every 3 s for 189 s: 67 valid ones, of which
+5 lose a race, and 4 invalid ones. The pools send the transactions of two blocks in three ahead.
+
+| To | Faults |
+|---|---|
+| Relays | SIGKILL of all, of the slow path and of the fast path; pauses; an old disk; power cuts of one with its disk emptied, of two, and twice of all eight; a split of five against three; a one-way split |
+| Serving clients | Kills, with kept, old and empty state; pauses; power cuts of two machines; the loss of both servers that a machine depends on, for 9 s |
+| Other clients | 73 lose every relay for over 90 s, 16 of them two hops out; 40 hear only the three relays; 40 can only listen; 40 are cut off for 10 s; 10 are killed; 40 have 3% loss, jitter, reordering and duplicates throughout |
+| Floods, for 88 s | Separate packets of five kinds: 120,000 to 180,000 a second at four and then all relays, and 50,000 at three serving ports. Those come from the machine's own loopback, since the tunnel would be full; 8,000 more at each of four relays cross it. |
+
+Cuts are kernel routes into an interface that drops silently. The *dense* run adds about 140 random kills, pauses
+and cuts, some one-way. The checker was shown 14 spoiled copies of the first record, covering P1 to P8, and reported each.
+
+The longest waits:
+
+| Build, run | P1 (2 s) | P2 and P7 (5 s): path, chain | `stale` (5 s) | `fresh` (6 s) | Verdict |
+|---|---|---|---|---|---|
+| `f8c8f8c` | 0.70 s | 2.0, 3.4 s | 4.45 s | 1.9 s | Held |
+| `1f9eeb1`, dense | 0.55 s | 2.3, **5.2 s** | 4.40 s | 3.6 s | **P2 missed** by one client, for three blocks |
+
+**The miss in the dense run.** Seventeen clients had only two servers, of 200 Mbit/s each. Those came back after 9 s and
+held the four missed blocks a second later. With the next block the clients needed 2.6 s of the two ports, and took 4.2 s.
+The last was the one that serves, though it could have helped the others. All of them share a /24, and so one turn at each
+port; whether that is the cause was not traced.
+
+**One rule of the checker was wrong.** It first reported P4 in that run: after a pause of 2.5 s, a relay signed its own earlier
+tip while its peers were a block ahead. P4 covers starts and pauses of 3 s or more, so the rule now leaves shorter ones to
+the check that work never falls.
+
+`stale` takes up to 4.5 s, where 0.1.0 took 3.4 s. That is how long an attestation through a neighbour counts. An invalid
+block that is submitted through neighbours stays `inconclusive`, since no rejection comes back that way.
+
+### Two bcoin nodes behind bridges
+
+One bridge serves. The other, 70 ms away, starts with no state and no `--neighbour`, and loses every relay 11 s later.
+Each node then mines an empty block.
+
+On `f8c8f8c` it held five times of five. The cut-off bridge never left `fresh`, its node had the other's block, and
+its own block was saved and reached the other node.
+
+### Herds on a lab that is not starved
+
+The plan was to spread `world-herd` over many machines. That cannot show 10 Gbit/s ports, as each machine carries a
+seventh of that, and datagrams of 59 KB raised it only to 1.8 Gbit/s. So every clock of a whole `tessera-lab run` was
+slowed instead, 8 or 12 times on 8 cores, by a preloaded library that scales times, waits and receive stamps. The
+ports' caps were scaled alike, and the gate, which reads the kernel's clock, was left out. The cores were then about
+a quarter busy. Validation is that much cheaper too. Build `f8c8f8c`, one seed:
+
+| Scenario | Worst block | On 32 cores | Swarm's lag, p99 | KB a client: relays, neighbours | Duplicates |
+|---|---|---|---|---|---|
+| `world-herd` | 2.19 s | 3.66 s | 6 ms | 225, 1,378 | 0.8% |
+| `three-herds` | 2.93 s, all held | 10.6 s | 10 ms | 380, 1,232 | 1.2% |
+| `world-herd`, nobody serving | 5.06 s | 4.94 s | 0.7 ms | 1,595 | 0.7% |
+| `world-typical` | 0.86 s | 1.26 s | 4 ms | 339 | 11% |
+
+So the lab's cores explained `three-herds` and much of `world-herd`, whose rest was a tail: 0.96 s at the median and
+1.6 s for 99%. They did not explain the herd without servers. There the two European relays sent 24 GB each and the
+Australian one 2.3 GB.
+
+Running without the gate also showed a fault, mended in `8ef489a`: such a relay dropped every message of type 0x30 to
+0x3f, so neighbours, forecasts and signed rosters did not work through it.
+
+### Whole blocks, by turns with nginx
+
+The ports are an eighth of 10 Gbit/s (`uplink_mbit` 1,200), so the herd is an eighth too: 1,789 nodes and 5 pools, on
+48 machines of 3 cores, with no caps of their own. The servers have 6 cores. Five blocks of 1.5 MB in each run, with every
+byte compared. Tessera is timed from the pool's first byte, so validation and the mesh are included. nginx is timed from
+the first request (`http_herd --server --start`), on connections that have carried a block, to the two servers at the
+client's own site, with BBR and no slow start after idling. Build `aa9189f`, seeds 7201 to 7203:
+
+| | Worst block of each run | Median block | Of nginx's median | KB a client from the servers |
+|---|---|---|---|---|
+| nginx | 4.93, 5.18, 5.27 s | 3.99 s | | 1,500 |
+| Three nodes in ten serve | 1.64, 1.73, 1.98 s | 1.59 s | **0.40** | 146 to 154 |
+| Nobody serves | 3.07, 3.41, 2.93 s | 2.90 s | 0.73 | 1,550 |
+
+The target of half is met, with these reservations:
+
+- The tunnel charges for TCP's acknowledgements too. By bytes alone nginx could take 2.4 s, of which 1.59 s is 0.66.
+  Its blocks also got quicker through each run, to 3.57 s at best, and Tessera's worst is 0.55 of that.
+- nginx's best setting was one request at a time from each machine, which real clients could not arrange. Two to
+  four at a time took 3.5 to 7 s, ten took 10 to 15 s, and all at once 12 to 24 s. `limit_rate` did not help.
+- All machines share one /24, of which a relay lists 16 servers. So Tessera's runs used a build in which `network_of`
+  hashes address and port, and in which no node is a separate process, since those use relays only. Some neighbours
+  are on the same machine.
+
+Earlier single runs with neighbours had worst blocks of 2.33 s (`c29c552`, clients' machines of 2 cores, which were full)
+and 1.47 s (`b06d8f3`). With 14,350 clients those 2-core machines were far too few, and P2 broke at a median of 5 s.
+
+The lab reported P5 in one of the six runs: one machine saw announcements up to 53 ms before the relay held the block.
+On the relays' own clocks no signature came early, so it is the drift described above.
+
+### The typical run
+
+**The target of 14,350 clients is missed, and overload is worse than in 0.1.0.** Unchanged builds, by turns; relays of
+8 cores with `uplink_mbit` 1,500, which carried 1.0 to 1.5 Gbit/s; 16 swarm hosts. A block needs about 2.8 s of the 3 s
+until the next, so this size is at the network's limit for either build. Of 114,800 deliveries:
+
+| Build | Seed | Reach | Late | Of those, never | Mesh | Datagrams from clients |
+|---|---|---|---|---|---|---|
+| 0.1.0 | 7301 | 99.6% | 271 | 0 | 0.31 s | 3.0 M |
+| 0.1.0 | 7302 | 98.5% | 802 | 0 | 0.28 s | 3.2 M |
+| 0.1.0 | 7303 | 94.3% | 3,222 | 0 | 0.18 s | 3.7 M |
+| `1b27ec7` | 7301 | 44.3% | 46,136 | 31,915 | **4.97 s** | 12.2 M |
+| `1b27ec7` | 7302 | 52.6% | 37,069 | 25,412 | **2.65 s** | 11.5 M |
+| `1b27ec7` | 7303 | 68.4% | 24,905 | 11,493 | **2.51 s** | 9.1 M |
+| `1b27ec7`, 12,350 clients | 7304 | 90.3% | 3,063 | 0 | 0.66 s | 5.3 M |
+
+At full size P1 broke in all three runs of `1b27ec7`, and P8 in two: 20 and 81 times, a client said `fresh` too long
+after an announced tip had not come. No size at which that build holds was found; none below 12,350 was tried. A first
+run with seed 7301 was overwritten unread. The lab also reported P5 in all seven runs, from clock drift: on the relays'
+own clocks no signature came early in the six that were examined.
+
+Once a port drops packets, clients send more small ones, and each draws a reply. With seed 7302 they sent 4.8 M polls,
+3.1 M requests, 0.7 M subscriptions, 0.4 M follows and 0.3 M hellos, against 1.5, 0.8, 0.1, 0.2 M and none in the unhurried
+`world-typical`. The relays' output fell from 1.3 to 0.4 Gbit/s and stayed there. Forecasts never got going, since
+they wait behind blocks: 0.3 GB of pages were fetched, of 24 GB. Real ports pay far less for a small packet, and the
+lab's byte-limited ports showed no such collapse at a tenth of the size.
+
+| Earlier runs, 14,350 clients | `uplink_mbit` | Reach | Mesh | Datagrams from clients |
+|---|---|---|---|---|
+| `c29c552`, relays of 4 cores | 1,200; 900 | 0%; 0% | 12; 15 s | 12.4; 13.3 M, of which 3 M `Describe` |
+| `c4e781a`, which asks no relay about a sound download | 1,500; 1,200 | 81%; 73% | 0.70; 0.36 s | 6.9; 7.4 M |
+| 0.1.0, between those two | 1,500 | 97% | 0.27 s | 3.2 M |
+
+In the better run of `c4e781a`, which had no attacker, the two relays that were examined counted about four requests in
+five as junior. Three clients never got the first block. Whether the order of service starved them was not traced.
+
+### The simulator
+
+Failing seeds, in fresh batches. "Unfinished" seeds ran for over 15 s, where the average takes 0.1 s.
+
+| Build | Relays only | With neighbours | Other than a deadline |
+|---|---|---|---|
+| `db67d2c` | 3 of 100,000 | 127 of 100,000 | P4: 41086046 |
+| `b06d8f3` (one checker with the lab) | 32 of 100,000 | 50 of 50,000 | P4: 42041937; one storm of replays; four unfinished |
+| `aa9189f` | 5 of 100,000 | 95 of 100,000 | Two storms; three unfinished |
