@@ -70,8 +70,11 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
   void set_roster(wire::RosterPtr roster, Instant now);
-  bool fetches_a_tip() const {
-    return std::ranges::any_of(fetcher_.jobs(), &transfer::Fetcher::Job::urgent);
+  // Then pages must wait. A download that stands still may be of a false description.
+  bool fetches_blocks(Instant now) const {
+    return std::ranges::any_of(fetcher_.jobs(), [&](const transfer::Fetcher::Job& job) {
+      return job.urgent || now < job.download->last_progress() + transfer::kRetryLimit;
+    });
   }
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
@@ -395,7 +398,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   Instant next = advance_uplink(now);
   tracker_.advance(now, wall);
   next = std::min(next, anchoring_.advance(now, wall));
-  if (fetches_a_tip()) forecast_.stop_fetching();
+  if (fetches_blocks(now)) forecast_.stop_fetching();
   next = std::min(next, fetcher_.advance(now));
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, wall));
@@ -408,7 +411,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   }
   uploads_.meter(now);
   if (options_.forecasts) {
-    next = std::min(next, forecast_.advance(subscriptions_.nearest(), fetches_a_tip(), now));
+    next = std::min(next, forecast_.advance(subscriptions_.nearest(), fetches_blocks(now), now));
   }
   return std::min(next, contacts_due_);  // A neighbour's block may have to be carried at once.
 }
