@@ -345,8 +345,8 @@ The target of half is met, with these reservations:
 
 - The tunnel charges for TCP's acknowledgements too. By bytes alone nginx could take 2.4 s, of which 1.59 s is 0.66.
   Its blocks also got quicker through each run, to 3.57 s at best, and Tessera's worst is 0.55 of that.
-- nginx's best setting was one request at a time from each machine, which real clients could not arrange. Two to
-  four at a time took 3.5 to 7 s, ten took 10 to 15 s, and all at once 12 to 24 s. `limit_rate` did not help.
+- nginx's best setting was one request at a time from each machine, which real clients could not arrange. Two or
+  three at a time took 3.5 to 7 s, eight with `limit_rate` 8 to 11 s, ten 10 to 15 s, and all at once 12 to 24 s.
 - All machines share one /24, of which a relay lists 16 servers. So Tessera's runs used a build in which `network_of`
   hashes address and port, and in which no node is a separate process, since those use relays only. Some neighbours
   are on the same machine.
