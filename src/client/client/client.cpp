@@ -349,9 +349,12 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
 Instant Client::Impl::advance_contacts(Instant now) {
   if (now < contacts_due_) return contacts_due_;
   const bool alone = freshness_.status().value_or(Status::stale) == Status::stale;
+  // If only a block is late, more polls would add to the load that made it so.
+  const bool only_late = subscriptions_.nearest() != nullptr &&
+                         subscriptions_.nearest()->serves() && fetches_blocks(now);
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
-  const bool needs_all = options_.pool_key || alone || !submitter_.idle() ||
+  const bool needs_all = options_.pool_key || (alone && !only_late) || !submitter_.idle() ||
                          freshness_.doubts_a_tip(progress_.tip().work);
   Contact* near = needs_all ? nullptr : subscriptions_.nearest();
   const bool one_serves = std::ranges::count_if(contacts_, &Contact::serves) == 1;

@@ -180,6 +180,7 @@ class Download {
   uint32_t most_in_flight(const Source& source) const;
   bool in_herd() const { return sparing_ && sparing_->herd(); }
   bool getting_late(Instant now) const;
+  bool overdue(Instant now) const;
   bool yields(Instant now) const;
   Duration patience(const Source& source, Instant now) const;
   wire::Haste haste(const Source& source, Instant now) const;

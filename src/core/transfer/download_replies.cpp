@@ -194,11 +194,12 @@ void Download::on_refusal(Feed& feed, Answer answer, Duration wait, Instant arri
   if (answer == Answer::busy) {
     note_wait(feed, wait, arrived);
     feed.not_before = arrived + std::clamp<Duration>(source.neighbour ? wait : wait / 3, 10ms, 1s);
-    if (yields(arrived) && !source.neighbour) {  // The other relays' queues are as long.
+    if (!source.neighbour && (yields(arrived) || overdue(arrived))) {
+      // The other relays' queues are as long.
+      const Duration pause = std::min<Duration>(wait / 3, overdue(arrived) ? 1s : 100ms);
       for (Feed& other : feeds_) {
         if (!other.source->neighbour)
-          other.not_before =
-              std::max(other.not_before, arrived + std::min<Duration>(wait / 3, 100ms));
+          other.not_before = std::max(other.not_before, arrived + pause);
       }
     }
     // A neighbour could refuse for ever, and call its queue short.

@@ -135,6 +135,9 @@ uint32_t Download::most_in_flight(const Source& source) const {
 
 bool Download::getting_late(Instant now) const { return now > started_ + kGettingLate; }
 
+// If the relays are why, they are overloaded, and to press them would only keep them so.
+bool Download::overdue(Instant now) const { return now > started_ + 2 * kGettingLate; }
+
 bool Download::yields(Instant now) const { return yielding_ && now < started_ + kLongestYield; }
 
 Duration Download::patience(const Source& source, Instant now) const {
@@ -222,7 +225,7 @@ void Download::send_request(Feed& feed, wire::Part part, std::vector<Range> rang
     source.channel.send(wire::UploadRequest{request, bytes_received_});
   } else if (feed.archive) {
     source.channel.send(request, wire::Type::archive_request);
-  } else if (source.neighbour || (early_ && !style_.eager && !style_.unhurried &&
+  } else if (source.neighbour || (early_ && !overdue(now) && !style_.eager && !style_.unhurried &&
                                   link.time_for(unasked_.bytes()) < rtt + kLongToFinish)) {
     // The loss of one of the last requests shows only once the link has run dry, and a neighbour is
     // given long to answer.
