@@ -128,7 +128,8 @@ TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   miner::Miner miner(kRegtest, {.block_bytes = 60'000,
                                 .spare_bytes = 1000,
                                 .start_time = kStartTime,
-                                .min_prefix_blocks = Node::kWitnessHeight});
+                                .min_prefix_blocks = Node::kWitnessHeight,
+                                .bytes_per_unit_of_fee = 1});
   ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
   Site site(client("bridge", {"--key", files_.pool_key_file()}));
   site.start_bridge();

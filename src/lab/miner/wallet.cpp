@@ -62,8 +62,8 @@ Draft Wallet::pay(Shape shape) {
     draft.inputs.push_back(take(chained && draft.inputs.empty()));
   }
   const ledger::Amount funds = draft.fee();
-  // One rate for all, since this miner does not choose by fee.
-  const ledger::Amount fee = std::min(static_cast<ledger::Amount>(shape.bytes()) / 32, funds / 2);
+  const ledger::Amount fee =
+      std::min(static_cast<ledger::Amount>(shape.bytes()) / bytes_per_unit_of_fee_, funds / 2);
   const ledger::Amount each = (funds - fee) / static_cast<ledger::Amount>(shape.outputs);
 
   std::vector<uint32_t> keys(shape.outputs);
@@ -98,7 +98,7 @@ std::vector<Draft> Wallet::plan(size_t bytes, bool huge) {
 
 Wallet Wallet::split_off(size_t count) {
   const auto first = old_.end() - static_cast<ptrdiff_t>(std::min(count, old_.size()));
-  Wallet other({first, old_.end()}, count, random_());
+  Wallet other({first, old_.end()}, count, bytes_per_unit_of_fee_, random_());
   old_.erase(first, old_.end());
   return other;
 }

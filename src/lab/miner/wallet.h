@@ -17,8 +17,11 @@ inline constexpr size_t kBytesPerCoin = 200;
 class Wallet {
  public:
   // The number of coins is steered towards `level`.
-  Wallet(std::deque<OwnCoin> coins, size_t level, uint64_t seed)
-      : old_(std::move(coins)), level_(level), random_(seed) {}
+  Wallet(std::deque<OwnCoin> coins, size_t level, uint32_t bytes_per_unit_of_fee, uint64_t seed)
+      : old_(std::move(coins)),
+        level_(level),
+        bytes_per_unit_of_fee_(bytes_per_unit_of_fee),
+        random_(seed) {}
 
   // Once signed they take at most `bytes`, and only a few hundred less.
   std::vector<Draft> plan(size_t bytes, bool huge);
@@ -49,6 +52,7 @@ class Wallet {
   std::deque<OwnCoin> old_;
   std::deque<OwnCoin> new_;
   size_t level_;
+  uint32_t bytes_per_unit_of_fee_;
   std::mt19937_64 random_;  // Its raw output is the same with every standard library.
 };
 
