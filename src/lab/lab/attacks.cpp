@@ -34,8 +34,11 @@ std::unique_ptr<adversary::Attack> list_silent_servers(const scenario::Scenario&
   const uint64_t wanted = uint64_t{count} * scenario.relays;
   for (uint64_t before = UINT64_MAX; servers->tally().listed < wanted;
        std::this_thread::sleep_for(kListingCheck)) {
-    if (std::exchange(before, servers->tally().listed) != servers->tally().listed) continue;
-    throw InputError("the relays took only {} of the silent servers' {} listings", before, wanted);
+    const adversary::Tally tally = servers->tally();
+    const uint64_t steps = tally.admitted + tally.listed;
+    if (std::exchange(before, steps) != steps) continue;
+    throw InputError("the relays took only {} of the silent servers' {} listings", tally.listed,
+                     wanted);
   }
   return servers;
 }
