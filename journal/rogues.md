@@ -49,3 +49,9 @@ still crosses the cut-off region once. It costs its miner a block's reward.
 With mixed rogues, a block from a stranded pool took 2.4 s to its first relay, and the trace was full of offers that found no place. A port had one place for each
 network. An honest carrier had already filled its own with a rogue's invalid rival, which has real work and cannot be told apart, so the valid block waited 0.7 s at each
 hop. A network now has three of eight places. On that seed, at an eighth of the size, the block took 0.46 s. With every rogue of the `invalid` kind it still takes up to 1.4 s.
+
+## A staller as the only source
+
+In every run with mixed rogues, a node or two without a mempool took 4 to 7 s. After a corrupt segment a download takes one source at a time, and chose
+again only when nothing was in flight. A staller's requests overlap, so that moment came by luck: after 2.7 s in the one trace that I caught. It now stops asking
+a source as soon as another is better, and changes over once the flights have ended. The test for it took 1.85 s before and takes under 1 s. The full-size runs are from before this.

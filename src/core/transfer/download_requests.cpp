@@ -100,7 +100,6 @@ Download::Choice Download::choose(Instant now, Instant& retry_at, const Feed* ex
     retry_at = std::min(retry_at, feed.not_before);
     return {};
   };
-  if (sole_feed_ && !flights_.empty()) return offer_of(feeds_[*sole_feed_]);
   Choice best;
   Duration least = Duration::max();
   for (Feed& feed : feeds_) {
@@ -111,7 +110,10 @@ Download::Choice Download::choose(Instant now, Instant& retry_at, const Feed* ex
     const Duration cost = cost_of(feed, now) / (kept && feed.wrote != 0 ? 4 : 1);
     if (cost < least) std::tie(best, least) = std::pair(choice, cost);
   }
-  if (careful_ && best.feed != nullptr) sole_feed_ = index_of(*best.feed);
+  if (!careful_ || best.feed == nullptr) return best;
+  // The next source begins once the last has nothing in flight.
+  if (sole_feed_ && sole_feed_ != index_of(*best.feed) && !flights_.empty()) return {};
+  sole_feed_ = index_of(*best.feed);
   return best;
 }
 

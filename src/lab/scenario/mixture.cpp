@@ -74,7 +74,7 @@ class Mixer {
   }
   std::string partition() {
     const std::vector<uint32_t> relays = shuffled_relays();
-    const auto middle = relays.begin() + 1 + dice_.below(relays.size() - 1);
+    const auto middle = relays.begin() + 1 + dice_.below(std::ssize(relays) - 1);
     const auto end =
         dice_.chance(0.7) ? relays.end() : middle + 1 + dice_.below(relays.end() - middle);
     return table({lasting("partition"),

@@ -20,6 +20,8 @@ class Fetching : public testing::Test, Fetcher::Owner {
       honest,
       silent,
       tampering,
+      garbling,
+      trickling,
       busy,
       forever_queued,
       cautious,
@@ -92,6 +94,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
     } else {
       Bytes part(prepared_.bytes(request.part).begin(), prepared_.bytes(request.part).end());
       if (relay.manner == Manner::tampering) part[part.size() / 2] ^= 1;
+      if (relay.manner == Manner::garbling) std::ranges::fill(part, 0);
       TrainBuffer buffer;
       Packer packer({.part = request.part, .token = request.token}, part,
                     {request.ranges.data(), request.ranges.size()});
@@ -100,6 +103,10 @@ class Fetching : public testing::Test, Fetcher::Owner {
     const Instant at_link = now_ + relay.rtt + (relay.manner == Manner::cautious ? 50ms : 0ms);
     for (auto& [path, reply] : out.take()) {
       relay.bytes_sent += reply.size();
+      if (relay.manner == Manner::trickling) {
+        replies_.emplace(at_link + relay.bytes_sent % 20 * 1ms, std::move(reply));
+        break;
+      }
       if (lost() || downlink_.free_at() > at_link + 100ms) continue;
       downlink_.charge(reply.size() + 42, at_link);
       replies_.emplace(downlink_.free_at(), std::move(reply));
@@ -231,6 +238,14 @@ TEST_F(Fetching, TamperingCostsOnlyTheDamagedSegmentAgain) {
   EXPECT_LT(fetch(), 200ms);
   EXPECT_EQ(fetcher_.counters().failed_checks, 1U);
   EXPECT_LT(relays_[1].bytes_sent, prepared_.info().body_bytes / 8);
+}
+
+// After a bad body it has one source at a time, and that one's requests overlap without end.
+TEST_F(Fetching, LeavesASoleSourceThatOnlyTrickles) {
+  add_relay(Manner::garbling, 10ms);
+  add_relay(Manner::trickling, 40ms);
+  add_relay(Manner::honest, 80ms);
+  EXPECT_LT(fetch(), 1s);
 }
 
 TEST_F(Fetching, DataWithoutTheTokenIsIgnored) {
