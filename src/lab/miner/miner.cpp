@@ -73,8 +73,8 @@ class Miner::Impl {
     for (std::vector<OwnCoin> unused; prefix.size() < length;) fund(1, unused);
 
     const auto spare = std::span(coins).subspan(level_);
-    spare_.emplace(std::deque(spare.begin(), spare.end()), spare_level,
-                   options.bytes_per_unit_of_fee, mix(options.seed, 0));
+    spare_.emplace(std::deque(spare.begin(), spare.end()), spare_level, mix(options.seed, 0),
+                   options.bytes_per_unit_of_fee);
     coins.resize(level_);
     Node& last = nodes_.at(tip);
     last.added = std::move(coins);
@@ -93,8 +93,8 @@ class Miner::Impl {
     }
     const Node& parent = found->second;
 
-    Wallet wallet(parent.coins(), level_, options_.bytes_per_unit_of_fee,
-                  mix(options_.seed, spec.variant, parent_hash));
+    Wallet wallet(parent.coins(), level_, mix(options_.seed, spec.variant, parent_hash),
+                  options_.bytes_per_unit_of_fee);
     const size_t reserved = kEmptyBlockBytes + (spec.flaw == Flaw::none ? 0 : kFlawBytes);
     const size_t room = spec.bytes - std::min(spec.bytes, reserved);
     const size_t own = std::min(room, spec.own_bytes);

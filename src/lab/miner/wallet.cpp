@@ -98,7 +98,7 @@ std::vector<Draft> Wallet::plan(size_t bytes, bool huge) {
 
 Wallet Wallet::split_off(size_t count) {
   const auto first = old_.end() - static_cast<ptrdiff_t>(std::min(count, old_.size()));
-  Wallet other({first, old_.end()}, count, bytes_per_unit_of_fee_, random_());
+  Wallet other({first, old_.end()}, count, random_(), bytes_per_unit_of_fee_);
   old_.erase(first, old_.end());
   return other;
 }

@@ -17,7 +17,8 @@ inline constexpr size_t kBytesPerCoin = 200;
 class Wallet {
  public:
   // The number of coins is steered towards `level`.
-  Wallet(std::deque<OwnCoin> coins, size_t level, uint32_t bytes_per_unit_of_fee, uint64_t seed)
+  Wallet(std::deque<OwnCoin> coins, size_t level, uint64_t seed,
+         uint32_t bytes_per_unit_of_fee = 32)
       : old_(std::move(coins)),
         level_(level),
         bytes_per_unit_of_fee_(bytes_per_unit_of_fee),
