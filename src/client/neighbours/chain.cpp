@@ -126,7 +126,7 @@ void Chain::send(bool direct, Instant now) {
 Instant Chain::advance(bool direct, Instant now) {
   if (direct) guide_ = nullptr;
   // It has given up that request, and a later search must not start out as a long one.
-  if (direct && waiting_.empty() && now >= unanswered_ + kEagerSearch) unanswered_ = kNever;
+  if (direct && waiting_.empty() && now - kEagerSearch >= unanswered_) unanswered_ = kNever;
   if (neighbourhood_.members().empty() && waiting_.empty()) return kNever;
   if (now >= send_at(direct, now)) send(direct, now);
   return send_at(direct, now);
