@@ -58,10 +58,23 @@ void Mesh::reload() {
   tracker_.set_relays(sources);
 }
 
-uint64_t Mesh::heard_mask() const {
+uint64_t Mesh::heard_since(Instant sent) const {
   uint64_t mask = uint64_t{1} << context_.identity.id;
-  for (const auto& [id, peer] : peers_) mask |= uint64_t{peer.heard()} << id;
+  for (const auto& [id, peer] : peers_)
+    mask |= uint64_t{peer.heard() && peer.heard_until >= sent + kHeardFor} << id;
   return mask;
+}
+
+// A peer that is gone is still heard for a while. With one that has come since, it would make up a
+// half that never was. So those who end an isolation count once half have answered again.
+void Mesh::update_heard(Instant now) {
+  const auto is_half = [&](uint64_t mask) {
+    return 2 * static_cast<size_t>(std::popcount(mask)) > peers_.size();
+  };
+  const uint64_t heard = heard_since(kLongAgo);
+  rejoined_ = is_half(heard) && !is_half(heard_mask_) ? std::min(rejoined_, now) : kNever;
+  const bool in_doubt = rejoined_ != kNever && !is_half(heard_since(rejoined_));
+  heard_mask_ = in_doubt ? heard_mask_ & heard : heard;
 }
 
 void Mesh::beat(Peer& peer, Instant now) {
@@ -194,6 +207,7 @@ Instant Mesh::advance(Instant now) {
     if (peer.heard())
       next = std::min(next, peer.gossip.advance(peer.channel(), peer.source->path.rtt(), now));
   }
+  update_heard(now);
   return next;
 }
 

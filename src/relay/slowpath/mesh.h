@@ -49,7 +49,7 @@ class Mesh {
 
   std::map<wire::RelayId, Peer>& peers() { return peers_; }
   const std::map<wire::RelayId, Peer>& peers() const { return peers_; }
-  uint64_t heard_mask() const;
+  uint64_t heard_mask() const { return heard_mask_; }
 
   void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant arrived);
   static void on_notice(Peer& peer, const wire::Notice& notice);
@@ -71,12 +71,17 @@ class Mesh {
  private:
   void beat(Peer& peer, Instant now);
   void audit(Peer& peer, Instant now);
+  // This relay, and the peers that have echoed a stamp of that instant or later.
+  uint64_t heard_since(Instant sent) const;
+  void update_heard(Instant now);
 
   Context& context_;
   const Inventory& inventory_;
   transfer::Tracker& tracker_;
   wire::Stamps stamps_;
   std::map<wire::RelayId, Peer> peers_;
+  uint64_t heard_mask_ = uint64_t{1} << context_.identity.id;
+  Instant rejoined_ = kNever;
   transfer::Pacer beats_{50};  // a second
   Instant beat_at_ = kLongAgo;
   uint64_t told_inventory_ = 0;

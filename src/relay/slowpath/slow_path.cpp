@@ -46,6 +46,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   }
 
  private:
+  bool is_costly_repeat(const wire::Sealed& sealed);
   bool from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                    wire::Channel& channel, Instant now);
   void refetch_damaged();
@@ -153,6 +154,13 @@ void SlowPath::Impl::on_invalid(const Hash& hash, std::string_view reason) {
   tracker_.poke();
 }
 
+// A copy of a question must not draw many datagrams again.
+bool SlowPath::Impl::is_costly_repeat(const wire::Sealed& sealed) {
+  constexpr std::array kDrawMany{Type::request, Type::get_headers, Type::get_chain, Type::describe,
+                                 Type::ask_blocks};
+  return std::ranges::count(kDrawMany, sealed.type()) > 0 && recent_.repeats(sealed);
+}
+
 // The messages that peers and clients have in common.
 bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                                  wire::Channel& channel, Instant now) {
@@ -179,6 +187,7 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
   if (!sender || sender->kind == SenderKind::peer) return "forged";
   const bool pool = sender->kind == SenderKind::pool;
   if (!sender->proven && !(pool && wire::may_be_blind(sealed->type()))) return "unproven";
+  if (is_costly_repeat(*sealed)) return "repeated";
   if (pool && sender->proven) pools_.on_heard(sender->member, now);
 
   wire::Channel channel{.outbox = &context_.clients,
@@ -223,9 +232,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   const auto found = mesh_.peers().find(static_cast<wire::RelayId>(sender->member));
   if (found == mesh_.peers().end()) return "forged";
   Peer& peer = found->second;
-  constexpr std::array kDrawMany{Type::request, Type::get_headers, Type::describe};
-  if (std::ranges::count(kDrawMany, sealed->type()) > 0 && recent_.repeats(*sealed))
-    return "repeated";
+  if (is_costly_repeat(*sealed)) return "repeated";
   sender->proven = true;  // Replies go to its address in the roster.
 
   const bool restarting = wire::dispatch(
