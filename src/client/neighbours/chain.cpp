@@ -73,8 +73,10 @@ Instant Chain::overdue_at() const {
 Instant Chain::send_at(bool direct, Instant now) const {
   if (now >= overdue_at()) {
     if (direct && waiting_.empty()) return kNever;
-    // What was asked in a session that had ended was lost.
-    if (guide_ != nullptr && guide_->renewed() > sent_) return sent_ + kLeastGap;
+    // A search begins at once. What was asked in a session that had ended was lost.
+    const auto renewed = [&](const auto& member) { return member->renewed() > sent_; };
+    if (sent_ < overdue_at() || std::ranges::any_of(neighbourhood_.members(), renewed))
+      return sent_ + kLeastGap;
     return sent_ + (now < unanswered_ + kEagerSearch ? kSearchGap : kRoundPeriod);
   }
   const Instant for_others =
@@ -118,8 +120,10 @@ void Chain::send(bool direct, Instant now) {
     if (member->has_session(now)) member->source->channel.send(ask);
     if (desperate) neighbourhood_.poll_within(*member, kRegreeting);
     // A new port may have ended every session.
-    if (overdue && (searched || member.get() == guide_))
+    if (overdue && (searched || member.get() == guide_)) {
+      member->doubt_session();
       neighbourhood_.poll_within(*member, kRoundPeriod);
+    }
   }
 }
 

@@ -90,7 +90,8 @@ void Neighbour::poll(wire::Watch watch, Instant now) {
   if (has_session(now) && watch_owed_) source->channel.send(watch);
   // Silence may mean that it has restarted, or that this client's port has changed. Polls may
   // follow each other sooner than a path that was once slow times out.
-  if (!watch_owed_ || path.misses() > 0 || unanswered_ > 1 || now >= greeted_ + kGreetPeriod) {
+  const bool doubted = std::exchange(doubted_, false) || path.misses() > 0 || unanswered_ > 1;
+  if (!watch_owed_ || doubted || now >= greeted_ + kGreetPeriod) {
     wire::DatagramBuffer buffer;
     source->channel.outbox->send(source->channel.path,
                                  wire::frame(buffer, wire::Greet{watch.nonce}));

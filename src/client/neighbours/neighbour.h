@@ -48,6 +48,8 @@ class Neighbour {
   void set_interest(Interest interest);
   // Polls within this long of the last time, if that is sooner than planned.
   void poll_within(Duration gap) { poll_at_ = std::min(poll_at_, polled_ + gap); }
+  // The next poll greets it too.
+  void doubt_session() { doubted_ = true; }
   Instant poll_at() const { return poll_at_; }
   // `watch` has its work and marks set.
   void poll(wire::Watch watch, Instant now);
@@ -65,6 +67,7 @@ class Neighbour {
   wire::Stamps stamps_;
   Interest interest_ = Interest::none;
   bool watch_owed_ = false;  // It may not know the present interest.
+  bool doubted_ = false;
   Instant greeted_ = kLongAgo;
   Instant renewed_ = kLongAgo;
   Instant polled_ = kLongAgo;

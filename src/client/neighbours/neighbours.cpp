@@ -73,16 +73,17 @@ Neighbourhood::Members Neighbours::upstream(Instant now) const {
   return upstream;
 }
 
-// By two ways of each kind, since one may be dead or false.
+// By two ways of each kind, since one may be dead or false. The second relay is drawn each time,
+// since a relay is not known to be dead for some seconds.
 void Neighbours::pass_up(wire::Offer offer, Instant now) {
   std::vector<transfer::Source*> ways;
   for (const auto& neighbour : upstream(now)) ways.push_back(neighbour->source.get());
   ways.resize(std::min<size_t>(ways.size(), 2));
-  if (const std::vector<RelayPath> paths = setup_.host.relay_paths(now); !paths.empty()) {
-    ways.push_back(paths.front().source);
-    const auto other = std::ranges::find_if(
-        paths, [&](const RelayPath& path) { return path.relay != paths.front().relay; });
-    if (other != paths.end()) ways.push_back(other->source);
+  if (std::vector<RelayPath> paths = setup_.host.relay_paths(now); !paths.empty()) {
+    const RelayPath best = paths.front();
+    ways.push_back(best.source);
+    std::erase_if(paths, [&](const RelayPath& path) { return path.relay == best.relay; });
+    if (!paths.empty()) ways.push_back(paths[setup_.entropy.word() % paths.size()].source);
   }
   for (transfer::Source* way : ways) {
     offer.rtt_ms = wire::to_wire_ms(way->path.rtt());

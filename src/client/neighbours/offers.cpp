@@ -91,13 +91,18 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   }
   answer(whole ? State::received : State::fetching);
 
-  // An offer that has come round a loop goes no further.
-  // Offers that leave together have the same nonce.
-  const auto same = [&](const Waiter& each) {
-    return each.nonce == offer.nonce && each.hash == hash;
-  };
-  if (offer.nonce == 0 || std::ranges::any_of(waiters_, same)) return;
-  waiters_.push_back({channel, hash, offer.nonce});
+  if (offer.nonce == 0) return;
+  // An offer goes up once, so a loop ends. Its receipts go down each way by which it came, since
+  // the first may be through a rogue. Offers that leave together have the same nonce.
+  Waiter waiter{channel, hash, offer.nonce};
+  for (const Waiter& each : waiters_) {
+    if (each.nonce != offer.nonce || each.hash != hash) continue;
+    if (each.channel.path == channel.path) return;
+    waiter.receipts = each.receipts;
+    waiter.passed_up = each.passed_up;
+  }
+  for (const Bytes& receipt : waiter.receipts) channel.send(wire::SignedReceipt{receipt});
+  waiters_.push_back(waiter);
   if (whole) return pass_up(hash, now);
   // A relay has stood for every header in the tree, so receipts need not wait for the body.
   if (setup_.tree.find(hash) != nullptr) pass_up_({.info = offer.info, .nonce = offer.nonce}, now);
@@ -124,7 +129,8 @@ void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
   place.active = now;
   ++carried_;
   place.source->channel.send(wire::OfferStatus{place.hash, State::received});
-  setup_.host.carry(block, now);
+  // It may have come down meanwhile, and then nothing would end the carrying.
+  if (!stock_.holds(place.hash)) setup_.host.carry(block, now);
   pass_up(place.hash, now);
 }
 
@@ -132,14 +138,14 @@ void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
 void Offers::on_receipt(ByteView signed_receipt) {
   const auto receipt = wire::peek<wire::Receipt>(signed_receipt);
   if (!receipt) return;
-  const uint64_t digest = wire::siphash({receipt->nonce, 0}, signed_receipt);
+  const Bytes bytes(signed_receipt.begin(), signed_receipt.end());
   for (Waiter& waiter : waiters_) {
     if (waiter.nonce != receipt->nonce || waiter.hash != receipt->block ||
         waiter.receipts.size() >= 2 * setup_.roster->relays.size() ||
-        std::ranges::count(waiter.receipts, digest) > 0) {
+        std::ranges::count(waiter.receipts, bytes) > 0) {
       continue;
     }
-    waiter.receipts.push_back(digest);
+    waiter.receipts.push_back(bytes);
     waiter.channel.send(wire::SignedReceipt{signed_receipt});
   }
 }

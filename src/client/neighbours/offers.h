@@ -48,7 +48,7 @@ class Offers final : transfer::Fetcher::Owner {
     wire::Channel channel;
     ledger::Hash hash;
     uint64_t nonce = 0;
-    std::vector<uint64_t> receipts;  // digests of those that it has been passed
+    std::vector<Bytes> receipts;  // that it has been passed
     bool passed_up = false;
   };
 

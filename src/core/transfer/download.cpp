@@ -205,6 +205,11 @@ void Download::recover_from_bad_body(Segments bad, Instant now) {
   examined_ = checked_;
   const bool by_neighbour = (written_by_neighbours() & bad) != 0;
   blame(bad);
+  // A relay's path that spoils bytes by itself may have spoilt those that a neighbour was blamed
+  // for.
+  if (careful_ && !by_neighbour) {
+    for (Feed& feed : feeds_) feed.lied &= !feed.source->neighbour;
+  }
   // If every digest matches, the description itself is of a bad body.
   const auto stands_by_it = [](const Feed& feed) { return feed.claimed && !feed.lied; };
   if (bad == 0 || std::ranges::all_of(feeds_, &Feed::lied) ||

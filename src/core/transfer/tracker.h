@@ -89,6 +89,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   // Forgets what was wanted. Holdings must be passed in again.
   void on_tree_replaced();
   const Holders& holders() const { return holders_; }
+  const ledger::Entry& best_tip() const { return *best_tip_; }
   // Whether the download of a new tip began lately, and has not ended.
   bool fetching_tip(Instant now) const;
   // Something changed that may let more be fetched.

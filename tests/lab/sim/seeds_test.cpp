@@ -44,13 +44,14 @@ INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 // rotten block under a peer's tip; a liar with too short a chain; replayed requests; a witness by
 // replay; a peer that starts on a harmed disk at the same instant; several false sizes; a refused
 // second request; two pushes measured as one; futile requests that kept out others (two); damage
-// that a start found; a short pause during a resync; a page of headers with a false height (two).
+// that a start found; a short pause during a resync; a page of headers with a false height (two);
+// a pool's replayed requests for headers.
 TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
   for (const uint64_t seed :
-       {2011095,  2090787,  3064497,  4009508,  4026663,  4035955,  5006529,  5008480,
-        8008640,  8160729,  4012084,  6025862,  8161289,  9029912,  9098070,  10026856,
-        10088736, 20099450, 23011757, 23038374, 23083331, 23101230, 24009376, 27014527,
-        27021787, 31046158, 31132812, 31295368, 28059573, 42041937, 42019584, 42073541}) {
+       {2011095,  2090787,  3064497,  4009508,  4026663,  4035955,  5006529,  5008480,  8008640,
+        8160729,  4012084,  6025862,  8161289,  9029912,  9098070,  10026856, 10088736, 20099450,
+        23011757, 23038374, 23083331, 23101230, 24009376, 27014527, 27021787, 31046158, 31132812,
+        31295368, 28059573, 42041937, 42019584, 42073541, 44009140}) {
     for (const Violation& violation : run_seed(seed).violations) ADD_FAILURE() << violation;
   }
 }
@@ -61,11 +62,14 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
 // neighbour that was given up; a holder that had told nothing; false digests that a server passed
 // on; replayed requests on the mesh, and at a serving port; a witness whose poll was dropped; an
 // upload asked for from an address that was taken; a dead session on a path that had been slow; two
-// near peers that sent no bytes.
+// near peers that sent no bytes; a half of the roster that was never heard at once; a tip told
+// before its parents were listed (two); a block that was carried though it had come down (two); a
+// search that began late; one in sessions that had ended (two).
 TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
   for (const uint64_t seed :
-       {912, 1035, 102011, 41031441, 41099033, 41022651, 41077139, 41026819, 41055469, 41093724,
-        41033479, 41086046, 41005271, 41083957, 41004120}) {
+       {912,      1035,     102011,   41031441, 41099033, 41022651, 41077139, 41026819,
+        41055469, 41093724, 41033479, 41086046, 41005271, 41083957, 41004120, 45036318,
+        45078236, 45012807, 741033,   45050751, 45046865, 45024603, 45047790}) {
     for (const Violation& violation : run_seed(seed, {}, Family::neighbours).violations)
       ADD_FAILURE() << violation;
   }
