@@ -206,7 +206,8 @@ void NeighbourSide::carry(const transfer::PreparedBlockPtr& block, Instant now) 
 }
 
 void NeighbourSide::rank_takers(Instant now) {
-  if (parts_.submitter.idle()) {
+  // A neighbour may ask for a block whose offer was only passed on.
+  if (parts_.submitter.idle() && !neighbours_.passes_up(now)) {
     for (const auto& taker : std::exchange(takers_, {})) parts_.submitter.remove(*taker);
     return;
   }

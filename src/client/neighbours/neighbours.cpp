@@ -130,7 +130,8 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   setup_.fetcher.style().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
 
   Instant next = server_ ? server_->advance(now, wall) : kNever;
-  next = std::min(next, chain_.advance(direct, now));
+  // What has failed an offerer's relays may fail these too, and the next hop should then be known.
+  next = std::min(next, chain_.advance(direct && !passes_up(now), now));
   if (neighbourhood_.members().empty()) return next;
   // What has cut the relays off may have cut off neighbours. They are polled once, if it lasts.
   // A stalled block needs sessions that work, which a new port or a restart may have ended.

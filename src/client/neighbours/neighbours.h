@@ -34,6 +34,8 @@ class Neighbours {
 
   Instant advance(Instant now, WallTime wall);
 
+  // Whether it is passing on another client's offers.
+  bool passes_up(Instant now) const { return server_ && server_->offers.busy(now); }
   // Those by which a block may get to the relays, the likeliest first. None while those serve.
   Neighbourhood::Members upstream(Instant now) const;
 

@@ -14,6 +14,8 @@ constexpr ptrdiff_t kPlacesOfANetwork = 3;
 constexpr Duration kSafeFor = 700ms;
 // By then the block has been saved, or its offerer tries others.
 constexpr Duration kKeptFor = 10s;
+// An offer is repeated sooner, until its block is saved.
+constexpr Duration kBusyFor = 2s;
 
 }  // namespace
 
@@ -90,6 +92,7 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
     fetcher_.fetch_from_offerer(offer.info, hash, place->source, {token}, now);
   }
   answer(whole ? State::received : State::fetching);
+  busy_until_ = now + kBusyFor;
 
   if (offer.nonce == 0) return;
   // An offer goes up once, so a loop ends. Its receipts go down each way by which it came, since

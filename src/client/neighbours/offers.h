@@ -32,6 +32,8 @@ class Offers final : transfer::Fetcher::Owner {
   void on_receipt(ByteView signed_receipt);
   Instant advance(Instant now, WallTime wall);
 
+  // A block has lately been offered, and is on its way up.
+  bool busy(Instant now) const { return now < busy_until_; }
   uint64_t carried() const { return carried_; }
 
  private:
@@ -65,6 +67,7 @@ class Offers final : transfer::Fetcher::Owner {
   transfer::Fetcher fetcher_{setup_.assembler, *this, true};
   std::vector<Place> places_;
   boost::circular_buffer_space_optimized<Waiter> waiters_{128};
+  Instant busy_until_ = kLongAgo;
   WallTime wall_{};
   uint64_t carried_ = 0;
 };
