@@ -18,10 +18,12 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
                                ByteView signed_announcement) {
   const wire::Holdings& holdings = announcement.holdings;
   auto& latest = latest_[announcement.relay];
-  if (std::pair(holdings.work, announcement.seq) < latest) return;
-  latest = {holdings.work, announcement.seq};
+  // One that was overtaken on its way here may still be all that there is to tell of the next tip.
+  const bool overtaken = std::pair(holdings.work, announcement.seq) < latest;
+  if (overtaken && holdings.work <= setup_.host.tip().work) return;
+  if (!overtaken) latest = {holdings.work, announcement.seq};
 
-  const uint64_t relay = uint64_t{1} << announcement.relay;
+  const uint64_t relay = uint64_t{!overtaken} << announcement.relay;
   for (Item& item : items_) item.relays &= ~relay;
   const auto same = std::ranges::find_if(items_, [&](const Item& item) {
     return item.mark == mark_of(holdings) && item.info == holdings.tip;
@@ -33,9 +35,15 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
                       holdings.work,
                       Bytes(signed_announcement.begin(), signed_announcement.end())});
   }
-  // One that no relay stands by any more is kept until its watchers have been told of all of it.
-  std::erase_if(items_, [](const Item& item) {
-    return item.relays == 0 && item.told == transfer::kAllSegments;
+  // One that no relay stands by any more is kept until its watchers have been told of all of it,
+  // and of one as good. What follows it may never come.
+  ledger::Work told;
+  for (const Item& item : items_) {
+    if (item.relays != 0 && item.told == transfer::kAllSegments) told = std::max(told, item.work);
+  }
+  std::erase_if(items_, [&](const Item& item) {
+    return item.relays == 0 && item.told == transfer::kAllSegments &&
+           (item.work <= told || item.work < setup_.host.tip().work);
   });
   if (std::ranges::count(items_, 0U, &Item::relays) > kMostSuperseded) {
     items_.erase(std::ranges::find(items_, 0U, &Item::relays));
