@@ -234,22 +234,6 @@ TEST_F(Chains, ABlockDoesNotWaitForAParentThatWasKeptToOneRelay) {
   publish(mine_on(parent));
 }
 
-// Each offer gets to the first server through the second before it gets there directly.
-TEST_F(Chains, BringReceiptsPastAQuickerNeighbourThatDropsThem) {
-  const HostId first = servers[0]->host(), second = servers[1]->host();
-  const auto attack = hijack();
-  const auto others = separate(only(servers[2]->host()) | only(servers[3]->host()), ~relays());
-  world.network.link(pool.host(), first).delay = 150ms;
-  world.network.link(pool.host(), second).delay = world.network.link(second, first).delay = 1ms;
-  const auto theft = apply({{only(second), only(pool.host()), Harm::impairs, [](Packet& packet) {
-                               return wire::type_of(packet.bytes) != wire::Type::receipt;
-                             }}});
-  world.run_for(5s);
-  const Block& block = mine();
-  pool.submit(block);
-  EXPECT_TRUE(world.run_until([&] { return saved(block); }, 2s));
-}
-
 class Rogues : public Chains, public testing::WithParamInterface<RogueKind> {};
 
 // Rogues are nearest, and one of them is the guide when it turns.

@@ -253,6 +253,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
     overdue_replies_ = reply.overdue ? overdue_replies_ + 1 : 0;
     if (!reply.overdue) {
       proof_.on_answer(*sent, arrived);
+      proved_half_ = announcement_->hears_half();
       const Duration rtt = source.path.rtt();
       answer_due_ = *sent + kPollPeriod + repeat_after(rtt) + rtt + source.path.margin();
     }

@@ -87,6 +87,8 @@ class Contact {
   }
   // That it is advertising that announcement.
   const Proof& proof() const { return proof_; }
+  // It did so at its last proof too. A notice alone does not show that it is still in reach.
+  bool hears_half() const { return proved_half_ && announcement_->hears_half(); }
   // If no answer has come by then, a regular poll and its repeat have been lost.
   Instant answer_due() const { return answer_due_; }
   // The best block that the relay holds, and when it last said so.
@@ -150,6 +152,7 @@ class Contact {
   Bytes highest_;  // the signed announcement with most work
   ledger::Work heard_work_{};
   Proof proof_;
+  bool proved_half_ = false;
   uint32_t overdue_replies_ = 0;  // in a row
   Instant silent_since_ = kNever;
   ledger::Hash held_tip_;

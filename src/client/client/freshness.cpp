@@ -96,7 +96,7 @@ Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Wor
     const Instant until = std::min({proof.answered_until(), overdue_at(i)});
     answered_until = std::max(answered_until, until);
     confirmed_until = std::max(confirmed_until, proof.confirmed_until());
-    if (!contacts[i].announcement()->hears_half()) continue;
+    if (!contacts[i].hears_half()) continue;
     fresh_until = std::max(fresh_until, until);
     answer_due = std::max(answer_due,
                           std::min(contacts[i].answer_due(), proof.answered_until() - kSearchTime));
