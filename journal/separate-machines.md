@@ -276,7 +276,7 @@ A regtest block of 1.5 MB, made without the product's code, comes every 3 s for 
 | Floods, for 88 s | Separate packets of five kinds: 120,000 to 180,000 a second at four and then all relays, and 50,000 at three serving ports. Those come from the machine's own loopback, since the tunnel would be full; 8,000 more at each of four relays cross it. |
 
 Cuts are kernel routes into an interface that drops silently. The *dense* run adds about 140 random kills, pauses
-and cuts, some one-way. The checker was shown 14 spoiled copies of the first record, covering P1 to P8, and reported each.
+and cuts, some one-way. The checker was shown 14 spoiled copies of the first record and of the third, covering P1 to P8, and reported each.
 
 The longest waits:
 
@@ -284,11 +284,17 @@ The longest waits:
 |---|---|---|---|---|---|
 | `f8c8f8c` | 0.70 s | 2.0, 3.4 s | 4.45 s | 1.9 s | Held |
 | `1f9eeb1`, dense | 0.55 s | 2.3, **5.2 s** | 4.40 s | 3.6 s | **P2 missed** by one client, for three blocks |
+| `edb2e24` | 1.15 s | 1.7, 2.9 s | 4.30 s | 1.5 s | Held, with clock offsets taken out |
+| `edb2e24`, dense | 0.65 s | 2.9, 3.6 s | 4.50 s | 3.1 s | Held, likewise |
 
-**The miss in the dense run.** Seventeen clients had only two servers, of 200 Mbit/s each. Those came back after 9 s and
+The last two have the same blocks and faults as the first two, on fresh machines; power cuts fell up to 2 s later.
+The raw record of the third drew seven reports of a signed time over 0.1 s ahead, all on one machine. A round-trip probe
+showed its clock 113 ms behind that of its nearest relay. The offsets of 21 machines were then taken out, and no limit was changed.
+
+**The miss in the first dense run.** Seventeen clients had only two servers, of 200 Mbit/s each. Those came back after 9 s and
 held the four missed blocks a second later. With the next block the clients needed 2.6 s of the two ports, and took 4.2 s.
 The last was the one that serves, though it could have helped the others. All of them share a /24, and so one turn at each
-port; whether that is the cause was not traced.
+port; whether that is the cause was not traced. The same step took 3.6 s on `edb2e24`; one run cannot say that it is cured.
 
 **One rule of the checker was wrong.** It first reported P4 in that run: after a pause of 2.5 s, a relay signed its own earlier
 tip while its peers were a block ahead. P4 covers starts and pauses of 3 s or more, so the rule now leaves shorter ones to
@@ -302,8 +308,8 @@ block that is submitted through neighbours stays `inconclusive`, since no reject
 One bridge serves. The other, 70 ms away, starts with no state and no `--neighbour`, and loses every relay 11 s later.
 Each node then mines an empty block.
 
-On `f8c8f8c` it held five times of five. The cut-off bridge never left `fresh`, its node had the other's block, and
-its own block was saved and reached the other node.
+It held five times of five on `f8c8f8c`, and again on `edb2e24`. There the bridge found its neighbour in 0.5 s, and never
+left `fresh` in 18 s without a relay. Its node had the other's block in 0.12 to 0.15 s. Its own was saved in 0.23 to 0.25 s.
 
 ### Herds on a lab that is not starved
 
@@ -372,11 +378,16 @@ until the next, so this size is at the network's limit for either build. Of 114,
 | `1b27ec7` | 7302 | 52.6% | 37,069 | 25,412 | **2.65 s** | 11.5 M |
 | `1b27ec7` | 7303 | 68.4% | 24,905 | 11,493 | **2.51 s** | 9.1 M |
 | `1b27ec7`, 12,350 clients | 7304 | 90.3% | 3,063 | 0 | 0.66 s | 5.3 M |
+| `edb2e24`, on other machines | 7401 | 44.6% | 42,050 | 24,518 | **4.81 s** | 10.3 M |
+| 0.1.0 | 7402 | 90.8% | 6,823 | 0 | 0.50 s | 3.8 M |
+| `edb2e24` | 7403 | 56.1% | 29,955 | 17,837 | **4.06 s** | 9.4 M |
+| `edb2e24` | 7404 | 59.4% | 27,867 | 20,056 | **3.23 s** | 9.5 M |
 
-At full size P1 broke in all three runs of `1b27ec7`, and P8 in two: 20 and 81 times, a client said `fresh` too long
-after an announced tip had not come. No size at which that build holds was found; none below 12,350 was tried. A first
-run with seed 7301 was overwritten unread. The lab also reported P5 in all seven runs, from clock drift: on the relays'
-own clocks no signature came early in the six that were examined.
+`edb2e24` bounds what a client has in flight and presses relays less once a block is overdue. That showed no gain here.
+At full size P1 broke in all six runs of these two builds, and P8 in five: 16 to 219 times, a client said `fresh` too long
+after an announced tip had not come. No size at which they hold was found; none below 12,350 was tried. A first
+run with seed 7301 was overwritten unread. The lab also reported P5 in all eleven runs, from clock offsets of up to 0.1 s:
+on the relays' own clocks no signature came early in the ten that were examined.
 
 Once a port drops packets, clients send more small ones, and each draws a reply. With seed 7302 they sent 4.8 M polls,
 3.1 M requests, 0.7 M subscriptions, 0.4 M follows and 0.3 M hellos, against 1.5, 0.8, 0.1, 0.2 M and none in the unhurried
@@ -395,10 +406,11 @@ five as junior. Three clients never got the first block. Whether the order of se
 
 ### The simulator
 
-Failing seeds, in fresh batches. "Unfinished" seeds ran for over 15 s, where the average takes 0.1 s.
+Failing seeds, in a fresh batch for each build. "Unfinished" seeds ran for over 15 s, where the average takes 0.1 s.
 
 | Build | Relays only | With neighbours | Other than a deadline |
 |---|---|---|---|
 | `db67d2c` | 3 of 100,000 | 127 of 100,000 | P4: 41086046 |
 | `b06d8f3` (one checker with the lab) | 32 of 100,000 | 50 of 50,000 | P4: 42041937; one storm of replays; four unfinished |
 | `aa9189f` | 5 of 100,000 | 95 of 100,000 | Two storms; three unfinished |
+| `edb2e24` | 2 of 100,000 | 57 of 100,000 | Two storms: 46093415, and 47051521 with neighbours |
