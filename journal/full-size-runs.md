@@ -34,3 +34,43 @@ The manual's figures are from the last two builds, which differ only in the shar
 - **A map without servers takes 4.6 s**, where the ports need 2.3 s and the lag is small. So this one is not the
   cores. I have not traced it. The first things to check are whether the far relays' ports stand idle, and whether the new order
   of service or the choice of relay keeps clients at the two that are near half of them.
+
+## After the herd's and the forecast's tails were traced
+
+The three guesses above were a third right. [The map](relay-choice.md#on-a-map-guessing-by-lot) was the choice of relay, but
+[the first block](forecasts.md#the-tail-traced) was the lab's fees, and [the herd](herds.md#the-labs-lag-showed-three-faults-of-the-product)
+was the product's answer to lag as much as the cores. The manual's figures are these, from 1b27ec7:
+
+```
+@LINES@
+```
+
+The first `silent-servers` run did not start: the lab gave up while the 10,000 servers were still being admitted. The `no-hijack` case
+left a hijack of a few prefixes. Both are mended since.
+
+These are from another machine of the same size, whose host withheld up to 70 core-seconds a run (310 in the last `fork`):
+
+| Build | Run | Seed | Worst block, ms | Reach | Promises |
+|---|---|---|---|---|---|
+| cdd8401 | `scripts/demo` | 4 | 1,399 | 100% | Held |
+| | `world-attack`, `silent-servers` | 91 | 1,860 | 99.99% | Held |
+| | `world-attack`, `rogue-mixed` | 7009 | 7,703 | 96.7% | 62 deliveries late |
+| 0.1.0 | `faults/fork` | 83 | 4,398 | 100% | Held |
+| 2340143 and just before | The same | 82, 83, 83 | 11,000; 10,859 (void); 5,783 | 28%; 12%; 98.9% | P2 broke |
+| 589cb69 | The same, with no pages fetched during the fork | 83 | 7,646 | 78% | P2 broke |
+| Just before 2340143 | `scale/long-chain` | 82 | 5,733 | 99.0% | P2 broke |
+
+- **The fork of 20 blocks is a regression.** The 5,783 ms run came straight after 0.1.0's. The swarm spent 285 core-seconds for 217, and nodes
+  without a mempool finished 1.4 s later. It is not traced. They now ask for a sketch of each small block first, because a forecast is pending, and that is the first thing to check.
+- **Rogues cost the swarm twice the time** of a run without them: 1.5 million offers and 120,000 private copies of a block, for the invalid rivals that honest servers
+  carry. The same seed took 5,462 ms with 1b27ec7 on the other machine. The larger number of places for offered blocks came in between and may be why. One
+  download for each block, whoever offers it, would cut that.
+
+## Overload on ports that drop packets
+
+`typical` at full size [on separate machines](separate-machines.md) reaches 44 to 68% of the clients where 0.1.0 reaches 91 to 99.6%. A tenth of it on
+120 Mbit/s ports, in the lab, left some clients without the second block for 24 s, with forecasts and without, where 0.1.0 took 10 s at worst. So forecasts are not
+the cause. The order of service is one: on small ports most honest clients are juniors, and the youngest wait for ever while demand is at capacity.
+
+I tried three things together (edb2e24): no spare requests past the deadline, a pause at all relays after a refusal then, and no polls of every relay by a client that
+is stale only for a late block. Reach stayed at 45 to 59%. They are kept as they only send less, but they are not the mend.
