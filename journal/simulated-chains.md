@@ -90,18 +90,50 @@ The others were made in groups, so there is no figure for each alone.
 | After mend 16, by the old checker | 3 of 100,000 | 127 of 100,000 |
 | After mend 26, by the merged one | 5 of 100,000 | 95 of 100,000 |
 
-Three of those last 100 did not end (mend 29). Two were storms of replays between a relay and a pool, which are not
-traced (44009140, and 45070218 with neighbours). One was `fresh` for 2 ms too long. The rest were late.
+Three of those last 100 did not end (mend 29). Two were storms of replays between a relay and a pool
+(mend 35, and 45070218 below). One was `fresh` for 2 ms too long. The rest were late.
 
-**Left.** After mend 27, 21 of those 208 seeds still missed a deadline. The causes that were traced:
+## The last hundred
+
+Of those 100 seeds and five more, 49 still failed after mend 29. They were grouped by their traces, and each mend has fixed seeds
+in `tests/lab/sim/seeds_test.cpp`. The last column counts the 105, some of which pass or fail by chance after any change.
+
+| | Cause | Mend | Failing |
+|---|---|---|---|
+| 30 | **A relay claimed a half that it never heard at once:** a lost peer counts for 2 s, and another came meanwhile. A client stayed `fresh` on that. | An isolation ends once half have answered again. | |
+| 31 | **A rogue could keep receipts from a submitter for good,** by passing its nonce on first. The honest copy was taken for a loop. | The offer still goes up once, but receipts go down each way. | |
+| 32 | **A server told of a tip whose parents it did not list yet.** The watcher gave the tip up for 10 s. | It lists the ancestors of the best signed tip. | |
+| 33 | **A server carried a block that had just come down,** so nothing ended that, and its own child block waited 10 s. | It does not. | |
+| 34 | **A search began up to 0.45 s late at each hop,** and greeted only after a further timeout. | It begins when an answer is overdue, greets at once, and asks again in any renewed session. | |
+| 35 | **A client's replayed question drew 16 pages of headers each time.** | The table of recent seals covers clients too. | 32 |
+| 36 | **Receipts were asked of the same two relays,** dead or not. | The second is drawn. | |
+| 37 | **A neighbour was blamed for a tampered relay path,** and each new download then failed before it was forgiven. | It is forgiven when a relay alone spoils a segment. | 25 |
+| 38 | **A carrier sought its next hop only after its relays' head start.** | It seeks it from the offer on. | |
+| 39 | **A block that the relays had lost stayed in servers' stocks,** since one that submitted nothing ignored requests for uploads. | It answers them while it passes offers on. | 22 |
+| 40 | **Several blocks through one neighbour took turns in one place.** | A network may use free places, and yields them to another at once. | 18 |
+| 41 | **A server had nothing to tell of its tip,** if a relay had announced a successor that was then lost. | It keeps that announcement. | 18 |
+| 42 | **A notice alone turned `isolated` into `fresh`,** during a cut of the way to the relay. | The proof must come from a time when the relay heard half. | 18 |
+
+Fresh seeds found 41 and 42. Of 12,000 more with neighbours, 13 failed before these mends and 7 after, four of which had passed
+before. So few do not prove a lower rate. Of 6,000 without neighbours none failed.
+
+Wrong guesses: keeping superseded announcements did not mend 41 by itself, since the two had also arrived out of order.
+A story for 31 passed without the mend, and was dropped: only a child block's offers leave for all neighbours in one instant.
+
+**Left.**
 
 | Seeds | What is late | Cause |
 |---|---|---|
-| 41040063, 41067873 | A client says `stale` for under half a second | The search along several servers ends just after its last proof. |
-| 41062985 | A block by a chain | A server has one place for each network, and five of the pool's blocks took turns in it. |
-| 43048088 | The same, by 0.5 s | Each server's relays answer and take no bytes, which costs it 0.75 s to find out. |
-| 41022306 | A new client's first tip | Its only server's tip was a block that the relays had lost, so it had nothing to pass on. Inferred, and not confirmed. |
-| 42033499, no neighbours | An upload, by 0.3 s | A relay died during it. Not traced further. |
+| 45009379, 45040539, 45076325 | A client says `stale` for under a second | The search along several servers ends just after its last proof. |
+| 45084145 | A block by a chain | Each server's relays answer and take no bytes, which costs it 0.5 s to find out. |
+| 45038340, 45072766, 751394 | A block down a chain | Hops take up to 2 s. In the first, reads of headers from relays that answer late come before the neighbour's. |
+| 45057569, 45097042 | An upload after a cut | Requests for a parent get `busy`. Probably the lease goes to a relay that has only deferred its child. |
+| 49008609 | A block by a chain, by 6 s | With one relay nothing is ever saved, and repeated offers and receipts overflow the top server's line. Mend 31 adds to them. |
+| 49007599 | A block, by 4 s | True bytes from every relay are refused, probably by a lying relay's digests. |
+| 45070218 | A storm is reported | A pool's blind push alone sends 1,600 datagrams a second, and each draws a replay. |
+| 49005504 | P4 is reported | A replay shows a peer an old announcement after that peer has answered the restarted relay. |
+
+44060390, 44094510, 45014837, 45014839, 45019992, 45023540, 45058460 and 45090568 are late too, and were not traced to a cause.
 
 ## Replays
 
