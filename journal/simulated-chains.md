@@ -110,7 +110,7 @@ in `tests/lab/sim/seeds_test.cpp`. The last column counts the 105, some of which
 | 37 | **A neighbour was blamed for a tampered relay path,** and each new download then failed before it was forgiven. | It is forgiven when a relay alone spoils a segment. | 25 |
 | 38 | **A carrier sought its next hop only after its relays' head start.** | It seeks it from the offer on. | |
 | 39 | **A block that the relays had lost stayed in servers' stocks,** since one that submitted nothing ignored requests for uploads. | It answers them while it passes offers on. | 22 |
-| 40 | **Several blocks through one neighbour took turns in one place.** | A network may use free places, and yields them to another at once. | 18 |
+| 40 | **Several blocks through one neighbour took turns in one place.** | A network may use free places, and yields them to another at once. The counts are with that; what was kept is [three places for each](rogues.md), made at the same time. | 18 |
 | 41 | **A server had nothing to tell of its tip,** if a relay had announced a successor that was then lost. | It keeps that announcement. | 18 |
 | 42 | **A notice alone turned `isolated` into `fresh`,** during a cut of the way to the relay. | The proof must come from a time when the relay heard half. | 18 |
 
