@@ -414,3 +414,16 @@ Failing seeds, in a fresh batch for each build. "Unfinished" seeds ran for over 
 | `b06d8f3` (one checker with the lab) | 32 of 100,000 | 50 of 50,000 | P4: 42041937; one storm of replays; four unfinished |
 | `aa9189f` | 5 of 100,000 | 95 of 100,000 | Two storms; three unfinished |
 | `edb2e24` | 2 of 100,000 | 57 of 100,000 | Two storms: 46093415, and 47051521 with neighbours |
+
+### The fault check on cdd8401
+
+The same two runs were repeated with the same rules and limits. Sites, delays and the blocks were made anew from the earlier records, and
+the spoiled records were not shown to the checker again.
+
+| Run | P1 (2 s) | P2; P7 (5 s) | `stale` (5 s) | `fresh` (6 s) | Verdict |
+|---|---|---|---|---|---|
+| Standard | **2.45 s** | 2.85; 3.35 s | 4.5 s | 2.85 s | **P1 missed** at one relay, for three blocks |
+| Dense | 0.55 s | 2.95; 3.0 s | 4.5 s | 1.65 s | Held |
+
+That relay came back on an old disk, and replayed 23 full blocks in 5.4 s on its four cores. The other five runs took 3.2 to 5.1 s for that. It had the slowest
+machine, which is the likely cause but not a proven one. The manual had estimated that 30 blocks would do. It is not mended.
