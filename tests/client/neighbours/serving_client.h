@@ -60,7 +60,7 @@ class ServingClient : public testing::Test, protected client::Listener {
   Sent run_for(Duration duration) {
     for (const auto& [path, datagram] : in.take()) node->receive(path, datagram, now);
     for (const Instant end = now + duration; now < end;) {
-      now = std::clamp(node->advance(now, WallTime::max() - 24h), now + 1us, end);
+      now = std::min(std::max(node->advance(now, WallTime::max() - 24h), now + 1us), end);
     }
     return out.take();
   }
