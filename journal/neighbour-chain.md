@@ -55,3 +55,11 @@ that, but would let anyone with an old header fill every uplink above it.
 - **Lag feeds itself.** A client whose process runs over a second late takes its relays for lost, starts a
   search and changes whom it watches. In the lab, where 14,350 clients share the cores, that adds work just
   when there is none to spare.
+
+## Two announcements from one neighbour
+
+After the herd's changes, the fixed seed 41033479 failed: a client never got a branch of 105 blocks. Its neighbour passed on each relay's latest word, and one relay was
+still a block behind. The two announcements came by turns every 0.8 s, and the older one ended the search for the fork each time, which needs four round trips.
+
+An announcement with less work than that neighbour has told of is now ignored, if the client has all its blocks. The seed passes. I also considered having header sync
+ignore any lower announcement during a search, and did not build it: a lying relay's claim could then hide an honest tip from that neighbour until the search gave up.
