@@ -1,14 +1,14 @@
-# One folder is one target. A file named *_main.cpp is a program's entry point.
+# One folder, with its subfolders, is one target. A file named *_main.cpp is a program's entry point.
 
 add_custom_target(programs)
 
 # The groups under src/. Each is an include root, and may use only these others.
-set(tessera_groups core client relay plan lab)
+set(tessera_groups core edge relay plan lab)
 set(tessera_core_uses "")
-set(tessera_client_uses core)
+set(tessera_edge_uses core)
 set(tessera_relay_uses core)
 set(tessera_plan_uses core)
-set(tessera_lab_uses core client relay plan)
+set(tessera_lab_uses core edge relay plan)
 
 function(tessera_add_subdirectories parent)
   file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt ${parent}/*/*/CMakeLists.txt)
@@ -19,7 +19,7 @@ function(tessera_add_subdirectories parent)
 endfunction()
 
 function(tessera_folder_sources result)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "(_main|\\.bpf)\\.cpp$")
   set(${result} ${sources} PARENT_SCOPE)
 endfunction()

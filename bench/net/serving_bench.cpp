@@ -10,7 +10,7 @@
 
 #include "base/error.h"
 #include "net/udp.h"
-#include "transfer/packer.h"
+#include "transfer/coding/packer.h"
 
 namespace tessera {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "lone_relay.h"
-#include "slowpath/inventory.h"
+#include "slowpath/intake/inventory.h"
 #include "timings.h"
 
 namespace tessera {

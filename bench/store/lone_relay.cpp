@@ -5,7 +5,7 @@
 #include <csignal>
 #include <thread>
 
-#include "lab/process.h"
+#include "lab_cli/process.h"
 
 namespace tessera {
 

@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "net/udp.h"
-#include "swarm/link.h"
+#include "swarm/last_mile.h"
 
 namespace tessera {
 namespace {

@@ -2,8 +2,8 @@
 #include <benchmark/benchmark.h>
 
 #include "miner/miner.h"
-#include "transfer/partial_part.h"
-#include "transfer/prepared_block.h"
+#include "transfer/coding/partial_part.h"
+#include "transfer/coding/prepared_block.h"
 
 namespace tessera::transfer {
 namespace {

@@ -1,6 +1,6 @@
 // Liars race an honest pool to the relays.
 #include "attacks/story.h"
-#include "transfer/sketch.h"
+#include "transfer/coding/sketch.h"
 
 namespace tessera::sim {
 namespace {

@@ -1,7 +1,7 @@
 // Any recipe is refused, or its pieces and slots cover each byte of the body exactly once.
 #include "miner/miner.h"
-#include "transfer/page.h"
-#include "transfer/recipe.h"
+#include "transfer/coding/page.h"
+#include "transfer/coding/recipe.h"
 
 namespace {
 

@@ -1,7 +1,7 @@
 #include "transfer/assembler.h"
 
-#include "transfer/recipe.h"
-#include "transfer/segments.h"
+#include "transfer/coding/recipe.h"
+#include "transfer/coding/segments.h"
 
 namespace tessera::transfer {
 namespace {

@@ -6,9 +6,9 @@
 #include <memory>
 
 #include "ledger/block.h"
+#include "transfer/coding/prepared_block.h"
+#include "transfer/coding/sketch.h"
 #include "transfer/mempool.h"
-#include "transfer/prepared_block.h"
-#include "transfer/sketch.h"
 #include "transfer/stock.h"
 
 namespace tessera::transfer {

@@ -10,8 +10,8 @@
 
 #include <list>
 
+#include "transfer/coding/range_set.h"
 #include "transfer/mempool.h"
-#include "transfer/range_set.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {

@@ -5,7 +5,7 @@
 // the size of one edition and one pool list. What is lost comes when that holder is next asked.
 #pragma once
 
-#include "transfer/holder.h"
+#include "transfer/tracking/holder.h"
 #include "wire/roster_edition.h"
 #include "wire/roster_messages.h"
 

@@ -1,7 +1,7 @@
 #include "transfer/stock.h"
 
-#include "transfer/page.h"
-#include "transfer/recipe.h"
+#include "transfer/coding/page.h"
+#include "transfer/coding/recipe.h"
 
 namespace tessera::transfer {
 

@@ -82,7 +82,9 @@ enum class Type : uint8_t {
 // Set in the type byte of what a relay seals for a client, so that it cannot be reflected.
 inline constexpr uint8_t kToClient = 0x80;
 
-constexpr bool is_slow_path_type(uint8_t type) { return (type & 0xe0) == 0x20; }
+// The slow path takes 0x20 to 0x3f, and 0x60 to 0x7f.
+inline constexpr uint8_t kSlowPathMask = 0xa0;
+constexpr bool is_slow_path_type(uint8_t type) { return (type & kSlowPathMask) == 0x20; }
 
 // What a pool may send without a pass, so that it can submit while it hears nothing.
 constexpr bool may_be_blind(Type type) {

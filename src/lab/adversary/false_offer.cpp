@@ -1,7 +1,7 @@
 #include "adversary/false_offer.h"
 
-#include "transfer/packer.h"
-#include "transfer/prepared_block.h"
+#include "transfer/coding/packer.h"
+#include "transfer/coding/prepared_block.h"
 
 namespace tessera::adversary {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "adversary/attackers.h"
 #include "adversary/false_offer.h"
-#include "transfer/prepared_block.h"
-#include "transfer/sketch.h"
+#include "transfer/coding/prepared_block.h"
+#include "transfer/coding/sketch.h"
 
 namespace tessera::adversary {
 namespace {

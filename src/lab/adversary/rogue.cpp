@@ -1,8 +1,8 @@
 #include "adversary/rogue.h"
 
 #include "swarm/address_book.h"
-#include "transfer/packer.h"
-#include "transfer/prepared_block.h"
+#include "transfer/coding/packer.h"
+#include "transfer/coding/prepared_block.h"
 #include "wire/neighbour_messages.h"
 
 namespace tessera::adversary {

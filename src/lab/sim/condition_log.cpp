@@ -1,7 +1,7 @@
 #include "sim/condition_log.h"
 
 #include "sim/world.h"
-#include "transfer/pacer.h"
+#include "transfer/serve/pacer.h"
 
 namespace tessera::sim {
 namespace {

@@ -1,6 +1,6 @@
 // What is mined in a run, who submits it, and what liars do about it.
 #include "sim/draw.h"
-#include "transfer/sketch.h"
+#include "transfer/coding/sketch.h"
 
 namespace tessera::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include "sim/network.h"
 
-#include "transfer/packer.h"
+#include "transfer/coding/packer.h"
 
 namespace tessera::sim {
 

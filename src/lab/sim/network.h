@@ -8,7 +8,7 @@
 #include <bitset>
 #include <map>
 
-#include "model/link.h"
+#include "model/impairments.h"
 #include "sim/trace.h"
 #include "wire/endpoint.h"
 

@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "sim/world.h"
-#include "slowpath/inventory.h"
-#include "transfer/prepared_block.h"
+#include "slowpath/intake/inventory.h"
+#include "transfer/coding/prepared_block.h"
 
 namespace tessera::sim {
 namespace {

@@ -8,7 +8,7 @@
 #include "sim/blocks.h"
 #include "sim/network.h"
 #include "sim/process.h"
-#include "slowpath/early_witnesses.h"
+#include "slowpath/mesh/early_witnesses.h"
 #include "store/memory_disk.h"
 
 namespace tessera::sim {

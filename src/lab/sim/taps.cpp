@@ -4,7 +4,7 @@
 
 #include "sim/forger.h"
 #include "sim/world.h"
-#include "transfer/prepared_block.h"
+#include "transfer/coding/prepared_block.h"
 
 namespace tessera::sim {
 namespace {

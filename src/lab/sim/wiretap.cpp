@@ -2,7 +2,7 @@
 
 #include "sim/forger.h"
 #include "sim/world.h"
-#include "transfer/page.h"
+#include "transfer/coding/page.h"
 #include "wire/neighbour_messages.h"
 #include "wire/small_blocks.h"
 

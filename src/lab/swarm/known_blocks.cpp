@@ -3,9 +3,9 @@
 #include <mutex>
 #include <unordered_set>
 
+#include "transfer/coding/page.h"
+#include "transfer/coding/prepared_block.h"
 #include "transfer/mempool.h"
-#include "transfer/page.h"
-#include "transfer/prepared_block.h"
 
 namespace tessera::swarm {
 namespace {

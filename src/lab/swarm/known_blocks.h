@@ -10,7 +10,7 @@
 #include <unordered_map>
 
 #include "swarm/packet.h"
-#include "transfer/sketch.h"
+#include "transfer/coding/sketch.h"
 
 namespace tessera::swarm {
 

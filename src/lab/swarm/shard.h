@@ -13,7 +13,7 @@
 
 #include "swarm/hosted_client.h"
 #include "swarm/interceptor.h"
-#include "swarm/link.h"
+#include "swarm/last_mile.h"
 #include "swarm/ports.h"
 #include "swarm/process_ports.h"
 

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
-#include "transfer/page.h"
-#include "transfer/recipe.h"
+#include "transfer/coding/page.h"
+#include "transfer/coding/recipe.h"
 
 namespace tessera::swarm {
 namespace {

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "plan_cli/commands.h"
-#include "transfer/packer.h"
+#include "transfer/coding/packer.h"
 #include "wire/messages.h"
 
 namespace tessera::plan {

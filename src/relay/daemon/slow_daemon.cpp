@@ -17,7 +17,7 @@
 #include "daemon/status.h"
 #include "monitor/logging.h"
 #include "net/udp.h"
-#include "slowpath/early_witnesses.h"
+#include "slowpath/mesh/early_witnesses.h"
 #include "validator/rpc_validator.h"
 
 namespace tessera::daemon {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "fastpath/published.h"
-#include "transfer/page.h"
+#include "transfer/coding/page.h"
 
 namespace tessera::fastpath {
 

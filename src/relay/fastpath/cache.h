@@ -8,7 +8,7 @@
 #pragma once
 
 #include "store/chain.h"
-#include "transfer/prepared_block.h"
+#include "transfer/coding/prepared_block.h"
 #include "wire/forecast.h"
 
 namespace tessera::fastpath {

@@ -9,8 +9,8 @@
 #include "fastpath/cache.h"
 #include "fastpath/keyring.h"
 #include "fastpath/order.h"
-#include "transfer/pacer.h"
-#include "transfer/packer.h"
+#include "transfer/coding/packer.h"
+#include "transfer/serve/pacer.h"
 
 namespace tessera::fastpath {
 

@@ -141,7 +141,7 @@ void steer_by_type(SocketGroup group) {
       next_if(Type::join), choose(Queue::joins),
       next_if(Type::poll), choose(Queue::polls),
       next_if(Type::request), choose(Queue::requests),
-      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, 0xe0),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, wire::kSlowPathMask),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint32_t>(Type::subscribe), 1, 0),
       choose(Queue::hellos),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(wire::Envelope, epoch)),

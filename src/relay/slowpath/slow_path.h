@@ -13,7 +13,7 @@
 #include "fastpath/keyring.h"
 #include "fastpath/order.h"
 #include "store/chain.h"
-#include "transfer/pacer.h"
+#include "transfer/serve/pacer.h"
 #include "wire/about.h"
 #include "wire/channel.h"
 

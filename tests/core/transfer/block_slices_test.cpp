@@ -1,4 +1,4 @@
-#include "transfer/block_slices.h"
+#include "transfer/coding/block_slices.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transfer/dispatcher.h"
+#include "transfer/serve/dispatcher.h"
 
 #include <gmock/gmock.h>
 

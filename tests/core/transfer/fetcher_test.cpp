@@ -1,12 +1,12 @@
 // The fetch engine against scripted relays behind one rate-limited link, in virtual time.
-#include "transfer/fetcher.h"
+#include "transfer/fetch/fetcher.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
+#include "transfer/coding/packer.h"
 #include "transfer/fixtures.h"
-#include "transfer/packer.h"
 
 namespace tessera::transfer {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "miner/miner.h"
-#include "transfer/prepared_block.h"
+#include "transfer/coding/prepared_block.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {

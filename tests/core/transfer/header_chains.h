@@ -4,8 +4,8 @@
 #include <random>
 
 #include "transfer/fixtures.h"
-#include "transfer/header_pages.h"
-#include "transfer/holder.h"
+#include "transfer/tracking/header_pages.h"
+#include "transfer/tracking/holder.h"
 #include "wire/dispatch.h"
 
 namespace tessera::transfer {

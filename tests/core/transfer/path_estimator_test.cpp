@@ -1,4 +1,4 @@
-#include "transfer/path_estimator.h"
+#include "transfer/fetch/path_estimator.h"
 
 #include <gtest/gtest.h>
 

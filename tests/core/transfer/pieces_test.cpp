@@ -3,9 +3,9 @@
 
 #include <random>
 
+#include "transfer/coding/packer.h"
+#include "transfer/coding/partial_part.h"
 #include "transfer/fixtures.h"
-#include "transfer/packer.h"
-#include "transfer/partial_part.h"
 
 namespace tessera::transfer {
 namespace {

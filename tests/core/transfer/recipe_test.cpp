@@ -1,13 +1,13 @@
 // Pages, the stock, and recipes.
-#include "transfer/recipe.h"
+#include "transfer/coding/recipe.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
 #include "transfer/assembler.h"
+#include "transfer/coding/page.h"
 #include "transfer/fixtures.h"
-#include "transfer/page.h"
 
 namespace tessera::transfer {
 namespace {

@@ -1,4 +1,4 @@
-#include "transfer/segments.h"
+#include "transfer/coding/segments.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transfer/sparing.h"
+#include "transfer/fetch/sparing.h"
 
 #include <gtest/gtest.h>
 

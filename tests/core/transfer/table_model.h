@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "transfer/block_table.h"
+#include "transfer/tracking/block_table.h"
 
 namespace tessera::transfer {
 

@@ -1,4 +1,4 @@
-#include "transfer/tracker.h"
+#include "transfer/tracking/tracker.h"
 
 #include <gtest/gtest.h>
 

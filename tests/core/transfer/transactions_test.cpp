@@ -4,9 +4,9 @@
 #include <random>
 
 #include "transfer/assembler.h"
+#include "transfer/coding/sketch.h"
 #include "transfer/fixtures.h"
 #include "transfer/gossip.h"
-#include "transfer/sketch.h"
 #include "wire/dispatch.h"
 
 namespace tessera::transfer {

@@ -5,7 +5,7 @@
 
 #include "miner/miner.h"
 #include "swarm/stand_in.h"
-#include "transfer/packer.h"
+#include "transfer/coding/packer.h"
 #include "wire/neighbour_messages.h"
 
 namespace tessera::adversary {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "model/link.h"
+#include "model/impairments.h"
 #include "model/on_path.h"
 #include "wire/channel.h"
 

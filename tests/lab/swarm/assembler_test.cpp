@@ -4,9 +4,9 @@
 
 #include "miner/miner.h"
 #include "swarm/shared_assembler.h"
-#include "transfer/page.h"
-#include "transfer/prepared_block.h"
-#include "transfer/recipe.h"
+#include "transfer/coding/page.h"
+#include "transfer/coding/prepared_block.h"
+#include "transfer/coding/recipe.h"
 
 namespace tessera::swarm {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "fastpath/rig.h"
 #include "fastpath/scheduler.h"
-#include "transfer/page.h"
+#include "transfer/coding/page.h"
 
 namespace tessera::fastpath {
 namespace {

@@ -1,8 +1,8 @@
-#include "slowpath/candidates.h"
+#include "slowpath/forecast/candidates.h"
 
 #include <gmock/gmock.h>
 
-#include "transfer/page.h"
+#include "transfer/coding/page.h"
 
 namespace tessera::slowpath {
 namespace {

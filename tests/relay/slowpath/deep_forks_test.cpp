@@ -1,4 +1,4 @@
-#include "slowpath/deep_forks.h"
+#include "slowpath/intake/deep_forks.h"
 
 #include "store/fixture.h"
 

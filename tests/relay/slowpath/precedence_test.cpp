@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "fastpath/rig.h"
-#include "slowpath/inventory.h"
-#include "slowpath/subscribers.h"
+#include "slowpath/clients/subscribers.h"
+#include "slowpath/intake/inventory.h"
 
 namespace tessera::slowpath {
 namespace {

@@ -1,0 +1,29 @@
+// A body's sixteen segments. A relay signs a digest of each, so a client may pass one on before it
+// has the rest.
+#pragma once
+
+#include "transfer/coding/range_set.h"
+
+namespace tessera::transfer {
+
+// Bit I stands for segment I.
+using Segments = uint16_t;
+inline constexpr Segments kAllSegments = 0xffff;
+static_assert(wire::kSegments == 16);
+
+constexpr Segments segment_bit(size_t index) { return static_cast<Segments>(1U << index); }
+
+// The bytes that BlockInfo::digests[index] covers. The last ones of a tiny block are empty.
+Range segment_range(uint32_t body_bytes, size_t index);
+uint64_t segment_digest(ByteView body, size_t index);
+
+// The segments that hold any of these bytes, which lie within the body.
+Segments segments_of(uint32_t body_bytes, Range range);
+Segments segments_of(uint32_t body_bytes, const RangeSet& ranges);
+
+// Removes and returns at most `bytes` of `from`, as one request can name them. They come from the
+// `allowed` segments, in order from segment `first` round to the one before it.
+std::vector<Range> take_from_segments(RangeSet& from, uint32_t body_bytes, Segments allowed,
+                                      size_t first, uint32_t bytes);
+
+}  // namespace tessera::transfer

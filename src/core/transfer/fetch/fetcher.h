@@ -1,0 +1,82 @@
+// All the downloads of one client or relay. Every hop uses it.
+//
+// Relays that describe a block alike share one download, and any relay may be asked for its bytes.
+// Each other offerer has a download of its own, so no one's body can spoil or hold up another's.
+// The first download of a block to finish ends the rest.
+#pragma once
+
+#include "transfer/fetch/download.h"
+
+namespace tessera::transfer {
+
+// Whether the sizes are ones that a block of this chain can have.
+bool plausible(const wire::BlockInfo& info, const ledger::ChainParams& chain);
+
+class Fetcher {
+ public:
+  struct Job {
+    std::unique_ptr<Download> download;
+    SourcePtr offerer;  // null: shared among the relays
+    bool urgent = false;
+  };
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Called from advance(), with a download that is done or has failed.
+    virtual void on_download_ended(const Job& job, Instant now) = 0;
+  };
+
+  // A download that brings nothing for this long is forgotten. Others never wait for it.
+  static constexpr Duration kIdleLimit = 10s;
+
+  Fetcher(Assembler& assembler, Owner& owner, bool eager)
+      : assembler_(assembler), owner_(owner), style_{.eager = eager} {}
+
+  // For the downloads that start from now on.
+  FetchStyle& style() { return style_; }
+
+  void set_relays(std::vector<SourcePtr> relays);
+
+  // `info` must be plausible. Urgent downloads get the link first.
+  void fetch_from_relay(const wire::BlockInfo& info, const ledger::Hash& hash,
+                        const SourcePtr& relay, Claim claim, bool urgent, Instant now);
+  void fetch_from_offerer(const wire::BlockInfo& info, const ledger::Hash& hash,
+                          const SourcePtr& offerer, Claim claim, Instant now);
+  // An offerer whose port has changed is a new source with the old session. If a download stands
+  // still at another of its addresses, and has got further than at this one, it goes on from here.
+  void follow_offerer(const wire::BlockInfo& info, const SourcePtr& offerer, Instant now);
+  template <class Predicate>
+  void cancel_if(Predicate predicate) {
+    std::erase_if(jobs_, predicate);
+  }
+  // Downloads of a lower rank get the link first. Among equals the order stays.
+  template <class Rank>
+  void sort_by(Rank rank) {
+    if (!std::ranges::is_sorted(jobs_, {}, rank)) std::ranges::stable_sort(jobs_, {}, rank);
+  }
+
+  // Both return false if no download expects it.
+  bool on_data(ByteView payload, Instant arrived);
+  bool on_status(const wire::RequestStatus& status, Instant arrived);
+  Instant advance(Instant now);
+
+  const std::vector<Job>& jobs() const { return jobs_; }
+  // When a download of the block from the relays last got anywhere; nothing if there is none.
+  std::optional<Instant> last_progress(const ledger::Hash& hash) const;
+  const FetchCounters& counters() const { return counters_; }
+
+ private:
+  Job& job_for(const wire::BlockInfo& info, const ledger::Hash& hash, const SourcePtr& offerer,
+               bool urgent, Instant now);
+  void demote_disputed();
+  Instant held_for_rival(size_t index) const;
+
+  Assembler& assembler_;
+  Owner& owner_;
+  FetchStyle style_;
+  FetchCounters counters_;
+  std::vector<SourcePtr> relays_;
+  std::vector<Job> jobs_;  // the urgent first, the disputed last, and otherwise the oldest
+};
+
+}  // namespace tessera::transfer

@@ -1,0 +1,57 @@
+// One path to someone who may have blocks, and what has been learned about it.
+#pragma once
+
+#include <memory>
+
+#include "transfer/fetch/path_estimator.h"
+#include "transfer/fetch/window.h"
+#include "wire/channel.h"
+
+namespace tessera::transfer {
+
+// A neighbour whose queue is shorter than this refuses no request for being busy.
+inline constexpr Duration kShortQueue = 40ms;
+
+struct Source {
+  wire::Channel channel;
+  std::shared_ptr<Link> link;
+  bool usable = false;  // Its owner says that it can be asked now.
+  PathEstimator path;
+  // Another client. It holds only what it claims, and its uplink may be the bottleneck.
+  bool neighbour = false;
+  bool scarce = false;  // Others can go elsewhere, and this receiver cannot, so it goes first.
+  bool lied = false;    // It alone supplied a bad segment. Its owner decides what follows.
+  Duration handicap{};  // Its owner would rather it were spared.
+  Instant queue_empty_at = kLongAgo;
+
+  void note_wait(Duration wait, Instant now) {
+    queue_empty_at = now + std::min<Duration>(wait, 3s);
+  }
+  // How long a request would queue there, if nobody has added to the queue since it last said.
+  Duration expected_wait(Instant now) const { return std::max(queue_empty_at - now, Duration{}); }
+  // How long its own uplink needs for so many bytes.
+  Duration time_for(uint32_t bytes) const { return from_seconds(bytes / path.rate()); }
+  // When it should answer.
+  Duration cost(Instant now) const { return path.expected_time() + handicap + expected_wait(now); }
+};
+using SourcePtr = std::shared_ptr<Source>;
+
+// The usable path that should answer soonest; null if none is usable.
+inline Source* best_path(std::span<const SourcePtr> paths, Instant now) {
+  Source* best = nullptr;
+  for (const SourcePtr& path : paths) {
+    if (path->usable && (best == nullptr || path->cost(now) < best->cost(now))) best = path.get();
+  }
+  return best;
+}
+
+// A token's low 16 bits number the request. The rest is secret from anyone off the path.
+inline constexpr uint64_t kRequestNumberMask = 0xffff;
+
+// The token of data that is sent unasked, from the session in which its sender speaks.
+inline uint64_t push_token(const wire::Session& session, const ledger::Hash& block) {
+  return wire::siphash(session.secret, block.bytes) | kRequestNumberMask;
+}
+inline bool is_push_token(uint64_t token) { return (~token & kRequestNumberMask) == 0; }
+
+}  // namespace tessera::transfer

@@ -1,0 +1,139 @@
+#include "transfer/fetch/window.h"
+
+#include <cmath>
+
+#include "transfer/coding/packer.h"
+
+namespace tessera::transfer {
+namespace {
+
+// A home line. A faster link is measured within a round trip; a slower one loses part of a flight.
+constexpr double kAssumedRate = mbit_to_bytes_per_s(50);
+constexpr double kLeastRate = mbit_to_bytes_per_s(0.25);
+constexpr double kMostRate = mbit_to_bytes_per_s(10'000);
+constexpr double kPayloadShare = double{wire::kPieceBytes} / kWireBytesPerDatagram;
+// Ask a little faster than the link runs, so that it never idles. The window bounds the queue.
+constexpr double kPacingGain = 1.1;
+
+// A request is this much of the link's time: a fifth of a 100 ms queue.
+constexpr double kRequestSeconds = 0.02;
+
+// What is outstanding beyond a round trip's worth rides out a delay at the sender. It stands in the
+// link's queue, which is taken to hold 100 ms.
+constexpr Duration kWindowMargin = 70ms;
+
+// An overflowing queue loses more of a burst than this; a poor line loses less.
+constexpr double kCongestedLoss = 0.35;
+constexpr double kLossMemory = 5000;  // datagrams
+
+}  // namespace
+
+Link::Link(double bytes_per_s) : pacer_(kAssumedRate), measured_(kAssumedRate) {
+  if (bytes_per_s > 0) {
+    measured_ = std::clamp(bytes_per_s, kLeastRate, kMostRate);
+    samples_[samples_taken_++] = static_cast<float>(measured_);
+  }
+  update_rate();
+}
+
+void Link::update_rate() {
+  pacer_.set_rate(std::max(measured_ * backoff_, kLeastRate) * kPayloadShare);
+  double pieces = pacer_.rate() * kRequestSeconds / wire::kPieceBytes;
+  if (pieces > wire::kTrainPieces)
+    pieces = std::round(pieces / wire::kTrainPieces) * wire::kTrainPieces;
+  least_train_ =
+      static_cast<uint32_t>(std::clamp<double>(2 * pieces, kLeastTrain / 2.0, kLeastTrain));
+  request_bytes_ =
+      std::min(std::max(static_cast<uint32_t>(pieces), least_train_) * wire::kPieceBytes,
+               wire::kMaxRequestBytes);
+}
+
+double Link::window(Duration rtt) const {
+  return pacer_.rate() * to_seconds(rtt + std::max(kWindowMargin, time_for(request_bytes())));
+}
+
+// When the rate falls, far more than a window is in flight. No queue holds that: the excess is
+// either lost or comes faster than the new rate says.
+Duration Link::drain_time(Duration rtt) const {
+  return time_for(std::min<size_t>(in_flight_, static_cast<size_t>(2 * window(rtt))));
+}
+
+Instant Link::ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const {
+  if (in_flight_ > 0 && in_flight_ + bytes > std::min<double>(window(rtt), most_in_flight))
+    return kNever;
+  return pacer_.free_at() - 2ms;  // Hosts wake about once a millisecond.
+}
+
+void Link::on_request(uint32_t bytes, Instant now) {
+  in_flight_ += bytes;
+  pacer_.charge(static_cast<size_t>(bytes / kPacingGain), now);
+}
+
+uint32_t Link::request_bytes(double bytes_per_s) const {
+  const double pieces =
+      std::max<double>(bytes_per_s * kRequestSeconds / wire::kPieceBytes, kLeastTrain);
+  return static_cast<uint32_t>(std::min<double>(
+      std::floor(pieces) * wire::kPieceBytes, std::min(oversize_bytes(), wire::kMaxRequestBytes)));
+}
+
+double Link::Train::rate() const {
+  if (received < kLeastTrain / 2 || last <= first) return 0;
+  return (std::min(received, wire::kTrainPieces) - 1) * wire::kPieceBytes /
+         to_seconds(last - first);
+}
+
+void Link::take_sample(const Train& train) {
+  const auto bytes =
+      static_cast<double>((train.count_at_last - train.count_at_first) * kWireBytesPerDatagram);
+  const double seconds = to_seconds(train.last - train.first);
+  const double sample =
+      seconds > 0 ? std::clamp(bytes / seconds, kLeastRate, kMostRate) : kMostRate;
+  samples_[samples_taken_++ % samples_.size()] = static_cast<float>(sample);
+  // A pause on the way stretches a train, and a busy hop bunches it up. The median minds neither.
+  auto sorted = samples_;
+  std::ranges::sort(sorted, std::greater());
+  measured_ = sorted[std::min<size_t>(samples_taken_, sorted.size()) / 2];
+  update_rate();
+}
+
+void Link::on_datagram(Train& train, Instant arrived) {
+  ++datagrams_;
+  // A longer reply is several bursts, and other clients' may come between them.
+  if (++train.received > wire::kTrainPieces) return;
+  // Datagrams that the kernel coalesced have one time; the clock starts after all of them.
+  if (train.first == kNever || arrived == train.first) {
+    train.first = arrived;
+    train.count_at_first = datagrams_;
+  }
+  train.last = arrived;
+  train.count_at_last = datagrams_;
+  // The assumed rate may be far too high, so the first measure does not wait for the train's end.
+  if (samples_taken_ == 0 && datagrams_ >= train.count_at_first + kLeastTrain) take_sample(train);
+}
+
+void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
+  if (train.received == 0) return;
+  if (train.received >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
+    take_sample(train);
+  }
+  if (expected >= least_train_ && train.received < (1 - kCongestedLoss) * expected) {
+    // The loss of an oversize reply says nothing against the rate that has since been measured.
+    if (now - backed_off_ > 50ms && expected * wire::kPieceBytes <= oversize_bytes()) {
+      backoff_ = std::max(backoff_ * 0.7, 1.0 / 256);
+      backed_off_ = now;
+    }
+  } else {
+    backoff_ = std::min(backoff_ * 1.2, 1.0);
+    const double kept = std::max(1 - expected / kLossMemory, 0.0);
+    lost_ = lost_ * kept + (expected - std::min(train.received, expected));
+    sent_ = sent_ * kept + expected;
+  }
+  update_rate();
+}
+
+void Link::on_slowed_train(const Train& train, uint32_t expected, Instant now) {
+  if (samples_taken_ == 0 || train.rate() >= pacer_.rate() / 2)
+    on_train_ended(train, expected, now);
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,82 @@
+// The bottleneck through which requested data arrives: a client's downlink, or an offerer's uplink.
+//
+// There is no slow start. A reply leaves its sender as one burst, so the spacing at which it
+// arrives is the link's rate. Requests are then spaced to that rate, each small enough for a short
+// queue, with little more outstanding than the round trip needs. Heavy loss lowers the rate.
+#pragma once
+
+#include <array>
+
+#include "transfer/serve/pacer.h"
+
+namespace tessera::transfer {
+
+class Link {
+ public:
+  // Fewer datagrams measure nothing; but half as many do on a link whose queue these would fill.
+  static constexpr uint32_t kLeastTrain = 8;
+
+  // 0: not known yet.
+  explicit Link(double bytes_per_s = 0);
+
+  double measured_rate() const { return samples_taken_ > 0 ? measured_ : 0; }
+  Duration time_for(size_t bytes) const { return pacer_.time_for(bytes); }
+
+  // The share of datagrams lost lately, overflowing queues aside.
+  double loss() const { return lost_ / sent_; }
+
+  uint32_t request_bytes() const { return request_bytes_; }
+  // The same for a source that sends no faster than this, and so in no one burst.
+  uint32_t request_bytes(double bytes_per_s) const;
+  // A larger reply was asked for, or pushed, before the link was known to be this slow.
+  uint32_t oversize_bytes() const { return 2 * request_bytes(); }
+  // When all that has been asked for should have passed.
+  Instant free_at() const { return pacer_.free_at(); }
+  uint32_t in_flight() const { return in_flight_; }
+  // How long all that is in flight from a source this far away may take to arrive.
+  Duration drain_time(Duration rtt) const;
+  // When `bytes` more may be asked of a source this far away; kNever until replies make room.
+  Instant ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const;
+
+  void on_request(uint32_t bytes, Instant now);
+  // Something else takes this much of the link.
+  void on_overhead(uint32_t bytes, Instant now) { pacer_.charge(bytes, now); }
+  // They have come, or never will.
+  void on_settled(uint32_t bytes) { in_flight_ -= bytes; }
+
+  // Times one reply. Other replies' datagrams in between count too, as they shared the link.
+  struct Train {
+    Instant first = kNever;
+    Instant last{};
+    uint64_t count_at_first = 0;
+    uint64_t count_at_last = 0;
+    uint32_t received = 0;
+
+    // Of its own datagrams, in bytes a second; 0 if they are too few to tell.
+    double rate() const;
+  };
+  void on_datagram(Train& train, Instant arrived);
+  void on_train_ended(const Train& train, uint32_t expected, Instant now);
+  // The same, if the sender's own uplink may have slowed it. The link is at least that fast.
+  void on_slowed_train(const Train& train, uint32_t expected, Instant now);
+
+ private:
+  double window(Duration rtt) const;
+  void take_sample(const Train& train);
+  void update_rate();
+
+  Pacer pacer_;
+  double measured_;
+  double backoff_ = 1;
+  double lost_ = 0.5;  // A guess, soon outweighed.
+  double sent_ = 200;
+  std::array<float, 7> samples_{};
+  uint32_t samples_taken_ = 0;
+  uint64_t datagrams_ = 0;
+  uint32_t in_flight_ = 0;
+  uint32_t request_bytes_ = 0;
+  uint32_t least_train_ = 0;
+  Instant backed_off_ = kLongAgo;
+};
+
+}  // namespace tessera::transfer

@@ -1,0 +1,88 @@
+#include "transfer/serve/transmission.h"
+
+#include "transfer/coding/repair.h"
+#include "transfer/fetch/window.h"
+
+namespace tessera::transfer {
+
+void SendPlan::add_stretch(wire::Part part, ByteView bytes, std::vector<Range> ranges) {
+  const uint32_t datagrams = count_datagrams(ranges);
+  if (datagrams == 0) return;
+  datagrams_ += datagrams;
+  stretches_.push_back({part, bytes, std::move(ranges), datagrams});
+}
+
+SendPlan& SendPlan::add(wire::Part part, std::vector<Range> ranges) {
+  add_stretch(part, prepared_->bytes(part), std::move(ranges));
+  return *this;
+}
+
+SendPlan& SendPlan::add_repair(wire::Part part, uint32_t symbols) {
+  if (symbols == 0) return *this;
+  const ByteView bytes = prepared_->repair(part, symbols);
+  add_stretch(part == wire::Part::body ? wire::Part::body_repair : wire::Part::sketch_repair, bytes,
+              {{0, static_cast<uint32_t>(bytes.size())}});
+  return *this;
+}
+
+SendPlan& SendPlan::add_protected(wire::Part part, std::vector<Range> ranges, double loss) {
+  // A lost datagram damages a piece for each range that it carried.
+  const double damaged = loss * static_cast<double>(count_datagrams(ranges) + ranges.size());
+  const uint32_t symbols = RepairCode(prepared_->bytes(part).size()).symbols_for(damaged);
+  return add(part, std::move(ranges)).add_repair(part, symbols);
+}
+
+SendPlan& SendPlan::add_recipe(Bytes recipe, double loss) {
+  recipe_ = std::make_shared<OwnRecipe>(OwnRecipe{.bytes = std::move(recipe)});
+  const auto& [bytes, repair] = *recipe_;
+  add_stretch(wire::Part::recipe, bytes, {{0, recipe_bytes()}});
+  const RepairCode code(bytes.size());
+  // It cannot be asked for again, and one client in thousands that must start over ends the block.
+  const uint32_t symbols = code.symbols_for(loss * stretches_.back().datagrams) + code.groups();
+  code.extend(bytes, symbols, recipe_->repair);
+  add_stretch(wire::Part::recipe_repair, repair, {{0, static_cast<uint32_t>(repair.size())}});
+  return *this;
+}
+
+SendPlanPtr plan_for(const wire::Request& request, PreparedBlockPtr prepared) {
+  std::vector<Range> ranges(request.ranges.begin(), request.ranges.end());
+  if (!ranges_fit(ranges, prepared->bytes(request.part).size())) return nullptr;
+  auto plan = std::make_shared<SendPlan>(std::move(prepared));
+  plan->add(request.part, std::move(ranges));
+  return plan;
+}
+
+Transmission::Transmission(wire::Channel& channel, SendPlanPtr plan, uint64_t token,
+                           Opening opening)
+    : channel_(channel),
+      plan_(std::move(plan)),
+      token_(token),
+      opening_(std::move(opening)),
+      datagrams_left_(plan_ ? plan_->datagrams() : 0) {
+  channel.counter += datagrams_left_ + 4;  // The copy uses these.
+}
+
+size_t Transmission::send_train(double bytes_per_s) {
+  wire::Outbox* const outbox = channel_.outbox;
+  TrainJoiner joiner(*outbox, channel_.path);
+  channel_.outbox = &joiner;
+  if (opening_) std::exchange(opening_, nullptr)(channel_);
+  const double in_a_burst = bytes_per_s * to_seconds(kBurst) / kWireBytesPerDatagram;
+  const auto full_train = static_cast<uint32_t>(wire::kMaxTrainBytes / stride_of(channel_));
+  auto room = static_cast<uint32_t>(std::clamp<double>(in_a_burst, Link::kLeastTrain, full_train));
+  thread_local TrainBuffer buffer;
+  while (room > 0 && datagrams_left_ > 0) {
+    if (!packer_ || packer_->done()) {
+      const SendPlan::Stretch& stretch = plan_->stretches()[next_stretch_++];
+      packer_.emplace(wire::DataHeader{.part = stretch.part, .token = token_}, stretch.bytes,
+                      stretch.ranges, datagrams_left_ - stretch.datagrams);
+    }
+    const uint32_t sent = packer_->send_train(channel_, buffer, room);
+    room -= sent;
+    datagrams_left_ -= sent;
+  }
+  channel_.outbox = outbox;
+  return joiner.wire_bytes();
+}
+
+}  // namespace tessera::transfer

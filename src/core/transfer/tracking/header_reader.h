@@ -1,0 +1,42 @@
+// Reads one holder's header pages in order, with several replies in flight.
+//
+// Requests go a reply's worth of heights apart, at the link's pace. Replies come in order, so a gap
+// below a page that has come is asked for at once. The number under way grows by one with each
+// reply, and halves when nothing comes in time.
+#pragma once
+
+#include <functional>
+
+#include "transfer/tracking/holder.h"
+
+namespace tessera::transfer {
+
+class HeaderReader {
+ public:
+  using Ask = std::function<void(Source& path, wire::Cursor from)>;
+
+  // It goes on until the holder has no more, but asks ahead only below `expected_end`.
+  HeaderReader(wire::Cursor from, ledger::Height expected_end)
+      : cursor_(from), expected_end_(expected_end) {}
+
+  void on_page(const wire::Headers& page);
+  // The next page in order, if it has come. It may repeat some headers.
+  std::optional<wire::Headers> take(Instant now);
+  bool ended() const { return ended_; }
+  Instant advance(const Holder& holder, Instant now, const Ask& ask);
+
+ private:
+  std::optional<wire::Cursor> next_request() const;
+
+  wire::Cursor cursor_;
+  ledger::Height expected_end_;
+  std::map<wire::Cursor, wire::Headers> pages_;  // beyond the cursor
+  ledger::Height asked_to_ = 0;                  // Replies should cover the heights below this,
+  ledger::Height mended_to_ = 0;                 // and gaps below this have been asked for again.
+  uint32_t under_way_ = 0;
+  uint32_t window_ = 1;
+  Retry retry_;
+  bool ended_ = false;
+};
+
+}  // namespace tessera::transfer

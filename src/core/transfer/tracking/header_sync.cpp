@@ -1,0 +1,233 @@
+#include "transfer/tracking/header_sync.h"
+
+#include "transfer/tracking/header_pages.h"
+
+namespace tessera::transfer {
+
+using ledger::Entry;
+using ledger::HeaderVerdict;
+
+// Twice the side blocks that one announcement names.
+constexpr size_t kMostSought = 16;
+
+// Two side headers for each block of the best chain; one block in a hundred is a side block. Held
+// blocks count apart, or headers whose bodies never come would keep the real chain out.
+uint64_t HeaderSync::earned() const {
+  return uint64_t{tree_.best()->height} + owner_.held_height();
+}
+
+HeaderSync::Account& HeaderSync::account(HolderId id) {
+  return accounts_.try_emplace(id, Account{.spent = is_relay(id) ? 0 : spent_by_departed_})
+      .first->second;
+}
+
+void HeaderSync::on_removed(HolderId id) {
+  spent_by_departed_ = std::max(spent_by_departed_, account(id).spent);
+  accounts_.erase(id);
+  tasks_.erase(id);
+}
+
+void HeaderSync::on_tree_replaced() {
+  accounts_.clear();
+  spent_by_departed_ = 0;
+  leads_until_ = kLongAgo;
+  for (auto& [id, task] : tasks_) task = {.holdings = task.holdings};
+}
+
+// A header that the holder cannot afford counts as one without work.
+HeaderVerdict HeaderSync::add(HolderId id, const ledger::Header& header, const ledger::Hash& hash) {
+  if (tree_.find(hash) != nullptr) return HeaderVerdict::known;
+  const Entry* parent = tree_.find(header.parent);
+  const bool side = rationed_ && parent != nullptr &&
+                    parent->work + ledger::work_of(header.bits) <= tree_.best()->work;
+  if (side && account(id).spent >= earned() + kMostSideHeaders) return HeaderVerdict::no_work;
+  const HeaderVerdict verdict = tree_.add(header, hash, wall_);
+  if (verdict != HeaderVerdict::ok) return verdict;
+  if (side) account(id).spent = std::max(account(id).spent, earned()) + 1;
+  owner_.on_header(*tree_.find(hash));
+  return verdict;
+}
+
+bool HeaderSync::on_holdings(HolderId id, const wire::Holdings& holdings, Instant now) {
+  const uint64_t digest = wire::siphash({holdings.inventory, 0}, bytes_of(holdings.tip));
+  if (std::exchange(account(id).holdings, digest) == digest) return false;
+  Task& task = tasks_[id];
+  task.holdings = holdings;
+  if (task.stranded) task.first_read_at = task.retry.due(kRetryLimit);
+  connect(id, task, now);
+  if (!task.holdings && !task.reader) tasks_.erase(id);
+  return true;
+}
+
+// Takes from the holdings what it can, and drops them if that is all.
+void HeaderSync::connect(HolderId id, Task& task, Instant now) {
+  const wire::Holdings& holdings = *task.holdings;
+  const ledger::Hash hash = holdings.tip.header.hash();
+  const HeaderVerdict verdict = add(id, holdings.tip.header, hash);
+  const Entry* tip = tree_.find(hash);
+  if (std::exchange(task.orphan, std::nullopt) && tip != nullptr) task.reader.reset();
+  if (verdict == HeaderVerdict::parent_unknown)
+    task.orphan = {holdings.height - 1, holdings.tip.header.parent};
+  if (tip == nullptr ? verdict != HeaderVerdict::too_early && !task.orphan
+                     : tip->height != holdings.height || tip->work != holdings.work) {
+    owner_.on_unexplained(id, holdings, now);
+  }
+  if (tip == nullptr) return;
+  owner_.on_tip(id, *tip, holdings.tip, now);
+
+  bool all = true;
+  for (const ledger::Hash& side : holdings.sides) {
+    const Entry* entry = tree_.find(side);
+    if (entry != nullptr) owner_.on_side(id, *entry);
+    all &= entry != nullptr;
+  }
+  // Only a relay's headers can tell of the side blocks that did not fit into the holdings.
+  if (is_relay(id) && holdings.side_count > holdings.sides.size() &&
+      account(id).sides_read != holdings.inventory) {
+    if (task.reader) return;
+    account(id).sides_read = holdings.inventory;
+    read(id, tip->height - std::min(tip->height, wire::kForkWindow));
+    return;
+  }
+  if (all) task = {.reader = std::move(task.reader)};
+}
+
+void HeaderSync::seek_sides(HolderId id, const wire::Holdings& holdings, Instant now) {
+  std::vector<ledger::Hash> unknown;
+  std::ranges::copy_if(holdings.sides, std::back_inserter(unknown),
+                       [&](const ledger::Hash& side) { return tree_.find(side) == nullptr; });
+  holders_.at(id).describe(unknown, now);
+  std::vector<ledger::Hash>& sought = account(id).sought;
+  for (const ledger::Hash& side : unknown) {
+    std::erase(sought, side);
+    if (sought.size() == kMostSought) sought.erase(sought.begin());
+    sought.push_back(side);
+  }
+}
+
+bool HeaderSync::on_description(HolderId id, const wire::Description& description, Instant now) {
+  if (std::erase(account(id).sought, description.block) == 0) return false;
+  const HeaderVerdict verdict = add(id, description.info.header, description.block);
+  if (const Entry* entry = tree_.find(description.block)) owner_.on_side(id, *entry);
+  const auto found = tasks_.find(id);
+  if (found == tasks_.end() || !found->second.holdings) return true;
+  Task& task = found->second;
+  if (verdict == HeaderVerdict::parent_unknown) {
+    task.orphan = {description.height - 1, description.info.header.parent};
+  } else {
+    connect(id, task, now);
+  }
+  return true;
+}
+
+void HeaderSync::read(HolderId id, ledger::Height from) {
+  Task& task = tasks_[id];
+  if (task.reader) return;
+  task.saw_early = false;
+  task.reader.emplace(wire::Cursor{std::max(from, tree_.root()->height + 1)},
+                      task.holdings ? task.holdings->height : tree_.best()->height);
+}
+
+bool HeaderSync::reading(HolderId id) const {
+  const auto task = tasks_.find(id);
+  return task != tasks_.end() && task->second.reader;
+}
+
+void HeaderSync::on_headers(HolderId id, const wire::Headers& page, Instant now) {
+  if (!reading(id)) return;
+  Task& task = tasks_.at(id);
+  task.reader->on_page(page);
+  while (const auto next = task.reader ? task.reader->take(now) : std::nullopt) {
+    take_page(id, task, *next, now);
+  }
+}
+
+void HeaderSync::take_page(HolderId id, Task& task, const wire::Headers& page, Instant now) {
+  const Entry* best = tree_.best();
+  const ledger::Height their_height = task.holdings ? task.holdings->height : best->height;
+  bool connects = false;
+  for (const ledger::Header& header : page.headers) {
+    const ledger::Hash hash = header.hash();
+    task.saw_early |= add(id, header, hash) == HeaderVerdict::too_early;
+    const Entry* entry = tree_.find(hash);
+    if (entry == nullptr) continue;
+    connects = true;
+    if (!rationed_ || entry->height + wire::kForkWindow >= their_height) {
+      owner_.on_listed(id, *entry);
+    }
+  }
+  if (tree_.best()->height > best->height) task.extended += tree_.best()->height - best->height;
+  if (task.extended >= kHeadersPerReply) {
+    task.extended = 0;
+    leader_ = id;
+    leads_until_ = now + kRetryLimit;
+  }
+  if (connects && !task.reader->ended()) return;
+  task.reader.reset();
+  if (task.saw_early) account(id).sides_read = 0;
+  if (task.holdings && !task.orphan && !task.saw_early) connect(id, task, now);
+}
+
+// Starts a read below the orphan, or returns when it may.
+Instant HeaderSync::read_deeper(HolderId id, Task& task, Instant now) {
+  if (task.first_read_at == kNever) {
+    const auto ahead = static_cast<size_t>(std::ranges::count_if(tasks_, [&](const auto& other) {
+      return other.second.first_read_at != kNever && !other.second.stranded;
+    }));
+    const Duration timeout = std::min(holders_.at(id).timeout(now), kRetryLimit / 3);
+    task.first_read_at = now + static_cast<int>(std::bit_width(ahead)) * timeout;
+  }
+  const ledger::Height top = std::min(task.orphan->read_from, tree_.best()->height + 1);
+  const ledger::Height known = top - std::min(top, tree_.root()->height + 1);
+  if (task.saw_early || task.depth / 8 > (rationed_ ? std::min(known, kMostSideHeaders) : known)) {
+    task.stranded = !std::exchange(task.saw_early, false);
+    if (task.stranded) owner_.on_unexplained(id, *task.holdings, now);
+    task.depth = 0;
+    task.retry.on_asked(now);
+    task.first_read_at = task.retry.due(kRetryLimit, task.stranded ? kSilenceLimit : kRetryLimit);
+  }
+  const Instant start = std::max(task.first_read_at, leader_ != id ? leads_until_ : kLongAgo);
+  if (now < start) return start;
+  if (owner_.is_far(task.holdings->height)) {
+    owner_.on_unexplained(id, *task.holdings, now);
+    task.retry.on_asked(now);
+    return task.first_read_at = task.retry.due(kRetryLimit);
+  }
+  read(id, top - std::min(top, task.depth));
+  task.depth = static_cast<uint32_t>(std::clamp<uint64_t>(uint64_t{8} * task.depth, 8, UINT32_MAX));
+  return kNever;
+}
+
+Instant HeaderSync::advance(HolderId id, Task& task, Instant now) {
+  const Holder& holder = holders_.at(id);
+  if (task.reader && task.orphan && leader_ != id && now < leads_until_) {
+    task.reader.reset();
+    task.depth = 0;
+  }
+  if (task.holdings && !task.reader && !task.orphan && now >= task.retry.due(holder.timeout(now))) {
+    task.retry.on_asked(now);
+    connect(id, task, now);
+    if (task.holdings && !task.reader && !task.orphan) seek_sides(id, *task.holdings, now);
+  }
+  const Instant next = task.orphan && !task.reader ? read_deeper(id, task, now)
+                       : task.holdings             ? task.retry.due(holder.timeout(now))
+                                                   : kNever;
+  if (!task.reader) return next;
+  return task.reader->advance(holder, now, [](Source& path, wire::Cursor from) {
+    path.channel.send(wire::GetHeaders{from});
+  });
+}
+
+Instant HeaderSync::advance(Instant now) {
+  Instant next = kNever;
+  for (auto it = tasks_.begin(); it != tasks_.end();) {
+    Task& task = it->second;
+    // Another holder may have brought the parent meanwhile.
+    if (task.orphan && tree_.find(task.orphan->parent) != nullptr) connect(it->first, task, now);
+    next = std::min(next, advance(it->first, task, now));
+    it = task.holdings || task.reader ? std::next(it) : tasks_.erase(it);
+  }
+  return next;
+}
+
+}  // namespace tessera::transfer

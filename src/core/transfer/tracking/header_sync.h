@@ -1,0 +1,106 @@
+// Connects the tips and side blocks of signed holdings to a header tree.
+//
+// If a tip's parent is unknown, the holder's headers are read, from eight times further back each
+// time, until it connects. Holders mostly announce the same blocks, so one is read at first, twice
+// as many after each timeout, and no others while one extends the chain at full speed.
+//
+// Headers off the best chain may be cheap to mine. Each holder may add only so many, and earns more
+// as the best chain grows. A header that makes a new best is always taken.
+#pragma once
+
+#include "transfer/tracking/header_reader.h"
+
+namespace tessera::transfer {
+
+class HeaderSync {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void on_header(const ledger::Entry& entry) = 0;
+    // These two come from signed holdings, perhaps more than once.
+    virtual void on_tip(HolderId holder, const ledger::Entry& entry, const wire::BlockInfo& info,
+                        Instant now) = 0;
+    virtual void on_side(HolderId holder, const ledger::Entry& entry) = 0;
+    // It was among the holder's headers, which nobody has signed.
+    virtual void on_listed(HolderId holder, const ledger::Entry& entry) = 0;
+    // A tip this high is not to be reached by reading.
+    virtual bool is_far(ledger::Height height) const = 0;
+    // The tip is far, or connects nowhere, or its height or work is not what the tree makes it.
+    virtual void on_unexplained(HolderId holder, const wire::Holdings& holdings, Instant now) = 0;
+    // Of the best block that is held.
+    virtual ledger::Height held_height() const = 0;
+  };
+
+  // 450 KB of tree. A branch that is longer before it overtakes the best is unexplained.
+  static constexpr uint32_t kMostSideHeaders = 2048;
+
+  // `rationed`: false among relays, which must hold all that their peers do.
+  HeaderSync(ledger::HeaderTree& tree, const Holders& holders, Owner& owner, bool rationed)
+      : tree_(tree), holders_(holders), owner_(owner), rationed_(rationed) {}
+
+  // Returns false if they are the same as the holder's last.
+  bool on_holdings(HolderId id, const wire::Holdings& holdings, Instant now);
+  void on_headers(HolderId id, const wire::Headers& page, Instant now);
+  // `description` must be of the header that it names. Returns whether it is of a side block whose
+  // header was sought of this holder. It may have denied that at first.
+  bool on_description(HolderId id, const wire::Description& description, Instant now);
+  void on_removed(HolderId id);
+  // Holdings that were connected must be passed in again.
+  void on_tree_replaced();
+  // Until this is first called, every header is early, and is tried again later.
+  void set_clock(WallTime wall) { wall_ = wall; }
+  Instant advance(Instant now);
+
+  // Reads the holder's headers from this height, unless it is reading them already.
+  void read(HolderId id, ledger::Height from);
+  bool reading(HolderId id) const;
+
+ private:
+  // A header of the holdings whose parent is unknown.
+  struct Orphan {
+    ledger::Height read_from = 0;  // or lower
+    ledger::Hash parent;
+  };
+  // Exists while some of a holder's holdings are not in the tree, or it is being read.
+  struct Task {
+    std::optional<wire::Holdings> holdings;
+    std::optional<Orphan> orphan;
+    std::optional<HeaderReader> reader;
+    Instant first_read_at = kNever;
+    Retry retry;
+    uint32_t depth = 0;      // how far below the known headers the next read starts
+    uint32_t extended = 0;   // the best chain, by so many headers since `leader_` was last set
+    bool stranded = false;   // Even its whole chain connected nothing.
+    bool saw_early = false;  // A header was early by the local clock.
+  };
+  struct Account {
+    uint64_t holdings = 0;    // a digest of the last
+    uint64_t sides_read = 0;  // the inventory at which all its side blocks were read
+    uint64_t spent = 0;       // on the scale of earned()
+    // The side blocks last asked for. Later holdings, perhaps of another relay, need not name them.
+    std::vector<ledger::Hash> sought;
+  };
+
+  uint64_t earned() const;
+  Account& account(HolderId id);
+  ledger::HeaderVerdict add(HolderId id, const ledger::Header& header, const ledger::Hash& hash);
+  void connect(HolderId id, Task& task, Instant now);
+  void seek_sides(HolderId id, const wire::Holdings& holdings, Instant now);
+  void take_page(HolderId id, Task& task, const wire::Headers& page, Instant now);
+  Instant read_deeper(HolderId id, Task& task, Instant now);
+  Instant advance(HolderId id, Task& task, Instant now);
+
+  ledger::HeaderTree& tree_;
+  const Holders& holders_;
+  Owner& owner_;
+  bool rationed_;
+  std::map<HolderId, Task> tasks_;
+  std::map<HolderId, Account> accounts_;
+  uint64_t spent_by_departed_ = 0;  // Newcomers inherit it, or a liar would just come again.
+  HolderId leader_ = 0;             // It last extended the best chain by a whole reply.
+  Instant leads_until_ = kLongAgo;
+  WallTime wall_{};
+};
+
+}  // namespace tessera::transfer

@@ -1,0 +1,31 @@
+// Someone who can be asked about headers and blocks, over one or more paths.
+#pragma once
+
+#include <map>
+
+#include "ledger/header_tree.h"
+#include "transfer/coding/block_slices.h"
+#include "transfer/fetch/source.h"
+#include "transfer/tracking/retry.h"
+
+namespace tessera::transfer {
+
+// A relay's is its RelayId. A neighbour's is any number that no relay can have.
+using HolderId = uint32_t;
+constexpr bool is_relay(HolderId id) { return id < wire::kMaxRelays; }
+
+struct Holder {
+  std::vector<SourcePtr> paths;
+  const ledger::Entry* tip = nullptr;  // the last of its tips that connected
+  bool announced = false;              // It has passed on holdings, so it may know something.
+  SliceReader slices;
+
+  // Asks about each, if a path is usable. `whole`: for small ones themselves.
+  void describe(std::span<const ledger::Hash> blocks, Instant now, bool whole = false) const;
+  Source* path(Instant now) const { return best_path(paths, now); }
+  // With a second margin, as the slow path answers after it has seen to new blocks.
+  Duration timeout(Instant now) const;
+};
+using Holders = std::map<HolderId, Holder>;
+
+}  // namespace tessera::transfer

@@ -1,0 +1,315 @@
+#include "transfer/tracking/tracker.h"
+
+#include <ranges>
+
+#include "wire/chain_messages.h"
+
+namespace tessera::transfer {
+namespace {
+
+using ledger::Entry;
+using State = BlockTable::State;
+
+// Of downloads under way at once.
+constexpr size_t kMostActiveBytes = size_t{24} << 20;
+// Deeper blocks have left the relays' caches, and asking there first would cost a round trip.
+constexpr ledger::Height kCachedDepth = 16;
+
+}  // namespace
+
+void Tracker::set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& paths) {
+  for (wire::RelayId id = 0; is_relay(id); ++id) {
+    if (!paths.contains(id)) remove(id);
+  }
+  std::vector<HolderId> ids;
+  std::vector<SourcePtr> all;
+  for (const auto& [relay, sources] : paths) {
+    holders_[relay].paths = sources;
+    ids.push_back(relay);
+    all.insert(all.end(), sources.begin(), sources.end());
+  }
+  table_.set_relays(ids);
+  fetcher_.set_relays(std::move(all));
+}
+
+void Tracker::add_neighbour(HolderId id, std::vector<SourcePtr> paths) {
+  assert(!is_relay(id));
+  holders_[id].paths = std::move(paths);
+}
+
+void Tracker::remove(HolderId id) {
+  if (holders_.erase(id) == 0) return;
+  sync_.on_removed(id);
+  table_.on_removed(id);
+}
+
+void Tracker::want(const Entry& entry) {
+  for (const Entry* at = &entry; at != nullptr && owner_.wants(*at) && table_.want(*at);
+       at = at->parent) {
+    poke();
+  }
+}
+
+void Tracker::scan(wire::RelayId relay, ledger::Height from) {
+  sync_.read(relay, from);
+  poke();
+}
+
+void Tracker::add_branch(const Entry& tip) {
+  std::vector<const Entry*> branch;
+  for (const Entry* at = &tip; tree_.find(at->hash) == nullptr; at = at->parent)
+    branch.push_back(at);
+  for (const Entry* entry : std::views::reverse(branch)) {
+    owner_.on_header(*tree_.add_checked(entry->header, entry->hash));
+  }
+  poke();
+}
+
+void Tracker::on_tree_replaced() {
+  sync_.on_tree_replaced();
+  table_.clear();
+  best_tip_ = tree_.root();
+  for (auto& [id, holder] : holders_) {
+    if (holder.tip != nullptr) holder.tip = tree_.find(holder.tip->hash);
+  }
+  fetcher_.cancel_if(
+      [&](const Fetcher::Job& job) { return tree_.find(job.download->hash()) == nullptr; });
+  poke();
+}
+
+bool Tracker::fetching_tip(Instant now) const {
+  return std::ranges::any_of(fetcher_.jobs(), [&](const Fetcher::Job& job) {
+    return job.urgent && now < job.download->started() + kSilenceLimit / 2;
+  });
+}
+
+bool Tracker::may_start(const Entry& entry, const wire::BlockInfo& info) const {
+  return owner_.wants(entry) && !owner_.has_arrived(entry) && owner_.has_room_for(entry) &&
+         plausible(info, tree_.params());
+}
+
+const Entry* Tracker::fetchable(const wire::BlockInfo& info) const {
+  const Entry* entry = tree_.find(info.header.hash());
+  return entry != nullptr && table_.contains(*entry) && may_start(*entry, info) ? entry : nullptr;
+}
+
+bool Tracker::urgent(const Entry& entry) const { return entry.work >= best_tip_->work; }
+
+bool Tracker::is_old(const Entry& entry) const {
+  return entry.height + kCachedDepth < best_tip_->height;
+}
+
+void Tracker::fetch(HolderId id, const Entry& entry, const wire::BlockInfo& info, const Push& push,
+                    Instant now) {
+  if (!table_.contains(entry) || !may_start(entry, info)) return;
+  table_.on_answer(entry, id, true);
+  for (const SourcePtr& path : holders_.at(id).paths) {
+    const uint64_t token = path == push.path ? push_token(path->channel.session, entry.hash) : 0;
+    fetcher_.fetch_from_relay(info, entry.hash, path,
+                              {.push_token = token,
+                               .tail_bytes = push.tail_bytes,
+                               .archive = is_relay(id) && is_old(entry),
+                               .recipe_bytes = push.recipe_bytes},
+                              urgent(entry), now);
+  }
+}
+
+void Tracker::on_holdings(HolderId id, const wire::Holdings& holdings, const Push& push,
+                          Instant now) {
+  Holder& holder = holders_.at(id);
+  holder.announced = true;
+  if (sync_.on_holdings(id, holdings, now)) poke();
+  if (push.path && is_relay(id) && holder.tip != nullptr &&
+      holder.tip->header == holdings.tip.header) {
+    fetch(id, *holder.tip, holdings.tip, push, now);
+  }
+}
+
+void Tracker::on_tip(HolderId id, const Entry& entry, const wire::BlockInfo& info, Instant now) {
+  holders_.at(id).tip = &entry;
+  if (entry.work > best_tip_->work) best_tip_ = &entry;
+  owner_.on_tip_heard(entry, now);
+  on_side(id, entry);
+  if (is_relay(id)) fetch(id, entry, info, {}, now);
+}
+
+void Tracker::on_side(HolderId id, const Entry& entry) {
+  want(entry);
+  if (is_relay(id)) table_.on_listed(entry, id);
+}
+
+void Tracker::on_listed(HolderId id, const Entry& entry) {
+  if (is_relay(id)) want(entry);
+}
+
+// Small blocks that are fetched one by one cannot measure the link, but pages and slices can.
+void Tracker::time_answer(HolderId id, bool continues, Instant arrived) {
+  const Source* path = holders_.at(id).path(arrived);
+  if (path == nullptr) return;
+  if (std::exchange(answerer_, id) != id) answer_ = {};
+  // A reply that has lost its end is taken up again after a pause.
+  if (!continues || arrived > answer_.last + path->path.rtt() / 2 + path->path.margin())
+    path->link->on_train_ended(std::exchange(answer_, {}), 0, arrived);
+  path->link->on_datagram(answer_, arrived);
+}
+
+void Tracker::on_headers(HolderId id, const wire::Headers& headers, Instant now) {
+  using Then = wire::Headers::Then;
+  if (is_relay(id) && headers.then != Then::done) {
+    const auto next = headers.then == Then::more_follow ? headers.next : wire::Cursor{};
+    time_answer(id, std::exchange(next_page_, next) == headers.from, now);
+  }
+  if (headers.from.skip == wire::kBestChain) return owner_.on_chain_page(id, headers);
+  sync_.on_headers(id, headers, now);
+  poke();
+}
+
+void Tracker::on_description(HolderId id, const wire::Description& description, Instant now) {
+  const bool held = description.held && description.info.header.hash() == description.block &&
+                    plausible(description.info, tree_.params());
+  const bool sought = held && sync_.on_description(id, description, now);
+  poke();
+  const Entry* entry = tree_.find(description.block);
+  if (entry == nullptr) return;
+  // A holder that has denied a block may answer again when it gets it.
+  if (!sought && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
+  if (const Source* path = table_.asked(*entry, id) ? holders_.at(id).path(now) : nullptr) {
+    window_.on_described(held ? description.info.body_bytes : 0, *path, now);
+  }
+  table_.on_answer(*entry, id, held);
+  if (held) fetch(id, *entry, description.info, {}, now);
+}
+
+void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now) {
+  Holder& holder = holders_.at(relay);
+  time_answer(relay, holder.slices.expects(slice), now);
+  for (const SliceReader::Body& body : holder.slices.read(slice)) {
+    const Entry* entry = tree_.find(body.block);
+    if (entry == nullptr || !table_.asked(*entry, relay)) continue;
+    Bytes bytes;
+    append_plain(bytes, entry->header);
+    append(bytes, body.bytes);
+    if (const Source* path = holder.path(now))
+      window_.note(sizeof(wire::BlockSlice::Start) + body.bytes.size(), *path);
+    table_.on_answer(*entry, relay, true);
+    if (owner_.wants(*entry)) owner_.on_small_block(relay, *entry, std::move(bytes), now);
+    poke();
+  }
+}
+
+// A busy relay, or one of release 0.1.0, sends no block whole, so that is tried only twice.
+void Tracker::ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now) {
+  const auto whole = std::ranges::stable_partition(blocks, [&](const ledger::Hash& block) {
+    const Entry& entry = *tree_.find(block);
+    return !is_relay(id) || !window_.small() || !is_old(entry) || table_.rounds(entry) > 2;
+  });
+  holders_.at(id).describe({blocks.begin(), whole.begin()}, now);
+  holders_.at(id).describe(whole, now, true);
+  if (!whole.empty()) window_.on_asked_whole(whole.size(), now);
+}
+
+State Tracker::state_of(const Entry& entry) const {
+  if (!owner_.wants(entry)) return State::unwanted;
+  if (owner_.has_arrived(entry)) return State::waiting;
+  if (const auto found = downloads_.find(entry.hash); found != downloads_.end()) {
+    return found->second.state;
+  }
+  const bool room = active_bytes_ < kMostActiveBytes && owner_.has_room_for(entry);
+  return room ? State::lacking : State::waiting;
+}
+
+// First those whose tip descends from the block, then the nearest. A neighbour that has passed on
+// nothing comes last: it may only have had nothing new to tell.
+//
+// A download draws on every relay, and one that lacks those bytes says so. Unless it is suspect,
+// only a neighbour's answer can add to it, and that matters only if the relays bring nothing.
+std::vector<BlockTable::Candidate> Tracker::candidates(const Entry& entry, Instant now) const {
+  std::vector<std::tuple<bool, bool, Duration, HolderId>> ranked;
+  const auto download = downloads_.find(entry.hash);
+  const bool sound = download != downloads_.end() && !download->second.suspect;
+  for (const auto& [id, holder] : holders_) {
+    const Source* path = holder.announced || !is_relay(id) ? holder.path(now) : nullptr;
+    if (path == nullptr) continue;
+    if (sound && is_relay(id)) {
+      if (download->second.moving) return {};
+      continue;
+    }
+    ranked.emplace_back(!holder.announced,
+                        ledger::HeaderTree::ancestor(holder.tip, entry.height) != &entry,
+                        path->cost(now), id);
+  }
+  std::ranges::sort(ranked);
+  std::vector<BlockTable::Candidate> candidates;
+  candidates.reserve(ranked.size());
+  for (const auto& [quiet, unlikely, cost, id] : ranked) {
+    candidates.push_back({id, holders_.at(id).timeout(now)});
+  }
+  return candidates;
+}
+
+bool Tracker::may_give_up(const Entry& entry) const {
+  return entry.height + wire::kForkWindow < best_tip_->height || owner_.is_optional(entry);
+}
+
+bool Tracker::is_rival(const Entry& entry) const {
+  return entry.height + wire::kForkWindow >= best_tip_->height &&
+         ledger::HeaderTree::ancestor(best_tip_, entry.height) != &entry;
+}
+
+void Tracker::order_downloads() {
+  const bool starting = owner_.held_height() == tree_.root()->height;
+  const auto rival = [&](const Fetcher::Job& job) {
+    const Entry* entry = job.offerer ? nullptr : tree_.find(job.download->hash());
+    return entry != nullptr && is_rival(*entry);
+  };
+  for (const Fetcher::Job& job : fetcher_.jobs()) job.download->set_yielding(rival(job));
+  fetcher_.sort_by([&](const Fetcher::Job& job) {
+    if (starting && job.download->hash() == best_tip_->hash) return 0;
+    if (job.download->yielding()) return 2;
+    return job.urgent ? 1 : 3;
+  });
+}
+
+// Returns when the first of them will be forgotten, if it gets no further.
+Instant Tracker::survey_downloads(Instant now) {
+  Instant next = kNever;
+  downloads_.clear();
+  active_bytes_ = 0;
+  for (const Fetcher::Job& job : fetcher_.jobs()) {
+    if (job.offerer) continue;
+    const Download& download = *job.download;
+    Survey& survey = downloads_[download.hash()];
+    if (download.spares_relays(now)) {
+      survey.state = State::waiting;
+      next = std::min(next, now + kRetryLimit);
+    }
+    if (download.contradicted() || download.unanswered()) survey.state = State::doubted;
+    survey.suspect |= download.contradicted() || download.fault() != ledger::BodyFault::none;
+    // One that stands still may be of a false description, and must not keep others from starting.
+    if (now < download.last_progress() + kRetryLimit) {
+      active_bytes_ += download.info().body_bytes;
+      survey.moving |= download.bytes_received() > 0;
+    }
+    next = std::min(next, download.last_progress() + Fetcher::kIdleLimit);
+  }
+  return next;
+}
+
+Instant Tracker::advance(Instant now, WallTime wall) {
+  sync_.set_clock(wall);
+  if (now < due_) return due_;
+  const Instant sync_due = sync_.advance(now);
+  if (!all_sides_) order_downloads();
+  const bool paced = window_.small() && table_.lowest() != nullptr && is_old(*table_.lowest());
+  if (paced && now < window_.free_at()) return due_ = std::min(sync_due, window_.free_at());
+  const Instant idle_at = survey_downloads(now);
+  const BlockTable::Decisions decisions =
+      table_.advance(*this, window_.blocks(), now, paced ? window_.batch() : SIZE_MAX);
+  window_.on_lost(decisions.unanswered);
+  due_ = std::min({sync_due, idle_at, decisions.next});
+  for (const auto& [id, blocks] : decisions.questions) ask(id, blocks, now);
+  for (const Entry* entry : decisions.unavailable) owner_.on_unavailable(*entry, now);
+  return due_;
+}
+
+}  // namespace tessera::transfer

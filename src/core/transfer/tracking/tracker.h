@@ -1,0 +1,151 @@
+// Turns signed holdings into downloads. Clients follow relays and neighbours with it, and relays
+// their peers. HeaderSync connects the headers, BlockTable decides whom to ask about which block,
+// and this joins them to the Fetcher.
+//
+// Only a header with its work proven and its parent known is ever wanted, and only if a relay
+// stands for it: a signed tip or side block, a block in a relay's own headers, or an ancestor of
+// one. A neighbour becomes a source of a block only by describing it when asked.
+//
+// A client's link goes first to new tips, in the order heard (but the newest first while it has no
+// tip), then to their rivals, and last to old blocks. Of those, as many are under way as fill it.
+#pragma once
+
+#include "transfer/fetch/fetcher.h"
+#include "transfer/tracking/block_table.h"
+#include "transfer/tracking/catch_up_window.h"
+#include "transfer/tracking/header_sync.h"
+
+namespace tessera::transfer {
+
+class Tracker final : HeaderSync::Owner, BlockTable::Owner {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // False for a block that is held, or that the owner has no use for.
+    virtual bool wants(const ledger::Entry& entry) const = 0;
+    // False while there is no room for it. Call poke() when that changes.
+    virtual bool has_room_for(const ledger::Entry& /*entry*/) const { return true; }
+    // The owner has its bytes and is still judging it. It is fetched again if they are dropped.
+    virtual bool has_arrived(const ledger::Entry& /*entry*/) const { return false; }
+    // It is to be given up as soon as the relays deny it, even if it is recent.
+    virtual bool is_optional(const ledger::Entry& /*entry*/) const { return false; }
+    virtual void on_header(const ledger::Entry& /*entry*/) {}
+    // A signed tip, before wants() is asked about it.
+    virtual void on_tip_heard(const ledger::Entry& /*entry*/, Instant /*now*/) {}
+    // Bytes that start with the header of a wanted block, which a relay has sent whole. Nothing
+    // else of them is checked.
+    virtual void on_small_block(HolderId /*id*/, const ledger::Entry& /*entry*/, Bytes&& /*bytes*/,
+                                Instant /*now*/) {}
+    // It is old or optional, and no relay has it.
+    virtual void on_unavailable(const ledger::Entry& /*entry*/, Instant /*now*/) {}
+    // For an owner whose tree need not begin where the holders' do. See HeaderSync::Owner.
+    virtual bool is_far(ledger::Height /*height*/) const { return false; }
+    virtual void on_unexplained(HolderId /*id*/, const wire::Holdings& /*holdings*/,
+                                Instant /*now*/) {}
+    virtual ledger::Height held_height() const { return 0; }
+    // An answer to the owner's own GetChain.
+    virtual void on_chain_page(HolderId /*id*/, const wire::Headers& /*page*/) {}
+  };
+
+  // `all_sides`: want every side block that a relay lists, however old and however many.
+  Tracker(ledger::HeaderTree& tree, Fetcher& fetcher, Owner& owner, bool all_sides)
+      : tree_(tree),
+        fetcher_(fetcher),
+        owner_(owner),
+        all_sides_(all_sides),
+        sync_(tree, holders_, *this, !all_sides) {}
+
+  void set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& paths);
+  // Adding one again changes its paths.
+  void add_neighbour(HolderId id, std::vector<SourcePtr> paths);
+  void remove_neighbour(HolderId id) { remove(id); }
+
+  // Some of the tip follows unasked, if `path` is set.
+  struct Push {
+    SourcePtr path;
+    uint32_t tail_bytes = 0;
+    uint32_t recipe_bytes = 0;
+  };
+  // A relay's own holdings, or some relay's signed ones that a neighbour has passed on. The
+  // neighbour can be asked about them, but need not have the blocks.
+  void on_holdings(HolderId id, const wire::Holdings& holdings, const Push& push, Instant now);
+  void on_headers(HolderId id, const wire::Headers& headers, Instant now);
+  void on_description(HolderId id, const wire::Description& description, Instant now);
+  void on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now);
+  Instant advance(Instant now, WallTime wall);
+
+  // Fetches the block and the ancestors that the owner wants.
+  void want(const ledger::Entry& entry);
+  // The block's entry, if a download of it as described may start now.
+  const ledger::Entry* fetchable(const wire::BlockInfo& info) const;
+  // Whether its download goes before those of other blocks.
+  bool urgent(const ledger::Entry& entry) const;
+  // Reads the relay's headers from this height, unless it is reading them already.
+  void scan(wire::RelayId relay, ledger::Height from);
+  bool scanning(wire::RelayId relay) const { return sync_.reading(relay); }
+  // Takes the headers that lead to `tip`, which is of another tree, whatever any holder's ration.
+  void add_branch(const ledger::Entry& tip);
+  // Forgets what was wanted. Holdings must be passed in again.
+  void on_tree_replaced();
+  const Holders& holders() const { return holders_; }
+  const ledger::Entry& best_tip() const { return *best_tip_; }
+  // Whether the download of a new tip began lately, and has not ended.
+  bool fetching_tip(Instant now) const;
+  // Something changed that may let more be fetched.
+  void poke() { due_ = kLongAgo; }
+
+ private:
+  // Of a block's downloads.
+  struct Survey {
+    BlockTable::State state = BlockTable::State::fetching;
+    bool suspect = false;  // A description may be false.
+    bool moving = false;
+  };
+
+  void on_header(const ledger::Entry& entry) override { owner_.on_header(entry); }
+  void on_tip(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info,
+              Instant now) override;
+  void on_side(HolderId id, const ledger::Entry& entry) override;
+  void on_listed(HolderId id, const ledger::Entry& entry) override;
+  bool is_far(ledger::Height height) const override { return owner_.is_far(height); }
+  void on_unexplained(HolderId id, const wire::Holdings& holdings, Instant now) override {
+    owner_.on_unexplained(id, holdings, now);
+  }
+  ledger::Height held_height() const override { return owner_.held_height(); }
+
+  BlockTable::State state_of(const ledger::Entry& entry) const override;
+  std::vector<BlockTable::Candidate> candidates(const ledger::Entry& entry,
+                                                Instant now) const override;
+  bool may_give_up(const ledger::Entry& entry) const override;
+  bool is_rival(const ledger::Entry& entry) const override;
+
+  void remove(HolderId id);
+  bool is_old(const ledger::Entry& entry) const;
+  void ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now);
+  bool may_start(const ledger::Entry& entry, const wire::BlockInfo& info) const;
+  void fetch(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info, const Push& push,
+             Instant now);
+  void time_answer(HolderId id, bool continues, Instant arrived);
+  void order_downloads();
+  Instant survey_downloads(Instant now);
+
+  ledger::HeaderTree& tree_;
+  Fetcher& fetcher_;
+  Owner& owner_;
+  bool all_sides_;
+  Holders holders_;
+  HeaderSync sync_;
+  BlockTable table_;
+  const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first
+  // As of the start of the table's pass.
+  boost::unordered_flat_map<ledger::Hash, Survey, std::hash<ledger::Hash>> downloads_;
+  size_t active_bytes_ = 0;
+  CatchUpWindow window_;
+  Link::Train answer_;
+  HolderId answerer_ = 0;
+  wire::Cursor next_page_;  // of that answer
+  Instant due_ = kNever;
+};
+
+}  // namespace tessera::transfer

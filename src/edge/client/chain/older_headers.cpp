@@ -1,0 +1,112 @@
+#include "client/chain/older_headers.h"
+
+namespace tessera::client {
+namespace {
+
+using ledger::Height;
+using transfer::Stretch;
+
+// Relays prune seldom.
+constexpr Duration kSurveyPeriod = 10min;
+// Each takes a lie or kSilenceLimit.
+constexpr uint32_t kMostFailures = 3;
+
+}  // namespace
+
+void OlderHeaders::on_anchor(transfer::HolderId id, const wire::ChainAnchor& message, Instant now) {
+  if (!transfer::is_relay(id)) return;
+  Relay& relay = relays_[id];
+  relay = {message.root_height, message.lowest_block, now, relay.failures};
+  if (stretch_ && id == reading_) stretch_->on_anchor(message, now);
+}
+
+void OlderHeaders::on_page(transfer::HolderId id, const wire::Headers& page) {
+  if (stretch_ && id == reading_) stretch_->on_page(page);
+}
+
+Instant OlderHeaders::survey(Instant now) {
+  if (now >= survey_began_ + kSurveyPeriod) {
+    survey_began_ = now;
+    survey_retry_ = {};
+    for (auto& [id, relay] : relays_) relay.failures = 0;
+  }
+  const auto due = [&] {
+    const bool young = relays_.empty() || now < survey_began_ + transfer::kSilenceLimit;
+    return survey_retry_.due(transfer::kRetryLimit,
+                             young ? transfer::kRetryLimit : transfer::kSilenceLimit);
+  };
+  const bool asks = now >= due();
+  if (asks) survey_retry_.on_asked(now);
+  bool all_answered = true;
+  for (const auto& [id, holder] : holders_) {
+    if (!transfer::is_relay(id)) break;
+    if (relays_.contains(id) && relays_[id].answered >= survey_began_) continue;
+    all_answered = false;
+    transfer::Source* path = asks ? holder.path(now) : nullptr;
+    if (path != nullptr) path->channel.send(wire::GetChain{UINT32_MAX, true});
+  }
+  return all_answered ? survey_began_ + kSurveyPeriod : due();
+}
+
+std::optional<Height> OlderHeaders::lowest_block() const {
+  std::optional<Height> lowest;
+  for (const auto& [id, relay] : relays_) {
+    lowest = std::min(lowest.value_or(UINT32_MAX), relay.lowest_block);
+  }
+  return lowest;
+}
+
+// Returns false if no relay is left that claims older headers.
+bool OlderHeaders::start(Height wanted, Instant now) {
+  const ledger::Entry& root = *tree_.root();
+  std::optional<std::tuple<uint32_t, Height, Duration, transfer::HolderId>> best;
+  for (const auto& [id, relay] : relays_) {
+    if (!holders_.contains(id) || relay.root_height >= root.height) continue;
+    if (relay.failures >= kMostFailures) continue;
+    const std::tuple rank(relay.failures, std::max(relay.root_height, wanted),
+                          holders_.at(id).timeout(now), id);
+    best = std::min(best.value_or(rank), rank);
+  }
+  if (!best) return false;
+  reading_ = std::get<3>(*best);
+  stretch_.emplace(tree_.params(), std::get<1>(*best), root.hash, root.height, now);
+  return true;
+}
+
+OlderHeaders::Outcome OlderHeaders::advance(Height wanted, bool root_is_true, Instant now,
+                                            WallTime wall) {
+  const Instant survey_due = survey(now);
+  if (!stretch_ && !start(wanted, now)) {
+    const auto heard = [&](const auto& holder) {
+      return !transfer::is_relay(holder.first) || relays_.contains(holder.first);
+    };
+    const auto denies = [&](const auto& relay) {
+      return relay.second.root_height >= tree_.root()->height;
+    };
+    const bool all_spoke =
+        std::ranges::all_of(holders_, heard) || now >= survey_began_ + transfer::kSilenceLimit;
+    // If all have only failed, the fault is probably this side's.
+    if (std::ranges::none_of(relays_, denies) ||
+        (!root_is_true && !std::ranges::all_of(relays_, denies))) {
+      for (auto& [id, relay] : relays_) relay.failures = 0;
+      return {.next = now + transfer::kRetryLimit};
+    }
+    return {.exhausted = all_spoke, .next = survey_due};
+  }
+  const Instant next = stretch_->advance(holders_.at(reading_), now, wall);
+  if (stretch_->state() == Stretch::State::running) return {.next = next};
+  Outcome outcome{.next = now + 1ms};
+  if (stretch_->state() == Stretch::State::done) {
+    ledger::HeaderTree& older = stretch_->tree();
+    // A relay could otherwise have the tree rebuilt for each header.
+    const bool as_promised = older.root()->height == stretch_->from();
+    if (as_promised && older.anchor_at(older.best()) == tree_.anchor_at(tree_.root())) {
+      outcome.found = std::move(older);
+    }
+  }
+  if (!outcome.found || outcome.found->root()->height > wanted) ++relays_[reading_].failures;
+  stretch_.reset();
+  return outcome;
+}
+
+}  // namespace tessera::client

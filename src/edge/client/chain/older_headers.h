@@ -1,0 +1,53 @@
+// Gets the headers below the root of a client's tree, and learns how far back the relays' blocks
+// go.
+//
+// Every relay is asked where its headers begin, and the one that goes back furthest is read. Nobody
+// has older ones once a relay has said so and all others have too, or have failed to bring any.
+#pragma once
+
+#include "transfer/tracking/stretch.h"
+
+namespace tessera::client {
+
+class OlderHeaders {
+ public:
+  OlderHeaders(const ledger::HeaderTree& tree, const transfer::Holders& holders)
+      : tree_(tree), holders_(holders) {}
+
+  void on_anchor(transfer::HolderId id, const wire::ChainAnchor& message, Instant now);
+  void on_page(transfer::HolderId id, const wire::Headers& page);
+
+  struct Outcome {
+    // From lower down to the present root, which it agrees with in everything.
+    std::optional<ledger::HeaderTree> found;
+    bool exhausted = false;
+    Instant next = kNever;
+  };
+  // `wanted`: the height that the root should have. `root_is_true`: so failures are the relays'.
+  Outcome advance(ledger::Height wanted, bool root_is_true, Instant now, WallTime wall);
+  bool busy() const { return stretch_.has_value(); }
+  void on_tree_replaced() { stretch_.reset(); }
+
+  // Asks the relays for lowest_block(), now and then. Returns when to call it again.
+  Instant survey(Instant now);
+  std::optional<ledger::Height> lowest_block() const;
+
+ private:
+  struct Relay {
+    ledger::Height root_height = 0;
+    ledger::Height lowest_block = 0;
+    Instant answered = kLongAgo;
+    uint32_t failures = 0;
+  };
+  bool start(ledger::Height wanted, Instant now);
+
+  const ledger::HeaderTree& tree_;
+  const transfer::Holders& holders_;
+  std::map<transfer::HolderId, Relay> relays_;  // those that have answered
+  Instant survey_began_ = kLongAgo;
+  transfer::Retry survey_retry_;
+  std::optional<transfer::Stretch> stretch_;
+  transfer::HolderId reading_ = 0;
+};
+
+}  // namespace tessera::client

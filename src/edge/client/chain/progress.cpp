@@ -1,0 +1,226 @@
+#include "client/chain/progress.h"
+
+#include <ranges>
+
+namespace tessera::client {
+namespace {
+
+using ledger::Entry;
+using ledger::HeaderTree;
+using ledger::Height;
+
+// Long enough for a short gap to fill, and well within the 5 s in which the tip is owed.
+constexpr Duration kWaitForAncestors = 2s;
+
+const Entry* find(const HeaderTree& tree, const std::optional<ledger::Hash>& hash) {
+  return hash ? tree.find(*hash) : nullptr;
+}
+
+}  // namespace
+
+Progress::Progress(const HeaderTree& tree, const Options& options, Listener& listener)
+    : tree_(tree),
+      listener_(listener),
+      history_(options.history),
+      provisional_(options.memory.provisional),
+      confirmed_work_(options.memory.confirmed_work) {
+  load(options.memory);
+  first_owed_ = complete_ != nullptr && !owed_from_ ? complete_->height + 1 : owed_from_;
+}
+
+void Progress::load(const Memory& memory) {
+  const Entry* tip = find(tree_, memory.tip);
+  best_ = tip_ = tip != nullptr ? tip : tree_.root();
+  if (tip != nullptr && !provisional_) confirmed_work_ = std::max(confirmed_work_, tip->work);
+  owed_from_ = memory.owed_from;
+  complete_ = memory.complete || owed_from_ ? find(tree_, memory.complete) : tip;
+  if (complete_ == nullptr && !owed_from_ && memory.complete) complete_ = tree_.root();
+  if (complete_ != nullptr && owed_from_ > complete_->height) owed_from_.reset();
+  if (owed_from_) complete_ = nullptr;
+
+  marks_.clear();
+  held_below_root_.clear();
+  for (const ledger::Hash& hash : memory.held) {
+    if (const Entry* entry = tree_.find(hash)) {
+      marks_[{entry->height, hash}] = {entry, true};
+    } else if (owed_from_) {
+      held_below_root_.push_back(hash);
+    }
+  }
+  lesser_tips_.clear();
+  gap_ = nullptr;
+  forgotten_ = 0;
+  tip_heard_ = false;
+  jump_at_ = kNever;
+}
+
+void Progress::write(Memory& memory, size_t most_held) const {
+  if (has_tip()) memory.tip = tip_->hash;
+  memory.provisional = provisional_;
+  memory.confirmed_work = confirmed_work_;
+  memory.owed_from = owed_from_;
+  // A gap that has not been reported yet is found again.
+  if (const Entry* complete = gap_ != nullptr ? gap_->parent : complete_) {
+    memory.complete = complete->hash;
+    memory.owed_from = owed_from_.value_or(complete->height + 1);
+  }
+  for (const auto& [place, mark] : std::views::reverse(marks_)) {
+    if (memory.held.size() == most_held) return;
+    const bool implied = complete_ != nullptr && !owed_from_ && below_complete(*mark.entry);
+    if (mark.held && !implied) memory.held.push_back(place.second);
+  }
+  const size_t more = std::min(held_below_root_.size(), most_held - memory.held.size());
+  std::copy_n(held_below_root_.begin(), more, std::back_inserter(memory.held));
+}
+
+void Progress::save(Memory& memory) const { write(memory, Memory::kMostHeld); }
+
+void Progress::restart(const Restart& restart) {
+  Memory memory;
+  write(memory, SIZE_MAX);
+  // A provisional tree's heights may have been false.
+  const Entry* complete = find(tree_, memory.complete);
+  if (complete != nullptr && !owed_from_) memory.owed_from = complete->height + 1;
+  if (complete == nullptr && provisional_ && first_owed_) memory.owed_from = first_owed_;
+  if (restart.void_debts) {
+    memory.complete.reset();
+    memory.owed_from = first_owed_;
+  } else if (restart.fork && memory.owed_from > *restart.fork + 1) {
+    memory.complete.reset();
+    memory.owed_from = *restart.fork + 1;
+  }
+  // What was delivered from the old tree is not delivered again from the new.
+  for (const auto& [place, mark] : marks_) {
+    if (mark.held) memory.held.push_back(place.second);
+  }
+  if (!memory.complete && !memory.owed_from) memory.tip.reset();
+  const bool same_tip = memory.tip && find(tree_, memory.tip) != nullptr &&
+                        find(tree_, memory.tip)->work == tip_->work;
+  tip_dropped_ |= has_tip() && !same_tip;
+  if (!same_tip) memory.tip.reset();
+  if (restart.provisional && !std::exchange(provisional_, true)) listener_.on_provisional(true);
+  load(memory);
+  listener_.on_root(*tree_.root(), *tip_);
+  if (provisional_ && !restart.provisional) confirm();
+}
+
+void Progress::confirm() {
+  provisional_ = false;
+  if (has_tip()) confirmed_work_ = std::max(confirmed_work_, tip_->work);
+  listener_.on_provisional(false);
+}
+
+bool Progress::below_complete(const Entry& entry) const {
+  return entry.height <= complete_->height &&
+         HeaderTree::ancestor(complete_, entry.height) == &entry;
+}
+
+bool Progress::lacks(const Entry& entry) const {
+  return complete_ != nullptr && !marks_.contains({entry.height, entry.hash}) &&
+         (!below_complete(entry) || (entry.work > tip_->work && lesser_tips_.contains(&entry)));
+}
+
+bool Progress::rooted(const Entry& entry) const {
+  const auto found = marks_.find({entry.height, entry.hash});
+  return (found != marks_.end() && found->second.rooted) || below_complete(entry);
+}
+
+std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
+  if (complete_ == nullptr) {
+    // The genesis block is never owed, and the tip always is.
+    const Height from = std::max<Height>(
+        std::min(owed_from_.value_or(entry.height - std::min(entry.height, history_)),
+                 entry.height),
+        1);
+    const Height root = tree_.root()->height;
+    complete_ = HeaderTree::ancestor(&entry, std::max(from - 1, root));
+    owed_from_ = from <= root ? std::optional(from) : std::nullopt;
+  } else if (entry.work > tip_->work && below_complete(entry) && entry.parent != nullptr) {
+    lesser_tips_.insert(&entry);
+  }
+  std::vector<const Entry*> hidden;
+  if (std::exchange(tip_heard_, true)) return hidden;
+  settle(marks_.begin());
+  for (const auto& [place, mark] : marks_) {
+    if (mark.held && mark.entry->work > best_->work) best_ = mark.entry;
+    if (!mark.rooted) hidden.push_back(mark.entry->parent);
+  }
+  if (best_ != tip_) jump_at_ = kLongAgo;
+  return hidden;
+}
+
+std::optional<Height> Progress::owed_below_root() const {
+  return tip_heard_ ? owed_from_ : std::nullopt;
+}
+
+void Progress::on_no_older_headers() {
+  if (!owed_below_root()) return;
+  listener_.on_gap(*std::exchange(owed_from_, std::nullopt), tree_.root()->height);
+  held_below_root_.clear();
+}
+
+void Progress::move_tip(const Entry& entry) {
+  if (entry.work <= tip_->work) return;
+  if (entry.work < confirmed_work_ || (entry.work == confirmed_work_ && tip_dropped_)) return;
+  tip_ = &entry;
+  if (!provisional_) confirmed_work_ = entry.work;
+  listener_.on_tip(entry);
+}
+
+// Reports each run of blocks on the way that were not to be had, once it has ended.
+void Progress::complete_to(const Entry& entry) {
+  std::vector<const Entry*> path;
+  for (const Entry* at = &entry; !below_complete(*at); at = at->parent) path.push_back(at);
+  for (const Entry* at : std::views::reverse(path)) {
+    const auto found = marks_.find({at->height, at->hash});
+    if (found != marks_.end() && !found->second.held) {
+      if (gap_ == nullptr || at->height < gap_->height) gap_ = at;
+    } else if (gap_ != nullptr && gap_->height < at->height) {
+      listener_.on_gap(std::exchange(gap_, nullptr)->height, at->height - 1);
+    }
+  }
+  complete_ = &entry;
+}
+
+void Progress::settle(Marks::iterator from) {
+  for (; from != marks_.end(); ++from) {
+    Mark& next = from->second;
+    if (next.rooted) continue;
+    next.rooted = next.entry->parent == nullptr || rooted(*next.entry->parent);
+    if (next.rooted && next.entry->work > complete_->work) complete_to(*next.entry);
+    if (next.held && (next.rooted || next.entry->parent == tip_)) move_tip(*next.entry);
+  }
+  if (tip_->work >= best_->work) jump_at_ = kNever;
+}
+
+void Progress::mark(const Entry& entry, bool held, Instant now) {
+  if (!lacks(entry)) return;
+
+  if (held && entry.work > best_->work) {
+    best_ = &entry;
+    jump_at_ = std::min(jump_at_, now + kWaitForAncestors);
+  }
+  settle(marks_.try_emplace({entry.height, entry.hash}, Mark{&entry, held}).first);
+  if (owed_from_) return;
+  // Only what `complete_` stands for is forgotten. A side block is one in a hundred, and a mark is
+  // smaller than its header.
+  forgotten_ = std::max(forgotten_, marks_.begin()->first.first);
+  for (; forgotten_ + 2 * wire::kForkWindow < complete_->height; ++forgotten_) {
+    const Entry* old = HeaderTree::ancestor(complete_, forgotten_);
+    if (old != nullptr) marks_.erase({old->height, old->hash});
+  }
+}
+
+void Progress::on_held(const Entry& entry, Instant now) { mark(entry, true, now); }
+
+void Progress::on_unavailable(const Entry& entry, Instant now) { mark(entry, false, now); }
+
+Instant Progress::advance(Instant now) {
+  if (now >= jump_at_) {
+    jump_at_ = kNever;
+    move_tip(*best_);
+  }
+  return jump_at_;
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,495 @@
+#include "client/client.h"
+
+#include <set>
+
+#include "base/error.h"
+#include "client/chain/anchoring.h"
+#include "client/chain/progress.h"
+#include "client/diagnoser.h"
+#include "client/forecast_follower.h"
+#include "client/freshness.h"
+#include "client/neighbour_side.h"
+#include "client/relays/relay_list.h"
+#include "client/relays/subscriptions.h"
+#include "client/submit/catch_up_offers.h"
+#include "client/submit/submitter.h"
+#include "client/submit/transaction_sender.h"
+#include "transfer/tracking/tracker.h"
+#include "wire/dispatch.h"
+
+namespace tessera::client {
+namespace {
+
+using ledger::Entry;
+using wire::Type;
+
+constexpr Duration kReviewPeriod = 700ms;
+
+ledger::HeaderTree starting_tree(const Options& options) {
+  if (options.headers) return ledger::HeaderTree(options.headers);
+  const wire::Roster& roster = *options.roster;
+  return roster.snapshot ? ledger::HeaderTree(roster.chain, roster.snapshot->anchor)
+                         : ledger::HeaderTree(roster.chain);
+}
+
+Context make_context(const Options& options, wire::Outbox& outbox, transfer::Assembler& assembler,
+                     Listener& listener, Instant now) {
+  wire::Entropy entropy(options.randomness);
+  const wire::Stamps stamps(entropy.word());
+  return {options,
+          outbox,
+          assembler,
+          listener,
+          entropy,
+          stamps,
+          std::make_shared<transfer::Link>(options.memory.downlink_bytes_per_s),
+          now - options.randomness.back() * 4ms};
+}
+
+}  // namespace
+
+class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
+ public:
+  Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler, Listener& listener,
+       Instant now);
+
+  bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
+  Instant advance(Instant now, WallTime wall);
+
+ private:
+  friend class Client;
+
+  bool receive_data(const wire::Path& path, ByteView payload, Instant arrived);
+  bool receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed,
+                      Instant now);
+  void on_announced(size_t index, const transfer::Tracker::Push& push, Instant now);
+  void on_polled_news(size_t index, Instant now);
+  void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
+                       Instant now);
+  void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
+  Instant advance_contacts(Instant now);
+  Instant advance_uplink(Instant now);
+  void set_roster(wire::RosterPtr roster, Instant now);
+  // Then pages must wait. A download that stands still may be of a false description.
+  bool fetches_blocks(Instant now) const {
+    return std::ranges::any_of(fetcher_.jobs(), [&](const transfer::Fetcher::Job& job) {
+      return job.urgent || now < job.download->last_progress() + transfer::kRetryLimit;
+    });
+  }
+
+  void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
+  bool wants(const Entry& entry) const override {
+    return progress_.lacks(entry) || requested_.contains(entry.hash) || neighbours_.wants(entry);
+  }
+  bool is_optional(const Entry& entry) const override { return !progress_.lacks(entry); }
+  void on_header(const Entry& entry) override;
+  void on_tip_heard(const Entry& entry, Instant now) override {
+    if (entry.work > std::max(announced_work_, progress_.tip().work)) {
+      announced_work_ = entry.work;
+      context_.listener.on_tip_announced(entry);
+    }
+    for (const Entry* hidden : progress_.on_tip_heard(entry)) tracker_.want(*hidden);
+    adopt_own_block(entry, now);
+  }
+  void on_unavailable(const Entry& entry, Instant now) override {
+    if (requested_.erase(entry.hash) > 0) context_.listener.on_unavailable(entry);
+    progress_.on_unavailable(entry, now);
+  }
+  void on_small_block(transfer::HolderId /*id*/, const Entry& entry, Bytes&& bytes,
+                      Instant now) override {
+    const ledger::BlockPtr block =
+        ledger::parse_block(std::move(bytes), {}, tree_.params().witness_time).block;
+    if (block) take_block(block, entry, now);
+  }
+  bool is_far(ledger::Height height) const override { return anchoring_.is_far(height); }
+  void on_unexplained(transfer::HolderId id, const wire::Holdings& holdings, Instant now) override {
+    anchoring_.on_unexplained(id, holdings, now);
+  }
+  ledger::Height held_height() const override { return progress_.tip().height; }
+  void on_chain_page(transfer::HolderId id, const wire::Headers& page) override {
+    anchoring_.on_page(id, page);
+  }
+  void on_tree_replaced(ledger::HeaderTree old, Instant now);
+  void request(const ledger::Hash& block);
+  void adopt_own_block(const Entry& entry, Instant now);
+
+  Options options_;
+  MeteredOutbox outbox_;
+  Context context_;
+  ledger::HeaderTree tree_;
+  std::vector<ledger::HeaderTree> old_trees_;  // so that their entries last
+  std::deque<Contact> contacts_;
+  Progress progress_;
+  Freshness freshness_;
+  transfer::Fetcher fetcher_;
+  Diagnoser diagnoser_{context_, contacts_, tree_, freshness_, fetcher_.counters()};
+  transfer::Tracker tracker_;
+  Anchoring anchoring_{tree_, options_, tracker_, progress_,
+                       std::bind_front(&Impl::on_tree_replaced, this)};
+  Subscriptions subscriptions_;
+  ForecastFollower forecast_{context_};
+  UplinkProbe uplink_;
+  Uploads uploads_;
+  CatchUpOffers catch_up_offers_;
+  TransactionSender transactions_;
+  std::deque<RelayTaker> relay_takers_;  // one for each contact
+  Submitter submitter_{context_, uploads_};
+  RelayList relay_list_{{context_, contacts_, relay_takers_, freshness_, tracker_, submitter_}};
+  RosterWatch roster_watch_{context_};
+  std::set<ledger::Hash> requested_;
+  ledger::Work announced_work_;
+  uint64_t datagrams_ = 0;
+  uint64_t dropped_ = 0;
+  Instant contacts_due_ = kLongAgo;
+  Instant review_at_ = kLongAgo;
+  NeighbourSide neighbours_;
+};
+
+Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
+                   Listener& listener, Instant now)
+    : options_(std::move(options)),
+      outbox_(outbox),
+      context_(make_context(options_, outbox_, assembler, listener, now)),
+      tree_(starting_tree(options_)),
+      progress_(tree_, options_, listener),
+      freshness_(tree_, options_.roster->relays.size(), now),
+      fetcher_(assembler, *this, options_.pool_key.has_value()),
+      tracker_(tree_, fetcher_, *this, false),
+      subscriptions_(context_),
+      uploads_(uplink_, outbox_),
+      catch_up_offers_(context_, tree_, uploads_),
+      neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
+                   anchoring_, uploads_, submitter_, roster_watch_, contacts_due_},
+                  now) {
+  if (!relay_list_.follow_roster(now) && neighbours_.empty()) {
+    throw InputError(
+        "no relay in the roster has an address of the family that the client is bound to");
+  }
+}
+
+void Client::Impl::set_roster(wire::RosterPtr roster, Instant now) {
+  const wire::RosterPtr former = std::exchange(options_.roster, std::move(roster));
+  relay_list_.follow_roster(now);
+  contacts_due_ = review_at_ = kLongAgo;
+  if (options_.roster->serial() > 0 && options_.roster->editions != former->editions) {
+    context_.listener.on_roster(options_.roster);
+  }
+}
+
+bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
+  if (options_.serve && path.local == options_.serve->local) {
+    return neighbours_.at_serving_port(path, datagram, arrived);
+  }
+  const std::optional<Type> type = wire::type_of(datagram);
+  if (!type && datagram.size() >= 2) {
+    for (Contact& contact : contacts_) contact.on_other_version(path, arrived);
+  }
+  if (type == Type::data) return receive_data(path, wire::unsealed_payload(datagram), arrived);
+  if (type == Type::greeting)
+    return neighbours_.on_greeting(wire::unsealed_payload(datagram), arrived);
+  if (type == Type::cookie) {
+    const auto cookie = wire::parse<wire::Cookie>(wire::unsealed_payload(datagram));
+    contacts_due_ = kLongAgo;
+    return cookie && std::ranges::any_of(contacts_, [&](Contact& contact) {
+             return contact.on_cookie(*cookie, arrived);
+           });
+  }
+  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+  if (!sealed || !sealed->to_client()) return false;
+  if (neighbours_.from_neighbour(*sealed, arrived)) return true;
+  for (size_t i = 0; i < contacts_.size(); ++i) {
+    if (contacts_[i].sources().empty() || !contacts_[i].authenticates(*sealed)) continue;
+    return receive_sealed(i, path, *sealed, arrived);
+  }
+  return false;
+}
+
+bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instant arrived) {
+  if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
+  Reader in(payload);
+  wire::DataHeader header;
+  wire::decode(in, header);
+  Contact* pusher = subscriptions_.nearest();
+  if (pusher != nullptr && pusher->on_stray_data(path, header.token, arrived))
+    contacts_due_ = kLongAgo;
+  return false;
+}
+
+bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wire::Sealed& sealed,
+                                  Instant now) {
+  Contact& contact = contacts_[index];
+  const transfer::SourcePtr& source = contact.source_for(path);
+  if (neighbours_.from_relay(contact.id(), *source, sealed, now)) return true;
+  if (roster_watch_.receive(contact.id(), source->channel, sealed)) return true;
+  return wire::dispatch(
+      sealed,
+      [&](const wire::Welcome& welcome) {
+        contact.on_welcome(sealed, welcome, now);
+        contacts_due_ = kLongAgo;
+      },
+      [&](const wire::PollReply& reply) {
+        uplink_.on_poll_reply(reply.nonce, now);
+        const bool was_usable = source->usable;
+        if (contact.on_poll_reply(sealed, reply, now)) on_polled_news(index, now);
+        if (source->usable && !was_usable) review_at_ = std::min(review_at_, now + 50ms);
+        contacts_due_ = kLongAgo;
+      },
+      [&](const wire::Notice& notice) {
+        const bool changed = contact.on_notice(notice, now);
+        forecast_.on_plain_notice(contact);
+        if (changed || (notice.data_follows && contact.announcement())) {
+          on_announced(index, {notice.data_follows ? source : nullptr, notice.tail_bytes}, now);
+        }
+      },
+      [&](const wire::RecipeNotice& notice) {
+        contact.on_notice({.announcement = notice.announcement}, now);
+        if (contact.announcement()) on_announced(index, {source, 0, notice.recipe_bytes}, now);
+      },
+      [&](const wire::PageList& list) {
+        subscriptions_.on_wave(contact.id(), list.wave_ms * 1ms);
+        forecast_.on_list(contact, *source, list, now);
+      },
+      [&](const wire::RequestStatus& status) {
+        if (!fetcher_.on_status(status, now)) forecast_.on_status(status, now);
+      },
+      [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
+      [&](const wire::ChainAnchor& anchor) { anchoring_.on_anchor(contact.id(), anchor, now); },
+      [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
+      [&](const wire::BlockSlice& slice) { tracker_.on_slice(contact.id(), slice, now); },
+      [&](const wire::UploadRequest& request) {
+        uploads_.on_request({&relay_takers_[index], source.get()}, request, now);
+      },
+      [&](const wire::OfferStatus& status) { on_offer_status(index, *source, status, now); },
+      [&](const wire::SignedReceipt& message) {
+        submitter_.on_receipt(message.receipt, now);
+        neighbours_.on_receipt(message.receipt, now);
+      },
+      [&](const wire::TxWant& want) { transactions_.on_want(want, *source); });
+}
+
+void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& push, Instant now) {
+  if (!options_.follow) return;
+  const wire::Announcement& announcement = *contacts_[index].announcement();
+  freshness_.on_announced(index, announcement.holdings.tip.header, announcement.holdings.work, now);
+  neighbours_.on_announcement(contacts_[index]);
+  tracker_.on_holdings(announcement.relay, announcement.holdings, push, now);
+  contacts_due_ = kLongAgo;
+}
+
+// A poll often overtakes the push, while the relay is still pushing to others.
+void Client::Impl::on_polled_news(size_t index, Instant now) {
+  on_announced(index, {}, now);
+  for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
+    if (job.urgent && job.download->started() == now)
+      job.download->await_push(now + subscriptions_.wait_for_push(now));
+  }
+}
+
+void Client::Impl::on_offer_status(size_t index, transfer::Source& source,
+                                   const wire::OfferStatus& status, Instant now) {
+  submitter_.on_status({&relay_takers_[index], &source}, status, now);
+  if (status.state == wire::OfferStatus::State::received) {
+    catch_up_offers_.on_received(contacts_[index], status.block, progress_.tip(), now);
+  }
+}
+
+void Client::Impl::on_header(const Entry& entry) {
+  context_.listener.on_header(entry);
+  contacts_due_ = kLongAgo;  // It may prove an overdue tip.
+}
+
+void Client::Impl::on_tree_replaced(ledger::HeaderTree old, Instant now) {
+  tracker_.on_tree_replaced();
+  catch_up_offers_.forget();
+  announced_work_ = progress_.tip().work;
+  for (const ledger::Hash& block : std::exchange(requested_, {})) request(block);
+  for (size_t i = 0; i < contacts_.size(); ++i) {
+    if (contacts_[i].announcement()) on_announced(i, {}, now);
+  }
+  if (options_.kept_heights == 0) return old_trees_.push_back(std::move(old));
+  context_.listener.on_forgotten(std::make_shared<const ledger::HeaderTree>(std::move(old)));
+}
+
+void Client::Impl::request(const ledger::Hash& block) {
+  const Entry* entry = tree_.find(block);
+  if (entry == nullptr || entry == tree_.root()) return;
+  requested_.insert(block);
+  tracker_.want(*entry);
+}
+
+void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
+  if (!progress_.lacks(entry)) return;
+  if (const Uploads::Item* own = uploads_.find(entry.hash)) {
+    tracker_.want(entry);  // and with it any ancestors
+    take_block(ledger::BlockPtr(own->block), entry, now);
+  }
+}
+
+void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now) {
+  if (!wants(entry)) return;
+  neighbours_.on_block(block, entry, now);
+  if (requested_.erase(entry.hash) == 0 && !progress_.lacks(entry)) return;
+  context_.listener.on_block(block, entry);
+  if (entry.work >= progress_.tip().work) context_.assembler.stock().add_block(block);
+  progress_.on_held(entry, now);
+  tracker_.poke();
+  contacts_due_ = kLongAgo;
+}
+
+void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
+  const transfer::Download& download = *job.download;
+  tracker_.poke();
+  if (!download.block()) return;
+  const Entry& entry = *tree_.find(download.hash());
+  if (wants(entry)) uploads_.keep(download.block(), download.info());
+  if (download.info().sketch_bytes > 0) subscriptions_.on_gaps(download.novel());
+  take_block(download.block(), entry, now);
+}
+
+Instant Client::Impl::advance_contacts(Instant now) {
+  if (now < contacts_due_) return contacts_due_;
+  const bool alone = freshness_.status().value_or(Status::stale) == Status::stale;
+  // If only a block is late, more polls would add to the load that made it so.
+  const bool only_late = subscriptions_.nearest() != nullptr &&
+                         subscriptions_.nearest()->serves() && fetches_blocks(now);
+  // A submitter needs a valid pass at every relay, also just after its port has changed. And a
+  // relay covers no other while its own tip is in doubt.
+  const bool needs_all = options_.pool_key || (alone && !only_late) || !submitter_.idle() ||
+                         freshness_.doubts_a_tip(progress_.tip().work);
+  Contact* near = needs_all ? nullptr : subscriptions_.nearest();
+  const bool one_serves = std::ranges::count_if(contacts_, &Contact::serves) == 1;
+  // Its news decides how the others are polled, so it goes first.
+  if (near != nullptr) near->advance(alone, one_serves && near->serves(), nullptr, now);
+  contacts_due_ = kNever;
+  for (Contact& contact : contacts_) {
+    const bool sole = one_serves && contact.serves();
+    contacts_due_ = std::min(contacts_due_, contact.advance(alone, sole, near, now));
+  }
+  // Reviews ride on polls, so that an idle client wakes for nothing else.
+  if (options_.follow && (now >= review_at_ || subscriptions_.adrift(now))) {
+    review_at_ = now + kReviewPeriod;
+    subscriptions_.renew(contacts_, now);
+    catch_up_offers_.look(contacts_, progress_.tip(), now);
+  } else if (options_.follow && review_at_ <= now + 50ms) {
+    contacts_due_ = std::min(contacts_due_, review_at_);
+  }
+  contacts_due_ = std::min(contacts_due_, freshness_.update(contacts_, progress_.tip().work, now));
+  return contacts_due_;
+}
+
+// Blocks go first. Probes and transactions have the uplink in between.
+Instant Client::Impl::advance_uplink(Instant now) {
+  neighbours_.rank_takers(now);
+  Instant next = kNever;
+  if (submitter_.needs_rate() && uploads_.idle_at() <= now + transfer::Transmission::kBurst) {
+    next = std::min(next, uplink_.advance(contacts_, context_, now));
+  }
+  next = std::min(next, submitter_.advance(now));
+  next = std::min(next, uploads_.advance(now));
+  if (!options_.pool_key) return next;
+  const bool busy = now < uploads_.busy_until();
+  next = std::min(next, busy ? uploads_.busy_until() : uplink_.advance(contacts_, context_, now));
+  if (!busy || !uplink_.thin())
+    next = std::min(next, transactions_.advance(contacts_, uplink_, now));
+  return next;
+}
+
+Instant Client::Impl::advance(Instant now, WallTime wall) {
+  if (wire::RosterPtr newer = roster_watch_.advance(contacts_, neighbours_.all(), now)) {
+    set_roster(std::move(newer), now);
+  }
+  Instant next = advance_uplink(now);
+  tracker_.advance(now, wall);
+  next = std::min(next, anchoring_.advance(now, wall));
+  if (fetches_blocks(now)) forecast_.stop_fetching();
+  next = std::min(next, fetcher_.advance(now));
+  // Once more, for what a finished download has made room for.
+  next = std::min(next, tracker_.advance(now, wall));
+  next = std::min({next, progress_.advance(now), advance_contacts(now)});
+  diagnoser_.advance(now, wall);
+  next = std::min(next, neighbours_.advance(now, wall));
+  // After the polls, since each sets the time of the next.
+  if (!submitter_.idle()) {
+    for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
+  }
+  uploads_.meter(now);
+  if (options_.forecasts) {
+    next = std::min(next, forecast_.advance(subscriptions_.nearest(), fetches_blocks(now), now));
+  }
+  return std::min(next, contacts_due_);  // A neighbour's block may have to be carried at once.
+}
+
+Client::Client(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
+               Listener& listener, Instant now)
+    : impl_(std::make_unique<Impl>(std::move(options), outbox, assembler, listener, now)) {}
+
+Client::~Client() = default;
+
+void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
+  ++impl_->datagrams_;
+  const bool taken = impl_->receive(path, datagram, arrived);
+  if (!taken) ++impl_->dropped_;
+  impl_->diagnoser_.on_datagram(datagram, taken, arrived);
+}
+
+Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
+
+void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
+  impl_->contacts_due_ = kLongAgo;
+  const transfer::RangeSet unconfirmed = impl_->transactions_.unconfirmed(*block);
+  impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
+}
+
+void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
+                        Audience audience) {
+  if (impl_->options_.pool_key) impl_->transactions_.add(transactions, audience, now);
+}
+
+void Client::set_roster(const wire::RosterPtr& roster, Instant now) {
+  const wire::Roster& held = *impl_->options_.roster;
+  if (roster->chain != held.chain) throw InputError("changing the roster's chain needs a restart");
+  auto newest = std::make_shared<wire::Roster>(*roster);
+  wire::take_editions(*newest, held.editions);
+  impl_->set_roster(std::move(newest), now);
+  impl_->roster_watch_.restart();
+}
+
+void Client::fetch(const ledger::Hash& block) { impl_->request(block); }
+void Client::reach_back() { impl_->anchoring_.reach_back(); }
+std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.lowest_block(); }
+
+const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }
+const Entry& Client::tip() const { return impl_->progress_.tip(); }
+std::optional<Status> Client::status() const { return impl_->freshness_.status(); }
+std::optional<Diagnosis> Client::diagnosis() const { return impl_->diagnoser_.diagnosis(); }
+size_t Client::unsent_transactions() const { return impl_->transactions_.waiting(); }
+
+std::vector<RelayView> Client::relays(Instant now) const {
+  std::vector<RelayView> views;
+  views.reserve(impl_->contacts_.size());
+  for (const Contact& contact : impl_->contacts_) {
+    if (contact.listed()) views.push_back(contact.view(now));
+  }
+  return views;
+}
+
+std::vector<NeighbourView> Client::neighbours() const { return impl_->neighbours_.views(); }
+std::optional<ServingView> Client::serving(Instant now) const {
+  return impl_->neighbours_.serving(now);
+}
+std::optional<uint32_t> Client::hops(Instant now) const { return impl_->neighbours_.hops(now); }
+
+Counters Client::counters() const {
+  return {impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_,
+          impl_->forecast_.bytes_fetched()};
+}
+
+Memory Client::memory() const {
+  Memory memory{.downlink_bytes_per_s = impl_->context_.downlink->measured_rate()};
+  impl_->progress_.save(memory);
+  memory.neighbours = impl_->neighbours_.memory();
+  for (const Contact& contact : impl_->contacts_) memory.relays.push_back(contact.memory());
+  return memory;
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,177 @@
+#include "client/forecast_follower.h"
+
+#include "transfer/coding/page.h"
+
+namespace tessera::client {
+namespace {
+
+using Wish = wire::Follow::Wish;
+
+constexpr size_t kPagesAtOnce = 8;
+constexpr Duration kFirstRetry = 250ms;
+constexpr Duration kRenewal = wire::kSubscriptionLife / 4;
+// While more pages are on their way, those that have come share a report.
+constexpr Duration kReportDelay = 200ms;
+// Pages wait behind all other work. To ask a busy relay again would only make it busier.
+constexpr Duration kLeeway = 100ms;
+constexpr Duration kPauseAfterFailure = 1s;
+
+}  // namespace
+
+void ForecastFollower::stop_fetching() {
+  fetcher_.cancel_if([](const transfer::Fetcher::Job&) { return true; });
+}
+
+void ForecastFollower::change_relay(Contact* relay, Instant now) {
+  if (transfer::Source* former = relay_ != nullptr ? relay_->best_source(now) : nullptr) {
+    former->channel.send(wire::Follow{});
+  }
+  stop_fetching();
+  wanted_.clear();
+  relay_ = relay;
+  source_.reset();
+  ask_at_ = now;
+  unanswered_ = 0;
+}
+
+void ForecastFollower::on_list(const Contact& from, transfer::Source& source,
+                               const wire::PageList& list, Instant now) {
+  if (&from != relay_) return source.channel.send(wire::Follow{});
+  const wire::PageRange& current = list.current;
+  if (current.forecast != held_.forecast) {
+    stop_fetching();
+    wanted_.clear();
+  } else if (current.end < listed_end_) {
+    return;  // It was overtaken.
+  }
+  if (current.forecast != held_.forecast || held_.end < current.begin) {
+    held_ = {current.forecast, current.begin, current.begin};
+  }
+  unanswered_ = 0;
+  ask_at_ = kNever;
+  listed_end_ = current.end;
+  waiting_bytes_ = list.waiting_bytes;
+
+  transfer::Stock& stock = context_.assembler.stock();
+  stock.trim(current.forecast, list.oldest);
+  wanted_.erase(wanted_.begin(), wanted_.lower_bound(held_.end));
+  for (uint32_t i = 0; i < list.pages.size(); ++i) {
+    const uint32_t number = list.start + i;
+    if (number - held_.end >= wire::kMostForecastPages || wanted_.contains(number) ||
+        stock.has_page(current.forecast, number)) {
+      continue;
+    }
+    const wire::BlockInfo info = transfer::block_info(list.pages[i]);
+    if (transfer::plausible(info, context_.options.roster->chain) &&
+        info.body_bytes <= 2 * wire::kPageBytes) {
+      wanted_.emplace(number, Wanted{info, info.header.hash()});
+    }
+  }
+  // The relay does not know of all that is held.
+  if (list.start < held_.end) report_at_ = std::min(report_at_, now + kReportDelay);
+  note_held(now);
+}
+
+void ForecastFollower::note_held(Instant now) {
+  transfer::Stock& stock = context_.assembler.stock();
+  const uint32_t end_before = held_.end;
+  while (stock.has_page(held_.forecast, held_.end)) ++held_.end;
+  while (held_.begin < held_.end && !stock.has_page(held_.forecast, held_.begin)) ++held_.begin;
+  if (held_.end != end_before) {
+    report_at_ = std::min(report_at_, now + (wanted_.empty() ? 0s : kReportDelay));
+  }
+  // A list was too short for all pages, or a page may have left the cache.
+  if (held_.end < listed_end_)
+    ask_at_ = std::min(ask_at_, now + (wanted_.empty() ? kFirstRetry : kRenewal));
+  else if (unanswered_ == 0)
+    ask_at_ = kNever;
+  // Until here, another relay's pages have helped to fill in these.
+  if (held_.end >= listed_end_ && held_.begin < held_.end)
+    stock.drop_other_forecasts(held_.forecast);
+  size_t lacking = 0;
+  for (const auto& [number, page] : wanted_) lacking += page.info.body_bytes;
+  stock.expect(waiting_bytes_ - std::min<size_t>(waiting_bytes_, lacking));
+}
+
+void ForecastFollower::on_plain_notice(const Contact& from) {
+  if (&from == relay_) context_.assembler.stock().expect(0);
+}
+
+void ForecastFollower::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
+  const transfer::Download& download = *job.download;
+  if (!download.block()) {
+    fetch_at_ = now + kPauseAfterFailure;
+    return;
+  }
+  std::erase_if(wanted_, [&](const auto& entry) {
+    if (entry.second.hash != download.hash()) return false;
+    context_.assembler.stock().add_page(held_.forecast, entry.first, download.block());
+    return true;
+  });
+  note_held(now);
+  if (wanted_.empty()) report_at_ = now;
+}
+
+Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
+  if (wanted_.empty()) {
+    stop_fetching();
+    source_.reset();
+    return kNever;
+  }
+  if (!source_) {
+    source_ = std::make_shared<transfer::Source>(transfer::Source{
+        .link = path.link, .path = transfer::PathEstimator(path.path.rtt(), kLeeway)});
+  }
+  source_->channel = path.channel;
+  source_->usable = path.usable;
+  Instant next = kNever;
+  size_t left = 0;
+  do {
+    left = wanted_.size();
+    fetcher_.cancel_if([&](const transfer::Fetcher::Job& job) {
+      return std::ranges::none_of(
+          wanted_, [&](const auto& entry) { return entry.second.hash == job.download->hash(); });
+    });
+    for (const auto& [number, page] : wanted_) {
+      if (now < fetch_at_ || fetcher_.jobs().size() >= std::min(kPagesAtOnce, left)) break;
+      fetcher_.fetch_from_relay(page.info, page.hash, source_, {}, false, now);
+    }
+    next = fetcher_.advance(now);
+  } while (wanted_.size() < left);
+  path.channel.counter = source_->channel.counter;
+  return now < fetch_at_ ? std::min(next, fetch_at_) : next;
+}
+
+Instant ForecastFollower::report(transfer::Source& path, Instant now) {
+  const bool ask = now >= ask_at_;
+  if (ask || now >= report_at_) {
+    const wire::Follow follow{ask ? Wish::list : Wish::report, held_,
+                              wire::to_wire_ms(path.path.rtt())};
+    // If the last report is lost, the block's recipe will not use the last page.
+    const bool last = std::exchange(reported_end_, held_.end) != held_.end && wanted_.empty();
+    last ? path.channel.send_twice(follow) : path.channel.send(follow);
+    report_at_ = now + kRenewal;
+  }
+  if (ask)
+    ask_at_ = now + std::min(path.path.rtt() + kFirstRetry * (1 << std::min(unanswered_++, 5U)),
+                             kRenewal);
+  return std::min(ask_at_, report_at_);
+}
+
+Instant ForecastFollower::advance(Contact* relay, bool busy, Instant now) {
+  // A crowded relay has no time to tell each node of every page. Its pools still follow.
+  if (relay != nullptr && !context_.options.pool_key && relay->announcement() &&
+      relay->announcement()->crowded)
+    relay = nullptr;
+  if (relay != relay_) change_relay(relay, now);
+  if (wanted_.empty() && now < std::min(ask_at_, report_at_)) return std::min(ask_at_, report_at_);
+  transfer::Source* path = relay_ != nullptr ? relay_->best_source(now) : nullptr;
+  if (path == nullptr) {
+    stop_fetching();
+    return kNever;
+  }
+  const Instant next = busy ? kNever : fetch(*path, now);
+  return std::min(next, report(*path, now));
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,65 @@
+// Follows the forecast of the relay that pushes first: fetches its pages into the assembler's
+// stock, and tells the relay which it holds, so that the next block can be pushed as a recipe.
+//
+// Pages give way to blocks. They have a path estimate of their own, so their queue at the relay,
+// which is behind all other work, does not make a block's download shun that relay.
+#pragma once
+
+#include "client/relays/contact.h"
+#include "transfer/fetch/fetcher.h"
+#include "wire/forecast.h"
+
+namespace tessera::client {
+
+class ForecastFollower final : transfer::Fetcher::Owner {
+ public:
+  explicit ForecastFollower(Context& context)
+      : context_(context), fetcher_(context.assembler, *this, false) {
+    fetcher_.style().unhurried = true;
+  }
+
+  void on_list(const Contact& from, transfer::Source& source, const wire::PageList& list,
+               Instant now);
+  // That relay has told of a new tip without a recipe, so its forecast has missed the block.
+  void on_plain_notice(const Contact& from);
+  // Both return false if it is for no page.
+  bool on_data(ByteView payload, Instant arrived) { return fetcher_.on_data(payload, arrived); }
+  bool on_status(const wire::RequestStatus& status, Instant arrived) {
+    return fetcher_.on_status(status, arrived);
+  }
+  // Frees the link for a block. The pages under way are fetched afresh.
+  void stop_fetching();
+  // `relay` may be null. `busy`: a block is being fetched.
+  Instant advance(Contact* relay, bool busy, Instant now);
+
+  uint64_t bytes_fetched() const { return fetcher_.counters().data_bytes; }
+
+ private:
+  void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
+  void change_relay(Contact* relay, Instant now);
+  void note_held(Instant now);
+  Instant fetch(transfer::Source& path, Instant now);
+  Instant report(transfer::Source& path, Instant now);
+
+  Context& context_;
+  transfer::Fetcher fetcher_;
+  Contact* relay_ = nullptr;
+  transfer::SourcePtr source_;  // stands for the relay's best path
+
+  wire::PageRange held_;
+  uint32_t listed_end_ = 0;
+  uint32_t waiting_bytes_ = 0;
+  struct Wanted {
+    wire::BlockInfo info;
+    ledger::Hash hash;
+  };
+  std::map<uint32_t, Wanted> wanted_;
+  Instant fetch_at_ = kLongAgo;
+
+  Instant ask_at_ = kLongAgo;
+  uint32_t unanswered_ = 0;
+  uint32_t reported_end_ = 0;
+  Instant report_at_ = kNever;
+};
+
+}  // namespace tessera::client

@@ -1,0 +1,80 @@
+// Joins a client's neighbours to the rest of it: to its relays, its freshness and its submissions.
+#pragma once
+
+#include "client/chain/anchoring.h"
+#include "client/chain/progress.h"
+#include "client/freshness.h"
+#include "client/roster_watch.h"
+#include "client/submit/submitter.h"
+#include "neighbours/neighbours.h"
+
+namespace tessera::client {
+
+class NeighbourSide final : neighbours::Host {
+ public:
+  // All of them must outlive it.
+  struct Parts {
+    Context& context;
+    const std::deque<Contact>& contacts;
+    const ledger::HeaderTree& tree;
+    const Progress& progress;
+    Freshness& freshness;
+    transfer::Fetcher& fetcher;
+    transfer::Tracker& tracker;
+    Anchoring& anchoring;
+    Uploads& uploads;
+    Submitter& submitter;
+    RosterWatch& roster_watch;
+    Instant& review_at;  // of the client's status
+  };
+
+  NeighbourSide(const Parts& parts, Instant now);
+
+  // These return false for what they drop.
+  bool at_serving_port(const wire::Path& path, ByteView datagram, Instant arrived);
+  bool on_greeting(ByteView payload, Instant arrived);
+  bool from_neighbour(const wire::Sealed& sealed, Instant arrived);
+  bool from_relay(wire::RelayId relay, const transfer::Source& source, const wire::Sealed& sealed,
+                  Instant arrived);
+
+  void on_announcement(const Contact& contact);
+  void on_receipt(ByteView signed_receipt, Instant arrived);
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now);
+  // A serving client needs its tip at hand, also after a restart, and what it is asked for.
+  bool wants(const ledger::Entry& entry) const;
+
+  // Call the first before the submitter advances, and the second after the downloads have.
+  void rank_takers(Instant now);
+  Instant advance(Instant now, WallTime wall);
+
+  const neighbours::Neighbours& all() const { return neighbours_; }
+  bool empty() const { return neighbours_.neighbourhood().members().empty(); }
+  std::vector<NeighbourView> views() const;
+  std::optional<ServingView> serving(Instant now) const;
+  std::optional<uint32_t> hops(Instant now) const;
+  std::vector<Memory::Neighbour> memory() const;
+
+ private:
+  class NeighbourTaker;
+
+  std::vector<neighbours::RelayPath> relay_paths(Instant now) const override;
+  Instant direct_until() const override;
+  bool upload_stalled(Instant now) const override { return parts_.submitter.stalled(now); }
+  const ledger::Entry& tip() const override { return parts_.progress.tip(); }
+  bool lacks(const ledger::Entry& entry) const override { return parts_.progress.lacks(entry); }
+  void on_forwarded(const wire::Announcement& announcement, Instant now) override;
+  void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) override;
+  void carry(const transfer::PreparedBlockPtr& block, Instant now) override;
+  void stop_carrying(const ledger::Hash& block) override { parts_.submitter.stop_carrying(block); }
+
+  size_t index_of(wire::RelayId relay) const;
+
+  Parts parts_;
+  std::vector<wire::Endpoint> locals_;  // without the serving port
+  neighbours::Neighbours neighbours_;
+  std::vector<std::shared_ptr<NeighbourTaker>> takers_;
+  ledger::Work forwarded_work_;
+  uint64_t changes_reported_ = 0;
+};
+
+}  // namespace tessera::client

@@ -1,0 +1,138 @@
+#include "client/relays/admission.h"
+
+namespace tessera::client {
+namespace {
+
+constexpr Duration kRetry = 400ms;
+// Under a flood, a relay answers a few hellos in a hundred. 160 tries in 10 s then get one through.
+constexpr Duration kUrgentRetry = 60ms;
+constexpr uint32_t kCalmHellos = 2;
+constexpr uint32_t kUrgentHellos = 500;
+constexpr uint32_t kJoinTries = 12;  // while the cookie lasts
+constexpr uint64_t kPathMask = 0xff;
+
+bool sealed_in(const wire::Sealed& sealed, const wire::Session& session) {
+  return sealed.envelope.id == session.credential.id &&
+         sealed.envelope.epoch == session.credential.epoch && sealed.authentic(session.secret);
+}
+
+std::optional<wire::Session> pool_session(const wire::SecretKey& pool,
+                                          const wire::PublicKey& relay) {
+  const std::optional<wire::Seed> shared = pool.agree(relay);
+  if (!shared) return std::nullopt;
+  return wire::member_session(*shared, pool.public_key(), relay);
+}
+
+std::optional<wire::PublicKey> issuer_of(const wire::Session& ticket, const wire::KeyPair& keys) {
+  for (const wire::PublicKey& key : keys.all()) {
+    if (key.epoch() == ticket.credential.epoch) return key;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Admission::Admission(const wire::RosterRelay& relay, const std::optional<wire::SecretKey>& pool_key,
+                     const std::optional<wire::Session>& ticket, wire::Entropy& entropy)
+    : keys_(relay.keys),
+      entropy_(entropy),
+      is_pool_(pool_key.has_value()),
+      session_(pool_key ? pool_session(*pool_key, relay.keys.current) : ticket),
+      hello_nonce_(entropy.word() & ~kPathMask) {
+  if (pool_key && relay.keys.next) other_ = pool_session(*pool_key, *relay.keys.next);
+  if (!pool_key && ticket && !issuer_of(*ticket, keys_)) session_.reset();
+}
+
+bool Admission::set_keys(const wire::KeyPair& keys,
+                         const std::optional<wire::SecretKey>& pool_key) {
+  const wire::KeyPair former = std::exchange(keys_, keys);
+  if (pool_key) {
+    const std::optional<wire::Session> used = session_;
+    session_ = pool_session(*pool_key, keys.current);
+    other_ = keys.next ? pool_session(*pool_key, *keys.next) : std::nullopt;
+    const auto is_used = [&](const std::optional<wire::Session>& session) {
+      return session && used && session->credential.id == used->credential.id;
+    };
+    if (is_used(other_)) std::swap(session_, other_);
+    return is_used(session_);
+  }
+  if (keys.has(former.current) && (!former.next || keys.has(*former.next))) return true;
+  joining_.reset();
+  other_.reset();
+  const std::optional<wire::PublicKey> issuer =
+      session_ ? issuer_of(*session_, former) : std::nullopt;
+  if (!issuer || !keys.has(*issuer)) session_.reset();
+  return session_.has_value();
+}
+
+bool Admission::authenticates(const wire::Sealed& sealed) const {
+  return (session_ && sealed_in(sealed, *session_)) || (other_ && sealed_in(sealed, *other_)) ||
+         (joining_ && sealed.type() == wire::Type::welcome &&
+          sealed_in(sealed, joining_->secret.session));
+}
+
+void Admission::on_answered(const wire::Sealed& sealed) {
+  if (is_pool_ && sealed.envelope.id != session_->credential.id) std::swap(session_, other_);
+  joining_.reset();
+  doubts_ = 0;
+  hellos_ = 0;
+}
+
+bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
+  if ((cookie.nonce & ~kPathMask) != hello_nonce_) return false;
+  // Otherwise old cookies, replayed in turn, would each call for another join at once.
+  hello_nonce_ = entropy_.word() & ~kPathMask;
+  if (joining_ && joining_->message.epoch == cookie.epoch &&
+      std::exchange(joining_->message.cookie, cookie.cookie) != cookie.cookie) {
+    joining_->path = cookie.nonce & kPathMask;
+    send_at_ = now;
+  }
+  if (joining_) return true;
+  if (session_ && (session_->credential.epoch == cookie.epoch || ++doubts_ < 3)) return true;
+  for (const wire::PublicKey& key : keys_.all()) {
+    if (key.epoch() != cookie.epoch) continue;
+    const std::optional<wire::JoinSecret> secret = wire::start_join(entropy_.key(), key);
+    if (!secret) continue;
+    const wire::Join join{cookie.epoch, cookie.cookie, secret->one_time_public};
+    joining_ = std::make_unique<Joining>(Joining{*secret, join, cookie.nonce & kPathMask});
+    send_at_ = now;
+  }
+  return true;
+}
+
+bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome) {
+  const bool joined = joining_ && sealed_in(sealed, joining_->secret.session);
+  if (!joined && !(session_ && sealed_in(sealed, *session_))) return false;
+  const wire::Secret carrier = joined ? joining_->secret.session.secret : session_->secret;
+  // Replies in the old session are still on their way.
+  other_ = std::exchange(
+      session_, wire::Session{welcome.ticket,
+                              wire::toggle_hidden(welcome.hidden_secret, carrier, welcome.ticket)});
+  joining_.reset();
+  doubts_ = 0;
+  return true;
+}
+
+Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> paths, bool urgent,
+                           Instant now) {
+  if (now < send_at_) return send_at_;
+  wire::DatagramBuffer buffer;
+  if (joining_ && joining_->tries++ < kJoinTries) {
+    const size_t path = joining_->path % paths.size();
+    outbox.send(paths[path], wire::frame(buffer, joining_->message));
+    // The cookie may be the trouble: it was altered, the port changed, or the relay restarted.
+    if (joining_->tries > 1)
+      outbox.send(paths[path], wire::frame(buffer, wire::Hello{hello_nonce_ | path}));
+    return send_at_ = now + kRetry + entropy_.below(kRetry);
+  }
+  joining_.reset();
+  const size_t path = hellos_++ % paths.size();
+  outbox.send(paths[path], wire::frame(buffer, wire::Hello{hello_nonce_ | path}));
+  const bool hurry = urgent && !session_ && hellos_ > kCalmHellos && hellos_ < kUrgentHellos;
+  const Duration wait = hurry || hellos_ < paths.size() ? kUrgentRetry
+                        : session_                      ? 4 * kRetry
+                                                        : kRetry;
+  return send_at_ = now + wait / 2 + entropy_.below(wait);
+}
+
+}  // namespace tessera::client

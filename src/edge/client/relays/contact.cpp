@@ -1,0 +1,495 @@
+#include "client/relays/contact.h"
+
+namespace tessera::client {
+namespace {
+
+constexpr Duration kPollPeriod = 1s;
+// Only a relay that lies about its peers makes a client wait for these, and P2 still holds then.
+constexpr int kCoveredPeriods = 3;
+// With ten times the clients, polls cost a relay more than blocks do. One such liar is then still
+// caught at once by the client's second subscription.
+constexpr int kCrowdedPeriods = 7;
+// An unanswered poll is repeated at once this many times. After that, once a period.
+constexpr uint32_t kQuickRepeats = 4;
+// Four polls lost in a row can make a client with one relay stale, so the last two go out twice.
+constexpr uint32_t kSinglePolls = 2;
+// An answer that took this many polls ends a cut, and not a chance loss.
+constexpr uint32_t kPollsOfACut = 3;
+// A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
+constexpr Duration kPathLife = 8500ms;
+constexpr Duration kReplyLife = 3s;
+// A submitter has 2 s from the return of its path, in which a poll or two may be lost.
+constexpr Duration kHurriedPeriod = 250ms;
+constexpr Duration kHurriedMargin = 100ms;
+// Anyone can send stray data to every client. Until there is a new tip, it provokes a poll no more
+// often than this, or the clients would flood their relays for the sender.
+constexpr Duration kLeastProvokedGap = kPollPeriod;
+// A stamp's tag names a path and one of the relay's addresses, in four bits each.
+constexpr size_t kMostPaths = 16;
+// A silent relay's addresses are each tried within this many periods.
+constexpr size_t kPeriodsPerSweep = 3;
+
+Duration repeat_after(Duration rtt) { return rtt * 3 / 2 + 100ms; }
+
+bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
+  return std::tie(a.sketch, a.body_datagrams, a.damaged_pieces, a.backup) ==
+         std::tie(b.sketch, b.body_datagrams, b.damaged_pieces, b.backup);
+}
+
+}  // namespace
+
+Contact::Contact(const wire::RosterRelay& relay, Context& context, const Memory::Relay& memory,
+                 Instant now)
+    : relay_(relay),
+      context_(context),
+      identity_(relay, context.options.pool_key, memory.ticket, context.entropy),
+      proof_(now) {
+  const std::vector<wire::Endpoint>& locals = context.options.locals;
+  for (size_t local = 0; local < locals.size() - (context.options.serve ? 1 : 0); ++local) {
+    size_t count = 0;
+    for (const wire::Endpoint& remote : relay.addresses) {
+      if (is_ipv4(remote) != is_ipv4(locals[local]) || count == kMostPaths) continue;
+      routes_.push_back({remote, static_cast<uint16_t>(local)});
+      ++count;
+    }
+    // Clients spread over the prefixes, so that taking one of them moves few.
+    const size_t first = count > 2 ? context.entropy.word() % count : 0;
+    for (size_t i = 0; i < std::min<size_t>(count, 2) && sources_.size() < kMostPaths; ++i) {
+      const wire::Channel channel{.outbox = &context.outbox,
+                                  .path = routes_.back(),
+                                  .counter = static_cast<uint32_t>(context.entropy.word())};
+      sources_.push_back(
+          std::make_shared<transfer::Source>(transfer::Source{channel, context.downlink}));
+      polling_.push_back(
+          {.poll_at = now, .phase = now + context.entropy.below(kPollPeriod), .spare = i > 0});
+      move_to(sources_.size() - 1, first + i);
+    }
+  }
+  adopt_session();
+  const Bytes& highest = memory.announcement;
+  if (highest.empty()) return;
+  const auto announcement = context.assembler.verify_announcement(highest, *context.options.roster);
+  if (announcement && announcement->relay == relay.id) {
+    highest_ = highest;
+    heard_work_ = announcement->holdings.work;
+  }
+}
+
+std::span<const wire::Path> Contact::remotes_of(size_t path) const {
+  return std::ranges::equal_range(routes_, sources_[path]->channel.path.local, {},
+                                  &wire::Path::local);
+}
+
+void Contact::move_to(size_t path, size_t address) {
+  const std::span<const wire::Path> remotes = remotes_of(path);
+  polling_[path].address = static_cast<uint8_t>(address % remotes.size());
+  sources_[path]->channel.path = remotes[polling_[path].address];
+}
+
+bool Contact::follow(const wire::RosterRelay& relay) {
+  const bool same_paths = std::exchange(relay_, relay).addresses == relay.addresses;
+  return identity_.set_keys(relay.keys, context_.options.pool_key) && same_paths &&
+         (highest_.empty() ||
+          context_.assembler.verify_announcement(highest_, *context_.options.roster));
+}
+
+void Contact::adopt_session() {
+  if (!has_session()) return;
+  for (const transfer::SourcePtr& source : sources_) source->channel.session = *identity_.session();
+}
+
+bool Contact::answers(size_t path, Instant now) const {
+  return now < polling_[path].answered + kPathLife &&
+         polling_[path].unanswered <= kQuickRepeats + 1;
+}
+
+void Contact::update_steady() {
+  const auto answering = [](const Polling& polling) {
+    return !polling.spare && polling.unanswered <= 1 && polling.unproven == 0;
+  };
+  steady_ = announcement_ && silent_since_ == kNever && overdue_replies_ <= 1 &&
+            std::ranges::any_of(polling_, answering);
+}
+
+// Then this relay's blocks reach `near` over the mesh; and should it forget what it announced, it
+// will catch up with `near` before it announces again, with no need of this client's witness.
+// Its rare polls then confirm nothing recent, so `near` must be as good a proof of freshness.
+bool Contact::covered_by(const Contact& near) const {
+  return &near != this && steady_ && near.steady_ && (near.announcement_->heard >> id() & 1) != 0 &&
+         heard_work_ <= near.heard_work_ &&
+         (near.announcement_->hears_half() || !announcement_->hears_half());
+}
+
+bool Contact::failing(Instant now) const {
+  const transfer::Source* source = best_source(now);
+  return source == nullptr || source->path.misses() > 1;
+}
+
+bool Contact::outlived(const Contact& other) const {
+  return last_answered() > other.last_answered() + kPollPeriod;
+}
+
+transfer::Source* Contact::best_source(Instant now) const {
+  transfer::Source* best = nullptr;
+  const auto cost = [](const transfer::Source& source) { return source.path.expected_time(); };
+  for (size_t path = 0; path < sources_.size(); ++path) {
+    transfer::Source& source = *sources_[path];
+    // The margin keeps a client on one of two like paths.
+    if (answers(path, now) && (best == nullptr || cost(source) + 5ms < cost(*best))) best = &source;
+  }
+  return best;
+}
+
+const transfer::SourcePtr& Contact::source_for(const wire::Path& path) const {
+  const auto path_of = [](const transfer::SourcePtr& source) { return source->channel.path; };
+  auto found = std::ranges::find(sources_, path, path_of);
+  // It may answer from an address that this client has just left.
+  if (found == sources_.end()) {
+    found = std::ranges::find(sources_, path.local,
+                              [&](const auto& source) { return path_of(source).local; });
+  }
+  return found != sources_.end() ? *found : sources_.front();
+}
+
+bool Contact::knows_key(uint16_t epoch) const {
+  return std::ranges::count(relay_.keys.all(), epoch, &wire::PublicKey::epoch) > 0;
+}
+
+void Contact::on_other_version(const wire::Path& path, Instant now) {
+  if (std::ranges::count(routes_, path) > 0) symptoms_.on_other_version(now);
+}
+
+bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
+  if (!identity_.on_cookie(cookie, now)) return false;
+  if (!knows_key(cookie.epoch)) {
+    symptoms_.on_unknown_key(now);
+  } else if (identity_.ticket()) {
+    symptoms_.on_short_answer(now);
+  }
+  due_ = kLongAgo;
+  return true;
+}
+
+void Contact::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
+  if (!identity_.on_welcome(sealed, welcome)) return;
+  symptoms_.on_short_answer(now);
+  due_ = kLongAgo;
+  if (is_pool()) {  // The ticket is only there to compare with.
+    for (Polling& polling : polling_) polling.poll_at = std::min(polling.poll_at, now);
+    return;
+  }
+  adopt_session();
+  for (size_t path = 0; path < sources_.size(); ++path) {
+    if (!answers(path, now)) sources_[path]->channel.pass = welcome.pass;
+    polling_[path].poll_at = now;
+    polling_[path].unanswered = 0;
+    if (polling_[path].spare) polling_[path].polled = kLongAgo;
+  }
+  subscribed_on_ = nullptr;
+}
+
+bool Contact::is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, Instant now) {
+  const Identity::Answer answer = identity_.on_answer(sealed, sent);
+  Polling& polling = polling_[path];
+  if (answer == Identity::Answer::switched) {
+    polling.replied = kLongAgo;  // The same poll may have been answered in the other session.
+  } else if (answer == Identity::Answer::aside && polling.unanswered > kQuickRepeats) {
+    polling.poll_at = std::min(polling.poll_at, now + kHurriedMargin);
+    due_ = kLongAgo;
+  }
+  adopt_session();
+  return answer != Identity::Answer::aside;
+}
+
+bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply,
+                            Instant arrived) {
+  using State = wire::PollReply::State;
+  const size_t path = context_.stamps.tag_of(reply.nonce) % kMostPaths;
+  const size_t address = context_.stamps.tag_of(reply.nonce) / kMostPaths;
+  const std::optional<Instant> sent = context_.stamps.made_within(reply.nonce, kReplyLife, arrived);
+  if (!sent || path >= sources_.size() || !is_in_use(sealed, path, *sent, arrived) ||
+      *sent <= polling_[path].replied) {
+    return reply.state == State::changed && take_announcement(reply.rest, std::nullopt, arrived);
+  }
+  Polling& polling = polling_[path];
+  transfer::Source& source = *sources_[path];
+  source.channel.pass = reply.pass;
+  if (address != polling.address) {
+    move_to(path, address);
+    subscribed_on_ = nullptr;
+  }
+  // Two paths to one address would be no spare.
+  const size_t lead = path - (polling.spare ? 1 : 0);
+  if (remotes_of(path).size() > 1 && lead + 1 < polling_.size() && polling_[lead + 1].spare &&
+      polling_[lead].address == polling_[lead + 1].address) {
+    move_to(lead + 1, polling_[lead].address + 1U);
+    polling_[lead + 1].answered = kLongAgo;
+  }
+  source.path.on_answer(arrived - *sent);
+  polling.replied = *sent;
+  if (reply.state == State::unproven || polling.unanswered >= kPollsOfACut) mended_ = arrived;
+  polling.unanswered = 0;
+  polling.poll_at = polling.phase;
+  due_ = kLongAgo;
+  if (reply.state == State::unproven) {
+    symptoms_.on_short_answer(arrived);
+    if (++polling.unproven <= kQuickRepeats) polling.poll_at = arrived;
+    subscribed_on_ = nullptr;  // The port changed, or the relay restarted.
+    return false;
+  }
+  polling.unproven = 0;
+  polling.answered = *sent;
+  symptoms_.on_full_answer(reply);
+  if (reply.state == State::silent) {
+    if (const auto silence = wire::parse<wire::Silence>(reply.rest)) {
+      on_silence(*silence, path, arrived);
+    }
+    return false;
+  }
+  const bool changed =
+      reply.state == State::changed && take_announcement(reply.rest, sent, arrived);
+  if (announcement_ &&
+      (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
+    overdue_replies_ = reply.overdue ? overdue_replies_ + 1 : 0;
+    if (!reply.overdue) {
+      proof_.on_answer(*sent, arrived);
+      proved_half_ = announcement_->hears_half();
+      const Duration rtt = source.path.rtt();
+      answer_due_ = *sent + kPollPeriod + repeat_after(rtt) + rtt + source.path.margin();
+    }
+    silent_since_ = kNever;
+    source.usable = true;
+  }
+  return changed;
+}
+
+void Contact::on_silence(const wire::Silence& silence, size_t path, Instant now) {
+  silent_since_ = std::min(silent_since_, now);
+  held_tip_ = silence.tip;
+  subscribed_on_ = nullptr;
+  if (heard_work_ > silence.floor) sources_[path]->channel.send(wire::Witness{highest_});
+}
+
+bool Contact::on_notice(const wire::Notice& notice, Instant arrived) {
+  return take_announcement(notice.announcement, std::nullopt, arrived);
+}
+
+bool Contact::on_stray_data(const wire::Path& path, uint64_t token, Instant arrived) {
+  if (arrived < provoked_ + kLeastProvokedGap || !transfer::is_push_token(token) ||
+      subscribed_on_ == nullptr || path != subscribed_on_->channel.path ||
+      token == transfer::push_token(subscribed_on_->channel.session, held_tip_)) {
+    return false;
+  }
+  provoked_ = arrived;
+  poll_unless_polled_since(arrived - subscribed_on_->path.rtt(), arrived);
+  return true;
+}
+
+// `current_at`: the announcement is proven to have been the relay's word at or after that instant.
+bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_at,
+                                Instant arrived) {
+  const std::optional<wire::Announcement> claimed = wire::peek<wire::Announcement>(bytes);
+  if (!claimed || claimed->relay != id()) {
+    symptoms_.on_bad_announcement(claimed ? Reason::wrong_keys : Reason::other_version);
+    return false;
+  }
+  if (announcement_ && claimed->edition == announcement_->edition) return false;
+  const auto verified = context_.assembler.verify_announcement(bytes, *context_.options.roster);
+  if (!verified) {
+    // The seal proves who sent it, and a ticket names the key that it signs with. What else the
+    // signature covers is the chain.
+    const bool known = is_pool() || knows_key(identity_.session()->credential.epoch);
+    symptoms_.on_bad_announcement(known ? Reason::other_chain : Reason::wrong_keys);
+    return false;
+  }
+  if (std::ranges::find(seen_editions_, verified->edition) == seen_editions_.end()) {
+    seen_editions_.push_back(verified->edition);
+    context_.listener.on_announcement(*verified);
+  }
+  const ledger::Work& work = verified->holdings.work;
+  const bool newer = !announcement_ || work > heard_work_ ||
+                     (work == heard_work_ && verified->seq > announcement_->seq) ||
+                     (current_at && *current_at > announcement_arrived_);
+  if (!newer || work < heard_work_) return false;
+  if (std::exchange(heard_work_, work) < work) provoked_ = kLongAgo;
+  highest_.assign(bytes.begin(), bytes.end());
+  announcement_ = verified;
+  announcement_arrived_ = arrived;
+  held_tip_ = verified->holdings.tip.header.hash();
+  return true;
+}
+
+void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now) {
+  const bool pushes = terms_ && (terms_->sketch || terms_->body_datagrams > 0);
+  const bool changed = terms ? !terms_ || !same_terms(*terms, *terms_) : pushes;
+  transfer::Source* source = best_source(now);
+  if (changed || source != subscribed_on_) {
+    subscribe_at_ = now;
+    renewals_ = 0;
+  }
+  terms_ = terms;
+  if (source == nullptr || now < subscribe_at_ || (!terms && !changed)) return;
+  // A relay takes each address of a pool for another process, and would push to the old one too.
+  transfer::Source* former = std::exchange(last_subscribed_on_, source);
+  if (is_pool() && former != nullptr && former != source) {
+    former->channel.send(wire::Subscribe{.heard_work = heard_work_});
+  }
+  wire::Subscribe message = terms.value_or(wire::Subscribe{.backup = true});
+  message.heard_work = heard_work_;
+  // Nothing confirms it, so the first is doubled and soon repeated. Two later ones may be lost.
+  renewals_ == 0 ? source->channel.send_twice(message) : source->channel.send(message);
+  subscribed_on_ = source;
+  subscribe_at_ = now + (renewals_++ == 0 ? 400ms : wire::kSubscriptionLife / 4);
+}
+
+Instant Contact::next_poll(size_t path) const {
+  const Polling& polling = polling_[path];
+  const bool regular = polling.poll_at == polling.phase && polling.unanswered == 0;
+  if (polling.spare && polling.unproven == 0) {
+    return covered_                  ? kNever
+           : polling.unanswered == 1 ? polling.poll_at
+                                     : polling.polled + kCrowdedPeriods * kPollPeriod;
+  }
+  if (!covered_ && polling.polled < proof_.confirm_at()) {
+    return std::min(polling.poll_at, proof_.confirm_at());
+  }
+  if (!covered_ || !regular) return polling.poll_at;
+  return polling.poll_at +
+         ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
+}
+
+void Contact::send_poll(size_t path, size_t address, bool sole, Instant now) {
+  const uint32_t unanswered = polling_[path].unanswered;
+  wire::Channel& channel = sources_[path]->channel;
+  const wire::Path in_use = std::exchange(channel.path, remotes_of(path)[address]);
+  const wire::Poll message =
+      poll_with(context_.stamps.make(now, static_cast<uint8_t>(address * kMostPaths + path)));
+  channel.send(message);
+  if (sole && unanswered >= kSinglePolls && unanswered < kQuickRepeats) channel.send(message);
+  for (const wire::Session& session :
+       identity_.trials(unanswered >= 2, unanswered > kQuickRepeats)) {
+    wire::Channel{channel.outbox, channel.path, session, false, 0, channel.counter}.send(message);
+  }
+  channel.path = in_use;
+}
+
+void Contact::poll(size_t path, bool sole, Instant now) {
+  Polling& polling = polling_[path];
+  transfer::Source& source = *sources_[path];
+  const size_t remotes = remotes_of(path).size();
+  const bool repeat = polling.unanswered < kQuickRepeats;
+  size_t count = 1;
+  if (polling.unanswered > 0 && !polling.spare) {
+    count = polling.unanswered <= kQuickRepeats ? remotes : (remotes - 1) / kPeriodsPerSweep + 1;
+  }
+  // A pool that hears nothing sends its blocks down each path, so those go round the addresses.
+  if (polling.unanswered > (polling.spare ? 1 : kQuickRepeats))
+    move_to(path, polling.address + count);
+  for (size_t i = 0; i < count; ++i) send_poll(path, (polling.address + i) % remotes, sole, now);
+
+  if (polling.unanswered++ > 0 && source.path.measured())
+    source.path.on_timeout(polling.polled, now);
+  polling.polled = now;
+  // Silent relays are polled together, so that they cost one wake-up.
+  if (!repeat) polling.phase = context_.beat;
+  if (polling.phase <= now)
+    polling.phase += ((now - polling.phase) / kPollPeriod + 1) * kPollPeriod;
+  polling.poll_at =
+      repeat ? std::min(polling.phase, now + repeat_after(source.path.rtt())) : polling.phase;
+}
+
+Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now) {
+  if (now >= due_) update_steady();
+  const bool covered = near != nullptr && covered_by(*near);
+  if (covered_ && !covered && near != nullptr && !near->steady_) {
+    // The client may need another relay, and those that it seldom polls may be gone too.
+    for (Polling& polling : polling_) polling.poll_at = std::min(polling.poll_at, now);
+  }
+  if (std::exchange(covered_, covered) == covered && now < due_) return due_;
+  // A poll that this host sends late says nothing against the relay.
+  if (due_ != kLongAgo && due_ < now && due_ < answer_due_) answer_due_ += now - due_;
+  due_ = kNever;
+  if (sources_.empty()) return due_;
+  bool ignored = true;
+  serves_ = false;
+  for (size_t path = 0; path < sources_.size() && has_session(); ++path) {
+    if (now >= next_poll(path)) poll(path, sole, now);
+    due_ = std::min(due_, next_poll(path));
+    ignored &= polling_[path].unanswered > kQuickRepeats || polling_[path].spare;
+    if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
+    serves_ |= sources_[path]->usable;
+  }
+  serves_ &= announcement_ && announcement_->hears_half();
+  update_steady();
+  if (!ignored) return due_;
+  proof_.on_cut();
+  // With a session, a hello only asks whether the relay has changed its key, and rides on a poll.
+  const Instant hello_at = identity_.advance(context_.outbox, routes_, alone, now);
+  if (!has_session()) due_ = std::min(due_, hello_at);
+  return due_;
+}
+
+Instant Contact::hurry(Instant now) {
+  for (size_t path = 0; path < sources_.size(); ++path) {
+    Polling& polling = polling_[path];
+    if (polling.unanswered == 0 || polling.spare) continue;
+    const Duration wait = polling.unanswered > kQuickRepeats
+                              ? kHurriedPeriod
+                              : sources_[path]->path.rtt() + kHurriedMargin;
+    polling.poll_at = std::min(polling.poll_at, now + wait);
+    due_ = std::min(due_, polling.poll_at);
+  }
+  return due_;
+}
+
+void Contact::poll_unless_polled_since(Instant sent, Instant now) {
+  for (Polling& polling : polling_) {
+    if (polling.polled > sent || polling.unanswered > 0) continue;
+    polling.poll_at = now;
+    due_ = std::min(due_, now);
+  }
+}
+
+bool Contact::advertises(Instant now) const {
+  return best_source(now) != nullptr && silent_since_ == kNever && announcement_;
+}
+
+Reason Contact::trouble(Instant now) const {
+  const bool reachable = best_source(now) != nullptr;
+  const Reason reason = symptoms_.reason(reachable, now);
+  // A relay that lacks the key gives only short answers at first.
+  if (reason == Reason::small_datagrams_only && identity_.key_in_doubt())
+    return Reason::unknown_pool_key;
+  if (reason != Reason::none) return reason;
+  if (announcement_ && !announcement_->hears_half()) return Reason::relay_isolated;
+  return key_refused() ? Reason::unknown_pool_key : Reason::none;
+}
+
+RelayView Contact::view(Instant now) const {
+  const transfer::Source* best = best_source(now);
+  RelayView view{.id = id(),
+                 .admitted = last_answered() != kLongAgo,
+                 .reachable = best != nullptr,
+                 .advertising = advertises(now),
+                 .rtt = best != nullptr ? best->path.rtt() : Duration{},
+                 .trouble = trouble(now),
+                 .as_pool = is_pool(),
+                 .peers_height = symptoms_.peers_height()};
+  if (announcement_) view.height = announcement_->holdings.height;
+  for (size_t path = 0; path < sources_.size(); ++path) {
+    const transfer::Source& source = *sources_[path];
+    const Instant answered = polling_[path].answered;
+    view.paths.push_back(
+        {.local = context_.options.locals[source.channel.path.local],
+         .remote = source.channel.path.remote,
+         .in_use = &source == best,
+         .answered_ago = answered != kLongAgo ? std::optional(now - answered) : std::nullopt,
+         .rtt = source.path.measured() ? source.path.rtt() : Duration{},
+         .unanswered = polling_[path].unanswered});
+  }
+  return view;
+}
+
+Memory::Relay Contact::memory() const { return {id(), identity_.ticket(), highest_}; }
+
+}  // namespace tessera::client

@@ -1,0 +1,167 @@
+// A client's standing with one relay: its paths, its polls, its subscription, and what the relay
+// last said.
+//
+// From each local address it polls one of the relay's addresses: once a second, or every third
+// while another relay covers this one. When a poll goes unanswered, the repeat goes to all of them,
+// and the first to answer is used from then on; so spare prefixes cost nothing until they are
+// needed. A second address is kept ready by a rare poll, since a path may carry polls and no
+// blocks. A poll's reply echoes a stamp under the session's secret: that, and never a signed time,
+// is what proves the relay's word recent.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "client/client.h"
+#include "client/relays/identity.h"
+#include "client/relays/proof.h"
+#include "client/relays/symptoms.h"
+#include "transfer/assembler.h"
+#include "transfer/fetch/source.h"
+#include "wire/stamps.h"
+
+namespace tessera::client {
+
+// What all of a client's contacts share.
+struct Context {
+  const Options& options;
+  wire::Outbox& outbox;
+  transfer::Assembler& assembler;
+  Listener& listener;
+  wire::Entropy entropy;
+  wire::Stamps stamps;
+  std::shared_ptr<transfer::Link> downlink;
+  Instant beat;  // a moment in the past, of this client's own choosing
+};
+
+class Contact {
+ public:
+  Contact(const wire::RosterRelay& relay, Context& context, const Memory::Relay& memory,
+          Instant now);
+
+  wire::RelayId id() const { return relay_.id; }
+  // False for the place that a relay has left.
+  bool listed() const { return !relay_.addresses.empty(); }
+  // Follows a change of the relay's entry, which Context's roster must have. False if that has
+  // taken away an address or a key in use, so that the contact must be made anew.
+  bool follow(const wire::RosterRelay& relay);
+  const std::vector<transfer::SourcePtr>& sources() const { return sources_; }
+  // The path on which the relay answers best; null if it answers on none.
+  transfer::Source* best_source(Instant now) const;
+  // Two polls or requests in a row were lost on that path.
+  bool failing(Instant now) const;
+  // It has answered since `other` first should have and did not.
+  bool outlived(const Contact& other) const;
+  // The path to which this datagram should be answered.
+  const transfer::SourcePtr& source_for(const wire::Path& path) const;
+
+  bool has_session() const { return identity_.session().has_value(); }
+  bool is_pool() const { return identity_.is_pool(); }
+  bool key_refused() const { return identity_.key_refused(); }
+  bool authenticates(const wire::Sealed& sealed) const { return identity_.authenticates(sealed); }
+  bool on_cookie(const wire::Cookie& cookie, Instant now);
+  void on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now);
+  // These two return whether announcement() changed.
+  bool on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply, Instant arrived);
+  bool on_notice(const wire::Notice& notice, Instant arrived);
+  void on_other_version(const wire::Path& path, Instant now);
+  // Data that no download took. Returns whether it suggests that a notice was lost.
+  bool on_stray_data(const wire::Path& path, uint64_t token, Instant arrived);
+
+  // Nothing ends the subscription.
+  void subscribe(const std::optional<wire::Subscribe>& terms, Instant now);
+  // `alone`: no relay answers. `sole`: no other relay serves this client. `near`: the relay that
+  // this client relies on, if any.
+  Instant advance(bool alone, bool sole, const Contact* near, Instant now);
+  // As of the last advance(), it answers, advertises and hears half of the roster.
+  bool serves() const { return serves_; }
+  // Something waits for a path, so unanswered polls are repeated soon. Returns when it is due.
+  Instant hurry(Instant now);
+  // Something was lost then that only a poll can mend, such as the pass for a changed port.
+  void poll_unless_polled_since(Instant sent, Instant now);
+
+  const std::optional<wire::Announcement>& announcement() const { return announcement_; }
+  ByteView signed_announcement() const { return highest_; }
+  // Every poll is made here, so that none can be answered with less work than was heard.
+  wire::Poll poll_with(uint64_t nonce) const {
+    return {nonce, announcement_ ? announcement_->edition : 0, heard_work_};
+  }
+  // That it is advertising that announcement.
+  const Proof& proof() const { return proof_; }
+  // It did so at its last proof too. A notice alone does not show that it is still in reach.
+  bool hears_half() const { return proved_half_ && announcement_->hears_half(); }
+  // If no answer has come by then, a regular poll and its repeat have been lost.
+  Instant answer_due() const { return answer_due_; }
+  // The best block that the relay holds, and when it last said so.
+  const ledger::Hash& held_tip() const { return held_tip_; }
+  Instant last_answered() const {
+    if (polling_.empty()) return kLongAgo;
+    return std::ranges::max(polling_, {}, &Polling::answered).answered;
+  }
+  // What was sent before this was probably lost: the pass was bad, or the path was cut.
+  Instant mended() const { return mended_; }
+  bool advertises(Instant now) const;
+  Reason trouble(Instant now) const;
+  RelayView view(Instant now) const;
+  Memory::Relay memory() const;
+
+ private:
+  struct Polling {
+    Instant poll_at;
+    Instant phase;  // of the regular polls
+    Instant polled = kLongAgo;
+    Instant answered = kLongAgo;  // when the last poll that was answered in full was sent
+    Instant replied = kLongAgo;   // likewise for any reply
+    uint32_t unanswered = 0;
+    uint32_t unproven = 0;
+    uint8_t address = 0;  // of remotes_of() the path
+    bool spare = false;
+  };
+
+  bool answers(size_t path, Instant now) const;
+  void update_steady();
+  bool covered_by(const Contact& near) const;
+  void adopt_session();
+  bool is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, Instant now);
+  bool knows_key(uint16_t epoch) const;
+  Instant next_poll(size_t path) const;
+  std::span<const wire::Path> remotes_of(size_t path) const;
+  void move_to(size_t path, size_t address);
+  void send_poll(size_t path, size_t address, bool sole, Instant now);
+  void poll(size_t path, bool sole, Instant now);
+  void on_silence(const wire::Silence& silence, size_t path, Instant now);
+  bool take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived);
+
+  wire::RosterRelay relay_;
+  Context& context_;
+  Identity identity_;
+  Symptoms symptoms_;
+  std::vector<wire::Path> routes_;  // from each local address to each of the relay's, by the former
+  std::vector<transfer::SourcePtr> sources_;
+  std::vector<Polling> polling_;
+  Instant due_ = kLongAgo;
+  Instant mended_ = kLongAgo;
+  Instant answer_due_ = kLongAgo;
+  Instant provoked_ = kLongAgo;  // by stray data
+  bool steady_ = false;          // It is advertising, and no poll of it has just gone unanswered.
+  bool covered_ = false;
+  bool serves_ = false;
+
+  std::optional<wire::Announcement> announcement_;
+  Instant announcement_arrived_ = kLongAgo;
+  boost::circular_buffer<uint64_t> seen_editions_{8};
+  Bytes highest_;  // the signed announcement with most work
+  ledger::Work heard_work_{};
+  Proof proof_;
+  bool proved_half_ = false;
+  uint32_t overdue_replies_ = 0;  // in a row
+  Instant silent_since_ = kNever;
+  ledger::Hash held_tip_;
+
+  std::optional<wire::Subscribe> terms_;
+  const transfer::Source* subscribed_on_ = nullptr;
+  transfer::Source* last_subscribed_on_ = nullptr;  // even if the relay may have forgotten it
+  Instant subscribe_at_ = kNever;
+  uint32_t renewals_ = 0;
+};
+
+}  // namespace tessera::client

@@ -1,0 +1,29 @@
+#include "client/relays/proof.h"
+
+namespace tessera::client {
+namespace {
+
+// Longer than a poll period with its quick repeats.
+constexpr Duration kGap = 2s;
+
+}  // namespace
+
+void Proof::on_answer(Instant sent, Instant arrived) {
+  const bool ends_gap = std::exchange(cut_, false) || sent > std::max(answered_, confirmed_) + kGap;
+  answered_ = std::max(answered_, sent);
+  while (!unconfirmed_.empty() && sent >= unconfirmed_.front().confirmable) {
+    confirmed_ = std::max(confirmed_, unconfirmed_.front().sent);
+    unconfirmed_.erase(unconfirmed_.begin());
+  }
+  const Instant confirmable = arrived + wire::kRefreshDue;
+  if (unconfirmed_.size() < unconfirmed_.capacity()) unconfirmed_.push_back({sent, confirmable});
+  // A stamp rounds its time down a little.
+  if (ends_gap) confirm_at_ = confirmable + 1ms;
+}
+
+void Proof::on_cut() {
+  cut_ |= !unconfirmed_.empty();
+  unconfirmed_.clear();
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,135 @@
+#include "client/relays/subscriptions.h"
+
+namespace tessera::client {
+namespace {
+
+// A node hears from its nearest relays, so that no one relay's delay or loss matters. Pools are
+// few, and hear from all.
+constexpr size_t kNodeNotices = 2;
+constexpr size_t kNodePushes = 1;
+constexpr size_t kPoolPushes = 2;
+
+// Data sent unasked comes as one burst, which must fit the link's queue.
+constexpr Duration kLongestBurst = 60ms;
+constexpr size_t kTypicalSketchBytes = 40'000;
+constexpr size_t kTypicalBlockBytes = 1'500'000;
+constexpr int64_t kTrainDatagrams = wire::kTrainPieces;
+constexpr int64_t kPoolDatagrams = 4 * kTrainDatagrams;
+// More than any difference of distance.
+constexpr Duration kHandicap = 300ms;
+// Restoring more than this takes longer than asking for it.
+constexpr double kMostDamagedPieces = 250;
+// A relay whose subscribers take longer than this to push to has more than its share.
+constexpr Duration kEvenWave = 100ms;
+constexpr Duration kWidestSpan = 60ms;
+constexpr Duration kLongestWaitForPush = 250ms;
+
+}  // namespace
+
+void Subscriptions::on_gaps(const transfer::RangeSet& unknown) {
+  const double damaged = static_cast<double>(unknown.ranges().size()) +
+                         static_cast<double>(unknown.bytes()) / wire::kPieceBytes;
+  if (damaged > kMostDamagedPieces) return;
+  damaged_pieces_ = damaged_pieces_ == 0 ? damaged : (damaged_pieces_ + damaged) / 2;
+}
+
+wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool) const {
+  const transfer::Link& link = *context_.downlink;
+  const auto datagrams_in = [&](Duration time) {
+    const int64_t count = time / std::max(link.time_for(wire::kPieceBytes), Duration(1));
+    return count < kTrainDatagrams ? count / 8 * 8 : count / kTrainDatagrams * kTrainDatagrams;
+  };
+  wire::Subscribe terms{.sketch = context_.assembler.knows_transactions()};
+  int64_t wanted = pool ? kPoolDatagrams : kTrainDatagrams;
+  // A slow link that needs the whole block should not stand idle for the first round trip.
+  if (!terms.sketch && link.time_for(kTypicalBlockBytes) > 100ms)
+    wanted = std::max(wanted, datagrams_in(rtt));
+  terms.body_datagrams = static_cast<uint16_t>(std::min(wanted, datagrams_in(kLongestBurst)));
+  if (terms.sketch && link.time_for(kTypicalSketchBytes) > kLongestBurst) return {};
+  // Repair data is several times the size of what it restores: worth it for a pool, if it comes
+  // sooner than the answer to a request would.
+  const auto repair_bytes = static_cast<size_t>(2 * damaged_pieces_ * wire::kPieceBytes);
+  if (pool && terms.sketch && link.time_for(repair_bytes) + 2ms < std::min(rtt, kLongestBurst)) {
+    terms.damaged_pieces = static_cast<uint16_t>((static_cast<int>(damaged_pieces_) + 7) / 8 * 8);
+  }
+  return terms;
+}
+
+// A node counts each relay as one of its own with a chance in proportion to that relay's port, and
+// turns to the others only when its own are busy. Load then follows port size with no feedback that
+// could oscillate. Pools are served first everywhere, and take the nearest.
+void Subscriptions::spare_small_ports(std::deque<Contact>& contacts, Instant now) const {
+  const auto port_of = [&](const Contact& contact) {
+    return contact.advertises(now) ? contact.announcement()->port_mbit : 0.0;
+  };
+  double largest = 0;
+  for (const Contact& contact : contacts) largest = std::max(largest, port_of(contact));
+  for (const Contact& contact : contacts) {
+    const auto draw = static_cast<double>(wire::siphash({lot_, 0}, bytes_of(contact.id())) % 1000);
+    const bool own = draw * largest <= 1000 * port_of(contact);
+    for (const transfer::SourcePtr& source : contact.sources())
+      source->handicap = own ? 0ms : kHandicap;
+  }
+}
+
+// Where many nodes are near the same relays, a few milliseconds of distance matter less than the
+// queue for the push. So all relays within a span count as equally near, and a lot of the node's
+// own decides. The span is the wider the longer the wave. A wave includes the backups, so it does
+// not change when nodes swap their first and second relay, and nothing oscillates.
+Duration Subscriptions::distance_to(const Contact& contact, Duration rtt,
+                                    Duration least_rtt) const {
+  if (context_.options.pool_key) return rtt;
+  Duration longest{};
+  for (const auto& [relay, wave] : waves_) longest = std::max(longest, wave);
+  const Duration span = std::clamp<Duration>((longest - kEvenWave) / 2, 0s, kWidestSpan);
+  const auto draw = static_cast<int64_t>(wire::siphash({lot_, 1}, bytes_of(contact.id())) % 1000);
+  return rtt > least_rtt + span ? rtt : least_rtt + span * draw / 1000;
+}
+
+Duration Subscriptions::wait_for_push(Instant now) const {
+  if (context_.options.pool_key || nearest_ == nullptr || adrift(now)) return 0s;
+  const auto wave = waves_.find(nearest_->id());
+  return wave != waves_.end() ? std::min(wave->second, kLongestWaitForPush) : 0s;
+}
+
+void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
+  if (!context_.options.pool_key) spare_small_ports(contacts, now);
+  wire::List<std::pair<Duration, Contact*>, wire::kMaxRelays> ranked;
+  const bool replacing = adrift(now);
+  Duration least_rtt = 1h;
+  for (const Contact& contact : contacts) {
+    if (const transfer::Source* source = contact.best_source(now))
+      least_rtt = std::min(least_rtt, source->path.rtt());
+  }
+  for (Contact& contact : contacts) {
+    const transfer::Source* source = contact.best_source(now);
+    if (source == nullptr || !source->usable) {
+      contact.subscribe(std::nullopt, now);
+      continue;
+    }
+    // What cut off the first relay, as a hijack does, may have cut off others.
+    const bool doubtful = contact.failing(now) || (replacing && !contact.outlived(*nearest_));
+    const Duration distance = distance_to(contact, source->path.rtt(), least_rtt) +
+                              source->handicap + (doubtful ? 1s : 0s);
+    // The relay that is first stays first until another is clearly better.
+    ranked.emplace_back(&contact == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
+  }
+  if (ranked.empty()) return;
+  std::ranges::sort(ranked, {},
+                    [](const auto& entry) { return std::pair(entry.first, entry.second->id()); });
+  nearest_ = ranked.front().second;
+  for (const auto& [distance, contact] : ranked) {
+    const bool scarce =
+        std::cmp_less(3 * ranked.size(), std::popcount(contact->announcement()->heard));
+    for (const transfer::SourcePtr& source : contact->sources()) source->scarce = scarce;
+  }
+  for (size_t rank = 0; rank < ranked.size(); ++rank) {
+    const bool pool = ranked[rank].second->is_pool();
+    std::optional<wire::Subscribe> terms;
+    if (pool || rank < kNodeNotices) terms = {.backup = !pool};
+    if (rank < (pool ? kPoolPushes : kNodePushes)) terms = pushed_terms(ranked[rank].first, pool);
+    ranked[rank].second->subscribe(terms, now);
+  }
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,38 @@
+// Which relays should tell a client of a new tip unasked, and what they should send with it.
+#pragma once
+
+#include <deque>
+
+#include "client/relays/contact.h"
+
+namespace tessera::client {
+
+class Subscriptions {
+ public:
+  explicit Subscriptions(Context& context) : context_(context), lot_(context.entropy.word()) {}
+
+  // A sketch left these parts of a block unknown. The next block will be much the same.
+  void on_gaps(const transfer::RangeSet& unknown);
+  // That relay would need this long to push a block to all who have it as first or second.
+  void on_wave(wire::RelayId relay, Duration wave) { waves_[relay] = wave; }
+  void renew(std::deque<Contact>& contacts, Instant now);
+  // The relay that pushes first; null until there is one.
+  Contact* nearest() const { return nearest_; }
+  // That relay is failing, so renew() is due with each piece of news.
+  bool adrift(Instant now) const { return nearest_ != nullptr && nearest_->failing(now); }
+  // How long after that relay has a block its push may leave.
+  Duration wait_for_push(Instant now) const;
+
+ private:
+  void spare_small_ports(std::deque<Contact>& contacts, Instant now) const;
+  Duration distance_to(const Contact& contact, Duration rtt, Duration least_rtt) const;
+  wire::Subscribe pushed_terms(Duration rtt, bool pool) const;
+
+  Context& context_;
+  uint64_t lot_;
+  double damaged_pieces_ = 0;
+  std::map<wire::RelayId, Duration> waves_;
+  Contact* nearest_ = nullptr;
+};
+
+}  // namespace tessera::client

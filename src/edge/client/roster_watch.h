@@ -1,0 +1,36 @@
+// Asks relays and neighbours for a newer signed roster.
+//
+// Whoever has stolen a relay's key withholds the roster that revokes it, so the relays are asked in
+// turn, and neighbours too. A client whose roster names no signers asks nobody.
+#pragma once
+
+#include <deque>
+
+#include "client/relays/contact.h"
+#include "neighbours/neighbours.h"
+#include "transfer/roster_exchange.h"
+
+namespace tessera::client {
+
+class RosterWatch {
+ public:
+  explicit RosterWatch(Context& context)
+      : context_(context), fetch_(context.options.roster, false) {}
+
+  // Call it when the client's roster has been replaced by a file's.
+  void restart() { fetch_ = {context_.options.roster, false}; }
+  // False for any other message.
+  bool receive(transfer::HolderId from, wire::Channel& channel, const wire::Sealed& sealed);
+  // Gives a newer roster, or null. It needs no timer: asking rides on the client's polls.
+  wire::RosterPtr advance(const std::deque<Contact>& contacts,
+                          const neighbours::Neighbours& neighbours, Instant now);
+
+ private:
+  Context& context_;
+  transfer::RosterFetch fetch_;
+  bool whole_ = false;
+  Instant ask_at_ = kLongAgo;
+  uint64_t turn_ = 0;
+};
+
+}  // namespace tessera::client

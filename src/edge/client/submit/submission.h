@@ -1,0 +1,113 @@
+// One block on its way to being saved.
+//
+// The first offer to each taker, nearest first, is followed unasked by the sketch and by the
+// transactions that were not sent ahead, so a typical block needs no round trip. A taker for which
+// the queue has no room gets only the offer. Offers are repeated until two relays give recent
+// receipts. A push that met a cut or a bad pass is sent once more.
+//
+// A block whose parent is still on its way follows it to the holder of the lease alone, without
+// waiting for an answer. The others hear of it only if that fails.
+//
+// A pool that hears nothing sends the whole block with repair data down every path to a relay,
+// again and again, more slowly each time.
+#pragma once
+
+#include "client/submit/uploads.h"
+#include "transfer/tracking/retry.h"
+
+namespace tessera::client {
+
+class Submission {
+ public:
+  // What the other submissions mean for this one.
+  struct Company {
+    size_t count = 1;
+    size_t older = 0;
+    // Of those before it that are on their way, the oldest aside.
+    std::optional<size_t> bytes_ahead;
+    const Submission* parent = nullptr;  // if that is being submitted, and no relay has it yet
+  };
+
+  // `follows`: its parent is being submitted, and no relay has that yet.
+  Submission(transfer::PreparedBlockPtr prepared, const transfer::RangeSet& unconfirmed,
+             SubmitOptions options, bool follows, Context& context, Uploads& uploads, Instant now);
+  Submission(const Submission&) = delete;
+  ~Submission() { uploads_.release(prepared_->hash()); }
+
+  void add(Taker& taker) { targets_.push_back({&taker}); }
+  void remove(const Taker& taker);
+
+  void on_status(const Taker& taker, const wire::OfferStatus& status, Instant now);
+  // `receipt` has been verified.
+  void on_receipt(const wire::Receipt& receipt, Instant now);
+  Instant advance(const Company& company, Instant now);
+
+  const transfer::PreparedBlock& prepared() const { return *prepared_; }
+  bool started() const { return receiver_ != nullptr; }
+  bool delivered() const { return delivered_at_ != kNever; }
+  // The relays have had their head start, and the block is not getting through to any, or their
+  // receipts are not getting back.
+  bool stalled(Instant now) const;
+  // It will take the uplink for long enough that its rate is worth knowing.
+  bool needs_rate() const { return !delivered() && (follows_ || large()); }
+  // Set once it has ended.
+  const std::optional<SubmitResult>& result() const { return result_; }
+  void give_up() { deadline_ = kLongAgo; }
+
+  bool carried = false;  // for a neighbour, so the listener is not told of it
+
+ private:
+  struct Target {
+    Taker* taker = nullptr;
+    transfer::Retry retry;
+    Duration timeout{};  // of the last offer
+    Instant pushed = kLongAgo;
+    uint32_t pushes = 0;
+    wire::Pass pass = 0;  // of the last offer
+    std::optional<wire::OfferStatus::State> state;
+  };
+
+  bool large() const;
+  bool is_first(const Taker& taker) const;
+  Instant starts(const Target& target, const Company& company, Instant now) const;
+  transfer::SendPlanPtr first_plan(uint32_t most_body_bytes) const;
+  uint32_t longest_push() const;
+  wire::Offer offer_to(const Route& route, Instant now) const;
+  void push(const Route& route, transfer::SendPlanPtr plan, UploadQueue::Class kind, Instant now,
+            double most_bytes_per_s = HUGE_VAL);
+  void first_pushes(std::vector<Route> routes, Instant now);
+  void repeat_offer(const Target& target, transfer::Source& best, Instant now) const;
+  bool push_was_lost(const Target& target) const;
+  Instant next_offer(const Target& target, const transfer::Source& best, const Company& company,
+                     Instant now) const;
+  Instant advance_offers(const Company& company, Instant now);
+  Instant advance_blind(Instant now);
+  void note_answer(Instant now);
+  void note_delivered(Instant now);
+  void end(SubmitResult::State state, std::string reason);
+  std::string progress_so_far() const;
+
+  transfer::PreparedBlockPtr prepared_;
+  transfer::RangeSet unconfirmed_;
+  SubmitOptions options_;
+  bool follows_;
+  Context& context_;
+  Uploads& uploads_;
+  Instant began_;
+  Instant deadline_;
+  std::vector<Target> targets_;
+  int patience_ = 1;                   // multiplies the time between repeats
+  const Taker* receiver_ = nullptr;    // of the first push; only ever compared
+  Instant unanswered_since_ = kNever;  // by any relay
+  Instant answer_due_ = kNever;
+  bool answered_ = false;
+  Instant blind_at_;
+  uint32_t blind_rounds_ = 0;
+  size_t blind_paths_ = 0;  // that this round has gone down
+  Instant delivered_at_ = kNever;
+  std::string deferred_because_;
+  std::map<wire::RelayId, Instant> receipts_;  // when each was asked for
+  std::optional<SubmitResult> result_;
+};
+
+}  // namespace tessera::client

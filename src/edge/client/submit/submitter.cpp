@@ -1,0 +1,101 @@
+#include "client/submit/submitter.h"
+
+#include <boost/range/iterator_range_core.hpp>
+
+namespace tessera::client {
+
+void Submitter::add(Taker& taker) {
+  takers_.push_back(&taker);
+  for (Submission& submission : submissions_) submission.add(taker);
+}
+
+void Submitter::remove(const Taker& taker) {
+  std::erase(takers_, &taker);
+  for (Submission& submission : submissions_) submission.remove(taker);
+  uploads_.forget(taker);
+}
+
+const Submission* Submitter::undelivered(const ledger::Hash& hash) const {
+  const auto found = by_hash_.find(hash);
+  return found != by_hash_.end() && !found->second->delivered() ? found->second : nullptr;
+}
+
+void Submitter::submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed,
+                       SubmitOptions options, Instant now) {
+  start(std::make_shared<transfer::PreparedBlock>(std::move(block)), unconfirmed,
+        std::move(options), now);
+}
+
+void Submitter::carry(transfer::PreparedBlockPtr block, Instant now) {
+  const transfer::RangeSet all({0, block->info().body_bytes});
+  start(std::move(block), all, {}, now).carried = true;
+}
+
+void Submitter::stop_carrying(const ledger::Hash& block) {
+  for (const auto& entry : boost::make_iterator_range(by_hash_.equal_range(block))) {
+    if (entry.second->carried) entry.second->give_up();
+  }
+}
+
+Submission& Submitter::start(transfer::PreparedBlockPtr block,
+                             const transfer::RangeSet& unconfirmed, SubmitOptions options,
+                             Instant now) {
+  const bool follows = undelivered(block->info().header.parent) != nullptr;
+  Submission& submission = submissions_.emplace_back(
+      std::move(block), unconfirmed, std::move(options), follows, context_, uploads_, now);
+  for (Taker* taker : takers_) submission.add(*taker);
+  by_hash_.emplace(submission.prepared().hash(), &submission);
+  return submission;
+}
+
+void Submitter::on_status(const Route& route, const wire::OfferStatus& status, Instant now) {
+  if (status.state != wire::OfferStatus::State::fetching)
+    uploads_.on_received(route, status.block, now);
+  for (const auto& entry : boost::make_iterator_range(by_hash_.equal_range(status.block))) {
+    entry.second->on_status(*route.taker, status, now);
+  }
+}
+
+void Submitter::on_receipt(ByteView signed_receipt, Instant now) {
+  const std::optional<wire::Receipt> claimed = wire::peek<wire::Receipt>(signed_receipt);
+  if (!claimed) return;
+  for (const auto& [hash, submission] :
+       boost::make_iterator_range(by_hash_.equal_range(claimed->block))) {
+    if (submission->result()) continue;
+    if (const auto receipt =
+            wire::verify<wire::Receipt>(signed_receipt, *context_.options.roster)) {
+      submission->on_receipt(*receipt, now);
+    }
+  }
+}
+
+bool Submitter::needs_rate() const {
+  return (!uploads_.uplink().rate() || submissions_.size() > 1) &&
+         std::ranges::any_of(submissions_, &Submission::needs_rate);
+}
+
+Instant Submitter::advance(Instant now) {
+  Instant next = kNever;
+  Submission::Company company{.count = submissions_.size()};
+  for (auto it = submissions_.begin(); it != submissions_.end();) {
+    company.parent = undelivered(it->prepared().info().header.parent);
+    next = std::min(next, it->advance(company, now));
+    if (it->started() && !it->delivered()) {
+      company.bytes_ahead =
+          company.bytes_ahead ? *company.bytes_ahead + it->prepared().info().body_bytes : 0;
+    }
+    if (!it->result()) {
+      ++company.older;
+      ++it;
+      continue;
+    }
+    if (!it->carried) context_.listener.on_submitted(*it->result());
+    auto entry = by_hash_.lower_bound(it->prepared().hash());
+    while (entry->second != &*it) ++entry;
+    by_hash_.erase(entry);
+    it = submissions_.erase(it);
+  }
+  return next;
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,90 @@
+#include "neighbours/server.h"
+
+#include "transfer/roster_exchange.h"
+#include "transfer/tracking/header_pages.h"
+#include "wire/dispatch.h"
+
+namespace tessera::neighbours {
+
+Server::Server(const Setup& setup, Chain& chain, const wire::Endpoint& address, double mbit,
+               Offers::PassUp pass_up)
+    : port(setup.outbox, mbit, {setup.entropy.word(), setup.entropy.word()}),
+      stock(setup),
+      watchers(setup, stock, queue),
+      offers(setup, stock, std::move(pass_up)),
+      enlister(setup, address, mbit),
+      setup_(setup),
+      chain_(chain) {}
+
+bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
+  port.set_time(arrived);
+  if (wire::type_of(datagram) == wire::Type::greet) {
+    return port.on_greet(path, wire::unsealed_payload(datagram), arrived);
+  }
+  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+  if (!sealed || sealed->to_client()) return false;
+  std::optional<wire::Channel> channel = port.open(path, *sealed, arrived);
+  if (!channel) return false;
+  if (sealed->type() == wire::Type::upload) return offers.on_upload(sealed->payload, arrived);
+  bool taken = false;
+  port.ration(path, arrived, [&] { taken = answer(*channel, *sealed, arrived); });
+  return taken;
+}
+
+bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now) {
+  // Only headers that a relay has stood for are passed down. Watchers are told of a tip before
+  // this client has its parents, and must be able to connect it.
+  const auto listed = [&](const ledger::Entry& entry) {
+    const auto leads_to = [&](const ledger::Entry& tip) {
+      return ledger::HeaderTree::ancestor(&tip, entry.height) == &entry;
+    };
+    return stock.holds(entry.hash) || leads_to(setup_.host.tip()) ||
+           leads_to(setup_.tracker.best_tip());
+  };
+  return wire::dispatch(
+      sealed, [&](const wire::Request& request) { queue.add(channel, request, now); },
+      [&](const wire::AskAttestation& ask) { chain_.on_ask(channel, ask); },
+      [&](const wire::Watch& watch) { watchers.on_watch(channel, watch, now); },
+      [&](const wire::GetHeaders& request) {
+        transfer::send_headers(channel, setup_.tree, request, listed);
+      },
+      [&](const wire::GetChain& request) {
+        const ledger::Entry& tip = setup_.host.tip();
+        transfer::send_chain(channel, setup_.tree, tip, tip.height, request);
+      },
+      [&](const wire::Describe& request) {
+        for (const ledger::Hash& hash : request.blocks) {
+          if (stock.holds(hash)) continue;
+          stock.on_asked(hash);
+          denied_.push_back({channel, hash});
+        }
+        describe(channel, request);
+      },
+      [&](const wire::AskRoster& ask) { transfer::send_roster(channel, *setup_.roster, ask); },
+      [&](const wire::Offer& offer) { offers.on_offer(channel, offer, now); },
+      [&](const wire::RequestStatus& status) { offers.on_status(status, now); });
+}
+
+void Server::describe(wire::Channel& channel, const wire::Describe& request) {
+  transfer::send_descriptions(channel, setup_.tree, request,
+                              [&](const ledger::Hash& hash) { return stock.describe(hash); });
+}
+
+void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {
+  stock.add(block, entry);
+  port.set_time(now);
+  for (auto& asker : denied_) {
+    if (asker.second != entry.hash) continue;
+    port.ration(asker.first.path, now, [&] { describe(asker.first, {.blocks = {entry.hash}}); });
+  }
+}
+
+Instant Server::advance(Instant now, WallTime wall) {
+  port.set_time(now);
+  enlister.advance(now);
+  Instant next = offers.advance(now, wall);
+  next = std::min(next, watchers.advance(now));
+  return std::min(next, queue.advance(now));
+}
+
+}  // namespace tessera::neighbours

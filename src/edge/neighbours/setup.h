@@ -1,0 +1,62 @@
+// What dealing with neighbours needs from the rest of a client.
+#pragma once
+
+#include "transfer/tracking/tracker.h"
+#include "wire/entropy.h"
+#include "wire/neighbour_messages.h"
+
+namespace tessera::neighbours {
+
+struct RelayPath {
+  wire::RelayId relay = 0;
+  transfer::Source* source = nullptr;
+};
+
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // The paths on which a relay answers and advertises, the best first.
+  virtual std::vector<RelayPath> relay_paths(Instant now) const = 0;
+  // From then on, unless it answers again, no relay that hears half of the roster is in reach.
+  virtual Instant direct_until() const = 0;
+  // Whether or not the relays answer, a block is not getting saved by way of them.
+  virtual bool upload_stalled(Instant now) const = 0;
+  virtual const ledger::Entry& tip() const = 0;
+  virtual bool lacks(const ledger::Entry& entry) const = 0;
+
+  // Both are validly signed. The first came by way of a neighbour; the second was signed after
+  // `asked`.
+  virtual void on_forwarded(const wire::Announcement& announcement, Instant now) = 0;
+  virtual void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) = 0;
+
+  // A neighbour's block, whose work and bytes are checked, is to go on toward the relays.
+  virtual void carry(const transfer::PreparedBlockPtr& block, Instant now) = 0;
+  virtual void stop_carrying(const ledger::Hash& block) = 0;
+};
+
+// Everything referred to must outlive what is set up with it.
+struct Setup {
+  const wire::RosterPtr& roster;
+  // The bound addresses. Neighbours hear only from the first of their family, and from a pool only
+  // from its very first, so that they cannot learn an unlisted one.
+  const std::vector<wire::Endpoint>& locals;
+  bool pool = false;
+  wire::Outbox& outbox;
+  wire::Entropy& entropy;
+  transfer::Assembler& assembler;
+  std::shared_ptr<transfer::Link> downlink;
+  const ledger::HeaderTree& tree;
+  transfer::Fetcher& fetcher;
+  transfer::Tracker& tracker;
+  Host& host;
+
+  std::optional<uint16_t> local_for(const wire::Endpoint& remote) const {
+    for (size_t local = 0; local < (pool ? 1 : locals.size()); ++local) {
+      if (is_ipv4(locals[local]) == is_ipv4(remote)) return static_cast<uint16_t>(local);
+    }
+    return std::nullopt;
+  }
+};
+
+}  // namespace tessera::neighbours

@@ -1,0 +1,4 @@
+tessera_library(runner tessera_client tessera_config tessera_net)
+
+# Deferred until every library that it links has been declared.
+cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL include src/edge/runner/Install.cmake)

@@ -1,4 +1,0 @@
-tessera_library(lab
-  tessera_adversary tessera_check tessera_deployment tessera_monitor tessera_net tessera_settings
-  tessera_slowpath tessera_swarm)
-tessera_program(tessera-lab lab_main.cpp tessera_lab CLI11::CLI11)

@@ -1,0 +1,285 @@
+#include "lab_cli/clients.h"
+
+#include <thread>
+
+#include "lab_cli/relay_records.h"
+
+namespace tessera::lab {
+namespace {
+
+using Kind = check::Record::Kind;
+
+constexpr Duration kCollectPeriod = 250ms;
+// A pool that has not sent its mempool by then is on a link that cannot carry it.
+constexpr Duration kMempoolPatience = 10s;
+constexpr uint64_t kIpAndUdpHeaderBytes = 28;
+
+check::Json counted(const swarm::Counters& all) {
+  const client::Counters& own = all.clients;
+  return {{"datagrams_in", all.datagrams_in},
+          {"bytes_in", all.bytes_in},
+          {"datagrams_out", all.datagrams_out},
+          {"neighbour_datagrams", all.neighbour_datagrams},
+          {"lost", all.lost},
+          {"queue_drops", all.queue_drops},
+          {"socket_drops", all.socket_drops},
+          {"compared_bytes", all.compared_bytes},
+          {"private_copies", all.private_copies},
+          {"dropped", own.dropped},
+          {"requests", own.requests},
+          {"timeouts", own.timeouts},
+          {"refusals", own.refusals},
+          {"data_bytes", own.data_bytes},
+          {"duplicate_bytes", own.duplicate_bytes},
+          {"forecast_bytes", own.forecast_bytes},
+          {"failed_checks", own.failed_checks},
+          {"cpu_ms", all.cpu / 1ms}};
+}
+
+}  // namespace
+
+Clients::Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock,
+                 const ClientOptions& options)
+    : plan_(plan),
+      blocks_(blocks),
+      clock_(clock),
+      clients_(options.clients),
+      chain_(options.roster->chain),
+      rogues_(plan, blocks, clock, *options.roster),
+      swarm_(swarm_setup(plan, blocks, rogues_, options)),
+      transactions_(plan, blocks, clients_, swarm_) {
+  for (size_t index = 0; index < plan.blocks.size(); ++index)
+    index_[blocks.planned(index).hash] = index;
+  swarm_.start();
+}
+
+scenario::Chains Clients::chains(const scenario::Reach& reach) {
+  std::ranges::move(swarm_.take_records(), std::back_inserter(early_));
+  std::vector<scenario::KnownServers> known(plan_.clients.size());
+  for (const swarm::Record& seen : early_) {
+    if (seen.kind != swarm::Record::Kind::neighbours) continue;
+    scenario::KnownServers& servers = known[clients_[seen.client]];
+    servers.clear();
+    for (const swarm::ClientId server : seen.servers) servers[clients_[server]] = scenario::kAlways;
+  }
+  return {plan_, reach, known};
+}
+
+size_t Clients::settle(Instant limit, const std::function<void()>& meanwhile) {
+  size_t waiting = 0;
+  do {
+    waiting = swarm_.wait_for_admission(kCollectPeriod);
+    meanwhile();
+  } while (waiting > 0 && monotonic_now() < limit);
+  if (blocks_.other_transactions().empty()) return waiting;
+  swarm_.send_others_ahead();
+  const Instant patience = std::min(limit, monotonic_now() + kMempoolPatience);
+  do {
+    std::this_thread::sleep_for(50ms);
+  } while (swarm_.unsent_transactions() > 0 && monotonic_now() < patience);
+  return waiting;
+}
+
+std::optional<swarm::ClientId> Clients::local_id(uint32_t client) const {
+  const auto found = std::ranges::lower_bound(clients_, client);
+  if (found == clients_.end() || *found != client) return std::nullopt;
+  return found - clients_.begin();
+}
+
+std::vector<swarm::ClientId> Clients::members_of(const scenario::ClientClass& group) const {
+  std::vector<swarm::ClientId> members;
+  for (uint32_t client = group.first; client < group.first + group.count; ++client) {
+    if (const auto id = local_id(client)) members.push_back(*id);
+  }
+  return members;
+}
+
+void Clients::schedule_faults(Timeline& timeline) {
+  const std::vector<scenario::Event>& events = plan_.scenario.events;
+  for (size_t index = 0; index < events.size(); ++index) {
+    const scenario::Event& event = events[index];
+    if (event.as<scenario::Hijack>()) {
+      timeline.add(event.when, [this](Duration at) { apply_hijacks(at); });
+    } else if (const auto* cut = event.as<scenario::Cut>()) {
+      timeline.add(event.when, [this, cut](Duration at) { apply_cut(cut->client_class, at); });
+    } else if (event.as<scenario::Rebind>()) {
+      std::vector<swarm::ClientId> moved;
+      for (const uint32_t client : plan_.rebound(index)) {
+        if (const auto id = local_id(client)) moved.push_back(*id);
+      }
+      timeline.add(event.when.begin, [this, moved] { swarm_.rebind(moved); });
+    }
+  }
+  for (const scenario::ClientClass& group : plan_.scenario.classes) {
+    if (group.join_at)
+      timeline.add(*group.join_at, [this, ids = members_of(group)] { swarm_.join(ids); });
+  }
+}
+
+void Clients::apply_hijacks(Duration at) {
+  std::vector<std::pair<const routing::Hijack*, swarm::Fate>> active;
+  for (const auto& [index, hijack] : plan_.hijacks) {
+    const scenario::Event& event = plan_.scenario.events[index];
+    if (event.when.contains(at)) active.emplace_back(&hijack, event.as<scenario::Hijack>()->mode);
+  }
+  if (active.empty()) return swarm_.set_fates({});
+  swarm_.set_fates(
+      [this, active](swarm::ClientId id, uint32_t address, swarm::Peer peer, swarm::Direction way) {
+        const uint32_t client = clients_[id];
+        const auto takes = [&](const routing::Hijack& hijack) {
+          if (peer.kind == swarm::Peer::Kind::outsider) return false;
+          if (peer.kind == swarm::Peer::Kind::client)
+            return hijack.takes_between(clients_[peer.index], client);
+          // On separate hosts, a relay may have more addresses than the scenario has prefixes.
+          const uint32_t prefix = peer.address % plan_.scenario.prefixes_per_relay;
+          return way == swarm::Direction::from_client
+                     ? hijack.takes_to_relay(client, address, peer.index, prefix)
+                     : hijack.takes_to_client(client, address, peer.index, prefix);
+        };
+        for (const auto& [hijack, fate] : active) {
+          if (takes(*hijack)) return fate;
+        }
+        return swarm::Fate::pass;
+      });
+}
+
+void Clients::apply_cut(uint32_t client_class, Duration at) {
+  swarm::Cut state = swarm::Cut::none;
+  for (const scenario::Event& event : plan_.scenario.events) {
+    const auto* cut = event.as<scenario::Cut>();
+    if (!cut || cut->client_class != client_class || !event.when.contains(at)) continue;
+    state = cut->replay ? swarm::Cut::replay : swarm::Cut::drop;
+  }
+  swarm_.cut(members_of(plan_.scenario.classes[client_class]), state);
+}
+
+void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
+                              const scenario::Chains& chains) {
+  transactions_.schedule(timeline, reach, chains);
+  std::vector<scenario::Spans> ways = chains.extend(chains.direct());
+  for (uint32_t client = 0; client < ways.size(); ++client) {
+    ways[client] = local_id(client) ? ways[client] & ~chains.rogue(client) : scenario::Spans{};
+  }
+  progress_.emplace(plan_, std::move(ways), clients_.size());
+  // A little early, because reading the counters takes a few milliseconds.
+  timeline.add(-kCollectPeriod, [this] {
+    at_first_block_ = swarm_.counters();
+    swarm_.take_lag();
+  });
+  for (size_t index = 0; index < plan_.blocks.size(); ++index) {
+    const scenario::PlannedBlock& planned = plan_.blocks[index];
+    if (const auto pool = local_id(plan_.scenario.client_of_pool(planned.pool))) {
+      timeline.add(planned.at, [this, index, pool] { submit(index, *pool); });
+    }
+  }
+  timeline.repeat({kCollectPeriod / 2, plan_.run.end}, kCollectPeriod, [this] {
+    collect();
+    progress_->show(clock_.now());
+  });
+}
+
+void Clients::submit(size_t index, swarm::ClientId pool) {
+  const miner::Mined& mined = blocks_.planned(index);
+  if (!mined.block) {
+    // No honest client can hold a body that does not match its header. An attacker sends it.
+    record({.kind = swarm::Record::Kind::submit,
+            .at = monotonic_now(),
+            .client = pool,
+            .block = mined.hash});
+    return;
+  }
+  const scenario::PlannedBlock& planned = plan_.blocks[index];
+  swarm_.submit(pool, mined.block,
+                {.first = {planned.via.begin(), planned.via.end()},
+                 .timeout = plan_.run.end - planned.at + 1s});
+}
+
+void Clients::collect() {
+  for (const swarm::Record& seen : std::exchange(early_, {})) record(seen);
+  for (const swarm::Record& seen : swarm_.take_records()) record(seen);
+}
+
+void Clients::record(const swarm::Record& seen) {
+  // In the order of swarm::Record::Kind.
+  constexpr std::array kKinds{Kind::submit, Kind::saved, Kind::unsaved, Kind::announce,
+                              Kind::have,   Kind::tip,   Kind::status,  Kind::neighbours,
+                              Kind::serves, Kind::roster};
+  check::Record record{.kind = kKinds.at(static_cast<size_t>(seen.kind)),
+                       .state = seen.status,
+                       .who = clients_[seen.client],
+                       .at = clock_.at(seen.at),
+                       .block = seen.block,
+                       .work = seen.work,
+                       .time_ms = seen.time_ms,
+                       .seq = seen.seq,
+                       .reason = seen.reason};
+  for (const wire::RelayId relay : seen.receipts) record.relays |= scenario::only(relay);
+  for (const swarm::ClientId server : seen.servers) record.servers.push_back(clients_[server]);
+  for (const wire::Endpoint& port : seen.ports) record.ports.push_back(to_string(port));
+  if (record.kind == Kind::announce) record.who = seen.relay;
+  const auto planned = index_.find(seen.block);
+  if (record.kind == Kind::submit) {
+    const miner::Mined& mined = blocks_.planned(planned->second);
+    record.who -= plan_.scenario.nodes;
+    record.parent = mined.header.parent;
+    record.work = mined.work;
+    record.valid = mined.valid;
+    record.amount = mined.bytes.size();
+
+  } else if (record.kind == Kind::have && planned != index_.end()) {
+    progress_->count(planned->second, record.who, record.at);
+  }
+  history_.push_back(std::move(record));
+}
+
+void Clients::stop(check::History& history, check::Measurements& measured) {
+  const swarm::Lag lag = swarm_.take_lag();
+  const swarm::Counters totals = swarm_.counters();
+  swarm_.stop();
+  collect();
+
+  const WallTime start = wall_now() - clock_.now() / 1ms * 1ms;
+  history.push_back({.kind = Kind::start, .time_ms = start.time_since_epoch().count()});
+  history.push_back(lag_record(plan_.run.end, check::kSwarmPart, lag.worst));
+  // A relay announces the genesis block until it is given another.
+  const ledger::Anchor genesis = ledger::Anchor::genesis(chain_);
+  ledger::Work work = genesis.work;
+  history.push_back({.kind = Kind::prefix, .block = genesis.header.hash(), .work = work});
+  for (size_t left = blocks_.prefix().size(); const ledger::BlockPtr& block : blocks_.prefix()) {
+    work = work + ledger::work_of(block->header().bits);
+    if (left-- > kRecordedBlocks) continue;
+    history.push_back({.kind = Kind::prefix,
+                       .block = block->hash(),
+                       .parent = block->header().parent,
+                       .work = work});
+  }
+  for (swarm::ClientId id = 0; id < clients_.size(); ++id) {
+    if (swarm_.is_process(id)) history.push_back({.kind = Kind::process, .who = clients_[id]});
+  }
+  for (const scenario::PlannedRogue& rogue : plan_.rogues) {
+    if (local_id(rogue.client))
+      history.push_back({.kind = Kind::rogue, .who = rogue.client, .at = rogue.when.begin});
+  }
+  std::ranges::move(std::exchange(history_, {}), std::back_inserter(history));
+
+  check::Json counts = counted(totals);
+  const check::Json earlier = counted(at_first_block_);
+  for (const auto& [name, count] : counts.items())
+    count = count.get<int64_t>() - earlier[name].get<int64_t>();
+  history.push_back({.kind = Kind::egress,
+                     .at = plan_.run.end,
+                     .amount = totals.bytes_in + kIpAndUdpHeaderBytes * totals.datagrams_in});
+  history.push_back(
+      {.kind = Kind::neighbour_traffic,
+       .at = plan_.run.end,
+       .amount = totals.neighbour_bytes + kIpAndUdpHeaderBytes * totals.neighbour_datagrams});
+  for (size_t type = 0; type < totals.sends.size(); ++type) {
+    const uint64_t sends = totals.sends[type] - at_first_block_.sends[type];
+    if (sends > 0) counts["sends_by_type"][fmt::format("{:#04x}", type)] = sends;
+  }
+  counts["lag_median_us"] = lag.median / 1us;
+  counts["lag_p99_us"] = lag.p99 / 1us;
+  measured.details["swarm"] = std::move(counts);
+}
+
+}  // namespace tessera::lab

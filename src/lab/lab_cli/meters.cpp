@@ -1,0 +1,104 @@
+#include "lab_cli/meters.h"
+
+#include <thread>
+
+#include "lab_cli/process.h"
+
+namespace tessera::lab {
+namespace {
+
+using scenario::Span;
+using scenario::Spans;
+
+constexpr Duration kPeriod = 200ms;
+
+double seconds_in(const Spans& spans) {
+  Duration total{};
+  for (const Span& span : spans) total += span.length();
+  return to_seconds(total);
+}
+
+}  // namespace
+
+Meters::Meters(const scenario::Plan& plan, const Network& network, const RunClock& clock)
+    : plan_(plan),
+      network_(network),
+      clock_(clock),
+      reach_(plan),
+      last_arrivals_(plan.scenario.relays, {-scenario::kForever, 0}),
+      thread_(std::async(std::launch::async, &Meters::watch, this)) {}
+
+void Meters::watch() {
+  for (bool first = true; !stopping_; std::this_thread::sleep_for(kPeriod)) {
+    if (clock_.now() < plan_.run.begin - kPeriod) continue;
+    sample_processes(std::exchange(first, false));
+    sample_flood();
+  }
+}
+
+void Meters::sample_processes(bool first) {
+  for (const ProcessInfo& process : list_processes()) {
+    Usage& usage = processes_[process.pid];
+    if (first)
+      usage = {.cpu_before_s = process.cpu_s, .first_resident_bytes = process.resident_bytes};
+    usage.name = process.name;
+    usage.cpu_s = process.cpu_s;
+    usage.most_resident_bytes = std::max(usage.most_resident_bytes, process.resident_bytes);
+  }
+}
+
+// The packets that the scenario aims at the relay in that time.
+double Meters::ordered(uint32_t relay, const Spans& when) const {
+  double packets = 0;
+  for (const scenario::Event& event : plan_.scenario.events) {
+    const auto* flood = event.as<scenario::Flood>();
+    if (!flood || !scenario::has(event.relays, relay)) continue;
+    packets += flood->packets_per_s / std::popcount(event.relays) * seconds_in(when & event.when);
+  }
+  return packets;
+}
+
+// With no socket to take it, the kernel counts a whole train as one, so such time is left out.
+void Meters::sample_flood() {
+  for (uint32_t relay = 0; relay < plan_.scenario.relays; ++relay) {
+    const Spans flooded = plan_.scenario.during<scenario::Flood>(scenario::only(relay));
+    if (flooded.empty()) continue;
+    const uint64_t count = network_.datagrams_arrived(relay);
+    const Duration now = clock_.now();
+    const auto [then, earlier] = std::exchange(last_arrivals_[relay], {now, count});
+    if (!(flooded & reach_.running(relay) & plan_.run).covers({then, now})) continue;
+    flood_arrived_ += static_cast<double>(count - earlier);
+    flood_expected_ += ordered(relay, Span{then, now});
+  }
+}
+
+void Meters::stop(uint64_t flood_sent, check::Measurements& measured) {
+  stopping_ = true;
+  thread_.get();
+  std::map<std::string, double> cpu_s;
+  std::map<std::string, uint64_t> resident;
+  uint64_t fast_growth = 0;
+  for (const auto& [pid, usage] : processes_) {
+    cpu_s[usage.name] += usage.cpu_s - usage.cpu_before_s;
+    resident[usage.name] = std::max(resident[usage.name], usage.most_resident_bytes);
+    if (usage.name != "tessera-fast" || usage.first_resident_bytes == 0) continue;
+    fast_growth = std::max(fast_growth, usage.most_resident_bytes - usage.first_resident_bytes);
+  }
+  for (auto& [name, seconds] : cpu_s) seconds = std::round(seconds * 100) / 100;
+  measured.details["fast_path_resident_bytes"] = resident["tessera-fast"];
+  measured.details["fast_path_growth_bytes"] = fast_growth;
+  measured.details["resident_bytes"] = resident;
+  measured.details["cpu_s"] = cpu_s;
+
+  double all_ordered = 0;
+  for (uint32_t relay = 0; relay < plan_.scenario.relays; ++relay)
+    all_ordered += ordered(relay, plan_.run);
+  if (all_ordered == 0) return;
+  measured.flood_share = static_cast<double>(flood_sent) / all_ordered;
+  if (flood_expected_ > 0)
+    measured.flood_share = std::min(measured.flood_share, flood_arrived_ / flood_expected_);
+  measured.flood_packets_per_s = measured.flood_share * all_ordered /
+                                 seconds_in(plan_.scenario.during<scenario::Flood>() & plan_.run);
+}
+
+}  // namespace tessera::lab

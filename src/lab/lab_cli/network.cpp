@@ -1,0 +1,130 @@
+#include "lab_cli/network.h"
+
+#include <unistd.h>
+
+#include <fstream>
+#include <future>
+#include <sstream>
+
+#include "base/error.h"
+
+namespace tessera::lab {
+namespace {
+
+constexpr uint16_t kClientPort = 8400;
+constexpr uint16_t kMeshPort = 8401;
+constexpr uint16_t kMonitorPort = 8402;
+constexpr uint32_t kRangeSize = 1 << 22;
+constexpr uint32_t kPublicRange = 1 * kRangeSize;
+constexpr uint32_t kFurtherRange = 2 * kRangeSize;
+constexpr uint32_t kSilentRange = 63 << 16;
+constexpr uint32_t kAttackRange = 3 * kRangeSize;
+
+// The port's bucket holds a millisecond of its rate, and at least a few packets.
+constexpr double kBurstSeconds = 0.001;
+constexpr double kLeastBurstBytes = 8'000;
+constexpr int kPortQueueMs = 100;
+
+// An address in 10.0.0.0/8.
+wire::Endpoint address(uint32_t host, uint16_t port = 0) {
+  return *wire::parse_endpoint(
+      fmt::format("10.{}.{}.{}:{}", host >> 16, host >> 8 & 0xff, host & 0xff, port));
+}
+
+wire::Endpoint scattered(uint32_t range, uint32_t number) {
+  constexpr uint32_t kPrefixes = kRangeSize / 256;
+  return address(range + number % kPrefixes * 256 + 1 + number / kPrefixes % 254);
+}
+
+swarm::NetworkNamespace make_relay_namespace(uint32_t relay, uint32_t prefixes,
+                                             double uplink_mbit) {
+  std::string commands = fmt::format(
+      "ip link set lo up\n"
+      "ip link add port numrxqueues 4 type veth peer name relay{0} numtxqueues 4 netns {1}\n"
+      "ip address add 10.0.{0}.2/24 dev port\n"
+      "ip link set port up\n"
+      "ip route add 10.0.0.0/8 via 10.0.{0}.1\n",
+      relay, getpid());
+  for (uint32_t prefix = 1; prefix < prefixes; ++prefix) {
+    commands += fmt::format("ip address add 10.{}.{}.2/32 dev port\n", prefix, relay);
+  }
+  if (uplink_mbit > 0) {
+    // tbf does not see Ethernet's checksum, preamble and gap, and adds its overhead once for a
+    // whole train. So the rate allows for them in full datagrams, and the overhead in small ones.
+    const double bytes_per_s = uplink_mbit * 1e6 / 8 * 1242 / (1242 + 24);
+    commands += fmt::format(
+        "tc qdisc add dev port root tbf rate {:.0f}bit overhead 22 burst {:.0f} latency {}ms\n",
+        bytes_per_s * 8, std::max(bytes_per_s * kBurstSeconds, kLeastBurstBytes), kPortQueueMs);
+  }
+  return swarm::NetworkNamespace::make(commands);
+}
+
+}  // namespace
+
+wire::Endpoint relay_address(uint32_t relay, uint32_t prefix) {
+  return address((prefix * 256 + relay) * 256 + 2, kClientPort);
+}
+wire::Endpoint monitor_address(uint32_t relay) { return address(relay * 256 + 2, kMonitorPort); }
+wire::Endpoint mesh_listen_address(uint32_t relay) { return address(relay * 256 + 2, kMeshPort); }
+wire::Endpoint mesh_roster_address(uint32_t relay) { return address(relay * 256 + 1, kMeshPort); }
+wire::Endpoint public_address(uint32_t number) { return scattered(kPublicRange, number); }
+wire::Endpoint public_address(uint32_t network, uint32_t host) {
+  return address(kPublicRange + network * 256 + 1 + host);
+}
+wire::Endpoint further_address(uint32_t number) { return scattered(kFurtherRange, number); }
+wire::Endpoint silent_server_address(uint32_t number) { return address(kSilentRange + number); }
+wire::Endpoint attack_address(size_t attack) {
+  return address(kAttackRange + attack * kAddressesPerAttack % kRangeSize);
+}
+
+Network::Network(const scenario::Scenario& scenario) {
+  std::vector<std::future<swarm::NetworkNamespace>> spaces;
+  std::string commands =
+      "ip link set lo up\n"
+      "ip route add local 10.63.0.0/16 dev lo\n"
+      "ip route add local 10.64.0.0/10 dev lo\n"
+      "ip route add local 10.128.0.0/9 dev lo\n";
+  for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
+    spaces.push_back(std::async(std::launch::async, make_relay_namespace, relay,
+                                scenario.prefixes_per_relay, scenario.relay_uplink_mbit[relay]));
+    commands +=
+        fmt::format("ip address add 10.0.{0}.1/24 dev relay{0}\nip link set relay{0} up\n", relay);
+    for (uint32_t prefix = 1; prefix < scenario.prefixes_per_relay; ++prefix) {
+      commands += fmt::format("ip route add 10.{0}.{1}.2 via 10.0.{1}.2\n", prefix, relay);
+    }
+  }
+  for (auto& space : spaces) relays_.push_back(space.get());
+  swarm::shell(commands);
+}
+
+void Network::at_relay(uint32_t relay, const std::function<void()>& work) const {
+  relays_[relay].visit(work);
+}
+
+uint64_t Network::datagrams_arrived(uint32_t relay) const {
+  std::ifstream counters;
+  std::ifstream interfaces;
+  at_relay(relay, [&] {
+    counters.open("/proc/thread-self/net/snmp");
+    interfaces.open("/proc/thread-self/net/dev");
+  });
+  // UDP does not see what XDP drops, and the port counts a train as one packet.
+  uint64_t bytes = 0;
+  uint64_t packets = 0;
+  for (std::string word; interfaces >> word && word != "port:";) {
+  }
+  interfaces >> bytes >> packets;
+  // The heading, "Udp: InDatagrams NoPorts InErrors ...", is followed by the numbers.
+  for (std::string line; std::getline(counters, line);) {
+    std::string label;
+    uint64_t read = 0;
+    uint64_t unwanted = 0;
+    uint64_t dropped = 0;
+    if (std::istringstream(line) >> label >> read >> unwanted >> dropped && label == "Udp:") {
+      return std::max(read + unwanted + dropped, packets);
+    }
+  }
+  throw InputError("the kernel has no UDP counters in /proc/net/snmp");
+}
+
+}  // namespace tessera::lab

@@ -1,0 +1,130 @@
+#include "lab_cli/output/console.h"
+
+#include <fmt/ranges.h>
+
+namespace tessera::lab {
+namespace {
+
+constexpr size_t kViolationsShown = 12;
+
+std::string ms(const check::Json& value) {
+  return grouped(std::llround(value.get<double>())) + " ms";
+}
+
+std::string with_reach(const check::Json& summary, const std::string& time) {
+  return fmt::format("{}, reach {:g}%", time, summary["reach_percent"].get<double>());
+}
+
+size_t count_blocks(const check::Verdict& verdict, bool (*test)(const check::BlockFacts&)) {
+  return std::ranges::count_if(verdict.facts.blocks, test);
+}
+
+}  // namespace
+
+std::string grouped(uint64_t number) { return fmt::format("{}", fmt::group_digits(number)); }
+
+void say(std::string_view text) {
+  fmt::print("{}\n", text);
+  std::fflush(stdout);
+}
+
+void say_at(Duration at, std::string_view text) {
+  say(fmt::format("{:7.1f} s  {}", to_seconds(at), text));
+}
+
+std::vector<PromiseRow> promise_rows(const check::Verdict& verdict) {
+  const check::Json& summary = verdict.summary;
+  const scenario::Scenario& scenario = verdict.duties.plan.scenario;
+  size_t statements = 0;
+  for (const auto& by_relay : verdict.facts.statements) statements += by_relay.size();
+  size_t tips = 0;
+  for (const check::ClientFacts& client : verdict.facts.clients) tips += client.tips.size();
+  const size_t saved =
+      count_blocks(verdict, [](const auto& block) { return block.saved < check::kForever; });
+  const size_t valid = verdict.timings.size();
+  const size_t invalid =
+      verdict.facts.blocks.size() - valid + summary.value("poison_blocks", size_t{0});
+  const auto flood = summary["flood_packets_per_s"].get<uint64_t>();
+
+  std::vector<PromiseRow> rows{
+      {"P1", "at every relay within 2 s", ms(summary["relay_wait_ms"])},
+      {"P2", "at every client within 5 s", with_reach(summary, ms(summary["client_wait_ms"]))},
+      {"P3", "saved blocks survive", fmt::format("{} of {} blocks saved", saved, valid)},
+      {"P4", "announced work never falls", grouped(statements) + " announcements"},
+      {"P5", "no invalid block is served", grouped(invalid) + " invalid blocks offered"},
+      {"P6", "tips only gain work", grouped(tips) + " moves"},
+      {"P7", "admitted clients keep P2 under flood",
+       scenario.during<scenario::Flood>().empty() ? "no flood" : grouped(flood) + " packets/s"},
+      {"P8", "cut-off clients say stale within 5 s",
+       summary["stale_wait_ms"] == 0 ? "none was cut off for 5 s" : ms(summary["stale_wait_ms"])}};
+  for (size_t i = 0; i < rows.size(); ++i)
+    rows[i].standing = verdict.standing(static_cast<int>(i) + 1);
+  return rows;
+}
+
+std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& verdict) {
+  const check::Json& summary = verdict.summary;
+  const auto timed = [&](const char* key) {
+    return summary[key] == 0 ? std::string("none was timed") : ms(summary[key]);
+  };
+  std::vector<std::pair<std::string, std::string>> rows{
+      {"Time to all, worst block", with_reach(summary, timed("time_to_all_ms"))},
+      {fmt::format("For the {} separate processes", summary["process_clients"].get<int>()),
+       with_reach(summary, timed("processes_time_to_all_ms"))},
+      {"Pool delay, mean", with_reach(summary, timed("pool_delay_ms"))},
+      {"Pool delay at the speed of light", timed("pool_light_ms")},
+      {"Bytes for each client and block", grouped(summary["bytes_per_client"])}};
+  if (summary["serving_clients"] > 0) {
+    rows.insert(rows.end(),
+                {{"The same from neighbours", grouped(summary["neighbour_bytes_per_client"])},
+                 {"Blocks mined behind neighbours", grouped(summary["blocks_via_neighbours"])},
+                 {"Clients with no path to a relay", grouped(summary["no_relay_path_clients"])}});
+  }
+  rows.emplace_back("Clients cut off", grouped(summary["cut_off_clients"]));
+  if (summary["attacker_clients"] > 0)
+    rows.emplace_back("Clients inside the attacker's AS", grouped(summary["attacker_clients"]));
+  rows.emplace_back("Mining power cut off",
+                    fmt::format("{:g}%", summary["cut_off_mining_percent"].get<double>()));
+  return rows;
+}
+
+std::string outcome(const check::Verdict& verdict) {
+  if (!verdict.void_because.empty()) {
+    return fmt::format("The run is void: {}.", fmt::join(verdict.void_because, "; "));
+  }
+  const std::vector<check::Violation>& violations = verdict.findings.violations;
+  if (std::ranges::count(violations, check::kCrash, &check::Violation::promise) > 0) {
+    return "A relay crashed, so the run fails.";
+  }
+  for (const check::Violation& violation : violations) {
+    if (!verdict.within_lag(violation)) return "A promise was broken.";
+  }
+  if (!violations.empty()) return "A promise was missed, by less than the lab's own lag.";
+  std::vector<std::string> untested;
+  for (int promise = 1; promise <= check::kPromises; ++promise) {
+    if (!verdict.findings.tested[promise]) untested.push_back(fmt::format("P{}", promise));
+  }
+  if (untested.empty()) return "Every promise held.";
+  return fmt::format("Every promise held that this run tested; it did not test {}.",
+                     fmt::join(untested, ", "));
+}
+
+void print_verdict(const check::Verdict& verdict) {
+  say(fmt::format("\n    {:<38}{}", "Promised", "Measured"));
+  for (const PromiseRow& row : promise_rows(verdict)) {
+    say(fmt::format("{}  {:<38}{:<32}{}", row.name, row.promised, row.measured, row.standing));
+  }
+  say("");
+  for (const auto& [name, value] : figures(verdict)) say(fmt::format("    {:<38}{}", name, value));
+  say("");
+  for (const check::Violation& violation :
+       std::span(verdict.findings.violations)
+           .first(std::min(verdict.findings.violations.size(), kViolationsShown))) {
+    say(fmt::format("{}  {} ({} times); first, {}", violation.promise_name(), violation.rule,
+                    grouped(violation.count), violation.example));
+  }
+  if (verdict.findings.violations.size() > kViolationsShown) say("    summary.json has more.");
+  say(outcome(verdict));
+}
+
+}  // namespace tessera::lab

@@ -1,0 +1,41 @@
+#include "swarm/last_mile.h"
+
+namespace tessera::swarm {
+
+Lane::Lane(const LinkSpec& spec, Direction direction, SmallDice dice, Counters& counters)
+    : mtu_(spec.mtu == 0 ? SIZE_MAX : spec.mtu),
+      loss_(spec.loss),
+      line_(direction == Direction::to_client ? spec.downlink_mbit : spec.uplink_mbit),
+      dice_(dice),
+      counters_(counters) {}
+
+void LinkQueue::push(Packet* packet) {
+  packet->next = nullptr;
+  if (front_ != nullptr) {
+    back_ = back_->next = packet;
+    return;
+  }
+  front_ = back_ = packet;
+  find_next();
+}
+
+Instant LinkQueue::train_exit() const {
+  if (front_ == nullptr) return kNever;
+  const uint32_t behind = front_->datagrams() - offset_ / front_->stride - 1;
+  return exit_ + behind * lane_.time_for(headers_ + front_->stride);
+}
+
+void LinkQueue::find_next() {
+  while (front_ != nullptr) {
+    if (offset_ == 0) headers_ = header_bytes(front_->path.remote);
+    for (; offset_ < front_->size; offset_ += front_->stride) {
+      exit_ = lane_.carry(headers_ + front_->datagram_at(offset_).size(), front_->at);
+      if (exit_ != kNever) return;
+    }
+    pool_.give_back(std::exchange(front_, front_->next));
+    offset_ = 0;
+  }
+  exit_ = kNever;
+}
+
+}  // namespace tessera::swarm

@@ -1,0 +1,77 @@
+#include "slowpath/clients/announcer.h"
+
+namespace tessera::slowpath {
+namespace {
+
+constexpr Duration kSideWaveGap = 200ms;
+// More subscribers than the whole reference network has nodes.
+constexpr size_t kCrowd = 1 << 14;
+
+}  // namespace
+
+void Announcer::fall_silent() {
+  const wire::Silence silence{floor_.work(), inventory_.tip().hash};
+  if (silence_ && silence_->floor == silence.floor && silence_->tip == silence.tip) return;
+  silence_ = silence;
+  current_.reset();
+  subscribers_.stop_telling();
+  context_.cache.fall_silent(silence);
+}
+
+void Announcer::sign(const wire::Holdings& holdings, Instant now) {
+  wire::Announcement next{
+      .relay = context_.identity.id,
+      .seq = floor_.next_seq(),
+      .time_ms = context_.wall.time_since_epoch().count(),
+      .heard = mesh_.heard_mask(),
+      .roster_size = static_cast<uint8_t>(context_.roster().relays.size()),
+      .port_mbit = static_cast<uint32_t>(context_.port.rate() / transfer::mbit_to_bytes_per_s(1)),
+      .crowded = subscribers_.nodes() > kCrowd,
+      .holdings = holdings};
+  const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
+  const bool changed =
+      new_blocks || current_->heard != next.heard || current_->crowded != next.crowded || reissue_;
+  next.edition = changed ? context_.random() | 1 : current_->edition;
+  if (changed) context_.host.on_announced(next);
+
+  const ledger::Hash tip = holdings.tip.header.hash();
+  Bytes bytes = wire::sign(next, context_.roster().chain, context_.signing_key());
+  context_.cache.announce(
+      bytes, next.edition, holdings.work, tip, now,
+      lag_.behind() ? std::optional(wire::Behind{lag_.peers_height()}) : std::nullopt);
+  mesh_.on_announced(bytes, next.edition);
+  // Side blocks come in runs, and each wave costs every client a wake-up, so they share one.
+  untold_ |= new_blocks;
+  const bool new_tip = !current_ || current_->holdings.work != holdings.work;
+  if (untold_ && (new_tip || now >= told_at_ + kSideWaveGap)) {
+    if (arrival_ && arrival_->prepared->hash() != tip) arrival_.reset();
+    subscribers_.tell(std::move(bytes), holdings.work, std::exchange(arrival_, std::nullopt), now);
+    untold_ = false;
+    told_at_ = now;
+  }
+  current_ = std::move(next);
+  silence_.reset();
+  reissue_ = false;
+  refresh_at_ = untold_ ? told_at_ + kSideWaveGap : now + wire::kRefreshPeriod;
+}
+
+Instant Announcer::advance(Instant now) {
+  const wire::Holdings& holdings = inventory_.holdings();
+  if (resync_.done()) floor_.raise(holdings.work);
+  const bool covered = floor_.covers(holdings.work);
+  const bool was_behind = lag_.behind();
+  lag_.update(covered || !current_ ? holdings.work : current_->holdings.work, advertising(), now);
+  if (!resync_.done() || (!covered && !current_)) {
+    fall_silent();
+    return kNever;
+  }
+  // While the floor is being written, the last announcement stands.
+  const wire::Holdings announced = covered ? holdings : current_->holdings;
+  if (!current_ || now >= refresh_at_ || current_->holdings.inventory != announced.inventory ||
+      current_->heard != mesh_.heard_mask() || was_behind != lag_.behind()) {
+    sign(announced, now);
+  }
+  return refresh_at_;
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,54 @@
+// Signs the relay's one announcement, keeps it fresh in the cache, and has subscribers told of it.
+// No work is announced before the floor on disk covers it.
+#pragma once
+
+#include "slowpath/clients/subscribers.h"
+#include "slowpath/mesh/lag.h"
+#include "slowpath/mesh/resync.h"
+
+namespace tessera::slowpath {
+
+class Announcer {
+ public:
+  Announcer(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor,
+            const Resync& resync, const Quarantine& quarantine, Subscribers& subscribers)
+      : context_(context),
+        inventory_(inventory),
+        mesh_(mesh),
+        floor_(floor),
+        resync_(resync),
+        subscribers_(subscribers),
+        lag_(context, inventory, mesh, quarantine) {}
+
+  void on_new_tip(Arrival arrival) { arrival_ = std::move(arrival); }
+  // The signing key may have changed.
+  void on_reload() { reissue_ = true; }
+  Instant advance(Instant now);
+
+  bool advertising() const { return current_.has_value(); }
+  // Whether the relay may prove, in any way, that its announcement is the news.
+  bool current() const { return advertising() && !lag_.behind(); }
+  // Empty unless it is behind its peers.
+  std::string behind_because() const { return lag_.behind() ? lag_.reason() : ""; }
+
+ private:
+  void fall_silent();
+  void sign(const wire::Holdings& holdings, Instant now);
+
+  Context& context_;
+  const Inventory& inventory_;
+  Mesh& mesh_;
+  Floor& floor_;
+  const Resync& resync_;
+  Subscribers& subscribers_;
+  Lag lag_;
+  std::optional<wire::Announcement> current_;
+  std::optional<wire::Silence> silence_;
+  std::optional<Arrival> arrival_;
+  Instant refresh_at_ = kLongAgo;
+  Instant told_at_ = kLongAgo;
+  bool untold_ = false;
+  bool reissue_ = false;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,195 @@
+#include "slowpath/clients/archive.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using fastpath::Order;
+using ledger::Entry;
+using State = wire::RequestStatus::State;
+
+constexpr size_t kMostPrepared = 256;
+constexpr size_t kMostPreparedBytes = size_t{96} << 20;
+// Reading, checking, parsing and describing a block.
+constexpr Duration load_time(uint32_t body_bytes) { return 100us + body_bytes * 5ns; }
+// What may wait for the disk. Seniors within their share have twice this, and peers four times.
+constexpr Duration kLongestLoads = 256ms;
+constexpr size_t kMostWaiting = 1024;
+// While the fast path has a queue it runs further ahead of the port than this. New blocks matter
+// more, so old ones then get only this part of it.
+constexpr Duration kPortBusy = 2500us;
+constexpr double kPartOfBusyPort = 0.03;
+// About a third of what this thread can send.
+constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
+constexpr Duration kLead = 2ms;  // Hosts wake about once a millisecond.
+constexpr Duration kLongestQueue = 2s;
+// A request that waits pins its block, and better ones may pass it without end.
+constexpr Duration kRequestLife = kLongestQueue + 1s;
+constexpr size_t kWarmBlocks = 4;
+
+// The ranges have not been checked yet.
+uint64_t datagrams_in(const wire::Request& request) {
+  uint64_t bytes = 0;
+  for (const wire::Range& range : request.ranges) bytes += range.end - range.begin;
+  return 1 + std::min<uint64_t>(bytes, wire::kMaxRequestBytes) / wire::kPieceBytes;
+}
+
+uint16_t to_ms(Duration wait) { return static_cast<uint16_t>(std::min<Duration>(wait, 60s) / 1ms); }
+
+}  // namespace
+
+Archive::Archive(Context& context, Inventory& inventory, const Quarantine& quarantine,
+                 transfer::Dispatcher& to_peers, std::function<void()> on_damage)
+    : context_(context),
+      inventory_(inventory),
+      quarantine_(quarantine),
+      to_peers_(to_peers),
+      on_damage_(std::move(on_damage)) {}
+
+void Archive::load(const ledger::Hash& hash, Loaded loaded) {
+  struct Result {
+    std::optional<store::ValidBlock> block;
+    transfer::PreparedBlockPtr prepared;
+  };
+  const auto result = std::make_shared<Result>();
+  context_.host.run(
+      Host::Worker::archive,
+      [&chain = context_.chain, hash, result] {
+        result->block = chain.load(hash);
+        if (result->block)
+          result->prepared = std::make_shared<transfer::PreparedBlock>(result->block->block());
+      },
+      [this, hash, result, loaded = std::move(loaded)](Instant /*now*/) {
+        if (!result->block) on_damage_();
+        if (result->block && loaded) loaded(*result->block, result->prepared);
+        on_loaded(hash, result->prepared);
+      });
+}
+
+void Archive::warm_cache() {
+  const auto& sides = inventory_.holdings().sides;
+  std::vector<ledger::Hash> hashes(sides.begin(), sides.end());
+  hashes.resize(std::min(hashes.size(), kWarmBlocks));
+  size_t depth = 0;
+  for (const Entry* at = &inventory_.tip(); at->parent != nullptr && depth++ < kWarmBlocks;
+       at = at->parent) {
+    hashes.insert(hashes.begin() + static_cast<ptrdiff_t>(depth - 1), at->hash);
+  }
+  for (const ledger::Hash& hash : hashes) {
+    load(hash,
+         [this, hash](const store::ValidBlock& block, const transfer::PreparedBlockPtr& prepared) {
+           context_.cache.publish(block, prepared->bytes(wire::Part::sketch),
+                                  hash == inventory_.tip().hash,
+                                  prepared->bytes(wire::Part::body_repair));
+         });
+  }
+}
+
+void Archive::keep(transfer::PreparedBlockPtr prepared) {
+  if (at_hand(prepared->hash())) return;
+  prepared_bytes_ += prepared->info().body_bytes;
+  prepared_.push_front(std::move(prepared));
+  while (prepared_.size() > kMostPrepared || prepared_bytes_ > kMostPreparedBytes) {
+    prepared_bytes_ -= prepared_.back()->info().body_bytes;
+    prepared_.pop_back();
+  }
+}
+
+transfer::PreparedBlockPtr Archive::at_hand(const ledger::Hash& hash) {
+  const auto found = std::ranges::find(prepared_, hash, &transfer::PreparedBlock::hash);
+  if (found == prepared_.end()) return nullptr;
+  prepared_.splice(prepared_.begin(), prepared_, found);
+  return prepared_.front();
+}
+
+void Archive::on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared) {
+  if (prepared) keep(prepared);
+  const auto waiting = loading_.extract(hash);
+  if (waiting.empty()) return;
+  load_time_ -= waiting.mapped().time;
+  waiting_ -= waiting.mapped().requests.size();
+  for (Waiting& one : waiting.mapped().requests)
+    serve(one.channel, one.request, one.turn, prepared);
+}
+
+fastpath::Place Archive::charge(const wire::Channel& client, uint64_t datagrams,
+                                Instant now) const {
+  const fastpath::Asker asker{client.session.credential, client.path.remote,
+                              fastpath::Purpose::old_block};
+  if (datagrams > 0) context_.order.charge(asker, static_cast<int64_t>(datagrams), now);
+  return context_.order.place(asker, 0, now);
+}
+
+Duration Archive::wait_of(fastpath::Place place) const {
+  Duration wait{};
+  for (const auto& [ahead, dispatcher] : to_clients_) {
+    if (ahead <= place) wait += dispatcher.backlog();
+  }
+  return wait;
+}
+
+void Archive::serve(wire::Channel& channel, const wire::Request& request, Turn turn,
+                    transfer::PreparedBlockPtr prepared) {
+  transfer::SendPlanPtr plan =
+      prepared ? transfer::plan_for(request, std::move(prepared)) : nullptr;
+  if (!plan) return channel.send(wire::RequestStatus{request.token, State::absent});
+  const Duration wait = channel.to_client ? wait_of(turn.place) : to_peers_.backlog();
+  if (wait > std::min<Duration>(request.patience_ms * 1ms, kLongestQueue)) {
+    return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(wait)});
+  }
+  if (wait > 5ms) channel.send(wire::RequestStatus{request.token, State::queued, to_ms(wait)});
+  transfer::Dispatcher& dispatcher =
+      channel.to_client ? to_clients_.try_emplace(turn.place, rate_, &context_.port).first->second
+                        : to_peers_;
+  dispatcher.enqueue(channel, std::move(plan), request.token, nullptr, turn.expires);
+}
+
+void Archive::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {
+  Turn turn;
+  if (channel.to_client) turn = {charge(channel, datagrams_in(request), now), now + kRequestLife};
+  const Quarantine::Item* quarantined =
+      channel.to_client ? nullptr : quarantine_.find(request.block);
+  if (quarantined != nullptr) return serve(channel, request, turn, quarantined->arrival.prepared);
+  if (transfer::PreparedBlockPtr prepared = at_hand(request.block))
+    return serve(channel, request, turn, std::move(prepared));
+  const std::optional<wire::BlockInfo> info = inventory_.describe(request.block);
+  if (!info) return serve(channel, request, turn, nullptr);
+
+  const bool loading = loading_.contains(request.block);
+  const uint32_t allowance = !channel.to_client ? 4 : turn.place <= Order::kSeniors ? 2 : 1;
+  if (waiting_ >= allowance * kMostWaiting ||
+      (!loading && load_time_ >= allowance * kLongestLoads)) {
+    return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(load_time_)});
+  }
+  Load& pending = loading_[request.block];
+  if (!loading) {
+    load_time_ += pending.time = load_time(info->body_bytes);
+    load(request.block, nullptr);
+  }
+  channel.send(wire::RequestStatus{request.token, State::queued, to_ms(load_time_ + 1ms)});
+  pending.requests.push_back({channel, request, turn});
+  pending.requests.back().channel.counter = static_cast<uint32_t>(context_.random());
+  ++waiting_;
+  context_.count("archive_loads");
+}
+
+Instant Archive::advance(Instant now) {
+  const bool busy = context_.port.free_at() > now + kPortBusy;
+  rate_ =
+      std::min(context_.port.rate() * (busy ? kPartOfBusyPort : Order::kBackgroundPart), kMostRate);
+  for (auto& [place, dispatcher] : to_clients_) {
+    dispatcher.set_rate(rate_);
+    dispatcher.drop_expired(now);
+  }
+  std::erase_if(to_clients_, [](const auto& entry) { return entry.second.idle(); });
+  if (to_clients_.empty()) return kNever;
+  // All places share one rate.
+  if (sent_to_ <= now + kLead) {
+    transfer::Dispatcher& first = to_clients_.begin()->second;
+    const Duration backlog = first.backlog();
+    first.advance(now);
+    sent_to_ = std::max(sent_to_, now) + backlog - first.backlog();
+  }
+  return std::max(now, sent_to_ - kLead / 2);
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,73 @@
+// Serves what the fast path's cache does not have: blocks from the store.
+//
+// Old blocks pass through a few places of their own and leave at a part of the port's rate, so no
+// one who catches up can push the tip out of the cache or make another client late. Clients are
+// served by their places in the Order, so that a client that has
+// missed a block or two does not wait behind one that asks without end.
+#pragma once
+
+#include <list>
+
+#include "slowpath/intake/quarantine.h"
+
+namespace tessera::slowpath {
+
+class Archive {
+ public:
+  Archive(Context& context, Inventory& inventory, const Quarantine& quarantine,
+          transfer::Dispatcher& to_peers, std::function<void()> on_damage);
+
+  // Loads the tip and the blocks around it into the fast path's cache.
+  void warm_cache();
+  // Keeps a block at hand that peers are about to ask for.
+  void keep(transfer::PreparedBlockPtr prepared);
+
+  // Charges a client's share for other answers. Returns whether it is senior and within its share.
+  bool charge_answers(const wire::Channel& client, uint64_t datagrams, Instant now) const {
+    return charge(client, datagrams, now) <= fastpath::Order::kSeniors;
+  }
+  void on_request(wire::Channel& channel, const wire::Request& request, Instant now);
+  Instant advance(Instant now);
+
+ private:
+  // Of a client's request.
+  struct Turn {
+    fastpath::Place place = 0;
+    Instant expires = kNever;
+  };
+  struct Waiting {
+    wire::Channel channel;
+    wire::Request request;
+    Turn turn;
+  };
+  struct Load {
+    Duration time{};
+    std::vector<Waiting> requests;
+  };
+  using Loaded = std::function<void(const store::ValidBlock&, const transfer::PreparedBlockPtr&)>;
+
+  void load(const ledger::Hash& hash, Loaded loaded);
+  void on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared);
+  transfer::PreparedBlockPtr at_hand(const ledger::Hash& hash);
+  fastpath::Place charge(const wire::Channel& client, uint64_t datagrams, Instant now) const;
+  void serve(wire::Channel& channel, const wire::Request& request, Turn turn,
+             transfer::PreparedBlockPtr prepared);
+  Duration wait_of(fastpath::Place place) const;
+
+  Context& context_;
+  Inventory& inventory_;
+  const Quarantine& quarantine_;
+  transfer::Dispatcher& to_peers_;
+  std::map<fastpath::Place, transfer::Dispatcher> to_clients_;
+  double rate_ = context_.port.rate();  // as of the last advance()
+  Instant sent_to_ = kLongAgo;
+  std::function<void()> on_damage_;
+  std::list<transfer::PreparedBlockPtr> prepared_;  // the latest used first
+  size_t prepared_bytes_ = 0;
+  std::map<ledger::Hash, Load> loading_;
+  // Of all in loading_.
+  Duration load_time_{};
+  size_t waiting_ = 0;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,64 @@
+#include "slowpath/clients/header_service.h"
+
+namespace tessera::slowpath {
+namespace {
+
+// Half a Gbit/s at most, and about a fifth of the slow path's thread.
+constexpr double kDatagramsPerSecond = 50'000;
+// How far clients may run ahead of that rate. Those in good standing go twice as far.
+constexpr Duration kBurst = 250ms;
+// No new client needs headers this far below the tip before it has that.
+constexpr ledger::Height kOld = 3 * transfer::kHeadersPerReply;
+// Questions about those may run this far ahead of the rate, and of the port.
+constexpr Duration kOldBurst = 50ms;
+constexpr Duration kPortBusy = 5ms;
+
+}  // namespace
+
+HeaderService::HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge)
+    : inventory_(inventory),
+      port_(port),
+      charge_(std::move(charge)),
+      budget_(kDatagramsPerSecond) {}
+
+bool HeaderService::admits(const wire::Channel& channel, ledger::Height from, Instant now) const {
+  if (!channel.to_client) return true;
+  if (uint64_t{from} + kOld < inventory_.tip().height) {
+    return budget_.free_at() <= now + kOldBurst && port_.free_at() <= now + kPortBusy;
+  }
+  return budget_.free_at() <= now + (charge_(channel, 0, now) ? 2 : 1) * kBurst;
+}
+
+void HeaderService::account(const wire::Channel& channel, uint32_t datagrams, Instant now) {
+  if (!channel.to_client) return;
+  budget_.charge(datagrams, now);
+  charge_(channel, datagrams, now);
+}
+
+void HeaderService::answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now) {
+  if (!admits(channel, request.from.height, now)) return;
+  const auto validated = [&](const ledger::Entry& entry) { return inventory_.validated(entry); };
+  account(channel, transfer::send_headers(channel, inventory_.tree(), request, validated), now);
+}
+
+void HeaderService::answer(wire::Channel& channel, const wire::GetChain& request, Instant now) {
+  if (!admits(channel, request.from, now)) return;
+  account(channel,
+          transfer::send_chain(channel, inventory_.tree(), inventory_.tip(),
+                               inventory_.lowest_block(), request),
+          now);
+}
+
+void HeaderService::answer(wire::Channel& channel, const wire::Describe& request, Instant now) {
+  if (!admits(channel, inventory_.tip().height, now)) return;
+  const auto describe = [&](const ledger::Hash& block) { return inventory_.describe(block); };
+  account(channel, transfer::send_descriptions(channel, inventory_.tree(), request, describe), now);
+}
+
+void HeaderService::answer(wire::Channel& channel, const wire::Roster& roster,
+                           const wire::AskRoster& ask, Instant now) {
+  if (ask.serial > roster.serial() || !admits(channel, inventory_.tip().height, now)) return;
+  account(channel, transfer::send_roster(channel, roster, ask), now);
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,39 @@
+// Answers clients' and peers' questions about headers and blocks.
+//
+// Answers to clients are charged to the asker's share, and all together have a fixed rate. A
+// question that would exceed it is dropped: first those about old headers, which also wait for an
+// idle port, and next those of clients that are not in good standing. Peers are always answered.
+#pragma once
+
+#include "slowpath/intake/inventory.h"
+#include "transfer/roster_exchange.h"
+#include "transfer/serve/pacer.h"
+#include "transfer/tracking/header_pages.h"
+
+namespace tessera::slowpath {
+
+class HeaderService {
+ public:
+  // Charges a client's share, and says whether it is in good standing.
+  using Charge = std::function<bool(const wire::Channel&, uint64_t datagrams, Instant now)>;
+
+  HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge);
+
+  void answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
+  void answer(wire::Channel& channel, const wire::GetChain& request, Instant now);
+  void answer(wire::Channel& channel, const wire::Describe& request, Instant now);
+  void answer(wire::Channel& channel, const wire::Roster& roster, const wire::AskRoster& ask,
+              Instant now);
+
+  // `from`: the lowest height that the question is about.
+  bool admits(const wire::Channel& channel, ledger::Height from, Instant now) const;
+  void account(const wire::Channel& channel, uint32_t datagrams, Instant now);
+
+ private:
+  const Inventory& inventory_;
+  const transfer::Pacer& port_;
+  Charge charge_;
+  transfer::Pacer budget_;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,68 @@
+#include "slowpath/clients/listing.h"
+
+namespace tessera::slowpath {
+
+constexpr Duration kAnswerLife = 4s;
+
+// From the relay's key, so that a restart gives an asker no further sample.
+Listing::Listing(Context& context)
+    : context_(context),
+      secret_{context.random(), context.random()},
+      directory_(wire::derive_secret(context.signing_key().master_secret(), {})),
+      lifelines_(context,
+                 [this](const Lifelines::Server& server, Instant now) { challenge(server, now); }) {
+}
+
+uint64_t Listing::answer_for(const Lifelines::Server& server, Instant at) const {
+  const uint64_t tick = at.time_since_epoch() / kAnswerLife;
+  return wire::siphash({secret_.k0 ^ server.channel.session.credential.id, secret_.k1 ^ tick},
+                       bytes_of(server.port));
+}
+
+void Listing::challenge(const Lifelines::Server& server, Instant now) const {
+  wire::Channel to_port = server.channel;
+  to_port.path.remote = server.port;
+  to_port.send(wire::Challenge{answer_for(server, now)});
+}
+
+void Listing::on_enlist(const wire::Channel& channel, const wire::Enlist& enlist, Instant now) {
+  wire::Endpoint port = is_wildcard(enlist.port) ? channel.path.remote : enlist.port;
+  port.port = enlist.port.port;
+  if (scope_of(port) != scope_of(channel.path.remote) ||
+      is_ipv4(port) != is_ipv4(channel.path.remote) ||
+      is_loopback(port) != is_loopback(channel.path.remote)) {
+    return;
+  }
+  Lifelines::Server server{channel, port, enlist.mbit};
+  if (enlist.answer != answer_for(server, now) &&
+      enlist.answer != answer_for(server, now - kAnswerLife)) {
+    return challenge(server, now);
+  }
+  if (const auto listed = directory_.add(port, channel.session.credential.id, enlist.mbit, now)) {
+    server.listed = listed->since;
+    lifelines_.on_heard(server, listed->as, listed->networks, now);
+  }
+}
+
+void Listing::on_ask(wire::Channel& channel, const wire::AskNeighbours& ask, size_t nodes,
+                     Instant now) {
+  wire::NeighbourList list{.nonce = ask.nonce};
+  directory_.sample(channel.path.remote, channel.session.credential.id, list, now);
+  const double all_ports =
+      context_.port.rate() * static_cast<double>(context_.roster().relays.size());
+  if (transfer::mbit_to_bytes_per_s(static_cast<double>(directory_.total_mbit())) > all_ports) {
+    list.herd_ns_per_byte =
+        static_cast<uint32_t>(std::min<int64_t>(context_.port.time_for(nodes) / 1ns, UINT32_MAX));
+  }
+  channel.send(list);
+}
+
+Instant Listing::advance(Instant now) {
+  if (now >= sweep_at_) {
+    sweep_at_ = now + 2s;
+    directory_.sweep(now);
+  }
+  return lifelines_.advance(now);
+}
+
+}  // namespace tessera::slowpath

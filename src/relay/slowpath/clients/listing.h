@@ -1,0 +1,38 @@
+// The relay's side of the directory: it lists serving ports, and gives clients their samples.
+//
+// A port is listed only once a challenge sent to it has been answered, in the session that asked.
+// So no one can list an address that has not asked for it, or one that strangers cannot reach. The
+// challenge is smaller than the request, and stays within the scope of the address that sent that.
+#pragma once
+
+#include "directory/directory.h"
+#include "slowpath/clients/lifelines.h"
+
+namespace tessera::slowpath {
+
+class Listing {
+ public:
+  explicit Listing(Context& context);
+
+  void set_map(std::shared_ptr<const directory::AsMap> map) { directory_.set_map(std::move(map)); }
+  void on_enlist(const wire::Channel& channel, const wire::Enlist& enlist, Instant now);
+  // `nodes` rely on this relay.
+  void on_ask(wire::Channel& channel, const wire::AskNeighbours& ask, size_t nodes, Instant now);
+  void on_new_tip(transfer::PreparedBlockPtr tip) { lifelines_.on_new_tip(std::move(tip)); }
+  // Call it after the announcer's.
+  Instant advance(Instant now);
+
+  size_t servers() const { return directory_.size(); }
+
+ private:
+  uint64_t answer_for(const Lifelines::Server& server, Instant at) const;
+  void challenge(const Lifelines::Server& server, Instant now) const;
+
+  Context& context_;
+  wire::Secret secret_;
+  directory::Directory directory_;
+  Lifelines lifelines_;
+  Instant sweep_at_ = kLongAgo;
+};
+
+}  // namespace tessera::slowpath

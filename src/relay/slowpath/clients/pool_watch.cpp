@@ -1,0 +1,59 @@
+#include "slowpath/clients/pool_watch.h"
+
+namespace tessera::slowpath {
+namespace {
+
+// A pool renews its subscription every 7.5 s, from each of its processes and paths.
+constexpr Duration kProbePeriod = 5s;
+
+}  // namespace
+
+void PoolWatch::reload(Instant now) {
+  std::map<std::string, Pool> before;
+  for (const Pool& pool : pools_) before.emplace(pool.shown.name, pool);
+  pools_.clear();
+  offers_.clear();
+  for (const wire::RosterPool& listed : context_.roster().pools) {
+    pools_.push_back(before.try_emplace(listed.name, Pool{{listed.name}, now}).first->second);
+  }
+}
+
+void PoolWatch::on_heard(size_t pool, Instant now) {
+  if (Pool* found = find(pool)) {
+    found->heard = now;
+    found->shown.ever_heard = true;
+  }
+}
+
+void PoolWatch::probe(size_t pool, wire::Channel& channel, Instant now) {
+  Pool* found = find(pool);
+  if (found == nullptr || now < found->probed + kProbePeriod) return;
+  found->probed = now;
+  found->token = context_.seed + static_cast<uint64_t>(now.time_since_epoch().count());
+  channel.send(wire::UploadRequest{{.token = found->token}});
+}
+
+void PoolWatch::on_status(size_t pool, const wire::RequestStatus& status, Instant now) {
+  Pool* found = find(pool);
+  if (found == nullptr || status.token != found->token) return;
+  ++found->token;
+  found->shown.rtt = now - found->probed;
+}
+
+void PoolWatch::on_offer(size_t pool, const ledger::Hash& block) {
+  const auto same = [&](const auto& offer) { return offer.first == block; };
+  if (find(pool) != nullptr && std::ranges::none_of(offers_, same))
+    offers_.push_back({block, pool});
+}
+
+void PoolWatch::on_accepted(const ledger::Hash& block) {
+  for (const auto& [offered, pool] : offers_) pools_[pool].shown.blocks += offered == block;
+}
+
+std::vector<Report::Pool> PoolWatch::report(Instant now) const {
+  std::vector<Report::Pool> shown;
+  for (const Pool& pool : pools_) shown.emplace_back(pool.shown).silent_for = now - pool.heard;
+  return shown;
+}
+
+}  // namespace tessera::slowpath

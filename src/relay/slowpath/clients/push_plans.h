@@ -1,0 +1,53 @@
+// What each subscriber is sent behind the notice of a new tip. Subscribers on equal terms share a
+// plan.
+//
+// A follower whose pages hold a quarter of the block gets a recipe. Any other subscriber gets the
+// sketch and what was news to the relay, or with no mempool the end of the body.
+#pragma once
+
+#include "slowpath/forecast/forecast.h"
+#include "transfer/serve/transmission.h"
+
+namespace tessera::slowpath {
+
+// A block that has just been accepted, and the part of it that was news to this relay.
+struct Arrival {
+  transfer::PreparedBlockPtr prepared;
+  transfer::RangeSet novel;
+};
+
+// The forecast must not advance while this lasts.
+class PushPlans {
+ public:
+  PushPlans(Arrival tip, const Forecast& forecast);
+
+  // Null if nothing is to be sent. `follow` may be null.
+  transfer::SendPlanPtr full(const wire::Subscribe& terms, const wire::Follow* follow, bool pool);
+  // For a port that has no time for that: a recipe that includes no transaction, or null.
+  transfer::SendPlanPtr brief(const wire::Follow* follow);
+
+  // If not 0, the plan is just this much of the end of the body.
+  static uint32_t tail_bytes(const wire::Subscribe& terms, const transfer::SendPlan& plan);
+
+ private:
+  // How much of what the pages lack a recipe includes.
+  struct Allowance {
+    uint32_t bytes = 0;
+    uint32_t public_bytes = 0;  // Those that most mempools hold: all, if they are at most this.
+
+    auto operator<=>(const Allowance&) const = default;
+  };
+
+  transfer::SendPlanPtr ordinary(const wire::Subscribe& terms);
+  transfer::SendPlanPtr recipe(const wire::Follow* follow, Allowance allowance);
+  std::optional<Bytes> write_recipe(const wire::PageRange& pages, Allowance allowance) const;
+
+  Arrival tip_;
+  const Forecast& forecast_;
+  std::vector<const Forecast::Places*> places_;  // of each transaction after the coinbase
+  wire::PageRange used_;                         // the pages that hold any
+  std::map<std::tuple<bool, uint16_t, uint16_t>, transfer::SendPlanPtr> ordinary_;
+  std::map<std::pair<wire::PageRange, Allowance>, transfer::SendPlanPtr> recipes_;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,239 @@
+#include "slowpath/clients/subscribers.h"
+
+#include "transfer/coding/packer.h"
+#include "transfer/fetch/source.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using fastpath::Order;
+
+constexpr size_t kMostNodes = 1 << 16;
+constexpr uint64_t kProcessesPerPool = 16;
+constexpr uint16_t kMostNodeDatagrams = 324;
+constexpr uint16_t kMostPoolDatagrams = 1296;
+// Pushes to nodes leave this much of the port to pools' requests and to polls.
+constexpr double kNodeShare = 0.85;
+// Few requests follow a wave of recipes.
+constexpr double kRecipeShare = 0.96;
+// Pushes run no further ahead of the port than this. It is more than the fast path's lead, so they
+// go first; and little enough that no answer waits long in the kernel's queue behind them.
+constexpr Duration kLead = 7ms;
+// Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
+constexpr Duration kLongestWave = 150ms;
+// By then a node's first relay has told it, unless that one has failed. A node that hears from its
+// second relay first asks for what is about to be pushed to it.
+constexpr Duration kBackupDelay = 250ms;
+// A recipe with 2% of a block, its repair data and its notices.
+constexpr size_t kTypicalPushDatagrams = 32;
+
+// What a node is pushed.
+enum Wave : uint8_t { kBody, kSketch, kNoticeOnly };
+
+uint64_t key_of(const wire::Channel& channel, bool pool) {
+  const uint64_t process = wire::siphash({}, bytes_of(channel.path.remote)) % kProcessesPerPool;
+  return channel.session.credential.id + (pool ? process : 0);
+}
+
+// Data is wasted on a client that gets no notice, so of a recipe there are three.
+void send_recipe_notice(wire::Channel& channel, ByteView announcement, uint32_t recipe_bytes) {
+  const size_t spare = wire::kDataBytes - sizeof(wire::Envelope) - sizeof recipe_bytes -
+                       wire::kMacBytes - announcement.size();
+  const wire::RecipeNotice notice{recipe_bytes, {static_cast<uint16_t>(spare)}, announcement};
+  channel.send_all(wire::List<wire::RecipeNotice, 3>(3, notice));
+}
+
+}  // namespace
+
+Subscribers::Subscribers(Context& context, Forecast& forecast)
+    : context_(context),
+      forecast_(forecast),
+      followers_(context, forecast),
+      to_pools_(context.port.rate(), &context.port),
+      to_nodes_(context.port.rate() * kNodeShare, &context.port) {}
+
+void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
+                               const wire::Subscribe& terms, Instant now) {
+  const wire::Credential& credential = channel.session.credential;
+  Subscriber subscriber{channel, terms, now + wire::kSubscriptionLife};
+  subscriber.terms.body_datagrams =
+      std::min(terms.body_datagrams, pool ? kMostPoolDatagrams : kMostNodeDatagrams);
+  if (pool) {
+    pools_.insert_or_assign(key_of(channel, true), subscriber);
+    return;
+  }
+  subscriber.terms.damaged_pieces = 0;
+  if (nodes_.contains(credential.id) ||
+      (nodes_.size() < kMostNodes && credential.admitted <= admitted_limit_)) {
+    nodes_.insert_or_assign(credential.id, subscriber);
+  }
+}
+
+void Subscribers::on_follow(wire::Channel& channel, bool pool, const wire::Follow& follow,
+                            Instant now) {
+  const uint64_t key = key_of(channel, pool);
+  if ((pool ? pools_ : nodes_).contains(key)) followers_.on_follow(key, channel, follow, now);
+}
+
+void Subscribers::sweep(Instant now) {
+  const auto leaves = [&](const auto& entry) {
+    followers_.remove(entry.first);
+    return true;
+  };
+  const auto expired = [&](const auto& entry) {
+    return entry.second.expires <= now && leaves(entry);
+  };
+  boost::unordered::erase_if(pools_, expired);
+  boost::unordered::erase_if(nodes_, expired);
+  if (nodes_.size() < kMostNodes / 2) admitted_limit_ = UINT32_MAX;
+  if (nodes_.size() < kMostNodes) return;
+  // The newest eighth makes room, which only older tickets may take.
+  const auto admitted = [](const auto& entry) {
+    return entry.second.channel.session.credential.admitted;
+  };
+  std::vector<uint32_t> times;
+  for (const auto& entry : nodes_) times.push_back(admitted(entry));
+  std::ranges::nth_element(times, times.begin() + kMostNodes * 7 / 8);
+  admitted_limit_ = times[kMostNodes * 7 / 8];
+  boost::unordered::erase_if(nodes_, [&](const auto& entry) {
+    return admitted(entry) > admitted_limit_ && leaves(entry);
+  });
+}
+
+void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
+                           transfer::Dispatcher& dispatcher) {
+  if (subscriber.terms.heard_work > news_->work) return;
+  const uint32_t datagrams = plan ? plan->datagrams() : 0;
+  const uint64_t token =
+      plan ? transfer::push_token(subscriber.channel.session, plan->prepared().hash()) : 0;
+  const uint32_t tail = plan ? PushPlans::tail_bytes(subscriber.terms, *plan) : 0;
+  const uint32_t recipe = plan ? plan->recipe_bytes() : 0;
+  if (recipe > 0) context_.count("recipes_pushed");
+  // Where one relay is the first to tell, a lost notice would cost most.
+  const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.backup : datagrams > 0;
+  dispatcher.enqueue(
+      subscriber.channel, std::move(plan), token,
+      [announcement = news_->announcement, datagrams, tail, recipe, twice](wire::Channel& channel) {
+        if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe);
+        const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
+        const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
+        const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
+        twice ? channel.send_twice(notice) : channel.send(notice);
+      });
+}
+
+void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
+                       std::optional<Arrival> tip, Instant now) {
+  // A wave for a new tip replaces all before it. One for a side block waits its turn, within
+  // reason.
+  if (tip || to_nodes_.size() > 2 * nodes_.size() || to_pools_.size() > 2 * pools_.size()) {
+    stop_telling();
+  } else if (news_ && !news_->nodes_told) {
+    tell_nodes(false, now);
+  }
+  to_pools_.set_rate(context_.port.rate());
+  to_nodes_.set_rate(context_.port.rate() * kNodeShare);
+  news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
+  if (tip) news_->plans.emplace(std::move(*tip), forecast_);
+  tell_pools();
+}
+
+// A recipe needs no answer. A pool that is sent other data asks for nothing more if that comes
+// first.
+void Subscribers::tell_pools() {
+  std::vector<std::pair<Subscriber*, transfer::SendPlanPtr>> turns;
+  for (auto& [key, pool] : pools_) {
+    turns.emplace_back(
+        &pool, news_->plans ? news_->plans->full(pool.terms, followers_.find(key), true) : nullptr);
+  }
+  std::ranges::stable_sort(turns, {}, [](const auto& turn) {
+    return !turn.second ? 2 : turn.second->recipe_bytes() == 0 ? 1 : 0;
+  });
+  for (auto& [pool, plan] : turns) tell_one(*pool, std::move(plan), to_pools_);
+}
+
+void Subscribers::stop_telling() {
+  to_pools_.clear();
+  to_nodes_.clear();
+  news_.reset();
+}
+
+// The oldest tickets of the first places are sent data. Within a place, those who need the whole
+// block start first, since they need longest, and then the farthest.
+void Subscribers::tell_nodes(bool backups, Instant now) {
+  struct Turn {
+    fastpath::Place place;
+    Wave wave;
+    uint32_t admitted;
+    Subscriber* node;
+    const wire::Follow* follow;
+    transfer::SendPlanPtr plan;
+  };
+  const auto asker = [](const Subscriber& node) {
+    return fastpath::Asker{node.channel.session.credential, node.channel.path.remote};
+  };
+  std::vector<Turn> turns;
+  for (auto& [id, node] : nodes_) {
+    if (node.terms.backup != backups) continue;
+    turns.push_back({context_.order.place(asker(node), 0, now), kNoticeOnly,
+                     node.channel.session.credential.admitted, &node, followers_.find(id)});
+  }
+  std::ranges::stable_sort(turns, {},
+                           [](const Turn& turn) { return std::pair(turn.place, turn.admitted); });
+  double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
+  for (Turn& turn : turns) {
+    if (!news_->plans || turn.place >= Order::kBackground) break;
+    turn.plan = news_->plans->full(turn.node->terms, turn.follow, false);
+    if (!turn.plan) continue;
+    // Pushes go ahead of all requests, so later places get only a part of what the first leaves.
+    // A recipe counts half, since a node that gets none asks for as much.
+    const double datagrams = turn.plan->datagrams() * (turn.plan->recipe_bytes() > 0 ? 0.5 : 1);
+    budget -= datagrams / (turn.place == Order::kSeniors ? 1 : Order::kBackgroundPart);
+    if (budget < 0) turn.plan = news_->plans->brief(turn.follow);
+    if (!turn.plan) continue;
+    turn.wave = turn.node->terms.sketch || turn.plan->recipe_bytes() > 0 ? kSketch : kBody;
+    context_.order.charge(asker(*turn.node), turn.plan->datagrams(), now);
+  }
+  std::ranges::stable_sort(turns, {}, [](const Turn& turn) {
+    return std::tuple(turn.place, turn.wave, turn.follow != nullptr ? -turn.follow->rtt_ms : 0);
+  });
+  const auto has_recipe = [](const Turn& turn) {
+    return turn.plan && turn.plan->recipe_bytes() > 0;
+  };
+  if (2 * std::ranges::count_if(turns, has_recipe) > std::ssize(turns))
+    to_nodes_.set_rate(context_.port.rate() * kRecipeShare);
+  for (Turn& turn : turns) tell_one(*turn.node, std::move(turn.plan), to_nodes_);
+  news_->plans.reset();
+  news_->nodes_told = true;
+}
+
+Instant Subscribers::advance(Instant now) {
+  const auto send = [&](transfer::Dispatcher& dispatcher) {
+    const Instant port_ready = context_.port.free_at() - kLead;
+    return port_ready > now && !dispatcher.idle() ? port_ready : dispatcher.advance(now);
+  };
+  if (!to_pools_.idle()) {
+    const Instant next = send(to_pools_);
+    return to_pools_.idle() ? now : next;
+  }
+  if (news_ && !news_->nodes_told) {
+    tell_nodes(false, now);
+    backups_at_ = std::min(backups_at_, now + kBackupDelay);
+  }
+  if (now >= backups_at_) {
+    backups_at_ = kNever;
+    if (news_) tell_nodes(true, now);
+  }
+  if (now >= sweep_at_ && to_nodes_.idle()) {
+    sweep_at_ = now + 1s;
+    sweep(now);
+  }
+  const bool was_pushing = pushing();
+  const Instant next = std::min(send(to_nodes_), backups_at_);
+  if (was_pushing) return pushing() ? next : now;
+  const Duration wave = context_.port.time_for(nodes_.size() * kTypicalPushDatagrams *
+                                               transfer::kWireBytesPerDatagram);
+  return std::min(next, followers_.advance(wave, now));
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,67 @@
+// Tells subscribed clients of a new announcement without waiting for their polls: pools first, then
+// nodes by their places in the Order, at the rate of the port. The table is bounded, and only
+// proven senders enter it. Polls are the guarantee, so nothing here needs to be reliable.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "slowpath/clients/push_plans.h"
+#include "slowpath/forecast/followers.h"
+
+namespace tessera::slowpath {
+
+class Subscribers {
+ public:
+  Subscribers(Context& context, Forecast& forecast);
+
+  void on_subscribe(const wire::Channel& channel, bool pool, const wire::Subscribe& terms,
+                    Instant now);
+  void on_follow(wire::Channel& channel, bool pool, const wire::Follow& follow, Instant now);
+  // `tip` is set if the tip is new and its block at hand.
+  void tell(Bytes signed_announcement, const ledger::Work& work, std::optional<Arrival> tip,
+            Instant now);
+  void stop_telling();
+  Instant advance(Instant now);
+
+  // Whether a new block is being told of.
+  bool pushing() const {
+    return (news_ && !news_->nodes_told) || !to_pools_.idle() || !to_nodes_.idle();
+  }
+  size_t followers() const { return followers_.size(); }
+  size_t pools() const { return pools_.size(); }
+  size_t nodes() const { return nodes_.size(); }
+
+ private:
+  struct Subscriber {
+    wire::Channel channel;
+    wire::Subscribe terms;
+    Instant expires;
+  };
+  using Table = boost::unordered_flat_map<uint64_t, Subscriber>;
+  struct News {
+    std::shared_ptr<const Bytes> announcement;
+    ledger::Work work;
+    std::optional<PushPlans> plans;  // for a new tip
+    bool nodes_told = false;
+  };
+
+  void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
+                transfer::Dispatcher& dispatcher);
+  void tell_pools();
+  void tell_nodes(bool backups, Instant now);
+  void sweep(Instant now);
+
+  Context& context_;
+  const Forecast& forecast_;
+  Followers followers_;
+  Table pools_;
+  Table nodes_;
+  uint32_t admitted_limit_ = UINT32_MAX;  // Later nodes found the table full.
+  transfer::Dispatcher to_pools_;
+  transfer::Dispatcher to_nodes_;
+  std::optional<News> news_;
+  Instant backups_at_ = kNever;
+  Instant sweep_at_ = kLongAgo;
+};
+
+}  // namespace tessera::slowpath

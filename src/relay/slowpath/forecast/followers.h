@@ -1,0 +1,46 @@
+// The subscribers that follow the forecast: which pages each holds, and telling them of new ones.
+// There are no more of them than subscribers.
+#pragma once
+
+#include "slowpath/forecast/forecast.h"
+#include "transfer/serve/dispatcher.h"
+
+namespace tessera::slowpath {
+
+class Followers {
+ public:
+  Followers(Context& context, Forecast& forecast)
+      : context_(context), forecast_(forecast), lists_(context.port.rate(), &context.port) {}
+
+  // `key` names the subscriber.
+  void on_follow(uint64_t key, wire::Channel& channel, const wire::Follow& follow, Instant now);
+  void remove(uint64_t key) { followers_.erase(key); }
+  // `wave`: how long a push to all subscribers would take.
+  Instant advance(Duration wave, Instant now);
+
+  // What it last said; null if it does not follow.
+  const wire::Follow* find(uint64_t key) const;
+  size_t size() const { return followers_.size(); }
+
+ private:
+  struct Follower {
+    wire::Channel channel;
+    wire::Follow said;
+    Instant expires;
+  };
+
+  wire::PageList list_from(uint32_t start) const;
+  void tell(bool everyone, Instant now);
+
+  Context& context_;
+  Forecast& forecast_;
+  boost::unordered_flat_map<uint64_t, Follower> followers_;
+  transfer::Dispatcher lists_;
+  uint64_t told_edition_ = 0;
+  Duration wave_{};  // as it is told
+  Instant wave_changed_ = kLongAgo;
+  uint32_t reminders_left_ = 0;
+  Instant remind_at_ = kNever;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,166 @@
+#include "slowpath/forecast/forecast.h"
+
+#include "transfer/coding/page.h"
+
+namespace tessera::slowpath {
+namespace {
+
+// A page costs each follower about a kilobyte, and a transaction that waits for one may miss its
+// block. So one is due when the bytes that wait, times how long, reach this: every 0.6 s at 50
+// KB/s.
+constexpr double kDueByteSeconds = 16'000;
+// A page also costs a relay two requests, a list and a report for each follower.
+constexpr Duration kShortestWait = 300ms;
+constexpr Duration kLongestWait = 1s;
+// So much takes the port long enough that it should start at once.
+constexpr size_t kBulkBytes = wire::kPageBytes / 2;
+// Blocks that come without a pause teach nothing that the last few do not.
+constexpr size_t kMostAccepted = 8;
+
+std::span<const ledger::BlockTx> contents(const ledger::Block& page) {
+  return std::span(page.transactions()).subspan(1);
+}
+
+}  // namespace
+
+Forecast::Forecast(Context& context, const transfer::Mempool& mempool)
+    : context_(context),
+      candidates_(mempool),
+      id_(static_cast<uint32_t>(wire::siphash({context.seed, 0}, {})) | 1) {}
+
+void Forecast::note_fresh(size_t bytes, Instant now) {
+  fresh_bytes_ += bytes;
+  fresh_since_ = std::min(fresh_since_, now);
+}
+
+void Forecast::on_checked(const ledger::Transaction& transaction, ledger::Amount fee, Instant now) {
+  if (candidates_.on_checked(transaction, fee)) note_fresh(transaction.bytes().size(), now);
+}
+
+void Forecast::on_accepted(ledger::BlockPtr block) {
+  accepted_.push_back(std::move(block));
+  if (accepted_.size() <= kMostAccepted) return;
+  candidates_.on_block(*accepted_.front());
+  accepted_.erase(accepted_.begin());
+}
+
+void Forecast::add_page(const ledger::BlockPtr& page) {
+  while (pages_.size() >= wire::kMostForecastPages ||
+         page_bytes_ + page->bytes().size() > 3 * candidates_.capacity()) {
+    drop_oldest();
+  }
+  uint32_t position = 0;
+  for (const ledger::BlockTx& transaction : contents(*page)) {
+    Places& places = places_[transfer::brief_id(transaction.wtxid)];
+    places = {Place{end(), ++position}, places[0]};
+  }
+  const size_t bytes = page->bytes().size();
+  pages_.push_back({std::make_shared<transfer::PreparedBlock>(page), bytes});
+  page_bytes_ += bytes;
+  waiting_bytes_ += bytes;
+  context_.cache.publish_page(*pages_.back().prepared);
+  context_.count("forecast_pages");
+  context_.events["forecast_bytes"] += bytes;
+  ++edition_;
+}
+
+void Forecast::add_pages(std::span<const ledger::TxPtr> transactions) {
+  while (!transactions.empty()) {
+    size_t count = 0;
+    for (size_t bytes = 0; count < transactions.size() && bytes < wire::kPageBytes; ++count) {
+      bytes += transactions[count]->bytes().size();
+    }
+    if (const auto page = transfer::make_page(transactions.first(count))) add_page(page);
+    transactions = transactions.subspan(count);
+  }
+}
+
+void Forecast::retire_first() {
+  Page& retired = pages_[first_++ - oldest_];
+  waiting_bytes_ -= std::exchange(retired.waiting_bytes, 0);
+  for (const ledger::BlockTx& transaction : contents(*retired.prepared->block())) {
+    candidates_.release(transaction.wtxid);
+  }
+}
+
+void Forecast::drop_oldest() {
+  if (first_ == oldest_) retire_first();
+  for (const ledger::BlockTx& transaction : contents(page(oldest_))) {
+    const auto places = places_.find(transfer::brief_id(transaction.wtxid));
+    if (places == places_.end()) continue;
+    if (places->second[0].page == oldest_) {
+      places_.erase(places);
+    } else if (places->second[1].page == oldest_) {
+      places->second[1] = {};
+    }
+  }
+  page_bytes_ -= page(oldest_).bytes().size();
+  pages_.pop_front();
+  ++oldest_;
+}
+
+void Forecast::retire_used_pages() {
+  size_t current_bytes = 0;
+  waiting_bytes_ = 0;
+  for (uint32_t number = first_; number < end(); ++number) {
+    size_t& waiting = pages_[number - oldest_].waiting_bytes = 0;
+    for (const ledger::BlockTx& transaction : contents(page(number))) {
+      if (candidates_.contains(transaction.wtxid)) waiting += transaction.size;
+    }
+    waiting_bytes_ += waiting;
+    current_bytes += page(number).bytes().size();
+  }
+  while (first_ < end()) {
+    const size_t bytes = page(first_).bytes().size();
+    if (2 * at(first_).waiting_bytes >= bytes && 2 * waiting_bytes_ >= current_bytes) break;
+    current_bytes -= bytes;
+    retire_first();
+  }
+}
+
+Instant Forecast::advance(bool followed, Instant now) {
+  if (!accepted_.empty()) {
+    for (const ledger::BlockPtr& block : std::exchange(accepted_, {})) candidates_.on_block(*block);
+    retire_used_pages();
+    note_fresh(kBulkBytes / 2, now);  // There is room for others now.
+  }
+  if (fresh_bytes_ == 0 || !followed) return kNever;
+  const Duration wait = from_seconds(kDueByteSeconds / static_cast<double>(fresh_bytes_));
+  const Instant due = fresh_since_ + std::clamp(wait, kShortestWait, kLongestWait);
+  if (now < due && fresh_bytes_ < kBulkBytes) return due;
+  fresh_bytes_ = 0;
+  fresh_since_ = kNever;
+  add_pages(candidates_.choose());
+  return kNever;
+}
+
+uint32_t Forecast::first_lacking(const wire::PageRange& held) const {
+  return held.forecast == id_ ? std::clamp(held.end, first_, end()) : first_;
+}
+
+wire::PageList Forecast::list_from(uint32_t start) const {
+  wire::PageList list{.current = current(),
+                      .oldest = oldest_,
+                      .waiting_bytes = static_cast<uint32_t>(waiting_bytes_),
+                      .start = std::max(start, first_)};
+  for (uint32_t number = list.start; number < end() && list.pages.size() < list.pages.capacity();) {
+    list.pages.push_back(transfer::page_info(at(number++).prepared->info()));
+  }
+  return list;
+}
+
+void Forecast::keep_cached(const wire::PageList& list) {
+  for (uint32_t i = 0; i < list.pages.size(); ++i) {
+    context_.cache.publish_page(*at(list.start + i).prepared);
+  }
+}
+
+const Forecast::Places* Forecast::places_of(const ledger::Hash& wtxid) const {
+  const auto found = places_.find(transfer::brief_id(wtxid));
+  if (found == places_.end()) return nullptr;
+  // Someone may have ground two transactions to one brief id.
+  const Place& place = found->second[0];
+  return page(place.page).transactions()[place.position].wtxid == wtxid ? &found->second : nullptr;
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,81 @@
+// A relay's forecast: the transactions that Candidates chooses, on numbered pages in the cache.
+//
+// Pages never change, so a follower fetches each once. The current ones are those that a new
+// follower should fetch. When blocks have used up half of them, the first are retired, and what is
+// still expected of those goes on a new page, which costs a follower 8 bytes a transaction. Recipes
+// may refer to retired pages too, as long as all pages are within three times the capacity.
+#pragma once
+
+#include <deque>
+
+#include "slowpath/context.h"
+#include "slowpath/forecast/candidates.h"
+
+namespace tessera::slowpath {
+
+class Forecast {
+ public:
+  struct Place {
+    uint32_t page = UINT32_MAX;
+    uint32_t position = 0;
+  };
+  // The last two on which a transaction was put, the later first.
+  using Places = std::array<Place, 2>;
+
+  Forecast(Context& context, const transfer::Mempool& mempool);
+
+  Candidates& candidates() { return candidates_; }
+  void on_checked(const ledger::Transaction& transaction, ledger::Amount fee, Instant now);
+  // It is taken into account by the next advance().
+  void on_accepted(ledger::BlockPtr block);
+  // Call it only while no block is on its way through the relay. Unless `followed`, it makes no
+  // pages.
+  Instant advance(bool followed, Instant now);
+
+  // It changes with each new page.
+  uint64_t edition() const { return edition_; }
+  wire::PageRange current() const { return {id_, first_, end()}; }
+  // The first current page that a follower with these lacks.
+  uint32_t first_lacking(const wire::PageRange& held) const;
+  wire::PageList list_from(uint32_t start) const;
+  // Puts a list's pages back in the cache, if blocks have pushed them out.
+  void keep_cached(const wire::PageList& list);
+
+  // Null if it is on no page.
+  const Places* places_of(const ledger::Hash& wtxid) const;
+  const ledger::Block& page(uint32_t number) const { return *at(number).prepared->block(); }
+  // Whether it was sent ahead as public, and so is in most mempools.
+  bool is_candidate(const ledger::Hash& wtxid) const { return candidates_.contains(wtxid); }
+
+ private:
+  struct Page {
+    transfer::PreparedBlockPtr prepared;
+    size_t waiting_bytes = 0;  // 0 once retired
+  };
+
+  uint32_t end() const { return oldest_ + static_cast<uint32_t>(pages_.size()); }
+  const Page& at(uint32_t number) const { return pages_[number - oldest_]; }
+  void note_fresh(size_t bytes, Instant now);
+  void add_pages(std::span<const ledger::TxPtr> transactions);
+  void add_page(const ledger::BlockPtr& page);
+  void retire_used_pages();
+  void retire_first();
+  void drop_oldest();
+
+  Context& context_;
+  Candidates candidates_;
+  uint32_t id_;
+  std::deque<Page> pages_;
+  uint32_t oldest_ = 0;
+  uint32_t first_ = 0;
+  size_t page_bytes_ = 0;
+  size_t waiting_bytes_ = 0;
+  boost::unordered_flat_map<uint64_t, Places> places_;
+  uint64_t edition_ = 0;
+
+  std::vector<ledger::BlockPtr> accepted_;
+  size_t fresh_bytes_ = 0;  // since the last choice
+  Instant fresh_since_ = kNever;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,144 @@
+#include "slowpath/forecast/transaction_intake.h"
+
+#include "wire/dispatch.h"
+
+namespace tessera::slowpath {
+namespace {
+
+constexpr size_t kBatch = 256;
+// These only point into the mempool, and let go of what has left it when their turn comes.
+constexpr size_t kMostUnchecked = 50'000;
+constexpr uint32_t kMostTries = 8;
+constexpr Duration kRetry = 150ms;
+// The rival of a block holds much the same transactions, so they stay for this many more blocks.
+constexpr size_t kMinedKept = 2;
+constexpr size_t kMostMinedKept = 8;
+
+uint64_t account_of(const fastpath::Sender& sender) {
+  return uint64_t{sender.member} << 8 | static_cast<uint8_t>(sender.kind);
+}
+
+}  // namespace
+
+bool TransactionIntake::receive(const wire::Sealed& sealed, const fastpath::Sender& sender,
+                                wire::Channel& channel, Instant now) {
+  const auto on_list = [&](const wire::MarkedTxList& message) {
+    note_names(sender, message);
+    if (sender.proven) channel.send(receiver_.on_list(message, account_of(sender), now));
+  };
+  wire::DatagramBuffer buffer;
+  return wire::dispatch(
+      sealed,
+      [&](const wire::Encrypted<wire::MarkedTxList>& encrypted) {
+        if (const auto message = encrypted.open(sender.session.secret, buffer)) on_list(*message);
+      },
+      [&](const wire::Encrypted<wire::MarkedTxData>& encrypted) {
+        if (const auto message = encrypted.open(sender.session.secret, buffer))
+          on_data(sender, *message, now);
+      },
+      [&](const wire::TxList& list) { on_list({.list = list}); },
+      [&](const wire::TxData& data) { on_data(sender, {.data = data}, now); });
+}
+
+wire::PoolId TransactionIntake::pool_of(const fastpath::Sender& sender) const {
+  // The keyring and the roster are not reloaded in the same instant.
+  const auto& pools = context_.roster().pools;
+  return sender.member < pools.size() ? wire::pool_id(pools[sender.member].name)
+                                      : wire::kUnknownPool;
+}
+
+void TransactionIntake::note_names(const fastpath::Sender& sender,
+                                   const wire::MarkedTxList& message) {
+  if (sender.kind != fastpath::SenderKind::pool) return;
+  const wire::PoolId pool = pool_of(sender);
+  for (size_t i = 0; i < message.list.ids.size(); ++i) {
+    if ((message.is_public[i / 64] >> i % 64 & 1) != 0)
+      forecast_.candidates().on_named(message.list.ids[i], pool);
+  }
+}
+
+void TransactionIntake::on_data(const fastpath::Sender& sender, const wire::MarkedTxData& message,
+                                Instant now) {
+  const bool from_pool = sender.kind == fastpath::SenderKind::pool;
+  wire::TxMark mark = message.mark;
+  if (from_pool) mark.pool = pool_of(sender);
+  for (const ledger::TxPtr& transaction : receiver_.on_data(message, account_of(sender))) {
+    if (!mempool_.add(transaction, account_of(sender), mark)) continue;
+    if (mark.is_public) {
+      context_.count("public_transactions");
+      forecast_.candidates().add(transaction, mark.pool, now);
+    }
+    unchecked_.push_back({transaction});
+    if (unchecked_.size() > kMostUnchecked) unchecked_.pop_front();
+    if (!from_pool) continue;
+    for (auto& [id, peer] : mesh_.peers()) {
+      if (peer.heard()) peer.gossip.add(transaction, mark, now);
+    }
+  }
+}
+
+void TransactionIntake::on_accepted(ledger::BlockPtr block, Instant now) {
+  if (mempool_.empty()) return;
+  mined_.push_back(std::move(block));
+  // Not while the block is being sent out, unless many are waiting.
+  tidy_at_ = mined_.size() > kMostMinedKept ? now : now + 1s;
+}
+
+void TransactionIntake::precheck() {
+  auto batch = std::make_shared<std::vector<Unchecked>>();
+  std::vector<ledger::TxPtr> transactions;
+  for (; !unchecked_.empty() && batch->size() < kBatch; unchecked_.pop_front()) {
+    const Unchecked& next = unchecked_.front();
+    if (!mempool_.find(transfer::brief_id(next.transaction->wtxid()))) continue;
+    batch->push_back(next);
+    transactions.push_back(next.transaction);
+  }
+  if (batch->empty()) return;
+  checking_ = true;
+  const auto results = std::make_shared<std::vector<store::Precheck>>();
+  const auto fees = std::make_shared<std::vector<ledger::Amount>>(batch->size());
+  context_.host.run(
+      Host::Worker::precheck,
+      [&chain = context_.chain, transactions = std::move(transactions), results, fees] {
+        *results = chain.precheck(transactions, *fees);
+      },
+      [this, batch, results, fees](Instant now) { on_prechecked(*batch, *results, *fees, now); });
+}
+
+void TransactionIntake::on_prechecked(const std::vector<Unchecked>& batch,
+                                      const std::vector<store::Precheck>& results,
+                                      std::span<const ledger::Amount> fees, Instant now) {
+  checking_ = false;
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (results[i] == store::Precheck::valid) {
+      context_.count("prechecked");
+      forecast_.on_checked(*batch[i].transaction, fees[i], now);
+    } else if (context_.has_validator) {
+      // The relay has no coins. The pool's node has checked it, and all pay alike as far as is
+      // known.
+      forecast_.on_checked(*batch[i].transaction, std::ssize(batch[i].transaction->bytes()), now);
+    } else if (results[i] == store::Precheck::invalid) {
+      context_.count("invalid_transactions");
+      mempool_.remove(batch[i].transaction->wtxid());
+    } else if (batch[i].tries < kMostTries && orphans_.size() < kMostUnchecked) {
+      // Its parent may be on its way from another pool or peer.
+      orphans_.push_back({batch[i].transaction, batch[i].tries + 1});
+      retry_at_ = std::min(retry_at_, now + kRetry * (batch[i].tries + 1));
+    }
+  }
+}
+
+Instant TransactionIntake::advance(Instant now) {
+  if (now >= retry_at_) {
+    retry_at_ = kNever;
+    std::ranges::move(std::exchange(orphans_, {}), std::back_inserter(unchecked_));
+  }
+  if (!checking_) precheck();
+  if (now >= tidy_at_) {
+    tidy_at_ = kNever;
+    for (; mined_.size() > kMinedKept; mined_.pop_front()) mempool_.remove_mined(*mined_.front());
+  }
+  return std::min(retry_at_, tidy_at_);
+}
+
+}  // namespace tessera::slowpath

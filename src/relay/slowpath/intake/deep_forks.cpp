@@ -1,0 +1,68 @@
+#include "slowpath/intake/deep_forks.h"
+
+#include <ranges>
+
+namespace tessera::slowpath {
+
+using ledger::Anchor;
+using ledger::Entry;
+using ledger::Header;
+using ledger::HeaderTree;
+using ledger::HeaderVerdict;
+
+// The header's place after its parent, which is in the tree or loose, if it obeys the rules.
+std::optional<Anchor> DeepForks::extend(const Header& header, WallTime now) const {
+  const HeaderTree& tree = inventory_.tree();
+  const Entry* parent = tree.find(header.parent);
+  const auto* loose = loose_.find(header.parent);
+  if (parent == nullptr && loose == nullptr) return std::nullopt;
+  HeaderTree branch(tree.params(), parent != nullptr ? tree.anchor_at(parent) : loose->second);
+  if (branch.add(header, now) != HeaderVerdict::ok) return std::nullopt;
+  return branch.anchor_at(branch.best());
+}
+
+// Moves a branch into the tree. Null if part of it was forgotten: it is dropped then, so that the
+// next offer does not walk it again.
+const Entry* DeepForks::adopt(const Header& end, WallTime now) {
+  HeaderTree& tree = inventory_.tree();
+  std::vector<Header> branch{end};
+  while (const auto* loose = loose_.find(branch.back().parent)) {
+    const ledger::Hash hash = loose->first;
+    branch.push_back(loose->second.header);
+    loose_.erase(hash);
+  }
+  for (const Header& header : std::views::reverse(branch)) tree.add(header, now);
+  return tree.find(end.hash());
+}
+
+bool DeepForks::leads_to_more_work(const Entry& entry) {
+  const Entry& tip = inventory_.tip();
+  if (entry.work > tip.work &&
+      HeaderTree::fork_point(&entry, &tip)->height + wire::kForkWindow < tip.height) {
+    promising_ = &entry;
+  }
+  return promising_ != nullptr && promising_->work > tip.work &&
+         HeaderTree::ancestor(promising_, entry.height) == &entry;
+}
+
+bool DeepForks::defers(const Header& header, const ledger::Hash& hash, bool member, WallTime now) {
+  const Entry& tip = inventory_.tip();
+  const Entry* parent = inventory_.tree().find(header.parent);
+  const bool in_window = parent != nullptr && parent->height + wire::kForkWindow >= tip.height;
+  if (in_window && inventory_.validated(*parent)) return false;
+
+  const Entry* entry = inventory_.tree().find(hash);
+  if (entry == nullptr) {
+    const std::optional<Anchor> place = extend(header, now);
+    if (!place) return false;
+    if (!member && !in_window && place->work <= tip.work) {
+      loose_.add({hash, *place});
+      return true;
+    }
+    entry = adopt(header, now);
+    if (entry == nullptr) return true;
+  }
+  return !leads_to_more_work(*entry) && entry->parent->height + wire::kForkWindow < tip.height;
+}
+
+}  // namespace tessera::slowpath

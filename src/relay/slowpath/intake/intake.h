@@ -1,0 +1,90 @@
+// Takes offers of blocks from pools, nodes and peers, and passes whole blocks on to the peers.
+//
+// Work is checked before any memory is spent. Each offerer's body is collected apart from every
+// other's, and nodes have a few places of their own, so neither a stalled nor an altered body can
+// hold up a pool's. A body that is not its header's counts against the offerer, never the hash.
+#pragma once
+
+#include "slowpath/intake/deep_forks.h"
+#include "slowpath/intake/quarantine.h"
+#include "slowpath/intake/receipts.h"
+
+namespace tessera::slowpath {
+
+class Intake {
+ public:
+  Intake(Context& context, Inventory& inventory, Mesh& mesh, Quarantine& quarantine,
+         Receipts& receipts, transfer::Fetcher& fetcher, transfer::Dispatcher& to_peers)
+      : context_(context),
+        inventory_(inventory),
+        mesh_(mesh),
+        quarantine_(quarantine),
+        receipts_(receipts),
+        fetcher_(fetcher),
+        to_peers_(to_peers) {}
+
+  void on_client_offer(const fastpath::Sender& sender, wire::Channel& channel,
+                       const wire::Offer& offer, Instant now);
+  void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
+                     Instant now);
+  void on_download_ended(const transfer::Fetcher::Job& job, Instant now);
+  void on_small_block(uint32_t peer, const ledger::Hash& hash, const ledger::ParsedBlock& parsed,
+                      Instant now);
+  // One that came before its parent is passed on now.
+  void on_accepted(const Arrival& arrival);
+  // Whether its bytes come from a pool or from peers.
+  bool is_from_member(const transfer::Fetcher::Job& job);
+
+ private:
+  struct Answer {
+    wire::OfferStatus::State state;
+    std::string reason;
+  };
+  struct Offerer {
+    transfer::SourcePtr source;
+    fastpath::SenderKind kind = fastpath::SenderKind::node;
+    std::string name;
+    Instant last_offer;
+    Instant rest_until = kLongAgo;  // after a bad body
+    wire::BlockInfo bad_info;
+    ledger::BodyFault fault = ledger::BodyFault::none;
+  };
+  struct Forward {
+    ledger::Hash block;
+    wire::RelayId peer = 0;
+    uint64_t job = 0;
+  };
+  using Unforwarded = std::pair<ledger::Hash, bool>;  // and whether it entered by this relay
+  using OffererKey = std::pair<uint64_t, uint64_t>;   // its credential, and a hash of its address
+
+  // Nothing if the body should be fetched.
+  std::optional<Answer> judge(const wire::BlockInfo& info, const ledger::Hash& hash, bool member,
+                              std::string_view sender);
+  std::string name_of(const fastpath::Sender& sender, const wire::Channel& channel) const;
+  std::string peer_that_sent(const wire::BlockInfo& info, const ledger::Hash& hash) const;
+  Answer collect(const fastpath::Sender& sender, const wire::Channel& channel,
+                 const wire::Offer& offer, const ledger::Hash& hash, Instant now);
+  Offerer& offerer_for(const fastpath::Sender& sender, const wire::Channel& channel, Instant now);
+  Offerer* find_offerer(const transfer::SourcePtr& source);
+  bool under_way(const Offerer& offerer, const wire::BlockInfo& info) const;
+  bool find_place(const Offerer& offerer, const ledger::Hash& hash, Instant now);
+  void forward(const Arrival& arrival, bool with_data);
+
+  Context& context_;
+  Inventory& inventory_;
+  Mesh& mesh_;
+  Quarantine& quarantine_;
+  Receipts& receipts_;
+  transfer::Fetcher& fetcher_;
+  transfer::Dispatcher& to_peers_;
+  std::map<OffererKey, Offerer> offerers_;
+  boost::circular_buffer<std::pair<ledger::Hash, wire::RelayId>> peer_offers_{256};
+  DeepForks deep_forks_{inventory_};
+  // An older one that still waits is dropped. Its peer fetches the block when it hears of the tip.
+  boost::circular_buffer<Forward> forwards_{1024};
+  boost::circular_buffer<Unforwarded> unforwarded_{256};
+  transfer::Pacer bad_bodies_{20};        // a second, from nodes; each costs about 5 ms
+  transfer::Pacer started_bytes_{256e6};  // likewise; clearing that much memory takes 5% of a core
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,99 @@
+// Whole blocks that match their headers and are not yet judged. Peers may fetch them; clients can
+// neither see nor fetch them.
+//
+// One block is validated at a time: a child of the tip first, which interrupts any other, and then
+// the one with most work. A block whose parent is missing,
+// that is early by the local clock, or that the store cannot take now, waits and is tried again.
+// Memory is bounded: blocks that wait for a parent or the clock give way first, oldest first.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <deque>
+
+#include "slowpath/clients/subscribers.h"
+#include "slowpath/intake/inventory.h"
+#include "slowpath/mesh/floor.h"
+
+namespace tessera::slowpath {
+
+class Quarantine {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Whether the floor should rise with the next block, to save a second write.
+    virtual bool announces() const = 0;
+    // The block is in the inventory and the cache.
+    virtual void on_accepted(const ledger::Entry& entry, Arrival arrival, Instant now) = 0;
+    virtual void on_invalid(const ledger::Hash& hash, std::string_view reason) = 0;
+    // The store has found damage, or a block was pushed out. It may have to be fetched again.
+    virtual void on_lost(const ledger::Hash& hash) = 0;
+  };
+  struct Origin {
+    fastpath::SenderKind kind = fastpath::SenderKind::node;
+    std::string name;  // for the log
+    Duration receiving{};
+  };
+  struct Item {
+    Arrival arrival;
+    Origin from;
+    Instant since;
+    Instant retry_at = kLongAgo;
+    std::string waits_because;  // empty while only its turn is missing
+    bool inconclusive = false;  // An external validator would not judge it.
+  };
+
+  Quarantine(Context& context, Inventory& inventory, Floor& floor, Owner& owner)
+      : context_(context), inventory_(inventory), floor_(floor), owner_(owner) {}
+
+  void add(Arrival arrival, Origin from, Instant now);
+  const Item* find(const ledger::Hash& hash) const;
+  // A child of the block that is being validated, if one waits.
+  const Item* next_in_line() const;
+  // Why the block is invalid, if it is known to be.
+  const std::string* verdict_on(const ledger::Hash& hash) const;
+  // Why this body is, if a validator has refused it and not its hash.
+  const std::string* verdict_on_body(const wire::BlockInfo& info) const;
+  void condemn(const ledger::Hash& hash, const std::string& reason, std::string_view sender);
+  bool has_room_for(const ledger::Entry& entry) const;
+  // Whether it has every block of a branch with more work than the tip.
+  bool holds_better_tip() const;
+  Instant advance(Instant now);
+
+  size_t size() const { return items_.size(); }
+  bool validating() const { return validating_.has_value(); }
+  const std::string& held_back_because() const { return held_back_because_; }
+
+ private:
+  using Items = std::map<ledger::Hash, Item>;
+
+  void erase(Items::iterator item);
+  void make_room();
+  bool rooted(const Item& item, std::map<const Item*, bool>& known) const;
+  bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
+  // A new copy of a damaged block takes no time, and may spare a side block a long search.
+  bool is_urgent(const ledger::Entry& entry) const {
+    return extends_tip(entry) || inventory_.damaged(entry);
+  }
+  bool goes_before(const ledger::Entry& a, const ledger::Entry& b) const;
+  const ledger::Entry* ready_entry(const ledger::Hash& hash, Item& item, Instant now);
+  void validate(const ledger::Entry& entry, const Item& item, Instant started);
+  void on_outcome(const ledger::Entry& entry, const store::Outcome& outcome, Instant now);
+
+  Context& context_;
+  Inventory& inventory_;
+  Floor& floor_;
+  Owner& owner_;
+  Items items_;
+  size_t bytes_ = 0;
+  std::optional<ledger::Hash> validating_;
+  std::stop_source side_validation_{std::nostopstate};
+  Instant validating_since_;
+  Instant due_ = kNever;
+  std::map<ledger::Hash, std::string> verdicts_;
+  std::deque<ledger::Hash> verdict_order_;
+  boost::circular_buffer<std::pair<wire::BlockInfo, std::string>> wrong_bodies_{64};
+  std::string held_back_because_;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,98 @@
+#include "slowpath/intake/receipts.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using fastpath::SenderKind;
+
+// Submitters repeat their offers, so a waiter that is forgotten only hears later.
+constexpr size_t kMostWaiters = 512;
+constexpr Duration kWaitLife = 1500ms;
+constexpr size_t kPeersAsked = 2;
+constexpr size_t kMostReasonBytes = 400;
+
+}  // namespace
+
+void send_status(wire::Channel& channel, const ledger::Hash& block, wire::OfferStatus::State state,
+                 std::string_view reason) {
+  channel.send(wire::OfferStatus{block, state, bytes_of_text(reason.substr(0, kMostReasonBytes))});
+}
+
+void Receipts::answer(Waiter& waiter) {
+  const wire::Receipt receipt{context_.identity.id, waiter.block, waiter.nonce};
+  const Bytes bytes = wire::sign(receipt, context_.roster().chain, context_.signing_key());
+  waiter.channel.send(wire::SignedReceipt{bytes});
+  if (waiter.kind == SenderKind::peer) return;
+  std::vector<Peer*> peers;
+  for (auto& [id, peer] : mesh_.peers()) {
+    if (peer.heard()) peers.push_back(&peer);
+  }
+  std::ranges::stable_sort(peers, {}, [](const Peer* peer) { return peer->source->path.rtt(); });
+  if (peers.size() > kPeersAsked) {
+    peers[1] = peers[1 + waiter.turn % (peers.size() - 1)];
+    peers.resize(kPeersAsked);
+  }
+  waiter.owed = kPeersAsked;
+  for (Peer* peer : peers) peer->channel().send(wire::AskReceipt{waiter.block, waiter.nonce});
+}
+
+void Receipts::ask(const wire::Channel& channel, SenderKind kind, const ledger::Hash& block,
+                   uint64_t nonce, Instant now) {
+  if (nonce == 0) return;
+  if (kind == SenderKind::node) {
+    if (strangers_.free_at() > now + 250ms) return;
+    strangers_.charge(1, now);
+  }
+  Waiter waiter{block, channel, kind, nonce, now + kWaitLife};
+  waiter.channel.counter = static_cast<uint32_t>(context_.random());
+  const auto earlier = std::ranges::find_if(waiters_, [&](const Waiter& other) {
+    return other.block == block && other.channel.path == channel.path &&
+           other.channel.session.credential.id == channel.session.credential.id;
+  });
+  if (earlier != waiters_.end()) {
+    if (earlier->nonce == nonce) return;  // A first offer comes twice.
+    waiter.turn = earlier->turn + 1;
+    waiters_.erase(earlier);
+  }
+  const bool held = inventory_.describe(block).has_value();
+  if (held) answer(waiter);
+  if (held && kind == SenderKind::peer) return;
+  std::erase_if(waiters_, [&](const Waiter& other) { return other.expires < now; });
+  if (waiters_.size() == kMostWaiters) {
+    const auto stranger = std::ranges::find(waiters_, SenderKind::node, &Waiter::kind);
+    waiters_.erase(stranger != waiters_.end() ? stranger : waiters_.begin());
+  }
+  waiters_.push_back(waiter);
+}
+
+void Receipts::on_peer_receipt(ByteView signed_receipt) {
+  const std::optional<wire::Receipt> receipt = wire::peek<wire::Receipt>(signed_receipt);
+  if (!receipt) return;
+  for (Waiter& waiter : waiters_) {
+    // A submitter's later nonces lie just above its earlier ones.
+    const bool theirs = waiter.nonce - receipt->nonce < static_cast<uint64_t>(kWaitLife.count());
+    if (waiter.owed > 0 && waiter.block == receipt->block && theirs) {
+      --waiter.owed;
+      waiter.channel.send(wire::SignedReceipt{signed_receipt});
+    }
+  }
+}
+
+void Receipts::tell(const ledger::Hash& block, wire::OfferStatus::State state,
+                    std::string_view reason) {
+  for (Waiter& waiter : waiters_) {
+    if (waiter.kind != SenderKind::peer && waiter.block == block) {
+      send_status(waiter.channel, block, state, reason);
+    }
+  }
+}
+
+void Receipts::advance(Instant now) {
+  for (const ledger::Hash& block : std::exchange(newly_held_, {})) {
+    for (Waiter& waiter : waiters_) {
+      if (waiter.block == block && now <= waiter.expires) answer(waiter);
+    }
+  }
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,49 @@
+// Tells submitters what became of their blocks. A receipt is signed only for a block that is
+// validated and on disk. Two peers' receipts are passed on, so a submitter that reaches one relay
+// can still learn that its block is saved: the nearest peer's, and another's in turn for each
+// offer. An offer therefore draws three receipts at most.
+#pragma once
+
+#include "slowpath/mesh/mesh.h"
+
+namespace tessera::slowpath {
+
+void send_status(wire::Channel& channel, const ledger::Hash& block, wire::OfferStatus::State state,
+                 std::string_view reason = {});
+
+class Receipts {
+ public:
+  Receipts(Context& context, const Inventory& inventory, Mesh& mesh)
+      : context_(context), inventory_(inventory), mesh_(mesh) {}
+
+  // Answers now if the block is held, and otherwise if it soon is.
+  void ask(const wire::Channel& channel, fastpath::SenderKind kind, const ledger::Hash& block,
+           uint64_t nonce, Instant now);
+  void on_peer_receipt(ByteView signed_receipt);
+  void tell(const ledger::Hash& block, wire::OfferStatus::State state,
+            std::string_view reason = {});
+  void on_held(const ledger::Hash& block) { newly_held_.push_back(block); }
+  // Signs what is owed. Call it after the block has been announced.
+  void advance(Instant now);
+
+ private:
+  struct Waiter {
+    ledger::Hash block;
+    wire::Channel channel;
+    fastpath::SenderKind kind = fastpath::SenderKind::node;
+    uint64_t nonce = 0;
+    Instant expires;
+    uint32_t turn = 0;  // picks the second peer
+    uint32_t owed = 0;  // receipts of peers
+  };
+  void answer(Waiter& waiter);
+
+  Context& context_;
+  const Inventory& inventory_;
+  Mesh& mesh_;
+  std::vector<Waiter> waiters_;
+  std::vector<ledger::Hash> newly_held_;
+  transfer::Pacer strangers_{2000};  // receipts a second: 4% of a core
+};
+
+}  // namespace tessera::slowpath

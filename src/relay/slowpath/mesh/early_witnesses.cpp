@@ -1,0 +1,43 @@
+#include "slowpath/mesh/early_witnesses.h"
+
+#include "wire/dispatch.h"
+#include "wire/messages.h"
+
+namespace tessera::slowpath {
+
+bool is_signed_by(const Identity& identity, ByteView announcement) {
+  return std::ranges::any_of(identity.keys, [&](const wire::SecretKey& key) {
+    return wire::signed_by<wire::Announcement>(announcement, identity.roster->chain,
+                                               key.public_key());
+  });
+}
+
+EarlyWitnesses::EarlyWitnesses(Identity identity, fastpath::Cache& cache,
+                               const fastpath::Keyring& keyring, Instant now)
+    : identity_(std::move(identity)),
+      keyring_(keyring),
+      witnessed_{.since = now},
+      last_advance_(now) {
+  cache.fall_silent({});
+}
+
+void EarlyWitnesses::advance(Instant now) {
+  if (now - std::exchange(last_advance_, now) > kLongPause) witnessed_.since = now;
+}
+
+void EarlyWitnesses::receive(const wire::Path& path, ByteView datagram, Instant now) {
+  if (wire::type_of(datagram) != wire::Witness::kType) return;
+  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+  const auto sender = sealed ? keyring_.open(*sealed, path.remote, now) : std::nullopt;
+  if (!sender || !sender->proven) return;
+  wire::dispatch(*sealed, [&](const wire::Witness& witness) {
+    const auto shown = wire::peek<wire::Announcement>(witness.announcement);
+    if (!shown || shown->relay != identity_.id) return;
+    const std::pair rank(shown->holdings.work, shown->seq);
+    if (rank <= highest_ || !is_signed_by(identity_, witness.announcement)) return;
+    highest_ = rank;
+    witnessed_.highest.assign(witness.announcement.begin(), witness.announcement.end());
+  });
+}
+
+}  // namespace tessera::slowpath

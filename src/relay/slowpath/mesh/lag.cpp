@@ -1,0 +1,93 @@
+#include "slowpath/mesh/lag.h"
+
+#include <fmt/format.h>
+
+namespace tessera::slowpath {
+namespace {
+
+constexpr Duration kPeriod = 100ms;
+// With more, the last one grows.
+constexpr size_t kMostDebts = 32;
+
+}  // namespace
+
+std::optional<Lag::Tip> Lag::proven_tip(const Peer& peer) const {
+  const ledger::Header& header = peer.holdings.tip.header;
+  const ledger::Hash hash = header.hash();
+  if (const ledger::Entry* entry = inventory_.tree().find(hash)) {
+    return Tip{entry->work, entry->height, header, peer.id};
+  }
+  const ledger::ChainParams& chain = context_.roster().chain;
+  const ledger::Header& own = inventory_.tip().header;
+  if (!ledger::has_claimed_work(header, hash, chain) || !ledger::comparable_work(header, own)) {
+    return std::nullopt;
+  }
+  if (const ledger::Entry* parent = inventory_.tree().find(header.parent)) {
+    return Tip{parent->work + ledger::work_of(header.bits), parent->height + 1, header, peer.id};
+  }
+  // The headers between may be just what does not get through. An old header proves nothing new.
+  if (header.time <= inventory_.tree().median_time(&inventory_.tip())) return std::nullopt;
+  return Tip{peer.holdings.work, peer.holdings.height, header, peer.id};
+}
+
+std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own) const {
+  wire::List<Tip, wire::kMaxRelays> ahead;
+  size_t heard = 0;
+  for (const auto& [id, peer] : mesh_.peers()) {
+    heard += peer.heard();
+    if (!peer.heard() || peer.holdings.work <= own) continue;
+    if (const std::optional<Tip> tip = proven_tip(peer); tip && tip->work > own) {
+      ahead.push_back(*tip);
+    }
+  }
+  if (ahead.empty()) return std::nullopt;
+  std::ranges::sort(ahead, std::greater(), &Tip::work);
+  if (ahead.size() > heard / 2) return ahead[heard / 2];
+  if (inventory_.tip().work > own || quarantine_.holds_better_tip()) return ahead.back();
+  return std::nullopt;
+}
+
+void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
+  if (std::exchange(own_, own) == own && now < next_look_) return;
+  next_look_ = now + kPeriod;
+  const std::optional<Tip> target = find_target(own);
+  if (!target) {
+    debts_.clear();
+    behind_ = false;
+    return;
+  }
+  target_ = *target;
+  for (Debt& debt : debts_) debt.work = std::min(debt.work, target->work);
+  while (!debts_.empty() && debts_.front().work <= own) debts_.pop_front();
+  if (debts_.size() == kMostDebts) {
+    debts_.back().work = target->work;
+  } else if (debts_.empty() || debts_.back().work < target->work) {
+    debts_.push_back({target->work, advertising ? now + kGrace : now});
+  }
+  behind_ = debts_.front().due <= now;
+}
+
+std::string Lag::cause() const {
+  if (!quarantine_.held_back_because().empty()) return quarantine_.held_back_because();
+  const ledger::Hash hash = target_.header.hash();
+  for (const ledger::Hash& block : {hash, target_.header.parent}) {
+    if (const std::string* verdict = quarantine_.verdict_on(block)) {
+      return fmt::format("it rejects their block {}: {}", block.hex(), *verdict);
+    }
+  }
+  if (inventory_.tree().check(target_.header, context_.wall) == ledger::HeaderVerdict::too_early) {
+    return "their blocks are too early by this server's clock";
+  }
+  if (quarantine_.validating()) return "it is still validating or storing their blocks";
+  const Quarantine::Item* item = quarantine_.find(hash);
+  if (item != nullptr && !item->waits_because.empty()) return item->waits_because;
+  return inventory_.tree().find(hash) != nullptr ? "their blocks have not arrived"
+                                                 : "their headers have not arrived";
+}
+
+std::string Lag::reason() const {
+  return fmt::format("it is at height {} and relay {} at {}; {}", inventory_.tip().height,
+                     target_.holder, target_.height, cause());
+}
+
+}  // namespace tessera::slowpath

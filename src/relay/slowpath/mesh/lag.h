@@ -1,0 +1,64 @@
+// Whether this relay has fallen behind its peers, whatever the cause.
+//
+// It is behind when it has lacked, for kGrace, work that peers hold, and one of these has been so
+// all the while:
+//   - more than half of the peers that it hears are ahead;
+//   - one is, and the relay itself has the blocks for a better tip, but cannot take them.
+// A peer is ahead only by a tip with real work, so a mere claim counts for nothing, and a lone peer
+// that withholds a block counts for nothing either.
+//
+// A relay that is behind goes on announcing and serving what it has. It only proves no freshness.
+// So even peers that all lie can take no block from its clients.
+#pragma once
+
+#include <deque>
+
+#include "slowpath/intake/quarantine.h"
+#include "slowpath/mesh/mesh.h"
+
+namespace tessera::slowpath {
+
+class Lag {
+ public:
+  // What P1 allows a block.
+  static constexpr Duration kGrace = 2s;
+
+  Lag(const Context& context, const Inventory& inventory, const Mesh& mesh,
+      const Quarantine& quarantine)
+      : context_(context), inventory_(inventory), mesh_(mesh), quarantine_(quarantine) {}
+
+  // `own` is what the relay announces. One that announces nothing yet gets no grace.
+  void update(const ledger::Work& own, bool advertising, Instant now);
+
+  bool behind() const { return behind_; }
+  // These two are for a relay that is behind.
+  ledger::Height peers_height() const { return target_.height; }
+  std::string reason() const;
+
+ private:
+  struct Tip {
+    ledger::Work work{};
+    ledger::Height height = 0;
+    ledger::Header header{};
+    wire::RelayId holder = 0;
+  };
+  struct Debt {
+    ledger::Work work;
+    Instant due;
+  };
+  std::optional<Tip> proven_tip(const Peer& peer) const;
+  std::optional<Tip> find_target(const ledger::Work& own) const;
+  std::string cause() const;
+
+  const Context& context_;
+  const Inventory& inventory_;
+  const Mesh& mesh_;
+  const Quarantine& quarantine_;
+  ledger::Work own_{};
+  Instant next_look_ = kLongAgo;
+  Tip target_;
+  std::deque<Debt> debts_;  // rising in work and in time
+  bool behind_ = false;
+};
+
+}  // namespace tessera::slowpath

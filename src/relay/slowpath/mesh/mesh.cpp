@@ -1,0 +1,214 @@
+#include "slowpath/mesh/mesh.h"
+
+namespace tessera::slowpath {
+namespace {
+
+// A lost forward is made good by the next heartbeat, well within the mesh's 2 s.
+constexpr Duration kBeatPeriod = 150ms;
+constexpr Duration kHeardFor = 2s;
+constexpr Duration kAboutPeriod = 10s;
+// Relays have fast ports. The first reply corrects this if the path between them is slower.
+constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1000);
+// A difference that lasts this long is no block in transit.
+constexpr Duration kAuditAfter = 600ms;
+
+}  // namespace
+
+Mesh::Mesh(Context& context, const Inventory& inventory, transfer::Tracker& tracker)
+    : context_(context), inventory_(inventory), tracker_(tracker), stamps_(context.random()) {
+  reload();
+}
+
+void Mesh::reload() {
+  const wire::Roster& roster = context_.roster();
+  const wire::SecretKey& key = context_.signing_key();
+  std::vector<wire::Endpoint> locals = context_.identity.mesh_sources;
+  if (locals.empty()) locals = roster.find(context_.identity.id)->mesh_addresses;
+  for (auto& [id, peer] : peers_) peer.source->usable &= roster.find(id) != nullptr;
+  std::erase_if(peers_, [&](const auto& peer) { return roster.find(peer.first) == nullptr; });
+  std::map<wire::RelayId, std::vector<transfer::SourcePtr>> sources;
+  for (const wire::RosterRelay& relay : roster.relays) {
+    if (relay.id == context_.identity.id) continue;
+    Peer& peer = peers_[relay.id];
+    peer.id = relay.id;
+    peer.about_due = kLongAgo;
+    peer.paths.clear();
+    for (size_t local = 0; local < locals.size(); ++local) {
+      for (const wire::Endpoint& remote : relay.mesh_addresses) {
+        if (is_ipv4(remote) == is_ipv4(locals[local])) {
+          peer.paths.push_back({remote, static_cast<uint16_t>(local), host_of(locals[local])});
+        }
+      }
+    }
+    if (!peer.source) {
+      peer.source = std::make_shared<transfer::Source>(
+          transfer::Source{.channel = {.outbox = &context_.mesh,
+                                       .counter = static_cast<uint32_t>(context_.random())},
+                           .link = std::make_shared<transfer::Link>(kAssumedRate)});
+    }
+    wire::Channel& channel = peer.channel();
+    if (!peer.paths.empty() && std::ranges::find(peer.paths, channel.path) == peer.paths.end()) {
+      channel.path = peer.paths.front();
+    }
+    // The keyring has refused any roster with an unsound key.
+    channel.session = wire::member_session(key.agree(relay.keys.current).value(), key.public_key(),
+                                           relay.keys.current);
+    sources[relay.id] = {peer.source};
+  }
+  tracker_.set_relays(sources);
+}
+
+uint64_t Mesh::heard_since(Instant sent) const {
+  uint64_t mask = uint64_t{1} << context_.identity.id;
+  for (const auto& [id, peer] : peers_)
+    mask |= uint64_t{peer.heard() && peer.heard_until >= sent + kHeardFor} << id;
+  return mask;
+}
+
+// A peer that is gone is still heard for a while. With one that has come since, it would make up a
+// half that never was. So those who end an isolation count once half have answered again.
+void Mesh::update_heard(Instant now) {
+  const auto is_half = [&](uint64_t mask) {
+    return 2 * static_cast<size_t>(std::popcount(mask)) > peers_.size();
+  };
+  const uint64_t heard = heard_since(kLongAgo);
+  rejoined_ = is_half(heard) && !is_half(heard_mask_) ? std::min(rejoined_, now) : kNever;
+  const bool in_doubt = rejoined_ != kNever && !is_half(heard_since(rejoined_));
+  heard_mask_ = in_doubt ? heard_mask_ & heard : heard;
+}
+
+void Mesh::beat(Peer& peer, Instant now) {
+  const auto held = std::clamp<Duration>(now - peer.stamp_arrived, 0s, 1h);
+  wire::Heartbeat heartbeat{.echo = peer.stamp,
+                            .held_us = static_cast<uint32_t>(held / 1us),
+                            .edition = peer.edition,
+                            .holdings = inventory_.holdings()};
+  // When the path in use falters, all are tried, and the echo tells which one works.
+  const bool faltering = peer.heard_until - now < kHeardFor / 2;
+  const wire::Path in_use = peer.channel().path;
+  for (size_t i = 0; i < peer.paths.size(); ++i) {
+    if (!faltering && peer.paths[i] != in_use) continue;
+    heartbeat.stamp = stamps_.make(now, static_cast<uint8_t>(i));
+    peer.channel().path = peer.paths[i];
+    peer.channel().send(heartbeat);
+  }
+  peer.channel().path = in_use;
+  peer.beat_sent = now;
+}
+
+void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant arrived) {
+  const std::optional<Instant> echoed = stamps_.made_within(heartbeat.echo, kHeardFor, arrived);
+  // When a delay ends, the heartbeats that it held come among the new ones for as long again.
+  const bool overtaken = wire::Stamps::precedes(heartbeat.stamp, peer.stamp);
+  if (echoed || (!overtaken && (!peer.heard() || arrived - peer.stamp_arrived > kBeatPeriod))) {
+    peer.stamp = heartbeat.stamp;
+    peer.stamp_arrived = arrived;
+  }
+  if (!echoed) {
+    peer.about_due = kLongAgo;
+    // It has restarted or has not heard us. Answering at once saves a period.
+    if (arrived - peer.beat_sent > kBeatPeriod / 4) beat(peer, arrived);
+    return;
+  }
+  transfer::Source& source = *peer.source;
+  const Duration sample = std::max<Duration>(arrived - *echoed - heartbeat.held_us * 1us, 50us);
+  const bool was_heard = std::exchange(source.usable, true);
+  source.path.on_answer(sample);
+  peer.heard_until = std::max(peer.heard_until, *echoed + kHeardFor);
+  if (const size_t path = stamps_.tag_of(heartbeat.echo); path < peer.paths.size()) {
+    source.channel.path = peer.paths[path];
+  }
+  if (!was_heard) {
+    beat(peer, arrived);
+    tracker_.poke();
+  }
+  if (heartbeat.edition != edition_ && !announcement_.empty()) {
+    source.channel.send(wire::Notice{.announcement = announcement_});
+  }
+  if (context_.identity.about && (!was_heard || arrived >= peer.about_due)) {
+    source.channel.send(*context_.identity.about);
+    peer.about_due = arrived + kAboutPeriod;
+  }
+  peer.holdings = heartbeat.holdings;
+  tracker_.on_holdings(peer.id, heartbeat.holdings, {}, arrived);
+  audit(peer, arrived);
+}
+
+// Tips and recent side blocks are announced. Anything else that one relay has and another lacks
+// shows as a lasting difference of inventories: the recent headers are then read, and next all.
+void Mesh::audit(Peer& peer, Instant now) {
+  const uint64_t difference = peer.holdings.inventory - inventory_.holdings().inventory;
+  if (std::exchange(peer.difference, difference) != difference) {
+    peer.audit_at = now + kAuditAfter;
+    peer.audits = 0;
+  }
+  if (difference == 0) peer.audited_difference = 0;
+  if (difference == peer.audited_difference || now < peer.audit_at || tracker_.scanning(peer.id)) {
+    return;
+  }
+  const ledger::Height top = std::min(peer.holdings.height, inventory_.tip().height);
+  const bool all = peer.audits++ > 0;
+  tracker_.scan(peer.id, all ? 0 : top - std::min(top, 2 * wire::kForkWindow));
+  if (all) peer.audited_difference = difference;
+  peer.audit_at = now + kAuditAfter;
+  context_.count("audits");
+}
+
+void Mesh::on_notice(Peer& peer, const wire::Notice& notice) {
+  const auto announcement = wire::peek<wire::Announcement>(notice.announcement);
+  if (!announcement || announcement->relay != peer.id) return;
+  peer.edition = announcement->edition;
+  const auto kept = wire::peek<wire::Announcement>(peer.announcement);
+  if (!kept || std::tie(announcement->holdings.work, announcement->seq) >
+                   std::tie(kept->holdings.work, kept->seq)) {
+    peer.announcement.assign(notice.announcement.begin(), notice.announcement.end());
+  }
+}
+
+void Mesh::on_announced(ByteView signed_announcement, uint64_t edition) {
+  announcement_.assign(signed_announcement.begin(), signed_announcement.end());
+  if (std::exchange(edition_, edition) == edition) return;
+  for (auto& [id, peer] : peers_) {
+    if (!peer.paths.empty()) peer.channel().send(wire::Notice{.announcement = announcement_});
+  }
+}
+
+bool Mesh::is_new(const wire::Detour& detour) {
+  const uint64_t mark = wire::siphash({}, detour.datagram);
+  if (std::ranges::find(passed_on_, mark) != passed_on_.end()) return false;
+  passed_on_.push_back(mark);
+  return true;
+}
+
+void Mesh::pass_on(const wire::Detour& detour, wire::RelayId from) {
+  if (!peers_.contains(detour.to) || !is_new(detour)) return;
+  // A link that has just died is still heard, so the target is not the only one to be sent it.
+  for (auto& [id, peer] : peers_) {
+    if (id != from && (peer.heard() || (id == detour.to && !peer.paths.empty()))) {
+      peer.channel().send(detour);
+    }
+  }
+}
+
+Instant Mesh::advance(Instant now) {
+  const uint64_t inventory = inventory_.holdings().inventory;
+  // A change is told at once, but a run of them must not fill the link over which they come.
+  if (std::exchange(told_inventory_, inventory) != inventory)
+    beat_at_ = std::min(beat_at_, std::max(beats_.free_at(), now) - kBeatPeriod);
+  const bool beats = now >= beat_at_;
+  if (beats) {
+    beat_at_ = now + kBeatPeriod;
+    beats_.charge(1, now);
+  }
+  Instant next = beat_at_;
+  for (auto& [id, peer] : peers_) {
+    peer.source->usable = now < peer.heard_until;
+    if (beats) beat(peer, now);
+    if (peer.heard())
+      next = std::min(next, peer.gossip.advance(peer.channel(), peer.source->path.rtt(), now));
+  }
+  update_heard(now);
+  return next;
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,93 @@
+// A relay's links to the other relays: who is heard, what they hold, and what they last announced.
+//
+// A peer is heard while it echoes a recent stamp, which takes both directions and which no replay
+// can fake. Replies go only to addresses that the roster lists, or did in a signed edition.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "slowpath/context.h"
+#include "slowpath/intake/inventory.h"
+#include "transfer/gossip.h"
+#include "transfer/tracking/tracker.h"
+#include "wire/stamps.h"
+
+namespace tessera::slowpath {
+
+struct Peer {
+  wire::RelayId id = 0;
+  std::vector<wire::Path> paths;
+  transfer::SourcePtr source;  // on the path that last worked; usable while it is heard
+  transfer::GossipSender gossip{32};
+
+  Instant heard_until = kLongAgo;
+  uint64_t stamp = 0;  // its latest
+  Instant stamp_arrived = kLongAgo;
+  Instant beat_sent = kLongAgo;
+  wire::Holdings holdings;
+  Bytes announcement;  // its highest, kept in case it forgets
+  uint64_t edition = 0;
+  std::optional<wire::About> about;
+  Instant about_due = kLongAgo;
+
+  // What its inventory differs from ours by, since when, and how far that has been looked into.
+  uint64_t difference = 0;
+  Instant audit_at = kNever;
+  uint32_t audits = 0;
+  uint64_t audited_difference = 0;
+
+  bool heard() const { return source->usable; }
+  wire::Channel& channel() const { return source->channel; }
+};
+
+class Mesh {
+ public:
+  Mesh(Context& context, const Inventory& inventory, transfer::Tracker& tracker);
+
+  // Follows the roster and the keys.
+  void reload();
+
+  std::map<wire::RelayId, Peer>& peers() { return peers_; }
+  const std::map<wire::RelayId, Peer>& peers() const { return peers_; }
+  uint64_t heard_mask() const { return heard_mask_; }
+
+  void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant arrived);
+  static void on_notice(Peer& peer, const wire::Notice& notice);
+  // This relay's own announcement, for the peers to remember.
+  void on_announced(ByteView signed_announcement, uint64_t edition);
+
+  // Sends through whichever peers are heard, for when the link itself may be dead.
+  template <class Message>
+  void send_round(Peer& to, const Message& message) {
+    wire::DatagramBuffer buffer;
+    pass_on({to.id, to.channel().seal(buffer, message)}, to.id);
+  }
+  void pass_on(const wire::Detour& detour, wire::RelayId from);
+  // True once for each, though it comes by every relay.
+  bool is_new(const wire::Detour& detour);
+
+  Instant advance(Instant now);
+
+ private:
+  void beat(Peer& peer, Instant now);
+  void audit(Peer& peer, Instant now);
+  // This relay, and the peers that have echoed a stamp of that instant or later.
+  uint64_t heard_since(Instant sent) const;
+  void update_heard(Instant now);
+
+  Context& context_;
+  const Inventory& inventory_;
+  transfer::Tracker& tracker_;
+  wire::Stamps stamps_;
+  std::map<wire::RelayId, Peer> peers_;
+  uint64_t heard_mask_ = uint64_t{1} << context_.identity.id;
+  Instant rejoined_ = kNever;
+  transfer::Pacer beats_{50};  // a second
+  Instant beat_at_ = kLongAgo;
+  uint64_t told_inventory_ = 0;
+  Bytes announcement_;
+  uint64_t edition_ = 0;
+  boost::circular_buffer<uint64_t> passed_on_{1024};
+};
+
+}  // namespace tessera::slowpath

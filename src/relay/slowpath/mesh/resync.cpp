@@ -1,0 +1,141 @@
+#include "slowpath/mesh/resync.h"
+
+#include <fmt/ranges.h>
+
+#include "slowpath/mesh/early_witnesses.h"
+
+namespace tessera::slowpath {
+namespace {
+
+// A poll period, and the three round trips of 200 ms in which a client gets a new pass, hears the
+// silence and shows its announcement.
+constexpr Duration kListen = 1700ms;
+constexpr Duration kInquiryPeriod = 150ms;
+constexpr Duration kDetourAfter = 400ms;
+// A peer's tip counts as unfetchable when nothing at all has come in for this long.
+constexpr Duration kNoProgress = 2s;
+
+}  // namespace
+
+Resync::Resync(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor, Instant now)
+    : context_(context), inventory_(inventory), mesh_(mesh), floor_(floor) {
+  start_again(now);
+  listens_until_ = std::min(context.witnessed.since, now) + kListen;
+  on_witness(context.witnessed.highest, now);
+}
+
+void Resync::start_again(Instant now) {
+  nonce_ = context_.random();
+  started_ = inquire_at_ = last_progress_ = now;
+  listens_until_ = now + kListen;
+  answers_.clear();
+  silent_because_ = obstacle(now);
+  context_.count("resyncs");
+}
+
+void Resync::on_witness(ByteView signed_announcement, Instant now) {
+  const auto announcement = wire::peek<wire::Announcement>(signed_announcement);
+  if (!announcement || announcement->relay != context_.identity.id) return;
+  if (announcement->holdings.work < floor_.work() ||
+      (announcement->holdings.work == floor_.work() && done())) {
+    return;  // Nothing to learn, so no signature to check.
+  }
+  if (!is_signed_by(context_.identity, signed_announcement) || !floor_.witness(*announcement))
+    return;
+  context_.count("contradicted");
+  if (done()) start_again(now);
+}
+
+void Resync::on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour) {
+  const wire::Testimony testimony{inquiry.nonce, done(), inventory_.tip().hash,
+                                  inventory_.tip().work, peer.announcement};
+  if (!peer.paths.empty()) peer.channel().send(testimony);
+  if (by_detour) mesh_.send_round(peer, testimony);
+}
+
+void Resync::on_testimony(const Peer& peer, const wire::Testimony& testimony, Instant now) {
+  on_witness(testimony.announcement, now);
+  if (testimony.nonce != nonce_) return;
+  const auto [answer, first] = answers_.try_emplace(peer.id, Answer{false, testimony.work, now});
+  answer->second.advertising |= testimony.advertising;
+  if (first && testimony.work > inventory_.tip().work) on_progress(now);
+}
+
+void Resync::inquire(Instant now) {
+  inquire_at_ = now + kInquiryPeriod;
+  for (auto& [id, peer] : mesh_.peers()) {
+    const auto answer = answers_.find(id);
+    // A peer that was itself silent may be advertising by now.
+    if (answer != answers_.end() && answer->second.advertising) continue;
+    if (!peer.paths.empty()) peer.channel().send(wire::Inquiry{nonce_});
+    if (answer == answers_.end() && now >= started_ + kDetourAfter) {
+      mesh_.send_round(peer, wire::Inquiry{nonce_});
+    }
+  }
+}
+
+std::string Resync::missing_answers() const {
+  std::vector<int> missing;
+  bool one_advertises = false;
+  for (const auto& [id, peer] : mesh_.peers()) {
+    const auto answer = answers_.find(id);
+    if (answer == answers_.end()) missing.push_back(id);
+    one_advertises |= answer != answers_.end() && answer->second.advertising;
+  }
+  const size_t roster = mesh_.peers().size() + 1;
+  const size_t answered = roster - missing.size();  // itself included
+  if (missing.empty()) return "";
+  if (!floor_.trusted()) {
+    return fmt::format(
+        "its disk is new, damaged or out of date, so it must hear from every peer, and has no "
+        "answer from relay {} (take a relay that is gone for good off the roster)",
+        fmt::join(missing, ", "));
+  }
+  if (one_advertises || (answered > 1 && 2 * answered >= roster)) return "";
+  return fmt::format(
+      "it must hear from an advertising peer or half of the roster, and has no answer from relay "
+      "{}",
+      fmt::join(missing, ", "));
+}
+
+std::string Resync::obstacle(Instant now) const {
+  if (now < listens_until_) return "it is listening for its earlier announcements";
+  if (std::string missing = missing_answers(); !missing.empty()) return missing;
+  const ledger::Entry& tip = inventory_.tip();
+  if (tip.work < floor_.work()) {
+    return fmt::format("it is at height {}, with less work than it has announced before",
+                       tip.height);
+  }
+  for (const auto& [id, answer] : answers_) {
+    // It may have lost that tip since it answered.
+    const auto peer = mesh_.peers().find(id);
+    if (peer == mesh_.peers().end()) continue;
+    const bool still_ahead = !peer->second.heard() || tip.work < peer->second.holdings.work;
+    const Instant progress = may_get_more() ? last_progress_ : answer.arrived;
+    if (tip.work < answer.work && still_ahead && now < progress + kNoProgress) {
+      return fmt::format("it is at height {}, catching up with relay {}", tip.height, id);
+    }
+  }
+  return "";
+}
+
+// Otherwise what comes in is from clients, and is no sign that a vanished peer's tip will follow.
+bool Resync::may_get_more() const {
+  return validating_ || std::ranges::any_of(mesh_.peers(), [&](const auto& entry) {
+           return entry.second.heard() && inventory_.tip().work < entry.second.holdings.work;
+         });
+}
+
+Instant Resync::advance(bool validating, Instant now) {
+  if (done()) return kNever;
+  validating_ = validating;
+  if (now >= inquire_at_) inquire(now);
+  silent_because_ = obstacle(now);
+  if (done()) {
+    floor_.restore_trust();
+    return kNever;
+  }
+  return now < listens_until_ ? std::min(inquire_at_, listens_until_) : inquire_at_;
+}
+
+}  // namespace tessera::slowpath

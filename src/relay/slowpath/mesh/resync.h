@@ -1,0 +1,57 @@
+// The restart rule: when a relay may advertise a tip, so that it never announces less than before.
+//
+// After a start, a long pause, or a witness that contradicts its disk, it is silent until:
+//   1. it has listened for a poll period, so that clients can show its earlier announcements
+//      (that begins while the store opens: see early_witnesses.h);
+//   2. every peer has answered a fresh inquiry; or its disk is trusted, and an advertising peer or
+//      half of the roster has;
+//   3. it holds at least the work of its floor, and of each answering peer's tip, unless that tip
+//      proves invalid or cannot be fetched.
+#pragma once
+
+#include "slowpath/mesh/floor.h"
+#include "slowpath/mesh/mesh.h"
+
+namespace tessera::slowpath {
+
+class Resync {
+ public:
+  Resync(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor, Instant now);
+
+  bool done() const { return silent_because_.empty(); }
+  const std::string& silent_because() const { return silent_because_; }
+
+  void start_again(Instant now);
+  void on_witness(ByteView signed_announcement, Instant now);
+  void on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour);
+  void on_testimony(const Peer& peer, const wire::Testimony& testimony, Instant now);
+  // Headers or blocks are coming in or being validated.
+  void on_progress(Instant when) { last_progress_ = std::max(last_progress_, when); }
+  Instant advance(bool validating, Instant now);
+
+ private:
+  struct Answer {
+    bool advertising = false;
+    ledger::Work work;
+    Instant arrived;
+  };
+  void inquire(Instant now);
+  std::string obstacle(Instant now) const;
+  bool may_get_more() const;
+  std::string missing_answers() const;
+
+  Context& context_;
+  const Inventory& inventory_;
+  Mesh& mesh_;
+  Floor& floor_;
+  uint64_t nonce_ = 0;
+  Instant started_;
+  Instant listens_until_;
+  Instant inquire_at_;
+  Instant last_progress_;
+  bool validating_ = false;
+  std::map<wire::RelayId, Answer> answers_;
+  std::string silent_because_;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,351 @@
+#include "client/chain/anchoring.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "transfer/header_chains.h"
+
+namespace tessera::client {
+namespace {
+
+using ledger::Entry;
+using ledger::HeaderTree;
+using ledger::Height;
+using testing::ElementsAre;
+using transfer::grow;
+using transfer::HolderId;
+
+constexpr uint32_t kSpacing = 30;
+const ledger::ChainParams kChain = ledger::ChainParams::regtest();
+
+// The parts of a client that follow the chain. A block counts as fetched once it is described.
+struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, Listener {
+  explicit Follower(Options its_options) : options(std::move(its_options)) {}
+
+  void announce(HolderId id, const wire::Holdings& holdings) {
+    said[id] = holdings;
+    tracker.on_holdings(id, holdings, {}, now);
+  }
+  void step(WallTime wall) {
+    tracker.advance(now, wall);
+    anchoring.advance(now, wall);
+    while (!fetcher.jobs().empty()) {
+      const Entry& entry = *tree.find(fetcher.jobs().front().download->hash());
+      fetcher.cancel_if([&](const auto& job) { return job.download->hash() == entry.hash; });
+      if (progress.lacks(entry)) delivered.push_back(entry.hash);
+      progress.on_held(entry, now);
+      tracker.poke();
+    }
+    progress.advance(now);
+  }
+
+  void on_download_ended(const transfer::Fetcher::Job& /*job*/, Instant /*now*/) override {}
+  bool wants(const Entry& entry) const override { return progress.lacks(entry); }
+  void on_header(const Entry& /*entry*/) override {}
+  void on_tip_heard(const Entry& entry, Instant /*now*/) override {
+    for (const Entry* hidden : progress.on_tip_heard(entry)) tracker.want(*hidden);
+  }
+  void on_unavailable(const Entry& entry, Instant at) override {
+    progress.on_unavailable(entry, at);
+  }
+  void on_unavailable(const Entry& /*entry*/) override {}
+  bool is_far(Height height) const override { return anchoring.is_far(height); }
+  void on_unexplained(HolderId id, const wire::Holdings& holdings, Instant at) override {
+    anchoring.on_unexplained(id, holdings, at);
+  }
+  void on_chain_page(HolderId id, const wire::Headers& page) override {
+    anchoring.on_page(id, page);
+  }
+  void on_tip(const Entry& entry) override {
+    if (!progress.provisional()) {
+      EXPECT_GT(entry.work, std::exchange(confirmed_work, entry.work));
+    }
+  }
+  void on_root(const Entry& root, const Entry& tip) override {
+    const bool held = std::ranges::count(delivered, tip.hash) > 0 || options.memory.tip == tip.hash;
+    EXPECT_TRUE(&tip == &root || held) << "an old root became the tip";
+  }
+  void on_gap(Height first, Height last) override { gaps.emplace_back(first, last); }
+
+  Options options;
+  HeaderTree tree = options.headers ? HeaderTree(options.headers) : HeaderTree(kChain);
+  transfer::Assembler assembler{nullptr};
+  transfer::Fetcher fetcher{assembler, *this, false};
+  transfer::Tracker tracker{tree, fetcher, *this, false};
+  Progress progress{tree, options, *this};
+  Anchoring anchoring{tree, options, tracker, progress, [this](const HeaderTree& /*old*/, Instant) {
+                        tracker.on_tree_replaced();
+                        for (const auto& [id, holdings] : std::map(said)) announce(id, holdings);
+                      }};
+  std::map<HolderId, wire::Holdings> said;
+  std::vector<ledger::Hash> delivered;
+  std::vector<std::pair<Height, Height>> gaps;
+  ledger::Work confirmed_work;
+  Instant now;
+};
+
+class Anchors : public testing::Test {
+ protected:
+  // Longer than two stretches of a check.
+  static constexpr Height kLength = 40'000;
+
+  Anchors() { grow(truth, truth.root(), kLength, 0, kSpacing); }
+
+  const Entry* at(Height height) const { return HeaderTree::ancestor(truth.best(), height); }
+  // The true chain from `root` to `tip`, under an anchor that `forge` may alter.
+  HeaderTree& copy(Height root, Height tip,
+                   const std::function<void(ledger::Anchor&)>& forge = {}) {
+    ledger::Anchor anchor = truth.anchor_at(at(root));
+    if (forge) forge(anchor);
+    HeaderTree& tree = trees.emplace_back(kChain, anchor);
+    for (Height height = root + 1; height <= tip; ++height) {
+      tree.add_checked(at(height)->header, at(height)->hash);
+    }
+    return tree;
+  }
+  void start(Options options = {}) {
+    options.roster = std::make_shared<wire::Roster>(roster);
+    client.emplace(std::move(options));
+    client->step(wall);
+  }
+  // As a client that has had the chain up to `height`.
+  void resume_at(Height height) {
+    start({.headers = std::make_shared<HeaderTree>(std::move(copy(0, height))),
+           .memory = {.tip = at(height)->hash}});
+  }
+  transfer::FakeHolder& join(HolderId id, const HeaderTree& tree) {
+    transfer::FakeHolder& holder = holders.try_emplace(id, tree, 100ms).first->second;
+    if (transfer::is_relay(id)) {
+      relays[static_cast<wire::RelayId>(id)] = {holder.source};
+      client->tracker.set_relays(relays);
+    } else {
+      client->tracker.add_neighbour(id, {holder.source});
+    }
+    holder.lowest_block = tree.root()->height + 1;
+    client->announce(id, transfer::holdings_at(*tree.best()));
+    return holder;
+  }
+  bool run_until(const std::function<bool()>& done, Duration limit) {
+    for (const Instant end = client->now + limit; client->now < end; client->now += 10ms) {
+      client->step(wall);
+      if (done()) return true;
+      for (auto& entry : holders) exchange(entry.first, entry.second);
+    }
+    return false;
+  }
+  void exchange(HolderId id, transfer::FakeHolder& holder) {
+    const Instant now = client->now;
+    holder.exchange(
+        now, [&](const wire::Headers& page) { client->tracker.on_headers(id, page, now); },
+        [&](const wire::ChainAnchor& anchor) { client->anchoring.on_anchor(id, anchor, now); },
+        [&](const wire::Description& answer) { client->tracker.on_description(id, answer, now); });
+  }
+  void run_for(Duration span) {
+    run_until([] { return false; }, span);
+  }
+  bool reaches(const Entry* tip, Duration limit) {
+    return run_until([&] { return client->progress.tip().hash == tip->hash; }, limit);
+  }
+  bool confirms(Duration limit = 30s) {
+    return run_until([&] { return !client->progress.provisional(); }, limit) &&
+           client->progress.tip().work == truth.best()->work &&
+           client->progress.tip().height == truth.best()->height;
+  }
+  void expect_delivered(Height first, Height last) {
+    run_until([&] { return client->delivered.size() > last - first; }, 60s);
+    run_for(1s);
+    std::vector<ledger::Hash> expected;
+    for (Height height = first; height <= last; ++height) expected.push_back(at(height)->hash);
+    std::ranges::sort(expected);
+    std::ranges::sort(client->delivered);
+    EXPECT_TRUE(client->delivered == expected) << client->delivered.size() << " were delivered";
+  }
+
+  HeaderTree truth{kChain};
+  const WallTime wall{std::chrono::seconds(kChain.genesis.time + kLength * kSpacing)};
+  wire::Roster roster{.chain = kChain};
+  std::deque<HeaderTree> trees;
+  std::map<HolderId, transfer::FakeHolder> holders;
+  std::map<wire::RelayId, std::vector<transfer::SourcePtr>> relays;
+  std::optional<Follower> client;
+};
+
+void inflate(ledger::Anchor& anchor) { anchor.work.words[2] = 1; }
+
+TEST_F(Anchors, ANewClientHasTheTipInOneRoundTripAndChecksTheRestInBoundedMemory) {
+  start();
+  join(0, truth).lost_per_mille = 0;
+  ASSERT_TRUE(reaches(truth.best(), 150ms));
+  EXPECT_TRUE(client->progress.provisional());
+  holders.at(0).lost_per_mille = 10;
+  EXPECT_TRUE(confirms());
+  EXPECT_EQ(client->tree.size(), Anchoring::kWindow + 1);
+  expect_delivered(kLength, kLength);
+}
+
+TEST_F(Anchors, AClientThatKeepsRunningForgetsOldHeadersAndMissesNoBlock) {
+  static constexpr Height kKept = 300;
+  start({.kept_heights = kKept});
+  HeaderTree& chain = copy(0, 100);
+  join(0, chain).lost_per_mille = 10;
+  ASSERT_TRUE(reaches(chain.best(), 1s));
+  for (Height height = 101; height <= 3000; ++height) {
+    chain.add_checked(at(height)->header, at(height)->hash);
+    if (height % 50 != 0) continue;
+    client->announce(0, transfer::holdings_at(*chain.best()));
+    ASSERT_TRUE(reaches(chain.best(), 5s));
+    ASSERT_THAT(client->tree.size(),
+                testing::AllOf(testing::Gt(std::min(height, kKept)), testing::Le(2 * kKept + 101)));
+    ASSERT_FALSE(client->progress.provisional());
+  }
+  expect_delivered(100, 3000);
+
+  // A fork below all that it has kept replaces all that it has kept.
+  const Height root = client->tree.root()->height;
+  client->delivered.clear();
+  const Entry* rival = grow(chain, HeaderTree::ancestor(chain.best(), 2000), 1001, 1, kSpacing);
+  client->announce(0, transfer::holdings_at(*rival));
+  EXPECT_TRUE(reaches(rival, 10s));
+  run_for(20s);
+  std::vector<ledger::Hash> expected;
+  for (; rival->height >= root; rival = rival->parent) expected.push_back(rival->hash);
+  EXPECT_THAT(client->delivered, testing::UnorderedElementsAreArray(expected));
+}
+
+TEST_F(Anchors, TheRostersSnapshotEndsTheCheck) {
+  roster.snapshot = {truth.anchor_at(at(kLength - 1000))};
+  start();
+  const transfer::FakeHolder& relay = join(0, truth);
+  ASSERT_TRUE(reaches(truth.best(), 1s));
+  EXPECT_TRUE(confirms());
+  EXPECT_LT(relay.answered, 100);
+}
+
+TEST_F(Anchors, AnOldChainWithAFalseClaimOfWorkDoesNotPinTheTip) {
+  start();
+  HeaderTree& lies = copy(kLength - 5000, kLength - 300, inflate);
+  grow(lies, lies.best(), 1, 1, 300 * kSpacing);  // One block of its own, to look new.
+  join(0, lies);
+  ASSERT_TRUE(reaches(lies.best(), 1s));
+  join(1, truth);
+  EXPECT_TRUE(reaches(truth.best(), 2s));
+  EXPECT_TRUE(confirms(60s));
+}
+
+TEST_F(Anchors, ALiarThatComesSecondChangesNothing) {
+  start();
+  join(1, truth).lists_from = kLength - 1000;
+  ASSERT_TRUE(reaches(truth.best(), 1s));
+  const Entry* tip = &client->progress.tip();
+  join(0, copy(kLength - 5000, kLength - 1000, inflate));
+  run_for(40s);
+  EXPECT_EQ(&client->progress.tip(), tip);
+  EXPECT_TRUE(client->progress.provisional());
+}
+
+TEST_F(Anchors, AFalseAnchorUnderTheTrueChainIsNeverConfirmed) {
+  const std::array<std::function<void(ledger::Anchor&)>, 2> forgeries{
+      inflate, [](ledger::Anchor& anchor) { anchor.height += 7; }};
+  for (const auto& forge : forgeries) {
+    holders.clear();
+    relays.clear();
+    start();
+    join(0, copy(kLength - 20'000, kLength, forge));
+    ASSERT_TRUE(reaches(truth.best(), 1s));
+    EXPECT_FALSE(confirms(5s));
+    EXPECT_TRUE(client->progress.provisional());
+    join(1, truth);
+    EXPECT_TRUE(confirms(60s));
+  }
+}
+
+TEST_F(Anchors, NoClaimDisplacesAConfirmedTip) {
+  resume_at(kLength);
+  HeaderTree& lies = copy(kLength - 2000, kLength - 1000, [](ledger::Anchor& anchor) {
+    inflate(anchor);
+    anchor.height += 1'000'000;
+  });
+  grow(lies, lies.best(), 500, 1, kSpacing);
+  join(0, lies);
+  run_for(30s);
+  EXPECT_EQ(client->progress.tip().hash, truth.best()->hash);
+  EXPECT_EQ(client->tree.root()->height, 0);
+}
+
+TEST_F(Anchors, AForkOfAnyDepthIsTakenAndAllItsBlocksAreDelivered) {
+  constexpr Height kFork = kLength - 5000;
+  resume_at(kLength);
+  grow(truth, at(kFork), 5001, 1, kSpacing - 1);
+  join(0, truth);
+  EXPECT_TRUE(reaches(truth.best(), 20s));
+  expect_delivered(kFork + 1, kLength + 1);
+  EXPECT_FALSE(client->progress.provisional());
+}
+
+TEST_F(Anchors, AClientFarBehindGetsTheTipFirstAndThenAllThatItMissed) {
+  truth = std::move(copy(0, 3000));
+  resume_at(20);
+  join(0, truth);
+  EXPECT_TRUE(reaches(truth.best(), 2500ms));
+  expect_delivered(21, 3000);
+  EXPECT_TRUE(client->gaps.empty());
+}
+
+TEST_F(Anchors, HistoryComesFromTheRelayThatHasIt) {
+  start({.history = 2000});
+  join(0, copy(kLength - 200, kLength));
+  join(1, truth).silent = true;
+  run_for(5s);
+  holders.at(1).silent = false;
+  expect_delivered(kLength - 2000, kLength);
+  EXPECT_TRUE(client->gaps.empty());
+}
+
+TEST_F(Anchors, HistoryThatNoRelayHasIsReportedByHeight) {
+  roster.snapshot = {truth.anchor_at(at(kLength - 700))};
+  start({.history = 2000});
+  join(0, copy(kLength - 700, kLength)).lowest_block = kLength - 300;
+  expect_delivered(kLength - 300, kLength);
+  EXPECT_THAT(client->gaps, ElementsAre(std::pair(kLength - 2000, kLength - 700),
+                                        std::pair(kLength - 699, kLength - 301)));
+}
+
+TEST_F(Anchors, ARestartInTheMiddleOfCatchingUpSkipsAndRepeatsNothing) {
+  start({.history = 1000});
+  join(0, truth);
+  ASSERT_TRUE(run_until([&] { return client->delivered.size() > 300; }, 30s));
+  Options options{.history = 1000,
+                  .headers = std::make_shared<HeaderTree>(std::move(copy(kLength - 200, kLength)))};
+  client->progress.save(options.memory);
+  std::vector<ledger::Hash> delivered = client->delivered;
+  holders.clear();
+  start(std::move(options));
+  client->delivered = std::move(delivered);
+  join(0, truth);
+  expect_delivered(kLength - 1000, kLength);
+}
+
+TEST_F(Anchors, ANeighbourIsEnoughForAProvisionalTip) {
+  start();
+  join(100, copy(kLength - 150, kLength));
+  EXPECT_TRUE(reaches(truth.best(), 1s));
+  run_for(30s);
+  EXPECT_TRUE(client->progress.provisional());
+  join(0, truth);
+  EXPECT_TRUE(confirms(60s));
+}
+
+TEST_F(Anchors, ReachingBackKeepsTheTipAndDeliversNothingAgain) {
+  start();
+  join(0, truth).lowest_block = 77;
+  ASSERT_TRUE(reaches(truth.best(), 1s));
+  client->anchoring.reach_back();
+  EXPECT_TRUE(run_until([&] { return client->tree.root()->height == 0; }, 20s));
+  EXPECT_TRUE(confirms(1s));
+  EXPECT_EQ(client->anchoring.lowest_block(), 77);
+  expect_delivered(kLength, kLength);
+}
+
+}  // namespace
+}  // namespace tessera::client

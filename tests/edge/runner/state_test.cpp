@@ -1,0 +1,192 @@
+#include "runner/state.h"
+
+#include "runner/chains.h"
+#include "runner/stored.h"
+#include "transfer/header_chains.h"
+
+namespace tessera::runner {
+namespace {
+
+class StateTest : public testing::Test {
+ protected:
+  // Makes each of the first `count` blocks the tip in turn, and returns the file's size after each.
+  std::vector<size_t> advance(State& state, size_t count) {
+    std::vector<size_t> sizes;
+    for (size_t i = 0; i < count; ++i) {
+      state.log().add(chain[i]->header());
+      state.log().set_tip(chain[i]->header());
+      state.log().flush();
+      sizes.push_back(file_size(headers));
+    }
+    return sizes;
+  }
+  std::vector<size_t> prepare(size_t count) {
+    State state(directory, roster);
+    return advance(state, count);
+  }
+  void open() { State(directory, roster); }
+
+  Scratch scratch;
+  std::filesystem::path directory = scratch / "a/state";
+  std::filesystem::path headers = directory / "headers";
+  wire::Roster roster{.chain = kRegtest, .relays = {{.id = 3}}};
+  std::vector<ledger::BlockPtr> chain = small_miner().prefix();
+};
+
+TEST_F(StateTest, KeepsEverythingAndKeepsTicketsPrivate) {
+  const wire::Session ticket{{7, 8, 9, 0}, {10, 11}};
+  {
+    State state(directory, roster);
+    advance(state, 3);
+    state.log().add(chain[3]->header());
+    state.save({.complete = chain[1]->hash(),
+                .relays = {{3, ticket, {1, 2, 3}}, {.id = 4}},
+                .downlink_bytes_per_s = 125e6});
+  }
+  const State state(directory, roster);
+  EXPECT_EQ(state.headers()->size(), 5);
+  EXPECT_EQ(state.memory().tip, chain[2]->hash());
+  EXPECT_EQ(state.memory().complete, chain[1]->hash());
+  EXPECT_EQ(state.memory().downlink_bytes_per_s, 125e6);
+  ASSERT_EQ(state.memory().relays.size(), 1) << "relay 4 is not on the roster";
+  EXPECT_EQ(state.memory().relays[0].ticket->secret.k1, 11);
+  EXPECT_EQ(state.memory().relays[0].announcement, (Bytes{1, 2, 3}));
+  EXPECT_EQ(status(directory / "memory").permissions(),
+            std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+}
+
+TEST_F(StateTest, AWriteTornAnywhereLosesOnlyItself) {
+  const auto sizes = prepare(3);
+  const Bytes whole = read_file(headers);
+  for (size_t cut = sizes[1]; cut < sizes[2]; cut += 7) {
+    Bytes hole = whole;  // The write's end reached the disk, and its middle did not.
+    hole[cut] ^= 1;
+    for (const ByteView torn : {ByteView(whole).first(cut), ByteView(hole)}) {
+      write_file(headers, torn);
+      EXPECT_EQ(State(directory, roster).memory().tip, chain[1]->hash());
+    }
+  }
+  prepare(4);
+  EXPECT_EQ(State(directory, roster).memory().tip, chain[3]->hash());
+}
+
+TEST_F(StateTest, DamageToFlushedDataIsAnErrorAndIsLeftAlone) {
+  const auto sizes = prepare(3);
+  const Bytes whole = read_file(headers);
+  for (size_t at = sizeof(FormatTag); at < sizes[1]; at += 11) {
+    Bytes bytes = whole;
+    bytes[at] ^= 1;
+    write_file(headers, bytes);
+    EXPECT_THAT([&] { open(); }, Refuses("headers is damaged")) << at;
+    EXPECT_EQ(read_file(headers), bytes);
+  }
+}
+
+TEST_F(StateTest, RefusesAnotherVersionOfEitherFile) {
+  State(directory, roster).save({.downlink_bytes_per_s = 1});
+  for (const auto& file : {headers, directory / "memory"}) {
+    const Bytes good = read_file(file);
+    Bytes bytes = good;
+    bytes[offsetof(FormatTag, version)] = 2;
+    write_file(file, bytes);
+    EXPECT_THAT([&] { open(); }, Refuses("has format version 2"));
+    EXPECT_EQ(read_file(file), bytes);
+    write_file(file, good);
+  }
+}
+
+TEST_F(StateTest, RefusesAnotherChain) {
+  prepare(1);
+  roster.chain = ledger::ChainParams::tessera();
+  EXPECT_THAT([&] { open(); }, Refuses("another chain"));
+}
+
+TEST_F(StateTest, RefusesASecondUser) {
+  const State first(directory, roster);
+  EXPECT_THAT([&] { open(); }, Refuses("another client is using"));
+}
+
+TEST_F(StateTest, OpensTheFirstReleasesStateWhole) {
+  create_directories(directory);
+  copy(std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/edge/runner/release-0.1.0/state",
+       directory);
+  roster.relays = {{.id = 0}, {.id = 1}};
+  const auto tip =
+      ledger::Hash::from_hex("2754e3d5f44729b65daeb53164a358902e870209951fc559e86cce933a9d188c");
+  for (int run = 0; run < 2; ++run) {
+    State state(directory, roster);
+    EXPECT_EQ(state.headers()->size(), 15);
+    EXPECT_EQ(state.memory().tip, tip);
+    EXPECT_EQ(state.memory().complete, tip);
+    EXPECT_FALSE(state.memory().provisional);
+    ASSERT_EQ(state.memory().relays.size(), 2);
+    EXPECT_TRUE(state.memory().relays[1].ticket);
+    state.save(state.memory());
+  }
+}
+
+TEST_F(StateTest, ANewSnapshotChangesNothing) {
+  prepare(5);
+  State(directory, roster).save({.complete = chain[4]->hash()});
+  ledger::HeaderTree tree(kRegtest);
+  for (const auto& block : chain) tree.add(block->header(), WallTime::max());
+
+  roster.snapshot = {tree.anchor_at(tree.find(chain[20]->hash()))};
+  const State state(directory, roster);
+  EXPECT_EQ(state.headers()->root()->height, 0);
+  EXPECT_EQ(state.memory().tip, chain[4]->hash());
+  EXPECT_EQ(state.memory().complete, chain[4]->hash());
+}
+
+TEST_F(StateTest, AnotherTreeTakesOverOnlyWithItsFirstTip) {
+  prepare(5);
+  ledger::HeaderTree whole(kRegtest);
+  ledger::HeaderTree window(kRegtest, whole.anchor_at(transfer::grow(whole, whole.root(), 900)));
+  const ledger::Entry* tip = transfer::grow(window, window.root(), 10);
+  for (const bool reaches_tip : {false, true}) {
+    {
+      State state(directory, roster);
+      state.log().replace({window, *window.root(), true});
+      if (reaches_tip) state.log().set_tip(tip->header);
+      state.log().flush();
+    }
+    const State state(directory, roster);
+    EXPECT_EQ(state.memory().tip, reaches_tip ? tip->hash : chain[4]->hash());
+    EXPECT_EQ(state.memory().provisional, reaches_tip);
+  }
+  {
+    State state(directory, roster);
+    state.log().confirm();
+    state.log().flush();
+  }
+  const State state(directory, roster);
+  EXPECT_FALSE(state.memory().provisional);
+  EXPECT_EQ(state.memory().confirmed_work, tip->work);
+}
+
+TEST_F(StateTest, ALongFileIsShortenedAndWhatIsOwedStaysOwed) {
+  ledger::HeaderTree tree(kRegtest);
+  const ledger::Entry* complete = transfer::grow(tree, tree.root(), 50);
+  for (uint32_t tag = 1; tag < 1000; ++tag) transfer::grow(tree, complete, 1, tag);
+  const ledger::Entry* tip = transfer::grow(tree, complete, size_t{2} * HeaderLog::kKeptHeights);
+  const ledger::Entry* rival = transfer::grow(tree, tip->parent, 1, 1);
+  {
+    State state(directory, roster);
+    for (const ledger::Entry* entry : tree.entries_from(1)) state.log().add(entry->header);
+    state.log().set_tip(tip->header);
+    state.save({.complete = complete->hash});
+  }
+  const size_t before = file_size(headers);
+  for (int run = 0; run < 2; ++run) {
+    const State state(directory, roster);
+    EXPECT_EQ(state.headers()->size(), HeaderLog::kKeptHeights + 2);
+    EXPECT_EQ(state.headers()->find(tip->hash)->work, tip->work);
+    EXPECT_NE(state.headers()->find(rival->hash), nullptr);
+    EXPECT_EQ(state.memory().tip, tip->hash);
+    EXPECT_EQ(state.memory().owed_from, 51);
+    EXPECT_LT(file_size(headers), before / 2);
+  }
+}
+
+}  // namespace
+}  // namespace tessera::runner
