@@ -161,6 +161,10 @@ Files without a folder are in `check/`. "Inside" marks a rule that needs records
 - A client is no witness if an attacker dropped some of its datagrams, and none of its polls arrived in the first poll period. Seed 41086046 reported P4 for a client whose one
   poll in the relay's listening time went to an address that the attacker held. This was changed after the merge.
 
+A peer is a witness only by what it had seen when it was first asked. Seed 49005504 with neighbours reported P4 for
+a peer that had itself restarted, and so answered with nothing; 1.4 s later a replay showed it the old announcement.
+docs/promises.md never counted that peer. The checker excused such a replay only if the peer was out of reach at times.
+
 An independent review, by a model that wrote none of this, found four more, which are mended. The winning block of a
 deep branch had no deadline at the first relay, because its parent was not owed: a mutant that dropped it passed 40 seeds
 of 40. The bytes of a deep branch that had won were never owed. The witness's excuse covered any dropped datagram. And

@@ -131,7 +131,6 @@ A story for 31 passed without the mend, and was dropped: only a child block's of
 | 49008609 | A block by a chain, by 6 s | With one relay nothing is ever saved, and repeated offers and receipts overflow the top server's line. Mend 31 adds to them. |
 | 49007599 | A block, by 4 s | True bytes from every relay are refused, probably by a lying relay's digests. |
 | 45070218 | A storm is reported | A pool's blind push alone sends 1,600 datagrams a second, and each draws a replay. |
-| 49005504 | P4 is reported | A replay shows a peer an old announcement after that peer has answered the restarted relay. |
 
 44060390, 44094510, 45014837, 45014839, 45019992, 45023540, 45058460 and 45090568 are late too, and were not traced to a cause.
 

@@ -108,13 +108,11 @@ std::optional<std::string> Disks::reachable_witness(size_t relay, const ledger::
   const auto throughout = [&](Time since) { return since <= started + 100us; };
   for (size_t peer = 0; peer < world_.relays.size(); ++peer) {
     const Seen& asked = relays_[peer].asked[relay];
-    // A relay that finds its disk empty must wait for every peer, however long that takes. It
-    // need not wait again for what a replay shows a peer after that has answered.
-    const bool in_answer = relays_[relay].emptied && (asked.time <= started || asked.work > work);
-    if (relays_[peer].seen[relay].work > work &&
-        (in_answer || throughout(log_.hears_since(relay, peer)))) {
-      return world_.network.name(peer);
-    }
+    // What a replay shows a peer after that has answered makes it no witness: nobody asks again.
+    const Seen& known = asked.time > started ? asked : relays_[peer].seen[relay];
+    // A relay that finds its disk empty must wait for every peer, however long that takes.
+    const bool must_hear = relays_[relay].emptied || throughout(log_.hears_since(relay, peer));
+    if (must_hear && known.work > work) return world_.network.name(peer);
   }
   const ConditionLog::Relay& logged = log_.relays[relay];
   for (const auto& [number, seen] : clients_) {
