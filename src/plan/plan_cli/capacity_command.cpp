@@ -1,103 +1,180 @@
-// The floors that port speeds set, whatever the software does. Latency and loss come on top.
+// The floors that relays' ports set, whatever the software does. Latency and loss come on top.
+//
+// A port must pass two tests, in bits and in packets alike: one block within the deadline, and
+// every block and poll for ever. Serving neighbours count for the first alone. They are volunteers,
+// and a port that relied on them for its mean load would fall behind without bound once they left.
+// Every figure follows from Load::rate_needed(), so that none contradicts another.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "plan_cli/commands.h"
 #include "transfer/coding/packer.h"
 #include "wire/messages.h"
+#include "wire/roster.h"
 
 namespace tessera::plan {
 namespace {
 
 // Version and type, then the headers of the reply and of its one chunk.
 constexpr double kDatagramHeaderBytes = 2 + wire::kDataHeaderBytes + wire::kChunkHeaderBytes;
+// The envelope, then the nonce, the pass and two flags.
+constexpr double kPollReplyBytes = sizeof(wire::Envelope) + wire::kMacBytes + 14;
 constexpr double kFramingBytesV4 = transfer::kFramingBytes;
 constexpr double kFramingBytesV6 = kFramingBytesV4 + 20;
-constexpr double kBitsPerMbit = 1e6;
+constexpr double kMbitPerByte = 8 / 1e6;
+// A node polls its nearest relay every second, and the others every third.
+constexpr double kFarPollsPerSecond = 1.0 / 3;
+constexpr uint64_t kLargestCrowd = uint64_t{1} << 50;
 
-// What one block takes. Rates are in Mbit/s and amounts in Mbit.
+// What a network asks of the ports, in one unit: Mbit sent, or packets in and out together.
 struct Load {
-  explicit Load(const CapacityCommand& command)
-      : framing_bytes(std::lerp(kFramingBytesV4, kFramingBytesV6, command.ipv6_percent / 100)),
-        whole(on_the_wire(command.block_bytes)),
-        each(on_the_wire(command.block_bytes * (1 - command.known_tx_percent / 100))),
-        all(each * command.clients),
-        neighbours(std::floor(command.clients * command.serving_percent / 100) *
-                   command.serve_mbit) {}
+  double total(double crowd) const { return clients * each + crowd * whole; }
+  // Of one relay, each second.
+  double polls(double up, double crowd) const {
+    return (clients + crowd) * poll * (1 + (up - 1) * kFarPollsPerSecond) / up;
+  }
+  double mean(double up, double crowd = 0) const {
+    return polls(up, crowd) + std::max(each, total(crowd) / up) / interval_s;
+  }
+  // However fast the neighbours are, each relay's port carries one copy.
+  double rate_needed(double up, double crowd = 0) const {
+    const double burst = std::max(each, (total(crowd) - neighbours * deadline_s) / up);
+    return std::max(mean(up, crowd), polls(up, crowd) + burst / deadline_s);
+  }
+  // For one block. Infinite if the polls alone fill the port.
+  double seconds(double up) const {
+    const double room = port - polls(up, 0);
+    return room > 0 ? std::max(each / room, total(0) / (up * room + neighbours)) : INFINITY;
+  }
 
-  double on_the_wire(double bytes) const {
-    const double datagrams = std::ceil(bytes / wire::kPieceBytes);
-    return 8 * (bytes + datagrams * (kDatagramHeaderBytes + framing_bytes)) / kBitsPerMbit;
+  double clients;
+  double deadline_s;
+  double interval_s;
+  double whole;  // A block.
+  double each;   // What a client lacks of it.
+  double poll;
+  double neighbours;  // All of them, each second.
+  double port;
+};
+
+class Ports {
+ public:
+  explicit Ports(const CapacityCommand& command)
+      : framing_bytes(std::lerp(kFramingBytesV4, kFramingBytesV6, command.ipv6_percent / 100)) {
+    const auto pieces = [](double bytes) { return std::ceil(bytes / wire::kPieceBytes); };
+    const auto in_mbit = [&](double bytes) {
+      return (bytes + pieces(bytes) * (kDatagramHeaderBytes + framing_bytes)) * kMbitPerByte;
+    };
+    const auto in_packets = [&](double bytes) {
+      return pieces(bytes) + std::ceil(bytes / wire::kMaxRequestBytes);
+    };
+    const double whole = command.block_bytes;
+    const double lacking = whole * (1 - command.known_tx_percent / 100);
+    const double servers = std::floor(command.clients * command.serving_percent / 100);
+    mbit = {.clients = static_cast<double>(command.clients),
+            .deadline_s = command.deadline_s,
+            .interval_s = command.interval_s,
+            .whole = in_mbit(whole),
+            .each = in_mbit(lacking),
+            .poll = (kPollReplyBytes + framing_bytes) * kMbitPerByte,
+            .neighbours = servers * command.serve_mbit,
+            .port = command.port_mbit};
+    packets = mbit;
+    packets.whole = in_packets(whole);
+    packets.each = in_packets(lacking);
+    packets.poll = 2;
+    packets.neighbours *= lacking > 0 ? packets.each / mbit.each : packets.whole / mbit.whole;
+    packets.port = command.port_packets_per_s.value_or(INFINITY);
   }
-  // However fast the neighbours are, the relays send one copy.
-  double from_relays(double seconds) const {
-    return std::max(std::min(each, all), all - neighbours * seconds);
+
+  bool suffice(uint32_t up, double crowd = 0) const {
+    return mbit.rate_needed(up, crowd) <= mbit.port &&
+           packets.rate_needed(up, crowd) <= packets.port;
   }
-  double seconds_with(double ports) const {
-    return std::max(std::min(each, all) / ports, all / (ports + neighbours));
+  bool keep_up(uint32_t up) const {
+    return mbit.mean(up) <= mbit.port && packets.mean(up) <= packets.port;
+  }
+  double seconds(uint32_t up) const { return std::max(mbit.seconds(up), packets.seconds(up)); }
+
+  std::optional<uint32_t> fewest_relays() const {
+    for (uint32_t up = 1; up <= wire::kMaxRelays; ++up) {
+      if (suffice(up)) return up;
+    }
+    return std::nullopt;
   }
   // A crowd that takes each block once, whole, cannot be told from honest nodes that have no
   // transactions. So no order of service meets the deadline unless it meets it for them too.
-  uint64_t largest_crowd(double ports, double seconds) const {
-    if (seconds_with(ports) > seconds) return 0;
-    constexpr double kMost = 1e18;
-    return static_cast<uint64_t>(
-        std::clamp(((ports + neighbours) * seconds - all) / whole, 0.0, kMost));
+  uint64_t largest_crowd(uint32_t up) const {
+    uint64_t crowd = 0;
+    for (uint64_t step = kLargestCrowd; step > 0; step /= 2) {
+      if (suffice(up, static_cast<double>(crowd + step))) crowd += step;
+    }
+    return crowd;
   }
 
   double framing_bytes;
-  double whole;
-  double each;
-  double all;
-  double neighbours;
+  Load mbit{};
+  Load packets{};
 };
+
+std::string describe_relays_up(const CapacityCommand& command, const Ports& ports, Json& rows) {
+  Table table{{"Relays up", "Time to all", fmt::format("Port for {:g} s", command.deadline_s),
+               "Packets/s", "Deadline", "Largest crowd"}};
+  for (uint32_t up = command.relays; up > 0; --up) {
+    rows.push_back({{"relays", up},
+                    {"time_to_all_s", ports.seconds(up)},
+                    {"port_mbit_needed", ports.mbit.rate_needed(up)},
+                    {"port_packets_per_s_needed", ports.packets.rate_needed(up)},
+                    {"meets_deadline", ports.suffice(up)},
+                    {"keeps_up", ports.keep_up(up)},
+                    {"largest_crowd", ports.largest_crowd(up)}});
+    const char* shortfall = ports.keep_up(up) ? "missed" : "overloaded";
+    table.push_back({std::to_string(up), fmt::format("{:.2f} s", ports.seconds(up)),
+                     fmt::format("{:.0f} Mbit/s", std::ceil(ports.mbit.rate_needed(up))),
+                     fmt::format("{:.0f}", std::ceil(ports.packets.rate_needed(up))),
+                     ports.suffice(up) ? "met" : shortfall,
+                     std::to_string(ports.largest_crowd(up))});
+  }
+  return render(table);
+}
 
 }  // namespace
 
 Output CapacityCommand::run() const {
-  const Load load(*this);
-  const double ports_needed = load.from_relays(deadline_s) / deadline_s;
-  const double fewest_relays = std::max(1.0, std::ceil(ports_needed / port_mbit));
-  const double ports = relays * port_mbit;
-  const double mean_mbit = load.seconds_with(ports) * port_mbit / interval_s;
-  const uint64_t crowd = load.largest_crowd(ports, deadline_s);
+  const Ports ports(*this);
+  const Load& mbit = ports.mbit;
+  const std::optional<uint32_t> fewest = ports.fewest_relays();
+  const double downlink_mbit = mbit.each / std::min(deadline_s, interval_s);
 
-  Output output{{{"gbit_per_block", load.all / 1000},
-                 {"framing_bytes", load.framing_bytes},
-                 {"neighbour_gbit", load.neighbours / 1000},
-                 {"client_downlink_mbit", load.each / deadline_s},
-                 {"mean_mbit_per_relay", mean_mbit},
-                 {"fewest_relays", static_cast<uint64_t>(fewest_relays)},
-                 {"largest_crowd", crowd},
+  Output output{{{"gbit_per_block", mbit.total(0) / 1000},
+                 {"framing_bytes", ports.framing_bytes},
+                 {"neighbour_gbit", mbit.neighbours / 1000},
+                 {"client_downlink_mbit", downlink_mbit},
+                 {"mean_mbit_per_relay", mbit.mean(relays)},
+                 {"mean_packets_per_s_per_relay", ports.packets.mean(relays)},
+                 {"fewest_relays", fewest ? Json(*fewest) : Json()},
+                 {"largest_crowd", ports.largest_crowd(relays)},
                  {"by_relays_up", Json::array()}}};
-  Table table{{"Relays up", "Time to all", fmt::format("Port for {:g} s", deadline_s), "Deadline",
-               "Largest crowd"}};
-  for (uint32_t up = relays; up > 0; --up) {
-    const double seconds = load.seconds_with(up * port_mbit);
-    const uint64_t its_crowd = load.largest_crowd(up * port_mbit, deadline_s);
-    output.json["by_relays_up"].push_back({{"relays", up},
-                                           {"time_to_all_s", seconds},
-                                           {"port_mbit_needed", ports_needed / up},
-                                           {"meets_deadline", seconds <= deadline_s},
-                                           {"largest_crowd", its_crowd}});
-    table.push_back({std::to_string(up), fmt::format("{:.2f} s", seconds),
-                     fmt::format("{:.0f} Mbit/s", std::ceil(ports_needed / up)),
-                     seconds <= deadline_s ? "met" : "missed", std::to_string(its_crowd)});
-  }
   output.text = fmt::format(
       "{} clients that each lack {:g}% of a {}-byte block: {:.1f} Gbit, with {:g} bytes of "
-      "framing\n"
-      "on each datagram. Serving neighbours add {:g} Gbit/s to the ports.\n\n{}\n"
-      "With ports of {:g} Mbit/s, at least {:.0f} relays must be up.\n"
+      "framing\non each datagram. Serving neighbours add {:g} Gbit/s to the ports.\n\n{}\n",
+      clients, 100 - known_tx_percent, block_bytes, mbit.total(0) / 1000, ports.framing_bytes,
+      mbit.neighbours / 1000, describe_relays_up(*this, ports, output.json["by_relays_up"]));
+  output.text += fmt::format(
+      "With ports of {:g} Mbit/s{}, {}.\n"
       "A crowd of over {} further clients, each taking every block whole, makes someone late\n"
       "whatever the order of service: a relay cannot tell them from honest nodes.\n"
-      "A client needs {:.2f} Mbit/s. A relay sends {:.0f} Mbit/s on average, at a block every {:g} "
-      "s.\n"
-      "These are floors: round trips, loss, polls and sketches come on top.\n",
-      clients, 100 - known_tx_percent, block_bytes, load.all / 1000, load.framing_bytes,
-      load.neighbours / 1000, render(table), port_mbit, fewest_relays, crowd,
-      load.each / deadline_s, mean_mbit, interval_s);
+      "A client needs {:.2f} Mbit/s. At a block every {:g} s, with polls and without neighbours,\n"
+      "a relay sends {:.0f} Mbit/s on average and handles {:.0f} packets a second.\n"
+      "These are floors: round trips, loss, sketches and blocks that come close together add to "
+      "them.\n",
+      port_mbit, port_packets_per_s ? fmt::format(" and {:g} packets/s", *port_packets_per_s) : "",
+      fewest ? fmt::format("at least {} relays must be up", *fewest)
+             : fmt::format("even {} relays are too few", wire::kMaxRelays),
+      ports.largest_crowd(relays), std::ceil(downlink_mbit * 100) / 100, interval_s,
+      std::ceil(mbit.mean(relays)), std::ceil(ports.packets.mean(relays)));
   return output;
 }
 

@@ -69,6 +69,7 @@ struct CapacityCommand {
   uint32_t relays = 8;
   uint32_t block_bytes = 1'500'000;
   double port_mbit = 10'000;
+  std::optional<double> port_packets_per_s;
   double deadline_s = 5;
   double interval_s = 30;
   double known_tx_percent = 0;

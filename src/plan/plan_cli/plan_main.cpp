@@ -120,6 +120,9 @@ void add_options(CLI::App& app, CapacityCommand& command) {
   app.add_option("--block-bytes", command.block_bytes, "A block's size")
       ->check(CLI::Range(80, 1'000'000'000));
   app.add_option("--port-mbit", command.port_mbit, "Each relay's port")->check(kPositive);
+  app.add_option("--port-packets-per-s", command.port_packets_per_s,
+                 "What each port can handle, in and out together. Default: no limit")
+      ->check(kPositive);
   app.add_option("--deadline-s", command.deadline_s, "Time to reach everyone")->check(kPositive);
   app.add_option("--interval-s", command.interval_s, "Mean time between blocks")->check(kPositive);
   app.add_option("--known-tx-percent", command.known_tx_percent,

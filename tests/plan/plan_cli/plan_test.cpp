@@ -1,6 +1,8 @@
 // tessera-plan as its users call it.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "plan_cli/output.h"
 #include "plan_cli/shell.h"
 
@@ -173,9 +175,50 @@ TEST_F(Plan, CapacityGivesTheFloors) {
   const Json ipv6 = json("capacity --ipv6-percent 100");
   EXPECT_EQ(ipv6["framing_bytes"], 86);
   EXPECT_GT(ipv6["gbit_per_block"], floors["gbit_per_block"]);
-  // 4,305 neighbours at 200 Mbit/s beside 80 Gbit/s of ports.
+  // 4,305 neighbours at 200 Mbit/s beside 80 Gbit/s of ports, less the replies to polls.
+  const Json idle = json("capacity --known-tx-percent 100");
+  EXPECT_NEAR(idle["mean_packets_per_s_per_relay"], 2 * 14350 * (1 + 7.0 / 3) / 8, 1e-6);
+  const double polls_gbit = 8 * idle["mean_mbit_per_relay"].get<double>() / 1000;
   EXPECT_NEAR(json("capacity --serving-percent 30")["by_relays_up"][0]["time_to_all_s"],
-              floors["gbit_per_block"].get<double>() / (80 + 861), 1e-9);
+              floors["gbit_per_block"].get<double>() / (80 - polls_gbit + 861), 1e-9);
+}
+
+TEST_F(Plan, ThePortThatCapacityCallsEnoughIsJustEnoughByAllItsOtherFigures) {
+  std::mt19937_64 random(1);
+  const auto one_of = [&](std::vector<double> values) { return values[random() % values.size()]; };
+  for (int round = 0; round < 40; ++round) {
+    const double deadline = one_of({0.5, 5, 60});
+    const double interval = one_of({1, 30, 600});
+    const double relays = one_of({1, 3, 8, 64});
+    const std::string network = fmt::format(
+        "capacity --clients {} --relays {} --block-bytes {} --deadline-s {} --interval-s {} "
+        "--known-tx-percent {} --serving-percent {}",
+        one_of({1, 300, 14350, 1e6}), relays, one_of({80, 1.5e6, 32e6}), deadline, interval,
+        one_of({0, 98, 100}), one_of({0, 3, 100}));
+    SCOPED_TRACE(network);
+    const Json first = json(network);
+    const double mbit = std::max(0.002, first["by_relays_up"][0]["port_mbit_needed"].get<double>());
+    const double packets = first["by_relays_up"][0]["port_packets_per_s_needed"];
+    EXPECT_GE(mbit, first["mean_mbit_per_relay"]);
+    EXPECT_GE(packets, first["mean_packets_per_s_per_relay"]);
+    EXPECT_GT(relays * mbit * interval, 1000 * first["gbit_per_block"].get<double>());
+    const auto with = [&](double port_mbit, double port_packets) {
+      return json(fmt::format("{} --port-mbit {} --port-packets-per-s {}", network, port_mbit,
+                              port_packets));
+    };
+    if (std::max(mbit, packets) > 0.99e9) continue;  // Past what the options take.
+    const Json enough = with(mbit * 1.001, packets * 1.001);
+    EXPECT_EQ(enough["by_relays_up"][0]["meets_deadline"], true);
+    EXPECT_LE(enough["by_relays_up"][0]["time_to_all_s"], deadline);
+    EXPECT_LE(enough["fewest_relays"], relays);
+    EXPECT_EQ(with(1e9, packets * 0.99)["by_relays_up"][0]["meets_deadline"], false);
+    if (mbit == 0.002) continue;
+    const Json short_of_bits = with(mbit * 0.99, 1e9);
+    EXPECT_EQ(short_of_bits["by_relays_up"][0]["meets_deadline"], false);
+    EXPECT_EQ(short_of_bits["largest_crowd"], 0);
+    EXPECT_TRUE(short_of_bits["fewest_relays"].is_null() ||
+                short_of_bits["fewest_relays"] > relays);
+  }
 }
 
 TEST_F(Plan, TheLargestCrowdJustFillsThePorts) {
