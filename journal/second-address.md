@@ -42,3 +42,17 @@ that, so the report now gives the number of parts too.
 
 **Wrong guess: a /24 would be the usual cheap advice.** It protected none of the 1,155 ASes from
 everyone. `advise` shows what it leaves, and advises it only under `--tolerate`.
+
+## Keeping it from neighbours
+
+A pool sent to neighbours only from its first address, but took their datagrams at any. A neighbour sent a
+greeting with another secret to each port of 16 candidate addresses, and saw which secret the pool then sealed
+with. Sealed messages and block data give the same sign, by an answer or by a request that is not repeated.
+
+Checking the sender's address was not enough, since a neighbour can forge a relay's. Greetings, seals and tokens
+that belong to a neighbour now count only at the address that neighbours know. A socket on a wildcard also takes
+what is sent to the second address, so the datagram's destination is checked too.
+
+A pool that named a neighbour of its own still greeted every listed one. It now asks for no list. That changed the
+dice of one simulator seed, in which a block then needed 5.2 s to climb six hops that each tried their own blocked
+relays for 0.5 s first. A carrier now tries them for 0.3 s.

@@ -186,7 +186,8 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
   }
   if (type == Type::data) return receive_data(path, wire::unsealed_payload(datagram), arrived);
   if (type == Type::greeting)
-    return neighbours_.on_greeting(wire::unsealed_payload(datagram), arrived);
+    return neighbours_.may_arrive_by(path) &&
+           neighbours_.on_greeting(wire::unsealed_payload(datagram), arrived);
   if (type == Type::cookie) {
     const auto cookie = wire::parse<wire::Cookie>(wire::unsealed_payload(datagram));
     contacts_due_ = kLongAgo;
@@ -196,7 +197,7 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
   }
   const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
   if (!sealed || !sealed->to_client()) return false;
-  if (neighbours_.from_neighbour(*sealed, arrived)) return true;
+  if (neighbours_.may_arrive_by(path) && neighbours_.from_neighbour(*sealed, arrived)) return true;
   for (size_t i = 0; i < contacts_.size(); ++i) {
     if (contacts_[i].sources().empty() || !contacts_[i].authenticates(*sealed)) continue;
     return receive_sealed(i, path, *sealed, arrived);
@@ -205,10 +206,11 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
 }
 
 bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instant arrived) {
-  if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
   Reader in(payload);
   wire::DataHeader header;
   wire::decode(in, header);
+  if (!neighbours_.may_arrive_by(path) && fetcher_.is_neighbours(header.token)) return false;
+  if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
   Contact* pusher = subscriptions_.nearest();
   if (pusher != nullptr && pusher->on_stray_data(path, header.token, arrived))
     contacts_due_ = kLongAgo;

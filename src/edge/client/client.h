@@ -138,9 +138,9 @@ struct Options {
   Memory memory;
 
   std::optional<Serving> serve;  // not for a pool
-  // Serving ports to use besides those that the relays list; 16 at most.
+  // Serving ports to use; 16 at most. A pool that names any speaks to no other client.
   std::vector<wire::Endpoint> neighbours;
-  // It sends to nobody but the roster's relays.
+  // It sends to nobody but the roster's relays and `neighbours`.
   bool relays_only = false;
   // It fetches the transactions that its relay expects before their block exists, into at most
   // 20 MiB. False saves those bytes that are never mined, and costs a round trip for each block.

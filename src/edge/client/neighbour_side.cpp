@@ -20,6 +20,11 @@ std::vector<wire::Endpoint> own_locals(const Options& options) {
   return {options.locals.begin(), options.locals.end() - 1};
 }
 
+// Whether it uses neighbours that the relays list, or only those that it was given.
+bool finds_neighbours(const Options& options) {
+  return !options.relays_only && (!options.pool_key || options.neighbours.empty());
+}
+
 }  // namespace
 
 class NeighbourSide::NeighbourTaker final : public Taker {
@@ -53,10 +58,9 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
           {parts.context.options.roster, locals_, parts.context.options.pool_key.has_value(),
            parts.context.outbox, parts.context.entropy, parts.context.assembler,
            parts.context.downlink, parts.tree, parts.fetcher, parts.tracker, *this},
-          parts.context.options.follow) {
+          parts.context.options.follow, finds_neighbours(parts.context.options)) {
   const Options& options = parts.context.options;
   if (options.serve) neighbours_.serve(options.locals[options.serve->local], options.serve->mbit);
-  if (options.relays_only) return;
   if (options.neighbours.size() > neighbours::kMostNamed) {
     throw InputError("{} neighbours are named, and {} is the most", options.neighbours.size(),
                      neighbours::kMostNamed);
@@ -69,6 +73,7 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
                        wire::to_string(address));
     }
   }
+  if (!finds_neighbours(options)) return;
   for (const Memory::Neighbour& each : options.memory.neighbours) {
     if (options.roster->find(each.listed_by) == nullptr) continue;
     neighbourhood.add(each.address, {each.near ? Kind::near : Kind::far, each.listed_by}, now);
@@ -77,6 +82,15 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
 
 size_t NeighbourSide::index_of(wire::RelayId relay) const {
   return std::ranges::find(parts_.contacts, relay, &Contact::id) - parts_.contacts.begin();
+}
+
+bool NeighbourSide::may_arrive_by(const wire::Path& path) const {
+  // A socket that is bound to a wildcard also takes what is sent to the other addresses.
+  const auto is_addressed = [&](const wire::Endpoint& local) {
+    return !is_wildcard(local) && host_of(local) == path.source;
+  };
+  return neighbours_.local_for(path.remote) == path.local &&
+         !(is_wildcard(locals_[path.local]) && std::ranges::any_of(locals_, is_addressed));
 }
 
 bool NeighbourSide::at_serving_port(const wire::Path& path, ByteView datagram, Instant arrived) {
@@ -100,8 +114,7 @@ bool NeighbourSide::on_greeting(ByteView payload, Instant arrived) {
 
 bool NeighbourSide::from_relay(wire::RelayId relay, const transfer::Source& source,
                                const wire::Sealed& sealed, Instant arrived) {
-  return !parts_.context.options.relays_only &&
-         neighbours_.from_relay(relay, source.channel.path.remote, sealed, arrived);
+  return neighbours_.from_relay(relay, source.channel.path.remote, sealed, arrived);
 }
 
 bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) {
@@ -168,8 +181,7 @@ std::vector<neighbours::RelayPath> NeighbourSide::relay_paths(Instant /*now*/) c
   std::vector<std::pair<std::pair<bool, Duration>, neighbours::RelayPath>> ranked;
   for (const Contact& contact : parts_.contacts) {
     for (const transfer::SourcePtr& source : contact.sources()) {
-      if (!source->usable || source->path.seems_dead() || parts_.context.options.relays_only)
-        continue;
+      if (!source->usable || source->path.seems_dead()) continue;
       ranked.push_back(
           {{!contact.serves(), source->path.expected_time()}, {contact.id(), source.get()}});
     }
@@ -263,7 +275,7 @@ std::optional<uint32_t> NeighbourSide::hops(Instant now) const {
 
 // Those that did not answer last time are kept too: that may have been during an attack.
 std::vector<Memory::Neighbour> NeighbourSide::memory() const {
-  if (parts_.context.options.relays_only) return parts_.context.options.memory.neighbours;
+  if (!finds_neighbours(parts_.context.options)) return parts_.context.options.memory.neighbours;
   std::vector<Memory::Neighbour> memory;
   for (const auto& member : neighbours_.neighbourhood().members()) {
     if (member->origin.kind == Kind::named || member->source->lied) continue;

@@ -30,6 +30,10 @@ class NeighbourSide final : neighbours::Host {
 
   NeighbourSide(const Parts& parts, Instant now);
 
+  // Whether neighbours know the address at which this came. Nothing of theirs may have an effect
+  // at any other, or they could find it by trying.
+  bool may_arrive_by(const wire::Path& path) const;
+
   // These return false for what they drop.
   bool at_serving_port(const wire::Path& path, ByteView datagram, Instant arrived);
   bool on_greeting(ByteView payload, Instant arrived);

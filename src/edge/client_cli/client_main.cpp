@@ -42,8 +42,8 @@ class CommonFlags {
     command.add_option("--neighbour", neighbours_, "A serving client to use; may be repeated")
         ->type_name("ADDR:PORT")
         ->allow_extra_args(false);
-    command.add_flag("--relays-only", relays_only_, "Send to nobody but the roster's relays")
-        ->excludes("--neighbour");
+    command.add_flag("--relays-only", relays_only_,
+                     "Send to nobody but the roster's relays and each --neighbour");
   }
 
   void add_following_to(CLI::App& command) {

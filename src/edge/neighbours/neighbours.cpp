@@ -20,7 +20,8 @@ constexpr Duration kWariness = 5s;
 
 }  // namespace
 
-Neighbours::Neighbours(Setup setup, bool follows) : setup_(std::move(setup)), follows_(follows) {}
+Neighbours::Neighbours(Setup setup, bool follows, bool finds)
+    : setup_(std::move(setup)), follows_(follows), finds_(finds) {}
 
 void Neighbours::serve(const wire::Endpoint& address, double mbit) {
   server_ = std::make_unique<Server>(
@@ -32,7 +33,10 @@ void Neighbours::serve(const wire::Endpoint& address, double mbit) {
 bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
                             const wire::Sealed& sealed, Instant now) {
   return wire::dispatch(
-      sealed, [&](const wire::NeighbourList& list) { finder_.on_list(relay, from, list, now); },
+      sealed,
+      [&](const wire::NeighbourList& list) {
+        if (finds_) finder_.on_list(relay, from, list, now);
+      },
       [&](const wire::Attested& attested) { on_attested(nullptr, attested, now); });
 }
 
@@ -125,7 +129,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   const bool stalled = setup_.host.upload_stalled(now);
   if ((!in_reach && direct_until != kLongAgo) || stalled) wary_until_ = now + kWariness;
   const bool direct = this->direct(now);
-  finder_.advance(now);
+  if (finds_) finder_.advance(now);
   const bool trades = in_reach && !setup_.pool && neighbourhood_.answering() >= kEnoughForAHerd;
   setup_.fetcher.style().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
 

@@ -13,8 +13,8 @@ namespace tessera::neighbours {
 
 class Neighbours {
  public:
-  // `follows`: false for a client that only submits.
-  Neighbours(Setup setup, bool follows);
+  // `follows`: false for a client that only submits. `finds`: false if it takes no relay's list.
+  Neighbours(Setup setup, bool follows, bool finds);
   Neighbours(const Neighbours&) = delete;
 
   void serve(const wire::Endpoint& address, double mbit);
@@ -23,6 +23,9 @@ class Neighbours {
   Neighbourhood& neighbourhood() { return neighbourhood_; }
   const Neighbourhood& neighbourhood() const { return neighbourhood_; }
   const Chain& chain() const { return chain_; }
+  std::optional<uint16_t> local_for(const wire::Endpoint& remote) const {
+    return setup_.local_for(remote);
+  }
 
   // These two take the messages of neighbour_messages.h, and return false for any other. `from` is
   // the relay's address in the roster.
@@ -48,6 +51,7 @@ class Neighbours {
 
   Setup setup_;
   bool follows_;
+  bool finds_;
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
   Chain chain_{setup_, neighbourhood_};
   Finder finder_{setup_, neighbourhood_};

@@ -52,7 +52,7 @@ struct Options {
   double serve_mbit = client::Serving{}.mbit;
   // Serving ports to use besides those that the relays list.
   std::vector<wire::Endpoint> neighbours;
-  // It sends to nobody but the roster's relays.
+  // It sends to nobody but the roster's relays and `neighbours`.
   bool relays_only = false;
   bool forecasts = true;
   // For a listener that queues what it hears. While this is false, `state` does not count blocks as

@@ -105,6 +105,28 @@ TEST_F(NeighbourCommands, RelaysOnlyKeepsToTheRelays) {
   EXPECT_THAT(strict.events("neighbours"), testing::IsEmpty());
 }
 
+TEST_F(NeighbourCommands, APoolOrRelaysOnlyKeepsToThoseNamed) {
+  const Process own(on(1, "follow", {"--serve", port(1)}));
+  const Process stranger(on(2, "follow", {"--serve", port(2)}));
+  const Command state{"--state", scratch_ / "state", "--neighbour-events"};
+  Process earlier(on(3, "follow", state));
+  ASSERT_TRUE(knows(earlier, port(2)));
+  ASSERT_THAT(earlier.stop(), Succeeds());
+
+  const Command named{"--neighbour", port(1)};
+  const Process pool(on(3, "follow", named + state + Command{"--key", files_.pool_key_file()}));
+  const Process strict(on(4, "follow", named + Command{"--relays-only", "--neighbour-events"}));
+  ASSERT_TRUE(turns(pool, "fresh") && turns(strict, "fresh"));
+  const Process usual(on(5, "follow", named + Command{"--neighbour-events"}));
+  ASSERT_TRUE(knows(usual, port(2)));
+  for (const int number : {3, 4}) separate(number, 0);
+  const std::string mined = mine_at(5).hash.hex();
+  for (const Process* follower : {&pool, &strict}) {
+    EXPECT_TRUE(reaches(*follower, mined));
+    EXPECT_THAT(follower->out(), testing::Not(HasSubstr(port(2))));
+  }
+}
+
 TEST_F(NeighbourCommands, APortThatTheRelaysCannotReachIsNotListed) {
   separate(7, 0);
   const Process hidden(on(1, "follow", {"--serve", port(7)}));
@@ -126,7 +148,7 @@ TEST_F(NeighbourFlags, BadOnesAreRefusedByName) {
            {{"--serve", "127.0.0.1:8405", "--serve-mbit", "0"}, "--serve-mbit must be from"},
            {{"--neighbour", "224.0.0.1:8405"}, "--neighbour must name one host"},
            {{"--neighbour", "[::1]:8405", "--bind", "127.0.0.1"}, "not of the family"},
-           {{"--neighbour", "127.0.0.1:8405", "--relays-only"}, "excludes"}}) {
+           {{"--serve", "127.0.0.1:8405", "--relays-only"}, "excludes"}}) {
     EXPECT_THAT(run(client("follow", flags)), Exits(2, message));
   }
 }

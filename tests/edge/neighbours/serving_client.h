@@ -26,7 +26,8 @@ class ServingClient : public testing::Test, protected client::Listener {
   }
 
   // A fuzzer brings its own, since making one takes longer than a run.
-  explicit ServingClient(miner::Miner* shared = nullptr)
+  explicit ServingClient(miner::Miner* shared = nullptr,
+                         std::vector<wire::Endpoint> locals = {at("192.0.2.1:1000")})
       : miner(shared != nullptr ? *shared : own_miner.emplace(make_miner())) {
     auto made =
         std::make_shared<wire::Roster>(wire::Roster{.chain = ledger::ChainParams::tessera()});
@@ -34,10 +35,12 @@ class ServingClient : public testing::Test, protected client::Listener {
     roster = made;
     auto headers = std::make_shared<ledger::HeaderTree>(roster->chain);
     for (const auto& block : miner.prefix()) headers->add(block->header(), WallTime::max());
+    const auto serving = static_cast<uint16_t>(locals.size());
+    locals.push_back(at("192.0.2.1:8405"));
     node.emplace(client::Options{.roster = roster,
-                                 .locals = {at("192.0.2.1:1000"), at("192.0.2.1:8405")},
+                                 .locals = locals,
                                  .headers = headers,
-                                 .serve = client::Serving{kServing, kMbit},
+                                 .serve = client::Serving{serving, kMbit},
                                  .neighbours = {upstream_address}},
                  out, assembler, static_cast<client::Listener&>(*this), now);
     for (const auto& [path, datagram] : run_for(1ms)) {

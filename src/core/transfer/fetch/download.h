@@ -60,6 +60,8 @@ class Download {
   void set_yielding(bool yielding) { yielding_ = yielding; }
   bool yielding() const { return yielding_; }
 
+  // Whether this download takes data with that token as a neighbour's.
+  bool is_neighbours(uint64_t token) const;
   // Both return false if the token is not this download's.
   bool on_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
   bool on_status(const wire::RequestStatus& status, Instant arrived);
@@ -149,6 +151,7 @@ class Download {
   uint32_t index_of(const Feed& feed) const { return static_cast<uint32_t>(&feed - feeds_.data()); }
   void expect_at_most(Flight& flight, uint32_t bytes);
   void take_chunks(Feed& feed, wire::Part part, Reader chunks, Instant arrived);
+  static bool has_token(const Feed& feed, uint64_t token);
   Feed* on_late_answer(uint64_t token, Instant arrived);
   void measure_late_data(const Feed& feed, const wire::DataHeader& header, Instant arrived);
   void note_wait(Feed& feed, Duration wait, Instant arrived);

@@ -122,12 +122,20 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
   return true;
 }
 
+bool Download::has_token(const Feed& feed, uint64_t token) {
+  return is_push_token(token) ? token == feed.push_token
+                              : feed.token != 0 && (token & ~kRequestNumberMask) == feed.token;
+}
+
+bool Download::is_neighbours(uint64_t token) const {
+  return std::ranges::any_of(
+      feeds_, [&](const Feed& feed) { return feed.source->neighbour && has_token(feed, token); });
+}
+
 // Returns the feed whose request or push had this token.
 Download::Feed* Download::on_late_answer(uint64_t token, Instant arrived) {
-  const auto feed = std::ranges::find_if(feeds_, [&](const Feed& each) {
-    return is_push_token(token) ? token == each.push_token
-                                : each.token != 0 && (token & ~kRequestNumberMask) == each.token;
-  });
+  const auto feed =
+      std::ranges::find_if(feeds_, [&](const Feed& each) { return has_token(each, token); });
   if (feed == feeds_.end()) return nullptr;
   // A repeated or overtaken datagram says nothing about how long to wait.
   if (token == feed->expired_token) {

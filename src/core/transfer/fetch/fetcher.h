@@ -55,6 +55,10 @@ class Fetcher {
     if (!std::ranges::is_sorted(jobs_, {}, rank)) std::ranges::stable_sort(jobs_, {}, rank);
   }
 
+  bool is_neighbours(uint64_t token) const {
+    return std::ranges::any_of(jobs_,
+                               [&](const Job& job) { return job.download->is_neighbours(token); });
+  }
   // Both return false if no download expects it.
   bool on_data(ByteView payload, Instant arrived);
   bool on_status(const wire::RequestStatus& status, Instant arrived);

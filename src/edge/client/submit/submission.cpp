@@ -20,6 +20,9 @@ constexpr Duration kReceiptLife = 1500ms;
 // After this long, the first way has probably failed: the relays named as first, any relay as
 // against a neighbour, or hearing from one at all. No offer waits longer to be repeated.
 constexpr Duration kHeadStart = 500ms;
+// Each hop of a chain may wait for its own relays, and six hops must leave most of 5 s to the
+// block.
+constexpr Duration kCarriersHeadStart = 300ms;
 // Those behind this many repeat themselves less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
@@ -74,8 +77,10 @@ void Submission::remove(const Taker& taker) {
 bool Submission::stalled(Instant now) const {
   if (options_.only_first) return false;
   return delivered() ? now >= delivered_at_ + kReceiptLife
-                     : now >= began_ + kHeadStart && !uploads_.holder(now);
+                     : now >= began_ + head_start() && !uploads_.holder(now);
 }
+
+Duration Submission::head_start() const { return carried ? kCarriersHeadStart : kHeadStart; }
 
 bool Submission::large() const { return unconfirmed_.bytes() > kSharedBytes; }
 
@@ -95,7 +100,7 @@ Instant Submission::starts(const Target& target, const Company& company, Instant
         });
     const std::optional<uint32_t> rank = target.taker->rank();
     if (!rank) return kNever;
-    const Instant turn = began_ + (no_relay ? 0s : kHeadStart) +
+    const Instant turn = began_ + (no_relay ? 0s : head_start()) +
                          *rank / kNeighboursAtOnce * (carried ? kCarriersWidening : kWidening);
     if (now < turn) return turn;
   }

@@ -68,6 +68,7 @@ class Submission {
   };
 
   bool large() const;
+  Duration head_start() const;  // of the relays over the neighbours
   bool is_first(const Taker& taker) const;
   Instant starts(const Target& target, const Company& company, Instant now) const;
   transfer::SendPlanPtr first_plan(uint32_t most_body_bytes) const;
