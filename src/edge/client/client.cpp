@@ -70,6 +70,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
   void set_roster(wire::RosterPtr roster, Instant now);
+  void review_route(Instant now);
   // Then pages must wait. A download that stands still may be of a false description.
   bool fetches_blocks(Instant now) const {
     return std::ranges::any_of(fetcher_.jobs(), [&](const transfer::Fetcher::Job& job) {
@@ -123,6 +124,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Freshness freshness_;
   transfer::Fetcher fetcher_;
   Diagnoser diagnoser_{context_, contacts_, tree_, freshness_, fetcher_.counters()};
+  RouteWatch route_watch_;
   transfer::Tracker tracker_;
   Anchoring anchoring_{tree_, options_, tracker_, progress_,
                        std::bind_front(&Impl::on_tree_replaced, this)};
@@ -396,6 +398,14 @@ Instant Client::Impl::advance_uplink(Instant now) {
   return next;
 }
 
+void Client::Impl::review_route(Instant now) {
+  const std::optional<uint32_t> hops = neighbours_.hops(now);
+  const Ways ways{.relay = hops == 0, .neighbours = hops > 0};
+  if (route_watch_.update(ways, freshness_.status(), now)) {
+    context_.listener.on_route(*route_watch_.route());
+  }
+}
+
 Instant Client::Impl::advance(Instant now, WallTime wall) {
   if (wire::RosterPtr newer = roster_watch_.advance(contacts_, neighbours_.all(), now)) {
     set_roster(std::move(newer), now);
@@ -409,6 +419,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, tracker_.advance(now, wall));
   next = std::min({next, progress_.advance(now), advance_contacts(now)});
   diagnoser_.advance(now, wall);
+  review_route(now);
   next = std::min(next, neighbours_.advance(now, wall));
   // After the polls, since each sets the time of the next.
   if (!submitter_.idle()) {
@@ -464,6 +475,7 @@ const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }
 const Entry& Client::tip() const { return impl_->progress_.tip(); }
 std::optional<Status> Client::status() const { return impl_->freshness_.status(); }
 std::optional<Diagnosis> Client::diagnosis() const { return impl_->diagnoser_.diagnosis(); }
+std::optional<Route> Client::route() const { return impl_->route_watch_.route(); }
 size_t Client::unsent_transactions() const { return impl_->transactions_.waiting(); }
 
 std::vector<RelayView> Client::relays(Instant now) const {

@@ -11,6 +11,7 @@
 
 #include <memory>
 
+#include "client/route.h"
 #include "client/status.h"
 #include "ledger/block.h"
 #include "transfer/counters.h"
@@ -48,6 +49,8 @@ class Listener {
   virtual void on_status(Status /*status*/) {}
   // The status with its reason: just before each on_status, and when only the reason has changed.
   virtual void on_diagnosis(const Diagnosis& /*diagnosis*/) {}
+  // The best way to the relays that works has changed.
+  virtual void on_route(Route /*route*/) {}
   // Every validly signed announcement that differs from that relay's last, lower ones included.
   virtual void on_announcement(const wire::Announcement& /*announcement*/) {}
   // Once for each submit().
@@ -247,6 +250,7 @@ class Client {
   // Nothing in the first seconds, until it is known.
   std::optional<Status> status() const;
   std::optional<Diagnosis> diagnosis() const;
+  std::optional<Route> route() const;
   std::vector<RelayView> relays(Instant now) const;
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.

@@ -120,7 +120,7 @@ bool NeighbourSide::from_relay(wire::RelayId relay, const transfer::Source& sour
 bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) {
   Neighbour* neighbour = neighbours_.neighbourhood().sender_of(sealed);
   if (neighbour == nullptr) return false;
-  const auto as_taker = [&](const std::function<void(const Route&)>& act) {
+  const auto as_taker = [&](const std::function<void(const TakerPath&)>& act) {
     const auto taker = std::ranges::find(takers_, neighbour, &NeighbourTaker::neighbour);
     if (taker != takers_.end()) act({taker->get(), neighbour->source.get()});
   };
@@ -139,12 +139,14 @@ bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) 
                parts_.tracker.on_description(neighbour->holder(), description, arrived);
              },
              [&](const wire::UploadRequest& request) {
-               as_taker(
-                   [&](const Route& route) { parts_.uploads.on_request(route, request, arrived); });
+               as_taker([&](const TakerPath& route) {
+                 parts_.uploads.on_request(route, request, arrived);
+               });
              },
              [&](const wire::OfferStatus& status) {
-               as_taker(
-                   [&](const Route& route) { parts_.submitter.on_status(route, status, arrived); });
+               as_taker([&](const TakerPath& route) {
+                 parts_.submitter.on_status(route, status, arrived);
+               });
              },
              [&](const wire::SignedReceipt& message) {
                if (!neighbour->may_have_checked(arrived)) return;

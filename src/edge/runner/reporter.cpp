@@ -77,6 +77,10 @@ void Reporter::on_tip(const ledger::Entry& entry) {
   later([this, &entry] { listener_.on_tip(entry); });
 }
 
+void Reporter::on_route(client::Route route) {
+  soon([this, route] { listener_.on_route(route); });
+}
+
 void Reporter::on_announcement(const wire::Announcement& announcement) {
   soon([this, copy = std::make_shared<wire::Announcement>(announcement)] {
     listener_.on_announcement(*copy);

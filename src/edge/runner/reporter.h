@@ -29,6 +29,7 @@ class Reporter : public client::Listener {
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override { client_diagnosis_ = diagnosis; }
+  void on_route(client::Route route) override;
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
   void on_delivered(const ledger::Hash& block) override;

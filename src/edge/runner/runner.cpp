@@ -177,6 +177,7 @@ class Runner::Impl : public Reporter {
     snapshot_ = {client_.status(),     client_.relays(now),  client_.counters(), mempool_.size(),
                  client_.neighbours(), client_.serving(now), client_.hops(now)};
     snapshot_.diagnosis = client_.diagnosis();
+    snapshot_.route = client_.route();
     snapshot_.roster_serial = roster_serial_;
     snapshot_.tip = client_.tip().hash;
     snapshot_.height = client_.tip().height;
@@ -203,6 +204,11 @@ class Runner::Impl : public Reporter {
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
     has_news_ = true;
     Reporter::on_diagnosis(diagnosis);
+  }
+
+  void on_route(client::Route route) override {
+    has_news_ = true;
+    Reporter::on_route(route);
   }
 
   void on_announcement(const wire::Announcement& announcement) override {

@@ -71,6 +71,7 @@ struct Snapshot {
   // The lowest height from which a relay has every block. Only with Options::watch_lowest_block.
   std::optional<ledger::Height> lowest_block;
   std::optional<client::Diagnosis> diagnosis;  // the status, with its reason
+  std::optional<client::Route> route;
   ledger::Hash tip;
   ledger::Height height = 0;
   uint32_t roster_serial = 0;  // 0: it is not signed.
@@ -120,7 +121,8 @@ class Runner {
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.
   void reach_back();
 
-  // At most a second old, and never older than a tip, status or roster that the listener has heard.
+  // At most a second old, and never older than a tip, status, route or roster that the listener has
+  // heard.
   Snapshot snapshot() const;
   // Where the headers begin at the start. The listener's on_root tells of any change.
   const ledger::Entry& root() const;

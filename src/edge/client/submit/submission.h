@@ -18,6 +18,8 @@
 namespace tessera::client {
 
 class Submission {
+  using Route = TakerPath;
+
  public:
   // What the other submissions mean for this one.
   struct Company {

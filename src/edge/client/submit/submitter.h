@@ -7,6 +7,8 @@
 namespace tessera::client {
 
 class Submitter {
+  using Route = TakerPath;
+
  public:
   Submitter(Context& context, Uploads& uploads) : context_(context), uploads_(uploads) {}
 

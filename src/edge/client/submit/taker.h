@@ -26,11 +26,11 @@ class Taker {
 };
 
 // One of a taker's paths.
-struct Route {
+struct TakerPath {
   const Taker* taker = nullptr;
   transfer::Source* path = nullptr;
 
-  bool operator==(const Route&) const = default;
+  bool operator==(const TakerPath&) const = default;
 };
 
 }  // namespace tessera::client

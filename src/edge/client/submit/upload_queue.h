@@ -12,6 +12,8 @@ namespace tessera::client {
 inline constexpr Duration kUplinkQueue = 100ms;
 
 class UploadQueue {
+  using Route = TakerPath;
+
  public:
   enum class Class : uint8_t {
     burst,  // It leaves at once, and the others wait while the uplink carries it.

@@ -149,7 +149,7 @@ Instant Uploads::lease_ends() const {
   return lease_ ? std::min(lease_->silent_at(), lease_->earned) : kLongAgo;
 }
 
-std::optional<Route> Uploads::holder(Instant now) const {
+std::optional<TakerPath> Uploads::holder(Instant now) const {
   return now < lease_ends() && lease_->urgent ? std::optional(lease_->route) : std::nullopt;
 }
 

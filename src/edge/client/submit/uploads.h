@@ -29,6 +29,8 @@ namespace tessera::client {
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& path, uint64_t nonce = 0);
 
 class Uploads {
+  using Route = TakerPath;
+
  public:
   // What has become of a block's data on one path.
   struct Account {
