@@ -58,8 +58,11 @@ void Facts::index_blocks(const History& history) {
       prefix.emplace(record->block, record);
       prefix_work = record->work;
     } else if (index_.emplace(record->block, blocks.size()).second) {
-      BlockFacts& block = blocks.emplace_back(BlockFacts{
-          .hash = record->block, .work = record->work, .valid = record->valid, .height = height});
+      BlockFacts& block = blocks.emplace_back(BlockFacts{.hash = record->block,
+                                                         .work = record->work,
+                                                         .valid = record->valid,
+                                                         .bytes = record->amount,
+                                                         .height = height});
       if (index_.contains(record->parent)) block.parent = index_.at(record->parent);
       block.given = block.held = block.damaged = decltype(block.held)(statements.size());
       block.have.assign(clients.size(), kForever);

@@ -21,6 +21,7 @@ struct BlockFacts {
   ledger::Hash hash;
   ledger::Work work;
   bool valid = true;
+  uint64_t bytes = 0;
   const Record* submit = nullptr;  // The first. In a run of the lab, every block has one.
   std::vector<Submission> submissions;
   size_t number = 0;             // For people: in order of submission.

@@ -49,7 +49,7 @@ constexpr std::array<Layout, 23> kLayouts{{
     {"tip", "client", kBlock | kWork},
     {"status", "client", kState},
     {"start", nullptr, kTime},
-    {"prefix", nullptr, kBlock | kParent | kWork},
+    {"prefix", nullptr, kBlock | kParent | kWork, "bytes"},
     {"process", "client"},
     {"sign", "relay", kBlock | kWork | kSeq},
     {"inspected", "relay"},

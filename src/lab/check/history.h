@@ -20,7 +20,7 @@ struct Record {
     tip,         // client, block, work
     status,      // client, state
     start,       // time_ms: the wall clock at time 0
-    prefix,      // block, parent, work: part of the chain before the run
+    prefix,      // block, parent, work, bytes: part of the chain before the run
     process,     // client: it is a separate process
     sign,        // relay, block, work, seq: by the relay's own trace, whether or not anyone sees it
     inspected,   // relay: its disk was read after the run
@@ -35,7 +35,7 @@ struct Record {
     serves,  // client, ports: its serving port
     roster,  // client, seq: it has taken the signed roster of that serial
     // The lab's runs have none of these. See Conditions::sees_inside.
-    mined,       // block, parent, work, valid: it exists, whoever comes to offer it
+    mined,       // block, parent, work, valid, bytes: it exists, whoever comes to offer it
     withdrawn,   // client, block: the submitter stopped, or ran out of the time that it was given
     refused,     // client, block, reason: the submitter was told that it is rejected
     rejected,    // relay, block, reason

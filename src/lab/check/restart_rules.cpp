@@ -55,6 +55,13 @@ void check_resync(const Duties& duties, Duration restart, const Record& first, F
 }  // namespace
 
 void judge_restarts(const Duties& duties, const History& history, Findings& findings) {
+  for (uint32_t relay = 0; relay < duties.relays(); ++relay) {
+    const Spans overdue = duties.liveness.overdue(relay) & duties.live[relay];
+    for (const Span& late : overdue& duties.conditions.run) {
+      findings.broke(4, "a relay took too long over its backlog", late.begin, "relay {} {}", relay,
+                     when(late.begin));
+    }
+  }
   std::vector<Duration> signed_at(duties.relays(), -kForever);
   for (const Record& record : history) {
     if (record.kind == Kind::silent) {

@@ -247,11 +247,13 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
   history.push_back({.kind = Kind::prefix, .block = genesis.header.hash(), .work = work});
   for (size_t left = blocks_.prefix().size(); const ledger::BlockPtr& block : blocks_.prefix()) {
     work = work + ledger::work_of(block->header().bits);
-    if (left-- > kRecordedBlocks) continue;
+    const bool large = scenario::replay_time(block->bytes().size()) > scenario::replay_time(0);
+    if (left-- > kRecordedBlocks && !large) continue;
     history.push_back({.kind = Kind::prefix,
                        .block = block->hash(),
                        .parent = block->header().parent,
-                       .work = work});
+                       .work = work,
+                       .amount = block->bytes().size()});
   }
   for (swarm::ClientId id = 0; id < clients_.size(); ++id) {
     if (swarm_.is_process(id)) history.push_back({.kind = Kind::process, .who = clients_[id]});

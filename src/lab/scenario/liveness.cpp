@@ -22,8 +22,19 @@ Duration RelayConditions::next_disk_loss(Duration moment) const {
   return next_of(disk_losses, moment);
 }
 
+Duration RelayConditions::backlog_at(Duration moment) const {
+  Duration total{};
+  for (const Lack& lack : lacks) {
+    if (lack.when.contains(moment)) total += lack.replay_time;
+  }
+  return total;
+}
+
 Liveness::Liveness(std::vector<RelayConditions> relays, Duration resync_time, Duration backlog)
-    : relays_(std::move(relays)), able_(relays_.size()), live_(relays_.size()) {
+    : relays_(std::move(relays)),
+      able_(relays_.size()),
+      live_(relays_.size()),
+      overdue_(relays_.size()) {
   const auto count = static_cast<uint32_t>(relays_.size());
   std::vector<Spans> slow_running;
   for (const RelayConditions& relay : relays_) {
@@ -104,8 +115,18 @@ Spans Liveness::resynced(uint32_t relay, const std::vector<Spans>& routes, Durat
     }
     const Spans able = ((all & ~self.work_lost) | (enough & trusted)) & life & ~self.misled;
     able_[relay] |= able;
-    const Spans done = able.settled(resync_time) & Span{life.begin + restart_time, life.end};
+    Spans done = able.settled(resync_time) & Span{life.begin + restart_time, life.end};
+    Spans overdue;
+    for (const Span& spell : able) {
+      const Duration backlog = self.backlog_at(spell.begin);
+      if (backlog <= kLongBacklog) continue;
+      const Spans silent = self.yet_to_advertise & spell;
+      const Span late{spell.begin + kRestartGrace + backlog, spell.end};
+      done = done & (~silent | late);
+      overdue |= silent & late;
+    }
     if (done.empty()) continue;
+    overdue_[relay] |= overdue;
     trust_from(done.begin()->begin);
     spans |= Span{done.begin()->begin, life.end};
   }

@@ -1,6 +1,9 @@
 // Which relays are live, and which are connected, at every moment. It follows from the faults in
-// force, never from who succeeded. docs/promises.md has the rules.
+// force, never from who succeeded; only a relay with a long backlog is live sooner if it advertises
+// before its deadline. docs/promises.md has the rules.
 #pragma once
+
+#include <algorithm>
 
 #include "scenario/spans.h"
 
@@ -10,12 +13,27 @@ namespace tessera::scenario {
 inline constexpr Duration kRestartGrace = 3s;
 inline constexpr Duration kHealGrace = 1s;
 
+// What a relay on four cores is granted to replay one block: 0.25 s for each 1.5 MB or 400 blocks.
+constexpr Duration replay_time(uint64_t block_bytes) {
+  constexpr Duration kStep = 250ms;
+  return std::max(kStep / 400, kStep * static_cast<int64_t>(block_bytes) / 1'500'000);
+}
+// A backlog that is granted more than this is long. A shorter one earns nothing: P1's own deadline
+// covers it.
+inline constexpr Duration kLongBacklog = 2s;
+
 // Between two machines, for both directions together.
 struct Connection {
   Spans whole;
   Spans impaired;  // Some things get through: no delivery is owed, and no staleness.
 
   Spans passable() const { return whole | impaired; }
+};
+
+// Blocks that a peer holds and the relay does not.
+struct Lack {
+  Spans when;
+  Duration replay_time{};
 };
 
 struct RelayConditions {
@@ -33,7 +51,11 @@ struct RelayConditions {
   Spans forgetful;  // It may announce less after a start. Whoever says so must look for witnesses.
   Spans flooded;
   Duration most_skew{};  // of its clock
+  std::vector<Lack> lacks;
+  Spans yet_to_advertise;  // From each start or resumption until it next announces.
 
+  // The time that it is granted to replay what it lacks at that moment.
+  Duration backlog_at(Duration moment) const;
   // The first such moment from `moment` on; kForever if there is none.
   Duration next_crash(Duration moment) const;
   Duration next_disk_loss(Duration moment) const;
@@ -53,6 +75,8 @@ class Liveness {
   const Spans& able_to_resync(uint32_t relay) const { return able_[relay]; }
   // It has been running for long enough, and has heard the peers that it must.
   const Spans& live(uint32_t relay) const { return live_[relay]; }
+  // It had a long backlog, and is still silent after the time that this grants.
+  const Spans& overdue(uint32_t relay) const { return overdue_[relay]; }
   // Both are live, and linked directly or through live relays. A healed link counts a second late.
   const Spans& connected(uint32_t a, uint32_t b) const { return connected_[a][b]; }
   // The direct mesh link carries both directions.
@@ -72,6 +96,7 @@ class Liveness {
   std::vector<Spans> running_;
   std::vector<Spans> able_;
   std::vector<Spans> live_;
+  std::vector<Spans> overdue_;
   Matrix connected_;
 };
 

@@ -249,6 +249,21 @@ class BlockPlanner {
   Dice flaws_;
 };
 
+// About what the event leaves a relay to replay, if that is long. The run lasts until it is due.
+Duration backlog_after(const Plan& plan, const Event& event) {
+  const Scenario& scenario = plan.scenario;
+  const Kill::Disk disk = event.as<Kill>() ? event.as<Kill>()->disk : Kill::Disk::kept;
+  Duration total{};
+  for (const PlannedBlock& block : plan.blocks) {
+    const bool missed = disk != Kill::Disk::kept || block.at >= event.when.begin;
+    if (missed && block.at < event.when.end) total += replay_time(block.bytes);
+  }
+  constexpr uint64_t kBytesPerCoin = 31;  // A P2WPKH output.
+  if (disk == Kill::Disk::empty)
+    total += scenario.old_blocks * replay_time(0) + replay_time(scenario.old_coins * kBytesPerCoin);
+  return scenario.long_backlogs && total > kLongBacklog ? total : 0s;
+}
+
 Span run_span(const Plan& plan) {
   const Scenario& scenario = plan.scenario;
   Span run{0s, 0s};
@@ -270,7 +285,8 @@ Span run_span(const Plan& plan) {
     Duration settled = event.when.begin;
     if (event.when.end < kForever) {
       settled = event.when.end;
-      if (event.as<Kill>() || event.as<Pause>()) settled += kRestartGrace;
+      if (event.as<Kill>() || event.as<Pause>())
+        settled += kRestartGrace + backlog_after(plan, event);
       if (event.as<Partition>() || event.as<Hijack>()) settled += kHealGrace;
     }
     run = {std::min(run.begin, event.when.begin), std::max(run.end, settled + kClientDeadline)};

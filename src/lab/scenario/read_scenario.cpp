@@ -255,7 +255,8 @@ void read_blocks(const Table& top, Scenario& scenario) {
 
 Scenario read_whole(const Table& top) {
   top.allow_only({"seed", "relays", "nodes", "pools", "relay_uplink_mbit", "network",
-                  "client_class", "pool_class", "chain", "blocks", "block", "event"});
+                  "client_class", "pool_class", "chain", "blocks", "block", "event",
+                  "long_backlogs"});
   Scenario scenario{.relays = top.at("relays").between<uint32_t>(1, wire::kMaxRelays)};
   read_uplinks(top, scenario);
   read_network(top, scenario);
@@ -275,7 +276,7 @@ Scenario read_layer(const std::filesystem::path& file, int depth) {
   const Table top = Table::parse(read_text(file), file);
   Scenario scenario;
   if (const std::optional<Value> base = top.find("base")) {
-    top.allow_only({"base", "seed", "chain", "blocks", "block", "event"});
+    top.allow_only({"base", "seed", "chain", "blocks", "block", "event", "long_backlogs"});
     if (depth == kMostBases) base->fail("leads through too many files; do they name each other?");
     scenario = read_layer(base->as<std::filesystem::path>(), depth + 1);
     if (top.find("blocks") || top.find("block")) read_blocks(top, scenario);
@@ -284,6 +285,7 @@ Scenario read_layer(const std::filesystem::path& file, int depth) {
   }
   scenario.name = file.stem();
   scenario.seed = top.get("seed", scenario.seed);
+  scenario.long_backlogs = top.get("long_backlogs", scenario.long_backlogs);
   if (const std::optional<Table> chain = top.table("chain", {"blocks", "coins"})) {
     scenario.old_blocks = chain->get("blocks", 0U, 0U, 4'000'000U);
     scenario.old_coins = chain->get("coins", 0U, 0U, 100'000'000U);

@@ -199,6 +199,7 @@ struct Scenario {
   // What the chain has before the run, beyond the little that the run needs.
   uint32_t old_blocks = 0;
   uint32_t old_coins = 0;
+  bool long_backlogs = true;  // If not, a restarted relay has kRestartGrace whatever it lacks.
 
   std::vector<ClientClass> classes;
   std::variant<BlockSeries, std::vector<ListedBlock>> blocks;

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "check/backlogs.h"
 #include "check/checker.h"
 #include "sim/world.h"
 
@@ -80,7 +81,8 @@ void Observer::record_new_blocks() {
          .valid = block.valid,
          .block = block.hash,
          .parent = block.header.parent,
-         .work = block.work});
+         .work = block.work,
+         .amount = block.bytes.size()});
   }
   blocks_recorded_ = world_.blocks.all().size();
 }
@@ -98,6 +100,7 @@ std::vector<Violation> Observer::violations() {
   const check::Facts facts(history_, world_.relays.size(), conditions.clients.size(), 0);
   check::Findings findings;
   if (world_.options.has_deadlines) {
+    check::find_backlogs(conditions.relays, facts);
     findings = check::judge({std::move(conditions), facts}, history_);
   } else {
     check::judge_safety(conditions, facts, history_, findings);

@@ -83,8 +83,9 @@ class Checker : public testing::Test {
            client_class = [{{name = "all", share = 0.67{}}}, {{name = "one", share = 0.33, relays = [2]{}}}]
            pool_class = [{{name = "pools", count = 2, uplink_mbit = 8}}]
            block = [{{at_s = 0, pool = 0}}, {{at_s = 10, pool = 0}}]
-           event = [{}])",
-        first_class_keys_, more_keys_, events));
+           event = [{}]
+           {})",
+        first_class_keys_, more_keys_, events, top_keys_));
     tidy(history_);
     const Verdict verdict(plan, history_, measured);
     summary_ = verdict.summary;
@@ -99,6 +100,7 @@ class Checker : public testing::Test {
   History history_;
   std::string first_class_keys_;
   std::string more_keys_;
+  std::string top_keys_;
   Json summary_;
   int exit_code_ = -1;
 };
@@ -262,6 +264,59 @@ TEST_F(Checker, P4ARestartedRelayMustResyncFirst) {
   EXPECT_THAT(broken(kAway), IsEmpty());
   state(sign, 0, 1, 11500ms, 5);
   EXPECT_THAT(broken(kAway), ElementsAre(4));
+}
+
+// Relay 0 starts on an empty disk at 12 s. The two blocks make a backlog that is granted 10 s.
+class CheckerWithABacklog : public Checker {
+ protected:
+  std::set<int> broken_if(Duration holds_at, Duration advertises_at, uint64_t bytes = 30'000'000) {
+    const History before = history_;
+    for (Record& record : history_) {
+      if (record.kind == submit) record.amount = bytes;
+    }
+    for (const int block : {1, 2}) hold(0, block, holds_at);
+    if (advertises_at != kForever) state(sign, 0, 2, advertises_at, 9);
+    // The clock's event only makes the run last.
+    const std::set<int> promises = broken(
+        R"({at_s = 11, for_s = 1, do = "kill", relays = [0], disk = "empty"},
+           {at_s = 30, do = "clock", relays = [1], skew_s = 1})");
+    history_ = before;
+    return promises;
+  }
+};
+
+TEST_F(CheckerWithABacklog, P4ItMustAdvertiseInTheTimeThatItIsGranted) {
+  EXPECT_THAT(broken_if(25s, 25s), IsEmpty());
+  EXPECT_THAT(broken_if(25s, 25001ms), ElementsAre(4));
+  EXPECT_THAT(broken_if(25s, kForever), ElementsAre(4));
+  EXPECT_THAT(broken_if(27001ms, 27001ms), ElementsAre(1, 3, 4));
+}
+
+TEST_F(CheckerWithABacklog, P1ItIsLiveOnceItAdvertises) {
+  add({.kind = submit, .at = 15s, .block = hash(3), .parent = hash(1), .work = work(2)});
+  for (const uint32_t relay : {1, 2}) hold(relay, 3, 16s);
+  add({.kind = saved, .at = 17s, .block = hash(3), .relays = 0b110});
+  for (uint32_t client = 0; client < 5; ++client)
+    add({.kind = have, .who = client, .at = 17s, .block = hash(3)});
+  hold(0, 3, 20001ms);
+  EXPECT_THAT(broken_if(18s, 18s), ElementsAre(1, 3));
+  EXPECT_THAT(broken_if(18s, 18001ms), IsEmpty());
+}
+
+TEST_F(CheckerWithABacklog, P1AShortOneEarnsNothing) {
+  EXPECT_THAT(broken_if(17s, 17s, 6'000'000), IsEmpty());
+  EXPECT_THAT(broken_if(17001ms, 17001ms, 5'900'000), ElementsAre(1, 3));
+}
+
+TEST_F(CheckerWithABacklog, P4TheChainFromBeforeTheRunCounts) {
+  top_keys_ = "chain = {blocks = 16000}";
+  EXPECT_THAT(broken_if(25s, 25s, 0), IsEmpty());
+  EXPECT_THAT(broken_if(25s, 25010ms, 0), ElementsAre(4));
+}
+
+TEST_F(CheckerWithABacklog, P1AScenarioCanGrantNothing) {
+  top_keys_ = "long_backlogs = false";
+  EXPECT_THAT(broken_if(17001ms, 17001ms), ElementsAre(1, 3));
 }
 
 TEST_F(Checker, P5NothingButValidBlocksIsHeldOrServed) {
