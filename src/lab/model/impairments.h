@@ -31,6 +31,27 @@ class Bottleneck {
   Instant free_at_ = kLongAgo;
 };
 
+// A limit on packets, with no queue: a token bucket that drops the excess.
+class Policer {
+ public:
+  Policer(double packets_per_s, double burst) : per_s_(packets_per_s), burst_(burst) {}
+
+  // Packets must be offered in order of time.
+  bool passes(double packets, Instant at) {
+    used_ = std::max(0.0, used_ - per_s_ * to_seconds(at - last_));
+    last_ = at;
+    if (used_ + packets > burst_) return false;
+    used_ += packets;
+    return true;
+  }
+
+ private:
+  double per_s_;
+  double burst_;
+  double used_ = 0;
+  Instant last_ = kLongAgo;
+};
+
 // The way between two machines, the same in both directions.
 struct Link {
   Duration delay = 10ms;

@@ -23,6 +23,10 @@ class Blocks {
   const Block& mine(const miner::BlockSpec& spec = {});
   // `count` blocks in a row on `parent`.
   std::vector<const Block*> mine_branch(const Block& parent, size_t count, size_t bytes = 0);
+  // They count against miner::Options::spare_bytes, and are never mined.
+  std::vector<ledger::TxPtr> spare_transactions(size_t bytes) {
+    return miner_.spare_transactions(bytes);
+  }
 
   const Block* find(const ledger::Hash& hash) const;
   const std::deque<Block>& all() const { return blocks_; }

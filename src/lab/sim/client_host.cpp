@@ -3,25 +3,68 @@
 #include "sim/world.h"
 
 namespace tessera::sim {
+namespace {
 
 constexpr uint16_t kServingPort = 9400;
 
+// Tells the observer which attestations the client takes, and checks each announcement once.
+template <class Assembler>
+class Watched final : public Assembler {
+ public:
+  template <class... Args>
+  Watched(World& world, const ClientHost& host, Args&&... args)
+      : Assembler(std::forward<Args>(args)...), world_(world), host_(host) {}
+
+  std::optional<wire::Attestation> verify_attestation(ByteView bytes,
+                                                      const wire::Roster& roster) override {
+    const auto attestation = Assembler::verify_attestation(bytes, roster);
+    if (attestation) world_.observer.client_took(host_, *attestation);
+    return attestation;
+  }
+  std::optional<wire::Announcement> verify_announcement(ByteView bytes,
+                                                        const wire::Roster& roster) override {
+    const auto [entry, is_new] = world_.announcements.try_emplace({bytes.begin(), bytes.end()});
+    if (is_new) entry->second = Assembler::verify_announcement(bytes, roster);
+    return entry->second;
+  }
+
+ private:
+  World& world_;
+  const ClientHost& host_;
+};
+
+}  // namespace
+
 ClientHost::ClientHost(World& world, size_t index, const ClientSpec& spec)
-    : transfer::Assembler(&mempool_),
-      clock{world.scheduler, world.random.between(1s, 1000h)},
+    : clock{world.scheduler, world.random.between(1s, 1000h)},
       world_(world),
       index_(index),
       spec_(spec),
       host_(
           world.network.add_host(fmt::format("{}{}", spec.pool_key ? 'p' : 'c', index), spec.line)),
       port_(world.network, host_, {}),
-      process_(world.scheduler, clock, [this] { return advance(); }) {
+      process_(world.scheduler, clock, [this] { return advance(); }),
+      meter_(world.scheduler, spec.pool_key ? Sender::pool : Sender::node,
+             spec.serves_mbit ? std::optional<uint16_t>(spec.addresses) : std::nullopt),
+      assembler_(make_assembler()) {
   while (port_.locals.size() < spec.addresses)
     port_.locals.push_back(world.new_endpoint(spec.shared_as));
   if (spec.serves_mbit)
     port_.locals.emplace_back(wire::Endpoint(port_.locals.front())).port = kServingPort;
+  process_.batch_time = spec.batch_time;
   listen();
   forget();
+}
+
+std::unique_ptr<transfer::Assembler> ClientHost::make_assembler() {
+  if (!world_.known)
+    return std::make_unique<Watched<transfer::Assembler>>(world_, *this, &mempool_);
+  return std::make_unique<Watched<swarm::SharedAssembler>>(
+      world_, *this, *world_.known, share(), world_.shared_checks, world_.shared_counters);
+}
+
+swarm::MempoolShare ClientHost::share() const {
+  return {spec_.known_tx, model::SmallDice(~world_.options.seed, index_)};
 }
 
 const std::string& ClientHost::name() const { return world_.network.name(host_); }
@@ -84,10 +127,9 @@ void ClientHost::start() {
                                    .forgery_at = [this](Instant) { return forgery(); }},
                                   port_);
   }
-  wire::Outbox& outbox = middleman_ ? static_cast<wire::Outbox&>(*middleman_) : port_;
+  meter_.forward_to(middleman_ ? static_cast<wire::Outbox&>(*middleman_) : port_);
   if (spec_.pool_key) options.pool_key = world_.pool_keys[*spec_.pool_key];
-  client_ = std::make_unique<client::Client>(std::move(options), outbox,
-                                             static_cast<transfer::Assembler&>(*this),
+  client_ = std::make_unique<client::Client>(std::move(options), meter_, *assembler_,
                                              static_cast<client::Listener&>(*this), clock.now());
   process_.start();
   world_.observer.client_started(*this);
@@ -100,7 +142,7 @@ void ClientHost::stop(bool keep_state) {
   process_.kill();
   world_.observer.client_stopped(*this, keep_state);
   client_.reset();
-  stock() = {};
+  assembler_->stock() = {};
   known_.clear();
   status_.reset();
   if (!keep_state) forget();
@@ -150,14 +192,7 @@ bool ClientHost::knows(const ClientHost& server) const {
 void ClientHost::on_neighbours(const std::vector<wire::Endpoint>& known) {
   world_.trace.event("{} knows {} neighbours", name(), known.size());
   known_ = known;
-  world_.observer.review();
-}
-
-std::optional<wire::Attestation> ClientHost::verify_attestation(ByteView bytes,
-                                                                const wire::Roster& roster) {
-  const auto attestation = Assembler::verify_attestation(bytes, roster);
-  if (attestation) world_.observer.client_took(*this, *attestation);
-  return attestation;
+  world_.observer.neighbours_changed(*this);
 }
 
 void ClientHost::set_skew(Duration skew) {
@@ -225,13 +260,6 @@ void ClientHost::on_submitted(const client::SubmitResult& result) {
                      kStates.at(static_cast<size_t>(result.state)), result.reason);
   world_.observer.submission_ended(*this, result);
   results_[result.block] = result;
-}
-
-std::optional<wire::Announcement> ClientHost::verify_announcement(ByteView bytes,
-                                                                  const wire::Roster& roster) {
-  const auto [entry, is_new] = world_.announcements.try_emplace({bytes.begin(), bytes.end()});
-  if (is_new) entry->second = Assembler::verify_announcement(bytes, roster);
-  return entry->second;
 }
 
 }  // namespace tessera::sim

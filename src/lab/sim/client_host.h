@@ -8,6 +8,8 @@
 #include "sim/blocks.h"
 #include "sim/network.h"
 #include "sim/process.h"
+#include "sim/send_meter.h"
+#include "swarm/known_blocks.h"
 #include "transfer/assembler.h"
 
 namespace tessera::sim {
@@ -22,13 +24,15 @@ struct ClientSpec {
   uint32_t history = 0;
   bool forecasts = true;
   std::optional<double> serves_mbit;
-  bool shared_as = false;  // see World::new_endpoint()
+  bool shared_as = false;       // see World::new_endpoint()
+  double known_tx = 0;          // with World::known: the chance that it holds any one transaction
+  Duration batch_time = kTurn;  // see Process
 };
 
 // The verdict on each signed announcement seen so far.
 using AnnouncementMemo = std::map<Bytes, std::optional<wire::Announcement>>;
 
-class ClientHost final : client::Listener, transfer::Assembler {
+class ClientHost final : client::Listener {
  public:
   ClientHost(World& world, size_t index, const ClientSpec& spec);
 
@@ -63,6 +67,9 @@ class ClientHost final : client::Listener, transfer::Assembler {
   bool rogue() const { return rogue_kind_.has_value(); }
   // Whether that is among its neighbours, with the port on which it serves at present.
   bool knows(const ClientHost& server) const;
+  const std::vector<wire::Endpoint>& neighbours() const { return known_; }
+  swarm::MempoolShare share() const;
+  const SendMeter& meter() const { return meter_; }
   bool running() const { return process_.running(); }
   const client::Client& client() const { return *client_; }
   std::optional<client::Status> status() const { return status_; }
@@ -82,11 +89,8 @@ class ClientHost final : client::Listener, transfer::Assembler {
   void on_submitted(const client::SubmitResult& result) override;
   void on_header(const ledger::Entry& entry) override;
   void on_neighbours(const std::vector<wire::Endpoint>& known) override;
-  std::optional<wire::Attestation> verify_attestation(ByteView bytes,
-                                                      const wire::Roster& roster) override;
-  std::optional<wire::Announcement> verify_announcement(ByteView bytes,
-                                                        const wire::Roster& roster) override;
 
+  std::unique_ptr<transfer::Assembler> make_assembler();
   Instant advance();
   const adversary::Forgery* forgery();
   void forget();
@@ -100,7 +104,9 @@ class ClientHost final : client::Listener, transfer::Assembler {
   HostId host_;
   Port port_;
   Process process_;
+  SendMeter meter_;
   transfer::Mempool mempool_;
+  std::unique_ptr<transfer::Assembler> assembler_;
   std::vector<wire::Endpoint> named_;
   std::vector<wire::Endpoint> known_;
   std::optional<adversary::RogueKind> rogue_kind_;

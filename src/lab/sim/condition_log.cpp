@@ -44,22 +44,28 @@ void ConditionLog::update(Time now) {
           peer == host.id() ? Harm::none : world_.network.round_trip_harm(host.id(), peer), now);
     }
   }
-  for (const ClientHost& host : world_.clients) update_client(clients[number_of(host)], now);
+  for (const ClientHost& host : world_.clients) update(host, now);
 }
 
-void ConditionLog::update_client(Client& client, Time now) {
-  const ClientHost& host = *client.host;
+void ConditionLog::update(const ClientHost& host, Time now) {
+  Client& client = clients[number_of(host)];
   client.running.update(host.running(), now);
   client.unfit.update(!is_fit(host, world_), now);
   for (HostId relay = 0; relay < world_.relays.size(); ++relay)
     client.relays[relay].update(world_.network.round_trip_harm(host.host(), relay), now);
-  for (const ClientHost& server : world_.clients) {
-    if (!server.spec().serves_mbit) continue;
-    client.servers[number_of(server)].update(
-        host.running() && is_fit(host, world_) && host.knows(server) && server.running() &&
-            is_fit(server, world_) &&
-            world_.network.round_trip_harm(host.host(), server.host()) == Harm::none,
-        now);
+  for (const wire::Endpoint& port : host.neighbours()) {
+    const std::optional<HostId> at = world_.network.host_at(port);
+    const ClientHost* server = at ? world_.client_at(*at) : nullptr;
+    if (server != nullptr) client.servers.try_emplace(number_of(*server));
+  }
+  for (auto& [number, link] : client.servers) {
+    const ClientHost& server = *clients[number].host;
+    // A server that has lost its state goes on under another number.
+    if (number != number_of(server)) continue;
+    link.update(host.running() && is_fit(host, world_) && host.knows(server) && server.running() &&
+                    is_fit(server, world_) &&
+                    world_.network.round_trip_harm(host.host(), server.host()) == Harm::none,
+                now);
   }
 }
 

@@ -70,6 +70,8 @@ class ConditionLog {
   explicit ConditionLog(World& world) : world_(world) {}
 
   void update(Time now);
+  // Only what concerns this client.
+  void update(const ClientHost& host, Time now);
   check::Conditions conditions(Time end) const;
 
   // Its index in `clients`.
@@ -83,8 +85,6 @@ class ConditionLog {
   std::map<HostId, Time> liars;  // and since when
 
  private:
-  void update_client(Client& client, Time now);
-
   World& world_;
   std::map<const ClientHost*, uint32_t> numbers_;
 };

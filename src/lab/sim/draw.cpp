@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "model/type_names.h"
+
 namespace tessera::sim {
 namespace {
 
@@ -92,22 +94,40 @@ void draw_servers(World& world) {
 
 }  // namespace
 
+Outcome outcome_of(World& world) {
+  Outcome outcome{world.observer.violations(), world.trace.hash(), world.observer.tally()};
+  for (const ClientHost& client : world.clients) {
+    outcome.depths.merge(client.meter().needed());
+    const auto& excess = client.meter().excess();
+    if (!excess) continue;
+    const auto sender = static_cast<size_t>(excess->sender);
+    outcome.violations.push_back(
+        {"sends", excess->time,
+         fmt::format("{}, as a {}, sent {:.0f} datagrams beyond {} a second, and may send {}; "
+                     "the last was {}",
+                     world.network.name(client.host()), kSenderNames.at(sender), excess->depth,
+                     kSendBounds.at(sender).per_s, kSendBounds.at(sender).depth,
+                     model::type_name(excess->last))});
+  }
+  std::ranges::stable_sort(outcome.violations, {}, &Violation::time);
+  return outcome;
+}
+
 Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {
   World world(draw_options(seed, trace, family));
   std::deque<Puppet> puppets;
-  Outcome outcome;
+  Tally drawn;
   try {
     draw_machines(world);
     if (family == Family::neighbours) draw_servers(world);
-    const std::vector<Time> block_times = draw_blocks(world, puppets, outcome.tally);
-    world.run_for(std::max(draw_faults(world, block_times, outcome.tally), kLastEvent) +
-                  kSettleTime + 2 * world.observer.backlog());
+    const std::vector<Time> block_times = draw_blocks(world, puppets, drawn);
+    world.run_for(std::max(draw_faults(world, block_times, drawn), kLastEvent) + kSettleTime +
+                  2 * world.observer.backlog());
   } catch (const std::exception& error) {
     world.observer.fail("crash", "{}", error.what());
   }
-  outcome.violations = world.observer.violations();
-  outcome.trace_hash = world.trace.hash();
-  outcome.tally.insert(world.observer.tally().begin(), world.observer.tally().end());
+  Outcome outcome = outcome_of(world);
+  outcome.tally.merge(drawn);
   return outcome;
 }
 

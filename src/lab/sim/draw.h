@@ -10,7 +10,11 @@ struct Outcome {
   std::vector<Violation> violations;  // in order of time
   uint64_t trace_hash = 0;
   Tally tally;  // the observer's, and what was drawn
+  NeededDepths depths;
 };
+
+// Judges a run that has ended, by the promises and by the bounds on what clients send.
+Outcome outcome_of(World& world);
 
 // The same seed gives a different run in each.
 enum class Family : uint8_t {

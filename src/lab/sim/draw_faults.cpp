@@ -7,6 +7,9 @@
 namespace tessera::sim {
 namespace {
 
+// A drawn run has no more.
+uint64_t first_hosts(const Hosts& hosts) { return (hosts & Hosts(UINT32_MAX)).to_ullong(); }
+
 class FaultDraw {
  public:
   FaultDraw(World& world, Tally& drawn) : world_(world), random_(world.random), drawn_(drawn) {}
@@ -65,8 +68,8 @@ class FaultDraw {
         kind,
         [&world = world_, kind, make, ids] {
           for (const Tap& tap : make()) {
-            world.trace.event("{} begins: hosts {:b} to {:b}", kind, tap.from.to_ulong(),
-                              tap.to.to_ulong());
+            world.trace.event("{} begins: hosts {:b} to {:b}", kind, first_hosts(tap.from),
+                              first_hosts(tap.to));
             ids->push_back(world.network.add_tap(tap));
           }
         },

@@ -9,7 +9,7 @@ Network::Network(Scheduler& scheduler, Trace& trace, uint64_t seed, std::functio
 
 HostId Network::add_host(std::string name, Line line) {
   assert(hosts_.size() < kMaxHosts);
-  hosts_.push_back({std::move(name), line});
+  hosts_.push_back({std::move(name), line, std::vector<Link>(hosts_.size() + 1)});
   return hosts_.size() - 1;
 }
 
@@ -19,11 +19,26 @@ void Network::set_line(HostId host, Line line) {
   hosts_[host].down.set_rate(line.down_mbit);
 }
 
+void Network::police(HostId host, model::Policer policer, Weight weight) {
+  hosts_[host].policer = policer;
+  hosts_[host].weight = std::move(weight);
+}
+
+Time Network::last_tapped(HostId from, HostId to) const {
+  const auto found = hosts_[from].tapped.find(to);
+  return found != hosts_[from].tapped.end() ? found->second : Time{};
+}
+
 void Network::bind(HostId host, const wire::Endpoint& endpoint, Receiver receiver) {
   sockets_[endpoint] = {host, std::move(receiver)};
 }
 
 void Network::unbind(const wire::Endpoint& endpoint) { sockets_.erase(endpoint); }
+
+std::optional<HostId> Network::host_at(const wire::Endpoint& endpoint) const {
+  const auto socket = sockets_.find(endpoint);
+  return socket != sockets_.end() ? std::optional(socket->second.host) : std::nullopt;
+}
 
 void Network::send(HostId from, const wire::Endpoint& source, const wire::Endpoint& destination,
                    ByteView datagram) {
@@ -35,17 +50,36 @@ void Network::send(HostId from, const wire::Endpoint& source, const wire::Endpoi
   const std::optional<Duration> queued = enqueue(sender.up, packet);
   if (!queued) {
     ++sender.up_overflows;
-    return note(packet, "OVERFLOWS");
+    return overflow(from, packet);
   }
+  if (!sender.policer || *queued == 0s) return depart(std::move(packet), *queued);
+  // A policer must meet the packets of both directions in order of time.
+  scheduler_.after(*queued,
+                   [this, packet = std::move(packet)]() mutable { depart(std::move(packet), 0s); });
+}
+
+bool Network::passes_policer(HostId at, const Packet& packet) {
+  Host& host = hosts_[at];
+  return !host.policer || host.policer->passes(host.weight(packet), Instant{scheduler_.now()});
+}
+
+void Network::overflow(HostId at, const Packet& packet) {
+  on_overflow(at, packet);
+  note(packet, "OVERFLOWS");
+}
+
+void Network::depart(Packet packet, Duration queued) {
+  const HostId from = packet.from;
+  if (!passes_policer(from, packet)) return overflow(from, packet);
   if (!passes_taps(packet)) {
-    sender.tapped[packet.to] = scheduler_.now();
+    hosts_[from].tapped[packet.to] = scheduler_.now();
     return note(packet, "TAPPED");
   }
   const Link& way = link(from, packet.to);
   const int copies = way.copies(random_);
   note(packet, copies > 0 ? "sends" : "LOST");
   const auto launch = [&](Packet copy) {
-    scheduler_.after(*queued + way.transit(random_),
+    scheduler_.after(queued + way.transit(random_),
                      [this, copy = std::move(copy)]() mutable { arrive(std::move(copy)); });
   };
   if (copies > 1) launch(packet);
@@ -67,8 +101,9 @@ bool Network::passes_taps(Packet& packet) {
 }
 
 void Network::arrive(Packet packet) {
+  if (!passes_policer(packet.to, packet)) return overflow(packet.to, packet);
   const std::optional<Duration> queued = enqueue(hosts_[packet.to].down, packet);
-  if (!queued) return note(packet, "OVERFLOWS");
+  if (!queued) return overflow(packet.to, packet);
   inject(std::move(packet), *queued);
 }
 

@@ -6,7 +6,9 @@
 #pragma once
 
 #include <bitset>
+#include <deque>
 #include <map>
+#include <unordered_map>
 
 #include "model/impairments.h"
 #include "sim/trace.h"
@@ -18,7 +20,7 @@ using model::Dice;
 using model::Link;
 
 using HostId = size_t;
-inline constexpr size_t kMaxHosts = 32;
+inline constexpr size_t kMaxHosts = 2048;
 using Hosts = std::bitset<kMaxHosts>;
 inline Hosts only(HostId host) { return Hosts{}.set(host); }
 
@@ -32,7 +34,7 @@ struct Packet {
   bool answered_by_replay = false;  // An attacker has sent a copy of another for it.
 };
 
-// A machine's own line. The rates include Ethernet's framing.
+// A machine's own line. The rates include Ethernet's framing, and 0 is no cap.
 struct Line {
   double down_mbit = 1000;
   double up_mbit = 1000;
@@ -62,17 +64,22 @@ class Network {
   Network(Scheduler& scheduler, Trace& trace, uint64_t seed, std::function<void()> on_change);
 
   HostId add_host(std::string name, Line line);
+  size_t hosts() const { return hosts_.size(); }
   const std::string& name(HostId host) const { return hosts_[host].name; }
   const Line& line(HostId host) const { return hosts_[host].line; }
   void set_line(HostId host, Line line);
+  // What it sends and receives together must also pass this limit, each packet with its weight.
+  using Weight = std::function<double(const Packet&)>;
+  void police(HostId host, model::Policer policer, Weight weight);
   // The datagrams that its own uplink has dropped.
   uint64_t uplink_overflows(HostId host) const { return hosts_[host].up_overflows; }
   // When a tap last dropped one that went this way.
-  Time last_tapped(HostId from, HostId to) const { return hosts_[from].tapped[to]; }
-  Link& link(HostId a, HostId b) { return links_[std::min(a, b)][std::max(a, b)]; }
+  Time last_tapped(HostId from, HostId to) const;
+  Link& link(HostId a, HostId b) { return hosts_[std::max(a, b)].links[std::min(a, b)]; }
 
   void bind(HostId host, const wire::Endpoint& endpoint, Receiver receiver);
   void unbind(const wire::Endpoint& endpoint);
+  std::optional<HostId> host_at(const wire::Endpoint& endpoint) const;
 
   void send(HostId from, const wire::Endpoint& source, const wire::Endpoint& destination,
             ByteView datagram);
@@ -85,27 +92,37 @@ class Network {
   Harm harm(HostId from, HostId to) const;
   Harm round_trip_harm(HostId a, HostId b) const { return std::max(harm(a, b), harm(b, a)); }
 
+  // Is told of each packet that a host's line or policer drops.
+  std::function<void(HostId at, const Packet&)> on_overflow = [](HostId, const Packet&) {};
+
  private:
   struct Host {
     std::string name;
     Line line;
+    std::vector<Link> links;  // to the earlier hosts, and to itself
     model::Bottleneck up{line.up_mbit};
     model::Bottleneck down{line.down_mbit};
     uint64_t up_overflows = 0;
-    std::array<Time, kMaxHosts> tapped{};
+    std::map<HostId, Time> tapped;
+    std::optional<model::Policer> policer;
+    Weight weight;
   };
   struct Socket {
     HostId host = 0;
     Receiver receiver;
   };
-  struct ByBytes {
-    bool operator()(const wire::Endpoint& a, const wire::Endpoint& b) const {
-      return std::memcmp(&a, &b, sizeof a) < 0;
+  struct EndpointHash {
+    size_t operator()(const wire::Endpoint& endpoint) const {
+      return model::scramble(address_word(endpoint, 0) + endpoint.port) ^ address_word(endpoint, 1);
     }
   };
 
   // How long until it has come out; nothing if it does not.
   std::optional<Duration> enqueue(model::Bottleneck& line, const Packet& packet) const;
+  bool passes_policer(HostId at, const Packet& packet);
+  void overflow(HostId at, const Packet& packet);
+  // It leaves its sender after `queued`.
+  void depart(Packet packet, Duration queued);
   bool passes_taps(Packet& packet);
   void arrive(Packet packet);
   void note(const Packet& packet, std::string_view fate);
@@ -114,9 +131,8 @@ class Network {
   Trace& trace_;
   Dice random_;
   std::function<void()> on_change_;
-  std::vector<Host> hosts_;
-  std::array<std::array<Link, kMaxHosts>, kMaxHosts> links_;
-  std::map<wire::Endpoint, Socket, ByBytes> sockets_;
+  std::deque<Host> hosts_;
+  std::unordered_map<wire::Endpoint, Socket, EndpointHash> sockets_;
   std::map<TapId, Tap> taps_;
   TapId next_tap_ = 0;
 };

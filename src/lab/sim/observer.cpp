@@ -62,7 +62,7 @@ void Observer::review() {
 }
 
 void Observer::expect_lies_from(Hosts hosts) {
-  for (HostId host = 0; host < hosts.size(); ++host) {
+  for (HostId host = 0; host < world_.network.hosts(); ++host) {
     if (hosts[host]) log_.liars.try_emplace(host, stamp());
   }
 }
@@ -108,7 +108,7 @@ std::vector<Violation> Observer::violations() {
   std::vector<Violation> all;
   if (failure_) all.push_back(*failure_);
   for (const check::Violation& found : findings.violations)
-    all.push_back({found.promise_name(), found.at, found.rule + ": " + found.example});
+    all.push_back({found.promise_name(), found.at, found.rule + ": " + found.example, found.count});
   std::ranges::stable_sort(all, {}, &Violation::time);
   return all;
 }

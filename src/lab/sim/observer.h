@@ -17,9 +17,10 @@ inline constexpr Duration kResyncTime = scenario::kRestartGrace;
 inline constexpr Duration kCatchUpPerBlock = 40ms;
 
 struct Violation {
-  std::string promise;  // "P1" to "P8", "privacy", "amplification" or "crash"
+  std::string promise;  // "P1" to "P8", "privacy", "amplification", "sends" or "crash"
   Time time{};
   std::string what;
+  size_t count = 1;  // of cases like it
 };
 std::ostream& operator<<(std::ostream& out, const Violation& violation);
 
@@ -49,6 +50,7 @@ class Observer {
   // From the clients.
   void client_started(const ClientHost& client);
   void client_stopped(const ClientHost& client, bool keeps_state);
+  void neighbours_changed(const ClientHost& client) { log_.update(client, stamp()); }
   void submitted(const ClientHost& client, const Block& block, const client::SubmitOptions& how);
   void submission_ended(const ClientHost& client, const client::SubmitResult& result);
   void client_has(const ClientHost& client, const ledger::Block& block, const ledger::Hash& hash);
@@ -78,6 +80,7 @@ class Observer {
   std::optional<Violation> violation();
 
   void count(std::string_view what, uint64_t times = 1) { tally_[what] += times; }
+  const check::History& history() const { return history_; }
   const Tally& tally() const { return tally_; }
 
  private:

@@ -8,8 +8,6 @@ namespace tessera::sim {
 namespace {
 
 constexpr size_t kSocketBufferDatagrams = 2000;
-// What one turn of an event loop costs.
-constexpr Duration kTurn = 20us;
 // Asking for another turn at once this often in a row (0.2 s) is a busy loop.
 constexpr uint32_t kMaxSpins = 10'000;
 
@@ -43,7 +41,7 @@ void Process::resume() {
 void Process::post(const Action& action) {
   if (!alive_) return;
   if (paused_) return waiting_.push_back(action);
-  wake_at(scheduler_.now() + kTurn);
+  wake_at(scheduler_.now() + batch_time);
   run(action);
 }
 

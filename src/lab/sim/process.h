@@ -26,6 +26,9 @@ struct Clock {
   }
 };
 
+// What one turn of an event loop costs.
+inline constexpr Duration kTurn = 20us;
+
 // Drives protocol logic as a daemon does: what is waiting first, then advance().
 class Process {
  public:
@@ -50,6 +53,9 @@ class Process {
   void post_after(Duration delay, Action action);
   // The same, but a paused process keeps only a socket buffer's worth.
   void post_datagram(const Action& action);
+
+  // From a post() to the advance() after it. What comes meanwhile is read in the same turn.
+  Duration batch_time = kTurn;
 
  private:
   void wake_at(Time time);

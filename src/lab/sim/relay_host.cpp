@@ -11,8 +11,9 @@ namespace {
 
 constexpr Line kRelayLine{10'000, 10'000};
 
-// Room for a handful of blocks, so that old ones come from the store as they do in production.
-size_t cache_bytes(const World& world) { return 8 * world.options.block_bytes + 20'000; }
+size_t cache_bytes(const World& world) {
+  return world.options.cached_blocks * world.options.block_bytes + 20'000;
+}
 
 }  // namespace
 
@@ -20,7 +21,9 @@ size_t cache_bytes(const World& world) { return 8 * world.options.block_bytes + 
 struct RelayHost::Memory {
   Memory(World& world, wire::RelayId id)
       : bytes(fastpath::Cache::memory_for(cache_bytes(world))),
-        keyring({world.random.roll(), world.random.roll()}) {
+        keyring({world.random.roll(), world.random.roll()}),
+        accounts(world.options.relay_sizes.share_lines),
+        port(transfer::mbit_to_bytes_per_s(world.options.relay_uplink_mbit)) {
     keyring.load(*world.roster, id, std::span(&world.relay_keys[id], 1));
   }
 
@@ -28,9 +31,9 @@ struct RelayHost::Memory {
   fastpath::Cache cache{bytes};
   fastpath::Keyring keyring;
   fastpath::State state;
-  std::array<fastpath::ShareLine, fastpath::kSmallSizes.share_lines> accounts{};
+  std::vector<fastpath::ShareLine> accounts;
   fastpath::Order order{state, accounts, cache, keyring.pass_key()};
-  transfer::Pacer port{transfer::mbit_to_bytes_per_s(kRelayLine.up_mbit)};
+  transfer::Pacer port;
 };
 
 RelayHost::RelayHost(World& world, const wire::RosterRelay& listed)
@@ -116,7 +119,7 @@ void RelayHost::start_fast() {
   world_.trace.event("r{} starts its fast path", id_);
   fast_ = std::make_unique<fastpath::FastPath>(
       fastpath::Setup{memory_->keyring, memory_->cache, memory_->port, memory_->state,
-                      memory_->order, fastpath::kSmallSizes},
+                      memory_->order, world_.options.relay_sizes},
       clock_.now(), clock_.wall());
   fast_process_.start();
 }

@@ -1,4 +1,6 @@
-// tessera-sim: runs simulator seeds and prints those in which a promise broke.
+// tessera-sim: runs simulator seeds and prints those in which a promise broke, or the figures of
+// crowds.
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -9,7 +11,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "sim/draw.h"
+#include "sim/crowd.h"
 
 namespace {
 
@@ -25,7 +27,82 @@ struct Settings {
   bool trace = false;
   bool packets = false;
   bool tally = false;
+  bool sends = false;
+  std::optional<sim::CrowdOptions> crowd;
 };
+
+// The crowd's flags change its shape's defaults. Options' callbacks run in the order of their
+// definition, so the shape comes first.
+void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
+  using sim::CrowdOptions;
+  using sim::PortKind;
+  using sim::Shape;
+  static const std::map<std::string, Shape> shapes{{"overload", Shape::overload},
+                                                   {"herd", Shape::herd},
+                                                   {"hijack-end", Shape::hijack_end},
+                                                   {"slow-entry", Shape::slow_entry}};
+  static const std::map<std::string, PortKind> ports{{"packets", PortKind::packets},
+                                                     {"smoothed", PortKind::smoothed},
+                                                     {"slow", PortKind::slow},
+                                                     {"true", PortKind::honest}};
+  CLI::Option* shape =
+      app.add_option_function<std::string>(
+             "--crowd", [&](const std::string& name) { crowd = CrowdOptions::of(shapes.at(name)); },
+             "Run hundreds of clients on scaled ports, and print a line of figures for each seed")
+          ->expected(0, 1)
+          ->default_str("overload")
+          ->check(CLI::IsMember(shapes))
+          ->excludes("--neighbours");
+  const auto add = [&]<class Value>(const char* name, Value CrowdOptions::* field,
+                                    const char* help) {
+    const auto set = [&crowd, field](const Value& value) {
+      if (crowd) (*crowd).*field = value;
+    };
+    return app.add_option_function<Value>(name, set, help)->needs(shape)->group("Crowds");
+  };
+  add("--clients", &CrowdOptions::nodes, "Nodes; a pool is added for every 40")
+      ->check(CLI::Range(40, 1900));
+  add("--port", &CrowdOptions::port, "What limits a relay's port")
+      ->transform(CLI::CheckedTransformer(ports).description("{packets,smoothed,slow,true}"));
+  add("--claim", &CrowdOptions::claim, "The relays' uplink_mbit, over their ports' true rate")
+      ->check(CLI::Range(0.1, 1000.0));
+  add("--load", &CrowdOptions::load, "Of the blocks, over the ports' capacity")
+      ->check(CLI::Range(0.01, 100.0));
+  add("--blocks", &CrowdOptions::blocks, "How many come at that load")->check(CLI::Range(1, 100));
+  add("--block-bytes", &CrowdOptions::block_bytes, "")->check(CLI::Range(10'000, 4'000'000));
+  add("--block-time", &CrowdOptions::block_s, "Seconds that the ports need for one block")
+      ->check(CLI::Range(0.01, 100.0));
+  add("--serving", &CrowdOptions::serving, "The share of the nodes that serve their neighbours")
+      ->check(CLI::Range(0.0, 1.0));
+  add("--patience", &CrowdOptions::patience_s, "Seconds to wait for recovery after the load")
+      ->check(CLI::Range(1.0, 1000.0));
+}
+
+void print_depths(const sim::NeededDepths& depths) {
+  fmt::print("{:<22}{:>7}\n", "Depth needed at a rate", fmt::join(sim::kProbedRates, ""));
+  for (size_t sender = 0; const std::string_view name : sim::kSenderNames)
+    fmt::print("{:<22}{:>7.0f}\n", name, fmt::join(depths.by_sender.at(sender++), ""));
+}
+
+struct Report {
+  sim::Outcome outcome;
+  std::string figures;
+};
+
+Report run_one(const Settings& settings, uint64_t seed) {
+  const sim::TraceOptions trace{settings.trace || settings.packets ? &std::cout : nullptr,
+                                settings.packets};
+  if (!settings.crowd) {
+    return {sim::run_seed(seed, trace,
+                          settings.neighbours ? sim::Family::neighbours : sim::Family::relays)};
+  }
+  sim::CrowdOptions options = *settings.crowd;
+  options.seed = seed;
+  options.trace = trace;
+  const sim::CrowdResult result = sim::run_crowd(options);
+  return {result.outcome, fmt::format("seed {}: {}\n{}", seed, summary(result),
+                                      settings.sends ? traffic_table(result) : "")};
+}
 
 // Written ahead, since a signal handler may not format it.
 thread_local std::string last_words;
@@ -37,27 +114,31 @@ void name_the_seed(int signal) {
 }
 
 int run(const Settings& settings) {
-  const sim::TraceOptions trace{settings.trace || settings.packets ? &std::cout : nullptr,
-                                settings.packets};
   std::atomic<uint64_t> next = 0;
   std::atomic<uint64_t> failures = 0;
   std::mutex mutex;
   sim::Tally tally;
+  sim::NeededDepths depths;
   uint64_t finished = 0;
   const auto work = [&] {
     for (uint64_t at = next++; at < settings.count && failures < settings.max_failures;
          at = next++) {
       const uint64_t seed = settings.first + at;
       last_words = fmt::format("seed {}: crash\n", seed);
-      const sim::Outcome outcome = sim::run_seed(
-          seed, trace, settings.neighbours ? sim::Family::neighbours : sim::Family::relays);
+      const auto [outcome, figures] = run_one(settings, seed);
       const std::lock_guard lock(mutex);
       ++finished;
+      std::cout << figures << std::flush;
+      depths.merge(outcome.depths);
       for (const auto& [what, count] : outcome.tally) tally[what] += count;
       bool failed = false;
       for (const sim::Violation& violation : outcome.violations) {
         if (!violation.promise.starts_with(settings.promise)) continue;
-        if (std::exchange(failed, true) && settings.count > 1) break;
+        if (std::exchange(failed, true) && settings.count > 1 && !settings.crowd) break;
+        // A crowd's line counts the broken deadlines.
+        const bool counted = violation.promise == "P1" || violation.promise == "P3" ||
+                             violation.promise == "P2" || violation.promise == "P8";
+        if (settings.crowd && counted && settings.promise.empty()) continue;
         std::cout << "seed " << seed << ": " << violation << '\n' << std::flush;
       }
       failures += failed ? 1 : 0;
@@ -70,6 +151,7 @@ int run(const Settings& settings) {
   if (settings.tally) {
     for (const auto& [what, count] : tally) fmt::print("{:>10} {}\n", count, what);
   }
+  if (settings.sends) print_depths(depths);
   fmt::print("{} of {} seeds failed\n", failures.load(), finished);
   return failures == 0 ? 0 : 1;
 }
@@ -90,6 +172,9 @@ int main(int argc, char** argv) {
     app.add_flag("--trace", settings.trace, "Print every event");
     app.add_flag("--packets", settings.packets, "Print every event and every datagram");
     app.add_flag("--tally", settings.tally, "Print what was drawn and what was checked");
+    app.add_flag("--sends", settings.sends,
+                 "Print the bursts that clients sent, and a crowd's traffic by message type");
+    add_crowd_options(app, settings.crowd);
     try {
       app.parse(argc, argv);
     } catch (const CLI::ParseError& error) {

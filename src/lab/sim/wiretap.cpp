@@ -34,8 +34,8 @@ void Wiretap::on_packet(const Packet& packet) {
     }
     return on_served(packet);
   }
-  const auto sender = std::ranges::find(world_.clients, packet.from, &ClientHost::host);
-  if (sender != world_.clients.end() && !sender->rogue()) on_neighbour_packet(*sender, packet);
+  const ClientHost* sender = world_.client_at(packet.from);
+  if (sender != nullptr && !sender->rogue()) on_neighbour_packet(*sender, packet);
 }
 
 void Wiretap::on_neighbour_packet(const ClientHost& sender, const Packet& packet) {

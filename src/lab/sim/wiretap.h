@@ -28,8 +28,8 @@ class Wiretap {
 
   World& world_;
   Observer& observer_;
-  std::map<uint64_t, ledger::Hash> requests_;  // by token
-  std::set<ledger::Hash> pages_;               // of forecasts
+  std::unordered_map<uint64_t, ledger::Hash> requests_;  // by token
+  std::set<ledger::Hash> pages_;                         // of forecasts
   std::set<ledger::Hash> served_;
   std::map<wire::Nonce, Time> attested_;
 };

@@ -22,9 +22,12 @@ World::World(const WorldOptions& world_options)
       network(scheduler, trace, random.roll(), [this] { observer.review(); }),
       blocks(simulated_chain(), {.seed = options.seed,
                                  .block_bytes = options.block_bytes,
+                                 .spare_bytes = options.backlog_bytes,
                                  .min_prefix_blocks = options.prefix_blocks}),
       signatures(std::make_shared<store::SignatureCache>()),
       observer(*this) {
+  if (options.backlog_bytes > 0)
+    known.emplace(options.seed, blocks.spare_transactions(options.backlog_bytes));
   roster = make_roster();
   for (const wire::RosterRelay& listed : roster->relays) relays.emplace_back(*this, listed);
   observer.begin();
@@ -55,12 +58,16 @@ wire::Endpoint World::new_endpoint(bool shared_as) {
     return *wire::parse_endpoint(options.ipv6 ? fmt::format("[3fff:0:{:x}::1]:8400", number)
                                               : fmt::format("10.0.{}.1:8400", number));
   }
-  return *wire::parse_endpoint(options.ipv6 ? fmt::format("[2001:db8:{:x}::1]:8400", number)
-                                            : fmt::format("10.{}.0.1:8400", number));
+  return *wire::parse_endpoint(options.ipv6
+                                   ? fmt::format("[2001:db8:{:x}::1]:8400", number)
+                                   : fmt::format("10.{}.{}.1:8400", number % 256, number / 256));
 }
 
 ClientHost& World::add_client(const ClientSpec& spec) {
-  return clients.emplace_back(*this, clients.size(), spec);
+  ClientHost& client = clients.emplace_back(*this, clients.size(), spec);
+  clients_by_host_.resize(client.host());
+  clients_by_host_.push_back(&client);
+  return client;
 }
 
 void World::start_all() {

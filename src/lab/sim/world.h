@@ -6,6 +6,7 @@
 #include "sim/client_host.h"
 #include "sim/observer.h"
 #include "sim/relay_host.h"
+#include "swarm/shared_assembler.h"
 
 namespace tessera::sim {
 
@@ -22,6 +23,13 @@ struct WorldOptions {
   TraceOptions trace;
   // False for a benchmark that moves more blocks than the deadlines are meant for.
   bool has_deadlines = true;
+  // What each relay believes its port to carry. Network::set_line() says what it does carry.
+  double relay_uplink_mbit = 10'000;
+  fastpath::Sizes relay_sizes = fastpath::kSmallSizes;
+  // By default only a handful, so that old ones come from the store as they do in production.
+  size_t cached_blocks = 8;
+  // Of transactions that are in every mempool and are never mined. With any, World::known is set.
+  size_t backlog_bytes = 0;
 };
 
 // Easy work and quick maturity, so that a run spends its time on the protocol.
@@ -34,8 +42,8 @@ class World {
 
   // It is not running yet.
   ClientHost& add_client(const ClientSpec& spec = {});
-  // A new address, of the world's family, in a network of its own. So is its AS, unless
-  // `shared_as`.
+  // A new address, of the world's family, in a network of its own. So is its AS, for the first 255,
+  // unless `shared_as`.
   wire::Endpoint new_endpoint(bool shared_as = false);
   // Starts every relay and client that is not running.
   void start_all();
@@ -46,6 +54,10 @@ class World {
   bool run_until(const std::function<bool()>& done, Duration limit);
 
   RelayHost& relay(size_t index) { return relays[index]; }
+  // Null if that host is no client.
+  const ClientHost* client_at(HostId host) const {
+    return host < clients_by_host_.size() ? clients_by_host_[host] : nullptr;
+  }
   Hosts relay_hosts() const;
   Hosts client_hosts() const;
 
@@ -61,6 +73,10 @@ class World {
   // Shared, so that each signature is checked once.
   std::shared_ptr<store::SignatureCache> signatures;
   AnnouncementMemo announcements;
+  // In a crowd, clients share memory and checks for the blocks that are added here, as in the lab.
+  std::optional<swarm::KnownBlocks> known;
+  swarm::SharedChecks shared_checks{[](const wire::Announcement&) {}};
+  swarm::Counters shared_counters;
   // Relay I is host I.
   std::deque<RelayHost> relays;
   std::deque<ClientHost> clients;
@@ -70,6 +86,7 @@ class World {
   wire::RosterPtr make_roster();
 
   uint32_t endpoints_ = 0;
+  std::vector<const ClientHost*> clients_by_host_;
 };
 
 }  // namespace tessera::sim

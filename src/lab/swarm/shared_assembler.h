@@ -55,7 +55,7 @@ class SharedChecks {
   std::deque<Followed> followed_;  // the latest first
 };
 
-class SharedAssembler final : public transfer::Assembler {
+class SharedAssembler : public transfer::Assembler {
  public:
   SharedAssembler(const KnownBlocks& blocks, const MempoolShare& mempool, SharedChecks& checks,
                   Counters& counters)

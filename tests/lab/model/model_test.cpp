@@ -2,6 +2,7 @@
 
 #include "model/impairments.h"
 #include "model/on_path.h"
+#include "model/type_names.h"
 #include "wire/channel.h"
 
 namespace tessera::model {
@@ -45,6 +46,24 @@ TEST(Replayer, PicksEachKindAlikeAndKeepsTheLatest) {
   EXPECT_NEAR(picks[0], 5000, 300);
   EXPECT_NEAR(picks[8], 2500, 300);
   EXPECT_NEAR(picks[9], 2500, 300);
+}
+
+TEST(Policer, PassesItsBurstAndThenItsRate) {
+  Policer policer(1000, 10);
+  const auto passed = [&](Duration at) {
+    int count = 0;
+    while (policer.passes(1, Instant{at})) ++count;
+    return count;
+  };
+  EXPECT_EQ(passed(0s), 10);
+  EXPECT_EQ(passed(3500us), 3);
+  EXPECT_EQ(passed(1h), 10);
+}
+
+TEST(TypeName, IsTheEnumeratorsOrElseTheNumber) {
+  EXPECT_EQ(type_name(wire::Type::hello), "hello");
+  EXPECT_EQ(type_name(wire::Type::poll_reply), "poll_reply");
+  EXPECT_EQ(type_name(wire::Type{0xfe}), "0xfe");
 }
 
 }  // namespace
