@@ -1,5 +1,5 @@
 # What is installed beside the programs, and the Debian package that `cpack` makes of it all.
-install(FILES relay.toml alerts.yml dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera)
+install(FILES relay.toml alerts.yml bridge-alerts.yml dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tessera)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tessera)

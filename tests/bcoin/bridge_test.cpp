@@ -162,5 +162,35 @@ TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   EXPECT_EQ(site.node.last_block_message(), "blocktxn");
 }
 
+// bcoin asks for compact blocks, and hangs up when 16 of them wait for their transactions.
+TEST_F(Bridge, ANodeCatchesUpOnBlocksThatTheBridgeStillHolds) {
+  start_relays();
+  miner::Miner miner(
+      kRegtest,
+      {.block_bytes = 2000, .start_time = kStartTime, .min_prefix_blocks = Node::kWitnessHeight});
+  ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
+  Site site(client("bridge"));
+  site.node.stop();
+  site.start_bridge();
+  for (int i = 0; i < 25; ++i) {
+    const miner::Mined mined = miner.mine({.bytes = 2000});
+    ASSERT_THAT(submit({mined.bytes}), Succeeds());
+    ASSERT_TRUE(eventually(
+        [&] { return site.bridge->err().find("tip " + mined.hash.hex()) != std::string::npos; }));
+  }
+  site.node.start();
+  EXPECT_TRUE(site.node.reaches(miner.tip().hex()));
+  EXPECT_THAT(site.bridge->err(), testing::Not(testing::HasSubstr("disconnected")));
+
+  const double before = site.metric(R"(node_blocks_total\{from="bridge"\})");
+  ASSERT_THAT(submit({miner.mine({.bytes = 2000}).bytes}), Succeeds());
+  EXPECT_TRUE(
+      eventually([&] { return site.metric(R"(node_blocks_total\{from="bridge"\})") > before; }));
+  ASSERT_TRUE(site.node.reaches(miner.tip().hex()));
+  site.node.mine(1);
+  EXPECT_TRUE(eventually([&] { return site.metric("lead_seconds_sum") < 0; }));
+  EXPECT_EQ(site.metric(R"(blocks_total\{way="node"\})"), 1);
+}
+
 }  // namespace
 }  // namespace tessera::e2e

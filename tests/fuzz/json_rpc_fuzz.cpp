@@ -13,8 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const std::string& body : {text, as_block}) {
     const bridge::PoolRequest request(body, kChain);
     for (const bridge::PoolCall& call : request.calls) {
-      assert(!!call.block + !call.for_node.empty() + call.refusal.has_value() == 1);
-      assert(rpc::parse_answer(call.refusal.value_or(call.answer({}, false)).body));
+      assert(!!call.block != (!call.for_node.empty() || call.refusal));
+      assert(rpc::parse_answer(call.refusal.value_or(call.answer({})).body));
     }
   }
   return 0;

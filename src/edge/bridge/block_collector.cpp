@@ -50,6 +50,7 @@ void BlockCollector::on_announced(const ledger::Hash& block) {
 }
 
 void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
+  awaits_headers_ = false;
   for (const ledger::Header& header : headers) {
     const ledger::Hash hash = header.hash();
     if (!ledger::has_claimed_work(header, hash, relays_.params())) {
@@ -74,6 +75,10 @@ void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
 void BlockCollector::on_block(Bytes bytes, Instant now) {
   const ledger::ParsedBlock parsed =
       ledger::parse_block(std::move(bytes), {}, relays_.params().witness_time);
+  // It is all that such a node has of a block with witnesses, and of no use to the relays.
+  if (parsed.fault == ledger::BodyFault::wrong_witness_commitment && block_type_ == Item::kBlock) {
+    return on_missing(Reader(parsed.refused).get<ledger::Header>().hash());
+  }
   if (!parsed.block) {
     throw Hangup(fmt::format("it sent a bad block: {}", to_string(parsed.fault)));
   }
@@ -133,6 +138,7 @@ void BlockCollector::compare(Instant now) {
   if (more_to_list_ && last_listed_)
     locator.hashes.insert(locator.hashes.begin(), last_listed_->hash);
   node_.send("getheaders", encode(locator));
+  awaits_headers_ = true;
   more_to_list_ = compare_now_ = false;
   compared_ = now;
 }
@@ -154,7 +160,7 @@ void BlockCollector::request_blocks(Instant now) {
     }
     pending_.at(block).stage = Stage::requested;
     requested_.push_back(block);
-    items.push_back({Item::kBlock | Item::kWithWitnesses, block});
+    items.push_back({block_type_, block});
   }
   if (!items.empty()) node_.send("getdata", encode(items));
 }

@@ -22,6 +22,9 @@ class BlockCollector {
 
   BlockCollector(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
 
+  // The node would ignore a request for a block with its witnesses.
+  void do_without_witnesses() { block_type_ = Item::kBlock; }
+
   // From the node. All throw Hangup.
   void on_announced(const ledger::Hash& block);
   void on_headers(const std::vector<ledger::Header>& headers);
@@ -37,6 +40,8 @@ class BlockCollector {
   // Work is counted anew from another root.
   void forget_node_work() { node_work_ = {}; }
   void compare_soon() { compare_now_ = true; }
+  // The next headers are an answer.
+  bool awaits_headers() const { return awaits_headers_; }
 
  private:
   enum class Stage : uint8_t { listed, requested, submitted };
@@ -61,6 +66,7 @@ class BlockCollector {
 
   NodePort& node_;
   RelayPort& relays_;
+  uint32_t block_type_ = Item::kBlock | Item::kWithWitnesses;
 
   std::map<ledger::Hash, Pending> pending_;
   std::deque<ledger::Hash> listed_;
@@ -72,6 +78,7 @@ class BlockCollector {
   // The last header that the node listed. A comparison goes on from it while there is more.
   std::optional<Listed> last_listed_;
   std::optional<ledger::Hash> unconnected_;  // The last header whose parent was unknown.
+  bool awaits_headers_ = false;
   bool more_to_list_ = false;
   bool compare_now_ = true;
   Instant compared_ = kLongAgo;

@@ -73,13 +73,24 @@ BlockSender::Timing* BlockSender::timing_of(const ledger::Hash& block) {
 
 // A node handles a peer's messages in order, so the pong comes when it has processed the block, or
 // after it has asked for more of it.
-void BlockSender::await_processing(const ledger::Hash& block) {
-  if (Timing* timing = timing_of(block)) {
-    node_.send("ping", bytes_of(timing->ping.emplace(salt_ + ++pings_)));
-  }
+void BlockSender::await_processing(const ledger::Hash& block, bool is_compact) {
+  Timing* timing = timing_of(block);
+  if (timing == nullptr && !is_compact) return;
+  const uint64_t nonce = salt_ + ++pings_;
+  node_.send("ping", bytes_of(nonce));
+  if (timing != nullptr) timing->ping = nonce;
+  if (is_compact) unfinished_compact_.push_back(nonce);
+}
+
+// No node still has the transactions of an older block.
+bool BlockSender::may_send_compact(const ledger::Hash& block) const {
+  const ChainView& chain = relays_.chain();
+  return block == chain.tip().hash && chain.body(block) &&
+         unfinished_compact_.size() < kMostUnfinishedCompact;
 }
 
 void BlockSender::on_pong(uint64_t nonce, Instant now) {
+  std::erase(unfinished_compact_, nonce);
   const auto timing = std::ranges::find(timings_, std::optional(nonce), &Timing::ping);
   if (timing == timings_.end()) return;
   relays_.record_delay(now - timing->since);
@@ -95,11 +106,11 @@ void BlockSender::announce_tip(std::optional<Instant> since) {
   std::vector<const Entry*> entries;
   if (announced_) entries = chain.after({{*announced_}}, kMaxAnnounced);
   announced_ = tip.hash;
-  const ledger::BlockPtr body = chain.body(tip.hash);
   if (entries.empty() || entries.back() != &tip) {
     send_inventory({&tip});  // The node finds the way there by itself.
-  } else if (compact_ && compact_->high_bandwidth && since && body && entries.size() == 1) {
-    send_block({Item::kCompactBlock, tip.hash}, *body);
+  } else if (compact_ && compact_->high_bandwidth && since && entries.size() == 1 &&
+             may_send_compact(tip.hash)) {
+    send_block({Item::kCompactBlock, tip.hash}, *chain.body(tip.hash));
   } else {
     announce(entries);
   }
@@ -179,17 +190,19 @@ void BlockSender::refuse(const Item& item) {
 }
 
 void BlockSender::send_block(const Item& item, const ledger::Block& block) {
-  const bool is_compact = item.kind() == Item::kCompactBlock;
-  // No node still has the transactions of an older block.
-  if (is_compact && relays_.chain().body(item.hash)) {
+  const bool wants_compact = item.kind() == Item::kCompactBlock;
+  const bool is_compact = wants_compact && may_send_compact(item.hash);
+  if (is_compact) {
     const uint64_t nonce = salt_ ^ Reader(item.hash.bytes).get<uint64_t>();
     node_.send("cmpctblock", encode_compact(block, nonce));
-  } else if (is_compact || (item.type & Item::kWithWitnesses) != 0) {
+  } else if (wants_compact || (item.type & Item::kWithWitnesses) != 0) {
     node_.send("block", block.bytes());
   } else {
     node_.send("block", without_witnesses(block));
   }
-  await_processing(item.hash);
+  await_processing(item.hash, is_compact);
+  sent_.push_back(item.hash);
+  relays_.record_sent(item.hash);
   if (continue_after_ == item.hash) {
     continue_after_.reset();
     send_inventory({&relays_.chain().tip()});

@@ -3,8 +3,11 @@
 // Bodies that the bridge no longer holds are fetched from the relays a window ahead of the node, so
 // a node that is years behind costs no more memory than one that is an hour behind. Those are sent
 // in the order asked. A new block goes ahead of them, unless it is the next in their chain.
+//
+// Only the tip is sent as a compact block, and only while the node has few of those unfinished.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <map>
 #include <set>
 
@@ -17,6 +20,8 @@ class BlockSender {
  public:
   // Twice what Bitcoin Core asks of one peer at a time.
   static constexpr size_t kWindow = 32;
+  // bcoin hangs up at 16 that wait for their transactions. Bitcoin Core sends none deeper than 5.
+  static constexpr size_t kMostUnfinishedCompact = 4;
   // After this the node is better off asking its other peers, which only a hangup makes it do.
   static constexpr Duration kFetchPatience = 60s;
 
@@ -44,6 +49,9 @@ class BlockSender {
   // Sends what the node has room for. Throws Hangup.
   void advance(Instant now);
 
+  // Lately.
+  bool has_sent(const ledger::Hash& block) const { return std::ranges::count(sent_, block) > 0; }
+
  private:
   struct Timing {
     ledger::Hash block;
@@ -63,7 +71,8 @@ class BlockSender {
   void refuse(const Item& item);
   void send_block(const Item& item, const ledger::Block& block);
   Timing* timing_of(const ledger::Hash& block);
-  void await_processing(const ledger::Hash& block);
+  bool may_send_compact(const ledger::Hash& block) const;
+  void await_processing(const ledger::Hash& block, bool is_compact = false);
 
   NodePort& node_;
   RelayPort& relays_;
@@ -83,6 +92,8 @@ class BlockSender {
   bool warned_of_pruning_ = false;
   std::deque<Timing> timings_;
   uint64_t pings_ = 0;
+  std::deque<uint64_t> unfinished_compact_;  // the ping behind each
+  boost::circular_buffer<ledger::Hash> sent_{2 * ChainView::kKeptBlocks};
 };
 
 }  // namespace tessera::bridge

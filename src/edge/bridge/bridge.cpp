@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
 #include <future>
 
 #include "bridge/coordinator.h"
@@ -57,12 +56,11 @@ class Bridge::Impl {
     io_.stop();
   }
 
-  void stop_on_signals() {
-    signals_.emplace(io_, SIGINT, SIGTERM, SIGHUP);
-    await_signal();
+  void summarise(std::function<void(const Summary&)> take) {
+    asio::post(io_, [this, take = std::move(take)] { take(coordinator_.summary()); });
   }
 
-  const runner::Runner& runner() { return coordinator_.runner(); }
+  runner::Runner& runner() { return coordinator_.runner(); }
 
   Ports ports() const {
     const auto port_of = [](const auto& server) { return server ? server->port() : uint16_t{0}; };
@@ -70,14 +68,6 @@ class Bridge::Impl {
   }
 
  private:
-  void await_signal() {
-    signals_->async_wait([this](auto, int number) {
-      if (number != SIGHUP) return stop();
-      coordinator_.runner().reread_roster();
-      await_signal();
-    });
-  }
-
   // If either thread ends, for whatever reason, so does the other.
   std::shared_ptr<void> stop_at_exit() {
     return {nullptr, [this](void*) { stop(); }};
@@ -107,7 +97,6 @@ class Bridge::Impl {
   Coordinator coordinator_;
   Acceptor acceptor_;
   std::deque<Dialler> diallers_;
-  std::optional<asio::signal_set> signals_;
   std::optional<PoolServer> rpc_;
   std::optional<monitor::Server> metrics_;
 };
@@ -125,8 +114,10 @@ Bridge::Bridge(runner::Options client, const Options& options) {
 Bridge::~Bridge() = default;
 void Bridge::run() { impl_->run(); }
 void Bridge::stop() { impl_->stop(); }
-void Bridge::stop_on_signals() { impl_->stop_on_signals(); }
-const runner::Runner& Bridge::runner() const { return impl_->runner(); }
+void Bridge::summarise(std::function<void(const Summary&)> take) {
+  impl_->summarise(std::move(take));
+}
+runner::Runner& Bridge::runner() { return impl_->runner(); }
 Bridge::Ports Bridge::ports() const { return impl_->ports(); }
 
 }  // namespace tessera::bridge

@@ -6,7 +6,7 @@
 // memory: all that is kept for a node is bounded.
 #pragma once
 
-#include "bridge/protocol.h"
+#include "bridge/own_blocks.h"
 #include "notify/notifier.h"
 #include "rpc/url.h"
 #include "runner/runner.h"
@@ -31,6 +31,19 @@ struct Options {
   bool send_all_transactions = false;
 };
 
+// What the bridge has done since its start.
+struct Summary {
+  static constexpr size_t kRecent = 10;
+
+  size_t nodes = 0;
+  Arrivals::Totals arrivals;
+  std::vector<Arrivals::Block> recent;
+  // Of the blocks from pool software.
+  uint64_t won = 0;
+  uint64_t lost = 0;
+  std::vector<OwnBlocks::Block> recent_own;
+};
+
 class Bridge {
  public:
   struct Ports {
@@ -43,16 +56,16 @@ class Bridge {
   Bridge(runner::Options client, const Options& options);
   ~Bridge();
 
-  // Returns after stop(). Call it once.
+  // Returns after stop(), its own or the runner's. Call it once.
   void run();
   // From any thread.
   void stop();
-  // SIGINT and SIGTERM call stop(). SIGHUP has the roster read again.
-  void stop_on_signals();
+  // From any thread. `take` is called on the bridge's.
+  void summarise(std::function<void(const Summary&)> take);
 
   // For addresses given with port 0.
   Ports ports() const;
-  const runner::Runner& runner() const;
+  runner::Runner& runner();
 
  private:
   class Impl;

@@ -35,6 +35,7 @@ class Dialler {
   Dialler(boost::asio::io_context& io, monitor::HostPort address, SocketHandler on_socket);
 
   void redial();
+  const monitor::HostPort& address() const { return address_; }
 
  private:
   boost::asio::awaitable<void> dial(Duration pause);

@@ -18,6 +18,8 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kRelaysTime = 2500ms;
 // Nodes announce a transaction within seconds of each other; this is over ten minutes' worth.
 constexpr size_t kClaimsPerGeneration = 100'000;
+// A node that works answers the comparison of chains in every period.
+constexpr Duration kQuiet = 2 * BlockCollector::kComparePeriod;
 // Transactions go to the client in batches: one datagram lists 128 of them.
 constexpr Duration kBatchTime = 20ms;
 
@@ -31,9 +33,21 @@ std::optional<Magic> magic_for(const ledger::ChainParams& chain, const Options& 
 }
 
 prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::string& name,
-                                     const std::string& help) {
-  return prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add(
-      {}, std::vector{0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0});
+                                     const std::string& help, bool also_negative = false) {
+  std::vector bounds{0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0};
+  if (also_negative) bounds.insert(bounds.begin(), {-10, -2.5, -1, -0.25, -0.1, -0.025, 0});
+  return prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add({}, bounds);
+}
+
+runner::Options telling(std::function<void(const runner::Trouble&)> on_trouble,
+                        runner::Options options) {
+  options.on_trouble = std::move(on_trouble);
+  return options;
+}
+
+// Older blocks are only passing through, for a node that catches up.
+bool is_recent(const ledger::Entry& entry, const ChainView& chain) {
+  return entry.height + wire::kForkWindow >= chain.tip().height;
 }
 
 std::string name_of(const Socket& socket) {
@@ -75,6 +89,12 @@ class Coordinator::Node : public RelayPort {
   void record_delay(Duration delay) override {
     coordinator_.node_delay_.Observe(to_seconds(delay));
   }
+  void record_sent(const ledger::Hash& block) override {
+    coordinator_.arrivals_.on_taken(block, false);
+  }
+  void record_from_other_peer(const ledger::Hash& block, bool just_now) override {
+    coordinator_.arrivals_.on_other_peer(block, just_now, monotonic_now(), wall_now());
+  }
 
   bool has_room_to_submit() const override { return coordinator_.submitted_.has_room(); }
 
@@ -83,13 +103,13 @@ class Coordinator::Node : public RelayPort {
     const auto done = [&coordinator = coordinator_, id = id_, share](const auto& result) {
       coordinator.drive(id, [&](Peer& each) { each.on_submitted(result, monotonic_now()); });
     };
-    coordinator_.submit_in(in_order ? id_ : ++coordinator_.last_id_, std::move(block), name, done);
+    coordinator_.submit_in(in_order ? id_ : ++coordinator_.last_id_, std::move(block), Way::node,
+                           name, done);
   }
 
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
     if (coordinator_.is_pool_ && (announced || coordinator_.send_all_transactions_))
-      ahead_[announced ? client::Audience::everyone : client::Audience::relays].push_back(
-          transaction);
+      ahead_[announced].push_back(transaction);
     received_.push_back(std::move(transaction));
     if (received_.size() > 1) return;
     batch_timer_.expires_after(kBatchTime);
@@ -115,9 +135,8 @@ class Coordinator::Node : public RelayPort {
   void hand_over_transactions() {
     coordinator_.transactions_ += received_.size();
     coordinator_.runner_.add_transactions(std::exchange(received_, {}), id_);
-    for (auto& [audience, transactions] : std::exchange(ahead_, {})) {
-      coordinator_.sent_ahead_ += transactions.size();
-      coordinator_.runner_.send_ahead(std::move(transactions), audience);
+    for (auto& [announced, transactions] : std::exchange(ahead_, {})) {
+      coordinator_.ahead_.send(std::move(transactions), announced);
     }
   }
 
@@ -125,7 +144,7 @@ class Coordinator::Node : public RelayPort {
   const uint64_t id_;
   asio::steady_timer batch_timer_;
   std::vector<ledger::TxPtr> received_;
-  std::map<client::Audience, std::vector<ledger::TxPtr>> ahead_;
+  std::map<bool, std::vector<ledger::TxPtr>> ahead_;  // by whether they were announced
 };
 
 Coordinator::Coordinator(asio::io_context& io, runner::Options client, const Options& options)
@@ -137,14 +156,31 @@ Coordinator::Coordinator(asio::io_context& io, runner::Options client, const Opt
       send_all_transactions_(options.send_all_transactions),
       nonce_(Reader(wire::SecretKey::random_seed()).get<uint64_t>()),
       notifier_(options.notify, {}),
-      runner_(std::move(client), *this, runner::Runner::Delivery::at_once),
+      runner_(telling(std::bind_front(&Coordinator::on_trouble, this), std::move(client)), *this,
+              runner::Runner::Delivery::at_once),
+      node_rpc_(options.node_rpc
+                    ? std::make_unique<NodeRpc>(*options.node_rpc, options.node_rpc_credentials)
+                    : nullptr),
+      ahead_(io.get_executor(), node_rpc_.get(),
+             std::bind_front(&runner::Runner::send_ahead, &runner_)),
+      dialled_(options.connect),
       chain_(runner_.root()),
       node_delay_(add_histogram(registry_, "tessera_bridge_node_delay_seconds",
                                 "From the bridge holding a new tip to a node having processed it")),
       save_time_(add_histogram(registry_, "tessera_bridge_save_seconds",
-                               "From the bridge holding a block to two relays having saved it")) {
-  if (options.node_rpc) {
-    node_rpc_.emplace(io.get_executor(), *options.node_rpc, options.node_rpc_credentials);
+                               "From the bridge holding a block to two relays having saved it")),
+      lead_(add_histogram(registry_, "tessera_bridge_lead_seconds",
+                          "From the relays' copy of a block to a node announcing another peer's",
+                          true)),
+      arrivals_([this](Duration lead) { lead_.Observe(to_seconds(lead)); }) {
+  if (node_rpc_) {
+    const auto fetch_recent = [this](const ledger::Hash& block) {
+      const ledger::Entry* entry = chain_.find(block);
+      if (entry != nullptr && is_recent(*entry, chain_)) runner_.fetch(block);
+    };
+    const auto on_accepted = [this](const ledger::Hash& block) { arrivals_.on_taken(block, true); };
+    node_feed_.emplace(io.get_executor(), *node_rpc_,
+                       NodeFeed::Handlers{fetch_recent, on_accepted});
   }
   tick();
 }
@@ -168,10 +204,12 @@ void Coordinator::adopt(Socket socket, Dialler* dialler) {
 // Connections that say nothing must not keep a node out.
 bool Coordinator::make_room_for_node() {
   if (nodes_.size() < kMaxNodes) return true;
-  const auto mute =
-      std::ranges::find_if(nodes_, [](const auto& node) { return !node.second->peer->ready(); });
-  if (mute == nodes_.end()) return false;
-  drop(mute->first, "it has not finished the handshake, and another node needs its place");
+  const auto last_word = [](const auto& node) {
+    return node.second->peer->ready() ? node.second->peer->last_heard() : kLongAgo;
+  };
+  const auto quietest = std::ranges::min_element(nodes_, {}, last_word);
+  if (monotonic_now() - last_word(*quietest) < kQuiet) return false;
+  drop(quietest->first, "it is silent, and another node needs its place");
   return true;
 }
 
@@ -183,6 +221,7 @@ void Coordinator::drive(uint64_t node, const std::function<void(Peer&)>& action)
     const bool was_ready = peer.ready();
     if (action) action(peer);
     peer.advance(monotonic_now());
+    had_node_ |= peer.ready();
     if (peer.ready() && !was_ready) found->second->log_connection();
   } catch (const Hangup& hangup) {
     drop(node, hangup.what());
@@ -209,22 +248,36 @@ void Coordinator::drop(uint64_t node, const std::string& reason) {
 void Coordinator::tick() {
   update_services();
   drive_all({});
+  arrivals_.advance(monotonic_now());
+  if (auto troubles = node_troubles(); troubles != node_troubles_) {
+    runner_.set_troubles(node_troubles_ = std::move(troubles));
+  }
   ticker_.expires_after(kTick);
   ticker_.async_wait([this](boost::system::error_code) { tick(); });
 }
 
 void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
-  asio::post(io_, [this, block, &entry] {
-    const bool is_side = chain_.add_block(block, entry) && entry.work <= chain_.tip().work;
+  asio::post(io_, [this, block, &entry, now = monotonic_now(), way = way_of_last_block()] {
+    const bool is_new = chain_.add_block(block, entry);
+    const bool is_side = is_new && entry.work <= chain_.tip().work;
+    if (is_new || entry.work > chain_.tip().work)
+      arrivals_.on_validated(entry, way, now, wall_now());
     drive_all([&](Peer& peer) {
       peer.on_block(block);
       if (is_side) peer.on_side_block(entry);
     });
-    // Older ones are only passing through, for a node that catches up.
-    const bool is_recent = entry.height + wire::kForkWindow >= chain_.tip().height;
-    if (node_rpc_ && is_recent) node_rpc_->on_block(block, entry);
+    if (node_feed_ && is_recent(entry, chain_)) node_feed_->on_block(block, entry);
   });
   notifier_.on_block(block, entry);
+}
+
+// On the client's thread. It is the way that brought most of the bytes since the block before.
+Way Coordinator::way_of_last_block() {
+  const runner::Snapshot client = runner_.snapshot();
+  const client::Counters before = std::exchange(counted_, client.counters);
+  const uint64_t all = counted_.data_bytes - before.data_bytes;
+  const uint64_t from_neighbours = counted_.neighbour_bytes - before.neighbour_bytes;
+  return client.hops > 0 || 2 * from_neighbours > all ? Way::neighbours : Way::relay;
 }
 
 void Coordinator::on_tip(const ledger::Entry& entry) {
@@ -232,8 +285,9 @@ void Coordinator::on_tip(const ledger::Entry& entry) {
     chain_.set_tip(entry);
     update_in_step();
     drive_all([&](Peer& peer) { peer.on_tip(now); });
-    if (node_rpc_) node_rpc_->on_tip(entry);
+    if (node_feed_) node_feed_->on_tip(entry);
     spdlog::info("tip {} at height {}", entry.hash.hex(), entry.height);
+    own_blocks_.review(chain_);
   });
   notifier_.on_tip(entry);
 }
@@ -278,6 +332,42 @@ void Coordinator::on_status(client::Status status) {
   });
 }
 
+void Coordinator::on_route(client::Route route) {
+  notifier_.on_route(route);
+  spdlog::log(route == client::Route::relay ? spdlog::level::info : spdlog::level::warn,
+              "route: {} ({})", to_string(route), explain(route));
+}
+
+void Coordinator::on_trouble(const runner::Trouble& trouble) {
+  notifier_.on_trouble(trouble);
+  spdlog::log(trouble.ended ? spdlog::level::info : spdlog::level::warn, "{}", to_string(trouble));
+}
+
+std::vector<runner::Trouble> Coordinator::node_troubles() const {
+  std::vector<runner::Trouble> troubles;
+  const auto add = [&](const std::string& subject, std::string_view problem) {
+    troubles.push_back(
+        {runner::Trouble::Kind::node, subject, fmt::format("{} {}", subject, problem)});
+  };
+  std::set<std::string> connected;
+  for (const auto& [id, node] : nodes_) {
+    if (node->peer->lags()) add(node->name, "lags behind the relays' tip");
+    if (node->peer->ready() && node->dialler != nullptr)
+      connected.insert(node->dialler->address().text());
+  }
+  for (const monitor::HostPort& address : dialled_) {
+    if (!connected.contains(address.text())) add("node " + address.text(), "is not connected");
+  }
+  if (dialled_.empty() && had_node_ && count_nodes(&Peer::ready) == 0)
+    add("no node", "is connected");
+  if (node_rpc_ && !node_rpc_->failure().empty()) {
+    add("the node at " + node_rpc_->name(), "does not answer: " + node_rpc_->failure());
+  } else if (node_feed_ && !node_feed_->failure().empty()) {
+    add("the node at " + node_rpc_->name(), node_feed_->failure());
+  }
+  return troubles;
+}
+
 void Coordinator::on_announcement(const wire::Announcement& announcement) {
   asio::post(io_, [this, relay = announcement.relay, work = announcement.holdings.work] {
     announced_[relay] = work;
@@ -298,25 +388,30 @@ void Coordinator::update_in_step() {
              (in_step_ || std::ranges::any_of(announced_, reached));
 }
 
-void Coordinator::submit(ledger::BlockPtr block, std::string source,
-                         const runner::Runner::SubmitHandler& done) {
-  submit_in(++last_id_, std::move(block), std::move(source), done);
+void Coordinator::submit(ledger::BlockPtr block, const runner::Runner::SubmitHandler& done) {
+  submit_in(++last_id_, std::move(block), Way::pool, "pool software", done);
 }
 
-void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
+void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std::string source,
                             const runner::Runner::SubmitHandler& done) {
+  if (chain_.find(block->hash()) == nullptr) arrivals_.on_local(block->hash(), way, wall_now());
+  own_blocks_.on_submitting(*block, way, wall_now());
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
   auto record = [this, source = std::move(source), done,
                  since = monotonic_now()](const client::SubmitResult& result) {
     done(result);
     ++results_[result.state];
     if (result.state == State::saved) {
-      save_time_.Observe(to_seconds(monotonic_now() - since));
-      spdlog::info("block {} from {} is saved", result.block.hex(), source);
+      const Duration took = monotonic_now() - since;
+      save_time_.Observe(to_seconds(took));
+      own_blocks_.on_saved(result.block, took);
+      spdlog::info("block {} from {} is saved after {} ms", result.block.hex(), source, took / 1ms);
     } else {
       spdlog::warn("block {} from {} is {}: {}", result.block.hex(), source,
                    result.state == State::rejected ? "rejected" : "not saved", result.reason);
     }
+    if (result.state == State::rejected) own_blocks_.on_rejected(result.block);
+    own_blocks_.review(chain_);
   };
   runner_.submit(
       std::move(block),

@@ -7,9 +7,10 @@
 
 #include <unordered_set>
 
+#include "bridge/ahead_sender.h"
 #include "bridge/bridge.h"
 #include "bridge/connections.h"
-#include "bridge/node_rpc.h"
+#include "bridge/node_feed.h"
 #include "bridge/peer.h"
 #include "bridge/quota.h"
 #include "monitor/metrics.h"
@@ -27,17 +28,18 @@ class Coordinator : private client::Listener {
   runner::Runner& runner() { return runner_; }
   const ledger::ChainParams& params() const { return roster_->chain; }
   const ChainView& chain() const { return chain_; }
-  // Null without --node-rpc.
-  NodeRpc* node_rpc() { return node_rpc_ ? &*node_rpc_ : nullptr; }
+  // Both null without --node-rpc.
+  NodeRpc* node_rpc() { return node_rpc_.get(); }
+  NodeFeed* node_feed() { return node_feed_ ? &*node_feed_ : nullptr; }
   std::string status_text() const { return diagnosis_ ? to_string(*diagnosis_) : "starting"; }
   bool fresh() const { return status_ == client::Status::fresh; }
 
   // `dialler` is null if the node made the connection.
   void adopt(Socket socket, Dialler* dialler);
-  // Submits at once, behind no other block. `source` is for the log.
-  void submit(ledger::BlockPtr block, std::string source,
-              const runner::Runner::SubmitHandler& done);
+  // A block from pool software. It goes at once, behind no other.
+  void submit(ledger::BlockPtr block, const runner::Runner::SubmitHandler& done);
 
+  Summary summary() const;
   void write_metrics(monitor::Metrics& metrics) const;
 
  private:
@@ -52,11 +54,16 @@ class Coordinator : private client::Listener {
   void on_unavailable(const ledger::Entry& entry) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
   void on_status(client::Status status) override;
+  void on_route(client::Route route) override;
+  void on_trouble(const runner::Trouble& trouble);
   void on_announcement(const wire::Announcement& announcement) override;
   void on_roster(const wire::RosterPtr& roster) override;
 
-  void submit_in(uint64_t lane, ledger::BlockPtr block, std::string source,
+  void submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std::string source,
                  const runner::Runner::SubmitHandler& done);
+  Way way_of_last_block();
+  std::vector<runner::Trouble> node_troubles() const;
+  void write_block_metrics(monitor::Metrics& metrics) const;
   void fetch(const ledger::Hash& block);
   void reach_back();
   void update_services();
@@ -79,7 +86,10 @@ class Coordinator : private client::Listener {
   const uint64_t nonce_;
   notify::Notifier notifier_;  // Used on the client's thread.
   runner::Runner runner_;
-  std::optional<NodeRpc> node_rpc_;
+  const std::unique_ptr<NodeRpc> node_rpc_;
+  std::optional<NodeFeed> node_feed_;
+  AheadSender ahead_;
+  const std::vector<monitor::HostPort> dialled_;
 
   const Instant started_ = monotonic_now();
   ChainView chain_;
@@ -92,6 +102,8 @@ class Coordinator : private client::Listener {
 
   uint64_t last_id_ = 0;  // Of nodes and lanes.
   std::map<uint64_t, std::unique_ptr<Node>> nodes_;
+  bool had_node_ = false;
+  std::vector<runner::Trouble> node_troubles_;
   // Twice one node's, so that one alone cannot keep the others out.
   Quota submitted_{2 * runner::kMaxLaneBytes, 16 * runner::kMaxLaneBlocks};
   // Two generations, so that forgetting the older bounds the memory.
@@ -100,9 +112,12 @@ class Coordinator : private client::Listener {
   prometheus::Registry registry_;
   prometheus::Histogram& node_delay_;
   prometheus::Histogram& save_time_;
+  prometheus::Histogram& lead_;
+  Arrivals arrivals_;
+  OwnBlocks own_blocks_;
+  client::Counters counted_;  // at the last block
   std::map<client::SubmitResult::State, uint64_t> results_;
   uint64_t transactions_ = 0;
-  uint64_t sent_ahead_ = 0;
 };
 
 }  // namespace tessera::bridge

@@ -27,6 +27,51 @@ static void write_neighbour_metrics(const runner::Snapshot& client, monitor::Met
                   "Neighbours' blocks passed toward the relays", client.serving->carried_blocks);
 }
 
+static void write_standing_metrics(const runner::Snapshot& client, monitor::Metrics& metrics) {
+  for (size_t i = 0; i < client::kRoutes; ++i) {
+    const auto each = static_cast<client::Route>(i);
+    metrics.gauge("tessera_bridge_route", "1 for the best way to the relays that works",
+                  client.route == each, {{"via", std::string(to_string(each))}});
+  }
+  for (const auto kind : runner::Trouble::kKinds) {
+    metrics.gauge("tessera_bridge_troubles", "Things that have stopped working",
+                  std::ranges::count(client.troubles, kind, &runner::Trouble::kind),
+                  {{"kind", std::string(to_string(kind))}});
+  }
+}
+
+Summary Coordinator::summary() const {
+  Summary summary{count_nodes(&Peer::ready), arrivals_.totals(), arrivals_.recent(Summary::kRecent),
+                  own_blocks_.count(Way::pool, Outcome::won),
+                  own_blocks_.count(Way::pool, Outcome::lost)};
+  for (const OwnBlocks::Block& block : own_blocks_.recent()) {
+    if (block.way == Way::pool && summary.recent_own.size() < Summary::kRecent)
+      summary.recent_own.push_back(block);
+  }
+  return summary;
+}
+
+void Coordinator::write_block_metrics(monitor::Metrics& metrics) const {
+  Arrivals::Totals totals = arrivals_.totals();
+  for (const Way way : kWays) {
+    metrics.counter("tessera_bridge_blocks_total", "New blocks, by the way that each came first",
+                    totals.by_way[way], {{"way", std::string(to_string(way))}});
+  }
+  for (const auto& [from, count] :
+       {std::pair{"bridge", totals.bridge_first}, {"other_peer", totals.other_peer_first}}) {
+    metrics.counter("tessera_bridge_node_blocks_total", "New blocks, by where a node had each from",
+                    count, {{"from", from}});
+  }
+  for (const Way way : {Way::pool, Way::node}) {
+    for (const Outcome outcome : {Outcome::won, Outcome::lost}) {
+      metrics.gauge(
+          "tessera_bridge_own_blocks", "Blocks given to the relays since the start",
+          own_blocks_.count(way, outcome),
+          {{"way", std::string(to_string(way))}, {"outcome", std::string(to_string(outcome))}});
+    }
+  }
+}
+
 void Coordinator::write_metrics(monitor::Metrics& metrics) const {
   const runner::Snapshot client = runner_.snapshot();
   for (const auto each : {client::Status::fresh, client::Status::isolated, client::Status::stale}) {
@@ -53,18 +98,22 @@ void Coordinator::write_metrics(monitor::Metrics& metrics) const {
                   to_seconds(relay.rtt), labels);
   }
   write_neighbour_metrics(client, metrics);
+  write_standing_metrics(client, metrics);
+  write_block_metrics(metrics);
   for (const auto& [state, name] : {std::pair{State::saved, "saved"},
                                     {State::rejected, "rejected"},
                                     {State::timed_out, "timed_out"}}) {
     metrics.counter("tessera_bridge_submitted_blocks_total", "Blocks given to the relays",
                     results_.contains(state) ? results_.at(state) : 0, {{"result", name}});
   }
-  metrics.counter("tessera_bridge_received_bytes_total", "Block data received from relays",
-                  client.counters.data_bytes);
+  metrics.counter("tessera_bridge_received_bytes_total", "All from relays and other clients",
+                  client.traffic.received_bytes);
+  metrics.counter("tessera_bridge_sent_bytes_total", "All to relays and other clients",
+                  client.traffic.sent_bytes);
   metrics.counter("tessera_bridge_transactions_total", "Transactions received from nodes",
                   transactions_);
   metrics.counter("tessera_bridge_transactions_sent_ahead_total",
-                  "Transactions offered to the relays ahead of their block", sent_ahead_);
+                  "Transactions offered to the relays ahead of their block", ahead_.sent());
   metrics.gauge("tessera_bridge_mempool_transactions", "Transactions held to fill in blocks",
                 client.mempool_transactions);
   metrics.include(registry_.Collect());

@@ -2,11 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <boost/asio/use_awaitable.hpp>
-
 #include "rpc/credentials.h"
 #include "rpc/json_rpc.h"
 
@@ -16,26 +11,43 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr unsigned kUnauthorized = 401;
-constexpr Duration kRetryAfter = 1s;
+constexpr unsigned kTooLarge = 413;
 // Bitcoin Core's code while it starts.
 constexpr int64_t kWarmingUp = -28;
+constexpr size_t kMostReasonBytes = 200;
 
-// Nothing if the node took the block or had it. Throws if it did not look at it.
-std::optional<std::string> objection(const monitor::Response& response) {
-  const auto answer = rpc::parse_answer(response.body);
-  if (!answer) throw rpc::NoAnswer(fmt::format("HTTP status {}", response.status));
-  if (answer->error && answer->error->code == kWarmingUp) throw rpc::NoAnswer("it is starting");
-  if (answer->error) return answer->error->message;
-  if (!answer->result.is_string()) return std::nullopt;
-  std::string text = answer->result;
-  if (text.ends_with("duplicate") || text.ends_with("inconclusive")) return std::nullopt;
-  return text;
+// Bitcoin Core gives BIP 22's words. bcoin and btcd put "rejected: " before theirs.
+NodeVerdict::Kind kind_of(std::string_view text) {
+  constexpr std::string_view kPrefix = "rejected: ";
+  if (text.starts_with(kPrefix)) text.remove_prefix(kPrefix.size());
+  if (text == "duplicate" || text == "inconclusive" || text == "duplicate-inconclusive" ||
+      text.starts_with("already have block")) {
+    return NodeVerdict::Kind::known;
+  }
+  if (text == "prev-blk-not-found" || text == "bad-prevblk") return NodeVerdict::Kind::orphan;
+  return NodeVerdict::Kind::refused;
 }
 
 }  // namespace
 
-NodeRpc::NodeRpc(asio::any_io_executor executor, rpc::Url url, std::filesystem::path credentials)
-    : executor_(std::move(executor)), url_(std::move(url)), credentials_(std::move(credentials)) {
+NodeVerdict NodeVerdict::of(const monitor::Response& response) {
+  const auto answer = rpc::parse_answer(response.body);
+  if (!answer) {
+    return {response.status == kTooLarge ? Kind::refused : Kind::no_answer,
+            fmt::format("HTTP status {}", response.status)};
+  }
+  if (const auto& error = answer->error) {
+    return {error->code == kWarmingUp ? Kind::no_answer : Kind::refused,
+            error->message.substr(0, kMostReasonBytes)};
+  }
+  if (answer->result.is_null()) return {Kind::accepted};
+  const std::string text =
+      answer->result.is_string() ? answer->result.get<std::string>() : answer->result.dump();
+  return {kind_of(text), text.substr(0, kMostReasonBytes)};
+}
+
+NodeRpc::NodeRpc(rpc::Url url, std::filesystem::path credentials)
+    : url_(std::move(url)), credentials_(std::move(credentials)) {
   if (credentials_.empty()) return;
   authorization_ = rpc::read_cookie(credentials_).value_or("");
   if (authorization_.empty()) {
@@ -43,96 +55,53 @@ NodeRpc::NodeRpc(asio::any_io_executor executor, rpc::Url url, std::filesystem::
   }
 }
 
+// The analyser knows no coroutines.
+// NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 asio::awaitable<monitor::Response> NodeRpc::pass_on(monitor::Request request, Duration timeout) {
   request.method = "POST";
   if (request.target.empty()) request.target = url_.target;
-  return monitor::ask_host(url_.server, std::move(request), timeout, kMostAnswerBytes);
+  try {
+    co_return co_await monitor::ask_host(url_.server, std::move(request), timeout,
+                                         kMostAnswerBytes);
+  } catch (const boost::system::system_error& error) {
+    if (error.code() == asio::error::operation_aborted) throw;  // The caller has given up.
+    throw rpc::NoAnswer(error.code().message());
+  }
 }
 
 asio::awaitable<monitor::Response> NodeRpc::call(monitor::Request request, Duration timeout) {
-  request.authorization = authorization_;
-  monitor::Response response = co_await pass_on(request, timeout);
-  if (response.status == kUnauthorized && !credentials_.empty()) {
-    // A node writes a new cookie file whenever it starts.
-    request.authorization = authorization_ = rpc::read_authorization(credentials_);
-    response = co_await pass_on(std::move(request), timeout);
-  }
-  if (response.status == kUnauthorized) throw rpc::NoAnswer("it refuses --node-rpc-credentials");
-  co_return response;
-}
-
-asio::awaitable<void> NodeRpc::submit_now(ledger::BlockPtr block) {
-  const auto call = out_of_turn_.insert(block->hash());
-  // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): the analyser knows no coroutines.
-  co_await submit(std::move(block));
-  out_of_turn_.erase(call);
-  start_submitting();
-}
-
-asio::awaitable<bool> NodeRpc::submit(ledger::BlockPtr block) {
-  monitor::Request request;
-  request.body =
-      fmt::format(R"({{"id":1,"method":"submitblock","params":["{}"]}})", to_hex(block->bytes()));
   try {
-    const monitor::Response response = co_await call(std::move(request), kSubmitTime);
-    if (const auto reason = objection(response)) {
-      spdlog::warn("the node at {} did not take block {}: {:?}", url_.server.text(),
-                   block->hash().hex(), reason->substr(0, 200));
-    } else {
-      taken_.push_back(block->hash());
+    request.authorization = authorization_;
+    monitor::Response response = co_await pass_on(request, timeout);
+    if (response.status == kUnauthorized && !credentials_.empty()) {
+      // A node writes a new cookie file whenever it starts.
+      request.authorization = authorization_ = rpc::read_authorization(credentials_);
+      response = co_await pass_on(std::move(request), timeout);
     }
-    if (std::exchange(failing_, false)) spdlog::info("the node at {} answers", url_.server.text());
-    co_return true;
-  } catch (const boost::system::system_error& error) {
-    note_failure(error.code().message());
+    if (response.status == kUnauthorized) throw rpc::NoAnswer("it refuses --node-rpc-credentials");
+    failure_.clear();
+    co_return response;
+  } catch (const boost::system::system_error&) {
+    throw;
   } catch (const std::runtime_error& error) {
-    note_failure(error.what());
+    failure_ = error.what();
+    throw rpc::NoAnswer(failure_);
   }
-  co_return false;
 }
 
-void NodeRpc::note_failure(std::string_view cause) {
-  if (std::exchange(failing_, true)) return;
-  spdlog::warn("cannot give blocks to the node at {}: {}; trying again every second",
-               url_.server.text(), cause);
-}
-
-void NodeRpc::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
-  if (!waiting_.try_emplace({entry.work, entry.hash}, block).second) return;
-  waiting_bytes_ += block->bytes().size();
-  while (waiting_bytes_ > kMostWaitingBytes || waiting_.size() > kMostWaitingBlocks) {
-    drop_waiting(waiting_.begin()->first);
+asio::awaitable<NodeVerdict> NodeRpc::submit(ledger::BlockPtr block, std::string more_params,
+                                             Duration timeout) {
+  monitor::Request request;
+  request.body = fmt::format(R"({{"id":1,"method":"submitblock","params":["{}"{}]}})",
+                             to_hex(block->bytes()), more_params);
+  NodeVerdict verdict;
+  try {
+    verdict = NodeVerdict::of(co_await call(std::move(request), timeout));
+  } catch (const rpc::NoAnswer& error) {
+    verdict.text = error.what();
   }
-  start_submitting();
+  co_return verdict;
 }
-
-void NodeRpc::on_tip(const ledger::Entry& entry) {
-  tip_work_ = entry.work;
-  start_submitting();
-}
-
-void NodeRpc::drop_waiting(Place place) {
-  if (const auto gone = waiting_.extract(place)) waiting_bytes_ -= gone.mapped()->bytes().size();
-}
-
-void NodeRpc::start_submitting() {
-  if (!std::exchange(submitting_, true)) co_spawn(executor_, submit_waiting(), asio::detached);
-}
-
-asio::awaitable<void> NodeRpc::submit_waiting() {
-  while (!waiting_.empty() && waiting_.begin()->first.first <= tip_work_) {
-    const Place place = waiting_.begin()->first;
-    if (out_of_turn_.contains(place.second)) break;
-    bool done = std::ranges::count(taken_, place.second) > 0;
-    if (!done) done = co_await submit(waiting_.begin()->second);
-    if (done) {
-      drop_waiting(place);
-    } else {
-      asio::steady_timer pause(executor_, kRetryAfter);
-      co_await pause.async_wait(asio::use_awaitable);
-    }
-  }
-  submitting_ = false;
-}
+// NOLINTEND(clang-analyzer-core.CallAndMessage)
 
 }  // namespace tessera::bridge

@@ -57,7 +57,7 @@ void Peer::on_message(std::string_view command, Bytes payload, Instant now) {
                                            now);
   }
   if (command == "block") return collector_.on_block(std::move(payload), now);
-  if (command == "headers") collector_.on_headers(or_hang_up(parse_headers(payload), command));
+  if (command == "headers") on_headers(or_hang_up(parse_headers(payload), command));
   // The protocol grows by messages that older peers ignore.
 }
 
@@ -90,9 +90,12 @@ bool Peer::may_have_refused() const {
 
 void Peer::begin() {
   ready_ = true;
-  node_.send("sendheaders", {});
+  if (version_->protocol >= Version::kWithSendHeaders) node_.send("sendheaders", {});
   // The bridge serves compact blocks, and takes whole ones: a node is near.
-  node_.send("sendcmpct", encode(CompactMode{}));
+  if (version_->protocol >= Version::kWithCompactBlocks && version_->has_witnesses()) {
+    node_.send("sendcmpct", encode(CompactMode{}));
+  }
+  if (!version_->has_witnesses()) collector_.do_without_witnesses();
   // A node that does not offer this hangs up on those who ask.
   if (options_.ask_mempool && (version_->services & Version::kAnswersMempool) != 0) {
     transactions_.ask_for_mempool();
@@ -131,10 +134,13 @@ void Peer::warn_if_stranded(Instant now) {
 }
 
 void Peer::on_inventory(const std::vector<Item>& items) {
-  const bool has_witnesses = (version_->services & Version::kServesWitnesses) != 0;
   for (const Item& item : items) {
-    if (item.kind() == Item::kBlock) collector_.on_announced(item.hash);
-    if (item.kind() == Item::kTransaction && has_witnesses) transactions_.on_announced(item.hash);
+    if (item.kind() == Item::kBlock) {
+      note_held(item.hash, true);
+      collector_.on_announced(item.hash);
+    }
+    if (item.kind() == Item::kTransaction && version_->has_witnesses())
+      transactions_.on_announced(item.hash);
   }
 }
 
@@ -150,7 +156,16 @@ void Peer::on_compact_block(ByteView payload) {
   Reader in(payload);
   const auto header = in.get<ledger::Header>();
   if (!in.ok()) throw Hangup("its cmpctblock message is malformed");
-  collector_.on_headers({header});
+  on_headers({header});
+}
+
+void Peer::on_headers(const std::vector<ledger::Header>& headers) {
+  if (!headers.empty()) note_held(headers.back().hash(), !collector_.awaits_headers());
+  collector_.on_headers(headers);
+}
+
+void Peer::note_held(const ledger::Hash& block, bool just_now) {
+  if (!sender_.has_sent(block)) relays_.record_from_other_peer(block, just_now);
 }
 
 void Peer::on_tip(Instant now) {

@@ -45,6 +45,7 @@ class Peer {
   bool ready() const { return ready_; }
   // Whether it has been told that old blocks are lacking, and has not gone on since.
   bool may_have_refused() const;
+  Instant last_heard() const { return heard_; }
   bool lags() const { return lag_.lags(); }
   // The node's, once it has said.
   const std::optional<Version>& version() const { return version_; }
@@ -65,6 +66,8 @@ class Peer {
   void on_inventory(const std::vector<Item>& items);
   void on_missing(const std::vector<Item>& items, Instant now);
   void on_compact_block(ByteView payload);
+  void on_headers(const std::vector<ledger::Header>& headers);
+  void note_held(const ledger::Hash& block, bool just_now);
 
   NodePort& node_;
   RelayPort& relays_;

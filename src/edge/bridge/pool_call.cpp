@@ -88,7 +88,8 @@ std::optional<json> parse_around_block(std::string_view body, std::string_view& 
   return rpc::parse_json(body);
 }
 
-void read_block(PoolCall& call, std::string_view hex, const ledger::ChainParams& chain) {
+// Returns whether a node might take what the bridge refuses: the roster may be the stricter.
+bool read_block(PoolCall& call, std::string_view hex, const ledger::ChainParams& chain) {
   // Unless the roster says that BIP141 is still to come, a missing nonce is the pool's omission.
   const uint32_t witness_time =
       chain.witness_time == ledger::kNoWitnessTime ? 0 : chain.witness_time;
@@ -99,10 +100,26 @@ void read_block(PoolCall& call, std::string_view hex, const ledger::ChainParams&
   }
   if (parsed.fault == BodyFault::malformed) {
     call.refusal = call.error(RpcError::undecodable_block, "Block decode failed");
-  } else if (const auto rejection = runner::screen(parsed, chain)) {
+    return true;
+  }
+  if (const auto rejection = runner::screen(parsed, chain)) {
     call.refusal = call.result(in_standard_words(*rejection));
-  } else {
-    call.block = std::move(parsed.block);
+    return in_standard_words(*rejection) == *rejection;
+  }
+  call.block = std::move(parsed.block);
+  return false;
+}
+
+void read_submission(PoolCall& call, json fields, std::string_view hex,
+                     const ledger::ChainParams& chain) {
+  const bool ask_node = read_block(call, hex, chain);
+  json& params = fields["params"];
+  if (ask_node) {
+    (params.is_array() ? params[0] : params["hexdata"]) = hex;
+    call.for_node = text_of(fields);
+  }
+  for (size_t i = 1; params.is_array() && i < params.size(); ++i) {
+    call.more_params += "," + text_of(params[i]);
   }
 }
 
@@ -113,14 +130,14 @@ PoolCall read_call(const json& fields, std::string_view lifted, const ledger::Ch
   const json& method = member(fields, "method");
   if (method.is_string()) call.method = method;
   if (const auto hex = block_text(fields)) {
-    read_block(call, hex == kPlaceholder ? lifted : *hex, chain);
-  } else if (call.method == "submitblock") {
-    call.refusal =
-        call.error(RpcError::bad_parameters, "submitblock takes the block as hexadecimal text");
+    read_submission(call, fields, hex == kPlaceholder ? lifted : *hex, chain);
   } else if (call.method.empty()) {
     call.refusal = call.error(RpcError::not_a_call, "A call must be an object with a method");
   } else {
     call.for_node = text_of(fields);
+    if (call.method == "submitblock") {
+      call.refusal = call.error(RpcError::usage, "submitblock takes the block as hexadecimal text");
+    }
   }
   return call;
 }
@@ -133,10 +150,15 @@ monitor::Response to_response(unsigned status, std::string body) {
 
 }  // namespace
 
-monitor::Response PoolCall::answer(const client::SubmitResult& outcome, bool is_duplicate) const {
-  using State = client::SubmitResult::State;
-  if (outcome.state == State::rejected) return result(in_standard_words(outcome.reason));
-  if (outcome.state == State::saved) return result(is_duplicate ? json("duplicate") : json());
+monitor::Response PoolCall::answer(const BlockStanding& standing) const {
+  const auto& [relays, node, is_duplicate] = standing;
+  if (standing.is_saved() || node.kind == NodeVerdict::Kind::accepted) {
+    return result(is_duplicate ? json("duplicate") : json());
+  }
+  if (relays && relays->state == client::SubmitResult::State::rejected) {
+    return result(in_standard_words(relays->reason));
+  }
+  if (node.kind != NodeVerdict::Kind::no_answer) return result(node.text);
   return result(is_duplicate ? "duplicate-inconclusive" : "inconclusive");
 }
 
@@ -149,8 +171,8 @@ monitor::Response PoolCall::result(json value) const {
 monitor::Response PoolCall::error(RpcError code, std::string_view message) const {
   json body{{"error", {{"code", code}, {"message", message}}}, {"id", id}};
   version_2 ? body["jsonrpc"] = "2.0" : body["result"] = nullptr;
-  const bool is_servers = code == RpcError::internal || code == RpcError::undecodable_block;
-  const unsigned status = is_servers ? 500 : code == RpcError::no_such_method ? 404 : 400;
+  const bool is_unreadable = code == RpcError::not_json || code == RpcError::not_a_call;
+  const unsigned status = is_unreadable ? 400 : code == RpcError::no_such_method ? 404 : 500;
   return to_response(version_2 ? 200 : status, text_of(body));
 }
 

@@ -3,8 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bridge/node_rpc.h"
 #include "client/client.h"
-#include "monitor/http.h"
 
 namespace tessera::bridge {
 
@@ -13,24 +13,34 @@ enum class RpcError : int16_t {
   not_json = -32700,
   not_a_call = -32600,
   no_such_method = -32601,
-  bad_parameters = -32602,
   internal = -32603,
   undecodable_block = -22,
+  usage = -1,  // Pool software calls submitblock with no block, and expects this.
 };
 
-// Exactly one of `block`, `for_node` and `refusal` is set.
+// What has become of a pool's block so far.
+struct BlockStanding {
+  std::optional<client::SubmitResult> relays;
+  NodeVerdict node;
+  bool is_duplicate = false;  // The relays or an earlier call had it.
+
+  bool is_saved() const { return relays && relays->state == client::SubmitResult::State::saved; }
+};
+
+// Either `block` is set, or one or both of `for_node` and `refusal`. With both, the node's answer
+// counts, if there is one.
 struct PoolCall {
   nlohmann::json id;
   bool version_2 = false;
   std::string method;
   // To be submitted. Like a node, the bridge adds the coinbase's witness nonce if it was left out.
   ledger::BlockPtr block;
-  // Any other method's call. It is written anew, so the node cannot read it differently.
+  std::string more_params;  // As NodeRpc::submit() takes them. BIP 22 has a work id there.
+  // Any other call. It is written anew, so the node cannot read it differently.
   std::string for_node;
   std::optional<monitor::Response> refusal;
 
-  // null: saved. "inconclusive": not confirmed yet. `is_duplicate`: the relays had it before.
-  monitor::Response answer(const client::SubmitResult& outcome, bool is_duplicate) const;
+  monitor::Response answer(const BlockStanding& standing) const;
   monitor::Response result(nlohmann::json value) const;
   monitor::Response error(RpcError code, std::string_view message) const;
 };

@@ -1,11 +1,14 @@
 #include "bridge/pool_server.h"
 
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/bind_cancellation_slot.hpp>
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/use_awaitable.hpp>
 
 #include "base/error.h"
 #include "rpc/credentials.h"
+#include "rpc/json_rpc.h"
 
 namespace tessera::bridge {
 namespace {
@@ -20,7 +23,7 @@ bool is_for_mining(std::string_view method) {
       "getblockchaininfo",    "getblockcount",      "getblockhash",      "getblockheader",
       "getblocktemplate",     "getconnectioncount", "getdifficulty",     "getmininginfo",
       "getnetworkhashps",     "getnetworkinfo",     "getrawtransaction", "preciousblock",
-      "validateaddress"};
+      "submitblock",          "validateaddress"};
   return std::ranges::count(kMethods, method) > 0;
 }
 
@@ -35,33 +38,45 @@ monitor::ServerLimits limits_for(const ledger::ChainParams& chain, const wire::E
           credentials.empty() ? "" : rpc::read_authorization(credentials)};
 }
 
-Response too_busy(const PoolCall& call) {
-  return call.error(RpcError::internal, "The bridge has too many calls under way");
-}
-
 }  // namespace
 
 // One request, until it is answered and the node has had its calls.
 struct PoolServer::Exchange {
-  PoolRequest request;
-  monitor::Request head;  // The body is empty.
-  monitor::Reply reply;
-  asio::steady_timer deadline;
-  Quota::Share share;
-  // What each call would be answered now.
-  std::vector<Response> answers;
-  size_t open_tasks = 1;
+  Exchange(std::string_view body, const ledger::ChainParams& chain, asio::io_context& io)
+      : request(body, chain), bytes(body.size()), overdue(io), news(io) {}
 
   bool has_block() const {
     return std::ranges::any_of(request.calls, [](auto& call) { return call.block != nullptr; });
   }
-  void end_task() {
-    if (--open_tasks == 0) answer();
-  }
+  // With what is known now.
   void answer() {
-    if (reply) std::exchange(reply, nullptr)(request.join(answers));
-    deadline.cancel();
+    overdue.cancel();
+    if (!reply) return;
+    for (const auto& [call, standing] : blocks)
+      answers[call] = request.calls[call].answer(standing);
+    std::exchange(reply, nullptr)(request.join(std::exchange(answers, {})));
   }
+  // A pool asks for a new template as soon as it has its answer, so that waits for the node too.
+  // But a slow node must not make a saved block look lost.
+  void answer_if_only_the_node_is_late() {
+    const auto is_saved = [](const auto& block) { return block.second.is_saved(); };
+    const auto is_for_node = [](const PoolCall& call) { return !call.for_node.empty(); };
+    if (monotonic_now() >= due && std::ranges::all_of(blocks, is_saved) &&
+        std::ranges::none_of(request.calls, is_for_node)) {
+      answer();
+    }
+  }
+
+  const PoolRequest request;
+  const size_t bytes;
+  const Instant due = monotonic_now() + kPatience;
+  monitor::Request head;  // The body is empty.
+  monitor::Reply reply;
+  asio::steady_timer overdue;
+  asio::steady_timer news;  // Cancelled when the relays have judged a block.
+  asio::cancellation_signal give_up;
+  std::vector<Response> answers;
+  std::map<size_t, BlockStanding> blocks;  // by call
 };
 
 PoolServer::PoolServer(asio::io_context& io, Coordinator& coordinator,
@@ -76,99 +91,115 @@ PoolServer::PoolServer(asio::io_context& io, Coordinator& coordinator,
 
 // On the server's thread, so that parsing delays no node.
 void PoolServer::receive(monitor::Request request, monitor::Reply reply) {
-  const std::string body = std::exchange(request.body, {});
-  auto exchange = std::make_shared<Exchange>(Exchange{PoolRequest(body, chain_), std::move(request),
-                                                      std::move(reply), asio::steady_timer(io_)});
-  Quota& quota = exchange->has_block() ? block_requests_ : other_requests_;
-  if (!quota.has_room()) {
-    for (const PoolCall& call : exchange->request.calls)
-      exchange->answers.push_back(too_busy(call));
-    return exchange->answer();
-  }
-  exchange->share = quota.take(body.size());
+  auto exchange = std::make_shared<Exchange>(std::exchange(request.body, {}), chain_, io_);
+  exchange->head = std::move(request);
+  exchange->reply = std::move(reply);
   asio::post(io_, [this, exchange = std::move(exchange)] { start(exchange); });
 }
 
-void PoolServer::start(const std::shared_ptr<Exchange>& exchange) {
-  const std::vector<PoolCall>& calls = exchange->request.calls;
-  for (const PoolCall& call : calls) {
+void PoolServer::start(const ExchangePtr& exchange) {
+  for (const PoolCall& call : exchange->request.calls) {
+    if (call.block) submit(call.block, exchange->blocks[exchange->answers.size()]);
     exchange->answers.push_back(call.refusal.value_or(
-        node_ != nullptr ? call.error(RpcError::internal, "The node did not answer in time")
+        node_ != nullptr ? call.error(RpcError::internal, "The bridge has too many calls under way")
                          : call.error(RpcError::no_such_method,
                                       "Method not found: without --node-rpc, the bridge takes only "
                                       "submitblock")));
-    if (call.block) submit(exchange, exchange->answers.size() - 1);
   }
   if (exchange->has_block()) {
-    exchange->deadline.expires_after(kAnswerWithin);
-    exchange->deadline.async_wait([exchange](auto) { exchange->answer(); });
+    exchange->overdue.expires_after(kPatience);
+    exchange->overdue.async_wait([exchange](auto) { exchange->answer_if_only_the_node_is_late(); });
   }
-  if (node_ == nullptr) return exchange->end_task();
-  co_spawn(io_, ask_node(exchange), asio::detached);
+  std::list<ExchangePtr>& waiting = exchange->has_block() ? with_block_ : others_;
+  make_room(waiting, exchange->bytes);
+  waiting.push_back(exchange);
+  const auto end = [&waiting, exchange](const std::exception_ptr& /*given_up*/) {
+    exchange->answer();
+    waiting.remove(exchange);
+  };
+  co_spawn(io_, serve(*exchange), asio::bind_cancellation_slot(exchange->give_up.slot(), end));
 }
 
-void PoolServer::submit(const std::shared_ptr<Exchange>& exchange, size_t call) {
-  const PoolCall& asked = exchange->request.calls[call];
-  const ledger::Hash& hash = asked.block->hash();
-  if (!under_way_.contains(hash)) {
-    if (!submitted_.has_room()) {
-      exchange->answers[call] = too_busy(asked);
-      return;
-    }
-    coordinator_.submit(asked.block, "pool software",
-                        [this, share = submitted_.take(asked.block->bytes().size())](
-                            const client::SubmitResult& result) { on_submitted(result); });
+void PoolServer::make_room(std::list<ExchangePtr>& waiting, size_t bytes) {
+  for (const ExchangePtr& each : waiting) bytes += each->bytes;
+  while (!waiting.empty() && (waiting.size() >= kMostWaiting || bytes > kMostWaitingBytes)) {
+    const ExchangePtr oldest = std::move(waiting.front());
+    waiting.pop_front();
+    bytes -= oldest->bytes;
+    oldest->give_up.emit(asio::cancellation_type::terminal);
   }
-  const bool is_duplicate =
-      coordinator_.chain().find(hash) != nullptr || std::ranges::count(saved_, hash) > 0;
-  std::vector<Waiter>& waiters = under_way_[hash];
-  std::erase_if(waiters, [](const Waiter& waiter) { return waiter.exchange.expired(); });
-  waiters.push_back({exchange, call, is_duplicate});
-  exchange->answers[call] = asked.answer({}, is_duplicate);
-  ++exchange->open_tasks;
+}
+
+void PoolServer::submit(const ledger::BlockPtr& block, BlockStanding& standing) {
+  standing.is_duplicate = coordinator_.chain().find(block->hash()) != nullptr ||
+                          std::ranges::count(succeeded_, block->hash()) > 0;
+  if (under_way_.contains(block->hash())) return;
+  if (!submitted_.has_room()) {
+    standing.relays.emplace();
+    return;
+  }
+  under_way_.insert(block->hash());
+  coordinator_.submit(block, [this, share = submitted_.take(block->bytes().size())](
+                                 const client::SubmitResult& result) { on_submitted(result); });
 }
 
 void PoolServer::on_submitted(const client::SubmitResult& result) {
-  if (result.state == client::SubmitResult::State::saved) saved_.push_back(result.block);
-  const auto ended = under_way_.extract(result.block);
-  for (const Waiter& waiter : ended.mapped()) {
-    const auto exchange = waiter.exchange.lock();
-    if (!exchange) continue;
-    exchange->answers[waiter.call] =
-        exchange->request.calls[waiter.call].answer(result, waiter.is_duplicate);
-    exchange->end_task();
+  if (result.state == client::SubmitResult::State::saved) succeeded_.push_back(result.block);
+  under_way_.erase(result.block);
+  for (const ExchangePtr& exchange : with_block_) {
+    for (auto& [call, standing] : exchange->blocks) {
+      if (exchange->request.calls[call].block->hash() == result.block) standing.relays = result;
+    }
+    exchange->news.cancel();
+    exchange->answer_if_only_the_node_is_late();
   }
 }
 
-// A pool asks for a new template as soon as it has its answer, so that waits for the node too.
-asio::awaitable<void> PoolServer::ask_node(std::shared_ptr<Exchange> exchange) {
+// The analyser knows no coroutines.
+// NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
+asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
   size_t answer_bytes = 0;
-  for (size_t i = 0; i < exchange->answers.size(); ++i) {
-    const PoolCall& call = exchange->request.calls[i];
-    Response& answer = exchange->answers[i];
-    if (call.block) co_await node_->submit_now(call.block);
-    if (call.for_node.empty()) continue;
+  for (size_t i = 0; i < exchange.request.calls.size(); ++i) {
+    const PoolCall& call = exchange.request.calls[i];
+    if (call.block) co_await settle_block(exchange, i);
+    if (call.for_node.empty() || node_ == nullptr) continue;
+    Response& answer = exchange.answers[i];
     if (answer_bytes > NodeRpc::kMostAnswerBytes) {
       answer = call.error(RpcError::internal, "The answers to this batch are too large");
       continue;
     }
     try {
-      answer = co_await pass_on(*exchange, call);
+      answer = co_await pass_on(exchange, call);
       answer_bytes += answer.body.size();
-    } catch (const boost::system::system_error& error) {
-      answer = call.error(RpcError::internal, "The node did not answer: " + error.code().message());
-    } catch (const std::runtime_error& error) {
-      answer =
-          call.error(RpcError::internal, fmt::format("The node did not answer: {}", error.what()));
+    } catch (const rpc::NoAnswer& error) {
+      answer = call.refusal.value_or(
+          call.error(RpcError::internal, fmt::format("The node did not answer: {}", error.what())));
     }
   }
-  exchange->end_task();
+}
+
+asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) {
+  const PoolCall& asked = exchange.request.calls[call];
+  BlockStanding& standing = exchange.blocks.at(call);
+  NodeFeed* feed = coordinator_.node_feed();
+  if (feed != nullptr) standing.node = co_await feed->submit_now(asked.block, asked.more_params);
+  if (standing.node.kind == NodeVerdict::Kind::accepted) {
+    succeeded_.push_back(asked.block->hash());
+    co_return;
+  }
+  while (!standing.relays && monotonic_now() < exchange.due) {
+    exchange.news.expires_after(exchange.due - monotonic_now());
+    co_await exchange.news.async_wait(asio::as_tuple(asio::use_awaitable));
+  }
+  if (standing.is_saved() && standing.node.kind == NodeVerdict::Kind::orphan) {
+    co_await feed->await_taken(asked.block->hash(), exchange.due);
+  }
 }
 
 asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const PoolCall& call) {
   monitor::Request request = exchange.head;
   request.body = call.for_node;
-  const Duration timeout = exchange.has_block() ? NodeRpc::kSubmitTime : kLongestCall;
+  const Duration timeout = exchange.has_block() ? NodeFeed::kSubmitTime : kLongestCall;
   const bool as_bridge = has_password_ || is_for_mining(call.method);
   // A path names a wallet.
   if (request.target == "/" || (as_bridge && !has_password_)) request.target.clear();
@@ -184,5 +215,6 @@ asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const Po
   if (response.status == 401) failure.status = response.status;
   co_return failure;
 }
+// NOLINTEND(clang-analyzer-core.CallAndMessage)
 
 }  // namespace tessera::bridge

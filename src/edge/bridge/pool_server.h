@@ -1,12 +1,17 @@
 // The server to which pool software talks as if to its node.
 //
-// A block goes to the relays and to the node at the same time, so neither waits for the other, and
-// the node gets it when no relay answers. All other calls go to the node, a batch's in their order.
-// Whoever gives no password cannot use the bridge's credentials for more than mining needs.
+// A block goes to the relays and to the node at the same time, so neither waits for the other. It
+// has succeeded if the node accepts it or two relays save it. All other calls go to the node, a
+// batch's in their order, so one that follows a block finds it there. Whoever gives no password
+// cannot use the bridge's credentials for more than mining needs.
+//
+// Requests that wait are bounded by ending the oldest, whose caller has probably gone: what piles
+// up must never keep a new block or a new template out.
 #pragma once
 
+#include <list>
+
 #include "bridge/coordinator.h"
-#include "bridge/node_rpc.h"
 #include "bridge/pool_call.h"
 #include "bridge/quota.h"
 
@@ -14,10 +19,15 @@ namespace tessera::bridge {
 
 class PoolServer {
  public:
-  // ckpool waited 5 s for an answer in its older versions. The block is offered for longer.
-  static constexpr Duration kAnswerWithin = 4s;
+  // How long an answer waits for the relays, and for the node once the relays have saved the block.
+  // ckpool waited 5 s in its older versions. The block is offered for longer.
+  static constexpr Duration kPatience = 4s;
   // A long poll for a template ends with the next block.
   static constexpr Duration kLongestCall = 30min;
+  // Of requests with a block, and apart from them of the others. Together they leave the HTTP
+  // server room for new connections.
+  static constexpr size_t kMostWaiting = 120;
+  static constexpr size_t kMostWaitingBytes = size_t{64} << 20;
 
   // Throws InputError if it cannot listen, or must not without credentials.
   PoolServer(boost::asio::io_context& io, Coordinator& coordinator, const wire::Endpoint& address,
@@ -27,17 +37,15 @@ class PoolServer {
 
  private:
   struct Exchange;
-  struct Waiter {
-    std::weak_ptr<Exchange> exchange;
-    size_t call = 0;
-    bool is_duplicate = false;
-  };
+  using ExchangePtr = std::shared_ptr<Exchange>;
 
   void receive(monitor::Request request, monitor::Reply reply);
-  void start(const std::shared_ptr<Exchange>& exchange);
-  void submit(const std::shared_ptr<Exchange>& exchange, size_t call);
+  void start(const ExchangePtr& exchange);
+  void make_room(std::list<ExchangePtr>& waiting, size_t bytes);
+  void submit(const ledger::BlockPtr& block, BlockStanding& standing);
   void on_submitted(const client::SubmitResult& result);
-  boost::asio::awaitable<void> ask_node(std::shared_ptr<Exchange> exchange);
+  boost::asio::awaitable<void> serve(Exchange& exchange);
+  boost::asio::awaitable<void> settle_block(Exchange& exchange, size_t call);
   boost::asio::awaitable<monitor::Response> pass_on(const Exchange& exchange, const PoolCall& call);
 
   boost::asio::io_context& io_;
@@ -45,12 +53,12 @@ class PoolServer {
   NodeRpc* const node_;  // May be null.
   const ledger::ChainParams chain_;
   const bool has_password_;
-  // Apart, so that calls which wait for the node never keep a block out.
-  Quota block_requests_{size_t{64} << 20, 1024};
-  Quota other_requests_{size_t{32} << 20, 128};
+  // The oldest first.
+  std::list<ExchangePtr> with_block_;
+  std::list<ExchangePtr> others_;
   Quota submitted_{runner::kMaxLaneBytes, 4096};
-  std::map<ledger::Hash, std::vector<Waiter>> under_way_;
-  boost::circular_buffer<ledger::Hash> saved_{256};
+  std::set<ledger::Hash> under_way_;
+  boost::circular_buffer<ledger::Hash> succeeded_{256};
   monitor::Server server_;
 };
 

@@ -47,6 +47,10 @@ class RelayPort {
   virtual void add_transaction(ledger::TxPtr transaction, bool announced) = 0;
   // The node has processed a new tip, this long after the bridge had it.
   virtual void record_delay(Duration delay) = 0;
+  // The node is being sent this block.
+  virtual void record_sent(const ledger::Hash& block) = 0;
+  // It has a block that it was not sent. `just_now`: it announced that, and was not asked.
+  virtual void record_from_other_peer(const ledger::Hash& block, bool just_now) = 0;
   // For the operator. `problem` follows the node's name.
   virtual void warn(std::string_view problem) = 0;
 };

@@ -3,8 +3,6 @@
 namespace tessera::bridge {
 namespace {
 
-// The last version that announces transactions by txid alone.
-constexpr uint32_t kProtocolVersion = 70015;
 // Two addresses, which a bridge neither fills in nor reads.
 constexpr size_t kAddressesBytes = 2 * 26;
 constexpr size_t kMaxAgentBytes = 256;
@@ -48,7 +46,7 @@ bool Frame::matches(ByteView payload) const { return checksum == checksum_of(pay
 
 Bytes encode(const Version& version, WallTime now) {
   Bytes out;
-  append_plain(out, kProtocolVersion);
+  append_plain(out, version.protocol);
   append_plain(out, version.services);
   append_plain(out, int64_t{now.time_since_epoch() / 1s});
   out.resize(out.size() + kAddressesBytes);
@@ -62,7 +60,7 @@ Bytes encode(const Version& version, WallTime now) {
 std::optional<Version> parse_version(ByteView payload) {
   Reader in(payload);
   Version version;
-  in.get<uint32_t>();
+  version.protocol = in.get<uint32_t>();
   version.services = in.get<uint64_t>();
   in.take(sizeof(int64_t) + kAddressesBytes);
   version.nonce = in.get<uint64_t>();
@@ -87,7 +85,7 @@ std::optional<std::vector<Item>> parse_items(ByteView payload) {
 
 Bytes encode(const Locator& locator) {
   Bytes out;
-  append_plain(out, kProtocolVersion);
+  append_plain(out, Version::kOwn);
   append_list(out, locator.hashes);
   append_plain(out, locator.stop);
   return out;

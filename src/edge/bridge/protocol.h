@@ -38,10 +38,19 @@ struct Version {
   static constexpr uint64_t kServesRecentBlocks = 1024;
   static constexpr ledger::Height kRecentBlocks = 288;
 
+  // The protocol's versions that brought each message. An older node may hang up on it.
+  static constexpr uint32_t kWithSendHeaders = 70012;
+  static constexpr uint32_t kWithCompactBlocks = 70014;
+  // The last that announces transactions by txid alone.
+  static constexpr uint32_t kOwn = 70015;
+
   uint64_t services = 0;
   uint64_t nonce = 0;
   std::string agent;
   ledger::Height height = 0;
+  uint32_t protocol = kOwn;
+
+  bool has_witnesses() const { return (services & kServesWitnesses) != 0; }
 };
 Bytes encode(const Version& version, WallTime now);
 std::optional<Version> parse_version(ByteView payload);

@@ -1,10 +1,14 @@
 // The program `tessera-client`: its command line.
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 
 #include "base/error.h"
 #include "bridge/bridge.h"
 #include "client_cli/follow.h"
+#include "client_cli/signals.h"
 #include "client_cli/status.h"
+#include "client_cli/status_report.h"
 #include "client_cli/submit.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"
@@ -135,6 +139,10 @@ void add_notify_flags(CLI::App& flags, notify::Options& options) {
   hook("--on-header", options.on_header, "Like --on-newest-tip, but before the body has come");
   hook("--on-stale", options.on_stale,
        "Run when the client turns stale or isolated, with TESSERA_STATE set");
+  hook("--on-route", options.on_route,
+       "Run when the best way to the relays changes, with TESSERA_VIA set");
+  hook("--on-trouble", options.on_trouble,
+       "Run when an address, the key, the node or the --serve port stops working, or works again");
   // Bitcoin Core's form, tcp://ADDRESS:PORT, is taken too.
   const auto set_zmq = [&options](const std::string& text) {
     options.zmq = text.find("://") != std::string::npos
@@ -297,8 +305,12 @@ class BridgeCommand : public Command {
     }
     monitor::start_logging("bridge");
     bridge::Bridge bridge(common_.load(), bridge_);
-    const StatusSocket status(common_.state(), bridge.runner());
-    bridge.stop_on_signals();
+    const StatusSocket status(common_.state(), [&](const auto& give) {
+      bridge.summarise([&bridge, give](const bridge::Summary& summary) {
+        give(status_report(bridge.runner().snapshot(), summary));
+      });
+    });
+    const Signals signals(bridge.runner());
     bridge.run();
     return 0;
   }
@@ -334,6 +346,18 @@ class StatusCommand : public Command {
   bool json_ = false;
 };
 
+// A bridge's servers are each bounded, but together need more than the usual 1,024.
+void raise_descriptor_limit() {
+  constexpr rlim_t kEnough = 8192;
+  rlimit limit{};
+  checked(getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on open files");
+  limit.rlim_cur = std::max(limit.rlim_cur, std::min(limit.rlim_max, kEnough));
+  checked(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on open files");
+}
+
+// The loader calls this before any library's constructor, which is as early as a program can act.
+[[gnu::used, gnu::section(".preinit_array")]] void (*const kAtStart)() = [] { hold_hangup(true); };
+
 int run(int argc, char** argv) {
   CLI::App app("A client of the Tessera block relays", "tessera-client");
   app.set_version_flag("--version", TESSERA_VERSION);
@@ -347,6 +371,8 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitBadInput;
   }
+  if (status || submit) hold_hangup(false);
+  raise_descriptor_limit();
   if (status) return status.run();
   return follow ? follow.run() : submit ? submit.run() : bridge.run();
 }

@@ -1,12 +1,11 @@
 #include "client_cli/follow.h"
 
-#include <atomic>
-#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
 #include "client_cli/block_file.h"
 #include "client_cli/output.h"
+#include "client_cli/signals.h"
 #include "client_cli/status.h"
 #include "client_cli/status_report.h"
 
@@ -78,6 +77,20 @@ class Printer : public client::Listener {
 
   void on_status(client::Status status) override { notifier_.on_status(status); }
 
+  void on_route(client::Route route) override {
+    print({{"event", "route"}, {"via", to_string(route)}});
+    notifier_.on_route(route);
+  }
+
+  void on_trouble(const runner::Trouble& trouble) {
+    nlohmann::ordered_json line{{"event", "trouble"}};
+    line.update(to_json(trouble));
+    line["ended"] = trouble.ended;
+    print(line);
+    log_line("tessera-client: {}{}", trouble.ended ? "" : "warning: ", to_string(trouble));
+    notifier_.on_trouble(trouble);
+  }
+
   void on_neighbours(const std::vector<wire::Endpoint>& known) override {
     if (!options_.neighbour_events) return;
     std::vector<std::string> addresses(known.size());
@@ -111,31 +124,6 @@ class Printer : public client::Listener {
   const ledger::Entry* tip_ = nullptr;
 };
 
-// The first SIGINT or SIGTERM stops the runner, and a second one ends the process at once.
-// SIGHUP has it read the roster again.
-class Signals {
- public:
-  explicit Signals(runner::Runner& runner) {
-    target = &runner;
-    std::signal(SIGHUP, [](int) { target.load()->reread_roster(); });
-    handle_with([](int) {
-      handle_with(SIG_DFL);
-      target.load()->stop();
-    });
-  }
-  ~Signals() {
-    handle_with(SIG_DFL);
-    std::signal(SIGHUP, SIG_IGN);
-  }
-
- private:
-  static void handle_with(void (*handler)(int)) {
-    std::signal(SIGINT, handler);
-    std::signal(SIGTERM, handler);
-  }
-  static inline std::atomic<runner::Runner*> target;
-};
-
 }  // namespace
 
 void follow(runner::Options options, const FollowOptions& follow) {
@@ -147,9 +135,11 @@ void follow(runner::Options options, const FollowOptions& follow) {
   options.kept_heights = client::kWeekOfHeights;
   Printer printer(follow, options.blocks);
   options.listener_is_done = [&] { return printer.has_printed_all(); };
+  options.on_trouble = std::bind_front(&Printer::on_trouble, &printer);
   const std::filesystem::path state = options.state;
   runner::Runner runner(std::move(options), printer);
-  const StatusSocket status(state, runner);
+  const StatusSocket status(state,
+                            [&](const auto& give) { give(status_report(runner.snapshot())); });
   Output output([&] { runner.stop(); });
   printer.print_to(output);
   runner.add_transactions(std::move(transactions));

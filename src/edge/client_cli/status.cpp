@@ -32,14 +32,17 @@ bool all_is_well(const runner::Snapshot& snapshot) {
 
 }  // namespace
 
-StatusSocket::StatusSocket(const std::filesystem::path& state, const runner::Runner& runner)
+StatusSocket::StatusSocket(const std::filesystem::path& state, Reporter reporter)
     : path_(state / kSocketName) {
   if (state.empty()) return;
   try {
-    server_.emplace(path_,
-                    [&runner](const monitor::Request& /*request*/, const monitor::Reply& reply) {
-                      reply({200, status_report(runner.snapshot()).dump(), "application/json"});
-                    });
+    server_.emplace(path_, [reporter = std::move(reporter)](const monitor::Request& /*request*/,
+                                                            const monitor::Reply& reply) {
+      reporter([reply](const Json& report) {
+        reply(
+            {200, report.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"});
+      });
+    });
   } catch (const std::runtime_error& error) {
     log_line("tessera-client: {}; `status` cannot ask this client", error.what());
   }
@@ -48,6 +51,28 @@ StatusSocket::StatusSocket(const std::filesystem::path& state, const runner::Run
 StatusSocket::~StatusSocket() {
   std::error_code ignored;  // The next start replaces it.
   if (server_) remove(path_, ignored);
+}
+
+std::optional<std::vector<wire::Endpoint>> running_clients_neighbours(
+    const std::filesystem::path& state) {
+  Json known;
+  try {
+    const monitor::Response answer = monitor::ask(state / kSocketName, {.target = "/status"});
+    known = Json::parse(answer.body).at("neighbours");
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+  std::vector<wire::Endpoint> addresses;
+  for (const char* merit : {"guide", "answers", "named"}) {
+    for (const Json& each : known) {
+      const auto address = wire::parse_endpoint(each.at("address").get<std::string>());
+      if (each.at(merit) == true && each.at("lied") == false && address &&
+          std::ranges::count(addresses, *address) == 0) {
+        addresses.push_back(*address);
+      }
+    }
+  }
+  return addresses;
 }
 
 int show_running_client(const std::filesystem::path& state, bool json) {

@@ -1,6 +1,8 @@
 // `tessera-client status`, and the socket on which a running client answers it.
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include "monitor/http.h"
 #include "runner/runner.h"
 
@@ -10,13 +12,22 @@ namespace tessera::client_cli {
 // cannot listen it logs why, and the client goes on.
 class StatusSocket {
  public:
-  StatusSocket(const std::filesystem::path& state, const runner::Runner& runner);
+  // It is to call `give` with the report, at any time and from any thread.
+  using Reporter =
+      std::function<void(const std::function<void(const nlohmann::ordered_json&)>& give)>;
+
+  StatusSocket(const std::filesystem::path& state, Reporter reporter);
   ~StatusSocket();
 
  private:
   std::filesystem::path path_;
   std::optional<monitor::Server> server_;
 };
+
+// The neighbours of the client that runs in this directory, the most useful first. Nothing if none
+// answers there.
+std::optional<std::vector<wire::Endpoint>> running_clients_neighbours(
+    const std::filesystem::path& state);
 
 // Both print, and return the exit code.
 int show_running_client(const std::filesystem::path& state, bool json);

@@ -1,5 +1,6 @@
 #include "client_cli/status_report.h"
 
+#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
 namespace tessera::client_cli {
@@ -7,9 +8,16 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// To a microsecond; null if it is not measured.
-Json round_trip_ms(Duration rtt) {
-  return rtt > 0s ? Json(static_cast<double>(rtt / 1us) / 1000) : Json();
+// To a microsecond.
+Json in_ms(std::optional<Duration> time) {
+  return time ? Json(static_cast<double>(*time / 1us) / 1000) : Json();
+}
+
+// Null if it is not measured.
+Json round_trip_ms(Duration rtt) { return rtt > 0s ? in_ms(rtt) : Json(); }
+
+Json mean_ms(Duration sum, uint64_t count) {
+  return count > 0 ? in_ms(sum / static_cast<int64_t>(count)) : Json();
 }
 
 template <class T>
@@ -50,6 +58,24 @@ Json to_json(const client::NeighbourView& neighbour) {
           {"watched", neighbour.watched},
           {"guide", neighbour.guide},
           {"lied", neighbour.lied}};
+}
+
+Json to_json(const bridge::Arrivals::Block& block) {
+  const auto first = [&] { return *block.bridge_first ? "bridge" : "other_peer"; };
+  return {{"hash", block.hash.hex()},
+          {"height", block.height},
+          {"came_ms", block.came.time_since_epoch() / 1ms},
+          {"way", to_string(block.way)},
+          {"first", block.bridge_first ? Json(first()) : Json()},
+          {"lead_ms", in_ms(block.lead)}};
+}
+
+Json to_json(const bridge::OwnBlocks::Block& block) {
+  return {{"hash", block.hash.hex()},
+          {"height", or_null(block.height)},
+          {"came_ms", block.came.time_since_epoch() / 1ms},
+          {"saved_after_ms", in_ms(block.saved_after)},
+          {"outcome", to_string(block.outcome)}};
 }
 
 class Page {
@@ -116,7 +142,47 @@ void add_neighbour(Page& page, const Json& neighbour) {
   page.field("round trip", neighbour.at("rtt_ms"), " ms");
 }
 
+// "height 7: 12:00:01.250 UTC", and whatever is added.
+void add_block(Page& page, const Json& block, std::string_view more) {
+  const int64_t came_ms = block.at("came_ms");
+  page.field(
+      fmt::format("height {}", block.at("height").is_null() ? "?" : block.at("height").dump()),
+      fmt::format("{:%T}.{:03} UTC{}", fmt::gmtime(came_ms / 1000), came_ms % 1000, more));
+}
+
+void add_blocks(Page& page, const Json& blocks) {
+  page.section("blocks since the start", blocks.at("count"));
+  for (const auto& [way, count] : blocks.at("by_way").items()) page.field("by " + way, count);
+  page.field("to the node first from the bridge", blocks.at("bridge_first"));
+  page.field("first from another peer", blocks.at("other_peer_first"));
+  page.field("mean lead", blocks.at("mean_lead_ms"),
+             fmt::format(" ms, of {} block(s)", blocks.at("leads").dump()));
+  for (const Json& block : blocks.at("recent")) {
+    std::string more = " by " + Page::plain(block.at("way"));
+    if (!block.at("first").is_null()) more += ", first: " + Page::plain(block.at("first"));
+    if (!block.at("lead_ms").is_null()) more += ", lead " + block.at("lead_ms").dump() + " ms";
+    add_block(page, block, more);
+  }
+}
+
+void add_own_blocks(Page& page, const Json& own) {
+  if (own.at("recent").empty()) return;
+  page.section("the pool's blocks won", own.at("won"));
+  page.field("lost", own.at("lost"));
+  for (const Json& block : own.at("recent")) {
+    const Json& saved = block.at("saved_after_ms");
+    add_block(page, block,
+              fmt::format(", {}, {}",
+                          saved.is_null() ? "not saved" : "saved after " + saved.dump() + " ms",
+                          Page::plain(block.at("outcome"))));
+  }
+}
+
 }  // namespace
+
+Json to_json(const runner::Trouble& trouble) {
+  return {{"kind", to_string(trouble.kind)}, {"detail", trouble.detail}};
+}
 
 Json to_json(const client::Diagnosis& diagnosis) {
   Json json{{"state", to_string(diagnosis.status)}};
@@ -128,10 +194,14 @@ Json to_json(const client::Diagnosis& diagnosis) {
 
 Json status_report(const runner::Snapshot& snapshot) {
   Json report = snapshot.diagnosis ? to_json(*snapshot.diagnosis) : Json{{"state", "starting"}};
+  report["route"] = snapshot.route ? Json(to_string(*snapshot.route)) : Json();
+  report["troubles"] = Json::array();
+  for (const auto& each : snapshot.troubles) report["troubles"].push_back(to_json(each));
   report["tip"] = {{"hash", snapshot.tip.hex()}, {"height", snapshot.height}};
   report["roster_serial"] = snapshot.roster_serial;
   report["hops"] = or_null(snapshot.hops);
-  report["received_bytes"] = snapshot.counters.data_bytes;
+  report["received_bytes"] = snapshot.traffic.received_bytes;
+  report["sent_bytes"] = snapshot.traffic.sent_bytes;
   if (const auto& serving = snapshot.serving) {
     report["serving"] = {{"listed_at", serving->listed_at},
                          {"watchers", serving->watchers},
@@ -144,22 +214,55 @@ Json status_report(const runner::Snapshot& snapshot) {
   return report;
 }
 
+Json status_report(const runner::Snapshot& snapshot, const bridge::Summary& bridge) {
+  const bridge::Arrivals::Totals& totals = bridge.arrivals;
+  Json blocks{{"count", 0},
+              {"by_way", Json::object()},
+              {"bridge_first", totals.bridge_first},
+              {"other_peer_first", totals.other_peer_first},
+              {"leads", totals.leads},
+              {"mean_lead_ms", mean_ms(totals.lead_sum, totals.leads)},
+              {"recent", Json::array()}};
+  for (const auto& [way, count] : totals.by_way) {
+    blocks["by_way"][std::string(to_string(way))] = count;
+    blocks["count"] = blocks["count"].get<uint64_t>() + count;
+  }
+  for (const auto& block : bridge.recent) blocks["recent"].push_back(to_json(block));
+  Json own{{"won", bridge.won}, {"lost", bridge.lost}, {"recent", Json::array()}};
+  for (const auto& block : bridge.recent_own) own["recent"].push_back(to_json(block));
+  Json report = status_report(snapshot);
+  report["nodes"] = bridge.nodes;
+  report["blocks"] = std::move(blocks);
+  report["own_blocks"] = std::move(own);
+  return report;
+}
+
 std::string as_text(const Json& report) {
   Page page;
   page.section("client", report.at("state"));
   page.trouble(report);
+  // A running client of an earlier release gives fewer fields.
+  page.field("route", report.value("route", Json()));
+  for (const Json& each : report.value("troubles", Json()))
+    page.field("trouble", each.at("detail"));
+  page.field("nodes", report.value("nodes", Json()));
   page.field("tip", report.at("tip").at("hash"));
   page.field("height", report.at("tip").at("height"));
   if (const Json& serial = report.at("roster_serial"); serial > 0)
     page.field("roster serial", serial);
   if (const Json& hops = report.at("hops"); hops > 0)
     page.field("neighbours on the way to a relay", hops);
-  page.field("received", report.at("received_bytes"), " bytes of blocks");
+  page.field("received", report.at("received_bytes"), " bytes");
+  page.field("sent", report.value("sent_bytes", Json()), " bytes");
   if (const auto serving = report.find("serving"); serving != report.end()) {
     page.field("serving", serving->at("watchers"), " client(s)");
     page.field("listed at", serving->at("listed_at"), " relay(s)", 2);
     page.field("sent", serving->at("sent_bytes"), " bytes", 2);
     page.field("carried", serving->at("carried_blocks"), " block(s) toward the relays", 2);
+  }
+  if (report.contains("blocks")) {
+    add_blocks(page, report.at("blocks"));
+    add_own_blocks(page, report.at("own_blocks"));
   }
   for (const Json& relay : report.at("relays")) add_relay(page, relay);
   for (const Json& neighbour : report.at("neighbours")) add_neighbour(page, neighbour);

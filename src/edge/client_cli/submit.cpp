@@ -8,6 +8,8 @@
 #include "base/log.h"
 #include "client_cli/block_file.h"
 #include "client_cli/output.h"
+#include "client_cli/status.h"
+#include "neighbours/neighbourhood.h"
 
 namespace tessera::client_cli {
 namespace {
@@ -43,6 +45,21 @@ std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::p
   if (jobs.size() == files.size()) return jobs;
   if (!jobs.empty()) log_line("nothing was submitted");
   return std::nullopt;
+}
+
+// A client that starts without state during a hijack finds no neighbours. The state stays the
+// running client's.
+void share_with_running_client(runner::Options& options) {
+  auto theirs = running_clients_neighbours(options.state);
+  if (!theirs) return;
+  options.state.clear();
+  if (options.relays_only || !options.neighbours.empty()) return;
+  std::erase_if(*theirs, [&](const wire::Endpoint& address) {
+    return !options.bind.empty() &&
+           std::ranges::count(options.bind, is_ipv4(address), wire::is_ipv4) == 0;
+  });
+  theirs->resize(std::min(theirs->size(), neighbours::kMostNamed));
+  options.neighbours = std::move(*theirs);
 }
 
 class Batch : public client::Listener {
@@ -153,6 +170,7 @@ int submit(runner::Options options, const client::SubmitOptions& submit,
   auto jobs = check_files(files, options.roster->chain);
   if (!jobs) return kExitRejected;
   options.follow = false;
+  if (!options.state.empty()) share_with_running_client(options);
   options.on_state_error = [](std::string_view cause) {
     if (!cause.empty()) log_line("tessera-client: {}; going on without the state", cause);
   };

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <cstring>
 #include <deque>
 #include <mutex>
@@ -36,10 +37,18 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
   posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
   // A command that outlives the client must not keep its ports.
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  // This thread may have started while the program held a signal back.
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t none;
+  sigemptyset(&none);
+  posix_spawnattr_setsigmask(&attributes, &none);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
   const char* arguments[] = {"sh", "-c", command.c_str(), nullptr};
   pid_t child = 0;
-  const int error = posix_spawn(&child, "/bin/sh", &files, nullptr, const_cast<char**>(arguments),
-                                environment.data());
+  const int error = posix_spawn(&child, "/bin/sh", &files, &attributes,
+                                const_cast<char**>(arguments), environment.data());
+  posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   if (error != 0) return fmt::format("cannot start: {}", std::strerror(error));
 

@@ -21,7 +21,9 @@ Notifier::Notifier(const Options& options, std::filesystem::path blocks)
       on_header_("--on-header", options.on_header, Hook::Runs::newest),
       on_tip_("--on-tip", options.on_tip, Hook::Runs::each),
       on_newest_tip_("--on-newest-tip", options.on_newest_tip, Hook::Runs::newest),
-      on_stale_("--on-stale", options.on_stale, Hook::Runs::each) {
+      on_stale_("--on-stale", options.on_stale, Hook::Runs::each),
+      on_route_("--on-route", options.on_route, Hook::Runs::each),
+      on_trouble_("--on-trouble", options.on_trouble, Hook::Runs::each) {
   if (!options.zmq.empty()) publisher_ = std::make_unique<Publisher>(options.zmq);
 }
 
@@ -65,6 +67,18 @@ void Notifier::on_status(client::Status status) {
   variables["TESSERA_STATE"] = to_string(status);
   variables["TESSERA_REASON"] = to_string(reason_);
   on_stale_.trigger(std::move(variables));
+}
+
+void Notifier::on_route(client::Route route) {
+  Hook::Variables variables = tip_variables();
+  variables["TESSERA_VIA"] = to_string(route);
+  on_route_.trigger(std::move(variables));
+}
+
+void Notifier::on_trouble(const runner::Trouble& trouble) {
+  on_trouble_.trigger({{"TESSERA_KIND", std::string(to_string(trouble.kind))},
+                       {"TESSERA_DETAIL", trouble.detail},
+                       {"TESSERA_ENDED", trouble.ended ? "1" : "0"}});
 }
 
 // The work that was told of under the old root may have been a false claim.

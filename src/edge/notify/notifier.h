@@ -5,6 +5,7 @@
 
 #include "client/client.h"
 #include "notify/hook.h"
+#include "runner/troubles.h"
 
 namespace tessera::notify {
 
@@ -16,6 +17,8 @@ struct Options {
   std::string on_tip;
   std::string on_newest_tip;
   std::string on_stale;
+  std::string on_route;
+  std::string on_trouble;
   std::string zmq;
 };
 
@@ -30,6 +33,8 @@ class Notifier : public client::Listener {
   void on_tip(const ledger::Entry& entry) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override { reason_ = diagnosis.reason; }
   void on_status(client::Status status) override;
+  void on_route(client::Route route) override;
+  void on_trouble(const runner::Trouble& trouble);
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_provisional(bool provisional) override { provisional_ = provisional; }
 
@@ -43,6 +48,8 @@ class Notifier : public client::Listener {
   Hook on_tip_;
   Hook on_newest_tip_;
   Hook on_stale_;
+  Hook on_route_;
+  Hook on_trouble_;
   std::unique_ptr<Publisher> publisher_;
   const ledger::Entry* tip_ = nullptr;
   client::Reason reason_ = client::Reason::none;

@@ -1,5 +1,7 @@
 #include "notify/publisher.h"
 
+#include <unistd.h>
+
 #include "base/error.h"
 
 namespace tessera::notify {
@@ -7,12 +9,14 @@ namespace {
 
 // For each subscriber. One that takes every topic and reads none holds 43 blocks.
 constexpr int kMostWaitingMessages = 128;
+constexpr long kMostSubscribers = 2048;
 // A subscriber sends nothing but the names of topics.
 constexpr int64_t kMostReceivedBytes = 1024;
 
 }  // namespace
 
-Publisher::Publisher(const std::string& address) {
+Publisher::Publisher(const std::string& address)
+    : limit_(context_, socket_, std::min(kMostSubscribers, sysconf(_SC_OPEN_MAX) / 4)) {
   socket_.set(zmq::sockopt::sndhwm, kMostWaitingMessages);
   socket_.set(zmq::sockopt::maxmsgsize, kMostReceivedBytes);
   socket_.set(zmq::sockopt::linger, 0);

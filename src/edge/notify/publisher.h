@@ -1,11 +1,13 @@
 // A ZeroMQ PUB socket whose messages have Bitcoin Core's three parts: the topic, the body, and a
 // 32-bit count for each topic. It never waits: a subscriber that falls behind misses messages.
+// Subscribers may take a quarter of the process's descriptors.
 #pragma once
 
 #include <map>
 #include <zmq.hpp>
 
 #include "base/bytes.h"
+#include "notify/subscriber_limit.h"
 
 namespace tessera::notify {
 
@@ -19,6 +21,7 @@ class Publisher {
  private:
   zmq::context_t context_;
   zmq::socket_t socket_{context_, zmq::socket_type::pub};
+  SubscriberLimit limit_;
   std::map<std::string, uint32_t> counts_;
 };
 

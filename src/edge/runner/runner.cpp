@@ -32,7 +32,7 @@ class Runner::Impl : public Reporter {
         state_(std::move(state)),
         sockets_(options_.bind, *options_.roster, options_.serve),
         mempool_(options_.mempool_bytes),
-        client_(client_options(), sockets_.outbox(), assembler_, *this, monotonic_now()),
+        client_(client_options(), sockets_, assembler_, *this, monotonic_now()),
         root_(*client_.headers().root()) {}
 
   void run() {
@@ -80,6 +80,7 @@ class Runner::Impl : public Reporter {
   client::Client& client() { return client_; }
   transfer::Mempool& mempool() { return mempool_; }
   SubmitQueue& submissions() { return submissions_; }
+  std::vector<Trouble>& hosts_troubles() { return hosts_troubles_; }
 
  private:
   client::Options client_options() const {
@@ -132,7 +133,7 @@ class Runner::Impl : public Reporter {
     do {
       deadline = client_.advance(monotonic_now(), wall_now());
     } while (start_submissions());
-    sockets_.outbox().flush();
+    sockets_.flush();
     if (monotonic_now() >= housekeeping_due_) keep_house();
     if (has_news_) take_snapshot();  // Before the listener hears of it.
     flush(monotonic_now());
@@ -182,10 +183,17 @@ class Runner::Impl : public Reporter {
     snapshot_.tip = client_.tip().hash;
     snapshot_.height = client_.tip().height;
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
+    snapshot_.traffic = sockets_.traffic();
+    for (const Trouble& trouble : troubles_.update(
+             {snapshot_.route, snapshot_.relays, snapshot_.serving, hosts_troubles_}, now)) {
+      if (options_.on_trouble) soon([this, trouble] { options_.on_trouble(trouble); });
+    }
+    snapshot_.troubles = troubles_.told();
   }
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override {
     if (!mempool_.empty()) recent_blocks_.push_back(block);
+    has_news_ = true;
     Reporter::on_block(block, entry);
   }
 
@@ -257,6 +265,8 @@ class Runner::Impl : public Reporter {
   ledger::Work tip_work_;
   bool provisional_ = state_ && state_->memory().provisional;
   uint32_t roster_serial_ = (state_ ? state_->roster() : options_.roster)->serial();
+  TroubleWatch troubles_;
+  std::vector<Trouble> hosts_troubles_;
   Instant housekeeping_due_ = kLongAgo;
   bool has_news_ = false;  // for the snapshot
 
@@ -302,6 +312,11 @@ void Runner::send_ahead(std::vector<ledger::TxPtr> transactions, client::Audienc
 
 void Runner::reach_back() {
   impl_->post([impl = impl_.get()] { impl->client().reach_back(); });
+}
+
+void Runner::set_troubles(std::vector<Trouble> troubles) {
+  impl_->post(
+      [impl = impl_.get(), troubles = std::move(troubles)] { impl->hosts_troubles() = troubles; });
 }
 
 void Runner::fetch(const ledger::Hash& block, std::function<void()> if_unknown) {

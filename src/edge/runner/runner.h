@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "client/client.h"
+#include "runner/troubles.h"
 #include "transfer/mempool.h"
 
 namespace tessera::runner {
@@ -46,6 +47,8 @@ struct Options {
   // second, and a restart meanwhile may report less work. It is called on the disk's thread, with
   // the cause, and with nothing once a write has succeeded again.
   std::function<void(std::string_view cause)> on_state_error;
+  // When one begins, and when it ends. It is called where the listener is.
+  std::function<void(const Trouble&)> on_trouble;
 
   // A UDP port on which to serve other clients, and the cap on what leaves it. Not for a pool.
   std::optional<wire::Endpoint> serve;
@@ -60,6 +63,12 @@ struct Options {
   std::function<bool()> listener_is_done;
 };
 
+// Every datagram of every socket, with its IP and UDP headers.
+struct Traffic {
+  uint64_t received_bytes = 0;
+  uint64_t sent_bytes = 0;
+};
+
 struct Snapshot {
   std::optional<client::Status> status;
   std::vector<client::RelayView> relays;
@@ -72,6 +81,8 @@ struct Snapshot {
   std::optional<ledger::Height> lowest_block;
   std::optional<client::Diagnosis> diagnosis;  // the status, with its reason
   std::optional<client::Route> route;
+  std::vector<Trouble> troubles;
+  Traffic traffic;
   ledger::Hash tip;
   ledger::Height height = 0;
   uint32_t roster_serial = 0;  // 0: it is not signed.
@@ -120,9 +131,11 @@ class Runner {
   void fetch(const ledger::Hash& block, std::function<void()> if_unknown = {});
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.
   void reach_back();
+  // What the runner's host finds wrong now, to be told like its own troubles.
+  void set_troubles(std::vector<Trouble> troubles);
 
-  // At most a second old, and never older than a tip, status, route or roster that the listener has
-  // heard.
+  // At most a second old, and never older than a block, tip, status, route or roster that the
+  // listener has heard.
   Snapshot snapshot() const;
   // Where the headers begin at the start. The listener's on_root tells of any change.
   const ledger::Entry& root() const;

@@ -11,6 +11,9 @@ namespace {
 constexpr net::SocketOptions kSocketOptions{.gro = true, .timestamps = true};
 constexpr size_t kMaxMessagesPerDrain = 16'384;
 
+// Of IP and UDP.
+size_t header_bytes(const wire::Path& path) { return is_ipv4(path.remote) ? 28 : 48; }
+
 std::vector<Descriptor> bind_wildcards(const wire::Roster& roster) {
   std::vector<Descriptor> sockets;
   std::exception_ptr failure;
@@ -85,6 +88,11 @@ std::vector<wire::Endpoint> Sockets::locals() const {
   return locals;
 }
 
+void Sockets::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  traffic_.sent_bytes += train.size() + (train.size() + stride - 1) / stride * header_bytes(path);
+  outbox_.send_train(path, train, stride);
+}
+
 void Sockets::wait(Instant deadline) {
   const Instant now = monotonic_now();
   const Duration left = std::max(deadline, now) - now;
@@ -99,18 +107,19 @@ void Sockets::wait(Instant deadline) {
 void Sockets::wake() const noexcept { eventfd_write(waker_.get(), 1); }
 
 void Sockets::drain_into(client::Client& client) {
+  const auto pass_on = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
+    traffic_.received_bytes += datagram.size() + header_bytes(path);
+    client.receive(path, datagram, arrived);
+  };
   for (size_t local = 0; local < sockets_.size(); ++local) {
     const int socket = sockets_[local].get();
     if (serves_ && local + 1 == sockets_.size()) {
       // One batch, so that a flood there delays the client's own datagrams by a moment at most.
-      receiver_.receive(socket, static_cast<uint16_t>(local),
-                        [&](const wire::Path& path, ByteView datagram, Instant arrived) {
-                          client.receive(path, datagram, arrived);
-                        });
+      receiver_.receive(socket, static_cast<uint16_t>(local), pass_on);
       return;
     }
     const auto take = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
-      client.receive({from, static_cast<uint16_t>(local)}, datagram, arrived);
+      pass_on({from, static_cast<uint16_t>(local)}, datagram, arrived);
     };
     for (size_t taken = 0; taken < kMaxMessagesPerDrain; taken += receiver_.batch()) {
       if (receiver_.receive(socket, take) < receiver_.batch()) break;

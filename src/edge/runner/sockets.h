@@ -3,12 +3,12 @@
 
 #include <poll.h>
 
-#include "client/client.h"
 #include "net/udp.h"
+#include "runner/runner.h"
 
 namespace tessera::runner {
 
-class Sockets {
+class Sockets final : public wire::Outbox {
  public:
   // Without addresses: a wildcard of each family that the roster uses and the host has. Otherwise
   // the host must have one of them, and the log names those that it lacks as yet. The serving port
@@ -17,7 +17,11 @@ class Sockets {
           const std::optional<wire::Endpoint>& serving = std::nullopt);
 
   std::vector<wire::Endpoint> locals() const;
-  net::UdpOutbox& outbox() { return outbox_; }
+  const Traffic& traffic() const { return traffic_; }
+
+  // Single datagrams wait for flush().
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  void flush() { outbox_.flush(); }
 
   // Returns at `deadline`, or earlier for a datagram or for wake().
   void wait(Instant deadline);
@@ -33,6 +37,7 @@ class Sockets {
   std::vector<pollfd> polled_;
   net::Receiver receiver_{net::Receiver::Unit::trains};
   net::UdpOutbox outbox_;
+  Traffic traffic_;
 };
 
 }  // namespace tessera::runner

@@ -175,6 +175,56 @@ TEST_F(PeerTest, ACompactBlockIsSentUnaskedOnlyInHighBandwidthMode) {
   EXPECT_THROW(say("getblocktxn", with_hash({1, 200})), Hangup);
 }
 
+TEST_F(PeerTest, OnlyTheTipIsSentCompactAndOnlyFewAreLeftUnfinished) {
+  for (const auto& block : all.first(20)) new_tip(block);
+  say("getdata", items_of(all.first(20), Item::kCompactBlock));
+  EXPECT_EQ(take("block").size(), 19);
+  for (const auto& block : all.subspan(20, 20)) {
+    new_tip(block);
+    say("getdata", items_of({&block, 1}, Item::kCompactBlock));
+  }
+  EXPECT_EQ(take("cmpctblock").size(), BlockSender::kMostUnfinishedCompact);
+  for (const Bytes& ping : take("ping")) say("pong", ping);
+  say("getdata", items_of(all.subspan(39, 1), Item::kCompactBlock));
+  EXPECT_EQ(take("cmpctblock").size(), 1);
+}
+
+TEST_F(PeerTest, ANodeIsSentOnlyWhatItsVersionKnows) {
+  for (const uint32_t protocol : {70011, 70012, 70013, 70014}) {
+    Stage stage;
+    stage.say("version", encode(Version{.services = 9, .nonce = 2, .protocol = protocol}, {}));
+    stage.say("verack");
+    EXPECT_EQ(stage.take("sendheaders").size(), protocol >= 70012 ? 1 : 0) << protocol;
+    EXPECT_EQ(stage.take("sendcmpct").size(), protocol >= 70014 ? 1 : 0) << protocol;
+  }
+}
+
+TEST_F(PeerTest, ANodeWithoutWitnessesIsAskedForPlainBlocks) {
+  Stage stage;
+  ledger::ChainParams with_witnesses = kRegtest;
+  with_witnesses.witness_time = 0;
+  stage.tree = ledger::HeaderTree(with_witnesses);
+  stage.view = ChainView(*stage.tree.root());
+  stage.say("version", encode(Version{.services = Version::kServesBlocks, .nonce = 2}, {}));
+  stage.say("verack");
+  stage.say("headers", headers_of(all.first(1)));
+  EXPECT_THAT(stage.take("getdata"), ElementsAre(items_of(all.first(1), Item::kBlock)));
+  EXPECT_NO_THROW(stage.say("block", without_witnesses(*miner.mine({.bytes = 2000}).block)));
+  EXPECT_THAT(stage.submitted, IsEmpty());
+}
+
+TEST_F(PeerTest, OnlyABlockThatTheNodeWasNotSentCountsAsAnotherPeers) {
+  using testing::Pair;
+  new_tip(all[0]);
+  say("headers", headers_of(all.first(1)));  // the answer to the first comparison
+  new_tip(all[1]);
+  say("getdata", items_of(all.subspan(1, 1)));
+  say("headers", headers_of(all.subspan(1, 1)));
+  say("headers", headers_of(all.subspan(2, 1)));
+  EXPECT_THAT(from_other_peers,
+              ElementsAre(Pair(all[0]->hash(), false), Pair(all[2]->hash(), true)));
+}
+
 TEST_F(PeerTest, ANodeThatLacksTheTipForLongIsReportedAndOneThatHasItIsNot) {
   const auto answer_for = [&](Duration time, Blocks has) {
     for (const Instant end = now + time; now < end; wait(1s)) {

@@ -20,12 +20,39 @@ TEST(PoolCall, AnswersAsANodeDoes) {
   const miner::Mined mined = small_miner().mine({.bytes = 2000});
   const PoolCall call = call_with(mined.bytes);
   EXPECT_EQ(call.block->hash(), mined.hash);
-  EXPECT_EQ(body_of(call.answer({.state = State::saved}, false)),
+  EXPECT_EQ(call.more_params, ",\"x\"");
+  const client::SubmitResult saved{.state = State::saved};
+  const client::SubmitResult rejected{.state = State::rejected, .reason = "why"};
+  const auto result = [&](const BlockStanding& standing) {
+    return body_of(call.answer(standing))["result"];
+  };
+  const auto node = [](const json& said) {
+    return NodeVerdict::of({200, json{{"result", said}}.dump()});
+  };
+  EXPECT_EQ(body_of(call.answer({saved})),
             (json{{"id", 7}, {"result", nullptr}, {"error", nullptr}}));
-  EXPECT_EQ(body_of(call.answer({.state = State::timed_out}, false))["result"], "inconclusive");
-  EXPECT_EQ(body_of(call.answer({.state = State::rejected, .reason = "why"}, false))["result"],
-            "why");
-  EXPECT_EQ(body_of(call.answer({.state = State::saved}, true))["result"], "duplicate");
+  EXPECT_EQ(result({client::SubmitResult{.state = State::timed_out}}), "inconclusive");
+  EXPECT_EQ(result({rejected}), "why");
+  EXPECT_EQ(result({.relays = saved, .is_duplicate = true}), "duplicate");
+
+  EXPECT_EQ(result({.node = node(nullptr)}), nullptr);
+  EXPECT_EQ(result({rejected, node(nullptr)}), nullptr);
+  // The relays' copy may reach the node first. And a node calls a bad side block a duplicate.
+  EXPECT_EQ(result({saved, node("duplicate")}), nullptr);
+  EXPECT_EQ(result({rejected, node("duplicate")}), "why");
+  EXPECT_EQ(result({.node = node("bad-txns-duplicate")}), "bad-txns-duplicate");
+  EXPECT_FALSE(node("bad-txns-duplicate").has_block());
+  EXPECT_TRUE(node("rejected: duplicate").has_block());
+}
+
+TEST(PoolCall, ABlockBeyondTheRostersLimitIsLeftToTheNode) {
+  ledger::ChainParams strict = kRegtest;
+  strict.max_block_bytes = 1000;
+  const json asked{{"method", "submitblock"},
+                   {"params", {to_hex(small_miner().mine({.bytes = 2000}).bytes), 1}}};
+  const PoolCall call = PoolRequest(asked.dump(), strict).calls.at(0);
+  EXPECT_FALSE(call.block);
+  EXPECT_EQ(call.for_node, asked.dump());
 }
 
 TEST(PoolCall, AddsAMissingWitnessNonce) {
@@ -51,7 +78,7 @@ TEST(PoolCall, RefusesWhatCannotBeSubmitted) {
   EXPECT_EQ(code(json(std::vector(PoolRequest::kMostCalls + 1, 0)).dump()), -32600);
   EXPECT_EQ(code(json(std::vector(rpc::kMostJsonValues + 1, 0)).dump()), -32700);
   EXPECT_EQ(code(R"({"method":"submitblock","params":["the block"]})"), -22);
-  EXPECT_EQ(code(R"({"method":"submitblock","params":[]})"), -32602);
+  EXPECT_EQ(code(R"({"method":"submitblock","params":[]})"), -1);
   EXPECT_EQ(code(R"({"method":"submitblock","params":{"hexdata":"0z"},"jsonrpc":"2.0"})"), -22);
   EXPECT_EQ(code(R"({"method":"submitblock","params":[)" + std::string(200'000, '[') +
                  std::string(200'000, ']') + "]}"),

@@ -1,8 +1,10 @@
 // Pool software, a bridge and real relays, with a node played by an HTTP server.
+#include "bridge/pool_server.h"
+
 #include <future>
+#include <set>
 #include <thread>
 
-#include "bridge/bridge.h"
 #include "client_cli/rig.h"
 #include "monitor/http.h"
 #include "rpc/credentials.h"
@@ -50,8 +52,12 @@ class PoolServer : public Rig {
     if (is_down) return reply({503});
     const Json asked = Json::parse(request.body);
     const std::string method = asked["method"];
-    heard.push_back(method == "submitblock" ? asked["params"][0].get<std::string>() : method);
+    heard.push_back(method == "submitblock" && !asked["params"].empty()
+                        ? asked["params"][0].get<std::string>()
+                        : method);
+    last_params = asked.value("params", Json());
     if (asked.contains("wait")) return;
+    if (method == "submitblock" && judge) return reply(judge(heard.back()));
     if (std::exchange(holds_next, false)) {
       held = reply;
       return;
@@ -63,11 +69,41 @@ class PoolServer : public Rig {
     const std::scoped_lock lock(mutex);
     return heard;
   }
+  void with_node(const std::function<void()>& change) {
+    const std::scoped_lock lock(mutex);
+    change();
+  }
+  // From now on the node takes only blocks whose parent it has, and not `refused`.
+  void check_parents(const ledger::BlockPtr& refused = nullptr, unsigned status = 0) {
+    with_node([&] {
+      judge = [this, refused, status](const std::string& hex) -> monitor::Response {
+        const auto header = Reader(*from_hex(hex)).get<ledger::Header>();
+        if (refused && header.hash() == refused->hash()) return {status, "<html>"};
+        if (!has.contains(header.parent)) return {200, R"({"result":"prev-blk-not-found"})"};
+        has.insert(header.hash());
+        return {200, R"({"result":null})"};
+      };
+    });
+  }
+  bool node_gets(const ledger::BlockPtr& block) {
+    return eventually([&] {
+      const std::scoped_lock lock(mutex);
+      return has.contains(block->hash());
+    });
+  }
+  bool has_node_trouble() {
+    const runner::Snapshot snapshot = bridge->runner().snapshot();
+    return std::ranges::count(snapshot.troubles, runner::Trouble::Kind::node,
+                              &runner::Trouble::kind) > 0;
+  }
 
   std::vector<ledger::BlockPtr> chain = small_miner().prefix();
   std::filesystem::path cookie = scratch_.write("cookie", "__cookie__:first", 0600);
   std::mutex mutex;
   std::vector<std::string> heard;
+  Json last_params;
+  std::function<monitor::Response(const std::string& hex)> judge;
+  std::set<ledger::Hash> has{kRegtest.genesis.hash()};
   bool holds_next = false;
   monitor::Reply held;  // That call is answered by the test.
   std::atomic<bool> is_down = false;
@@ -91,12 +127,95 @@ TEST_F(PoolServer, ABatchIsAnsweredInOrderAndABlockSentAgainIsADuplicate) {
   EXPECT_EQ(call(submission(chain[1]))["result"], "duplicate");
 }
 
-TEST_F(PoolServer, WithNoRelayTheNodeGetsTheBlockAndThePoolAnAnswer) {
+TEST_F(PoolServer, WithNoRelayASlowNodesAcceptanceIsASuccessAndLaterCallsWaitForIt) {
+  with_node([&] { holds_next = true; });
   start_bridge();
-  const Json answers = call({submission(chain[0]), {{"method", "getblock"}, {"wait", 1}}});
-  EXPECT_EQ(answers[0]["result"], "inconclusive");
-  EXPECT_THAT(answers[1]["error"]["message"].dump(), HasSubstr("in time"));
-  EXPECT_THAT(node_heard(), ElementsAre(to_hex(chain[0]->bytes()), "getblock"));
+  auto pool = std::async(std::launch::async,
+                         [&] { return call({submission(chain[0]), {{"method", "getblock"}}}); });
+  ASSERT_TRUE(eventually([&] { return node_heard().size() == 1; }));
+  EXPECT_EQ(pool.wait_for(bridge::PoolServer::kPatience + 500ms), std::future_status::timeout);
+  EXPECT_THAT(node_heard(), ElementsAre(to_hex(chain[0]->bytes())));
+  with_node([&] { held({200, R"({"result":null})"}); });
+  const Json answers = pool.get();
+  EXPECT_EQ(answers[0], (Json{{"id", 1}, {"result", nullptr}, {"error", nullptr}}));
+  EXPECT_EQ(answers[1]["result"], "getblock/");
+}
+
+TEST_F(PoolServer, WithNeitherRelayNorNodeThePoolGetsAnAnswer) {
+  is_down = true;
+  start_bridge();
+  EXPECT_EQ(call(submission(chain[0]))["result"], "inconclusive");
+}
+
+TEST_F(PoolServer, ASavedBlockIsASuccessAlthoughTheNodeHangs) {
+  start_relays();
+  ASSERT_TRUE(becomes_ready(0) && becomes_ready(1));
+  with_node([&] { holds_next = true; });
+  start_bridge();
+  const Instant began = monotonic_now();
+  EXPECT_EQ(call(submission(chain[0]))["result"], nullptr);
+  EXPECT_LT(monotonic_now() - began, bridge::NodeFeed::kSubmitTime);
+}
+
+TEST_F(PoolServer, TheProbeAndTheWorkIdReachTheNode) {
+  start_bridge();
+  call({{"method", "submitblock"}, {"params", Json::array()}});
+  EXPECT_THAT(node_heard(), ElementsAre("submitblock"));
+  Json asked = submission(chain[0]);
+  asked["params"].push_back({{"workid", "7"}});
+  call(asked);
+  with_node([&] { EXPECT_EQ(last_params, asked["params"]); });
+}
+
+TEST_F(PoolServer, LongPollsThatPileUpMakeWayOldestFirst) {
+  start_bridge();
+  std::vector<std::future<monitor::Response>> polls;
+  for (size_t i = 1; i <= bridge::PoolServer::kMostWaiting; ++i) {
+    polls.push_back(std::async(
+        std::launch::async, [&] { return post({{"method", "getblocktemplate"}, {"wait", 1}}); }));
+    if (i == 1 || i == bridge::PoolServer::kMostWaiting) {
+      ASSERT_TRUE(eventually([&] { return node_heard().size() == i; }));
+    }
+  }
+  EXPECT_EQ(call({{"method", "getblocktemplate"}})["result"], "getblocktemplate/");
+  EXPECT_THAT(polls[0].get().body, HasSubstr("too many calls"));
+  EXPECT_EQ(polls[1].wait_for(0s), std::future_status::timeout);
+  bridge->stop();
+  thread.join();
+  bridge.reset();
+}
+
+TEST_F(PoolServer, ABlockThatNeverGetsAnAnswerHoldsUpNoLaterOne) {
+  start_relays();
+  start_bridge();
+  size_t next = 0;
+  for (const unsigned status : {413, 502}) {
+    check_parents(chain[next + 1], status);
+    for (size_t i = 0; i < 4; ++i) {
+      ASSERT_THAT(submit_all({chain[next + i]}), Succeeds());
+      ASSERT_TRUE(node_gets(chain[next]));
+    }
+    // The node gets it from another peer, after it has found the next one an orphan.
+    const std::string child = to_hex(chain[next + 2]->bytes());
+    ASSERT_TRUE(eventually([&] { return std::ranges::count(node_heard(), child) > 0; }));
+    with_node([&] { has.insert(chain[next + 1]->hash()); });
+    ASSERT_TRUE(node_gets(chain[next + 3])) << status;
+    next += 4;
+  }
+}
+
+TEST_F(PoolServer, ANodeThatMissedBlocksGetsThemAndThenFindsThePoolsOwn) {
+  start_relays();
+  ASSERT_THAT(submit_all({chain.begin(), chain.begin() + 10}), Succeeds());
+  check_parents();
+  start_bridge();
+  ASSERT_TRUE(node_gets(chain[9]));
+
+  // It has crashed, and lost its newest.
+  with_node([&] { has.erase(chain[9]->hash()); });
+  const Json answers = call({submission(chain[10]), {{"method", "getblock"}}});
+  EXPECT_EQ(answers[0]["result"], nullptr);
+  EXPECT_TRUE(node_gets(chain[10]));
 }
 
 TEST_F(PoolServer, ALongPollHoldsUpNoOtherCallAndNotTheEnd) {
@@ -166,6 +285,16 @@ TEST_F(PoolServer, ANodeThatWasDownGetsEachBlockOnceParentsFirst) {
   for (const auto& block : chain) expected.push_back(to_hex(block->bytes()));
   EXPECT_TRUE(eventually([&] { return node_heard().size() >= expected.size(); }));
   EXPECT_EQ(node_heard(), expected);
+}
+
+TEST_F(PoolServer, ANodeThatTakesNoBlocksIsATroubleUntilItDoes) {
+  start_relays();
+  is_down = true;
+  start_bridge();
+  ASSERT_THAT(submit_all({chain[0]}), Succeeds());
+  EXPECT_TRUE(eventually([&] { return has_node_trouble(); }));
+  is_down = false;
+  EXPECT_TRUE(eventually([&] { return !has_node_trouble(); }));
 }
 
 }  // namespace

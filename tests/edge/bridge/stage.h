@@ -33,6 +33,10 @@ struct Stage : NodePort, RelayPort {
   }
   void warn(std::string_view problem) override { warnings.emplace_back(problem); }
   void record_delay(Duration delay) override { delays.push_back(delay); }
+  void record_sent(const ledger::Hash& /*block*/) override {}
+  void record_from_other_peer(const ledger::Hash& block, bool just_now) override {
+    from_other_peers.emplace_back(block, just_now);
+  }
 
   // The relays' tip becomes this block, whose body the bridge does not hold.
   const ledger::Entry& extend(const ledger::Header& header) {
@@ -70,6 +74,7 @@ struct Stage : NodePort, RelayPort {
   std::set<ledger::Hash> claimed;
   std::map<ledger::Hash, bool> transactions;
   std::vector<Duration> delays;
+  std::vector<std::pair<ledger::Hash, bool>> from_other_peers;
   std::vector<std::string> warnings;
 
   Peer peer;

@@ -1,4 +1,7 @@
 // `follow` and `submit` as their users run them, against real relays.
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "client_cli/rig.h"
 #include "runner/runner.h"
 
@@ -105,6 +108,27 @@ TEST_F(Commands, ACutOffFollowerSaysSoAndRecovers) {
   EXPECT_TRUE(eventually([&] { return follower.err().ends_with("it is stale\n"); }));
   start_relays();
   EXPECT_TRUE(turns(follower, "fresh"));
+}
+
+TEST_F(Commands, AReloadWhileItStartsWaitsUntilItRuns) {
+  create(2, "", kRegtest);
+  for (const Command& verb : {Command{"follow"}, Command{"bridge", "--listen", "0"}}) {
+    // It cannot have started before it has read the key from this pipe.
+    const std::string pipe = scratch_ / verb[0];
+    ASSERT_EQ(mkfifo(pipe.c_str(), 0600), 0);
+    Process starting(Command{"tessera-client"} + verb +
+                     Command{"--roster", files_.roster_file(), "--key", pipe});
+    {
+      const Descriptor writer(open(pipe.c_str(), O_WRONLY));
+      starting.signal(SIGHUP);
+      const std::string key = read_text(files_.pool_key_file());
+      ASSERT_EQ(write(writer.get(), key.data(), key.size()), std::ssize(key));
+    }
+    EXPECT_TRUE(eventually([&] {
+      return !starting.running() || starting.err().find("read again") != std::string::npos;
+    }));
+    EXPECT_THAT(starting.stop(), Succeeds());
+  }
 }
 
 TEST_F(Commands, SubmitChecksEveryFileBeforeItSendsAny) {

@@ -59,7 +59,8 @@ class NeighbourCommands : public Rig {
 TEST_F(NeighbourCommands, AClientFindsOneLosesEveryRelayAndGoesOn) {
   std::optional<Process> server(on(1, "follow", {"--serve", port(1)}));
   const Command state{"--state", scratch_ / "state"};
-  Process victim(on(2, "follow", state + Command{"--neighbour-events"}));
+  Process victim(on(2, "follow",
+                    state + Command{"--neighbour-events", "--on-route", "echo via $TESSERA_VIA"}));
   ASSERT_TRUE(knows(victim, port(1)));
   ASSERT_TRUE(turns(victim, "fresh"));
 
@@ -67,6 +68,10 @@ TEST_F(NeighbourCommands, AClientFindsOneLosesEveryRelayAndGoesOn) {
   ASSERT_TRUE(reaches(victim, mine_at(3).hash.hex()));
   std::this_thread::sleep_for(6s);  // Any relay's own word has run out.
   EXPECT_TRUE(turns(victim, "fresh"));
+  EXPECT_TRUE(eventually([&] { return victim.err().ends_with("via relay\nvia neighbours\n"); }));
+  EXPECT_EQ(last(victim, "route", "via"), "neighbours");
+  // `submit` finds the way through the running client's neighbour.
+  ASSERT_TRUE(reaches(victim, mine_at(2, state).hash.hex()));
 
   // It remembers the neighbour, and gets a block of its own saved that way.
   ASSERT_THAT(victim.stop(), Succeeds());
@@ -78,6 +83,7 @@ TEST_F(NeighbourCommands, AClientFindsOneLosesEveryRelayAndGoesOn) {
 
   server.reset();
   EXPECT_TRUE(turns(again, "stale"));
+  EXPECT_TRUE(eventually([&] { return last(again, "route", "via") == "none"; }));
 }
 
 TEST_F(NeighbourCommands, AChainOfNamedOnesServesAClientThatNoRelayEverAnswered) {
@@ -135,6 +141,24 @@ TEST_F(NeighbourCommands, APortThatTheRelaysCannotReachIsNotListed) {
   const Process asker(on(3, "follow", {"--neighbour-events"}));
   ASSERT_TRUE(knows(asker, port(2)));
   EXPECT_THAT(asker.out(), testing::Not(HasSubstr(port(7))));
+  EXPECT_TRUE(eventually([&] { return last(hidden, "trouble", "kind") == "serving_port"; }));
+  EXPECT_THAT(open.events("trouble"), testing::IsEmpty());
+}
+
+TEST_F(NeighbourCommands, APoolHearsWhenOneOfItsAddressesDiesAndWhenItIsBack) {
+  const Process pool(on(1, "bridge",
+                        {"--bind", host(2), "--key", files_.pool_key_file(), "--listen", "0",
+                         "--on-trouble", "echo $TESSERA_KIND ended=$TESSERA_ENDED"}));
+  const auto logs = [&](const std::string& text) {
+    return eventually([&] { return pool.err().find(text) != std::string::npos; });
+  };
+  ASSERT_TRUE(logs("route: relay"));
+  separate(2, 0);
+  EXPECT_TRUE(logs("warning: trouble (address): no relay answers at the local address " + host(2)));
+  EXPECT_TRUE(logs("address ended=0"));
+  ASSERT_TRUE(ip("rule del pref 10") && ip("rule del pref 10"));
+  EXPECT_TRUE(logs("address ended=1"));
+  EXPECT_THAT(pool.err(), testing::Not(HasSubstr(host(1))));
 }
 
 class NeighbourFlags : public Rig {};

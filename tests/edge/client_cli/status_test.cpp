@@ -1,4 +1,7 @@
 // What the programs say when the roster is wrong, and `tessera-client status`.
+#include <regex>
+#include <set>
+
 #include "client_cli/rig.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"
@@ -92,12 +95,54 @@ TEST_F(Status, APoolThatTheRelaysLackFollowsAsANodeUntilTheyHaveIt) {
       Succeeds());
   EXPECT_TRUE(reaches(pool, mined.hash.hex()));
   EXPECT_THAT(ask().out, HasSubstr("served as: node"));
+  EXPECT_TRUE(eventually([&] { return last(pool, "trouble", "kind") == "key"; }));
 
   ASSERT_THAT(edit_roster("add-pool", {"--pool", "new", "--key", key}), Succeeds());
   reload_all();
   EXPECT_TRUE(says(pool, "fresh", "")) << pool.out();
   EXPECT_TRUE(eventually([&] { return ask().out.find("served as: node") == std::string::npos; }));
   EXPECT_THAT(ask().out, HasSubstr("served as: pool"));
+  EXPECT_TRUE(eventually([&] { return last(pool, "trouble", "ended") == true; }));
+
+  ASSERT_THAT(edit_roster("remove", {"--pool", "new"}), Succeeds());
+  reload_all();
+  EXPECT_TRUE(eventually([&] { return last(pool, "trouble", "ended") == false; }));
+}
+
+TEST_F(Status, ABridgeSumsUpItsBlocksAndHasEveryMetricOfItsAlerts) {
+  const Process bridge(client(
+      "bridge", {"--state", scratch_ / "state", "--listen", "0", "--rpc", "0", "--metrics", "0"}));
+  ASSERT_TRUE(eventually(
+      [&] { return bridge.err().find("tip " + miner.tip().hex()) != std::string::npos; }));
+  const auto address_after = [&](std::string_view lead) {
+    const std::string log = bridge.err();
+    return *wire::parse_endpoint(first_line(log.substr(log.find(lead) + lead.size())));
+  };
+  const ledger::Hash fork = miner.tip();
+  for (const miner::Mined& mined : {miner.mine(), miner.mine({.parent = fork, .bytes = 2000})}) {
+    const Json call{{"method", "submitblock"}, {"params", {to_hex(mined.bytes)}}};
+    monitor::ask(address_after("taking submitblock on "), {"POST", "/", call.dump()});
+    ASSERT_TRUE(eventually(
+        [&] { return bridge.err().find(mined.hash.hex() + " has ") != std::string::npos; }));
+  }
+  const Json report = Json::parse(ask({"--json"}).out);
+  EXPECT_EQ(report["route"], "relay");
+  EXPECT_EQ(report["blocks"]["by_way"]["relay"], 1);
+  EXPECT_EQ(report["own_blocks"]["recent"][0]["outcome"], "lost");
+  EXPECT_EQ(report["own_blocks"]["recent"][1]["outcome"], "won");
+  EXPECT_GT(report["sent_bytes"], 2000);
+  EXPECT_THAT(ask().out, HasSubstr("the pool's blocks won: 1\n  lost: 1\n"));
+
+  const std::string metrics =
+      monitor::ask(address_after("serving metrics on "), {.target = "/metrics"}).body;
+  EXPECT_THAT(metrics, HasSubstr("tessera_bridge_route{via=\"relay\"} 1"));
+  const std::string rules = read_text(TESSERA_SOURCE_DIR "/packaging/bridge-alerts.yml");
+  const std::regex name("tessera_bridge_\\w+");
+  const std::set<std::string> used(std::sregex_token_iterator(rules.begin(), rules.end(), name),
+                                   {});
+  EXPECT_GT(used.size(), 3);
+  for (const std::string& metric : used)
+    EXPECT_THAT(metrics, ContainsRegex("\n" + metric + "[ {]"));
 }
 
 TEST_F(Status, ShowsARunningClientsRelaysPathsAndNeighbours) {

@@ -1,8 +1,12 @@
 #include "notify/notifier.h"
 
+#include <sys/socket.h>
+#include <sys/un.h>
+
 #include <zmq_addon.hpp>
 
 #include "e2e/process.h"
+#include "notify/subscriber_limit.h"
 #include "runner/chains.h"
 
 namespace tessera::notify {
@@ -74,6 +78,31 @@ TEST_F(NotifierTest, TheHeadersHookHasAllThatAPoolNeeds) {
       fmt::format("1 {} {} {}\n", chain[0]->hash().hex(), kRegtest.genesis.hash().hex(),
                   to_hex(chain[0]->bytes().first(80)));
   EXPECT_TRUE(e2e::eventually([&] { return read_text(file) == line; }));
+}
+
+TEST_F(NotifierTest, ConnectionsThatPileUpLeaveTheOldestAndTheNewest) {
+  zmq::socket_t publisher(context, zmq::socket_type::pub);
+  publisher.set(zmq::sockopt::handshake_ivl, 0);  // The library itself then ends none of them.
+  const SubscriberLimit limit(context, publisher, 4);
+  publisher.bind(address);
+  sockaddr_un to{.sun_family = AF_UNIX};
+  (scratch / "zmq").string().copy(to.sun_path, sizeof to.sun_path - 1);
+  std::vector<Descriptor> links;
+  for (int i = 0; i < 20; ++i) {
+    const int link = links.emplace_back(socket(AF_UNIX, SOCK_STREAM, 0)).get();
+    ASSERT_EQ(connect(link, reinterpret_cast<sockaddr*>(&to), sizeof to), 0);
+  }
+  const auto open = [&] {
+    std::vector<int> numbers;
+    std::array<char, 64> greeting{};
+    for (int i = 0; i < 20; ++i) {
+      if (recv(links[i].get(), greeting.data(), greeting.size(), MSG_DONTWAIT) != 0)
+        numbers.push_back(i);
+    }
+    return numbers;
+  };
+  EXPECT_TRUE(e2e::eventually([&] { return open().size() <= 4; }));
+  EXPECT_THAT(open(), ElementsAre(0, 1, 18, 19));
 }
 
 TEST_F(NotifierTest, ABadAddressIsNamed) {

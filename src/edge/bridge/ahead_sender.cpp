@@ -1,0 +1,48 @@
+#include "bridge/ahead_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+
+#include "rpc/json_rpc.h"
+
+namespace tessera::bridge {
+namespace {
+
+constexpr Duration kCountLife = 10s;
+constexpr Duration kCountTime = 1s;
+
+}  // namespace
+
+void AheadSender::send(std::vector<ledger::TxPtr> transactions, bool announced) {
+  sent_ += transactions.size();
+  if (!announced) return sink_(std::move(transactions), client::Audience::relays);
+  std::ranges::move(transactions, std::back_inserter(announced_));
+  if (counted_ == kNever) return;
+  if (node_ == nullptr || monotonic_now() - counted_ < kCountLife) return flush();
+  counted_ = kNever;
+  co_spawn(executor_, count_peers(), boost::asio::detached);
+}
+
+boost::asio::awaitable<void> AheadSender::count_peers() {
+  monitor::Request request;
+  request.body = R"({"id":1,"method":"getconnectioncount","params":[]})";
+  try {
+    // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): the analyser knows no coroutines.
+    const monitor::Response response = co_await node_->call(std::move(request), kCountTime);
+    const auto answer = rpc::parse_answer(response.body);
+    if (answer && !answer->error) has_peers_ = !answer->result.is_number() || answer->result > 1;
+  } catch (const rpc::NoAnswer& error) {
+    spdlog::debug("the node's peers were not counted: {}", error.what());
+  }
+  counted_ = monotonic_now();
+  flush();
+}
+
+void AheadSender::flush() {
+  sink_(std::exchange(announced_, {}),
+        has_peers_ ? client::Audience::everyone : client::Audience::relays);
+}
+
+}  // namespace tessera::bridge

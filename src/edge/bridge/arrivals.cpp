@@ -1,0 +1,81 @@
+#include "bridge/arrivals.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tessera::bridge {
+
+std::string_view to_string(Way way) {
+  constexpr std::array<std::string_view, kWays.size()> kNames{"relay", "neighbours", "node",
+                                                              "pool"};
+  return kNames.at(static_cast<size_t>(way));
+}
+
+Arrivals::Record* Arrivals::find(const ledger::Hash& block) {
+  const auto found = std::ranges::find(records_, block, &Record::hash);
+  return found == records_.end() ? nullptr : &*found;
+}
+
+Arrivals::Record& Arrivals::find_or_add(const ledger::Hash& block, Way way, WallTime wall) {
+  if (Record* record = find(block)) return *record;
+  if (records_.size() == kKept) records_.pop_back();
+  return records_.emplace_front(Record{{.hash = block, .way = way, .came = wall}});
+}
+
+void Arrivals::on_validated(const ledger::Entry& entry, Way way, Instant now, WallTime wall) {
+  Record& record = find_or_add(entry.hash, way, wall);
+  if (record.validated != kNever) return;
+  record.validated = now;
+  record.height = entry.height;
+  ++totals_.by_way[record.way];
+  spdlog::info("height {} came by {}: {}", entry.height, to_string(record.way), entry.hash.hex());
+}
+
+void Arrivals::on_local(const ledger::Hash& block, Way way, WallTime wall) {
+  Record& record = find_or_add(block, way, wall);
+  // Pool software may give it to the node too.
+  if (record.validated == kNever && way == Way::pool) record.way = way;
+}
+
+void Arrivals::on_other_peer(const ledger::Hash& block, bool just_now, Instant now, WallTime wall) {
+  Record* record = just_now ? &find_or_add(block, Way::node, wall) : find(block);
+  if (record == nullptr) return;
+  record->shown = std::min(record->shown, now);
+  if (just_now) record->announced = std::min(record->announced, now);
+}
+
+void Arrivals::on_taken(const ledger::Hash& block, bool by_rpc) {
+  if (Record* record = find(block)) {
+    record->taken = true;
+    record->taken_by_rpc |= by_rpc;
+  }
+}
+
+void Arrivals::advance(Instant now) {
+  for (Record& record : records_) {
+    if (record.validated == kNever || record.way == Way::pool) continue;
+    const bool node_first = record.way == Way::node;
+    if (!record.bridge_first && (node_first || record.taken || record.shown <= now - kSettling)) {
+      record.bridge_first = !node_first && record.taken;
+      ++(*record.bridge_first ? totals_.bridge_first : totals_.other_peer_first);
+    }
+    if (record.lead || record.announced > now - kSettling) continue;
+    if (record.taken_by_rpc && !node_first) continue;
+    record.lead = record.announced - record.validated;
+    ++totals_.leads;
+    totals_.lead_sum += *record.lead;
+    on_lead_(*record.lead);
+    spdlog::info("height {} came from the relays {:.3f} s {} a node had it elsewhere",
+                 record.height, std::abs(to_seconds(*record.lead)),
+                 record.lead > 0s ? "before" : "after");
+  }
+}
+
+std::vector<Arrivals::Block> Arrivals::recent(size_t most) const {
+  std::vector<Block> blocks;
+  for (const Record& record : records_) {
+    if (record.validated != kNever && blocks.size() < most) blocks.push_back(record);
+  }
+  return blocks;
+}
+
+}  // namespace tessera::bridge

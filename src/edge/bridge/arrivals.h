@@ -1,0 +1,80 @@
+// When and by which way each new block came, and whether the bridge beat the node's other peers.
+//
+// The bridge was first if a node took the block from it. Its lead is the time from the relays' copy
+// being whole here to a node announcing one that it had elsewhere, and is negative if the node was
+// first. A node that has a block tells its peers, who then do not announce it back, so the lead of
+// a block that every node took from the bridge cannot be seen.
+//
+// It does no I/O but log, and reads no clock. Only blocks that a relay has validated are counted.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "base/time.h"
+#include "ledger/header_tree.h"
+
+namespace tessera::bridge {
+
+enum class Way : uint8_t { relay, neighbours, node, pool };
+inline constexpr std::array kWays{Way::relay, Way::neighbours, Way::node, Way::pool};
+std::string_view to_string(Way way);
+
+class Arrivals {
+ public:
+  // Of validated blocks, and of others that a node has named.
+  static constexpr size_t kKept = 256;
+  // A node may announce a block just before it answers the call that gave it.
+  static constexpr Duration kSettling = 1s;
+
+  struct Block {
+    ledger::Hash hash;
+    ledger::Height height = 0;
+    Way way = Way::relay;
+    WallTime came;
+    std::optional<bool> bridge_first;  // Nothing until a node is seen to have it.
+    std::optional<Duration> lead;
+  };
+  struct Totals {
+    std::map<Way, uint64_t> by_way;
+    uint64_t bridge_first = 0;
+    uint64_t other_peer_first = 0;
+    uint64_t leads = 0;
+    Duration lead_sum{};
+  };
+
+  explicit Arrivals(std::function<void(Duration)> on_lead) : on_lead_(std::move(on_lead)) {}
+
+  // A relay has validated it, and it is whole here. `way` counts unless it came otherwise before.
+  void on_validated(const ledger::Entry& entry, Way way, Instant now, WallTime wall);
+  // It has come from a node or from pool software.
+  void on_local(const ledger::Hash& block, Way way, WallTime wall);
+  // A node has it from another peer. `just_now`: it has announced that.
+  void on_other_peer(const ledger::Hash& block, bool just_now, Instant now, WallTime wall);
+  // A node has taken it from the bridge. `by_rpc`: any of the nodes may be that one.
+  void on_taken(const ledger::Hash& block, bool by_rpc);
+  void advance(Instant now);
+
+  const Totals& totals() const { return totals_; }
+  // The newest first.
+  std::vector<Block> recent(size_t most) const;
+
+ private:
+  struct Record : Block {
+    Instant validated = kNever;
+    Instant shown = kNever;  // by a node that has it from another peer
+    Instant announced = kNever;
+    bool taken = false;
+    bool taken_by_rpc = false;
+  };
+
+  Record* find(const ledger::Hash& block);
+  Record& find_or_add(const ledger::Hash& block, Way way, WallTime wall);
+
+  std::function<void(Duration)> on_lead_;
+  std::deque<Record> records_;  // the newest first
+  Totals totals_;
+};
+
+}  // namespace tessera::bridge

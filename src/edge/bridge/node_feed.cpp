@@ -1,0 +1,188 @@
+#include "bridge/node_feed.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+// The analyser knows no coroutines.
+// NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
+namespace tessera::bridge {
+namespace {
+
+namespace asio = boost::asio;
+using Kind = NodeVerdict::Kind;
+
+constexpr Duration kRetryAfter = 1s;
+constexpr Duration kLongestBackoff = 30s;
+// Three tries, if each fails at once.
+constexpr Duration kSuspectAfter = 2s;
+
+}  // namespace
+
+void NodeFeed::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
+  if (!waiting_.try_emplace({entry.work, entry.hash}, Waiting{block}).second) return;
+  waiting_bytes_ += block->bytes().size();
+  while (waiting_bytes_ > kMostWaitingBytes || waiting_.size() > kMostWaitingBlocks) {
+    drop(waiting_.begin()->first);
+  }
+  start();
+}
+
+void NodeFeed::on_tip(const ledger::Entry& entry) {
+  tip_work_ = entry.work;
+  start();
+}
+
+asio::awaitable<NodeVerdict> NodeFeed::submit_now(ledger::BlockPtr block, std::string more_params) {
+  const Instant now = monotonic_now();
+  std::erase_if(out_of_turn_, [&](const auto& call) { return now >= call.second; });
+  out_of_turn_.emplace(block->hash(), now + kTurnTime);
+  const NodeVerdict verdict = co_await node_.submit(block, std::move(more_params), kSubmitTime);
+  out_of_turn_.erase(block->hash());
+  start();
+  if (verdict.has_block()) {
+    note_taken(block->hash());
+  } else {
+    spdlog::warn("the node at {} did not take the pool's block {}: {:?}", node_.name(),
+                 block->hash().hex(), verdict.text);
+  }
+  co_return verdict;
+}
+
+asio::awaitable<void> NodeFeed::await_taken(ledger::Hash block, Instant deadline) {
+  if (std::ranges::count(taken_, block) > 0) co_return;
+  const auto timer =
+      std::make_shared<asio::steady_timer>(pause_.get_executor(), deadline - monotonic_now());
+  std::erase_if(awaited_, [](const auto& each) { return each.second.expired(); });
+  awaited_.emplace(block, timer);
+  co_await timer->async_wait(asio::as_tuple(asio::use_awaitable));
+}
+
+void NodeFeed::note_taken(const ledger::Hash& block) {
+  taken_.push_back(block);
+  for (auto [each, end] = awaited_.equal_range(block); each != end; ++each) {
+    if (const auto timer = each->second.lock()) timer->cancel();
+  }
+  release_children(block);
+  start();
+}
+
+void NodeFeed::note_orphan(const Place& place) {
+  if (!waiting_.contains(place)) return;
+  Waiting& orphan = waiting_.at(place);
+  const ledger::Hash& parent = orphan.block->header().parent;
+  // A node that has crashed may have lost what it took.
+  taken_.erase(std::ranges::remove(taken_, parent).begin(), taken_.end());
+  if (std::ranges::any_of(waiting_,
+                          [&](const auto& each) { return each.first.second == parent; })) {
+    orphan.not_before = kNever;
+    return;
+  }
+  if (orphan.backoff == 0s) handlers_.fetch(parent);
+  orphan.backoff = std::clamp(2 * orphan.backoff, kRetryAfter, kLongestBackoff);
+  orphan.not_before = monotonic_now() + orphan.backoff;
+}
+
+void NodeFeed::release_children(const ledger::Hash& parent) {
+  for (auto& [place, each] : waiting_) {
+    if (each.block->header().parent == parent) each.not_before = kLongAgo;
+  }
+}
+
+void NodeFeed::drop(Place place) {
+  if (const auto gone = waiting_.extract(place))
+    waiting_bytes_ -= gone.mapped().block->bytes().size();
+  release_children(place.second);
+}
+
+Instant NodeFeed::due_at(const std::pair<const Place, Waiting>& entry) const {
+  return entry.first.first <= tip_work_ ? entry.second.not_before : kNever;
+}
+
+// Whatever stands in the way of large blocks is least likely to stop this one.
+std::optional<NodeFeed::Place> NodeFeed::smallest_after(const Place& place) const {
+  std::optional<Place> smallest;
+  size_t least = SIZE_MAX;
+  for (auto each = waiting_.upper_bound(place); each != waiting_.end(); ++each) {
+    if (due_at(*each) > monotonic_now() || each->second.block->bytes().size() >= least) continue;
+    smallest = each->first;
+    least = each->second.block->bytes().size();
+  }
+  return smallest;
+}
+
+asio::awaitable<bool> NodeFeed::give(Place place) {
+  const auto found = waiting_.find(place);
+  if (found == waiting_.end()) co_return true;
+  const ledger::Hash& hash = place.second;
+  if (std::ranges::count(taken_, hash) > 0) {
+    drop(place);
+    co_return true;
+  }
+  const NodeVerdict verdict = co_await node_.submit(found->second.block, {}, kTurnTime);
+  if (verdict.has_block()) {
+    failure_.clear();
+    if (verdict.kind == Kind::accepted) handlers_.on_accepted(hash);
+    note_taken(hash);
+  } else {
+    const std::string failure =
+        fmt::format("did not take block {}: {:?}", hash.hex(), verdict.text);
+    if (failure_.empty() || verdict.kind == Kind::refused) {
+      spdlog::warn("the node at {} {}", node_.name(), failure);
+    }
+    failure_ = failure;
+  }
+  if (verdict.kind == Kind::orphan) note_orphan(place);
+  if (verdict.has_block() || verdict.kind == Kind::refused) drop(place);
+  co_return verdict.kind != Kind::no_answer;
+}
+
+void NodeFeed::start() {
+  pause_.cancel();
+  if (!std::exchange(feeding_, true)) co_spawn(pause_.get_executor(), feed(), asio::detached);
+}
+
+asio::awaitable<void> NodeFeed::pause_until(Instant end) {
+  pause_.expires_after(end - monotonic_now());
+  co_await pause_.async_wait(asio::as_tuple(asio::use_awaitable));
+}
+
+asio::awaitable<void> NodeFeed::feed() {
+  Instant failing_since = kNever;
+  while (!waiting_.empty()) {
+    const Instant now = monotonic_now();
+    const auto due = [&](const auto& each) { return std::max(due_at(each), now); };
+    const auto next = std::ranges::min_element(waiting_, {}, due);
+    const Place place = next->first;
+    const auto call = out_of_turn_.find(place.second);
+    const Instant turn = std::max(due(*next), call != out_of_turn_.end() ? call->second : now);
+    if (turn == kNever) break;
+    if (turn > now) {
+      co_await pause_until(turn);
+      continue;
+    }
+    failing_since = std::min(failing_since, now);
+    bool answers = co_await give(place);
+    const auto later = answers ? std::nullopt : smallest_after(place);
+    if (later && monotonic_now() - failing_since >= kSuspectAfter) {
+      answers = co_await give(*later);
+      // The node may have come back just then.
+      if (answers) {
+        const bool after_all = co_await give(place);
+        if (!after_all) drop(place);
+      }
+    }
+    if (answers) {
+      failing_since = kNever;
+    } else {
+      co_await pause_until(monotonic_now() + kRetryAfter);
+    }
+  }
+  feeding_ = false;
+}
+
+}  // namespace tessera::bridge
+// NOLINTEND(clang-analyzer-core.CallAndMessage)

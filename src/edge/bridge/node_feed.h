@@ -1,0 +1,88 @@
+// Gives the node each block by `submitblock`.
+//
+// A node asks one peer at a time for a block, so by the peer protocol a slow peer that announced it
+// first can keep it waiting for minutes. `submitblock` has no such turn.
+//
+// - Blocks go parents first, when the relays' tip has as much work.
+// - While the node is down, none is lost: the oldest is tried every second.
+// - No block holds up the others for long. One that keeps getting no answer is given up once the
+//   node has answered for a later one, and still not for it.
+// - A block whose parent the node lacks waits for that parent, which is fetched if need be. It is
+//   tried again with backoff, since the node may get the parent elsewhere.
+//
+// Everything happens on the executor's thread.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <boost/circular_buffer.hpp>
+#include <map>
+
+#include "bridge/node_rpc.h"
+#include "ledger/header_tree.h"
+
+namespace tessera::bridge {
+
+class NodeFeed {
+ public:
+  // Blocks that wait for the node. Beyond either, the lowest is left to the peer protocol.
+  static constexpr size_t kMostWaitingBytes = size_t{64} << 20;
+  static constexpr size_t kMostWaitingBlocks = 4096;
+  // For the node's answer to a pool's block.
+  static constexpr Duration kSubmitTime = 60s;
+  // How long one call holds up later blocks. bcoin validates a full block in 2 s.
+  static constexpr Duration kTurnTime = 10s;
+
+  struct Handlers {
+    std::function<void(const ledger::Hash&)> fetch;  // It is to come through on_block().
+    std::function<void(const ledger::Hash&)> on_accepted;
+  };
+  NodeFeed(const boost::asio::any_io_executor& executor, NodeRpc& node, Handlers handlers)
+      : node_(node), handlers_(std::move(handlers)), pause_(executor) {}
+
+  // Blocks that the relays have validated.
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry);
+  void on_tip(const ledger::Entry& entry);
+  // A pool's block, at once. Those that build on it wait for the answer. If the node does not take
+  // it, as when its parent is still waiting, it goes again in its turn.
+  boost::asio::awaitable<NodeVerdict> submit_now(ledger::BlockPtr block, std::string more_params);
+  // Returns when the node has the block, or at the deadline.
+  boost::asio::awaitable<void> await_taken(ledger::Hash block, Instant deadline);
+
+  // Why the node did not take the last block that it was given in turn. Empty if it did.
+  const std::string& failure() const { return failure_; }
+
+ private:
+  using Place = std::pair<ledger::Work, ledger::Hash>;
+  struct Waiting {
+    ledger::BlockPtr block;
+    Instant not_before = kLongAgo;  // kNever while its parent waits too
+    Duration backoff{};
+  };
+
+  Instant due_at(const std::pair<const Place, Waiting>& entry) const;
+  std::optional<Place> smallest_after(const Place& place) const;
+  void start();
+  boost::asio::awaitable<void> feed();
+  boost::asio::awaitable<void> pause_until(Instant end);
+  // Returns whether the node answered.
+  boost::asio::awaitable<bool> give(Place place);
+  void note_taken(const ledger::Hash& block);
+  void note_orphan(const Place& place);
+  void release_children(const ledger::Hash& parent);
+  void drop(Place place);
+
+  NodeRpc& node_;
+  const Handlers handlers_;
+  boost::asio::steady_timer pause_;
+
+  std::map<Place, Waiting> waiting_;
+  size_t waiting_bytes_ = 0;
+  ledger::Work tip_work_;
+  std::multimap<ledger::Hash, Instant> out_of_turn_;  // unanswered calls of submit_now()
+  boost::circular_buffer<ledger::Hash> taken_{256};
+  std::multimap<ledger::Hash, std::weak_ptr<boost::asio::steady_timer>> awaited_;
+  bool feeding_ = false;
+  std::string failure_;
+};
+
+}  // namespace tessera::bridge

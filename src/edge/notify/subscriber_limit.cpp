@@ -1,0 +1,72 @@
+#include "notify/subscriber_limit.h"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/un.h>
+
+#include "base/files.h"
+
+namespace tessera::notify {
+namespace {
+
+constexpr const char* kEventsAddress = "inproc://subscribers";
+
+// The port or the path, which a listening socket shares with its connections.
+std::string local_name(int descriptor) {
+  sockaddr_un address{};
+  socklen_t size = sizeof address;
+  if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) != 0) return {};
+  // In both IP families, the port follows the family.
+  return {address.sun_path,
+          address.sun_family == AF_UNIX ? sizeof address.sun_path : sizeof(in_port_t)};
+}
+
+}  // namespace
+
+SubscriberLimit::SubscriberLimit(zmq::context_t& context, zmq::socket_t& socket, size_t most)
+    : socket_(socket), most_(most), events_(context, zmq::socket_type::pair) {
+  constexpr int kEvents =
+      ZMQ_EVENT_LISTENING | ZMQ_EVENT_ACCEPTED | ZMQ_EVENT_DISCONNECTED | ZMQ_EVENT_MONITOR_STOPPED;
+  if (zmq_socket_monitor(socket_.handle(), kEventsAddress, kEvents) != 0) throw zmq::error_t();
+  events_.connect(kEventsAddress);
+  thread_ = std::jthread([this] { watch(); });
+}
+
+SubscriberLimit::~SubscriberLimit() { zmq_socket_monitor(socket_.handle(), nullptr, 0); }
+
+void SubscriberLimit::watch() {
+  while (true) {
+    // Each event has a second part, which names the address.
+    std::array<uint8_t, sizeof(uint16_t) + sizeof(int)> part{};
+    TEMP_FAILURE_RETRY(zmq_recv(events_.handle(), part.data(), part.size(), 0));
+    TEMP_FAILURE_RETRY(zmq_recv(events_.handle(), nullptr, 0, 0));
+    Reader in(part);
+    const auto event = in.get<uint16_t>();
+    const auto descriptor = in.get<int>();
+    if (event == ZMQ_EVENT_LISTENING) {
+      listening_on_ = local_name(descriptor);
+    } else if (event == ZMQ_EVENT_DISCONNECTED) {
+      std::erase(connections_, descriptor);
+    } else if (event == ZMQ_EVENT_ACCEPTED) {
+      connections_.push_back(descriptor);
+    } else {
+      return;
+    }
+    if (connections_.size() <= most_) continue;
+    const auto middle = connections_.begin() + static_cast<ptrdiff_t>(most_ / 2);
+    hang_up(*middle);
+    connections_.erase(middle);
+  }
+}
+
+// Events come late, so the library may have closed it, and the number may be another file's by now.
+void SubscriberLimit::hang_up(int descriptor) const {
+  const Descriptor copy(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  const int held = copy.get() >= 0 ? copy.get() : descriptor;
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  const bool is_connection = getpeername(held, reinterpret_cast<sockaddr*>(&peer), &size) == 0;
+  if (is_connection && local_name(held) == listening_on_) shutdown(held, SHUT_RDWR);
+}
+
+}  // namespace tessera::notify

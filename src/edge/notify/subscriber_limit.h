@@ -1,0 +1,35 @@
+// Bounds the connections to a ZeroMQ socket, which the library does not, so that they cannot take
+// the descriptors that the rest of the program needs.
+//
+// At the limit it hangs up on the oldest of the newer half. So a subscriber of long standing keeps
+// its place, and a new one gets in, however many connections another program leaks.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <thread>
+#include <vector>
+#include <zmq.hpp>
+
+namespace tessera::notify {
+
+class SubscriberLimit {
+ public:
+  // Make it before `socket` is bound, and destroy it before `socket`.
+  SubscriberLimit(zmq::context_t& context, zmq::socket_t& socket, size_t most);
+  ~SubscriberLimit();
+
+ private:
+  void watch();
+  void hang_up(int descriptor) const;
+
+  zmq::socket_t& socket_;
+  const size_t most_;
+  // Used by the thread alone.
+  zmq::socket_t events_;
+  std::string listening_on_;
+  std::vector<int> connections_;  // the oldest first
+  std::jthread thread_;
+};
+
+}  // namespace tessera::notify

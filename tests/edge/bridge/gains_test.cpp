@@ -1,0 +1,102 @@
+// What a bridge records of each block, and what it says of its node's transactions.
+#include <boost/asio/io_context.hpp>
+
+#include "bridge/ahead_sender.h"
+#include "bridge/own_blocks.h"
+#include "runner/chains.h"
+
+namespace tessera::bridge {
+namespace {
+
+using testing::ElementsAre;
+
+class Gains : public testing::Test {
+ protected:
+  const ledger::Entry& add(const ledger::BlockPtr& block) {
+    tree.add(block->header(), WallTime::max());
+    return *tree.find(block->hash());
+  }
+  void validate(size_t number, Way way = Way::relay) {
+    arrivals.on_validated(add(chain[number]), way, now, {});
+  }
+  void announce(size_t number) { arrivals.on_other_peer(chain[number]->hash(), true, now, {}); }
+  void wait(Duration time) { arrivals.advance(now += time); }
+
+  miner::Miner miner = small_miner();
+  std::vector<ledger::BlockPtr> chain = miner.prefix();
+  ledger::HeaderTree tree{kRegtest};
+  Instant now{1h};
+  std::vector<Duration> leads;
+  Arrivals arrivals{[this](Duration lead) { leads.push_back(lead); }};
+};
+
+TEST_F(Gains, TheLeadIsMeasuredOnlyAgainstAnotherPeersCopy) {
+  announce(0);
+  wait(300ms);
+  validate(0);
+  wait(2s);
+
+  validate(1, Way::neighbours);
+  wait(20s);
+  announce(1);
+  wait(2s);
+
+  // The node announces what it has just taken, before it answers the call.
+  validate(2);
+  announce(2);
+  wait(250ms);
+  arrivals.on_taken(chain[2]->hash(), true);
+  announce(9);  // No relay ever validates it.
+  wait(2s);
+
+  EXPECT_THAT(leads, ElementsAre(-300ms, 20s));
+  EXPECT_EQ(arrivals.totals().bridge_first, 1);
+  EXPECT_EQ(arrivals.totals().other_peer_first, 2);
+  std::vector<Way> ways;
+  for (const Arrivals::Block& block : arrivals.recent(10)) ways.push_back(block.way);
+  EXPECT_THAT(ways, ElementsAre(Way::relay, Way::neighbours, Way::node));
+}
+
+TEST_F(Gains, AReorganisationTurnsAWinIntoALoss) {
+  ChainView view(*tree.root());
+  for (const auto& block : chain) view.set_tip(add(block));
+  const ledger::Hash fork = miner.tip();
+  const ledger::BlockPtr own = miner.mine().block;
+  OwnBlocks blocks;
+  const auto counts = [&] {
+    blocks.review(view);
+    return std::pair(blocks.count(Way::pool, Outcome::won), blocks.count(Way::pool, Outcome::lost));
+  };
+  blocks.on_submitting(*own, Way::pool, {});
+  blocks.on_saved(own->hash(), 20ms);
+  EXPECT_THAT(counts(), testing::Pair(0, 0));
+  view.set_tip(add(own));
+  EXPECT_THAT(counts(), testing::Pair(1, 0));
+  for (const auto& rival : mine_chain(miner, 2, {.parent = fork, .bytes = 2000}))
+    view.set_tip(add(rival));
+  EXPECT_THAT(counts(), testing::Pair(0, 1));
+}
+
+TEST(AheadSender, WhatANodeAnnouncesIsPublicOnlyIfItHasAnotherPeer) {
+  using client::Audience;
+  const auto audiences = [](const monitor::Response& count) {
+    const monitor::Server server(*wire::parse_endpoint("127.0.0.1"),
+                                 [&](const auto& /*request*/, const auto& reply) { reply(count); });
+    boost::asio::io_context io;
+    NodeRpc node({{"127.0.0.1", server.port()}, "/"}, {});
+    std::vector<Audience> given;
+    AheadSender sender(io.get_executor(), &node,
+                       [&](const auto& /*transactions*/, Audience to) { given.push_back(to); });
+    sender.send({nullptr}, false);
+    sender.send({nullptr}, true);
+    io.run();
+    return given;
+  };
+  EXPECT_THAT(audiences({200, R"({"result":9})"}),
+              ElementsAre(Audience::relays, Audience::everyone));
+  EXPECT_THAT(audiences({200, R"({"result":1})"}), ElementsAre(Audience::relays, Audience::relays));
+  EXPECT_THAT(audiences({503}), ElementsAre(Audience::relays, Audience::relays));
+}
+
+}  // namespace
+}  // namespace tessera::bridge

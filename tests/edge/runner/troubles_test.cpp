@@ -1,0 +1,31 @@
+#include "runner/troubles.h"
+
+#include <gmock/gmock.h>
+
+namespace tessera::runner {
+namespace {
+
+using client::Route;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+TEST(TroubleWatch, TellsOnceOfWhatLastsAndDoesNotEndItForWantOfRelays) {
+  TroubleWatch watch;
+  Instant now{1h};
+  const auto after = [&](Duration time, Route route, size_t listed_at) {
+    return watch.update({.route = route, .serving = client::ServingView{listed_at}}, now += time);
+  };
+  EXPECT_THAT(after(0s, Route::none, 0), IsEmpty());
+  EXPECT_THAT(after(1min, Route::relay, 0), IsEmpty());
+  EXPECT_THAT(after(TroubleWatch::kSettling - 1ms, Route::relay, 0), IsEmpty());
+  EXPECT_THAT(after(1ms, Route::relay, 0), ElementsAre(Field(&Trouble::ended, false)));
+  EXPECT_THAT(after(1min, Route::none, 0), IsEmpty());
+  EXPECT_THAT(after(1min, Route::relay, 0), IsEmpty());
+  EXPECT_EQ(watch.told().size(), 1);
+  EXPECT_THAT(after(1s, Route::relay, 1), ElementsAre(Field(&Trouble::ended, true)));
+  EXPECT_THAT(watch.told(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tessera::runner
