@@ -131,6 +131,9 @@ void Facts::note(const Record& record) {
     case Kind::neighbour_traffic:
       neighbour_bytes += record.amount;
       break;
+    case Kind::sends:
+      sends += record.amount;
+      break;
     case Kind::lag:
       lags[record.reason] = std::max(
           lags[record.reason], Duration(std::min<uint64_t>(record.amount, kForever / 1us) * 1us));

@@ -77,6 +77,7 @@ struct Facts {
   std::optional<int64_t> start_ms;
   uint64_t egress_bytes = 0;
   uint64_t neighbour_bytes = 0;
+  uint64_t sends = 0;
   std::map<std::string, Duration> lags;  // The worst, by part of the lab.
   scenario::RelaySet inspected = 0;      // The relays whose disks were read after the run.
 

@@ -39,7 +39,7 @@ struct Layout {
 };
 
 // In the order of Record::Kind. The kinds from `mined` on are never in a file.
-constexpr std::array<Layout, 23> kLayouts{{
+constexpr std::array<Layout, 24> kLayouts{{
     {"submit", "pool", kBlock | kParent | kWork | kValid, "bytes"},
     {"given", "relay", kBlock},
     {"saved", nullptr, kBlock | kRelays},
@@ -63,6 +63,7 @@ constexpr std::array<Layout, 23> kLayouts{{
     {"crash", "relay", kReason},
     {"serves", "client", kPorts},
     {"roster", "client", kSeq},
+    {"sends", nullptr, 0, "count"},
 }};
 // In the order of client::Status.
 constexpr std::array<std::string_view, 3> kStates{"fresh", "isolated", "stale"};

@@ -34,6 +34,7 @@ struct Record {
     crash,   // relay, reason: a process of it ended, and the scenario did not ask for that
     serves,  // client, ports: its serving port
     roster,  // client, seq: it has taken the signed roster of that serial
+    sends,   // count: by one swarm's clients, from the first block on
     // The lab's runs have none of these. See Conditions::sees_inside.
     mined,       // block, parent, work, valid, bytes: it exists, whoever comes to offer it
     withdrawn,   // client, block: the submitter stopped, or ran out of the time that it was given
@@ -58,7 +59,7 @@ struct Record {
   ledger::Work work;
   int64_t time_ms = 0;
   uint64_t seq = 0;
-  uint64_t amount = 0;  // `bytes`, `lag_us` or `age_us`.
+  uint64_t amount = 0;  // `bytes`, `count`, `lag_us` or `age_us`.
   uint64_t relays = 0;  // Bit I: relay I. Of a `submit`, if any is set: it may go to no others.
   std::vector<uint32_t> servers;
   std::vector<std::string> ports;

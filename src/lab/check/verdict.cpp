@@ -1,6 +1,7 @@
 #include "check/verdict.h"
 
 #include "base/error.h"
+#include "check/backlog.h"
 #include "check/roster_rule.h"
 
 namespace tessera::check {
@@ -120,6 +121,15 @@ Json describe_hijacks(const scenario::Plan& plan) {
   return result;
 }
 
+Json describe_backlog(const PlannedDuties& duties) {
+  const std::optional<Backlog> backlog = backlog_of(duties);
+  if (!backlog) return {};
+  return {{"at_ms", to_ms(backlog->begin)},
+          {"clients", backlog->clients},
+          {"drained_ms", ms_since(backlog->begin, backlog->end)},
+          {"useful_percent", or_null(backlog->useful_percent)}};
+}
+
 // Clients that said stale though they had had a path for long enough. No promise forbids it.
 size_t count_false_alarms(const PlannedDuties& duties) {
   size_t count = 0;
@@ -206,6 +216,7 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
        std::llround(static_cast<double>(verdict.facts.egress_bytes) / deliveries)},
       {"neighbour_bytes_per_client",
        std::llround(static_cast<double>(verdict.facts.neighbour_bytes) / deliveries)},
+      {"sends_per_client", rounded(static_cast<double>(verdict.facts.sends) / deliveries)},
       {"serving_clients",
        std::ranges::count(verdict.duties.plan.clients, true, &scenario::PlannedClient::serves)},
       {"no_relay_path_clients",
@@ -222,6 +233,7 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
       {"falsely_stale_clients", count_false_alarms(verdict.duties)}};
   summary.update(measured.details);
   summary["relay_ases"] = verdict.duties.plan.relay_ases;
+  summary["backlog"] = describe_backlog(verdict.duties);
   summary["hijacks"] = describe_hijacks(verdict.duties.plan);
   summary["classes"] = describe_classes(verdict);
   summary["blocks"] = std::move(blocks);

@@ -11,7 +11,8 @@ namespace tessera::check {
 using Json = nlohmann::ordered_json;
 
 // Beyond these, a verdict would say more about the host than about the relays. A herd queues work
-// in the swarm even on an idle host, but that can only make the measured times longer.
+// in the swarm even on an idle host, but that can only make the measured times longer. The time
+// that clients' own code takes is no part of a lag.
 inline constexpr Duration kSwarmLagLimit = 2s;
 inline constexpr Duration kLagLimit = 1s;  // For faults and the mesh.
 inline constexpr std::string_view kSwarmPart = "swarm";

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "lab_cli/relay_records.h"
+#include "model/type_names.h"
 
 namespace tessera::lab {
 namespace {
@@ -240,7 +241,7 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
 
   const WallTime start = wall_now() - clock_.now() / 1ms * 1ms;
   history.push_back({.kind = Kind::start, .time_ms = start.time_since_epoch().count()});
-  history.push_back(lag_record(plan_.run.end, check::kSwarmPart, lag.worst));
+  history.push_back(lag_record(plan_.run.end, check::kSwarmPart, lag.worst_own));
   // A relay announces the genesis block until it is given another.
   const ledger::Anchor genesis = ledger::Anchor::genesis(chain_);
   ledger::Work work = genesis.work;
@@ -275,12 +276,16 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
       {.kind = Kind::neighbour_traffic,
        .at = plan_.run.end,
        .amount = totals.neighbour_bytes + kIpAndUdpHeaderBytes * totals.neighbour_datagrams});
+  check::Record all_sends{.kind = Kind::sends, .at = plan_.run.end};
   for (size_t type = 0; type < totals.sends.size(); ++type) {
     const uint64_t sends = totals.sends[type] - at_first_block_.sends[type];
-    if (sends > 0) counts["sends_by_type"][fmt::format("{:#04x}", type)] = sends;
+    if (sends > 0) counts["sends_by_type"][model::type_name(static_cast<wire::Type>(type))] = sends;
+    all_sends.amount += sends;
   }
+  history.push_back(all_sends);
   counts["lag_median_us"] = lag.median / 1us;
   counts["lag_p99_us"] = lag.p99 / 1us;
+  counts["lag_worst_us"] = lag.worst / 1us;
   measured.details["swarm"] = std::move(counts);
 }
 

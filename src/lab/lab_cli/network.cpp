@@ -24,6 +24,8 @@ constexpr uint32_t kAttackRange = 3 * kRangeSize;
 constexpr double kBurstSeconds = 0.001;
 constexpr double kLeastBurstBytes = 8'000;
 constexpr int kPortQueueMs = 100;
+// A limit on packets lets a millisecond's worth through at once too, and at least a few trains.
+constexpr double kLeastBurstPackets = 256;
 
 // An address in 10.0.0.0/8.
 wire::Endpoint address(uint32_t host, uint16_t port = 0) {
@@ -36,27 +38,63 @@ wire::Endpoint scattered(uint32_t range, uint32_t number) {
   return address(range + number % kPrefixes * 256 + 1 + number / kPrefixes % 254);
 }
 
-swarm::NetworkNamespace make_relay_namespace(uint32_t relay, uint32_t prefixes,
-                                             double uplink_mbit) {
+swarm::NetworkNamespace make_relay_namespace(const scenario::Scenario& scenario, uint32_t relay) {
+  const bool policed = scenario.relay_port_packets_per_s[relay] > 0;
   std::string commands = fmt::format(
       "ip link set lo up\n"
-      "ip link add port numrxqueues 4 type veth peer name relay{0} numtxqueues 4 netns {1}\n"
+      "ip link add port numrxqueues 4 type veth peer name {2}{0} numtxqueues 4 netns {1}\n"
       "ip address add 10.0.{0}.2/24 dev port\n"
       "ip link set port up\n"
       "ip route add 10.0.0.0/8 via 10.0.{0}.1\n",
-      relay, getpid());
-  for (uint32_t prefix = 1; prefix < prefixes; ++prefix) {
+      relay, getpid(), policed ? "back" : "relay");
+  if (policed) commands += "ip link set port gso_max_segs 1\n";
+  for (uint32_t prefix = 1; prefix < scenario.prefixes_per_relay; ++prefix) {
     commands += fmt::format("ip address add 10.{}.{}.2/32 dev port\n", prefix, relay);
   }
-  if (uplink_mbit > 0) {
+  if (const double mbit = scenario.relay_port_mbit[relay]; mbit > 0) {
     // tbf does not see Ethernet's checksum, preamble and gap, and adds its overhead once for a
     // whole train. So the rate allows for them in full datagrams, and the overhead in small ones.
-    const double bytes_per_s = uplink_mbit * 1e6 / 8 * 1242 / (1242 + 24);
+    const double bytes_per_s = mbit * 1e6 / 8 * 1242 / (1242 + 24);
     commands += fmt::format(
         "tc qdisc add dev port root tbf rate {:.0f}bit overhead 22 burst {:.0f} latency {}ms\n",
         bytes_per_s * 8, std::max(bytes_per_s * kBurstSeconds, kLeastBurstBytes), kPortQueueMs);
   }
   return swarm::NetworkNamespace::make(commands);
+}
+
+// Only UDP counts, so that the lab can still read the relay's metrics.
+std::string police(uint32_t relay, double packets_per_s) {
+  return fmt::format(R"(ip link add relay{0} gso_max_segs 1 type veth peer name front{0}
+ip link set front{0} up
+ip link set back{0} up
+nft -f - <<END
+table netdev relay{0} {{
+  limit port {{ rate over {1:.0f}/second burst {2:.0f} packets; }}
+  chain inward {{
+    type filter hook ingress device front{0} priority 0
+    meta l4proto udp limit name port drop
+    fwd to back{0}
+  }}
+  chain outward {{
+    type filter hook ingress device back{0} priority 0
+    meta l4proto udp limit name port drop
+    fwd to front{0}
+  }}
+}}
+END
+)",
+                     relay, packets_per_s,
+                     std::max(packets_per_s * kBurstSeconds, kLeastBurstPackets));
+}
+
+// 0 if /proc/net/dev has no such interface.
+uint64_t packets_received(std::ifstream interfaces, std::string_view name) {
+  uint64_t bytes = 0;
+  uint64_t packets = 0;
+  for (std::string word; interfaces >> word && word != fmt::format("{}:", name);) {
+  }
+  interfaces >> bytes >> packets;
+  return packets;
 }
 
 }  // namespace
@@ -85,8 +123,10 @@ Network::Network(const scenario::Scenario& scenario) {
       "ip route add local 10.64.0.0/10 dev lo\n"
       "ip route add local 10.128.0.0/9 dev lo\n";
   for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-    spaces.push_back(std::async(std::launch::async, make_relay_namespace, relay,
-                                scenario.prefixes_per_relay, scenario.relay_uplink_mbit[relay]));
+    spaces.push_back(
+        std::async(std::launch::async, make_relay_namespace, std::cref(scenario), relay));
+    if (const double limit = scenario.relay_port_packets_per_s[relay]; limit > 0)
+      commands += police(relay, limit);
     commands +=
         fmt::format("ip address add 10.0.{0}.1/24 dev relay{0}\nip link set relay{0} up\n", relay);
     for (uint32_t prefix = 1; prefix < scenario.prefixes_per_relay; ++prefix) {
@@ -108,12 +148,10 @@ uint64_t Network::datagrams_arrived(uint32_t relay) const {
     counters.open("/proc/thread-self/net/snmp");
     interfaces.open("/proc/thread-self/net/dev");
   });
-  // UDP does not see what XDP drops, and the port counts a train as one packet.
-  uint64_t bytes = 0;
-  uint64_t packets = 0;
-  for (std::string word; interfaces >> word && word != "port:";) {
-  }
-  interfaces >> bytes >> packets;
+  // UDP does not see what XDP or a limit on packets drops, and the port counts a train as one.
+  const uint64_t packets = std::max(
+      packets_received(std::move(interfaces), "port"),
+      packets_received(std::ifstream("/proc/thread-self/net/dev"), fmt::format("front{}", relay)));
   // The heading, "Udp: InDatagrams NoPorts InErrors ...", is followed by the numbers.
   for (std::string line; std::getline(counters, line);) {
     std::string label;

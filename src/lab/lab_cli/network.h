@@ -6,6 +6,11 @@
 //   10.128.0.0/10  their further addresses     10.0.I.1 <--veth, tbf-- 10.0.I.2  relay I
 //   10.192.0.0/10  attackers
 //
+// A port that counts packets has two veth pairs, and nftables forwards between them. Both ends
+// split their trains, so that each datagram meets the limit alone:
+//
+//   relayI <--veth--> frontI <--limit--> backI <--veth, tbf-- port
+//
 // A relay with spare prefixes also has 10.1.I.2, 10.2.I.2 and so on.
 // No namespace has a default route or any other interface.
 #pragma once

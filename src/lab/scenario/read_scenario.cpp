@@ -23,6 +23,7 @@ constexpr double kLongestRttMs = 60'000;
 constexpr double kMostUnminedPercent = 1000;
 constexpr double kLeastMbit = 0.001;
 constexpr double kMostMbit = 1'000'000;
+constexpr double kMostPacketsPerS = 100'000'000;
 // Three shares of 0.33 are meant as a whole.
 constexpr double kShareTolerance = 0.015;
 
@@ -144,18 +145,29 @@ void read_pool_classes(const Table& top, Scenario& scenario) {
   share_hash_power(tables.back(), std::span(scenario.classes).last(tables.size()));
 }
 
-void read_uplinks(const Table& top, Scenario& scenario) {
-  scenario.relay_uplink_mbit.resize(scenario.relays);
-  const std::optional<Value> value = top.find("relay_uplink_mbit");
-  if (!value) return;
-  const std::vector<Value> rates = value->list();
-  if (value->is_list() && rates.size() != scenario.relays) {
-    value->fail(
-        fmt::format("must be one number, or one for each of the {} relays", scenario.relays));
-  }
-  for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-    scenario.relay_uplink_mbit[relay] = rates[relay % rates.size()].between(kLeastMbit, kMostMbit);
-  }
+std::optional<std::vector<double>> read_by_relay(const Table& top, std::string_view key,
+                                                 uint32_t relays, double least, double most) {
+  const std::optional<Value> value = top.find(key);
+  if (!value) return std::nullopt;
+  const std::vector<Value> given = value->list();
+  if (value->is_list() && given.size() != relays)
+    value->fail(fmt::format("must be one number, or one for each of the {} relays", relays));
+  std::vector<double> rates(relays);
+  for (uint32_t relay = 0; relay < relays; ++relay)
+    rates[relay] = given[relay % given.size()].between(least, most);
+  return rates;
+}
+
+void read_ports(const Table& top, Scenario& scenario) {
+  const uint32_t relays = scenario.relays;
+  const std::vector<double> no_limit(relays);
+  scenario.relay_uplink_mbit =
+      read_by_relay(top, "relay_uplink_mbit", relays, kLeastMbit, kMostMbit).value_or(no_limit);
+  scenario.relay_port_mbit = read_by_relay(top, "relay_port_mbit", relays, kLeastMbit, kMostMbit)
+                                 .value_or(scenario.relay_uplink_mbit);
+  scenario.relay_port_packets_per_s =
+      read_by_relay(top, "relay_port_packets_per_s", relays, 1, kMostPacketsPerS)
+          .value_or(no_limit);
 }
 
 void read_network(const Table& top, Scenario& scenario) {
@@ -254,11 +266,11 @@ void read_blocks(const Table& top, Scenario& scenario) {
 }
 
 Scenario read_whole(const Table& top) {
-  top.allow_only({"seed", "relays", "nodes", "pools", "relay_uplink_mbit", "network",
-                  "client_class", "pool_class", "chain", "blocks", "block", "event",
-                  "long_backlogs"});
+  top.allow_only({"seed", "relays", "nodes", "pools", "relay_uplink_mbit", "relay_port_mbit",
+                  "relay_port_packets_per_s", "network", "client_class", "pool_class", "chain",
+                  "blocks", "block", "event", "long_backlogs"});
   Scenario scenario{.relays = top.at("relays").between<uint32_t>(1, wire::kMaxRelays)};
-  read_uplinks(top, scenario);
+  read_ports(top, scenario);
   read_network(top, scenario);
   read_node_classes(top, scenario);
   read_pool_classes(top, scenario);

@@ -183,7 +183,10 @@ struct Scenario {
   uint32_t relays = 0;
   uint32_t nodes = 0;
   uint32_t pools = 0;
-  std::vector<double> relay_uplink_mbit;  // One for each relay.
+  // One for each relay; 0 is no limit. The first is what it believes, and the others are true.
+  std::vector<double> relay_uplink_mbit;
+  std::vector<double> relay_port_mbit;
+  std::vector<double> relay_port_packets_per_s;
 
   std::optional<WorldMap> map;
   std::optional<std::filesystem::path> topology;

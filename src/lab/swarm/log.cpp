@@ -1,7 +1,5 @@
 #include "swarm/log.h"
 
-#include <numeric>
-
 namespace tessera::swarm {
 
 void Log::add(Record record) {
@@ -29,29 +27,5 @@ std::vector<Record> Log::take() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(records_, {});
 }
-
-// A bucket's number is the position of a lag's highest bit, then the two bits below that.
-void LagHistogram::add(Duration lag) {
-  worst_ = std::max(worst_, lag);
-  const auto ns = static_cast<uint64_t>(std::max<int64_t>(lag.count(), 4));
-  const auto shift = static_cast<size_t>(std::bit_width(ns) - 3);
-  ++counts_[4 * shift + (ns >> shift & 3)];
-}
-
-void LagHistogram::merge(const LagHistogram& other) {
-  std::ranges::transform(counts_, other.counts_, counts_.begin(), std::plus());
-  worst_ = std::max(worst_, other.worst_);
-}
-
-Duration LagHistogram::percentile(double share) const {
-  const auto total = static_cast<double>(std::reduce(counts_.begin(), counts_.end()));
-  size_t bucket = 0;
-  for (uint64_t seen = counts_[0]; static_cast<double>(seen) < share * total;) {
-    seen += counts_[++bucket];
-  }
-  return std::min(worst_, Duration((5 + bucket % 4) << bucket / 4));
-}
-
-Lag LagHistogram::summary() const { return {percentile(0.5), percentile(0.99), worst_}; }
 
 }  // namespace tessera::swarm

@@ -25,18 +25,4 @@ class Log {
   std::exception_ptr failure_;
 };
 
-// Counts delays in steps of a quarter octave, so a percentile is at most a quarter too high.
-class LagHistogram {
- public:
-  void add(Duration lag);
-  void merge(const LagHistogram& other);
-  Lag summary() const;
-
- private:
-  Duration percentile(double share) const;
-
-  std::array<uint64_t, 256> counts_{};
-  Duration worst_{};
-};
-
 }  // namespace tessera::swarm

@@ -125,6 +125,7 @@ struct Lag {
   Duration median{};
   Duration p99{};
   Duration worst{};
+  Duration worst_own{};  // without the time that clients' code took: see LagMeter
 };
 
 }  // namespace tessera::swarm

@@ -66,13 +66,9 @@ Shard::Station::Station(Shard& its_shard, ClientId its_id, const ClientSpec& its
 }
 
 void Shard::Station::send_train(const wire::Path& path, ByteView train, size_t stride) {
-  if (const auto type = wire::type_of(train)) ++shard.counters_.sends[static_cast<size_t>(*type)];
-  const Peer* relay = shard.peers_.relay_at(path.remote);
-  if (relay == nullptr) return shard.send_to_neighbour(*this, path, train, stride);
-  for (size_t offset = 0; offset < train.size(); offset += stride) {
-    shard.send_to_relay(*this, path, *relay,
-                        train.subspan(offset, std::min(stride, train.size() - offset)));
-  }
+  shard.lag_.leave_client(monotonic_now());
+  shard.send(*this, path, train, stride);
+  shard.lag_.enter_client(monotonic_now());
 }
 
 std::vector<wire::Endpoint> Shard::Station::locals() const {
@@ -122,6 +118,14 @@ void Shard::reserve() {
     bytes += station.spec.pool_key ? kReservePerPool : kReservePerLink;
   }
   pool_.reserve(bytes);
+}
+
+// Every call that may make a client send goes through here.
+template <class Call>
+void Shard::in_client(Call call) {
+  lag_.enter_client(monotonic_now());
+  call();
+  lag_.leave_client(monotonic_now());
 }
 
 // Reads from the sockets and moves on whatever is due. False if the sockets hold more.
@@ -192,6 +196,16 @@ Packet* Shard::packet_from(const Station& station, const wire::Path& path, ByteV
   packet->path = path;
   packet->owner = station.index;
   return packet;
+}
+
+void Shard::send(Station& station, const wire::Path& path, ByteView train, size_t stride) {
+  if (const auto type = wire::type_of(train)) ++counters_.sends[static_cast<size_t>(*type)];
+  const Peer* relay = peers_.relay_at(path.remote);
+  if (relay == nullptr) return send_to_neighbour(station, path, train, stride);
+  for (size_t offset = 0; offset < train.size(); offset += stride) {
+    send_to_relay(station, path, *relay,
+                  train.subspan(offset, std::min(stride, train.size() - offset)));
+  }
 }
 
 void Shard::send_to_relay(Station& station, const wire::Path& path, Peer relay, ByteView datagram) {
@@ -293,7 +307,7 @@ Packet* Shard::replace(Packet* packet, ByteView with) {
 }
 
 void Shard::transmit(Packet* packet) {
-  lag_.add(now_ - packet->at);
+  lag_.add(packet->at, now_);
   ports_.send_train(stations_[packet->owner].ports[packet->path.local], packet->path.remote,
                     packet->bytes(), packet->stride);
   pool_.give_back(packet);
@@ -307,9 +321,11 @@ void Shard::enter_downlink(Station& station, Packet* packet) {
 
 void Shard::deliver(Station& station) {
   if (station.downlink.next_exit() > now_) return;
-  lag_.add(std::max(now_ - next_delivery(station.downlink), Duration{}));
-  station.downlink.deliver(now_, [&](const wire::Path& path, ByteView datagram, Instant exit) {
-    station.hosted->receive(path, datagram, exit);
+  lag_.add(next_delivery(station.downlink), now_);
+  in_client([&] {
+    station.downlink.deliver(now_, [&](const wire::Path& path, ByteView datagram, Instant exit) {
+      station.hosted->receive(path, datagram, exit);
+    });
   });
   if (station.downlink.next_exit() != kNever)
     alarms_[station.index].streams_until = now_ + kStreaming;
@@ -328,8 +344,8 @@ void Shard::run(Station& station) {
   }
   deliver(station);
   if (station.timer <= now_) {
-    lag_.add(now_ - station.timer);
-    station.timer = std::max(station.hosted->advance(now_), now_ + 1ns);
+    lag_.add(station.timer, now_);
+    in_client([&] { station.timer = std::max(station.hosted->advance(now_), now_ + 1ns); });
   }
   set_alarm(station.index, std::min(station.timer, next_delivery(station.downlink)));
 }
@@ -365,7 +381,7 @@ void Shard::submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions
   run(station);
   shared_.log.add({.kind = Record::Kind::submit, .client = station.id, .block = block->hash()});
   now_ = monotonic_now();
-  station.client()->submit(std::move(block), std::move(options), now_);
+  in_client([&] { station.client()->submit(std::move(block), std::move(options), now_); });
   advance_soon(station);
   run(station);
   ports_.flush();
@@ -385,7 +401,7 @@ void Shard::send_ahead(std::span<const LooseTx> transactions, const KnownBlock* 
     shared_.share_of(station.id).for_block(of).add_share({at(from), at(to)}, held);
     if (held.empty()) continue;
     now_ = monotonic_now();
-    station.client()->send_ahead(held, now_, client::Audience::everyone);
+    in_client([&] { station.client()->send_ahead(held, now_, client::Audience::everyone); });
     advance_soon(station);
   }
 }

@@ -13,6 +13,7 @@
 
 #include "swarm/hosted_client.h"
 #include "swarm/interceptor.h"
+#include "swarm/lag_meter.h"
 #include "swarm/last_mile.h"
 #include "swarm/ports.h"
 #include "swarm/process_ports.h"
@@ -46,7 +47,7 @@ class Shard {
   size_t unsent_transactions() const;
   std::vector<wire::Endpoint> endpoints() const;
   void add_counters(Counters& total) const;
-  LagHistogram take_lag() { return std::exchange(lag_, {}); }
+  LagHistogram take_lag() { return lag_.take(); }
 
  private:
   struct Station final : wire::Outbox {
@@ -110,6 +111,9 @@ class Shard {
 
   Port open_port(const Station& station, const wire::Endpoint& address, uint16_t local);
   bool move_packets();
+  template <class Call>
+  void in_client(Call call);
+  void send(Station& station, const wire::Path& path, ByteView train, size_t stride);
   void arrive(Packet* packet);
   void send_to_relay(Station& station, const wire::Path& path, Peer relay, ByteView datagram);
   void send_to_neighbour(Station& station, const wire::Path& path, ByteView train, size_t stride);
@@ -132,7 +136,7 @@ class Shard {
   SharedState& shared_;
   Peers peers_;
   Counters counters_;
-  LagHistogram lag_;
+  LagMeter lag_;
   PacketPool pool_;
   Ports ports_;
   SharedChecks announcements_;

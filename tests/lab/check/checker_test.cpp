@@ -538,6 +538,34 @@ TEST_F(Checker, P8AnnouncementsCarryTheRelaysTime) {
   EXPECT_THAT(broken(R"({at_s = 1, do = "clock", skew_s = 60})"), IsEmpty());
 }
 
+TEST_F(Checker, CountsSendsOfAllSwarmsForEachClientAndBlock) {
+  for (const uint64_t count : {100, 25}) add({.kind = sends, .amount = count});
+  broken();
+  EXPECT_EQ(summary_["sends_per_client"], 12.5);
+}
+
+TEST_F(Checker, MeasuresThePortsUseUntilABacklogIsGone) {
+  constexpr auto kCut = R"({at_s = 8, for_s = 4, do = "cut", class = "all"})";
+  broken(kCut);
+  EXPECT_TRUE(summary_["backlog"].is_null());
+
+  // The ports carry 3,000 packets, or 3.54 MB, a second. Two clients take 2.36 MB each in 2 s.
+  top_keys_ = "relay_port_packets_per_s = 1000\nrelay_port_mbit = 100";
+  first_class_keys_ = ", known_tx_percent = 90";
+  for (Record& record : history_) record.amount = record.kind == submit ? 2'360'000 : 0;
+  redeliver(0, 2, 13s);
+  redeliver(1, 2, 14s);
+  broken(kCut);
+  EXPECT_EQ(
+      summary_["backlog"],
+      Json({{"at_ms", 12000}, {"clients", 2}, {"drained_ms", 2000}, {"useful_percent", 66.67}}));
+
+  erase({have, tip}, 1, 2);
+  broken(kCut);
+  EXPECT_TRUE(summary_["backlog"]["drained_ms"].is_null());
+  EXPECT_LT(summary_["backlog"]["useful_percent"], 15);
+}
+
 TEST_F(Checker, AWeakFloodALateLabOrAMissingBlockVoidsTheRun) {
   broken("", {.flood_share = 0.94});
   EXPECT_EQ(exit_code_, 2);

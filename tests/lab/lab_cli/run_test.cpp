@@ -72,6 +72,8 @@ TEST_F(Lab, DeliversOverTheScenariosLinksAndReportsIt) {
   EXPECT_GE(summary()["time_to_all_ms"], 200);
   EXPECT_GE(summary()["bytes_per_client"], 45000);
   EXPECT_GT(summary()["fast_path_resident_bytes"], 0);
+  EXPECT_GE(summary()["sends_per_client"], 1);
+  EXPECT_GE(summary()["swarm"]["sends_by_type"]["poll"], 21);
   EXPECT_EQ(records({{"event", "have"}}).size(), 21U);
   EXPECT_EQ(records({{"event", "saved"}}).at(0)["relays"], Json({0, 1}));
   EXPECT_THAT(read_text(folder_ / "out/report.html"),
@@ -86,6 +88,25 @@ TEST_F(Lab, APortThatIsTooSmallBreaksAPromise) {
                           "= 0, bytes = 1000000}]")),
               Exits(1, "was late at a client"));
   EXPECT_EQ(summary()["promises_held"], false);
+}
+
+// Four nodes need 1,020 datagrams, which the relay believes that it can send in 10 ms.
+TEST_F(Lab, APortCarriesWhatItCanWhateverTheRelayBelieves) {
+  for (const char* limit : {"relay_port_mbit = 8", "relay_port_packets_per_s = 700"}) {
+    run(
+        command(fmt::format("relays = 1\nnodes = 4\npools = 1\nrelay_uplink_mbit = 1000\n{}\n"
+                            "block = [{{at_s = 0, bytes = 300000}}]",
+                            limit)));
+    EXPECT_GE(summary()["announce_to_all_ms"], 1000) << limit;
+    EXPECT_THAT(records({{"event", "have"}}), Not(testing::IsEmpty())) << limit;
+  }
+}
+
+// The pool's upload is 1,270 datagrams, in about 25 trains.
+TEST_F(Lab, ALimitOnPacketsCountsEachDatagramOnItsWayIn) {
+  run(command(
+      "relays = 1\nnodes = 1\npools = 1\nrelay_port_packets_per_s = 800\nblock = [{at_s = 0}]"));
+  EXPECT_GE(first_s({{"event", "given"}}), 1.2);
 }
 
 TEST_F(Lab, ClientsThatLoseTheirRelayCarryOnThroughNeighbours) {

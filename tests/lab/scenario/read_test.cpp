@@ -43,6 +43,8 @@ TEST(ReadScenario, NamesWhatIsWrong) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"nodez = 3", "test.toml:4"},
       {"relay_uplink_mbit = [10, 10]", "one for each of the 3 relays"},
+      {"relay_port_mbit = [10, 10]", "one for each of the 3 relays"},
+      {"relay_port_packets_per_s = 0", "relay_port_packets_per_s"},
       {"network = {mesh_rtt_ms = [50, 5]}", "lower end first"},
       {"network = {mesh_loss_percent = 101}", "mesh_loss_percent"},
       {"client_class = [{share = 0.5}, {share = 0.7}]", "add up to 1.2"},

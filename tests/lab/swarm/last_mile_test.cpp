@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "swarm/log.h"
+#include "swarm/lag_meter.h"
 
 namespace tessera::swarm {
 namespace {
@@ -94,7 +94,7 @@ TEST(LinkQueue, HandsOverEachDatagramOfATrainAtItsOwnTimeAndNeverEarly) {
 
 TEST(LagHistogram, NeverUnderstatesAPercentile) {
   LagHistogram histogram;
-  for (int i = 1; i <= 1000; ++i) histogram.add(i * 1ms);
+  for (int i = 1; i <= 1000; ++i) histogram.add(i * 1ms, {});
   const Lag lag = histogram.summary();
   EXPECT_GE(lag.median, 500ms);
   EXPECT_LE(lag.median, 625ms);

@@ -102,6 +102,45 @@ TEST(Paths, ACutClientIsHeardAgainAfterwardsFromItsNewPort) {
   EXPECT_EQ(swarm.endpoints(), std::vector{after});
 }
 
+// The lag of a client's first datagram, which is due 1 ms after a turn that begins with `hold_up`.
+Lag lag_behind(const std::function<void()>& hold_up) {
+  struct Slow final : Middleman {
+    Slow(wire::Outbox& its_link, std::function<void()> first)
+        : link(its_link), once(std::move(first)) {}
+    void send_train(const wire::Path& path, ByteView train, size_t stride) override {
+      link.send_train(path, train, stride);
+    }
+    bool receive(const wire::Path& /*path*/, ByteView /*datagram*/, Instant /*now*/) override {
+      return true;
+    }
+    Instant advance(Instant /*now*/) override {
+      std::exchange(once, [] {})();
+      return kNever;
+    }
+    wire::Outbox& link;
+    std::function<void()> once;
+  };
+  StandIn relay;
+  ClientSpec client = client_at("127.1.0.1", {.rtt = {2ms}});
+  client.middleman = [&](wire::Outbox& link) { return std::make_unique<Slow>(link, hold_up); };
+  Swarm swarm({.roster = relay.roster(), .clients = {client}});
+  swarm.start();
+  relay.take(1);
+  return swarm.take_lag();
+}
+
+TEST(Lag, IsNotTheLabsOwnWhileAClientComputes) {
+  const Lag lag = lag_behind([] {
+    for (timespec used{}; used.tv_nsec < 300'000'000;)
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  });
+  EXPECT_GE(lag.worst - lag.worst_own, 200ms);
+}
+
+TEST(Lag, IsTheLabsOwnWhileTheThreadIsKeptFromRunning) {
+  EXPECT_GE(lag_behind([] { std::this_thread::sleep_for(300ms); }).worst_own, 290ms);
+}
+
 TEST(Paths, AnAddressOfAnotherHostIsRefused) {
   Swarm swarm({.roster = StandIn().roster(), .clients = {client_at("192.0.2.1")}});
   EXPECT_THAT([&] { swarm.start(); }, Refuses("192.0.2.1"));

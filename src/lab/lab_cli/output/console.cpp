@@ -73,12 +73,19 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
        with_reach(summary, timed("processes_time_to_all_ms"))},
       {"Pool delay, mean", with_reach(summary, timed("pool_delay_ms"))},
       {"Pool delay at the speed of light", timed("pool_light_ms")},
-      {"Bytes for each client and block", grouped(summary["bytes_per_client"])}};
+      {"Bytes for each client and block", grouped(summary["bytes_per_client"])},
+      {"Sends by each client for each block",
+       fmt::format("{:.0f}", summary["sends_per_client"].get<double>())}};
   if (summary["serving_clients"] > 0) {
     rows.insert(rows.end(),
-                {{"The same from neighbours", grouped(summary["neighbour_bytes_per_client"])},
+                {{"Bytes from neighbours", grouped(summary["neighbour_bytes_per_client"])},
                  {"Blocks mined behind neighbours", grouped(summary["blocks_via_neighbours"])},
                  {"Clients with no path to a relay", grouped(summary["no_relay_path_clients"])}});
+  }
+  if (const check::Json& backlog = summary["backlog"];
+      backlog.is_object() && !backlog["useful_percent"].is_null()) {
+    rows.emplace_back("Ports useful during the backlog",
+                      fmt::format("{:.0f}%", backlog["useful_percent"].get<double>()));
   }
   rows.emplace_back("Clients cut off", grouped(summary["cut_off_clients"]));
   if (summary["attacker_clients"] > 0)
