@@ -23,8 +23,13 @@ constexpr Duration kSuspectAfter = 2s;
 }  // namespace
 
 void NodeFeed::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
-  if (!waiting_.try_emplace({entry.work, entry.hash}, Waiting{block}).second) return;
-  waiting_bytes_ += block->bytes().size();
+  add({entry.work, entry.hash}, {block});
+}
+
+void NodeFeed::add(const Place& place, Waiting waiting) {
+  const size_t bytes = waiting.block->bytes().size();
+  if (!waiting_.try_emplace(place, std::move(waiting)).second) return;
+  waiting_bytes_ += bytes;
   while (waiting_bytes_ > kMostWaitingBytes || waiting_.size() > kMostWaitingBlocks) {
     drop(waiting_.begin()->first);
   }
@@ -40,20 +45,23 @@ asio::awaitable<NodeVerdict> NodeFeed::submit_now(ledger::BlockPtr block, std::s
   const Instant now = monotonic_now();
   std::erase_if(out_of_turn_, [&](const auto& call) { return now >= call.second; });
   out_of_turn_.emplace(block->hash(), now + kTurnTime);
-  const NodeVerdict verdict = co_await node_.submit(block, std::move(more_params), kSubmitTime);
+  const NodeVerdict verdict = co_await node_.submit(block, more_params, kSubmitTime);
   out_of_turn_.erase(block->hash());
-  start();
   if (verdict.has_block()) {
-    note_taken(block->hash());
+    note_taken(block->hash(), verdict);
   } else {
     spdlog::warn("the node at {} did not take the pool's block {}: {:?}", node_.name(),
                  block->hash().hex(), verdict.text);
   }
+  if (verdict.kind == Kind::no_answer || verdict.kind == Kind::orphan) {
+    add({ledger::Work{}, block->hash()}, {block, std::move(more_params)});
+  }
+  start();
   co_return verdict;
 }
 
 asio::awaitable<void> NodeFeed::await_taken(ledger::Hash block, Instant deadline) {
-  if (std::ranges::count(taken_, block) > 0) co_return;
+  if (is_taken(block)) co_return;
   const auto timer =
       std::make_shared<asio::steady_timer>(pause_.get_executor(), deadline - monotonic_now());
   std::erase_if(awaited_, [](const auto& each) { return each.second.expired(); });
@@ -61,13 +69,21 @@ asio::awaitable<void> NodeFeed::await_taken(ledger::Hash block, Instant deadline
   co_await timer->async_wait(asio::as_tuple(asio::use_awaitable));
 }
 
-void NodeFeed::note_taken(const ledger::Hash& block) {
-  taken_.push_back(block);
+bool NodeFeed::is_taken(const ledger::Hash& block) const {
+  return std::ranges::count(taken_, block, &Taken::block) > 0;
+}
+
+bool NodeFeed::has_accepted(const ledger::Hash& block) const {
+  return std::ranges::any_of(
+      taken_, [&](const Taken& each) { return each.block == block && each.accepted; });
+}
+
+void NodeFeed::note_taken(const ledger::Hash& block, const NodeVerdict& verdict) {
+  taken_.push_back({block, verdict.kind == Kind::accepted});
   for (auto [each, end] = awaited_.equal_range(block); each != end; ++each) {
     if (const auto timer = each->second.lock()) timer->cancel();
   }
   release_children(block);
-  start();
 }
 
 void NodeFeed::note_orphan(const Place& place) {
@@ -75,12 +91,14 @@ void NodeFeed::note_orphan(const Place& place) {
   Waiting& orphan = waiting_.at(place);
   const ledger::Hash& parent = orphan.block->header().parent;
   // A node that has crashed may have lost what it took.
-  taken_.erase(std::ranges::remove(taken_, parent).begin(), taken_.end());
+  taken_.erase(std::ranges::remove(taken_, parent, &Taken::block).begin(), taken_.end());
   if (std::ranges::any_of(waiting_,
                           [&](const auto& each) { return each.first.second == parent; })) {
     orphan.not_before = kNever;
     return;
   }
+  // A pool's block may have no parent anywhere.
+  if (orphan.backoff == kLongestBackoff && place.first == ledger::Work{}) return drop(place);
   if (orphan.backoff == 0s) handlers_.fetch(parent);
   orphan.backoff = std::clamp(2 * orphan.backoff, kRetryAfter, kLongestBackoff);
   orphan.not_before = monotonic_now() + orphan.backoff;
@@ -118,15 +136,16 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
   const auto found = waiting_.find(place);
   if (found == waiting_.end()) co_return true;
   const ledger::Hash& hash = place.second;
-  if (std::ranges::count(taken_, hash) > 0) {
+  if (is_taken(hash)) {
     drop(place);
     co_return true;
   }
-  const NodeVerdict verdict = co_await node_.submit(found->second.block, {}, kTurnTime);
+  const NodeVerdict verdict =
+      co_await node_.submit(found->second.block, found->second.more_params, kTurnTime);
   if (verdict.has_block()) {
     failure_.clear();
     if (verdict.kind == Kind::accepted) handlers_.on_accepted(hash);
-    note_taken(hash);
+    note_taken(hash, verdict);
   } else {
     const std::string failure =
         fmt::format("did not take block {}: {:?}", hash.hex(), verdict.text);

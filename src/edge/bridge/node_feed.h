@@ -42,23 +42,33 @@ class NodeFeed {
   // Blocks that the relays have validated.
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry);
   void on_tip(const ledger::Entry& entry);
-  // A pool's block, at once. Those that build on it wait for the answer. If the node does not take
-  // it, as when its parent is still waiting, it goes again in its turn.
+  // A pool's block, at once. Those that build on it wait for the answer. If the node does not
+  // answer, or lacks the parent, it goes again whether or not a relay ever has it.
   boost::asio::awaitable<NodeVerdict> submit_now(ledger::BlockPtr block, std::string more_params);
   // Returns when the node has the block, or at the deadline.
   boost::asio::awaitable<void> await_taken(ledger::Hash block, Instant deadline);
+  // Lately, and as new to it.
+  bool has_accepted(const ledger::Hash& block) const;
 
   // Why the node did not take the last block that it was given in turn. Empty if it did.
   const std::string& failure() const { return failure_; }
 
  private:
+  // The work is zero for a pool's block that goes again.
   using Place = std::pair<ledger::Work, ledger::Hash>;
   struct Waiting {
     ledger::BlockPtr block;
+    std::string more_params;
     Instant not_before = kLongAgo;  // kNever while its parent waits too
     Duration backoff{};
   };
+  struct Taken {
+    ledger::Hash block;
+    bool accepted = false;
+  };
 
+  void add(const Place& place, Waiting waiting);
+  bool is_taken(const ledger::Hash& block) const;
   Instant due_at(const std::pair<const Place, Waiting>& entry) const;
   std::optional<Place> smallest_after(const Place& place) const;
   void start();
@@ -66,7 +76,7 @@ class NodeFeed {
   boost::asio::awaitable<void> pause_until(Instant end);
   // Returns whether the node answered.
   boost::asio::awaitable<bool> give(Place place);
-  void note_taken(const ledger::Hash& block);
+  void note_taken(const ledger::Hash& block, const NodeVerdict& verdict);
   void note_orphan(const Place& place);
   void release_children(const ledger::Hash& parent);
   void drop(Place place);
@@ -79,7 +89,7 @@ class NodeFeed {
   size_t waiting_bytes_ = 0;
   ledger::Work tip_work_;
   std::multimap<ledger::Hash, Instant> out_of_turn_;  // unanswered calls of submit_now()
-  boost::circular_buffer<ledger::Hash> taken_{256};
+  boost::circular_buffer<Taken> taken_{256};
   std::multimap<ledger::Hash, std::weak_ptr<boost::asio::steady_timer>> awaited_;
   bool feeding_ = false;
   std::string failure_;

@@ -179,21 +179,21 @@ asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
 }
 
 asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) {
+  using Kind = NodeVerdict::Kind;
   const PoolCall& asked = exchange.request.calls[call];
+  const ledger::Hash& hash = asked.block->hash();
   BlockStanding& standing = exchange.blocks.at(call);
   NodeFeed* feed = coordinator_.node_feed();
   if (feed != nullptr) standing.node = co_await feed->submit_now(asked.block, asked.more_params);
-  if (standing.node.kind == NodeVerdict::Kind::accepted) {
-    succeeded_.push_back(asked.block->hash());
-    co_return;
-  }
-  while (!standing.relays && monotonic_now() < exchange.due) {
+  if (standing.node.kind == Kind::orphan) co_await feed->await_taken(hash, exchange.due);
+  const auto accepted = [&] { return feed != nullptr && feed->has_accepted(hash); };
+  while (!accepted() && !standing.relays && monotonic_now() < exchange.due) {
     exchange.news.expires_after(exchange.due - monotonic_now());
     co_await exchange.news.async_wait(asio::as_tuple(asio::use_awaitable));
   }
-  if (standing.is_saved() && standing.node.kind == NodeVerdict::Kind::orphan) {
-    co_await feed->await_taken(asked.block->hash(), exchange.due);
-  }
+  if (!accepted()) co_return;
+  standing.node.kind = Kind::accepted;
+  succeeded_.push_back(hash);
 }
 
 asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const PoolCall& call) {

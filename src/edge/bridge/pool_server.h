@@ -24,9 +24,8 @@ class PoolServer {
   static constexpr Duration kPatience = 4s;
   // A long poll for a template ends with the next block.
   static constexpr Duration kLongestCall = 30min;
-  // Of requests with a block, and apart from them of the others. Together they leave the HTTP
-  // server room for new connections.
-  static constexpr size_t kMostWaiting = 120;
+  // Of requests with a block, and apart from them of the others.
+  static constexpr size_t kMostWaiting = 128;
   static constexpr size_t kMostWaitingBytes = size_t{64} << 20;
 
   // Throws InputError if it cannot listen, or must not without credentials.

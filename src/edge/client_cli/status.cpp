@@ -62,15 +62,14 @@ std::optional<std::vector<wire::Endpoint>> running_clients_neighbours(
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }
+  std::vector<Json> ranked(known.begin(), known.end());
+  std::ranges::stable_sort(ranked, std::greater{}, [](const Json& each) {
+    return std::pair(each.at("guide") == true, each.at("answers") == true);
+  });
   std::vector<wire::Endpoint> addresses;
-  for (const char* merit : {"guide", "answers", "named"}) {
-    for (const Json& each : known) {
-      const auto address = wire::parse_endpoint(each.at("address").get<std::string>());
-      if (each.at(merit) == true && each.at("lied") == false && address &&
-          std::ranges::count(addresses, *address) == 0) {
-        addresses.push_back(*address);
-      }
-    }
+  for (const Json& each : ranked) {
+    const auto address = wire::parse_endpoint(each.at("address").get<std::string>());
+    if (address && each.at("lied") == false) addresses.push_back(*address);
   }
   return addresses;
 }

@@ -31,9 +31,13 @@ Publisher::Publisher(const std::string& address)
 
 void Publisher::publish(const std::string& topic, ByteView body) {
   const uint32_t count = counts_[topic]++;
-  socket_.send(zmq::buffer(topic), zmq::send_flags::sndmore);
-  socket_.send(zmq::buffer(body.data(), body.size()), zmq::send_flags::sndmore);
-  socket_.send(zmq::buffer(&count, sizeof count), zmq::send_flags::none);
+  // A reload's signal can interrupt even a send that does not wait.
+  const auto send = [&](ByteView part, int flags) {
+    TEMP_FAILURE_RETRY(zmq_send(socket_.handle(), part.data(), part.size(), flags));
+  };
+  send(bytes_of_text(topic), ZMQ_SNDMORE);
+  send(body, ZMQ_SNDMORE);
+  send(bytes_of(count), 0);
 }
 
 }  // namespace tessera::notify

@@ -141,10 +141,14 @@ TEST_F(PoolServer, WithNoRelayASlowNodesAcceptanceIsASuccessAndLaterCallsWaitFor
   EXPECT_EQ(answers[1]["result"], "getblock/");
 }
 
-TEST_F(PoolServer, WithNeitherRelayNorNodeThePoolGetsAnAnswer) {
+TEST_F(PoolServer, WithNeitherRelayNorNodeThePoolGetsAnAnswerAndTheNodeTheBlocksLater) {
   is_down = true;
   start_bridge();
-  EXPECT_EQ(call(submission(chain[0]))["result"], "inconclusive");
+  const Json answers = call({submission(chain[0]), submission(chain[1]), submission(chain[2])});
+  EXPECT_EQ(answers[0]["result"], "inconclusive");
+  check_parents();
+  is_down = false;
+  EXPECT_TRUE(node_gets(chain[2]));
 }
 
 TEST_F(PoolServer, ASavedBlockIsASuccessAlthoughTheNodeHangs) {
