@@ -33,7 +33,7 @@ std::string to_string(const Trouble& trouble);
 
 class TroubleWatch {
  public:
-  // Longer than a node's restart, or a relay's reload.
+  // Longer than a reconnection, or a relay's reload.
   static constexpr Duration kSettling = 5s;
 
   struct Sight {
