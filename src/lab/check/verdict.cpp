@@ -114,7 +114,7 @@ Json describe_hijacks(const scenario::Plan& plan) {
                       {"cut_off_mining_percent_without_relays",
                        rounded(report.cut_off_mining_percent_without_relays)},
                       {"attacker_clients", report.attacker_clients},
-                      {"model_reach_percent", rounded(report.chains.reach_percent)},
+                      {"model_reach_percent", rounded(report.reach.reach_percent)},
                       {"diverted_mesh_paths", report.diverted_mesh_paths},
                       {"mesh_parts", report.mesh_parts}});
   }

@@ -138,7 +138,6 @@ void route(Plan& plan) {
     plan.clients[id].addresses = internet.address_count(id);
     plan.clients[id].as = internet.client_as(id);
     plan.clients[id].prefix = internet.client_prefix(id);
-    plan.clients[id].serves = internet.serves(id);
   }
   for (size_t index = 0; index < scenario.events.size(); ++index) {
     if (const auto* hijack = scenario.events[index].as<Hijack>()) {

@@ -11,6 +11,7 @@ namespace {
 using namespace routing;
 
 constexpr size_t kMostPools = 10'000;  // Each is attacked from every AS.
+constexpr size_t kCoversNamed = 10;
 
 // The remedy's name in JSON, and in words.
 std::pair<std::string_view, std::string> word(Remedy remedy, std::span<const Asn> hosts) {
@@ -24,9 +25,8 @@ std::pair<std::string_view, std::string> word(Remedy remedy, std::span<const Asn
     case Remedy::kSecondAddress:
       return {"second_address",
               fmt::format("Take an unlisted second address in {}", as_list(hosts))};
-    case Remedy::kLastResort:
-      return {"serving_node_and_second_network",
-              "Run a serving node in your AS, and take an unlisted address in another"};
+    case Remedy::kHiddenAddress:
+      return {"hidden_address", "Take a hidden address, as above"};
     case Remedy::kNone:
       break;
   }
@@ -48,6 +48,31 @@ std::vector<PoolSite> sites_of(const Clients& pools, const Ground& ground) {
                                      with_longest.contains(ground.graph.asn(site.as));
   }
   return sites;
+}
+
+void describe_second_line(const Ground& ground, const Placement& hosts, Output& output) {
+  output.text +=
+      "Any second line protects a pool. Give its address, in any other network, to\n"
+      "tessera-client bridge --hidden-bind. There the pool is one node among thousands, so a\n"
+      "hijacker cannot aim at it. A tunnel over the first line does not count.\n\n";
+  output.json["hidden_address_networks"] = Json::array();
+  const std::vector<Cover> all = covers(ground.graph, hosts, ground.census);
+  Table table{{"Network", "Hosts next to it", "Nodes"}};
+  for (const Cover& cover : std::span(all).first(std::min(all.size(), kCoversNamed))) {
+    const Asn as = ground.graph.asn(cover.as);
+    const bool counted = !ground.census.empty();
+    output.json["hidden_address_networks"].push_back(
+        {{"asn", as},
+         {"hosts", cover.hosts},
+         {"nodes_percent", counted ? Json(100 * cover.node_share) : Json()}});
+    table.push_back({fmt::format("AS{}", as), std::to_string(cover.hosts),
+                     counted ? percent(cover.node_share) : "unknown"});
+  }
+  if (all.empty()) return;
+  output.text += fmt::format(
+      "These suit best. No hijack diverts the relays' packets to them, even once the address is "
+      "known:\n\n{}\n",
+      render(table));
 }
 
 void describe_advice(const AsGraph& graph, const Placement& hosts, const Clients& pools,
@@ -78,6 +103,7 @@ void describe_advice(const AsGraph& graph, const Placement& hosts, const Clients
   }
   output.json["exposed_percent"] = 100 * exposed;
   output.text += fmt::format(
+      "Further remedies for each pool, counting only its own paths in both directions:\n\n"
       "{}\nA pool is exposed to the share of ASes that can leave it without a spare way to the "
       "relays.\n"
       "A serving node in a /24 of its own AS is the cheapest remedy, and is advised if --tolerate\n"
@@ -106,6 +132,7 @@ Output AdviseCommand::run() const {
   }
 
   Output output{{{"relays", ground.hosts}, {"pools", Json::array()}}};
+  describe_second_line(ground, hosts, output);
   if (pools) {
     if (pools->known.size() > kMostPools) {
       throw InputError("{}: it lists {} pools, and the limit is {}", inputs.clients.value_or(""),
@@ -121,7 +148,7 @@ Output AdviseCommand::run() const {
   }
   if (!ground.census.empty()) {
     if (pools) output.text += '\n';
-    threat.describe_server_gaps(std::move(ground), inputs.seed, output);
+    threat.describe_own_servers(std::move(ground), inputs.seed, servers, output);
   }
   return output;
 }

@@ -44,6 +44,7 @@ struct AdviseCommand {
   double tolerated_percent = 0;
   bool no_renting = false;
   std::optional<std::string> nodes;
+  uint32_t servers = 36;
   Threat threat;
   Output run() const;
 };

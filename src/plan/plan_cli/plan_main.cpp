@@ -49,6 +49,7 @@ void add_threat(CLI::App& app, Threat& threat) {
       ->check(CLI::Range(1, 10'000));
   app.add_option("--serving-percent", threat.serving_percent, "Nodes that serve their neighbours")
       ->check(kPercent);
+  app.add_flag("--two-way-only", threat.two_way_only, "Clients use no one-way paths, as in 0.2.0");
 }
 
 void add_options(CLI::App& app, HijackCommand& command) {
@@ -90,6 +91,8 @@ void add_options(CLI::App& app, AdviseCommand& command) {
   app.add_option(
       "--nodes", command.nodes,
       "A CSV file of asn, family, length and nodes: says where serving nodes would help");
+  app.add_option("--servers", command.servers, "Serving nodes of your own to place, with --nodes")
+      ->check(CLI::Range(0, 10'000));
   add_ases(app, "--relays", command.relays, "The relays' hosts")->required();
   app.add_option("--tolerate", command.tolerated_percent, "Percentage of ASes to stay exposed to")
       ->check(kPercent);

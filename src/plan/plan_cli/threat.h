@@ -1,4 +1,4 @@
-// Reach: what the worst attacker leaves of a census of nodes, with spare prefixes and neighbours.
+// Reach: what the worst attacker leaves of a census of nodes, and of made-up pools among them.
 #pragma once
 
 #include "plan_cli/output.h"
@@ -10,10 +10,12 @@ struct Threat {
   uint32_t prefixes = 48;  // The attacker's budget.
   uint32_t prefixes_per_relay = 8;
   double serving_percent = 3;
+  bool two_way_only = false;
 
-  // Both add a table, and its JSON, to `output`.
+  // Both add tables, and their JSON, to `output`.
   void describe_reach(const routing::Ground& ground, uint64_t seed, Output& output) const;
-  void describe_server_gaps(routing::Ground ground, uint64_t seed, Output& output) const;
+  void describe_own_servers(routing::Ground ground, uint64_t seed, uint32_t servers,
+                            Output& output) const;
 };
 
 }  // namespace tessera::plan

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <map>
 #include <numeric>
 #include <utility>
 
@@ -115,7 +116,7 @@ void choose_remedy(const AsGraph& graph, const Placement& hosts, const PoolSite&
     advice.relays = nearest_relays(graph, hosts, pool.as);
     advice.relays.resize(relays_needed(hosts));
   } else if (!rules.may_rent) {
-    advice.remedy = Remedy::kLastResort;
+    advice.remedy = Remedy::kHiddenAddress;
   } else {
     advice.remedy = Remedy::kSecondAddress;
     advice.relays = shelters(graph, hosts, pool.as);
@@ -127,6 +128,28 @@ void choose_remedy(const AsGraph& graph, const Placement& hosts, const PoolSite&
 }
 
 }  // namespace
+
+std::vector<Cover> covers(const AsGraph& graph, const Placement& hosts, const Census& census) {
+  std::map<Asn, double> nodes;
+  double all_nodes = 0;
+  for (const PrefixCount& prefix : census) {
+    nodes[prefix.as] += prefix.nodes;
+    all_nodes += prefix.nodes;
+  }
+  std::vector<Cover> found;
+  for (AsId as = 0; as < graph.size(); ++as) {
+    const bool sells =
+        census.empty() ? !graph.customers(as).empty() : nodes.contains(graph.asn(as));
+    const auto next_to = static_cast<uint32_t>(
+        std::ranges::count_if(hosts, [&](AsId host) { return graph.are_neighbours(host, as); }));
+    if (!sells || next_to < relays_needed(hosts) || std::ranges::count(hosts, as) > 0) continue;
+    found.push_back({as, next_to, census.empty() ? 0 : nodes[graph.asn(as)] / all_nodes});
+  }
+  std::ranges::stable_sort(found, std::greater{}, [&](const Cover& cover) {
+    return std::tuple(cover.node_share, cover.hosts, graph.degree(cover.as));
+  });
+  return found;
+}
 
 std::vector<uint32_t> shelters(const AsGraph& graph, const Placement& hosts, AsId pool) {
   std::vector<uint32_t> relays = nearest_relays(graph, hosts, pool);

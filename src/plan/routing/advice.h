@@ -9,6 +9,7 @@
 // from a /24, and it then counts its links to servers in other networks as ways to the relays.
 #pragma once
 
+#include "routing/hosting.h"
 #include "routing/score.h"
 
 namespace tessera::routing {
@@ -33,7 +34,7 @@ enum class Remedy {
   kOwnPrefix,      // Announce a /24 with a ROA. No credit is taken for others validating it.
   kPeering,        // Peer with `relays`' hosts, with the routes pinned at both ends.
   kSecondAddress,  // Take an unlisted address in the network of `relays`' host.
-  kLastResort,     // Take one in any other network, and run a serving node. Some exposure remains.
+  kHiddenAddress,  // Be a plain node on a second line in any other network.
 };
 
 struct Advice {
@@ -50,6 +51,16 @@ struct Advice {
 std::vector<Advice> advise(const AsGraph& graph, const Placement& hosts,
                            std::span<const PoolSite> pools, const AdviceRules& rules,
                            const Progress& progress = {});
+
+// A network for a pool's hidden address.
+struct Cover {
+  AsId as = 0;
+  uint32_t hosts = 0;     // That it neighbours. No hijack diverts their packets to it.
+  double node_share = 0;  // The crowd to hide in.
+};
+// The networks that neighbour enough hosts to spare one, those with most nodes first. Without a
+// census: those of them that sell transit, by the number of hosts.
+std::vector<Cover> covers(const AsGraph& graph, const Placement& hosts, const Census& census);
 
 // The relays in whose host's network a second address is safe, nearest to `pool` first: those whose
 // host has a neighbour among the others.

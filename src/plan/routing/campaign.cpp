@@ -35,7 +35,7 @@ Campaign::Campaign(const World& world, const HijackOrder& order)
       order_(order),
       diversions_(world),
       neighbours_(draw_neighbours(world)),
-      no_neighbours_(world.clients.size(), {}),
+      lone_share_(share_of_lone_addresses()),
       choice_(choose_worst()),
       attacker_(diversions_, choice_.attacker),
       sites_(sites_under(choice_.targets, world, diversions_)),
@@ -54,45 +54,76 @@ Campaign::Choice Campaign::choose_worst() const {
   return *std::ranges::max_element(worst, {}, &Choice::harm);
 }
 
-std::pair<double, double> Campaign::harm(Attacker& attacker, const Targets& targets) const {
-  if (order_.aim != Aim::kMining) {
-    const ChainReport left =
-        summarise(chains_under(attacker, targets, neighbours_), attacker.asn());
-    if (order_.aim == Aim::kNodes) return {left.cut_off_nodes, left.cut_off_mining_percent};
-    return {left.cut_off_mining_percent, left.cut_off_nodes};
+// The share of addresses that lose every way with their own prefix: no host neighbours their
+// network, and no other prefix of it has a server.
+double Campaign::share_of_lone_addresses() const {
+  const Attacker any(diversions_, 0);
+  std::vector<uint32_t> servers(diversions_.networks());
+  for (uint32_t i = 0; i < world_.prefixes.size(); ++i)
+    servers[diversions_.network_of(i)] += world_.prefixes[i].servers;
+  const auto is_lone = [&](const PlacedClient& client) {
+    const Network network = diversions_.network_of(client.prefixes[0]);
+    return any.always_heard(network) == 0 &&
+           servers[network] == world_.prefixes[client.prefixes[0]].servers;
+  };
+  return static_cast<double>(std::ranges::count_if(world_.clients, is_lone)) /
+         std::max(1.0, static_cast<double>(world_.clients.size()));
+}
+
+Campaign::Harm Campaign::harm(Attacker& attacker, const Targets& targets) const {
+  const Ways ways(world_, diversions_, neighbours_, attacker, targets);
+  double without_relay = 0;
+  double mining_without_relay = 0;
+  double without_way = 0;
+  double nodes = 0;
+  std::vector<uint32_t> pools;
+  for (uint32_t client = 0; client < world_.clients.size(); ++client) {
+    if (ways.has_relay(client)) continue;
+    ++without_relay;
+    mining_without_relay += world_.clients[client].mining_share;
+    if (ways.has_way(client)) continue;
+    ++without_way;
+    if (world_.as_of(client) == attacker.asn()) continue;
+    if (world_.clients[client].pool) pools.push_back(client);
+    nodes += world_.clients[client].pool ? 0 : 1;
   }
-  const std::vector<uint32_t> chains = chains_under(attacker, targets, no_neighbours_);
-  std::pair<double, double> without_relay;
-  for (size_t client = 0; client < chains.size(); ++client) {
-    if (chains[client] != kNoChain) continue;
-    without_relay.first += world_.clients[client].mining_share;
-    ++without_relay.second;
+  // A hidden address fares like any other, until it is exposed.
+  double mining = 0;
+  for (const uint32_t pool : pools) {
+    double lost = without_way / static_cast<double>(world_.clients.size());
+    if (!ways.can_send(pool)) lost = std::max(lost, lone_share_);
+    const PlacedClient& placed = world_.clients[pool];
+    mining += placed.mining_share * std::pow(lost, static_cast<double>(placed.hidden.size()));
   }
   // Equal shares, added in another order, must tie.
-  without_relay.first = std::round(without_relay.first * 1e9);
-  return without_relay;
+  const auto rounded = [](double share) { return std::round(share * 1e9); };
+  if (order_.aim == Aim::kNodes) return {nodes, rounded(mining)};
+  if (order_.aim == Aim::kPoolNetworks) return {rounded(mining), nodes};
+  const bool relays_are_all =
+      world_.hidden_prefixes.empty() && std::ranges::none_of(world_.clients, &PlacedClient::serves);
+  return {rounded(std::min(mining_without_relay, order_.cut_mining_percent / 100)),
+          rounded(relays_are_all ? mining_without_relay : mining), rounded(mining_without_relay),
+          without_relay};
 }
 
-std::vector<uint32_t> Campaign::chains_under(Attacker& attacker, const Targets& targets,
-                                             const Adjacency& neighbours) const {
-  return chain_lengths(world_, neighbours, attacker, targets.relays,
-                       sites_under(targets, world_, diversions_));
-}
-
-ChainReport Campaign::summarise(std::span<const uint32_t> chains, Asn attacker) const {
-  ChainReport report;
+ReachReport Campaign::summarise(const Ways& ways) const {
+  ReachReport report;
   double counted = 0;
   double reached = 0;
-  for (uint32_t client = 0; client < chains.size(); ++client) {
-    if (world_.as_of(client) == attacker) continue;
-    ++counted;
-    if (chains[client] != kNoChain) {
-      ++reached;
-      report.longest_chain = std::max(report.longest_chain, chains[client]);
-    } else {
-      report.cut_off_nodes += world_.clients[client].pool ? 0 : 1;
-      report.cut_off_mining_percent += 100 * world_.clients[client].mining_share;
+  for (uint32_t client = 0; client < world_.clients.size(); ++client) {
+    const PlacedClient& placed = world_.clients[client];
+    const bool cut_off = ways.standing(client) == Standing::kCutOff;
+    const double percent = 100 * placed.mining_share;
+    if (cut_off) report.cut_off_mining_percent += percent;
+    if (!ways.has_way(client)) {
+      report.publicly_cut_off_mining_percent += percent;
+      if (!placed.hidden.empty() && !ways.can_send(client))
+        report.exposed_mining_percent += percent;
     }
+    if (world_.as_of(client) == attacker_.asn()) continue;
+    ++counted;
+    reached += cut_off ? 0 : 1;
+    if (cut_off && !placed.pool) ++report.cut_off_nodes;
   }
   if (counted > 0) report.reach_percent = 100 * reached / counted;
   return report;
@@ -131,9 +162,11 @@ Hijack::Fates Campaign::fates() {
   }
   for (const PlacedClient& client : world_.clients) {
     fates.first_address.push_back(static_cast<uint32_t>(fates.addresses.size()));
-    for (const uint32_t prefix : client.prefixes) {
-      fates.addresses.push_back({sites_[prefix].network, row_of(sites_[prefix])});
-    }
+    const auto add = [&](Site site) { fates.addresses.push_back({site.network, row_of(site)}); };
+    for (const uint32_t prefix : client.prefixes) add(sites_[prefix]);
+    for (const uint32_t hidden : client.hidden) add(sites_[world_.hidden_prefixes[hidden]]);
+    for (const uint32_t hidden : client.hidden)
+      add(hijacked_site(world_, diversions_, world_.hidden_prefixes[hidden]));
   }
   return fates;
 }
@@ -189,12 +222,12 @@ HijackReport Campaign::report() {
   HijackReport report{.attacker = attacker_.asn(),
                       .attackers_tried = static_cast<uint32_t>(diversions_.attackers()),
                       .prefixes = announced()};
-  const std::vector<uint32_t> lengths = chains();
+  const Ways left = ways();
   std::map<Site, CutOffClient> explained;
   for (uint32_t client = 0; client < world_.clients.size(); ++client) {
     const PlacedClient& placed = world_.clients[client];
     if (world_.as_of(client) == report.attacker) ++report.attacker_clients;
-    if (lengths[client] == 0) continue;
+    if (left.has_relay(client)) continue;
     const auto [entry, is_new] = explained.try_emplace(sites_[placed.prefixes[0]]);
     if (is_new) entry->second = explain(client);
     report.cut_off.push_back(entry->second);
@@ -209,7 +242,7 @@ HijackReport Campaign::report() {
   }
   report.mesh_parts = count_parts(mesh);
   report.cut_off_mining_percent_without_relays = mining_cut_off_without_relays();
-  report.chains = summarise(lengths, report.attacker);
+  report.reach = summarise(left);
   return report;
 }
 

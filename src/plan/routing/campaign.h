@@ -2,32 +2,34 @@
 // what effect.
 #pragma once
 
+#include <array>
+
 #include "routing/targets.h"
 
 namespace tessera::routing {
 
 class Campaign {
  public:
-  // Tries every sampled attacker, on all cores, and keeps the one that does most harm.
+  // Tries every sampled attacker, on all cores, and keeps the one that expects to do most harm.
+  // Where the hidden addresses are plays no part in that.
   Campaign(const World& world, const HijackOrder& order);
 
   Hijack::Fates fates();
   HijackReport report();
-  // By client: the fewest neighbours between it and a relay, or kNoChain.
-  std::vector<uint32_t> chains() { return chains_under(attacker_, choice_.targets, neighbours_); }
+  Ways ways() { return {world_, diversions_, neighbours_, attacker_, choice_.targets}; }
 
  private:
+  using Harm = std::array<double, 4>;  // What the order aims at, then what breaks ties.
   struct Choice {
     size_t attacker = 0;
     Targets targets;
-    std::pair<double, double> harm{-1, -1};  // What the order aims at, then the other.
+    Harm harm{-1};
   };
 
   Choice choose_worst() const;
-  std::pair<double, double> harm(Attacker& attacker, const Targets& targets) const;
-  std::vector<uint32_t> chains_under(Attacker& attacker, const Targets& targets,
-                                     const Adjacency& neighbours) const;
-  ChainReport summarise(std::span<const uint32_t> chains, Asn attacker) const;
+  double share_of_lone_addresses() const;
+  Harm harm(Attacker& attacker, const Targets& targets) const;
+  ReachReport summarise(const Ways& ways) const;
 
   std::vector<uint32_t> announced_by_relay() const;
   Site first_site_of(uint32_t relay) const;
@@ -39,7 +41,7 @@ class Campaign {
   HijackOrder order_;
   Diversions diversions_;
   Adjacency neighbours_;
-  Adjacency no_neighbours_;
+  double lone_share_;
   Choice choice_;
   Attacker attacker_;
   std::vector<Site> sites_;               // By prefix.

@@ -153,7 +153,7 @@ Relays Attacker::working(Site site, Relays hijacked) {
 }
 
 Relays Attacker::always_working(Network network, Relays hijacked) const {
-  return diversions_.pinned_hosts_[network] & ~takes_to_relays(network, hijacked);
+  return always_heard(network) & ~takes_to_relays(network, hijacked);
 }
 
 std::vector<Asn> Attacker::path(Network from, Site to) const {

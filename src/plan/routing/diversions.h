@@ -66,6 +66,9 @@ class Attacker {
   Relays working(Site site, Relays hijacked);
   Relays always_working(Network network, Relays hijacked) const;
 
+  // The relays whose packets reach the network whatever is announced of it.
+  Relays always_heard(Network network) const { return diversions_.pinned_hosts_[network]; }
+
   // The way of the packets, until they arrive or are taken.
   std::vector<Asn> path(Network from, Site to) const;
   // Whether a more-specific of the network's prefix would draw most ASes, were nothing pinned.

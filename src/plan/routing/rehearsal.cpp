@@ -18,12 +18,14 @@ Asn Rehearsal::client_as(uint32_t client, uint32_t address) const {
 }
 
 uint32_t Rehearsal::client_prefix(uint32_t client, uint32_t address) const {
-  return world_->clients[client].prefixes[address];
+  return world_->prefix_of(client, address);
 }
 
 uint32_t Rehearsal::prefix_count() const { return static_cast<uint32_t>(world_->prefixes.size()); }
 
-bool Rehearsal::serves(uint32_t client) const { return world_->clients[client].serves; }
+uint32_t Rehearsal::hidden_count(uint32_t client) const {
+  return static_cast<uint32_t>(world_->clients[client].hidden.size());
+}
 
 Hijack Rehearsal::hijack(const HijackOrder& order) const {
   Campaign campaign(*world_, order);

@@ -31,6 +31,9 @@ struct RehearsalClient {
   // Clients with the same value share their public address.
   std::optional<uint32_t> nat_group;
   bool serves = false;  // It passes blocks on to neighbours. Pools never do.
+  // Of a pool. Each is drawn like a node's address, in another AS, and the attacker plans without
+  // knowing where.
+  uint32_t hidden_addresses = 0;
 };
 
 // How many serving clients a client knows.
@@ -45,8 +48,8 @@ struct RehearsalSetup {
   PlacementMode placement = PlacementMode::kSafe;
   uint32_t relays = 1;
   std::vector<RehearsalClient> clients;
-  // Exposed pools do what `advise` tells them, which may add an address or make a node serve: see
-  // address_count() and serves(). Only with safe placement.
+  // Exposed pools do what `advise` tells them, which may add an address: see address_count() and
+  // hidden_count(). Only with safe placement.
   bool follow_advice = false;
   // With safe placement, a pool's second address is where `advise` would put it: in a relay's host
   // network. Otherwise it is drawn like any node's.
@@ -57,15 +60,17 @@ struct RehearsalSetup {
   uint32_t prefixes_per_relay = 1;
   bool pools_may_rent = true;  // If not, no pool has any address in a relay's host network.
   KeptNeighbours kept;
+  bool one_way_paths = true;  // False: every link needs both directions, as in release 0.2.0.
 };
 
 // How the attacker and its announcements are chosen. Where relays have spare prefixes, it also
 // divides its budget between relays and clients as does most harm.
 enum class Aim {
   // Every relay's prefix, then more-specifics of the largest pools' prefixes until they hold the
-  // ordered share, then of those with most nodes. It leaves most hash power without a relay.
+  // ordered share, then of those with most nodes. Of the attackers that leave that share without a
+  // relay, it is the one that leaves most hash power with no way at all.
   kMining,
-  // It leaves most nodes outside its own AS with no chain of neighbours, knowing who serves.
+  // It leaves most nodes outside its own AS with no way, knowing who serves.
   kNodes,
   // The same for hash power, by taking every prefix of pools' ASes, the cheapest hash power first.
   kPoolNetworks,
@@ -95,13 +100,17 @@ struct CutOffClient {
   std::vector<Asn> path;  // The diverted packets' way, from their sender's AS to the attacker.
 };
 
-// What is left once neighbours have helped. The model draws who knows whom by itself, so this
-// forecasts a rehearsal and does not judge one. Clients in the attacker's AS are left out.
-struct ChainReport {
+// Who can still learn and spread blocks, by any way. The model draws who knows whom by itself, so
+// this forecasts a rehearsal and does not judge one.
+struct ReachReport {
+  // These two leave out the clients in the attacker's own AS. The mining power does not.
   double reach_percent = 100;
   uint32_t cut_off_nodes = 0;
   double cut_off_mining_percent = 0;
-  uint32_t longest_chain = 0;  // In neighbours.
+  // What would be cut off, by the same announcements, without hidden addresses.
+  double publicly_cut_off_mining_percent = 0;
+  // Of that: what can send nothing in public, so that its blocks expose a hidden address.
+  double exposed_mining_percent = 0;
 };
 
 struct HijackReport {
@@ -118,11 +127,14 @@ struct HijackReport {
   // What the same announcements do to pools that have only the public peer-to-peer network.
   double cut_off_mining_percent_without_relays = 0;
   uint32_t attacker_clients = 0;  // Their public address is in the attacker's AS.
-  ChainReport chains;
+  ReachReport reach;
 };
 
 // One attack. Each question is whether the attacker gets the packets, because it attracts them or
 // because their usual route crosses it. Routing ties go to the attacker.
+//
+// A client's addresses are numbered: its ordinary ones, its hidden ones, then the hidden ones again
+// as they fare once they are exposed and taken.
 class Hijack {
  public:
   // A table with a row for each kind of receiver, and a column for each sending network. Relay i
@@ -156,9 +168,10 @@ class Hijack {
                        uint32_t /*prefix*/ = 0) const {
     return takes(relay, address_of(client, address).row);
   }
-  // Between their first addresses.
-  bool takes_between(uint32_t from_client, uint32_t to_client) const {
-    return takes(address_of(from_client, 0).network, address_of(to_client, 0).row);
+  bool takes_between(uint32_t from_client, uint32_t to_client, uint32_t from_address = 0,
+                     uint32_t to_address = 0) const {
+    return takes(address_of(from_client, from_address).network,
+                 address_of(to_client, to_address).row);
   }
   bool takes_mesh(uint32_t from_relay, uint32_t to_relay) const {
     return takes(from_relay, row_of(to_relay, 0));
@@ -191,12 +204,12 @@ class Rehearsal {
   std::vector<Asn> relay_ases() const;
   // The setup's number, or 2 for a pool that had 1 and followed the advice to get another.
   uint32_t address_count(uint32_t client) const;
+  // Hidden addresses are numbered after those.
+  uint32_t hidden_count(uint32_t client) const;
   Asn client_as(uint32_t client, uint32_t address = 0) const;
   // Below prefix_count(). Addresses with the same number are in the same prefix.
   uint32_t client_prefix(uint32_t client, uint32_t address = 0) const;
   uint32_t prefix_count() const;
-  // As in the setup, or because a pool in its AS followed the advice.
-  bool serves(uint32_t client) const;
 
   // The attacker is the AS, of the largest and a random sample, that does most harm.
   Hijack hijack(const HijackOrder& order) const;

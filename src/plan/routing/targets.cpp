@@ -24,11 +24,15 @@ class TargetSearch::Estimate {
 
   // A hijack that has not been worked out is taken to be complete. Those that get chosen are then
   // worked out, until the choice rests on none but known ones.
-  std::vector<uint32_t> choose(Relays relays) {
+  std::vector<uint32_t> choose(Relays relays, size_t budget) {
     relays_ = relays;
+    carried_to_ = 0;
+    for (const Network network : search_.serving_networks_) {
+      if (search_.world_.one_way_paths) carried_to_ |= attacker_.working({network}, relays);
+    }
     weigh_prefixes();
     while (true) {
-      std::vector<uint32_t> chosen = choose_greedily();
+      std::vector<uint32_t> chosen = choose_greedily(budget);
       bool all_known = true;
       for (const uint32_t prefix : chosen) {
         all_known &= attacker_.knows(site_of(prefix));
@@ -66,9 +70,11 @@ class TargetSearch::Estimate {
     }
   }
 
-  // The chance that a client at the site has no link to a server of another network.
-  double without_far_neighbour(Site site) {
-    const auto [entry, is_new] = without_far_neighbour_.try_emplace(site);
+  // The chance that a client at the site has no link to a server of another network. One that hears
+  // a relay to which servers carry needs only the way out.
+  double without_far_neighbour(Site site, bool hears) {
+    if (hears) site.attack = AttackKind::kOnPath;
+    const auto [entry, is_new] = without_far_neighbour_.try_emplace({site, hears});
     if (!is_new) return entry->second;
     const Networks& takes_replies = attacker_.takes(site);
     double others = 0;
@@ -76,7 +82,7 @@ class TargetSearch::Estimate {
     for (const Network far : search_.serving_networks_) {
       if (far == site.network) continue;
       ++others;
-      if (takes_replies[far] || attacker_.takes({far})[site.network]) ++broken;
+      if ((!hears && takes_replies[far]) || attacker_.takes({far})[site.network]) ++broken;
     }
     const double known = std::min<double>(others, search_.world_.kept.far);
     return entry->second = others > 0 ? std::pow(broken / others, known) : 1;
@@ -85,9 +91,12 @@ class TargetSearch::Estimate {
   // The chance that a client at the site has no link out of its network.
   double isolation(Site site) {
     if (site.attack != AttackKind::kOnPath && !attacker_.knows(site)) {
-      return attacker_.always_working(site.network, relays_) != 0 ? 0 : 1;
+      if (attacker_.always_working(site.network, relays_) != 0) return 0;
+      const bool hears = (attacker_.always_heard(site.network) & carried_to_) != 0;
+      return hears ? without_far_neighbour(site, true) : 1;
     }
-    return attacker_.working(site, relays_) != 0 ? 0 : without_far_neighbour(site);
+    if (attacker_.working(site, relays_) != 0) return 0;
+    return without_far_neighbour(site, (carried_to_ & ~attacker_.takes_from_relays(site)) != 0);
   }
 
   // The best use of up to `budget` more prefixes on a network that has lost `taken`.
@@ -121,8 +130,7 @@ class TargetSearch::Estimate {
     }
   }
 
-  std::vector<uint32_t> choose_greedily() {
-    size_t budget = search_.budget_beside(relays_);
+  std::vector<uint32_t> choose_greedily(size_t budget) {
     std::vector<size_t> taken(search_.holdings_.size());
     std::priority_queue<Step> steps;
     const auto consider = [&](Network network) {
@@ -146,8 +154,9 @@ class TargetSearch::Estimate {
 
   const TargetSearch& search_;
   Attacker& attacker_;
-  std::map<Site, double> without_far_neighbour_;
+  std::map<std::pair<Site, bool>, double> without_far_neighbour_;
   Relays relays_ = 0;
+  Relays carried_to_ = 0;        // Some server has a path to them.
   std::vector<double> weights_;  // By prefix.
   std::vector<double> network_weights_;
 };
@@ -157,6 +166,10 @@ TargetSearch::TargetSearch(const World& world, const Diversions& diversions,
     : world_(world), diversions_(diversions), order_(order), holdings_(diversions.networks()) {
   rank_by_mining_then_nodes();
   list_holdings();
+  if (order.aim == Aim::kPoolNetworks && !world.hidden_prefixes.empty()) {
+    for_nodes_ = std::make_unique<TargetSearch>(world, diversions,
+                                                HijackOrder{order.prefixes, 0, Aim::kNodes});
+  }
 }
 
 double TargetSearch::weight_of(const PlacedClient& client) const {
@@ -240,38 +253,56 @@ std::vector<Relays> TargetSearch::relay_sets(Attacker& attacker) const {
   return {sets.rbegin(), sets.rend()};
 }
 
-// The prefixes of a network's servers, and of those elsewhere that could still exchange packets
-// with them, such as its own customers'. Then as many of its other prefixes as the budget allows.
-std::optional<std::vector<uint32_t>> TargetSearch::surround(Network network, Attacker& attacker,
-                                                            size_t budget) const {
-  std::vector<uint32_t> chosen;
-  std::vector<uint32_t> others;
+// The prefixes of the servers that have a path to one of `wanted`. Every other way to it ends
+// there.
+TargetSearch::Prefixes TargetSearch::first_carriers(Attacker& attacker, Relays hijacked,
+                                                    Relays wanted) const {
+  Prefixes carriers = serving_prefixes_;
+  std::erase_if(carriers, [&](uint32_t prefix) {
+    return (attacker.working({diversions_.network_of(prefix)}, hijacked) & wanted) == 0;
+  });
+  return carriers;
+}
+
+// The prefixes of a network's servers; of those elsewhere that could still exchange packets with
+// them, such as its own customers'; and of those that could carry to a relay that they still hear.
+TargetSearch::Prefixes TargetSearch::surround(Network network, Attacker& attacker,
+                                              Relays hijacked) const {
+  std::set<uint32_t> chosen;
   std::set<Site> sites;
   for (const uint32_t prefix : holdings_[network].prefixes) {
-    const bool serving = world_.prefixes[prefix].servers > 0;
-    (serving ? chosen : others).push_back(prefix);
-    if (serving) sites.insert(hijacked_site(world_, diversions_, prefix));
+    if (world_.prefixes[prefix].servers == 0) continue;
+    chosen.insert(prefix);
+    sites.insert(hijacked_site(world_, diversions_, prefix));
   }
-  if (chosen.empty() || chosen.size() > budget) return std::nullopt;
+  if (chosen.size() > budget_beside(hijacked)) return {chosen.begin(), chosen.end()};
   for (const uint32_t prefix : serving_prefixes_) {
     const Network far = diversions_.network_of(prefix);
     const auto linked = [&](Site site) {
       return !attacker.takes(site)[far] && !attacker.takes({far})[network];
     };
-    if (far != network && std::ranges::any_of(sites, linked)) chosen.push_back(prefix);
-    if (chosen.size() > budget) return std::nullopt;
+    if (std::ranges::any_of(sites, linked)) chosen.insert(prefix);
   }
-  others.resize(std::min(others.size(), budget - chosen.size()));
-  chosen.insert(chosen.end(), others.begin(), others.end());
-  return chosen;
+  Relays heard = 0;
+  for (const Site site : sites)
+    heard |= world_.one_way_paths ? ~attacker.takes_from_relays(site) : 0;
+  for (const uint32_t prefix : first_carriers(attacker, hijacked, heard)) chosen.insert(prefix);
+  return {chosen.begin(), chosen.end()};
 }
 
-Targets TargetSearch::filled_up(Targets targets) const {
-  const std::set chosen(targets.prefixes.begin(), targets.prefixes.end());
-  for (const uint32_t prefix : ranked_) {
-    if (targets.prefixes.size() == budget_beside(targets.relays)) break;
-    if (!chosen.contains(prefix)) targets.prefixes.push_back(prefix);
-  }
+// As much of each list in turn, and then of the usual ranking, as the budget allows.
+Targets TargetSearch::filled_up(Relays relays,
+                                std::initializer_list<std::span<const uint32_t>> lists) const {
+  Targets targets{relays};
+  std::set<uint32_t> chosen;
+  const auto take = [&](std::span<const uint32_t> list) {
+    for (const uint32_t prefix : list) {
+      if (chosen.size() == budget_beside(relays)) break;
+      if (chosen.insert(prefix).second) targets.prefixes.push_back(prefix);
+    }
+  };
+  std::ranges::for_each(lists, take);
+  take(ranked_);
   return targets;
 }
 
@@ -279,24 +310,33 @@ std::vector<Targets> TargetSearch::candidates(Attacker& attacker) const {
   if (order_.aim == Aim::kMining && world_.prefixes_per_relay == 1) {
     Relays first = diversions_.all_relays();
     if (order_.prefixes < world_.hosts.size()) first = (Relays{1} << order_.prefixes) - 1;
-    return {filled_up({first})};
+    return {filled_up(first, {})};
   }
   Estimate estimate(*this, attacker);
+  Estimate of_nodes(for_nodes_ ? *for_nodes_ : *this, attacker);
   std::vector<Targets> all;
   for (const Relays relays : relay_sets(attacker)) {
-    Targets targets{relays};
-    if (order_.aim != Aim::kMining) targets.prefixes = estimate.choose(relays);
-    all.push_back(filled_up(targets));
-    if (order_.aim != Aim::kNodes) continue;
-    // The estimate looks at one network at a time, and takes servers elsewhere to have blocks.
-    if (!serving_prefixes_.empty() && serving_prefixes_.size() <= budget_beside(relays)) {
-      all.push_back(filled_up({relays, serving_prefixes_}));
+    const size_t budget = budget_beside(relays);
+    if (order_.aim == Aim::kMining) {
+      all.push_back(filled_up(relays, {}));
+      continue;
     }
+    const Prefixes best = estimate.choose(relays, budget);
+    all.push_back(filled_up(relays, {best}));
+    if (for_nodes_) {
+      const Prefixes pools = estimate.choose(relays, budget / 3);
+      all.push_back(filled_up(relays, {pools, of_nodes.choose(relays, budget - pools.size())}));
+    }
+    // The estimate looks at one network at a time, and takes servers elsewhere to have blocks.
+    const auto try_first = [&](const Prefixes& first, std::span<const uint32_t> next) {
+      if (!first.empty() && first.size() <= budget)
+        all.push_back(filled_up(relays, {first, next, best}));
+    };
+    try_first(serving_prefixes_, {});
+    try_first(first_carriers(attacker, relays, diversions_.all_relays()), {});
     for (const Network network : heaviest_) {
-      if (attacker.always_working(network, relays) != 0) continue;
-      if (const auto prefixes = surround(network, attacker, budget_beside(relays))) {
-        all.push_back(filled_up({relays, *prefixes}));
-      }
+      if (attacker.always_working(network, relays) == 0)
+        try_first(surround(network, attacker, relays), holdings_[network].prefixes);
     }
   }
   return all;

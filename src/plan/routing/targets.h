@@ -2,10 +2,11 @@
 //
 // A relay is taken whole or not at all, since one prefix that is left keeps it in reach. The rest
 // of the budget goes to clients' prefixes. The choice among those rests on an estimate, in which
-// the attacker knows who serves but not who knows whom; the caller scores each way exactly.
+// the attacker knows who serves, but not who knows whom or where a hidden address is; the caller
+// scores each way exactly.
 #pragma once
 
-#include "routing/chains.h"
+#include "routing/ways.h"
 
 namespace tessera::routing {
 
@@ -18,6 +19,7 @@ class TargetSearch {
 
  private:
   class Estimate;
+  using Prefixes = std::vector<uint32_t>;
 
   // The prefixes of one network that hold public addresses, in the order in which to take them.
   // Those with servers come first: while one of them gets blocks, the whole network does.
@@ -31,9 +33,9 @@ class TargetSearch {
   void rank_by_mining_then_nodes();
   void list_holdings();
   std::vector<Relays> relay_sets(Attacker& attacker) const;
-  std::optional<std::vector<uint32_t>> surround(Network network, Attacker& attacker,
-                                                size_t budget) const;
-  Targets filled_up(Targets targets) const;
+  Prefixes first_carriers(Attacker& attacker, Relays hijacked, Relays wanted) const;
+  Prefixes surround(Network network, Attacker& attacker, Relays hijacked) const;
+  Targets filled_up(Relays relays, std::initializer_list<std::span<const uint32_t>> lists) const;
   size_t budget_beside(Relays relays) const;
 
   const World& world_;
@@ -44,6 +46,8 @@ class TargetSearch {
   std::vector<Network> heaviest_;
   std::vector<Network> serving_networks_;
   std::vector<uint32_t> serving_prefixes_;
+  // Against pools with hidden addresses, which only harm to nodes at large can hit.
+  std::unique_ptr<const TargetSearch> for_nodes_;
 };
 
 }  // namespace tessera::routing

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/error.h"
 #include "routing/advice.h"
@@ -49,6 +50,7 @@ class Builder {
     if (safe && setup_.advised_second_network && setup_.pools_may_rent) shelter_second_addresses();
     if (safe && setup_.follow_advice) follow_advice(sites);
     draw_further_addresses();
+    draw_hidden_addresses();
   }
 
  private:
@@ -111,10 +113,14 @@ class Builder {
     }
   }
 
-  void add_address(uint32_t client, const Hosting::Prefix& prefix) {
+  uint32_t index_of(const Hosting::Prefix& prefix) {
     const auto [entry, is_new] = index_of_.try_emplace(prefix, world_.prefixes.size());
     if (is_new) world_.prefixes.push_back({prefix.as, prefix.number, prefix.longest});
-    world_.clients[client].prefixes.push_back(entry->second);
+    return entry->second;
+  }
+
+  void add_address(uint32_t client, const Hosting::Prefix& prefix) {
+    world_.clients[client].prefixes.push_back(index_of(prefix));
   }
 
   void add_public_addresses() {
@@ -152,7 +158,6 @@ class Builder {
   }
 
   void follow_advice(std::span<const PoolSite> sites) {
-    // Nobody need serve in a rehearsal, so a serving node is only the last resort.
     const std::vector<Advice> all = advise(world_.graph, world_.graph.at(world_.hosts), sites,
                                            {.may_rent = setup_.pools_may_rent});
     std::vector<Link> links = world_.graph.links();
@@ -162,10 +167,7 @@ class Builder {
       const std::vector<uint32_t>& prefixes = world_.clients[pool].prefixes;
       const Asn as = world_.as_of(pool);
       if (advice.remedy == Remedy::kOwnPrefix) world_.prefixes[prefixes[0]].longest = true;
-      if (advice.remedy == Remedy::kLastResort) {
-        world_.add_server_in(as);
-        if (prefixes.size() == 1) draw_address(pool);
-      }
+      if (advice.remedy == Remedy::kHiddenAddress) advised_to_hide_.insert(pool);
       if (advice.remedy == Remedy::kSecondAddress && prefixes.size() == 1) {
         add_address(pool, {world_.hosts[advice.relays[0]], kUnlisted});
       }
@@ -180,17 +182,32 @@ class Builder {
     world_.graph = AsGraph(links);
   }
 
-  void draw_address(uint32_t id) {
+  // The ASes in which the client's next address may not be.
+  std::vector<Asn> barred_to(uint32_t id) const {
     const PlacedClient& client = world_.clients[id];
-    std::vector<Asn> taken;
-    if (client.pool && !setup_.pools_may_rent) taken = world_.hosts;
-    for (const uint32_t prefix : client.prefixes) taken.push_back(world_.prefixes[prefix].as);
-    add_address(id, {hosting_.draw_other_than(taken), kUnlisted});
+    std::vector<Asn> barred;
+    if (client.pool && !setup_.pools_may_rent) barred = world_.hosts;
+    for (uint32_t address = 0; address < client.prefixes.size() + client.hidden.size(); ++address)
+      barred.push_back(world_.as_of(id, address));
+    return barred;
   }
 
   void draw_further_addresses() {
     for (uint32_t id = 0; id < world_.clients.size(); ++id) {
-      while (world_.clients[id].prefixes.size() < setup_.clients[id].addresses) draw_address(id);
+      while (world_.clients[id].prefixes.size() < setup_.clients[id].addresses)
+        add_address(id, {hosting_.draw_other_than(barred_to(id)), kUnlisted});
+    }
+  }
+
+  // They are drawn last, so that a world with them differs in nothing else from one without.
+  void draw_hidden_addresses() {
+    for (const uint32_t pool : pools_) {
+      const size_t count =
+          std::max<size_t>(setup_.clients[pool].hidden_addresses, advised_to_hide_.count(pool));
+      while (world_.clients[pool].hidden.size() < count) {
+        world_.hidden_prefixes.push_back(index_of(hosting_.draw_prefix_outside(barred_to(pool))));
+        world_.clients[pool].hidden.push_back(world_.hidden_prefixes.size() - 1);
+      }
     }
   }
 
@@ -201,6 +218,7 @@ class Builder {
   std::vector<Hosting::Prefix> drawn_;  // By client.
   std::map<Hosting::Prefix, uint32_t> index_of_;
   std::vector<uint32_t> pools_;
+  std::set<uint32_t> advised_to_hide_;
 };
 
 }  // namespace
@@ -212,7 +230,8 @@ World::World(const RehearsalSetup& setup, Ground ground)
       graph(std::move(ground.graph)),
       hosts(std::move(ground.hosts)),
       prefixes_per_relay(setup.prefixes_per_relay),
-      kept(setup.kept) {
+      kept(setup.kept),
+      one_way_paths(setup.one_way_paths) {
   if (std::max<size_t>(hosts.size(), setup.relays) > kMostRelays) {
     throw InputError("there can be at most {} relays", kMostRelays);
   }
@@ -220,7 +239,19 @@ World::World(const RehearsalSetup& setup, Ground ground)
   Builder(*this, setup, ground.census).run();
 }
 
-void World::add_server_in(Asn as) {
+uint32_t World::prefix_of(uint32_t client, uint32_t address) const {
+  const PlacedClient& placed = clients[client];
+  return address < placed.prefixes.size()
+             ? placed.prefixes[address]
+             : hidden_prefixes[placed.hidden[address - placed.prefixes.size()]];
+}
+
+void World::forget_hidden_addresses() {
+  for (PlacedClient& client : clients) client.hidden.clear();
+  hidden_prefixes.clear();
+}
+
+bool World::add_server_in(Asn as) {
   std::optional<uint32_t> best;
   const auto drawbacks = [&](uint32_t node) {
     const ClientPrefix& prefix = prefixes[clients[node].prefixes[0]];
@@ -231,6 +262,7 @@ void World::add_server_in(Asn as) {
     if (!best || drawbacks(node) < drawbacks(*best)) best = node;
   }
   if (best) start_serving(*best);
+  return best.has_value();
 }
 
 void World::start_serving(uint32_t client) {

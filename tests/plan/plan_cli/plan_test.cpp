@@ -144,8 +144,20 @@ TEST_F(Plan, ScoresReachAndNamesWhereToServeFromNodesCountedByPrefix) {
   ASSERT_EQ(scored["reach"].size(), 4);
   EXPECT_LT(scored["reach"][0]["reach_percent"], scored["reach"][1]["reach_percent"]);
   EXPECT_EQ(scored["reach_percent"], scored["reach"][3]["reach_percent"]);
-  const Json best =
-      json("advise --serving-percent 0 --prefixes-per-relay 1" + inputs)["serving_networks"][0];
+  EXPECT_EQ(scored["cut_off_mining_percent"], scored["reach"][3]["cut_off_mining_percent"]);
+  const std::string advise = "advise --serving-percent 0 --prefixes-per-relay 1" + inputs;
+  const Json alone = json(advise + " --servers 0")["reach_by_aim"];
+  const Json advice = json(advise);
+  int added = 0;
+  for (const Json& network : advice["serving_networks"])
+    added += network["added_servers"].get<int>();
+  EXPECT_EQ(added, 36);
+  ASSERT_EQ(advice["reach_by_aim"].size(), 3);
+  EXPECT_EQ(alone[1]["aim"], "nodes");
+  EXPECT_GT(advice["reach_by_aim"][1]["reach_percent"], alone[1]["reach_percent"]);
+  EXPECT_LT(advice["reach_by_aim"][2]["with_hidden_addresses"]["cut_off_mining_percent"],
+            advice["reach_by_aim"][2]["cut_off_mining_percent"]);
+  const Json best = advice["serving_networks"][0];
   EXPECT_EQ(best["asn"], 4200000700);
   EXPECT_GT(best["regained_percent"], 1);  // Any other network holds 0.25%.
   folder_.write("clients.csv", "asn,family,length,nodes\n4200000700,4,33,1\n");
@@ -162,7 +174,11 @@ TEST_F(Plan, AdvisesEachPool) {
   EXPECT_EQ(advice["pools"][1]["advice"], "peering");
   EXPECT_EQ(advice["pools"][1]["hosts"], (Json{12, 10}));
   EXPECT_EQ(advice["pools"][2]["advice"], "second_address");
-  EXPECT_THAT(run_plan(folder_, advise).out, testing::Not(HasSubstr("\x1B")));
+  EXPECT_EQ(json(advise + " --no-renting")["pools"][2]["advice"], "hidden_address");
+  EXPECT_EQ(advice["hidden_address_networks"][0]["asn"], 1);
+  const std::string text = run_plan(folder_, advise).out;
+  EXPECT_THAT(text, testing::StartsWith("Any second line protects a pool."));
+  EXPECT_THAT(text, testing::Not(HasSubstr("\x1B")));
 }
 
 TEST_F(Plan, CapacityGivesTheFloors) {

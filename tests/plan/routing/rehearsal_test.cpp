@@ -71,6 +71,10 @@ std::vector<bool> by_naive_bgp(const AsGraph& graph, const Attack& attack,
   return taken;
 }
 
+uint32_t all_addresses(const World& world, uint32_t client) {
+  return world.clients[client].prefixes.size() + 2 * world.clients[client].hidden.size();
+}
+
 void expect_fates(const World& world, const Hijack& hijack, const Captures& model) {
   const AsGraph& graph = world.graph;
   const Asn attacker = hijack.report().attacker;
@@ -94,9 +98,18 @@ void expect_fates(const World& world, const Hijack& hijack, const Captures& mode
     return world.prefixes_per_relay == 1 ? fmt::format("relay {}", relay)
                                          : fmt::format("relay {} prefix {}", relay, prefix);
   };
-  const auto client_prefix = [&](uint32_t client, uint32_t address) {
-    const ClientPrefix& prefix = world.prefixes[world.clients[client].prefixes[address]];
-    return address == 0 ? fmt::format("AS{} prefix {}", prefix.as, prefix.number) : "unlisted";
+  // The last of a pool's addresses are its hidden ones, each with its own prefix taken.
+  const auto prefix_of = [&](uint32_t client, uint32_t address) {
+    const PlacedClient& placed = world.clients[client];
+    const bool exposed = address >= placed.prefixes.size() + placed.hidden.size();
+    const ClientPrefix& prefix =
+        world.prefixes[world.prefix_of(client, address - (exposed ? placed.hidden.size() : 0))];
+    std::string name = fmt::format("AS{} prefix {}", prefix.as, prefix.number);
+    if (exposed) {
+      name += ", exposed";
+      announced[name] = prefix.longest ? AttackKind::kSamePrefix : AttackKind::kMoreSpecific;
+    }
+    return std::pair(prefix.as, name);
   };
   for (uint32_t relay = 0; relay < world.hosts.size(); ++relay) {
     const Asn host = world.hosts[relay];
@@ -105,21 +118,24 @@ void expect_fates(const World& world, const Hijack& hijack, const Captures& mode
                 taken(world.hosts[from], host, relay_prefix(relay, 0)));
     }
     for (uint32_t client = 0; client < world.clients.size(); ++client) {
-      for (uint32_t address = 0; address < world.clients[client].prefixes.size(); ++address) {
-        const Asn as = world.as_of(client, address);
+      for (uint32_t address = 0; address < all_addresses(world, client); ++address) {
+        const auto [as, name] = prefix_of(client, address);
         for (uint32_t prefix = 0; prefix < world.prefixes_per_relay; ++prefix) {
           ASSERT_EQ(hijack.takes_to_relay(client, address, relay, prefix),
                     taken(as, host, relay_prefix(relay, prefix)));
-          ASSERT_EQ(hijack.takes_to_client(client, address, relay, prefix),
-                    taken(host, as, client_prefix(client, address)));
+          ASSERT_EQ(hijack.takes_to_client(client, address, relay, prefix), taken(host, as, name));
         }
       }
     }
   }
   for (uint32_t to = 0; to < world.clients.size(); ++to) {
-    const std::string prefix = client_prefix(to, 0);
-    for (uint32_t from = 0; from < world.clients.size(); ++from) {
-      ASSERT_EQ(hijack.takes_between(from, to), taken(world.as_of(from), world.as_of(to), prefix));
+    for (uint32_t address = 0; address < all_addresses(world, to); ++address) {
+      const auto [as, name] = prefix_of(to, address);
+      for (uint32_t other = 0; other < world.clients.size(); ++other) {
+        const auto [other_as, other_name] = prefix_of(other, 0);
+        ASSERT_EQ(hijack.takes_between(other, to, 0, address), taken(other_as, as, name));
+        ASSERT_EQ(hijack.takes_between(to, other, address), taken(as, other_as, other_name));
+      }
     }
   }
 }
@@ -140,40 +156,88 @@ TEST_F(Rehearsing, EveryFateIsThePlainSimulators) {
   expect_fates_of_whole_graph(naive, kOrder);
 }
 
-// Who has a chain, by asking the hijack about every link until nothing changes.
-std::vector<uint32_t> obvious_chains(const World& world, const Hijack& hijack) {
-  std::vector<uint32_t> lengths(world.clients.size(), kNoChain);
-  for (uint32_t client = 0; client < lengths.size(); ++client) {
-    for (uint32_t address = 0; address < world.clients[client].prefixes.size(); ++address) {
-      for (uint32_t path = 0; path < world.hosts.size() * world.prefixes_per_relay; ++path) {
-        const uint32_t relay = path / world.prefixes_per_relay;
-        const uint32_t prefix = path % world.prefixes_per_relay;
-        if (!hijack.takes_to_relay(client, address, relay, prefix) &&
-            !hijack.takes_to_client(client, address, relay, prefix)) {
-          lengths[client] = 0;
+// Who has a way, by following the rules in words: one relay at a time, one address at a time, and
+// asking the hijack about every path.
+class ObviousWays {
+ public:
+  ObviousWays(const World& world, const Hijack& hijack)
+      : world_(world), hijack_(hijack), neighbours_(draw_neighbours(world)) {
+    for (size_t before = SIZE_MAX; std::exchange(before, ways_.size()) != ways_.size();) {
+      for (uint32_t client = 0; client < world.clients.size(); ++client) {
+        for (uint32_t relay = 0; relay < world.hosts.size(); ++relay) {
+          if (direct(client, relay) || helped(client, 0, client, relay))
+            ways_.emplace(client, relay);
         }
       }
     }
   }
-  const Adjacency neighbours = draw_neighbours(world);
-  for (std::vector<uint32_t> before; before != lengths;) {
-    before = lengths;
-    for (uint32_t client = 0; client < lengths.size(); ++client) {
-      for (const uint32_t server : neighbours[client]) {
-        EXPECT_TRUE(world.clients[server].serves && server != client);
-        if (before[server] != kNoChain && !hijack.takes_between(client, server) &&
-            !hijack.takes_between(server, client)) {
-          lengths[client] = std::min(lengths[client], before[server] + 1);
-        }
-      }
-    }
-  }
-  return lengths;
-}
 
-TEST(Rehearsal, OnSmallGraphsEveryFateIsPlainBgpsAndEveryChainTheObviousOne) {
+  Standing standing(uint32_t client) const {
+    const PlacedClient& placed = world_.clients[client];
+    if (any_relay([&](uint32_t relay) { return direct(client, relay); })) return Standing::kRelay;
+    if (has_way(client)) return Standing::kNeighbours;
+    bool sends = false;
+    for (uint32_t address = 0; address < placed.prefixes.size(); ++address)
+      sends |= any_relay([&](uint32_t relay) { return out(client, address, relay); });
+    for (const uint32_t server : neighbours_[client])
+      sends |= world_.one_way_paths && has_way(server) && !hijack_.takes_between(client, server);
+    for (uint32_t i = 0; i < placed.hidden.size(); ++i) {
+      const uint32_t address = placed.prefixes.size() + i + (sends ? 0 : placed.hidden.size());
+      const size_t row = world_.clients.size() + placed.hidden[i];
+      const auto works = [&](uint32_t relay) {
+        return (out(client, address, relay) && back(client, address, relay)) ||
+               helped(client, address, row, relay);
+      };
+      if (any_relay(works)) return sends ? Standing::kHidden : Standing::kExposed;
+    }
+    return Standing::kCutOff;
+  }
+
+ private:
+  bool any_relay(const std::function<bool(uint32_t)>& holds) const {
+    for (uint32_t relay = 0; relay < world_.hosts.size(); ++relay) {
+      if (holds(relay)) return true;
+    }
+    return false;
+  }
+  bool has_way(uint32_t client) const {
+    return any_relay([&](uint32_t relay) { return ways_.contains({client, relay}); });
+  }
+  bool out(uint32_t client, uint32_t address, uint32_t relay) const {
+    for (uint32_t prefix = 0; prefix < world_.prefixes_per_relay; ++prefix) {
+      if (!hijack_.takes_to_relay(client, address, relay, prefix)) return true;
+    }
+    return false;
+  }
+  bool back(uint32_t client, uint32_t address, uint32_t relay) const {
+    return !hijack_.takes_to_client(client, address, relay);
+  }
+  bool direct(uint32_t client, uint32_t relay) const {
+    for (uint32_t address = 0; address < world_.clients[client].prefixes.size(); ++address) {
+      if (out(client, address, relay) && back(client, address, relay)) return true;
+    }
+    return false;
+  }
+  bool helped(uint32_t client, uint32_t address, size_t row, uint32_t relay) const {
+    return std::ranges::any_of(neighbours_[row], [&](uint32_t server) {
+      EXPECT_TRUE(world_.clients[server].serves && server != client);
+      const bool answered = !hijack_.takes_between(server, client, 0, address) ||
+                            (world_.one_way_paths && back(client, address, relay));
+      return ways_.contains({server, relay}) && !hijack_.takes_between(client, server, address) &&
+             answered;
+    });
+  }
+
+  const World& world_;
+  const Hijack& hijack_;
+  Adjacency neighbours_;
+  std::set<std::pair<uint32_t, uint32_t>> ways_;  // A client and a relay.
+};
+
+TEST(Rehearsal, OnSmallGraphsEveryFateIsPlainBgpsAndEveryWayTheObviousOne) {
   std::mt19937_64 random(7);
-  uint32_t longest_chain = 0;
+  std::map<Standing, int> seen;
+  int by_one_way_paths = 0;
   for (uint64_t seed = 0; seed < 150; ++seed) {
     Ground ground{random_graph(random, 24)};
     ground.hosts = ground.graph.asns(random_ases(ground.graph, random, 1 + seed % 3));
@@ -188,18 +252,58 @@ TEST(Rehearsal, OnSmallGraphsEveryFateIsPlainBgpsAndEveryChainTheObviousOne) {
     for (uint32_t i = 0; i < 40; ++i) {
       setup.clients.push_back({i < 2, i < 2 ? 1.0 : 0, i % 9 == 0 ? 2U : 1U, {}, i % 3 == 0});
     }
+    // Pools of a few kinds, as far as the census has networks for them.
+    const auto hidden = static_cast<uint32_t>(std::min<size_t>(2, ground.census.size() / 2 - 1));
+    for (uint32_t i = 0; i < 8; ++i)
+      setup.clients.push_back({.pool = true, .hash_share = 1, .hidden_addresses = 1 + i % hidden});
     const HijackOrder order{static_cast<uint32_t>(random() % 40), 40,
                             static_cast<Aim>(random() % 3)};
-    const World world(setup, ground);
+    World world(setup, ground);
     Campaign campaign(world, order);
     const Hijack hijack(campaign.fates(), campaign.report());
     SCOPED_TRACE(seed);
     ASSERT_LE(hijack.report().prefixes.size(), order.prefixes);
     ASSERT_NO_FATAL_FAILURE(expect_fates(world, hijack, by_naive_bgp));
-    ASSERT_EQ(campaign.chains(), obvious_chains(world, hijack));
-    longest_chain = std::max(longest_chain, hijack.report().chains.longest_chain);
+    std::vector<Standing> with_one_way_paths;
+    for (const bool one_way : {true, false}) {
+      world.one_way_paths = one_way;
+      const Ways ways = campaign.ways();
+      const ObviousWays obvious(world, hijack);
+      for (uint32_t client = 0; client < world.clients.size(); ++client) {
+        const Standing standing = ways.standing(client);
+        ASSERT_EQ(standing, obvious.standing(client)) << client;
+        ++seen[standing];
+        if (one_way) with_one_way_paths.push_back(standing);
+        by_one_way_paths += with_one_way_paths[client] != standing;
+      }
+    }
   }
-  EXPECT_GE(longest_chain, 3);
+  EXPECT_EQ(seen.size(), 5);
+  EXPECT_GE(by_one_way_paths, 20);
+}
+
+TEST_F(Rehearsing, TheAttackerCannotAimAtHiddenAddresses) {
+  RehearsalSetup plan = setup(11, 600, 1);
+  for (RehearsalClient& client : plan.clients) client.hidden_addresses = client.pool ? 1 : 0;
+  for (uint32_t node = 0; node < 600; node += 10) plan.clients[node].serves = true;
+  const World world(plan);
+  // The same world, but the largest pools hide beside their public addresses, in the line of fire.
+  World unlucky = world;
+  for (uint32_t pool = 0; pool < 5; ++pool)
+    unlucky.hidden_prefixes[pool] = world.prefix_of(600 + pool);
+  const auto announced = [](const HijackReport& report) {
+    std::vector<std::string> names{std::to_string(report.attacker)};
+    for (const HijackedPrefix& prefix : report.prefixes) names.push_back(prefix.name);
+    return names;
+  };
+  for (const Aim aim : {Aim::kMining, Aim::kNodes, Aim::kPoolNetworks}) {
+    const HijackReport usual = Campaign(world, {48, 40, aim}).report();
+    const HijackReport worse = Campaign(unlucky, {48, 40, aim}).report();
+    EXPECT_EQ(announced(usual), announced(worse));
+    if (aim != Aim::kPoolNetworks) continue;
+    EXPECT_GE(worse.reach.cut_off_mining_percent, 15);
+    EXPECT_LT(usual.reach.cut_off_mining_percent, usual.reach.publicly_cut_off_mining_percent);
+  }
 }
 
 TEST_F(Rehearsing, SpendsTheBudgetOnRelaysThenPoolsThenNodes) {
@@ -275,11 +379,11 @@ TEST_F(Rehearsing, NatGroupsShareAnAsAndFurtherAddressesDoNot) {
 
 TEST_F(Rehearsing, AnAimedAttackerDoesMoreHarmToItsAimAndNeighboursUndoMost) {
   RehearsalSetup plan = setup(7, 1500, 1);
-  const double alone = Rehearsal(plan).hijack(kOrder).report().chains.reach_percent;
+  const double alone = Rehearsal(plan).hijack(kOrder).report().reach.reach_percent;
   for (uint32_t node = 0; node < 1500; node += 3) plan.clients[node].serves = true;
   const Rehearsal rehearsal(plan);
-  const auto left_by = [&](Aim aim) { return rehearsal.hijack({48, 40, aim}).report().chains; };
-  const ChainReport usual = left_by(Aim::kMining);
+  const auto left_by = [&](Aim aim) { return rehearsal.hijack({48, 40, aim}).report().reach; };
+  const ReachReport usual = left_by(Aim::kMining);
   EXPECT_LT(alone, 70);
   EXPECT_GT(usual.reach_percent, 90);
   EXPECT_GT(left_by(Aim::kNodes).cut_off_nodes, usual.cut_off_nodes);
@@ -307,25 +411,33 @@ TEST(Rehearsal, TheAttackerBuysJustTheRelaysAndServersThatKeepALargeNetworkConne
                 peers(11, 30)}),
       {{20, false, 25}, {20, false, 25}, {20, false, 25}, {21, false, 5}, {30, false, 20}},
       {10, 11}};
-  const World world(
-      {.clients = std::vector<RehearsalClient>(200, {.serves = true}), .prefixes_per_relay = 4},
-      ground);
+  World world({.clients = std::vector<RehearsalClient>(200, {.serves = true}),
+               .prefixes_per_relay = 4,
+               .one_way_paths = false},
+              ground);
   const auto left_by = [&](uint32_t prefixes) {
-    return Campaign(world, {prefixes, 0, Aim::kNodes}).report();
+    return Campaign(world, {prefixes, 0, Aim::kNodes}).report().reach.reach_percent;
   };
-  EXPECT_EQ(left_by(7).chains.reach_percent, 100);
-  EXPECT_LT(left_by(12).chains.reach_percent, 35);
+  EXPECT_EQ(left_by(7), 100);
+  EXPECT_LT(left_by(12), 35);
+  world.trusted = {1, 10, 11, 20, 21, 30};
+  EXPECT_LT(left_by(8), 35);
+  // AS20 still hears relay 10, and its packets reach AS30, until that prefix is bought as well.
+  world.one_way_paths = true;
+  EXPECT_EQ(left_by(8), 100);
+  EXPECT_LT(left_by(9), 35);
 }
 
 TEST_F(Rehearsing, PoolsThatMayNotRentHaveNoAddressInAHost) {
   RehearsalSetup plan = setup(8, 200, 3);
   plan.pools_may_rent = false;
+  for (RehearsalClient& client : plan.clients) client.hidden_addresses = client.pool ? 2 : 0;
   for (const PlacementMode placement : {PlacementMode::kNaive, PlacementMode::kSafe}) {
     plan.placement = placement;
     plan.follow_advice = placement == PlacementMode::kSafe;
     const Rehearsal rehearsal(plan);
     for (uint32_t pool = 200; pool < plan.clients.size(); ++pool) {
-      for (uint32_t address = 0; address < rehearsal.address_count(pool); ++address) {
+      for (uint32_t address = 0; address < 3 + 2; ++address) {
         EXPECT_THAT(rehearsal.relay_ases(),
                     testing::Not(testing::Contains(rehearsal.client_as(pool, address))));
       }

@@ -117,7 +117,16 @@ TEST_F(Advising, AServingNodeInASlash24IsAdvisedWhereItLeavesLittleEnough) {
   EXPECT_EQ(advice.remedy, Remedy::kServingNode);
   EXPECT_EQ(advice_in_30(true, 0.5, true).remedy, Remedy::kSecondAddress);
   EXPECT_EQ(advice_in_30(false, 0.6, true).remedy, Remedy::kSecondAddress);
-  EXPECT_EQ(advice_in_30(false, 0, false).remedy, Remedy::kLastResort);
+  EXPECT_EQ(advice_in_30(false, 0, false).remedy, Remedy::kHiddenAddress);
+}
+
+TEST_F(Advising, AHiddenAddressSuitsANetworkWithNodesThatNeighboursTwoHosts) {
+  const std::vector<Cover> found =
+      covers(graph_, hosts_, {{10, false, 4}, {21, false, 1}, {22, false, 2}, {30, false, 3}});
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(graph_.asn(found[0].as), 21);
+  EXPECT_EQ(found[0].hosts, 2);
+  EXPECT_DOUBLE_EQ(found[0].node_share, 0.1);
 }
 
 TEST_F(Advising, ATenantIsExposedToItsOwnHost) {
