@@ -34,7 +34,8 @@ struct SubmitResult {
   std::string reason;
 };
 
-// Called from inside receive() and advance(). A callback must not call the client.
+// Called from inside receive() and advance(). A callback must not call the client. JoinedClient and
+// runner::Reporter pass each one on.
 class Listener {
  public:
   virtual ~Listener() = default;
@@ -55,6 +56,9 @@ class Listener {
   virtual void on_announcement(const wire::Announcement& /*announcement*/) {}
   // Once for each submit().
   virtual void on_submitted(const SubmitResult& /*result*/) {}
+  // Nothing else worked, so this block leaves from a hidden address, which a hijacker may then
+  // take.
+  virtual void on_exposed(const wire::Endpoint& /*address*/, const ledger::Hash& /*block*/) {}
   // A relay has the submitted block or cannot judge it yet, so the next one may be submitted.
   virtual void on_delivered(const ledger::Hash& /*block*/) {}
   // A header joined the tree. Parents come first. A host that keeps Memory stores these.

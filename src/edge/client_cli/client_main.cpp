@@ -32,6 +32,12 @@ wire::Endpoint udp_port(std::string_view flag, const std::string& text) {
       flag, text);
 }
 
+wire::Endpoint local_address(std::string_view flag, const std::string& text) {
+  if (const auto address = wire::parse_endpoint(text)) return *address;
+  throw InputError("{} must be an address such as 192.0.2.1 or [2001:db8::1]:8400, not {:?}", flag,
+                   text);
+}
+
 // What all commands take.
 class CommonFlags {
  public:
@@ -53,9 +59,14 @@ class CommonFlags {
   void add_following_to(CLI::App& command) {
     command.add_flag("--no-forecasts", no_forecasts_,
                      "Fetch no transaction before its block exists");
+    command
+        .add_option("--hidden-bind", hidden_bind_,
+                    "An address on a second line, at which a pool is a plain node; may be repeated")
+        ->type_name("ADDR")
+        ->allow_extra_args(false);
     command.add_option("--serve", serve_, "Also serve other clients on this UDP port")
         ->type_name("ADDR:PORT")
-        ->excludes("--key", "--relays-only");
+        ->excludes("--key", "--relays-only", "--hidden-bind");
     command.add_option("--serve-mbit", serve_mbit_, "The most to send them, in Mbit/s")
         ->type_name("N")
         ->capture_default_str()
@@ -69,14 +80,9 @@ class CommonFlags {
     runner::Options options{.roster = config::load_roster(roster_), .state = state_};
     options.read_roster = [file = roster_] { return config::load_roster(file); };
     if (!key_.empty()) options.pool_key = load_pool_key(*options.roster);
-    for (const std::string& text : bind_) {
-      const auto address = wire::parse_endpoint(text);
-      if (!address) {
-        throw InputError(
-            "--bind must be an address such as 192.0.2.1 or [2001:db8::1]:8400, not {:?}", text);
-      }
-      options.bind.push_back(*address);
-    }
+    for (const std::string& text : bind_) options.bind.push_back(local_address("--bind", text));
+    for (const std::string& text : hidden_bind_)
+      options.hidden_bind.push_back(local_address("--hidden-bind", text));
     for (const std::string& text : neighbours_) {
       options.neighbours.push_back(udp_port("--neighbour", text));
       if (scope_of(options.neighbours.back()) == wire::Scope::none) {
@@ -108,6 +114,7 @@ class CommonFlags {
   std::string key_;
   std::string state_;
   std::vector<std::string> bind_;
+  std::vector<std::string> hidden_bind_;
   std::vector<std::string> neighbours_;
   bool relays_only_ = false;
   bool no_forecasts_ = false;

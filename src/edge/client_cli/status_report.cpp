@@ -208,6 +208,11 @@ Json status_report(const runner::Snapshot& snapshot) {
                          {"sent_bytes", serving->sent_bytes},
                          {"carried_blocks", serving->carried_blocks}};
   }
+  for (const runner::Snapshot::Hidden& hidden : snapshot.hidden) {
+    report["hidden"].push_back({{"address", wire::to_string(hidden.address)},
+                                {"route", hidden.route ? Json(to_string(*hidden.route)) : Json()},
+                                {"blocks_sent", hidden.blocks_sent}});
+  }
   report["relays"] = report["neighbours"] = Json::array();
   for (const auto& relay : snapshot.relays) report["relays"].push_back(to_json(relay));
   for (const auto& each : snapshot.neighbours) report["neighbours"].push_back(to_json(each));
@@ -263,6 +268,12 @@ std::string as_text(const Json& report) {
   if (report.contains("blocks")) {
     add_blocks(page, report.at("blocks"));
     add_own_blocks(page, report.at("own_blocks"));
+  }
+  for (const Json& hidden : report.value("hidden", Json::array())) {
+    page.section("hidden address", hidden.at("address"));
+    page.field("route", hidden.at("route"));
+    if (hidden.at("blocks_sent") > 0)
+      page.field("may be exposed by", hidden.at("blocks_sent"), " block(s)");
   }
   for (const Json& relay : report.at("relays")) add_relay(page, relay);
   for (const Json& neighbour : report.at("neighbours")) add_neighbour(page, neighbour);

@@ -91,6 +91,10 @@ void Reporter::on_submitted(const client::SubmitResult& result) {
   soon([this, result = result] { listener_.on_submitted(result); });
 }
 
+void Reporter::on_exposed(const wire::Endpoint& address, const ledger::Hash& block) {
+  soon([this, address, block] { listener_.on_exposed(address, block); });
+}
+
 void Reporter::on_delivered(const ledger::Hash& block) {
   soon([this, block] { listener_.on_delivered(block); });
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/log.h"
+#include "runner/hidden_addresses.h"
 #include "runner/reporter.h"
 #include "runner/sockets.h"
 #include "runner/submit_queue.h"
@@ -30,21 +31,23 @@ class Runner::Impl : public Reporter {
       : Reporter(state.get(), options, listener, delivery, [this] { stop(); }),
         options_(std::move(options)),
         state_(std::move(state)),
-        sockets_(options_.bind, *options_.roster, options_.serve),
+        sockets_(addresses_to_bind(options_), *options_.roster, options_.serve),
         mempool_(options_.mempool_bytes),
-        client_(client_options(), sockets_, assembler_, *this, monotonic_now()),
-        root_(*client_.headers().root()) {}
+        client_(client_options(), open_hidden(), sockets_, assembler_, *this, monotonic_now()),
+        root_(*client_.headers().root()) {
+    for (size_t i = 0; i < hidden_.size(); ++i) hidden_[i]->attach(client_.hidden(i));
+  }
 
   void run() {
     try {
       report_remembered_tip();
       while (!stopping_) step();
     } catch (...) {
-      finish();  // The writing thread uses the client's entries.
+      finish_all();  // The writing threads use the client's entries.
       throw;
     }
     keep_house();
-    finish();
+    finish_all();
   }
 
   void stop() noexcept {
@@ -77,12 +80,29 @@ class Runner::Impl : public Reporter {
 
   const ledger::Entry& root() const { return root_; }
   // For posted tasks.
-  client::Client& client() { return client_; }
+  client::JoinedClient& client() { return client_; }
   transfer::Mempool& mempool() { return mempool_; }
   SubmitQueue& submissions() { return submissions_; }
   std::vector<Trouble>& hosts_troubles() { return hosts_troubles_; }
 
  private:
+  void finish_all() {
+    const std::shared_ptr<void> closer(nullptr, [this](void*) { hidden_.clear(); });
+    finish();
+    for (const auto& hidden : hidden_) hidden->finish();
+  }
+
+  std::vector<client::HiddenAddress> open_hidden() {
+    std::vector<client::HiddenAddress> addresses;
+    const std::vector<wire::Endpoint> locals = sockets_.locals();
+    for (const wire::Endpoint& local : std::span(locals).last(options_.hidden_bind.size())) {
+      hidden_.push_back(std::make_unique<HiddenState>(options_, local, [this] { stop(); }));
+      addresses.push_back(hidden_.back()->address());
+      hidden_views_.push_back({local});
+    }
+    return addresses;
+  }
+
   client::Options client_options() const {
     client::Memory memory = state_ ? state_->memory() : client::Memory{};
     if (!options_.catch_up) {
@@ -90,9 +110,11 @@ class Runner::Impl : public Reporter {
       memory.owed_from.reset();
       memory.held.clear();
     }
-    const auto last_local = static_cast<uint16_t>(sockets_.locals().size() - 1);
+    std::vector<wire::Endpoint> locals = sockets_.locals();
+    locals.resize(locals.size() - options_.hidden_bind.size());
+    const auto last_local = static_cast<uint16_t>(locals.size() - 1);
     return {.roster = state_ ? state_->roster() : options_.roster,
-            .locals = sockets_.locals(),
+            .locals = std::move(locals),
             .pool_key = options_.pool_key,
             .randomness = wire::SecretKey::random_seed(),
             .follow = options_.follow,
@@ -118,7 +140,9 @@ class Runner::Impl : public Reporter {
 
   void read_roster() {
     try {
-      client_.set_roster(options_.read_roster(), monotonic_now());
+      const wire::RosterPtr roster = options_.read_roster();
+      client_.own().set_roster(roster, monotonic_now());
+      client_.share_roster(roster, monotonic_now());
       log_line("the roster was read again");
     } catch (const std::exception& error) {
       log_line("the roster stays as it was: {}", error.what());
@@ -137,6 +161,7 @@ class Runner::Impl : public Reporter {
     if (monotonic_now() >= housekeeping_due_) keep_house();
     if (has_news_) take_snapshot();  // Before the listener hears of it.
     flush(monotonic_now());
+    for (const auto& hidden : hidden_) hidden->flush(monotonic_now());
     for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front()) {
       mempool_.remove_mined(*recent_blocks_.front());
     }
@@ -167,6 +192,7 @@ class Runner::Impl : public Reporter {
         memory.held = state_->memory().held;
       }
       remember(std::move(memory));
+      for (const auto& hidden : hidden_) hidden->keep_house();
     }
     take_snapshot();
   }
@@ -175,17 +201,24 @@ class Runner::Impl : public Reporter {
     has_news_ = false;
     const Instant now = monotonic_now();
     const std::scoped_lock lock(mutex_);
-    snapshot_ = {client_.status(),     client_.relays(now),  client_.counters(), mempool_.size(),
-                 client_.neighbours(), client_.serving(now), client_.hops(now)};
+    const client::Client& own = std::as_const(client_).own();
+    snapshot_ = {client_.status(), own.relays(now),  own.counters(), mempool_.size(),
+                 own.neighbours(), own.serving(now), own.hops(now)};
     snapshot_.diagnosis = client_.diagnosis();
+    std::vector<client::RelayView> paths = snapshot_.relays;
+    for (size_t i = 0; i < hidden_.size(); ++i) {
+      hidden_views_[i].route = client_.hidden(i).route();
+      std::ranges::move(client_.hidden(i).relays(now), std::back_inserter(paths));
+    }
+    snapshot_.hidden = hidden_views_;
     snapshot_.route = client_.route();
     snapshot_.roster_serial = roster_serial_;
     snapshot_.tip = client_.tip().hash;
     snapshot_.height = client_.tip().height;
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
     snapshot_.traffic = sockets_.traffic();
-    for (const Trouble& trouble : troubles_.update(
-             {snapshot_.route, snapshot_.relays, snapshot_.serving, hosts_troubles_}, now)) {
+    for (const Trouble& trouble :
+         troubles_.update({snapshot_.route, paths, snapshot_.serving, hosts_troubles_}, now)) {
       if (options_.on_trouble) soon([this, trouble] { options_.on_trouble(trouble); });
     }
     snapshot_.troubles = troubles_.told();
@@ -241,6 +274,17 @@ class Runner::Impl : public Reporter {
     Reporter::on_provisional(provisional);
   }
 
+  void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override {
+    log_line(
+        "nothing else worked, so block {} leaves from the hidden address {}; it may now be "
+        "exposed, "
+        "so replace it when you can",
+        block.hex(), to_string(address));
+    ++std::ranges::find(hidden_views_, address, &Snapshot::Hidden::address)->blocks_sent;
+    has_news_ = true;
+    Reporter::on_exposed(address, block);
+  }
+
   void on_delivered(const ledger::Hash& block) override {
     submissions_.delivered(block);
     Reporter::on_delivered(block);
@@ -260,7 +304,9 @@ class Runner::Impl : public Reporter {
   transfer::Assembler assembler_{&mempool_, options_.roster->chain.witness_time};
   std::deque<ledger::BlockPtr> recent_blocks_;
   SubmitQueue submissions_;
-  client::Client client_;
+  std::vector<std::unique_ptr<HiddenState>> hidden_;
+  std::vector<Snapshot::Hidden> hidden_views_;
+  client::JoinedClient client_;
   const ledger::Entry& root_;
   ledger::Work tip_work_;
   bool provisional_ = state_ && state_->memory().provisional;
@@ -306,7 +352,7 @@ void Runner::add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t 
 
 void Runner::send_ahead(std::vector<ledger::TxPtr> transactions, client::Audience audience) {
   impl_->post([impl = impl_.get(), audience, transactions = std::move(transactions)] {
-    impl->client().send_ahead(transactions, monotonic_now(), audience);
+    impl->client().own().send_ahead(transactions, monotonic_now(), audience);
   });
 }
 

@@ -61,6 +61,9 @@ struct Options {
   // For a listener that queues what it hears. While this is false, `state` does not count blocks as
   // delivered, so a restart brings them again. It is called where the listener is.
   std::function<bool()> listener_is_done;
+  // Further local addresses, each on a line of its own, at which the client is a plain node that
+  // nobody can link to the others: see client::JoinedClient. No address may then be a wildcard.
+  std::vector<wire::Endpoint> hidden_bind;
 };
 
 // Every datagram of every socket, with its IP and UDP headers.
@@ -86,6 +89,12 @@ struct Snapshot {
   ledger::Hash tip;
   ledger::Height height = 0;
   uint32_t roster_serial = 0;  // 0: it is not signed.
+  struct Hidden {
+    wire::Endpoint address{};
+    std::optional<client::Route> route;  // from that address
+    uint64_t blocks_sent = 0;            // Any may have exposed it.
+  };
+  std::vector<Hidden> hidden;
 };
 
 // Every member but run() may be called from any thread, from the listener too, and before run().

@@ -106,7 +106,7 @@ void Sockets::wait(Instant deadline) {
 
 void Sockets::wake() const noexcept { eventfd_write(waker_.get(), 1); }
 
-void Sockets::drain_into(client::Client& client) {
+void Sockets::drain_into(client::JoinedClient& client) {
   const auto pass_on = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
     traffic_.received_bytes += datagram.size() + header_bytes(path);
     client.receive(path, datagram, arrived);

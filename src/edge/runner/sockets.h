@@ -3,6 +3,7 @@
 
 #include <poll.h>
 
+#include "client/hidden/joined_client.h"
 #include "net/udp.h"
 #include "runner/runner.h"
 
@@ -28,7 +29,7 @@ class Sockets final : public wire::Outbox {
   // From any thread, or from a signal handler.
   void wake() const noexcept;
   // Passes on every waiting datagram. Under a flood it stops at a few times what a socket holds.
-  void drain_into(client::Client& client);
+  void drain_into(client::JoinedClient& client);
 
  private:
   std::vector<Descriptor> sockets_;

@@ -1,0 +1,88 @@
+#include "client/hidden/handover.h"
+
+#include <algorithm>
+
+namespace tessera::client {
+namespace {
+
+template <class Range, class Value>
+bool has(const Range& range, const Value& value) {
+  return std::ranges::find(range, value) != range.end();
+}
+
+}  // namespace
+
+void Handover::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
+  open_.push_back({std::move(block), std::move(options), now, now});
+}
+
+void Handover::on_delivered(const ledger::Hash& block, Instant now) {
+  for (Open& open : open_) {
+    if (open.block->hash() != block || open.ended || std::exchange(open.delivered, true)) continue;
+    if (open.tried.size() == 1) last_delivery_ = now;
+    listener_.on_delivered(block);
+  }
+}
+
+void Handover::on_submitted(size_t client, const SubmitResult& result) {
+  const auto open = std::ranges::find_if(open_, [&](const Open& each) {
+    return each.block->hash() == result.block && has(each.waiting, client);
+  });
+  if (open == open_.end()) return;
+  std::erase(open->waiting, client);
+  const bool final = result.state != SubmitResult::State::timed_out || open->waiting.empty();
+  if (final && !std::exchange(open->ended, true)) listener_.on_submitted(result);
+  if (open->waiting.empty()) open_.erase(open);
+}
+
+void Handover::on_announcement(const wire::Announcement& announcement, Instant now) {
+  const wire::Holdings& holdings = announcement.holdings;
+  for (Open& open : open_) {
+    const ledger::Hash& block = open.block->hash();
+    const bool names_it = holdings.tip.header.hash() == block ||
+                          holdings.tip.header.parent == block || has(holdings.sides, block);
+    if (open.ended || !names_it || now > open.submitted + kPatience ||
+        has(open.announcers, announcement.relay))
+      continue;
+    open.announcers.push_back(announcement.relay);
+    on_delivered(block, now);
+    if (open.announcers.size() < 2) continue;
+    open.ended = true;
+    listener_.on_submitted({block, SubmitResult::State::saved, open.announcers});
+  }
+}
+
+std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant now) {
+  for (Open& open : open_) {
+    const Duration left = open.submitted + open.options.timeout - now;
+    std::optional<size_t> best;
+    for (size_t client = 0; client < ways.size(); ++client) {
+      if (!ways[client].works || has(open.tried, client)) continue;
+      if (!best || (ways[client].exposed && !ways[*best].exposed)) best = client;
+    }
+    if (open.ended || !best || left <= 0s) continue;
+    const bool stranded =
+        std::ranges::none_of(open.tried, [&](size_t client) { return ways[client].works; }) &&
+        (ways[*best].exposed || now >= open.handed + kPatience);
+    if (!stranded && now < stalls_at(open)) continue;
+    open.tried.push_back(*best);
+    open.waiting.push_back(*best);
+    open.handed = now;
+    Step step{*best, open.block, open.options};
+    step.options.timeout = left;
+    return step;
+  }
+  return std::nullopt;
+}
+
+Instant Handover::deadline(Instant now) const {
+  Instant next = kNever;
+  for (const Open& open : open_) {
+    for (const Instant at : {open.handed + kPatience, stalls_at(open)}) {
+      if (!open.ended && at > now) next = std::min(next, at);
+    }
+  }
+  return next;
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,76 @@
+// When a pool's block leaves from a hidden address, and what the pool is told of it.
+//
+// Sending a block from there may expose the address, so the public client goes first. The block is
+// handed to one more hidden client, which must have a way to a relay, only if it has no result and
+// - none of the clients that hold it has a way, kPatience after the last one got it; or
+// - kLongPatience has passed since then, and since the public client last delivered any block. So
+//   a path that drops only blocks, or a neighbour that lies about passing one on, cannot lose it.
+// An address that is exposed already is tried before others, and without the first wait.
+//
+// A block can get out one way, with no answer. So two relays' signed announcements of it, heard at
+// any address within kPatience of its submission, count as their receipts.
+#pragma once
+
+#include <list>
+#include <span>
+
+#include "client/client.h"
+
+namespace tessera::client {
+
+class Handover {
+ public:
+  // A lost offer, its repeat through neighbours and the announcement that follows fit in this.
+  static constexpr Duration kPatience = 3s;
+  // So does a whole 1.5 MB block on an uplink of 2 Mbit/s in this.
+  static constexpr Duration kLongPatience = 7s;
+
+  // Client 0 is the public one.
+  struct Way {
+    bool works = false;
+    bool exposed = false;
+  };
+  struct Step {
+    size_t client = 0;
+    ledger::BlockPtr block;
+    SubmitOptions options;
+  };
+
+  // It tells the listener of each delivery and result, once.
+  explicit Handover(Listener& listener) : listener_(listener) {}
+
+  // The caller gives it to client 0.
+  void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
+  void on_delivered(const ledger::Hash& block, Instant now);
+  void on_submitted(size_t client, const SubmitResult& result);
+  void on_announcement(const wire::Announcement& announcement, Instant now);
+
+  bool idle() const { return open_.empty(); }
+  // A block that the caller must now give to that client. `ways` is by client.
+  std::optional<Step> next(std::span<const Way> ways, Instant now);
+  // Changes of `ways` come with the clients' own deadlines.
+  Instant deadline(Instant now) const;
+
+ private:
+  struct Open {
+    ledger::BlockPtr block;
+    SubmitOptions options;
+    Instant submitted;
+    Instant handed;
+    std::vector<size_t> tried{0};
+    std::vector<size_t> waiting{0};  // for their results, which come even after `ended`
+    std::vector<wire::RelayId> announcers;
+    bool delivered = false;
+    bool ended = false;
+  };
+
+  Instant stalls_at(const Open& open) const {
+    return std::max(open.handed, last_delivery_) + kLongPatience;
+  }
+
+  Listener& listener_;
+  std::list<Open> open_;  // the oldest first
+  Instant last_delivery_ = kLongAgo;
+};
+
+}  // namespace tessera::client

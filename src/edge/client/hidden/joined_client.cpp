@@ -1,0 +1,243 @@
+#include "client/hidden/joined_client.h"
+
+#include <algorithm>
+
+#include "wire/entropy.h"
+
+namespace tessera::client {
+
+using ledger::Entry;
+
+// One client, and what becomes of its reports and datagrams.
+class JoinedClient::Member final : public Listener, public wire::Outbox {
+ public:
+  Member(JoinedClient& joined, wire::Outbox& outbox, Listener& keeper, Instant start)
+      : due(start), start_(start), joined_(joined), outbox_(outbox), keeper_(keeper) {}
+
+  Client& wake() {
+    due = start_;
+    return *client;
+  }
+  bool started(Instant now) const { return now >= start_; }
+
+  std::optional<Client> client;
+  Instant due;
+  wire::Endpoint address{};
+  bool exposed = false;
+  ledger::Work announced_work;
+
+ private:
+  bool is_public() const { return index_ == 0; }
+
+  // Only a hidden client sends through this.
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override {
+    const auto local = static_cast<uint16_t>(joined_.public_locals_ + index_ - 1);
+    outbox_.send_train({path.remote, local}, train, stride);
+  }
+
+  // A client may report while it is being made, and the chain then starts from the outcome.
+  JointChain* chain() const { return joined_.chain_ ? &*joined_.chain_ : nullptr; }
+
+  void on_header(const Entry& entry) override {
+    keeper_.on_header(entry);
+    if (chain() != nullptr) chain()->on_header(entry);
+  }
+  void on_tip_announced(const Entry& entry) override {
+    announced_work = entry.work;
+    if (chain() != nullptr) chain()->on_tip_announced(*client, entry);
+  }
+  void on_block(const ledger::BlockPtr& block, const Entry& entry) override {
+    if (is_public()) joined_.asked_in_public_.erase(entry.hash);
+    if (chain() != nullptr) chain()->on_block(*client, block, entry);
+  }
+  void on_tip(const Entry& entry) override {
+    keeper_.on_tip(entry);
+    if (chain() != nullptr) chain()->on_tip(*client, entry);
+  }
+  void on_unavailable(const Entry& entry) override {
+    if (is_public()) joined_.asked_in_public_.erase(entry.hash);
+    if (chain() != nullptr) chain()->on_unavailable(entry);
+  }
+  void on_root(const Entry& root, const Entry& tip) override {
+    if (chain() == nullptr) return;
+    keeper_.on_root(root, tip);
+    chain()->on_root(*client);
+  }
+  void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override {
+    keeper_.on_forgotten(old);
+  }
+  void on_gap(ledger::Height first, ledger::Height last) override {
+    if (is_public()) joined_.listener_.on_gap(first, last);
+  }
+  void on_neighbours(const std::vector<wire::Endpoint>& known) override {
+    (is_public() ? joined_.listener_ : keeper_).on_neighbours(known);
+  }
+  void on_roster(const wire::RosterPtr& roster) override {
+    keeper_.on_roster(roster);
+    if (!is_public() && roster->serial() <= joined_.roster_serial_) return;
+    joined_.roster_serial_ = roster->serial();
+    joined_.listener_.on_roster(roster);
+  }
+  void on_announcement(const wire::Announcement& announcement) override {
+    (is_public() ? joined_.listener_ : keeper_).on_announcement(announcement);
+    joined_.handover_.on_announcement(announcement, joined_.now_);
+  }
+  void on_delivered(const ledger::Hash& block) override {
+    joined_.handover_.on_delivered(block, joined_.now_);
+  }
+  void on_submitted(const SubmitResult& result) override {
+    joined_.handover_.on_submitted(index_, result);
+  }
+
+  Instant start_;
+  JoinedClient& joined_;
+  size_t index_ = joined_.members_.size();
+  wire::Outbox& outbox_;
+  Listener& keeper_;
+};
+
+JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, wire::Outbox& outbox,
+                           transfer::Assembler& assembler, Listener& listener, Instant now)
+    : listener_(listener),
+      public_locals_(options.locals.size()),
+      now_(now),
+      roster_serial_(options.roster->serial()) {
+  static Listener nobody;
+  Member& first = *members_.emplace_back(std::make_unique<Member>(*this, outbox, nobody, kLongAgo));
+  if (hidden.empty()) {
+    first.client.emplace(std::move(options), outbox, assembler, listener, now);
+    return;
+  }
+  wire::Entropy secrets(options.randomness);
+  options.randomness = secrets.key();
+  first.client.emplace(options, outbox, assembler, first, now);
+  for (HiddenAddress& address : hidden) {
+    const Instant start = now + secrets.below(kLatestStart);
+    Member& member =
+        *members_.emplace_back(std::make_unique<Member>(*this, outbox, *address.keeper, start));
+    member.address = address.local;
+    member.client.emplace(Options{.roster = std::move(address.roster),
+                                  .locals = {address.local},
+                                  .randomness = secrets.key(),
+                                  .headers = std::move(address.headers),
+                                  .kept_heights = options.kept_heights,
+                                  .memory = std::move(address.memory),
+                                  .relays_only = options.relays_only},
+                          member, *address.assembler, member, start);
+  }
+  chain_.emplace(*first.client, options, listener);
+}
+
+JoinedClient::~JoinedClient() = default;
+
+Client& JoinedClient::own() { return members_[0]->wake(); }
+const Client& JoinedClient::own() const { return *members_[0]->client; }
+const Client& JoinedClient::hidden(size_t index) const { return *members_[index + 1]->client; }
+
+void JoinedClient::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
+  now_ = std::max(now_, arrived);
+  if (path.local < public_locals_) return own().receive(path, datagram, arrived);
+  Member& member = *members_[path.local - public_locals_ + 1];
+  if (member.started(arrived)) member.wake().receive({path.remote, 0}, datagram, arrived);
+}
+
+Instant JoinedClient::advance(Instant now, WallTime wall) {
+  if (!chain_) return own().advance(now, wall);
+  now_ = now;
+  const auto advance_members = [&] {
+    Instant next = kNever;
+    for (const auto& member : members_) {
+      if (member->due <= now) member->due = member->client->advance(now, wall);
+      next = std::min(next, member->due);
+    }
+    return next;
+  };
+  advance_members();
+  hand_over(now);
+  const Instant next = advance_members();
+  review_status();
+  review_route();
+  return std::min(next, handover_.deadline(now));
+}
+
+void JoinedClient::hand_over(Instant now) {
+  while (!handover_.idle()) {
+    std::vector<Handover::Way> ways;
+    ways.reserve(members_.size());
+    for (const auto& member : members_)
+      ways.push_back({member->client->hops(now).has_value(), member->exposed});
+    std::optional<Handover::Step> step = handover_.next(ways, now);
+    if (!step) return;
+    Member& member = *members_[step->client];
+    member.exposed = true;
+    listener_.on_exposed(member.address, step->block->hash());
+    member.wake().submit(std::move(step->block), std::move(step->options), now);
+  }
+}
+
+// The best of the clients', unless one has waited in vain for a tip that the user lacks.
+void JoinedClient::review_status() {
+  std::optional<Diagnosis> best = members_[0]->client->diagnosis();
+  for (const auto& member : members_) {
+    std::optional<Diagnosis> its = member->client->diagnosis();
+    if (!its) continue;
+    if (its->status == Status::stale && member->announced_work > chain_->work()) {
+      best = std::move(its);
+      break;
+    }
+    if (best ? its->status < best->status : its->status == Status::fresh) best = std::move(its);
+  }
+  if (!best || best == diagnosis_) return;
+  const std::optional<Diagnosis> before = std::exchange(diagnosis_, best);
+  listener_.on_diagnosis(*best);
+  if (!before || before->status != best->status) listener_.on_status(best->status);
+}
+
+void JoinedClient::review_route() {
+  std::optional<Route> route = members_[0]->client->route();
+  const auto works = [](const auto& member) {
+    return member->client->route().value_or(Route::none) != Route::none;
+  };
+  if (route == Route::none && std::ranges::any_of(members_, works)) route = Route::hidden;
+  if (route && std::exchange(route_, route) != route) listener_.on_route(*route);
+}
+
+void JoinedClient::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
+  if (chain_) handover_.submit(block, options, now);
+  own().submit(std::move(block), std::move(options), now);
+}
+
+JoinedClient::Member& JoinedClient::fetcher() {
+  if (route_ != Route::hidden || !asked_in_public_.empty()) return *members_[0];
+  const auto found = std::ranges::find_if(
+      members_, [&](const auto& member) { return member->client->hops(now_).has_value(); });
+  return found != members_.end() ? **found : *members_[0];
+}
+
+void JoinedClient::fetch(const ledger::Hash& block) {
+  if (!chain_) return own().fetch(block);
+  chain_->request(block);
+  const auto knows = [&](const Member& member) {
+    const Entry* entry = member.client->headers().find(block);
+    return entry != nullptr && entry->parent != nullptr;
+  };
+  Member* member = &fetcher();
+  // Only a hidden client may know the header yet, or only the public one still.
+  for (const auto& other : members_) {
+    if (!knows(*member)) member = other.get();
+  }
+  if (member == members_[0].get()) asked_in_public_.insert(block);
+  member->wake().fetch(block);
+}
+
+void JoinedClient::reach_back() { fetcher().wake().reach_back(); }
+
+std::optional<ledger::Height> JoinedClient::lowest_block() {
+  return fetcher().client->lowest_block();
+}
+
+void JoinedClient::share_roster(const wire::RosterPtr& roster, Instant now) {
+  for (const auto& member : std::span(members_).subspan(1)) member->wake().set_roster(roster, now);
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,87 @@
+// A pool's client, joined with a plain node at each of its hidden addresses. It is driven like a
+// Client, and without hidden addresses it is just that.
+//
+// A hijacker cannot take an address that it cannot tell from thousands of others. So nothing passes
+// from the pool's client to a hidden one, or back:
+// - A hidden client has no key, no named neighbours and none of the pool's transactions. What it
+//   skipped fetching would show whose blocks it had seen unmined.
+// - It has its own secrets, tickets, neighbours, headers and tip, and fetches every block itself.
+// - It starts a random time later, and runs only for its own datagrams and deadlines, so a datagram
+//   to one address hastens nothing at another.
+// - It fetches for the user only while nothing else works, and nothing that the public client was
+//   seen to ask for.
+// Only the user hears them all: see JointChain. The status is the best of theirs. Handover says
+// when a block leaves from a hidden address.
+//
+// Each hidden address costs a node's traffic and memory. The host must send from it by a line of
+// its own.
+#pragma once
+
+#include "client/hidden/handover.h"
+#include "client/hidden/joint_chain.h"
+
+namespace tessera::client {
+
+struct HiddenAddress {
+  wire::Endpoint local{};
+  // Both must outlive the client. The assembler must know none of the pool's transactions.
+  transfer::Assembler* assembler = nullptr;
+  // Hears this address's own headers, tips, roots, rosters, neighbours and announcements, to store.
+  Listener* keeper = nullptr;
+  // As in Options. They were stored for this address alone.
+  wire::RosterPtr roster;
+  std::shared_ptr<const ledger::HeaderTree> headers;
+  Memory memory;
+};
+
+class JoinedClient {
+ public:
+  static constexpr Duration kLatestStart = 2s;
+
+  // In a wire::Path, the hidden addresses follow Options::locals.
+  JoinedClient(Options options, std::vector<HiddenAddress> hidden, wire::Outbox& outbox,
+               transfer::Assembler& assembler, Listener& listener, Instant now);
+  ~JoinedClient();
+
+  // The client at the public addresses, for all that is not below.
+  Client& own();
+  const Client& own() const;
+  const Client& hidden(size_t index) const;
+
+  // These are as a Client's.
+  void receive(const wire::Path& path, ByteView datagram, Instant arrived);
+  Instant advance(Instant now, WallTime wall);
+  void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
+  void fetch(const ledger::Hash& block);
+  void reach_back();
+  std::optional<ledger::Height> lowest_block();
+  const ledger::HeaderTree& headers() const { return chain_ ? chain_->headers() : own().headers(); }
+  const ledger::Entry& tip() const { return chain_ ? chain_->tip() : own().tip(); }
+  std::optional<Status> status() const { return diagnosis_ ? diagnosis_->status : own().status(); }
+  std::optional<Diagnosis> diagnosis() const { return chain_ ? diagnosis_ : own().diagnosis(); }
+  std::optional<Route> route() const { return chain_ ? route_ : own().route(); }
+  Memory memory() const { return chain_ ? chain_->memory() : own().memory(); }
+  // Gives the hidden clients the roster that own() has just taken.
+  void share_roster(const wire::RosterPtr& roster, Instant now);
+
+ private:
+  class Member;
+
+  Member& fetcher();
+  void review_status();
+  void review_route();
+  void hand_over(Instant now);
+
+  Listener& listener_;
+  size_t public_locals_;
+  std::vector<std::unique_ptr<Member>> members_;  // the public one first
+  std::optional<JointChain> chain_;               // only with hidden addresses
+  Handover handover_{listener_};
+  Instant now_;
+  std::optional<Diagnosis> diagnosis_;
+  std::optional<Route> route_;
+  uint32_t roster_serial_;
+  std::set<ledger::Hash> asked_in_public_;  // by fetch(), and not answered yet
+};
+
+}  // namespace tessera::client

@@ -1,0 +1,97 @@
+#include "runner/hidden_addresses.h"
+
+#include "base/error.h"
+#include "net/udp.h"
+
+namespace tessera::runner {
+namespace {
+
+std::unique_ptr<State> open_state(const Options& options, const wire::Endpoint& local) {
+  if (options.state.empty()) return nullptr;
+  const std::string text = to_string(local);
+  return std::make_unique<State>(options.state / "hidden" / text.substr(0, text.rfind(':')),
+                                 *options.roster);
+}
+
+wire::Endpoint without_port(wire::Endpoint address) {
+  address.port = 0;
+  return address;
+}
+
+// Connecting a UDP socket sends nothing.
+std::optional<wire::Endpoint> source_toward(const wire::Endpoint& remote) {
+  const Descriptor socket(
+      ::socket(is_ipv4(remote) ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const auto address = net::SocketAddress::of(remote);
+  if (connect(socket.get(), &address.any, address.size()) != 0) return std::nullopt;
+  return without_port(net::local_address(socket.get()));
+}
+
+bool has_host(std::span<const wire::Endpoint> addresses, const wire::Endpoint& address) {
+  return std::ranges::count(addresses, host_of(address), wire::host_of) > 0;
+}
+
+std::vector<wire::Endpoint> public_sources(const Options& options) {
+  std::vector<wire::Endpoint> sources;
+  for (const wire::RosterRelay& relay : options.roster->relays) {
+    for (const wire::Endpoint& remote : relay.addresses) {
+      const std::optional<wire::Endpoint> source = source_toward(remote);
+      if (source && !has_host(sources, *source) && !has_host(options.hidden_bind, *source))
+        sources.push_back(*source);
+    }
+  }
+  if (sources.empty()) {
+    throw InputError(
+        "this host reaches no relay from any but a hidden address; name the public one with "
+        "--bind");
+  }
+  return sources;
+}
+
+}  // namespace
+
+std::vector<wire::Endpoint> addresses_to_bind(const Options& options) {
+  if (options.hidden_bind.empty()) return options.bind;
+  if (options.serve) throw InputError("a client that serves has no use for a hidden address");
+  std::vector<wire::Endpoint> all = options.bind.empty() ? public_sources(options) : options.bind;
+  for (const wire::Endpoint& address : options.hidden_bind) {
+    if (has_host(all, address)) {
+      throw InputError("{} is given twice; a hidden address must be used for nothing else",
+                       to_string(address));
+    }
+    all.push_back(address);
+  }
+  if (const auto any = std::ranges::find_if(all, wire::is_wildcard); any != all.end()) {
+    throw InputError("{} stands for every address, so none would be hidden; name one address",
+                     to_string(*any));
+  }
+  return all;
+}
+
+HiddenState::HiddenState(const Options& options, const wire::Endpoint& local,
+                         Worker::Task on_failure)
+    : local_(local),
+      state_(open_state(options, local)),
+      roster_(state_ ? state_->roster() : options.roster),
+      assembler_(nullptr, options.roster->chain.witness_time),
+      writer_(state_.get(), {.on_state_error = options.on_state_error}, nobody_,
+              Runner::Delivery::at_once, std::move(on_failure)) {}
+
+client::HiddenAddress HiddenState::address() {
+  return {.local = local_,
+          .assembler = &assembler_,
+          .keeper = &writer_,
+          .roster = roster_,
+          .headers = state_ ? state_->headers() : nullptr,
+          .memory = state_ ? state_->memory() : client::Memory{}};
+}
+
+void HiddenState::keep_house() {
+  if (state_) writer_.remember(writer_.client->memory());
+}
+
+void HiddenState::Writer::on_root(const ledger::Entry& /*root*/, const ledger::Entry& tip) {
+  replace_headers({client->headers(), tip, false});
+}
+
+}  // namespace tessera::runner
