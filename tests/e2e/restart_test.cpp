@@ -1,4 +1,6 @@
 // What a relay makes of the data that it finds when it starts.
+#include <fcntl.h>
+
 #include "e2e/network.h"
 #include "store/records.h"
 
@@ -39,6 +41,29 @@ TEST_F(Restart, AnEmptiedRelayIsSilentUntilItHasResynced) {
   EXPECT_TRUE(advertises(0, saved.hash));
   crash(1);
   EXPECT_TRUE(Follower(files_.roster_file()).reaches(saved));
+}
+
+TEST_F(Restart, ARelayThatCannotReadItsStoreSaysSoAndLosesNothing) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2));
+  const miner::Mined saved = extend(3);
+  for (const size_t relay : {0, 1}) crash(relay);
+  // A folder in the file's place opens, and cannot be read.
+  const fs::path log = files_.data_dir(0) / "blocks-00000001.log";
+  const fs::path aside = scratch_ / "aside";
+  fs::rename(log, aside);
+  fs::create_directory(log);
+  start(0);
+  ASSERT_TRUE(
+      eventually([&] { return status(0).dump().find("cannot read") != std::string::npos; }));
+  EXPECT_THAT(operate("status", 0), Exits(1, "silent: it is opening its store"));
+  EXPECT_THAT(operate("reload", 0), Exits(2, "it is opening its store"));
+  EXPECT_THAT(relays_.at(0).stop(), Exits(0, "silent: it is opening its store"));
+
+  start(0);
+  ASSERT_TRUE(eventually([&] { return !status(0).empty(); }));
+  ASSERT_EQ(renameat2(AT_FDCWD, aside.c_str(), AT_FDCWD, log.c_str(), RENAME_EXCHANGE), 0);
+  EXPECT_TRUE(eventually([&] { return status(0)["tip"]["hash"] == saved.hash.hex(); }));
+  EXPECT_THAT(relays_.at(0).err(), testing::Not(testing::HasSubstr("damaged")));
 }
 
 TEST_F(Restart, DataOfAnUnknownVersionIsRefusedAndLeftAlone) {

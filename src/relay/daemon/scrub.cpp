@@ -4,11 +4,15 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "store/bad_places.h"
+
 namespace tessera::daemon {
 namespace {
 
 // A restart comes first.
 constexpr Duration kFirstRest = 5s;
+// A bad sector then counts as damage at the third try.
+constexpr Duration kRestAfterError = store::BadPlaces::kPatience / 2;
 constexpr Duration kLeastSleep = 20ms;
 
 }  // namespace
@@ -44,13 +48,14 @@ void Scrub::run(const std::stop_token& stop) {
   sleep_until(monotonic_now() + kFirstRest, stop);
   while (!stop.stop_requested()) {
     const Instant began = monotonic_now();
+    Duration rest = kRestAfterError;
     try {
       pass(stop);
+      rest = std::max(kLeastRest, kRestFactor * (monotonic_now() - began));
     } catch (const std::exception& error) {
       if (!stop.stop_requested()) spdlog::warn("the scrub's pass ended early: {}", error.what());
     }
-    const Instant now = monotonic_now();
-    sleep_until(now + std::max(kLeastRest, kRestFactor * (now - began)), stop);
+    sleep_until(monotonic_now() + rest, stop);
   }
 }
 

@@ -11,6 +11,8 @@
 
 #include "base/error.h"
 #include "daemon/change_log.h"
+#include "daemon/opening.h"
+#include "daemon/pages.h"
 #include "daemon/scrub.h"
 #include "daemon/signed_roster.h"
 #include "daemon/snapshots.h"
@@ -35,8 +37,6 @@ constexpr Duration kWatchPeriod = 100ms;
 constexpr Duration kLastWords = 100ms;
 // How often the thread that listens while the store opens looks whether that is over.
 constexpr int kOpeningPollMs = 10;
-// Writing a large snapshot takes minutes.
-const monitor::ServerLimits kControlLimits{.reply_within = 1h};
 
 Descriptor take_signals() {
   sigset_t signals;
@@ -59,7 +59,6 @@ store::Options chain_options(const settings::RelayConfig& config) {
 class SlowDaemon {
  public:
   explicit SlowDaemon(Descriptor signals) : signals_(std::move(signals)) {
-    monitor::start_logging(fmt::format("relay {}", config_.id));
     if (chain_.opened() == store::Opened::damaged) {
       spdlog::warn("{} is damaged; what is missing will come from peers",
                    config_.data_dir.string());
@@ -70,15 +69,10 @@ class SlowDaemon {
     for (size_t i = 0; i < supervisor::kSlowQueues.size(); ++i) {
       add_inputs(resources_.client_sockets(supervisor::kSlowQueues[i]), kClientBatches[i], false);
     }
-    control_.emplace(config_.control_socket, on_loop(&SlowDaemon::control), kControlLimits);
-    try {
-      if (config_.monitor) monitor_.emplace(*config_.monitor, on_loop(&SlowDaemon::show));
-    } catch (const InputError& error) {
-      throw InputError("{}; set `monitor` in {} to another address, or to \"off\"", error.what(),
-                       config_.file.string());
-    }
+    pages_.answer_with(on_loop(&SlowDaemon::control), on_loop(&SlowDaemon::show));
   }
   ~SlowDaemon() {
+    pages_.close();
     chain_.begin_closing();
     host_.stop_workers();
   }
@@ -171,8 +165,21 @@ class SlowDaemon {
   }
 
   store::Chain open_chain() {
+    monitor::start_logging(fmt::format("relay {}", config_.id));
     const std::jthread listener([this](const std::stop_token& stop) { hear_witnesses(stop); });
-    return {*disk_, config_.roster->chain, chain_options(config_)};
+    return opening_.open(config_.roster->chain, chain_options(config_));
+  }
+
+  // It runs on the servers' threads, perhaps until after the loop has begun.
+  monitor::Handler while_opening() const {
+    return [this, config = config_](const monitor::Request& request, const Reply& reply) {
+      const std::string doing = opening_.doing();
+      if (request.target == "/reload" || request.target == "/snapshot")
+        return reply({400, "the relay cannot do that yet: " + doing});
+      const Status status = make_status(config, {.silent_because = doing}, shared_, nullptr, 0, {},
+                                        disk_of(config.data_dir));
+      reply(page(request.target, status, {}));
+    };
   }
 
   void hear_witnesses(const std::stop_token& stop) {
@@ -181,7 +188,9 @@ class SlowDaemon {
       for (const int socket : resources_.client_sockets(queue)) sockets.push_back({socket, POLLIN});
     }
     net::Receiver receiver;
+    ChangeLog changes;
     while (!stop.stop_requested()) {
+      changes.log({.silent_because = opening_.doing()}, monotonic_now());
       witnesses_.advance(monotonic_now());
       if (poll(sockets.data(), sockets.size(), kOpeningPollMs) <= 0) continue;
       for (const pollfd& socket : sockets) {
@@ -280,7 +289,7 @@ class SlowDaemon {
 
   void show(const monitor::Request& request, const Reply& reply) {
     const Status status =
-        make_status(config_, report(), shared_, chain_, mesh_.failures() + clients_.failures(),
+        make_status(config_, report(), shared_, &chain_, mesh_.failures() + clients_.failures(),
                     host_.stage_times(), disk_use_);
     reply(page(request.target, status, host_.stage_times()));
   }
@@ -336,6 +345,8 @@ class SlowDaemon {
   std::unique_ptr<store::Disk> disk_ = store::open_directory(config_.data_dir);
   slowpath::EarlyWitnesses witnesses_{identity(), resources_.cache(), resources_.keyring(),
                                       monotonic_now()};
+  Opening opening_{*disk_};
+  Pages pages_{config_, while_opening()};
   store::Chain chain_ = open_chain();
 
   std::vector<pollfd> watched_;
@@ -358,16 +369,19 @@ class SlowDaemon {
   uint64_t failed_reloads_ = shared_.failed_reloads;
   std::vector<Reply> awaiting_reload_;
   bool ending_ = false;
-  std::optional<monitor::Server> control_;
-  std::optional<monitor::Server> monitor_;
 };
 
 }  // namespace
 
 int run_slow_path() {
-  SlowDaemon daemon(take_signals());
+  std::optional<SlowDaemon> daemon;
   try {
-    daemon.run();
+    daemon.emplace(take_signals());
+  } catch (const store::DiskError&) {
+    return EXIT_FAILURE;  // It was told to end, and the error is in the log.
+  }
+  try {
+    daemon->run();
   } catch (const InputError&) {
     throw;
   } catch (const std::exception& failure) {

@@ -19,9 +19,7 @@ constexpr Duration kBusyPort = 20ms;
 constexpr Duration kLeastRest = 3s;
 
 // Its coins are stored three times: as the snapshot, as the base and in the database.
-uint64_t largest_snapshot(const std::filesystem::path& data_dir) {
-  return std::filesystem::space(data_dir).available / 3;
-}
+constexpr uint64_t kCopiesOfCoins = 3;
 
 }  // namespace
 
@@ -104,19 +102,25 @@ void Snapshots::serve(wire::RelayId peer, const wire::Path& path, const snapshot
   struct Read {
     uint64_t total_bytes = 0;
     Bytes train;
+    bool failed = false;
   };
   const auto read = std::make_shared<Read>();
   ++reads_waiting_;
   setup_.host.run(
       Host::Worker::archive,
       [&chain = setup_.chain, ask, read] {
-        const std::optional<store::Snapshot> held = chain.snapshot();
-        if (!held || snapshot::name_of(held->digest) != ask.snapshot) return;
-        *read = {held->size,
-                 chain.read_snapshot(ask.train * snapshot::kTrainBytes, snapshot::kTrainBytes)};
+        try {
+          const std::optional<store::Snapshot> held = chain.snapshot();
+          if (!held || snapshot::name_of(held->digest) != ask.snapshot) return;
+          *read = {held->size,
+                   chain.read_snapshot(ask.train * snapshot::kTrainBytes, snapshot::kTrainBytes)};
+        } catch (const store::DiskError&) {
+          read->failed = true;
+        }
       },
       [this, peer, path, ask, read](Instant done) {
         --reads_waiting_;
+        if (read->failed) return;  // An answer would deny the snapshot. The peer asks again.
         std::optional<wire::Channel> channel = reply_channel(peer, path);
         if (!channel) return;
         snapshot::answer(*channel, ask, read->total_bytes, read->train);
@@ -178,9 +182,12 @@ Instant Snapshots::advance(Instant now) {
     const wire::RosterSnapshot* wanted = usable_snapshot();
     starting_ &= wanted != nullptr;
     if (wanted == nullptr) return kNever;
+    std::error_code error;
+    const uint64_t room = std::filesystem::space(setup_.config.data_dir, error).available;
+    if (error) return now + kLeastRest;
     fetch_began_ = now;
     fetch_.emplace(SnapshotFetch::Setup{setup_.chain, setup_.host, worker_, wanted->digest,
-                                        largest_snapshot(setup_.config.data_dir), sources()});
+                                        room / kCopiesOfCoins, sources()});
   }
   const Instant next = fetch_->advance(now);
   if (fetch_->state() == SnapshotFetch::State::running) return next;

@@ -37,11 +37,12 @@ Status counts_of(const std::map<std::string_view, uint64_t>& counts) {
   return object;
 }
 
-Status store_status(const store::Chain& chain) {
-  const store::ScrubProgress scrub = chain.scrub_progress();
-  return {{"lowest_block", chain.base().height + 1},
-          {"lowest_block_time", chain.base().header.time},
-          {"damaged_blocks", chain.damaged().size()},
+Status store_status(const store::Chain* chain) {
+  const store::ScrubProgress scrub = chain ? chain->scrub_progress() : store::ScrubProgress{};
+  const ledger::Anchor base = chain ? chain->base() : ledger::Anchor{};
+  return {{"lowest_block", base.height + 1},
+          {"lowest_block_time", base.header.time},
+          {"damaged_blocks", chain ? chain->damaged().size() : 0},
           {"scrub",
            {{"passes", scrub.passes},
             {"blocks_checked", scrub.blocks_checked},
@@ -154,7 +155,7 @@ wire::About about(const wire::Roster& roster) {
 }
 
 Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
-                   const supervisor::SharedState& shared, const store::Chain& chain,
+                   const supervisor::SharedState& shared, const store::Chain* chain,
                    uint64_t send_failures, const StageTimes& times, const Status& disk) {
   Status peers = Status::array();
   for (const slowpath::Report::Peer& peer : report.peers) peers.push_back(peer_of(peer));

@@ -19,8 +19,9 @@ Status disk_of(const std::filesystem::path& data_dir);
 // The same for rosters that differ only in comments and layout.
 wire::About about(const wire::Roster& roster);
 
+// `chain` is null while the store opens.
 Status make_status(const settings::RelayConfig& config, const slowpath::Report& report,
-                   const supervisor::SharedState& shared, const store::Chain& chain,
+                   const supervisor::SharedState& shared, const store::Chain* chain,
                    uint64_t send_failures, const StageTimes& times, const Status& disk);
 
 // Answers /metrics, /status, /healthz and /readyz.

@@ -96,17 +96,6 @@ class Chain::Impl {
     base_is_damaged = false;
   }
 
-  // Runs `action` again if it finds the coin database damaged.
-  template <class Action>
-  auto with_coins_near(const Entry* block, const Action& action) {
-    try {
-      return action();
-    } catch (const CoinDamage&) {
-      coins.rebuild(block);
-      return action();
-    }
-  }
-
   Snapshot write_snapshot(const ledger::Hash& block) {
     if (options.validator) {
       throw InputError("a relay with an external validator has no coin set to take a snapshot of");
@@ -115,11 +104,13 @@ class Chain::Impl {
     if (!entry)
       throw InputError("cannot take a snapshot at {}: the block is not held", block.hex());
     const std::lock_guard lock(snapshot_mutex);
-    return with_coins_near(entry, [&] {
-      return images.write_snapshot(held.anchor_at(entry), [&](const CoinState::Visit& visit) {
+    Snapshot written;
+    coins.mending(entry, [&] {
+      written = images.write_snapshot(held.anchor_at(entry), [&](const CoinState::Visit& visit) {
         coins.for_each(entry, visit);
       });
     });
+    return written;
   }
 
   bool start_from_snapshot(const ledger::Hash& digest) {
@@ -134,11 +125,14 @@ class Chain::Impl {
     images.keep(*draft);
     images.copy(kSnapshotFile, kBaseFile);
     {
-      const auto no_views = coins.clear();
+      const auto no_views = coins.close();
       held.restart(snapshot->anchor);
     }
     housekeeper.review_images();
-    if (!options.validator) keep_up();
+    try {
+      if (!options.validator) keep_up();
+    } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): accept() tries again.
+    }
     return true;
   }
 
@@ -170,7 +164,7 @@ class Chain::Impl {
   }
 
   void keep_up() {
-    with_coins_near(held.best(), [&] { coins.keep_up(); });
+    coins.mending(held.best(), [&] { coins.keep_up(); });
   }
 
   // False if it had to give up blocks first.
@@ -184,7 +178,7 @@ class Chain::Impl {
       held.restart(ledger::Anchor::genesis(held.params()));
       base_is_damaged = true;
     } catch (const DiskError&) {
-      return true;  // The disk is full. Blocks can be served, and accept() tries again.
+      return true;  // Blocks can be served, and accept() tries again.
     }
     return false;
   }
@@ -214,8 +208,9 @@ class Chain::Impl {
     if (std::exchange(searched_for_, block.hash()) != block.hash() || search_.at != parent) {
       search_ = {.at = parent, .wanted = ledger::earlier_inputs(block)};
     }
-    if (!with_coins_near(parent, [&] { return coins.run(search_, interrupt); }))
-      return std::nullopt;
+    bool finished = false;
+    coins.mending(parent, [&] { finished = coins.run(search_, interrupt); });
+    if (!finished) return std::nullopt;
     return ledger::check_spending(block, held.context_after(parent), held.params(), search_.found);
   }
 
@@ -263,8 +258,10 @@ class Chain::Impl {
   CoinState::Search search_;
 };
 
-Chain::Chain(Disk& disk, const ledger::ChainParams& params, Options options)
-    : impl_(std::make_unique<Impl>(disk, params, std::move(options))) {}
+Chain::Chain(Disk& disk, const ledger::ChainParams& params, Options options) {
+  options.on_step("reading the block log");
+  impl_ = std::make_unique<Impl>(disk, params, std::move(options));
+}
 
 Chain::~Chain() = default;
 

@@ -4,6 +4,7 @@
 // - A crash at any moment loses no held block and adds no invalid one.
 // - Checksums cover everything stored. Opening reads the newest blocks in full and only the index
 //   of older ones, whose bytes are checked whenever they are read.
+// - Only damage that two reads show makes it give anything up. A disk error costs a retry.
 //
 // Calls block. One thread at a time may call the members that are not marked "any thread".
 #pragma once
@@ -58,6 +59,8 @@ struct Options {
   uint64_t batch_bytes = 32 << 20;
   // A damaged database is built again from an image that is at most this old: a week.
   ledger::Height checkpoint_blocks = 20'000;
+  // Told, on any thread, of each step that can take long, such as "reading the block log".
+  std::function<void(std::string_view step)> on_step = [](std::string_view) {};
 };
 
 enum class Opened : uint8_t { empty, intact, damaged };
@@ -123,7 +126,8 @@ class Chain {
   using Options = store::Options;
 
   // Throws InputError, and leaves the data alone, if it has an unknown version or belongs to
-  // another chain. `disk` must outlive the Chain.
+  // another chain. Throws DiskError if the disk fails; a later try has lost nothing by that.
+  // `disk` must outlive the Chain.
   Chain(Disk& disk, const ledger::ChainParams& params, Options options = {});
   ~Chain();
 
@@ -158,8 +162,8 @@ class Chain {
                  std::optional<ByteView> state = std::nullopt,
                  const std::stop_token& interrupt = {});
 
-  // Any thread. Nothing if the block is not held, or if its bytes turn out to be damaged: it then
-  // counts as not held, and is listed by damaged(), until it is accepted again.
+  // Any thread. Nothing if the block is not held or cannot be read now. Nor if it is damaged: it
+  // then counts as not held, and is listed by damaged(), until it is accepted again.
   std::optional<ValidBlock> load(const ledger::Hash& hash) const;
   // Any thread. Blocks found damaged since opening, by load() or by an accept() that needed them.
   std::vector<ledger::Hash> damaged() const;
@@ -183,6 +187,7 @@ class Chain {
   // InputError if the block is not held or there is no coin set, and DiskError.
   Snapshot write_snapshot(const ledger::Hash& block);
   // Any thread. The snapshot that can be read: the last written, or else the one started from.
+  // This and the next throw DiskError.
   std::optional<Snapshot> snapshot() const;
   // Any thread. Part of that snapshot; shorter than asked at its end.
   Bytes read_snapshot(uint64_t offset, size_t size) const;
@@ -193,7 +198,7 @@ class Chain {
   void discard_received_snapshot();
   // Makes the received snapshot the base. Blocks held until now no longer are, but stay in the log.
   // Returns false, and changes nothing, if the bytes do not have this digest, or their block has no
-  // more work than the best one held. Throws DiskError.
+  // more work than the best one held. Throws DiskError, and then holds what it held.
   bool start_from_snapshot(const ledger::Hash& digest);
 
   // Any thread. Reads everything stored once, and mends what it can (see scrubber.h). Damaged

@@ -80,11 +80,12 @@ struct CoinDb::Instance {
         writable(for_writing) {
     rocksdb::DB* opened = nullptr;
     options.create_if_missing = writable;
-    const rocksdb::Status status = writable
-                                       ? rocksdb::DB::Open(options, kDirectory, &opened)
-                                       : rocksdb::DB::OpenForReadOnly(options, kDirectory, &opened);
+    const rocksdb::Status status = carefully([&] {
+      return writable ? rocksdb::DB::Open(options, kDirectory, &opened)
+                      : rocksdb::DB::OpenForReadOnly(options, kDirectory, &opened);
+    });
     db.reset(opened);
-    check(status);
+    check_change(status);
   }
   // A merge that is under way ends at once, and the next opening removes what it leaves.
   ~Instance() { files->freeze(); }
@@ -94,6 +95,21 @@ struct CoinDb::Instance {
     files->rethrow();
     if (status.IsIOError()) throw DiskError(status.ToString());
     throw CoinDamage("the coin database is damaged: " + status.ToString());
+  }
+
+  // RocksDB may have carried on after a read that failed, or have called that corruption.
+  void check_change(const rocksdb::Status& status) const {
+    files->rethrow();
+    files->throw_if_a_read_failed();
+    check(status);
+  }
+  // For calls in which RocksDB 7.8 acts on reads that it does not check. Ingesting a table takes
+  // its bounds from an iterator whose status it ignores, and wrong bounds hide coins for good.
+  rocksdb::Status carefully(const std::function<rocksdb::Status()>& call) const {
+    files->read_twice(true);
+    rocksdb::Status status = call();
+    files->read_twice(false);
+    return status;
   }
 
   std::shared_ptr<DiskFileSystem> files;
@@ -164,6 +180,9 @@ void CoinDb::Version::for_each(const OutPoint& from,
 }
 
 CoinDb::VersionPtr CoinDb::open() {
+  if (closed_) {
+    for (const std::string& name : disk_.list(prefix_)) disk_.drop_cached(name);
+  }
   if (disk_.size(prefix_ + "CURRENT") == 0) return nullptr;
   instance_ = std::make_shared<Instance>(disk_, prefix_, threads_, false);
   VersionPtr version = std::make_shared<Version>(instance_);
@@ -174,9 +193,10 @@ CoinDb::VersionPtr CoinDb::open() {
 void CoinDb::prepare_to_write() {
   if (!instance_) clear();
   if (instance_ && instance_->writable) return;
-  // Each opening starts a write-ahead log, which stays empty and so is never given up.
+  // Each opening starts a write-ahead log, which stays empty and so is never given up. One that
+  // finds the disk full leaves an empty manifest.
   for (const std::string& name : disk_.list(prefix_)) {
-    if (name.ends_with(".log")) disk_.remove(name);
+    if (name.ends_with(".log") || disk_.size(name) == 0) disk_.remove(name);
   }
   auto opened = std::make_shared<Instance>(disk_, prefix_, threads_, true);
   if (Version(opened).block() != block_) throw CoinDamage("a write that failed has taken effect");
@@ -202,7 +222,7 @@ void CoinDb::compact() {
   std::ranges::transform(tables, names.begin(), &rocksdb::LiveFileMetaData::name);
   rocksdb::CompactionOptions uncompressed;
   uncompressed.compression = rocksdb::kNoCompression;
-  instance_->check(db.CompactFiles(uncompressed, names, db.NumberLevels() - 1));
+  instance_->check_change(db.CompactFiles(uncompressed, names, db.NumberLevels() - 1));
 }
 
 void CoinDb::ingest(std::span<const Change> changes,
@@ -224,8 +244,8 @@ void CoinDb::ingest(std::span<const Change> changes,
   // With a snapshot alive, the table gets a sequence number above 0. A later Version at 0 would
   // make a merge drop its coins (RocksDB pull request 13155).
   const rocksdb::ManagedSnapshot alive(instance.db.get());
-  instance.check(instance.db->IngestExternalFile({kNewTable}, how));
-  instance.files->rethrow();
+  instance.check_change(
+      instance.carefully([&] { return instance.db->IngestExternalFile({kNewTable}, how); }));
 }
 
 // After a failure the database is opened anew. DB::Resume() leaves RocksDB 7.8 unable to ingest.
@@ -246,9 +266,14 @@ CoinDb::VersionPtr CoinDb::write(std::span<const Change> changes,
   return std::make_shared<Version>(instance_);
 }
 
-void CoinDb::clear() {
+void CoinDb::close() {
   instance_.reset();
   block_.reset();
+  closed_ = true;
+}
+
+void CoinDb::clear() {
+  close();
   const std::vector<std::string> names = disk_.list(prefix_);
   if (!names.empty()) disk_.remove(prefix_ + "CURRENT");  // Without it the rest is never read.
   for (const std::string& name : names) disk_.remove(name);

@@ -18,7 +18,8 @@ class Snapshot;
 
 namespace tessera::store {
 
-// The coins cannot be had from the database. It must be built again.
+// The coins cannot be had from the database as it is open. If it is opened anew and they still
+// cannot, it must be built again.
 class CoinDamage : public DiskError {
  public:
   using DiskError::DiskError;
@@ -67,7 +68,8 @@ class CoinDb {
   // `changes` are in order of their outpoints, one for each. Without `block` they are a part of an
   // import into an empty database, and there must be some.
   VersionPtr write(std::span<const Change> changes, const std::optional<ledger::Hash>& block);
-  // No Version may be in use.
+  // No Version may be in use during these. After close(), open() reads from the device.
+  void close();
   void clear();
 
  private:
@@ -77,6 +79,7 @@ class CoinDb {
 
   Disk& disk_;
   bool threads_;
+  bool closed_ = false;
   std::string prefix_;
   std::shared_ptr<Instance> instance_;
   std::vector<std::weak_ptr<Instance>> retired_;

@@ -27,10 +27,16 @@ CoinState::CoinState(const Images& images, const HeldBlocks& held, Workers& read
       held_(held),
       readers_(readers),
       batch_weight_(options.batch_bytes),
+      on_step_(options.on_step),
       stored_(images.disk(), options, readers),
       merged_side_(images.disk(), "fork-side-", options.threads > 0),
       merged_main_(images.disk(), "fork-main-", options.threads > 0) {
-  stored_.open([&](const ledger::Hash& hash) { return held.find_or_base(hash); });
+  open();
+}
+
+void CoinState::open() {
+  on_step_("reading the coin database and the blocks above it");
+  stored_.open([&](const ledger::Hash& hash) { return held_.find_or_base(hash); });
 }
 
 CoinState::View CoinState::view() const {
@@ -379,22 +385,49 @@ void CoinState::start_below(const Entry* target) {
       choices.insert({at->height, {name, at}});
   }
   for (const auto& [height, image] : choices) {
-    if (stored_.start_from(images_, image.first, image.second, stopping_.get_token())) return;
+    const auto import = [&, &image = image] {
+      return stored_.start_from(images_, image.first, image.second, stopping_.get_token());
+    };
+    if (believing_damage_twice(import)) return;
   }
   if (held_.base()->height != 0) throw BaseLost();
   stored_.start_empty(held_.base());
 }
 
-std::unique_lock<std::shared_mutex> CoinState::clear() {
+std::unique_lock<std::shared_mutex> CoinState::close() {
   std::unique_lock rebuilding(rebuilding_);
-  stored_.clear();
-  const std::lock_guard lock(mutex_);
-  near_ = {};
+  {
+    const std::lock_guard lock(mutex_);
+    near_ = {};
+  }
+  stored_.close();
   return rebuilding;
 }
 
+bool CoinState::mending(const Entry* target, const std::function<void()>& action) {
+  const auto finds_damage = [&] {
+    try {
+      action();
+      return false;
+    } catch (const CoinDamage&) {
+      return true;
+    }
+  };
+  if (!finds_damage()) return false;
+  {
+    const auto no_views = close();
+    open();
+  }
+  if (!finds_damage()) return false;
+  rebuild(target);
+  action();
+  return true;
+}
+
 void CoinState::rebuild(const Entry* target) {
-  const auto rebuilding = clear();
+  const auto no_views = close();
+  on_step_("building the coin database");
+  stored_.clear();
   start_below(target);
   for (const Entry* before = nullptr; std::exchange(before, stored_at()) != stored_at();) {
     move_towards(target, false);

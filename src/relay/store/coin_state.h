@@ -33,8 +33,8 @@ class BaseLost : public DiskError {
       : DiskError("the coin set that the stored blocks build on is damaged; restart the relay") {}
 };
 
-// Safe to use from several threads. Anything that reads may throw DiskError; after CoinDamage, call
-// rebuild().
+// Safe to use from several threads. Anything that reads may throw DiskError, and CoinDamage unless
+// it is called through mending().
 class CoinState {
  public:
   using Entry = ledger::Entry;
@@ -70,10 +70,12 @@ class CoinState {
   bool has_batch() const;
   // Moves the database towards the best block by whole batches, or else by what there is.
   void settle();
-  // Removes the database. No view is given while the result lives.
-  std::unique_lock<std::shared_mutex> clear();
-  // Builds the database again from an image or the genesis, up to near `target`.
-  void rebuild(const Entry* target);
+  // No view is given while the result lives, and the next finds the database missing.
+  std::unique_lock<std::shared_mutex> close();
+  // Runs `action`. If that finds the database damaged, it is opened anew and `action` runs again.
+  // Only if it still is, it is built again from an image or the genesis, up to near `target`, for a
+  // last run. Returns whether it came to that.
+  bool mending(const Entry* target, const std::function<void()>& action);
   // Ends whatever takes long, now and from now on, with a DiskError.
   void stop() { stopping_.request_stop(); }
 
@@ -110,11 +112,14 @@ class CoinState {
                                              const ledger::OutPoint& from, const Visit& visit);
   void move_towards(const Entry* target, bool by_less);
   void start_below(const Entry* target);
+  void open();
+  void rebuild(const Entry* target);
 
   const Images& images_;
   const HeldBlocks& held_;
   Workers& readers_;
   size_t batch_weight_;
+  std::function<void(std::string_view)> on_step_;
   StoredCoins stored_;
   std::stop_source stopping_;
   mutable std::shared_mutex rebuilding_;  // Locked before writing_.

@@ -9,9 +9,12 @@
 
 #include "base/error.h"
 #include "base/files.h"
+#include "store/bad_places.h"
 
 namespace tessera::store {
 namespace {
+
+constexpr const char* kProbeFile = "probe";
 
 std::string errno_text() { return std::generic_category().message(errno); }
 
@@ -31,17 +34,16 @@ class Directory final : public Disk {
     if (::flock(fd_.get(), LOCK_EX | LOCK_NB) != 0) {
       throw InputError("the data directory {} is in use by another process", path_.string());
     }
-    // The directory may be new, and an earlier process may have died before syncing it.
-    const Descriptor parent(::openat(fd_.get(), "..", O_RDONLY | O_CLOEXEC));
-    if (parent.get() >= 0) ::fsync(parent.get());
-    sync_directory();
   }
 
   std::vector<std::string> list() const override {
     std::vector<std::string> names;
-    for (const auto& entry : std::filesystem::directory_iterator(path_)) {
-      names.push_back(entry.path().filename());
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path_, error), end; entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
     }
+    if (error) fail(error.value(), "list", ".");
     std::ranges::sort(names);
     return names;
   }
@@ -54,19 +56,29 @@ class Directory final : public Disk {
 
   Bytes read(const std::string& name, uint64_t offset, size_t size) const override {
     const Descriptor file(::openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
-    // A wrong permission or a lack of descriptors must not pass for damage.
     require(file.get() >= 0 || errno == ENOENT, "read", name);
-    Bytes bytes(size);
+    Bytes bytes(file.get() >= 0 ? size : 0);
     size_t done = 0;
-    while (done < size) {
-      const ssize_t got =
-          ::pread(file.get(), bytes.data() + done, size - done, static_cast<off_t>(offset + done));
+    while (done < bytes.size()) {
+      const ssize_t got = TEMP_FAILURE_RETRY(
+          ::pread(file.get(), bytes.data() + done, size - done, static_cast<off_t>(offset + done)));
+      const int error = errno;
+      if (got < 0 && !is_lost(error, name, offset + done)) fail(error, "read", name);
       if (got <= 0) break;
       done += got;
     }
+    bad_places_.on_read(name, offset, done);
+    bytes_read_ += done;
     bytes.resize(done);
     return bytes;
   }
+
+  void drop_cached(const std::string& name) const override {
+    const Descriptor file(::openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+
+  uint64_t bytes_read() const override { return bytes_read_; }
 
   void write(const std::string& name, uint64_t offset, ByteView bytes) override {
     const Descriptor file = open_for_writing(name);
@@ -87,6 +99,7 @@ class Directory final : public Disk {
   void sync(const std::string& name) override {
     const Descriptor file = open_for_writing(name);
     require(syncs_ == Syncs::skipped || ::fdatasync(file.get()) == 0, "sync", name);
+    if (!names_are_durable_) sync_directory();
   }
 
   void start_sync(const std::string& name) override {
@@ -105,14 +118,36 @@ class Directory final : public Disk {
   }
 
  private:
+  [[noreturn]] void fail(int error, std::string_view verb, const std::string& name) const {
+    const std::string text = fmt::format("cannot {} {}: {}", verb, (path_ / name).string(),
+                                         std::generic_category().message(error));
+    if (error == EACCES || error == EPERM) throw AccessDenied(text);
+    throw DiskError(text);
+  }
+
   void require(bool done, std::string_view verb, const std::string& name) const {
-    if (done) return;
-    const std::string cause = errno_text();
-    throw DiskError(fmt::format("cannot {} {}: {}", verb, (path_ / name).string(), cause));
+    if (!done) fail(errno, verb, name);
+  }
+
+  // EBADMSG and EUCLEAN are a file system's own failed checksums.
+  bool is_lost(int error, const std::string& name, uint64_t offset) const {
+    if (error != EIO && error != EBADMSG && error != EUCLEAN) return false;
+    if (!bad_places_.on_failed(name, offset, monotonic_now())) return false;
+    // It throws if the whole device is out.
+    open_for_writing(kProbeFile);
+    require(::unlinkat(fd_.get(), kProbeFile, 0) == 0, "remove", kProbeFile);
+    return true;
   }
 
   void sync_directory() const {
-    require(syncs_ == Syncs::skipped || ::fsync(fd_.get()) == 0, "sync", ".");
+    if (syncs_ == Syncs::skipped) return;
+    if (!names_are_durable_) {
+      const Descriptor parent(::openat(fd_.get(), "..", O_RDONLY | O_CLOEXEC));
+      if (parent.get() >= 0) ::fsync(parent.get());
+    }
+    const bool synced = ::fsync(fd_.get()) == 0;
+    names_are_durable_ = synced;
+    require(synced, "sync", ".");
   }
 
   Descriptor open_for_writing(const std::string& name) const {
@@ -127,6 +162,10 @@ class Directory final : public Disk {
   std::filesystem::path path_;
   Syncs syncs_;
   Descriptor fd_;
+  // Not at first: the directory may be new, and an earlier process may have died before syncing it.
+  mutable std::atomic<bool> names_are_durable_ = false;
+  mutable BadPlaces bad_places_;
+  mutable std::atomic<uint64_t> bytes_read_ = 0;
 };
 
 }  // namespace

@@ -3,6 +3,10 @@
 // After a power cut, a file holds what it held at its last sync(), and any part of what was
 // written since. A file that was never synced may be gone. All members are safe to call from
 // several threads.
+//
+// An error is never the end of a file, nor a missing one: any call may throw DiskError, and says
+// nothing then about what is stored. Only a place that stays unreadable (see bad_places.h), on a
+// disk that takes writes, is given as the file's end, and so counts as damage.
 #pragma once
 
 #include <filesystem>
@@ -19,6 +23,19 @@ class DiskError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
+
+// The file's owner or mode forbids it, which only the operator can mend.
+class AccessDenied : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
+// One read proves no damage. `read` returns something false if it found any.
+auto believing_damage_twice(const auto& read) {
+  auto result = read();
+  if (!result) result = read();
+  return result;
+}
 
 inline void throw_if_stopped(const std::stop_token& stop) {
   if (stop.stop_requested()) throw DiskError("the store is closing");
@@ -41,17 +58,21 @@ class Disk {
   }
   // Zero if there is no such file.
   virtual uint64_t size(const std::string& name) const = 0;
-  // Shorter than asked where the file ends or cannot be read.
+  // Shorter than asked where the file ends.
   virtual Bytes read(const std::string& name, uint64_t offset, size_t size) const = 0;
+  // A hint that what was read was wrong: the next read should ask the device again.
+  virtual void drop_cached(const std::string& /*name*/) const {}
+  // Since it was opened, if it keeps count.
+  virtual uint64_t bytes_read() const { return 0; }
 
-  // These create the file if needed, and throw DiskError, perhaps with part of the work done.
+  // These create the file if needed, and may throw with some or all of the work done.
   virtual void write(const std::string& name, uint64_t offset, ByteView bytes) = 0;
   virtual void truncate(const std::string& name, uint64_t size) = 0;
   virtual void sync(const std::string& name) = 0;
   // A hint that sync() will follow: the device may start now.
   virtual void start_sync(const std::string& /*name*/) {}
 
-  // These are atomic, and durable on return.
+  // These are atomic, and durable on return. They too may throw after taking effect.
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;
 };

@@ -16,8 +16,8 @@ class RandomFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& /*options*/, Slice* result,
                 char* scratch, Debug* /*debug*/) const override {
-    return files_.read([&](const Disk& disk) {
-      const Bytes bytes = disk.read(name_, offset, size);
+    return files_.read([&](const Disk&) {
+      const Bytes bytes = files_.read_file(name_, offset, size);
       copy_bytes(bytes, {reinterpret_cast<uint8_t*>(scratch), size});
       *result = Slice(scratch, bytes.size());
     });
@@ -54,14 +54,14 @@ class WritableFile final : public rocksdb::FSWritableFile {
 
   using FSWritableFile::Append;
   IOStatus Append(const Slice& data, const IOOptions& /*options*/, Debug* /*debug*/) override {
-    return files_.change([&](Disk& disk) {
+    return files_.change(name_, [&](Disk& disk) {
       disk.write(name_, size_, bytes_of_text(data.ToStringView()));
       size_ += data.size();
       if (size_ / kBulkSyncBytes != (size_ - data.size()) / kBulkSyncBytes) disk.sync(name_);
     });
   }
   IOStatus Sync(const IOOptions& /*options*/, Debug* /*debug*/) override {
-    return files_.change([&](Disk& disk) { disk.sync(name_); });
+    return files_.change(name_, [&](Disk& disk) { disk.sync(name_); });
   }
   IOStatus Flush(const IOOptions& /*options*/, Debug* /*debug*/) override { return IOStatus::OK(); }
   IOStatus Close(const IOOptions& /*options*/, Debug* /*debug*/) override { return IOStatus::OK(); }
@@ -86,14 +86,37 @@ std::string DiskFileSystem::name_of(const Path& path) const {
   return prefix_ + path.substr(path.rfind('/') + 1);
 }
 
-IOStatus DiskFileSystem::change(const std::function<void(Disk&)>& action) {
+IOStatus DiskFileSystem::change(const std::string& name, const std::function<void(Disk&)>& action) {
   if (frozen_) return IOStatus::IOError();
-  return read([&](const Disk&) { action(disk_); });
+  IOStatus status = attempt([&] { action(disk_); });
+  if (!status.ok() && !name.ends_with(".sst")) freeze();
+  return status;
 }
 
 IOStatus DiskFileSystem::read(const std::function<void(const Disk&)>& action) {
+  IOStatus status = attempt([&] { action(disk_); });
+  if (status.ok()) return status;
+  const std::lock_guard lock(mutex_);
+  failed_read_ = status.ToString();
+  freeze();
+  return status;
+}
+
+Bytes DiskFileSystem::read_file(const std::string& name, uint64_t offset, size_t size) const {
+  Bytes bytes = disk_.read(name, offset, size);
+  if (twice_ && disk_.read(name, offset, size) != bytes)
+    throw DiskError("two reads of " + name + " differ");
+  return bytes;
+}
+
+void DiskFileSystem::throw_if_a_read_failed() const {
+  const std::lock_guard lock(mutex_);
+  if (!failed_read_.empty()) throw DiskError(failed_read_);
+}
+
+IOStatus DiskFileSystem::attempt(const std::function<void()>& action) {
   try {
-    action(disk_);
+    action();
     return IOStatus::OK();
   } catch (const DiskError& error) {
     IOStatus status = IOStatus::IOError(error.what());
@@ -131,7 +154,8 @@ IOStatus DiskFileSystem::NewWritableFile(const Path& path, const FileOptions& op
                                          Debug* debug) {
   // RocksDB carries on without a record of its options, which nothing would read.
   if (name_of(path).starts_with(prefix_ + "OPTIONS")) return IOStatus::NotSupported();
-  const IOStatus status = change([&](Disk& disk) { disk.truncate(name_of(path), 0); });
+  const IOStatus status =
+      change(name_of(path), [&](Disk& disk) { disk.truncate(name_of(path), 0); });
   return status.ok() ? ReopenWritableFile(path, options, file, debug) : status;
 }
 
@@ -172,12 +196,12 @@ IOStatus DiskFileSystem::GetFileSize(const Path& path, const IOOptions& /*option
 
 IOStatus DiskFileSystem::DeleteFile(const Path& path, const IOOptions& /*options*/,
                                     Debug* /*debug*/) {
-  return change([&](Disk& disk) { disk.remove(name_of(path)); });
+  return change(name_of(path), [&](Disk& disk) { disk.remove(name_of(path)); });
 }
 
 IOStatus DiskFileSystem::RenameFile(const Path& from, const Path& to, const IOOptions& /*options*/,
                                     Debug* /*debug*/) {
-  return change([&](Disk& disk) { disk.rename(name_of(from), name_of(to)); });
+  return change(name_of(to), [&](Disk& disk) { disk.rename(name_of(from), name_of(to)); });
 }
 
 }  // namespace tessera::store

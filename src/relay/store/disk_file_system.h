@@ -22,11 +22,17 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
 
   DiskFileSystem(Disk& disk, std::string prefix);
 
-  // No exception may pass through RocksDB. A DiskError becomes an I/O error. Any other freezes the
-  // file system, and rethrow() passes it on.
+  // No exception may pass through RocksDB. A DiskError becomes an I/O error, and rethrow() passes
+  // on any other. Either freezes the file system, since RocksDB would tidy up on a guess: after a
+  // failed sync of its manifest it removes a table that the manifest may name. Only a table that
+  // could not be written may be removed, which gives a full disk its room back.
   IOStatus read(const std::function<void(const Disk&)>& action);
-  IOStatus change(const std::function<void(Disk&)>& action);
+  IOStatus change(const std::string& name, const std::function<void(Disk&)>& action);
   void rethrow() const;
+  void throw_if_a_read_failed() const;
+  // While set, each read of a file is repeated, and fails unless both agree.
+  void read_twice(bool on) { twice_ = on; }
+  Bytes read_file(const std::string& name, uint64_t offset, size_t size) const;
   // From now on every change fails, as if the process had been killed.
   void freeze() { frozen_ = true; }
 
@@ -71,11 +77,14 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
 
  private:
   std::string name_of(const Path& path) const;
+  IOStatus attempt(const std::function<void()>& action);
 
   Disk& disk_;
   std::string prefix_;
   std::atomic<bool> frozen_ = false;
+  std::atomic<bool> twice_ = false;
   mutable std::mutex mutex_;
+  std::string failed_read_;
   std::exception_ptr escaped_;
 };
 

@@ -61,13 +61,7 @@ void Housekeeper::wait() {
 }
 
 void Housekeeper::settle() {
-  database_lane_.run([this] {
-    try {
-      coins_.settle();
-    } catch (const CoinDamage&) {
-      coins_.rebuild(held_.best());
-    }
-  });
+  database_lane_.run([this] { coins_.mending(held_.best(), [&] { coins_.settle(); }); });
 }
 
 void Housekeeper::after_block() {
@@ -76,9 +70,16 @@ void Housekeeper::after_block() {
 }
 
 void Housekeeper::read_images() {
+  std::map<std::string, ledger::Anchor> images;
+  try {
+    images = images_.list();
+  } catch (const DiskError&) {
+    review_images();
+    throw;
+  }
   next_base_ = nullptr;
   checkpoint_at_ = held_.base()->height == 0 ? options_.checkpoint_blocks : 0;
-  for (const auto& [name, anchor] : images_.list()) {
+  for (const auto& [name, anchor] : images) {
     const Entry* at = held_.find_or_base(anchor.header.hash());
     if (!at || name == kSnapshotFile) continue;
     if (name == kNextBaseFile) next_base_ = at;

@@ -72,15 +72,16 @@ Images::Images(const Records& records) : records_(records) {
 }
 
 void Images::add_missing_anchor(const std::string& name) {
-  if (coins_offset(name) != 0 || !read(name, kPieceCoins, [](Coins) {})) return;
-  const Anchor anchor =
-      Reader(disk().read(name, sizeof(Frame), sizeof(Preamble))).get<Preamble>().anchor;
+  if (coins_offset(name) != 0) return;
+  const std::optional<Anchor> anchor =
+      believing_damage_twice([&] { return read(name, kPieceCoins, [](Coins) {}); });
+  const std::optional<Frame> coins = records_.read_frame(name, 0);
+  if (!anchor || !coins) return;
   try {
-    const uint64_t end = sizeof(Frame) + records_.read_frame(name, 0).value().size;
-    records_.write(name, end, {RecordKind::anchor, bytes_of(anchor)});
+    records_.write(name, sizeof(Frame) + coins->size, {RecordKind::anchor, bytes_of(*anchor)});
     disk().sync(name);
   } catch (const DiskError&) {
-    unwritten_anchors_.emplace(name, anchor);
+    unwritten_anchors_.emplace(name, *anchor);
   }
 }
 
@@ -112,17 +113,19 @@ std::map<std::string, Anchor> Images::list() const {
   return images;
 }
 
-bool Images::read(const std::string& name, size_t coins_at_once,
-                  const std::function<void(Coins)>& visit) const {
+std::optional<Anchor> Images::read(const std::string& name, size_t coins_at_once,
+                                   const std::function<void(Coins)>& visit) const {
   const std::optional<uint64_t> offset = coins_offset(name);
-  if (!offset) return false;
+  if (!offset) return std::nullopt;
   LongRecordReader reader(records_, name, *offset, RecordKind::coins);
-  reader.read(sizeof(Preamble));
+  const auto preamble = Reader(reader.read(sizeof(Preamble))).get<Preamble>();
   for (Bytes piece; !(piece = reader.read(coins_at_once * sizeof(Coin))).empty();) {
-    if (piece.size() % sizeof(Coin) != 0) return false;
+    if (piece.size() % sizeof(Coin) != 0) return std::nullopt;
     visit({reinterpret_cast<const Coin*>(piece.data()), piece.size() / sizeof(Coin)});
   }
-  return reader.sound();
+  if (reader.sound()) return preamble.anchor;
+  disk().drop_cached(name);
+  return std::nullopt;
 }
 
 void Images::write(const std::string& name, const Anchor& anchor, const Source& source) {
@@ -158,7 +161,8 @@ bool Images::discard_if_damaged(const std::string& name, const std::function<Anc
   lock.unlock();
   if (disk().size(name) == 0 || records_.read(name, 0, RecordKind::anchor)) return false;
   const std::optional<Anchor> at = anchor(name);
-  if (at && read(name, kPieceCoins, [&](Coins coins) { pace(coins.size_bytes()); })) return false;
+  const auto paced = [&](Coins coins) { pace(coins.size_bytes()); };
+  if (at && believing_damage_twice([&] { return read(name, kPieceCoins, paced); })) return false;
 
   lock.lock();
   if (replacements != replacements_) return false;  // It may have been two files that were read.

@@ -28,7 +28,7 @@ inline const std::string kCheckpointFile = "coins";
 inline const std::string kOlderCheckpointFile = "coins-older";
 inline const std::string kSnapshotFile = "snapshot";
 
-// Safe to use from several threads. Members that write throw DiskError.
+// Safe to use from several threads. Any member may throw DiskError.
 class Images {
  public:
   using Coins = std::span<const ledger::Coin>;
@@ -61,9 +61,10 @@ class Images {
   std::optional<ledger::Anchor> anchor(const std::string& name) const;
   // The files that have coins.
   std::map<std::string, ledger::Anchor> list() const;
-  // False if the image is missing or damaged, which may show only after all of it was visited.
-  bool read(const std::string& name, size_t coins_at_once,
-            const std::function<void(Coins)>& visit) const;
+  // Returns its Anchor. Nothing if the image is missing or looks damaged, which may show only after
+  // all of it was visited. Read it again before giving it up.
+  std::optional<ledger::Anchor> read(const std::string& name, size_t coins_at_once,
+                                     const std::function<void(Coins)>& visit) const;
 
   void write(const std::string& name, const ledger::Anchor& anchor, const Source& source);
   void copy(const std::string& from, const std::string& to);

@@ -24,8 +24,17 @@ Records::Records(Disk& disk, const ledger::ChainParams& params, bool external_va
       chain_(Reader(params.genesis.hash().bytes).get<uint64_t>() + (external_validator ? 1 : 0)) {}
 
 std::optional<Frame> Records::read_frame(const std::string& name, uint64_t offset) const {
-  const auto frame = Reader(disk_->read(name, offset, sizeof(Frame))).get<Frame>();
-  if (frame.magic != Frame{}.magic || frame.checksum != frame.own_checksum()) return std::nullopt;
+  return believing_damage_twice([&] { return read_frame_once(name, offset); });
+}
+
+std::optional<Frame> Records::read_frame_once(const std::string& name, uint64_t offset) const {
+  const Bytes bytes = disk_->read(name, offset, sizeof(Frame));
+  if (bytes.size() < sizeof(Frame)) return std::nullopt;
+  const auto frame = Reader(bytes).get<Frame>();
+  if (frame.magic != Frame{}.magic || frame.checksum != frame.own_checksum()) {
+    disk_->drop_cached(name);
+    return std::nullopt;
+  }
   if (frame.version != kFormatVersion) {
     throw InputError(
         "{} in the data directory has format version {}, but this program reads only version {}; "
@@ -47,11 +56,13 @@ std::optional<Bytes> Records::read(const std::string& name, uint64_t offset,
                                    RecordKind kind) const {
   const std::optional<Frame> frame = read_frame(name, offset);
   if (!frame || frame->kind != kind || frame->size > kMostRecordBytes) return std::nullopt;
-  Bytes payload = disk_->read(name, offset + sizeof(Frame), frame->size);
-  if (payload.size() != frame->size || checksum_of(payload) != frame->payload_checksum) {
+  return believing_damage_twice([&]() -> std::optional<Bytes> {
+    Bytes payload = disk_->read(name, offset + sizeof(Frame), frame->size);
+    if (payload.size() == frame->size && checksum_of(payload) == frame->payload_checksum)
+      return payload;
+    disk_->drop_cached(name);
     return std::nullopt;
-  }
-  return payload;
+  });
 }
 
 void Records::write_frame(const std::string& name, uint64_t offset, Frame frame) const {

@@ -43,7 +43,8 @@ struct RecordView {
   ByteView payload;
 };
 
-// Safe to use from several threads, on different files or for reading.
+// Safe to use from several threads, on different files or for reading. What looks damaged is read a
+// second time, from the device.
 class Records {
  public:
   // Blocks that an external validator passed have no coin set behind them, so such data counts
@@ -66,6 +67,8 @@ class Records {
   Disk& disk() const { return *disk_; }
 
  private:
+  std::optional<Frame> read_frame_once(const std::string& name, uint64_t offset) const;
+
   Disk* disk_;
   uint64_t chain_;
 };

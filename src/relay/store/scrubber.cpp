@@ -43,14 +43,11 @@ void Scrubber::check_blocks(const Pace& pace) {
 }
 
 void Scrubber::check_database(const Pace& pace) {
-  try {
-    for (std::optional from = ledger::OutPoint{};
-         (from = setup_.coins->check(*from, kCoinsAtOnce));) {
-      pace(kCoinsAtOnce * sizeof(ledger::Coin));
-    }
-  } catch (const CoinDamage&) {
-    ++faults_found_;
-    setup_.coins->rebuild(setup_.held.best());
+  CoinState& coins = *setup_.coins;
+  for (std::optional from = ledger::OutPoint{}; from;) {
+    if (coins.mending(setup_.held.best(), [&] { from = coins.check(*from, kCoinsAtOnce); }))
+      ++faults_found_;
+    if (from) pace(kCoinsAtOnce * sizeof(ledger::Coin));
   }
 }
 

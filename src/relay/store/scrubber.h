@@ -6,6 +6,7 @@
 //   an image          is given up, and the housekeeper writes a newer one
 //   the snapshot      is made again if its block is recent, and else removed
 //
+// A disk error ends the pass, and proves no damage.
 // Undo records are not read: no peer has them, and the loss of one costs only a rebuilding.
 // The file `scrub` has the height reached, so that restarts do not keep a pass from ending.
 #pragma once

@@ -103,12 +103,17 @@ void StoredCoins::move(std::span<const Step> steps) {
   publish({steps.back().end(), db_.write(changes, steps.back().end()->hash)}, changes);
 }
 
-void StoredCoins::clear() {
+void StoredCoins::close() {
   {
     const std::lock_guard lock(mutex_);
     position_.reset();
     cache_ = RecentSet<ledger::CoinSet>(cached_coins_);
   }
+  db_.close();
+}
+
+void StoredCoins::clear() {
+  close();
   db_.clear();
 }
 
@@ -120,14 +125,14 @@ void StoredCoins::start_empty(const ledger::Entry* at) {
 bool StoredCoins::start_from(const Images& images, const std::string& name, const ledger::Entry* at,
                              const std::stop_token& stop) {
   clear();
-  const bool sound = images.read(name, Images::kImportCoins, [&](std::span<const Coin> coins) {
+  const auto sound = images.read(name, Images::kImportCoins, [&](std::span<const Coin> coins) {
     throw_if_stopped(stop);
     std::vector<Change> all;
     for (const Coin& coin : coins) all.push_back({&coin, true});
     db_.write(net_changes(std::move(all)), std::nullopt);
   });
   if (sound) publish({at, db_.write({}, at->hash)}, {});
-  return sound;
+  return sound.has_value();
 }
 
 }  // namespace tessera::store

@@ -41,6 +41,7 @@ class StoredCoins {
   void move(std::span<const Step> steps);
 
   // No Position may be in use during these.
+  void close();
   void clear();
   void start_empty(const ledger::Entry* at);
   // False if the image is damaged.

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "store/bad_places.h"
 #include "store/disk_file_system.h"
 #include "store/fixture.h"
 
@@ -58,6 +59,32 @@ TEST_F(RealDisk, NamesWhatItCannotUse) {
   std::filesystem::create_directory(root_ / "folder");
   EXPECT_THAT([&] { open_directory(root_)->write("folder", 0, text("x")); },
               ThrowsMessage<DiskError>(HasSubstr("/folder")));
+}
+
+TEST_F(RealDisk, AnErrorIsNeitherTheEndOfAFileNorAnEmptyDirectory) {
+  const auto disk = open_directory(root_ / "data");
+  EXPECT_THAT(disk->read("missing", 0, 10), testing::IsEmpty());
+  std::filesystem::create_directory(root_ / "data" / "folder");  // It opens, and pread fails.
+  EXPECT_THAT([&] { disk->read("folder", 0, 10); }, ThrowsMessage<DiskError>(HasSubstr("/folder")));
+  std::filesystem::remove_all(root_ / "data");
+  EXPECT_THROW(disk->list(), DiskError);
+}
+
+TEST(BadPlaces, APageIsLostOnlyOnceItHasFailedOftenAndForLong) {
+  const Instant start{};
+  const Instant late = start + BadPlaces::kPatience;
+  BadPlaces places;
+  for (int tries = 0; tries < 100; ++tries) EXPECT_FALSE(places.on_failed("a", 5000, start));
+  EXPECT_FALSE(places.on_failed("a", 5000, late - 1ns));
+  EXPECT_FALSE(places.on_failed("a", 9000, late));
+  EXPECT_FALSE(places.on_failed("b", 5000, late));
+  places.on_read("a", 0, 4096);
+  EXPECT_TRUE(places.on_failed("a", 4096, late));
+
+  places.on_read("a", 0, 4097);
+  EXPECT_FALSE(places.on_failed("a", 5000, late));
+  EXPECT_FALSE(places.on_failed("a", 5000, late + 1h));
+  EXPECT_TRUE(places.on_failed("a", 5000, late + 1h));
 }
 
 // As RocksDB does: each thread writes files of its own, and all read the same ones.

@@ -1,0 +1,31 @@
+// A relay's control socket and its monitoring port. They answer from the start of the slow path's
+// process, so what answers them changes once the store is open.
+#pragma once
+
+#include <mutex>
+
+#include "monitor/http.h"
+#include "settings/relay_config.h"
+
+namespace tessera::daemon {
+
+class Pages {
+ public:
+  // Throws InputError if it cannot listen.
+  Pages(const settings::RelayConfig& config, const monitor::Handler& both);
+
+  void answer_with(monitor::Handler control, monitor::Handler monitor);
+  // No handler runs after this.
+  void close();
+
+ private:
+  monitor::Handler current(const monitor::Handler& handler);
+
+  std::mutex mutex_;
+  monitor::Handler on_control_;
+  monitor::Handler on_monitor_;
+  std::optional<monitor::Server> control_;
+  std::optional<monitor::Server> monitor_;
+};
+
+}  // namespace tessera::daemon
