@@ -15,9 +15,11 @@ class Blocks {
   // The chain before the run, from height 1: the coins, and room for forks that start below it.
   const std::vector<ledger::BlockPtr>& prefix() const { return prefix_; }
   const miner::Mined& planned(size_t index) const { return planned_[index]; }
-  // What pools send ahead with a planned block's transactions, and no block holds.
-  const std::vector<ledger::TxPtr>& unmined(size_t index) const { return unmined_[index]; }
-  // What mempools hold besides the blocks' transactions. Empty if no client has a mempool.
+  // With mixed fees, all that pools send ahead of a planned block. Otherwise what they send besides
+  // its own transactions, and no block holds.
+  const std::vector<ledger::TxPtr>& ahead(size_t index) const { return ahead_[index]; }
+  // The backlog that mempools hold from the start. With equal fees no block takes from it, and it
+  // is empty if no client has a mempool.
   const std::vector<ledger::TxPtr>& other_transactions() const { return others_; }
 
   // A new flawed block on the best tip that the plan has by `at`. For any thread.
@@ -31,7 +33,7 @@ class Blocks {
   miner::Miner miner_;
   std::vector<ledger::BlockPtr> prefix_;
   std::vector<miner::Mined> planned_;
-  std::vector<std::vector<ledger::TxPtr>> unmined_;
+  std::vector<std::vector<ledger::TxPtr>> ahead_;
   std::vector<ledger::TxPtr> others_;
 };
 

@@ -24,8 +24,12 @@ TransactionFeed::TransactionFeed(const scenario::Plan& plan, const Blocks& block
   for (size_t index = 0; index < plan.blocks.size(); ++index) {
     const miner::Mined& mined = blocks.planned(index);
     if (!mined.valid) continue;
-    swarm.make_known(mined.block, plan.blocks[index].transactions.unseen_percent / 100,
-                     blocks.unmined(index));
+    const scenario::TransactionMix& mix = plan.blocks[index].transactions;
+    if (mix.mixed_fees) {
+      swarm.make_known_after(blocks.ahead(index), mined.block);
+    } else {
+      swarm.make_known(mined.block, mix.unseen_percent / 100, blocks.ahead(index));
+    }
   }
   // The separate processes read their mempools at the start, before anyone knows a neighbour.
   const scenario::Reach reach(plan);

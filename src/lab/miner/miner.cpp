@@ -18,8 +18,6 @@ constexpr int32_t kBlockVersion = 0x2000'0003;
 // 930 KB of outputs, which is within Bitcoin's weight limit.
 constexpr size_t kMaxCoinsPerFundingBlock = 30'000;
 constexpr size_t kFewestCoins = 8;
-// The header, the count, and a coinbase with its commitment.
-constexpr size_t kEmptyBlockBytes = 270;
 
 // A block that was made, and the wallet's queue of coins after it. Positions in the queue count
 // from the genesis, so a block need only keep the coins that it added.
@@ -106,6 +104,10 @@ class Miner::Impl {
     parts.bytes = spec.bytes;
     parts.transactions = sign(drafts);
     for (const Draft& draft : drafts) parts.coinbase.outputs[0].value += draft.fee();
+    for (const auto& [transaction, fee] : spec.given) {
+      parts.transactions.push_back(transaction);
+      parts.coinbase.outputs[0].value += fee;
+    }
     for (Bytes& tx : flawed_transactions(spec.flaw, wallet, parent.reward)) {
       parts.transactions.push_back(ledger::parse_transaction(std::move(tx)));
     }
@@ -120,6 +122,16 @@ class Miner::Impl {
 
   std::vector<ledger::TxPtr> spare_transactions(size_t bytes) {
     return sign(spare_->plan(bytes, false));
+  }
+
+  std::vector<Priced> priced_transactions(size_t bytes, FeeRates rates) {
+    Wallet wallet = spare_->split_off(bytes / kBytesPerCoin + 1);
+    wallet.pay_at(rates);
+    const std::vector<Draft> drafts = wallet.plan(bytes, false);
+    std::vector<Priced> priced;
+    for (ledger::TxPtr& transaction : sign(drafts))
+      priced.push_back({std::move(transaction), drafts[priced.size()].fee()});
+    return priced;
   }
 
   std::vector<ledger::BlockPtr> prefix;
@@ -217,6 +229,10 @@ Mined Miner::mine(const BlockSpec& spec) { return impl_->mine(spec); }
 
 std::vector<ledger::TxPtr> Miner::spare_transactions(size_t bytes) {
   return impl_->spare_transactions(bytes);
+}
+
+std::vector<Priced> Miner::priced_transactions(size_t bytes, FeeRates rates) {
+  return impl_->priced_transactions(bytes, rates);
 }
 
 }  // namespace tessera::miner

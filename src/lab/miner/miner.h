@@ -9,6 +9,7 @@
 
 #include "ledger/header_tree.h"
 #include "ledger/rules.h"
+#include "miner/wallet.h"
 
 namespace tessera::miner {
 
@@ -52,11 +53,19 @@ struct Options {
   ledger::Height min_prefix_blocks = 0;
   // Further coins that the prefix makes, and nothing spends.
   size_t idle_coins = 0;
-  // All transactions pay one rate, since the miner does not choose by fee. A node's mempool needs
+  // All but priced transactions pay one rate, since the miner does not choose by fee. A node's mempool needs
   // 1, which the small coins of a prefix for large blocks cannot pay for long.
   uint32_t bytes_per_unit_of_fee = 32;
   // For signing, the caller's included. 0: no thread is started.
   unsigned threads = 0;
+};
+
+// The header, the count, and a coinbase with its commitment.
+inline constexpr size_t kEmptyBlockBytes = 270;
+
+struct Priced {
+  ledger::TxPtr transaction;
+  ledger::Amount fee = 0;
 };
 
 struct BlockSpec {
@@ -75,6 +84,8 @@ struct BlockSpec {
   // So many of its bytes are transactions that no other block holds or conflicts with. They count
   // against Options::spare_bytes.
   size_t own_bytes = 0;
+  // It holds these besides, whatever its size.
+  std::vector<Priced> given;
 };
 
 struct Mined {
@@ -107,6 +118,8 @@ class Miner {
   // About `bytes` of new transactions, parents first, that are valid after the prefix on every
   // branch, and that no block will hold or conflict with.
   std::vector<ledger::TxPtr> spare_transactions(size_t bytes);
+  // Up to `bytes` of such transactions for BlockSpec::given. They spend nothing of another call's.
+  std::vector<Priced> priced_transactions(size_t bytes, FeeRates rates);
 
  private:
   class Impl;

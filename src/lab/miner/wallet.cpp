@@ -55,6 +55,12 @@ OwnCoin Wallet::take(bool newest) {
   return coin;
 }
 
+ledger::Amount Wallet::draw_fee(double bytes) {
+  if (!rates_) return static_cast<ledger::Amount>(bytes) / bytes_per_unit_of_fee_;
+  const double place = static_cast<double>(random_()) * 0x1p-64;
+  return std::lround(bytes * rates_->least * std::pow(rates_->most / rates_->least, place));
+}
+
 Draft Wallet::pay(Shape shape) {
   Draft draft;
   const bool chained = between(0, 99) < kChainedPercent;
@@ -62,8 +68,7 @@ Draft Wallet::pay(Shape shape) {
     draft.inputs.push_back(take(chained && draft.inputs.empty()));
   }
   const ledger::Amount funds = draft.fee();
-  const ledger::Amount fee =
-      std::min(static_cast<ledger::Amount>(shape.bytes()) / bytes_per_unit_of_fee_, funds / 2);
+  const ledger::Amount fee = std::min(draw_fee(shape.bytes()), funds / 2);
   const ledger::Amount each = (funds - fee) / static_cast<ledger::Amount>(shape.outputs);
 
   std::vector<uint32_t> keys(shape.outputs);

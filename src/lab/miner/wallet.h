@@ -14,6 +14,12 @@ namespace tessera::miner {
 // A block needs about one coin for this many of its bytes.
 inline constexpr size_t kBytesPerCoin = 200;
 
+// Units of fee for each byte, drawn evenly on a logarithmic scale.
+struct FeeRates {
+  double least = 0;
+  double most = 0;
+};
+
 class Wallet {
  public:
   // The number of coins is steered towards `level`.
@@ -24,6 +30,8 @@ class Wallet {
         bytes_per_unit_of_fee_(bytes_per_unit_of_fee),
         random_(seed) {}
 
+  // From now on, in place of the one rate.
+  void pay_at(FeeRates rates) { rates_ = rates; }
   // Once signed they take at most `bytes`, and only a few hundred less.
   std::vector<Draft> plan(size_t bytes, bool huge);
   // A wallet with up to `count` of the coins that this one started with.
@@ -48,12 +56,14 @@ class Wallet {
   size_t between(size_t low, size_t high) { return low + random_() % (high - low + 1); }
   Shape draw_shape(bool huge);
   OwnCoin take(bool newest);
+  ledger::Amount draw_fee(double bytes);
   Draft pay(Shape shape);
 
   std::deque<OwnCoin> old_;
   std::deque<OwnCoin> new_;
   size_t level_;
   uint32_t bytes_per_unit_of_fee_;
+  std::optional<FeeRates> rates_;
   std::mt19937_64 random_;  // Its raw output is the same with every standard library.
 };
 

@@ -198,14 +198,15 @@ void read_network(const Table& top, Scenario& scenario) {
 
 config::Keys block_keys(config::Keys keys) {
   keys.insert(keys.end(),
-              {"bytes", "unseen_tx_percent", "unmined_tx_percent", "shared_tx_percent"});
+              {"bytes", "unseen_tx_percent", "unmined_tx_percent", "shared_tx_percent", "fees"});
   return keys;
 }
 
 TransactionMix read_mix(const Table& table) {
   return {.unseen_percent = table.get("unseen_tx_percent", 0.0, 0.0, 100.0),
           .unmined_percent = table.get("unmined_tx_percent", 0.0, 0.0, kMostUnminedPercent),
-          .shared_percent = table.get("shared_tx_percent", 100.0, 0.0, 100.0)};
+          .shared_percent = table.get("shared_tx_percent", 100.0, 0.0, 100.0),
+          .mixed_fees = read_choice(table, "fees", {"equal", "mixed"}, false)};
 }
 
 BlockSeries read_series(const Table& table) {

@@ -69,6 +69,8 @@ struct TransactionMix {
   double unseen_percent = 0;
   double unmined_percent = 0;
   double shared_percent = 100;  // With the other blocks on the same parent.
+  bool mixed_fees = false;      // The miner takes the dearest that wait.
+  double intervals = 1;         // With mixed fees: so many blocks' worth arrive before it.
 };
 
 struct BlockSeries {

@@ -16,6 +16,12 @@ void take_waiting(const BlockSeries& series, Duration& taken_until, ListedBlock&
   taken_until = window.end;
 }
 
+// With mixed fees there is a backlog to fill every block, and the miner may take any that has come.
+void take_dearest(const BlockSeries& series, Duration& arrived_until, ListedBlock& block) {
+  block.arrivals = Span{std::exchange(arrived_until, block.at), block.at};
+  block.transactions.intervals = to_seconds(block.arrivals->length()) / to_seconds(series.interval);
+}
+
 }  // namespace
 
 std::vector<ListedBlock> listed_blocks(const Scenario& scenario) {
@@ -33,7 +39,8 @@ std::vector<ListedBlock> listed_blocks(const Scenario& scenario) {
                       .parent = std::exchange(winner, {}),
                       .transactions = series->transactions};
     block.transactions.shared_percent = 100;
-    if (series->steady) take_waiting(*series, taken_until, block);
+    if (series->steady)
+      (block.transactions.mixed_fees ? take_dearest : take_waiting)(*series, taken_until, block);
     const int index = static_cast<int>(blocks.size());
     blocks.push_back(block);
     if (races.chance(series->rival_percent / 100)) {

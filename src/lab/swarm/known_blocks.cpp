@@ -125,9 +125,32 @@ const KnownBlock* KnownBlocks::find_page(const wire::BlockInfo& info, ByteView s
 
 void KnownBlocks::add(const ledger::BlockPtr& block, double unseen,
                       std::span<const ledger::TxPtr> unmined) {
-  KnownBlock known{.block = block, .sketch = transfer::make_sketch(*block)};
+  KnownBlock known{.block = block};
   known.seen = seen_transactions(*block, MempoolShare(unseen, SmallDice(seed_, UINT64_MAX)));
   known.ahead = mixed(known.seen, unmined, SmallDice(seed_, UINT64_MAX - 1));
+  keep(std::move(known));
+}
+
+void KnownBlocks::add_after(std::span<const ledger::TxPtr> arrivals, const ledger::BlockPtr& block) {
+  KnownBlock known{.block = block};
+  std::unordered_map<ledger::Hash, ledger::TxPtr> arrived;
+  for (const ledger::TxPtr& transaction : arrivals) {
+    known.ahead.push_back(tagged(transaction));
+    arrived.emplace(transaction->wtxid(), transaction);
+  }
+  for (const std::shared_lock lock(mutex_); const ledger::BlockTx& tx : block->transactions()) {
+    if (const auto now = arrived.find(tx.wtxid); now != arrived.end()) {
+      known.seen.push_back(tagged(now->second));
+    } else if (const auto before = spread_index_.find(tx.wtxid); before != spread_index_.end()) {
+      known.seen.push_back(spread_[before->second].loose);
+    }
+  }
+  keep(std::move(known));
+}
+
+void KnownBlocks::keep(KnownBlock known) {
+  const ledger::BlockPtr block = known.block;
+  known.sketch = transfer::make_sketch(*block);
   known.match =
       match(transfer::describe_bytes(block->bytes(), known.sketch.size()), known.sketch, &known);
   const std::scoped_lock lock(mutex_);

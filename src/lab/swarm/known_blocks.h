@@ -81,6 +81,7 @@ class KnownBlocks {
 
   void add(const ledger::BlockPtr& block, double unseen,
            std::span<const ledger::TxPtr> unmined = {});
+  void add_after(std::span<const ledger::TxPtr> arrivals, const ledger::BlockPtr& block);
   void withhold(const ledger::Hash& block, std::vector<bool> clients);
   // `page` has been checked against its header.
   const KnownBlock* add_page(const ledger::BlockPtr& page) const;
@@ -100,6 +101,7 @@ class KnownBlocks {
     LooseTx loose;
     const KnownBlock* with = nullptr;  // null: it is in every mempool
   };
+  void keep(KnownBlock known);
   // Both need the lock.
   void spread(std::span<const LooseTx> transactions, const KnownBlock* with);
   void number(KnownBlock& known) const;

@@ -147,6 +147,10 @@ void Swarm::make_known(const ledger::BlockPtr& block, double unseen,
   impl_->shared.blocks.add(block, unseen, unmined);
 }
 
+void Swarm::make_known_after(std::span<const ledger::TxPtr> arrivals, const ledger::BlockPtr& block) {
+  impl_->shared.blocks.add_after(arrivals, block);
+}
+
 void Swarm::withhold(const ledger::Hash& block, std::vector<bool> clients) {
   impl_->shared.blocks.withhold(block, std::move(clients));
 }

@@ -27,6 +27,9 @@ class Swarm {
   // of blocks made known before start(). Pools send their share of `unmined` ahead with it.
   void make_known(const ledger::BlockPtr& block, double unseen = 0,
                   std::span<const ledger::TxPtr> unmined = {});
+  // The same for a block that pools send just `arrivals` ahead of. Those of its transactions are in
+  // no mempool that are neither among them nor known from before.
+  void make_known_after(std::span<const ledger::TxPtr> arrivals, const ledger::BlockPtr& block);
   // Says by client which ones hold none of a known block's transactions. Call it before they are
   // sent ahead; and for it to count for the processes, before start().
   void withhold(const ledger::Hash& block, std::vector<bool> clients);

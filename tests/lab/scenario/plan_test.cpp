@@ -174,5 +174,19 @@ TEST(Series, SteadyTransactionsAreMinedOnceInOrderAndNeverBeforeTheyAppear) {
   EXPECT_NE(plan.clients[1].tx_lag, plan.clients[2].tx_lag);
 }
 
+TEST(Series, WithMixedFeesEachBlockIsFullAndMayTakeAllThatHasAppeared) {
+  const Plan plan = plan_of(R"(relays = 1
+      nodes = 1
+      pools = 9
+      blocks = {count = 20, bytes = 100000, interval_s = 10, arrival = "poisson", tx_arrival = "steady", fees = "mixed"})");
+  Duration before = -15s;
+  for (const PlannedBlock& block : plan.blocks) {
+    EXPECT_TRUE(block.transactions.mixed_fees);
+    EXPECT_EQ(block.bytes, 100'000);
+    EXPECT_EQ(block.arrivals, (Span{std::exchange(before, block.at), block.at}));
+    EXPECT_DOUBLE_EQ(block.transactions.intervals, to_seconds(block.arrivals.length()) / 10);
+  }
+}
+
 }  // namespace
 }  // namespace tessera::scenario
