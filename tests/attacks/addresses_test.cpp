@@ -64,18 +64,12 @@ TEST_F(Addresses, APrivateOneIsSkippedInAPublicRelaysList) {
   EXPECT_FALSE(abroad.received.empty());
 }
 
-TEST_F(Addresses, NobodyCanListAPortThatHasNotAsked) {
+TEST_F(Addresses, NobodyCanMakeARelaySendToAnAddressThatHasNotAsked) {
   Bystander victim(world, world.new_endpoint());
   Puppet liar(world);
-  size_t spent = 0;
   std::vector<uint64_t> answers{0, 1};
   const auto watch = apply(
-      {{only(liar.host()), relays(), Harm::none,
-        [&](Packet& packet) {
-          spent += packet.bytes.size();
-          return true;
-        }},
-       {relays(), only(liar.host()) | only(servers[0]->host()), Harm::none, [&](Packet& packet) {
+      {{relays(), only(liar.host()) | only(servers[0]->host()), Harm::none, [&](Packet& packet) {
           const auto challenge = sealed_message<wire::Challenge>(packet);
           if (challenge && answers.size() < 8) answers.push_back(challenge->answer);
           return true;
@@ -91,13 +85,23 @@ TEST_F(Addresses, NobodyCanListAPortThatHasNotAsked) {
   }
   world.run_for(30s);
   EXPECT_GT(answers.size(), 2U);
-  ASSERT_FALSE(victim.received.empty());
-  size_t received = 0;
-  for (const Packet& packet : victim.received) {
-    EXPECT_EQ(wire::type_of(packet.bytes), wire::Type::challenge);
-    received += packet.bytes.size();
+  EXPECT_THAT(victim.received, testing::IsEmpty());
+}
+
+TEST_F(Addresses, AServerKnowsWhenNoRelayReachesItsPort) {
+  const ClientHost& server = *servers[0];
+  const auto unreachable = [&] { return server.client().serving(server.clock.now()).value().unreachable; };
+  EXPECT_FALSE(world.run_until(unreachable, 20s));
+  {
+    const auto away = separate(relays(), only(server.host()));
+    EXPECT_FALSE(world.run_until(unreachable, 120s)) << "that says nothing about the port";
   }
-  EXPECT_LT(received, spent);
+  auto closed = apply({{relays(), only(server.host()), Harm::impairs, [&](Packet& packet) {
+                          return packet.destination != server.serving_port();
+                        }}});
+  EXPECT_TRUE(world.run_until(unreachable, 15s));
+  closed.lift();
+  EXPECT_TRUE(world.run_until([&] { return !unreachable(); }, 31s));
 }
 
 size_t polls_in_a_minute(size_t addresses) {

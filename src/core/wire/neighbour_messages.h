@@ -13,7 +13,7 @@ namespace tessera::wire {
 // Asks to have a serving port listed. The relay first sends a Challenge to that port.
 struct Enlist {
   static constexpr Type kType = Type::enlist;
-  Endpoint port{};  // A wildcard stands for the sender's address.
+  Endpoint port{};  // Only its number counts. The address is always the sender's.
   uint32_t mbit = 0;
   uint64_t answer = 0;  // to the latest Challenge
 

@@ -120,6 +120,8 @@ struct Memory {
 struct Serving {
   uint16_t local = 0;  // The last of Options::locals. It is used for nothing else.
   double mbit = 200;   // the cap on all that leaves it
+  // The port that the relays should list, where a NAT translates it.
+  std::optional<uint16_t> outside_port;
 };
 
 // A week of 30 s blocks: 4 MB of headers. Older ones can be had from the relays again.
@@ -205,6 +207,7 @@ struct ServingView {
   size_t watchers = 0;
   uint64_t sent_bytes = 0;
   uint64_t carried_blocks = 0;  // toward the relays
+  bool unreachable = false;     // For 10 s relays have answered, and none has reached the port.
 };
 
 struct Counters : transfer::FetchCounters {

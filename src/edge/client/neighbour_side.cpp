@@ -60,7 +60,11 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
            parts.context.downlink, parts.tree, parts.fetcher, parts.tracker, *this},
           parts.context.options.follow, finds_neighbours(parts.context.options)) {
   const Options& options = parts.context.options;
-  if (options.serve) neighbours_.serve(options.locals[options.serve->local], options.serve->mbit);
+  if (options.serve) {
+    wire::Endpoint port = options.locals[options.serve->local];
+    port.port = options.serve->outside_port.value_or(port.port);
+    neighbours_.serve(port, options.serve->mbit);
+  }
   if (options.neighbours.size() > neighbours::kMostNamed) {
     throw InputError("{} neighbours are named, and {} is the most", options.neighbours.size(),
                      neighbours::kMostNamed);
@@ -268,7 +272,7 @@ std::optional<ServingView> NeighbourSide::serving(Instant now) const {
   const neighbours::Server* server = neighbours_.server();
   if (server == nullptr) return std::nullopt;
   return ServingView{server->enlister.listed_at(now), server->watchers.size(),
-                     server->port.sent_bytes(), server->offers.carried()};
+                     server->port.sent_bytes(), server->offers.carried(), server->enlister.unreachable(now)};
 }
 
 std::optional<uint32_t> NeighbourSide::hops(Instant now) const {

@@ -71,6 +71,12 @@ class CommonFlags {
         ->type_name("N")
         ->capture_default_str()
         ->needs("--serve");
+    command
+        .add_option("--serve-outside-port", serve_outside_port_,
+                    "The port that the relays should list, where a NAT translates it")
+        ->type_name("N")
+        ->check(CLI::Range(1, 65535))
+        ->needs("--serve");
   }
 
   const std::string& state() const { return state_; }
@@ -97,6 +103,7 @@ class CommonFlags {
                        kMostServeMbit, serve_mbit_);
     }
     options.serve_mbit = serve_mbit_;
+    options.serve_outside_port = serve_outside_port_;
     return options;
   }
 
@@ -120,6 +127,7 @@ class CommonFlags {
   bool no_forecasts_ = false;
   std::optional<std::string> serve_;
   double serve_mbit_ = client::Serving{}.mbit;
+  std::optional<uint16_t> serve_outside_port_;
 };
 
 // A port alone is on loopback.

@@ -8,39 +8,52 @@ constexpr Duration kRenewal = wire::kListingLife * 3 / 10;
 // A relay may challenge at each new tip, and anyone on the path may repeat that.
 constexpr Duration kLeastAnswerGap = 20ms;
 
-// A port on [::] takes both families.
-std::vector<RelayPath> Enlister::paths(Instant now) const {
-  std::vector<RelayPath> paths = setup_.host.relay_paths(now);
-  std::erase_if(paths, [&](const RelayPath& each) {
-    const wire::Path& path = each.source->channel.path;
-    const bool takes =
-        is_ipv4(port_) == is_ipv4(path.remote) || (!is_ipv4(port_) && is_wildcard(port_));
-    return !takes || setup_.local_for(path.remote) != path.local;
-  });
-  return paths;
+constexpr Duration kTick = 500ms;
+// Time for five tries.
+constexpr Duration kUnreachableAfter = 10s;
+
+bool Enlister::asks_by(const wire::Path& path) const {
+  // A port on [::] takes both families.
+  if (is_ipv4(port_) != is_ipv4(path.remote) && (is_ipv4(port_) || !is_wildcard(port_)))
+    return false;
+  const auto own = std::ranges::find(setup_.locals, host_of(port_), wire::host_of);
+  return own == setup_.locals.end() || is_wildcard(port_)
+             ? setup_.local_for(path.remote) == path.local
+             : own - setup_.locals.begin() == path.local;
 }
 
 void Enlister::on_challenge(wire::RelayId relay, const wire::Endpoint& from,
                             const wire::Challenge& challenge, Instant now) {
   const auto standing = standings_.find({relay, is_ipv4(from)});
   if (standing == standings_.end() || now < standing->second.challenged + kLeastAnswerGap) return;
-  standing->second = {.ask_at = now + kRenewal, .challenged = now};
-  for (const auto& [id, source] : paths(now)) {
-    if (id != relay || is_ipv4(source->channel.path.remote) != is_ipv4(from)) continue;
-    source->channel.send_twice(wire::Enlist{port_, mbit_, challenge.answer});
+  standing->second = {.due = now + kRenewal, .challenged = now};
+  for (const auto& [id, source] : setup_.host.relay_paths(now)) {
+    const wire::Path& path = source->channel.path;
+    if (id == relay && is_ipv4(path.remote) == is_ipv4(from) && asks_by(path))
+      source->channel.send_twice(request(challenge.answer));
   }
 }
 
 void Enlister::advance(Instant now) {
-  if (now < look_at_) return;
-  look_at_ = now + 500ms;
-  for (const auto& [relay, source] : paths(now)) {
-    Standing& standing = standings_[{relay, is_ipv4(source->channel.path.remote)}];
-    if (now < standing.ask_at) continue;
-    source->channel.send(wire::Enlist{port_, mbit_});
-    const Duration retry = source->path.timeout() * (1 << std::min(standing.unanswered++, 10U));
-    standing.ask_at = now + std::min(retry, kRenewal);
+  if (now < ask_at_) return;
+  ask_at_ = now + kTick;
+  const std::vector<RelayPath> paths = setup_.host.relay_paths(now);
+  if (paths.empty() || listed_at(now) > 0) {
+    unlisted_since_.reset();
+  } else if (!unlisted_since_) {
+    unlisted_since_ = now;
   }
+  for (const auto& [relay, source] : paths) {
+    if (!asks_by(source->channel.path)) continue;
+    Standing& standing = standings_[{relay, is_ipv4(source->channel.path.remote)}];
+    if (now < standing.due) continue;
+    source->channel.send(request(0));
+    standing.due = now + std::min(kTick * (1 << std::min(standing.unanswered++, 10U)), kRenewal);
+  }
+}
+
+bool Enlister::unreachable(Instant now) const {
+  return unlisted_since_ && now >= *unlisted_since_ + kUnreachableAfter && listed_at(now) == 0;
 }
 
 size_t Enlister::listed_at(Instant now) const {

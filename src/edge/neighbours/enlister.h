@@ -1,4 +1,10 @@
-// Keeps a serving port listed at every relay in reach.
+// Keeps a serving port listed at every relay in reach, and knows whether any reaches it.
+//
+// A relay lists only a port of the address from which it is asked. So the request names no address,
+// and leaves from the serving port's if the client has bound that.
+//
+// One timer sends. It asks each relay whose listing is due: with backoff until that relay's
+// challenge comes, and then three times in a listing's life.
 #pragma once
 
 #include "neighbours/setup.h"
@@ -7,6 +13,7 @@ namespace tessera::neighbours {
 
 class Enlister {
  public:
+  // `port`: the local address of the serving port, with the number by which others reach it.
   Enlister(const Setup& setup, const wire::Endpoint& port, double mbit)
       : setup_(setup), port_(port), mbit_(static_cast<uint32_t>(mbit)) {}
 
@@ -18,22 +25,26 @@ class Enlister {
 
   // The relays that have lately reached the port.
   size_t listed_at(Instant now) const;
+  // Relays have answered the client for ten seconds, in which none has had the port listed.
+  bool unreachable(Instant now) const;
 
  private:
   struct Standing {
-    Instant ask_at = kLongAgo;
+    Instant due = kLongAgo;
     Instant challenged = kLongAgo;
     uint32_t unanswered = 0;
   };
   using Key = std::pair<wire::RelayId, bool>;  // and whether it is over IPv4
 
-  std::vector<RelayPath> paths(Instant now) const;
+  bool asks_by(const wire::Path& path) const;
+  wire::Enlist request(uint64_t answer) const { return {{.port = port_.port}, mbit_, answer}; }
 
   const Setup& setup_;
   wire::Endpoint port_;
   uint32_t mbit_;
   std::map<Key, Standing> standings_;
-  Instant look_at_ = kLongAgo;
+  Instant ask_at_ = kLongAgo;
+  std::optional<Instant> unlisted_since_;  // while relays answer
 };
 
 }  // namespace tessera::neighbours

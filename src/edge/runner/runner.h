@@ -53,6 +53,7 @@ struct Options {
   // A UDP port on which to serve other clients, and the cap on what leaves it. Not for a pool.
   std::optional<wire::Endpoint> serve;
   double serve_mbit = client::Serving{}.mbit;
+  std::optional<uint16_t> serve_outside_port;  // as in client::Serving
   // Serving ports to use besides those that the relays list.
   std::vector<wire::Endpoint> neighbours;
   // It sends to nobody but the roster's relays and `neighbours`.

@@ -59,7 +59,18 @@ std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses) {
 
 std::vector<Descriptor> with_serving(std::vector<Descriptor> sockets,
                                      const std::optional<wire::Endpoint>& serving) {
-  if (serving) sockets.push_back(net::bind_udp(*serving, kSocketOptions));
+  if (!serving) return sockets;
+  Descriptor port = net::bind_udp(*serving, kSocketOptions);
+  // Relays list a port only at the request of its own address.
+  const auto on_its_address = [&](const Descriptor& socket) {
+    return host_of(net::local_address(socket.get())) == host_of(*serving);
+  };
+  if (!is_wildcard(*serving) && std::ranges::none_of(sockets, on_its_address)) {
+    wire::Endpoint any_port = *serving;
+    any_port.port = 0;
+    sockets.push_back(net::bind_udp(any_port, kSocketOptions));
+  }
+  sockets.push_back(std::move(port));
   return sockets;
 }
 

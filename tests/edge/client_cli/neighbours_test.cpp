@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client_cli/rig.h"
+#include "net/udp.h"
 
 namespace tessera::e2e {
 namespace {
@@ -161,6 +162,30 @@ TEST_F(NeighbourCommands, APoolHearsWhenOneOfItsAddressesDiesAndWhenItIsBack) {
   EXPECT_THAT(pool.err(), testing::Not(HasSubstr(host(1))));
 }
 
+TEST_F(NeighbourCommands, APortOnAnotherAddressOfTheHostIsListed) {
+  const Process server(on(1, "follow", {"--serve", port(7)}));
+  const Process asker(on(3, "follow", {"--neighbour-events"}));
+  EXPECT_TRUE(knows(asker, port(7)));
+}
+
+TEST_F(NeighbourCommands, APortBehindANatIsListedByItsOutsideNumber) {
+  const std::string outside = host(1) + ":9405";
+  const Descriptor nat = net::bind_udp(*wire::parse_endpoint(outside), {});
+  const std::jthread forwarding([&](const std::stop_token& stop) {
+    const wire::Path inside{*wire::parse_endpoint(port(1))};
+    net::UdpOutbox outbox({nat.get()});
+    for (wire::DatagramBuffer buffer; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) {
+      const ssize_t size = recv(nat.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      if (size > 0) outbox.send(inside, ByteView(buffer).first(size));
+      outbox.flush();
+    }
+  });
+  const Process server(on(1, "follow", {"--serve", port(1), "--serve-outside-port", "9405"}));
+  const Process asker(on(3, "follow", {"--neighbour-events"}));
+  EXPECT_TRUE(knows(asker, outside));
+  EXPECT_THAT(asker.out(), testing::Not(HasSubstr(port(1))));
+}
+
 class NeighbourFlags : public Rig {};
 
 TEST_F(NeighbourFlags, BadOnesAreRefusedByName) {
@@ -170,6 +195,8 @@ TEST_F(NeighbourFlags, BadOnesAreRefusedByName) {
            {{"--serve", "127.0.0.1"}, "--serve must be an address and a port"},
            {{"--serve", "192.0.2.1:8405"}, "192.0.2.1:8405"},
            {{"--serve", "127.0.0.1:8405", "--serve-mbit", "0"}, "--serve-mbit must be from"},
+           {{"--serve", "127.0.0.1:8405", "--serve-outside-port", "0"}, "--serve-outside-port"},
+           {{"--serve-outside-port", "9405"}, "requires --serve"},
            {{"--neighbour", "224.0.0.1:8405"}, "--neighbour must name one host"},
            {{"--neighbour", "[::1]:8405", "--bind", "127.0.0.1"}, "not of the family"},
            {{"--serve", "127.0.0.1:8405", "--relays-only"}, "excludes"}}) {

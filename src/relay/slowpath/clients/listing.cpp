@@ -26,13 +26,9 @@ void Listing::challenge(const Lifelines::Server& server, Instant now) const {
 }
 
 void Listing::on_enlist(const wire::Channel& channel, const wire::Enlist& enlist, Instant now) {
-  wire::Endpoint port = is_wildcard(enlist.port) ? channel.path.remote : enlist.port;
+  wire::Endpoint port = channel.path.remote;
   port.port = enlist.port.port;
-  if (scope_of(port) != scope_of(channel.path.remote) ||
-      is_ipv4(port) != is_ipv4(channel.path.remote) ||
-      is_loopback(port) != is_loopback(channel.path.remote)) {
-    return;
-  }
+  if (port.port == 0) return;
   Lifelines::Server server{channel, port, enlist.mbit};
   if (enlist.answer != answer_for(server, now) &&
       enlist.answer != answer_for(server, now - kAnswerLife)) {
