@@ -90,18 +90,17 @@ TEST_F(Addresses, NobodyCanMakeARelaySendToAnAddressThatHasNotAsked) {
 
 TEST_F(Addresses, AServerKnowsWhenNoRelayReachesItsPort) {
   const ClientHost& server = *servers[0];
-  const auto unreachable = [&] { return server.client().serving(server.clock.now()).value().unreachable; };
-  EXPECT_FALSE(world.run_until(unreachable, 20s));
-  {
-    const auto away = separate(relays(), only(server.host()));
-    EXPECT_FALSE(world.run_until(unreachable, 120s)) << "that says nothing about the port";
-  }
+  const auto listed_at = [&] {
+    return server.client().serving(server.clock.now()).value().listed_at;
+  };
+  world.run_for(2s);
+  EXPECT_FALSE(world.run_until([&] { return listed_at() != world.relays.size(); }, 120s));
   auto closed = apply({{relays(), only(server.host()), Harm::impairs, [&](Packet& packet) {
                           return packet.destination != server.serving_port();
                         }}});
-  EXPECT_TRUE(world.run_until(unreachable, 15s));
+  EXPECT_TRUE(world.run_until([&] { return listed_at() == 0; }, wire::kListingLife));
   closed.lift();
-  EXPECT_TRUE(world.run_until([&] { return !unreachable(); }, 31s));
+  EXPECT_TRUE(world.run_until([&] { return listed_at() == world.relays.size(); }, 32s));
 }
 
 size_t polls_in_a_minute(size_t addresses) {

@@ -18,6 +18,14 @@ class Forecasts : public Story {
     for (const RelayHost& relay : world.relays) {
       world.network.link(node.host(), relay.id()).delay = kOneWay + relay.id() * 10ms;
     }
+    // The node's relay, and the two pools', are all different.
+    world.network.link(pool.host(), 1).delay = 2ms;
+    world.network.link(second_pool.host(), 2).delay = 2ms;
+  }
+
+  void make_public(const Transactions& transactions) {
+    pool.send_ahead(transactions, Audience::everyone);
+    second_pool.send_ahead(transactions, Audience::everyone);
   }
 
   // All but one in `every` of its transactions.
@@ -28,7 +36,7 @@ class Forecasts : public Story {
   }
   const Block& foretell() {
     const Block& block = mine({.bytes = kBytes});
-    pool.send_ahead(most_of(block), Audience::everyone);
+    make_public(most_of(block));
     world.run_for(3s);
     return block;
   }
@@ -66,6 +74,7 @@ class Forecasts : public Story {
     });
   }
 
+  ClientHost& second_pool = world.add_client({.pool_key = 2});
   const Recording to_node = record(world, relays(), only(node.host()));
 };
 
@@ -77,7 +86,7 @@ TEST_F(Forecasts, CostAClientWithAMempoolLittleMoreThanItLacks) {
   const Block& block = mine({.bytes = kBytes});
   node.learn(most_of(block, 10));
   world.run_for(1s);
-  pool.send_ahead(most_of(block), Audience::everyone);
+  make_public(most_of(block));
   world.run_for(3s);
   EXPECT_LT(node.client().counters().forecast_bytes, kBytes / 8);
   EXPECT_GT(node.client().counters().forecast_bytes, kBytes / 50);
@@ -156,7 +165,7 @@ TEST_F(Forecasts, HoldNothingPrivateAndNothingThatAReleasedPoolSends) {
   const Transactions open(all.begin(), all.begin() + third);
   const Transactions secret(all.begin() + third, all.end() - third);
   const Transactions unmarked(all.end() - third, all.end());
-  pool.send_ahead(open, Audience::everyone);
+  make_public(open);
   pool.send_ahead(secret);
   for (const ledger::TxPtr& transaction : unmarked) send_unmarked(released, *transaction);
   world.run_for(5s);
@@ -167,10 +176,49 @@ TEST_F(Forecasts, HoldNothingPrivateAndNothingThatAReleasedPoolSends) {
   publish(block);
 }
 
+TEST_F(Forecasts, HoldNothingOnOnePoolsWordAtAnyNumberOfRelays) {
+  ClientHost& same_pool = world.add_client({.pool_key = 0});
+  world.network.link(same_pool.host(), 0).delay = 2ms;
+  same_pool.start();
+  world.run_for(2s);
+  const Block& block = mine({.bytes = kBytes});
+  pool.send_ahead(most_of(block), Audience::everyone);
+  same_pool.send_ahead(most_of(block), Audience::everyone);
+  second_pool.send_ahead(most_of(block));  // That names nothing.
+  world.run_for(5s);
+  ASSERT_EQ(world.relay(0).report().events["public_transactions"], most_of(block).size());
+  EXPECT_EQ(node.client().counters().forecast_bytes, 0U);
+
+  // Every relay has them already, so only the namings cross the mesh, many in a datagram.
+  const Recording mesh = record(world, only(2), only(0));
+  second_pool.send_ahead(most_of(block), Audience::everyone);
+  world.run_for(3s);
+  EXPECT_LE(std::ranges::count(*mesh, wire::Type::marked_tx_data,
+                               [](const Packet& packet) { return wire::type_of(packet.bytes); }),
+            most_of(block).size() / 100);
+  expect_one_push(block, node);
+}
+
+// The pages of a backlog that stays are retired again and again, by their number.
+TEST_F(Forecasts, SendNoTransactionTwiceHoweverLongItWaits) {
+  const Block& block = mine({.bytes = kBytes});
+  const Transactions all = most_of(block);
+  const size_t trickle = wire::kMostForecastPages + 10;
+  make_public({all.begin(), all.end() - trickle});
+  for (const ledger::TxPtr& transaction : std::span(all).last(trickle)) {
+    world.run_for(1500ms);
+    make_public({transaction});
+  }
+  world.run_for(3s);
+  ASSERT_GT(world.relay(0).report().events["forecast_pages"], wire::kMostForecastPages);
+  EXPECT_LT(node.client().counters().forecast_bytes, kBytes * 13 / 10);
+  expect_one_push(block, node);
+}
+
 TEST_F(Forecasts, HoldNothingInvalid) {
   const Block& bad = mine({.bytes = kBytes / 10, .flaw = miner::Flaw::bad_signature});
   const Transactions transactions = miner::loose_transactions(*bad.block);
-  pool.send_ahead(transactions, Audience::everyone);
+  make_public(transactions);
   world.run_for(5s);
   ASSERT_EQ(world.relay(0).report().events["invalid_transactions"], 1U);
   EXPECT_GT(shown(transactions), 0U);
@@ -189,8 +237,6 @@ TEST_F(Forecasts, AreNotNeededForARivalToCostOnlyItsDifference) {
   const ledger::Hash parent = world.blocks.best().hash;
   const Block& one = mine({.parent = parent, .bytes = kBytes});
   const Block& other = mine({.parent = parent, .bytes = kBytes * 9 / 10});
-  ClientHost& second_pool = world.add_client({.pool_key = 1});
-  second_pool.start();
   world.run_for(2s);
   pool.submit(one, {.first = {0}, .only_first = true});
   second_pool.submit(other, {.first = {1}, .only_first = true});

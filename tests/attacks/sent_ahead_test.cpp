@@ -71,6 +71,12 @@ TEST_F(SentAhead, APoolCannotPassItOffAsAnothers) {
   const wire::Secret secret = session_of_member(world.pool_keys[1], world.relay_keys[0]).secret;
   liar.send(0, wire::Encrypted<wire::MarkedTxData>{
                    wire::encrypt(secret, wire::MarkedTxData::kType, encoded(message), buffer)});
+  // Nor may it say, as a peer does, that several have named it.
+  const Bytes several =
+      encoded(wire::Namings{.by_several = {transfer::brief_id(transactions.front()->wtxid())}});
+  liar.send(0, wire::Encrypted<wire::MarkedTxData>{
+                   wire::encrypt(secret, wire::MarkedTxData::kType,
+                                 encoded(wire::MarkedTxData{.data = {.bytes = several}}), buffer)});
   expect_everywhere(1, 1);
 
   size_t passed_on = 0;
@@ -79,7 +85,14 @@ TEST_F(SentAhead, APoolCannotPassItOffAsAnothers) {
     if (!data || packet.from != 0) continue;
     const wire::Session session =
         session_of_member(world.relay_keys[0], world.relay_keys[packet.to]);
-    EXPECT_EQ(data->open(session.secret, buffer).value().mark.pool, wire::pool_id("pool-1"));
+    const wire::MarkedTxData opened = data->open(session.secret, buffer).value();
+    if (opened.data.total == 0) {
+      const wire::Namings namings = wire::parse<wire::Namings>(opened.data.bytes).value();
+      EXPECT_THAT(namings.by_several, testing::IsEmpty());
+      EXPECT_EQ(namings.by_one.at(0).pool, wire::pool_id("pool-1"));
+      continue;
+    }
+    EXPECT_EQ(opened.mark.pool, wire::pool_id("pool-1"));
     ++passed_on;
   }
   EXPECT_EQ(passed_on, 2U);

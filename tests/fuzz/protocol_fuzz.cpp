@@ -65,6 +65,7 @@ void apply(Edit& edit, Forger& forger, Packet& packet) {
 void play(World& world) {
   ClientHost& pool = world.add_client({.pool_key = 0, .knows_prefix = false});
   ClientHost& node = world.add_client({.knows_prefix = false});
+  ClientHost& second_pool = world.add_client({.pool_key = 1});
   const Block& parent = world.blocks.best();
   const Block& known = world.blocks.mine({.bytes = kBlockBytes});
   const Block& rival = world.blocks.mine({.parent = parent.hash, .bytes = 1000, .variant = 1});
@@ -77,6 +78,7 @@ void play(World& world) {
   world.run_for(2s);
   world.relay(1).back_up_disk();
   pool.send_ahead(transactions, client::Audience::everyone);
+  second_pool.send_ahead(transactions, client::Audience::everyone);
   world.run_for(1500ms);
   pool.submit(invalid);
   pool.submit(known);

@@ -8,6 +8,8 @@ constexpr size_t kBatchBytes = 64'000;
 constexpr size_t kBacklogBytes = size_t{32} << 20;
 constexpr Duration kGatherTime = 10ms;  // for a list to fill
 constexpr uint32_t kMostTries = 12;
+// A block that comes finds no more than this in a paced link's queue.
+constexpr Duration kBurst = 5ms;
 
 // Long enough for the sender that was asked to answer over a long path.
 constexpr Duration kAskedFor = 500ms;
@@ -18,38 +20,6 @@ bool has_bit(std::span<const uint64_t> bits, size_t i) {
   return (bits[i / 64] >> (i % 64) & 1) != 0;
 }
 void set_bit(std::span<uint64_t> bits, size_t i) { bits[i / 64] |= uint64_t{1} << (i % 64); }
-
-// Cuts transactions into TxData datagrams.
-class StreamWriter {
- public:
-  explicit StreamWriter(wire::Channel& channel) : channel_(channel) {}
-
-  // Small transactions share a datagram, so that one lost datagram loses only them.
-  void add(const ledger::Transaction& transaction, wire::TxMark mark) {
-    if (mark != mark_ ||
-        stream_.size() + transaction.bytes().size() + sizeof(uint32_t) > kSliceBytes)
-      flush();
-    mark_ = mark;
-    if (stream_.empty()) id_ = static_cast<uint32_t>(brief_id(transaction.wtxid()));
-    ledger::append_sized(stream_, transaction.bytes());
-  }
-  void flush() {
-    const auto total = static_cast<uint32_t>(stream_.size());
-    for (uint32_t offset = 0; offset < total; offset += kSliceBytes) {
-      const size_t size = std::min<size_t>(kSliceBytes, total - offset);
-      wire::send_encrypted(
-          channel_,
-          wire::MarkedTxData{mark_, {id_, offset, total, ByteView(stream_).subspan(offset, size)}});
-    }
-    stream_.clear();
-  }
-
- private:
-  wire::Channel& channel_;
-  Bytes stream_;
-  uint32_t id_ = 0;
-  wire::TxMark mark_;
-};
 
 std::vector<ledger::TxPtr> parse_stream(ByteView stream) {
   std::vector<ledger::TxPtr> transactions;
@@ -69,7 +39,7 @@ void GossipSender::add(const ledger::TxPtr& transaction, wire::TxMark mark, Inst
   if (size > kMaxGossipedBytes) return;
   if (batches_.empty() || batches_.back().number != 0 || batches_.back().bytes > kBatchBytes ||
       batches_.back().transactions.size() == wire::TxList::kMaxIds) {
-    batches_.push_back({.list_at = now + kGatherTime});
+    batches_.push_back({.due = now + kGatherTime});
   }
   batches_.back().transactions.push_back(transaction);
   batches_.back().marks.push_back(mark);
@@ -93,37 +63,57 @@ void GossipSender::list(Batch& batch, wire::Channel& channel, Duration rtt, Inst
     if (batch.marks[i].is_public) set_bit(message.is_public, i);
   }
   wire::send_encrypted(channel, message);
-  batch.list_at = now + rtt * 3 / 2 + 50ms * (1 << std::min<uint32_t>(batch.tries++, 5));
+  batch.due = now + rtt * 3 / 2 + 50ms * (1 << std::min<uint32_t>(batch.tries++, 5));
 }
 
-std::vector<ledger::TxPtr> GossipSender::on_want(const wire::TxWant& want, wire::Channel& channel,
-                                                 Duration rtt, Instant now) {
-  const auto batch = std::ranges::find(batches_, want.batch, &Batch::number);
-  if (batch == batches_.end() || want.batch == 0) return {};
-  StreamWriter writer(channel);
-  bool any = false;
+void GossipSender::want(Batch& batch, size_t index) {
+  const ledger::Transaction& transaction = *batch.transactions[index];
+  if (batch.wanted.empty() || batch.wanted.back().mark != batch.marks[index] ||
+      batch.wanted.back().bytes.size() + transaction.bytes().size() + sizeof(uint32_t) >
+          kSliceBytes) {
+    batch.wanted.push_back(
+        {batch.marks[index], static_cast<uint32_t>(brief_id(transaction.wtxid()))});
+  }
+  ledger::append_sized(batch.wanted.back().bytes, transaction.bytes());
+}
+
+std::vector<ledger::TxPtr> GossipSender::on_want(const wire::TxWant& message, Instant now) {
+  const auto batch = std::ranges::find(batches_, message.batch, &Batch::number);
+  if (batch == batches_.end() || message.batch == 0 || !batch->wanted.empty()) return {};
   for (size_t i = 0; i < batch->transactions.size(); ++i) {
-    if (!has_bit(want.wanted, i)) continue;
-    writer.add(*batch->transactions[i], batch->marks[i]);
-    any = true;
+    if (has_bit(message.wanted, i)) want(*batch, i);
   }
-  writer.flush();
-  if (any && batch->tries < kMostTries) {
-    list(*batch, channel, rtt, now);
-    return {};
-  }
+  batch->due = now;
+  if (!batch->wanted.empty() && batch->tries <= kMostTries) return {};
   std::vector<ledger::TxPtr> confirmed;
-  if (!any) confirmed = batch->transactions;
+  if (batch->wanted.empty()) confirmed = batch->transactions;
   drop(batch);
   return confirmed;
 }
 
-Instant GossipSender::advance(wire::Channel& channel, Duration rtt, Instant now) {
+size_t GossipSender::send_slice(Batch& batch, wire::Channel& channel) {
+  Stream& stream = batch.wanted.front();
+  const auto total = static_cast<uint32_t>(stream.bytes.size());
+  const size_t size = std::min<size_t>(kSliceBytes, total - stream.sent);
+  const ByteView slice = ByteView(stream.bytes).subspan(stream.sent, size);
+  wire::send_encrypted(channel,
+                       wire::MarkedTxData{stream.mark, {stream.id, stream.sent, total, slice}});
+  stream.sent += size;
+  if (stream.sent == total) batch.wanted.pop_front();
+  return wire::kMaxDatagram - kSliceBytes + size;
+}
+
+Instant GossipSender::advance(wire::Channel& channel, Duration rtt, Instant now, Pacer* pacer) {
   Instant next = kNever;
   auto batch = batches_.begin();
   for (size_t i = 0; i < window_ && batch != batches_.end(); ++i, ++batch) {
-    if (now >= batch->list_at) list(*batch, channel, rtt, now);
-    next = std::min(next, batch->list_at);
+    while (!batch->wanted.empty() && (pacer == nullptr || pacer->free_at() <= now + kBurst)) {
+      const size_t bytes = send_slice(*batch, channel);
+      if (pacer != nullptr) pacer->charge(bytes, now);
+    }
+    if (batch->wanted.empty() && now >= batch->due) list(*batch, channel, rtt, now);
+    next =
+        std::min(next, batch->wanted.empty() || pacer == nullptr ? batch->due : pacer->free_at());
   }
   return next;
 }
@@ -144,35 +134,55 @@ wire::TxWant GossipReceiver::on_list(const wire::MarkedTxList& message, uint64_t
   return want;
 }
 
+GossipReceiver::Partial& GossipReceiver::partial_for(const wire::MarkedTxData& message,
+                                                     uint64_t sender) {
+  const auto found = std::ranges::find_if(partials_, [&](const Partial& partial) {
+    return partial.sender == sender && partial.mark == message.mark &&
+           partial.stream == message.data.stream && partial.total == message.data.total;
+  });
+  if (found != partials_.end()) {
+    partials_.splice(partials_.begin(), partials_, found);
+    return partials_.front();
+  }
+  if (partials_.size() == kMostPartials) {
+    boost::unordered_flat_map<uint64_t, size_t> counts;
+    size_t most = 0;
+    auto loser = partials_.begin();
+    for (auto each = partials_.begin(); each != partials_.end(); ++each) {
+      if (const size_t count = ++counts[each->sender]; count >= most)
+        std::tie(most, loser) = std::pair(count, each);
+    }
+    partials_.erase(loser);
+  }
+  return partials_.emplace_front(
+      Partial{sender, message.mark, message.data.stream, message.data.total});
+}
+
 std::vector<ledger::TxPtr> GossipReceiver::on_data(const wire::MarkedTxData& message,
                                                    uint64_t sender) {
   const wire::TxData& data = message.data;
   if (data.total > kMaxGossipedBytes + sizeof(uint64_t) || data.offset > data.total ||
-      data.bytes.size() > data.total - data.offset) {
+      data.bytes.empty() || data.bytes.size() > data.total - data.offset) {
     return {};
   }
   if (data.bytes.size() == data.total) return parse_stream(data.bytes);
   // Shorter slices would cut what is missing into more pieces than it has datagrams.
   if (data.bytes.size() < kSliceBytes && data.offset + data.bytes.size() != data.total) return {};
 
-  const auto found = std::ranges::find_if(partials_, [&](const Partial& partial) {
-    return partial.sender == sender && partial.mark == message.mark &&
-           partial.stream == data.stream && partial.bytes.size() == data.total;
-  });
-  if (found != partials_.end()) {
-    partials_.splice(partials_.begin(), partials_, found);
-  } else {
-    if (partials_.size() == kMostPartials) partials_.pop_back();
-    partials_.push_front(
-        {sender, message.mark, data.stream, Bytes(data.total), RangeSet({0, data.total})});
+  Partial& partial = partial_for(message, sender);
+  const auto after = partial.slices.lower_bound(data.offset);
+  if ((after != partial.slices.end() && after->first < data.offset + data.bytes.size()) ||
+      (after != partial.slices.begin() &&
+       std::prev(after)->first + std::prev(after)->second.size() > data.offset)) {
+    return {};
   }
-  Partial& partial = partials_.front();
-  copy_bytes(data.bytes, ByteSpan(partial.bytes).subspan(data.offset));
-  partial.missing.remove({data.offset, data.offset + static_cast<uint32_t>(data.bytes.size())});
-  if (!partial.missing.empty()) return {};
-  std::vector<ledger::TxPtr> transactions = parse_stream(partial.bytes);
+  partial.slices.try_emplace(after, data.offset, data.bytes.begin(), data.bytes.end());
+  partial.received += data.bytes.size();
+  if (partial.received < partial.total) return {};
+  Bytes stream;
+  for (const auto& [offset, slice] : partial.slices) append(stream, slice);
   partials_.pop_front();
-  return transactions;
+  return parse_stream(stream);
 }
 
 }  // namespace tessera::transfer

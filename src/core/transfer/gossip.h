@@ -10,8 +10,8 @@
 
 #include <list>
 
-#include "transfer/coding/range_set.h"
 #include "transfer/mempool.h"
+#include "transfer/serve/pacer.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {
@@ -26,22 +26,32 @@ class GossipSender {
 
   // Keeps a bounded backlog; beyond it the oldest transactions are forgotten.
   void add(const ledger::TxPtr& transaction, wire::TxMark mark, Instant now);
-  // Returns the transactions that this confirms.
-  std::vector<ledger::TxPtr> on_want(const wire::TxWant& want, wire::Channel& channel, Duration rtt,
-                                     Instant now);
-  Instant advance(wire::Channel& channel, Duration rtt, Instant now);
+  // Returns the transactions that this confirms. The next advance() sends what it wants.
+  std::vector<ledger::TxPtr> on_want(const wire::TxWant& want, Instant now);
+  // All that is sent leaves here. Transactions wait for the `pacer`, if there is one.
+  Instant advance(wire::Channel& channel, Duration rtt, Instant now, Pacer* pacer = nullptr);
 
   size_t waiting() const { return waiting_; }
 
  private:
+  // Transactions end to end. Small ones share a datagram, so that its loss loses only them.
+  struct Stream {
+    wire::TxMark mark;
+    uint32_t id = 0;
+    Bytes bytes;
+    uint32_t sent = 0;
+  };
   struct Batch {
     uint32_t number = 0;  // of its latest listing; 0 while it is still open
     std::vector<ledger::TxPtr> transactions;
     std::vector<wire::TxMark> marks;  // one for each
     size_t bytes = 0;
-    Instant list_at;
+    std::list<Stream> wanted;  // It is listed again when these have left.
+    Instant due;
     uint32_t tries = 0;
   };
+  static void want(Batch& batch, size_t index);
+  static size_t send_slice(Batch& batch, wire::Channel& channel);
   void list(Batch& batch, wire::Channel& channel, Duration rtt, Instant now);
   void drop(std::list<Batch>::iterator batch);
 
@@ -52,6 +62,8 @@ class GossipSender {
   uint32_t listings_ = 0;
 };
 
+// A datagram costs it work and memory in proportion to its own size, whatever length of stream it
+// claims. It holds 64 unfinished streams, and the sender with most of them loses its oldest.
 class GossipReceiver {
  public:
   explicit GossipReceiver(const Mempool& mempool) : mempool_(mempool) {}
@@ -71,9 +83,13 @@ class GossipReceiver {
     uint64_t sender = 0;
     wire::TxMark mark;
     uint32_t stream = 0;
-    Bytes bytes;
-    RangeSet missing;
+    uint32_t total = 0;
+    std::map<uint32_t, Bytes> slices;  // by offset; none overlap
+    size_t received = 0;
   };
+
+  // It is the first of `partials_` afterwards.
+  Partial& partial_for(const wire::MarkedTxData& message, uint64_t sender);
 
   const Mempool& mempool_;
   boost::unordered_flat_map<uint64_t, Asked> asked_;

@@ -9,6 +9,7 @@ namespace tessera::wire {
 // Names a pool between relays, whose rosters may list the pools in different orders.
 using PoolId = uint32_t;
 inline constexpr PoolId kUnknownPool = 0;
+inline constexpr PoolId kSeveralPools = 2;  // A pool's own id is odd.
 inline PoolId pool_id(std::string_view name) {
   return static_cast<PoolId>(siphash({}, bytes_of_text(name))) | 1;
 }
@@ -36,6 +37,26 @@ struct MarkedTxData {
   TxMark mark;  // of all the stream's transactions
   TxData data;
   TESSERA_FIELDS(mark, data)
+};
+
+// Between relays: which pools have called these transactions public. It travels as the bytes of a
+// MarkedTxData whose stream has no length, and is not acknowledged.
+struct Namings {
+  struct Sole {
+    uint64_t id = 0;
+    PoolId pool = kUnknownPool;
+    TESSERA_FIELDS(id, pool)
+  };
+  // Of both lists together, beside their counts.
+  static constexpr size_t kMostBytes = MarkedTxData::kSliceBytes - 4;
+  static constexpr size_t kSoleBytes = sizeof(uint64_t) + sizeof(PoolId);
+  List<uint64_t, kMostBytes / sizeof(uint64_t)> by_several;
+  List<Sole, kMostBytes / kSoleBytes> by_one;
+  TESSERA_FIELDS(by_several, by_one)
+
+  bool full() const {
+    return by_several.size() * sizeof(uint64_t) + (by_one.size() + 1) * kSoleBytes > kMostBytes;
+  }
 };
 
 }  // namespace tessera::wire

@@ -268,7 +268,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         submitter_.on_receipt(message.receipt, now);
         neighbours_.on_receipt(message.receipt, now);
       },
-      [&](const wire::TxWant& want) { transactions_.on_want(want, *source); });
+      [&](const wire::TxWant& want) { transactions_.on_want(want, now); });
 }
 
 void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& push, Instant now) {

@@ -207,7 +207,6 @@ struct ServingView {
   size_t watchers = 0;
   uint64_t sent_bytes = 0;
   uint64_t carried_blocks = 0;  // toward the relays
-  bool unreachable = false;     // For 10 s relays have answered, and none has reached the port.
 };
 
 struct Counters : transfer::FetchCounters {

@@ -272,7 +272,7 @@ std::optional<ServingView> NeighbourSide::serving(Instant now) const {
   const neighbours::Server* server = neighbours_.server();
   if (server == nullptr) return std::nullopt;
   return ServingView{server->enlister.listed_at(now), server->watchers.size(),
-                     server->port.sent_bytes(), server->offers.carried(), server->enlister.unreachable(now)};
+                     server->port.sent_bytes(), server->offers.carried()};
 }
 
 std::optional<uint32_t> NeighbourSide::hops(Instant now) const {

@@ -9,8 +9,6 @@ constexpr Duration kRenewal = wire::kListingLife * 3 / 10;
 constexpr Duration kLeastAnswerGap = 20ms;
 
 constexpr Duration kTick = 500ms;
-// Time for five tries.
-constexpr Duration kUnreachableAfter = 10s;
 
 bool Enlister::asks_by(const wire::Path& path) const {
   // A port on [::] takes both families.
@@ -37,23 +35,13 @@ void Enlister::on_challenge(wire::RelayId relay, const wire::Endpoint& from,
 void Enlister::advance(Instant now) {
   if (now < ask_at_) return;
   ask_at_ = now + kTick;
-  const std::vector<RelayPath> paths = setup_.host.relay_paths(now);
-  if (paths.empty() || listed_at(now) > 0) {
-    unlisted_since_.reset();
-  } else if (!unlisted_since_) {
-    unlisted_since_ = now;
-  }
-  for (const auto& [relay, source] : paths) {
+  for (const auto& [relay, source] : setup_.host.relay_paths(now)) {
     if (!asks_by(source->channel.path)) continue;
     Standing& standing = standings_[{relay, is_ipv4(source->channel.path.remote)}];
     if (now < standing.due) continue;
     source->channel.send(request(0));
     standing.due = now + std::min(kTick * (1 << std::min(standing.unanswered++, 10U)), kRenewal);
   }
-}
-
-bool Enlister::unreachable(Instant now) const {
-  return unlisted_since_ && now >= *unlisted_since_ + kUnreachableAfter && listed_at(now) == 0;
 }
 
 size_t Enlister::listed_at(Instant now) const {

@@ -25,8 +25,6 @@ class Enlister {
 
   // The relays that have lately reached the port.
   size_t listed_at(Instant now) const;
-  // Relays have answered the client for ten seconds, in which none has had the port listed.
-  bool unreachable(Instant now) const;
 
  private:
   struct Standing {
@@ -44,7 +42,6 @@ class Enlister {
   uint32_t mbit_;
   std::map<Key, Standing> standings_;
   Instant ask_at_ = kLongAgo;
-  std::optional<Instant> unlisted_since_;  // while relays answer
 };
 
 }  // namespace tessera::neighbours

@@ -122,9 +122,9 @@ class Runner::Impl : public Reporter {
             .headers = state_ ? state_->headers() : nullptr,
             .kept_heights = options_.kept_heights,
             .memory = std::move(memory),
-            .serve = options_.serve
-                         ? std::optional(client::Serving{last_local, options_.serve_mbit, options_.serve_outside_port})
-                         : std::nullopt,
+            .serve = options_.serve ? std::optional(client::Serving{last_local, options_.serve_mbit,
+                                                                    options_.serve_outside_port})
+                                    : std::nullopt,
             .neighbours = options_.neighbours,
             .relays_only = options_.relays_only,
             .forecasts = options_.forecasts};

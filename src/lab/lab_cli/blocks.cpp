@@ -38,10 +38,10 @@ size_t own_bytes(const scenario::PlannedBlock& block) {
 miner::Market::Order order_for(const scenario::Plan& plan, size_t index) {
   const scenario::PlannedBlock& block = plan.blocks[index];
   const scenario::TransactionMix& mix = block.transactions;
-  const bool first = std::ranges::none_of(
-      std::span(plan.blocks).first(index), [&](const scenario::PlannedBlock& other) {
-        return in_market(other) && other.parent == block.parent;
-      });
+  const bool first = std::ranges::none_of(std::span(plan.blocks).first(index),
+                                          [&](const scenario::PlannedBlock& other) {
+                                            return in_market(other) && other.parent == block.parent;
+                                          });
   const double seen = 1 - mix.unseen_percent / 100;
   const double arriving = (mix.shared_percent * seen + mix.unmined_percent) * mix.intervals;
   return {.bytes = block.bytes,
@@ -83,7 +83,8 @@ Blocks::Blocks(const scenario::Plan& plan, const ledger::ChainParams& chain)
   if (std::ranges::any_of(plan.blocks, in_market)) market.emplace(miner_, backlog_bytes(plan));
   for (const scenario::PlannedBlock& block : plan.blocks) {
     if (market && in_market(block)) {
-      auto [mined, arrivals] = market->mine(hash_of(block.parent), order_for(plan, planned_.size()));
+      auto [mined, arrivals] =
+          market->mine(hash_of(block.parent), order_for(plan, planned_.size()));
       planned_.push_back(std::move(mined));
       ahead_.push_back(std::move(arrivals));
       continue;

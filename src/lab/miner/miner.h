@@ -53,8 +53,8 @@ struct Options {
   ledger::Height min_prefix_blocks = 0;
   // Further coins that the prefix makes, and nothing spends.
   size_t idle_coins = 0;
-  // All but priced transactions pay one rate, since the miner does not choose by fee. A node's mempool needs
-  // 1, which the small coins of a prefix for large blocks cannot pay for long.
+  // All but priced transactions pay one rate, since the miner does not choose by fee. A node's
+  // mempool needs 1, which the small coins of a prefix for large blocks cannot pay for long.
   uint32_t bytes_per_unit_of_fee = 32;
   // For signing, the caller's included. 0: no thread is started.
   unsigned threads = 0;

@@ -70,12 +70,15 @@ class BlockDraw {
     };
     if (block.block->transactions().size() == 1 || random_.chance(0.4)) return;
     ++drawn_["transactions sent ahead"];
-    world_.scheduler.at(time - random_.between(0s, 2s),
-                        [&miner, &block, ahead = some(random_.one_of({0.5, 0.9, 1.0}))] {
-                          miner.send_ahead(ahead, block.index % 3 == 0
-                                                      ? client::Audience::relays
-                                                      : client::Audience::everyone);
-                        });
+    world_.scheduler.at(
+        time - random_.between(0s, 2s),
+        [&clients = world_.clients, &miner, &block, ahead = some(random_.one_of({0.5, 0.9, 1.0}))] {
+          if (block.index % 3 == 0) return miner.send_ahead(ahead);
+          // A forecast needs the word of two.
+          for (ClientHost& client : clients) {
+            if (client.spec().pool_key) client.send_ahead(ahead, client::Audience::everyone);
+          }
+        });
     for (ClientHost& client : world_.clients) {
       if (random_.chance(0.6)) client.learn(some(random_.one_of({0.5, 0.9, 1.0})));
     }

@@ -131,7 +131,8 @@ void KnownBlocks::add(const ledger::BlockPtr& block, double unseen,
   keep(std::move(known));
 }
 
-void KnownBlocks::add_after(std::span<const ledger::TxPtr> arrivals, const ledger::BlockPtr& block) {
+void KnownBlocks::add_after(std::span<const ledger::TxPtr> arrivals,
+                            const ledger::BlockPtr& block) {
   KnownBlock known{.block = block};
   std::unordered_map<ledger::Hash, ledger::TxPtr> arrived;
   for (const ledger::TxPtr& transaction : arrivals) {

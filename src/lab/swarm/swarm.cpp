@@ -147,7 +147,8 @@ void Swarm::make_known(const ledger::BlockPtr& block, double unseen,
   impl_->shared.blocks.add(block, unseen, unmined);
 }
 
-void Swarm::make_known_after(std::span<const ledger::TxPtr> arrivals, const ledger::BlockPtr& block) {
+void Swarm::make_known_after(std::span<const ledger::TxPtr> arrivals,
+                             const ledger::BlockPtr& block) {
   impl_->shared.blocks.add_after(arrivals, block);
 }
 

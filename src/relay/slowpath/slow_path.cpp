@@ -258,9 +258,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
             receipts_.ask(peer.channel(), SenderKind::peer, ask.block, ask.nonce, now);
           },
           [&](const wire::SignedReceipt& message) { receipts_.on_peer_receipt(message.receipt); },
-          [&](const wire::TxWant& want) {
-            peer.gossip.on_want(want, peer.channel(), peer.source->path.rtt(), now);
-          },
+          [&](const wire::TxWant& want) { peer.gossip.on_want(want, now); },
           [&](const wire::Detour& detour) {
             if (detour.to != context_.identity.id) return mesh_.pass_on(detour, peer.id);
             if (mesh_.is_new(detour)) count_drop(from_peer(detour.datagram, nullptr, now));

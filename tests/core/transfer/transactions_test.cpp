@@ -1,5 +1,6 @@
 // Sketches, the mempool, and sending transactions ahead.
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <random>
 
@@ -133,7 +134,7 @@ TEST(Gossip, DeliversSmallAndHugeTransactionsThroughLoss) {
           *wire::Sealed::split(datagram),
           [&](const wire::Encrypted<wire::MarkedTxList>& list) {
             const wire::TxWant want = receiver.on_list(list.open({}, buffer).value(), 1, now);
-            confirmed += sender.on_want(want, channel, 10ms, now).size();
+            confirmed += sender.on_want(want, now).size();
           },
           [&](const wire::Encrypted<wire::MarkedTxData>& data) {
             for (const ledger::TxPtr& transaction :
@@ -175,6 +176,30 @@ TEST(Gossip, ShortSlicesFromTheMiddleOfAStreamAreIgnored) {
         receiver.on_data({.data = {1, at, total, ByteView(stream).subspan(at, 1)}}, 1).empty());
   }
   EXPECT_EQ(receiver.on_data({.data = {1, 0, total, stream}}, 1).size(), 1U);
+}
+
+TEST(Gossip, ASliceCostsMemoryByItsOwnSizeAndPushesOutNoOtherSendersStream) {
+  miner::Miner miner(ledger::ChainParams::tessera(), {.seed = 2, .block_bytes = 250'000});
+  const auto huge = miner.mine({.bytes = 250'000, .huge_transactions = true});
+  Bytes stream;
+  ledger::append_sized(stream, miner::loose_transactions(*huge.block).front()->bytes());
+  const auto total = static_cast<uint32_t>(stream.size());
+  const Mempool mempool;
+  GossipReceiver receiver(mempool);
+  const Bytes junk(wire::MarkedTxData::kSliceBytes);
+  const auto allocated = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const size_t before = allocated();
+  size_t whole = 0;
+  uint32_t number = 0;
+  for (uint32_t at = 0; at < total; at += junk.size()) {
+    const ByteView slice = ByteView(stream).subspan(at, std::min<size_t>(junk.size(), total - at));
+    whole += receiver.on_data({.data = {1, at, total, slice}}, 1).size();
+    // One that overlaps counts for nothing.
+    if (at == 0) receiver.on_data({.data = {1, 1, total, junk}}, 1);
+    for (int i = 0; i < 100; ++i) receiver.on_data({.data = {++number, 0, 400'000, junk}}, 2);
+  }
+  EXPECT_EQ(whole, 1U);
+  EXPECT_LT(allocated(), before + 400'000);
 }
 
 TEST(Gossip, AsksOneSenderAtATime) {

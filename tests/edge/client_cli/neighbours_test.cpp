@@ -174,7 +174,8 @@ TEST_F(NeighbourCommands, APortBehindANatIsListedByItsOutsideNumber) {
   const std::jthread forwarding([&](const std::stop_token& stop) {
     const wire::Path inside{*wire::parse_endpoint(port(1))};
     net::UdpOutbox outbox({nat.get()});
-    for (wire::DatagramBuffer buffer; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) {
+    for (Bytes buffer(wire::kMaxDatagram); !stop.stop_requested();
+         std::this_thread::sleep_for(5ms)) {
       const ssize_t size = recv(nat.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
       if (size > 0) outbox.send(inside, ByteView(buffer).first(size));
       outbox.flush();

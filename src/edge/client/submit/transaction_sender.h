@@ -1,5 +1,8 @@
 // Sends a pool's transactions ahead to its nearest relay, and remembers which ones got there.
-// On a thin uplink they leave one batch at a time, paced.
+// On a thin uplink they are paced.
+//
+// One timer sends: the GossipSender's. While no relay answers there is none, since a relay's next
+// answer wakes the client.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -10,10 +13,10 @@
 
 namespace tessera::client {
 
-class TransactionSender final : wire::Outbox {
+class TransactionSender {
  public:
   void add(std::span<const ledger::TxPtr> transactions, Audience audience, Instant now);
-  void on_want(const wire::TxWant& want, transfer::Source& source);
+  void on_want(const wire::TxWant& want, Instant now);
   Instant advance(const std::deque<Contact>& contacts, const UplinkProbe& uplink, Instant now);
 
   size_t waiting() const { return sender_.waiting(); }
@@ -23,21 +26,8 @@ class TransactionSender final : wire::Outbox {
  private:
   static constexpr size_t kBatchesAtOnce = 8;
   static constexpr double kUnpaced = std::numeric_limits<double>::infinity();
-  struct Train {
-    wire::Path path;
-    Bytes bytes;
-    size_t stride = 0;
-  };
-
-  // Holds back what is sent in answer to a relay.
-  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
-  void answer(const wire::TxWant& want, transfer::Source& source, Instant now);
-  Instant send_held(Instant now);
 
   transfer::GossipSender sender_{kBatchesAtOnce};
-  wire::List<std::pair<wire::TxWant, transfer::Source*>, kBatchesAtOnce> wants_;
-  std::list<Train> held_;
-  wire::Outbox* outbox_ = nullptr;  // that they were meant for
   transfer::Pacer pacer_{kUnpaced};
   // When the newer set is full it replaces the older.
   boost::unordered_flat_set<uint64_t> confirmed_;

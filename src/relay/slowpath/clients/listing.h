@@ -1,9 +1,9 @@
 // The relay's side of the directory: it lists serving ports, and gives clients their samples.
 //
-// A client can ask only for a port of the address that it has proven, so a relay sends to no address
-// that has not asked. The port is listed once a challenge sent to it has been answered, in the
-// session that asked, so none is listed that strangers cannot reach. The challenge is smaller than
-// the request.
+// A client can ask only for a port of the address that it has proven, so a relay sends to no
+// address that has not asked. The port is listed once a challenge sent to it has been answered, in
+// the session that asked, so none is listed that strangers cannot reach. The challenge is smaller
+// than the request.
 #pragma once
 
 #include "directory/directory.h"

@@ -92,6 +92,10 @@ std::optional<Bytes> PushPlans::write_recipe(const wire::PageRange& pages,
 
   const bool with_public =
       public_bytes <= allowance.public_bytes && news + public_bytes <= allowance.bytes;
+  // Its mempool will lack some of so many, so it must ask in any case. What is news to the relay
+  // may be just as late, and in that mempool too.
+  if (allowance.public_bytes < allowance.bytes && public_bytes / 2 > allowance.public_bytes)
+    allowance.bytes = 0;
   transfer::RecipeWriter writer(block, pages);
   for (size_t i = 0; i < transactions.size(); ++i) {
     if (const auto number = number_of(i)) {

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kLeastCapacity = 2'250'000;
 constexpr size_t kMostCapacity = wire::kMostForecastBytes / 3;
 constexpr Duration kHeadStart = 1s;
+// Rates are in 128ths of a unit for each byte. Fees are whole units, so transactions that were
+// meant to pay alike can differ by nearly that much.
+constexpr double kRateSteps = 128;
 
 template <class T>
 T at_share(std::vector<T>& values, double share) {
@@ -18,100 +21,103 @@ T at_share(std::vector<T>& values, double share) {
   return *place;
 }
 
+// A quarter of its weight.
+size_t virtual_size(const ledger::Transaction& transaction) {
+  Reader in(transaction.bytes());
+  ledger::TxFields fields;
+  const ledger::TxEncoding encoding = ledger::read_transaction(in, fields);
+  return (encoding.whole.size() + 3 * encoding.stripped_size()) / 4;
+}
+
 }  // namespace
 
 size_t Candidates::capacity() const {
   return std::clamp(largest_block_ * 3 / 2, kLeastCapacity, kMostCapacity);
 }
 
-void Candidates::on_named(uint64_t id, wire::PoolId pool) {
-  if (const auto found = candidates_.find(id); found != candidates_.end()) {
-    found->second.seconded |= found->second.pool != pool;
-    return;
-  }
-  if (named_.size() >= kMostNamed) named_.clear();
-  Naming& naming = named_.try_emplace(id, Naming{pool}).first->second;
-  naming.seconded |= naming.first != pool;
+Candidates::Rank Candidates::Candidate::rank() const {
+  return {rate.value_or(0), came + (ever_chosen ? kHeadStart : 0s), ~serial};
 }
 
-void Candidates::add(ledger::TxPtr transaction, wire::PoolId pool, Instant now) {
+template <class Predicate>
+void Candidates::remove_if(Predicate predicate) {
+  boost::unordered::erase_if(candidates_, [&](const auto& entry) {
+    if (!predicate(entry.first, entry.second)) return false;
+    ranked_.erase(entry.second.rank());
+    return true;
+  });
+}
+
+void Candidates::add(ledger::TxPtr transaction, Instant now) {
   const uint64_t id = transfer::brief_id(transaction->wtxid());
-  Candidate candidate{std::move(transaction), next_serial_++, now, pool};
-  if (const auto naming = named_.find(id); naming != named_.end()) {
-    candidate.seconded = naming->second.seconded || naming->second.first != pool;
-    named_.erase(naming);
-  }
-  candidates_.try_emplace(id, std::move(candidate));
-  if (candidates_.size() > mempool_.size() + mempool_.size() / 8) forget_evicted();
+  candidates_.try_emplace(id, Candidate{std::move(transaction), next_serial_++, now});
+  if (candidates_.size() > mempool_.size() + mempool_.size() / 8)
+    remove_if([&](uint64_t each, const Candidate&) { return !mempool_.find(each); });
 }
 
-void Candidates::forget_evicted() {
-  boost::unordered::erase_if(candidates_,
-                             [&](const auto& entry) { return !mempool_.find(entry.first); });
+size_t Candidates::rank_if_ready(uint64_t id, const Candidate& candidate) {
+  if (!candidate.rate || !candidate.seconded) return 0;
+  ranked_.emplace(candidate.rank(), id);
+  return candidate.bytes();
 }
 
-bool Candidates::on_checked(const ledger::Transaction& transaction, ledger::Amount fee) {
+size_t Candidates::on_checked(const ledger::Transaction& transaction, ledger::Amount fee) {
   const auto found = candidates_.find(transfer::brief_id(transaction.wtxid()));
-  if (found == candidates_.end() || found->second.transaction->wtxid() != transaction.wtxid())
-    return false;
-  const double rate = static_cast<double>(fee + 1) / static_cast<double>(found->second.bytes());
-  found->second.fee_step = static_cast<int>(std::lround(2 * std::log2(rate)));
-  return true;
+  if (found == candidates_.end() || found->second.rate ||
+      found->second.transaction->wtxid() != transaction.wtxid()) {
+    return 0;
+  }
+  const size_t size = by_weight_ ? virtual_size(transaction) : transaction.bytes().size();
+  found->second.rate =
+      std::llround(kRateSteps * (static_cast<double>(fee) + 0.5) / static_cast<double>(size));
+  return rank_if_ready(found->first, found->second);
+}
+
+size_t Candidates::on_seconded(uint64_t id) {
+  const auto found = candidates_.find(id);
+  if (found == candidates_.end() || std::exchange(found->second.seconded, true)) return 0;
+  return rank_if_ready(id, found->second);
 }
 
 void Candidates::on_block(const ledger::Block& block) {
   largest_block_ = std::max(block.bytes().size(), largest_block_ / 8 * 7);
-  std::vector<int> steps;
+  std::vector<int64_t> rates;
   std::vector<uint64_t> serials;
   for (const ledger::BlockTx& transaction : block.transactions()) {
     const auto found = candidates_.find(transfer::brief_id(transaction.wtxid));
     if (found == candidates_.end()) continue;
     const Candidate& mined = found->second;
-    if (mined.owed) debts_[mined.pool] -= std::min(debts_[mined.pool], mined.bytes());
-    if (mined.fee_step) steps.push_back(*mined.fee_step);
+    if (mined.rate) rates.push_back(*mined.rate);
     serials.push_back(mined.serial);
+    ranked_.erase(mined.rank());
     candidates_.erase(found);
   }
-  for (auto& [pool, debt] : debts_) debt /= 2;
-  boost::unordered::erase_if(debts_, [](const auto& entry) { return entry.second == 0; });
-  if (steps.empty()) return;
+  if (rates.empty()) return;
   // Not the very least, since a child may have paid for its parent.
-  const int low_step = at_share(steps, 0.1);
+  const int64_t low_rate = at_share(rates, 0.1);
   const uint64_t middle_serial = at_share(serials, 0.5);
-  boost::unordered::erase_if(candidates_, [&](const auto& entry) {
-    return entry.second.fee_step >= low_step && entry.second.serial < middle_serial;
+  remove_if([&](uint64_t, const Candidate& candidate) {
+    return candidate.rate >= low_rate && candidate.serial < middle_serial;
   });
 }
 
 std::vector<ledger::TxPtr> Candidates::choose() {
-  using Rank = std::tuple<int, Instant, uint64_t>;
-  std::vector<std::pair<Rank, Candidate*>> ranked;
-  for (auto& [id, candidate] : candidates_) {
-    if (!candidate.fee_step) continue;
-    const Instant came = candidate.came + (candidate.ever_chosen ? kHeadStart : 0s);
-    ranked.emplace_back(Rank{*candidate.fee_step, came, ~candidate.serial}, &candidate);
-  }
-  std::ranges::sort(ranked, std::greater(), &decltype(ranked)::value_type::first);
-
-  const size_t room = capacity();
-  size_t of_several = 0;
-  boost::unordered_flat_map<wire::PoolId, size_t> of_one;
   std::vector<Candidate*> chosen;
-  for (const auto& [rank, candidate] : ranked) {
-    if (of_several >= room) break;
-    if (candidate->seconded) {
-      of_several += candidate->bytes();
-    } else {
-      size_t& own = of_one[candidate->pool];
-      size_t& debt = debts_[candidate->pool];
-      if (of_several + own >= room || (!candidate->chosen && debt >= 2 * room)) continue;
-      own += candidate->bytes();
-      if (!std::exchange(candidate->owed, true)) debt += candidate->bytes();
-    }
-    if (!std::exchange(candidate->chosen, true)) chosen.push_back(candidate);
-    candidate->ever_chosen = true;
+  size_t bytes = 0;
+  for (auto next = ranked_.begin(); next != ranked_.end() && bytes < capacity();) {
+    const auto place = next++;
+    Candidate& candidate = candidates_.at(place->second);
+    bytes += candidate.bytes();
+    if (!std::exchange(candidate.chosen, true)) chosen.push_back(&candidate);
+    if (std::exchange(candidate.ever_chosen, true)) continue;
+    auto node = ranked_.extract(place);
+    node.key() = candidate.rank();  // It moves up, among those already passed.
+    ranked_.insert(std::move(node));
   }
-  std::ranges::sort(chosen, {}, &Candidate::serial);
+  // A recipe then refers to them in runs.
+  std::ranges::sort(chosen, {}, [](const Candidate* candidate) {
+    return std::pair(-candidate->rate.value_or(0), candidate->serial);
+  });
   std::vector<ledger::TxPtr> transactions(chosen.size());
   std::ranges::transform(chosen, transactions.begin(), &Candidate::transaction);
   return transactions;

@@ -12,6 +12,14 @@ constexpr double kDueByteSeconds = 16'000;
 // A page also costs a relay two requests, a list and a report for each follower.
 constexpr Duration kShortestWait = 300ms;
 constexpr Duration kLongestWait = 1s;
+// Those sends are most of what a steady flow costs, so only the end of a burst is paged sooner.
+constexpr double kPagesPerSecond = 1.5;
+constexpr Duration kPageBurst = 1s;
+// Time for followers to fill in a page that repeats what is left of a retired one.
+constexpr Duration kRetiredKept = 5s;
+// The rest of the limits is for retired pages, and for one more choice.
+constexpr size_t kMostCurrentPages = wire::kMostForecastPages * 3 / 4;
+constexpr size_t kMostCurrentBytes = wire::kMostForecastBytes * 5 / 9;
 // So much takes the port long enough that it should start at once.
 constexpr size_t kBulkBytes = wire::kPageBytes / 2;
 // Blocks that come without a pause teach nothing that the last few do not.
@@ -25,16 +33,26 @@ std::span<const ledger::BlockTx> contents(const ledger::Block& page) {
 
 Forecast::Forecast(Context& context, const transfer::Mempool& mempool)
     : context_(context),
-      candidates_(mempool),
-      id_(static_cast<uint32_t>(wire::siphash({context.seed, 0}, {})) | 1) {}
+      candidates_(mempool, context.roster().chain.max_block_weight > 0),
+      id_(static_cast<uint32_t>(wire::siphash({context.seed, 0}, {})) | 1),
+      page_rate_(kPagesPerSecond) {}
 
 void Forecast::note_fresh(size_t bytes, Instant now) {
+  if (bytes == 0) return;
   fresh_bytes_ += bytes;
   fresh_since_ = std::min(fresh_since_, now);
 }
 
 void Forecast::on_checked(const ledger::Transaction& transaction, ledger::Amount fee, Instant now) {
-  if (candidates_.on_checked(transaction, fee)) note_fresh(transaction.bytes().size(), now);
+  note_fresh(candidates_.on_checked(transaction, fee), now);
+}
+
+void Forecast::on_public(ledger::TxPtr transaction, Instant now) {
+  candidates_.add(std::move(transaction), now);
+}
+
+void Forecast::on_seconded(uint64_t id, Instant now) {
+  note_fresh(candidates_.on_seconded(id), now);
 }
 
 void Forecast::on_accepted(ledger::BlockPtr block) {
@@ -44,10 +62,10 @@ void Forecast::on_accepted(ledger::BlockPtr block) {
   accepted_.erase(accepted_.begin());
 }
 
-void Forecast::add_page(const ledger::BlockPtr& page) {
+void Forecast::add_page(const ledger::BlockPtr& page, Instant now) {
   while (pages_.size() >= wire::kMostForecastPages ||
-         page_bytes_ + page->bytes().size() > 3 * candidates_.capacity()) {
-    drop_oldest();
+         page_bytes_ + page->bytes().size() > wire::kMostForecastBytes) {
+    drop_oldest(now);
   }
   uint32_t position = 0;
   for (const ledger::BlockTx& transaction : contents(*page)) {
@@ -64,27 +82,28 @@ void Forecast::add_page(const ledger::BlockPtr& page) {
   ++edition_;
 }
 
-void Forecast::add_pages(std::span<const ledger::TxPtr> transactions) {
+void Forecast::add_pages(std::span<const ledger::TxPtr> transactions, Instant now) {
   while (!transactions.empty()) {
     size_t count = 0;
     for (size_t bytes = 0; count < transactions.size() && bytes < wire::kPageBytes; ++count) {
       bytes += transactions[count]->bytes().size();
     }
-    if (const auto page = transfer::make_page(transactions.first(count))) add_page(page);
+    if (const auto page = transfer::make_page(transactions.first(count))) add_page(page, now);
     transactions = transactions.subspan(count);
   }
 }
 
-void Forecast::retire_first() {
+void Forecast::retire_first(Instant now) {
   Page& retired = pages_[first_++ - oldest_];
+  retired.kept_until = now + kRetiredKept;
   waiting_bytes_ -= std::exchange(retired.waiting_bytes, 0);
   for (const ledger::BlockTx& transaction : contents(*retired.prepared->block())) {
     candidates_.release(transaction.wtxid);
   }
 }
 
-void Forecast::drop_oldest() {
-  if (first_ == oldest_) retire_first();
+void Forecast::drop_oldest(Instant now) {
+  if (first_ == oldest_) retire_first(now);
   for (const ledger::BlockTx& transaction : contents(page(oldest_))) {
     const auto places = places_.find(transfer::brief_id(transaction.wtxid));
     if (places == places_.end()) continue;
@@ -99,8 +118,10 @@ void Forecast::drop_oldest() {
   ++oldest_;
 }
 
-void Forecast::retire_used_pages() {
-  size_t current_bytes = 0;
+// What is repeated is then at most a third of what has been mined.
+void Forecast::retire_used_pages(Instant now) {
+  size_t bytes = 0;
+  uint32_t used_end = first_;
   waiting_bytes_ = 0;
   for (uint32_t number = first_; number < end(); ++number) {
     size_t& waiting = pages_[number - oldest_].waiting_bytes = 0;
@@ -108,29 +129,43 @@ void Forecast::retire_used_pages() {
       if (candidates_.contains(transaction.wtxid)) waiting += transaction.size;
     }
     waiting_bytes_ += waiting;
+    bytes += page(number).bytes().size();
+    if (4 * waiting_bytes_ <= bytes && 2 * waiting <= page(number).bytes().size())
+      used_end = number + 1;
+  }
+  while (first_ < used_end) retire_first(now);
+}
+
+void Forecast::make_room(Instant now) {
+  size_t current_bytes = 0;
+  for (uint32_t number = first_; number < end(); ++number)
     current_bytes += page(number).bytes().size();
+  while (current_bytes > kMostCurrentBytes || end() - first_ > kMostCurrentPages) {
+    current_bytes -= page(first_).bytes().size();
+    retire_first(now);
   }
-  while (first_ < end()) {
-    const size_t bytes = page(first_).bytes().size();
-    if (2 * at(first_).waiting_bytes >= bytes && 2 * waiting_bytes_ >= current_bytes) break;
-    current_bytes -= bytes;
-    retire_first();
-  }
+  while (page_bytes_ > 3 * candidates_.capacity() && now >= pages_.front().kept_until)
+    drop_oldest(now);
 }
 
 Instant Forecast::advance(bool followed, Instant now) {
   if (!accepted_.empty()) {
     for (const ledger::BlockPtr& block : std::exchange(accepted_, {})) candidates_.on_block(*block);
-    retire_used_pages();
+    retire_used_pages(now);
     note_fresh(kBulkBytes / 2, now);  // There is room for others now.
   }
   if (fresh_bytes_ == 0 || !followed) return kNever;
   const Duration wait = from_seconds(kDueByteSeconds / static_cast<double>(fresh_bytes_));
-  const Instant due = fresh_since_ + std::clamp(wait, kShortestWait, kLongestWait);
-  if (now < due && fresh_bytes_ < kBulkBytes) return due;
+  const Instant due = std::max(fresh_since_ + std::clamp(wait, kShortestWait, kLongestWait),
+                               page_rate_.free_at() - kPageBurst);
+  const bool bulk = fresh_bytes_ >= kBulkBytes;
+  if (now < due && !bulk) return due;
   fresh_bytes_ = 0;
   fresh_since_ = kNever;
-  add_pages(candidates_.choose());
+  make_room(now);
+  const std::vector<ledger::TxPtr> chosen = candidates_.choose();
+  if (!chosen.empty() && !bulk) page_rate_.charge(1, now);
+  add_pages(chosen, now);
   return kNever;
 }
 

@@ -1,9 +1,10 @@
 // A relay's forecast: the transactions that Candidates chooses, on numbered pages in the cache.
 //
 // Pages never change, so a follower fetches each once. The current ones are those that a new
-// follower should fetch. When blocks have used up half of them, the first are retired, and what is
-// still expected of those goes on a new page, which costs a follower 8 bytes a transaction. Recipes
-// may refer to retired pages too, as long as all pages are within three times the capacity.
+// follower should fetch. The first are retired when blocks have used up three quarters of them, or
+// when there are too many. What is still expected of those goes on a new page, which costs a
+// follower 8 bytes a transaction: it fills that from the retired pages, which are kept for some
+// seconds more. All pages together stay within the limits of wire/forecast.h.
 #pragma once
 
 #include <deque>
@@ -24,7 +25,9 @@ class Forecast {
 
   Forecast(Context& context, const transfer::Mempool& mempool);
 
-  Candidates& candidates() { return candidates_; }
+  // A transaction enters when it has had all three calls, the first first.
+  void on_public(ledger::TxPtr transaction, Instant now);
+  void on_seconded(uint64_t id, Instant now);
   void on_checked(const ledger::Transaction& transaction, ledger::Amount fee, Instant now);
   // It is taken into account by the next advance().
   void on_accepted(ledger::BlockPtr block);
@@ -51,16 +54,18 @@ class Forecast {
   struct Page {
     transfer::PreparedBlockPtr prepared;
     size_t waiting_bytes = 0;  // 0 once retired
+    Instant kept_until = kNever;
   };
 
   uint32_t end() const { return oldest_ + static_cast<uint32_t>(pages_.size()); }
   const Page& at(uint32_t number) const { return pages_[number - oldest_]; }
   void note_fresh(size_t bytes, Instant now);
-  void add_pages(std::span<const ledger::TxPtr> transactions);
-  void add_page(const ledger::BlockPtr& page);
-  void retire_used_pages();
-  void retire_first();
-  void drop_oldest();
+  void add_pages(std::span<const ledger::TxPtr> transactions, Instant now);
+  void add_page(const ledger::BlockPtr& page, Instant now);
+  void retire_used_pages(Instant now);
+  void make_room(Instant now);
+  void retire_first(Instant now);
+  void drop_oldest(Instant now);
 
   Context& context_;
   Candidates candidates_;
@@ -76,6 +81,7 @@ class Forecast {
   std::vector<ledger::BlockPtr> accepted_;
   size_t fresh_bytes_ = 0;  // since the last choice
   Instant fresh_since_ = kNever;
+  transfer::Pacer page_rate_;
 };
 
 }  // namespace tessera::slowpath

@@ -23,7 +23,7 @@ uint64_t account_of(const fastpath::Sender& sender) {
 bool TransactionIntake::receive(const wire::Sealed& sealed, const fastpath::Sender& sender,
                                 wire::Channel& channel, Instant now) {
   const auto on_list = [&](const wire::MarkedTxList& message) {
-    note_names(sender, message);
+    note_names(sender, message, now);
     if (sender.proven) channel.send(receiver_.on_list(message, account_of(sender), now));
   };
   wire::DatagramBuffer buffer;
@@ -47,18 +47,44 @@ wire::PoolId TransactionIntake::pool_of(const fastpath::Sender& sender) const {
                                       : wire::kUnknownPool;
 }
 
+void TransactionIntake::name(uint64_t id, wire::PoolId pool, const fastpath::Sender& sender,
+                             Instant now) {
+  if (namings_.add(id, pool, {account_of(sender), sender.kind == fastpath::SenderKind::peer}, now))
+    forecast_.on_seconded(id, now);
+}
+
+void TransactionIntake::on_namings(const fastpath::Sender& sender, ByteView bytes, Instant now) {
+  const std::optional<wire::Namings> namings = wire::parse<wire::Namings>(bytes);
+  if (!namings || sender.kind != fastpath::SenderKind::peer) return;
+  for (const uint64_t id : namings->by_several) name(id, wire::kSeveralPools, sender, now);
+  for (const auto& [id, pool] : namings->by_one) name(id, pool, sender, now);
+}
+
+void TransactionIntake::tell_namings(Instant now) {
+  for (const wire::Namings& namings : namings_.take_news(now)) {
+    wire::DatagramBuffer buffer;
+    Writer out(buffer);
+    wire::encode(out, namings);
+    for (auto& [id, peer] : mesh_.peers()) {
+      if (peer.heard())
+        wire::send_encrypted(peer.channel(), wire::MarkedTxData{.data = {.bytes = out.written()}});
+    }
+  }
+}
+
 void TransactionIntake::note_names(const fastpath::Sender& sender,
-                                   const wire::MarkedTxList& message) {
+                                   const wire::MarkedTxList& message, Instant now) {
   if (sender.kind != fastpath::SenderKind::pool) return;
   const wire::PoolId pool = pool_of(sender);
   for (size_t i = 0; i < message.list.ids.size(); ++i) {
     if ((message.is_public[i / 64] >> i % 64 & 1) != 0)
-      forecast_.candidates().on_named(message.list.ids[i], pool);
+      name(message.list.ids[i], pool, sender, now);
   }
 }
 
 void TransactionIntake::on_data(const fastpath::Sender& sender, const wire::MarkedTxData& message,
                                 Instant now) {
+  if (message.data.total == 0) return on_namings(sender, message.data.bytes, now);
   const bool from_pool = sender.kind == fastpath::SenderKind::pool;
   wire::TxMark mark = message.mark;
   if (from_pool) mark.pool = pool_of(sender);
@@ -66,7 +92,8 @@ void TransactionIntake::on_data(const fastpath::Sender& sender, const wire::Mark
     if (!mempool_.add(transaction, account_of(sender), mark)) continue;
     if (mark.is_public) {
       context_.count("public_transactions");
-      forecast_.candidates().add(transaction, mark.pool, now);
+      forecast_.on_public(transaction, now);
+      name(transfer::brief_id(transaction->wtxid()), mark.pool, sender, now);
     }
     unchecked_.push_back({transaction});
     if (unchecked_.size() > kMostUnchecked) unchecked_.pop_front();
@@ -114,9 +141,9 @@ void TransactionIntake::on_prechecked(const std::vector<Unchecked>& batch,
       context_.count("prechecked");
       forecast_.on_checked(*batch[i].transaction, fees[i], now);
     } else if (context_.has_validator) {
-      // The relay has no coins. The pool's node has checked it, and all pay alike as far as is
+      // The relay has no coins. The pools' nodes have checked it, and all pay alike as far as is
       // known.
-      forecast_.on_checked(*batch[i].transaction, std::ssize(batch[i].transaction->bytes()), now);
+      forecast_.on_checked(*batch[i].transaction, 0, now);
     } else if (results[i] == store::Precheck::invalid) {
       context_.count("invalid_transactions");
       mempool_.remove(batch[i].transaction->wtxid());
@@ -136,9 +163,13 @@ Instant TransactionIntake::advance(Instant now) {
   if (!checking_) precheck();
   if (now >= tidy_at_) {
     tidy_at_ = kNever;
-    for (; mined_.size() > kMinedKept; mined_.pop_front()) mempool_.remove_mined(*mined_.front());
+    for (; mined_.size() > kMinedKept; mined_.pop_front()) {
+      mempool_.remove_mined(*mined_.front());
+      namings_.remove_mined(*mined_.front());
+    }
   }
-  return std::min(retry_at_, tidy_at_);
+  tell_namings(now);
+  return std::min({retry_at_, tidy_at_, namings_.news_due()});
 }
 
 }  // namespace tessera::slowpath
