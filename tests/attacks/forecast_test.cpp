@@ -232,6 +232,32 @@ TEST_F(Forecasts, OfALyingRelayOnlyDelayTheBlock) {
   publish(foretell());
 }
 
+TEST_F(Forecasts, MakeATipsRivalOnePushToo) {
+  const ledger::Hash parent = world.blocks.best().hash;
+  const Block& one = foretell();
+  const Block& other = mine({.parent = parent, .bytes = kBytes * 9 / 10});
+  make_public(miner::loose_transactions(*other.block));
+  world.run_for(3s);
+  expect_one_push(one, node);
+  expect_one_push(other, node);
+}
+
+TEST_F(Forecasts, OfALyingRelayOnlyDelayARival) {
+  const ledger::Hash parent = world.blocks.best().hash;
+  publish(foretell());
+  Forger forger(world);
+  size_t lies = 0;
+  const auto lie = apply({{only(0), only(node.host()), Harm::none, [&](Packet& packet) {
+                             if (auto notice = sealed_message<wire::RivalNotice>(packet)) {
+                               notice->info.body_bytes += 1000 * ++lies;
+                               forger.reseal(packet, wire::Type::rival_notice, encoded(*notice));
+                             }
+                             return true;
+                           }}});
+  publish(mine({.parent = parent, .bytes = kBytes * 9 / 10}));
+  EXPECT_GT(lies, 0U);
+}
+
 // Each relay has a different side of the race first, and the node no mempool.
 TEST_F(Forecasts, AreNotNeededForARivalToCostOnlyItsDifference) {
   const ledger::Hash parent = world.blocks.best().hash;

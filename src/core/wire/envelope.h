@@ -62,6 +62,7 @@ enum class Type : uint8_t {
   roster_piece = 0x3d,
   ask_blocks = 0x3e,
   block_slice = 0x4c,  // only ever from a relay
+  rival_notice = 0x67,
   // Sealed; between relays only.
   heartbeat = 0x40,
   inquiry = 0x41,

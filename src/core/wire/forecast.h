@@ -62,4 +62,14 @@ struct RecipeNotice {
   TESSERA_FIELDS(recipe_bytes, padding, announcement)
 };
 
+// Behind a Notice whose announcement lists a rival of the tip: the rival's recipe follows. It
+// counts only as the answer to the question about that block that the follower was about to ask.
+struct RivalNotice {
+  static constexpr Type kType = Type::rival_notice;
+  uint32_t recipe_bytes = 0;
+  uint32_t height = 0;
+  BlockInfo info;
+  TESSERA_FIELDS(recipe_bytes, height, info)
+};
+
 }  // namespace tessera::wire

@@ -247,7 +247,19 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       },
       [&](const wire::RecipeNotice& notice) {
         contact.on_notice({.announcement = notice.announcement}, now);
-        if (contact.announcement()) on_announced(index, {source, 0, notice.recipe_bytes}, now);
+        const auto pushed = wire::peek<wire::Announcement>(notice.announcement);
+        // A poll may have shown a later tip meanwhile.
+        if (pushed && contact.announcement() &&
+            contact.announcement()->holdings.tip == pushed->holdings.tip)
+          on_announced(index, {source, 0, notice.recipe_bytes}, now);
+      },
+      [&](const wire::RivalNotice& notice) {
+        tracker_.on_description(contact.id(),
+                                {.block = notice.info.header.hash(),
+                                 .held = true,
+                                 .height = notice.height,
+                                 .info = notice.info},
+                                now, {source, 0, notice.recipe_bytes});
       },
       [&](const wire::PageList& list) {
         subscriptions_.on_wave(contact.id(), list.wave_ms * 1ms);

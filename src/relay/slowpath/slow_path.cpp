@@ -146,6 +146,8 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
     tip_moved_ = now;
     listing_.on_new_tip(arrival.prepared);
     announcer_.on_new_tip(std::move(arrival));
+  } else if (entry.work == inventory_.tip().work) {
+    announcer_.on_rival(std::move(arrival), entry.height);
   }
 }
 

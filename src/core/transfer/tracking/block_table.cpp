@@ -47,9 +47,9 @@ bool BlockTable::asked(const ledger::Entry& entry, HolderId id) const {
   return cell != row->second.cells.end() && cell->second.awaited;
 }
 
-bool BlockTable::denied(const ledger::Entry& entry, HolderId id) const {
+bool BlockTable::said(const ledger::Entry& entry, HolderId id, Word word) const {
   const auto row = rows_.find({entry.height, entry.hash});
-  return row != rows_.end() && row->second.word_of(id) == Word::denied;
+  return row != rows_.end() && row->second.word_of(id) == word;
 }
 
 void BlockTable::on_listed(const ledger::Entry& entry, HolderId id) {

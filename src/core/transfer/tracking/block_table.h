@@ -61,7 +61,12 @@ class BlockTable {
   uint32_t rounds(const ledger::Entry& entry) const {
     return rows_.at({entry.height, entry.hash}).retry.times();
   }
-  bool denied(const ledger::Entry& entry, HolderId id) const;
+  bool denied(const ledger::Entry& entry, HolderId id) const {
+    return said(entry, id, Word::denied);
+  }
+  bool described(const ledger::Entry& entry, HolderId id) const {
+    return said(entry, id, Word::described);
+  }
   // The holder is likely to have it, whatever it said before.
   void on_listed(const ledger::Entry& entry, HolderId id);
   void on_answer(const ledger::Entry& entry, HolderId id, bool held);
@@ -95,6 +100,7 @@ class BlockTable {
   using Place = std::pair<ledger::Height, ledger::Hash>;
 
   Row* find(const ledger::Entry& entry);
+  bool said(const ledger::Entry& entry, HolderId id, Word word) const;
   bool denied_by_all(const Row& row, Instant now) const;
   Instant advance(Row& row, State state, const Owner& owner, Decisions& decisions, Instant now);
   void ask(Row& row, const Owner& owner, Decisions& decisions, Instant now);

@@ -106,10 +106,14 @@ void HeaderSync::seek_sides(HolderId id, const wire::Holdings& holdings, Instant
 }
 
 bool HeaderSync::on_description(HolderId id, const wire::Description& description, Instant now) {
-  if (std::erase(account(id).sought, description.block) == 0) return false;
+  const auto found = tasks_.find(id);
+  // One that is about to be sought counts as well.
+  const bool listed = found != tasks_.end() && found->second.holdings &&
+                      std::ranges::count(found->second.holdings->sides, description.block) > 0 &&
+                      tree_.find(description.block) == nullptr;
+  if (std::erase(account(id).sought, description.block) == 0 && !listed) return false;
   const HeaderVerdict verdict = add(id, description.info.header, description.block);
   if (const Entry* entry = tree_.find(description.block)) owner_.on_side(id, *entry);
-  const auto found = tasks_.find(id);
   if (found == tasks_.end() || !found->second.holdings) return true;
   Task& task = found->second;
   if (verdict == HeaderVerdict::parent_unknown) {

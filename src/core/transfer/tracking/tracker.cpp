@@ -164,7 +164,8 @@ void Tracker::on_headers(HolderId id, const wire::Headers& headers, Instant now)
   poke();
 }
 
-void Tracker::on_description(HolderId id, const wire::Description& description, Instant now) {
+void Tracker::on_description(HolderId id, const wire::Description& description, Instant now,
+                             const Push& push) {
   const bool held = description.held && description.info.header.hash() == description.block &&
                     plausible(description.info, tree_.params());
   const bool sought = held && sync_.on_description(id, description, now);
@@ -172,12 +173,13 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
   const Entry* entry = tree_.find(description.block);
   if (entry == nullptr) return;
   // A holder that has denied a block may answer again when it gets it.
-  if (!sought && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
+  const bool pushed = push.path && !table_.described(*entry, id);
+  if (!sought && !pushed && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
   if (const Source* path = table_.asked(*entry, id) ? holders_.at(id).path(now) : nullptr) {
     window_.on_described(held ? description.info.body_bytes : 0, *path, now);
   }
   table_.on_answer(*entry, id, held);
-  if (held) fetch(id, *entry, description.info, {}, now);
+  if (held) fetch(id, *entry, description.info, push, now);
 }
 
 void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now) {

@@ -71,7 +71,12 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   // neighbour can be asked about them, but need not have the blocks.
   void on_holdings(HolderId id, const wire::Holdings& holdings, const Push& push, Instant now);
   void on_headers(HolderId id, const wire::Headers& headers, Instant now);
-  void on_description(HolderId id, const wire::Description& description, Instant now);
+  // With a `push` it need not have been asked for, if it is the relay's first of a side block.
+  void on_description(HolderId id, const wire::Description& description, Instant now,
+                      const Push& push);
+  void on_description(HolderId id, const wire::Description& description, Instant now) {
+    on_description(id, description, now, {});
+  }
   void on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now);
   Instant advance(Instant now, WallTime wall);
 

@@ -9,6 +9,17 @@ constexpr size_t kCrowd = 1 << 14;
 
 }  // namespace
 
+void Announcer::on_new_tip(Arrival arrival) {
+  arrival_ = std::move(arrival);
+  rival_.reset();
+  has_rival_ = false;
+}
+
+void Announcer::on_rival(Arrival arrival, ledger::Height height) {
+  arrival.rival_at = height;
+  if (!std::exchange(has_rival_, true)) rival_ = std::move(arrival);
+}
+
 void Announcer::fall_silent() {
   const wire::Silence silence{floor_.work(), inventory_.tip().hash};
   if (silence_ && silence_->floor == silence.floor && silence_->tip == silence.tip) return;
@@ -43,9 +54,13 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   // Side blocks come in runs, and each wave costs every client a wake-up, so they share one.
   untold_ |= new_blocks;
   const bool new_tip = !current_ || current_->holdings.work != holdings.work;
-  if (untold_ && (new_tip || now >= told_at_ + kSideWaveGap)) {
+  const bool new_rival = rival_ && std::ranges::count(holdings.sides, rival_->prepared->hash()) > 0;
+  if (untold_ && (new_tip || new_rival || now >= told_at_ + kSideWaveGap)) {
     if (arrival_ && arrival_->prepared->hash() != tip) arrival_.reset();
-    subscribers_.tell(std::move(bytes), holdings.work, std::exchange(arrival_, std::nullopt), now);
+    if (new_tip || !new_rival)
+      subscribers_.tell(bytes, holdings.work, std::exchange(arrival_, std::nullopt), now);
+    if (new_rival)
+      subscribers_.tell(bytes, holdings.work, std::exchange(rival_, std::nullopt), now);
     untold_ = false;
     told_at_ = now;
   }

@@ -20,7 +20,9 @@ class Announcer {
         subscribers_(subscribers),
         lag_(context, inventory, mesh, quarantine) {}
 
-  void on_new_tip(Arrival arrival) { arrival_ = std::move(arrival); }
+  void on_new_tip(Arrival arrival);
+  // A block with the tip's work. The first for each tip is told at once, and pushed.
+  void on_rival(Arrival arrival, ledger::Height height);
   // The signing key may have changed.
   void on_reload() { reissue_ = true; }
   Instant advance(Instant now);
@@ -45,6 +47,8 @@ class Announcer {
   std::optional<wire::Announcement> current_;
   std::optional<wire::Silence> silence_;
   std::optional<Arrival> arrival_;
+  std::optional<Arrival> rival_;
+  bool has_rival_ = false;
   Instant refresh_at_ = kLongAgo;
   Instant told_at_ = kLongAgo;
   bool untold_ = false;

@@ -131,6 +131,7 @@ transfer::SendPlanPtr PushPlans::recipe(const wire::Follow* follow, Allowance al
 
 transfer::SendPlanPtr PushPlans::full(const wire::Subscribe& terms, const wire::Follow* follow,
                                       bool pool) {
+  if (tip_.rival_at) return brief(follow);
   const uint32_t budget = terms.body_datagrams * wire::kPieceBytes;
   const uint32_t public_bytes = !terms.sketch ? budget
                                 : pool        ? kPublicBytesToPool
@@ -140,5 +141,10 @@ transfer::SendPlanPtr PushPlans::full(const wire::Subscribe& terms, const wire::
 }
 
 transfer::SendPlanPtr PushPlans::brief(const wire::Follow* follow) { return recipe(follow, {}); }
+
+std::optional<wire::RivalNotice> PushPlans::rival_notice(uint32_t recipe_bytes) const {
+  if (!tip_.rival_at) return std::nullopt;
+  return wire::RivalNotice{recipe_bytes, *tip_.rival_at, tip_.prepared->info()};
+}
 
 }  // namespace tessera::slowpath

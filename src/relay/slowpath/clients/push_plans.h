@@ -3,6 +3,9 @@
 //
 // A follower whose pages hold a quarter of the block gets a recipe. Any other subscriber gets the
 // sketch and what was news to the relay, or with no mempool the end of the body.
+//
+// Of a tip's rival a follower gets a recipe that includes no transaction, since it has just been
+// sent most of those with the tip. Other subscribers get nothing.
 #pragma once
 
 #include "slowpath/forecast/forecast.h"
@@ -14,6 +17,7 @@ namespace tessera::slowpath {
 struct Arrival {
   transfer::PreparedBlockPtr prepared;
   transfer::RangeSet novel;
+  std::optional<ledger::Height> rival_at;  // Its height, if it only equals the tip.
 };
 
 // The forecast must not advance while this lasts.
@@ -25,6 +29,9 @@ class PushPlans {
   transfer::SendPlanPtr full(const wire::Subscribe& terms, const wire::Follow* follow, bool pool);
   // For a port that has no time for that: a recipe that includes no transaction, or null.
   transfer::SendPlanPtr brief(const wire::Follow* follow);
+
+  // What goes before a plan's recipe, if the block is a rival.
+  std::optional<wire::RivalNotice> rival_notice(uint32_t recipe_bytes) const;
 
   // If not 0, the plan is just this much of the end of the body.
   static uint32_t tail_bytes(const wire::Subscribe& terms, const transfer::SendPlan& plan);

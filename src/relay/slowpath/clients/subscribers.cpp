@@ -36,7 +36,12 @@ uint64_t key_of(const wire::Channel& channel, bool pool) {
 }
 
 // Data is wasted on a client that gets no notice, so of a recipe there are three.
-void send_recipe_notice(wire::Channel& channel, ByteView announcement, uint32_t recipe_bytes) {
+void send_recipe_notice(wire::Channel& channel, ByteView announcement, uint32_t recipe_bytes,
+                        const std::optional<wire::RivalNotice>& rival) {
+  if (rival) {
+    channel.send_twice(wire::Notice{.announcement = announcement});
+    return channel.send_twice(*rival);
+  }
   const size_t spare = wire::kDataBytes - sizeof(wire::Envelope) - sizeof recipe_bytes -
                        wire::kMacBytes - announcement.size();
   const wire::RecipeNotice notice{recipe_bytes, {static_cast<uint16_t>(spare)}, announcement};
@@ -108,13 +113,14 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
       plan ? transfer::push_token(subscriber.channel.session, plan->prepared().hash()) : 0;
   const uint32_t tail = plan ? PushPlans::tail_bytes(subscriber.terms, *plan) : 0;
   const uint32_t recipe = plan ? plan->recipe_bytes() : 0;
+  const auto rival = recipe > 0 ? news_->plans->rival_notice(recipe) : std::nullopt;
   if (recipe > 0) context_.count("recipes_pushed");
   // Where one relay is the first to tell, a lost notice would cost most.
   const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.backup : datagrams > 0;
   dispatcher.enqueue(
       subscriber.channel, std::move(plan), token,
-      [announcement = news_->announcement, datagrams, tail, recipe, twice](wire::Channel& channel) {
-        if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe);
+      [=, announcement = news_->announcement](wire::Channel& channel) {
+        if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe, rival);
         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
         const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
         const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
@@ -124,9 +130,10 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
 
 void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
                        std::optional<Arrival> tip, Instant now) {
-  // A wave for a new tip replaces all before it. One for a side block waits its turn, within
-  // reason.
-  if (tip || to_nodes_.size() > 2 * nodes_.size() || to_pools_.size() > 2 * pools_.size()) {
+  // A wave for a new tip replaces all before it, unless the last is of recipes: those are the
+  // cheapest way to a block that is still needed. Other waves wait their turn, within reason.
+  const bool replaces = tip && !tip->rival_at && !(news_ && news_->of_recipes);
+  if (replaces || to_nodes_.size() > 2 * nodes_.size() || to_pools_.size() > 2 * pools_.size()) {
     stop_telling();
   } else if (news_ && !news_->nodes_told) {
     tell_nodes(false, now);
@@ -200,6 +207,7 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
   const auto has_recipe = [](const Turn& turn) {
     return turn.plan && turn.plan->recipe_bytes() > 0;
   };
+  news_->of_recipes |= std::ranges::any_of(turns, has_recipe);
   if (2 * std::ranges::count_if(turns, has_recipe) > std::ssize(turns))
     to_nodes_.set_rate(context_.port.rate() * kRecipeShare);
   for (Turn& turn : turns) tell_one(*turn.node, std::move(turn.plan), to_nodes_);

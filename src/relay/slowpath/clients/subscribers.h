@@ -17,7 +17,7 @@ class Subscribers {
   void on_subscribe(const wire::Channel& channel, bool pool, const wire::Subscribe& terms,
                     Instant now);
   void on_follow(wire::Channel& channel, bool pool, const wire::Follow& follow, Instant now);
-  // `tip` is set if the tip is new and its block at hand.
+  // `tip` is set if the tip, or its first rival, is new and the block at hand.
   void tell(Bytes signed_announcement, const ledger::Work& work, std::optional<Arrival> tip,
             Instant now);
   void stop_telling();
@@ -43,6 +43,7 @@ class Subscribers {
     ledger::Work work;
     std::optional<PushPlans> plans;  // for a new tip
     bool nodes_told = false;
+    bool of_recipes = false;
   };
 
   void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
