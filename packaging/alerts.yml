@@ -1,11 +1,12 @@
 # Prometheus alert rules for Tessera relays. They expect the scrape job to be named "tessera",
 # and work at any scrape interval up to the default of a minute: no range is under four of those.
+# What one scrape shows of a relay's restart lasts until the next, so those rules wait 90 s.
 groups:
   - name: tessera
     rules:
       - alert: TesseraRelayDown
         expr: up{job="tessera"} == 0
-        for: 1m
+        for: 90s
         labels: {severity: critical}
         annotations:
           summary: The relay does not answer scrapes.
@@ -19,7 +20,7 @@ groups:
 
       - alert: TesseraMeshSplit
         expr: 2 * (1 + sum without (peer) (tessera_relay_peer_heard)) <= tessera_relay_roster_relays
-        for: 30s
+        for: 90s
         labels: {severity: critical}
         annotations:
           summary: The relay hears no more than half of the roster.
@@ -40,7 +41,7 @@ groups:
 
       - alert: TesseraRelayBehind
         expr: tessera_relay_behind == 1
-        for: 1m
+        for: 90s
         labels: {severity: critical}
         annotations:
           summary: The relay cannot keep up with its peers. `tessera-relay status` says why.
@@ -58,12 +59,21 @@ groups:
         annotations:
           summary: The relay drops over 50,000 datagrams a second.
 
+      # The network's clients, and not one relay's: nodes that leave a relay while it restarts stay
+      # with another that is as near. A node subscribes at two relays, and a pool at all.
+      - record: job_kind:tessera_clients:estimate
+        expr: >
+          sum by (job, kind) (tessera_relay_clients{kind="node"})
+          / clamp(sum by (job, kind) (tessera_relay_clients{kind="node"} > bool 0), 1, 2)
+          or max by (job, kind) (tessera_relay_clients{kind="pool"})
+
       # Kinds are judged apart: losing a fifth of the pools would hardly show among the nodes.
       - alert: TesseraClientLoss
         expr: >
-          tessera_relay_clients < 0.8 * quantile_over_time(0.5, tessera_relay_clients[30m])
-          and quantile_over_time(0.5, tessera_relay_clients[30m]) >= 10
-        for: 30s
+          job_kind:tessera_clients:estimate
+          < 0.8 * quantile_over_time(0.5, job_kind:tessera_clients:estimate[30m])
+          and quantile_over_time(0.5, job_kind:tessera_clients:estimate[30m]) >= 10
+        for: 90s
         labels: {severity: critical}
         annotations:
           summary: Over a fifth of the {{ $labels.kind }} clients are gone. Look for a route hijack.
@@ -85,8 +95,12 @@ groups:
         annotations:
           summary: The data directory's disk has under 1 GB left, or will be full in two days.
 
+      # Two versions may give one roster different digests.
       - alert: TesseraRostersDiffer
-        expr: tessera_relay_peer_same_roster == 0 and tessera_relay_peer_heard == 1
+        expr: >
+          tessera_relay_peer_same_roster == 0 and tessera_relay_peer_heard == 1
+          unless on (instance, peer)
+          (tessera_relay_peer_info unless on (instance, version) tessera_relay_info)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -109,4 +123,4 @@ groups:
         expr: increase(tessera_relay_failed_reloads_total[10m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: A reload was refused. The files would also stop the next start.
+          summary: A reload was refused. Mend the files, which may also stop the next start.

@@ -1,8 +1,9 @@
-# For `promtool test rules`. All is well for 30 minutes, and then every fault begins at once.
+# For `promtool test rules`.
 rule_files: [alerts.yml]
 # Scrapes come at Prometheus's default interval, and evaluations do not fall on them.
 evaluation_interval: 25s
 tests:
+  # All is well for 30 minutes, and then every fault begins at once.
   - interval: 1m
     input_series:
       - {series: 'up{job="tessera"}', values: 1x30 0x20}
@@ -51,3 +52,37 @@ tests:
           - {labels: '{alertname="TesseraDiskFilling"}', value: 1}
           - {labels: '{alertname="TesseraRostersDiffer"}', value: 1}
           - {labels: '{alertname="TesseraSendsFailing"}', value: 1}
+
+  # Relay a is upgraded in minute 30, and one scrape finds it down. Its nodes stay with b and c.
+  # In minute 70 a hijack takes a third of the nodes from all three.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tessera",instance="a"}', values: 1x29 0 1x50}
+      - series: 'tessera_relay_clients{instance="a",kind="node"}'
+        values: 600x29 stale 0 30x37 20x10
+      - {series: 'tessera_relay_clients{instance="b",kind="node"}', values: 600x30 885x38 590x10}
+      - {series: 'tessera_relay_clients{instance="c",kind="node"}', values: 600x30 885x38 590x10}
+      - {series: 'tessera_relay_clients{instance="a",kind="pool"}', values: 40x29 stale 0x3 40x45}
+      - {series: 'tessera_relay_clients{instance="b",kind="pool"}', values: 40x80}
+      - {series: 'tessera_relay_roster_relays{instance="a"}', values: 3x80}
+      - {series: 'tessera_relay_peer_heard{instance="a",peer="1"}', values: 1x30 0 1x48}
+      - {series: 'tessera_relay_behind{instance="a"}', values: 0x31 1 0x47}
+      - {series: 'tessera_relay_peer_same_roster{instance="a",peer="1"}', values: 1x30 0x49}
+      - {series: 'tessera_relay_peer_info{instance="a",peer="1",version="0.2.0"}', values: 1x80}
+      - {series: 'tessera_relay_info{instance="a",version="0.3.0"}', values: _x30 1x50}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[69m])', eval_time: 69m, exp_samples: []}
+      - expr: count by (alertname, kind) (ALERTS{alertstate="firing"})
+        eval_time: 72m30s
+        exp_samples: [{labels: '{alertname="TesseraClientLoss", kind="node"}', value: 1}]
+
+  # Of two relays, one resyncs for four minutes. Later both lose every node.
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_relay_clients{instance="a",kind="node"}', values: 900x29 0x3 900x15 0x10}
+      - {series: 'tessera_relay_clients{instance="b",kind="node"}', values: 900x49 0x10}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[49m])', eval_time: 49m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 52m30s
+        exp_samples: [{labels: '{alertname="TesseraClientLoss"}', value: 1}]
