@@ -56,6 +56,8 @@ TEST_F(Operator, ARelayIsHealthyWhenItRunsAndReadyWhenItHasResynced) {
   EXPECT_EQ(get("/healthz").status, 200);
   EXPECT_EQ(get("/readyz").status, 503);
   EXPECT_THAT(operate("status", 0, {"--wait", "1"}), Exits(1, "silent"));
+  // No pool subscribes at a silent relay, so that time is not held against it.
+  EXPECT_EQ(status(0)["pools"][0]["silent_s"].get<int>(), 0);
   start(1);
   EXPECT_THAT(operate("status", 1, {"--wait", "60"}), Exits(0, "peer 0"));
   ASSERT_TRUE(becomes_ready(0));

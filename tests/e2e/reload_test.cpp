@@ -97,6 +97,35 @@ TEST_F(Reload, AFailedOneKeepsTheOldSettingsEvenForARestartedSlowPath) {
   EXPECT_THAT(operate("reload", 0), Succeeds());
 }
 
+TEST_F(Reload, RefusesWhateverWouldStopTheNextStart) {
+  create(2,
+         "prefix_to_as = 'map'\n[validator]\nurl = 'http://127.0.0.1:9'\ncredentials_file = "
+         "'cookie'\n");
+  const auto write = [&](const std::string& name, std::string_view text) {
+    scratch_.write("net/relay-0/" + name, text);
+  };
+  write("map", "192.0.2.0 24 64500\n");
+  write("cookie", "user:password");
+  const std::string ipv4 = to_string(files_.roster->relays[0].mesh_addresses[0]);
+  ASSERT_THAT(edit_roster("move", {"--relay", "0", "--mesh-address", ipv4}), Succeeds());
+  start(0);
+  ASSERT_TRUE(eventually([&] { return !status(0).empty(); }));
+  const auto refused = [&](const fs::path& file, std::string_view sound, std::string_view faulty,
+                           const std::string& why) {
+    replace_in(file, sound, faulty);
+    for (const char* verb : {"reload", "check", "run"}) {
+      EXPECT_THAT(operate(verb, 0), Exits(2, why)) << verb;
+    }
+    replace_in(file, faulty, sound);
+    EXPECT_THAT(operate("reload", 0), Succeeds());
+  };
+  refused(files_.relay_dir(0) / "map", "64500", "many", "map: line 1");
+  refused(files_.relay_file(0), "'map'", "'missing'", "missing");
+  refused(files_.relay_dir(0) / "cookie", "user:", "user;", "USER:PASSWORD");
+  refused(files_.roster_file(), to_string(files_.roster->relays[1].mesh_addresses[0]), "[::1]:8401",
+          "of the same family");
+}
+
 TEST_F(Reload, EveryKeyChangesUnderLoadWhileClientsKeepTheOldRoster) {
   constexpr size_t kRelays = 3;
   ASSERT_NO_FATAL_FAILURE(bring_up(kRelays));

@@ -114,9 +114,11 @@ TEST_F(SignedRoster, AClientBehindANeighbourCatchesUpOverChangesOfSigners) {
   edit("add-signer", {"--key", keygen("b")});
   edit("remove-signer", {"--key", first_signer_});
   sign("a");
+  sign("b");
   edit("add-signer", {"--key", keygen("c")});
   edit("quorum", {"--signers", "2"});
   sign("b");
+  sign("c");
   edit("next-key", {"--relay", "1", "--key", keygen("next")});
   sign("b");
   EXPECT_THAT(operate("reload", 0), Exits(0, "until 1 more"));
@@ -158,12 +160,14 @@ TEST_F(SignedRoster, EveryoneFollowsARelayThatMoves) {
   const Process node(follow(first_));
   // The second move closes the first addresses.
   for (const int serial : {2, 3}) {
+    const Json former_pid = status(0)["slow_pid"];
     edit("move", Command{"--relay", "0"} + new_place());
     sign("a");
     EXPECT_THAT(operate("reload", 0), Succeeds());
     EXPECT_TRUE(relay_takes(1, serial));
     EXPECT_TRUE(prints(node, "roster", {{"serial", serial}}));
-    ASSERT_TRUE(eventually([&] { return status(0)["restarts"]["slow"] == serial - 1; }));
+    ASSERT_TRUE(eventually([&] { return status(0).value("slow_pid", former_pid) != former_pid; }));
+    EXPECT_EQ(status(0)["restarts"], (Json{{"fast", 0}, {"slow", 0}}));
     EXPECT_TRUE(prints(node, "announce", {{"relay", 0}, {"hash", extend().hash.hex()}}));
   }
 }
@@ -187,6 +191,91 @@ TEST_F(SignedRoster, AChangeToAnOlderFileIsNotMistakenForARevocation) {
   edit("remove", {"--relay", "1"});
   sign("a");
   EXPECT_THAT(operate("reload", 0), Exits(2, "another serial 2 has been handed on"));
+  edit("remove", {"--pool", "pool-0"});
+  sign("a");
+  for (const char* verb : {"reload", "check", "run"}) {
+    EXPECT_THAT(operate(verb, 0), Exits(2, "another serial 2 has been handed on"));
+  }
+}
+
+TEST_F(SignedRoster, AnUnsignedRemovalLastsUntilTheExportedRosterIsSigned) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  const auto edit_second = [&](const Command& words) {
+    ASSERT_THAT(run(Command{"tessera-relay", "roster"} + words + Command{"--roster", first_}),
+                Succeeds());
+  };
+  const auto admits_only_the_new_pool = [&](size_t relay) {
+    return eventually([&] {
+      Json pools = status(relay)["pools"];
+      return pools.size() == 1 && pools[0]["name"] == "new";
+    });
+  };
+  edit_second({"remove", "--pool", "pool-0"});
+  EXPECT_THAT(operate("reload", 1), Exits(0, "until its removal is signed"));
+  edit("add-pool", {"--pool", "new", "--key", keygen("new-pool")});
+  sign("a");
+  ASSERT_THAT(operate("reload", 0), Succeeds());
+  EXPECT_TRUE(admits_only_the_new_pool(1));
+  crash(1);
+  start(1);
+  EXPECT_TRUE(admits_only_the_new_pool(1));
+  edit_second({"add-pool", "--pool", "late", "--key", keygen("late")});
+  EXPECT_THAT(operate("reload", 1), Exits(2, "changes to pool \"late\" would be ignored"));
+
+  const Finished exported =
+      run({"tessera-relay", "roster", "export", "--config", files_.relay_file(1)});
+  fs::copy_file(files_.roster_file(), first_, fs::copy_options::overwrite_existing);
+  EXPECT_THAT(operate("reload", 1), Exits(0, "\"pool-0\" is accepted again"));
+  write_file(files_.roster_file(), bytes_of_text(exported.out));
+  sign("a");
+  EXPECT_THAT(operate("reload", 0), Exits(0, "Serial 3 is signed"));
+  EXPECT_TRUE(admits_only_the_new_pool(0) && admits_only_the_new_pool(1));
+}
+
+TEST_F(SignedRoster, AfterANewStartTheStatusShowsWhoStillHasTheOldRoster) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  const fs::path own = copy_of_roster("own.toml");
+  const Process node(follow(own) + Command{"--state", scratch_ / "state"});
+  edit("add-pool", {"--pool", "new", "--key", keygen("new-pool")});
+  sign("a");
+  ASSERT_THAT(operate("reload", 0), Succeeds());
+  EXPECT_TRUE(eventually([&] { return status(0)["roster"]["clients"]["2"] == 1; }));
+
+  const Json digest = status(0)["roster"]["digest"];
+  write_file(files_.roster_file(), bytes_of_text(edit_roster("unsigned", {}).out));
+  edit("add-signer", {"--key", first_signer_});
+  sign("a");
+  EXPECT_THAT(operate("reload", 0), Exits(0, "Serial 1 replaces them"));
+  EXPECT_TRUE(eventually([&] { return status(0)["roster"]["clients"].contains("other"); }));
+  EXPECT_NE(status(0)["roster"]["digest"], digest);
+  fs::copy_file(files_.roster_file(), own, fs::copy_options::overwrite_existing);
+  node.signal(SIGHUP);
+  EXPECT_TRUE(prints(node, "roster", {{"serial", 1}}));
+  EXPECT_TRUE(eventually([&] { return status(0)["roster"]["clients"]["1"] == 1; }));
+  EXPECT_EQ(status(0)["roster"]["serial"], 1);
+}
+
+TEST_F(SignedRoster, AClientRefusesAtSighupWhatWouldStopItsNextStart) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2));
+  const fs::path own = copy_of_roster("own.toml");
+  const Command command =
+      follow(own) + Command{"--key", files_.pool_key_file(), "--bind", "127.0.0.1"};
+  const Process pool(command);
+  ASSERT_TRUE(prints(pool, "status", {{"state", "fresh"}}));
+  const auto refuses = [&](const wire::Roster& roster, const std::string& why) {
+    config::save_roster(own, roster);
+    pool.signal(SIGHUP);
+    EXPECT_TRUE(eventually([&] { return pool.err().find(why) != std::string::npos; })) << why;
+    EXPECT_THAT(run(command), Exits(2, why));
+  };
+  wire::Roster roster = *files_.roster;
+  roster.pools.clear();
+  refuses(roster, "belongs to no pool");
+  roster = *files_.roster;
+  roster.relays.resize(1);
+  roster.relays[0].addresses = {*wire::parse_endpoint("[::1]:8400")};
+  refuses(roster, "an address of the family");
+  EXPECT_TRUE(prints(pool, "tip", {{"hash", extend().hash.hex()}}));
 }
 
 TEST_F(SignedRoster, AMoveToATakenAddressChangesNothing) {

@@ -1,26 +1,47 @@
 #include "config/kept_roster.h"
 
+#include "base/error.h"
+#include "base/files.h"
 #include "ledger/transaction.h"
-#include "wire/roster_edition.h"
 
 namespace tessera::config {
 
-// The pool list, which may be empty, and then the editions; each behind its size.
+// The last edition's pool list, which may be empty; the editions; and, after an empty item, any
+// other pool list. Each item is behind its size.
 Bytes keep_roster(const wire::Roster& roster) {
   Bytes out;
-  ledger::append_sized(out, wire::signed_pool_list(roster));
+  const Bytes pools = wire::signed_pool_list(roster);
+  ledger::append_sized(out, pools);
   for (const Bytes& edition : roster.editions) ledger::append_sized(out, edition);
+  ledger::append_sized(out, {});
+  for (const Bytes& list : roster.pool_lists) {
+    if (list != pools) ledger::append_sized(out, list);
+  }
   return out;
 }
 
-wire::RosterPtr with_kept(const wire::RosterPtr& own, ByteView kept, bool needs_pools) {
+Bytes read_kept(const std::filesystem::path& file) {
+  return exists(file) ? read_file(file) : Bytes{};
+}
+
+wire::RosterChoice with_kept(const wire::Roster& own, ByteView kept,
+                             const std::filesystem::path& kept_file, bool needs_pools) {
   Reader in(kept);
-  const ByteView pools = ledger::read_sized(in);
-  std::vector<Bytes> editions;
-  while (in.ok() && !in.rest().empty()) append(editions.emplace_back(), ledger::read_sized(in));
-  auto newer = std::make_shared<wire::Roster>(*own);
-  if (!wire::take_editions(*newer, editions)) return own;
-  return !needs_pools || wire::take_pool_list(*newer, pools) ? newer : own;
+  const auto read_items = [&](std::vector<Bytes>& items) {
+    for (ByteView item; !(item = ledger::read_sized(in)).empty();) {
+      append(items.emplace_back(), item);
+    }
+  };
+  wire::Roster held;
+  append(held.pool_lists.emplace_back(), ledger::read_sized(in));
+  read_items(held.editions);
+  read_items(held.pool_lists);
+  try {
+    return wire::choose_roster(own, held, needs_pools);
+  } catch (const InputError& error) {
+    throw InputError("{}. If the other is the mistake, stop this program and delete {}",
+                     error.what(), kept_file.string());
+  }
 }
 
 }  // namespace tessera::config

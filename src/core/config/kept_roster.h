@@ -1,10 +1,10 @@
 // The signed editions that a relay or a client keeps on disk, so that it never goes back.
-//
-// They are trusted no more than the network: they count only as far as they follow from the
-// roster file. A file with other signers therefore overrides them, and damage loses only time.
+// wire/roster_choice.h says how far they count.
 #pragma once
 
-#include "wire/roster.h"
+#include <filesystem>
+
+#include "wire/roster_choice.h"
 
 namespace tessera::config {
 
@@ -12,7 +12,10 @@ namespace tessera::config {
 inline constexpr std::string_view kKeptRoster = "signed-roster";
 
 Bytes keep_roster(const wire::Roster& roster);
-// `own`, moved on by what keep_roster() gave; or `own` itself if nothing follows from it.
-wire::RosterPtr with_kept(const wire::RosterPtr& own, ByteView kept, bool needs_pools);
+// The content of that file. Empty if there is none.
+Bytes read_kept(const std::filesystem::path& file);
+// Chooses between the roster file's `own` and what keep_roster() gave. `kept_file` is for messages.
+wire::RosterChoice with_kept(const wire::Roster& own, ByteView kept,
+                             const std::filesystem::path& kept_file, bool needs_pools);
 
 }  // namespace tessera::config

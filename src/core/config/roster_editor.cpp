@@ -125,6 +125,7 @@ void RosterEditor::move(wire::RelayId relay, const std::vector<wire::Endpoint>& 
 
 void RosterEditor::add_signer(const wire::PublicKey& key) {
   roster_.signers.keys.push_back(key);
+  follow_default_quorum(roster_.signers.keys.size() - 1);
   save_signing();
 }
 
@@ -133,7 +134,16 @@ void RosterEditor::remove_signer(const wire::PublicKey& key) {
     throw InputError("{} lists no signer {}", file_.string(), to_text(key));
   }
   if (roster_.signers.keys.empty()) throw InputError("that is the last signer; add another first");
+  follow_default_quorum(roster_.signers.keys.size() + 1);
   save_signing();
+}
+
+// Removing one of three signers must not let either of the others sign alone.
+void RosterEditor::follow_default_quorum(size_t former_signers) {
+  auto& [keys, quorum] = roster_.signers;
+  if (quorum != default_quorum(former_signers)) return;
+  quorum = keys.size() == 2 ? std::min(signers_in_office(roster_).quorum, quorum)
+                            : default_quorum(keys.size());
 }
 
 void RosterEditor::set_quorum(uint32_t signers) {

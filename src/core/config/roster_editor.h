@@ -33,6 +33,7 @@ class RosterEditor {
   void move(wire::RelayId relay, const std::vector<wire::Endpoint>& addresses,
             const std::vector<wire::Endpoint>& mesh_addresses);
 
+  // A quorum that is the default for the number of signers follows that number.
   void add_signer(const wire::PublicKey& key);
   void remove_signer(const wire::PublicKey& key);
   void set_quorum(uint32_t signers);
@@ -46,6 +47,7 @@ class RosterEditor {
   void append(std::string_view table);
   void replace(const Value& value, std::string_view text);
   void rewrite(const Value& old, std::string_view key, std::string_view value);
+  void follow_default_quorum(size_t former_signers);
   void save_signing();
   void erase_table(const Value& table);
   void erase(uint32_t first_line, uint32_t last_line);

@@ -23,7 +23,7 @@ std::string to_text(const wire::RosterRelay& relay);
 std::string to_text(const wire::RosterPool& pool);
 std::string to_text(const wire::RosterSnapshot& snapshot);
 
-// Only who takes part, which is all that release 0.1.0 reads.
+// Only who takes part.
 wire::Roster without_signing(const wire::Roster& roster);
 
 // Writes only what parse_roster() accepts.

@@ -27,6 +27,7 @@ wire::Signers read_signers(const Table& top) {
     }
     signers.keys.push_back(key);
   }
+  signers.quorum = default_quorum(signers.keys.size());
   if (const std::optional<Value> quorum = top.find("quorum")) {
     signers.quorum = quorum->between<uint32_t>(1, wire::kMaxSigners);
     if (signers.quorum > signers.keys.size()) {
@@ -40,23 +41,27 @@ uint32_t written_serial(const wire::Roster& roster) {
   return roster.serial() + (roster.draft.empty() ? 0 : 1);
 }
 
-// Whose signatures the edition after the roster's last needs. For the first they are its own.
-wire::Signers signers_in_office(const wire::Roster& roster) {
-  if (roster.editions.empty()) return roster.signers;
-  return Edition::parse(roster.editions.back()).value().next_signers();
+// Only an edition with its quorums is one of the roster's.
+void add_edition(wire::Roster& roster, const Edition& edition) {
+  roster.draft = edition.bytes();
+  if (edition.awaits(roster).empty()) roster.editions.push_back(std::exchange(roster.draft, {}));
 }
 
-// Only an edition with its quorum is one of the roster's.
-void add_edition(wire::Roster& roster, const Edition& edition) {
-  const wire::Signers signers =
-      roster.editions.empty() ? edition.next_signers() : signers_in_office(roster);
-  roster.draft = edition.bytes();
-  if (edition.lacks(roster.chain, signers) == 0) {
-    roster.editions.push_back(std::exchange(roster.draft, {}));
-  }
+// The draft, unless the roster has been edited since that was begun.
+Edition edition_to_sign(const wire::Roster& roster) {
+  const std::optional<Edition> draft = Edition::parse(roster.draft);
+  return draft && draft->has_link() && draft->describes(roster) ? *draft : Edition::next_of(roster);
 }
 
 }  // namespace
+
+uint32_t default_quorum(size_t signers) {
+  return signers < 3 ? 1 : static_cast<uint32_t>(signers / 2 + 1);
+}
+
+wire::Signers signers_in_office(const wire::Roster& roster) {
+  return roster.editions.empty() ? wire::Signers{} : Edition::last_of(roster).signers();
+}
 
 void read_signing(const Table& top, wire::Roster& roster) {
   roster.signers = read_signers(top);
@@ -69,6 +74,12 @@ void read_signing(const Table& top, wire::Roster& roster) {
     if (edition.serial() != roster.serial() + 1) {
       table.fail(fmt::format("this [[edition]] has serial {}, but {} must come next",
                              edition.serial(), roster.serial() + 1));
+    }
+    if (!edition.continues(roster)) {
+      table.fail(edition.has_link()
+                     ? "this [[edition]] was made from another roster than the one before it"
+                     : "release 0.2.0 has signed this [[edition]], so no newer program would take "
+                       "it; delete it, lower `serial`, and sign again");
     }
     add_edition(roster, edition);
   }
@@ -106,33 +117,36 @@ void sign_roster(wire::Roster& roster, const wire::SecretKey& key) {
                      to_text(key.public_key()));
   }
   if (wire::is_as_signed(roster)) {
-    Edition last = Edition::parse(roster.editions.back()).value();
+    Edition last = Edition::last_of(roster);
     last.sign(roster.chain, key);
     roster.editions.back() = last.bytes();
     roster.draft.clear();
     return;
   }
-  Edition next = Edition::of(roster, roster.serial() + 1);
-  if (const auto draft = Edition::parse(roster.draft); draft && draft->content == next.content) {
-    next = *draft;
-  }
+  Edition next = edition_to_sign(roster);
   next.sign(roster.chain, key);
   add_edition(roster, next);
 }
 
 std::string signing_state(const wire::Roster& roster) {
   if (roster.signers.keys.empty()) return "The roster is not signed.";
-  if (wire::is_as_signed(roster)) return fmt::format("Serial {} is signed.", roster.serial());
-  const Edition next = Edition::of(roster, roster.serial() + 1);
-  const wire::Signers signers = signers_in_office(roster);
-  const std::optional<Edition> draft = Edition::parse(roster.draft);
-  const Edition& so_far = draft && draft->content == next.content ? *draft : next;
-  std::vector<std::string> others;
-  for (const wire::PublicKey& key : signers.keys) {
-    if (so_far.lacks(roster.chain, {{key}}) > 0) others.push_back(to_text(key));
+  if (wire::is_as_signed(roster)) {
+    const bool linked = roster.serial() == 1 || Edition::last_of(roster).has_link();
+    return fmt::format("Serial {} is signed{}.", roster.serial(),
+                       linked ? "" : " by release 0.2.0, so newer programs take it only as a file");
   }
-  return fmt::format("Serial {} is not handed on until {} more of these have signed: {}",
-                     next.serial(), so_far.lacks(roster.chain, signers), fmt::join(others, ", "));
+  const Edition next = edition_to_sign(roster);
+  std::vector<std::string> needs;
+  for (const wire::Signers& signers : next.awaits(roster)) {
+    std::vector<std::string> others;
+    for (const wire::PublicKey& key : signers.keys) {
+      if (next.lacks(roster.chain, {{key}}) > 0) others.push_back(to_text(key));
+    }
+    needs.push_back(fmt::format("{} more of these have signed: {}",
+                                next.lacks(roster.chain, signers), fmt::join(others, ", ")));
+  }
+  return fmt::format("Serial {} is not handed on until {}", next.serial(),
+                     fmt::join(needs, "; and "));
 }
 
 }  // namespace tessera::config

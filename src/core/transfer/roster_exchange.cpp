@@ -34,6 +34,17 @@ uint32_t send_roster(wire::Channel& channel, const wire::Roster& roster,
   return sent;
 }
 
+RosterFetch::RosterFetch(wire::RosterPtr held, bool needs_pools) : needs_pools_(needs_pools) {
+  hold(std::move(held));
+}
+
+void RosterFetch::hold(wire::RosterPtr roster) {
+  newest_ = std::move(roster);
+  if (newest_->editions.empty()) return;
+  newest_id_ = wire::Edition::last_of(*newest_).id();
+  lacks_pools_ = needs_pools_ && wire::signed_pool_list(*newest_).empty();
+}
+
 uint32_t RosterFetch::serial_of(Part part) const {
   return newest_->serial() + (part == Part::edition ? 1 : 0);
 }
@@ -45,7 +56,11 @@ void RosterFetch::ask(HolderId holder, wire::Channel& channel) {
 
 void RosterFetch::ask_for(Part part, HolderId holder, wire::Channel& channel) {
   const auto offset = static_cast<uint32_t>(transfers_[{holder, part}].size());
-  channel.send(wire::AskRoster{serial_of(part), part, offset});
+  if (!needs_pools_ && is_relay(holder) && offset == 0) {
+    channel.send(wire::AskNextRoster{newest_->serial(), newest_id_});
+  } else {
+    channel.send(wire::AskRoster{serial_of(part), part, offset});
+  }
 }
 
 bool RosterFetch::on_piece(HolderId holder, wire::Channel& channel, const RosterPiece& piece) {
@@ -73,14 +88,13 @@ bool RosterFetch::on_piece(HolderId holder, wire::Channel& channel, const Roster
 
 bool RosterFetch::accept(Part part, ByteView bytes) {
   auto next = std::make_shared<wire::Roster>(*newest_);
-  const bool is_edition = part == Part::edition;
-  if (!(is_edition ? wire::take_edition(*next, bytes) : wire::take_pool_list(*next, bytes))) {
+  if (part == Part::pools) {
+    if (!wire::is_signed_pool_list(*next, bytes)) return false;
+    append(next->pool_lists.emplace_back(), bytes);
+  } else if (!wire::take_edition(*next, bytes)) {
     return false;
   }
-  // Most editions leave the pools as they were.
-  lacks_pools_ =
-      needs_pools_ && is_edition && !wire::take_pool_list(*next, wire::signed_pool_list(*newest_));
-  newest_ = std::move(next);
+  hold(std::move(next));
   if (!lacks_pools_) untaken_ = newest_;
   transfers_.clear();
   return true;

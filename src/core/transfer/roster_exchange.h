@@ -6,7 +6,7 @@
 #pragma once
 
 #include "transfer/tracking/holder.h"
-#include "wire/roster_edition.h"
+#include "wire/roster_choice.h"
 #include "wire/roster_messages.h"
 
 namespace tessera::transfer {
@@ -17,8 +17,8 @@ uint32_t send_roster(wire::Channel& channel, const wire::Roster& roster,
 
 class RosterFetch {
  public:
-  RosterFetch(wire::RosterPtr held, bool needs_pools)
-      : newest_(std::move(held)), needs_pools_(needs_pools) {}
+  // A relay `needs_pools`. They come as a pool list, and wire::choose_roster() admits them.
+  RosterFetch(wire::RosterPtr held, bool needs_pools);
 
   // Asks for the next edition. It costs one small datagram unless there is one.
   void ask(HolderId holder, wire::Channel& channel);
@@ -33,9 +33,11 @@ class RosterFetch {
   uint32_t serial_of(Part part) const;
   void ask_for(Part part, HolderId holder, wire::Channel& channel);
   bool accept(Part part, ByteView bytes);
+  void hold(wire::RosterPtr roster);
 
   wire::RosterPtr newest_;
   wire::RosterPtr untaken_;
+  uint64_t newest_id_ = 0;
   bool needs_pools_;
   bool lacks_pools_ = false;  // of newest_
   // What has come so far, from those who were asked.

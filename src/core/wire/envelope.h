@@ -63,6 +63,7 @@ enum class Type : uint8_t {
   ask_blocks = 0x3e,
   block_slice = 0x4c,  // only ever from a relay
   rival_notice = 0x67,
+  ask_next_roster = 0x64,
   // Sealed; between relays only.
   heartbeat = 0x40,
   inquiry = 0x41,

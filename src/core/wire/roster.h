@@ -25,6 +25,7 @@ struct KeyPair {
     return next ? std::vector{current, *next} : std::vector{current};
   }
   bool has(const PublicKey& key) const { return key == current || key == next; }
+  bool operator==(const KeyPair&) const = default;
 };
 
 struct RosterRelay {
@@ -32,11 +33,15 @@ struct RosterRelay {
   KeyPair keys;
   std::vector<Endpoint> addresses;       // for clients
   std::vector<Endpoint> mesh_addresses;  // for other relays
+
+  bool operator==(const RosterRelay&) const = default;
 };
 
 struct RosterPool {
   std::string name;
   KeyPair keys;
+
+  bool operator==(const RosterPool&) const = default;
 };
 
 // A coin snapshot from which new relays may start, and whose anchor clients trust.
@@ -49,6 +54,8 @@ struct RosterSnapshot {
 struct Signers {
   std::vector<PublicKey> keys;
   uint32_t quorum = 1;
+
+  bool operator==(const Signers&) const = default;
 };
 
 struct Roster {
@@ -61,6 +68,8 @@ struct Roster {
   std::vector<Bytes> editions;
   // The next one, while it has too few. Only a file has that.
   Bytes draft;
+  // The pools of some editions, which hold only their hashes. Only a relay has them.
+  std::vector<Bytes> pool_lists;
 
   uint32_t serial() const { return static_cast<uint32_t>(editions.size()); }
   const RosterRelay* find(RelayId id) const {

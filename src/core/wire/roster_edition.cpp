@@ -33,33 +33,29 @@ KeyPair read_keys(Reader& in) {
   return {keys[0], keys.size() > 1 ? std::optional(keys[1]) : std::nullopt};
 }
 
-Bytes pool_list(const Roster& roster) {
-  Bytes out;
-  append_compact_size(out, roster.pools.size());
-  for (const RosterPool& pool : roster.pools) {
-    ledger::append_sized(out, bytes_of_text(pool.name));
-    append_list(out, pool.keys.all());
-  }
-  return out;
-}
+// It lies where release 0.2.0 has a hash that it takes unread, so that release still follows.
+struct Link {
+  static constexpr std::array<char, 4> kMark{'l', 'i', 'n', 'k'};
+  std::array<char, 4> mark = kMark;
+  std::array<uint8_t, 28> previous{};
 
-ledger::Hash snapshot_hash(const Roster& roster) {
-  if (!roster.snapshot) return {};
-  return ledger::sha256(
-      bytes_of_text(roster.snapshot->anchor.to_text() + roster.snapshot->digest.hex()));
-}
+  static Link to(ByteView content) {
+    return {.previous = Reader(ledger::sha256(content).bytes).get<decltype(previous)>()};
+  }
+  bool operator==(const Link&) const = default;
+};
 
 struct Content {
   uint32_t serial = 0;
   ledger::Hash pools;
+  Link link;
   Signers signers;
   std::vector<RosterRelay> relays;
 };
 
 std::optional<Content> read_content(ByteView bytes) {
   Reader in(bytes);
-  Content content{.serial = in.get<uint32_t>(), .pools = in.get<ledger::Hash>()};
-  in.get<ledger::Hash>();  // of the snapshot
+  Content content{in.get<uint32_t>(), in.get<ledger::Hash>(), in.get<Link>()};
   content.signers.quorum = in.get<uint8_t>();
   content.signers.keys = read_list<PublicKey>(in);
   for (int last_id = -1; in.ok() && !in.rest().empty();) {
@@ -80,17 +76,11 @@ Bytes signing_input(const ledger::ChainParams& chain, ByteView content) {
   return input;
 }
 
-bool is_signed_pool_list(const Roster& roster, ByteView list) {
-  if (roster.editions.empty()) return false;
-  const Edition last = Edition::parse(roster.editions.back()).value();
-  return read_content(last.content).value().pools == ledger::sha256(list);
-}
-
-Bytes content_of(const Roster& roster, uint32_t serial) {
+Bytes content_of(const Roster& roster, uint32_t serial, const Link& link) {
   Bytes out;
   append_plain(out, serial);
-  append_plain(out, ledger::sha256(pool_list(roster)));
-  append_plain(out, snapshot_hash(roster));
+  append_plain(out, ledger::sha256(encode_pools(roster.pools)));
+  append_plain(out, link);
   out.push_back(static_cast<uint8_t>(roster.signers.quorum));
   append_list(out, roster.signers.keys);
   for (const RosterRelay& relay : roster.relays) {
@@ -104,14 +94,13 @@ Bytes content_of(const Roster& roster, uint32_t serial) {
 
 }  // namespace
 
-Edition Edition::of(const Roster& roster, uint32_t serial) { return {content_of(roster, serial)}; }
-
-// Those who leave sign, and those who come may.
-bool fits_an_edition(const Roster& roster) {
-  return Edition::of(roster, 1).bytes().size() + 2 * kMaxSigners * kSignatureBytes <=
-             kMaxEditionBytes &&
-         pool_list(roster).size() <= kMaxPoolListBytes;
+Edition Edition::next_of(const Roster& roster) {
+  const Link link = roster.editions.empty() ? Link::to(SecretKey::random_seed())
+                                            : Link::to(last_of(roster).content);
+  return {content_of(roster, roster.serial() + 1, link)};
 }
+
+Edition Edition::last_of(const Roster& roster) { return parse(roster.editions.back()).value(); }
 
 std::optional<Edition> Edition::parse(ByteView bytes) {
   if (bytes.size() > kMaxEditionBytes) return std::nullopt;
@@ -150,52 +139,76 @@ uint32_t Edition::lacks(const ledger::ChainParams& chain, const Signers& signers
   return lacking;
 }
 
-Signers Edition::next_signers() const { return read_content(content).value().signers; }
+std::vector<Signers> Edition::awaits(const Roster& roster) const {
+  std::vector<Signers> needed{roster.editions.empty() ? signers() : last_of(roster).signers()};
+  if (has_link() && signers() != needed.front()) needed.push_back(signers());
+  std::erase_if(needed, [&](const Signers& each) { return lacks(roster.chain, each) == 0; });
+  return needed;
+}
+
+uint64_t Edition::id() const { return Reader(ledger::sha256(content).bytes).get<uint64_t>(); }
+
+bool Edition::has_link() const { return read_content(content).value().link.mark == Link::kMark; }
+
+Signers Edition::signers() const { return read_content(content).value().signers; }
 
 std::vector<RosterRelay> Edition::relays() const { return read_content(content).value().relays; }
 
+bool Edition::describes(const Roster& roster) const {
+  return content == content_of(roster, serial(), read_content(content).value().link);
+}
+
+bool Edition::continues(const Roster& roster) const {
+  if (serial() != roster.serial() + 1) return false;
+  if (roster.editions.empty()) return true;
+  const Edition last = last_of(roster);
+  return has_link() ? read_content(content).value().link == Link::to(last.content)
+                    : !last.has_link();
+}
+
+// Those who leave sign, and so do those who come.
+bool fits_an_edition(const Roster& roster) {
+  return Edition::next_of(roster).bytes().size() + 2 * kMaxSigners * kSignatureBytes <=
+             kMaxEditionBytes &&
+         encode_pools(roster.pools).size() <= kMaxPoolListBytes;
+}
+
 bool is_as_signed(const Roster& roster) {
-  return !roster.editions.empty() && Edition::parse(roster.editions.back()).value().content ==
-                                         content_of(roster, roster.serial());
+  return !roster.editions.empty() && Edition::last_of(roster).describes(roster);
 }
 
-bool take_edition(Roster& roster, ByteView edition) {
-  const std::optional<Edition> next = Edition::parse(edition);
-  if (!next) return false;
-  Content content = read_content(next->content).value();
-  if (content.serial != roster.serial() + 1 || next->lacks(roster.chain, roster.signers) > 0) {
-    return false;
+Bytes encode_pools(const std::vector<RosterPool>& pools) {
+  Bytes out;
+  append_compact_size(out, pools.size());
+  for (const RosterPool& pool : pools) {
+    ledger::append_sized(out, bytes_of_text(pool.name));
+    append_list(out, pool.keys.all());
   }
-  roster.signers = std::move(content.signers);
-  roster.relays = std::move(content.relays);
-  roster.pools = {};
-  roster.editions.emplace_back(edition.begin(), edition.end());
-  roster.draft.clear();
-  return true;
+  return out;
 }
 
-bool take_editions(Roster& roster, std::span<const Bytes> editions) {
-  const uint32_t before = roster.serial();
-  while (roster.serial() < editions.size() && take_edition(roster, editions[roster.serial()])) {
-  }
-  return roster.serial() > before;
-}
-
-Bytes signed_pool_list(const Roster& roster) {
-  Bytes list = pool_list(roster);
-  return is_signed_pool_list(roster, list) ? std::move(list) : Bytes{};
-}
-
-bool take_pool_list(Roster& roster, ByteView list) {
-  if (!is_signed_pool_list(roster, list)) return false;
+std::optional<std::vector<RosterPool>> decode_pools(ByteView list) {
   Reader in(list);
   std::vector<RosterPool> pools;
   for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left) {
     const ByteView name = ledger::read_sized(in);
     pools.push_back({{name.begin(), name.end()}, read_keys(in)});
   }
-  if (in.finished()) roster.pools = std::move(pools);
-  return in.finished();
+  return in.finished() ? std::optional(std::move(pools)) : std::nullopt;
+}
+
+bool is_signed_pool_list(const Roster& roster, ByteView list) {
+  return !roster.editions.empty() &&
+         read_content(Edition::last_of(roster).content).value().pools == ledger::sha256(list) &&
+         decode_pools(list);
+}
+
+Bytes signed_pool_list(const Roster& roster) {
+  for (const Bytes& list : roster.pool_lists) {
+    if (is_signed_pool_list(roster, list)) return list;
+  }
+  Bytes own = encode_pools(roster.pools);
+  return is_signed_pool_list(roster, own) ? std::move(own) : Bytes{};
 }
 
 }  // namespace tessera::wire

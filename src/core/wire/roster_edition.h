@@ -1,11 +1,18 @@
-// A roster in the form that is signed and handed on. docs/roster.md has the rules and the layout.
+// A roster in the form that is signed and handed on. docs/protocol.md has the layout.
 //
-// An edition holds the serial, the signers and the relays. Of the pools it holds only a hash, since
-// they are most of a roster and no client needs them. Of the snapshot it holds only a hash, and of
-// the chain's rules nothing, so no edition can change either. A signature covers the genesis too.
+// An edition holds the serial, a link, the signers and the relays. Of the pools it holds only a
+// hash, since they are most of a roster and no client needs them. Of the chain's rules and the
+// snapshot it holds nothing, so no edition can change either. A signature covers the genesis too.
 //
-// An edition follows a roster if its serial is higher by exactly one and a quorum of that roster's
-// signers have signed it. Nothing else counts: not who brought it, nor where it was stored.
+// An edition follows another if:
+// - its serial is higher by exactly one, so that a thief cannot use the serials up;
+// - its link is that one's hash. The first edition's link is random, so no two networks have an
+//   edition in common, and neither has a network with its own past once it has started again;
+// - a quorum of that one's signers has signed it, and a quorum of its own, so that the signers
+//   never become keys that nobody holds.
+//
+// Editions of release 0.2.0 have no link, and need only the first quorum. They count only where
+// they are read from this host's disk, and never after an edition that has a link.
 #pragma once
 
 #include <map>
@@ -23,32 +30,40 @@ struct Edition {
   Bytes content;
   std::map<PublicKey, Signature> signatures;
 
-  // Not signed yet.
-  static Edition of(const Roster& roster, uint32_t serial);
+  // The roster as it stands, as the edition after its last. Not signed yet.
+  static Edition next_of(const Roster& roster);
+  // The roster must have one.
+  static Edition last_of(const Roster& roster);
   static std::optional<Edition> parse(ByteView bytes);
   Bytes bytes() const;
+
+  uint32_t serial() const { return Reader(content).get<uint32_t>(); }
+  // Tells editions of one serial apart.
+  uint64_t id() const;
+  bool has_link() const;
+  Signers signers() const;
+  std::vector<RosterRelay> relays() const;
+  // Whether it has the roster's signers, relays and pools.
+  bool describes(const Roster& roster) const;
+  // Whether its serial and its link put it next in the roster's history, whoever has signed it.
+  bool continues(const Roster& roster) const;
 
   void sign(const ledger::ChainParams& chain, const SecretKey& key);
   // How many more of `signers` must sign.
   uint32_t lacks(const ledger::ChainParams& chain, const Signers& signers) const;
-  uint32_t serial() const { return Reader(content).get<uint32_t>(); }
-  // Whose signatures the next one needs.
-  Signers next_signers() const;
-  std::vector<RosterRelay> relays() const;
+  // Those who still lack their quorum, if it is to be next in the roster's history.
+  std::vector<Signers> awaits(const Roster& roster) const;
 };
 
 bool fits_an_edition(const Roster& roster);
 // Whether the roster says what its last edition does: it has one, and was not edited since.
 bool is_as_signed(const Roster& roster);
 
-// Moves the roster on to `edition` if that follows it. It then lists no pools.
-bool take_edition(Roster& roster, ByteView edition);
-// Takes each later edition that follows from a series which begins at serial 1. False if none does.
-bool take_editions(Roster& roster, std::span<const Bytes> editions);
-
-// Empty unless the roster's pools are those of its last edition.
+Bytes encode_pools(const std::vector<RosterPool>& pools);
+std::optional<std::vector<RosterPool>> decode_pools(ByteView list);
+// Whether these are the pools of the roster's last edition.
+bool is_signed_pool_list(const Roster& roster, ByteView list);
+// Those pools, from the roster's own or its pool lists. Empty if it has them in neither.
 Bytes signed_pool_list(const Roster& roster);
-// Gives the roster these pools, if they are those of its last edition.
-bool take_pool_list(Roster& roster, ByteView list);
 
 }  // namespace tessera::wire

@@ -69,6 +69,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
+  void require_a_way(const wire::Roster& roster) const;
   void set_roster(wire::RosterPtr roster, Instant now);
   void review_route(Instant now);
   // Then pages must wait. A download that stands still may be of a false description.
@@ -163,10 +164,21 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
                    anchoring_, uploads_, submitter_, roster_watch_, contacts_due_},
                   now) {
-  if (!relay_list_.follow_roster(now) && neighbours_.empty()) {
-    throw InputError(
-        "no relay in the roster has an address of the family that the client is bound to");
-  }
+  require_a_way(*options_.roster);
+  relay_list_.follow_roster(now);
+}
+
+void Client::Impl::require_a_way(const wire::Roster& roster) const {
+  const auto own =
+      std::span(options_.locals).first(options_.locals.size() - (options_.serve ? 1 : 0));
+  const auto reachable = [&](const wire::RosterRelay& relay) {
+    return std::ranges::find_first_of(own, relay.addresses, {}, wire::is_ipv4, wire::is_ipv4) !=
+           own.end();
+  };
+  if (std::ranges::any_of(roster.relays, reachable)) return;
+  if (!options_.neighbours.empty() || !options_.memory.neighbours.empty()) return;
+  throw InputError(
+      "no relay in the roster has an address of the family that the client is bound to");
 }
 
 void Client::Impl::set_roster(wire::RosterPtr roster, Instant now) {
@@ -470,13 +482,14 @@ void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now
   if (impl_->options_.pool_key) impl_->transactions_.add(transactions, audience, now);
 }
 
-void Client::set_roster(const wire::RosterPtr& roster, Instant now) {
+std::vector<std::string> Client::set_roster(const wire::RosterPtr& roster, Instant now) {
   const wire::Roster& held = *impl_->options_.roster;
   if (roster->chain != held.chain) throw InputError("changing the roster's chain needs a restart");
-  auto newest = std::make_shared<wire::Roster>(*roster);
-  wire::take_editions(*newest, held.editions);
-  impl_->set_roster(std::move(newest), now);
+  wire::RosterChoice choice = wire::choose_roster(*roster, held, false);
+  impl_->require_a_way(*choice.roster);
+  impl_->set_roster(std::move(choice.roster), now);
   impl_->roster_watch_.restart();
+  return std::move(choice.warnings);
 }
 
 void Client::fetch(const ledger::Hash& block) { impl_->request(block); }

@@ -237,9 +237,10 @@ class Client {
   void send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
                   Audience audience = Audience::relays);
 
-  // Takes this in place of Options::roster, with the later editions that the client holds and its
-  // signers have signed. Throws InputError if it has another chain.
-  void set_roster(const wire::RosterPtr& roster, Instant now);
+  // Takes this in place of Options::roster, with the later editions that the client holds and that
+  // follow from it. Returns warnings for the operator. Throws InputError, and changes nothing, if
+  // the client could not start with it, or it has another chain.
+  std::vector<std::string> set_roster(const wire::RosterPtr& roster, Instant now);
 
   // Fetches a block whose header is known, whether or not it was delivered before, and calls
   // on_block for it. The tip goes first.

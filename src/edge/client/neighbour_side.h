@@ -52,7 +52,6 @@ class NeighbourSide final : neighbours::Host {
   Instant advance(Instant now, WallTime wall);
 
   const neighbours::Neighbours& all() const { return neighbours_; }
-  bool empty() const { return neighbours_.neighbourhood().members().empty(); }
   std::vector<NeighbourView> views() const;
   std::optional<ServingView> serving(Instant now) const;
   std::optional<uint32_t> hops(Instant now) const;

@@ -5,8 +5,6 @@
 namespace tessera::client {
 namespace {
 
-// With the wait for the next poll, that is four tries or more within 15 s.
-constexpr Duration kAskPeriod = 2500ms;
 // With no relay in reach, each link of a chain of neighbours adds its own wait.
 constexpr Duration kChainedPeriod = 500ms;
 // With fewer, a neighbour is asked in every turn, and otherwise in every fourth.
@@ -27,7 +25,8 @@ wire::RosterPtr RosterWatch::advance(const std::deque<Contact>& contacts,
   // An edition on the way to the newest may name no relay that still answers, so it waits a turn.
   if (std::exchange(whole_, false)) return fetch_.take();
   if (now < ask_at_ || context_.options.roster->signers.keys.empty()) return nullptr;
-  if (std::exchange(ask_at_, now + kAskPeriod) == kLongAgo) turn_ = context_.entropy.word() >> 1;
+  if (std::exchange(ask_at_, now + wire::kRosterAskPeriod) == kLongAgo)
+    turn_ = context_.entropy.word() >> 1;
   ++turn_;
 
   wire::List<const Contact*, wire::kMaxRelays> relays;

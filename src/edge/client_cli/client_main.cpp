@@ -84,7 +84,7 @@ class CommonFlags {
 
   runner::Options load() const {
     runner::Options options{.roster = config::load_roster(roster_), .state = state_};
-    options.read_roster = [file = roster_] { return config::load_roster(file); };
+    options.read_roster = [*this] { return load().roster; };  // It is judged as at a start.
     if (!key_.empty()) options.pool_key = load_pool_key(*options.roster);
     for (const std::string& text : bind_) options.bind.push_back(local_address("--bind", text));
     for (const std::string& text : hidden_bind_)

@@ -141,9 +141,10 @@ class Runner::Impl : public Reporter {
   void read_roster() {
     try {
       const wire::RosterPtr roster = options_.read_roster();
-      client_.own().set_roster(roster, monotonic_now());
+      const auto warnings = client_.own().set_roster(roster, monotonic_now());
       client_.share_roster(roster, monotonic_now());
       log_line("the roster was read again");
+      for (const std::string& warning : warnings) log_line("warning: {}", warning);
     } catch (const std::exception& error) {
       log_line("the roster stays as it was: {}", error.what());
     }

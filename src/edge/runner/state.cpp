@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "base/log.h"
 #include "config/kept_roster.h"
 #include "ledger/transaction.h"
 #include "runner/neighbour_file.h"
@@ -26,8 +27,9 @@ Descriptor lock_directory(const fs::path& directory) {
 }
 
 wire::RosterPtr newest(const wire::Roster& own, const fs::path& kept) {
-  return config::with_kept(std::make_shared<wire::Roster>(own),
-                           fs::exists(kept) ? read_file(kept) : Bytes{}, false);
+  const wire::RosterChoice choice = config::with_kept(own, config::read_kept(kept), kept, false);
+  for (const std::string& warning : choice.warnings) log_line("warning: {}", warning);
+  return choice.roster;
 }
 
 template <Plain T>

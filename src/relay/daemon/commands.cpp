@@ -8,12 +8,9 @@
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
 #include "daemon/host_check.h"
-#include "daemon/signed_roster.h"
 #include "daemon/status.h"
-#include "directory/as_map.h"
 #include "monitor/logging.h"
 #include "supervisor/supervisor.h"
-#include "validator/rpc_validator.h"
 
 namespace tessera::daemon {
 namespace {
@@ -38,6 +35,20 @@ int ask_relay(const fs::path& config_file, const monitor::Request& request, Dura
   return use(response.body);
 }
 
+bool is_running(const fs::path& socket) try {
+  monitor::ask(socket, {.target = "/healthz"}, 2s);
+  return true;
+} catch (const std::system_error& error) {
+  return error.code() != std::errc::no_such_file_or_directory &&
+         error.code() != std::errc::connection_refused;
+}
+
+int print(const std::string& body) {
+  fmt::print("{}", body);
+  if (std::fflush(stdout) != 0) throw_errno("cannot write the answer");
+  return EXIT_SUCCESS;
+}
+
 bool is_ready(const fs::path& socket) try {
   return monitor::ask(socket, {.target = "/readyz"}, 1s).status == 200;
 } catch (const std::system_error&) {
@@ -53,16 +64,13 @@ std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed
 
 int run_relay(const fs::path& config_file) {
   monitor::start_logging("supervisor");
-  return supervisor::supervise(config_file);
+  return supervisor::supervise(config_file, check_host);
 }
 
 int check(const fs::path& config_file) {
   const settings::RelayConfig config = settings::load_relay_config(config_file);
-  if (config.validator) validator::RpcValidator{*config.validator};
-  std::make_unique<fastpath::Keyring>(wire::Secret{})->load(*config.roster, config.id, config.keys);
-  const directory::AsMap map = directory::AsMap::read(config.prefix_to_as);
-  const settings::Ports ports = settings::choose_ports(config);
-  const std::vector<std::string> remarks = check_host(config, ports);
+  const auto [ports, prefixes, remarks] = check_host(config, is_running(config.control_socket));
+  check_stored_data(config);
 
   fmt::print("{} is sound.\nrelay {} of {} on chain {}; pools: {}\n", config_file.string(),
              config.id, config.roster->relays.size(), config.roster->chain.name,
@@ -74,10 +82,11 @@ int check(const fs::path& config_file) {
     fmt::print("key      {} ({})\n", config::to_text(key.public_key()),
                role_of(key.public_key(), config.roster->find(config.id)->keys));
   }
-  if (map.prefixes() > 0) fmt::print("AS map   {} prefixes\n", map.prefixes());
+  if (prefixes > 0) fmt::print("AS map   {} prefixes\n", prefixes);
   if (const std::string edition = describe_edition(config); !edition.empty()) {
     fmt::print("roster   {}", edition);
   }
+  for (const std::string& warning : config.warnings) fmt::print("warning  {}\n", warning);
   for (const std::string& remark : remarks) fmt::print("note     {}\n", remark);
   return EXIT_SUCCESS;
 }
@@ -97,10 +106,11 @@ int show_status(const fs::path& config_file, bool as_json, Duration wait) {
 }
 
 int reload(const fs::path& config_file) {
-  return ask_relay(config_file, {"POST", "/reload"}, 30s, [](const std::string& body) {
-    fmt::print("{}", body);
-    return EXIT_SUCCESS;
-  });
+  return ask_relay(config_file, {"POST", "/reload"}, 30s, print);
+}
+
+int export_roster(const fs::path& config_file) {
+  return ask_relay(config_file, {.target = "/roster"}, 10s, print);
 }
 
 int make_snapshot(const fs::path& config_file, const SnapshotOrder& order) {

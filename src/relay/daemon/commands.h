@@ -21,6 +21,7 @@ int check(const std::filesystem::path& config_file);
 // These ask the running relay through its control socket. The first gives it `wait` to get ready.
 int show_status(const std::filesystem::path& config_file, bool as_json, Duration wait);
 int reload(const std::filesystem::path& config_file);
+int export_roster(const std::filesystem::path& config_file);
 
 struct SnapshotOrder {
   std::optional<ledger::Hash> block;  // Otherwise the one `depth` below the tip.

@@ -6,10 +6,12 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "monitor/http.h"
+#include "directory/as_map.h"
+#include "fastpath/keyring.h"
 #include "net/udp.h"
 #include "rpc/credentials.h"
 #include "store/records.h"
+#include "validator/rpc_validator.h"
 
 namespace tessera::daemon {
 namespace {
@@ -18,16 +20,6 @@ namespace fs = std::filesystem;
 
 // What a socket address leaves for the name, once its folder is given as a descriptor.
 constexpr size_t kLongestSocketName = 80;
-
-bool is_running(const settings::RelayConfig& config) {
-  try {
-    monitor::ask(config.control_socket, {.target = "/healthz"}, 2s);
-    return true;
-  } catch (const std::system_error& error) {
-    return error.code() != std::errc::no_such_file_or_directory &&
-           error.code() != std::errc::connection_refused;
-  }
-}
 
 // 0, or why not.
 int try_to_bind(const wire::Endpoint& address, int type) {
@@ -42,11 +34,12 @@ int try_to_bind(const wire::Endpoint& address, int type) {
 
 class HostCheck {
  public:
-  explicit HostCheck(const settings::RelayConfig& config) : config_(config) {}
+  HostCheck(const settings::RelayConfig& config, bool running)
+      : config_(config), running_(running) {}
 
   void address(std::string_view key, const wire::Endpoint& address, int type) {
     const int error = try_to_bind(address, type);
-    if (error == 0 || (error == EADDRINUSE && is_running(config_))) return;
+    if (error == 0 || (error == EADDRINUSE && running_)) return;
     if (error != EACCES) refuse(key, to_string(address), std::strerror(error));
     remarks.push_back(fmt::format("{} needs CAP_NET_BIND_SERVICE, which the systemd unit grants",
                                   to_string(address)));
@@ -66,14 +59,6 @@ class HostCheck {
     fs::path nearest = config_.data_dir;
     while (access(nearest.c_str(), F_OK) != 0 && errno == ENOENT) nearest = nearest.parent_path();
     folder("data_dir", nearest);
-  }
-
-  // A frame of another version, chain or kind of validator throws.
-  void stored_data() const {
-    if (!fs::exists(config_.data_dir)) return;
-    const auto disk = store::inspect_directory(config_.data_dir);
-    const store::Records records(*disk, config_.roster->chain, config_.validator.has_value());
-    if (const auto logs = disk->list("blocks-"); !logs.empty()) records.read_frame(logs.back(), 0);
   }
 
   void xdp_interface(const std::string& name) const {
@@ -111,15 +96,21 @@ class HostCheck {
   }
 
   const settings::RelayConfig& config_;
+  bool running_;
 };
 
 }  // namespace
 
-std::vector<std::string> check_host(const settings::RelayConfig& config,
-                                    const settings::Ports& ports) {
-  HostCheck check(config);
+Judgement check_host(const settings::RelayConfig& config, bool running) {
+  if (config.validator) validator::RpcValidator{*config.validator};
+  std::make_unique<fastpath::Keyring>(wire::Secret{})->load(*config.roster, config.id, config.keys);
+  const size_t prefixes = directory::AsMap::read(config.prefix_to_as).prefixes();
+  const settings::Ports ports = settings::choose_ports(config);
+  HostCheck check(config, running);
+  if (config.validator && !config.validator->credentials_file.empty()) {
+    check.credentials(config.validator->credentials_file);
+  }
   check.data_dir();
-  check.stored_data();
   check.control_socket();
   for (const std::string& name : config.xdp_interfaces) check.xdp_interface(name);
   if (!config.lab.trace.empty()) check.new_file("lab.trace", config.lab.trace);
@@ -127,10 +118,14 @@ std::vector<std::string> check_host(const settings::RelayConfig& config,
   for (const wire::Endpoint& address : ports.mesh)
     check.address("mesh_listen", address, SOCK_DGRAM);
   if (config.monitor) check.address("monitor", *config.monitor, SOCK_STREAM);
-  if (config.validator && !config.validator->credentials_file.empty()) {
-    check.credentials(config.validator->credentials_file);
-  }
-  return std::move(check.remarks);
+  return {ports, prefixes, std::move(check.remarks)};
+}
+
+void check_stored_data(const settings::RelayConfig& config) {
+  if (!fs::exists(config.data_dir)) return;
+  const auto disk = store::inspect_directory(config.data_dir);
+  const store::Records records(*disk, config.roster->chain, config.validator.has_value());
+  if (const auto logs = disk->list("blocks-"); !logs.empty()) records.read_frame(logs.back(), 0);
 }
 
 }  // namespace tessera::daemon

@@ -1,13 +1,26 @@
-// The part of `tessera-relay check` that asks whether this server can run the settings.
+// Whether this server can run a relay's settings. `check`, `run` and `reload` all ask here, so that
+// what one of them accepts does not stop another.
 #pragma once
 
 #include "settings/ports.h"
 
 namespace tessera::daemon {
 
-// Throws InputError for what would keep the relay from working. Returns remarks on what may yet
-// come right: a node that has not started, or a privilege that only the unit grants.
-std::vector<std::string> check_host(const settings::RelayConfig& config,
-                                    const settings::Ports& ports);
+struct Judgement {
+  settings::Ports ports;
+  size_t map_prefixes = 0;
+  // On what may yet come right: a node that has not started, or a privilege that only the unit
+  // grants.
+  std::vector<std::string> remarks;
+};
+
+// Reads every file that the settings name, and tries their addresses and folders. Throws
+// InputError for what would keep the relay from working. A relay that is `running` holds its own
+// addresses, so one in use is then no fault.
+Judgement check_host(const settings::RelayConfig& config, bool running);
+
+// What the slow path would refuse as it opens the store: data of another version, chain or kind of
+// validator. No reload can change any of these.
+void check_stored_data(const settings::RelayConfig& config);
 
 }  // namespace tessera::daemon

@@ -30,6 +30,19 @@ void add_pools(monitor::Metrics& metrics, const Status& pools) {
   }
 }
 
+void add_roster(monitor::Metrics& metrics, const Status& roster) {
+  metrics.gauge("tessera_relay_roster_relays", "Relays on its roster, itself included.",
+                roster["relays"].get<double>());
+  metrics.gauge("tessera_relay_roster_pools", "Pools on its roster.",
+                roster["pools"].get<double>());
+  metrics.gauge("tessera_relay_roster_serial", "The signed roster in force; 0 for none.",
+                roster["serial"].get<double>());
+  for (const auto& [serial, count] : roster["clients"].items()) {
+    metrics.gauge("tessera_relay_roster_clients", "Clients by the serial of their roster.",
+                  count.get<double>(), {{"serial", serial}});
+  }
+}
+
 prometheus::MetricFamily family_of(const StageTimes& times) {
   prometheus::MetricFamily family{"tessera_relay_block_stage_seconds",
                                   "How long accepted blocks spent in each stage.",
@@ -83,8 +96,7 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
   gauge("mempool_transactions", "Transactions sent ahead.", status["mempool_transactions"]);
   gauge("listed_servers", "Serving clients in the directory.", status["listed_servers"]);
   gauge("quarantined_blocks", "Blocks not yet validated.", status["quarantined_blocks"]);
-  gauge("roster_relays", "Relays on its roster, itself included.", status["roster"]["relays"]);
-  gauge("roster_pools", "Pools on its roster.", status["roster"]["pools"]);
+  add_roster(metrics, status["roster"]);
   for (const auto& [kind, count] : status["clients"].items()) {
     gauge("clients", "Subscribed clients.", count, {{"kind", kind}});
   }
@@ -102,7 +114,7 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
   add_pools(metrics, status["pools"]);
   metrics.include({family_of(times)});
   for (const auto& [part, count] : status["restarts"].items()) {
-    metrics.counter("tessera_relay_restarts_total", "Restarts of a child process.",
+    metrics.counter("tessera_relay_restarts_total", "Times that a child process died.",
                     count.get<double>(), {{"part", part}});
   }
   metrics.counter("tessera_relay_failed_reloads_total", "Reloads that were refused.",

@@ -55,12 +55,15 @@ std::vector<wire::Endpoint> parse_addresses(const std::vector<std::string>& text
   return addresses;
 }
 
+CLI::App* add_relay_command(CLI::App& app, Arguments& args, const char* name, const char* help,
+                            std::function<int()> action) {
+  CLI::App* added = app.add_subcommand(name, help);
+  added->add_option("--config", args.config, "The relay's settings")->capture_default_str();
+  return added->callback([&args, action = std::move(action)] { args.exit_code = action(); });
+}
+
 void add_relay_commands(CLI::App& app, Arguments& args) {
-  const auto command = [&](const char* name, const char* help, std::function<int()> action) {
-    CLI::App* added = app.add_subcommand(name, help);
-    added->add_option("--config", args.config, "The relay's settings")->capture_default_str();
-    return added->callback([&args, action = std::move(action)] { args.exit_code = action(); });
-  };
+  const auto command = std::bind_front(add_relay_command, std::ref(app), std::ref(args));
   command("run", "Run a relay in the foreground", [&] { return run_relay(args.config); });
   command("check", "Check the settings, the roster and the keys",
           [&] { return check(args.config); });
@@ -101,16 +104,21 @@ void add_key_commands(CLI::App& app, Arguments& args) {
       ->required();
 }
 
-void add_roster_commands(CLI::App& roster, Arguments& args) {
-  const auto command = [&](const char* name, const char* help, std::function<void()> action) {
-    CLI::App* added = roster.add_subcommand(name, help)->callback(std::move(action));
-    added->add_option("--roster", args.file, "The roster file")->required();
-    return added;
-  };
-  const auto with_key = [&](CLI::App* added) {
-    added->add_option("--key", args.key, "A public key")->required();
-    return added;
-  };
+CLI::App* add_roster_command(CLI::App& roster, Arguments& args, const char* name, const char* help,
+                             std::function<void()> action) {
+  CLI::App* added = roster.add_subcommand(name, help)->callback(std::move(action));
+  added->add_option("--roster", args.file, "The roster file")->required();
+  return added;
+}
+
+CLI::App* add_key_option(Arguments& args, CLI::App* command) {
+  command->add_option("--key", args.key, "A public key")->required();
+  return command;
+}
+
+void add_member_commands(CLI::App& roster, Arguments& args) {
+  const auto command = std::bind_front(add_roster_command, std::ref(roster), std::ref(args));
+  const auto with_key = std::bind_front(add_key_option, std::ref(args));
   const auto relay_option = [&](CLI::App* added) {
     return added->add_option("--relay", args.id, "The relay's id")
         ->check(CLI::Range(size_t{0}, wire::kMaxRelays - 1));
@@ -169,11 +177,20 @@ void add_roster_commands(CLI::App& roster, Arguments& args) {
   });
   relay_option(move)->required();
   address_options(move->add_option_group("To")->require_option(1, 2), false);
+}
 
-  with_key(command("add-signer", "Name a key that may sign later rosters",
-                   [&] { RosterEditor(args.file).add_signer(args.public_key()); }));
-  with_key(command("remove-signer", "Remove such a key",
-                   [&] { RosterEditor(args.file).remove_signer(args.public_key()); }));
+void add_signing_commands(CLI::App& roster, Arguments& args) {
+  const auto command = std::bind_front(add_roster_command, std::ref(roster), std::ref(args));
+  const auto signer_command = [&](const char* name, const char* help, auto change) {
+    add_key_option(args, command(name, help, [&args, change] {
+                     RosterEditor editor(args.file);
+                     (editor.*change)(args.public_key());
+                     const auto& [keys, quorum] = editor.roster().signers;
+                     fmt::print("The quorum is {} of {}.\n", quorum, keys.size());
+                   }));
+  };
+  signer_command("add-signer", "Name a key that may sign later rosters", &RosterEditor::add_signer);
+  signer_command("remove-signer", "Remove such a key", &RosterEditor::remove_signer);
   command("quorum", "Say how many signers must sign later rosters",
           [&] { RosterEditor(args.file).set_quorum(args.quorum); })
       ->add_option("--signers", args.quorum, "How many")
@@ -186,9 +203,11 @@ void add_roster_commands(CLI::App& roster, Arguments& args) {
           })
       ->add_option("--key-file", args.key_file, "A signer's secret key")
       ->required();
-  command("unsigned", "Print the roster without signers, as release 0.1.0 reads it", [&] {
+  command("unsigned", "Print the roster without signers and editions, to start again", [&] {
     fmt::print("{}", config::to_text(config::without_signing(*config::load_roster(args.file))));
   });
+  add_relay_command(roster, args, "export", "Print the roster that a running relay has in force",
+                    [&] { return export_roster(args.config); });
 }
 
 int run(int argc, char** argv) {
@@ -198,8 +217,10 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
   add_relay_commands(app, args);
   add_key_commands(app, args);
-  add_roster_commands(
-      *app.add_subcommand("roster", "Build or change a roster file")->require_subcommand(1), args);
+  CLI::App& roster =
+      *app.add_subcommand("roster", "Build or change a roster file")->require_subcommand(1);
+  add_member_commands(roster, args);
+  add_signing_commands(roster, args);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "config/roster_file.h"
 #include "daemon/change_log.h"
 #include "daemon/opening.h"
 #include "daemon/pages.h"
@@ -77,8 +78,9 @@ class SlowDaemon {
     host_.stop_workers();
   }
 
-  void run() {
-    while (!ending_) {
+  // Returns the exit code.
+  int run() {
+    while (!exit_code_) {
       const Instant next = advance();
       mesh_.flush();
       clients_.flush();
@@ -89,6 +91,7 @@ class SlowDaemon {
       if (watched_[kMailWatch].revents != 0) mailbox_.deliver();
       if (watched_[kSignalWatch].revents != 0) take_signal();
     }
+    return *exit_code_;
   }
 
  private:
@@ -136,8 +139,9 @@ class SlowDaemon {
 
   Instant advance() {
     Instant next = snapshots_.advance(monotonic_now());
-    // The supervisor starts this process again.
-    ending_ |= snapshots_.replaced_chain() || monotonic_now() >= move_at_;
+    if (snapshots_.replaced_chain() || monotonic_now() >= move_at_) {
+      exit_code_ = supervisor::kExitToRestart;
+    }
     if (!logic_) witnesses_.advance(monotonic_now());
     if (!logic_ && !snapshots_.starting()) start_logic();
     const Instant now = monotonic_now();
@@ -240,39 +244,43 @@ class SlowDaemon {
     changes_.log(now, monotonic_now());
     snapshots_.observe(now, monotonic_now());
     host_.block_lines().advance(monotonic_now());
-    if (shared_.failed_reloads != failed_reloads_) {
-      failed_reloads_ = shared_.failed_reloads;
-      answer_reloads({400, "the relay refused the new settings; its log says why"});
-    }
+    answer_refused_reloads();
   }
 
   void take_signal() {
     signalfd_siginfo signal{};
     checked(read(signals_.get(), &signal, sizeof signal), "cannot read a signal");
     if (signal.ssi_signo != SIGHUP) {
-      ending_ = true;
+      exit_code_ = EXIT_SUCCESS;
       return;
     }
     const auto fresh = std::make_shared<settings::RelayConfig>();
+    const uint64_t applied = shared_.reloads.applied.through;
     host_.run(
         Host::Worker::archive,
         [this, fresh] {
           *fresh = read_config();
           keep_roster(fresh->data_dir, *fresh->roster);
         },
-        [this, fresh](Instant now) {
+        [this, fresh, applied](Instant now) {
           if (!fresh->listens_as(config_)) move_at_ = now + kLastWords;
           config_ = std::move(*fresh);
           if (logic_) logic_->reload(identity(), now);
           load_as_map();
-          answer_reloads({.body = fmt::format(
-                              "Reloaded. Relays: {}, pools: {}.\n{}", config_.roster->relays.size(),
-                              config_.roster->pools.size(), describe_edition(config_))});
+          answer_refused_reloads();
+          answer_reloads(applied, {.body = shared_.reloads.applied.text.data()});
         });
   }
 
-  void answer_reloads(const monitor::Response& response) {
-    for (const Reply& reply : std::exchange(awaiting_reload_, {})) reply(response);
+  void answer_refused_reloads() {
+    const uint64_t refused = shared_.reloads.refused.through;
+    answer_reloads(refused, {400, shared_.reloads.refused.text.data()});
+  }
+
+  void answer_reloads(uint64_t through, const monitor::Response& response) {
+    while (!awaiting_reload_.empty() && awaiting_reload_.begin()->first <= through) {
+      awaiting_reload_.extract(awaiting_reload_.begin()).mapped()(response);
+    }
   }
 
   // The disk is looked at on the server's thread, so that blocks never wait for it.
@@ -296,22 +304,15 @@ class SlowDaemon {
 
   void control(const monitor::Request& request, const Reply& reply) {
     if (request.target == "/reload") return reload(reply);
+    if (request.target == "/roster") return reply({.body = config::to_text(*config_.roster)});
     if (request.target == "/snapshot") return make_snapshot(request.body, reply);
     show(request, reply);
   }
 
-  // The supervisor decides. The files are read here too, only to tell the caller what is wrong.
+  // The supervisor decides.
   void reload(const Reply& reply) {
-    host_.run(
-        Host::Worker::archive,
-        [reply, running = config_] {
-          refuse_on_error(reply, [&] { reload_relay_config(running); });
-        },
-        [this, reply](Instant) {
-          watch();
-          awaiting_reload_.push_back(reply);
-          kill(getppid(), SIGHUP);
-        });
+    awaiting_reload_.emplace(++shared_.reloads.asked, reply);
+    kill(getppid(), SIGHUP);
   }
 
   void make_snapshot(const std::string& order, const Reply& reply) {
@@ -366,9 +367,8 @@ class SlowDaemon {
   Status disk_use_;  // for the request at hand
   Instant next_watch_ = kLongAgo;
   Instant move_at_ = kNever;
-  uint64_t failed_reloads_ = shared_.failed_reloads;
-  std::vector<Reply> awaiting_reload_;
-  bool ending_ = false;
+  std::map<uint64_t, Reply> awaiting_reload_;  // by their numbers in supervisor::Reloads
+  std::optional<int> exit_code_;
 };
 
 }  // namespace
@@ -381,14 +381,13 @@ int run_slow_path() {
     return EXIT_FAILURE;  // It was told to end, and the error is in the log.
   }
   try {
-    daemon->run();
+    return daemon->run();
   } catch (const InputError&) {
     throw;
   } catch (const std::exception& failure) {
     spdlog::critical("the slow path failed: {}", failure.what());
     return EXIT_FAILURE;
   }
-  return EXIT_SUCCESS;
 }
 
 }  // namespace tessera::daemon

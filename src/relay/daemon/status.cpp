@@ -5,6 +5,7 @@
 
 #include "config/roster_file.h"
 #include "daemon/metrics_page.h"
+#include "wire/roster_edition.h"
 
 namespace tessera::daemon {
 namespace {
@@ -70,6 +71,13 @@ Status pool_of(const slowpath::Report::Pool& pool) {
           {"blocks", pool.blocks}};
 }
 
+Status census_of(const slowpath::Report::Census& census) {
+  Status counts = Status::object();
+  for (const auto& [serial, count] : census.by_serial) counts[std::to_string(serial)] = count;
+  if (census.other > 0) counts["other"] = census.other;
+  return counts;
+}
+
 Status last_block_of(const StageTimes& times) {
   Status seconds = Status::object();
   for (const StageTimes::Stage& stage : times.stages) {
@@ -102,6 +110,20 @@ std::string describe_drops(const Status& drops) {
     }
   }
   return lines.empty() ? "none" : fmt::format("{}", fmt::join(lines, "\n          "));
+}
+
+std::string describe_roster(const Status& roster) {
+  std::vector<std::string> counts;
+  for (const auto& [serial, count] : roster["clients"].items()) {
+    counts.push_back(fmt::format("{} on {}", count.dump(),
+                                 serial == "0"       ? "none or not known yet"
+                                 : serial == "other" ? "another roster"
+                                                     : serial));
+  }
+  if (!roster["all_counted"]) counts.emplace_back("more than it can count");
+  if (counts.empty()) counts.emplace_back("none");
+  return fmt::format("serial {}{}; clients: {}", roster["serial"].dump(),
+                     roster["as_signed"] ? "" : ", with unsigned changes", fmt::join(counts, ", "));
 }
 
 std::string describe_peer(const Status& peer, const Status& own_roster) {
@@ -148,8 +170,13 @@ Status disk_of(const std::filesystem::path& data_dir) {
 
 wire::About about(const wire::Roster& roster) {
   constexpr std::string_view kVersion = TESSERA_VERSION;
-  const ledger::Hash digest =
-      ledger::sha256(bytes_of_text(config::to_text(config::without_signing(roster))));
+  // Relays need not have the same snapshot.
+  std::string text = config::to_text(wire::Roster{roster.chain, roster.relays, roster.pools});
+  // A link stands for the signers and all earlier editions.
+  if (!roster.editions.empty() && wire::Edition::last_of(roster).has_link()) {
+    text += std::to_string(wire::Edition::last_of(roster).id());
+  }
+  const ledger::Hash digest = ledger::sha256(bytes_of_text(text));
   return {Reader(digest.bytes).get<decltype(wire::About::roster)>(),
           {kVersion.begin(), kVersion.end()}};
 }
@@ -182,6 +209,9 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
        {{"relays", config.roster->relays.size()},
         {"pools", config.roster->pools.size()},
         {"serial", config.roster->serial()},
+        {"as_signed", wire::is_as_signed(*config.roster)},
+        {"clients", census_of(report.census)},
+        {"all_counted", report.census.complete},
         {"digest", to_hex(about(*config.roster).roster)}}},
       {"key", to_hex(config.roster->find(config.id)->keys.current.bytes)},
       {"peers", peers},
@@ -231,7 +261,7 @@ std::string describe(const Status& status) {
                           status["store"]["lowest_block"].dump(),
                           status["disk"]["free_bytes"].get<double>() / 1e9));
   row("key", status["key"]);
-  if (status["roster"]["serial"] != 0) row("roster", "serial " + status["roster"]["serial"].dump());
+  if (status["roster"]["serial"] != 0) row("roster", describe_roster(status["roster"]));
   for (const Status& peer : status["peers"]) {
     row("peer " + peer["relay"].dump(), describe_peer(peer, status["roster"]["digest"]));
   }

@@ -1,5 +1,6 @@
 #include "settings/relay_config.h"
 
+#include <fmt/ranges.h>
 #include <sched.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -11,7 +12,7 @@
 #include "config/kept_roster.h"
 #include "config/key_file.h"
 #include "config/roster_file.h"
-#include "wire/roster_edition.h"
+#include "config/roster_signing.h"
 
 namespace tessera::settings {
 
@@ -46,7 +47,7 @@ fs::path read_control_socket(const Table& top, const fs::path& file) {
 std::string read_public_text(const fs::path& file) { return read_text(file); }
 
 std::string read_if_there(const fs::path& file) {
-  const Bytes bytes = fs::exists(file) ? read_file(file) : Bytes{};
+  const Bytes bytes = read_kept(file);
   return {bytes.begin(), bytes.end()};
 }
 
@@ -112,6 +113,21 @@ void read_limits(const Table& top, RelayConfig& config) {
   }
 }
 
+void choose_roster(RelayConfig& config) {
+  const wire::Roster own = parse_roster(source(config, config.roster_file), config.roster_file);
+  const fs::path kept = config.data_dir / kKeptRoster;
+  const std::string& editions = source(config, kept, read_if_there);
+  try {
+    wire::RosterChoice choice = with_kept(own, bytes_of_text(editions), kept, true);
+    config.roster = std::move(choice.roster);
+    config.lapsed = std::move(choice.lapsed);
+    config.warnings = std::move(choice.warnings);
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", config.roster_file.string(), error.what());
+  }
+  config.file_serial = own.serial();
+}
+
 // Takes settings that have their file's name, and perhaps their sources.
 RelayConfig complete(RelayConfig config) {
   const fs::path file = config.file;
@@ -141,13 +157,7 @@ RelayConfig complete(RelayConfig config) {
   }
 
   config.roster_file = top.get<fs::path>("roster");
-  config.roster = std::make_shared<const wire::Roster>(
-      parse_roster(source(config, config.roster_file), config.roster_file));
-  config.file_serial = config.roster->serial();
-  if (!config.roster->signers.keys.empty()) {
-    const std::string& kept = source(config, config.data_dir / kKeptRoster, read_if_there);
-    config.roster = with_kept(config.roster, bytes_of_text(kept), true);
-  }
+  choose_roster(config);
   const wire::RosterRelay* self = config.roster->find(config.id);
   if (self == nullptr) {
     const std::string roster =
@@ -160,14 +170,6 @@ RelayConfig complete(RelayConfig config) {
   config.listen = read_listen(top, "listen", self->addresses);
   config.mesh_listen = read_listen(top, "mesh_listen", self->mesh_addresses);
   return config;
-}
-
-// Whether the same signers have given one serial to two rosters, as by editing an older file.
-bool is_rival(const wire::Roster& a, const wire::Roster& b) {
-  if (a.serial() == 0 || a.serial() != b.serial()) return false;
-  const wire::Edition first = wire::Edition::parse(a.editions.back()).value();
-  const wire::Edition second = wire::Edition::parse(b.editions.back()).value();
-  return first.content != second.content && a.signers.keys == b.signers.keys;
 }
 
 // Excludes other processes from the whole file.
@@ -225,7 +227,12 @@ RelayConfig read_shared_config(int memory_file) {
 }
 
 RelayConfig reload_relay_config(const RelayConfig& running) {
-  RelayConfig fresh = load_relay_config(running.file);
+  RelayConfig fresh{.file = running.file};
+  // The editions in force count, even if the disk could not keep them.
+  if (const Bytes held = keep_roster(*running.roster); running.roster->serial() > 0) {
+    fresh.sources[running.data_dir / kKeptRoster].assign(held.begin(), held.end());
+  }
+  fresh = complete(std::move(fresh));
   const auto keep = [&](std::string_view name, const auto& before, const auto& after) {
     if (before == after) return;
     throw InputError("{}: changing {} needs a restart", running.file.string(), name);
@@ -242,11 +249,21 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   keep("retain_blocks", running.retain_blocks, fresh.retain_blocks);
   keep("[validator]", running.validator, fresh.validator);
   keep("lab.trace", running.lab.trace, fresh.lab.trace);
-  if (is_rival(*fresh.roster, *running.roster)) {
+  const auto text_of = [](const RelayConfig& config) {
+    return config.sources.at(config.roster_file);
+  };
+  if (!fresh.lapsed.empty() && text_of(fresh) != text_of(running)) {
     throw InputError(
-        "{}: another serial {} has been handed on, so no client would take this one. Make the "
-        "change in the newest file",
-        fresh.roster_file.string(), fresh.roster->serial());
+        "{} has serial {}, and serial {} is in force, so its changes to {} would be ignored. Make "
+        "them in the newest roster, which `tessera-relay roster export` prints",
+        fresh.roster_file.string(), fresh.file_serial, fresh.roster->serial(),
+        fmt::join(fresh.lapsed, ", "));
+  }
+  const auto removed = wire::removed_unsigned(*running.roster);
+  for (const auto& [key, owner] : wire::owners_of(*fresh.roster)) {
+    if (!removed.contains(key)) continue;
+    fresh.warnings.push_back(fmt::format(
+        "the key {} of {} is accepted again: its removal was never signed", to_text(key), owner));
   }
   return fresh;
 }
@@ -255,6 +272,13 @@ RelayConfig reload_kept_roster(const RelayConfig& running) {
   RelayConfig fresh{.file = running.file, .sources = running.sources};
   fresh.sources.erase(running.data_dir / kKeptRoster);
   return complete(std::move(fresh));
+}
+
+std::string describe_edition(const RelayConfig& config) {
+  if (config.roster->signers.keys.empty()) return "";
+  if (config.roster->serial() == config.file_serial) return signing_state(*config.roster) + "\n";
+  return fmt::format("Serial {} is in force. {} has serial {}; `roster export` prints the newer.\n",
+                     config.roster->serial(), config.roster_file.string(), config.file_serial);
 }
 
 fs::path control_socket_of(const fs::path& file) {

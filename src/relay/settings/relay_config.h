@@ -33,6 +33,8 @@ struct RelayConfig {
   std::filesystem::path roster_file;
   wire::RosterPtr roster;  // The file's, or a later edition that the data directory keeps.
   uint32_t file_serial = 0;
+  std::vector<std::string> lapsed;  // These two are wire::RosterChoice's.
+  std::vector<std::string> warnings;
   // One of them is the roster's current key for this relay. Their epochs differ.
   std::vector<wire::SecretKey> keys;
   std::filesystem::path data_dir;
@@ -69,7 +71,7 @@ RelayConfig load_relay_config(const std::filesystem::path& file);
 
 // Reads the file of a running relay again. It also throws if a setting changed that needs a
 // restart: anything but the roster's members and snapshot, the addresses, the keys, and
-// lab.clock_skew_s.
+// lab.clock_skew_s; or if the roster file has new changes that a later edition would override.
 RelayConfig reload_relay_config(const RelayConfig& running);
 // Reads only the kept roster again, so that no edit of the other files is applied or in the way.
 RelayConfig reload_kept_roster(const RelayConfig& running);
@@ -79,6 +81,9 @@ RelayConfig reload_kept_roster(const RelayConfig& running);
 // time.
 void share_config(int memory_file, const RelayConfig& config);
 RelayConfig read_shared_config(int memory_file);
+
+// A line for the operator: which edition is in force. Empty for a roster without signers.
+std::string describe_edition(const RelayConfig& config);
 
 // Reads only what is needed to reach a running relay, so it works while the rest is wrong.
 std::filesystem::path control_socket_of(const std::filesystem::path& file);

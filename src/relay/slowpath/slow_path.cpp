@@ -6,6 +6,7 @@
 #include "slowpath/clients/header_service.h"
 #include "slowpath/clients/listing.h"
 #include "slowpath/clients/pool_watch.h"
+#include "slowpath/clients/roster_census.h"
 #include "slowpath/clients/small_blocks.h"
 #include "slowpath/forecast/transaction_intake.h"
 #include "slowpath/intake/early_checks.h"
@@ -108,6 +109,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Attester attester_{context_};
   PoolWatch pools_;
   RosterWatch roster_watch_{context_, mesh_};
+  RosterCensus census_{context_.roster()};
 
   Instant last_advance_;
   Instant tip_moved_;
@@ -207,6 +209,7 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
           },
           [&](const wire::Subscribe& terms) {
             subscribers_.on_subscribe(channel, pool, terms, now);
+            census_.on_subscribe(channel, now);
             if (pool) pools_.probe(sender->member, channel, now);
           },
           [&](const wire::Enlist& enlist) {
@@ -217,7 +220,12 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
             listing_.on_ask(channel, ask, subscribers_.nodes() / 2, now);
           },
           [&](const wire::AskRoster& ask) {
+            census_.on_ask(channel, ask, now);
             headers_.answer(channel, context_.roster(), ask, now);
+          },
+          [&](const wire::AskNextRoster& ask) {
+            if (census_.on_ask(channel, ask, now))
+              headers_.answer(channel, context_.roster(), ask.next(), now);
           },
           [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
           [&](const wire::Follow& follow) { subscribers_.on_follow(channel, pool, follow, now); },
@@ -285,6 +293,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   Instant next = fetcher_.advance(now);
   next = std::min(next, quarantine_.advance(now));
   if (!resync_.done()) {
+    pools_.on_silent(now);
     if (std::exchange(headers_came_, false) || quarantine_.validating()) resync_.on_progress(now);
     for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
       if (!job.offerer && job.download->bytes_received() > 0)
@@ -304,6 +313,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
     if (forecast_.edition() != edition) next = now;  // Its followers are to be told.
   }
   roster_watch_.advance(now);
+  census_.advance(now);
   return std::min(
       {next, tracker_.advance(now, wall), archive_.advance(now), transactions_.advance(now)});
 }
@@ -313,6 +323,7 @@ void SlowPath::Impl::reload(Identity identity, Instant now) {
   mesh_.reload();
   pools_.reload(now);
   roster_watch_.reload();
+  census_.reload(context_.roster());
   announcer_.on_reload();
 }
 
@@ -341,6 +352,7 @@ Report SlowPath::Impl::report(Instant now) const {
         {id, peer.heard(), peer.source->path.rtt(), peer.holdings.height, peer.about});
   }
   report.pools = pools_.report(now);
+  report.census = census_.counts();
   report.events["requests"] = fetcher_.counters().requests;
   report.events["request_timeouts"] = fetcher_.counters().timeouts;
   return report;

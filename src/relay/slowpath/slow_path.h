@@ -103,9 +103,15 @@ struct Report {
   struct Pool {
     std::string name;
     bool ever_heard = false;
-    Duration silent_for{};  // If never heard: since this process has known of it.
+    Duration silent_for{};  // At most since this relay has known of it, and has resynced.
     std::optional<Duration> rtt;
     uint64_t blocks = 0;  // that it was the first to offer
+  };
+  // Clients by the serial of their roster.
+  struct Census {
+    std::map<uint32_t, size_t> by_serial;
+    size_t other = 0;  // whose edition this relay does not have
+    bool complete = true;
   };
   bool advertising = false;
   std::string silent_because;     // while not advertising
@@ -117,6 +123,7 @@ struct Report {
   Duration tip_age{};  // since the tip last moved, or since the start
   std::vector<Peer> peers;
   std::vector<Pool> pools;
+  Census census;
   size_t node_subscribers = 0;
   size_t pool_subscribers = 0;
   size_t listed_servers = 0;

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "supervisor/child_resources.h"
 
 namespace tessera::supervisor {
 namespace {
@@ -60,6 +61,11 @@ void Child::signal(int number) const {
   if (pid_ != 0) kill(pid_, number);
 }
 
+void Child::restart() {
+  told_to_end_ = pid_ != 0;
+  signal(SIGTERM);
+}
+
 void Child::start(Instant now) {
   std::vector<char*> arguments;
   arguments.reserve(command_.size() + 1);
@@ -68,7 +74,6 @@ void Child::start(Instant now) {
   const pid_t supervisor = getpid();
   pid_ = checked(fork(), "starting " + name_);
   if (pid_ == 0) become(arguments.data(), supervisor);
-  if (started_ != kLongAgo) ++restarts_;
   started_ = now;
 }
 
@@ -79,19 +84,25 @@ std::optional<int> Child::reap() {
   return status;
 }
 
+void Child::back_off(int status, Instant now) {
+  ++restarts_;
+  if (now - started_ >= kHealthyLife) backoff_ = {};
+  start_at_ = now + backoff_;
+  const bool exited = WIFEXITED(status);
+  spdlog::warn("{} ended with {} {}; restarting it in {} ms", name_,
+               exited ? "exit code" : "signal", exited ? WEXITSTATUS(status) : WTERMSIG(status),
+               backoff_ / 1ms);
+  backoff_ = std::clamp(2 * backoff_, kFirstBackoff, kLongestBackoff);
+}
+
 bool Child::tend(Instant now) {
   if (const std::optional<int> status = reap()) {
-    const bool exited = WIFEXITED(*status);
-    if (exited && WEXITSTATUS(*status) == kExitBadInput) {
+    const int code = WIFEXITED(*status) ? WEXITSTATUS(*status) : -1;
+    if (code == kExitBadInput) {
       spdlog::error("{} cannot run, for the reason given above; the relay ends", name_);
       return false;
     }
-    if (now - started_ >= kHealthyLife) backoff_ = {};
-    start_at_ = now + backoff_;
-    spdlog::warn("{} ended with {} {}; restarting it in {} ms", name_,
-                 exited ? "exit code" : "signal", exited ? WEXITSTATUS(*status) : WTERMSIG(*status),
-                 backoff_ / 1ms);
-    backoff_ = std::clamp(2 * backoff_, kFirstBackoff, kLongestBackoff);
+    if (!std::exchange(told_to_end_, false) && code != kExitToRestart) back_off(*status, now);
   }
   if (pid_ == 0 && now >= start_at_) start(now);
   return true;

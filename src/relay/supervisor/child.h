@@ -14,7 +14,8 @@ namespace tessera::supervisor {
 
 class Child {
  public:
-  // `name` is a program beside this one. Throws InputError if it is not there.
+  // `name` is a program beside this one. Throws InputError if it is not there. `restarts` counts
+  // only those that nobody intended.
   Child(const std::string& name, std::vector<std::string> arguments,
         std::atomic<uint64_t>& restarts);
   Child(const Child&) = delete;
@@ -26,10 +27,13 @@ class Child {
   // another start would not cure.
   bool tend(Instant now);
   void signal(int number) const;
+  // Ends it, to be started again at once.
+  void restart();
 
  private:
   void start(Instant now);
   std::optional<int> reap();
+  void back_off(int status, Instant now);
 
   std::string name_;
   std::vector<std::string> command_;
@@ -38,6 +42,7 @@ class Child {
   Instant started_ = kLongAgo;
   Instant start_at_ = kLongAgo;
   Duration backoff_{};
+  bool told_to_end_ = false;
 };
 
 }  // namespace tessera::supervisor

@@ -8,12 +8,34 @@
 
 namespace tessera::supervisor {
 
+// How the slow path learns what became of the reloads that operators have asked it for. It numbers
+// them, and signals the supervisor. An outcome counts for each that was asked before the files were
+// read, so no caller is told of another's.
+struct Reloads {
+  struct Outcome {
+    std::atomic<uint64_t> through{0};  // the last reload that it counts for
+    std::array<char, 8192> text{};     // cut to fit, and ended by a zero
+
+    void set(uint64_t asked, std::string_view words) {
+      text[words.copy(text.data(), text.size() - 1)] = 0;
+      through = asked;
+    }
+  };
+  std::atomic<uint64_t> asked{0};
+  Outcome applied;
+  Outcome refused;
+};
+
+// A child's exit code when it ends in order to start afresh, which is no fault.
+inline constexpr int kExitToRestart = 75;
+
 // Shared memory that every process may write.
 struct SharedState {
   transfer::Pacer port{fastpath::kUncappedBytesPerS};
   fastpath::State fast;
   std::array<fastpath::ShareLine, fastpath::Sizes{}.share_lines> accounts{};
   std::atomic<uint64_t> fast_send_failures{0};
+  Reloads reloads;
   // The supervisor keeps the rest up to date, ten times a second.
   std::atomic<bool> gate_loaded{false};
   fastpath::VerdictCounters gate;  // client and mesh ports together

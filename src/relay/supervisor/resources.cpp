@@ -72,7 +72,6 @@ void Resources::open_gate(const settings::RelayConfig& config) {
   } catch (const gate::Unavailable& error) {
     no_gate_because_ = error.what();
   }
-  require_gate(config, ports_);
 }
 
 void Resources::require_gate(const settings::RelayConfig& config,
@@ -86,7 +85,7 @@ void Resources::require_gate(const settings::RelayConfig& config,
 
 void Resources::adopt(const settings::RelayConfig& config, bool moves) {
   const settings::Ports ports = moves ? settings::choose_ports(config) : ports_;
-  if (moves) require_gate(config, ports);
+  require_gate(config, ports);
   Listening listening = moves ? listening_.moved(ports, ports_, spares_) : Listening{};
   auto& keyring = keyring_.mapping.as<fastpath::Keyring>();
   keyring.load(*config.roster, config.id, config.keys);

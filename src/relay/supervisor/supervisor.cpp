@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "supervisor/child.h"
 #include "supervisor/resources.h"
+#include "wire/roster_choice.h"
 
 namespace tessera::supervisor {
 namespace {
@@ -33,32 +34,67 @@ sigset_t block_signals() {
   return signals;
 }
 
-bool reload(int signal, settings::RelayConfig& running, Resources& resources, const Child& fast) {
+// Logs what a reload has done, and returns it in words for whoever asked.
+std::string report(const settings::RelayConfig& former, const settings::RelayConfig& running) {
+  const wire::Roster& roster = *running.roster;
+  spdlog::info("reloaded: {} relays and {} pools, serial {}", roster.relays.size(),
+               roster.pools.size(), roster.serial());
+  std::string words = fmt::format("Reloaded. Relays: {}, pools: {}.\n{}", roster.relays.size(),
+                                  roster.pools.size(), settings::describe_edition(running));
+  for (const std::string& warning : running.warnings) {
+    spdlog::warn("{}", warning);
+    words += fmt::format("warning: {}\n", warning);
+  }
+  const auto tell_extra_keys = [&](const wire::Roster& a, const wire::Roster& b, const char* verb) {
+    const auto others = wire::owners_of(b);
+    for (const auto& [key, owner] : wire::owners_of(a)) {
+      if (others.contains(key)) continue;
+      const std::string line = fmt::format("{} the key {} of {}", verb, to_hex(key.bytes), owner);
+      spdlog::info("{}", line);
+      words += line + "\n";
+    }
+  };
+  tell_extra_keys(*former.roster, roster, "removed");
+  tell_extra_keys(roster, *former.roster, "added");
+  return words;
+}
+
+// SIGUSR1 comes from the slow path, which has kept a newer edition. No other file is read for it,
+// so that none can stand in the way of a revocation.
+bool reload(int signal, settings::RelayConfig& running, const Judge& judge, Resources& resources,
+            Child& fast) {
+  Reloads& reloads = resources.shared().reloads;
+  const uint64_t asked = reloads.asked;
+  const bool from_files = signal == SIGHUP;
   try {
-    settings::RelayConfig next = signal == SIGHUP ? settings::reload_relay_config(running)
-                                                  : settings::reload_kept_roster(running);
+    settings::RelayConfig next =
+        from_files ? settings::reload_relay_config(running) : settings::reload_kept_roster(running);
+    if (from_files) judge(next, true);
     const bool moves = !next.listens_as(running);
     resources.adopt(next, moves);
     if (moves) {
       spdlog::info("moving to {}; both paths start again", to_string(next.listen.front()));
-      fast.signal(SIGTERM);  // The slow path ends by itself, once it has answered the operator.
+      fast.restart();  // The slow path ends by itself, once it has answered the operator.
     }
-    running = std::move(next);
-    spdlog::info("reloaded: {} relays and {} pools, serial {}", running.roster->relays.size(),
-                 running.roster->pools.size(), running.roster->serial());
+    std::swap(running, next);
+    const std::string words = report(next, running);
+    if (from_files) reloads.applied.set(asked, words);
     return true;
   } catch (const std::exception& error) {
     ++resources.shared().failed_reloads;
     spdlog::error("the reload failed, and the old settings stay: {}", error.what());
+    if (from_files)
+      reloads.refused.set(asked, fmt::format("the reload was refused: {}", error.what()));
     return false;
   }
 }
 
 }  // namespace
 
-int supervise(const std::filesystem::path& config_path) {
+int supervise(const std::filesystem::path& config_path, const Judge& judge) {
   const sigset_t signals = block_signals();
   settings::RelayConfig config = settings::load_relay_config(config_path);
+  judge(config, false);
   Resources resources(config);
   drop_privileges();
   // Only now: the log's thread would have kept the privileges.
@@ -66,6 +102,7 @@ int supervise(const std::filesystem::path& config_path) {
     spdlog::warn("running without the kernel gate, so a flood would delay clients: {}",
                  resources.no_gate_because());
   }
+  for (const std::string& warning : config.warnings) spdlog::warn("{}", warning);
 
   setenv(kDescriptorsVariable, std::to_string(resources.descriptors_file()).c_str(), 1);
   Child fast("tessera-fast", {}, resources.shared().fast_restarts);
@@ -78,7 +115,7 @@ int supervise(const std::filesystem::path& config_path) {
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
        signal = sigtimedwait(&signals, nullptr, &kTick)) {
     const bool reloads = signal == SIGHUP || signal == SIGUSR1;
-    if (reloads && reload(signal, config, resources, fast)) slow.signal(SIGHUP);
+    if (reloads && reload(signal, config, judge, resources, fast)) slow.signal(SIGHUP);
     if (!fast.tend(monotonic_now()) || !slow.tend(monotonic_now())) return kExitBadInput;
     resources.exchange_with_gate();
   }

@@ -11,12 +11,17 @@
 // children as SIGTERM.
 #pragma once
 
-#include <filesystem>
+#include <functional>
+
+#include "settings/relay_config.h"
 
 namespace tessera::supervisor {
 
+// Throws if the server cannot run these settings. It is asked at the start and at each SIGHUP.
+using Judge = std::function<void(const settings::RelayConfig& config, bool running)>;
+
 // Returns the exit code: 0 when asked to end, 2 when a child refused its input. Throws InputError
 // if the relay cannot start. Call it before any thread is started.
-int supervise(const std::filesystem::path& config_path);
+int supervise(const std::filesystem::path& config_path, const Judge& judge);
 
 }  // namespace tessera::supervisor

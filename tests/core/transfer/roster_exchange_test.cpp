@@ -19,12 +19,12 @@ class RosterExchange : public testing::Test, wire::Outbox {
     for (wire::RelayId id = 0; id < wire::kMaxRelays; ++id) {
       roster_.relays.push_back({id, {}, addresses, addresses});
     }
-    first_ = std::make_shared<wire::Roster>(roster_);
-    for (uint32_t serial = 1; serial <= 3; ++serial) {
+    for (uint32_t serial = 1; serial <= 4; ++serial) {
       roster_.pools.resize(size_t{350} * serial, {"a pool"});
-      wire::Edition edition = wire::Edition::of(roster_, serial);
+      wire::Edition edition = wire::Edition::next_of(roster_);
       edition.sign(roster_.chain, signer_);
       roster_.editions.push_back(edition.bytes());
+      if (serial == 1) first_ = std::make_shared<wire::Roster>(roster_);
     }
   }
 
@@ -39,6 +39,7 @@ class RosterExchange : public testing::Test, wire::Outbox {
       wire::dispatch(
           wire::Sealed::split(air_.front()).value(),
           [&](const wire::AskRoster& ask) { given_ += send_roster(down, roster_, ask); },
+          [&](const wire::AskNextRoster& ask) { given_ += send_roster(down, roster_, ask.next()); },
           [&](const RosterPiece& piece) { fetch.on_piece(0, up_, piece); });
     }
   }
@@ -63,14 +64,14 @@ TEST_F(RosterExchange, AClientIsGivenNoPoolsAndNothingOnceItIsUpToDate) {
   turn(fetch, true);
   EXPECT_EQ(given_, 0);
   wire::Channel down{.outbox = up_.outbox, .to_client = true};
-  EXPECT_EQ(send_roster(down, roster_, {3, wire::RosterPart::pools}), 0);
+  EXPECT_EQ(send_roster(down, roster_, {4, wire::RosterPart::pools}), 0);
 }
 
 TEST_F(RosterExchange, ARelayGetsThePoolsTooDespiteLossAndAHolderThatStalls) {
   RosterFetch fetch(first_, true);
   const Bytes junk(RosterPiece::kBytes);
   fetch.ask(1, up_);
-  fetch.on_piece(1, up_, {{1}, RosterPiece::Then::more_follow, junk});
+  fetch.on_piece(1, up_, {{2}, RosterPiece::Then::more_follow, junk});
   air_.clear();
   lose_every_ = 7;
   wire::RosterPtr taken;
@@ -79,8 +80,8 @@ TEST_F(RosterExchange, ARelayGetsThePoolsTooDespiteLossAndAHolderThatStalls) {
     taken = fetch.take();
   }
   ASSERT_TRUE(taken);
-  EXPECT_EQ(taken->serial(), 3);
-  EXPECT_EQ(taken->pools.size(), roster_.pools.size());
+  EXPECT_EQ(taken->serial(), 4);
+  EXPECT_EQ(wire::choose_roster(*first_, *taken, true).roster->pools, roster_.pools);
 }
 
 }  // namespace

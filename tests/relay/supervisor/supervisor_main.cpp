@@ -3,6 +3,6 @@
 #include "supervisor/supervisor.h"
 
 int main(int /*count*/, char** arguments) {
-  return tessera::run_program("supervisor",
-                              [&] { return tessera::supervisor::supervise(arguments[1]); });
+  return tessera::run_program(
+      "supervisor", [&] { return tessera::supervisor::supervise(arguments[1], [](auto&&...) {}); });
 }

@@ -11,7 +11,7 @@ const Memory::Relay& remembered(const Options& options, wire::RelayId id) {
 
 }  // namespace
 
-bool RelayList::follow_roster(Instant now) {
+void RelayList::follow_roster(Instant now) {
   const wire::Roster& roster = *parts_.context.options.roster;
   std::deque<Contact>& contacts = parts_.contacts;
   for (size_t place = 0; place < contacts.size(); ++place) {
@@ -27,7 +27,7 @@ bool RelayList::follow_roster(Instant now) {
                                              remembered(parts_.context.options, relay.id), now);
     parts_.submitter.add(parts_.takers.emplace_back(contact));
   }
-  return tell_tracker();
+  tell_tracker();
 }
 
 void RelayList::renew(size_t place, const wire::RosterRelay& relay, Instant now) {
@@ -45,14 +45,13 @@ void RelayList::renew(size_t place, const wire::RosterRelay& relay, Instant now)
   if (contact.listed()) parts_.submitter.add(parts_.takers[place]);
 }
 
-bool RelayList::tell_tracker(std::optional<wire::RelayId> without) const {
+void RelayList::tell_tracker(std::optional<wire::RelayId> without) const {
   std::map<wire::RelayId, std::vector<transfer::SourcePtr>> paths;
   for (const Contact& contact : parts_.contacts) {
     if (!contact.sources().empty() && contact.id() != without)
       paths[contact.id()] = contact.sources();
   }
   parts_.tracker.set_relays(paths);
-  return !paths.empty();
 }
 
 }  // namespace tessera::client

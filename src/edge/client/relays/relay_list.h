@@ -28,12 +28,12 @@ class RelayList {
   explicit RelayList(const Parts& parts) : parts_(parts) {}
 
   // Brings all the parts into line with the context's roster. A relay whose addresses and key in
-  // use have stayed is not disturbed. False if no relay can be sent to.
-  bool follow_roster(Instant now);
+  // use have stayed is not disturbed.
+  void follow_roster(Instant now);
 
  private:
   void renew(size_t place, const wire::RosterRelay& relay, Instant now);
-  bool tell_tracker(std::optional<wire::RelayId> without = std::nullopt) const;
+  void tell_tracker(std::optional<wire::RelayId> without = std::nullopt) const;
 
   Parts parts_;
   std::vector<transfer::SourcePtr> former_paths_;  // An answer that waits may still point to one.

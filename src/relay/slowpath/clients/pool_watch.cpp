@@ -52,7 +52,9 @@ void PoolWatch::on_accepted(const ledger::Hash& block) {
 
 std::vector<Report::Pool> PoolWatch::report(Instant now) const {
   std::vector<Report::Pool> shown;
-  for (const Pool& pool : pools_) shown.emplace_back(pool.shown).silent_for = now - pool.heard;
+  for (const Pool& pool : pools_) {
+    shown.emplace_back(pool.shown).silent_for = now - std::max(pool.heard, silent_until_);
+  }
   return shown;
 }
 

@@ -14,6 +14,8 @@ class PoolWatch {
   // Keeps what it knows of the pools that stay.
   void reload(Instant now);
 
+  // The relay does not advertise, so no pool subscribes, and their silence says nothing.
+  void on_silent(Instant now) { silent_until_ = now; }
   // `pool` is an index into the roster's pools.
   void on_heard(size_t pool, Instant now);
   // Times the round trip, by asking for a block that the pool cannot have.
@@ -37,6 +39,7 @@ class PoolWatch {
 
   Context& context_;
   std::vector<Pool> pools_;
+  Instant silent_until_ = kLongAgo;
   boost::circular_buffer<std::pair<ledger::Hash, size_t>> offers_{256};
 };
 
