@@ -21,3 +21,32 @@ and it should then be able to change nothing.
 The roster commands edit lines instead of writing the file anew, because toml++ drops comments. Each
 edit is parsed again and compared with what was meant. That check is what refuses to delete a line
 which holds two inline tables.
+
+## One judge
+
+In 0.2.0 `check` tried more than `reload` did, and the unit runs `check` before each start. So a reload
+exited with 0 on files that would keep the relay down after its next crash. Going through the settings gave:
+
+| File or setting | What let it pass |
+|---|---|
+| `prefix_to_as` | Read after the answer, and a fault only logged |
+| The validator's credentials | Not read at all |
+| The peers' address families; a `listen` address that the roster no longer has | Judged only if the relay moved |
+| `allow_no_gate` taken out | The same |
+| A client's roster without its pool key, or without a relay of its address family | Judged only at a start |
+
+`check`, `run` and `reload` now call one function, and a client's SIGHUP runs the code of its start. The
+price is that the supervisor reads the AS map itself, and tends no child meanwhile. An edition from a peer
+skips the judge, so that a broken map cannot hold a revocation up.
+
+The slow path used to read the files too, only to word the error, and took any reload that succeeded as the
+answer to the one that it had asked for. It now numbers its requests, and the supervisor leaves its answer
+in shared memory.
+
+## Alerts and routine work
+
+A move restarts both children, and counted as two crashes. A child now says by its exit code that it ends on
+purpose. `TesseraClientLoss` compared each relay with its own past, but nodes stay with an equally near relay
+once they have left one that restarts. It now sums over the relays, which a restart leaves unchanged and a
+hijack does not. The roster's digest held the snapshot, which only some relays are given, so
+`TesseraRostersDiffer` followed every `snapshot --update-roster`.

@@ -17,7 +17,7 @@ With 8 relays, 350 pools and two signatures the file has 38.7 KB.
 | **Binary, with a hash in place of the pools** | 937 bytes, one datagram | 13 MB |
 
 No client uses the pools, so only relays fetch them, and only if they changed. A client then needs no
-pacing and no place in a block's queue. The snapshot travels only as a hash and the chain's rules not at
+pacing and no place in a block's queue. The snapshot and the chain's rules do not travel at
 all, so that no check is needed to keep the network from changing them.
 
 ## Where the history lives
@@ -29,6 +29,59 @@ each. That also tells `roster sign` whether anything has changed.
 What is kept on disk is checked from the roster file onward, exactly as if it came from the network.
 That one rule gives both "never back" and "a file with other signers overrides". Comparing the two lists
 of signers, the first idea, would have let an old file undo every change of signers since.
+
+## Links
+
+In 0.2.0 an edition followed any roster of the serial before it that shared a quorum of signers. So after
+"start again" with one honest signer kept, that signer's old serial 2 followed the new serial 1. It named the
+stolen key again, and a new client took the thief's serial 3. Another network with the same genesis and a
+shared signer did the same. Each edition now names the hash of the one before.
+
+| Where to put the link | Clients of 0.2.0 |
+|---|---|
+| A new field, or a new domain in the signature | Refuse the edition, so no revocation reaches them |
+| Two signatures from each signer, old and new | Follow, but the link is in no content, and there are two formats for good |
+| **In place of the snapshot's hash** | Follow: they never read those 32 bytes |
+
+That hash only made `roster sign` raise the serial for a snapshot that travelled nowhere. Four of its
+bytes now mark a link. Without the mark, a wrong link and an old edition look alike, and a disk could
+never be told "old editions, but none of another history".
+
+A link alone was not enough. Ed25519 is deterministic, so starting again with the signers and relays of the
+old serial 1 makes that very edition again, and the whole old history follows it. The first link is
+therefore random. For the same reason a file that names signers and was never signed takes nothing.
+
+A client whose file is older than the last edition of 0.2.0 cannot cross the unlinked ones. Holding them
+back until a linked edition vouches for them was considered. A thief can compute that link too, so it
+would need the quorum of the file in hand and a chain of pending editions for each holder, all for one
+upgrade. The upgrade hands out the newest file instead, and the relays' count shows who lacks it.
+
+## Unsigned removals
+
+An operator who cannot reach the signers removes a key from a relay's own file. In 0.2.0 the next signed
+edition, on any subject, brought the key back.
+
+| Option | Fault |
+|---|---|
+| Warn, and let it come back | The thief is in again until someone reads the log |
+| Take no edition while the file has changes | Signed revocations are then ignored |
+| Merge all of the file's changes into each edition | A key added unsigned could never be revoked |
+| Admit only pools that both list | New pools are shut out. Kept for when the file's signed pools are unknown. |
+| **Carry removals only** | |
+
+An edition has only a hash of its pools, so the relay keeps two lists: the newest, and that of its file's
+last edition, from which it can tell what was removed.
+
+A file that was edited and signed from an older copy used to be caught only if its serial was the one in
+force, and only by `reload`. It is now refused at any length, at a start too. Letting the longer branch win
+was the first idea: an operator who signs again after a refusal would then see exit code 0 for a
+revocation that no client follows.
+
+## Counting clients
+
+The question for the next serial already tells a relay which one the client has, so the count needs no
+timer. But serials repeat after a new start, and a client of the old history would have counted as done.
+The question to a relay therefore became `AskNextRoster`, which adds 8 bytes of the edition's hash.
 
 ## Asking, not telling
 
