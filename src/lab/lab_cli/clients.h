@@ -50,7 +50,8 @@ class Clients {
   std::unordered_map<ledger::Hash, size_t> index_;  // Of the planned blocks.
   std::optional<Progress> progress_;
   std::vector<swarm::Record> early_;  // Taken before the clock was set.
-  check::History history_;
+  // Not a History: growing a vector of millions would hold up the timeline.
+  std::deque<check::Record> history_;
   swarm::Counters at_first_block_;
 };
 

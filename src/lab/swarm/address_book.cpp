@@ -10,12 +10,12 @@ size_t EndpointHash::operator()(const wire::Endpoint& endpoint) const {
   return model::scramble(words[0] * 31 + words[1]) + endpoint.port;
 }
 
-void AddressBook::add(const wire::Endpoint& port, ClientId client) {
+void AddressBook::add(const wire::Endpoint& port, const Resident& resident) {
   const std::scoped_lock lock(mutex_);
-  clients_[port] = client;
+  clients_[port] = resident;
 }
 
-std::optional<ClientId> AddressBook::find(const wire::Endpoint& port) const {
+std::optional<Resident> AddressBook::find(const wire::Endpoint& port) const {
   const std::scoped_lock lock(mutex_);
   const auto found = clients_.find(port);
   return found == clients_.end() ? std::nullopt : std::optional(found->second);
@@ -34,15 +34,17 @@ const Peer* Peers::relay_at(const wire::Endpoint& remote) const {
   return found == relays_.end() ? nullptr : &found->second;
 }
 
+const Resident* Peers::resident_at(const wire::Endpoint& remote) {
+  if (const auto found = clients_.find(remote); found != clients_.end()) return &found->second;
+  const std::optional<Resident> resident = book_.find(remote);
+  return resident ? &clients_.emplace(remote, *resident).first->second : nullptr;
+}
+
 Peer Peers::at(const wire::Endpoint& remote) {
   if (const Peer* relay = relay_at(remote)) return *relay;
-  auto found = clients_.find(remote);
-  if (found == clients_.end()) {
-    const std::optional<ClientId> client = book_.find(remote);
-    if (!client) return {.kind = Peer::Kind::outsider};
-    found = clients_.emplace(remote, *client).first;
-  }
-  return {found->second, Peer::Kind::client};
+  const Resident* resident = resident_at(remote);
+  if (resident == nullptr) return {.kind = Peer::Kind::outsider};
+  return {resident->client, Peer::Kind::client};
 }
 
 }  // namespace tessera::swarm

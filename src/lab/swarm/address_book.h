@@ -14,15 +14,23 @@ struct EndpointHash {
 template <class Value>
 using ByEndpoint = boost::unordered_flat_map<wire::Endpoint, Value, EndpointHash>;
 
+// Where a datagram for one of the swarm's ports must go.
+struct Resident {
+  PacketStack* inbox = nullptr;  // of its shard
+  ClientId client = 0;
+  uint32_t station = 0;  // its index in that shard
+  uint16_t local = 0;
+};
+
 // Every port that a client of the swarm has had. Any thread may use it.
 class AddressBook {
  public:
-  void add(const wire::Endpoint& port, ClientId client);
-  std::optional<ClientId> find(const wire::Endpoint& port) const;
+  void add(const wire::Endpoint& port, const Resident& resident);
+  std::optional<Resident> find(const wire::Endpoint& port) const;
 
  private:
   mutable std::mutex mutex_;
-  ByEndpoint<ClientId> clients_;
+  ByEndpoint<Resident> clients_;
 };
 
 // One thread's view of the roster and the book. It takes the book's lock once for each port, which
@@ -33,12 +41,14 @@ class Peers {
   Peers(const wire::Roster& roster, const AddressBook& book);
 
   const Peer* relay_at(const wire::Endpoint& remote) const;
+  // Null for an outsider. It lasts until the next call.
+  const Resident* resident_at(const wire::Endpoint& remote);
   Peer at(const wire::Endpoint& remote);
 
  private:
   const AddressBook& book_;
   ByEndpoint<Peer> relays_;
-  ByEndpoint<ClientId> clients_;
+  ByEndpoint<Resident> clients_;
 };
 
 }  // namespace tessera::swarm

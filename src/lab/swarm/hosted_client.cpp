@@ -115,7 +115,7 @@ void SharedState::log_neighbours(ClientId client, std::span<const wire::Endpoint
   Record record{.kind = Record::Kind::neighbours, .client = client};
   for (const wire::Endpoint& port : serving_ports) {
     if (const auto server = book.find(port)) {
-      record.servers.push_back(*server);
+      record.servers.push_back(server->client);
     } else {
       record.ports.push_back(port);
     }

@@ -24,6 +24,7 @@ Packet* PacketPool::take(size_t size) {
   assert(size <= kLargest);
   const auto size_class =
       static_cast<uint8_t>(std::ranges::lower_bound(kSizes, size) - kSizes.begin());
+  if (free_[size_class] == nullptr) free_[size_class] = returned_[size_class].take_all();
   void* memory = free_[size_class];
   if (memory != nullptr) {
     free_[size_class] = free_[size_class]->next;
@@ -37,7 +38,8 @@ Packet* PacketPool::take(size_t size) {
     uncut_ = uncut_.subspan(needed);
   }
   const auto bytes = static_cast<uint32_t>(size);
-  return new (memory) Packet{.size = bytes, .stride = bytes, .size_class = size_class};
+  return new (memory)
+      Packet{.home = this, .size = bytes, .stride = bytes, .size_class = size_class};
 }
 
 Packet* PacketPool::copy_of(ByteView bytes) {
@@ -47,6 +49,7 @@ Packet* PacketPool::copy_of(ByteView bytes) {
 }
 
 void PacketPool::give_back(Packet* packet) {
+  if (packet->home != this) return packet->home->returned_[packet->size_class].push(packet);
   packet->next = free_[packet->size_class];
   free_[packet->size_class] = packet;
 }

@@ -1,6 +1,7 @@
 // Datagrams on their way through the swarm, in pooled memory.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/time.h"
@@ -28,16 +29,20 @@ struct Peer {
   auto operator<=>(const Peer&) const = default;
 };
 
+class PacketPool;
+
 // A train: datagrams end to end, all but the last of `stride` bytes. They follow this header.
 struct alignas(64) Packet {
-  Packet* next = nullptr;  // in a link's queue, or in the pool
-  Instant at;              // when it arrived, or will reach the next stage
+  Packet* next = nullptr;  // in a link's queue, a stack or the pool
+  PacketPool* home = nullptr;
+  Instant at;  // when it arrived, or will reach the next stage
   wire::Path path;
   uint32_t owner = 0;  // what the receiving port was opened for
   Peer peer;
   uint32_t size = 0;
   uint32_t stride = 0;
   uint32_t unread = 0;  // bytes that followed, and that Ports::skim() skipped
+  uint16_t port = 0;    // to which a neighbour in the same swarm sent it
   uint8_t size_class = 0;
 
   ByteSpan bytes() { return {reinterpret_cast<uint8_t*>(this + 1), size}; }
@@ -45,6 +50,25 @@ struct alignas(64) Packet {
     return bytes().subspan(offset, std::min<size_t>(stride, size - offset));
   }
   uint32_t datagrams() const { return (size + stride - 1) / stride; }
+};
+
+// Any thread may push, and one takes.
+class alignas(64) PacketStack {
+ public:
+  void push(Packet* packet) {
+    packet->next = top_.load(std::memory_order_relaxed);
+    while (!top_.compare_exchange_weak(packet->next, packet, std::memory_order_release,
+                                       std::memory_order_relaxed)) {
+    }
+  }
+  // A list, with the last one pushed first.
+  Packet* take_all() {
+    if (top_.load(std::memory_order_relaxed) == nullptr) return nullptr;
+    return top_.exchange(nullptr, std::memory_order_acquire);
+  }
+
+ private:
+  std::atomic<Packet*> top_ = nullptr;
 };
 
 // For one thread. It owns every packet, grows as needed and never shrinks. The packet given back
@@ -56,6 +80,7 @@ class PacketPool {
   // A packet of one datagram of `size` bytes.
   Packet* take(size_t size);
   Packet* copy_of(ByteView bytes);
+  // It may be of another thread's pool, and then returns there.
   void give_back(Packet* packet);
   // Touches memory now, so that the first block does not pay for the page faults.
   void reserve(size_t bytes);
@@ -70,6 +95,7 @@ class PacketPool {
   void add_slab();
 
   std::array<Packet*, kSizes.size()> free_{};
+  std::array<PacketStack, kSizes.size()> returned_;  // by other threads
   std::vector<std::unique_ptr<uint8_t, Free>> slabs_;
   size_t slabs_begun_ = 0;
   ByteSpan uncut_;

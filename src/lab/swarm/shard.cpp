@@ -87,7 +87,7 @@ Shard::Shard(SharedState& shared, std::optional<wire::Endpoint> only)
 
 Port Shard::open_port(const Station& station, const wire::Endpoint& address, uint16_t local) {
   const Port port = ports_.open(address, station.index, local);
-  shared_.book.add(port.endpoint, station.id);
+  shared_.book.add(port.endpoint, {&inbox_, station.id, station.index, local});
   return port;
 }
 
@@ -131,6 +131,7 @@ void Shard::in_client(Call call) {
 // Reads from the sockets and moves on whatever is due. False if the sockets hold more.
 bool Shard::move_packets() {
   const bool drained = ports_.drain([this](Packet* packet) { arrive(packet); });
+  read_inbox();
   now_ = monotonic_now();
   while (outbound_.next() <= now_) transmit(outbound_.pop());
   ports_.flush();
@@ -189,6 +190,21 @@ void Shard::arrive(Packet* packet) {
   deliver(station);
 }
 
+void Shard::read_inbox() {
+  Packet* oldest = nullptr;
+  for (Packet* packet = inbox_.take_all(); packet != nullptr;)
+    oldest = std::exchange(packet, std::exchange(packet->next, oldest));
+  while (oldest != nullptr) {
+    Packet* packet = std::exchange(oldest, oldest->next);
+    Station& station = stations_[packet->owner];
+    if (!station.hosted || station.ports[packet->path.local].endpoint.port != packet->port) {
+      pool_.give_back(packet);
+    } else if (Packet* arrived = travel(station, packet, Direction::to_client)) {
+      inbound_.push(arrived->at, arrived);
+    }
+  }
+}
+
 Packet* Shard::packet_from(const Station& station, const wire::Path& path, ByteView bytes,
                            Instant at) {
   Packet* packet = pool_.copy_of(bytes);
@@ -232,17 +248,23 @@ void Shard::send_to_neighbour(Station& station, const wire::Path& path, ByteView
 
 void Shard::leave_uplink(Station& station, const wire::Path& path, ByteView train, size_t stride,
                          Instant exit) {
-  if (station.cut == Cut::none && exit <= now_) {
-    return ports_.send_train(station.ports[path.local], path.remote, train, stride);
-  }
   Packet* packet = packet_from(station, path, train, exit);
   packet->stride = stride;
-  if (station.cut == Cut::none) return outbound_.push(exit, packet);
   if (station.cut == Cut::replay) {
     packet->peer = peers_.at(path.remote);
     return answer_with_replay(station, packet);
   }
-  replace(packet, {});
+  if (station.cut == Cut::drop) {
+    replace(packet, {});
+    return;
+  }
+  const Resident* to = peers_.resident_at(path.remote);
+  if (to == nullptr) return outbound_.push(exit, packet);
+  packet->path = {station.ports[path.local].endpoint, to->local};
+  packet->port = path.remote.port;
+  packet->owner = to->station;
+  packet->peer = {station.id, Peer::Kind::client};
+  to->inbox->push(packet);
 }
 
 void Shard::answer_with_replay(Station& station, Packet* packet) {

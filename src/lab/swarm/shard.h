@@ -3,8 +3,9 @@
 //
 // Towards a client, a train meets its fate, flies for the path's delay, and then queues for the
 // client's downlink. From a client, a datagram queues for the uplink, meets its fate, and flies.
-// Between two clients, a train queues for the sender's uplink and crosses the sockets, and the
-// receiver's shard does the rest.
+// Between two clients, a train queues for the sender's uplink, and the receiver's shard does the
+// rest. It gets there through that shard's inbox, at once and stamped with the time at which it
+// will leave the uplink. Only a neighbour outside the swarm is reached through the sockets.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -115,6 +116,7 @@ class Shard {
   void in_client(Call call);
   void send(Station& station, const wire::Path& path, ByteView train, size_t stride);
   void arrive(Packet* packet);
+  void read_inbox();
   void send_to_relay(Station& station, const wire::Path& path, Peer relay, ByteView datagram);
   void send_to_neighbour(Station& station, const wire::Path& path, ByteView train, size_t stride);
   void leave_uplink(Station& station, const wire::Path& path, ByteView train, size_t stride,
@@ -138,6 +140,7 @@ class Shard {
   Counters counters_;
   LagMeter lag_;
   PacketPool pool_;
+  PacketStack inbox_;
   Ports ports_;
   SharedChecks announcements_;
   std::deque<Station> stations_;

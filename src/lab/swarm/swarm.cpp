@@ -34,6 +34,9 @@ std::vector<std::vector<ClientId>> divide(const Setup& setup, const std::vector<
   for (ClientId id = 0; id < setup.clients.size(); ++id) {
     groups[setup.clients[id].pool_key || is_process[id] ? 1 : 0].push_back(id);
   }
+  // A server costs several times what another node does, so each thread gets as many.
+  std::ranges::stable_partition(
+      groups.front(), [&](ClientId id) { return setup.clients[id].serves_mbit.has_value(); });
   std::vector<std::vector<ClientId>> shards;
   for (const std::vector<ClientId>& group : groups) {
     const size_t first = shards.size();
@@ -140,7 +143,8 @@ class Swarm::Impl {
 };
 
 Swarm::Swarm(Setup setup) : impl_(std::make_unique<Impl>(std::move(setup))) {}
-Swarm::~Swarm() = default;
+// Threads hold packets of each other's pools, so all must end before any pool does.
+Swarm::~Swarm() { stop(); }
 
 void Swarm::make_known(const ledger::BlockPtr& block, double unseen,
                        std::span<const ledger::TxPtr> unmined) {
