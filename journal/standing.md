@@ -29,7 +29,7 @@ observable.
 
 | Option | Result |
 |---|---|
-| Count any announcement by the node | bcoin announces a block that it was given, so this measures its validation time. |
+| Count any announcement by the node | A node may announce a block that the bridge gave it by RPC. That would time its validation. |
 | Count the node's answers to `getheaders` | They come when the bridge asks, up to 5 s late. They show that the node had it, and not when. |
 | Hold some blocks back from the node, as a control | A true sample, paid for with the pool's work. |
 | Count who was first, and time only another peer's copy (chosen) | Every block with evidence is counted. The leads are biased against the bridge, and the manual says so. |

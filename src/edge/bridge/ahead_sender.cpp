@@ -7,11 +7,14 @@
 
 #include "rpc/json_rpc.h"
 
+// The analyser knows no coroutines.
+// NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 namespace tessera::bridge {
 namespace {
 
 constexpr Duration kCountLife = 10s;
-constexpr Duration kCountTime = 1s;
+// A node that is validating a block answers late, and has not failed.
+constexpr Duration kCountTime = 10s;
 
 }  // namespace
 
@@ -29,7 +32,6 @@ boost::asio::awaitable<void> AheadSender::count_peers() {
   monitor::Request request;
   request.body = R"({"id":1,"method":"getconnectioncount","params":[]})";
   try {
-    // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): the analyser knows no coroutines.
     const monitor::Response response = co_await node_->call(std::move(request), kCountTime);
     const auto answer = rpc::parse_answer(response.body);
     if (answer && !answer->error) has_peers_ = !answer->result.is_number() || answer->result > 1;
@@ -46,3 +48,4 @@ void AheadSender::flush() {
 }
 
 }  // namespace tessera::bridge
+// NOLINTEND(clang-analyzer-core.CallAndMessage)

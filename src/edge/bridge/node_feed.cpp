@@ -26,10 +26,9 @@ void NodeFeed::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   add({entry.work, entry.hash}, {block});
 }
 
-void NodeFeed::add(const Place& place, Waiting waiting) {
-  const size_t bytes = waiting.block->bytes().size();
-  if (!waiting_.try_emplace(place, std::move(waiting)).second) return;
-  waiting_bytes_ += bytes;
+void NodeFeed::add(const Place& place, const Waiting& waiting) {
+  if (!waiting_.try_emplace(place, waiting).second) return;
+  waiting_bytes_ += waiting.block->bytes().size();
   while (waiting_bytes_ > kMostWaitingBytes || waiting_.size() > kMostWaitingBlocks) {
     drop(waiting_.begin()->first);
   }

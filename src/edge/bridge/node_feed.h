@@ -67,7 +67,7 @@ class NodeFeed {
     bool accepted = false;
   };
 
-  void add(const Place& place, Waiting waiting);
+  void add(const Place& place, const Waiting& waiting);
   bool is_taken(const ledger::Hash& block) const;
   Instant due_at(const std::pair<const Place, Waiting>& entry) const;
   std::optional<Place> smallest_after(const Place& place) const;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/range/adaptor/reversed.hpp>
+
 namespace tessera::bridge {
 
 std::string_view to_string(Outcome outcome) {
@@ -33,21 +35,21 @@ void OwnBlocks::on_rejected(const ledger::Hash& block) {
 
 void OwnBlocks::review(const ChainView& chain) {
   std::map<ledger::Hash, ledger::Height> heights;  // A lost branch may be known only from here.
-  for (auto own = blocks_.rbegin(); own != blocks_.rend(); ++own) {
-    if (const ledger::Entry* parent = chain.find(own->parent)) own->height = parent->height + 1;
-    if (heights.contains(own->parent)) own->height = heights[own->parent] + 1;
-    if (!own->height) continue;
-    heights[own->hash] = *own->height;
-    const ledger::Entry* winner = ledger::HeaderTree::ancestor(&chain.tip(), *own->height);
+  for (Block& own : boost::adaptors::reverse(blocks_)) {
+    if (const ledger::Entry* parent = chain.find(own.parent)) own.height = parent->height + 1;
+    if (heights.contains(own.parent)) own.height = heights[own.parent] + 1;
+    if (!own.height) continue;
+    heights[own.hash] = *own.height;
+    const ledger::Entry* winner = ledger::HeaderTree::ancestor(&chain.tip(), *own.height);
     if (winner == nullptr) continue;
-    const Outcome outcome = winner->hash == own->hash ? Outcome::won : Outcome::lost;
-    if (outcome == own->outcome) continue;
-    if (own->outcome != Outcome::undecided) --counts_[{own->way, own->outcome}];
-    ++counts_[{own->way, own->outcome = outcome}];
+    const Outcome outcome = winner->hash == own.hash ? Outcome::won : Outcome::lost;
+    if (outcome == own.outcome) continue;
+    if (own.outcome != Outcome::undecided) --counts_[{own.way, own.outcome}];
+    ++counts_[{own.way, own.outcome = outcome}];
     if (outcome == Outcome::won) {
-      spdlog::info("block {} has won height {}", own->hash.hex(), winner->height);
+      spdlog::info("block {} has won height {}", own.hash.hex(), winner->height);
     } else {
-      spdlog::warn("block {} has lost height {} to {}", own->hash.hex(), winner->height,
+      spdlog::warn("block {} has lost height {} to {}", own.hash.hex(), winner->height,
                    winner->hash.hex());
     }
   }
