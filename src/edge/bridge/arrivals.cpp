@@ -5,8 +5,8 @@
 namespace tessera::bridge {
 
 std::string_view to_string(Way way) {
-  constexpr std::array<std::string_view, kWays.size()> kNames{"relay", "neighbours", "node",
-                                                              "pool"};
+  constexpr std::array<std::string_view, kWays.size()> kNames{"relay", "neighbours", "hidden",
+                                                              "node", "pool"};
   return kNames.at(static_cast<size_t>(way));
 }
 

@@ -17,8 +17,8 @@
 
 namespace tessera::bridge {
 
-enum class Way : uint8_t { relay, neighbours, node, pool };
-inline constexpr std::array kWays{Way::relay, Way::neighbours, Way::node, Way::pool};
+enum class Way : uint8_t { relay, neighbours, hidden, node, pool };
+inline constexpr std::array kWays{Way::relay, Way::neighbours, Way::hidden, Way::node, Way::pool};
 std::string_view to_string(Way way);
 
 class Arrivals {

@@ -277,6 +277,8 @@ Way Coordinator::way_of_last_block() {
   const client::Counters before = std::exchange(counted_, client.counters);
   const uint64_t all = counted_.data_bytes - before.data_bytes;
   const uint64_t from_neighbours = counted_.neighbour_bytes - before.neighbour_bytes;
+  // The counters are those of the public addresses.
+  if (all == 0 && !client.hops && !client.hidden.empty()) return Way::hidden;
   return client.hops > 0 || 2 * from_neighbours > all ? Way::neighbours : Way::relay;
 }
 

@@ -113,6 +113,10 @@ State::State(const fs::path& directory, const wire::Roster& roster)
   std::erase_if(memory_.relays, [&](const auto& relay) { return !roster_->find(relay.id); });
 }
 
+wire::RosterPtr roster_in_force(const wire::Roster& own, const fs::path& directory) {
+  return newest(own, directory / config::kKeptRoster);
+}
+
 void State::keep(wire::RosterPtr roster) {
   unkept_ = std::move(roster);
   write_roster();

@@ -12,6 +12,9 @@ namespace tessera::runner {
 Bytes encode_memory(const client::Memory& memory);
 client::Memory decode_memory(ByteView bytes, const std::filesystem::path& path);
 
+// `own`, or a later edition of it that is kept in `directory`, which another process may be using.
+wire::RosterPtr roster_in_force(const wire::Roster& own, const std::filesystem::path& directory);
+
 class State {
  public:
   // Makes the directory if need be. Throws InputError if it is in use or cannot be understood.
