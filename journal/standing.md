@@ -18,6 +18,9 @@ poll and its repeat are lost, which is too eager to print. A change must therefo
 directions, since one lucky poll during a hijack should not announce its end. In the simulator, a pool
 with three relays and 30% loss each way kept `relay` for all of 120 s, and said `none` within 6 s of a cut.
 
+The first `route` lines had no `hash`. That ended a script which took every line but `status` for one about a
+block, as a healthy run of 0.2.0 allowed. They now carry the last tip's.
+
 A wildcard address is never a trouble: many hosts lack IPv6. Nor is a bridge that has never had a node,
 since `--rpc` alone is a proper use.
 
@@ -33,6 +36,10 @@ observable.
 | Count the node's answers to `getheaders` | They come when the bridge asks, up to 5 s late. They show that the node had it, and not when. |
 | Hold some blocks back from the node, as a control | A true sample, paid for with the pool's work. |
 | Count who was first, and time only another peer's copy (chosen) | Every block with evidence is counted. The leads are biased against the bridge, and the manual says so. |
+
+A first version reported a lead of 3.2 s that did not exist. bcoin, catching up, took the tip first and then
+456 older blocks, which pushed the tip out of the list of what it had been sent. Its later mention of the tip
+passed for another peer's copy. Only blocks near the tip now enter that list.
 
 ## Bytes
 

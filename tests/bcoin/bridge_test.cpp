@@ -187,9 +187,13 @@ TEST_F(Bridge, ANodeCatchesUpOnBlocksThatTheBridgeStillHolds) {
   EXPECT_TRUE(
       eventually([&] { return site.metric(R"(node_blocks_total\{from="bridge"\})") > before; }));
   ASSERT_TRUE(site.node.reaches(miner.tip().hex()));
-  site.node.mine(1);
-  EXPECT_TRUE(eventually([&] { return site.metric("lead_seconds_sum") < 0; }));
-  EXPECT_EQ(site.metric(R"(blocks_total\{way="node"\})"), 1);
+  // An announcement that crosses the bridge's question is not timed, so it may take several.
+  EXPECT_TRUE(eventually([&] {
+    site.node.mine(1);
+    return site.metric("lead_seconds_count") > 0;
+  }));
+  EXPECT_EQ(site.metric(R"(lead_seconds_bucket\{le="0"\})"), site.metric("lead_seconds_count"));
+  EXPECT_GT(site.metric(R"(blocks_total\{way="node"\})"), 0);
 }
 
 }  // namespace

@@ -38,9 +38,9 @@ void Arrivals::on_local(const ledger::Hash& block, Way way, WallTime wall) {
 
 void Arrivals::on_other_peer(const ledger::Hash& block, bool just_now, Instant now, WallTime wall) {
   Record* record = just_now ? &find_or_add(block, Way::node, wall) : find(block);
-  if (record == nullptr) return;
-  record->shown = std::min(record->shown, now);
-  if (just_now) record->announced = std::min(record->announced, now);
+  if (record == nullptr || record->shown != kNever) return;
+  record->shown = now;
+  if (just_now) record->announced = now;
 }
 
 void Arrivals::on_taken(const ledger::Hash& block, bool by_rpc) {

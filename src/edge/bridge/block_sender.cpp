@@ -201,7 +201,11 @@ void BlockSender::send_block(const Item& item, const ledger::Block& block) {
     node_.send("block", without_witnesses(block));
   }
   await_processing(item.hash, is_compact);
-  sent_.push_back(item.hash);
+  // A node that catches up may take the tip first, and the old blocks must not push that out.
+  const Entry* entry = relays_.chain().find(item.hash);
+  if (entry != nullptr && entry->height + Arrivals::kKept > relays_.chain().tip().height) {
+    sent_.push_back(item.hash);
+  }
   relays_.record_sent(item.hash);
   if (continue_after_ == item.hash) {
     continue_after_.reset();

@@ -11,6 +11,7 @@
 #include <map>
 #include <set>
 
+#include "bridge/arrivals.h"
 #include "bridge/compact_block.h"
 #include "bridge/ports.h"
 
@@ -49,7 +50,7 @@ class BlockSender {
   // Sends what the node has room for. Throws Hangup.
   void advance(Instant now);
 
-  // Lately.
+  // Only for a block near the tip.
   bool has_sent(const ledger::Hash& block) const { return std::ranges::count(sent_, block) > 0; }
 
  private:
@@ -93,7 +94,7 @@ class BlockSender {
   std::deque<Timing> timings_;
   uint64_t pings_ = 0;
   std::deque<uint64_t> unfinished_compact_;  // the ping behind each
-  boost::circular_buffer<ledger::Hash> sent_{2 * ChainView::kKeptBlocks};
+  boost::circular_buffer<ledger::Hash> sent_{2 * Arrivals::kKept};
 };
 
 }  // namespace tessera::bridge

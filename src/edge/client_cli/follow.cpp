@@ -78,7 +78,7 @@ class Printer : public client::Listener {
   void on_status(client::Status status) override { notifier_.on_status(status); }
 
   void on_route(client::Route route) override {
-    print({{"event", "route"}, {"via", to_string(route)}});
+    print({{"event", "route"}, {"via", to_string(route)}, {"hash", tip_hash()}});
     notifier_.on_route(route);
   }
 
@@ -86,6 +86,7 @@ class Printer : public client::Listener {
     nlohmann::ordered_json line{{"event", "trouble"}};
     line.update(to_json(trouble));
     line["ended"] = trouble.ended;
+    line["hash"] = tip_hash();
     print(line);
     log_line("tessera-client: {}{}", trouble.ended ? "" : "warning: ", to_string(trouble));
     notifier_.on_trouble(trouble);
@@ -115,6 +116,10 @@ class Printer : public client::Listener {
             {"hash", tip_->hash.hex()},
             {"height", tip_->height},
             {"work", tip_->work.hex()}};
+  }
+  // Released readers may take it that each line but `status` has a hash.
+  nlohmann::ordered_json tip_hash() const {
+    return tip_ != nullptr ? nlohmann::ordered_json(tip_->hash.hex()) : nullptr;
   }
   void print(const nlohmann::ordered_json& line) { output_->print(line.dump()); }
 

@@ -225,6 +225,20 @@ TEST_F(PeerTest, OnlyABlockThatTheNodeWasNotSentCountsAsAnotherPeers) {
               ElementsAre(Pair(all[0]->hash(), false), Pair(all[2]->hash(), true)));
 }
 
+TEST_F(PeerTest, ATipThatWasSentAheadOfALongCatchUpIsNoOtherPeers) {
+  relays_have(all.first(999));
+  new_tip(all[999]);
+  say("getdata", items_of(all.subspan(999, 1)));
+  say("getdata", items_of(all.first(999)));
+  for (const auto& block : all.first(999)) {
+    peer.on_block(block);
+    wait(0s);
+  }
+  ASSERT_EQ(take("block").size(), 1000);
+  say("inv", items_of(all.subspan(999, 1), Item::kBlock));
+  EXPECT_THAT(from_other_peers, IsEmpty());
+}
+
 TEST_F(PeerTest, ANodeThatLacksTheTipForLongIsReportedAndOneThatHasItIsNot) {
   const auto answer_for = [&](Duration time, Blocks has) {
     for (const Instant end = now + time; now < end; wait(1s)) {
