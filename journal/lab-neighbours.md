@@ -90,7 +90,7 @@ all told. So the lever is the protocol's count of small messages, which `sends_b
 | Three sockets a thread, read without epoll, for nine with it | Time under the wake-up lock fell from 3.7% to 1.9% of the samples. The total, 26.8 µs a send against 25.6, was within the noise. | Yes |
 | Huge pages for the heap, again | 27.2 µs against 26.8 | No |
 | Sending a train when its turn on the uplink begins, to save holding a copy | Not built: the holding is under 4% | No |
-| Bundling the small datagrams between two threads into one | Not built. It might save a quarter, but datagrams would no longer cross the kernel under their own addresses. | No |
+| Bundling the small datagrams between two threads into one | Not built. Trains now pass in memory instead: see [swarm-in-memory.md](swarm-in-memory.md). | No |
 
 On an idle 32-core EPYC, with two blocks a run and three runs each by turns, the change to the sockets
 came to almost nothing. The swarm took 184.8 to 190.1 core-seconds before and 185.4 to 186.2 after, and
