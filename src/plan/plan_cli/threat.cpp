@@ -138,14 +138,13 @@ void Threat::describe_own_servers(Ground ground, uint64_t seed, uint32_t servers
       "relay:\n",
       added, serving_percent, kNodes, prefixes_per_relay);
   describe_aims(world, prefixes, output);
-  const size_t price =
-      world.hosts.size() * prefixes_per_relay +
-      std::ranges::count_if(world.prefixes, [](const auto& each) { return each.servers > 0; });
-  if (price <= prefixes) {
+  const size_t price = world.hosts.size() * prefixes_per_relay;
+  if (price < prefixes) {
     output.text += fmt::format(
-        "The attacker can take every relay and server with {} prefixes. Add spare prefixes or "
-        "servers.\n",
-        price);
+        "The attacker can take every relay, and has {} prefixes left for the servers that keep "
+        "one.\n"
+        "Spare prefixes deny it that.\n",
+        prefixes - price);
   }
 }
 
