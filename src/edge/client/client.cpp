@@ -477,6 +477,8 @@ void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) 
   impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
 }
 
+void Client::withdraw(const ledger::Hash& block) { impl_->submitter_.give_up(block, false); }
+
 void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
                         Audience audience) {
   if (impl_->options_.pool_key) impl_->transactions_.add(transactions, audience, now);

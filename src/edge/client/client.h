@@ -232,6 +232,8 @@ class Client {
   // Offers a block until it is saved, rejected or timed out. Several may be under way. A following
   // client also takes it as its own once a relay has validated it.
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
+  // Its submissions of this block time out now.
+  void withdraw(const ledger::Hash& block);
   // Sends transactions ahead, encrypted, so that a block that holds them is small. Relays take them
   // only with a pool's key. This does not add them to the assembler's mempool.
   void send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,

@@ -57,6 +57,32 @@ class NeighbourCommands : public Rig {
   miner::Miner miner = small_miner();
 };
 
+TEST_F(NeighbourCommands, AHiddenAddressKeepsItsOwnStateAndBringsBlocksAlone) {
+  const Process server(on(1, "follow", {"--serve", port(1)}));
+  const Command flags{"--state", scratch_ / "state", "--hidden-bind", host(4)};
+  const auto kept = scratch_ / "state/hidden/127.0.4.1/neighbours";
+  std::optional<Process> pool(on(2, "follow", flags));
+  ASSERT_TRUE(eventually([&] { return exists(kept) && file_size(kept) > 0; }));
+  ASSERT_TRUE(turns(*pool, "fresh"));
+  pool.reset();
+  for (const int other : {0, 1}) separate(2, other);
+  separate(4, 0);
+  pool.emplace(on(2, "follow", flags));
+  EXPECT_TRUE(reaches(*pool, mine_at(3).hash.hex()));
+  EXPECT_TRUE(eventually([&] { return last(*pool, "route", "via") == "hidden"; }));
+  EXPECT_TRUE(turns(*pool, "fresh"));
+}
+
+TEST_F(NeighbourCommands, AnAddressThatWouldNotBeHiddenIsRefused) {
+  EXPECT_THAT(run(on(2, "follow", {"--hidden-bind", host(2)})), Exits(2, "given twice"));
+  EXPECT_THAT(run(client("follow", {"--bind", "0.0.0.0", "--hidden-bind", host(2)})),
+              Exits(2, "stands for every address"));
+  EXPECT_THAT(run(client("follow", {"--hidden-bind", host(0), "--hidden-bind", "[::1]"})),
+              Exits(2, "name the public one"));
+  const Process without_bind(client("follow", {"--hidden-bind", host(2)}));
+  EXPECT_TRUE(turns(without_bind, "fresh"));
+}
+
 TEST_F(NeighbourCommands, AClientFindsOneLosesEveryRelayAndGoesOn) {
   std::optional<Process> server(on(1, "follow", {"--serve", port(1)}));
   const Command state{"--state", scratch_ / "state"};

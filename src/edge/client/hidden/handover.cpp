@@ -75,6 +75,20 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
   return std::nullopt;
 }
 
+std::optional<std::pair<ledger::Hash, std::vector<size_t>>> Handover::next_to_withdraw() {
+  for (Open& open : open_) {
+    const auto submits_it_anew = [&](const Open& other) {
+      return !other.ended && other.block->hash() == open.block->hash();
+    };
+    if (!open.ended || open.withdrawn || open.tried.size() == 1 ||
+        std::ranges::any_of(open_, submits_it_anew))
+      continue;
+    open.withdrawn = true;
+    return std::pair(open.block->hash(), open.waiting);
+  }
+  return std::nullopt;
+}
+
 Instant Handover::deadline(Instant now) const {
   Instant next = kNever;
   for (const Open& open : open_) {

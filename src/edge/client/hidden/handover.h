@@ -48,6 +48,9 @@ class Handover {
   bool idle() const { return open_.empty(); }
   // A block that the caller must now give to that client. `ways` is by client.
   std::optional<Step> next(std::span<const Way> ways, Instant now);
+  // A block that has its result after a handover, and the clients that still offer it. Without a
+  // handover the public client goes on, since its silence would tell of news from elsewhere.
+  std::optional<std::pair<ledger::Hash, std::vector<size_t>>> next_to_withdraw();
   // Changes of `ways` come with the clients' own deadlines.
   Instant deadline(Instant now) const;
 
@@ -62,6 +65,7 @@ class Handover {
     std::vector<wire::RelayId> announcers;
     bool delivered = false;
     bool ended = false;
+    bool withdrawn = false;
   };
 
   Instant stalls_at(const Open& open) const {

@@ -25,6 +25,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   wire::Endpoint address{};
   bool exposed = false;
   ledger::Work announced_work;
+  ledger::Work filled_work;  // of the tip below which it was last asked to fill gaps
 
  private:
   bool is_public() const { return index_ == 0; }
@@ -154,6 +155,7 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
   };
   advance_members();
   hand_over(now);
+  fill_gaps(now);
   const Instant next = advance_members();
   review_status();
   review_route();
@@ -161,6 +163,9 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
 }
 
 void JoinedClient::hand_over(Instant now) {
+  while (const auto done = handover_.next_to_withdraw()) {
+    for (const size_t member : done->second) members_[member]->wake().withdraw(done->first);
+  }
   while (!handover_.idle()) {
     std::vector<Handover::Way> ways;
     ways.reserve(members_.size());
@@ -173,6 +178,16 @@ void JoinedClient::hand_over(Instant now) {
     listener_.on_exposed(member.address, step->block->hash());
     member.wake().submit(std::move(step->block), std::move(step->options), now);
   }
+}
+
+// The first client that has a way does it, so a hidden one only while the public one has none.
+void JoinedClient::fill_gaps(Instant now) {
+  const auto member = std::ranges::find_if(
+      members_, [&](const auto& each) { return each->client->hops(now).has_value(); });
+  if (member == members_.end() || (*member)->client->tip().work != chain_->work() ||
+      std::exchange((*member)->filled_work, chain_->work()) == chain_->work())
+    return;
+  for (const ledger::Hash& block : chain_->missing()) (*member)->wake().fetch(block);
 }
 
 // The best of the clients', unless one has waited in vain for a tip that the user lacks.

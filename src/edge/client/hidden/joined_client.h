@@ -71,6 +71,7 @@ class JoinedClient {
   void review_status();
   void review_route();
   void hand_over(Instant now);
+  void fill_gaps(Instant now);
 
   Listener& listener_;
   size_t public_locals_;

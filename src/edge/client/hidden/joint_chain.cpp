@@ -32,7 +32,14 @@ JointChain::JointChain(const Client& own, const Options& options, Listener& list
                 ? HeaderTree(options.headers)
                 : copy_of(own.headers())),
       tip_(own.tip().hash),
-      tip_work_(own.memory().confirmed_work) {}
+      tip_work_(own.memory().confirmed_work) {
+  const Memory memory = own.memory();
+  if (const Entry* complete = memory.complete ? tree_.find(*memory.complete) : nullptr)
+    floor_ = {complete->height, complete->hash};
+  for (const ledger::Hash& block : memory.held) {
+    if (const Entry* entry = tree_.find(block)) had_.emplace(entry->height, block);
+  }
+}
 
 const Entry& JointChain::tip() const {
   const Entry* tip = tree_.find(tip_);
@@ -84,22 +91,19 @@ void JointChain::on_tip_announced(const Client& from, const Entry& entry) {
   listener_.on_tip_announced(joined(from, entry));
 }
 
-// Or it is older than what the user wants.
-bool JointChain::own_client_had(const Entry& entry) const {
-  const Memory memory = own_.memory();
-  if (std::ranges::count(memory.held, entry.hash) > 0) return true;
-  const Entry* complete = memory.complete ? own_.headers().find(*memory.complete) : nullptr;
-  if (complete == nullptr || entry.work > tip_work_) return false;
-  if (entry.height < own_.headers().root()->height) return true;  // If it is owed, it will come.
-  const Entry* at = HeaderTree::ancestor(complete, entry.height);
-  return at != nullptr && at->hash == entry.hash;
+// Or it is older than what the user wants. The public client knows better what is owed.
+bool JointChain::had_before(const Entry& entry) const {
+  if (!floor_ || entry.height > floor_->first) return false;
+  const Entry* floor = tree_.find(floor_->second);
+  const Entry* at = floor != nullptr ? HeaderTree::ancestor(floor, entry.height) : nullptr;
+  return entry.work <= tip_work_ && (at == nullptr || at->hash == entry.hash);
 }
 
 void JointChain::on_block(const Client& from, const ledger::BlockPtr& block, const Entry& entry) {
-  const std::pair place(entry.height, entry.hash);
-  const bool is_new = &from == &own_ ? ahead_.erase(place) == 0
-                                     : !own_client_had(entry) && ahead_.insert(place).second;
-  if (ahead_.size() > kWeekOfHeights) ahead_.erase(ahead_.begin());
+  const bool is_new =
+      (&from == &own_ || !had_before(entry)) && had_.emplace(entry.height, entry.hash).second;
+  if (had_.size() > kWeekOfHeights) had_.erase(had_.begin());
+  if (!floor_) floor_ = {entry.height - 1, entry.header.parent};
   if (requested_.erase(entry.hash) > 0 || is_new) listener_.on_block(block, joined(from, entry));
 }
 
@@ -116,12 +120,24 @@ void JointChain::on_unavailable(const Entry& entry) {
   if (requested_.erase(entry.hash) > 0 && found != nullptr) listener_.on_unavailable(*found);
 }
 
+std::vector<ledger::Hash> JointChain::missing() const {
+  std::vector<ledger::Hash> blocks;
+  for (const Entry* at = &tip(); floor_ && at->parent != nullptr && !had_before(*at) &&
+                                 at->height + wire::kForkWindow > tip().height;
+       at = at->parent) {
+    if (!had_.contains({at->height, at->hash})) blocks.push_back(at->hash);
+  }
+  return blocks;
+}
+
 Memory JointChain::memory() const {
   Memory memory = own_.memory();
   if (tip().parent != nullptr) memory.tip = tip_;
   memory.confirmed_work = std::max(memory.confirmed_work, tip_work_);
-  for (const auto& [height, hash] : std::views::reverse(ahead_)) {
-    if (memory.held.size() < Memory::kMostHeld) memory.held.push_back(hash);
+  const std::set<ledger::Hash> listed(memory.held.begin(), memory.held.end());
+  for (const auto& [height, hash] : std::views::reverse(had_)) {
+    if (memory.held.size() >= Memory::kMostHeld) break;
+    if (!listed.contains(hash)) memory.held.push_back(hash);
   }
   return memory;
 }

@@ -29,6 +29,10 @@ class JointChain {
   // The user is to get this block again.
   void request(const ledger::Hash& block) { requested_.insert(block); }
 
+  // The tip's recent ancestors that the user is owed and has not had. A client that heard its first
+  // tip after them does not fetch them by itself.
+  std::vector<ledger::Hash> missing() const;
+
   const ledger::HeaderTree& headers() const { return tree_; }
   // The root, if the tip is not in the tree.
   const ledger::Entry& tip() const;
@@ -40,7 +44,7 @@ class JointChain {
   const ledger::Entry* add(const ledger::Entry& entry);
   const ledger::Entry& joined(const Client& from, const ledger::Entry& entry);
   void take_root_of(const ledger::HeaderTree& tree);
-  bool own_client_had(const ledger::Entry& entry) const;
+  bool had_before(const ledger::Entry& entry) const;
 
   const Client& own_;
   Listener& listener_;
@@ -50,8 +54,9 @@ class JointChain {
   ledger::Hash tip_;
   ledger::Work tip_work_;
   ledger::Work announced_work_;
-  // Delivered from a hidden address, and not yet by the public client. A week's at most.
-  std::set<std::pair<ledger::Height, ledger::Hash>> ahead_;
+  // As Memory::complete at the start; without that, the parent of the first block.
+  std::optional<std::pair<ledger::Height, ledger::Hash>> floor_;
+  std::set<std::pair<ledger::Height, ledger::Hash>> had_;  // Besides that. A week's at most.
   std::set<ledger::Hash> requested_;
 };
 

@@ -31,9 +31,9 @@ void Submitter::carry(transfer::PreparedBlockPtr block, Instant now) {
   start(std::move(block), all, {}, now).carried = true;
 }
 
-void Submitter::stop_carrying(const ledger::Hash& block) {
+void Submitter::give_up(const ledger::Hash& block, bool carried) {
   for (const auto& entry : boost::make_iterator_range(by_hash_.equal_range(block))) {
-    if (entry.second->carried) entry.second->give_up();
+    if (entry.second->carried == carried) entry.second->give_up();
   }
 }
 

@@ -21,7 +21,8 @@ class Submitter {
               Instant now);
   // For a neighbour, and unknown to the listener.
   void carry(transfer::PreparedBlockPtr block, Instant now);
-  void stop_carrying(const ledger::Hash& block);
+  void stop_carrying(const ledger::Hash& block) { give_up(block, true); }
+  void give_up(const ledger::Hash& block, bool carried);
   void on_status(const Route& route, const wire::OfferStatus& status, Instant now);
   // From anyone: it is verified here.
   void on_receipt(ByteView signed_receipt, Instant now);

@@ -1,0 +1,43 @@
+# A hidden address as a second client
+
+**Problem.** A pool's second `--bind` address shows the pool's key in every datagram to a relay, so a
+hijacker that gets one datagram knows what to take next. In a test with the public address and the relays
+hijacked, 444 such datagrams left it, and it had no neighbours: the pool learnt no block and saved none.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One client with a mode for each address | Every timer, nonce, tip and choice of what to fetch is shared, and each would have to be audited for a link, again after every change of the engine. |
+| Two clients that tell each other of blocks | It saves one download. But a neighbour that gives a block to one suspect, and sees the pool's tip move, has found it; so has one that sees a node skip the pool's own block. |
+| Two clients that share nothing but the user (kept) | It costs a node's traffic. The hidden one *is* a node, so it stays like one. |
+
+The hidden client has no mempool either. With the pool's, it would be the one node that lacks nothing of the
+pool's blocks. It runs only for its own datagrams and deadlines, since a shared wake-up lets a datagram to one
+address time a send at the other.
+
+What still links them: both stop when the process does, and start within 2 s. A longer delay was rejected,
+since a pool that is hijacked just after its first start would have no neighbours there.
+
+## One chain for the user
+
+Passing on each client's own entries would break every user that compares pointers or walks parents, as the
+bridge does. So a third header tree is kept, and takes a client's root when that one's tip does not join it.
+
+A client that first reaches a relay late begins at the tip, as a new node does, and would leave the user a
+gap. The first guess was that only a hidden one can be late, and that the public client's memory says what the user
+has had. One seed in 600 had it the other way round. Now the joint chain keeps that record itself, and the first
+client with a way fetches what is missing.
+
+## When a block leaves from it
+
+The first rule stopped waiting once a relay or neighbour said that it had the block. That word is unsigned, so a
+rogue could lose the block; only a result counts now. The public client has 3 s if it has no way, and 7 s if
+it has one, which is a whole block at 2 Mbit/s. Once an address is exposed, waiting protects nothing and costs
+a tenth of a block interval, so later blocks go at once.
+
+Once a handed-over block has its result, the other clients withdraw it. Without that, a cut-off public client
+offered six blocks to eight relays for good, and broke the simulator's bound on sends.
+
+A block can get out while no answer gets in. Sending it again from the hidden address, only to collect receipts,
+would give that away. Two relays' signed announcements of it count instead.
