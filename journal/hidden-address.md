@@ -41,3 +41,10 @@ offered six blocks to eight relays for good, and broke the simulator's bound on 
 
 A block can get out while no answer gets in. Sending it again from the hidden address, only to collect receipts,
 would give that away. Two relays' signed announcements of it count instead.
+
+## In the simulator
+
+`tessera-sim --pools` hijacks pools, and takes half of the hidden addresses that are exposed. In 600 seeds 1,401
+blocks left from one, and 258 were taken. Of 1,500 seeds, none gave an address away, and three failed at a node, a
+serving port or a pool's public chain; a later build failed one of 200, at a node that was stale for 0.12 s between
+its path and its chain. Those four were not traced further. The tests run the first 100.

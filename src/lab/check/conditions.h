@@ -26,6 +26,7 @@ struct ClientConditions {
   // It has a tip, and has not stopped since. A server passes on the blocks that are new meanwhile.
   Spans following = kAlways;
   std::vector<Connection> relays;
+  std::vector<Connection> hidden;  // The same from its hidden addresses. Empty if it has none.
   double uplink_seconds_per_byte = 0;
 };
 

@@ -10,6 +10,9 @@ using scenario::kMeshDeadline;
 // has as long to find out that the only relay with its block has died.
 constexpr Duration kSaveDeadline = 5s;
 
+// The ways that a submitter is held to, each with those before it.
+enum class By : uint8_t { path, chain, hidden_address };
+
 class DeliveryRules {
  public:
   DeliveryRules(const Duties& duties, Findings& findings)
@@ -37,6 +40,10 @@ class DeliveryRules {
     return client_name(conditions_, submission.client);
   }
 
+  bool hides(const Submission& submission) const {
+    return !conditions_.clients[submission.client].hidden.empty();
+  }
+
   // What the uplink must carry from `moment` on to deliver a block: that one, and the submitter's
   // earlier ones that are still to reach a relay. Later blocks earn it no time.
   Duration uplink_time(const Submission& last, Duration moment) const {
@@ -53,26 +60,29 @@ class DeliveryRules {
                         conditions_.clients[last.client].uplink_seconds_per_byte);
   }
 
-  // When the submitter has a path, or also a chain, to a relay at a moment that `by_relay` has for
+  // When the submitter has such a way to a relay at a moment that `by_relay` has for
   // it, and may use that.
   Spans chances(size_t index, const Submission& submission, std::vector<Spans> by_relay,
-                bool chains) const {
+                By way) const {
     const uint32_t client = submission.client;
     const scenario::RelaySet only = submission.submit->relays;
     for (uint32_t relay = 0; only != 0 && relay < by_relay.size(); ++relay) {
       if (!scenario::has(only, relay)) by_relay[relay] = {};
     }
     Spans ways;
-    if (!chains || only != 0) {
-      ways = duties_.by_path(client, by_relay);
+    const bool hidden = way == By::hidden_address;
+    if (way == By::path || only != 0) {
+      ways = duties_.by_path(client, by_relay, hidden);
     } else if (!conditions_.sees_inside) {
-      ways = duties_.ways_of(client).through(by_relay);
+      ways = hidden || !hides(submission)
+                 ? duties_.ways_of(client).through(by_relay)
+                 : duties_.by_links(conditions_.links, by_relay, false)[client];
     } else {
       // A server takes a block only if it can check the work.
       const auto knows_parent = [&](uint32_t server) {
         return Span{facts_.clients[server].knew_header(facts_.blocks[index].parent)};
       };
-      ways = duties_.by_links(conditions_.links.restricted(knows_parent), by_relay)[client];
+      ways = duties_.by_links(conditions_.links.restricted(knows_parent), by_relay, hidden)[client];
     }
     return ways & Span{submission.submit->at, submission.withdrawn} & duties_.blocks[index].wanted &
            ~conditions_.clients[client].garbles;
@@ -96,10 +106,13 @@ class DeliveryRules {
       const BlockDuties& parent = duties_.blocks[*block.parent];
       able[relay] = parent.owed[relay] | parent.source[relay];
     }
-    for (const bool chains : {false, true}) {
-      const Duration extra = chains ? conditions_.leeway.submit_by_chain : 0s;
-      if (!chains && conditions_.leeway.submit_by_chain == 0s) continue;  // The ways include these.
-      for (const Span& chance : chances(index, submission, able, chains)) {
+    for (const By way : {By::path, By::chain, By::hidden_address}) {
+      Duration extra = way == By::path ? 0s : conditions_.leeway.submit_by_chain;
+      if (way == By::hidden_address) extra += scenario::kHiddenWait;
+      // Chains include these.
+      if (way == By::path && conditions_.leeway.submit_by_chain == 0s) continue;
+      if (way == By::hidden_address && !hides(submission)) continue;
+      for (const Span& chance : chances(index, submission, able, way)) {
         const Duration allowed =
             scenario::kSubmitDeadline + extra + uplink_time(submission, chance.begin);
         for (const Span& due : duties_.deadlines(chance, allowed)) {
@@ -128,8 +141,15 @@ class DeliveryRules {
                                              (duties_.liveness.link(relay, peer) & owed[peer]));
       }
     }
-    for (const Span& due :
-         duties_.deadlines(chances(index, submission, has_partner, true), kSaveDeadline)) {
+    std::vector<Span> dues =
+        duties_.deadlines(chances(index, submission, has_partner, By::chain), kSaveDeadline);
+    if (hides(submission)) {
+      std::ranges::copy(
+          duties_.deadlines(chances(index, submission, has_partner, By::hidden_address),
+                            kSaveDeadline + scenario::kHiddenWait),
+          std::back_inserter(dues));
+    }
+    for (const Span& due : dues) {
       findings_.tested[3] = true;
       if (submission.saved <= due.end) continue;
       findings_.missed(3, fmt::format("{} was not saved, though two relays were live", name(index)),

@@ -36,6 +36,13 @@ Spans undamaged(const BlockFacts& block, uint32_t relay) {
   return ~damaged;
 }
 
+// The best of its addresses', with or without the hidden ones.
+Connection connection(const ClientConditions& client, uint32_t relay, bool hidden) {
+  const Connection& open = client.relays[relay];
+  if (!hidden || client.hidden.empty()) return open;
+  return {open.whole | client.hidden[relay].whole, open.impaired | client.hidden[relay].impaired};
+}
+
 }  // namespace
 
 Spans on_disk(const std::vector<Duration>& held, const RelayConditions& relay) {
@@ -94,28 +101,31 @@ void Duties::find_debts() {
   }
 }
 
-Spans Duties::path(uint32_t client, uint32_t relay) const {
+Spans Duties::path(uint32_t client, uint32_t relay, bool hidden) const {
   const ClientConditions& its = conditions.clients[client];
-  Spans path = its.relays[relay].whole & its.running & ~its.unfit;
+  Spans path = connection(its, relay, hidden).whole & its.running & ~its.unfit;
   if (!its.joined) return path;
   const Span outside{-kForever, facts.clients[client].admitted};
   return path & ~(conditions.relays[relay].flooded & outside);
 }
 
-Spans Duties::by_path(uint32_t client, const std::vector<Spans>& by_relay) const {
+Spans Duties::by_path(uint32_t client, const std::vector<Spans>& by_relay, bool hidden) const {
   Spans spans;
   for (uint32_t relay = 0; relay < relays(); ++relay) {
-    if (!by_relay[relay].empty()) spans |= path(client, relay) & by_relay[relay];
+    if (!by_relay[relay].empty()) spans |= path(client, relay, hidden) & by_relay[relay];
   }
   return spans;
 }
 
 std::vector<Spans> Duties::by_links(const scenario::ServerLinks& links,
-                                    const std::vector<Spans>& by_relay) const {
-  std::vector<Spans> ways(conditions.clients.size());
-  for (uint32_t client = 0; client < ways.size(); ++client)
-    ways[client] = by_path(client, by_relay);
-  ways = links.extend(std::move(ways));
+                                    const std::vector<Spans>& by_relay, bool hidden) const {
+  const auto own = [&](uint32_t relay) {
+    std::vector<Spans> paths(conditions.clients.size());
+    for (uint32_t client = 0; client < paths.size() && !by_relay[relay].empty(); ++client)
+      paths[client] = path(client, relay, hidden) & by_relay[relay];
+    return paths;
+  };
+  std::vector<Spans> ways = links.extend(own, relays(), {.hidden = hidden});
   for (size_t client = 0; const ClientConditions& its : conditions.clients) {
     ways[client] = ways[client] & its.running & ~its.unfit;
     ++client;
@@ -132,14 +142,27 @@ Spans Duties::audible(uint32_t relay) const {
   return live[relay] | (liveness.running(relay) & ~silent);
 }
 
+std::vector<Spans> Duties::open_ways(scenario::ServerLinks::Use use) const {
+  const auto own = [&](uint32_t relay) {
+    std::vector<Spans> paths;
+    paths.reserve(conditions.clients.size());
+    for (const ClientConditions& client : conditions.clients)
+      paths.push_back(connection(client, relay, use.hidden).whole & live[relay]);
+    return paths;
+  };
+  return conditions.links.extend(own, relays(), use);
+}
+
 std::vector<Spans> Duties::deaf_to(const std::vector<Spans>& by_relay) const {
-  std::vector<Spans> hears;
-  for (const ClientConditions& client : conditions.clients) {
-    Spans& own = hears.emplace_back();
-    for (uint32_t relay = 0; relay < relays(); ++relay)
-      own |= client.relays[relay].passable() & by_relay[relay];
-  }
-  hears = conditions.links.extend(std::move(hears), scenario::ServerLinks::Through::any);
+  const auto own = [&](uint32_t relay) {
+    std::vector<Spans> paths;
+    paths.reserve(conditions.clients.size());
+    for (const ClientConditions& client : conditions.clients)
+      paths.push_back(connection(client, relay, true).passable() & by_relay[relay]);
+    return paths;
+  };
+  std::vector<Spans> hears =
+      conditions.links.extend(own, relays(), {.through = scenario::ServerLinks::Through::any});
   for (size_t client = 0; client < hears.size(); ++client)
     hears[client] = conditions.clients[client].running & ~hears[client];
   return hears;
@@ -165,7 +188,9 @@ void Duties::form_cohorts() {
     for (uint32_t relay = 0; relay < relays(); ++relay)
       own |= client.relays[relay].whole & live[relay];
   }
-  const std::vector<Spans> chained = conditions.links.extend(direct);
+  const std::vector<Spans> in_public = open_ways({.hidden = false});
+  const std::vector<Spans> anywhere = open_ways({});
+  const std::vector<Spans> by_any_means = open_ways({.one_way = true});
   const std::vector<Spans> unheard = deaf_to(audibles);
   const std::vector<Spans> isolated = deaf_to(well_linked);
   const std::vector<Spans> told_isolated = deaf_to(unaware);
@@ -173,7 +198,8 @@ void Duties::form_cohorts() {
   for (uint32_t client = 0; client < direct.size(); ++client) {
     const Spans joined = Span{conditions.clients[client].joined.value_or(-kForever)};
     Ways ways{.no_relay_path = joined & ~direct[client],
-              .cut_off = joined & ~chained[client],
+              .hidden_only = anywhere[client] & ~in_public[client],
+              .cut_off = joined & ~by_any_means[client],
               .unheard = unheard[client],
               .isolated = isolated[client],
               .told_isolated = told_isolated[client]};

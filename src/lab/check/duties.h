@@ -10,13 +10,14 @@
 namespace tessera::check {
 
 // What one client can reach. A way is a path of its own, or a chain of honest neighbours to a
-// client that has one.
+// client that has one, from any of its addresses. Hidden ones count too.
 struct Ways {
   // By relay. None while a flood keeps the client out, or it is unfit.
   std::vector<Spans> to_relay;
   Spans served;         // It has one of those to a live relay.
   Spans no_relay_path;  // It has joined, and has no path of its own to a live relay.
-  Spans cut_off;        // Nor any way.
+  Spans hidden_only;    // It has a way to one only from a hidden address.
+  Spans cut_off;        // It has no way to one, and no pair of one-way paths.
   // Through whatever neighbours, it can hear no relay that is live or already announces; none such
   // that may hear half of the roster; and none that could still believe that it does.
   Spans unheard;
@@ -57,10 +58,10 @@ struct Duties {
   bool predates(const BlockFacts& block, uint32_t client) const;
   const Ways& ways_of(uint32_t client) const { return cohorts[cohort_of_[client]]; }
   // When the client has a path of its own to a relay at a moment that `by_relay` has for it.
-  Spans by_path(uint32_t client, const std::vector<Spans>& by_relay) const;
+  Spans by_path(uint32_t client, const std::vector<Spans>& by_relay, bool hidden) const;
   // By client: the same for a path or a chain of these links.
   std::vector<Spans> by_links(const scenario::ServerLinks& links,
-                              const std::vector<Spans>& by_relay) const;
+                              const std::vector<Spans>& by_relay, bool hidden = true) const;
   uint32_t relays() const { return live.size(); }
 
   Conditions conditions;
@@ -73,7 +74,9 @@ struct Duties {
  private:
   void find_sources();
   void find_debts();
-  Spans path(uint32_t client, uint32_t relay) const;
+  Spans path(uint32_t client, uint32_t relay, bool hidden) const;
+  // By client: when the network gives it a way to a live relay, whether or not it is owed anything.
+  std::vector<Spans> open_ways(scenario::ServerLinks::Use use) const;
   Spans audible(uint32_t relay) const;
   // By client: when it runs, and can hear no relay at a moment that `by_relay` has for it.
   std::vector<Spans> deaf_to(const std::vector<Spans>& by_relay) const;

@@ -126,7 +126,12 @@ void Facts::note(const Record& record) {
       if (record.state != client::Status::stale) earliest(client().admitted);
       break;
     case Kind::neighbours:
+    case Kind::hidden_neighbours:
       note_neighbours(record);
+      break;
+    case Kind::left_hidden:
+      earliest(hidden[{record.who, record.seq}].exposed);
+      left_hidden.insert(record.block);
       break;
     case Kind::neighbour_traffic:
       neighbour_bytes += record.amount;
@@ -189,7 +194,10 @@ void Facts::note_neighbours(const Record& record) {
       servers.push_back(found->second);
   }
   for (const uint32_t server : servers) member(clients, server, "client");
-  scenario::replace_known(member(known, record.who, "client"), record.at, servers);
+  scenario::KnownServers& in_public = member(known, record.who, "client");
+  scenario::replace_known(
+      record.kind == Record::Kind::neighbours ? in_public : hidden[{record.who, record.seq}].known,
+      record.at, servers);
 }
 
 const BlockFacts* Facts::find(const ledger::Hash& hash) const {

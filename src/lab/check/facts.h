@@ -1,6 +1,7 @@
 // A history, arranged by block, relay and client.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "check/conditions.h"
@@ -69,7 +70,9 @@ struct Facts {
 
   std::vector<BlockFacts> blocks;  // By height, so parents come first; then by time.
   std::vector<ClientFacts> clients;
-  std::vector<scenario::KnownServers> known;           // By client.
+  std::vector<scenario::KnownServers> known;  // By client.
+  scenario::HiddenOutcomes hidden;
+  std::set<ledger::Hash> left_hidden;  // The blocks that left from a hidden address.
   std::vector<std::vector<const Record*>> statements;  // By relay: `announce` and `sign`.
   std::vector<const Record*> stray_results;            // of no submission that was open
   std::unordered_map<ledger::Hash, const Record*> prefix;

@@ -35,6 +35,9 @@ struct Record {
     serves,  // client, ports: its serving port
     roster,  // client, seq: it has taken the signed roster of that serial
     sends,   // count: by one swarm's clients, from the first block on
+    hidden_neighbours,  // client, seq, servers, ports: as `neighbours`, for that hidden address
+    left_hidden,        // client, seq, block: the block leaves from that hidden address
+    exposed,            // client, reason: a pool gave an address away, and had no need to
     // The lab's runs have none of these. See Conditions::sees_inside.
     mined,       // block, parent, work, valid, bytes: it exists, whoever comes to offer it
     withdrawn,   // client, block: the submitter stopped, or ran out of the time that it was given
@@ -47,7 +50,6 @@ struct Record {
     heard,     // client, block, work, relays: of an honest relay's tip; from that one if it is set
     attested,  // client, work, relays, age_us: it took an attestation that was signed so long ago
     header,    // client, block: it has the header
-    exposed,   // client: a pool sent to a neighbour from its second address
   };
   Kind kind = Kind::have;
   bool valid = true;  // Of a `have`: the bytes are the block's own.

@@ -81,6 +81,7 @@ Conditions conditions_of(const PlannedWays& ways) {
         .uplink_seconds_per_byte = plan.uplink_seconds_per_byte(number)});
     for (uint32_t relay = 0; relay < scenario.relays; ++relay)
       client.relays.push_back({ways.reach.path(number, relay)});
+    for (const Spans& path : ways.chains.hidden_paths(number)) client.hidden.push_back({path});
   }
   return conditions;
 }
@@ -88,7 +89,9 @@ Conditions conditions_of(const PlannedWays& ways) {
 }  // namespace
 
 PlannedWays::PlannedWays(const scenario::Plan& run_plan, const Facts& facts)
-    : plan(run_plan), reach(plan, relays_of(plan, facts)), chains(plan, reach, facts.known) {}
+    : plan(run_plan),
+      reach(plan, relays_of(plan, facts)),
+      chains(plan, reach, facts.known, facts.hidden) {}
 
 PlannedDuties::PlannedDuties(const scenario::Plan& run_plan, const Facts& run_facts)
     : PlannedWays(run_plan, run_facts), Duties(conditions_of(*this), run_facts) {}

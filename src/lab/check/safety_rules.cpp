@@ -45,8 +45,8 @@ class SafetyRules {
         return findings_.broke(kCrash, "a relay's process ended unasked", record.at,
                                "relay {} {}: {}", record.who, when(record.at), record.reason);
       case Kind::exposed:
-        return findings_.broke(kPrivacy, "a pool showed a neighbour its second address", record.at,
-                               "{}", client_name(conditions_, record.who));
+        return findings_.broke(kPrivacy, "a pool showed " + record.reason, record.at, "{}",
+                               client_name(conditions_, record.who));
       default:
         return;
     }

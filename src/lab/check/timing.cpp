@@ -78,6 +78,7 @@ BlockTiming time_block(const PlannedDuties& duties, size_t index) {
   const uint32_t miner = plan.scenario.client_of_pool(block.submit->who);
   timing.coverage = coverage_of(duties, block);
   timing.via_neighbours = !duties.chains.direct()[miner].contains(submitted);
+  timing.via_hidden_address = duties.ways_of(miner).hidden_only.contains(submitted);
   const std::vector<Duration> light = light_times(duties, miner, submitted);
   WeightedMean pool_delay;
   WeightedMean pool_light;

@@ -32,7 +32,8 @@ struct BlockTiming {
   size_t missing = 0;  // Timed clients that never got it.
   size_t cut_off = 0;
   Coverage coverage;
-  bool via_neighbours = false;  // Its miner had no path to a live relay.
+  bool via_neighbours = false;      // Its miner had no path to a live relay.
+  bool via_hidden_address = false;  // Nor any way but at a hidden address.
   double mesh_ms = 0;  // From the first live relay's having it to the last one's holding it.
   std::optional<double> pool_delay_ms;  // By hash power, without the miner.
   std::optional<double> pool_light_ms;  // The same if it were one datagram: see light.h.

@@ -105,18 +105,22 @@ Json describe_hijacks(const scenario::Plan& plan) {
   Json result = Json::array();
   for (const auto& [event, hijack] : plan.hijacks) {
     const routing::HijackReport& report = hijack.report();
-    result.push_back({{"event", event},
-                      {"attacker", report.attacker},
-                      {"prefixes", report.prefixes.size()},
-                      {"cut_off_nodes", report.cut_off_nodes},
-                      {"cut_off_pools", report.cut_off_pools},
-                      {"cut_off_mining_percent", rounded(report.cut_off_mining_percent)},
-                      {"cut_off_mining_percent_without_relays",
-                       rounded(report.cut_off_mining_percent_without_relays)},
-                      {"attacker_clients", report.attacker_clients},
-                      {"model_reach_percent", rounded(report.reach.reach_percent)},
-                      {"diverted_mesh_paths", report.diverted_mesh_paths},
-                      {"mesh_parts", report.mesh_parts}});
+    result.push_back(
+        {{"event", event},
+         {"attacker", report.attacker},
+         {"prefixes", report.prefixes.size()},
+         {"cut_off_nodes", report.cut_off_nodes},
+         {"cut_off_pools", report.cut_off_pools},
+         {"cut_off_mining_percent", rounded(report.cut_off_mining_percent)},
+         {"cut_off_mining_percent_without_relays",
+          rounded(report.cut_off_mining_percent_without_relays)},
+         {"attacker_clients", report.attacker_clients},
+         {"model_reach_percent", rounded(report.reach.reach_percent)},
+         {"model_cut_off_mining_percent", rounded(report.reach.cut_off_mining_percent)},
+         {"model_cut_off_mining_percent_without_hidden_addresses",
+          rounded(report.reach.publicly_cut_off_mining_percent)},
+         {"diverted_mesh_paths", report.diverted_mesh_paths},
+         {"mesh_parts", report.mesh_parts}});
   }
   return result;
 }
@@ -224,6 +228,9 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
       {"attacker_clients", count_attacker_clients(verdict.duties)},
       {"blocks_via_neighbours",
        std::ranges::count(verdict.timings, true, &BlockTiming::via_neighbours)},
+      {"blocks_of_hidden_pools",
+       std::ranges::count(verdict.timings, true, &BlockTiming::via_hidden_address)},
+      {"blocks_from_hidden_addresses", verdict.facts.left_hidden.size()},
       {"cut_off_mining_percent",
        rounded(std::ranges::max(verdict.cut_off, {}, &CutOffStep::mining_percent).mining_percent)},
       {"cut_off_clients", std::ranges::max(verdict.cut_off, {}, &CutOffStep::clients).clients},

@@ -52,6 +52,13 @@ ClientAddresses::ClientAddresses(const scenario::Plan& plan) {
     ases.insert(client.as);
     ++id;
   }
+  for (const scenario::PlannedClient& client : plan.clients) {
+    for (const auto [as, prefix] : client.hidden) {
+      owners[{as, prefix}].push_back(by_client.size());
+      by_client.push_back(public_address(by_client.size()));
+      ases.insert(as);
+    }
+  }
   if (!plan.anyone_serves()) return;
 
   prefix_to_as = silent_networks(plan);
@@ -73,7 +80,7 @@ ClientAddresses::ClientAddresses(const scenario::Plan& plan) {
       }
     }
   }
-  for (size_t id = 0; id < by_client.size(); ++id)
+  for (size_t id = 0; id < plan.clients.size(); ++id)
     by_client[id] = by_client[plan.clients[id].address_owner];
 }
 

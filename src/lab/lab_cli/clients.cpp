@@ -57,13 +57,16 @@ Clients::Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clo
 scenario::Chains Clients::chains(const scenario::Reach& reach) {
   std::ranges::move(swarm_.take_records(), std::back_inserter(early_));
   std::vector<scenario::KnownServers> known(plan_.clients.size());
+  scenario::HiddenOutcomes hidden;
   for (const swarm::Record& seen : early_) {
-    if (seen.kind != swarm::Record::Kind::neighbours) continue;
-    scenario::KnownServers& servers = known[clients_[seen.client]];
+    const bool is_hidden = seen.kind == swarm::Record::Kind::hidden_neighbours;
+    if (seen.kind != swarm::Record::Kind::neighbours && !is_hidden) continue;
+    const uint32_t client = clients_[seen.client];
+    scenario::KnownServers& servers = is_hidden ? hidden[{client, seen.seq}].known : known[client];
     servers.clear();
     for (const swarm::ClientId server : seen.servers) servers[clients_[server]] = scenario::kAlways;
   }
-  return {plan_, reach, known};
+  return {plan_, reach, known, hidden};
 }
 
 size_t Clients::settle(Instant limit, const std::function<void()>& meanwhile) {
@@ -130,7 +133,7 @@ void Clients::apply_hijacks(Duration at) {
         const auto takes = [&](const routing::Hijack& hijack) {
           if (peer.kind == swarm::Peer::Kind::outsider) return false;
           if (peer.kind == swarm::Peer::Kind::client)
-            return hijack.takes_between(clients_[peer.index], client);
+            return hijack.takes_between(clients_[peer.index], client, peer.address, address);
           // On separate hosts, a relay may have more addresses than the scenario has prefixes.
           const uint32_t prefix = peer.address % plan_.scenario.prefixes_per_relay;
           return way == swarm::Direction::from_client
@@ -157,7 +160,7 @@ void Clients::apply_cut(uint32_t client_class, Duration at) {
 void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
                               const scenario::Chains& chains) {
   transactions_.schedule(timeline, reach, chains);
-  std::vector<scenario::Spans> ways = chains.extend(chains.direct());
+  std::vector<scenario::Spans> ways = chains.ways();
   for (uint32_t client = 0; client < ways.size(); ++client) {
     ways[client] = local_id(client) ? ways[client] & ~chains.rogue(client) : scenario::Spans{};
   }
@@ -202,9 +205,19 @@ void Clients::collect() {
 
 void Clients::record(const swarm::Record& seen) {
   // In the order of swarm::Record::Kind.
-  constexpr std::array kKinds{Kind::submit, Kind::saved, Kind::unsaved, Kind::announce,
-                              Kind::have,   Kind::tip,   Kind::status,  Kind::neighbours,
-                              Kind::serves, Kind::roster};
+  constexpr std::array kKinds{Kind::submit,
+                              Kind::saved,
+                              Kind::unsaved,
+                              Kind::announce,
+                              Kind::have,
+                              Kind::tip,
+                              Kind::status,
+                              Kind::neighbours,
+                              Kind::serves,
+                              Kind::roster,
+                              Kind::hidden_neighbours,
+                              Kind::left_hidden,
+                              Kind::exposed};
   check::Record record{.kind = kKinds.at(static_cast<size_t>(seen.kind)),
                        .state = seen.status,
                        .who = clients_[seen.client],

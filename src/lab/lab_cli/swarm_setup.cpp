@@ -36,6 +36,7 @@ swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const
                      .directory = options.scratch};
   for (const ledger::BlockPtr& block : blocks.prefix()) setup.prefix.push_back(block->header());
   uint32_t further_addresses = 0;
+  size_t next_hidden = plan.clients.size();
   for (const uint32_t id : options.clients) {
     const scenario::PlannedClient& client = plan.clients[id];
     const scenario::ClientClass& group = scenario.classes[client.client_class];
@@ -48,6 +49,9 @@ swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const
     while (spec.addresses.size() < client.addresses) {
       spec.addresses.push_back(options.host.value_or(further_address(further_addresses++)));
     }
+    while (spec.hidden_addresses.size() < client.hidden.size())
+      spec.hidden_addresses.push_back(options.host ? *options.host
+                                                   : options.addresses[next_hidden++]);
     if (client.serves)
       spec.serves_mbit = client.uplink_mbit > 0 ? client.uplink_mbit : kDefaultServeMbit;
     spec.middleman = rogues.middleman(id, spec.addresses.size());

@@ -10,7 +10,7 @@ struct ClientOptions {
   std::vector<uint32_t> clients;  // Of the plan, in ascending order.
   wire::RosterPtr roster;
   std::vector<wire::SecretKey> pool_keys;  // Needed if there are pools among the clients.
-  // In the sandbox: by client of the plan. Otherwise the address of a real host, which all share.
+  // In the sandbox: as in ClientAddresses. Otherwise the address of a real host, which all share.
   std::vector<wire::Endpoint> addresses;
   std::optional<wire::Endpoint> host;
   std::filesystem::path scratch;

@@ -7,29 +7,66 @@ void replace_known(KnownServers& known, Duration at, const std::vector<uint32_t>
   for (const uint32_t server : servers) known[server] |= Span{at};
 }
 
-Chains::Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServers>& known)
-    : ServerLinks(known.size()), plan_(plan), rogue_(known.size()) {
-  std::vector<Spans> mute(known.size());
+Chains::Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServers>& known,
+               const HiddenOutcomes& hidden)
+    : ServerLinks(known.size()),
+      plan_(plan),
+      hidden_paths_(known.size()),
+      mute_(known.size()),
+      rogue_(known.size()) {
   for (const PlannedRogue& rogue : plan.rogues) {
     using enum Rogue::Kind;
     rogue_[rogue.client] |= rogue.when;
     if (rogue.kind == silent || rogue.kind == old || rogue.kind == leave)
-      mute[rogue.client] |= rogue.when;
+      mute_[rogue.client] |= rogue.when;
   }
   for (uint32_t client = 0; client < known.size(); ++client) {
     direct_.push_back(reach.to_live_relay(client));
-    for (const auto& [server, when] : known[client]) {
-      if (!plan.clients[server].serves) continue;
-      const Spans path = reach.between(client, server);
-      add(server, {client, {path & when & ~rogue_[server], path & ~mute[server]}});
+    own_.push_back(direct_.back());
+    add_links(reach, {client}, known[client]);
+    for (uint32_t number = 0; number < plan.clients[client].hidden.size(); ++number) {
+      const auto found = hidden.find({client, number});
+      const HiddenOutcome outcome = found != hidden.end() ? found->second : HiddenOutcome{};
+      const Address address{client, number, outcome.exposed};
+      add_links(reach, address, outcome.known);
+      hidden_paths_[client].resize(plan.scenario.relays);
+      for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
+        const Spans path = reach.to_relay(address, relay) & reach.from_relay(address, relay);
+        hidden_paths_[client][relay] |= path;
+        own_.back() |= path & reach.live(relay);
+      }
     }
   }
+}
+
+void Chains::add_links(const Reach& reach, const Address& address, const KnownServers& known) {
+  std::vector<Spans> hears;  // By relay, once it is needed.
+  for (const auto& [server, when] : known) {
+    if (!plan_.clients[server].serves) continue;
+    const Spans honest = when & ~rogue_[server];
+    const auto by_through = [&, mute = mute_[server]](const Spans& open) {
+      return std::array{open & honest, open & ~mute};
+    };
+    const Spans out = reach.to_server(address, server);
+    const Spans back = reach.from_server(address, server);
+    Link link{address.client, by_through(out & back), address.hidden.has_value()};
+    if (const Spans only_out = out & ~back; !only_out.empty()) {
+      while (hears.size() < plan_.scenario.relays)
+        hears.push_back(reach.from_relay(address, hears.size()));
+      for (const Spans& heard : hears) link.one_way.push_back(by_through(only_out & heard));
+    }
+    add(server, std::move(link));
+  }
+}
+
+std::vector<Spans> Chains::public_ways() const {
+  return extend([&](uint32_t) { return direct_; }, 1, {.hidden = false});
 }
 
 std::vector<uint32_t> Chains::hops(Span span) const {
   std::vector<uint32_t> hops;
   hops.reserve(direct_.size());
-  for (const Spans& path : direct_) hops.push_back(path.covers(span) ? 0 : kNoChain);
+  for (const Spans& path : own_) hops.push_back(path.covers(span) ? 0 : kNoChain);
   relax([&](uint32_t server, const Link& link) {
     if (hops[server] == kNoChain || hops[server] + 1 >= hops[link.client] ||
         !link.open[0].covers(span))
@@ -52,19 +89,25 @@ std::vector<Duration> Chains::delays(std::vector<Duration> from, Span span) cons
 void choose_stranded_miners(Plan& plan, const Reach& reach, const Chains& chains) {
   const Scenario& scenario = plan.scenario;
   Dice dice(scenario.seed, Purpose::miners, 1);
-  const std::vector<Spans> chained = chains.extend(chains.direct());
+  const std::vector<Spans> chained = chains.ways();
+  const std::vector<Spans> in_public = chains.public_ways();
+  size_t turn = 0;
   for (PlannedBlock& block : plan.blocks) {
     if (!block.via_neighbours) continue;
     std::vector<uint32_t> mute;
     std::vector<uint32_t> deaf;
+    std::vector<uint32_t> hiding;
     for (uint32_t pool = 0; pool < scenario.pools; ++pool) {
       const uint32_t client = scenario.client_of_pool(pool);
       if (chains.direct()[client].contains(block.at) ||
           !chained[client].covers({block.at, block.at + kSubmitDeadline}))
         continue;
-      (reach.sends_to_live_relay(client, block.at) ? deaf : mute).push_back(pool);
+      std::vector<uint32_t>& kind = reach.sends_to_live_relay(client, block.at) ? deaf : mute;
+      (in_public[client].contains(block.at) ? kind : hiding).push_back(pool);
     }
-    if (!mute.empty() || !deaf.empty()) block.pool = dice.one_of(mute.empty() ? deaf : mute);
+    std::vector<uint32_t>* pools = mute.empty() ? &deaf : &mute;
+    if (!hiding.empty() && (turn++ % 2 == 0 || pools->empty())) pools = &hiding;
+    if (!pools->empty()) block.pool = dice.one_of(*pools);
   }
 }
 

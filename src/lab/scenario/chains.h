@@ -12,12 +12,21 @@ using KnownServers = std::map<uint32_t, Spans>;
 // From `at` on it knows these, and no others.
 void replace_known(KnownServers& known, Duration at, const std::vector<uint32_t>& servers);
 
+// What became of a hidden address in a run.
+struct HiddenOutcome {
+  KnownServers known;
+  Duration exposed = kForever;  // A block first left from it.
+};
+// By client and hidden address. Nothing became of one that is missing.
+using HiddenOutcomes = std::map<std::pair<uint32_t, uint32_t>, HiddenOutcome>;
+
 class Chains : public ServerLinks {
  public:
   static constexpr uint32_t kNoChain = UINT32_MAX;
 
   // `known` is by client. The plan must outlive it.
-  Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServers>& known);
+  Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServers>& known,
+         const HiddenOutcomes& hidden = {});
 
   // These two are by client, and about honest chains that last throughout `span`.
   // The neighbours between it and a live relay: 0 with a path of its own, or kNoChain.
@@ -27,16 +36,28 @@ class Chains : public ServerLinks {
 
   // By client: when it has a path of its own to a live relay.
   const std::vector<Spans>& direct() const { return direct_; }
+  // By client: when it has any way to one, pairs of one-way paths apart.
+  std::vector<Spans> ways() const { return extend(own_); }
+  // The same without hidden addresses.
+  std::vector<Spans> public_ways() const;
+  // By relay: when a hidden address of the client has a path to it. Empty if it has none.
+  const std::vector<Spans>& hidden_paths(uint32_t client) const { return hidden_paths_[client]; }
   const Spans& rogue(uint32_t client) const { return rogue_[client]; }
 
  private:
+  void add_links(const Reach& reach, const Address& address, const KnownServers& known);
+
   const Plan& plan_;
   std::vector<Spans> direct_;
+  std::vector<Spans> own_;  // With the paths of hidden addresses.
+  std::vector<std::vector<Spans>> hidden_paths_;
+  std::vector<Spans> mute_;
   std::vector<Spans> rogue_;
 };
 
 // Gives each block marked `via_neighbours` to a pool with no path to a live relay but a lasting
-// chain, if there is one. Pools that cannot even send to a relay are preferred.
+// way, if there is one. Pools that cannot even send to a relay are preferred, and for every second
+// such block, those that have a way only at a hidden address.
 void choose_stranded_miners(Plan& plan, const Reach& reach, const Chains& chains);
 
 }  // namespace tessera::scenario

@@ -35,6 +35,7 @@ void draw_clients(Plan& plan) {
     client.uplink_mbit = dice.within(group.uplink_mbit);
     client.known_tx_percent = dice.within(group.known_tx_percent);
     client.addresses = group.addresses;
+    client.hidden.resize(group.hidden_addresses);
     client.address_owner = id - (id - group.first) % group.clients_per_address;
     if (!group.pool) continue;
     client.hash_percent =
@@ -138,6 +139,12 @@ void route(Plan& plan) {
     plan.clients[id].addresses = internet.address_count(id);
     plan.clients[id].as = internet.client_as(id);
     plan.clients[id].prefix = internet.client_prefix(id);
+    plan.clients[id].hidden.resize(internet.hidden_count(id));
+    for (uint32_t address = internet.address_count(id);
+         Whereabouts & at : plan.clients[id].hidden) {
+      at = {internet.client_as(id, address), internet.client_prefix(id, address)};
+      ++address;
+    }
   }
   for (size_t index = 0; index < scenario.events.size(); ++index) {
     if (const auto* hijack = scenario.events[index].as<Hijack>()) {
@@ -168,7 +175,8 @@ class BlockPlanner {
         add_fork(forks.begin()->first, forks.begin()->second);
       }
     };
-    const Spans hijacked = plan_.anyone_serves() ? plan_.scenario.during<Hijack>() : Spans{};
+    const Spans hijacked =
+        plan_.anyone_serves() || plan_.anyone_hides() ? plan_.scenario.during<Hijack>() : Spans{};
     size_t open_miners = 0;
     std::vector<int> listed_at;
     for (const ListedBlock& block : listed_blocks(plan_.scenario)) {
@@ -276,6 +284,7 @@ Span run_span(const Plan& plan) {
                                       kClientDeadline);
     }
   }
+  if (plan.anyone_hides() && !plan.hijacks.empty()) run.end += kHiddenWait;
   const Duration join_time = scenario.during<Flood>().empty() ? kClientDeadline : kAdmissionGoal;
   for (const ClientClass& group : scenario.classes) {
     if (group.join_at) run.end = std::max(run.end, *group.join_at + join_time);
@@ -298,6 +307,10 @@ Span run_span(const Plan& plan) {
 }  // namespace
 
 bool Plan::anyone_serves() const { return std::ranges::any_of(clients, &PlannedClient::serves); }
+
+bool Plan::anyone_hides() const {
+  return std::ranges::any_of(clients, [](const auto& client) { return !client.hidden.empty(); });
+}
 
 size_t Plan::largest_block() const {
   size_t largest = 0;
@@ -351,6 +364,7 @@ routing::RehearsalSetup rehearsal_setup(const Plan& plan) {
     const ClientClass& group = scenario.classes[client.client_class];
     setup.clients.push_back({group.pool, client.hash_percent, group.addresses});
     setup.clients.back().serves = client.serves;
+    setup.clients.back().hidden_addresses = group.hidden_addresses;
     if (group.clients_per_address > 1) setup.clients.back().nat_group = client.address_owner;
   }
   return setup;

@@ -13,6 +13,8 @@ namespace tessera::scenario {
 inline constexpr Duration kMeshDeadline = 2s;
 inline constexpr Duration kClientDeadline = 5s;
 inline constexpr Duration kSubmitDeadline = 2s;  // Plus the uplink's time.
+// A pool that has a way only at a hidden address may try its public ones for this long first.
+inline constexpr Duration kHiddenWait = 7s;
 inline constexpr Duration kStaleDeadline = 5s;
 // Where clients serve, the first block waits this long after admission, so that they are listed and
 // found.
@@ -26,6 +28,12 @@ inline constexpr Duration kAdmissionGoal = 10s;
 struct MeshLink {
   Duration rtt{};
   double loss_percent = 0;
+};
+
+// Where an address is, if the routing model was needed.
+struct Whereabouts {
+  routing::Asn as = 0;
+  uint32_t prefix = 0;
 };
 
 struct PlannedClient {
@@ -45,6 +53,7 @@ struct PlannedClient {
   // Of its public address, if the routing model was needed.
   routing::Asn as = 0;
   uint32_t prefix = 0;
+  std::vector<Whereabouts> hidden;  // By hidden address.
 };
 
 struct PlannedBlock {
@@ -81,6 +90,7 @@ struct Plan {
   Span run;
 
   bool anyone_serves() const;
+  bool anyone_hides() const;
   size_t largest_block() const;
   Duration rtt_between(uint32_t client, uint32_t other) const;
   // The first valid block of the greatest height that is mined by then; -1 if there is none.

@@ -95,14 +95,48 @@ Spans Reach::offline(uint32_t client) const {
   return spans;
 }
 
-Spans Reach::between(uint32_t client, uint32_t other) const {
-  Spans lost = offline(client) | offline(other);
+Spans Reach::untaken(const Address& address, const Takes& takes) const {
+  const PlannedClient& client = plan_.clients[address.client];
+  const uint32_t number = address.hidden ? client.addresses + *address.hidden : 0;
+  const Span exposed{address.exposed};
+  Spans lost = offline(address.client);
   for (const auto& [index, hijack] : plan_.hijacks) {
-    if (hijack.takes_between(client, other) || hijack.takes_between(other, client)) {
-      lost |= plan_.scenario.events[index].when;
-    }
+    const Span when = plan_.scenario.events[index].when;
+    if (takes(hijack, number)) lost |= when & ~Spans(exposed);
+    if (address.exposed < kForever && takes(hijack, number + client.hidden.size()))
+      lost |= Spans(when) & exposed;
   }
   return ~lost;
+}
+
+Spans Reach::to_relay(const Address& from, uint32_t relay) const {
+  Spans spans;
+  if (!has(plan_.scenario.class_of(from.client).relays, relay)) return spans;
+  for (uint32_t prefix = 0; prefix < plan_.scenario.prefixes_per_relay; ++prefix) {
+    spans |= untaken(from, [&](const routing::Hijack& hijack, uint32_t number) {
+      return hijack.takes_to_relay(from.client, number, relay, prefix);
+    });
+  }
+  return spans;
+}
+
+Spans Reach::from_relay(const Address& to, uint32_t relay) const {
+  if (!has(plan_.scenario.class_of(to.client).relays, relay)) return {};
+  return untaken(to, [&](const routing::Hijack& hijack, uint32_t number) {
+    return hijack.takes_to_client(to.client, number, relay);
+  });
+}
+
+Spans Reach::to_server(const Address& from, uint32_t server) const {
+  return ~offline(server) & untaken(from, [&](const routing::Hijack& hijack, uint32_t number) {
+    return hijack.takes_between(from.client, server, number, 0);
+  });
+}
+
+Spans Reach::from_server(const Address& to, uint32_t server) const {
+  return ~offline(server) & untaken(to, [&](const routing::Hijack& hijack, uint32_t number) {
+    return hijack.takes_between(server, to.client, 0, number);
+  });
 }
 
 Spans Reach::to_live_relay(uint32_t client) const {

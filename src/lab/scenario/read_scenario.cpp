@@ -123,7 +123,8 @@ void share_hash_power(const Table& last, std::span<ClientClass> pools) {
 }
 
 void read_pool_classes(const Table& top, Scenario& scenario) {
-  const std::vector<Table> tables = top.tables("pool_class", class_keys({"count", "hash_percent"}));
+  const std::vector<Table> tables =
+      top.tables("pool_class", class_keys({"count", "hash_percent", "hidden_addresses"}));
   if (tables.empty()) {
     scenario.pools = top.at("pools").between(1U, kMostPools);
     scenario.classes.push_back({.name = "pools",
@@ -135,6 +136,7 @@ void read_pool_classes(const Table& top, Scenario& scenario) {
   for (const Table& table : tables) {
     ClientClass& group = add_class(table, scenario, true);
     group.count = table.at("count").between(1U, kMostPools);
+    group.hidden_addresses = table.get("hidden_addresses", 0U, 0U, kMostAddresses);
     if (const auto hash = table.find("hash_percent"))
       group.hash_percent = hash->between(0.0, 100.0);
     scenario.pools += group.count;

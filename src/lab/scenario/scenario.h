@@ -58,6 +58,7 @@ struct ClientClass {
   RelaySet relays = 0;
   uint32_t clients_per_address = 1;
   uint32_t addresses = 1;
+  uint32_t hidden_addresses = 0;
   std::optional<Duration> join_at;
   bool knows_chain = true;
 };

@@ -1,9 +1,12 @@
 // Which clients are joined by chains of neighbours, at every moment. A chain leads from a client to
-// a serving client that it knows, from that to one that it knows, and so on.
+// a serving client that it knows, from that to one that it knows, and so on. On the way to one
+// relay, a link may also be half of a pair of one-way paths: the client's datagrams reach the
+// server, and that relay's reach the client.
 #pragma once
 
 #include <array>
 #include <functional>
+#include <optional>
 
 #include "scenario/spans.h"
 
@@ -19,8 +22,17 @@ class ServerLinks {
   };
   struct Link {
     uint32_t client = 0;
-    std::array<Spans, 2> open;  // By Through.
+    std::array<Spans, 2> open;                  // By Through.
+    bool hidden = false;                        // It ends at a hidden address of the client.
+    std::vector<std::array<Spans, 2>> one_way;  // By relay, then Through. Or empty, for never.
   };
+  struct Use {
+    Through through = Through::honest;
+    bool hidden = true;
+    bool one_way = false;
+  };
+  // By client: when something holds for it and this relay.
+  using Own = std::function<std::vector<Spans>(uint32_t relay)>;
 
   explicit ServerLinks(size_t clients = 0) : links_(clients) {}
   void add(uint32_t server, Link link) { links_[server].push_back(std::move(link)); }
@@ -28,6 +40,8 @@ class ServerLinks {
   // `own` says by client when something holds for it. The result adds the moments at which it has
   // a chain to a client for which that holds.
   std::vector<Spans> extend(std::vector<Spans> own, Through through = Through::honest) const;
+  // The same for any one of so many relays.
+  std::vector<Spans> extend(const Own& own, uint32_t relays, Use use) const;
   // The same links, but each server's only at the moments that `counts` gives for it.
   ServerLinks restricted(const std::function<Spans(uint32_t server)>& counts) const;
 
@@ -36,6 +50,8 @@ class ServerLinks {
   void relax(const std::function<bool(uint32_t server, const Link& link)>& improves) const;
 
  private:
+  std::vector<Spans> extend(std::vector<Spans> own, Use use, std::optional<uint32_t> relay) const;
+
   std::vector<std::vector<Link>> links_;  // By server.
 };
 

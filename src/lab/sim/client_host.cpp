@@ -46,21 +46,26 @@ ClientHost::ClientHost(World& world, size_t index, const ClientSpec& spec)
       process_(world.scheduler, clock, [this] { return advance(); }),
       meter_(world.scheduler, spec.pool_key ? Sender::pool : Sender::node,
              spec.serves_mbit ? std::optional<uint16_t>(spec.addresses) : std::nullopt),
-      assembler_(make_assembler()) {
+      assembler_(make_assembler(true)) {
   while (port_.locals.size() < spec.addresses)
     port_.locals.push_back(world.new_endpoint(spec.shared_as));
   if (spec.serves_mbit)
     port_.locals.emplace_back(wire::Endpoint(port_.locals.front())).port = kServingPort;
+  while (hidden.size() < spec.hidden_addresses)
+    hidden.emplace_back(world, *this, hidden.size(), make_assembler(false));
   process_.batch_time = spec.batch_time;
   listen();
   forget();
 }
 
-std::unique_ptr<transfer::Assembler> ClientHost::make_assembler() {
+std::unique_ptr<transfer::Assembler> ClientHost::make_assembler(bool has_mempool) {
   if (!world_.known)
-    return std::make_unique<Watched<transfer::Assembler>>(world_, *this, &mempool_);
+    return std::make_unique<Watched<transfer::Assembler>>(world_, *this,
+                                                          has_mempool ? &mempool_ : nullptr);
   return std::make_unique<Watched<swarm::SharedAssembler>>(
-      world_, *this, *world_.known, share(), world_.shared_checks, world_.shared_counters);
+      world_, *this, *world_.known,
+      has_mempool ? share() : swarm::MempoolShare{0, model::SmallDice(0, 0)}, world_.shared_checks,
+      world_.shared_counters);
 }
 
 swarm::MempoolShare ClientHost::share() const {
@@ -70,14 +75,30 @@ swarm::MempoolShare ClientHost::share() const {
 const std::string& ClientHost::name() const { return world_.network.name(host_); }
 
 void ClientHost::listen() {
-  port_.listen([this](const wire::Path& path, const Packet& packet) {
+  const auto take = [this](const wire::Path& path, const Packet& packet) {
     process_.post_datagram([this, path, packet, arrived = clock.now()] {
       from_relay_ = packet.from < world_.relays.size();
       if (!middleman_ || middleman_->receive(path, packet.bytes, arrived)) {
         client_->receive(path, packet.bytes, arrived);
       }
     });
-  });
+  };
+  port_.listen(take);
+  for (auto local = static_cast<uint16_t>(port_.locals.size()); HiddenLine & line : hidden) {
+    line.listen([take, local](const wire::Path& path, const Packet& packet) {
+      take({path.remote, local}, packet);
+    });
+    ++local;
+  }
+}
+
+void ClientHost::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  if (path.local < port_.locals.size()) return meter_.send_train(path, train, stride);
+  hidden[path.local - port_.locals.size()].send(path.remote, train, stride);
+}
+
+void ClientHost::on_exposed(const wire::Endpoint& address, const ledger::Hash& block) {
+  std::ranges::find(hidden, address, &HiddenLine::address)->expose(block);
 }
 
 Instant ClientHost::advance() {
@@ -103,6 +124,7 @@ void ClientHost::forget() {
   headers_.clear();
   held_.clear();
   tip_ = nullptr;
+  for (HiddenLine& line : hidden) line.forget();
   if (!spec_.knows_prefix) return;
   for (const ledger::BlockPtr& block : world_.blocks.prefix()) learn_header(block->header());
 }
@@ -129,8 +151,11 @@ void ClientHost::start() {
   }
   meter_.forward_to(middleman_ ? static_cast<wire::Outbox&>(*middleman_) : port_);
   if (spec_.pool_key) options.pool_key = world_.pool_keys[*spec_.pool_key];
-  client_ = std::make_unique<client::Client>(std::move(options), meter_, *assembler_,
-                                             static_cast<client::Listener&>(*this), clock.now());
+  std::vector<client::HiddenAddress> addresses;
+  for (HiddenLine& line : hidden) addresses.push_back(line.start());
+  client_ = std::make_unique<client::JoinedClient>(
+      std::move(options), std::move(addresses), static_cast<wire::Outbox&>(*this), *assembler_,
+      static_cast<client::Listener&>(*this), clock.now());
   process_.start();
   world_.observer.client_started(*this);
 }
@@ -139,6 +164,7 @@ void ClientHost::stop(bool keep_state) {
   if (!process_.alive()) return;
   world_.trace.event("{} stops{}", name(), keep_state ? "" : " and loses its state");
   memory_ = client_->memory();
+  for (size_t i = 0; i < hidden.size(); ++i) hidden[i].stop(client_->hidden(i).memory());
   process_.kill();
   world_.observer.client_stopped(*this, keep_state);
   client_.reset();
@@ -213,7 +239,8 @@ void ClientHost::submit(const Block& block, const client::SubmitOptions& options
 
 void ClientHost::send_ahead(const std::vector<ledger::TxPtr>& transactions,
                             client::Audience audience) {
-  if (running()) process_.post([&] { client_->send_ahead(transactions, clock.now(), audience); });
+  if (running())
+    process_.post([&] { client_->own().send_ahead(transactions, clock.now(), audience); });
 }
 
 void ClientHost::learn(const std::vector<ledger::TxPtr>& transactions) {

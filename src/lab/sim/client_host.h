@@ -6,6 +6,7 @@
 #include "adversary/rogue.h"
 #include "client/client.h"
 #include "sim/blocks.h"
+#include "sim/hidden_line.h"
 #include "sim/network.h"
 #include "sim/process.h"
 #include "sim/send_meter.h"
@@ -27,12 +28,13 @@ struct ClientSpec {
   bool shared_as = false;       // see World::new_endpoint()
   double known_tx = 0;          // with World::known: the chance that it holds any one transaction
   Duration batch_time = kTurn;  // see Process
+  size_t hidden_addresses = 0;
 };
 
 // The verdict on each signed announcement seen so far.
 using AnnouncementMemo = std::map<Bytes, std::optional<wire::Announcement>>;
 
-class ClientHost final : client::Listener {
+class ClientHost final : client::Listener, wire::Outbox {
  public:
   ClientHost(World& world, size_t index, const ClientSpec& spec);
 
@@ -71,7 +73,9 @@ class ClientHost final : client::Listener {
   swarm::MempoolShare share() const;
   const SendMeter& meter() const { return meter_; }
   bool running() const { return process_.running(); }
-  const client::Client& client() const { return *client_; }
+  // The one at the public addresses.
+  const client::Client& client() const { return std::as_const(*client_).own(); }
+  const client::JoinedClient& joined() const { return *client_; }
   std::optional<client::Status> status() const { return status_; }
   bool holds(const Block& block) const { return held_.contains(block.hash); }
   // The last one that it reported, across restarts that kept its state.
@@ -80,6 +84,7 @@ class ClientHost final : client::Listener {
   const client::SubmitResult* result(const Block& block) const;
 
   Clock clock;
+  std::deque<HiddenLine> hidden;
 
  private:
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
@@ -87,10 +92,12 @@ class ClientHost final : client::Listener {
   void on_status(client::Status status) override;
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
+  void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override;
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
   void on_header(const ledger::Entry& entry) override;
   void on_neighbours(const std::vector<wire::Endpoint>& known) override;
 
-  std::unique_ptr<transfer::Assembler> make_assembler();
+  std::unique_ptr<transfer::Assembler> make_assembler(bool has_mempool);
   Instant advance();
   const adversary::Forgery* forgery();
   void forget();
@@ -112,7 +119,7 @@ class ClientHost final : client::Listener {
   std::optional<adversary::RogueKind> rogue_kind_;
   std::map<const Block*, adversary::Forgery> forgeries_;  // by parent
   std::unique_ptr<swarm::Middleman> middleman_;           // It lets all pass until it turns.
-  std::unique_ptr<client::Client> client_;
+  std::unique_ptr<client::JoinedClient> client_;
   bool from_relay_ = false;  // the datagram that the client is reading
   std::optional<client::Status> status_;
   std::map<ledger::Hash, client::SubmitResult> results_;

@@ -51,21 +51,53 @@ void ConditionLog::update(const ClientHost& host, Time now) {
   Client& client = clients[number_of(host)];
   client.running.update(host.running(), now);
   client.unfit.update(!is_fit(host, world_), now);
+  update_links(client.own, host, host.host(), host.neighbours(), now);
+  client.hidden.resize(host.hidden.size());
+  for (size_t i = 0; const HiddenLine& line : host.hidden)
+    update_links(client.hidden[i++], host, line.host(), line.neighbours(), now);
+}
+
+void ConditionLog::update_links(Links& links, const ClientHost& client, HostId host,
+                                std::span<const wire::Endpoint> known, Time now) {
   for (HostId relay = 0; relay < world_.relays.size(); ++relay)
-    client.relays[relay].update(world_.network.round_trip_harm(host.host(), relay), now);
-  for (const wire::Endpoint& port : host.neighbours()) {
+    links.relays[relay].update(world_.network.round_trip_harm(host, relay), now);
+  for (const wire::Endpoint& port : known) {
     const std::optional<HostId> at = world_.network.host_at(port);
     const ClientHost* server = at ? world_.client_at(*at) : nullptr;
-    if (server != nullptr) client.servers.try_emplace(number_of(*server));
+    if (server != nullptr) links.servers.try_emplace(number_of(*server));
   }
-  for (auto& [number, link] : client.servers) {
+  for (auto& [number, link] : links.servers) {
     const ClientHost& server = *clients[number].host;
     // A server that has lost its state goes on under another number.
     if (number != number_of(server)) continue;
-    link.update(host.running() && is_fit(host, world_) && host.knows(server) && server.running() &&
+    const bool knows =
+        server.spec().serves_mbit && std::ranges::count(known, server.serving_port()) > 0;
+    link.update(client.running() && is_fit(client, world_) && knows && server.running() &&
                     is_fit(server, world_) &&
-                    world_.network.round_trip_harm(host.host(), server.host()) == Harm::none,
+                    world_.network.round_trip_harm(host, server.host()) == Harm::none,
                 now);
+  }
+}
+
+// What a client may hear through any chain needs no links, since each attestation is recorded.
+void ConditionLog::add_links(const Client& client, uint32_t number, check::Conditions& all) const {
+  const size_t count = world_.relays.size();
+  check::ClientConditions& its = all.clients[number];
+  for (const ConnectionTrail& path : std::span(client.own.relays).first(count))
+    its.relays.push_back(path.connection());
+  for (const auto& [server, link] : client.own.servers)
+    all.links.add(server, {number, {link.spans()}});
+
+  const check::Spans started = its.running.settled(client::JoinedClient::kLatestStart);
+  for (const Links& line : client.hidden) {
+    its.hidden.resize(count);
+    for (size_t relay = 0; relay < count; ++relay) {
+      const check::Connection path = line.relays[relay].connection();
+      its.hidden[relay].whole |= path.whole & started;
+      its.hidden[relay].impaired |= path.passable();
+    }
+    for (const auto& [server, link] : line.servers)
+      all.links.add(server, {number, {link.spans() & started}, true});
   }
 }
 
@@ -98,12 +130,7 @@ check::Conditions ConditionLog::conditions(Time end) const {
          .joined = client.first_tip,
          .following = client.following.spans(),
          .uplink_seconds_per_byte = 1 / transfer::mbit_to_bytes_per_s(host.spec().line.up_mbit)});
-    for (const ConnectionTrail& path : std::span(client.relays).first(count))
-      all.clients.back().relays.push_back(path.connection());
-    // What it may hear through any chain needs no links, since each attestation is recorded.
-    for (const auto& [server, link] : client.servers)
-      all.links.add(server, {number, {link.spans()}});
-    ++number;
+    add_links(client, number++, all);
   }
   return all;
 }

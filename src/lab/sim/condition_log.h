@@ -56,6 +56,11 @@ class ConditionLog {
     Trail misled;
     Trail forgetful;
   };
+  // Of one of a client's machines on the network.
+  struct Links {
+    PerRelay<ConnectionTrail> relays;
+    std::map<uint32_t, Trail> servers;  // the honest ones that it knows, and can reach
+  };
   // From its start until it loses its state. After that its machine runs another.
   struct Client {
     const ClientHost* host = nullptr;
@@ -63,8 +68,8 @@ class ConditionLog {
     Trail unfit;
     Trail following;
     Time first_tip = kForever;
-    PerRelay<ConnectionTrail> relays;
-    std::map<uint32_t, Trail> servers;  // the honest ones that it knows, and can reach
+    Links own;
+    std::vector<Links> hidden;
   };
 
   explicit ConditionLog(World& world) : world_(world) {}
@@ -85,6 +90,10 @@ class ConditionLog {
   std::map<HostId, Time> liars;  // and since when
 
  private:
+  void update_links(Links& links, const ClientHost& client, HostId host,
+                    std::span<const wire::Endpoint> known, Time now);
+  void add_links(const Client& client, uint32_t number, check::Conditions& all) const;
+
   World& world_;
   std::map<const ClientHost*, uint32_t> numbers_;
 };

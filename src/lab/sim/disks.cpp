@@ -117,7 +117,7 @@ std::optional<std::string> Disks::reachable_witness(size_t relay, const ledger::
   const ConditionLog::Relay& logged = log_.relays[relay];
   for (const auto& [number, seen] : clients_) {
     const ConditionLog::Client& client = log_.clients[number];
-    const Time path = std::max({client.running.since(), client.relays[relay].whole.since(),
+    const Time path = std::max({client.running.since(), client.own.relays[relay].whole.since(),
                                 logged.fast_running.since(), logged.slow_running.since()});
     const bool fit = (client.unfit.spans() & check::Span{started}).empty();
     // A poll period holds one poll of each client, and loss can take that one. So can an attacker

@@ -20,8 +20,7 @@ WorldOptions draw_options(uint64_t seed, const TraceOptions& trace, Family famil
   if (random.chance(0.02)) options.relays = random.one_of<size_t>({1, kMaxSimulatedRelays});
   // Larger than one request, and a sketch of several datagrams.
   if (random.chance(0.01)) options.block_bytes = wire::kMaxRequestBytes + 50'000;
-  if (family == Family::neighbours)
-    options.addresses_per_relay = random.one_of<size_t>({1, 1, 2, 8});
+  if (family != Family::relays) options.addresses_per_relay = random.one_of<size_t>({1, 1, 2, 8});
   return options;
 }
 
@@ -50,13 +49,15 @@ void draw_client(World& world, ClientSpec spec) {
   ClientHost& client = world.add_client(spec);
   for (const RelayHost& relay : world.relays) {
     world.network.link(client.host(), relay.host()) = draw_link(random, 150ms, 0.05);
+    for (const HiddenLine& line : client.hidden)
+      world.network.link(line.host(), relay.host()) = draw_link(random, 150ms, 0.05);
   }
   const bool joins_late = client.index() > 0 && random.chance(0.15);
   world.scheduler.at(random.between(0s, joins_late ? kLastEvent : 1s),
                      [&client] { client.start(); });
 }
 
-void draw_machines(World& world) {
+void draw_machines(World& world, Family family) {
   Dice& random = world.random;
   for (RelayHost& relay : world.relays) {
     for (HostId peer = 0; peer < relay.host(); ++peer) {
@@ -69,7 +70,8 @@ void draw_machines(World& world) {
     world.scheduler.at(random.between(0ms, 300ms), [&relay] { relay.start(); });
   }
   for (size_t pool = 0, pools = random.between(1, 2); pool < pools; ++pool) {
-    draw_client(world, {.pool_key = pool});
+    const size_t hidden = family == Family::pools ? random.one_of<size_t>({1, 1, 1, 2}) : 0;
+    draw_client(world, {.pool_key = pool, .hidden_addresses = hidden});
   }
   for (size_t nodes = random.between(1, 3); nodes > 0; --nodes) draw_client(world, {});
 }
@@ -87,6 +89,8 @@ void draw_servers(World& world) {
     for (const ClientHost& server : world.clients | std::views::drop(first)) {
       if (&server == &client) continue;
       world.network.link(client.host(), server.host()) = draw_link(random, 60ms, 0.02);
+      for (const HiddenLine& line : client.hidden)
+        world.network.link(line.host(), server.host()) = draw_link(random, 60ms, 0.02);
       if (by_name) client.name_neighbour(server);
     }
   }
@@ -96,18 +100,22 @@ void draw_servers(World& world) {
 
 Outcome outcome_of(World& world) {
   Outcome outcome{world.observer.violations(), world.trace.hash(), world.observer.tally()};
-  for (const ClientHost& client : world.clients) {
-    outcome.depths.merge(client.meter().needed());
-    const auto& excess = client.meter().excess();
-    if (!excess) continue;
+  const auto judge_sends = [&](const SendMeter& meter, HostId host) {
+    outcome.depths.merge(meter.needed());
+    const auto& excess = meter.excess();
+    if (!excess) return;
     const auto sender = static_cast<size_t>(excess->sender);
     outcome.violations.push_back(
         {"sends", excess->time,
          fmt::format("{}, as a {}, sent {:.0f} datagrams beyond {} a second, and may send {}; "
                      "the last was {}",
-                     world.network.name(client.host()), kSenderNames.at(sender), excess->depth,
+                     world.network.name(host), kSenderNames.at(sender), excess->depth,
                      kSendBounds.at(sender).per_s, kSendBounds.at(sender).depth,
                      model::type_name(excess->last))});
+  };
+  for (const ClientHost& client : world.clients) {
+    judge_sends(client.meter(), client.host());
+    for (const HiddenLine& line : client.hidden) judge_sends(line.meter(), line.host());
   }
   std::ranges::stable_sort(outcome.violations, {}, &Violation::time);
   return outcome;
@@ -118,10 +126,11 @@ Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {
   std::deque<Puppet> puppets;
   Tally drawn;
   try {
-    draw_machines(world);
-    if (family == Family::neighbours) draw_servers(world);
+    draw_machines(world, family);
+    if (family != Family::relays) draw_servers(world);
     const std::vector<Time> block_times = draw_blocks(world, puppets, drawn);
     world.run_for(std::max(draw_faults(world, block_times, drawn), kLastEvent) + kSettleTime +
+                  (family == Family::pools ? scenario::kHiddenWait + kClientDeadline : 0s) +
                   2 * world.observer.backlog());
   } catch (const std::exception& error) {
     world.observer.fail("crash", "{}", error.what());

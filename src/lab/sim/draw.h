@@ -20,6 +20,7 @@ Outcome outcome_of(World& world);
 enum class Family : uint8_t {
   relays,      // No client serves.
   neighbours,  // Several do, relays may have spare addresses, and a hijack leaves only chains.
+  pools,       // The same, and pools have hidden addresses, and lose their public ones.
 };
 
 Outcome run_seed(uint64_t seed, const TraceOptions& trace = {}, Family family = Family::relays);

@@ -33,6 +33,9 @@ class FaultDraw {
       if (client.spec().serves_mbit) servers_.push_back(&client);
     }
     if (!servers_.empty()) trouble_neighbours(block_times);
+    for (ClientHost& client : world_.clients) {
+      if (!client.hidden.empty()) hijack_pool(client, block_times);
+    }
     return last_;
   }
 
@@ -336,6 +339,32 @@ class FaultDraw {
       std::ranges::copy(both_ways(cut(only(client.host()), beyond)), std::back_inserter(taps));
     }
     schedule_taps("cut between clients", [taps] { return taps; });
+  }
+
+  // Its public address loses the relays and most neighbours. A hidden one may be hit like any node,
+  // and may be taken once a block has left from it.
+  void hijack_pool(ClientHost& pool, const std::vector<Time>& block_times) {
+    const Hosts others = world_.relay_hosts() | (world_.client_hosts() & ~only(pool.host()));
+    if (random_.chance(0.85)) {
+      ++drawn_["pools hijacked"];
+      begin_ = random_.between(0s, 8s);
+      end_ = random_.chance(0.7) ? kForever : begin_ + random_.between(1s, 12s);
+      sever(only(pool.host()), random_.chance(0.8) ? others : others & ~only(any_server().host()));
+    }
+    for (HiddenLine& line : pool.hidden) {
+      if (random_.chance(0.5)) {
+        draw_spell(block_times);
+        if (random_.chance(0.5)) end_ = kForever;
+        sever(only(line.host()), random_.chance(0.7) ? world_.relay_hosts() : others);
+      }
+      if (random_.chance(0.5)) continue;
+      line.when_exposed = [&world = world_, host = line.host(), wait = random_.between(0s, 3s)] {
+        world.scheduler.at(world.now() + wait, [&world, host] {
+          world.observer.count("hidden addresses taken");
+          world.network.add_tap(cut(~only(host), only(host)));
+        });
+      };
+    }
   }
 
   void break_chain() {

@@ -23,7 +23,7 @@ struct Settings {
   unsigned threads = 1;
   uint64_t max_failures = UINT64_MAX;
   std::string promise;
-  bool neighbours = false;
+  sim::Family family = sim::Family::relays;
   bool trace = false;
   bool packets = false;
   bool tally = false;
@@ -52,7 +52,7 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
           ->expected(0, 1)
           ->default_str("overload")
           ->check(CLI::IsMember(shapes))
-          ->excludes("--neighbours");
+          ->excludes("--neighbours", "--pools");
   const auto add = [&]<class Value>(const char* name, Value CrowdOptions::* field,
                                     const char* help) {
     const auto set = [&crowd, field](const Value& value) {
@@ -93,8 +93,7 @@ Report run_one(const Settings& settings, uint64_t seed) {
   const sim::TraceOptions trace{settings.trace || settings.packets ? &std::cout : nullptr,
                                 settings.packets};
   if (!settings.crowd) {
-    return {sim::run_seed(seed, trace,
-                          settings.neighbours ? sim::Family::neighbours : sim::Family::relays)};
+    return {sim::run_seed(seed, trace, settings.family)};
   }
   sim::CrowdOptions options = *settings.crowd;
   options.seed = seed;
@@ -167,8 +166,12 @@ int main(int argc, char** argv) {
     app.add_option("--threads", settings.threads)->check(CLI::PositiveNumber);
     app.add_option("--max-failures", settings.max_failures, "Stop after this many");
     app.add_option("--promise", settings.promise, "Count only failures of this one, such as P4");
-    app.add_flag("--neighbours", settings.neighbours,
-                 "Draw serving clients too, and a hijack that leaves only chains of them");
+    app.add_flag_callback(
+        "--pools", [&] { settings.family = sim::Family::pools; },
+        "As --neighbours, with hijacked pools that have hidden addresses");
+    app.add_flag_callback(
+        "--neighbours", [&] { settings.family = sim::Family::neighbours; },
+        "Draw serving clients too, and a hijack that leaves only chains of them");
     app.add_flag("--trace", settings.trace, "Print every event");
     app.add_flag("--packets", settings.packets, "Print every event and every datagram");
     app.add_flag("--tally", settings.tally, "Print what was drawn and what was checked");

@@ -40,7 +40,8 @@ void Wiretap::on_packet(const Packet& packet) {
 
 void Wiretap::on_neighbour_packet(const ClientHost& sender, const Packet& packet) {
   if (sender.spec().pool_key && packet.source != sender.locals().front()) {
-    observer_.add({.kind = check::Record::Kind::exposed}, sender);
+    observer_.add(
+        {.kind = check::Record::Kind::exposed, .reason = "a neighbour its second address"}, sender);
   }
   if (!sender.spec().serves_mbit || packet.source != sender.serving_port()) return;
   on_served(packet);

@@ -20,6 +20,7 @@ std::shared_ptr<const ledger::HeaderTree> prefix_tree(const Setup& setup) {
 client::Options options_of(const SharedState& shared, ClientId id,
                            std::vector<wire::Endpoint> locals) {
   const ClientSpec& spec = shared.setup.clients[id];
+  locals.resize(locals.size() - spec.hidden_addresses.size());
   client::Options options{.roster = shared.setup.roster,
                           .locals = std::move(locals),
                           .pool_key = spec.pool_key,
@@ -31,6 +32,38 @@ client::Options options_of(const SharedState& shared, ClientId id,
   return options;
 }
 
+// The plain node at a hidden address, which has no mempool.
+struct HiddenNode final : client::Listener {
+  HiddenNode(SharedState& its_shared, ClientId its_id, size_t its_number,
+             const wire::Endpoint& port, SharedChecks& announcements, Counters& counters)
+      : shared(its_shared),
+        id(its_id),
+        number(its_number),
+        local(port),
+        assembler(shared.blocks, {0, SmallDice(~shared.setup.seed, id), id}, announcements,
+                  counters) {}
+
+  void on_neighbours(const std::vector<wire::Endpoint>& known) override {
+    shared.log_neighbours(id, known, number);
+  }
+  client::HiddenAddress address() {
+    const bool knows = shared.setup.clients[id].knows_prefix;
+    return {local,
+            &assembler,
+            this,
+            shared.setup.roster,
+            knows ? shared.headers : nullptr,
+            knows ? shared.memory() : client::Memory{}};
+  }
+
+  SharedState& shared;
+  ClientId id;
+  size_t number;
+  wire::Endpoint local;
+  SharedAssembler assembler;
+  bool exposed = false;
+};
+
 class LibraryClient final : public HostedClient, client::Listener {
  public:
   LibraryClient(SharedState& shared, ClientId id, std::vector<wire::Endpoint> locals,
@@ -40,8 +73,8 @@ class LibraryClient final : public HostedClient, client::Listener {
         assembler_(shared.blocks, shared.share_of(id), announcements, counters),
         middleman_(shared.setup.clients[id].middleman ? shared.setup.clients[id].middleman(link)
                                                       : nullptr),
-        client_(options_of(shared, id, std::move(locals)), middleman_ ? *middleman_ : link,
-                assembler_, *this, monotonic_now()) {}
+        client_(options_of(shared, id, locals), hide(locals, announcements, counters),
+                middleman_ ? *middleman_ : link, assembler_, *this, monotonic_now()) {}
 
   void receive(const wire::Path& path, ByteView datagram, Instant arrived) override {
     if (!middleman_ || middleman_->receive(path, datagram, arrived))
@@ -51,19 +84,44 @@ class LibraryClient final : public HostedClient, client::Listener {
     const Instant middleman_due = middleman_ ? middleman_->advance(now) : kNever;
     return std::min(middleman_due, client_.advance(now, wall_now()));
   }
-  client::Client* client() override { return &client_; }
+  client::JoinedClient* client() override { return &client_; }
+  bool has_exposed(size_t hidden) const override { return hidden_[hidden]->exposed; }
 
   uint64_t admitted_by(Instant now) const override {
-    uint64_t relays = 0;
-    for (const client::RelayView& view : client_.relays(now)) {
-      if (view.admitted && view.advertising) relays |= relay_bit(*shared_.setup.roster, view.id);
-    }
+    const auto admitting = [&](const client::Client& client) {
+      uint64_t relays = 0;
+      for (const client::RelayView& view : client.relays(now)) {
+        if (view.admitted && view.advertising) relays |= relay_bit(*shared_.setup.roster, view.id);
+      }
+      return relays;
+    };
+    uint64_t relays = admitting(client_.own());
+    for (size_t i = 0; i < hidden_.size(); ++i) relays &= admitting(client_.hidden(i));
     return relays;
   }
 
  private:
   using Kind = Record::Kind;
 
+  std::vector<client::HiddenAddress> hide(std::span<const wire::Endpoint> locals,
+                                          SharedChecks& announcements, Counters& counters) {
+    std::vector<client::HiddenAddress> addresses;
+    for (const auto& local : locals.last(shared_.setup.clients[id_].hidden_addresses.size())) {
+      hidden_.push_back(std::make_unique<HiddenNode>(shared_, id_, hidden_.size(), local,
+                                                     announcements, counters));
+      addresses.push_back(hidden_.back()->address());
+    }
+    return addresses;
+  }
+
+  void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override {
+    for (const auto& node : hidden_) {
+      if (node->local != address) continue;
+      node->exposed = true;
+      shared_.log.add(
+          {.kind = Kind::left_hidden, .client = id_, .block = block, .seq = node->number});
+    }
+  }
   void on_neighbours(const std::vector<wire::Endpoint>& known) override {
     shared_.log_neighbours(id_, known);
   }
@@ -93,7 +151,8 @@ class LibraryClient final : public HostedClient, client::Listener {
   ClientId id_;
   SharedAssembler assembler_;
   std::unique_ptr<Middleman> middleman_;
-  client::Client client_;
+  std::vector<std::unique_ptr<HiddenNode>> hidden_;
+  client::JoinedClient client_;
 };
 
 }  // namespace
@@ -111,8 +170,11 @@ client::Memory SharedState::memory() const {
   return {.tip = headers->best()->hash, .complete = headers->best()->hash};
 }
 
-void SharedState::log_neighbours(ClientId client, std::span<const wire::Endpoint> serving_ports) {
-  Record record{.kind = Record::Kind::neighbours, .client = client};
+void SharedState::log_neighbours(ClientId client, std::span<const wire::Endpoint> serving_ports,
+                                 std::optional<size_t> hidden) {
+  Record record{.kind = hidden ? Record::Kind::hidden_neighbours : Record::Kind::neighbours,
+                .client = client,
+                .seq = hidden.value_or(0)};
   for (const wire::Endpoint& port : serving_ports) {
     if (const auto server = book.find(port)) {
       record.servers.push_back(server->client);

@@ -1,6 +1,7 @@
 // What sits behind a link: a client in this process, or the proxy of one in another.
 #pragma once
 
+#include "client/hidden/joined_client.h"
 #include "swarm/address_book.h"
 #include "swarm/log.h"
 #include "swarm/shared_assembler.h"
@@ -14,7 +15,8 @@ struct SharedState {
   MempoolShare share_of(ClientId client) const;
   // The start of every client, in this process or not.
   client::Memory memory() const;
-  void log_neighbours(ClientId client, std::span<const wire::Endpoint> serving_ports);
+  void log_neighbours(ClientId client, std::span<const wire::Endpoint> serving_ports,
+                      std::optional<size_t> hidden = std::nullopt);
 
   Setup setup;
   std::shared_ptr<const ledger::HeaderTree> headers;
@@ -32,13 +34,15 @@ class HostedClient {
   // Bit I: relay I has admitted it, and has announced a tip to it.
   virtual uint64_t admitted_by(Instant now) const = 0;
   // Null for a process.
-  virtual client::Client* client() = 0;
+  virtual client::JoinedClient* client() = 0;
+  // Whether a block has left from this hidden address.
+  virtual bool has_exposed(size_t /*hidden*/) const { return false; }
 };
 
 // The bit of a relay in LinkSpec::reachable and HostedClient::admitted_by.
 uint64_t relay_bit(const wire::Roster& roster, wire::RelayId id);
 
-// `locals` has a port on each of its addresses, and then its serving port, if it serves.
+// `locals` has a port on each of its addresses, and then on its hidden ones, or its serving port.
 std::unique_ptr<HostedClient> make_library_client(SharedState& shared, ClientId id,
                                                   std::vector<wire::Endpoint> locals,
                                                   wire::Outbox& link, SharedChecks& announcements,

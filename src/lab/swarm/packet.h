@@ -24,7 +24,7 @@ struct Peer {
   };
   uint32_t index = 0;  // of the relay or the client
   Kind kind = Kind::relay;
-  uint8_t address = 0;  // which of a relay's
+  uint8_t address = 0;  // which of a relay's, or of a client's
 
   auto operator<=>(const Peer&) const = default;
 };

@@ -96,7 +96,7 @@ class ProcessClient final : public HostedClient {
   }
 
   uint64_t admitted_by(Instant /*now*/) const override { return announced_by_; }
-  client::Client* client() override { return nullptr; }
+  client::JoinedClient* client() override { return nullptr; }
 
  private:
   std::vector<std::string> command(const std::filesystem::path& folder) const {

@@ -33,6 +33,8 @@ struct ClientSpec {
   MakeMiddleman middleman;            // may be empty; if not, the client is never a process
   bool joins_later = false;           // it does nothing until Swarm::join()
   bool knows_prefix = true;           // else it starts with no headers and no memory
+  // Of a pool. They follow `addresses`, and share their link.
+  std::vector<wire::Endpoint> hidden_addresses;
 };
 
 struct Setup {
@@ -62,7 +64,8 @@ struct Setup {
 enum class Direction : uint8_t { from_client, to_client };
 
 // Called from several threads at once, for every train of datagrams. What one client sends another
-// is asked about once, as it comes to the receiver.
+// is asked about once, as it comes to the receiver. Addresses are numbered as by routing::Hijack,
+// so a hidden one has another number once a block has left from it.
 using Fates = std::function<Fate(ClientId client, uint32_t address, Peer, Direction)>;
 
 // Two fractions from 0 to 1. Called from several threads at once.
@@ -76,16 +79,19 @@ enum class Cut : uint8_t {
 
 struct Record {
   enum class Kind : uint8_t {
-    submit,      // client, block
-    saved,       // client, block, receipts
-    unsaved,     // client, block, reason: the submission was rejected or timed out
-    announce,    // relay, block, work, time_ms, seq: once, when a client first sees it
-    have,        // client, block
-    tip,         // client, block, work
-    status,      // client, status
-    neighbours,  // client, servers, ports: all that it now knows, in this swarm and outside
-    serves,      // client, ports: its serving port
-    roster,      // client, seq: the serial that it has taken
+    submit,             // client, block
+    saved,              // client, block, receipts
+    unsaved,            // client, block, reason: the submission was rejected or timed out
+    announce,           // relay, block, work, time_ms, seq: once, when a client first sees it
+    have,               // client, block
+    tip,                // client, block, work
+    status,             // client, status
+    neighbours,         // client, servers, ports: all that it now knows, in this swarm and outside
+    serves,             // client, ports: its serving port
+    roster,             // client, seq: the serial that it has taken
+    hidden_neighbours,  // as `neighbours`, for the hidden address number `seq`
+    left_hidden,        // client, seq, block
+    exposed,            // client, reason
   };
   Kind kind = Kind::have;
   Instant at;  // CLOCK_MONOTONIC, read when it happened

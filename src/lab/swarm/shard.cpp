@@ -1,6 +1,7 @@
 #include "swarm/shard.h"
 
 #include "base/error.h"
+#include "model/pool_signs.h"
 #include "swarm/process_client.h"
 
 namespace tessera::swarm {
@@ -85,6 +86,14 @@ Shard::Shard(SharedState& shared, std::optional<wire::Endpoint> only)
         shared.log.add(announcement_record(announcement));
       }) {}
 
+uint32_t Shard::address_number(const Station& station, uint16_t local) {
+  const ClientSpec& spec = station.spec;
+  if (local < spec.addresses.size()) return local;
+  if (spec.hidden_addresses.empty()) return 0;  // The serving port.
+  const bool exposed = station.hosted && station.hosted->has_exposed(local - spec.addresses.size());
+  return local + (exposed ? spec.hidden_addresses.size() : 0);
+}
+
 Port Shard::open_port(const Station& station, const wire::Endpoint& address, uint16_t local) {
   const Port port = ports_.open(address, station.index, local);
   shared_.book.add(port.endpoint, {&inbox_, station.id, station.index, local});
@@ -95,6 +104,7 @@ void Shard::add(ClientId id, bool is_process) {
   Station& station = stations_.emplace_back(*this, id, shared_.setup.clients[id], is_process);
   alarms_.emplace_back();
   std::vector<wire::Endpoint> addresses = station.spec.addresses;
+  std::ranges::copy(station.spec.hidden_addresses, std::back_inserter(addresses));
   if (station.spec.serves_mbit) addresses.push_back(station.spec.addresses[0]);
   for (const wire::Endpoint& address : addresses) {
     station.ports.push_back(open_port(station, address, station.ports.size()));
@@ -226,6 +236,11 @@ void Shard::send(Station& station, const wire::Path& path, ByteView train, size_
 
 void Shard::send_to_relay(Station& station, const wire::Path& path, Peer relay, ByteView datagram) {
   ++counters_.datagrams_out;
+  if (path.local > 0 && address_number(station, path.local) >= station.spec.addresses.size() &&
+      model::shows_a_pool(datagram)) {
+    shared_.log.add(
+        {.kind = Record::Kind::exposed, .client = station.id, .reason = model::kShownWhenHidden});
+  }
   const Instant exit = station.uplink.carry(header_bytes(path.remote) + datagram.size(), now_);
   if (exit == kNever) return;
   Packet* packet = packet_from(station, path, datagram, exit);
@@ -263,7 +278,8 @@ void Shard::leave_uplink(Station& station, const wire::Path& path, ByteView trai
   packet->path = {station.ports[path.local].endpoint, to->local};
   packet->port = path.remote.port;
   packet->owner = to->station;
-  packet->peer = {station.id, Peer::Kind::client};
+  packet->peer = {station.id, Peer::Kind::client,
+                  static_cast<uint8_t>(address_number(station, path.local))};
   to->inbox->push(packet);
 }
 
@@ -291,8 +307,7 @@ Packet* Shard::travel(Station& station, Packet* packet, Direction direction) {
       (peer.kind == Peer::Kind::relay && (station.reachable >> peer.index & 1) == 0)) {
     fate = Fate::drop;
   } else if (fates_) {
-    const size_t local = packet->path.local;
-    fate = fates_(station.id, local < station.spec.addresses.size() ? local : 0, peer, direction);
+    fate = fates_(station.id, address_number(station, packet->path.local), peer, direction);
   }
   packet->at += delay_of(station, peer);
   switch (fate) {
@@ -423,7 +438,7 @@ void Shard::send_ahead(std::span<const LooseTx> transactions, const KnownBlock* 
     shared_.share_of(station.id).for_block(of).add_share({at(from), at(to)}, held);
     if (held.empty()) continue;
     now_ = monotonic_now();
-    in_client([&] { station.client()->send_ahead(held, now_, client::Audience::everyone); });
+    in_client([&] { station.client()->own().send_ahead(held, now_, client::Audience::everyone); });
     advance_soon(station);
   }
 }
@@ -454,7 +469,8 @@ size_t Shard::unadmitted() const {
 size_t Shard::unsent_transactions() const {
   size_t unsent = 0;
   for (const Station& station : stations_) {
-    if (station.spec.pool_key && station.hosted) unsent += station.client()->unsent_transactions();
+    if (station.spec.pool_key && station.hosted)
+      unsent += station.client()->own().unsent_transactions();
   }
   return unsent;
 }
@@ -479,7 +495,7 @@ void Shard::add_counters(Counters& total) const {
   for (const Station& station : stations_) {
     if (station.client() == nullptr) continue;
     using Own = client::Counters;
-    const Own own = station.client()->counters();
+    const Own own = station.client()->own().counters();
     for (const auto field : std::initializer_list<uint64_t Own::*>{
              &Own::datagrams, &Own::dropped, &Own::requests, &Own::timeouts, &Own::refusals,
              &Own::data_bytes, &Own::duplicate_bytes, &Own::forecast_bytes, &Own::failed_checks}) {

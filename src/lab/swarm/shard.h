@@ -55,7 +55,7 @@ class Shard {
     Station(Shard& its_shard, ClientId its_id, const ClientSpec& its_spec, bool process);
     void send_train(const wire::Path& path, ByteView train, size_t stride) override;
     std::vector<wire::Endpoint> locals() const;
-    client::Client* client() const { return hosted ? hosted->client() : nullptr; }
+    client::JoinedClient* client() const { return hosted ? hosted->client() : nullptr; }
 
     // With thousands of stations, each datagram finds its own out of the cache. So all that a
     // datagram needs is held here, next to each other, and not looked up in `spec`.
@@ -72,7 +72,8 @@ class Shard {
     boost::container::small_vector<Duration, 8> delays;  // by relay
     LinkQueue downlink;
     Lane uplink;
-    boost::container::small_vector<Port, 2> ports;  // one for each address; then the serving port
+    boost::container::small_vector<Port, 2>
+        ports;  // by address; then hidden ones, or the serving port
 
     const ClientSpec& spec;
     Interceptor interceptor;
@@ -110,6 +111,7 @@ class Shard {
     uint64_t pushed_ = 0;
   };
 
+  static uint32_t address_number(const Station& station, uint16_t local);
   Port open_port(const Station& station, const wire::Endpoint& address, uint16_t local);
   bool move_packets();
   template <class Call>

@@ -79,7 +79,9 @@ std::optional<wire::Endpoint> only_address(const Setup& setup) {
       throw InputError("a client's link has {} round-trip times for {} relays",
                        client.link.rtt.size(), setup.roster->relays.size());
     }
-    for (const wire::Endpoint& address : client.addresses) {
+    std::vector<wire::Endpoint> addresses = client.addresses;
+    std::ranges::copy(client.hidden_addresses, std::back_inserter(addresses));
+    for (const wire::Endpoint& address : addresses) {
       if (last == address) continue;
       if (!is_local(address)) {
         throw InputError("the client address {} is not one of this host's", to_string(address));

@@ -81,11 +81,11 @@ class Checker : public testing::Test {
            nodes = 3
            pools = 2
            client_class = [{{name = "all", share = 0.67{}}}, {{name = "one", share = 0.33, relays = [2]{}}}]
-           pool_class = [{{name = "pools", count = 2, uplink_mbit = 8}}]
+           pool_class = [{{name = "pools", count = 2, uplink_mbit = 8{}}}]
            block = [{{at_s = 0, pool = 0}}, {{at_s = 10, pool = 0}}]
            event = [{}]
            {})",
-        first_class_keys_, more_keys_, events, top_keys_));
+        first_class_keys_, more_keys_, pool_keys_, events, top_keys_));
     tidy(history_);
     const Verdict verdict(plan, history_, measured);
     summary_ = verdict.summary;
@@ -100,6 +100,7 @@ class Checker : public testing::Test {
   History history_;
   std::string first_class_keys_;
   std::string more_keys_;
+  std::string pool_keys_;
   std::string top_keys_;
   Json summary_;
   int exit_code_ = -1;
@@ -525,6 +526,46 @@ TEST_F(CheckerWithNeighbours, ABrokenChainMustBeNoticed) {
   EXPECT_THAT(broken_with(kCut), ElementsAre(8));
   say(2, client::Status::stale, 16s);
   EXPECT_THAT(broken_with(kCut), IsEmpty());
+}
+
+// The pools' own relay is gone from 2 s on, and only their hidden addresses know a server.
+class CheckerWithHiddenAddresses : public CheckerWithNeighbours {
+ protected:
+  CheckerWithHiddenAddresses() {
+    pool_keys_ = ", relays = [2], hidden_addresses = 1";
+    for (const uint32_t pool : {3, 4})
+      add({.kind = hidden_neighbours, .who = pool, .at = -5s, .servers = {0}});
+  }
+};
+
+TEST_F(CheckerWithHiddenAddresses, APoolIsOwedEachBlockAndFreshnessThere) {
+  EXPECT_THAT(broken_with(), IsEmpty());
+  EXPECT_EQ(summary_["cut_off_mining_percent"], 0);
+  EXPECT_EQ(summary_["blocks_of_hidden_pools"], 1);
+  EXPECT_EQ(summary_["blocks_from_hidden_addresses"], 0);
+  redeliver(4, 2, 15101ms);
+  EXPECT_THAT(broken_with(), ElementsAre(2));
+  redeliver(4, 2, 11s);
+  say(4, client::Status::stale, 3s);
+  EXPECT_THAT(broken_with(), ElementsAre(8));
+  add({.kind = hidden_neighbours, .who = 4, .at = -4s});
+  EXPECT_THAT(broken_with(), IsEmpty());
+  EXPECT_NEAR(summary_["cut_off_mining_percent"], 33.33, 0.01);
+}
+
+TEST_F(CheckerWithHiddenAddresses, ItsOwnBlockMayWaitButMustLeave) {
+  constexpr auto kLonger = R"({at_s = 20, do = "rebind"})";
+  std::erase_if(history_, [](const Record& r) { return r.kind != submit && r.block == hash(2); });
+  EXPECT_THAT(broken_with(), IsEmpty());  // The run ends before it is due.
+  EXPECT_THAT(broken_with(kLonger), ElementsAre(1));
+}
+
+TEST_F(CheckerWithHiddenAddresses, ItCountsWhatLeftAndBlamesWhatNeedNotHave) {
+  add({.kind = left_hidden, .who = 3, .at = 10s, .block = hash(2)});
+  EXPECT_THAT(broken_with(), IsEmpty());
+  EXPECT_EQ(summary_["blocks_from_hidden_addresses"], 1);
+  add({.kind = exposed, .who = 3, .at = 1s, .reason = "its key"});
+  EXPECT_THAT(broken_with(), ElementsAre(kPrivacy));
 }
 
 TEST_F(Checker, P8AnnouncementsCarryTheRelaysTime) {

@@ -1,5 +1,6 @@
 #include "scenario/chains.h"
 
+#include "routing/campaign.h"
 #include "scenario/text.h"
 
 namespace tessera::scenario {
@@ -65,6 +66,51 @@ TEST(Chains, EverySecondBlockOfAHijackGoesToAPoolThatHasOnlyNeighbours) {
     EXPECT_TRUE(!stranded.back() || chains.extend(chains.direct())[miner].contains(block.at));
   }
   EXPECT_THAT(stranded, ElementsAre(false, false, true, false, true, false));
+}
+
+// With a hijack that never ends, the lab's spans must say what the planner's search says.
+TEST(Chains, AgreeWithThePlannerOnOneWayPathsAndHiddenAddresses) {
+  Plan plan = plan_of(R"(relays = 4
+      nodes = 300
+      network = {pools_may_rent = false}
+      client_class = [{serving_percent = 10}]
+      pool_class = [{count = 60, hidden_addresses = 1}]
+      blocks = {count = 6, interval_s = 3}
+      event = [{at_s = 1, do = "hijack", prefixes = 14}])");
+  const routing::World world(rehearsal_setup(plan));
+  routing::Campaign campaign(world, plan.scenario.events[0].as<Hijack>()->order);
+  const routing::Ways ways = campaign.ways();
+  const routing::Adjacency neighbours = routing::draw_neighbours(world);
+  std::vector<KnownServers> known(360);
+  HiddenOutcomes hidden;
+  for (uint32_t row = 0; row < 420; ++row) {
+    KnownServers& servers = row < 360 ? known[row] : hidden[{row - 60, 0}].known;
+    for (const uint32_t server : neighbours[row]) servers[server] = kAlways;
+    if (row >= 360 && !ways.can_send(row - 60)) hidden[{row - 60, 0}].exposed = 2s;
+  }
+  const Reach reach(plan);
+  const Chains chains(plan, reach, known, hidden);
+  const auto own = [&](uint32_t relay) {
+    std::vector<Spans> paths;
+    for (uint32_t client = 0; client < 360; ++client) {
+      paths.push_back(reach.path(client, relay));
+      if (client >= 300) paths.back() |= chains.hidden_paths(client)[relay];
+    }
+    return paths;
+  };
+  const std::vector<Spans> by_any_means = chains.extend(own, 4, {.one_way = true});
+  const std::vector<Spans> two_way = chains.extend(own, 4, {});
+  int by_one_way_paths = 0;
+  for (uint32_t client = 0; client < 360; ++client) {
+    const bool has_way = by_any_means[client].contains(3s);
+    EXPECT_EQ(has_way, ways.standing(client) != routing::Standing::kCutOff) << client;
+    by_one_way_paths += has_way && !two_way[client].contains(3s);
+  }
+  EXPECT_GT(by_one_way_paths, 0);
+
+  choose_stranded_miners(plan, reach, chains);
+  EXPECT_EQ(ways.has_way(plan.scenario.client_of_pool(plan.blocks[2].pool)), false);
+  EXPECT_TRUE(chains.ways()[plan.scenario.client_of_pool(plan.blocks[2].pool)].contains(6s));
 }
 
 }  // namespace

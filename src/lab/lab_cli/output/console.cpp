@@ -87,6 +87,12 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
     rows.emplace_back("Ports useful during the backlog",
                       fmt::format("{:.0f}%", backlog["useful_percent"].get<double>()));
   }
+  if (summary["blocks_of_hidden_pools"] > 0 || summary["blocks_from_hidden_addresses"] > 0) {
+    rows.insert(
+        rows.end(),
+        {{"Blocks mined with only a hidden way", grouped(summary["blocks_of_hidden_pools"])},
+         {"Blocks sent from hidden addresses", grouped(summary["blocks_from_hidden_addresses"])}});
+  }
   rows.emplace_back("Clients cut off", grouped(summary["cut_off_clients"]));
   if (summary["attacker_clients"] > 0)
     rows.emplace_back("Clients inside the attacker's AS", grouped(summary["attacker_clients"]));

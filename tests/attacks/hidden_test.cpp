@@ -1,0 +1,146 @@
+// A pool with hidden addresses, whose public one is hijacked.
+#include "attacks/story.h"
+
+namespace tessera::sim {
+namespace {
+
+using client::Route;
+
+class Hidden : public Story {
+ protected:
+  void SetUp() override {
+    Story::SetUp();
+    world.run_for(8s);
+    ASSERT_THAT(line().neighbours(), testing::Contains(server.serving_port()));
+  }
+
+  HiddenLine& line(size_t number = 0) { return hider.hidden[number]; }
+  Hosts others() const { return relays() | only(server.host()); }
+  Interference hijack() { return separate(only(hider.host()), others()); }
+  size_t exposed() { return line(0).blocks_sent() + line(1).blocks_sent(); }
+  bool saves(const Block& block, Duration limit) {
+    hider.submit(block);
+    return world.run_until([&] { return hider.result(block) != nullptr; }, limit) &&
+           hider.result(block)->state == Submitted::saved;
+  }
+
+  ClientHost& server = world.add_client({.serves_mbit = 200});
+  ClientHost& hider = world.add_client({.pool_key = 1, .hidden_addresses = 2});
+};
+
+TEST_F(Hidden, ItLearnsThereAndStaysFresh) {
+  auto cut = hijack();
+  const auto no_relay = separate(only(line(0).host()) | only(line(1).host()), relays());
+  EXPECT_TRUE(world.run_until([&] { return hider.joined().route() == Route::hidden; }, 8s));
+  const Block& block = publish(mine());
+  EXPECT_EQ(hider.tip(), &block);
+  EXPECT_EQ(hider.status(), Status::fresh);
+  EXPECT_NE(hider.client().tip().hash, block.hash) << "its public address must not tell of it";
+
+  cut.lift();
+  EXPECT_TRUE(world.run_until([&] { return hider.client().tip().hash == block.hash; }, 5s));
+  EXPECT_TRUE(world.run_until([&] { return hider.joined().route() == Route::relay; }, 5s));
+  const auto deliveries = std::ranges::count_if(world.observer.history(), [&](const auto& record) {
+    return record.kind == check::Record::Kind::have && record.block == block.hash;
+  });
+  EXPECT_EQ(deliveries, world.clients.size());
+  EXPECT_EQ(exposed(), 0);
+}
+
+TEST_F(Hidden, ItFetchesThePoolsOwnBlockLikeAnyNode) {
+  const Block& block = mine();
+  hider.learn(miner::loose_transactions(*block.block));
+  ASSERT_TRUE(saves(block, 1s));
+  world.run_for(10s);
+  EXPECT_EQ(exposed(), 0);
+  const client::Client& hidden = hider.joined().hidden(0);
+  EXPECT_EQ(hidden.tip().hash, block.hash);
+  EXPECT_GE(hidden.counters().data_bytes, block.bytes.size());
+  EXPECT_NE(hidden.memory().relays[0].ticket->credential.id,
+            hider.joined().hidden(1).memory().relays[0].ticket->credential.id);
+}
+
+TEST_F(Hidden, ABlockLeavesFromThereOnlyAfterAWaitAndTheNextAtOnce) {
+  const auto cut = hijack();
+  world.run_for(6s);
+  const Block& first = mine();
+  EXPECT_FALSE(saves(first, 2900ms));
+  EXPECT_EQ(exposed(), 0);
+  EXPECT_TRUE(world.run_until([&] { return hider.result(first) != nullptr; }, 600ms));
+  EXPECT_TRUE(saves(mine(), 500ms));
+  EXPECT_EQ(line(0).blocks_sent(), 2);
+  EXPECT_EQ(line(1).blocks_sent(), 0);
+
+  const auto taken = separate(only(line(0).host()), others());
+  world.run_for(6s);
+  EXPECT_TRUE(saves(mine(), 4s));
+  EXPECT_EQ(line(1).blocks_sent(), 1);
+}
+
+TEST_F(Hidden, ABlockThatGetsOutOneWayExposesNothing) {
+  const auto deaf = apply({cut(others(), only(hider.host()))});
+  world.run_for(100ms);
+  EXPECT_TRUE(saves(mine({.bytes = 1000}), 2s));
+  world.run_for(10s);
+  EXPECT_EQ(exposed(), 0);
+}
+
+TEST_F(Hidden, APathThatDropsOnlyBlocksCannotLoseOne) {
+  const auto choked = apply({block_bodies(only(hider.host()), others())});
+  EXPECT_TRUE(saves(mine(), 8s));
+  EXPECT_EQ(exposed(), 1);
+}
+
+TEST_F(Hidden, ALineThatBeginsLateStillBringsWhatThePoolMissed) {
+  hider.stop(false);
+  auto down = separate(only(line(0).host()) | only(line(1).host()), others());
+  hider.start();
+  ASSERT_TRUE(becomes(hider, Status::fresh, 3s));
+  world.run_for(1s);
+  const auto cut = hijack();
+  const Block& first = mine();
+  const Block& second = mine_on(first);
+  pool.submit(first);
+  pool.submit(second);
+  world.run_for(6s);
+  down.lift();
+  EXPECT_TRUE(world.run_until([&] { return hider.holds(first) && hider.holds(second); }, 5s));
+}
+
+TEST_F(Hidden, AfterARestartInAHijackItStillKnowsItsNeighbours) {
+  const Block& before = publish(mine());
+  const auto cut = hijack();
+  const auto no_relay = separate(only(line(0).host()) | only(line(1).host()), relays());
+  hider.stop();
+  hider.start();
+  EXPECT_EQ(hider.joined().tip().hash, before.hash);
+  world.run_for(client::JoinedClient::kLatestStart);
+  publish(mine());
+}
+
+// The checks of every seed can fail.
+TEST(HiddenLines, AreCaughtShowingAKeyOrANewBlock) {
+  World world({});
+  ClientHost& pool = world.add_client({.pool_key = 0, .hidden_addresses = 1});
+  struct Leak final : wire::Outbox {
+    explicit Leak(HiddenLine& its_line) : line(its_line) {}
+    void send_train(const wire::Path& path, ByteView train, size_t stride) override {
+      line.send(path.remote, train, stride);
+    }
+    HiddenLine& line;
+  } leak(pool.hidden[0]);
+  world.start_all();
+  world.run_for(1s);
+  wire::Channel channel{.outbox = &leak, .path = {world.roster->relays[0].addresses[0]}};
+  channel.session.credential.epoch = 1;
+  channel.send(wire::Poll{});
+  EXPECT_THAT(world.observer.violations(), testing::IsEmpty());
+  channel.send(wire::Offer{});
+  EXPECT_EQ(world.observer.violations().size(), 1);
+  channel.session.credential.epoch = 0;
+  channel.send(wire::Poll{});
+  EXPECT_EQ(world.observer.violations().size(), 2);
+}
+
+}  // namespace
+}  // namespace tessera::sim
