@@ -178,7 +178,8 @@ class SlowDaemon {
   monitor::Handler while_opening() const {
     return [this, config = config_](const monitor::Request& request, const Reply& reply) {
       const std::string doing = opening_.doing();
-      if (request.target == "/reload" || request.target == "/snapshot")
+      if (request.target == "/reload" || request.target == "/snapshot" ||
+          request.target == "/roster")
         return reply({400, "the relay cannot do that yet: " + doing});
       const Status status = make_status(config, {.silent_because = doing}, shared_, nullptr, 0, {},
                                         disk_of(config.data_dir));
