@@ -36,8 +36,10 @@ exited with 0 on files that would keep the relay down after its next crash. Goin
 | A client's roster without its pool key, or without a relay of its address family | Judged only at a start |
 
 `check`, `run` and `reload` now call one function, and a client's SIGHUP runs the code of its start. The
-price is that the supervisor reads the AS map itself, and tends no child meanwhile. An edition from a peer
-skips the judge, so that a broken map cannot hold a revocation up.
+price is that the AS map is read once more at a start. With 1.2 million prefixes a reload took 2.2 s on a
+busy machine, and at first the supervisor tended neither a dead child nor the gate meanwhile, so it now
+judges on a second thread. An edition from a peer skips the judge, so that a broken map cannot hold a
+revocation up.
 
 The slow path used to read the files too, only to word the error, and took any reload that succeeded as the
 answer to the one that it had asked for. It now numbers its requests, and the supervisor leaves its answer

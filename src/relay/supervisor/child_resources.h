@@ -16,9 +16,9 @@ struct Reloads {
     std::atomic<uint64_t> through{0};  // the last reload that it counts for
     std::array<char, 8192> text{};     // cut to fit, and ended by a zero
 
-    void set(uint64_t asked, std::string_view words) {
+    void set(uint64_t last, std::string_view words) {
       text[words.copy(text.data(), text.size() - 1)] = 0;
-      through = asked;
+      through = last;
     }
   };
   std::atomic<uint64_t> asked{0};

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <future>
 
 #include "base/error.h"
 #include "supervisor/child.h"
@@ -112,12 +113,23 @@ int supervise(const std::filesystem::path& config_path, const Judge& judge) {
                resources.shared().gate_loaded ? ", behind the kernel gate" : "");
   spdlog::info("uplink: {}", resources.ports().uplink);
 
+  bool sound = true;
+  const auto tend = [&] {
+    sound = sound && fast.tend(monotonic_now()) && slow.tend(monotonic_now());
+    resources.exchange_with_gate();
+  };
+  // A large AS map takes seconds to read, for which neither a dead child nor the gate may wait.
+  const Judge judge_aside = [&](const settings::RelayConfig& next, bool running) {
+    std::future<void> verdict = std::async(std::launch::async, judge, std::cref(next), running);
+    while (verdict.wait_for(Duration(kTick.tv_nsec)) != std::future_status::ready) tend();
+    verdict.get();
+  };
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
        signal = sigtimedwait(&signals, nullptr, &kTick)) {
     const bool reloads = signal == SIGHUP || signal == SIGUSR1;
-    if (reloads && reload(signal, config, judge, resources, fast)) slow.signal(SIGHUP);
-    if (!fast.tend(monotonic_now()) || !slow.tend(monotonic_now())) return kExitBadInput;
-    resources.exchange_with_gate();
+    if (reloads && reload(signal, config, judge_aside, resources, fast)) slow.signal(SIGHUP);
+    tend();
+    if (!sound) return kExitBadInput;
   }
   return 0;
 }

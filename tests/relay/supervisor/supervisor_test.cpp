@@ -208,6 +208,19 @@ TEST_F(Relay, AReloadAddsAPoolAndAFailedOneChangesNothing) {
   EXPECT_TRUE(eventually(slow_has_hangup));
 }
 
+TEST_F(Relay, AChildIsRestartedWhileAReloadReadsItsFiles) {
+  const Supervisor relay(file);
+  const pid_t killed = relay.child("tessera-fast");
+  const std::filesystem::path hold = deployment.data_dir(0) / "hold";
+  write_file(hold, {});
+  relay.signal(SIGHUP);
+  ASSERT_TRUE(relay.logs("judging"));
+  kill(killed, SIGKILL);
+  EXPECT_NE(relay.child("tessera-fast", killed), killed);
+  std::filesystem::remove(hold);
+  EXPECT_TRUE(relay.logs("reloaded"));
+}
+
 TEST_F(Relay, WithoutTheGateItRunsOnLoopbackOnly) {
   const Supervisor local(file, kIdleSlowPath, false);
   EXPECT_TRUE(local.logs("without the kernel gate"));
