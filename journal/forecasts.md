@@ -20,7 +20,7 @@ each client and block, including the share of the lab's backlog that looks worth
 | Who knows what a client holds | It reports a range of pages, and the relay writes a recipe for each distinct range. | References by byte offset need no report, but take 5 bytes a transaction and give a late client no short ids. |
 | Repair data | Over the recipe, which is contiguous | Over the body, one lost datagram damages three pieces in any of seven groups. |
 | How much | Four symbols. With two, at 0.5% loss, 3.5 of 6,300 clients would start over for each block (computed). | By each link's loss: a few hundred datagrams cannot tell 0.05% from 0.5%. |
-| Junk | A pool's sole word competes only with its own, and is a debt. | Equal shares by pool would let cheap transactions pass dear ones. |
+| Junk | At first a pool's sole word competed only with its own, and was a debt. [Two pools' word](two-pools.md) replaced that. | Equal shares by pool would let cheap transactions pass dear ones. |
 | Relay choice | A fixed lot, as wide as the wave is long, from a count that swapping does not change | Feedback on load takes seconds and can oscillate. Frankfurt and London pushed 3,400 and 3,000 recipes a block. |
 
 ## Measurements
@@ -88,7 +88,7 @@ and its miner took no notice of them. A relay rightly forecast the dearest trans
 was missing from the forecast. That is what the 640 ms above measure: a forecast that is 30% wrong. All transactions now pay one rate, so
 nothing tells the backlog or the unmined ones from those that will be mined. The first block then took 319 ms (seed 4, where it had taken 654).
 
-I first tried a backlog that pays a hundredth, as a real one pays less. The first block took 210 ms, but a weakness showed that still stands: a backlog
+I first tried a backlog that pays a hundredth, as a real one pays less. The first block took 210 ms, but a weakness showed, [since mended](fee-market.md): a backlog
 that stays fills the spare capacity after each block, is pushed out by the next burst, and is sent again to clients without a mempool. That cost 438 KB a
 client for 347. It needs transactions that come in bursts.
 

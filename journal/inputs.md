@@ -17,10 +17,21 @@ herd, and a quarter of all that relays received in an overload. A download alrea
 are now asked only once it is contradicted or fails a check. The first try left the failed check out, and a false
 size then kept a download moving for ever (`--neighbours` seed 700021).
 
+## Forecasts, the directory and the listing
+
+| Found | Cost | Mended by |
+|---|---|---|
+| A pool's slice of 1.2 KB claims a stream of 400 KB | The relay cleared that much, and 64 such slices pushed out every other pool's unfinished stream | Slices are kept as they come, and joined when all are there. The sender with most streams loses its oldest. |
+| One small transaction makes a page due | A sort of all candidates, up to 170,000, on the thread that blocks pass through | They stay in order, and a choice walks only the expected ones |
+| A pool lists 100,000 invented ids, in 800 datagrams | The table of namings was cleared, with the other pools' | It forgets the ids of the senders who brought most |
+
+A sample of the directory takes a fixed number of steps. Its trim is linear, but frees a quarter of the table. A recipe's
+steps each cover at least a byte of the body. Strangers who report 128 different ranges of pages can use up the recipes
+that a relay writes for one block; but those are written for pools and the oldest tickets first, and the others get a sketch.
+
 ## Seen by reading, and not mended
 
 - A relay that *describes* its siblings, and serves none, can still fill the window of downloads. Each costs it a
   header with real work. The table would have to share its window between holders.
-- A pool's slice of 1.2 KB can make a relay clear 400 KB. Memory stays bounded.
 - These are quadratic up to a fixed bound of 1,024: `Fetcher::advance` starts again after each finished download,
   and the quarantine looks at every item for each block that it accepts.

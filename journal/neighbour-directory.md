@@ -48,3 +48,16 @@ replaces a quiet pick.
 Polling eight addresses of eight relays would be 64 polls a second. A client polls one address of each
 relay, and a spare every 7 s. The repeat of an unanswered poll goes to all addresses at once, so the loss of
 a prefix costs one poll period and one repeat. Trying them in turn would take up to eight repeats.
+
+## A challenge goes only to the asker's address
+
+A request could name any address of the asker's scope, and the relay sent the challenge there: 2,000 requests put 2,000
+datagrams on a bystander's port 53. That each was smaller than its request did not make it harmless, since it hid the sender.
+
+| Option | Verdict |
+|---|---|
+| Limit the rate for each named address | It still sends to strangers, and needs a table that they can fill. |
+| Send the request from the serving port itself | It would open a mapping in a NAT, so the challenge would arrive although no neighbour can. |
+| Read only the port's number, and take the address from the pass | Chosen. A client whose port is on another of its addresses binds that too, and asks from there. |
+
+Hosts behind one NAT address can still have challenges sent to each other's ports. `--serve-outside-port` needs that.

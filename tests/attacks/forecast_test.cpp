@@ -14,7 +14,7 @@ class Forecasts : public Story {
   static constexpr size_t kBytes = 300'000;
   static constexpr Duration kOneWay = 50ms;
 
-  Forecasts() : Story({.block_bytes = kBytes}) {
+  explicit Forecasts(const WorldOptions& options = {.block_bytes = kBytes}) : Story(options) {
     for (const RelayHost& relay : world.relays) {
       world.network.link(node.host(), relay.id()).delay = kOneWay + relay.id() * 10ms;
     }
@@ -91,6 +91,17 @@ TEST_F(Forecasts, CostAClientWithAMempoolLittleMoreThanItLacks) {
   EXPECT_LT(node.client().counters().forecast_bytes, kBytes / 8);
   EXPECT_GT(node.client().counters().forecast_bytes, kBytes / 50);
   expect_one_push(block, node);
+}
+
+// The last fifth reached the node, and no pool but the miner.
+TEST_F(Forecasts, SendNoNewsToAMempoolThatMustAskAnyway) {
+  const Block& block = mine({.bytes = kBytes});
+  node.learn(most_of(block, 100));
+  world.run_for(1s);
+  make_public(most_of(block, 2));
+  pool.send_ahead(most_of(block, 5), Audience::everyone);
+  world.run_for(3s);
+  EXPECT_LT(deliver(block, node).bytes, kBytes / 15);
 }
 
 TEST_F(Forecasts, NeedNoRoundTripForAnyTwoLostDatagrams) {
@@ -256,6 +267,36 @@ TEST_F(Forecasts, OfALyingRelayOnlyDelayARival) {
                            }}});
   publish(mine({.parent = parent, .bytes = kBytes * 9 / 10}));
   EXPECT_GT(lies, 0U);
+}
+
+class ForecastsOnASmallPort : public Forecasts {
+ protected:
+  ForecastsOnASmallPort() : Forecasts({.block_bytes = kBytes, .relay_uplink_mbit = 20}) {}
+};
+
+TEST_F(ForecastsOnASmallPort, ABlockDoesNotCancelItsParentsRecipes) {
+  std::vector<const ClientHost*> nodes;
+  while (nodes.size() < 20) {
+    ClientHost& added = world.add_client();
+    for (const HostId far : {1, 2}) world.network.link(added.host(), far).delay = 150ms;
+    added.start();
+    nodes.push_back(&added);
+  }
+  const Block& parent = mine({.bytes = kBytes / 3});
+  const Block& child = mine({.bytes = 0});
+  make_public(miner::loose_transactions(*parent.block));
+  world.run_for(10s);
+  const auto requests = [&] {
+    uint64_t sum = 0;
+    for (const ClientHost* each : nodes) sum += each->client().counters().requests;
+    return sum;
+  };
+  const uint64_t before = requests();
+  pool.submit(parent);
+  ASSERT_TRUE(world.run_until([&] { return world.relay(0).holds(parent); }, 1s));
+  world.run_for(10ms);
+  publish(child);
+  EXPECT_LE(requests() - before, 2U) << "only one whose poll overtakes the wave asks";
 }
 
 // Each relay has a different side of the race first, and the node no mempool.
