@@ -43,7 +43,8 @@ void HiddenLine::report(std::string what) {
 
 // A node may offer a relay a block that the relay has lost, but only one that it has heard of.
 void HiddenLine::send(const wire::Endpoint& to, ByteView train, size_t stride) {
-  const Packet first{.bytes = Bytes(train.begin(), train.begin() + std::min(stride, train.size()))};
+  const ByteView datagram = train.first(std::min(stride, train.size()));
+  const Packet first{.bytes = {datagram.begin(), datagram.end()}};
   if (world_.network.host_at(to) < world_.relays.size() && model::shows_a_pool(first.bytes))
     report(model::kShownWhenHidden);
   if (const auto offer = sealed_message<wire::Offer>(first)) {

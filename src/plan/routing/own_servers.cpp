@@ -66,6 +66,7 @@ std::vector<Asn> unserved_gateways(const World& world) {
   }
   if (served_hosts.size() == world.hosts.size()) return {};
   std::vector<Asn> gateways;
+  gateways.reserve(hosts_next_to.size());
   for (const auto& [as, hosts] : hosts_next_to) gateways.push_back(as);
   std::ranges::stable_sort(gateways, std::greater{}, [&](Asn as) { return hosts_next_to[as]; });
   return gateways;
