@@ -69,6 +69,16 @@ TEST_F(CatchingUpWithAPeer, ARelayFillsHalfOfAThinFarLink) {
   EXPECT_TRUE(a_relay_has_all_within(2 * mine(1000, 2000, 2)));
 }
 
+TEST_F(CatchingUpWithAPeer, ARelayReplaysEmptyBlocksInTheTimeThatItIsGranted) {
+  constexpr int kBlocks = 10'000;
+  mine(kBlocks, 0, 100);
+  world.relay(1).job_time = 5ms;
+  world.network.link(world.relay(0).host(), world.relay(1).host()).loss = 0.005;
+  EXPECT_TRUE(a_relay_has_all_within(kResyncTime + kBlocks * scenario::replay_time(0)));
+  // However many wait, each is looked at a few times.
+  EXPECT_LT(world.relay(1).report().events["quarantine_reviews"], 10U * kBlocks);
+}
+
 TEST_F(CatchingUp, FromARelayThatSendsNoBlockWhole) {
   const Interference released(world.network, {{~Hosts{}, only(0), Harm::none, [](Packet& packet) {
                                                  return wire::type_of(packet.bytes) !=
@@ -96,6 +106,30 @@ TEST_F(CatchingUpWithAPeer, WholeBlocksWithWrongBytesAreFetchedAgain) {
   EXPECT_TRUE(a_relay_has_all_within(15s));
   EXPECT_TRUE(a_client_has_all_within(15s));
   EXPECT_GT(altered, 100U);
+}
+
+using Backlog = Story;
+
+TEST_F(Backlog, AnInvalidBlockEndsARunAndCondemnsWhatIsBuiltOnIt) {
+  auto chain = world.blocks.mine_branch(publish(mine()), 20);
+  const Block& bad =
+      world.blocks.mine({.parent = chain.back()->hash, .flaw = miner::Flaw::overpay});
+  chain.push_back(&bad);
+  std::ranges::copy(world.blocks.mine_branch(bad, 150), std::back_inserter(chain));
+  RelayHost& relay = world.relay(0);
+  world.observer.expect_backlog(chain.size());
+  // The first block keeps each relay busy until the others have come.
+  for (RelayHost& each : world.relays) each.job_time = 4s;
+  for (const Block* block : chain) pool.submit(*block);
+  ASSERT_TRUE(world.run_until([&] { return relay.report().quarantined_blocks > 0; }, 1s));
+  world.run_for(100ms);
+  for (RelayHost& each : world.relays) each.job_time = 1ms;
+  world.run_for(10s);
+  slowpath::Report report = relay.report();
+  EXPECT_GT(report.events["runs_accepted"], 0U);
+  EXPECT_EQ(report.tip, bad.parent->hash);
+  EXPECT_EQ(report.events["rejected"], 151U);
+  EXPECT_EQ(report.quarantined_blocks, 0U);
 }
 
 class LongChain : public Story {

@@ -23,25 +23,18 @@ Spans announced_work(const std::vector<RelayConditions>& relays, const Facts& fa
   return exists;
 }
 
-// The history names the newest blocks from before the run, and all large ones.
-Duration prefix_replay_time(const scenario::Scenario& scenario, const Facts& facts) {
-  const int64_t unnamed = int64_t{scenario.old_blocks} - std::ssize(facts.prefix);
-  Duration total = std::max<int64_t>(unnamed, 0) * scenario::replay_time(0);
-  for (const auto& [hash, record] : facts.prefix) total += scenario::replay_time(record->amount);
-  return total;
-}
-
 // An emptied disk lacks the chain from before the run too. An old one has that.
 void add_lost_prefixes(std::vector<RelayConditions>& relays, const scenario::Scenario& scenario,
                        const Facts& facts) {
+  Duration time{};
+  for (const auto& [hash, record] : facts.prefix) time += scenario::replay_time(record->amount);
   for (uint32_t relay = 0; relay < relays.size(); ++relay) {
     Spans lost;
     for (const scenario::Event& event : scenario.events) {
-      const auto* kill = event.as<scenario::Kill>();
-      if (kill && kill->disk == scenario::Kill::Disk::empty && scenario::has(event.relays, relay))
+      if (event.empties_disk() && scenario::has(event.relays, relay))
         lost |= Span{event.when.begin, facts.first_statement(relay, event.when.end)};
     }
-    if (!lost.empty()) relays[relay].lacks.push_back({lost, prefix_replay_time(scenario, facts)});
+    relays[relay].lacks.push_back({lost, time});
   }
 }
 

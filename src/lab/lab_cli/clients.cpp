@@ -258,11 +258,12 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
   // A relay announces the genesis block until it is given another.
   const ledger::Anchor genesis = ledger::Anchor::genesis(chain_);
   ledger::Work work = genesis.work;
+  const bool replays_prefix =
+      std::ranges::any_of(plan_.scenario.events, &scenario::Event::empties_disk);
   history.push_back({.kind = Kind::prefix, .block = genesis.header.hash(), .work = work});
   for (size_t left = blocks_.prefix().size(); const ledger::BlockPtr& block : blocks_.prefix()) {
     work = work + ledger::work_of(block->header().bits);
-    const bool large = scenario::replay_time(block->bytes().size()) > scenario::replay_time(0);
-    if (left-- > kRecordedBlocks && !large) continue;
+    if (left-- > kRecordedBlocks && !replays_prefix) continue;
     history.push_back({.kind = Kind::prefix,
                        .block = block->hash(),
                        .parent = block->header().parent,

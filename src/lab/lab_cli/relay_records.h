@@ -6,7 +6,8 @@
 
 namespace tessera::lab {
 
-// Of a long chain, a history names only so many of the blocks before the run's.
+// Of a long chain, a history names only so many of the blocks before the run's, unless a
+// relay is to replay them.
 inline constexpr size_t kRecordedBlocks = 30'000;
 
 // The time of the first block, on one of the two clocks that a trace has.

@@ -266,7 +266,7 @@ Duration backlog_after(const Plan& plan, const Event& event) {
     if (missed && block.at < event.when.end) total += replay_time(block.bytes);
   }
   constexpr uint64_t kBytesPerCoin = 31;  // A P2WPKH output.
-  if (disk == Kill::Disk::empty)
+  if (event.empties_disk())
     total += scenario.old_blocks * replay_time(0) + replay_time(scenario.old_coins * kBytesPerCoin);
   return scenario.long_backlogs && total > kLongBacklog ? total : 0s;
 }

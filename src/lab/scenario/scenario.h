@@ -178,6 +178,7 @@ struct Event {
   const T* as() const {
     return std::get_if<T>(&action);
   }
+  bool empties_disk() const { return as<Kill>() && as<Kill>()->disk == Kill::Disk::empty; }
 };
 
 struct Scenario {

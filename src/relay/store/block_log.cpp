@@ -14,7 +14,7 @@ using ledger::read_sized;
 constexpr uint64_t kMarkBytes = sizeof(Frame) + sizeof(uint64_t);
 constexpr unsigned kMarks = 2;
 // Opening reads the newest segment record by record, so small blocks must end it too.
-constexpr uint64_t kMaxGroupsPerSegment = 4096;
+constexpr uint64_t kMaxEntriesPerSegment = 4096;
 constexpr uint32_t kSegmentsAtOnce = 32;
 constexpr std::string_view kPrefix = "blocks-";
 
@@ -85,7 +85,7 @@ BlockLog::BlockLog(const Records& records, uint64_t segment_bytes)
   const bool damaged = newest.damaged || records_.disk().size(index_name(active_)) > 0;
   unindexed_[active_] = std::move(newest.commits);
   end_ = position_ = newest.end;
-  groups_ = newest.groups;
+  entries_ = newest.entries;
   has_tail_ = records_.disk().size(log_name(active_)) > end_;
   needs_new_segment_ = false;
   if (damaged) report_damage();
@@ -136,21 +136,28 @@ BlockLog::Scan BlockLog::scan(uint32_t segment) const {
   uint64_t offset = kMarks * kMarkBytes;
   uint64_t group_start = offset;
   bool group_sound = true;
+  Bytes run;
   while (const std::optional<Frame> frame = records_.read_frame(name, offset)) {
     const std::optional<Bytes> payload = records_.read(name, offset, frame->kind);
     offset += sizeof(Frame) + frame->size;
     group_sound &= payload.has_value();
+    if (frame->kind == RecordKind::run_commit && group_sound) {
+      append(run, *payload);
+      ++result.entries;
+    }
     if (frame->kind != RecordKind::status && frame->kind != RecordKind::commit) continue;
     if (group_sound) {
+      append(result.commits, run);
       Reader reader(*payload);
       if (frame->kind == RecordKind::commit) append(result.commits, encode(read_commit(reader)));
       if (!reader.rest().empty()) result.status.assign(reader.rest().begin(), reader.rest().end());
       result.damaged |= group_start != std::max(result.end, kMarks * kMarkBytes);
       result.end = offset;
     }
-    ++result.groups;
+    ++result.entries;
     group_start = offset;
     group_sound = true;
+    run.clear();
   }
   result.damaged |= !marked || result.end < *marked;
   return result;
@@ -177,9 +184,9 @@ size_t BlockLog::estimate_commits() const {
   for (uint32_t segment = first_; segment < active_; ++segment) {
     bytes += records_.disk().size(index_name(segment));
   }
-  if (bytes == 0) return groups_;
+  if (bytes == 0) return entries_;
   const std::vector<Commit> sample = list(active_ - 1).commits;
-  return bytes / encode(sample.empty() ? Commit{} : sample.back()).size() + groups_;
+  return bytes / encode(sample.empty() ? Commit{} : sample.back()).size() + entries_;
 }
 
 // Each batch of segments is read while the one before it is visited.
@@ -222,7 +229,7 @@ void BlockLog::report_damage() {
 
 void BlockLog::prepare_to_write() {
   if (!needs_new_segment_) drop_tail();
-  if (needs_new_segment_ || end_ >= segment_bytes_ || groups_ >= kMaxGroupsPerSegment)
+  if (needs_new_segment_ || end_ >= segment_bytes_ || entries_ >= kMaxEntriesPerSegment)
     start_segment();
   while (unindexed_.size() > 1) {
     const auto& [segment, commits] = *unindexed_.begin();
@@ -240,7 +247,7 @@ void BlockLog::start_segment() {
   records_.replace(log_name(active_ + 1), {mark, mark, {RecordKind::status, status}});
   unindexed_[++active_] = {};
   end_ = position_ = end;
-  groups_ = 1;
+  entries_ = 1;
   has_tail_ = needs_new_segment_ = false;
 }
 
@@ -268,7 +275,7 @@ void BlockLog::add_record(RecordView record) {
 void BlockLog::finish_group(RecordView last) {
   add_record(last);
   records_.disk().sync(log_name(active_));
-  ++groups_;
+  ++entries_;
   end_ = position_;
   has_tail_ = false;
   try {
@@ -297,6 +304,26 @@ Commit BlockLog::commit_block(const ledger::Block& block, ByteView note,
   append(unindexed_[active_], encoded);
   if (state) state_ = intact(*state);
   return commit;
+}
+
+std::vector<Commit> BlockLog::commit_run(std::span<const Validated> run) {
+  prepare_to_write();
+  std::vector<Commit> commits;
+  Bytes all;
+  for (const auto& [block, note, undo] : run) {
+    Location location{active_, static_cast<uint32_t>(position_)};
+    add_record({RecordKind::body, block->bytes()});
+    location.undo = static_cast<uint32_t>(position_);
+    add_record({RecordKind::undo, undo});
+    commits.push_back({block->header(), block->hash(), location, {note.begin(), note.end()}});
+    const Bytes encoded = encode(commits.back());
+    append(all, encoded);
+    commits.size() < run.size() ? add_record({RecordKind::run_commit, encoded})
+                                : finish_group({RecordKind::commit, encoded});
+  }
+  entries_ += run.size() - 1;
+  append(unindexed_[active_], all);
+  return commits;
 }
 
 void BlockLog::write_state(ByteView state) {

@@ -1,6 +1,7 @@
 // The append-only log of blocks and of the caller's state record, in numbered segments.
 //
 //   blocks-N.log    mark, mark, status, then any number of:  status  |  body [undo] commit
+//                   or a run of blocks:  body undo run_commit ... body undo commit
 //   blocks-N.index  the commits of a segment that is no longer written to
 //
 // A `status` or `commit` ends a group of records, and each group is synced before the next starts.
@@ -57,6 +58,13 @@ class BlockLog {
   void begin_block(ByteView body);
   Commit commit_block(const ledger::Block& block, ByteView note, std::optional<ByteView> undo,
                       std::optional<ByteView> state);
+  // Writes several blocks as one group.
+  struct Validated {
+    const ledger::Block* block = nullptr;
+    ByteView note;
+    Bytes undo;
+  };
+  std::vector<Commit> commit_run(std::span<const Validated> run);
   // Takes back an unfinished group. If that fails, the next write tries again first.
   void abandon();
 
@@ -74,7 +82,7 @@ class BlockLog {
   struct Scan {
     Bytes commits;
     uint64_t end = 0;
-    uint64_t groups = 0;
+    uint64_t entries = 0;
     bool damaged = false;
     Bytes status;  // The last one.
     unsigned next_mark = 0;
@@ -106,7 +114,7 @@ class BlockLog {
   uint64_t end_ = 0;       // Of the last finished group.
   uint64_t position_ = 0;  // Of the next record.
   bool has_tail_ = false;  // The file may hold something after end_.
-  uint64_t groups_ = 0;
+  uint64_t entries_ = 0;   // Blocks and statuses.
   unsigned next_mark_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "store/chain.h"
 
+#include <ranges>
+
 #include "base/error.h"
 #include "store/scrubber.h"
 #include "store/signature_checker.h"
@@ -70,17 +72,45 @@ class Chain::Impl {
     }
     const Entry* parent = held.find_or_base(block->header().parent);
     if (!parent) return refuse_orphan(*block);
-    const auto verdict = held.check(block->header());
-    if (verdict != ledger::HeaderVerdict::ok && verdict != ledger::HeaderVerdict::known) {
-      return invalid(to_string(verdict));
-    }
-    const Violation size = ledger::check_size(*block, held.params());
-    if (size != Violation::none) return invalid(to_string(size));
+    if (auto refusal = check_header_and_size(*block)) return *refusal;
     if (!options.validator) return validate_and_store(block, parent, note, state, interrupt);
 
     if (auto refusal = refusal_of(options.validator->verdict(*block))) return *refusal;
     log.begin_block(block->bytes());
     return accepted(block, commit(*block, note, state));
+  }
+
+  // No block of the run is held until all are synced, so each sees those before it by their layers.
+  std::vector<ValidBlock> accept_run(std::span<const NewBlock> run) {
+    const Entry* root = held.find_or_base(run.front().block->header().parent);
+    if (!root) return {};
+    keep_up();
+    std::vector<BlockLog::Validated> valid;
+    std::vector<LayerPtr> layers;
+    for (const Entry* parent = root; const auto& [block, note] : run) {
+      if (block->header().parent != parent->hash || held.find(block->hash())) break;
+      if (check_header_and_size(*block)) break;
+      CoinState::Search search{.at = root, .wanted = ledger::earlier_inputs(*block)};
+      for (const LayerPtr& layer : std::views::reverse(layers))
+        search.look_in(*layer, true, root->height);
+      coins.mending(root, [&] { coins.run(search, {}); });
+      const ledger::CheckedBlock checked =
+          ledger::check_spending(*block, held.context_after(parent), held.params(), search.found);
+      if (checked.violation != Violation::none) break;
+      if (signatures.check(*block, checked, signatures.unseen(*block), {}) != Violation::none)
+        break;
+      parent = held.add_header(*block);
+      valid.push_back({block.get(), note, checked.change.undo_record()});
+      layers.push_back(std::make_shared<CoinLayer>(checked.change, parent->height));
+    }
+    std::vector<ValidBlock> taken;
+    if (valid.empty()) return taken;
+    for (Commit& commit : log.commit_run(valid)) {
+      const Entry* entry = held.add(std::move(commit));
+      coins.add(entry, std::move(layers[taken.size()]));
+      taken.push_back({run[taken.size()].block, *entry});
+    }
+    return taken;
   }
 
   void write_state(ByteView state) {
@@ -189,6 +219,15 @@ class Chain::Impl {
     const StoredState::Status status = log.state().status;
     if (status == StoredState::Status::damaged) return Opened::damaged;
     return held.empty() && status == StoredState::Status::absent ? Opened::empty : Opened::intact;
+  }
+
+  std::optional<Outcome> check_header_and_size(const ledger::Block& block) const {
+    const auto verdict = held.check(block.header());
+    if (verdict != ledger::HeaderVerdict::ok && verdict != ledger::HeaderVerdict::known) {
+      return invalid(to_string(verdict));
+    }
+    const Violation size = ledger::check_size(block, held.params());
+    return size != Violation::none ? std::optional(invalid(to_string(size))) : std::nullopt;
   }
 
   // A full node validates a side branch only once it has the descendants that make it the best.
@@ -306,6 +345,20 @@ Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optiona
   } catch (const DiskError& error) {
     impl_->log.abandon();
     return unavailable(error.what());
+  }
+}
+
+std::vector<ValidBlock> Chain::accept_run(std::span<const NewBlock> run) {
+  if (run.empty() || impl_->options.validator) return {};
+  const Busy::Spell accepting(impl_->accepting);
+  try {
+    impl_->remove_damaged_base();
+    std::vector<ValidBlock> taken = impl_->accept_run(run);
+    if (!taken.empty()) impl_->housekeeper.after_block();
+    return taken;
+  } catch (const DiskError&) {
+    impl_->log.abandon();
+    return {};
   }
 }
 

@@ -70,6 +70,11 @@ struct HeldBlock {
   Bytes note;
 };
 
+struct NewBlock {
+  ledger::BlockPtr block;
+  Bytes note;
+};
+
 struct Headers {
   // Its root is where the chain started, or later if a file is damaged.
   std::shared_ptr<const ledger::HeaderTree> tree;
@@ -161,6 +166,11 @@ class Chain {
   Outcome accept(const ledger::BlockPtr& block, ByteView note = {},
                  std::optional<ByteView> state = std::nullopt,
                  const std::stop_token& interrupt = {});
+
+  // For catching up: validates new blocks that each build on the one before, and makes them durable
+  // with one fsync. It stops short of the first that it cannot take, for which accept() gives the
+  // reason. With an external validator it takes none.
+  std::vector<ValidBlock> accept_run(std::span<const NewBlock> run);
 
   // Any thread. Nothing if the block is not held or cannot be read now. Nor if it is damaged: it
   // then counts as not held, and is listed by damaged(), until it is accepted again.

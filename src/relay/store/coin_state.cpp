@@ -95,19 +95,23 @@ void CoinState::search_layer(Search& search, const Entry* block, const Entry* fo
   const bool in_memory = layer_in_memory(block) != nullptr;
   const LayerPtr layer = layer_of(block, forward);
   if (!in_memory) search.read.insert(block);
+  search.look_in(*layer, forward, fork->height);
+}
+
+void CoinState::Search::look_in(const CoinLayer& layer, bool forward, ledger::Height fork) {
   const auto take = [&](const Coin& coin) {
-    if (layer->leaves(coin, forward, fork->height)) search.found.insert(coin);
+    if (layer.leaves(coin, forward, fork)) found.insert(coin);
   };
-  if (layer->coins().size() < search.wanted.size()) {
-    for (const Coin& coin : layer->coins()) {
-      if (search.wanted.erase(coin.at) > 0) take(coin);
+  if (layer.coins().size() < wanted.size()) {
+    for (const Coin& coin : layer.coins()) {
+      if (wanted.erase(coin.at) > 0) take(coin);
     }
     return;
   }
-  erase_if(search.wanted, [&](const OutPoint& at) {
-    const auto coin = layer->coins().find(at);
-    if (coin != layer->coins().end()) take(*coin);
-    return coin != layer->coins().end();
+  erase_if(wanted, [&](const OutPoint& outpoint) {
+    const auto coin = layer.coins().find(outpoint);
+    if (coin != layer.coins().end()) take(*coin);
+    return coin != layer.coins().end();
   });
 }
 

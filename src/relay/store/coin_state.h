@@ -46,6 +46,9 @@ class CoinState {
     ledger::OutPointSet wanted;
     ledger::CoinSet found;
     std::set<const Entry*> read;  // Blocks that were read from the log for it.
+
+    // Settles the wanted coins that the layer has. See CoinLayer::leaves().
+    void look_in(const CoinLayer& layer, bool forward, ledger::Height fork);
   };
 
   CoinState(const Images& images, const HeldBlocks& held, Workers& readers, const Options& options);

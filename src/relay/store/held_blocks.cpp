@@ -169,6 +169,11 @@ const Entry* HeldBlocks::insert(Commit& commit) {
   return entry;
 }
 
+const Entry* HeldBlocks::add_header(const ledger::Block& block) {
+  const std::lock_guard lock(mutex_);
+  return tree_.add_checked(block.header(), block.hash());
+}
+
 const Entry* HeldBlocks::add(Commit commit) {
   const std::lock_guard lock(mutex_);
   return insert(commit);

@@ -52,6 +52,8 @@ class HeldBlocks {
   bool is_damaged(const ledger::Hash& hash) const;
   std::vector<ledger::Hash> damaged() const;
 
+  // The entry of a header that has passed check(). It is not held by that.
+  const Entry* add_header(const ledger::Block& block);
   // A new block whose parent is held, or a new copy of a held one.
   const Entry* add(Commit commit);
   // Forgets a block and its descendants. Takes time for every block held.

@@ -23,7 +23,8 @@ enum class RecordKind : uint16_t {
   coins,
   snapshot,
   headers,
-  anchor
+  anchor,
+  run_commit,  // A commit that does not end its group.
 };
 
 struct Frame {

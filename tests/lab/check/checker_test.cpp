@@ -310,7 +310,7 @@ TEST_F(CheckerWithABacklog, P1AShortOneEarnsNothing) {
 }
 
 TEST_F(CheckerWithABacklog, P4TheChainFromBeforeTheRunCounts) {
-  top_keys_ = "chain = {blocks = 16000}";
+  for (int older = 1; older < 16'000; ++older) add({.kind = prefix, .block = hash(-older)});
   EXPECT_THAT(broken_if(25s, 25s, 0), IsEmpty());
   EXPECT_THAT(broken_if(25s, 25010ms, 0), ElementsAre(4));
 }

@@ -66,6 +66,22 @@ TEST_F(Deceived, NothingIsOwedAcrossACutThatItKnowsOf) {
   EXPECT_FALSE(world.relay(2).holds(block) || node.holds(block));
 }
 
+// 4,000 empty blocks are granted 2.5 s.
+TEST(LongBacklog, ARelayBreaksP4OnlyOnceItIsOverdue) {
+  World world({.relays = 2, .block_bytes = 1000, .prefix_blocks = 4000});
+  world.start_all();
+  world.run_for(5s);
+  world.relay(1).harm_disk(DiskFault::empty);
+  world.relay(1).job_time = 1s;
+  world.relay(1).start();
+  const Time due = world.now() + kResyncTime + 2500ms;
+  world.run_for(7s);
+  const std::optional<Violation> violation = world.observer.violation();
+  ASSERT_TRUE(violation);
+  EXPECT_EQ(violation->promise, "P4") << *violation;
+  EXPECT_NEAR(to_seconds(violation->time), to_seconds(due), 0.01) << *violation;
+}
+
 class DeceivedAboutAChain : public Deceived {
  protected:
   DeceivedAboutAChain() {

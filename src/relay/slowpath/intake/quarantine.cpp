@@ -9,16 +9,24 @@ using ledger::Entry;
 using ledger::Hash;
 using ledger::HeaderVerdict;
 
-constexpr size_t kMostItems = 1024;
+// A third of them is over a second of catching up at 1,600 blocks a second, which outlasts the
+// repair of a lost datagram on a far link.
+constexpr size_t kMostItems = 6144;
 constexpr size_t kMostBytes = size_t{160} << 20;
 // Catching up may fill this share, which leaves room for what is on its way and for offers.
 constexpr size_t kCatchUpShare = 3;
+// A run of 64 keeps up with 1,600 blocks a second while a sync takes under 30 ms. The newest blocks
+// go one by one, so that none of them waits for another, and pruning gets its turns.
+constexpr size_t kMostRunBlocks = 64;
+constexpr size_t kMostRunBytes = 1 << 20;
+constexpr ledger::Height kTakenSingly = 112;
 constexpr size_t kMostVerdicts = 1 << 14;
 constexpr Duration kRetry = 200ms;
 // A block that has waited this long is forgotten. If it matters, someone still has it.
 constexpr Duration kLongestWait = 3h;
 
 size_t size_of(const Quarantine::Item& item) { return item.arrival.prepared->info().body_bytes; }
+const Hash& hash_of(const Quarantine::Item& item) { return item.arrival.prepared->hash(); }
 const Hash& parent_of(const Quarantine::Item& item) {
   return item.arrival.prepared->info().header.parent;
 }
@@ -31,11 +39,9 @@ const Quarantine::Item* Quarantine::find(const Hash& hash) const {
 }
 
 const Quarantine::Item* Quarantine::next_in_line() const {
-  if (!validating_) return nullptr;
-  for (const auto& [hash, item] : items_) {
-    if (parent_of(item) == *validating_) return &item;
-  }
-  return nullptr;
+  if (validating_.empty()) return nullptr;
+  const auto children = children_of(hash_of(*validating_.back()));
+  return children.empty() ? nullptr : children.front();
 }
 
 const std::string* Quarantine::verdict_on(const Hash& hash) const {
@@ -43,7 +49,6 @@ const std::string* Quarantine::verdict_on(const Hash& hash) const {
   return found != verdicts_.end() ? &found->second : nullptr;
 }
 
-// Higher blocks do not count, or offered ones that wait for this very block would hold it up.
 const std::string* Quarantine::verdict_on_body(const wire::BlockInfo& info) const {
   for (const auto& [wrong, reason] : wrong_bodies_) {
     // Not by the digests, which an offerer may misstate.
@@ -52,60 +57,52 @@ const std::string* Quarantine::verdict_on_body(const wire::BlockInfo& info) cons
   return nullptr;
 }
 
+// Higher blocks do not count, or offered ones that wait for this very block would hold it up.
 bool Quarantine::has_room_for(const Entry& entry) const {
   if (inventory_.validated(*entry.parent)) return true;
   if (entry.height >= inventory_.tip().height + kMostItems / kCatchUpShare) return false;
-  if (items_.size() < kMostItems / kCatchUpShare && bytes_ < kMostBytes / kCatchUpShare)
-    return true;
-  size_t items = 0;
-  size_t bytes = 0;
-  for (const auto& [hash, item] : items_) {
-    const Entry* other = inventory_.tree().find(hash);
-    if (other == nullptr || other->height > entry.height) continue;
-    ++items;
-    bytes += size_of(item);
+  size_t items = by_height_.size();
+  size_t bytes = bytes_by_height_;
+  for (auto top = by_height_.rbegin();
+       items >= kMostItems / kCatchUpShare || bytes >= kMostBytes / kCatchUpShare; ++top) {
+    if (top->first.first <= entry.height) return false;
+    --items;
+    bytes -= size_of(*top->second);
   }
-  return items < kMostItems / kCatchUpShare && bytes < kMostBytes / kCatchUpShare;
+  return true;
 }
 
-void Quarantine::erase(Items::iterator item) {
-  bytes_ -= size_of(item->second);
-  items_.erase(item);
-}
-
-// Whether it and its waiting ancestors lead down to a validated block, none of them early.
-bool Quarantine::rooted(const Item& item, std::map<const Item*, bool>& known) const {
-  if (const auto found = known.find(&item); found != known.end()) return found->second;
-  const Item* parent = find(parent_of(item));
-  const bool sound = inventory_.tree().find(item.arrival.prepared->hash()) != nullptr &&
-                     !item.inconclusive &&
-                     (inventory_.find_validated(parent_of(item)) != nullptr ||
-                      (parent != nullptr && rooted(*parent, known)));
-  return known[&item] = sound;
+void Quarantine::erase(Item& item) {
+  const Hash hash = hash_of(item);
+  if (item.entry != nullptr) {
+    line_.erase(&item);
+    by_height_.erase({item.entry->height, hash});
+    bytes_by_height_ -= size_of(item);
+  }
+  children_.erase(item.among_children);
+  bytes_ -= size_of(item);
+  items_.erase(hash);
+  review_children_of(hash);
 }
 
 bool Quarantine::holds_better_tip() const {
-  std::map<const Item*, bool> known;
-  return std::ranges::any_of(items_, [&](const auto& item) {
-    const Entry* entry = inventory_.tree().find(item.first);
-    return entry != nullptr && entry->work > inventory_.tip().work && rooted(item.second, known);
+  return std::ranges::any_of(by_height_ | std::views::values, [&](const Item* item) {
+    return item->rooted && item->entry->work > inventory_.tip().work;
   });
 }
 
 void Quarantine::make_room() {
+  // Of blocks that can be validated the newest goes, as the others are its ancestors or ahead.
+  const auto worth = [](const auto& entry) {
+    const Item& item = entry.second;
+    const Duration since = item.since.time_since_epoch();
+    return std::tuple(item.validating, item.rooted, item.from.kind != fastpath::SenderKind::node,
+                      item.rooted ? -since : since);
+  };
   while (items_.size() > kMostItems || bytes_ > kMostBytes) {
-    std::map<const Item*, bool> known;
-    // Of blocks that can be validated the newest goes, as the others are its ancestors or ahead.
-    const auto worth = [&](const auto& entry) {
-      const Item& item = entry.second;
-      const bool sound = rooted(item, known);
-      return std::tuple(entry.first == validating_, sound,
-                        item.from.kind != fastpath::SenderKind::node,
-                        sound ? -item.since.time_since_epoch() : item.since.time_since_epoch());
-    };
     const auto least = std::ranges::min_element(items_, {}, worth);
     const Hash hash = least->first;
-    erase(least);
+    erase(least->second);
     context_.count("pushed_out");
     owner_.on_lost(hash);
   }
@@ -113,13 +110,18 @@ void Quarantine::make_room() {
 
 void Quarantine::add(Arrival arrival, Origin from, Instant now) {
   const Hash hash = arrival.prepared->hash();
-  const auto [item, added] =
+  const auto [place, added] =
       items_.try_emplace(hash, Item{std::move(arrival), std::move(from), now});
   if (!added) return;
-  bytes_ += size_of(item->second);
-  due_ = kLongAgo;
-  const Entry* entry = ready_entry(hash, item->second, now);
-  if (entry != nullptr && is_urgent(*entry)) side_validation_.request_stop();
+  Item& item = place->second;
+  bytes_ += size_of(item);
+  item.among_children = children_.emplace(parent_of(item), &item);
+  review_all_at_ = std::min(review_all_at_, now + kRetry);
+  changed_.push_back(hash);
+  review_changed(now);
+  // A new copy of a damaged block takes no time, and may spare a side block a long search.
+  if (const Item* first = first_in_line(); first && (extends_tip(*first->entry) || first->repairs))
+    side_validation_.request_stop();
   make_room();
 }
 
@@ -130,82 +132,159 @@ void Quarantine::condemn(const Hash& hash, const std::string& reason, std::strin
     verdicts_.erase(verdict_order_.front());
     verdict_order_.pop_front();
   }
-  due_ = kLongAgo;
+  changed_.push_back(hash);
+  review_children_of(hash);
   context_.count("rejected");
   context_.host.on_rejected(hash, reason);
   context_.host.on_refused({hash, sender, reason});
   owner_.on_invalid(hash, reason);
 }
 
-// The block's entry if it can be validated now. Otherwise it is condemned, or notes why it waits.
-const Entry* Quarantine::ready_entry(const Hash& hash, Item& item, Instant now) {
+// Whether it can be validated now. Otherwise it is condemned, or notes why it waits.
+bool Quarantine::is_ready(Item& item, Instant now) {
+  const Hash& hash = hash_of(item);
   const ledger::Header& header = item.arrival.prepared->info().header;
   if (verdict_on(header.parent) != nullptr) {
     condemn(hash, fmt::format("its parent {} is invalid", header.parent.hex()), item.from.name);
-    return nullptr;
+    return false;
   }
-  ledger::HeaderTree& tree = inventory_.tree();
-  const Entry* entry = tree.find(hash);
-  if (entry == nullptr) {
-    const HeaderVerdict verdict = tree.add(header, context_.wall);
+  if (item.entry == nullptr) {
+    ledger::HeaderTree& tree = inventory_.tree();
+    const HeaderVerdict verdict =
+        tree.find(hash) != nullptr ? HeaderVerdict::ok : tree.add(header, context_.wall);
     if (verdict == HeaderVerdict::too_early || verdict == HeaderVerdict::parent_unknown) {
       item.waits_because = to_string(verdict);
-      return nullptr;
+      return false;
     }
     if (verdict != HeaderVerdict::ok) {
       condemn(hash, std::string(to_string(verdict)), item.from.name);
-      return nullptr;
+      return false;
     }
-    entry = tree.find(hash);
+    item.entry = tree.find(hash);
     item.waits_because.clear();
-    due_ = kLongAgo;  // Its children can now join the tree.
+    by_height_.emplace(std::pair(item.entry->height, hash), &item);
+    bytes_by_height_ += size_of(item);
   }
-  // An external validator judges the loser of a race only once it has been shown a child.
   const Item* parent = find(header.parent);
-  const bool parent_done =
-      inventory_.validated(*entry->parent) || (parent != nullptr && parent->inconclusive);
+  const bool parent_valid = inventory_.validated(*item.entry->parent);
+  item.rooted = !item.inconclusive && (parent_valid || (parent != nullptr && parent->rooted));
+  // An external validator judges the loser of a race only once it has been shown a child.
+  const bool parent_done = parent_valid || (parent != nullptr && parent->inconclusive);
   if (!parent_done) {
     item.waits_because = parent != nullptr ? parent->waits_because : "its parent block is missing";
   }
-  return parent_done && now >= item.retry_at ? entry : nullptr;
+  return parent_done && now >= item.retry_at;
 }
 
-bool Quarantine::goes_before(const Entry& a, const Entry& b) const {
-  return std::tuple(is_urgent(a), a.work, find(b.hash)->since) >
-         std::tuple(is_urgent(b), b.work, find(a.hash)->since);
+void Quarantine::review(Item& item, Instant now) {
+  const Hash& hash = hash_of(item);
+  const std::tuple before(item.entry, item.rooted, item.waits_because);
+  if (item.entry != nullptr) line_.erase(&item);
+  const bool ready = verdict_on(hash) == nullptr && is_ready(item, now);
+  const bool outdated = ready && item.inconclusive &&
+                        item.entry->height + wire::kForkWindow < inventory_.tip().height;
+  if (verdict_on(hash) != nullptr || outdated || now > item.since + kLongestWait)
+    return erase(item);
+  if (ready) {
+    item.repairs = inventory_.damaged(*item.entry);
+    line_.insert(&item);
+  }
+  if (before != std::tie(item.entry, item.rooted, item.waits_because)) review_children_of(hash);
 }
 
-void Quarantine::validate(const Entry& entry, const Item& item, Instant started) {
-  validating_ = entry.hash;
+void Quarantine::review_children_of(const Hash& hash) {
+  for (const Item* child : children_of(hash)) changed_.push_back(hash_of(*child));
+}
+
+void Quarantine::review_changed(Instant now) {
+  for (; !changed_.empty(); changed_.pop_front()) {
+    const auto found = items_.find(changed_.front());
+    if (found == items_.end() || found->second.validating) continue;
+    context_.count("quarantine_reviews");
+    review(found->second, now);
+  }
+}
+
+bool Quarantine::GoesBefore::operator()(const Item* a, const Item* b) const {
+  return std::tie(b->repairs, b->entry->work, a->since, a->entry->hash) <
+         std::tie(a->repairs, a->entry->work, b->since, b->entry->hash);
+}
+
+const Quarantine::Item* Quarantine::first_in_line() const {
+  for (const Item* child : children_of(inventory_.tip().hash)) {
+    if (child->entry != nullptr && line_.contains(child)) return child;
+  }
+  return line_.empty() ? nullptr : *line_.begin();
+}
+
+void Quarantine::add_run() {
+  const ledger::Height highest = by_height_.rbegin()->first.first;
+  size_t bytes = size_of(*validating_.front());
+  while (validating_.size() < kMostRunBlocks) {
+    const auto children = children_of(hash_of(*validating_.back()));
+    Item* next = children.empty() ? nullptr : children.front();
+    if (next == nullptr || !next->rooted || next->entry->height + kTakenSingly > highest) return;
+    bytes += size_of(*next);
+    if (bytes > kMostRunBytes) return;
+    validating_.push_back(next);
+  }
+}
+
+void Quarantine::validate(Item& item, Instant started) {
+  const Entry& entry = *item.entry;
+  line_.erase(&item);
+  validating_ = {&item};
   validating_since_ = started;
-  const auto outcome = std::make_shared<store::Outcome>();
+  if (extends_tip(entry)) add_run();
+  std::vector<store::NewBlock> blocks;
+  for (Item* each : validating_) {
+    each->validating = true;
+    const transfer::PreparedBlock& prepared = *each->arrival.prepared;
+    blocks.push_back({prepared.block(), Inventory::note_for(prepared.info())});
+  }
   std::optional<Bytes> record;
-  if (owner_.announces() && entry.work > floor_.work()) record = floor_.record_with(entry.work);
+  if (blocks.size() == 1 && owner_.announces() && entry.work > floor_.work())
+    record = floor_.record_with(entry.work);
   side_validation_ = extends_tip(entry) ? std::stop_source(std::nostopstate) : std::stop_source();
-  const transfer::PreparedBlock& prepared = *item.arrival.prepared;
+  const auto outcomes = std::make_shared<std::vector<store::Outcome>>();
   context_.host.run(
       Host::Worker::validation,
-      [&chain = context_.chain, block = prepared.block(),
-       note = Inventory::note_for(prepared.info()), record,
-       interrupt = side_validation_.get_token(),
-       outcome] { *outcome = chain.accept(block, note, record, interrupt); },
-      [this, &entry, record, outcome](Instant now) {
-        if (record && outcome->kind == store::Outcome::Kind::accepted) floor_.on_stored(*record);
-        on_outcome(entry, *outcome, now);
+      [&chain = context_.chain, blocks = std::move(blocks), record,
+       interrupt = side_validation_.get_token(), outcomes] {
+        if (blocks.size() > 1) {
+          for (store::ValidBlock& block : chain.accept_run(blocks))
+            outcomes->push_back({store::Outcome::Kind::accepted, std::move(block)});
+        }
+        if (outcomes->empty())
+          outcomes->push_back(chain.accept(blocks[0].block, blocks[0].note, record, interrupt));
+      },
+      [this, record, outcomes](Instant now) {
+        if (record && outcomes->front().block) floor_.on_stored(*record);
+        on_outcomes(*outcomes, now);
       });
 }
 
-void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, Instant now) {
-  const auto found = items_.find(entry.hash);
-  Item& item = found->second;
-  validating_.reset();
-  due_ = kLongAgo;
+// Blocks of a run beyond the last outcome wait again.
+void Quarantine::on_outcomes(const std::vector<store::Outcome>& outcomes, Instant now) {
+  const std::vector<Item*> items = std::exchange(validating_, {});
+  if (outcomes.size() > 1) context_.count("runs_accepted");
+  for (size_t i = 0; i < items.size(); ++i) {
+    items[i]->validating = false;
+    changed_.push_back(hash_of(*items[i]));
+    if (i < outcomes.size()) on_outcome(*items[i], outcomes[i], now);
+  }
+}
+
+void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant now) {
+  const Entry& entry = *item.entry;
   if (outcome.interrupted) return;
   if (outcome.kind == store::Outcome::Kind::unavailable) {
     item.waits_because = outcome.reason;
     item.inconclusive = outcome.inconclusive;
     item.retry_at =
         now + (outcome.inconclusive && entry.work <= inventory_.tip().work ? 5 * kRetry : kRetry);
+    retries_.emplace(item.retry_at, entry.hash);
+    review_children_of(entry.hash);
     if (!outcome.inconclusive) held_back_because_ = outcome.reason;
     for (const Entry* damaged : inventory_.find_damage()) owner_.on_lost(damaged->hash);
     return;
@@ -214,7 +293,7 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
   Arrival arrival = item.arrival;
   const std::string sender = item.from.name;
   const Stages stages{item.from.receiving, validating_since_ - item.since, now - validating_since_};
-  erase(found);
+  erase(item);
   if (outcome.kind == store::Outcome::Kind::invalid)
     return condemn(entry.hash, outcome.reason, sender);
   if (outcome.kind == store::Outcome::Kind::wrong_body) {
@@ -224,10 +303,9 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
     return owner_.on_lost(entry.hash);
   }
 
-  for (auto& [hash, other] : items_) {
-    if (parent_of(other) != entry.hash) continue;
-    other.retry_at = kLongAgo;
-    other.waits_because.clear();
+  for (Item* child : children_of(entry.hash)) {
+    child->retry_at = kLongAgo;
+    child->waits_because.clear();
   }
   inventory_.add(entry);
   context_.cache.publish(*outcome.block, arrival.prepared->bytes(wire::Part::sketch),
@@ -240,33 +318,25 @@ void Quarantine::on_outcome(const Entry& entry, const store::Outcome& outcome, I
 }
 
 Instant Quarantine::advance(Instant now) {
-  if (validating_) {
+  if (!validating_.empty()) {
     // The cache will want the repair data. It is made in this later call, once the forwards are
     // out.
-    find(*validating_)->arrival.prepared->bytes(wire::Part::body_repair);
+    validating_.front()->arrival.prepared->bytes(wire::Part::body_repair);
     return kNever;
   }
-  const Entry* best = nullptr;
-  while (now >= due_) {
-    due_ = items_.empty() ? kNever : now + kRetry;
-    best = nullptr;
-    for (auto it = items_.begin(); it != items_.end();) {
-      const auto current = it++;
-      Item& item = current->second;
-      const Entry* entry =
-          verdict_on(current->first) == nullptr ? ready_entry(current->first, item, now) : nullptr;
-      const bool outdated = item.inconclusive && entry != nullptr &&
-                            entry->height + wire::kForkWindow < inventory_.tip().height;
-      if (verdict_on(current->first) != nullptr || outdated || now > item.since + kLongestWait) {
-        erase(current);
-      } else if (entry != nullptr && (best == nullptr || goes_before(*entry, *best))) {
-        best = entry;
-      }
-    }
+  while (!retries_.empty() && retries_.begin()->first <= now)
+    changed_.push_back(retries_.extract(retries_.begin()).mapped());
+  if (now >= review_all_at_) {
+    review_all_at_ = items_.empty() ? kNever : now + kRetry;
+    std::ranges::copy(items_ | std::views::keys, std::back_inserter(changed_));
   }
+  review_changed(now);
   if (items_.empty()) held_back_because_.clear();
-  if (best != nullptr) validate(*best, *find(best->hash), now);
-  return validating_ ? now : due_;
+  if (const Item* first = first_in_line()) {
+    validate(items_.at(hash_of(*first)), now);
+    return now;
+  }
+  return std::min(review_all_at_, retries_.empty() ? kNever : retries_.begin()->first);
 }
 
 }  // namespace tessera::slowpath

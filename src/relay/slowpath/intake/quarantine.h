@@ -2,13 +2,18 @@
 // neither see nor fetch them.
 //
 // One block is validated at a time: a child of the tip first, which interrupts any other, and then
-// the one with most work. A block whose parent is missing,
-// that is early by the local clock, or that the store cannot take now, waits and is tried again.
-// Memory is bounded: blocks that wait for a parent or the clock give way first, oldest first.
+// the one with most work. Far behind, a child of the tip takes a run of small descendants with it,
+// for one sync. A block whose parent is missing, that is early by the local clock, or that the
+// store cannot take now, waits and is tried again.
+//
+// A block is looked at when it or its parent changes, and all are five times a second, for the
+// clock and for headers that came by other ways. Memory is bounded: blocks that wait for a parent
+// or the clock give way first, oldest first.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
 #include <deque>
+#include <ranges>
 
 #include "slowpath/clients/subscribers.h"
 #include "slowpath/intake/inventory.h"
@@ -39,8 +44,14 @@ class Quarantine {
     Origin from;
     Instant since;
     Instant retry_at = kLongAgo;
-    std::string waits_because;  // empty while only its turn is missing
-    bool inconclusive = false;  // An external validator would not judge it.
+    std::string waits_because;             // empty while only its turn is missing
+    bool inconclusive = false;             // An external validator would not judge it.
+    const ledger::Entry* entry = nullptr;  // once its header is in the tree
+    // It and its waiting ancestors lead down to a validated block, and none is early.
+    bool rooted = false;
+    bool repairs = false;  // a damaged block, as of its place in the line
+    bool validating = false;
+    std::multimap<ledger::Hash, Item*>::iterator among_children;
   };
 
   Quarantine(Context& context, Inventory& inventory, Floor& floor, Owner& owner)
@@ -61,24 +72,32 @@ class Quarantine {
   Instant advance(Instant now);
 
   size_t size() const { return items_.size(); }
-  bool validating() const { return validating_.has_value(); }
+  bool validating() const { return !validating_.empty(); }
   const std::string& held_back_because() const { return held_back_because_; }
 
  private:
   using Items = std::map<ledger::Hash, Item>;
 
-  void erase(Items::iterator item);
-  void make_room();
-  bool rooted(const Item& item, std::map<const Item*, bool>& known) const;
-  bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
-  // A new copy of a damaged block takes no time, and may spare a side block a long search.
-  bool is_urgent(const ledger::Entry& entry) const {
-    return extends_tip(entry) || inventory_.damaged(entry);
+  struct GoesBefore {
+    bool operator()(const Item* a, const Item* b) const;
+  };
+
+  auto children_of(const ledger::Hash& hash) const {
+    const auto [begin, end] = children_.equal_range(hash);
+    return std::ranges::subrange(begin, end) | std::views::values;
   }
-  bool goes_before(const ledger::Entry& a, const ledger::Entry& b) const;
-  const ledger::Entry* ready_entry(const ledger::Hash& hash, Item& item, Instant now);
-  void validate(const ledger::Entry& entry, const Item& item, Instant started);
-  void on_outcome(const ledger::Entry& entry, const store::Outcome& outcome, Instant now);
+  void erase(Item& item);
+  void make_room();
+  bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
+  bool is_ready(Item& item, Instant now);
+  void review(Item& item, Instant now);
+  void review_children_of(const ledger::Hash& hash);
+  void review_changed(Instant now);
+  const Item* first_in_line() const;
+  void add_run();
+  void validate(Item& item, Instant started);
+  void on_outcomes(const std::vector<store::Outcome>& outcomes, Instant now);
+  void on_outcome(Item& item, const store::Outcome& outcome, Instant now);
 
   Context& context_;
   Inventory& inventory_;
@@ -86,10 +105,16 @@ class Quarantine {
   Owner& owner_;
   Items items_;
   size_t bytes_ = 0;
-  std::optional<ledger::Hash> validating_;
+  std::multimap<ledger::Hash, Item*> children_;  // by parent, in order of arrival
+  std::map<std::pair<ledger::Height, ledger::Hash>, const Item*> by_height_;  // if it has an entry
+  size_t bytes_by_height_ = 0;
+  std::set<const Item*, GoesBefore> line_;  // of those that can be validated now
+  std::deque<ledger::Hash> changed_;        // to be reviewed
+  std::multimap<Instant, ledger::Hash> retries_;
+  Instant review_all_at_ = kNever;
+  std::vector<Item*> validating_;
   std::stop_source side_validation_{std::nostopstate};
   Instant validating_since_;
-  Instant due_ = kNever;
   std::map<ledger::Hash, std::string> verdicts_;
   std::deque<ledger::Hash> verdict_order_;
   boost::circular_buffer<std::pair<wire::BlockInfo, std::string>> wrong_bodies_{64};
