@@ -21,6 +21,7 @@ store opens and accepts a fork, scrubs, builds its database, and takes up a snap
 | A write that failed and took effect (by reading) | The database is deleted | It is opened anew before it is given up. |
 | The import after a snapshot became the base (by reading) | The slow path goes on over a replaced chain | The import may fail; the next block repeats it. |
 | A read of the snapshot for a peer (by reading) | The peer is sent a short answer | No answer, so the peer asks again. |
+| A write of the roster that a relay keeps (by reading) | Never repeated, so a restart could undo a revocation | It is tried again every 2 s. |
 
 The first design for the failed write kept its changes and repeated them. Opening anew needs no state, and is also the
 second look that corruption needs, so it replaced that.

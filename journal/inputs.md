@@ -10,7 +10,8 @@ watchers, stock and queue. Subscribers, forecasts, the directory and the finder 
 | A relay sends descriptions unasked | The same buffer, and the honest download could be pushed out | Only answers count, as from neighbours |
 | A relay lists over 512 siblings that nobody has | The table's pass ended among them, so no higher block was asked about | Rivals that all relays deny leave a crowded table |
 
-Each has a test that failed before.
+Each has a test that failed before. The quarantine looked at every block for each one that it accepted: see
+[backlog.md](backlog.md).
 
 A slow download asked ever more holders for a second description: about 110 questions for each client in a late
 herd, and a quarter of all that relays received in an overload. A download already draws on every relay, so relays
@@ -33,5 +34,4 @@ that a relay writes for one block; but those are written for pools and the oldes
 
 - A relay that *describes* its siblings, and serves none, can still fill the window of downloads. Each costs it a
   header with real work. The table would have to share its window between holders.
-- These are quadratic up to a fixed bound of 1,024: `Fetcher::advance` starts again after each finished download,
-  and the quarantine looks at every item for each block that it accepts.
+- `Fetcher::advance` starts again after each finished download, which is quadratic up to a fixed bound of 1,024.

@@ -81,8 +81,8 @@ trip to mend. The relay's 39% was a link that was never measured: a reply that l
 Letting the second question be for whole blocks too took a relay at 1% loss from 39% to 52%, and asking only in
 batches took it back to 44%; batches spare a pass over the table for each block.
 
-Still missed ([figures](../docs/performance.md#long-chains)): a relay with empty blocks, or with 2 KB ones and loss. It
-looks 341 blocks ahead, so each loss stops it, and half of 20 Mbit/s would be 7,100 syncs a second. Its 13% at
+That left a relay with empty blocks, or with 2 KB ones and loss, which [backlog.md](backlog.md) takes up. It
+looked 341 blocks ahead, so each loss stopped it, and half of 20 Mbit/s would be 7,100 syncs a second. Its 13% at
 2 Mbit/s is not explained; a shorter run got 31%, and lost most time while headers and slices shared the line.
 Limiting heartbeats to 50 a second did not help it.
 

@@ -1,4 +1,5 @@
 // Signed rosters and moves, with relays and clients that keep running.
+#include "config/kept_roster.h"
 #include "config/roster_file.h"
 #include "e2e/network.h"
 
@@ -59,6 +60,19 @@ class SignedRoster : public Network {
   std::string first_signer_;
   fs::path first_;
 };
+
+TEST_F(SignedRoster, IsKeptOnceADiskErrorHasPassed) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  const fs::path kept = files_.data_dir(0) / config::kKeptRoster;
+  const Bytes content = read_file(kept);
+  fs::remove(kept);
+  fs::create_directory(kept);
+  kill(status(0)["slow_pid"], SIGKILL);
+  ASSERT_TRUE(
+      eventually([&] { return relays_.at(0).err().find("is not kept") != std::string::npos; }));
+  fs::remove(kept);
+  EXPECT_TRUE(eventually([&] { return config::read_kept(kept) == content; }));
+}
 
 TEST_F(SignedRoster, AKeyIsRefusedFromItsRemovalOnThoughItsThiefRunsOn) {
   ASSERT_NO_FATAL_FAILURE(bring_up_signed(4));

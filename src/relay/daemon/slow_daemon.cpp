@@ -36,6 +36,7 @@ constexpr std::array<size_t, supervisor::kSlowQueues.size()> kClientBatches{8, 2
 constexpr Duration kWatchPeriod = 100ms;
 // For the answer to a reload to leave, before the process ends to take up new addresses.
 constexpr Duration kLastWords = 100ms;
+constexpr Duration kKeepRosterRetry = 2s;
 // How often the thread that listens while the store opens looks whether that is over.
 constexpr int kOpeningPollMs = 10;
 
@@ -64,7 +65,7 @@ class SlowDaemon {
       spdlog::warn("{} is damaged; what is missing will come from peers",
                    config_.data_dir.string());
     }
-    keep_roster(config_.data_dir, *config_.roster);
+    on_roster_kept(keep_roster(config_.data_dir, *config_.roster), monotonic_now());
     watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
     add_inputs(resources_.mesh_sockets(), kMeshBatches, true);
     for (size_t i = 0; i < supervisor::kSlowQueues.size(); ++i) {
@@ -246,6 +247,24 @@ class SlowDaemon {
     snapshots_.observe(now, monotonic_now());
     host_.block_lines().advance(monotonic_now());
     answer_refused_reloads();
+    if (monotonic_now() >= keep_roster_at_) keep_roster_again();
+  }
+
+  // Until it is on disk, a restart could bring back an edition that it has replaced.
+  void on_roster_kept(bool kept, Instant now) {
+    keep_roster_at_ = kept || config_.roster->editions.empty() ? kNever : now + kKeepRosterRetry;
+  }
+
+  void keep_roster_again() {
+    keep_roster_at_ = kNever;
+    const auto kept = std::make_shared<bool>();
+    host_.run(
+        Host::Worker::archive,
+        [this, kept] {
+          const settings::RelayConfig newest = read_config();
+          *kept = keep_roster(newest.data_dir, *newest.roster);
+        },
+        [this, kept](Instant now) { on_roster_kept(*kept, now); });
   }
 
   void take_signal() {
@@ -256,16 +275,18 @@ class SlowDaemon {
       return;
     }
     const auto fresh = std::make_shared<settings::RelayConfig>();
+    const auto kept = std::make_shared<bool>();
     const uint64_t applied = shared_.reloads.applied.through;
     host_.run(
         Host::Worker::archive,
-        [this, fresh] {
+        [this, fresh, kept] {
           *fresh = read_config();
-          keep_roster(fresh->data_dir, *fresh->roster);
+          *kept = keep_roster(fresh->data_dir, *fresh->roster);
         },
-        [this, fresh, applied](Instant now) {
+        [this, fresh, kept, applied](Instant now) {
           if (!fresh->listens_as(config_)) move_at_ = now + kLastWords;
           config_ = std::move(*fresh);
+          on_roster_kept(*kept, now);
           if (logic_) logic_->reload(identity(), now);
           load_as_map();
           answer_refused_reloads();
@@ -368,6 +389,7 @@ class SlowDaemon {
   Status disk_use_;  // for the request at hand
   Instant next_watch_ = kLongAgo;
   Instant move_at_ = kNever;
+  Instant keep_roster_at_ = kNever;
   std::map<uint64_t, Reply> awaiting_reload_;  // by their numbers in supervisor::Reloads
   std::optional<int> exit_code_;
 };
