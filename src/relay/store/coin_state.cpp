@@ -389,7 +389,7 @@ void CoinState::start_below(const Entry* target) {
       choices.insert({at->height, {name, at}});
   }
   for (const auto& [height, image] : choices) {
-    const auto import = [&, &image = image] {
+    const auto import = [&] {
       return stored_.start_from(images_, image.first, image.second, stopping_.get_token());
     };
     if (believing_damage_twice(import)) return;
