@@ -120,6 +120,9 @@ TEST_F(Commands, AReloadWhileItStartsWaitsUntilItRuns) {
                      Command{"--roster", files_.roster_file(), "--key", pipe});
     {
       const Descriptor writer(open(pipe.c_str(), O_WRONLY));
+      // The reload reads the key again.
+      std::filesystem::remove(pipe);
+      copy_file(files_.pool_key_file(), pipe);
       starting.signal(SIGHUP);
       const std::string key = read_text(files_.pool_key_file());
       ASSERT_EQ(write(writer.get(), key.data(), key.size()), std::ssize(key));
