@@ -388,7 +388,8 @@ void CoinState::start_below(const Entry* target) {
     if (at && HeaderTree::ancestor(target, at->height) == at)
       choices.insert({at->height, {name, at}});
   }
-  for (const auto& [height, image] : choices) {
+  for (const auto& choice : choices) {
+    const auto& image = choice.second;
     const auto import = [&] {
       return stored_.start_from(images_, image.first, image.second, stopping_.get_token());
     };
