@@ -132,20 +132,5 @@ TEST_F(Backlog, AnInvalidBlockEndsARunAndCondemnsWhatIsBuiltOnIt) {
   EXPECT_EQ(report.quarantined_blocks, 0U);
 }
 
-class LongChain : public Story {
- protected:
-  LongChain() : Story({.block_bytes = kBlockBytes, .prefix_blocks = 1500}) {}
-};
-
-TEST_F(LongChain, ANewClientStartsNearTheTipWhateverWorkARelayClaims) {
-  const auto lies = apply({lying_relay(world, 0, Lie::inflated_work)});
-  ClientHost& newcomer = world.add_client({.knows_prefix = false});
-  newcomer.start();
-  ASSERT_TRUE(world.run_until([&] { return newcomer.holds(world.blocks.prefix_tip()); }, 1s));
-  EXPECT_GT(newcomer.client().headers().root()->height, 1000);
-  publish(mine());
-  EXPECT_TRUE(world.run_until([&] { return !newcomer.client().memory().provisional; }, 2s));
-}
-
 }  // namespace
 }  // namespace tessera::sim

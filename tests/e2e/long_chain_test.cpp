@@ -6,6 +6,7 @@
 #include "config/roster_file.h"
 #include "e2e/network.h"
 #include "runner/runner.h"
+#include "runner/state.h"
 
 namespace tessera::e2e {
 namespace {
@@ -26,7 +27,7 @@ class LongChain : public Network {
   }
 };
 
-TEST_F(LongChain, ANewFollowersTipIsProvisionalUntilItIsConfirmed) {
+TEST_F(LongChain, ANewFollowerStartsAtACheckpointWithTheTrueHeightAndWork) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "", miner::long_chain_params()));
   const miner::Mined tip = extend(700, 0);
   for (const size_t relay : {0, 1}) ASSERT_TRUE(advertises(relay, tip.hash));
@@ -36,15 +37,15 @@ TEST_F(LongChain, ANewFollowersTipIsProvisionalUntilItIsConfirmed) {
                 {"height", block.height},
                 {"work", block.work.hex()}};
   };
-  Json provisional = line("tip", tip);
-  provisional["provisional"] = true;
 
-  const Process follower(follow());
-  ASSERT_TRUE(reports(follower, "confirmed", tip.hash));
+  Process follower(follow());
+  ASSERT_TRUE(reports(follower, "tip", tip.hash));
   const miner::Mined next = extend();
   ASSERT_TRUE(reports(follower, "tip", next.hash));
-  EXPECT_THAT(follower.events("tip"), ElementsAre(provisional, line("tip", next)));
-  EXPECT_THAT(follower.events("confirmed"), ElementsAre(line("confirmed", tip)));
+  EXPECT_THAT(follower.events("tip"), ElementsAre(line("tip", tip), line("tip", next)));
+  ASSERT_THAT(follower.stop(), Succeeds());
+  const runner::State state(scratch_ / "state", *config::load_roster(files_.roster_file()));
+  EXPECT_GT(state.headers()->root()->height, 500);
 }
 
 TEST_F(LongChain, AFollowerThatWasAwayReportsTheGapAndDeliversAllAboveIt) {

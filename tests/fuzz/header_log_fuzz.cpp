@@ -50,7 +50,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   const ledger::Hash tip = log->content().tip->hash;
   const bool provisional = log->content().provisional;
-  if (size % 2 == 0) log->shorten(kChain);
+  if (size % 2 == 0 && !provisional) log->shorten(kChain);
   log.emplace(file, kChain, kRoot);
   assert(log->content().tip->hash == tip && log->content().provisional == provisional);
   return 0;

@@ -61,6 +61,8 @@ enum class Type : uint8_t {
   ask_roster = 0x3c,
   roster_piece = 0x3d,
   ask_blocks = 0x3e,
+  ask_checkpoint = 0x60,
+  votes = 0x61,
   block_slice = 0x4c,  // only ever from a relay
   rival_notice = 0x67,
   ask_next_roster = 0x64,
@@ -73,6 +75,7 @@ enum class Type : uint8_t {
   snapshot_data = 0x45,
   detour = 0x46,
   usage = 0x48,
+  ask_vote = 0x58,
   // Sealed; between a client and a serving port only.
   watch = 0x50,
   watching = 0x51,

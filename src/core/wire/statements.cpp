@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/checkpoint.h"
+
 namespace tessera::wire {
 namespace {
 
@@ -51,6 +53,8 @@ std::optional<Statement> verify(ByteView signed_statement, const Roster& roster)
   return statement;
 }
 
+template Bytes sign(const Checkpoint&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Checkpoint> verify(ByteView, const Roster&);
 template Bytes sign(const Announcement&, const ledger::ChainParams&, const SecretKey&);
 template Bytes sign(const Attestation&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Attestation> peek(ByteView);

@@ -50,7 +50,6 @@ class Coordinator : private client::Listener {
   void on_tip(const ledger::Entry& entry) override;
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
-  void on_provisional(bool provisional) override { notifier_.on_provisional(provisional); }
   void on_unavailable(const ledger::Entry& entry) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
   void on_status(client::Status status) override;

@@ -26,7 +26,7 @@ using wire::Type;
 constexpr Duration kReviewPeriod = 700ms;
 
 ledger::HeaderTree starting_tree(const Options& options) {
-  if (options.headers) return ledger::HeaderTree(options.headers);
+  if (options.headers && !options.memory.provisional) return ledger::HeaderTree(options.headers);
   const wire::Roster& roster = *options.roster;
   return roster.snapshot ? ledger::HeaderTree(roster.chain, roster.snapshot->anchor)
                          : ledger::HeaderTree(roster.chain);
@@ -86,7 +86,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   bool is_optional(const Entry& entry) const override { return !progress_.lacks(entry); }
   void on_header(const Entry& entry) override;
   void on_tip_heard(const Entry& entry, Instant now) override {
-    if (entry.work > std::max(announced_work_, progress_.tip().work)) {
+    if (entry.work > std::max({announced_work_, progress_.tip().work, progress_.most_work()})) {
       announced_work_ = entry.work;
       context_.listener.on_tip_announced(entry);
     }
@@ -104,8 +104,12 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     if (block) take_block(block, entry, now);
   }
   bool is_far(ledger::Height height) const override { return anchoring_.is_far(height); }
-  void on_unexplained(transfer::HolderId id, const wire::Holdings& holdings, Instant now) override {
-    anchoring_.on_unexplained(id, holdings, now);
+  void on_unexplained(transfer::HolderId id, const wire::Holdings& holdings, bool stranded,
+                      Instant now) override {
+    anchoring_.on_unexplained(id, holdings, stranded, now);
+  }
+  bool awaits_checkpoint(transfer::HolderId id) const override {
+    return anchoring_.awaits_checkpoint(id);
   }
   ledger::Height held_height() const override { return progress_.tip().height; }
   void on_chain_page(transfer::HolderId id, const wire::Headers& page) override {
@@ -281,6 +285,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         if (!fetcher_.on_status(status, now)) forecast_.on_status(status, now);
       },
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
+      [&](const wire::Votes& votes) { anchoring_.on_votes(contact.id(), votes, now); },
       [&](const wire::ChainAnchor& anchor) { anchoring_.on_anchor(contact.id(), anchor, now); },
       [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
       [&](const wire::BlockSlice& slice) { tracker_.on_slice(contact.id(), slice, now); },
@@ -329,7 +334,6 @@ void Client::Impl::on_header(const Entry& entry) {
 void Client::Impl::on_tree_replaced(ledger::HeaderTree old, Instant now) {
   tracker_.on_tree_replaced();
   catch_up_offers_.forget();
-  announced_work_ = progress_.tip().work;
   for (const ledger::Hash& block : std::exchange(requested_, {})) request(block);
   for (size_t i = 0; i < contacts_.size(); ++i) {
     if (contacts_[i].announcement()) on_announced(i, {}, now);

@@ -80,8 +80,7 @@ class Listener {
   // Only with Options::kept_heights, after each on_root: the earlier entries last for as long as
   // someone holds `old`.
   virtual void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& /*old*/) {}
-  // While true, the root's height and work are a relay's claim, which is being checked. If it
-  // proves false, on_root follows, and later tips may show less work than provisional ones did.
+  // Never called: every height and work is true. Programs of 0.2.0 may override it.
   virtual void on_provisional(bool /*provisional*/) {}
 };
 
@@ -109,8 +108,10 @@ struct Memory {
   // again.
   static constexpr size_t kMostHeld = 1024;
   std::vector<ledger::Hash> held;
-  bool provisional = false;     // The root of the headers has not been checked yet.
-  ledger::Work confirmed_work;  // of the best tip that was not provisional
+  // Only 0.2.0 set this: the root of the stored headers was one relay's claim. The client then
+  // starts a tree of its own, and fetching resumes once the true chain shows where.
+  bool provisional = false;
+  ledger::Work confirmed_work;  // of the best tip so far
   std::vector<Relay> relays;
   double downlink_bytes_per_s = 0;  // 0: not measured yet
   std::vector<Neighbour> neighbours;

@@ -136,8 +136,8 @@ bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) 
              [&](const wire::Headers& headers) {
                parts_.tracker.on_headers(neighbour->holder(), headers, arrived);
              },
-             [&](const wire::ChainAnchor& anchor) {
-               parts_.anchoring.on_anchor(neighbour->holder(), anchor, arrived);
+             [&](const wire::Votes& votes) {
+               parts_.anchoring.on_votes(neighbour->holder(), votes, arrived);
              },
              [&](const wire::Description& description) {
                parts_.tracker.on_description(neighbour->holder(), description, arrived);

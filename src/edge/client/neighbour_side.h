@@ -64,6 +64,7 @@ class NeighbourSide final : neighbours::Host {
   Instant direct_until() const override;
   bool upload_stalled(Instant now) const override { return parts_.submitter.stalled(now); }
   const ledger::Entry& tip() const override { return parts_.progress.tip(); }
+  const wire::Certificate& certificate() const override { return parts_.anchoring.certificate(); }
   bool lacks(const ledger::Entry& entry) const override { return parts_.progress.lacks(entry); }
   void on_forwarded(const wire::Announcement& announcement, Instant now) override;
   void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) override;

@@ -43,9 +43,10 @@ class Printer : public client::Listener {
 
   void on_tip(const ledger::Entry& entry) override {
     tip_ = &entry;
-    nlohmann::ordered_json line = tip_line("tip");
-    if (notifier_.provisional()) line["provisional"] = true;
-    print(line);
+    print({{"event", "tip"},
+           {"hash", entry.hash.hex()},
+           {"height", entry.height},
+           {"work", entry.work.hex()}});
     notifier_.on_tip(entry);
   }
 
@@ -57,11 +58,6 @@ class Printer : public client::Listener {
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override {
     tip_ = &tip != &root ? &tip : nullptr;
     notifier_.on_root(root, tip);
-  }
-
-  void on_provisional(bool provisional) override {
-    notifier_.on_provisional(provisional);
-    if (!provisional && tip_ != nullptr) print(tip_line("confirmed"));
   }
 
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
@@ -111,12 +107,6 @@ class Printer : public client::Listener {
   }
 
  private:
-  nlohmann::ordered_json tip_line(std::string_view event) const {
-    return {{"event", event},
-            {"hash", tip_->hash.hex()},
-            {"height", tip_->height},
-            {"work", tip_->work.hex()}};
-  }
   // Released readers may take it that each line but `status` has a hash.
   nlohmann::ordered_json tip_hash() const {
     return tip_ != nullptr ? nlohmann::ordered_json(tip_->hash.hex()) : nullptr;

@@ -52,6 +52,10 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
         const ledger::Entry& tip = setup_.host.tip();
         transfer::send_chain(channel, setup_.tree, tip, tip.height, request);
       },
+      [&](const wire::AskCheckpoint& ask) {
+        transfer::send_checkpoint(channel, setup_.host.certificate(), setup_.tree,
+                                  setup_.host.tip(), ask);
+      },
       [&](const wire::Describe& request) {
         for (const ledger::Hash& hash : request.blocks) {
           if (stock.holds(hash)) continue;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "transfer/tracking/tracker.h"
+#include "wire/checkpoint.h"
 #include "wire/entropy.h"
 #include "wire/neighbour_messages.h"
 
@@ -23,6 +24,7 @@ class Host {
   // Whether or not the relays answer, a block is not getting saved by way of them.
   virtual bool upload_stalled(Instant now) const = 0;
   virtual const ledger::Entry& tip() const = 0;
+  virtual const wire::Certificate& certificate() const = 0;
   virtual bool lacks(const ledger::Entry& entry) const = 0;
 
   // Both are validly signed. The first came by way of a neighbour; the second was signed after

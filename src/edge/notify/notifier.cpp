@@ -81,16 +81,13 @@ void Notifier::on_trouble(const runner::Trouble& trouble) {
                        {"TESSERA_ENDED", trouble.ended ? "1" : "0"}});
 }
 
-// The work that was told of under the old root may have been a false claim.
 void Notifier::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
   tip_ = &tip != &root ? &tip : nullptr;
-  if (tip_ == nullptr) header_work_ = block_work_ = {};
 }
 
 Hook::Variables Notifier::tip_variables() const {
   if (tip_ == nullptr) return {};
   Hook::Variables variables = variables_of(*tip_);
-  if (provisional_) variables["TESSERA_PROVISIONAL"] = "1";
   if (!blocks_.empty()) {
     variables["TESSERA_BLOCK"] = absolute(runner::block_file(blocks_, tip_->hash)).string();
   }

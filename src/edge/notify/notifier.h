@@ -36,9 +36,6 @@ class Notifier : public client::Listener {
   void on_route(client::Route route) override;
   void on_trouble(const runner::Trouble& trouble);
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
-  void on_provisional(bool provisional) override { provisional_ = provisional; }
-
-  bool provisional() const { return provisional_; }
 
  private:
   Hook::Variables tip_variables() const;
@@ -53,7 +50,6 @@ class Notifier : public client::Listener {
   std::unique_ptr<Publisher> publisher_;
   const ledger::Entry* tip_ = nullptr;
   client::Reason reason_ = client::Reason::none;
-  bool provisional_ = false;
   // The most work that has been told of, as a header and as a whole block.
   ledger::Work header_work_;
   ledger::Work block_work_;

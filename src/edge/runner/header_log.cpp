@@ -22,9 +22,8 @@ constexpr ledger::Height kSideHeights = 1000;
 
 }  // namespace
 
-HeaderLog::Excerpt::Excerpt(const ledger::HeaderTree& tree, const ledger::Entry& its_tip,
-                            bool is_provisional)
-    : tip(&its_tip != tree.root() ? &its_tip : nullptr), provisional(is_provisional) {
+HeaderLog::Excerpt::Excerpt(const ledger::HeaderTree& tree, const ledger::Entry& its_tip)
+    : tip(&its_tip != tree.root() ? &its_tip : nullptr) {
   using ledger::HeaderTree;
   const ledger::Height lowest = its_tip.height - std::min(its_tip.height, kKeptHeights);
   const ledger::Entry* base = HeaderTree::ancestor(&its_tip, std::max(lowest, tree.root()->height));
@@ -55,7 +54,7 @@ HeaderLog::HeaderLog(std::filesystem::path path, const ledger::ChainParams& chai
 }
 
 void HeaderLog::shorten(const ledger::ChainParams& chain) {
-  replace({*content_.headers, *content_.tip, content_.provisional});
+  replace({*content_.headers, *content_.tip});
   awaits_tip_ = false;
   flush();
   load(chain);
@@ -76,13 +75,11 @@ void HeaderLog::begin_anew(const ledger::Anchor& root) {
   append_plain(successor_, genesis_);
   append_plain(successor_, root);
   append_plain(successor_, checksum(successor_));
-  root_ = root.header;
 }
 
 void HeaderLog::replace(const Excerpt& excerpt) {
   begin_anew(excerpt.root);
   awaits_tip_ = true;
-  if (excerpt.provisional) append(Kind::provisional, root_);
   for (const ledger::Entry* entry : excerpt.entries) add(entry->header);
   if (excerpt.tip != nullptr) set_tip(excerpt.tip->header);
 }
@@ -109,7 +106,6 @@ void HeaderLog::load(const ledger::ChainParams& chain) {
 
   const auto tree = std::make_shared<ledger::HeaderTree>(chain, root);
   content_ = {tree, tree->root()};
-  root_ = root.header;
   flushed_ = 0;
   bool torn = false;
   while (in.rest().size() >= sizeof(Record)) {

@@ -20,15 +20,14 @@ class HeaderLog {
   struct Content {
     std::shared_ptr<const ledger::HeaderTree> headers;
     const ledger::Entry* tip = nullptr;  // Never null: the root at first.
-    bool provisional = false;
+    bool provisional = false;  // Release 0.2.0 left the root as one relay's unchecked claim.
   };
   // The newest part of a tree. It refers to the tree's entries.
   struct Excerpt {
-    Excerpt(const ledger::HeaderTree& tree, const ledger::Entry& tip, bool is_provisional);
+    Excerpt(const ledger::HeaderTree& tree, const ledger::Entry& tip);
     ledger::Anchor root;
     std::vector<const ledger::Entry*> entries;
     const ledger::Entry* tip;  // null if it has none
-    bool provisional;
   };
 
   // Opens the file, or makes it with `root` as its first header. Throws InputError, and changes
@@ -36,7 +35,10 @@ class HeaderLog {
   HeaderLog(std::filesystem::path path, const ledger::ChainParams& chain,
             const ledger::Anchor& root);
 
-  bool overgrown() const { return content_.headers->size() > size_t{2} * kKeptHeights; }
+  // Provisional content is about to be replaced, and must not lose its mark before.
+  bool overgrown() const {
+    return !content_.provisional && content_.headers->size() > size_t{2} * kKeptHeights;
+  }
   // Keeps only the newest of the content, in the file and in memory.
   void shorten(const ledger::ChainParams& chain);
   // As it was when opened.
@@ -45,12 +47,12 @@ class HeaderLog {
   // Parents first. None is safe from a power cut before flush().
   void add(const ledger::Header& header) { append(Kind::header, header); }
   void set_tip(const ledger::Header& header);
-  void confirm() { append(Kind::confirmed, root_); }
   // The old file stays until the new one has a tip, so that a restart never finds less work.
   void replace(const Excerpt& excerpt);
   void flush();
 
  private:
+  // Only 0.2.0 wrote the last two.
   enum class Kind : uint32_t { header = 1, tip = 2, provisional = 3, confirmed = 4 };
   struct Record;
 
@@ -62,7 +64,6 @@ class HeaderLog {
 
   std::filesystem::path path_;
   ledger::Hash genesis_;
-  ledger::Header root_;
   Content content_;
   Descriptor file_;
   uint32_t flushed_ = 0;  // records

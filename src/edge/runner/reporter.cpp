@@ -131,11 +131,6 @@ void Reporter::on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old
   later([this, old] { listener_.on_forgotten(old); });
 }
 
-void Reporter::on_provisional(bool provisional) {
-  if (!provisional) record([](HeaderLog& log) { log.confirm(); });
-  later([this, provisional] { listener_.on_provisional(provisional); });
-}
-
 void Reporter::replace_headers(HeaderLog::Excerpt excerpt) {
   record([excerpt = std::move(excerpt)](HeaderLog& log) { log.replace(excerpt); });
 }

@@ -41,7 +41,6 @@ class Reporter : public client::Listener {
   void on_gap(ledger::Height first, ledger::Height last) override;
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
-  void on_provisional(bool provisional) override;
   // The state is to hold this instead of all earlier headers.
   void replace_headers(HeaderLog::Excerpt excerpt);
 

@@ -131,8 +131,10 @@ class Runner::Impl : public Reporter {
   }
 
   void report_remembered_tip() {
-    if (provisional_ && options_.follow) Reporter::on_provisional(true);
-    if (!state_ || !state_->memory().tip || !options_.follow) return;
+    if (!state_ || !options_.follow) return;
+    // A claim that 0.2.0 had not confirmed is not repeated. The client has begun another tree.
+    if (state_->memory().provisional) return replace_headers({client_.headers(), root_});
+    if (!state_->memory().tip) return;
     const ledger::Entry& tip = *state_->headers()->find(*state_->memory().tip);
     if (options_.blocks.empty() || exists(block_file(options_.blocks, tip.hash))) on_tip(tip);
     tip_work_ = tip.work;
@@ -265,14 +267,8 @@ class Runner::Impl : public Reporter {
   }
 
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override {
-    if (state_) replace_headers({client_.headers(), tip, provisional_});
-    tip_work_ = &tip != &root ? tip.work : ledger::Work{};
+    if (state_) replace_headers({client_.headers(), tip});
     Reporter::on_root(root, tip);
-  }
-
-  void on_provisional(bool provisional) override {
-    provisional_ = provisional;
-    Reporter::on_provisional(provisional);
   }
 
   void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override {
@@ -310,7 +306,6 @@ class Runner::Impl : public Reporter {
   client::JoinedClient client_;
   const ledger::Entry& root_;
   ledger::Work tip_work_;
-  bool provisional_ = state_ && state_->memory().provisional;
   uint32_t roster_serial_ = (state_ ? state_->roster() : options_.roster)->serial();
   TroubleWatch troubles_;
   std::vector<Trouble> hosts_troubles_;

@@ -10,6 +10,7 @@
 #include "slowpath/clients/small_blocks.h"
 #include "slowpath/forecast/transaction_intake.h"
 #include "slowpath/intake/early_checks.h"
+#include "slowpath/mesh/certifier.h"
 #include "slowpath/mesh/early_witnesses.h"
 #include "slowpath/mesh/roster_watch.h"
 #include "slowpath/mesh/usage_exchange.h"
@@ -108,6 +109,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Listing listing_{context_};
   Attester attester_{context_};
   PoolWatch pools_;
+  Certifier certifier_{context_, inventory_, mesh_};
   RosterWatch roster_watch_{context_, mesh_};
   RosterCensus census_{context_.roster()};
 
@@ -160,8 +162,8 @@ void SlowPath::Impl::on_invalid(const Hash& hash, std::string_view reason) {
 
 // A copy of a question must not draw many datagrams again.
 bool SlowPath::Impl::is_costly_repeat(const wire::Sealed& sealed) {
-  constexpr std::array kDrawMany{Type::request, Type::get_headers, Type::get_chain, Type::describe,
-                                 Type::ask_blocks};
+  constexpr std::array kDrawMany{Type::request,  Type::get_headers, Type::get_chain,
+                                 Type::describe, Type::ask_blocks,  Type::ask_checkpoint};
   return std::ranges::count(kDrawMany, sealed.type()) > 0 && recent_.repeats(sealed);
 }
 
@@ -227,6 +229,9 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
             if (census_.on_ask(channel, ask, now))
               headers_.answer(channel, context_.roster(), ask.next(), now);
           },
+          [&](const wire::AskCheckpoint& ask) {
+            headers_.answer(channel, certifier_.certificate(), ask, now);
+          },
           [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
           [&](const wire::Follow& follow) { subscribers_.on_follow(channel, pool, follow, now); },
           [&](const wire::Witness& witness) { resync_.on_witness(witness.announcement, now); });
@@ -258,6 +263,8 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::Usage& usage) { usage_.on_usage(usage, now); },
           [&](const wire::AskRoster& ask) { roster_watch_.on_ask(peer, *path, ask); },
           [&](const wire::RosterPiece& piece) { roster_watch_.on_piece(peer, piece, now); },
+          [&](const wire::AskVote& ask) { certifier_.on_ask(peer, ask); },
+          [&](const wire::Votes& votes) { certifier_.on_votes(peer, votes); },
           [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) { Mesh::on_notice(peer, notice); },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
@@ -312,6 +319,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
     next = std::min(next, forecast_.advance(subscribers_.followers() > 0, now));
     if (forecast_.edition() != edition) next = now;  // Its followers are to be told.
   }
+  certifier_.advance(now);
   roster_watch_.advance(now);
   census_.advance(now);
   return std::min(
@@ -322,6 +330,7 @@ void SlowPath::Impl::reload(Identity identity, Instant now) {
   context_.identity = std::move(identity);
   mesh_.reload();
   pools_.reload(now);
+  certifier_.reload();
   roster_watch_.reload();
   census_.reload(context_.roster());
   announcer_.on_reload();

@@ -77,6 +77,9 @@ struct FakeHolder {
           if (request.from >= lists_from)
             send_chain(back, *tree, *tree->best(), lowest_block, request);
         },
+        [&](const wire::AskCheckpoint& ask) {
+          if (certificate) send_checkpoint(back, *certificate, *tree, *tree->best(), ask);
+        },
         describe,
         // As if none were small.
         [&](const wire::AskBlocks& request) { describe({request.blocks}); });
@@ -85,6 +88,7 @@ struct FakeHolder {
   const ledger::HeaderTree* tree;
   Recorder questions;
   SourcePtr source;
+  std::optional<wire::Certificate> certificate;  // Without one it is of release 0.2.0.
   bool silent = false;
   bool has_bodies = true;
   ledger::Height lowest_block = 1;

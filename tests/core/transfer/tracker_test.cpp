@@ -51,7 +51,7 @@ TEST(HeaderReader, WithAGapLeftItAsksForThatAndNotPastTheEnd) {
   HeaderReader reader({1, 0}, 20);
   for (int reply = 0; reply < 5; ++reply) {
     std::vector<wire::Cursor> asked;
-    reader.advance(holder, Instant{}, [&](Source&, wire::Cursor from) { asked.push_back(from); });
+    reader.advance(holder, Instant{}, [&](wire::Cursor from) { asked.push_back(from); });
     EXPECT_EQ(asked, (std::vector<wire::Cursor>{{1, 0}})) << reply;
     reader.on_page({.from = {15, 0}, .next = {21, 0}, .then = wire::Headers::Then::done});
   }

@@ -21,7 +21,8 @@ const ledger::ChainParams kChain = ledger::ChainParams::regtest();
 
 // The parts of a client that follow the chain. A block counts as fetched once it is described.
 struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, Listener {
-  explicit Follower(Options its_options) : options(std::move(its_options)) {}
+  Follower(Options its_options, const HeaderTree& its_truth)
+      : truth(its_truth), options(std::move(its_options)) {}
 
   void announce(HolderId id, const wire::Holdings& holdings) {
     said[id] = holdings;
@@ -51,25 +52,35 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
   }
   void on_unavailable(const Entry& /*entry*/) override {}
   bool is_far(Height height) const override { return anchoring.is_far(height); }
-  void on_unexplained(HolderId id, const wire::Holdings& holdings, Instant at) override {
-    anchoring.on_unexplained(id, holdings, at);
+  void on_unexplained(HolderId id, const wire::Holdings& holdings, bool stranded,
+                      Instant at) override {
+    anchoring.on_unexplained(id, holdings, stranded, at);
   }
+  bool awaits_checkpoint(HolderId id) const override { return anchoring.awaits_checkpoint(id); }
   void on_chain_page(HolderId id, const wire::Headers& page) override {
     anchoring.on_page(id, page);
   }
   void on_tip(const Entry& entry) override {
-    if (!progress.provisional()) {
-      EXPECT_GT(entry.work, std::exchange(confirmed_work, entry.work));
-    }
+    EXPECT_GT(entry.work, std::exchange(tip_work, entry.work));
+    expect_true(entry);
+  }
+  void expect_true(const Entry& entry) const {
+    const Entry* real = truth.find(entry.hash);
+    ASSERT_NE(real, nullptr) << "a block of no known chain";
+    EXPECT_EQ(entry.height, real->height);
+    EXPECT_EQ(entry.work, real->work);
   }
   void on_root(const Entry& root, const Entry& tip) override {
+    expect_true(root);
     const bool held = std::ranges::count(delivered, tip.hash) > 0 || options.memory.tip == tip.hash;
     EXPECT_TRUE(&tip == &root || held) << "an old root became the tip";
   }
   void on_gap(Height first, Height last) override { gaps.emplace_back(first, last); }
 
+  const HeaderTree& truth;
   Options options;
-  HeaderTree tree = options.headers ? HeaderTree(options.headers) : HeaderTree(kChain);
+  HeaderTree tree = options.headers && !options.memory.provisional ? HeaderTree(options.headers)
+                                                                   : HeaderTree(kChain);
   transfer::Assembler assembler{nullptr};
   transfer::Fetcher fetcher{assembler, *this, false};
   transfer::Tracker tracker{tree, fetcher, *this, false};
@@ -81,16 +92,37 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
   std::map<HolderId, wire::Holdings> said;
   std::vector<ledger::Hash> delivered;
   std::vector<std::pair<Height, Height>> gaps;
-  ledger::Work confirmed_work;
+  ledger::Work tip_work;
   Instant now;
 };
 
 class Anchors : public testing::Test {
  protected:
-  // Longer than two stretches of a check.
   static constexpr Height kLength = 40'000;
 
-  Anchors() { grow(truth, truth.root(), kLength, 0, kSpacing); }
+  Anchors() {
+    grow(truth, truth.root(), kLength, 0, kSpacing);
+    set_relays(3);
+  }
+
+  void set_relays(uint8_t count) {
+    roster.relays.clear();
+    for (uint8_t id = 0; id < count; ++id) roster.relays.push_back({id, {key_of(id).public_key()}});
+  }
+  static wire::SecretKey key_of(uint8_t id) { return wire::SecretKey(wire::Seed{id}); }
+  // Signed by the relays from 0 up, as a holder with this roster would keep it.
+  wire::Certificate certify(const ledger::Anchor& anchor, size_t signers = 2) const {
+    wire::Certificate certificate;
+    for (uint8_t id = 0; id < signers; ++id) {
+      certificate.add({anchor, {wire::vote_for(anchor, id, kChain, key_of(id))}}, roster);
+    }
+    return certificate;
+  }
+  wire::Certificate newest_of(const HeaderTree& tree, size_t signers) const {
+    const Entry* entry =
+        HeaderTree::ancestor(tree.best(), wire::checkpoint_height(tree.best()->height));
+    return entry != nullptr ? certify(tree.anchor_at(entry), signers) : wire::Certificate();
+  }
 
   const Entry* at(Height height) const { return HeaderTree::ancestor(truth.best(), height); }
   // The true chain from `root` to `tip`, under an anchor that `forge` may alter.
@@ -106,7 +138,7 @@ class Anchors : public testing::Test {
   }
   void start(Options options = {}) {
     options.roster = std::make_shared<wire::Roster>(roster);
-    client.emplace(std::move(options));
+    client.emplace(std::move(options), truth);
     client->step(wall);
   }
   // As a client that has had the chain up to `height`.
@@ -114,7 +146,7 @@ class Anchors : public testing::Test {
     start({.headers = std::make_shared<HeaderTree>(std::move(copy(0, height))),
            .memory = {.tip = at(height)->hash}});
   }
-  transfer::FakeHolder& join(HolderId id, const HeaderTree& tree) {
+  transfer::FakeHolder& join(HolderId id, const HeaderTree& tree, size_t signers = 2) {
     transfer::FakeHolder& holder = holders.try_emplace(id, tree, 100ms).first->second;
     if (transfer::is_relay(id)) {
       relays[static_cast<wire::RelayId>(id)] = {holder.source};
@@ -122,6 +154,7 @@ class Anchors : public testing::Test {
     } else {
       client->tracker.add_neighbour(id, {holder.source});
     }
+    holder.certificate = newest_of(tree, signers);
     holder.lowest_block = tree.root()->height + 1;
     client->announce(id, transfer::holdings_at(*tree.best()));
     return holder;
@@ -138,6 +171,7 @@ class Anchors : public testing::Test {
     const Instant now = client->now;
     holder.exchange(
         now, [&](const wire::Headers& page) { client->tracker.on_headers(id, page, now); },
+        [&](const wire::Votes& votes) { client->anchoring.on_votes(id, votes, now); },
         [&](const wire::ChainAnchor& anchor) { client->anchoring.on_anchor(id, anchor, now); },
         [&](const wire::Description& answer) { client->tracker.on_description(id, answer, now); });
   }
@@ -146,11 +180,6 @@ class Anchors : public testing::Test {
   }
   bool reaches(const Entry* tip, Duration limit) {
     return run_until([&] { return client->progress.tip().hash == tip->hash; }, limit);
-  }
-  bool confirms(Duration limit = 30s) {
-    return run_until([&] { return !client->progress.provisional(); }, limit) &&
-           client->progress.tip().work == truth.best()->work &&
-           client->progress.tip().height == truth.best()->height;
   }
   void expect_delivered(Height first, Height last) {
     run_until([&] { return client->delivered.size() > last - first; }, 60s);
@@ -173,15 +202,21 @@ class Anchors : public testing::Test {
 
 void inflate(ledger::Anchor& anchor) { anchor.work.words[2] = 1; }
 
-TEST_F(Anchors, ANewClientHasTheTipInOneRoundTripAndChecksTheRestInBoundedMemory) {
+TEST_F(Anchors, ANewClientHasTheTipInOneRoundTripAndReadsNothingOlder) {
   start();
-  join(0, truth).lost_per_mille = 0;
+  const transfer::FakeHolder& relay = join(0, truth);
   ASSERT_TRUE(reaches(truth.best(), 150ms));
-  EXPECT_TRUE(client->progress.provisional());
-  holders.at(0).lost_per_mille = 10;
-  EXPECT_TRUE(confirms());
-  EXPECT_EQ(client->tree.size(), Anchoring::kWindow + 1);
   expect_delivered(kLength, kLength);
+  EXPECT_LE(client->tree.size(), wire::kCheckpointDepth + wire::kCheckpointInterval);
+  EXPECT_EQ(relay.asked, 1);
+}
+
+TEST_F(Anchors, TheLargestRostersCertificateComesInSeveralDatagrams) {
+  set_relays(wire::kMaxRelays);
+  start();
+  join(0, truth, 33).lost_per_mille = 100;
+  EXPECT_TRUE(reaches(truth.best(), 5s));
+  EXPECT_GT(client->tree.root()->height, 0);
 }
 
 TEST_F(Anchors, AClientThatKeepsRunningForgetsOldHeadersAndMissesNoBlock) {
@@ -197,13 +232,13 @@ TEST_F(Anchors, AClientThatKeepsRunningForgetsOldHeadersAndMissesNoBlock) {
     ASSERT_TRUE(reaches(chain.best(), 5s));
     ASSERT_THAT(client->tree.size(),
                 testing::AllOf(testing::Gt(std::min(height, kKept)), testing::Le(2 * kKept + 101)));
-    ASSERT_FALSE(client->progress.provisional());
   }
   expect_delivered(100, 3000);
 
   // A fork below all that it has kept replaces all that it has kept.
   const Height root = client->tree.root()->height;
   client->delivered.clear();
+  grow(truth, at(2000), 1001, 1, kSpacing);
   const Entry* rival = grow(chain, HeaderTree::ancestor(chain.best(), 2000), 1001, 1, kSpacing);
   client->announce(0, transfer::holdings_at(*rival));
   EXPECT_TRUE(reaches(rival, 10s));
@@ -213,64 +248,116 @@ TEST_F(Anchors, AClientThatKeepsRunningForgetsOldHeadersAndMissesNoBlock) {
   EXPECT_THAT(client->delivered, testing::UnorderedElementsAreArray(expected));
 }
 
-TEST_F(Anchors, TheRostersSnapshotEndsTheCheck) {
-  roster.snapshot = {truth.anchor_at(at(kLength - 1000))};
-  start();
-  const transfer::FakeHolder& relay = join(0, truth);
-  ASSERT_TRUE(reaches(truth.best(), 1s));
-  EXPECT_TRUE(confirms());
-  EXPECT_LT(relay.answered, 100);
+TEST_F(Anchors, WithoutACertificateTheChainIsReadFromTheGenesisBlock) {
+  for (const bool released : {false, true}) {
+    holders.clear();
+    start();
+    transfer::FakeHolder& relay = join(0, truth, 0);
+    if (released) relay.certificate.reset();
+    EXPECT_TRUE(reaches(truth.best(), released ? 12s : 10s));
+    EXPECT_EQ(client->tree.root()->height, 0);
+  }
 }
 
-TEST_F(Anchors, AnOldChainWithAFalseClaimOfWorkDoesNotPinTheTip) {
+TEST_F(Anchors, ACertificateThatTurnsUpEndsTheReading) {
   start();
-  HeaderTree& lies = copy(kLength - 5000, kLength - 300, inflate);
-  grow(lies, lies.best(), 1, 1, 300 * kSpacing);  // One block of its own, to look new.
-  join(0, lies);
-  ASSERT_TRUE(reaches(lies.best(), 1s));
-  join(1, truth);
+  transfer::FakeHolder& relay = join(0, truth, 0);
+  relay.source->link = std::make_shared<transfer::Link>(20'000);
+  run_for(2s);
+  ASSERT_GT(client->tree.size(), 300);
+  relay.certificate = newest_of(truth, 2);
   EXPECT_TRUE(reaches(truth.best(), 2s));
-  EXPECT_TRUE(confirms(60s));
 }
 
-TEST_F(Anchors, ALiarThatComesSecondChangesNothing) {
-  start();
-  join(1, truth).lists_from = kLength - 1000;
-  ASSERT_TRUE(reaches(truth.best(), 1s));
-  const Entry* tip = &client->progress.tip();
-  join(0, copy(kLength - 5000, kLength - 1000, inflate));
-  run_for(40s);
-  EXPECT_EQ(&client->progress.tip(), tip);
-  EXPECT_TRUE(client->progress.provisional());
-}
-
-TEST_F(Anchors, AFalseAnchorUnderTheTrueChainIsNeverConfirmed) {
+// Follower::expect_true judges every tip and root of these.
+TEST_F(Anchors, HalfOfTheRelaysCannotMakeAFalseAnchorCount) {
+  set_relays(4);
   const std::array<std::function<void(ledger::Anchor&)>, 2> forgeries{
       inflate, [](ledger::Anchor& anchor) { anchor.height += 7; }};
   for (const auto& forge : forgeries) {
     holders.clear();
     relays.clear();
     start();
-    join(0, copy(kLength - 20'000, kLength, forge));
-    ASSERT_TRUE(reaches(truth.best(), 1s));
-    EXPECT_FALSE(confirms(5s));
-    EXPECT_TRUE(client->progress.provisional());
-    join(1, truth);
-    EXPECT_TRUE(confirms(60s));
+    join(0, copy(kLength - 20'000, kLength, forge), 2);
+    EXPECT_FALSE(reaches(truth.best(), 15s));
+    join(1, truth, 3);
+    EXPECT_TRUE(reaches(truth.best(), 500ms));
   }
 }
 
-TEST_F(Anchors, NoClaimDisplacesAConfirmedTip) {
+TEST_F(Anchors, SignaturesOfKeysThatTheRosterHasDroppedDoNotCount) {
+  HeaderTree& lies = copy(kLength - 2000, kLength, inflate);
+  const wire::Certificate stolen = newest_of(lies, 2);
+  roster.relays[1].keys = {key_of(9).public_key()};
+  start();
+  join(0, lies).certificate = stolen;
+  EXPECT_FALSE(reaches(truth.best(), 15s));
+}
+
+TEST_F(Anchors, OneFakeBlockOfTheNearestRelayDoesNotDelayTheTip) {
+  ledger::Anchor made_up = truth.anchor_at(at(5));
+  made_up.header.parent = {};
+  made_up.height = 5'000'000;
+  inflate(made_up);
+  HeaderTree& lies = trees.emplace_back(kChain, made_up);
+  grow(lies, lies.root(), 200);
+  start();
+  join(0, lies, 1);
+  join(1, truth);
+  EXPECT_TRUE(reaches(truth.best(), 500ms));
+  run_for(30s);
+  expect_delivered(kLength, kLength);
+}
+
+TEST_F(Anchors, AnOldCertificateWithAnOldTipNeitherPinsTheTipNorMakesTheChainOwed) {
+  start();
+  HeaderTree& old = copy(0, 5000);
+  join(0, old);
+  ASSERT_TRUE(reaches(old.best(), 1s));
+  client->delivered.clear();
+  join(1, truth);
+  EXPECT_TRUE(reaches(truth.best(), 500ms));
+  expect_delivered(kLength, kLength);
+}
+
+TEST_F(Anchors, NoClaimDisplacesATip) {
   resume_at(kLength);
   HeaderTree& lies = copy(kLength - 2000, kLength - 1000, [](ledger::Anchor& anchor) {
     inflate(anchor);
     anchor.height += 1'000'000;
   });
   grow(lies, lies.best(), 500, 1, kSpacing);
-  join(0, lies);
+  join(0, lies, 1);
   run_for(30s);
   EXPECT_EQ(client->progress.tip().hash, truth.best()->hash);
   EXPECT_EQ(client->tree.root()->height, 0);
+}
+
+TEST_F(Anchors, AForkBelowTheCheckpointIsTakenAtOnceWithTheNewCertificate) {
+  start();
+  join(0, truth);
+  ASSERT_TRUE(reaches(truth.best(), 1s));
+  run_for(11s);
+  const Height root = client->tree.root()->height;
+  client->delivered.clear();
+  grow(truth, at(kLength - 200), 201, 1, kSpacing);
+  join(0, truth);
+  EXPECT_TRUE(reaches(truth.best(), 2600ms));  // Two seconds of that are for its ancestors.
+  expect_delivered(root, kLength + 1);
+}
+
+// The relay is cut off from the majority, and has never seen the branch of the client's root.
+TEST_F(Anchors, AForkBelowTheCheckpointIsTakenFromOneRelayWithoutACertificate) {
+  start();
+  join(0, copy(kLength - 1000, kLength));
+  ASSERT_TRUE(reaches(truth.best(), 1s));
+  HeaderTree& minority = copy(0, kLength - 200);
+  grow(truth, at(kLength - 200), 201, 1, kSpacing);
+  grow(minority, minority.best(), 201, 1, kSpacing);
+  // A liar that came first, and never answers about older headers, only takes its turns.
+  join(1, copy(kLength - 2000, kLength - 1000, inflate), 1).lists_from = UINT32_MAX;
+  join(2, minority, 0);
+  EXPECT_TRUE(reaches(truth.best(), 25s));
 }
 
 TEST_F(Anchors, AForkOfAnyDepthIsTakenAndAllItsBlocksAreDelivered) {
@@ -280,7 +367,6 @@ TEST_F(Anchors, AForkOfAnyDepthIsTakenAndAllItsBlocksAreDelivered) {
   join(0, truth);
   EXPECT_TRUE(reaches(truth.best(), 20s));
   expect_delivered(kFork + 1, kLength + 1);
-  EXPECT_FALSE(client->progress.provisional());
 }
 
 TEST_F(Anchors, AClientFarBehindGetsTheTipFirstAndThenAllThatItMissed) {
@@ -290,6 +376,51 @@ TEST_F(Anchors, AClientFarBehindGetsTheTipFirstAndThenAllThatItMissed) {
   EXPECT_TRUE(reaches(truth.best(), 2500ms));
   expect_delivered(21, 3000);
   EXPECT_TRUE(client->gaps.empty());
+}
+
+TEST_F(Anchors, AClientWhoseTipLostWhileItWasAwayGetsTheBlocksThatReplacedIt) {
+  for (const Height depth : {1, 300}) {
+    HeaderTree& lost = copy(0, kLength - 1000 - depth);
+    const ledger::Hash tip = grow(lost, lost.best(), depth, 1, kSpacing)->hash;
+    holders.clear();
+    start({.headers = std::make_shared<HeaderTree>(std::move(lost)), .memory = {.tip = tip}});
+    join(0, truth);
+    expect_delivered(kLength - 999 - depth, kLength);
+  }
+}
+
+TEST_F(Anchors, ARestartBeforeTheForkIsFoundSkipsAndRepeatsNothing) {
+  HeaderTree& lost = copy(0, kLength - 1003);
+  const ledger::Hash tip = grow(lost, lost.best(), 3, 1, kSpacing)->hash;
+  start({.headers = std::make_shared<HeaderTree>(std::move(lost)), .memory = {.tip = tip}});
+  join(0, truth).lists_from = kLength - 200;
+  ASSERT_TRUE(reaches(truth.best(), 3s));
+  Options options{.headers = std::make_shared<HeaderTree>(
+                      std::move(copy(client->tree.root()->height, kLength)))};
+  client->progress.save(options.memory);
+  std::vector<ledger::Hash> delivered = client->delivered;
+  holders.clear();
+  start(std::move(options));
+  client->delivered = std::move(delivered);
+  join(0, truth);
+  expect_delivered(kLength - 1002, kLength);
+}
+
+TEST_F(Anchors, AStoredClaimIsNotRepeatedAndFetchingResumesWhereItEnded) {
+  for (const Height behind : {0, 50}) {
+    HeaderTree& claimed = copy(kLength - 175, kLength - behind, [](ledger::Anchor& anchor) {
+      inflate(anchor);
+      anchor.height += 7;
+    });
+    const ledger::Hash tip = claimed.best()->hash;
+    holders.clear();
+    start({.headers = std::make_shared<HeaderTree>(std::move(claimed)),
+           .memory = {.tip = tip, .complete = tip, .provisional = true}});
+    EXPECT_FALSE(client->progress.has_tip());
+    join(0, truth);
+    EXPECT_TRUE(reaches(truth.best(), 1s));
+    expect_delivered(kLength + 1 - behind, kLength);
+  }
 }
 
 TEST_F(Anchors, HistoryComesFromTheRelayThatHasIt) {
@@ -326,14 +457,40 @@ TEST_F(Anchors, ARestartInTheMiddleOfCatchingUpSkipsAndRepeatsNothing) {
   expect_delivered(kLength - 1000, kLength);
 }
 
-TEST_F(Anchors, ANeighbourIsEnoughForAProvisionalTip) {
+TEST_F(Anchors, ANeighbourIsEnough) {
   start();
-  join(100, copy(kLength - 150, kLength));
+  join(100, copy(kLength - 160, kLength));
   EXPECT_TRUE(reaches(truth.best(), 1s));
-  run_for(30s);
-  EXPECT_TRUE(client->progress.provisional());
+}
+
+TEST_F(Anchors, AServingClientGetsACertificateToHandOn) {
+  start({.headers = std::make_shared<HeaderTree>(std::move(copy(0, kLength))),
+         .memory = {.tip = truth.best()->hash},
+         .serve = Serving{}});
+  join(0, truth).certificate = certify(truth.anchor_at(at(1024)));
+  const transfer::FakeHolder& honest = join(1, truth);
+  run_for(1min);
+  EXPECT_EQ(client->anchoring.certificate().anchor().height, wire::checkpoint_height(kLength));
+  EXPECT_EQ(honest.answered, 1);
+}
+
+TEST_F(Anchors, WhenNobodyAnswersAllQuestionsTogetherHaveAFixedRate) {
+  start({.history = 2000});
   join(0, truth);
-  EXPECT_TRUE(confirms(60s));
+  ASSERT_TRUE(run_until([&] { return client->tracker.best_tip().height == kLength; }, 1s));
+  grow(truth, truth.best(), 3, 0, kSpacing);
+  for (HolderId id = 0; id < 48; ++id) join(id < 8 ? id : 100 + id, truth).silent = true;
+  const auto asked = [&] {
+    size_t sum = 0;
+    for (const auto& [id, holder] : holders) sum += holder.asked;
+    return sum;
+  };
+  run_for(5s);
+  const size_t before = asked();
+  run_for(30s);
+  EXPECT_LE(asked() - before, 30 * transfer::Questions::kProbesPerSecond + 1);
+  holders.at(7).silent = false;
+  EXPECT_TRUE(reaches(truth.best(), 15s));
 }
 
 TEST_F(Anchors, ReachingBackKeepsTheTipAndDeliversNothingAgain) {
@@ -342,7 +499,7 @@ TEST_F(Anchors, ReachingBackKeepsTheTipAndDeliversNothingAgain) {
   ASSERT_TRUE(reaches(truth.best(), 1s));
   client->anchoring.reach_back();
   EXPECT_TRUE(run_until([&] { return client->tree.root()->height == 0; }, 20s));
-  EXPECT_TRUE(confirms(1s));
+  EXPECT_EQ(client->progress.tip().hash, truth.best()->hash);
   EXPECT_EQ(client->anchoring.lowest_block(), 77);
   expect_delivered(kLength, kLength);
 }

@@ -146,18 +146,12 @@ TEST_F(StateTest, AnotherTreeTakesOverOnlyWithItsFirstTip) {
   for (const bool reaches_tip : {false, true}) {
     {
       State state(directory, roster);
-      state.log().replace({window, *window.root(), true});
+      state.log().replace({window, *window.root()});
       if (reaches_tip) state.log().set_tip(tip->header);
       state.log().flush();
     }
     const State state(directory, roster);
     EXPECT_EQ(state.memory().tip, reaches_tip ? tip->hash : chain[4]->hash());
-    EXPECT_EQ(state.memory().provisional, reaches_tip);
-  }
-  {
-    State state(directory, roster);
-    state.log().confirm();
-    state.log().flush();
   }
   const State state(directory, roster);
   EXPECT_FALSE(state.memory().provisional);

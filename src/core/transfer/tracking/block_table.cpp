@@ -6,8 +6,6 @@ namespace {
 // Blocks that are not under way, as nobody has them or there is no room, are looked past up to this
 // many. That bounds the cost of a pass.
 constexpr size_t kMostPassed = 512;
-// Eight relays are all asked in the third round, and forty neighbours too in the fifth.
-constexpr uint32_t kWidening = 3;
 
 }  // namespace
 
@@ -110,8 +108,8 @@ Instant BlockTable::advance(Row& row, State state, const Owner& owner, Decisions
     if (fetching) row.retry.on_asked(now);
   }
   const auto due = [&] {
-    return row.retry.due(fetching ? kRetryLimit : row.timeout,
-                         state == State::fetching ? kSilenceLimit : kRetryLimit);
+    if (state == State::fetching) return row.retry.recheck_at();
+    return row.retry.retransmit_at(fetching ? kRetryLimit : row.timeout);
   };
   if (now >= due()) ask(row, owner, decisions, now);
   return due();

@@ -81,6 +81,15 @@ uint32_t send_chain(wire::Channel& channel, const ledger::HeaderTree& tree,
                                 {below + 1, wire::kBestChain}, fill_page);
 }
 
+uint32_t send_checkpoint(wire::Channel& channel, const wire::Certificate& certificate,
+                         const ledger::HeaderTree& tree, const ledger::Entry& tip,
+                         const wire::AskCheckpoint& ask) {
+  if (!certificate.is_on(tip)) return wire::Certificate().send(channel);
+  const uint32_t datagrams = certificate.send(channel);
+  if (!ask.with_headers) return datagrams;
+  return datagrams + send_chain(channel, tree, tip, 0, {certificate.anchor().height + 1});
+}
+
 uint32_t send_descriptions(
     wire::Channel& channel, const ledger::HeaderTree& tree, const wire::Describe& request,
     const std::function<std::optional<wire::BlockInfo>(const ledger::Hash&)>& describe) {

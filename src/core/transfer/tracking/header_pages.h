@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "wire/chain_messages.h"
-#include "wire/channel.h"
+#include "wire/checkpoint.h"
 
 namespace tessera::transfer {
 
@@ -25,6 +25,11 @@ uint32_t send_headers(wire::Channel& channel, const ledger::HeaderTree& tree,
 uint32_t send_chain(wire::Channel& channel, const ledger::HeaderTree& tree,
                     const ledger::Entry& tip, ledger::Height lowest_block,
                     const wire::GetChain& request);
+
+// Sends a certificate, with the chain above it if asked. Returns the number of datagrams.
+uint32_t send_checkpoint(wire::Channel& channel, const wire::Certificate& certificate,
+                         const ledger::HeaderTree& tree, const ledger::Entry& tip,
+                         const wire::AskCheckpoint& ask);
 
 // `describe` gives nothing for a block that cannot be served. Returns the number of datagrams.
 uint32_t send_descriptions(

@@ -15,6 +15,12 @@ constexpr uint32_t kMostAhead = 64;
 
 }  // namespace
 
+void HeaderReader::expect_reply(Instant now) {
+  under_way_ = 1;
+  asked_to_ = cursor_.height + kStride;
+  retry_.on_asked(now);
+}
+
 void HeaderReader::on_page(const wire::Headers& page) {
   if (page.then != Then::more_follow && under_way_ > 0) --under_way_;
   if (page.from < cursor_ && page.next <= cursor_) return;
@@ -51,7 +57,7 @@ std::optional<wire::Cursor> HeaderReader::next_request() const {
 Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask) {
   Source* path = holder.path(now);
   if (path == nullptr) return now + kRetryLimit;
-  if (now >= retry_.due(holder.timeout(now))) {
+  if (now >= retry_.retransmit_at(holder.timeout(now))) {
     window_ = std::max(window_ / 2, 1U);
     under_way_ = asked_to_ = mended_to_ = 0;
     retry_.on_asked(now);
@@ -59,7 +65,7 @@ Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask)
   while (const std::optional<wire::Cursor> from = next_request()) {
     // A short read waits for nothing, since a new tip may depend on it.
     if (window_ > 1 && now < path->link->free_at()) return path->link->free_at();
-    ask(*path, *from);
+    ask(*from);
     ++under_way_;
     const uint32_t headers = expected_end_ - std::min(expected_end_, from->height);
     path->link->on_overhead(std::min(headers, kHeadersPerReply) * kHeaderBytes, now);
@@ -70,7 +76,7 @@ Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask)
     if (!pages_.empty() && *from < pages_.rbegin()->first)
       mended_to_ = std::max(mended_to_, covered);
   }
-  return retry_.due(holder.timeout(now));
+  return retry_.retransmit_at(holder.timeout(now));
 }
 
 }  // namespace tessera::transfer

@@ -13,12 +13,14 @@ namespace tessera::transfer {
 
 class HeaderReader {
  public:
-  using Ask = std::function<void(Source& path, wire::Cursor from)>;
+  using Ask = std::function<void(wire::Cursor from)>;
 
   // It goes on until the holder has no more, but asks ahead only below `expected_end`.
   HeaderReader(wire::Cursor from, ledger::Height expected_end)
       : cursor_(from), expected_end_(expected_end) {}
 
+  // The first reply is on its way unasked.
+  void expect_reply(Instant now);
   void on_page(const wire::Headers& page);
   // The next page in order, if it has come. It may repeat some headers.
   std::optional<wire::Headers> take(Instant now);

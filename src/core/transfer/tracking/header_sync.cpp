@@ -53,7 +53,7 @@ bool HeaderSync::on_holdings(HolderId id, const wire::Holdings& holdings, Instan
   if (std::exchange(account(id).holdings, digest) == digest) return false;
   Task& task = tasks_[id];
   task.holdings = holdings;
-  if (task.stranded) task.first_read_at = task.retry.due(kRetryLimit);
+  task.stranded = false;
   connect(id, task, now);
   if (!task.holdings && !task.reader) tasks_.erase(id);
   return true;
@@ -68,10 +68,6 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
   if (std::exchange(task.orphan, std::nullopt) && tip != nullptr) task.reader.reset();
   if (verdict == HeaderVerdict::parent_unknown)
     task.orphan = {holdings.height - 1, holdings.tip.header.parent};
-  if (tip == nullptr ? verdict != HeaderVerdict::too_early && !task.orphan
-                     : tip->height != holdings.height || tip->work != holdings.work) {
-    owner_.on_unexplained(id, holdings, now);
-  }
   if (tip == nullptr) return;
   owner_.on_tip(id, *tip, holdings.tip, now);
 
@@ -96,7 +92,7 @@ void HeaderSync::seek_sides(HolderId id, const wire::Holdings& holdings, Instant
   std::vector<ledger::Hash> unknown;
   std::ranges::copy_if(holdings.sides, std::back_inserter(unknown),
                        [&](const ledger::Hash& side) { return tree_.find(side) == nullptr; });
-  holders_.at(id).describe(unknown, now);
+  questions_.describe(id, unknown, now);
   std::vector<ledger::Hash>& sought = account(id).sought;
   for (const ledger::Hash& side : unknown) {
     std::erase(sought, side);
@@ -172,54 +168,80 @@ void HeaderSync::take_page(HolderId id, Task& task, const wire::Headers& page, I
   if (task.holdings && !task.orphan && !task.saw_early) connect(id, task, now);
 }
 
+// The first holder with an unknown parent is asked at once, the next three after one timeout, and
+// so on.
+Instant HeaderSync::turn_of(HolderId id, Task& task, Instant now) {
+  if (task.turn_at != kNever) return task.turn_at;
+  auto ahead = std::ranges::count_if(tasks_, [&](const auto& other) {
+    return other.second.turn_at != kNever && !other.second.resting;
+  });
+  const Duration timeout = std::min(questions_.holders().at(id).timeout(now), kRetryLimit);
+  task.turn_at = now;
+  for (int64_t width = 1; ahead >= width; width *= kWidening) {
+    ahead -= width;
+    task.turn_at += timeout;
+  }
+  return task.turn_at;
+}
+
 // Starts a read below the orphan, or returns when it may.
 Instant HeaderSync::read_deeper(HolderId id, Task& task, Instant now) {
-  if (task.first_read_at == kNever) {
-    const auto ahead = static_cast<size_t>(std::ranges::count_if(tasks_, [&](const auto& other) {
-      return other.second.first_read_at != kNever && !other.second.stranded;
-    }));
-    const Duration timeout = std::min(holders_.at(id).timeout(now), kRetryLimit / 3);
-    task.first_read_at = now + static_cast<int>(std::bit_width(ahead)) * timeout;
-  }
   const ledger::Height top = std::min(task.orphan->read_from, tree_.best()->height + 1);
   const ledger::Height known = top - std::min(top, tree_.root()->height + 1);
-  if (task.saw_early || task.depth / 8 > (rationed_ ? std::min(known, kMostSideHeaders) : known)) {
+  if (task.saw_early || task.depth >= (rationed_ ? std::min(known, kMostSideHeaders) : known)) {
     task.stranded = !std::exchange(task.saw_early, false);
-    if (task.stranded) owner_.on_unexplained(id, *task.holdings, now);
-    task.depth = 0;
+    if (task.stranded) owner_.on_unexplained(id, *task.holdings, true, now);
+    task.depth.reset();
+    task.resting = true;
     task.retry.on_asked(now);
-    task.first_read_at = task.retry.due(kRetryLimit, task.stranded ? kSilenceLimit : kRetryLimit);
   }
-  const Instant start = std::max(task.first_read_at, leader_ != id ? leads_until_ : kLongAgo);
+  const Instant rested = task.stranded ? task.retry.recheck_at() : task.retry.retransmit_at();
+  const Instant start =
+      std::max(task.resting ? rested : kLongAgo, leader_ != id ? leads_until_ : kLongAgo);
   if (now < start) return start;
-  if (owner_.is_far(task.holdings->height)) {
-    owner_.on_unexplained(id, *task.holdings, now);
-    task.retry.on_asked(now);
-    return task.first_read_at = task.retry.due(kRetryLimit);
-  }
-  read(id, top - std::min(top, task.depth));
-  task.depth = static_cast<uint32_t>(std::clamp<uint64_t>(uint64_t{8} * task.depth, 8, UINT32_MAX));
+  const uint64_t deeper = task.depth ? std::max(uint64_t{8} * *task.depth, uint64_t{8}) : 0;
+  task.depth = static_cast<uint32_t>(std::min<uint64_t>(deeper, top));
+  read(id, top - *task.depth);
   return kNever;
 }
 
+Instant HeaderSync::seek_parent(HolderId id, Task& task, Instant now) {
+  if (now < turn_of(id, task, now)) return task.turn_at;
+  Instant next = kNever;
+  if (owner_.is_far(task.holdings->height)) {
+    const auto due = [&] {
+      return owner_.awaits_checkpoint(id) ? task.far_retry.retransmit_at()
+                                          : task.far_retry.recheck_at();
+    };
+    if (now >= due()) {
+      task.far_retry.on_asked(now);
+      owner_.on_unexplained(id, *task.holdings, false, now);
+    }
+    next = due();
+    if (owner_.awaits_checkpoint(id)) return next;
+  }
+  return task.reader ? next : std::min(next, read_deeper(id, task, now));
+}
+
 Instant HeaderSync::advance(HolderId id, Task& task, Instant now) {
-  const Holder& holder = holders_.at(id);
+  const Holder& holder = questions_.holders().at(id);
   if (task.reader && task.orphan && leader_ != id && now < leads_until_) {
     task.reader.reset();
-    task.depth = 0;
+    task.depth.reset();
   }
-  if (task.holdings && !task.reader && !task.orphan && now >= task.retry.due(holder.timeout(now))) {
+  const auto unsettled = [&] { return task.holdings && !task.reader && !task.orphan; };
+  if (unsettled() && now >= task.retry.retransmit_at(holder.timeout(now))) {
     task.retry.on_asked(now);
     connect(id, task, now);
-    if (task.holdings && !task.reader && !task.orphan) seek_sides(id, *task.holdings, now);
+    if (unsettled()) seek_sides(id, *task.holdings, now);
   }
-  const Instant next = task.orphan && !task.reader ? read_deeper(id, task, now)
-                       : task.holdings             ? task.retry.due(holder.timeout(now))
-                                                   : kNever;
+  const Instant next = task.orphan   ? seek_parent(id, task, now)
+                       : unsettled() ? task.retry.retransmit_at(holder.timeout(now))
+                                     : kNever;
   if (!task.reader) return next;
-  return task.reader->advance(holder, now, [](Source& path, wire::Cursor from) {
-    path.channel.send(wire::GetHeaders{from});
-  });
+  return std::min(next, task.reader->advance(holder, now, [&](wire::Cursor from) {
+    questions_.ask(id, wire::GetHeaders{from}, now);
+  }));
 }
 
 Instant HeaderSync::advance(Instant now) {

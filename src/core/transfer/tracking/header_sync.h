@@ -1,14 +1,15 @@
 // Connects the tips and side blocks of signed holdings to a header tree.
 //
-// If a tip's parent is unknown, the holder's headers are read, from eight times further back each
-// time, until it connects. Holders mostly announce the same blocks, so one is read at first, twice
-// as many after each timeout, and no others while one extends the chain at full speed.
+// If a tip's parent is unknown, the holder's headers are read, from further back each time, until
+// it connects. Holders mostly announce the same blocks, so one is asked at first, more after each
+// timeout (retry.h), and no others while one extends the chain at full speed.
 //
 // Headers off the best chain may be cheap to mine. Each holder may add only so many, and earns more
 // as the best chain grows. A header that makes a new best is always taken.
 #pragma once
 
 #include "transfer/tracking/header_reader.h"
+#include "transfer/tracking/questions.h"
 
 namespace tessera::transfer {
 
@@ -24,10 +25,13 @@ class HeaderSync {
     virtual void on_side(HolderId holder, const ledger::Entry& entry) = 0;
     // It was among the holder's headers, which nobody has signed.
     virtual void on_listed(HolderId holder, const ledger::Entry& entry) = 0;
-    // A tip this high is not to be reached by reading.
+    // A tip this high is better reached from a checkpoint.
     virtual bool is_far(ledger::Height height) const = 0;
-    // The tip is far, or connects nowhere, or its height or work is not what the tree makes it.
-    virtual void on_unexplained(HolderId holder, const wire::Holdings& holdings, Instant now) = 0;
+    // The tip is far or, if `stranded`, connects nowhere. This is repeated by the rule of retry.h.
+    virtual void on_unexplained(HolderId holder, const wire::Holdings& holdings, bool stranded,
+                                Instant now) = 0;
+    // Meanwhile a far holder's headers are not read.
+    virtual bool awaits_checkpoint(HolderId holder) const = 0;
     // Of the best block that is held.
     virtual ledger::Height held_height() const = 0;
   };
@@ -36,8 +40,8 @@ class HeaderSync {
   static constexpr uint32_t kMostSideHeaders = 2048;
 
   // `rationed`: false among relays, which must hold all that their peers do.
-  HeaderSync(ledger::HeaderTree& tree, const Holders& holders, Owner& owner, bool rationed)
-      : tree_(tree), holders_(holders), owner_(owner), rationed_(rationed) {}
+  HeaderSync(ledger::HeaderTree& tree, Questions& questions, Owner& owner, bool rationed)
+      : tree_(tree), questions_(questions), owner_(owner), rationed_(rationed) {}
 
   // Returns false if they are the same as the holder's last.
   bool on_holdings(HolderId id, const wire::Holdings& holdings, Instant now);
@@ -67,11 +71,13 @@ class HeaderSync {
     std::optional<wire::Holdings> holdings;
     std::optional<Orphan> orphan;
     std::optional<HeaderReader> reader;
-    Instant first_read_at = kNever;
+    Instant turn_at = kNever;  // It is not asked before, while others are.
     Retry retry;
-    uint32_t depth = 0;      // how far below the known headers the next read starts
+    Retry far_retry;
+    std::optional<uint32_t> depth;  // how far below the known headers the last read started
     uint32_t extended = 0;   // the best chain, by so many headers since `leader_` was last set
     bool stranded = false;   // Even its whole chain connected nothing.
+    bool resting = false;    // Reading starts over when `retry` is due.
     bool saw_early = false;  // A header was early by the local clock.
   };
   struct Account {
@@ -88,11 +94,13 @@ class HeaderSync {
   void connect(HolderId id, Task& task, Instant now);
   void seek_sides(HolderId id, const wire::Holdings& holdings, Instant now);
   void take_page(HolderId id, Task& task, const wire::Headers& page, Instant now);
+  Instant turn_of(HolderId id, Task& task, Instant now);
   Instant read_deeper(HolderId id, Task& task, Instant now);
+  Instant seek_parent(HolderId id, Task& task, Instant now);
   Instant advance(HolderId id, Task& task, Instant now);
 
   ledger::HeaderTree& tree_;
-  const Holders& holders_;
+  Questions& questions_;
   Owner& owner_;
   bool rationed_;
   std::map<HolderId, Task> tasks_;

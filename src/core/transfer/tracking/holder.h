@@ -20,8 +20,6 @@ struct Holder {
   bool announced = false;              // It has passed on holdings, so it may know something.
   SliceReader slices;
 
-  // Asks about each, if a path is usable. `whole`: for small ones themselves.
-  void describe(std::span<const ledger::Hash> blocks, Instant now, bool whole = false) const;
   Source* path(Instant now) const { return best_path(paths, now); }
   // With a second margin, as the slow path answers after it has seen to new blocks.
   Duration timeout(Instant now) const;

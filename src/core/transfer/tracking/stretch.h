@@ -1,9 +1,9 @@
-// Reads a stretch of one holder's best chain into a tree of its own: an anchor that the holder
-// claims, and every header from there up to a given one. It proves that those headers obey the
-// rules if the anchor is true, and that the work between the two was done in any case.
+// Reads a stretch of one holder's best chain into a tree of its own, from an anchor upwards. Every
+// header obeys the rules, so if the anchor is true, so is each height and work in the tree.
 #pragma once
 
 #include "transfer/tracking/header_reader.h"
+#include "transfer/tracking/questions.h"
 #include "wire/chain_messages.h"
 
 namespace tessera::transfer {
@@ -12,24 +12,24 @@ class Stretch {
  public:
   enum class State : uint8_t { running, done, failed };
 
-  // The anchor is at height `from`, or higher if the holder has no older headers.
-  Stretch(const ledger::ChainParams& chain, ledger::Height from, const ledger::Hash& end,
-          ledger::Height end_height, Instant now);
+  // From an anchor that the holder claims: at height `from`, or higher if it has no older headers.
+  Stretch(const ledger::ChainParams& chain, ledger::Height from, ledger::Height end, Instant now);
+  // From a known one. The tree keeps only the newest headers, `kept` at least, in fixed memory.
+  Stretch(const ledger::ChainParams& chain, const ledger::Anchor& anchor, ledger::Height end,
+          ledger::Height kept, Instant now);
 
-  // Its tree is then only the last few headers, and its memory is fixed.
-  void discard_headers() { keeps_headers_ = false; }
-
+  // The first reply is on its way unasked.
+  void expect_reply(Instant now) { reader_.expect_reply(now); }
   void on_anchor(const wire::ChainAnchor& message, Instant now);
   void on_page(const wire::Headers& page) { reader_.on_page(page); }
-  // It fails if the headers do not lead to the end, or none has come for kSilenceLimit.
-  Instant advance(const Holder& holder, Instant now, WallTime wall);
+  // It fails if the headers stop below the end, or none has come for kSilenceLimit.
+  Instant advance(HolderId id, Questions& questions, Instant now, WallTime wall);
   // Call this instead of advance() to leave the link to others.
   void pause(Instant now) { last_progress_ = now; }
 
   ledger::Height from() const { return from_; }
   State state() const { return state_; }
-  // When done. The tree's best entry is the end.
-  const ledger::Anchor& anchor() const { return anchor_; }
+  // What has been read so far. A claimed anchor must have come.
   ledger::HeaderTree& tree() { return *tree_; }
 
  private:
@@ -37,14 +37,18 @@ class Stretch {
 
   std::reference_wrapper<const ledger::ChainParams> chain_;
   ledger::Height from_;
-  ledger::Hash end_;
-  ledger::Height end_height_;
+  ledger::Height end_;
+  std::optional<ledger::Height> kept_;
   HeaderReader reader_;
   std::optional<ledger::HeaderTree> tree_;
-  ledger::Anchor anchor_;
-  bool keeps_headers_ = true;
   Instant last_progress_;
   State state_ = State::running;
 };
+
+// `base`, with every header of `tree` that descends from it.
+ledger::HeaderTree graft(ledger::HeaderTree base, const ledger::HeaderTree& tree);
+// The part of `tree` that begins at this height of the chain of `tip`.
+ledger::HeaderTree cut_below(const ledger::HeaderTree& tree, const ledger::Entry& tip,
+                             ledger::Height height);
 
 }  // namespace tessera::transfer

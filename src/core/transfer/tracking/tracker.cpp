@@ -39,6 +39,7 @@ void Tracker::add_neighbour(HolderId id, std::vector<SourcePtr> paths) {
 
 void Tracker::remove(HolderId id) {
   if (holders_.erase(id) == 0) return;
+  questions_.on_removed(id);
   sync_.on_removed(id);
   table_.on_removed(id);
 }
@@ -118,6 +119,7 @@ void Tracker::on_holdings(HolderId id, const wire::Holdings& holdings, const Pus
                           Instant now) {
   Holder& holder = holders_.at(id);
   holder.announced = true;
+  questions_.on_heard(id, now);
   if (sync_.on_holdings(id, holdings, now)) poke();
   if (push.path && is_relay(id) && holder.tip != nullptr &&
       holder.tip->header == holdings.tip.header) {
@@ -155,6 +157,7 @@ void Tracker::time_answer(HolderId id, bool continues, Instant arrived) {
 
 void Tracker::on_headers(HolderId id, const wire::Headers& headers, Instant now) {
   using Then = wire::Headers::Then;
+  questions_.on_heard(id, now);
   if (is_relay(id) && headers.then != Then::done) {
     const auto next = headers.then == Then::more_follow ? headers.next : wire::Cursor{};
     time_answer(id, std::exchange(next_page_, next) == headers.from, now);
@@ -166,6 +169,7 @@ void Tracker::on_headers(HolderId id, const wire::Headers& headers, Instant now)
 
 void Tracker::on_description(HolderId id, const wire::Description& description, Instant now,
                              const Push& push) {
+  questions_.on_heard(id, now);
   const bool held = description.held && description.info.header.hash() == description.block &&
                     plausible(description.info, tree_.params());
   const bool sought = held && sync_.on_description(id, description, now);
@@ -184,6 +188,7 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
 
 void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now) {
   Holder& holder = holders_.at(relay);
+  questions_.on_heard(relay, now);
   time_answer(relay, holder.slices.expects(slice), now);
   for (const SliceReader::Body& body : holder.slices.read(slice)) {
     const Entry* entry = tree_.find(body.block);
@@ -205,8 +210,8 @@ void Tracker::ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now) {
     const Entry& entry = *tree_.find(block);
     return !is_relay(id) || !window_.small() || !is_old(entry) || table_.rounds(entry) > 2;
   });
-  holders_.at(id).describe({blocks.begin(), whole.begin()}, now);
-  holders_.at(id).describe(whole, now, true);
+  questions_.describe(id, {blocks.begin(), whole.begin()}, now);
+  questions_.describe(id, whole, now, true);
   if (!whole.empty()) window_.on_asked_whole(whole.size(), now);
 }
 
@@ -299,7 +304,11 @@ Instant Tracker::survey_downloads(Instant now) {
 
 Instant Tracker::advance(Instant now, WallTime wall) {
   sync_.set_clock(wall);
-  if (now < due_) return due_;
+  const Instant next = now < due_ ? due_ : decide(now);
+  return std::min(next, questions_.advance(now));
+}
+
+Instant Tracker::decide(Instant now) {
   const Instant sync_due = sync_.advance(now);
   if (!all_sides_) order_downloads();
   const bool paced = window_.small() && table_.lowest() != nullptr && is_old(*table_.lowest());

@@ -42,7 +42,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
     // For an owner whose tree need not begin where the holders' do. See HeaderSync::Owner.
     virtual bool is_far(ledger::Height /*height*/) const { return false; }
     virtual void on_unexplained(HolderId /*id*/, const wire::Holdings& /*holdings*/,
-                                Instant /*now*/) {}
+                                bool /*stranded*/, Instant /*now*/) {}
+    virtual bool awaits_checkpoint(HolderId /*id*/) const { return false; }
     virtual ledger::Height held_height() const { return 0; }
     // An answer to the owner's own GetChain.
     virtual void on_chain_page(HolderId /*id*/, const wire::Headers& /*page*/) {}
@@ -54,7 +55,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
         fetcher_(fetcher),
         owner_(owner),
         all_sides_(all_sides),
-        sync_(tree, holders_, *this, !all_sides) {}
+        sync_(tree, questions_, *this, !all_sides) {}
 
   void set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& paths);
   // Adding one again changes its paths.
@@ -94,6 +95,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   // Forgets what was wanted. Holdings must be passed in again.
   void on_tree_replaced();
   const Holders& holders() const { return holders_; }
+  Questions& questions() { return questions_; }
   const ledger::Entry& best_tip() const { return *best_tip_; }
   // Whether the download of a new tip began lately, and has not ended.
   bool fetching_tip(Instant now) const;
@@ -114,9 +116,11 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   void on_side(HolderId id, const ledger::Entry& entry) override;
   void on_listed(HolderId id, const ledger::Entry& entry) override;
   bool is_far(ledger::Height height) const override { return owner_.is_far(height); }
-  void on_unexplained(HolderId id, const wire::Holdings& holdings, Instant now) override {
-    owner_.on_unexplained(id, holdings, now);
+  void on_unexplained(HolderId id, const wire::Holdings& holdings, bool stranded,
+                      Instant now) override {
+    owner_.on_unexplained(id, holdings, stranded, now);
   }
+  bool awaits_checkpoint(HolderId id) const override { return owner_.awaits_checkpoint(id); }
   ledger::Height held_height() const override { return owner_.held_height(); }
 
   BlockTable::State state_of(const ledger::Entry& entry) const override;
@@ -134,12 +138,14 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   void time_answer(HolderId id, bool continues, Instant arrived);
   void order_downloads();
   Instant survey_downloads(Instant now);
+  Instant decide(Instant now);
 
   ledger::HeaderTree& tree_;
   Fetcher& fetcher_;
   Owner& owner_;
   bool all_sides_;
   Holders holders_;
+  Questions questions_{holders_};
   HeaderSync sync_;
   BlockTable table_;
   const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first

@@ -1,43 +1,43 @@
 // Decides where a client's header tree begins, so that a client far behind need not read the whole
 // chain before it has the tip.
 //
-// Of a holder whose tip is far ahead, or connects nowhere, it reads a *window*: the newest headers,
-// from an anchor that the holder claims. A window may become the client's tree. That tree is
-// *provisional* until a ChainCheck has joined it to the genesis block, the roster's snapshot or the
-// client's earlier tree. Claims never decide which window is taken:
+// Invariant: every root is true. It is the genesis block, the roster's snapshot, a checkpoint that
+// over half of the relays have signed, or joined by headers to an earlier root. What a holder
+// claims for its tip only decides whom to read, so no height or work rests on one relay's word.
 //
-// - More work must have been checked on it than any confirmed tip of this client had. That is P6.
-// - It replaces a provisional tree if its headers hold more recent work, or if it is checked to the
-//   end and has more work than has been checked of that tree.
+// - A holder whose tip is far ahead, or connects nowhere, is asked for its certificate and the
+//   headers above it. HeaderSync decides when, and has several asked if the first does not help.
+// - If it has no useful one, a far tip is reached by reading on. For a tip that connects nowhere,
+//   its chain is read from the root, else the snapshot, else the genesis block, in fixed memory.
+//   Such long reads take turns, and pause while a new block arrives.
+// - What has been read joins or replaces the tree once it shows more work than the tree's best.
 //
-// So to keep a new client from an honest relay's chain, a liar must really mine dozens of blocks.
-// Each holder's check is its own, so none can spoil another's. One runs at a time.
-//
-// With Options::kept_heights it also moves the root up as the chain grows.
+// With Options::kept_heights it also moves the root up as the chain grows. A serving client keeps
+// a recent certificate, to hand on.
 #pragma once
 
-#include "client/chain/chain_check.h"
 #include "client/chain/older_headers.h"
 #include "client/chain/progress.h"
 #include "transfer/tracking/tracker.h"
+#include "wire/checkpoint.h"
 
 namespace tessera::client {
 
 class Anchoring {
  public:
-  // Every side block that is still owed to a client forks within it. It is nine datagrams.
-  static constexpr ledger::Height kWindow = wire::kForkWindow + 25;
-
   using OnReplaced = std::function<void(ledger::HeaderTree old, Instant now)>;
 
   // `on_replaced` must forget all entries of the old tree, and announce all holdings again.
   Anchoring(ledger::HeaderTree& tree, const Options& options, transfer::Tracker& tracker,
             Progress& progress, OnReplaced on_replaced);
 
-  // Whether a tip at this height is better reached by a window than by reading up to it.
+  // These three are HeaderSync::Owner's.
   bool is_far(ledger::Height height) const;
-  // The holdings are far, connect nowhere, or contradict the tree.
-  void on_unexplained(transfer::HolderId id, const wire::Holdings& holdings, Instant now);
+  void on_unexplained(transfer::HolderId id, const wire::Holdings& holdings, bool stranded,
+                      Instant now);
+  bool awaits_checkpoint(transfer::HolderId id) const;
+
+  void on_votes(transfer::HolderId id, const wire::Votes& message, Instant now);
   void on_anchor(transfer::HolderId id, const wire::ChainAnchor& message, Instant now);
   void on_page(transfer::HolderId id, const wire::Headers& page);
   Instant advance(Instant now, WallTime wall);
@@ -47,49 +47,47 @@ class Anchoring {
     surveys_ = true;
     return older_.lowest_block();
   }
-  bool provisional() const { return progress_.provisional(); }
+  // One with no signatures, unless it has a complete one on the chain of its tip.
+  const wire::Certificate& certificate() const { return certificate_; }
 
  private:
+  // A holder that claims more work than the tree has.
   struct Claimant {
-    std::optional<transfer::Stretch> probe;
-    ledger::Work claimed;  // for the end of the probe
-    std::optional<ledger::HeaderTree>
-        rival;  // the window that `check` is of; else it is of the root
-    std::optional<ChainCheck> check;
-    std::optional<ledger::Height> fork;  // of the rival from the tree
-    uint32_t failures = 0;
+    ledger::Height height = 0;
+    ledger::Work work;
+    bool stranded = false;                    // Reading has not connected its tip.
+    uint32_t asked = 0;                       // for its certificate
+    bool failed = false;                      // It has answered, to no avail.
+    std::optional<transfer::Stretch> window;  // from its certificate
+    std::optional<transfer::Stretch> long_read;
+    ledger::Height read_below = UINT32_MAX;  // The next long read starts lower than this.
+    Instant last_turn = kLongAgo;
   };
 
-  ledger::Height snapshot_height() const;
-  bool is_trusted(const ledger::HeaderTree& stretch) const;
-  ledger::Work checked_work() const;
-  std::optional<ledger::Height> fork_height(const ledger::HeaderTree& stretch) const;
-  Instant advance_probe(transfer::HolderId id, Claimant& claimant, Instant now, WallTime wall);
-  void on_window(transfer::HolderId id, Claimant& claimant, ledger::HeaderTree window, Instant now,
-                 WallTime wall);
-  std::optional<transfer::HolderId> choose_checker(Instant now);
-  Instant advance_check(Instant now, WallTime wall);
-  void on_checked(Claimant& claimant, const ledger::HeaderTree& stretch, Instant now);
+  void ask(transfer::HolderId id, bool with_headers, Instant now);
+  void on_certificate(transfer::HolderId id, const wire::Certificate& certificate, Instant now);
+  Instant advance_stretch(transfer::HolderId id, std::optional<transfer::Stretch>& stretch,
+                          Instant now, WallTime wall);
+  bool start_long_read(Claimant& claimant, Instant now);
+  Instant advance_long_reads(Instant now, WallTime wall);
   Instant advance_older(Instant now, WallTime wall);
+  Instant renew_certificate(Instant now);
   void forget_old_headers(Instant now);
-  void adopt(ledger::HeaderTree window, bool unchecked, std::optional<ledger::Height> fork,
-             Instant now);
-  void rebuild_on(ledger::HeaderTree base, bool unchecked, Instant now);
-  void replace(ledger::HeaderTree tree, Progress::Restart restart, Instant now);
-  void confirm();
+  void adopt(ledger::HeaderTree window, Instant now);
+  void replace(ledger::HeaderTree tree, bool false_start, Instant now);
 
   ledger::HeaderTree& tree_;
   const Options& options_;
   transfer::Tracker& tracker_;
   Progress& progress_;
   OnReplaced on_replaced_;
-  OlderHeaders older_{tree_, tracker_.holders()};
+  OlderHeaders older_{tree_, tracker_.questions()};
   std::map<transfer::HolderId, Claimant> claimants_;
-  std::optional<transfer::HolderId> checker_;
-  Instant check_at_ = kLongAgo;
-  // How often each relay, and all neighbours together, have replaced a provisional tree.
-  std::map<transfer::HolderId, uint32_t> replacements_;
-  // Until then, the blocks that a provisional tree made the client owe go with that tree.
+  std::map<transfer::HolderId, wire::CheckpointAnswer> answers_;
+  wire::RosterPtr roster_ = options_.roster;  // by which the signatures were checked
+  wire::Certificate certificate_;
+  transfer::Retry renewal_;
+  // Until then, the blocks that a new client's first tree made it owe go with that tree.
   Instant disputed_until_ = kLongAgo;
   ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new
   bool wants_all_ = false;

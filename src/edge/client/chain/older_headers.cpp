@@ -6,8 +6,8 @@ namespace {
 using ledger::Height;
 using transfer::Stretch;
 
-// Relays prune seldom.
-constexpr Duration kSurveyPeriod = 10min;
+// Ten minutes of blocks. Relays prune seldom.
+constexpr Height kSurveyPeriod = 20;
 // Each takes a lie or kSilenceLimit.
 constexpr uint32_t kMostFailures = 3;
 
@@ -25,15 +25,17 @@ void OlderHeaders::on_page(transfer::HolderId id, const wire::Headers& page) {
 }
 
 Instant OlderHeaders::survey(Instant now) {
-  if (now >= survey_began_ + kSurveyPeriod) {
+  // A burst of blocks must not start it again before a silent relay has had its time.
+  if (!surveyed_at_ || (tree_.best()->height >= *surveyed_at_ + kSurveyPeriod &&
+                        now >= survey_began_ + 2 * transfer::kSilenceLimit)) {
+    surveyed_at_ = tree_.best()->height;
     survey_began_ = now;
     survey_retry_ = {};
     for (auto& [id, relay] : relays_) relay.failures = 0;
   }
   const auto due = [&] {
     const bool young = relays_.empty() || now < survey_began_ + transfer::kSilenceLimit;
-    return survey_retry_.due(transfer::kRetryLimit,
-                             young ? transfer::kRetryLimit : transfer::kSilenceLimit);
+    return young ? survey_retry_.retransmit_at() : survey_retry_.recheck_at();
   };
   const bool asks = now >= due();
   if (asks) survey_retry_.on_asked(now);
@@ -42,10 +44,9 @@ Instant OlderHeaders::survey(Instant now) {
     if (!transfer::is_relay(id)) break;
     if (relays_.contains(id) && relays_[id].answered >= survey_began_) continue;
     all_answered = false;
-    transfer::Source* path = asks ? holder.path(now) : nullptr;
-    if (path != nullptr) path->channel.send(wire::GetChain{UINT32_MAX, true});
+    if (asks) questions_.ask(id, wire::GetChain{UINT32_MAX, true}, now);
   }
-  return all_answered ? survey_began_ + kSurveyPeriod : due();
+  return all_answered ? kNever : due();
 }
 
 std::optional<Height> OlderHeaders::lowest_block() const {
@@ -69,13 +70,13 @@ bool OlderHeaders::start(Height wanted, Instant now) {
   }
   if (!best) return false;
   reading_ = std::get<3>(*best);
-  stretch_.emplace(tree_.params(), std::get<1>(*best), root.hash, root.height, now);
+  stretch_.emplace(tree_.params(), std::get<1>(*best), root.height, now);
   return true;
 }
 
-OlderHeaders::Outcome OlderHeaders::advance(Height wanted, bool root_is_true, Instant now,
-                                            WallTime wall) {
+OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime wall) {
   const Instant survey_due = survey(now);
+  if (!holders_.contains(reading_)) stretch_.reset();
   if (!stretch_ && !start(wanted, now)) {
     const auto heard = [&](const auto& holder) {
       return !transfer::is_relay(holder.first) || relays_.contains(holder.first);
@@ -86,14 +87,13 @@ OlderHeaders::Outcome OlderHeaders::advance(Height wanted, bool root_is_true, In
     const bool all_spoke =
         std::ranges::all_of(holders_, heard) || now >= survey_began_ + transfer::kSilenceLimit;
     // If all have only failed, the fault is probably this side's.
-    if (std::ranges::none_of(relays_, denies) ||
-        (!root_is_true && !std::ranges::all_of(relays_, denies))) {
+    if (std::ranges::none_of(relays_, denies)) {
       for (auto& [id, relay] : relays_) relay.failures = 0;
       return {.next = now + transfer::kRetryLimit};
     }
     return {.exhausted = all_spoke, .next = survey_due};
   }
-  const Instant next = stretch_->advance(holders_.at(reading_), now, wall);
+  const Instant next = stretch_->advance(reading_, questions_, now, wall);
   if (stretch_->state() == Stretch::State::running) return {.next = next};
   Outcome outcome{.next = now + 1ms};
   if (stretch_->state() == Stretch::State::done) {

@@ -11,8 +11,8 @@ namespace tessera::client {
 
 class OlderHeaders {
  public:
-  OlderHeaders(const ledger::HeaderTree& tree, const transfer::Holders& holders)
-      : tree_(tree), holders_(holders) {}
+  OlderHeaders(const ledger::HeaderTree& tree, transfer::Questions& questions)
+      : tree_(tree), questions_(questions) {}
 
   void on_anchor(transfer::HolderId id, const wire::ChainAnchor& message, Instant now);
   void on_page(transfer::HolderId id, const wire::Headers& page);
@@ -23,12 +23,13 @@ class OlderHeaders {
     bool exhausted = false;
     Instant next = kNever;
   };
-  // `wanted`: the height that the root should have. `root_is_true`: so failures are the relays'.
-  Outcome advance(ledger::Height wanted, bool root_is_true, Instant now, WallTime wall);
+  // `wanted`: the height that the root should have.
+  Outcome advance(ledger::Height wanted, Instant now, WallTime wall);
   bool busy() const { return stretch_.has_value(); }
   void on_tree_replaced() { stretch_.reset(); }
 
-  // Asks the relays for lowest_block(), now and then. Returns when to call it again.
+  // Asks the relays for lowest_block(), and again as the chain grows. Returns when to call it
+  // again.
   Instant survey(Instant now);
   std::optional<ledger::Height> lowest_block() const;
 
@@ -42,9 +43,11 @@ class OlderHeaders {
   bool start(ledger::Height wanted, Instant now);
 
   const ledger::HeaderTree& tree_;
-  const transfer::Holders& holders_;
+  transfer::Questions& questions_;
+  const transfer::Holders& holders_ = questions_.holders();
   std::map<transfer::HolderId, Relay> relays_;  // those that have answered
   Instant survey_began_ = kLongAgo;
+  std::optional<ledger::Height> surveyed_at_;  // the best height then
   transfer::Retry survey_retry_;
   std::optional<transfer::Stretch> stretch_;
   transfer::HolderId reading_ = 0;

@@ -22,16 +22,58 @@ Progress::Progress(const HeaderTree& tree, const Options& options, Listener& lis
     : tree_(tree),
       listener_(listener),
       history_(options.history),
-      provisional_(options.memory.provisional),
-      confirmed_work_(options.memory.confirmed_work) {
-  load(options.memory);
-  first_owed_ = complete_ != nullptr && !owed_from_ ? complete_->height + 1 : owed_from_;
+      most_work_(options.memory.confirmed_work) {
+  Memory memory = options.memory;
+  // The tree is not that of the stored headers, whose heights and work are one relay's claim. What
+  // was delivered from them counts if its hashes turn up in the true chain.
+  if (memory.provisional && options.headers) {
+    const Entry* complete = find(*options.headers, memory.complete ? memory.complete : memory.tip);
+    if (complete != nullptr && memory.owed_from.value_or(UINT32_MAX) > complete->height) {
+      remember_chain(*complete);
+      memory.owed_from = complete->height + 1;
+    }
+    if (memory.tip) memory.held.push_back(*memory.tip);
+    memory.tip = memory.complete = std::nullopt;
+  }
+  load(memory);
+}
+
+void Progress::remember_chain(const Entry& complete) {
+  former_.clear();
+  replaced_ = 0;
+  for (const Entry* at = &complete; at != nullptr; at = at->parent) {
+    former_.emplace_back(at->height, at->hash);
+  }
+  std::ranges::reverse(former_);
+}
+
+// Goes down the former chain as far as the tree can tell.
+void Progress::find_fork(const Entry& tip) {
+  for (; !former_.empty(); former_.pop_back(), ++replaced_) {
+    const auto& [height, hash] = former_.back();
+    const Entry* entry = tree_.find(hash);
+    if (entry != nullptr && HeaderTree::ancestor(&tip, entry->height) == entry) {
+      owed_from_ = entry->height + 1;
+      former_ = {};
+      return;
+    }
+    if (height < tree_.root()->height) return;
+    owed_from_ = height;
+  }
+}
+
+void Progress::find_held() {
+  std::erase_if(held_below_root_, [&](const ledger::Hash& hash) {
+    const Entry* entry = tree_.find(hash);
+    if (entry != nullptr) marks_[{entry->height, hash}] = {entry, true};
+    return entry != nullptr || !owed_from_;
+  });
 }
 
 void Progress::load(const Memory& memory) {
   const Entry* tip = find(tree_, memory.tip);
   best_ = tip_ = tip != nullptr ? tip : tree_.root();
-  if (tip != nullptr && !provisional_) confirmed_work_ = std::max(confirmed_work_, tip->work);
+  if (tip != nullptr) most_work_ = std::max(most_work_, tip->work);
   owed_from_ = memory.owed_from;
   complete_ = memory.complete || owed_from_ ? find(tree_, memory.complete) : tip;
   if (complete_ == nullptr && !owed_from_ && memory.complete) complete_ = tree_.root();
@@ -39,14 +81,8 @@ void Progress::load(const Memory& memory) {
   if (owed_from_) complete_ = nullptr;
 
   marks_.clear();
-  held_below_root_.clear();
-  for (const ledger::Hash& hash : memory.held) {
-    if (const Entry* entry = tree_.find(hash)) {
-      marks_[{entry->height, hash}] = {entry, true};
-    } else if (owed_from_) {
-      held_below_root_.push_back(hash);
-    }
-  }
+  held_below_root_ = memory.held;
+  find_held();
   lesser_tips_.clear();
   gap_ = nullptr;
   forgotten_ = 0;
@@ -56,8 +92,7 @@ void Progress::load(const Memory& memory) {
 
 void Progress::write(Memory& memory, size_t most_held) const {
   if (has_tip()) memory.tip = tip_->hash;
-  memory.provisional = provisional_;
-  memory.confirmed_work = confirmed_work_;
+  memory.confirmed_work = most_work_;
   memory.owed_from = owed_from_;
   // A gap that has not been reported yet is found again.
   if (const Entry* complete = gap_ != nullptr ? gap_->parent : complete_) {
@@ -73,41 +108,37 @@ void Progress::write(Memory& memory, size_t most_held) const {
   std::copy_n(held_below_root_.begin(), more, std::back_inserter(memory.held));
 }
 
-void Progress::save(Memory& memory) const { write(memory, Memory::kMostHeld); }
+void Progress::save(Memory& memory) const {
+  // The former chain is not stored. Its newest blocks are owed again instead, and count as held.
+  for (const auto& [height, hash] :
+       former_ | std::views::reverse | std::views::take(wire::kForkWindow)) {
+    memory.held.push_back(hash);
+  }
+  const auto doubted = static_cast<Height>(memory.held.size());
+  write(memory, Memory::kMostHeld);
+  if (memory.owed_from) *memory.owed_from -= std::min(*memory.owed_from, doubted);
+}
 
-void Progress::restart(const Restart& restart) {
+void Progress::restart(bool false_start) {
   Memory memory;
   write(memory, SIZE_MAX);
-  // A provisional tree's heights may have been false.
-  const Entry* complete = find(tree_, memory.complete);
-  if (complete != nullptr && !owed_from_) memory.owed_from = complete->height + 1;
-  if (complete == nullptr && provisional_ && first_owed_) memory.owed_from = first_owed_;
-  if (restart.void_debts) {
+  if (false_start) {
+    former_ = {};
     memory.complete.reset();
-    memory.owed_from = first_owed_;
-  } else if (restart.fork && memory.owed_from > *restart.fork + 1) {
-    memory.complete.reset();
-    memory.owed_from = *restart.fork + 1;
+    memory.owed_from.reset();
+  } else if (complete_ != nullptr && !owed_from_ && find(tree_, memory.complete) == nullptr) {
+    remember_chain(gap_ != nullptr ? *gap_->parent : *complete_);
   }
   // What was delivered from the old tree is not delivered again from the new.
   for (const auto& [place, mark] : marks_) {
     if (mark.held) memory.held.push_back(place.second);
   }
-  if (!memory.complete && !memory.owed_from) memory.tip.reset();
-  const bool same_tip = memory.tip && find(tree_, memory.tip) != nullptr &&
-                        find(tree_, memory.tip)->work == tip_->work;
-  tip_dropped_ |= has_tip() && !same_tip;
-  if (!same_tip) memory.tip.reset();
-  if (restart.provisional && !std::exchange(provisional_, true)) listener_.on_provisional(true);
+  if (false_start || find(tree_, memory.tip) == nullptr) {
+    tip_dropped_ |= has_tip();
+    memory.tip.reset();
+  }
   load(memory);
   listener_.on_root(*tree_.root(), *tip_);
-  if (provisional_ && !restart.provisional) confirm();
-}
-
-void Progress::confirm() {
-  provisional_ = false;
-  if (has_tip()) confirmed_work_ = std::max(confirmed_work_, tip_->work);
-  listener_.on_provisional(false);
 }
 
 bool Progress::below_complete(const Entry& entry) const {
@@ -127,6 +158,8 @@ bool Progress::rooted(const Entry& entry) const {
 
 std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
   if (complete_ == nullptr) {
+    find_held();
+    find_fork(entry);
     // The genesis block is never owed, and the tip always is.
     const Height from = std::max<Height>(
         std::min(owed_from_.value_or(entry.height - std::min(entry.height, history_)),
@@ -149,21 +182,26 @@ std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
   return hidden;
 }
 
-std::optional<Height> Progress::owed_below_root() const {
-  return tip_heard_ ? owed_from_ : std::nullopt;
+// While the fork is sought, that is lower than what is known to be owed, and ever more so.
+std::optional<Height> Progress::wanted_root() const {
+  if (!tip_heard_ || !owed_from_) return std::nullopt;
+  const size_t search = former_.empty() ? 0 : wire::kForkWindow + size_t{8} * replaced_;
+  return *owed_from_ - 1 -
+         static_cast<Height>(std::min({search, former_.size(), size_t{*owed_from_ - 1}}));
 }
 
 void Progress::on_no_older_headers() {
-  if (!owed_below_root()) return;
+  if (!wanted_root()) return;
+  former_ = {};
   listener_.on_gap(*std::exchange(owed_from_, std::nullopt), tree_.root()->height);
   held_below_root_.clear();
 }
 
 void Progress::move_tip(const Entry& entry) {
   if (entry.work <= tip_->work) return;
-  if (entry.work < confirmed_work_ || (entry.work == confirmed_work_ && tip_dropped_)) return;
+  if (entry.work < most_work_ || (entry.work == most_work_ && tip_dropped_)) return;
   tip_ = &entry;
-  if (!provisional_) confirmed_work_ = entry.work;
+  most_work_ = entry.work;
   listener_.on_tip(entry);
 }
 

@@ -26,23 +26,20 @@ class Progress {
   void on_unavailable(const ledger::Entry& entry, Instant now);
   Instant advance(Instant now);
 
-  // The lowest height that is owed, if that is not above the tree's root.
-  std::optional<ledger::Height> owed_below_root() const;
+  // The height at which the tree should begin, if blocks are owed that are not above its root.
+  std::optional<ledger::Height> wanted_root() const;
   void on_no_older_headers();
   // Every block up to the tip has been delivered, or reported as part of a gap.
   bool owes_nothing() const { return complete_ == tip_ && !owed_from_ && gap_ == nullptr; }
 
-  struct Restart {
-    bool provisional = false;
-    std::optional<ledger::Height> fork;  // where the new tree's chain leaves the old one, if known
-    bool void_debts = false;             // The old tree was a false start.
-  };
-  // The tree has been replaced.
-  void restart(const Restart& restart);
-  bool provisional() const { return provisional_; }
-  void confirm();
-  // Of the best tip that was not provisional.
-  const ledger::Work& confirmed_work() const { return confirmed_work_; }
+  // It has heard of no tip, in this run or an earlier one.
+  bool is_new() const { return complete_ == nullptr && !owed_from_; }
+
+  // The tree has been replaced, and the old one's entries are still valid. `false_start`: what the
+  // old one made a new client owe is void.
+  void restart(bool false_start);
+  // Of the best tip that it has had. A new tree may lack that block.
+  const ledger::Work& most_work() const { return most_work_; }
 
   // The root, if it has none.
   const ledger::Entry& tip() const { return *tip_; }
@@ -59,6 +56,9 @@ class Progress {
   using Marks = std::map<Place, Mark>;
 
   void load(const Memory& memory);
+  void remember_chain(const ledger::Entry& complete);
+  void find_fork(const ledger::Entry& tip);
+  void find_held();
   void write(Memory& memory, size_t most_held) const;
   bool below_complete(const ledger::Entry& entry) const;
   bool rooted(const ledger::Entry& entry) const;
@@ -70,23 +70,25 @@ class Progress {
   const ledger::HeaderTree& tree_;
   Listener& listener_;
   uint32_t history_;
-  bool provisional_;
-  ledger::Work confirmed_work_;
+  ledger::Work most_work_;
   const ledger::Entry* tip_ = nullptr;
   const ledger::Entry* best_ = nullptr;  // the held block with most work
   // Nothing is owed at or below this, but from `owed_from_` up. Null until a tip is heard.
   const ledger::Entry* complete_ = nullptr;
   std::optional<ledger::Height> owed_from_;
-  std::optional<ledger::Height> first_owed_;  // as the run began
-  const ledger::Entry* gap_ = nullptr;        // the first block of one that has not ended yet
+  // The chain that ended in `complete_` in an earlier tree, lowest first, until it is known where
+  // the present chain leaves it. All above that is owed.
+  std::vector<Place> former_;
+  ledger::Height replaced_ = 0;  // So many blocks above it have proved to be of another branch.
+  const ledger::Entry* gap_ = nullptr;  // the first block of one that has not ended yet
   Marks marks_;
   std::vector<ledger::Hash> held_below_root_;
   // Other relays' tips below the first that was heard of, whose block may never come.
   std::set<const ledger::Entry*> lesser_tips_;
   ledger::Height forgotten_ = 0;  // Marks of the chain below this height have been dropped.
   bool tip_heard_ = false;        // since the tree was new
-  bool tip_dropped_ =
-      false;  // with an old tree. A host that withheld its tip may hear of it again.
+  // With an old tree. Otherwise a host that withheld its tip may hear of it again.
+  bool tip_dropped_ = false;
   Instant jump_at_ = kNever;
 };
 

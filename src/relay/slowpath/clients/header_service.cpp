@@ -55,6 +55,14 @@ void HeaderService::answer(wire::Channel& channel, const wire::Describe& request
   account(channel, transfer::send_descriptions(channel, inventory_.tree(), request, describe), now);
 }
 
+void HeaderService::answer(wire::Channel& channel, const wire::Certificate& certificate,
+                           const wire::AskCheckpoint& ask, Instant now) {
+  if (!admits(channel, inventory_.tip().height, now)) return;
+  account(channel,
+          transfer::send_checkpoint(channel, certificate, inventory_.tree(), inventory_.tip(), ask),
+          now);
+}
+
 void HeaderService::answer(wire::Channel& channel, const wire::Roster& roster,
                            const wire::AskRoster& ask, Instant now) {
   if (ask.serial > roster.serial() || !admits(channel, inventory_.tip().height, now)) return;

@@ -1,4 +1,4 @@
-// Answers clients' and peers' questions about headers and blocks.
+// Answers clients' and peers' questions about headers, checkpoints and blocks.
 //
 // Answers to clients are charged to the asker's share, and all together have a fixed rate. A
 // question that would exceed it is dropped: first those about old headers, which also wait for an
@@ -22,6 +22,8 @@ class HeaderService {
   void answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
   void answer(wire::Channel& channel, const wire::GetChain& request, Instant now);
   void answer(wire::Channel& channel, const wire::Describe& request, Instant now);
+  void answer(wire::Channel& channel, const wire::Certificate& certificate,
+              const wire::AskCheckpoint& ask, Instant now);
   void answer(wire::Channel& channel, const wire::Roster& roster, const wire::AskRoster& ask,
               Instant now);
 

@@ -1,0 +1,71 @@
+#include "transfer/tracking/questions.h"
+
+namespace tessera::transfer {
+namespace {
+
+// A question that is still open has been repeated by then.
+constexpr Duration kLongestWait = 2 * kRetryLimit;
+
+}  // namespace
+
+void Questions::describe(HolderId id, std::span<const ledger::Hash> blocks, Instant now,
+                         bool whole) {
+  while (!blocks.empty()) {
+    wire::Describe message;
+    const auto some = blocks.first(std::min(blocks.size(), message.blocks.capacity()));
+    message.blocks.assign(some.begin(), some.end());
+    ask(id, message, now, whole ? wire::AskBlocks::kType : wire::Describe::kType);
+    blocks = blocks.subspan(some.size());
+  }
+}
+
+void Questions::submit(HolderId id, wire::Type type, ByteView payload, Instant now) {
+  const Holder& holder = holders_.at(id);
+  Source* path = holder.path(now);
+  if (path == nullptr) return;
+  const Instant timed_out = now + std::min(holder.timeout(now), kRetryLimit);
+  Unanswered& open = unanswered_.try_emplace(id, Unanswered{timed_out}).first->second;
+  if (now < open.silent_from) {
+    open.last_sent = now;
+    return path->channel.send(payload, type);
+  }
+  const Waiting question{type, {payload.begin(), payload.end()}, now};
+  const auto same = std::ranges::find(open.waiting, type, &Waiting::type);
+  if (same == open.waiting.end()) {
+    open.waiting.push_back(question);
+  } else if (same->asked < now) {  // Of those asked together, the first matters most.
+    *same = question;
+  }
+}
+
+void Questions::on_heard(HolderId id, Instant now) {
+  const auto open = unanswered_.extract(id);
+  if (!open) return;
+  for (const Waiting& question : open.mapped().waiting) {
+    submit(id, question.type, question.payload, now);
+  }
+}
+
+Instant Questions::advance(Instant now) {
+  while (true) {
+    Unanswered* next = nullptr;
+    Source* its_path = nullptr;
+    for (auto& [id, open] : unanswered_) {
+      std::erase_if(open.waiting,
+                    [&](const Waiting& one) { return one.asked + kLongestWait < now; });
+      Source* path = open.waiting.empty() ? nullptr : holders_.at(id).path(now);
+      if (path == nullptr || (next != nullptr && next->last_sent <= open.last_sent)) continue;
+      next = &open;
+      its_path = path;
+    }
+    if (next == nullptr) return kNever;
+    const Instant turn = probes_.free_at() - probes_.time_for(kProbeBurst - 1);
+    if (now < turn) return turn;
+    probes_.charge(1, now);
+    next->last_sent = now;
+    its_path->channel.send(ByteView(next->waiting.front().payload), next->waiting.front().type);
+    next->waiting.erase(next->waiting.begin());
+  }
+}
+
+}  // namespace tessera::transfer

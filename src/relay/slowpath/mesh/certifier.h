@@ -1,0 +1,47 @@
+// Keeps a certificate (wire/checkpoint.h) for a recent block of this relay's best chain.
+//
+// Each relay collects for itself. It asks the peers that it hears to sign its newest checkpoint,
+// until all have, so that a client whose roster lacks some of their keys still finds a majority. A
+// peer also answers with a better certificate of its own, which serves a relay that has restarted
+// or hears few peers. When the roster's relays or keys change, it collects anew.
+//
+// A relay signs only what its own tree says, and takes only checkpoints that are on its own chain.
+#pragma once
+
+#include "slowpath/mesh/mesh.h"
+#include "wire/checkpoint.h"
+
+namespace tessera::slowpath {
+
+class Certifier {
+ public:
+  Certifier(Context& context, const Inventory& inventory, Mesh& mesh)
+      : context_(context), inventory_(inventory), mesh_(mesh) {}
+
+  void reload();
+  void on_ask(Peer& peer, const wire::AskVote& ask);
+  void on_votes(const Peer& peer, const wire::Votes& message);
+  // The heartbeats wake the slow path often enough for it.
+  void advance(Instant now);
+
+  // One with no signatures, unless it has a complete one on its best chain.
+  const wire::Certificate& certificate() const { return held_; }
+
+ private:
+  std::optional<ledger::Anchor> signable(ledger::Height height) const;
+  wire::Votes own_vote(const ledger::Anchor& anchor);
+  void consider(const wire::Certificate& certificate);
+
+  Context& context_;
+  const Inventory& inventory_;
+  Mesh& mesh_;
+  wire::Certificate held_;
+  wire::Certificate collecting_;
+  Instant collecting_since_ = kLongAgo;
+  transfer::Retry retry_;
+  uint64_t asked_mask_ = 0;  // the peers that were heard at the time
+  std::map<wire::RelayId, wire::CheckpointAnswer> answers_;
+  wire::Votes last_vote_;
+};
+
+}  // namespace tessera::slowpath
