@@ -19,6 +19,12 @@ class LongChain : public Network {
     return {"tessera-client", "follow",           "--roster",      files_.roster_file(),
             "--state",        scratch_ / "state", "--block-events"};
   }
+  ledger::Height stored_root() const {
+    return runner::State(scratch_ / "state", *config::load_roster(files_.roster_file()))
+        .headers()
+        ->root()
+        ->height;
+  }
   static bool reports(const Process& follower, std::string_view event, const ledger::Hash& block) {
     return eventually([&] {
       const std::vector<Json> events = follower.events(event);
@@ -44,8 +50,44 @@ TEST_F(LongChain, ANewFollowerStartsAtACheckpointWithTheTrueHeightAndWork) {
   ASSERT_TRUE(reports(follower, "tip", next.hash));
   EXPECT_THAT(follower.events("tip"), ElementsAre(line("tip", tip), line("tip", next)));
   ASSERT_THAT(follower.stop(), Succeeds());
-  const runner::State state(scratch_ / "state", *config::load_roster(files_.roster_file()));
-  EXPECT_GT(state.headers()->root()->height, 500);
+  EXPECT_GT(stored_root(), 500);
+}
+
+TEST_F(LongChain, RelaysSignTheCheckpointAgainWithTheirNewKeys) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2, "", miner::long_chain_params()));
+  const miner::Mined tip = extend(700, 0);
+  for (const size_t relay : {0, 1}) {
+    ASSERT_TRUE(advertises(relay, tip.hash));
+    const std::string next =
+        first_line(run({"tessera-relay", "keygen", files_.relay_dir(relay) / "next.key"}).out);
+    replace_in(files_.relay_file(relay), "\"relay.key\"", "\"relay.key\", \"next.key\"");
+    ASSERT_THAT(edit_roster("next-key", {"--relay", std::to_string(relay), "--key", next}),
+                Succeeds());
+    reload_all();
+    ASSERT_THAT(edit_roster("promote", {"--relay", std::to_string(relay)}), Succeeds());
+    reload_all();
+  }
+  // The votes take a round trip or two, during which a new client reads the whole chain.
+  EXPECT_TRUE(eventually([&] {
+    std::filesystem::remove_all(scratch_ / "state");
+    Process follower(follow());
+    return reports(follower, "tip", tip.hash) && follower.stop().code == 0 && stored_root() > 500;
+  }));
+}
+
+TEST_F(LongChain, AClaimThatTheSecondReleaseStoredIsNeverPrinted) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2, "", ledger::ChainParams::regtest()));
+  copy(std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/edge/runner/release-0.2.0/provisional",
+       scratch_ / "state");
+  const miner::Mined tip = extend();
+  for (const size_t relay : {0, 1}) ASSERT_TRUE(advertises(relay, tip.hash));
+  for (const size_t blocks : {1, 0}) {
+    Process follower(follow());
+    ASSERT_TRUE(reports(follower, "tip", tip.hash));
+    ASSERT_THAT(follower.stop(), Succeeds());
+    EXPECT_EQ(follower.events("tip").size(), 1);
+    EXPECT_EQ(follower.events("block").size(), blocks);
+  }
 }
 
 TEST_F(LongChain, AFollowerThatWasAwayReportsTheGapAndDeliversAllAboveIt) {

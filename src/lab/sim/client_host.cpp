@@ -265,6 +265,10 @@ void ClientHost::on_block(const ledger::BlockPtr& block, const ledger::Entry& en
   held_.insert(entry.hash);
 }
 
+void ClientHost::on_tip_announced(const ledger::Entry& entry) {
+  world_.observer.client_gave(*this, entry);
+}
+
 void ClientHost::on_tip(const ledger::Entry& entry) {
   world_.trace.event("{} tip {} (height {})", name(), brief(entry.hash), entry.height);
   world_.observer.client_tip(*this, entry);

@@ -88,6 +88,7 @@ class ClientHost final : client::Listener, wire::Outbox {
 
  private:
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
   void on_status(client::Status status) override;
   void on_announcement(const wire::Announcement& announcement) override;

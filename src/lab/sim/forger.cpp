@@ -36,6 +36,16 @@ std::optional<wire::Secret> Forger::secret_of(const Packet& packet, const wire::
   return found == secrets.end() ? std::nullopt : std::optional(*found);
 }
 
+std::optional<wire::Channel> Forger::channel_back(const Packet& packet, wire::Outbox& outbox) {
+  const auto sealed = wire::Sealed::split(packet.bytes);
+  const auto secret = sealed ? secret_of(packet, *sealed) : std::nullopt;
+  if (!secret) return std::nullopt;
+  return wire::Channel{.outbox = &outbox,
+                       .session = {sealed->credential(), *secret},
+                       .to_client = true,
+                       .counter = sealed->envelope.counter};
+}
+
 bool Forger::reseal(Packet& packet, wire::Type type, ByteView payload) {
   const auto sealed = wire::Sealed::split(packet.bytes);
   const auto secret = sealed ? secret_of(packet, *sealed) : std::nullopt;

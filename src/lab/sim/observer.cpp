@@ -231,8 +231,16 @@ void Observer::client_has(const ClientHost& client, const ledger::Block& block,
   count("blocks delivered to a client");
 }
 
+void Observer::client_gave(const ClientHost& client, const ledger::Entry& entry) {
+  const Block* block = world_.blocks.find(entry.hash);
+  if (block != nullptr && block->height == entry.height && block->work == entry.work) return;
+  fail("P6", "{} gave a false height or work for {}", world_.network.name(client.host()),
+       brief(entry.hash));
+}
+
 void Observer::client_tip(const ClientHost& client, const ledger::Entry& entry) {
   add({.kind = Kind::tip, .block = entry.hash, .work = entry.work}, client);
+  client_gave(client, entry);
   ConditionLog::Client& logged = log_.clients[log_.number_of(client)];
   logged.first_tip = std::min(logged.first_tip, stamped_);
   logged.following.update(true, stamped_);

@@ -54,6 +54,8 @@ class Observer {
   void submitted(const ClientHost& client, const Block& block, const client::SubmitOptions& how);
   void submission_ended(const ClientHost& client, const client::SubmitResult& result);
   void client_has(const ClientHost& client, const ledger::Block& block, const ledger::Hash& hash);
+  // Its height and work must be those of a block that has been mined.
+  void client_gave(const ClientHost& client, const ledger::Entry& entry);
   void client_tip(const ClientHost& client, const ledger::Entry& entry);
   void client_heard(const ClientHost& client, const wire::Announcement& announcement,
                     bool directly);

@@ -34,8 +34,11 @@ void alter(Dice& random, Bytes& payload) {
 // Turns a relay's announcements into false ones on their way out.
 class FalseAnnouncer {
  public:
-  FalseAnnouncer(World& world, wire::RelayId relay, Lie lie)
-      : world_(world), forger_(world), key_(world.relay_keys[relay]), lie_(lie) {}
+  FalseAnnouncer(World& world, wire::RelayId relay, Falsify falsify)
+      : world_(world),
+        forger_(world),
+        key_(world.relay_keys[relay]),
+        falsify_(std::move(falsify)) {}
 
   bool operator()(Packet& packet) {
     if (auto notice = sealed_message<wire::Notice>(packet)) {
@@ -54,13 +57,24 @@ class FalseAnnouncer {
     if (!said) return truth;
     Bytes& signed_lie = lies_[said->seq];
     if (signed_lie.empty()) {
-      falsify(said->holdings);
+      falsify_(said->holdings);
       signed_lie = wire::sign(*said, world_.blocks.params(), key_);
     }
     return signed_lie;
   }
 
-  void falsify(wire::Holdings& holdings) {
+  World& world_;
+  Forger forger_;
+  const wire::SecretKey& key_;
+  Falsify falsify_;
+  std::map<uint64_t, Bytes> lies_;  // by seq
+};
+
+class FalseHoldings {
+ public:
+  FalseHoldings(World& world, Lie lie) : world_(world), lie_(lie) {}
+
+  void operator()(wire::Holdings& holdings) {
     const Block* tip = world_.blocks.find(holdings.tip.header.hash());
     if (tip == nullptr) return;
     switch (lie_) {
@@ -86,6 +100,7 @@ class FalseAnnouncer {
     }
   }
 
+ private:
   const Block& withheld_child(const Block& parent) {
     const Block*& child = withheld_[parent.index];
     if (child == nullptr) child = &world_.blocks.mine({.parent = parent.hash});
@@ -99,10 +114,7 @@ class FalseAnnouncer {
   }
 
   World& world_;
-  Forger forger_;
-  const wire::SecretKey& key_;
   Lie lie_;
-  std::map<uint64_t, Bytes> lies_;           // by seq
   std::map<size_t, const Block*> withheld_;  // by the parent's index
 };
 
@@ -189,10 +201,15 @@ Tap replay(World& world, Hosts from, Hosts to, const Recording& recording, bool 
           }};
 }
 
-Tap lying_relay(World& world, wire::RelayId relay, Lie lie) {
+Tap lying_relay(World& world, wire::RelayId relay, Falsify falsify) {
   world.observer.expect_lies_from(only(relay));
   world.relay(relay).heeds_clients = false;
-  Tap tap{only(relay), ~world.relay_hosts(), Harm::impairs, FalseAnnouncer(world, relay, lie)};
+  return {only(relay), ~world.relay_hosts(), Harm::impairs,
+          FalseAnnouncer(world, relay, std::move(falsify))};
+}
+
+Tap lying_relay(World& world, wire::RelayId relay, Lie lie) {
+  Tap tap = lying_relay(world, relay, FalseHoldings(world, lie));
   if (lie == Lie::corrupt_data) {
     tap.pass = [](Packet& packet) {
       constexpr size_t kFirstByte = 2 + wire::kDataHeaderBytes + wire::kChunkHeaderBytes;

@@ -5,6 +5,7 @@
 #include "sim/blocks.h"
 #include "sim/network.h"
 #include "wire/roster.h"
+#include "wire/statements.h"
 
 namespace tessera::sim {
 
@@ -44,6 +45,9 @@ enum class Lie : uint8_t {
 };
 inline constexpr size_t kLies = 7;
 Tap lying_relay(World& world, wire::RelayId relay, Lie lie);
+// It announces whatever `falsify` makes of its holdings.
+using Falsify = std::function<void(wire::Holdings&)>;
+Tap lying_relay(World& world, wire::RelayId relay, Falsify falsify);
 
 // The same tap with its directions swapped.
 Tap reversed(Tap tap);

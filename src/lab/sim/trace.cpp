@@ -88,6 +88,12 @@ std::string describe_transfer(Type type, ByteView payload) {
       return say<Description>("description", payload, [](const auto& m) {
         return brief(m.block) + (m.held ? " held" : " not held");
       });
+    case Type::ask_checkpoint:
+      return "ask-checkpoint";
+    case Type::ask_vote:
+      return "ask-vote";
+    case Type::votes:
+      return "votes";
     case Type::get_headers:
       return say<GetHeaders>("get-headers", payload, [](const auto& m) {
         return fmt::format("from {}+{}", m.from.height, m.from.skip);

@@ -38,11 +38,15 @@ class TableModel final : BlockTable::Owner {
   static constexpr size_t kBlocks = 6;
   static constexpr size_t kRelays = 3;
   static constexpr std::array<HolderId, 7> kIds{0, 1, 2, 64, 65, 66, 1000};
+  // Windows, beside those of the holders.
+  static constexpr size_t kDeparted = kIds.size();
+  static constexpr size_t kBestChain = kDeparted + 1;
   enum class Said : uint8_t { listed, nothing, no, yes };
 
   struct Memory {
     std::vector<Said> said = std::vector(kIds.size(), Said::nothing);
     std::set<size_t> awaited;
+    std::set<size_t> sponsors;
     std::vector<Instant> rounds;  // since it last began to wait afresh
     std::optional<Instant> first_question;
     size_t most_asked = 0;
@@ -61,9 +65,9 @@ class TableModel final : BlockTable::Owner {
     switch (command % 16) {
       case 0:
       case 1:
-        if (table_.want(block.entry) == block.wanted.has_value()) return false;
         if (!block.wanted) block.wanted = Memory{};
-        return true;
+        return table_.want(block.entry, kIds[holder]) ==
+               block.wanted->sponsors.insert(holder).second;
       case 2:
         block.state = command / 16 < 5 ? static_cast<State>(command / 16) : State::lacking;
         return true;
@@ -88,7 +92,7 @@ class TableModel final : BlockTable::Owner {
         return true;
       default:
         now_ += argument * 1ms;
-        return advance(1 + command / 32);
+        return advance({1U + command / 32, 1U + argument % 3, 1U + argument / 3 % 8});
     }
   }
 
@@ -98,6 +102,8 @@ class TableModel final : BlockTable::Owner {
       if (!block.wanted) continue;
       block.wanted->said[holder] = Said::nothing;
       block.wanted->awaited.erase(holder);
+      block.wanted->sponsors.erase(holder);
+      if (block.wanted->sponsors.empty()) block.wanted->sponsors = {kDeparted};
     }
   }
 
@@ -162,23 +168,50 @@ class TableModel final : BlockTable::Owner {
     }
   }
 
-  bool advance(size_t window) {
+  std::set<size_t> windows_of(const Block& block) const {
+    std::set<size_t> windows = block.wanted->sponsors;
+    if (on_best_chain(block.entry)) windows.insert(kBestChain);
+    return windows;
+  }
+
+  // What the block counts as, after those that are under way; nothing if no window has room.
+  std::optional<State> state_in_pass(const Block& block, const BlockTable::Window& limit,
+                                     const std::vector<const Block*>& under_way) const {
+    std::optional<State> state;
+    for (const size_t window : windows_of(block)) {
+      BlockTable::Window used{0, 0, 0};
+      for (const Block* other : under_way) {
+        if (!windows_of(*other).contains(window)) continue;
+        ++used.blocks;
+        used.side_blocks += on_best_chain(other->entry) ? 0 : 1;
+        used.bytes += bytes_under_way(other->entry);
+      }
+      if (used.blocks >= limit.blocks) continue;
+      if (!on_best_chain(block.entry) && used.side_blocks >= limit.side_blocks) continue;
+      if (used.bytes < limit.bytes || block.state != State::lacking) return block.state;
+      state = State::waiting;
+    }
+    return state;
+  }
+
+  bool advance(const BlockTable::Window& window) {
     BlockTable::Decisions expected;
-    size_t under_way = 0;
+    std::vector<const Block*> under_way;
     for (Block& block : blocks_) {
-      if (!block.wanted || under_way == window) continue;
+      const auto state = block.wanted ? state_in_pass(block, window, under_way) : std::nullopt;
+      if (!state) continue;
       Memory& memory = *block.wanted;
-      if (block.state == State::lacking && nobody_has(memory) && may_give_up(block.entry)) {
+      if (state == State::lacking && nobody_has(memory) && may_give_up(block.entry)) {
         expected.unavailable.push_back(&block.entry);
         block.wanted.reset();
         ++given_up;
       } else if (block.state == State::unwanted) {
         block.wanted.reset();
-      } else if (block.state == State::waiting) {
+      } else if (state == State::waiting) {
         expected.next = std::min(expected.next, now_ + kRetryLimit);
       } else {
         const bool fetching = block.state != State::lacking;
-        if (fetching || !memory.denied()) ++under_way;
+        if (fetching || !memory.denied()) under_way.push_back(&block);
         if (fetching != memory.fetching) memory.rounds.assign(fetching ? 1 : 0, now_);
         memory.fetching = fetching;
         if (now_ >= next_round(block)) ask(block, expected);
@@ -194,6 +227,12 @@ class TableModel final : BlockTable::Owner {
   static Duration timeout_of(size_t holder) { return 40ms * (1 + holder * holder); }
   State state_of(const ledger::Entry& entry) const override {
     return blocks_[entry.hash.bytes[0]].state;
+  }
+  bool on_best_chain(const ledger::Entry& entry) const override {
+    return entry.hash.bytes[0] % 2 == 1;
+  }
+  size_t bytes_under_way(const ledger::Entry& entry) const override {
+    return state_of(entry) == State::fetching ? 2 : 0;
   }
   bool may_give_up(const ledger::Entry& entry) const override { return entry.height < 2; }
   std::vector<BlockTable::Candidate> candidates(const ledger::Entry& /*entry*/,

@@ -216,6 +216,46 @@ TEST_F(Following, SiblingsThatNobodyHasDoNotHideTheBlocksAboveThem) {
   EXPECT_TRUE(unavailable.empty());
 }
 
+TEST_F(Following, SiblingsThatAreDescribedAndNeverServedFillOnlyTheirSponsorsWindow) {
+  optional = false;
+  const ledger::Entry* first = grow(lies, lies.root(), 1, 1);
+  for (uint32_t tag = 2; tag < 2000; ++tag) grow(lies, lies.root(), 1, tag);
+  add(0, lies, 10ms);
+  add(1, truth);
+  announce(0, grow(lies, first, 8));  // It has the best tip, too.
+  run(1s);
+  const ledger::Entry* tip = grow(truth, truth.root(), 4);
+  announce(1, tip);
+  run(200ms);
+  for (; tip->height > 0; tip = tip->parent) EXPECT_TRUE(fetching(tip)) << tip->height;
+  EXPECT_LE(fetcher.jobs().size(), 32 + 9 + 4);
+}
+
+// An honest neighbour passes on whatever a relay has signed, so its window is no protection.
+TEST_F(Following, SiblingsThatNeighboursPassOnDoNotHideTheBestChain) {
+  optional = false;
+  add(kNeighbour, lies, 10ms);
+  add(kNeighbour + 1, truth);
+  for (uint32_t tag = 1; tag < 600; ++tag) {
+    const ledger::Entry* sibling = grow(lies, lies.root(), 1, tag);
+    for (const HolderId id : {kNeighbour, kNeighbour + 1}) announce(id, sibling);
+    run(5ms);
+  }
+  const ledger::Entry* tip = grow(truth, truth.root(), 4);
+  announce(kNeighbour + 1, tip);
+  run(1s);
+  for (; tip->height > 0; tip = tip->parent) EXPECT_TRUE(fetching(tip)) << tip->height;
+}
+
+// Each would cost a buffer of the size that it states.
+TEST_F(Following, SiblingsThatAreAnnouncedAsTipsStartOnlySoManyDownloads) {
+  add(0, lies);
+  run(5ms);
+  for (uint32_t tag = 1; tag < 600; ++tag) announce(0, grow(lies, lies.root(), 1, tag));
+  run(1s);
+  EXPECT_LE(fetcher.jobs().size(), 32 + 1);
+}
+
 // Each would cost a buffer of the size that it states.
 TEST_F(Following, DescriptionsThatWereNotAskedForStartNoDownloads) {
   const ledger::Entry* tip = grow(truth, truth.root(), 2);

@@ -125,6 +125,32 @@ TEST_F(StateTest, OpensTheFirstReleasesStateWhole) {
   }
 }
 
+TEST_F(StateTest, OpensTheSecondReleasesStateWhole) {
+  roster.relays = {{.id = 0}, {.id = 1}, {.id = 2}};
+  for (const auto& [name, tip, tickets] :
+       {std::tuple("confirmed", "4e898dad54b7c316c5cb9ece2abaa8bf2fae2461aa590556ab0a77604bd63c93",
+                   2),
+        std::tuple("provisional",
+                   "5abff1fce3a40f5cb235d60729d0c978a25c7b7d19c3956931f5f78dfa29f5e3", 1)}) {
+    copy(std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/edge/runner/release-0.2.0" / name,
+         scratch / name);
+    const bool provisional = name == std::string_view("provisional");
+    for (int run = 0; run < 2; ++run) {
+      State state(scratch / name, roster);
+      const client::Memory& memory = state.memory();
+      EXPECT_EQ(state.headers()->size(), provisional ? 2 : 126);
+      EXPECT_EQ(memory.tip, ledger::Hash::from_hex(tip));
+      EXPECT_EQ(memory.complete, memory.tip);
+      EXPECT_EQ(memory.provisional, provisional);
+      EXPECT_EQ(memory.confirmed_work, ledger::Work{{provisional ? 0U : 1402U}});
+      EXPECT_EQ(std::ranges::count_if(memory.relays,
+                                      [](const auto& relay) { return relay.ticket.has_value(); }),
+                tickets);
+      state.save(memory);
+    }
+  }
+}
+
 TEST_F(StateTest, ANewSnapshotChangesNothing) {
   prepare(5);
   State(directory, roster).save({.complete = chain[4]->hash()});

@@ -4,10 +4,67 @@ namespace tessera::transfer {
 namespace {
 
 // Blocks that are not under way, as nobody has them or there is no room, are looked past up to this
-// many. That bounds the cost of a pass.
+// many in each window. That bounds the cost of a pass,
 constexpr size_t kMostPassed = 512;
+// with this limit on the blocks whose windows are full: eight holders' rations of side headers.
+constexpr size_t kMostSkipped = 16'384;
 
 }  // namespace
+
+// How full each window is, as a pass goes up the table.
+class BlockTable::Loads {
+ public:
+  enum class Room : uint8_t { none, no_bytes, enough };
+
+  Loads(const Window& window, const boost::container::flat_map<HolderId, size_t>& sponsored)
+      : window_(window) {
+    for (const auto& [id, rows] : sponsored) loads_[id].rows_left = rows;
+  }
+
+  bool all_full() const {
+    return !is_open(best_chain_) && std::ranges::none_of(loads_, [&](const auto& load) {
+      return load.second.rows_left > 0 && is_open(load.second);
+    });
+  }
+  // To be called once for each row, in order.
+  Room reach(const Row& row, bool on_best_chain) {
+    Room room = Room::none;
+    for_each(row, on_best_chain, [&](Load& load) {
+      --load.rows_left;
+      if (!is_open(load) || (!on_best_chain && load.side_blocks >= window_.side_blocks)) return;
+      room = std::max(room, load.bytes < window_.bytes ? Room::enough : Room::no_bytes);
+    });
+    return room;
+  }
+  void charge(const Row& row, bool on_best_chain, bool under_way, size_t bytes) {
+    for_each(row, on_best_chain, [&](Load& load) {
+      ++(under_way ? load.blocks : load.passed);
+      load.side_blocks += under_way && !on_best_chain ? 1 : 0;
+      load.bytes += bytes;
+    });
+  }
+
+ private:
+  struct Load {
+    size_t rows_left = SIZE_MAX;
+    size_t blocks = 0;
+    size_t side_blocks = 0;
+    size_t bytes = 0;
+    size_t passed = 0;
+  };
+
+  bool is_open(const Load& load) const {
+    return load.blocks < window_.blocks && load.passed < kMostPassed;
+  }
+  void for_each(const Row& row, bool on_best_chain, const auto& act) {
+    for (const HolderId sponsor : row.sponsors) act(loads_.at(sponsor));
+    if (on_best_chain) act(best_chain_);
+  }
+
+  Window window_;
+  boost::container::flat_map<HolderId, Load> loads_;
+  Load best_chain_;
+};
 
 BlockTable::Word BlockTable::Row::word_of(HolderId id) const {
   const auto cell = cells.find(id);
@@ -26,11 +83,21 @@ void BlockTable::set_relays(const std::vector<HolderId>& relays) {
 
 void BlockTable::on_removed(HolderId id) {
   silent_since_.erase(id);
-  for (auto& [place, row] : rows_) row.cells.erase(id);
+  sponsored_.erase(id);
+  for (auto& [place, row] : rows_) {
+    row.cells.erase(id);
+    const auto sponsor = std::ranges::find(row.sponsors, id);
+    if (sponsor != row.sponsors.end()) row.sponsors.erase(sponsor);
+    if (row.sponsors.empty()) want(*row.entry, kDeparted);
+  }
 }
 
-bool BlockTable::want(const ledger::Entry& entry) {
-  return rows_.try_emplace({entry.height, entry.hash}, Row{.entry = &entry}).second;
+bool BlockTable::want(const ledger::Entry& entry, HolderId sponsor) {
+  Row& row = rows_.try_emplace({entry.height, entry.hash}, Row{.entry = &entry}).first->second;
+  if (std::ranges::count(row.sponsors, sponsor) > 0) return false;
+  row.sponsors.push_back(sponsor);
+  ++sponsored_[sponsor];
+  return true;
 }
 
 BlockTable::Row* BlockTable::find(const ledger::Entry& entry) {
@@ -115,29 +182,39 @@ Instant BlockTable::advance(Row& row, State state, const Owner& owner, Decisions
   return due();
 }
 
-BlockTable::Decisions BlockTable::advance(const Owner& owner, size_t window, Instant now,
+BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& window, Instant now,
                                           size_t batch) {
   Decisions decisions;
-  size_t active = 0;
-  size_t passed = 0;
-  for (auto it = rows_.begin(); it != rows_.end() && active < window && passed < kMostPassed;) {
+  Loads loads(window, sponsored_);
+  size_t skipped = 0;
+  for (auto it = rows_.begin(); it != rows_.end() && !loads.all_full() && skipped < kMostSkipped;) {
     if (decisions.asked == batch) {
       decisions.next = now;
       break;
     }
     Row& row = it->second;
-    const State state = owner.state_of(*row.entry);
+    const bool on_best_chain = owner.on_best_chain(*row.entry);
+    const Loads::Room room = loads.reach(row, on_best_chain);
+    if (room == Loads::Room::none) {
+      ++it;
+      ++skipped;
+      continue;
+    }
+    State state = owner.state_of(*row.entry);
+    if (state == State::lacking && room == Loads::Room::no_bytes) state = State::waiting;
     const bool denied = state == State::lacking && denied_by_all(row, now);
     const bool gone = denied && owner.may_give_up(*row.entry);
     if (gone) decisions.unavailable.push_back(row.entry);
     const bool in_the_way = denied && rows_.size() > kMostPassed && owner.is_rival(*row.entry);
     if (gone || in_the_way || state == State::unwanted) {
+      for (const HolderId sponsor : row.sponsors) --sponsored_[sponsor];
       it = rows_.erase(it);
       continue;
     }
     ++it;
     const bool waiting = state == State::waiting;
-    ++(waiting || (state == State::lacking && row.denied_by_a_relay()) ? passed : active);
+    const bool passed = waiting || (state == State::lacking && row.denied_by_a_relay());
+    loads.charge(row, on_best_chain, !passed, owner.bytes_under_way(*row.entry));
     const Instant next = waiting ? now + kRetryLimit : advance(row, state, owner, decisions, now);
     decisions.next = std::min(decisions.next, next);
   }

@@ -6,11 +6,17 @@
 // can hide an honest one for long. Rounds go on during a download, since its description may
 // be false: ever more rarely, unless it is in doubt.
 //
-// Blocks are taken lowest first, a window at a time. A block is unavailable once a relay has denied
-// it and every other relay has too, or has been silent for kSilenceLimit. Neighbours have no say.
+// Blocks are taken lowest first, a window at a time. Each holder has a window of its own for the
+// blocks that it has *sponsored*, by naming them or a descendant, and the best chain has another. A
+// block is taken if it fits into one of its windows, and then counts in all of them. So honest
+// holders fill one window together, and blocks that never come fill only their sponsors'.
+//
+// A block is unavailable once a relay has denied it and every other relay has too, or has been
+// silent for kSilenceLimit. Neighbours have no say.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "transfer/tracking/holder.h"
 
@@ -18,6 +24,16 @@ namespace tessera::transfer {
 
 class BlockTable {
  public:
+  // The sponsor of what the owner asks for, and of what departed holders have left.
+  static constexpr HolderId kOwner = UINT32_MAX;
+  static constexpr HolderId kDeparted = UINT32_MAX - 1;
+
+  // How much may be under way at once.
+  struct Window {
+    size_t blocks = 0;
+    size_t side_blocks = SIZE_MAX;  // among them
+    size_t bytes = SIZE_MAX;        // Beyond these no further block is asked about.
+  };
   enum class State : uint8_t {
     unwanted,  // It leaves the table.
     waiting,   // Its bytes have come, or there is no room for them.
@@ -37,6 +53,9 @@ class BlockTable {
     virtual std::vector<Candidate> candidates(const ledger::Entry& entry, Instant now) const = 0;
     // Whether the relays' word that they lack it is final. It is not, for a block that is new.
     virtual bool may_give_up(const ledger::Entry& entry) const = 0;
+    virtual bool on_best_chain(const ledger::Entry& entry) const = 0;
+    // Of its download, while that gets on.
+    virtual size_t bytes_under_way(const ledger::Entry& entry) const = 0;
     // If so it may still leave a crowded table, until it is wanted again.
     virtual bool is_rival(const ledger::Entry& /*entry*/) const { return false; }
   };
@@ -50,10 +69,13 @@ class BlockTable {
 
   void set_relays(const std::vector<HolderId>& relays);
   void on_removed(HolderId id);
-  void clear() { rows_.clear(); }
+  void clear() {
+    rows_.clear();
+    sponsored_.clear();
+  }
 
-  // Returns false if it was wanted already.
-  bool want(const ledger::Entry& entry);
+  // Returns false if this sponsor had it wanted already.
+  bool want(const ledger::Entry& entry, HolderId sponsor);
   bool contains(const ledger::Entry& entry) const {
     return rows_.contains({entry.height, entry.hash});
   }
@@ -70,8 +92,8 @@ class BlockTable {
   // The holder is likely to have it, whatever it said before.
   void on_listed(const ledger::Entry& entry, HolderId id);
   void on_answer(const ledger::Entry& entry, HolderId id, bool held);
-  // `window`: how many blocks may be under way. The pass ends once it has asked about `batch`.
-  Decisions advance(const Owner& owner, size_t window, Instant now, size_t batch = SIZE_MAX);
+  // The pass ends once it has asked about `batch`.
+  Decisions advance(const Owner& owner, const Window& window, Instant now, size_t batch = SIZE_MAX);
 
   size_t size() const { return rows_.size(); }
   const ledger::Entry* lowest() const {
@@ -88,6 +110,7 @@ class BlockTable {
   struct Row {
     const ledger::Entry* entry = nullptr;
     boost::container::flat_map<HolderId, Cell> cells;
+    boost::container::small_vector<HolderId, 8> sponsors;
     Retry retry;
     Instant first_asked = kNever;
     Duration timeout{};
@@ -98,6 +121,7 @@ class BlockTable {
     bool denied_by_a_relay() const;
   };
   using Place = std::pair<ledger::Height, ledger::Hash>;
+  class Loads;
 
   Row* find(const ledger::Entry& entry);
   bool said(const ledger::Entry& entry, HolderId id, Word word) const;
@@ -106,6 +130,7 @@ class BlockTable {
   void ask(Row& row, const Owner& owner, Decisions& decisions, Instant now);
 
   std::map<Place, Row> rows_;
+  boost::container::flat_map<HolderId, size_t> sponsored_;  // rows
   // For each relay, since when its word has been needed and it has said nothing about any block.
   boost::container::flat_map<HolderId, Instant> silent_since_;
 };

@@ -10,8 +10,9 @@ namespace {
 using ledger::Entry;
 using State = BlockTable::State;
 
-// Of downloads under way at once.
+// Of the downloads in one window.
 constexpr size_t kMostActiveBytes = size_t{24} << 20;
+constexpr size_t kMostSideBlocks = 32;
 // Deeper blocks have left the relays' caches, and asking there first would cost a round trip.
 constexpr ledger::Height kCachedDepth = 16;
 
@@ -44,8 +45,8 @@ void Tracker::remove(HolderId id) {
   table_.on_removed(id);
 }
 
-void Tracker::want(const Entry& entry) {
-  for (const Entry* at = &entry; at != nullptr && owner_.wants(*at) && table_.want(*at);
+void Tracker::want(const Entry& entry, HolderId sponsor) {
+  for (const Entry* at = &entry; at != nullptr && owner_.wants(*at) && table_.want(*at, sponsor);
        at = at->parent) {
     poke();
   }
@@ -89,9 +90,22 @@ bool Tracker::may_start(const Entry& entry, const wire::BlockInfo& info) const {
          plausible(info, tree_.params());
 }
 
+// The table's windows do not bound the downloads: an announced tip starts one at once, and lower
+// blocks push running ones out. Without a `holder`, those of all count.
+bool Tracker::has_place_for(const Entry& entry, std::optional<HolderId> holder) const {
+  const auto takes_one = [&](const Fetcher::Job& job) {
+    const Entry* other = job.offerer ? nullptr : tree_.find(job.download->hash());
+    return other != nullptr && other != &entry && !on_best_chain(*other) &&
+           (!holder || table_.described(*other, *holder));
+  };
+  return on_best_chain(entry) ||
+         std::cmp_less(std::ranges::count_if(fetcher_.jobs(), takes_one), kMostSideBlocks);
+}
+
 const Entry* Tracker::fetchable(const wire::BlockInfo& info) const {
   const Entry* entry = tree_.find(info.header.hash());
-  return entry != nullptr && table_.contains(*entry) && may_start(*entry, info) ? entry : nullptr;
+  if (entry == nullptr || !table_.contains(*entry)) return nullptr;
+  return may_start(*entry, info) && has_place_for(*entry, std::nullopt) ? entry : nullptr;
 }
 
 bool Tracker::urgent(const Entry& entry) const { return entry.work >= best_tip_->work; }
@@ -102,7 +116,7 @@ bool Tracker::is_old(const Entry& entry) const {
 
 void Tracker::fetch(HolderId id, const Entry& entry, const wire::BlockInfo& info, const Push& push,
                     Instant now) {
-  if (!table_.contains(entry) || !may_start(entry, info)) return;
+  if (!table_.contains(entry) || !may_start(entry, info) || !has_place_for(entry, id)) return;
   table_.on_answer(entry, id, true);
   for (const SourcePtr& path : holders_.at(id).paths) {
     const uint64_t token = path == push.path ? push_token(path->channel.session, entry.hash) : 0;
@@ -136,12 +150,12 @@ void Tracker::on_tip(HolderId id, const Entry& entry, const wire::BlockInfo& inf
 }
 
 void Tracker::on_side(HolderId id, const Entry& entry) {
-  want(entry);
+  want(entry, id);
   if (is_relay(id)) table_.on_listed(entry, id);
 }
 
 void Tracker::on_listed(HolderId id, const Entry& entry) {
-  if (is_relay(id)) want(entry);
+  if (is_relay(id)) want(entry, id);
 }
 
 // Small blocks that are fetched one by one cannot measure the link, but pages and slices can.
@@ -221,8 +235,12 @@ State Tracker::state_of(const Entry& entry) const {
   if (const auto found = downloads_.find(entry.hash); found != downloads_.end()) {
     return found->second.state;
   }
-  const bool room = active_bytes_ < kMostActiveBytes && owner_.has_room_for(entry);
-  return room ? State::lacking : State::waiting;
+  return owner_.has_room_for(entry) ? State::lacking : State::waiting;
+}
+
+size_t Tracker::bytes_under_way(const Entry& entry) const {
+  const auto found = downloads_.find(entry.hash);
+  return found != downloads_.end() ? found->second.bytes : 0;
 }
 
 // First those whose tip descends from the block, then the nearest. A neighbour that has passed on
@@ -258,9 +276,12 @@ bool Tracker::may_give_up(const Entry& entry) const {
   return entry.height + wire::kForkWindow < best_tip_->height || owner_.is_optional(entry);
 }
 
+bool Tracker::on_best_chain(const Entry& entry) const {
+  return ledger::HeaderTree::ancestor(best_tip_, entry.height) == &entry;
+}
+
 bool Tracker::is_rival(const Entry& entry) const {
-  return entry.height + wire::kForkWindow >= best_tip_->height &&
-         ledger::HeaderTree::ancestor(best_tip_, entry.height) != &entry;
+  return entry.height + wire::kForkWindow >= best_tip_->height && !on_best_chain(entry);
 }
 
 void Tracker::order_downloads() {
@@ -271,9 +292,11 @@ void Tracker::order_downloads() {
   };
   for (const Fetcher::Job& job : fetcher_.jobs()) job.download->set_yielding(rival(job));
   fetcher_.sort_by([&](const Fetcher::Job& job) {
-    if (starting && job.download->hash() == best_tip_->hash) return 0;
-    if (job.download->yielding()) return 2;
-    return job.urgent ? 1 : 3;
+    const Download& download = *job.download;
+    if (starting && download.hash() == best_tip_->hash) return 0;
+    if (download.yielding()) return download.contradicted() && download.unanswered() ? 5 : 3;
+    if (job.urgent) return 1;
+    return is_old(*tree_.find(download.hash())) ? 4 : 2;
   });
 }
 
@@ -281,7 +304,6 @@ void Tracker::order_downloads() {
 Instant Tracker::survey_downloads(Instant now) {
   Instant next = kNever;
   downloads_.clear();
-  active_bytes_ = 0;
   for (const Fetcher::Job& job : fetcher_.jobs()) {
     if (job.offerer) continue;
     const Download& download = *job.download;
@@ -294,7 +316,7 @@ Instant Tracker::survey_downloads(Instant now) {
     survey.suspect |= download.contradicted() || download.fault() != ledger::BodyFault::none;
     // One that stands still may be of a false description, and must not keep others from starting.
     if (now < download.last_progress() + kRetryLimit) {
-      active_bytes_ += download.info().body_bytes;
+      survey.bytes += download.contradicted() ? 0 : download.info().body_bytes;
       survey.moving |= download.bytes_received() > 0;
     }
     next = std::min(next, download.last_progress() + Fetcher::kIdleLimit);
@@ -315,7 +337,8 @@ Instant Tracker::decide(Instant now) {
   if (paced && now < window_.free_at()) return due_ = std::min(sync_due, window_.free_at());
   const Instant idle_at = survey_downloads(now);
   const BlockTable::Decisions decisions =
-      table_.advance(*this, window_.blocks(), now, paced ? window_.batch() : SIZE_MAX);
+      table_.advance(*this, {window_.blocks(), kMostSideBlocks, kMostActiveBytes}, now,
+                     paced ? window_.batch() : SIZE_MAX);
   window_.on_lost(decisions.unanswered);
   due_ = std::min({sync_due, idle_at, decisions.next});
   for (const auto& [id, blocks] : decisions.questions) ask(id, blocks, now);

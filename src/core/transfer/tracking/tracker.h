@@ -7,7 +7,8 @@
 // one. A neighbour becomes a source of a block only by describing it when asked.
 //
 // A client's link goes first to new tips, in the order heard (but the newest first while it has no
-// tip), then to their rivals, and last to old blocks. Of those, as many are under way as fill it.
+// tip), then to their recent ancestors, to their rivals, and to old blocks. Of those, as many are
+// under way as fill it. Rivals that nobody seems to have come last.
 #pragma once
 
 #include "transfer/fetch/fetcher.h"
@@ -82,7 +83,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   Instant advance(Instant now, WallTime wall);
 
   // Fetches the block and the ancestors that the owner wants.
-  void want(const ledger::Entry& entry);
+  void want(const ledger::Entry& entry, HolderId sponsor = BlockTable::kOwner);
   // The block's entry, if a download of it as described may start now.
   const ledger::Entry* fetchable(const wire::BlockInfo& info) const;
   // Whether its download goes before those of other blocks.
@@ -108,6 +109,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
     BlockTable::State state = BlockTable::State::fetching;
     bool suspect = false;  // A description may be false.
     bool moving = false;
+    size_t bytes = 0;  // of those that get on
   };
 
   void on_header(const ledger::Entry& entry) override { owner_.on_header(entry); }
@@ -127,12 +129,15 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   std::vector<BlockTable::Candidate> candidates(const ledger::Entry& entry,
                                                 Instant now) const override;
   bool may_give_up(const ledger::Entry& entry) const override;
+  bool on_best_chain(const ledger::Entry& entry) const override;
+  size_t bytes_under_way(const ledger::Entry& entry) const override;
   bool is_rival(const ledger::Entry& entry) const override;
 
   void remove(HolderId id);
   bool is_old(const ledger::Entry& entry) const;
   void ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now);
   bool may_start(const ledger::Entry& entry, const wire::BlockInfo& info) const;
+  bool has_place_for(const ledger::Entry& entry, std::optional<HolderId> holder) const;
   void fetch(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info, const Push& push,
              Instant now);
   void time_answer(HolderId id, bool continues, Instant arrived);
@@ -151,7 +156,6 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first
   // As of the start of the table's pass.
   boost::unordered_flat_map<ledger::Hash, Survey, std::hash<ledger::Hash>> downloads_;
-  size_t active_bytes_ = 0;
   CatchUpWindow window_;
   Link::Train answer_;
   HolderId answerer_ = 0;

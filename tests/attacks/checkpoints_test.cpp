@@ -1,0 +1,94 @@
+// New clients on a chain that they do not read, and relays that make up headers.
+#include "attacks/chain_story.h"
+#include "sim/impostor.h"
+#include "wire/checkpoint.h"
+
+namespace tessera::sim {
+namespace {
+
+class Checkpoints : public ChainStory {
+ protected:
+  explicit Checkpoints(size_t relays = 3)
+      : ChainStory(1, {.relays = relays, .block_bytes = kBlockBytes, .prefix_blocks = 1500}) {}
+
+  ClientHost& newcomer = world.add_client({.knows_prefix = false});
+
+  void SetUp() override {
+    ChainStory::SetUp();
+    newcomer.stop(false);
+  }
+  testing::AssertionResult starts_near_the_tip(Duration limit) {
+    newcomer.start();
+    if (!world.run_until([&] { return newcomer.tip() == &world.blocks.best(); }, limit))
+      return testing::AssertionFailure() << "it lacks the tip";
+    const ledger::Height root = newcomer.client().headers().root()->height;
+    return testing::AssertionResult(root > 1000) << "its headers begin at " << root;
+  }
+};
+
+TEST_F(Checkpoints, ARelayThatInflatesItsWorkChangesNothing) {
+  const auto lies = apply({lying_relay(world, 0, Lie::inflated_work)});
+  EXPECT_TRUE(starts_near_the_tip(1s));
+  publish(mine());
+}
+
+TEST_F(Checkpoints, TheNearestRelaysFakeChainIsNeverGivenAndDelaysNothing) {
+  const auto lies = apply(impostor(world, 0, Imposture::fake_chain));
+  for (const HostId relay : {1, 2}) world.network.link(newcomer.host(), relay).delay = 75ms;
+  world.network.link(newcomer.host(), 0).delay = 1ms;
+  EXPECT_TRUE(starts_near_the_tip(1500ms));
+  world.run_for(15s);
+  publish(mine());
+}
+
+TEST_F(Checkpoints, OneRelayInReachIsEnough) {
+  const auto cut_off = separate(only(newcomer.host()), ~only(2));
+  world.network.link(newcomer.host(), 2).delay = 150ms;
+  EXPECT_TRUE(starts_near_the_tip(2s));
+}
+
+TEST_F(Checkpoints, OneNeighbourInReachIsEnough) {
+  const auto cut_off = separate(only(newcomer.host()), relays());
+  newcomer.name_neighbour(*servers.front());
+  EXPECT_TRUE(starts_near_the_tip(2s));
+}
+
+TEST_F(Checkpoints, FollowTheChain) {
+  for (const Block* block : world.blocks.mine_branch(world.blocks.best(), 70)) publish(*block);
+  world.run_for(1s);
+  ASSERT_TRUE(starts_near_the_tip(1s));
+  EXPECT_EQ(newcomer.client().headers().root()->height,
+            wire::checkpoint_height(world.blocks.best().height));
+}
+
+class CheckpointsOfFive : public Checkpoints {
+ protected:
+  CheckpointsOfFive() : Checkpoints(5) {}
+};
+
+TEST_F(CheckpointsOfFive, ARelayThatRestartsAmongAMinorityHasItsPeersCertificate) {
+  for (const size_t relay : {1, 2, 3, 4}) world.relay(relay).kill();
+  world.relay(1).start();
+  ASSERT_TRUE(world.run_until([&] { return world.relay(1).advertising(); }, 10s));
+  const auto cut_off = separate(only(newcomer.host()), ~only(1));
+  EXPECT_TRUE(starts_near_the_tip(1s));
+}
+
+using Siblings = Story;
+
+TEST_F(Siblings, ThatARelayDescribesAndNeverServesKeepNoBlockFromAClient) {
+  publish(mine());
+  world.network.link(node.host(), 0).delay = 1ms;
+  const auto lies = apply(impostor(world, 0, Imposture::siblings));
+  world.run_for(4s);
+  Interference line_down = separate(only(node.host()), relays());
+  const std::vector<const Block*> missed = world.blocks.mine_branch(world.blocks.best(), 5, 5000);
+  for (const Block* block : missed) pool.submit(*block);
+  ASSERT_TRUE(world.run_until([&] { return saved(*missed.back()); }, 3s));
+  line_down.lift();
+  const auto holds = [&](const Block* block) { return node.holds(*block); };
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(missed, holds); }, 2500ms));
+}
+
+}  // namespace
+}  // namespace tessera::sim
