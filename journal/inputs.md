@@ -32,6 +32,4 @@ that a relay writes for one block; but those are written for pools and the oldes
 
 ## Seen by reading, and not mended
 
-- A relay that *describes* its siblings, and serves none, can still fill the window of downloads. Each costs it a
-  header with real work. The table would have to share its window between holders.
 - `Fetcher::advance` starts again after each finished download, which is quadratic up to a fixed bound of 1,024.

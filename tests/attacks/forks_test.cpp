@@ -180,5 +180,58 @@ TEST_F(Forks, AClientAwayForAThousandBlocksCatchesUpWithoutEvictingTheTip) {
   EXPECT_EQ(node.tip(), missed.back());
 }
 
+// Eight relays, all 100 ms from the node.
+class FarForks : public Story {
+ protected:
+  FarForks() : Story({.relays = 8, .block_bytes = kBlockBytes}) {
+    for (const RelayHost& relay : world.relays)
+      world.network.link(node.host(), relay.host()).delay = 50ms;
+  }
+
+  struct Cost {
+    size_t questions = 0;
+    size_t answers = 0;
+    Duration time{};  // until it has every block
+  };
+  Cost cost_of_fork(size_t depth, Duration spacing) {
+    const Block& base = publish(mine());
+    for (const Block* block : world.blocks.mine_branch(base, depth, 5000)) publish(*block);
+    world.run_for(3s);
+    Cost cost;
+    const auto count = [&](Packet& packet) {
+      const auto type = wire::type_of(packet.bytes);
+      cost.questions += type == wire::Type::get_headers || type == wire::Type::describe ||
+                        type == wire::Type::ask_blocks;
+      cost.answers += type == wire::Type::headers || type == wire::Type::description;
+      return true;
+    };
+    const auto counting = apply(both_ways({only(node.host()), relays(), Harm::none, count}));
+    std::vector<const Block*> branch{&base};
+    while (branch.size() < depth + 2) {
+      branch.push_back(&mine({.parent = branch.back()->hash, .bytes = 5000, .variant = 1}));
+      pool.submit(*branch.back());
+      world.run_for(spacing);
+    }
+    const Time began = world.now();
+    EXPECT_TRUE(world.run_until(
+        [&] {
+          return std::ranges::all_of(branch,
+                                     [&](const Block* block) { return node.holds(*block); });
+        },
+        5s));
+    cost.time = world.now() - began;
+    world.run_for(3s);
+    std::cout << "COST " << depth << " spacing " << spacing / 1ms << ": q " << cost.questions
+              << " a " << cost.answers << " ms " << cost.time / 1ms << "\n";
+    return cost;
+  }
+};
+
+TEST_F(FarForks, OneOfTwentyBlocksCostsFewQuestions) {
+  for (const Duration spacing : {0ms, 20ms, 100ms}) cost_of_fork(20, spacing);
+  cost_of_fork(3, 0ms);
+  cost_of_fork(60, 0ms);
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -91,7 +91,7 @@ void HiddenState::keep_house() {
 }
 
 void HiddenState::Writer::on_root(const ledger::Entry& /*root*/, const ledger::Entry& tip) {
-  replace_headers({client->headers(), tip, false});
+  replace_headers({client->headers(), tip});
 }
 
 }  // namespace tessera::runner
