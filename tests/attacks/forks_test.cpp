@@ -221,16 +221,23 @@ class FarForks : public Story {
         5s));
     cost.time = world.now() - began;
     world.run_for(3s);
-    std::cout << "COST " << depth << " spacing " << spacing / 1ms << ": q " << cost.questions
-              << " a " << cost.answers << " ms " << cost.time / 1ms << "\n";
     return cost;
   }
 };
 
-TEST_F(FarForks, OneOfTwentyBlocksCostsFewQuestions) {
-  for (const Duration spacing : {0ms, 20ms, 100ms}) cost_of_fork(20, spacing);
-  cost_of_fork(3, 0ms);
-  cost_of_fork(60, 0ms);
+// The relays have it after 100 ms. The headers, the descriptions and the bytes take a round trip
+// each.
+TEST_F(FarForks, OneOfTwentyBlocksAtOnceCostsOneRoundTripForItsHeaders) {
+  const Cost cost = cost_of_fork(20, 0ms);
+  EXPECT_LE(cost.questions, 5);
+  EXPECT_LE(cost.answers, 21 + 6);
+  EXPECT_LE(cost.time, 500ms);
+}
+
+TEST_F(FarForks, OneThatGrowsBlockByBlockIsNotAskedOfEveryRelay) {
+  const Cost cost = cost_of_fork(20, 20ms);
+  EXPECT_LE(cost.questions, 12);
+  EXPECT_LE(cost.answers, 21 + 14);
 }
 
 }  // namespace

@@ -90,7 +90,8 @@ class SafetyRules {
       };
       if (before) findings_.tested[6] = true;
       if (before && tip->work <= before->work) wrong("a tip moved to no more work");
-      if (block && tip->work != block->work) wrong("a tip has the wrong work");
+      if (facts_.valid_work(tip->block).value_or(tip->work) != tip->work)
+        wrong("a tip has the wrong work");
       if (block && block->have[client] > tip->at + conditions_.leeway.disorder)
         wrong("a tip was not held");
       before = tip;

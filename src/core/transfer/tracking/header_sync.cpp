@@ -9,6 +9,9 @@ using ledger::HeaderVerdict;
 
 // Twice the side blocks that one announcement names.
 constexpr size_t kMostSought = 16;
+// The first read below a fork takes three or four datagrams, and the second covers the fork window.
+constexpr uint64_t kDeepening = 4;
+constexpr uint64_t kFirstDepth = wire::kForkWindow / kDeepening;
 
 // Two side headers for each block of the best chain; one block in a hundred is a side block. Held
 // blocks count apart, or headers whose bodies never come would keep the real chain out.
@@ -43,7 +46,11 @@ HeaderVerdict HeaderSync::add(HolderId id, const ledger::Header& header, const l
   if (side && account(id).spent >= earned() + kMostSideHeaders) return HeaderVerdict::no_work;
   const HeaderVerdict verdict = tree_.add(header, hash, wall_);
   if (verdict != HeaderVerdict::ok) return verdict;
-  if (side) account(id).spent = std::max(account(id).spent, earned()) + 1;
+  if (side) {
+    account(id).spent = std::max(account(id).spent, earned()) + 1;
+    last_side_height_ = parent->height + 1;
+    last_side_at_ = wall_;
+  }
   owner_.on_header(*tree_.find(hash));
   return verdict;
 }
@@ -88,10 +95,17 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
   if (all) task = {.reader = std::move(task.reader)};
 }
 
-void HeaderSync::seek_sides(HolderId id, const wire::Holdings& holdings, Instant now) {
+void HeaderSync::seek_sides(HolderId id, const Task& task, Instant now) {
   std::vector<ledger::Hash> unknown;
-  std::ranges::copy_if(holdings.sides, std::back_inserter(unknown),
+  std::ranges::copy_if(task.holdings->sides, std::back_inserter(unknown),
                        [&](const ledger::Hash& side) { return tree_.find(side) == nullptr; });
+  // A holder that is being asked already has one timeout to answer.
+  const auto is_sought = [&](const ledger::Hash& side) {
+    return std::ranges::any_of(accounts_, [&](const auto& other) {
+      return std::ranges::count(other.second.sought, side) > 0;
+    });
+  };
+  if (task.retry.times() == 1 && std::ranges::all_of(unknown, is_sought)) return;
   questions_.describe(id, unknown, now);
   std::vector<ledger::Hash>& sought = account(id).sought;
   for (const ledger::Hash& side : unknown) {
@@ -184,6 +198,13 @@ Instant HeaderSync::turn_of(HolderId id, Task& task, Instant now) {
   return task.turn_at;
 }
 
+// The unknown parent is most likely on the best chain, or on a side branch that is growing now.
+uint64_t HeaderSync::first_depth(ledger::Height top) const {
+  if (top > tree_.best()->height) return 0;
+  const bool growing = wall_ < last_side_at_ + kSilenceLimit && last_side_height_ < top;
+  return growing ? std::min<uint64_t>(top - 1 - last_side_height_, kFirstDepth) : kFirstDepth;
+}
+
 // Starts a read below the orphan, or returns when it may.
 Instant HeaderSync::read_deeper(HolderId id, Task& task, Instant now) {
   const ledger::Height top = std::min(task.orphan->read_from, tree_.best()->height + 1);
@@ -199,7 +220,8 @@ Instant HeaderSync::read_deeper(HolderId id, Task& task, Instant now) {
   const Instant start =
       std::max(task.resting ? rested : kLongAgo, leader_ != id ? leads_until_ : kLongAgo);
   if (now < start) return start;
-  const uint64_t deeper = task.depth ? std::max(uint64_t{8} * *task.depth, uint64_t{8}) : 0;
+  const uint64_t deeper =
+      task.depth ? std::max(kDeepening * *task.depth, kFirstDepth) : first_depth(top);
   task.depth = static_cast<uint32_t>(std::min<uint64_t>(deeper, top));
   read(id, top - *task.depth);
   return kNever;
@@ -233,7 +255,7 @@ Instant HeaderSync::advance(HolderId id, Task& task, Instant now) {
   if (unsettled() && now >= task.retry.retransmit_at(holder.timeout(now))) {
     task.retry.on_asked(now);
     connect(id, task, now);
-    if (unsettled()) seek_sides(id, *task.holdings, now);
+    if (unsettled()) seek_sides(id, task, now);
   }
   const Instant next = task.orphan   ? seek_parent(id, task, now)
                        : unsettled() ? task.retry.retransmit_at(holder.timeout(now))

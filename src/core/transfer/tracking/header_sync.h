@@ -92,9 +92,10 @@ class HeaderSync {
   Account& account(HolderId id);
   ledger::HeaderVerdict add(HolderId id, const ledger::Header& header, const ledger::Hash& hash);
   void connect(HolderId id, Task& task, Instant now);
-  void seek_sides(HolderId id, const wire::Holdings& holdings, Instant now);
+  void seek_sides(HolderId id, const Task& task, Instant now);
   void take_page(HolderId id, Task& task, const wire::Headers& page, Instant now);
   Instant turn_of(HolderId id, Task& task, Instant now);
+  uint64_t first_depth(ledger::Height top) const;
   Instant read_deeper(HolderId id, Task& task, Instant now);
   Instant seek_parent(HolderId id, Task& task, Instant now);
   Instant advance(HolderId id, Task& task, Instant now);
@@ -108,6 +109,8 @@ class HeaderSync {
   uint64_t spent_by_departed_ = 0;  // Newcomers inherit it, or a liar would just come again.
   HolderId leader_ = 0;             // It last extended the best chain by a whole reply.
   Instant leads_until_ = kLongAgo;
+  ledger::Height last_side_height_ = 0;
+  WallTime last_side_at_{};
   WallTime wall_{};
 };
 
