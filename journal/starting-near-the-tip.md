@@ -10,28 +10,40 @@ away, and 19 s for 300 clients on 60,000. A million headers are 80 MB on the wir
 
 | Option | Trusts | Why not |
 |---|---|---|
-| A recent snapshot in the roster | Whoever signs the roster | It ages: a week is 20,000 headers. It is kept as a place where the check may end. |
-| The anchor that most relays sign | A majority of those in reach | One honest relay must be enough. |
+| A recent snapshot in the roster | Whoever signs the roster | It ages: a week is 20,000 headers. It is kept as a place where reading may begin. |
+| The anchor that most relays in reach state | A majority of those in reach | One honest relay must be enough. |
 | The greatest claimed work | Every relay | One lie pins the tip. |
 | Sampling, as in FlyClient | Nobody | Blocks hold no commitment to their ancestors. |
-| Start at a claim, and check upwards from the genesis block | The claim, until the end | Nothing is known before the end, and a liar can lead the reader down a long cheap branch. |
-| Start at a claim, and check downwards (built) | The claim, for height and total work only | |
+| Start at a claim, and check it downwards (release 0.2.0) | The claim, until the check ends | See below. |
+| An anchor that over half of the roster has signed (built) | Those relays, for height and total work only | |
 
-Downwards, each stretch is linked by hash to what is already held, so its work is known to lie under the
-tip. A stretch is an ordinary header tree on a claimed anchor, which must lead to exactly the anchor above
-it; the rules are written once. A check belongs to one holder, because a liar can give an anchor that
-leads to the right one and is false in its earlier times, which would fail every later honest stretch.
+## Why the claims failed
 
-## Which claim wins meanwhile
+Release 0.2.0 called a tip *provisional* until its claimed anchor was checked, and let rival claims contest it by
+their recent work. One relay with one block on a made-up parent then gave new clients a height of 5,000,000. The tip
+fell later, and ZeroMQ, hooks and the bridge had passed the block on with no mark. On a short chain the fake tip
+held a client although two honest relays were in reach. Every client also read 86 MB behind a million blocks.
 
-"The most work checked so far" was the first design, and was dropped on paper. A liar can serve the real
-chain, cut off 300 blocks early, under an inflated anchor. All of that work is real, and the liar serves it
-faster than an honest relay in a herd. It would hold the tip for the whole check.
+The wrong step was to reject majorities because one honest relay must be enough. That confuses who signs with who
+delivers: signatures that the mesh has collected beforehand can come from anyone.
 
-Old work can be copied and new work cannot, so provisional chains are compared by their newest 125
-headers, weighted by age with a half-life of 2 h. With that weight alone, a cheap chain with new times
-beats a real one that has paused, so a sixteenth of the weight never fades. A wrong local clock makes the
-weights equal, and the later tip then wins a tie. A proof beats any claim in the end.
+## Checkpoints
+
+| Choice | Reason |
+|---|---|
+| Every 32nd block, 125 deep | Signing is free, and the headers above the checkpoint are a herd's whole cost: 9 to 12 datagrams. Every 200th would need up to 24. |
+| A peer signs only by height, on its own chain, at that depth | A relay that could have any block signed would hand out the tip itself, or a side block, as a start. |
+| Each relay collects for itself, and from all peers | No leader, and no agreement on who has signed. Spare signatures serve clients whose roster lacks a new key. |
+| The headers follow the certificate unasked | One round trip, as before. |
+| What is read stays in a tree of its own until it shows more work | A certificate of a dead branch, or an old one, then replaces nothing better. |
+| With no certificate, a fork below the root is read upwards from a trusted block | Reading it downwards by hash joins the two chains only if the holder also has the client's branch. A relay that was cut off does not. |
+
+An old certificate with an old tip is true, and would make a new client owe every block since. So what its first
+tree made it owe is void if a better one comes within 10 s.
+
+A client with a tip may now jump too, since the new root is true. Its old tip may have lost meanwhile, and the new
+tree does not reach down to it. So it keeps the hashes of its old chain, reads older headers until one of them turns
+up, and owes everything above. The same step opens a provisional state of 0.2.0: its hashes count, its heights do not.
 
 ## Replacing the tree
 
@@ -45,7 +57,7 @@ work. Its format is the first release's with two more kinds of record, so there 
 
 ## Figures
 
-In the lab, on a machine that was building other things, one run each. All nodes start in the same instant,
+These are of release 0.2.0. In the lab, on a machine that was building other things, one run each. All nodes start in the same instant,
 up to 300 ms from the relays.
 
 | Blocks | Clients | Last admitted | Tip: median, last |
@@ -54,12 +66,7 @@ up to 300 ms from the relays.
 | 1,000,000 | 14,350 | 3.0 s | 3.0 s and 4.1 s, 4.87 s |
 
 In the large run the lab's own clients ran up to 1.5 s late, and its whole process, with all clients and the
-chain, took 5.2 GB. The margin is thin. A likely cause, not measured: when the first relay's answer is
-dropped or late, a client asks all eight for a window within a few timeouts, which multiplies the load.
-300 real processes on 60,000 blocks, which took 19 s, had the tip within 0.1 s.
-
-A check first kept each stretch's tree, 3 MB, which 14,350 clients in one process cannot afford. It now
-keeps only the last 336 headers, unless it is looking for a fork.
+chain, took 5.2 GB. 300 real processes on 60,000 blocks, which took 19 s, had the tip within 0.1 s.
 
 On idle machines, four seeds of `scenarios/scale/new-clients.toml` gave the last client its tip after 3.96,
 4.42, 4.73 and 4.89 s. The lab's clients ran 1.1 to 1.3 s late in the last three, and that counts against them.

@@ -86,6 +86,47 @@ looked 341 blocks ahead, so each loss stopped it, and half of 20 Mbit/s would be
 2 Mbit/s is not explained; a shorter run got 31%, and lost most time while headers and slices shared the line.
 Limiting heartbeats to 50 a second did not help it.
 
+## Silence
+
+Each open question had its own backoff, but nothing bounded their sum: with no answers, every block in the window
+was asked of every holder each 0.7 s. All questions now leave through `Questions`, where holders that have let one
+time out share four datagrams a second.
+
+A token bucket that callers try was dropped on paper: whoever comes first in the pass takes every token. Spacing each
+holder by the number of silent ones is fair, but sends in bursts with 2 s of nothing between. So one question of each
+type waits for each holder, and the holder that was asked longest ago goes next.
+
+## A window for each holder
+
+A relay that listed 1,100 siblings of a recent block, described them and served none, filled the 32 places of the
+window. A client that then missed five blocks still lacked four after 40 s. With a window for each holder it has
+them as soon as its line is back.
+
+| Option | Result |
+|---|---|
+| A row belongs to the holder that named it first, or to the least loaded one | On paper: the liar names the true blocks too, and buries them. |
+| A list of rows for each holder | Not built: 48 bytes for each holder and block, in a catch-up of any length. |
+| A window for each relay that signed | Not built: a neighbour passes on one copy of equal holdings, which may be the liar's. |
+| One list, with each row's sponsors; a block needs room in one window | Kept. The best chain has a window too, since an honest neighbour passes the liar's siblings on. |
+
+Windows alone left 89 downloads running where 45 were expected: each page of siblings sorted in below running ones
+and pushed them out of the window. So a holder's word also starts at most 32 downloads of side blocks.
+
+## A fork at once
+
+Reading began at the unknown parent and went 8 and then 64 deeper, so a fork of 20 took three round trips. It now
+begins 25 deep where a fork is evident, and then covers the fork window. One simulated client, 100 ms from eight
+relays; questions, datagrams of headers and descriptions, and the time from the last submission to the last block:
+
+| Change, each on top of the last | 20 blocks at once | One every 20 ms | One every 100 ms |
+|---|---|---|---|
+| Before | 9, 30, 615 ms | 17, 48, 455 ms | 48, 71, 80 ms |
+| 25 deep, then four times deeper | 4, 24, 415 ms | 10, 34, 355 ms | 43, 91, 165 ms |
+| Only down to a side branch that is growing; one holder is asked about a new side block | 4, 24, 415 ms | 9, 27, 355 ms | 35, 57, 265 ms |
+
+The last column got slower at its end, which was not traced. A question with a locator would need no guess of the
+depth, but released relays and neighbours would not answer it, so the guessing would have to stay beside it.
+
 ## A rival behind the tip
 
 The order on a client's own link is not enough: whoever has the tip then asks for the rival, and those

@@ -353,6 +353,11 @@ TEST_F(Checker, P6ATipMustGainWork) {
   }
 }
 
+TEST_F(Checker, P6ANewClientsFirstTipMustHaveItsTrueWork) {
+  history_.insert(history_.begin(), {.kind = tip, .at = -1s, .block = hash(0), .work = {{1}}});
+  EXPECT_THAT(broken(), ElementsAre(6));
+}
+
 TEST_F(Checker, P7AFloodExcusesNewcomersButNotAdmittedClients) {
   constexpr auto kFlood = R"({at_s = 5, do = "flood", packets_per_s = 1000, relays = [2]})";
   erase({have, tip}, 2, 2);
