@@ -99,13 +99,15 @@ void HeaderSync::seek_sides(HolderId id, const Task& task, Instant now) {
   std::vector<ledger::Hash> unknown;
   std::ranges::copy_if(task.holdings->sides, std::back_inserter(unknown),
                        [&](const ledger::Hash& side) { return tree_.find(side) == nullptr; });
-  // A holder that is being asked already has one timeout to answer.
+  // A holder that is being asked about them, or read, has one timeout to bring them.
+  const bool reads = std::ranges::any_of(
+      tasks_, [](const auto& other) { return other.second.reader.has_value(); });
   const auto is_sought = [&](const ledger::Hash& side) {
     return std::ranges::any_of(accounts_, [&](const auto& other) {
       return std::ranges::count(other.second.sought, side) > 0;
     });
   };
-  if (task.retry.times() == 1 && std::ranges::all_of(unknown, is_sought)) return;
+  if (task.retry.times() == 1 && (reads || std::ranges::all_of(unknown, is_sought))) return;
   questions_.describe(id, unknown, now);
   std::vector<ledger::Hash>& sought = account(id).sought;
   for (const ledger::Hash& side : unknown) {
