@@ -44,3 +44,7 @@ socket and the monitoring port now open before the store does, which also ends t
 strace failed one kind of call again and again in a running relay that pruned, while it took 3,500 blocks: `pread64`, `pwrite64`,
 `fdatasync`, `renameat`, `unlinkat`, `getdents64`, `newfstatat`, `openat` and `ftruncate`, 403 to 3,200 times each. Every time it reached the
 tip without a restart, kept its database, and opened intact afterwards. With every third `fsync` failing it reached the tip too, but too slowly for the rest of the run.
+
+With every read of the newest log failing, a relay gave its status after 0.4 s, called the log damaged after 60 s, and
+advertised again at 63 s. A client whose state directory failed one call at its start, 18 calls in turn, had its tip
+at the next start each time, so the client was left as it is.
