@@ -269,7 +269,82 @@ TEST_P(Rogues, CannotKeepAClientFreshOrHaveItsBlockSaved) {
 }
 INSTANTIATE_TEST_SUITE_P(OfEachKind, Rogues,
                          testing::Values(RogueKind::silent, RogueKind::stall, RogueKind::corrupt,
-                                         RogueKind::old, RogueKind::invalid, RogueKind::leave));
+                                         RogueKind::old, RogueKind::invalid, RogueKind::leave,
+                                         RogueKind::padded, RogueKind::withholding));
+
+// The node hangs on the last server, which is nearer to the second than to the first.
+class BesideAServer : public ChainStory {
+ protected:
+  BesideAServer() : ChainStory(3, {.relays = 8, .block_bytes = kBlockBytes}) {}
+};
+
+TEST_F(BesideAServer, PaddedAttestationsCutNobodyOff) {
+  const Hosts leaves = only(pool.host()) | only(node.host());
+  world.network.link(servers[2]->host(), servers[0]->host()).delay = 60ms;
+  world.network.link(servers[2]->host(), servers[1]->host()).delay = 1ms;
+  servers[1]->turn_rogue(RogueKind::padded);
+  const auto attack = separate(leaves | only(servers[2]->host()), relays());
+  const auto line = separate(leaves, only(servers[0]->host()) | only(servers[1]->host()));
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 30s));
+  publish(mine());
+}
+
+TEST_F(BesideAServer, AttestationsFromChangingRelaysDoNotHideThatBlocksAreWithheld) {
+  const Hosts others = only(servers[0]->host()) | only(servers[2]->host());
+  const auto attack = separate(only(node.host()), relays() | others);
+  world.run_for(5s);
+  ASSERT_EQ(node.status(), Status::fresh);
+  servers[1]->turn_rogue(RogueKind::withholding);
+  // The node cannot connect a tip three blocks up, so it might be one relay's lie.
+  auto gap = separate(only(node.host()), only(servers[1]->host()));
+  for (const Block* block : world.blocks.mine_branch(world.blocks.best(), 3)) pool.submit(*block);
+  world.run_for(500ms);
+  gap.lift();
+  EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline - 500ms));
+  EXPECT_FALSE(becomes(node, Status::fresh, 30s));
+}
+
+TEST_F(BesideAServer, ARelayThatLacksItsPeersBlockAttestsNothingMeanwhile) {
+  const auto attack = separate(only(node.host()), relays());
+  const auto away = separate(world.client_hosts() & ~only(pool.host()), relays() & ~only(0));
+  world.run_for(10s);
+  ASSERT_EQ(node.status(), Status::fresh);
+  world.relay(0).fill_disk(0);
+  pool.submit(mine());
+  EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline));
+}
+
+class ManyNeighbours : public ChainStory {
+ protected:
+  ManyNeighbours() : ChainStory(0) {
+    while (servers.size() < 16) servers.push_back(&world.add_client({.serves_mbit = 200}));
+    for (const ClientHost* server : servers) node.name_neighbour(*server);
+  }
+  void SetUp() override { Story::SetUp(); }  // NOLINT(bugprone-parent-virtual-call)
+};
+
+TEST_F(ManyNeighbours, SilenceCostsTenQuestionsASecondAndTheOneWayBackIsFoundInTime) {
+  size_t asks = 0;
+  const auto count =
+      apply({counting(only(node.host()), world.client_hosts(), wire::Type::ask_attestation, asks)});
+  const auto attack = separate(only(node.host()), relays());
+  world.run_for(10s);
+  asks = 0;
+  world.run_for(10s);
+  EXPECT_LE(asks, 2 * 10);
+  for (const ClientHost* way : {servers[3], servers[9], servers[15]}) {
+    auto others = separate(world.client_hosts() & ~only(way->host()), relays());
+    const auto line = separate(only(way->host()), world.client_hosts() & ~only(node.host()));
+    auto last = separate(only(way->host()), relays());
+    world.run_for(10s);
+    asks = 0;
+    world.run_for(10s);
+    EXPECT_LE(asks, 8 * 10 + 23 + 4);  // The guide in each round, and one round's worth more.
+    EXPECT_EQ(node.status(), Status::stale);
+    last.lift();
+    EXPECT_TRUE(becomes(node, Status::fresh, kClientDeadline));
+  }
+}
 
 class FullBlocks : public ChainStory {
  protected:

@@ -142,6 +142,59 @@ TEST_F(Staleness, AnnouncementsWithoutBodiesAreStale) {
   EXPECT_EQ(node.tip(), &world.blocks.best());
 }
 
+TEST_F(Staleness, TheTimeCountsFromTheRelaysAndNotFromTheNews) {
+  const auto attack = apply({block_bodies(relays(), victim())});
+  auto gap = apply({cut(relays(), victim())});
+  pool.submit(mine());
+  world.run_for(2s);
+  gap.lift();
+  EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline - 2s));
+}
+
+TEST_F(Staleness, AClientThatRestartsFarBehindIsNotFreshUntilItHasCaughtUp) {
+  publish(mine());
+  node.stop();
+  for (int count = 0; count < 10; ++count) publish(mine());
+  world.run_for(10s);
+  auto attack = apply({block_bodies(relays(), victim())});
+  node.start();
+  EXPECT_FALSE(becomes(node, Status::fresh, 10s));
+  EXPECT_EQ(node.status(), Status::stale);
+  attack.lift();
+  EXPECT_TRUE(becomes(node, Status::fresh, kClientDeadline));
+  EXPECT_EQ(node.tip(), &world.blocks.best());
+}
+
+TEST_F(Staleness, ATipDoesNotMakeUpForAnAncestorThatIsLacking) {
+  publish(mine());
+  node.stop();
+  const Block& lacking = publish(mine());
+  const Block& tip = publish(mine());
+  world.run_for(10s);
+  auto attack = apply({{victim(), relays(), Harm::impairs, [&](Packet& packet) {
+                          const auto request = sealed_message<wire::Request>(packet);
+                          return !request || request->block != lacking.hash;
+                        }}});
+  node.start();
+  EXPECT_FALSE(becomes(node, Status::fresh, 10s));
+  EXPECT_EQ(node.tip(), &tip);
+  attack.lift();
+  EXPECT_TRUE(becomes(node, Status::fresh, kClientDeadline));
+}
+
+TEST_F(Staleness, ABlockThatIsSlowButInTimeLeavesAClientFresh) {
+  for (int round = 0; round < 8; ++round) {
+    auto attack = apply({block_bodies(relays(), victim())});
+    const Block& block = mine();
+    pool.submit(block);
+    const auto wavers = [&] { return node.status() != Status::fresh; };
+    EXPECT_FALSE(world.run_until(wavers, 2500ms));
+    attack.lift();
+    EXPECT_FALSE(world.run_until(wavers, 5s + 130ms));
+    EXPECT_EQ(node.tip(), &block);
+  }
+}
+
 TEST_F(Staleness, AClockThatMakesEveryNewBlockEarlyIsStale) {
   node.set_skew(-3h);
   world.run_for(1s);

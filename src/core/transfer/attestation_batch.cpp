@@ -4,34 +4,66 @@
 
 namespace tessera::transfer {
 
-void AttestationBatch::add(const wire::Channel& asker, const wire::Nonce& nonce) {
-  assert(!full() && !tree_);
-  askers_.emplace_back(asker, nonce);
+AttestationBatch::Share AttestationBatch::share_of(wire::Network network, size_t askers) const {
+  return {askers, wire::SipHash(std::bit_cast<wire::Secret>(own_)).add(network).finish(8), network};
 }
 
-void AttestationBatch::adopt(const AttestationBatch& earlier) {
+void AttestationBatch::resize_share(wire::Network network, size_t from, size_t to) {
+  shares_.erase(share_of(network, from));
+  if (to > 0) shares_.insert(share_of(network, to));
+  size_ = size_ + to - from;
+}
+
+void AttestationBatch::add(const wire::Channel& asker, const wire::Nonce& nonce, Instant now) {
+  assert(!top_);
+  const wire::Network network = wire::network_of(asker.path.remote);
+  std::vector<Asker>& own = askers_[network];
+  if (own.size() >= places_ / 4) return;
+  own.push_back({asker, nonce, now});
+  resize_share(network, own.size() - 1, own.size());
+  if (size_ <= places_) return;
+
+  const auto [most, lot, fullest] = *shares_.rbegin();
+  resize_share(fullest, most, most - 1);
+  askers_[fullest].pop_back();
+  if (most == 1) askers_.erase(fullest);
+}
+
+void AttestationBatch::adopt(const AttestationBatch& earlier, Instant now) {
   boost::unordered_flat_set<uint64_t> present;
-  for (const auto& [channel, nonce] : askers_) present.insert(channel.session.secret.k0);
-  for (const auto& [channel, nonce] : earlier.askers_) {
-    if (!full() && present.insert(channel.session.secret.k0).second) add(channel, nonce);
+  for (const auto& [network, askers] : askers_) {
+    for (const Asker& asker : askers) present.insert(asker.channel.session.secret.k0);
+  }
+  for (const auto& [network, askers] : earlier.askers_) {
+    for (const auto& [channel, nonce, asked] : askers) {
+      if (now < asked + wire::kWordLife && present.insert(channel.session.secret.k0).second)
+        add(channel, nonce, asked);
+    }
   }
 }
 
-const wire::Nonce& AttestationBatch::close(const wire::Nonce& own) {
-  std::vector<wire::Nonce> nonces;
-  nonces.reserve(askers_.size() + 1);
-  for (const auto& [channel, nonce] : askers_) nonces.push_back(nonce);
-  nonces.push_back(own);
-  return tree_.emplace(std::move(nonces)).root();
+const wire::Nonce& AttestationBatch::close() {
+  std::vector<wire::Nonce> roots;
+  roots.reserve(askers_.size() + 1);
+  for (const auto& [network, askers] : askers_) {
+    std::vector<wire::Nonce> nonces(askers.size());
+    std::ranges::transform(askers, nonces.begin(), &Asker::nonce);
+    roots.push_back(trees_.emplace_back(std::move(nonces)).root());
+  }
+  roots.push_back(own_);
+  shares_.clear();
+  return top_.emplace(std::move(roots)).root();
 }
 
 void AttestationBatch::answer(ByteView signed_attestation, const wire::Branch& above,
                               uint8_t hops) {
-  for (size_t i = 0; i < askers_.size(); ++i) {
-    auto& [channel, nonce] = askers_[i];
-    if (const std::optional<wire::Branch> branch = tree_->branch(i, above)) {
-      channel.send(wire::Attested{nonce, hops, *branch, signed_attestation});
+  for (size_t group = 0; auto& [network, askers] : askers_) {
+    const std::optional<wire::Branch> shared = top_->branch(group, above);
+    for (size_t i = 0; shared && i < askers.size(); ++i) {
+      if (const std::optional<wire::Branch> branch = trees_[group].branch(i, *shared))
+        askers[i].channel.send(wire::Attested{askers[i].nonce, hops, *branch, signed_attestation});
     }
+    ++group;
   }
 }
 

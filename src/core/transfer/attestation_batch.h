@@ -1,32 +1,56 @@
 // The askers that one attestation will answer. A relay signs the root of their nonces, and a
 // serving client asks for that root in its turn.
+//
+// Everything in it is divided by network, so that no asker can spend another's:
+//   - Places. One network has a quarter of them at most. When all are taken, the network with most
+//     gives one up, and among equals one that no asker can foresee.
+//   - The branch. Each network has a tree of its own, so its askers lengthen only their own.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "wire/neighbour_messages.h"
+#include "wire/networks.h"
 
 namespace tessera::transfer {
 
 class AttestationBatch {
  public:
-  // Each asker then adds ten hashes at most to a branch.
-  static constexpr size_t kMostAskers = 1023;
+  // `own` is the caller's nonce, which must be random and secret until close(). There are at least
+  // four places.
+  AttestationBatch(size_t places, const wire::Nonce& own) : places_(places), own_(own) {}
 
-  bool empty() const { return askers_.empty(); }
-  bool full() const { return askers_.size() == kMostAskers; }
-  // There must be room, and close() not yet called.
-  void add(const wire::Channel& asker, const wire::Nonce& nonce);
-  // Adds those of `earlier` that have not asked again, as far as there is room.
-  void adopt(const AttestationBatch& earlier);
+  bool empty() const { return size_ == 0; }
+  // Only before close().
+  void add(const wire::Channel& asker, const wire::Nonce& nonce, Instant now);
+  // Adds those of `earlier` that have not asked again, while an answer is still of use to them.
+  void adopt(const AttestationBatch& earlier, Instant now);
 
-  // Adds the caller's own nonce, and returns the root.
-  const wire::Nonce& close(const wire::Nonce& own);
-  const wire::Nonce& root() const { return tree_->root(); }
+  // Returns the root.
+  const wire::Nonce& close();
+  const wire::Nonce& root() const { return top_->root(); }
   // `above` leads from root() to the attestation's.
   void answer(ByteView signed_attestation, const wire::Branch& above, uint8_t hops);
 
  private:
-  std::vector<std::pair<wire::Channel, wire::Nonce>> askers_;
-  std::optional<wire::NonceTree> tree_;
+  struct Asker {
+    wire::Channel channel;
+    wire::Nonce nonce;
+    Instant asked;
+  };
+  using Share = std::tuple<size_t, uint64_t, wire::Network>;  // its askers, and its lot
+
+  Share share_of(wire::Network network, size_t askers) const;
+  void resize_share(wire::Network network, size_t from, size_t to);
+
+  size_t places_;
+  wire::Nonce own_;
+  size_t size_ = 0;
+  std::map<wire::Network, std::vector<Asker>> askers_;
+  std::set<Share> shares_;
+  std::vector<wire::NonceTree> trees_;  // in the order of `askers_`
+  std::optional<wire::NonceTree> top_;  // over their roots and `own_`
 };
 
 }  // namespace tessera::transfer

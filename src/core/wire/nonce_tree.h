@@ -4,9 +4,14 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "wire/codec.h"
 
 namespace tessera::wire {
+
+// How long after a client chose its nonce a relay's word proves anything. The client must notice a
+// cut or a lacking block within 5 s, also if its timer is a little late.
+inline constexpr Duration kWordLife = 4500ms;
 
 // A random number, or the root of a tree of them.
 using Nonce = std::array<uint8_t, 16>;

@@ -96,6 +96,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_unavailable(const Entry& entry, Instant now) override {
     if (requested_.erase(entry.hash) > 0) context_.listener.on_unavailable(entry);
     progress_.on_unavailable(entry, now);
+    contacts_due_ = kLongAgo;
   }
   void on_small_block(transfer::HolderId /*id*/, const Entry& entry, Bytes&& bytes,
                       Instant now) override {
@@ -405,7 +406,9 @@ Instant Client::Impl::advance_contacts(Instant now) {
   } else if (options_.follow && review_at_ <= now + 50ms) {
     contacts_due_ = std::min(contacts_due_, review_at_);
   }
-  contacts_due_ = std::min(contacts_due_, freshness_.update(contacts_, progress_.tip().work, now));
+  for (size_t i = 0; const Contact& contact : contacts_)
+    freshness_.on_polled(i++, contact.proof(), contact.hears_half(), contact.answer_due());
+  contacts_due_ = std::min(contacts_due_, freshness_.update(progress_.complete_work(), now));
   return contacts_due_;
 }
 

@@ -9,8 +9,8 @@ constexpr Duration kReviewPeriod = 300ms;
 constexpr Duration kSettling = 1s;
 // A full page of headers is 1,170 bytes, and a piece of a block more.
 constexpr size_t kLargeBytes = 1100;
-// A tip is overdue after 4.5 s, and its first pushed bytes do not count.
-constexpr Duration kDrought = 4s;
+// A tip is overdue after 3.5 to 4.5 s, and its first pushed bytes do not count.
+constexpr Duration kDrought = 3s;
 // Requests that get nothing are repeated more often than this.
 constexpr Duration kStillAsking = 10s;
 
@@ -45,7 +45,7 @@ void Diagnoser::advance(Instant now, WallTime wall) {
 
 Diagnosis Diagnoser::diagnose(Status status, Instant now, WallTime wall) const {
   if (status == Status::fresh && !context_.options.pool_key) return {status};
-  const auto tip = status == Status::fresh ? std::nullopt : freshness_.overdue_tip(contacts_, now);
+  const auto tip = status == Status::fresh ? std::nullopt : freshness_.overdue_tip(now);
   if (status == Status::isolated && !tip) {
     Diagnosis found = of_relays(status, now);
     found.reason = Reason::relay_isolated;

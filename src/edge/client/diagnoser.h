@@ -5,7 +5,10 @@
 // second, so that neither a recovery's steps nor forged datagrams can fill a log.
 #pragma once
 
+#include <deque>
+
 #include "client/freshness.h"
+#include "client/relays/contact.h"
 
 namespace tessera::client {
 

@@ -1,127 +1,134 @@
 #include "client/freshness.h"
 
+#include "transfer/tracking/proven_work.h"
+#include "wire/nonce_tree.h"
+
 namespace tessera::client {
 namespace {
 
-// The client says so within 5 s of the announcement leaving the relay.
-constexpr Duration kOverdue = 4500ms;
+using wire::kWordLife;
+
 // What a client is given to find a chain in, before its own proof runs out.
 constexpr Duration kSearchTime = 1500ms;
-constexpr size_t kMostDebts = 16;
+constexpr size_t kMostTips = 16;
 
 }  // namespace
 
-void Freshness::on_announced(size_t contact, const ledger::Header& tip, const ledger::Work& work,
+void Freshness::Until::extend(const Until& other) {
+  *this = {std::max(any, other.any), std::max(well, other.well)};
+}
+
+void Freshness::Until::limit(const Until& other) {
+  *this = {std::min(any, other.any), std::min(well, other.well)};
+}
+
+void Freshness::Relay::prove(const ledger::Work& work, const Until& until) {
+  const auto tip = std::ranges::lower_bound(tips, work, {}, &Tip::work);
+  if (tip != tips.end()) tip->proven.extend(until);
+}
+
+Freshness::Until Freshness::Relay::current(const ledger::Work& held) const {
+  if (tips.empty()) return {kNever, kNever};
+  return tips.front().work <= held ? tips.front().proven : Until{};
+}
+
+void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledger::Work& work,
                              Instant now) {
-  std::vector<Debt>& debts = debts_[contact];
-  if (!debts.empty() && work <= debts.back().work) return;
-  if (debts.size() == kMostDebts) {
-    debts.back() = {tip, work, debts.back().overdue_at};
-  } else {
-    debts.push_back({tip, work, now + kOverdue});
-  }
+  std::vector<Tip>& tips = relays_[relay].tips;
+  if (!tips.empty() && work <= tips.back().work) return;
+  if (tips.size() < kMostTips) return tips.push_back({tip, work, now});
+  tips.back().header = tip;
+  tips.back().work = work;
 }
 
-void Freshness::on_attested(size_t contact, bool hears_half, Instant until) {
-  Attested& attested = attested_[contact];
-  attested.until = std::max(attested.until, until);
-  if (hears_half) attested.well_until = std::max(attested.well_until, until);
+void Freshness::on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due) {
+  if (proof.answered() == kLongAgo) return;
+  relays_[relay].answered = Until::of(proof.answered_until(), hears_half);
+  relays_[relay].prove(proof.work(), Until::of(proof.answered() + kWordLife, hears_half));
+  confirmed_.extend(Until::of(proof.confirmed_until(), hears_half));
+  if (hears_half)
+    answer_due_ = std::max(answer_due_, std::min(answer_due, proof.answered_until() - kSearchTime));
 }
 
-void Freshness::reset(size_t contact) {
-  debts_.resize(std::max(debts_.size(), contact + 1));
-  attested_.resize(debts_.size());
-  debts_[contact].clear();
-  attested_[contact] = {};
+void Freshness::on_attested(size_t relay, const wire::Attestation& attestation, Instant asked,
+                            Instant now) {
+  on_announced(relay, attestation.tip, attestation.work, now);
+  const Until until = Until::of(asked + kWordLife, attestation.hears_half);
+  relays_[relay].attested.extend(until);
+  relays_[relay].prove(attestation.work, until);
 }
 
-// Whatever the local clock says: if that keeps the client from a real block, its host must know.
-bool Freshness::proves_more(const ledger::Header& header, const ledger::Work& held) const {
-  const ledger::Entry* parent = tree_.find(header.parent);
-  if (parent == nullptr || parent->work + ledger::work_of(header.bits) <= held) return false;
-  const ledger::HeaderVerdict verdict = tree_.check(header, WallTime::max());
-  return verdict == ledger::HeaderVerdict::ok || verdict == ledger::HeaderVerdict::known;
+void Freshness::reset(size_t relay) {
+  relays_.resize(std::max(relays_.size(), relay + 1));
+  relays_[relay] = {};
 }
 
-bool Freshness::doubts_a_tip(const ledger::Work& held) const {
-  return std::ranges::any_of(debts_, [&](const std::vector<Debt>& debts) {
-    return !debts.empty() && debts.back().work > held &&
-           tree_.find(debts.back().header.parent) == nullptr;
+bool Freshness::doubts_a_tip(const ledger::Work& work) const {
+  return std::ranges::any_of(relays_, [&](const Relay& relay) {
+    return !relay.tips.empty() && relay.tips.back().work > work &&
+           tree_.find(relay.tips.back().header.parent) == nullptr;
   });
 }
 
-std::optional<ledger::Header> Freshness::overdue_tip(const std::deque<Contact>& contacts,
-                                                     Instant now) const {
-  const auto is_heard = [&](size_t i) {
-    return now < std::max(contacts[i].proof().answered_until(), attested_[i].until);
+std::optional<ledger::Header> Freshness::overdue_tip(Instant now) const {
+  const auto is_heard = [&](const Relay& relay) {
+    return now < std::max(relay.answered.any, relay.attested.any);
   };
-  bool any_heard = false;
-  for (size_t i = 0; i < contacts.size(); ++i) any_heard |= is_heard(i);
-  for (size_t i = 0; i < contacts.size(); ++i) {
-    if (debts_[i].empty() || now < debts_[i].front().overdue_at) continue;
-    if (is_heard(i) || (behind_ && any_heard)) return debts_[i].front().header;
+  const bool counts_against_all = behind_ && std::ranges::any_of(relays_, is_heard);
+  for (const Relay& relay : relays_) {
+    const auto lacking = std::ranges::upper_bound(relay.tips, held_, {}, &Tip::work);
+    if (lacking == relay.tips.end()) continue;
+    if (counts_against_all || (is_heard(relay) && now >= relay.current(held_).any))
+      return lacking->header;
   }
   return std::nullopt;
 }
 
-Instant Freshness::update(const std::deque<Contact>& contacts, const ledger::Work& held,
-                          Instant now) {
-  Instant behind_at = kNever;  // or when to look again whether it is
-  for (std::vector<Debt>& debts : debts_) {
-    std::erase_if(debts, [&](const Debt& debt) { return debt.work <= held; });
-    for (Debt& debt : debts) {
-      // A client that fell behind is fresh again when it has caught up, not at each block on the
-      // way.
-      if (behind_ && now < debt.overdue_at && proves_more(debt.header, held)) debt.overdue_at = now;
-      if (now < debt.overdue_at || proves_more(debt.header, held)) {
-        behind_at = std::min(behind_at, debt.overdue_at);
-      }
+// Of a header that proves more work than the client holds. kNever if there is none.
+Instant Freshness::first_heard_of_more() const {
+  Instant first = kNever;
+  for (const Relay& relay : relays_) {
+    for (const Tip& tip : relay.tips) {
+      if (tip.work > held_ && tip.heard < first && transfer::proven_work(tree_, tip.header) > held_)
+        first = tip.heard;
     }
   }
-  behind_ = behind_at <= now;
-  const auto overdue_at = [&](size_t contact) {
-    return std::min(debts_[contact].empty() ? kNever : debts_[contact].front().overdue_at,
-                    behind_at);
-  };
+  return first;
+}
 
-  // One relay may answer while another confirms, since one that is polled seldom has no recent
-  // confirmation of its own.
-  Instant fresh_until = kLongAgo;
-  Instant answered_until = kLongAgo;
-  Instant confirmed_until = kLongAgo;
-  Instant answer_due = kLongAgo;
-  for (size_t i = 0; i < contacts.size(); ++i) {
-    if (!contacts[i].announcement()) continue;
-    const Proof& proof = contacts[i].proof();
-    const Instant until = std::min({proof.answered_until(), overdue_at(i)});
-    answered_until = std::max(answered_until, until);
-    confirmed_until = std::max(confirmed_until, proof.confirmed_until());
-    if (!contacts[i].hears_half()) continue;
-    fresh_until = std::max(fresh_until, until);
-    answer_due = std::max(answer_due,
-                          std::min(contacts[i].answer_due(), proof.answered_until() - kSearchTime));
-    well_confirmed_until_ = std::max(well_confirmed_until_, proof.confirmed_until());
+Instant Freshness::update(const ledger::Work& held, Instant now) {
+  held_ = held;
+  if (const Instant due = std::exchange(answer_due_, kLongAgo); due > kLongAgo)
+    direct_until_ = std::max(direct_until_, std::min(due, confirmed_.well - kSearchTime));
+
+  Until until;
+  bool answered = false;
+  for (Relay& relay : relays_) {
+    while (relay.tips.size() > 1 && relay.tips[1].work <= held) {
+      relay.tips[1].proven.extend(relay.tips[0].proven);
+      relay.tips.erase(relay.tips.begin());
+    }
+    Until its = relay.answered;
+    its.limit(confirmed_);
+    // An attestation was signed after it was asked for, so it needs no confirmation.
+    its.extend(relay.attested);
+    answered |= now < its.any;
+    its.limit(relay.current(held));
+    until.extend(its);
   }
-  if (answer_due > kLongAgo) {
-    direct_until_ =
-        std::max(direct_until_, std::min(answer_due, well_confirmed_until_ - kSearchTime));
+  const Instant heard = first_heard_of_more();
+  const bool was_stale = status_.value_or(Status::stale) == Status::stale;
+  const Instant behind_at = heard == kNever ? kNever : was_stale ? now : heard + kWordLife;
+  behind_ = behind_at <= now;
+  until.limit({behind_at, behind_at});
+
+  if (now < until.any) {
+    status_ = now < until.well ? Status::fresh : Status::isolated;
+    return now < until.well ? until.well : until.any;
   }
-  fresh_until = std::min(fresh_until, well_confirmed_until_);
-  answered_until = std::min(answered_until, confirmed_until);
-  // An attestation was signed after it was asked for, so it needs no confirmation.
-  for (size_t i = 0; i < contacts.size(); ++i) {
-    fresh_until = std::max(fresh_until, std::min(attested_[i].well_until, overdue_at(i)));
-    answered_until = std::max(answered_until, std::min(attested_[i].until, overdue_at(i)));
-  }
-  if (now < fresh_until) {
-    status_ = Status::fresh;
-    return fresh_until;
-  }
-  if (now < answered_until) {
-    status_ = Status::isolated;
-    return answered_until;
-  }
-  if (!status_ && now < started_ + kProofLife) return started_ + kProofLife;
+  // A client that has just started is given the time to fetch what it lacks.
+  const Instant known_at = started_ + (answered ? kWordLife : kProofLife);
+  if (!status_ && now < known_at) return known_at;
   status_ = Status::stale;
   return kNever;
 }

@@ -1,61 +1,95 @@
-// Decides whether a client is fresh, isolated or stale. Every age is on the monotonic clock.
+// Decides whether a client is fresh, isolated or stale. Events go in and a status comes out; it
+// sends nothing, and every age is on the monotonic clock.
 //
-// A tip that is announced and does not come counts against the relay that announced it. It counts
-// against all of them only if its header proves the work, since a bare claim may be a lie.
+// Rules:
+//   1. A proof shows what a relay's tip was at some moment after the client asked. It counts for
+//      kWordLife from the asking, and only once the client has that tip and all below it. So a
+//      block that the client lacks ends its freshness within kWordLife of the relay announcing it,
+//      however late the client hears of it. In a quiet spell every proof counts at once.
+//   2. A bare claim may be a lie, so it spoils only that relay's proofs. A header that proves more
+//      work than the client has ends all freshness kWordLife after it was heard, since the relays
+//      that know nothing of it may be the liars.
+//   3. A client that has started or is stale stays so until it has every such header's block.
+//   4. A polled relay must also go on answering: see Proof.
+//
+// Limits: the block came at some time after the last proof that counts, so the client may give up
+// freshness earlier than it must, by the time between two polls. It keeps 16 tips of each relay.
 #pragma once
 
-#include <deque>
-
-#include "client/relays/contact.h"
+#include "client/relays/proof.h"
+#include "client/status.h"
+#include "ledger/header_tree.h"
 
 namespace tessera::client {
 
+// A relay is named by its place among the client's contacts.
 class Freshness {
  public:
-  Freshness(const ledger::HeaderTree& tree, size_t contacts, Instant now)
-      : tree_(tree), debts_(contacts), attested_(contacts), started_(now) {}
+  Freshness(const ledger::HeaderTree& tree, size_t relays, Instant now)
+      : tree_(tree), relays_(relays), started_(now) {}
 
-  void on_announced(size_t contact, const ledger::Header& tip, const ledger::Work& work,
-                    Instant now);
-  // That relay is proven current until then, by way of neighbours. Pass its tip to on_announced().
-  void on_attested(size_t contact, bool hears_half, Instant until);
-  // What was heard from that contact counts no more. It may be one behind the last.
-  void reset(size_t contact);
+  // It is validly signed, and came by any way. Pass each tip here before any proof of it; a client
+  // that passes none lacks nothing.
+  void on_announced(size_t relay, const ledger::Header& tip, const ledger::Work& work, Instant now);
+  // How the polls of that relay stand, by whatever ways they went. It may be repeated. If no answer
+  // has come by `answer_due`, a regular poll and its repeat have been lost.
+  void on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due);
+  // It was signed after `asked`.
+  void on_attested(size_t relay, const wire::Attestation& attestation, Instant asked, Instant now);
+  // What was heard from that relay counts no more. It may be one behind the last.
+  void reset(size_t relay);
 
-  // Returns when it must be called again, if nothing else changes.
-  Instant update(const std::deque<Contact>& contacts, const ledger::Work& held, Instant now);
+  // `held` is the work up to which the client lacks no block. Returns when it must be called again,
+  // if nothing else changes.
+  Instant update(const ledger::Work& held, Instant now);
   std::optional<Status> status() const { return status_; }
-  // A relay has announced a tip above the client's, whose header does not connect.
-  bool doubts_a_tip(const ledger::Work& held) const;
+  // A relay has announced a tip with more work than this, whose header does not connect.
+  bool doubts_a_tip(const ledger::Work& work) const;
   // A tip whose lateness is what keeps a relay that answers from making the client fresh.
-  std::optional<ledger::Header> overdue_tip(const std::deque<Contact>& contacts, Instant now) const;
+  std::optional<ledger::Header> overdue_tip(Instant now) const;
   // As of the last update(): until then a relay that hears half of the roster is in reach, and
   // answers soon and often enough to keep the client fresh.
   Instant direct_until() const { return direct_until_; }
 
  private:
-  // An announced tip above the client's.
-  struct Debt {
+  // Until when a relay's word lasts: any word, and one given while it heard half of the roster.
+  struct Until {
+    Instant any = kLongAgo;
+    Instant well = kLongAgo;
+
+    static Until of(Instant until, bool hears_half) {
+      return {until, hears_half ? until : kLongAgo};
+    }
+    void extend(const Until& other);
+    void limit(const Until& other);
+  };
+  struct Tip {
     ledger::Header header;
     ledger::Work work;  // as claimed
-    Instant overdue_at;
+    Instant heard;
+    Until proven{};  // by proofs that the relay had no more
+  };
+  struct Relay {
+    std::vector<Tip> tips;  // by work: the best that the client holds, and those that it lacks
+    Until answered;
+    Until attested;
+
+    void prove(const ledger::Work& work, const Until& until);
+    Until current(const ledger::Work& held) const;
   };
 
-  struct Attested {
-    Instant until = kLongAgo;
-    Instant well_until = kLongAgo;  // while it heard half of the roster
-  };
-
-  bool proves_more(const ledger::Header& header, const ledger::Work& held) const;
+  Instant first_heard_of_more() const;
 
   const ledger::HeaderTree& tree_;
-  std::vector<std::vector<Debt>> debts_;  // of each contact, the oldest first
-  std::vector<Attested> attested_;
+  std::vector<Relay> relays_;
+  ledger::Work held_;
   Instant started_;
+  // One relay may answer while another confirms, since one that is polled seldom has no recent
+  // confirmation of its own.
+  Until confirmed_;
   Instant direct_until_ = kLongAgo;
-  // By a relay that heard half of the roster at the time, though it may not now.
-  Instant well_confirmed_until_ = kLongAgo;
-  bool behind_ = false;
+  Instant answer_due_ = kLongAgo;
+  bool behind_ = false;  // by rule 2 or 3
   std::optional<Status> status_;
 };
 

@@ -212,9 +212,7 @@ void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant
 
 void NeighbourSide::on_attested(const wire::Attestation& attestation, Instant asked, Instant now) {
   if (!parts_.context.options.follow) return;
-  const size_t relay = index_of(attestation.relay);
-  parts_.freshness.on_announced(relay, attestation.tip, attestation.work, now);
-  parts_.freshness.on_attested(relay, attestation.hears_half, asked + neighbours::kAttestationLife);
+  parts_.freshness.on_attested(index_of(attestation.relay), attestation, asked, now);
   parts_.review_at = kLongAgo;
 }
 

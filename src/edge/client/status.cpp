@@ -23,7 +23,7 @@ constexpr std::array<Words, kReasons> kWords{{
     {"relay_behind", "behind the other relays"},
     {"relay_isolated", "hearing less than half of the roster"},
     {"small_datagrams_only", "small datagrams arrive, but no large ones"},
-    {"block_overdue", "an announced block has not come"},
+    {"block_overdue", "an announced block, or one below it, has not come"},
     {"clock_behind", "an announced block is dated too far ahead of this host's clock"},
     {"slow_disk", "a tip is waiting for the disk, or for the program that takes it"},
 }};

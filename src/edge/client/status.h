@@ -7,7 +7,7 @@
 namespace tessera::client {
 
 enum class Status : uint8_t {
-  fresh,     // a relay that hears half of the roster answers, and no announced tip is overdue
+  fresh,     // a relay that hears half of the roster answers, and no block is overdue
   isolated,  // only relays that hear less answer
   stale,
 };

@@ -2,23 +2,54 @@
 
 #include <ranges>
 
+#include "transfer/tracking/proven_work.h"
+
 namespace tessera::neighbours {
 namespace {
 
 // Each hop delays a request by this at most: under a second for the longest chain.
 constexpr Duration kLeastGap = 100ms;
 constexpr Duration kRoundPeriod = 1s;
-// The least wait for an answer, and so the least gap between two searches.
+// The least wait for an answer, and the gap between the rounds of a search.
 constexpr Duration kSearchGap = 450ms;
-// After this, a search that has found nothing goes on only once a round.
-constexpr Duration kEagerSearch = 3s;
-// A neighbour whose path has come back is found within a deadline of 5 s.
+// A search may run this far ahead of its rate of questions.
+constexpr Duration kSweep = 4s;
+// A client that has its relays gives up a request after this.
+constexpr Duration kGivingUp = 3s;
+// A neighbour whose session has ended is found within a deadline of 5 s.
 constexpr Duration kRegreeting = 2s;
+// A hop adds a hash for each doubling of its askers. This many leave 34 for the hops below, which
+// is eight with 15 askers each in the same round.
+constexpr int kSoundBranch = 24;
+// A branch must be shorter by such a step to be passed on as a better answer.
+constexpr int kBranchStep = 12;
+// With a branch of a dozen hashes, and framing.
+constexpr double kAnswerBytes = 500;
+constexpr double kLeastPlaces = 8;
+constexpr double kMostPlaces = 1024;
 
 }  // namespace
 
-void Chain::on_ask(const wire::Channel& asker, const wire::AskAttestation& ask) {
-  if (!waiting_.full()) waiting_.add(asker, ask.nonce);
+transfer::AttestationBatch& Chain::waiting() {
+  if (!waiting_) {
+    const std::array<uint64_t, 2> own{setup_.entropy.word(), setup_.entropy.word()};
+    waiting_.emplace(places_, std::bit_cast<wire::Nonce>(own));
+  }
+  return *waiting_;
+}
+
+void Chain::on_ask(const wire::Channel& asker, const wire::AskAttestation& ask,
+                   double port_bytes_per_s, Instant now) {
+  const double answers = port_bytes_per_s / 2 * to_seconds(kLeastGap) / kAnswerBytes;
+  places_ = static_cast<size_t>(std::clamp(answers, kLeastPlaces, kMostPlaces));
+  waiting().add(asker, ask.nonce, now);
+}
+
+Chain::Merit Chain::merit_of(const wire::Attestation& attestation,
+                             const wire::Branch& branch) const {
+  const int excess = std::max(static_cast<int>(branch.size()) - kSoundBranch, 0);
+  return {transfer::proven_work(setup_.tree, attestation.tip) == attestation.work,
+          attestation.hears_half, -((excess + kBranchStep - 1) / kBranchStep)};
 }
 
 std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire::Attested& attested,
@@ -27,42 +58,54 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
                                          [](const Request& each) { return each.batch.root(); });
   const auto claimed = wire::peek<wire::Attestation>(attested.attestation);
   if (request == requests_.end() || !claimed) return std::nullopt;
-  const Answer answer = claimed->hears_half ? Answer::good : Answer::isolated;
-  // A later answer is not checked. It only says whom else to try with a block.
-  if (answer <= request->answer) {
-    if (from != nullptr) from->attested = std::max(from->attested, request->sent - kRoundPeriod);
-    return std::nullopt;
-  }
-  if (wire::root_of(attested.nonce, attested.branch) != claimed->root) return std::nullopt;
   if (from != nullptr && !from->may_have_checked(arrived)) return std::nullopt;
+  if (wire::root_of(attested.nonce, attested.branch) != claimed->root) return std::nullopt;
+  const Merit merit = merit_of(*claimed, attested.branch);
+  const bool best = merit > request->best;
+  // Any other answer only says whom else to try with a block.
+  const Instant credit = best ? request->sent : request->sent - kRoundPeriod;
+  if (!best && (from == nullptr || from->attested >= credit)) return std::nullopt;
   const auto attestation =
       setup_.assembler.verify_attestation(attested.attestation, *setup_.roster);
   if (!attestation) return std::nullopt;
-
-  request->answer = answer;
-  const auto hops = static_cast<uint8_t>(from != nullptr ? std::min(attested.hops + 1, 255) : 0);
-  request->batch.answer(attested.attestation, attested.branch, hops);
   setup_.host.on_attested(*attestation, request->sent, arrived);
-  if (from != nullptr) from->attested = request->sent;
-  if (guide_ == nullptr) guide_ = from;
-  if (answer != Answer::good || request->sent < attested_) return attestation;
+  if (from != nullptr) from->attested = std::max(from->attested, credit);
+  if (!best) return attestation;
 
-  if (from == guide_ || hops <= hops_ || arrived >= overdue_at()) {
-    guide_ = from;
-    hops_ = hops;
-  }
+  request->best = merit;
+  // Each hop adds a hash, which bounds what a neighbour can claim.
+  const auto hops = static_cast<uint8_t>(
+      from != nullptr ? std::min<size_t>(attested.hops, attested.branch.size()) + 1 : 0);
+  request->batch.answer(attested.attestation, attested.branch, hops);
+  if (merit.hears_half) attested_ = std::max(attested_, request->sent);
+  if (request->sent < settled_) return attestation;
+  choose_guide(from, merit, hops, request->sent, arrived);
+  if (!merit.sound()) return attestation;
+
   latency_ = std::max(arrived - request->sent, latency_ * 3 / 4);
-  attested_ = request->sent;
+  settled_ = request->sent;
   unanswered_ = std::next(request) != requests_.end() ? std::next(request)->sent : kNever;
   return attestation;
 }
 
+void Chain::choose_guide(Neighbour* from, const Merit& merit, uint8_t hops, Instant sent,
+                         Instant now) {
+  const bool takes_over =
+      guide_ == nullptr || merit > guides_merit_ ||
+      (merit.sound() ? hops <= hops_ || now >= overdue_at() : guide_->attested + kGivingUp < sent);
+  if (from != guide_ && !takes_over) return;
+  guide_ = from;
+  guides_merit_ = merit;
+  hops_ = hops;
+}
+
 void Chain::forget(const Neighbour& neighbour) {
   if (guide_ == &neighbour) guide_ = nullptr;
+  asked_.erase(&neighbour);
 }
 
 std::optional<uint32_t> Chain::hops(Instant now) const {
-  return now < attested_ + kAttestationLife ? std::optional<uint32_t>(hops_) : std::nullopt;
+  return now < attested_ + wire::kWordLife ? std::optional<uint32_t>(hops_) : std::nullopt;
 }
 
 Instant Chain::overdue_at() const {
@@ -71,67 +114,78 @@ Instant Chain::overdue_at() const {
 }
 
 Instant Chain::send_at(bool direct, Instant now) const {
+  if (direct && !waiting_) return kNever;
   if (now >= overdue_at()) {
-    if (direct && waiting_.empty()) return kNever;
     // A search begins at once. What was asked in a session that had ended was lost.
     const auto renewed = [&](const auto& member) { return member->renewed() > sent_; };
-    if (sent_ < overdue_at() || std::ranges::any_of(neighbourhood_.members(), renewed))
-      return sent_ + kLeastGap;
-    return sent_ + (now < unanswered_ + kEagerSearch ? kSearchGap : kRoundPeriod);
+    const bool at_once =
+        sent_ < overdue_at() || std::ranges::any_of(neighbourhood_.members(), renewed);
+    return sent_ + (at_once ? kLeastGap : kSearchGap);
   }
   const Instant for_others =
-      waiting_.empty() ? kNever : sent_ + (direct || guide_ != nullptr ? kLeastGap : kSearchGap);
+      waiting_ ? sent_ + (direct || guide_ != nullptr ? kLeastGap : kSearchGap) : kNever;
   return direct ? for_others : std::min({for_others, explored_ + kRoundPeriod, overdue_at()});
+}
+
+// All but the guide: those with a new session first, and then those that have waited longest.
+std::vector<Neighbour*> Chain::by_turns(bool only_watched) {
+  std::vector<Neighbour*> order;
+  for (const auto& member : neighbourhood_.members()) {
+    asked_.try_emplace(member.get(), kLongAgo);
+    if (member.get() != guide_ && (!only_watched || member->interest() != Interest::none))
+      order.push_back(member.get());
+  }
+  std::ranges::stable_sort(order, {}, [&](const Neighbour* each) {
+    return std::pair(each->renewed() <= asked_.at(each), asked_.at(each));
+  });
+  return order;
+}
+
+void Chain::ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Instant now) {
+  asked_[&neighbour] = now;
+  if (neighbour.has_session(now)) neighbour.source->channel.send(wire::AskAttestation{root});
+  if (!overdue) return;
+  // A restart there, or a new port here, may have ended the session.
+  neighbour.doubt_session();
+  neighbourhood_.poll_within(neighbour, &neighbour == guide_ ? kRoundPeriod : kRegreeting);
 }
 
 void Chain::send(bool direct, Instant now) {
   const bool overdue = now >= overdue_at();
-  const bool desperate =
-      overdue && now >= std::max(overdue_at() + kSearchGap, asked_all_ + kRegreeting);
-  if (desperate) asked_all_ = now;
+  const bool searches = overdue || (!direct && guide_ == nullptr);
+  // If all who lose their relays at once asked all that they know, they would swamp each other.
+  const bool only_watched = searches && (!overdue || now < overdue_at() + kSearchGap);
+  requests_.remove_if([&](const Request& each) { return now >= each.sent + wire::kWordLife; });
   // Those whose request met a dead end need not ask again.
-  if (overdue || (!direct && guide_ == nullptr)) {
-    for (const Request& earlier : requests_ | std::views::reverse) {
-      if (earlier.answer == Answer::none && earlier.sent >= unanswered_)
-        waiting_.adopt(earlier.batch);
-    }
+  for (const Request& earlier : requests_ | std::views::reverse) {
+    if (searches && earlier.sent >= unanswered_) waiting().adopt(earlier.batch, now);
   }
-  requests_.remove_if([&](const Request& each) { return now >= each.sent + kAttestationLife; });
-  Request& request = requests_.emplace_back(Request{std::exchange(waiting_, {}), now});
-  const std::array<uint64_t, 2> own{setup_.entropy.word(), setup_.entropy.word()};
-  const wire::AskAttestation ask{request.batch.close(std::bit_cast<wire::Nonce>(own))};
+  const wire::Nonce root = requests_.emplace_back(Request{std::move(waiting()), now}).batch.close();
+  waiting_.reset();
   sent_ = now;
   unanswered_ = std::min(unanswered_, now);
 
   // Even a relay that is cut off from the mesh is better than none.
-  const std::vector<RelayPath> relays = setup_.host.relay_paths(now);
-  if (!relays.empty()) relays[overdue ? turn_++ % relays.size() : 0].source->channel.send(ask);
+  if (const std::vector<RelayPath> relays = setup_.host.relay_paths(now); !relays.empty())
+    relays[overdue ? turn_++ % relays.size() : 0].source->channel.send(wire::AskAttestation{root});
   if (direct && !overdue) return;
 
-  const Neighbourhood::Members& members = neighbourhood_.members();
-  const bool explores = now >= explored_ + kRoundPeriod;
-  if (explores) explored_ = now;
-  const Neighbour* explored = explores && !members.empty()
-                                  ? members[setup_.entropy.word() % members.size()].get()
-                                  : nullptr;
-  for (const auto& member : members) {
-    const bool searched = (overdue || guide_ == nullptr) && member->interest() != Interest::none;
-    if (member.get() != guide_ && member.get() != explored && !searched && !desperate) continue;
-    if (member->has_session(now)) member->source->channel.send(ask);
-    if (desperate) neighbourhood_.poll_within(*member, kRegreeting);
-    // A new port may have ended every session.
-    if (overdue && (searched || member.get() == guide_)) {
-      member->doubt_session();
-      neighbourhood_.poll_within(*member, kRoundPeriod);
-    }
+  if (guide_ != nullptr) ask(*guide_, root, overdue, now);
+  if (!searches && now < explored_ + kRoundPeriod) return;
+  explored_ = now;
+  for (Neighbour* neighbour : by_turns(only_watched)) {
+    if (questions_.free_at() >= now + kSweep) return;
+    questions_.charge(1, now);
+    ask(*neighbour, root, overdue, now);
+    if (!searches) return;
   }
 }
 
 Instant Chain::advance(bool direct, Instant now) {
   if (direct) guide_ = nullptr;
   // It has given up that request, and a later search must not start out as a long one.
-  if (direct && waiting_.empty() && now - kEagerSearch >= unanswered_) unanswered_ = kNever;
-  if (neighbourhood_.members().empty() && waiting_.empty()) return kNever;
+  if (direct && !waiting_ && now - kGivingUp >= unanswered_) unanswered_ = kNever;
+  if (neighbourhood_.members().empty() && !waiting_) return kNever;
   if (now >= send_at(direct, now)) send(direct, now);
   return send_at(direct, now);
 }

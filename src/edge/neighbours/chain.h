@@ -1,12 +1,19 @@
 // A client's link in the chain to the relays: it gets attestations for itself, and for those that
-// it serves.
+// it serves. Nobody keeps routes, and a loop brings no answer, so it is left like any dead end.
 //
-// Each request is the root over a fresh nonce of this client's and those that have come from
-// neighbours since the last, so a link carries ten requests a second at most, however many hang on
-// it. Nobody keeps routes. A client with no relay asks its *guide*, the neighbour that answered
-// first, and once a second one other, which becomes the guide if it is quicker and no further from
-// the relays. When an answer is overdue it asks all that it watches, and then all that it knows. A
-// loop brings no answer, so it is left like any dead end.
+// Up. Each request is the root over a fresh nonce of this client's and those that have come from
+// neighbours since the last. A client with no relay asks its *guide* once a second, and one other
+// neighbour by turns, which becomes the guide if it is quicker and no further from the relays. When
+// an answer is overdue it *searches*: it asks those that it watches, and then all by turns.
+//
+// Down. An answer counts for nothing until its branch and signature are checked. Even then it ends
+// the wait only if it is *sound*: its tip proves its work, its relay hears half of the roster, and
+// its branch leaves room for the hops below. Any other is passed on if it is the best so far, and
+// the search goes on. So no neighbour's answer can displace a better one.
+//
+// Limits. One timer sends: a round a second, or one every 450 ms in a search, and for a server's
+// askers every 100 ms at most. A round asks one relay and the guide. All others together are asked
+// eight times a second at most, after a first 32. In a search a poll goes with the question.
 #pragma once
 
 #include <list>
@@ -16,16 +23,14 @@
 
 namespace tessera::neighbours {
 
-// How long after its nonce was chosen an attestation proves anything. A client must notice a cut
-// within 5 s, also if its timer is a little late.
-inline constexpr Duration kAttestationLife = 4500ms;
-
 class Chain {
  public:
   Chain(const Setup& setup, Neighbourhood& neighbourhood)
       : setup_(setup), neighbourhood_(neighbourhood) {}
 
-  void on_ask(const wire::Channel& asker, const wire::AskAttestation& ask);
+  // It answers as many askers as half of the port's cap allows, so asking needs no other ration.
+  void on_ask(const wire::Channel& asker, const wire::AskAttestation& ask, double port_bytes_per_s,
+              Instant now);
   // `from` is null for a relay. Returns the attestation, if it is valid and news.
   std::optional<wire::Attestation> on_attested(Neighbour* from, const wire::Attested& attested,
                                                Instant arrived);
@@ -38,28 +43,46 @@ class Chain {
   std::optional<uint32_t> hops(Instant now) const;
 
  private:
-  enum class Answer : uint8_t { none, isolated, good };
+  // What an answer is worth, the weightiest first.
+  struct Merit {
+    bool proves_work = false;
+    bool hears_half = false;
+    int room = 0;  // 0, or less by the steps by which its branch is too long
+
+    bool sound() const { return proves_work && hears_half && room == 0; }
+    auto operator<=>(const Merit&) const = default;
+  };
   struct Request {
     transfer::AttestationBatch batch;
     Instant sent;
-    Answer answer = Answer::none;
+    std::optional<Merit> best{};
   };
 
+  Merit merit_of(const wire::Attestation& attestation, const wire::Branch& branch) const;
+  void choose_guide(Neighbour* from, const Merit& merit, uint8_t hops, Instant sent, Instant now);
+  transfer::AttestationBatch& waiting();
   Instant overdue_at() const;
   Instant send_at(bool direct, Instant now) const;
+  std::vector<Neighbour*> by_turns(bool only_watched);
+  void ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Instant now);
   void send(bool direct, Instant now);
 
   const Setup& setup_;
   Neighbourhood& neighbourhood_;
-  transfer::AttestationBatch waiting_;
+  size_t places_ = 4;
+  std::optional<transfer::AttestationBatch> waiting_;
   std::list<Request> requests_;  // the oldest first
-  Instant unanswered_ = kNever;  // when the first was sent that followed the last good answer
-  Instant attested_ = kLongAgo;  // when the last that got a good answer was sent
+  Instant unanswered_ = kNever;  // when the first was sent that followed the last sound answer
+  Instant settled_ = kLongAgo;   // when the last that got a sound answer was sent
+  Instant attested_ = kLongAgo;  // and the last that a relay which hears half has answered
   Instant sent_ = kLongAgo;
   Instant explored_ = kLongAgo;
-  Instant asked_all_ = kLongAgo;
+  std::map<const Neighbour*, Instant>
+      asked_;                     // It is only looked up, so its order is of no account.
+  transfer::Pacer questions_{8};  // a second: a full neighbourhood in 4 s
   Duration latency_{};
   Neighbour* guide_ = nullptr;
+  Merit guides_merit_;  // of its last answer
   uint8_t hops_ = 0;
   size_t turn_ = 0;
 };

@@ -26,7 +26,10 @@ bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived)
   std::optional<wire::Channel> channel = port.open(path, *sealed, arrived);
   if (!channel) return false;
   if (sealed->type() == wire::Type::upload) return offers.on_upload(sealed->payload, arrived);
-  bool taken = false;
+  bool taken = wire::dispatch(*sealed, [&](const wire::AskAttestation& ask) {
+    chain_.on_ask(*channel, ask, port.cap().rate(), arrived);
+  });
+  if (taken) return true;
   port.ration(path, arrived, [&] { taken = answer(*channel, *sealed, arrived); });
   return taken;
 }
@@ -43,7 +46,6 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
   };
   return wire::dispatch(
       sealed, [&](const wire::Request& request) { queue.add(channel, request, now); },
-      [&](const wire::AskAttestation& ask) { chain_.on_ask(channel, ask); },
       [&](const wire::Watch& watch) { watchers.on_watch(channel, watch, now); },
       [&](const wire::GetHeaders& request) {
         transfer::send_headers(channel, setup_.tree, request, listed);

@@ -1,5 +1,7 @@
 #include "adversary/rogue.h"
 
+#include <boost/circular_buffer.hpp>
+
 #include "swarm/address_book.h"
 #include "transfer/coding/packer.h"
 #include "transfer/coding/prepared_block.h"
@@ -49,20 +51,58 @@ class Sessions {
   swarm::ByEndpoint<wire::Channel> channels_;
 };
 
+// Hashes each asker's nonce with so many others that its branch will just fit a message.
+class Padder {
+ public:
+  ByteView on_ask(const wire::Channel* asker, ByteView datagram) {
+    const auto sealed = wire::Sealed::split(datagram);
+    const auto ask = sealed ? wire::parse<wire::AskAttestation>(sealed->payload) : std::nullopt;
+    if (asker == nullptr || !ask) return datagram;
+    const size_t length = wire::Branch::static_capacity - honest_length_;
+    asked_.push_back({wire::root_of(ask->nonce, wire::Branch(length)), ask->nonce, length});
+    wire::Channel channel{.session = {sealed->credential(), asker->session.secret},
+                          .counter = sealed->envelope.counter};
+    return channel.seal(buffer_, wire::AskAttestation{asked_.back().root});
+  }
+
+  void answer(wire::Channel& asker, const wire::Attested& honest) {
+    honest_length_ = honest.branch.size();
+    const auto asked = std::ranges::find(asked_, honest.nonce, &Asked::root);
+    if (asked == asked_.end() || asked->length + honest_length_ > wire::Branch::static_capacity)
+      return;
+    wire::Branch branch(asked->length);
+    branch.insert(branch.end(), honest.branch.begin(), honest.branch.end());
+    asker.send(wire::Attested{asked->nonce, 0, branch, honest.attestation});
+  }
+
+ private:
+  struct Asked {
+    wire::Nonce root;  // of `nonce` and so many zeros
+    wire::Nonce nonce;
+    size_t length;
+  };
+  boost::circular_buffer_space_optimized<Asked> asked_{1024};
+  size_t honest_length_ = 2;  // of the last answer
+  wire::DatagramBuffer buffer_{};
+};
+
 class Rogue final : public swarm::Middleman {
  public:
   Rogue(RogueOrder order, wire::Outbox& link) : order_(std::move(order)), link_(link) {}
 
-  bool receive(const wire::Path& path, ByteView datagram, Instant now) override {
+  std::optional<ByteView> receive(const wire::Path& path, ByteView datagram, Instant now) override {
     note_time(now);
-    if (kind_ == RogueKind::leave) return false;
+    if (kind_ == RogueKind::leave) return std::nullopt;
     const bool serving = path.local == order_.serving_local;
     const std::optional<Type> type = wire::type_of(datagram);
     if (type == Type::greeting && !serving) servers_.on_greeting(path.remote, datagram);
     if (type == Type::poll_reply && first_announcement_.empty()) keep_announcement(datagram);
     if (type == Type::request && forgery_ != nullptr && supply_forgery(path, datagram))
-      return false;
-    return !kind_ || type != Type::upload;
+      return std::nullopt;
+    if (kind_ && type == Type::upload) return std::nullopt;
+    if (kind_ == RogueKind::padded && serving && type == Type::ask_attestation)
+      return padder_.on_ask(watchers_.find(path.remote), datagram);
+    return datagram;
   }
 
   Instant advance(Instant now) override {
@@ -81,6 +121,11 @@ class Rogue final : public swarm::Middleman {
     if (kind_ == RogueKind::leave || (serving && kind_ == RogueKind::silent)) return;
     const ByteView first = train.first(std::min(stride, train.size()));
     const std::optional<Type> type = wire::type_of(first);
+    if (type == Type::ask_attestation && kind_ == RogueKind::withholding) {
+      // A client that gets no answer asks another relay.
+      const bool to_relay = servers_.find(path.remote) == nullptr;
+      if (to_relay && std::exchange(last_asked_, path.remote) == path.remote) return;
+    }
     if (type == Type::greeting) {
       watchers_.on_greeting(path.remote, first);
     } else if (type == Type::data) {
@@ -114,6 +159,11 @@ class Rogue final : public swarm::Middleman {
     const Type type = honest.type();
     if (!kind_ && type == Type::attested && first_proof_.empty())
       append(first_proof_, honest.payload);
+    if (kind_ == RogueKind::withholding) return type != Type::attested && type != Type::watching;
+    if (kind_ == RogueKind::padded && type == Type::attested) {
+      padder_.answer(channel, wire::parse<wire::Attested>(honest.payload).value());
+      return true;
+    }
     if (kind_ == RogueKind::old) {
       if (type == Type::have || type == Type::watching) channel.send(have_of(first_announcement_));
       auto proof = wire::parse<wire::Attested>(first_proof_);
@@ -134,7 +184,7 @@ class Rogue final : public swarm::Middleman {
   }
 
   void send_data(const wire::Path& path, ByteView train, size_t stride) {
-    if (!kind_) return link_.send_train(path, train, stride);
+    if (!kind_ || kind_ == RogueKind::padded) return link_.send_train(path, train, stride);
     if (kind_ == RogueKind::stall && now_ >= next_trickle_) {
       next_trickle_ = now_ + kTrickleGap;
       link_.send(path, train.first(std::min(stride, train.size())));
@@ -178,6 +228,8 @@ class Rogue final : public swarm::Middleman {
   Sessions servers_;   // that it uses
   Bytes first_announcement_;
   Bytes first_proof_;  // an Attested
+  Padder padder_;
+  wire::Endpoint last_asked_{};  // a relay, for an attestation
   const Forgery* forgery_ = nullptr;
   Instant next_trickle_ = kLongAgo;
 };

@@ -15,6 +15,8 @@ enum class RogueKind : uint8_t {
   old,      // It repeats the first announcement and the first proof that it had, and nothing else.
   invalid,  // It announces, serves and offers a Forgery in place of the true block.
   leave,    // Nothing passes either way, to relays or neighbours.
+  padded,   // Its attestations are true, and their branches as long as a message allows.
+  withholding,  // It passes on true attestations, from changing relays, and nothing else.
 };
 
 // An invalid block with real work, and an announcement of it that no relay has signed.

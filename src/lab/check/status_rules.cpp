@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "check/checker.h"
 
 namespace tessera::check {
@@ -11,6 +13,36 @@ constexpr Duration kFreshDeadline = 6s;
 constexpr Duration kTimeToHear = 1s;
 // A client that gets a block this quickly has no reason to doubt meanwhile.
 constexpr Duration kPromptDelivery = 1s;
+
+// When a client first had a tip with so much work, and every block below it too.
+class CaughtUp {
+ public:
+  // A block from before a joiner's first tip counts as always held, unless `as_fetched` and it
+  // came.
+  CaughtUp(const Duties& duties, uint32_t client, bool as_fetched)
+      : facts_(duties.facts), said_(facts_.clients[client]) {
+    const bool joiner = duties.conditions.clients[client].joined && !said_.tips.empty();
+    for (const BlockFacts& block : facts_.blocks) {
+      Duration has = block.valid ? block.have[client] : kForever;
+      const bool owed = !joiner || block.released > said_.tips.front()->at;
+      if (!owed && (!as_fetched || has == kForever)) has = -kForever;
+      whole_.push_back(block.parent ? std::max(has, whole_[*block.parent]) : has);
+    }
+    std::inclusive_scan(whole_.rbegin(), whole_.rend(), whole_.rbegin(), std::ranges::min);
+  }
+
+  Duration at(const ledger::Work& work) const {
+    const size_t first = std::ranges::lower_bound(facts_.blocks, work, {}, &BlockFacts::work) -
+                         facts_.blocks.begin();
+    const bool of_the_run = work > facts_.prefix_work && first < whole_.size();
+    return std::max(said_.reached(work), of_the_run ? whole_[first] : -kForever);
+  }
+
+ private:
+  const Facts& facts_;
+  const ClientFacts& said_;
+  std::vector<Duration> whole_;  // By block: when it or a later one was held with its ancestors.
+};
 
 class StatusRules {
  public:
@@ -28,6 +60,7 @@ class StatusRules {
     for (const BlockFacts& block : facts_.blocks) {
       const Spans& wanted = duties.blocks[announced_.size()].wanted;
       std::vector<Spans>& by_relay = announced_.emplace_back(duties.relays());
+      common_.push_back(block.valid ? announced_by_all(block.work) & wanted : Spans{});
       for (uint32_t relay = 0; block.valid && relay < by_relay.size(); ++relay) {
         const auto& statements = facts_.statements[relay];
         const auto first = std::ranges::find_if(
@@ -47,13 +80,20 @@ class StatusRules {
     for (const uint32_t client : cohort.clients) {
       const ClientFacts& said = facts_.clients[client];
       check_cut_off(client, cohort);
+      const CaughtUp owed(duties_, client, false);
+      const CaughtUp wanted(duties_, client, true);
+      // A paused client gets a turn.
+      const Spans in_order =
+          ~(said.fresh & conditions_.clients[client].running.settled(conditions_.leeway.timer));
       Spans behind;
       for (size_t index = 0; index < told.size(); ++index) {
         const BlockFacts& block = facts_.blocks[index];
         if (!block.valid) continue;
-        const Duration reached = said.reached(block.work);
-        behind |= Span{block.released + kPromptDelivery, reached};
-        require(client, told[index] & Span{block.released, reached},
+        behind |= Span{block.released + kPromptDelivery, wanted.at(block.work)};
+        const Span lacking{block.released, owed.at(block.work)};
+        require(client, common_[index] & lacking, stale_time_, in_order,
+                "a client said fresh though it lacked a block that every relay had announced");
+        require(client, told[index] & lacking,
                 kTimeToHear + kStaleDeadline + conditions_.leeway.backlog, ~said.fresh,
                 "a client said fresh though an announced tip had not come");
       }
@@ -62,11 +102,28 @@ class StatusRules {
              "a client with a path stayed stale");
       forbid(client, ~said.fresh & could_be_fresh & ~behind, kFreshDeadline,
              "a client with a path did not say fresh");
-      if (conditions_.sees_inside) check_against_what_it_heard(client, could_be_fresh);
+      if (conditions_.sees_inside)
+        check_against_what_it_heard(client, owed, wanted, could_be_fresh);
     }
   }
 
  private:
+  // When no relay that runs could truly tell a client of less work.
+  Spans announced_by_all(const ledger::Work& work) const {
+    Spans by_all = ~conditions_.lies;
+    Spans by_any;
+    for (uint32_t relay = 0; relay < duties_.relays(); ++relay) {
+      Spans announced;
+      for (const Record* statement : facts_.statements[relay]) {
+        if (statement->work >= work && !announced.contains(statement->at))
+          announced |= Span{statement->at, conditions_.relays[relay].next_crash(statement->at)};
+      }
+      by_all = by_all & (announced | ~duties_.liveness.running(relay));
+      by_any |= announced;
+    }
+    return by_all & by_any;
+  }
+
   // Whatever neighbours do, an attestation proves nothing later than its signing.
   void check_cut_off(uint32_t client, const Ways& ways) {
     const ClientFacts& said = facts_.clients[client];
@@ -89,12 +146,13 @@ class StatusRules {
     require(client, ways.told_isolated, stale_time_, in_order, kRule);
   }
 
-  void check_against_what_it_heard(uint32_t client, const Spans& could_be_fresh) {
+  void check_against_what_it_heard(uint32_t client, const CaughtUp& owed, const CaughtUp& wanted,
+                                   const Spans& could_be_fresh) {
     const ClientFacts& said = facts_.clients[client];
     const ClientConditions& its = conditions_.clients[client];
     Spans expecting = Span{-kForever, said.reached({})};
     for (const Record* news : said.news) {
-      const Duration reached = said.reached(news->work);
+      const Duration reached = wanted.at(news->work);
       if (reached <= news->at) continue;
       // A restart makes it forget all but what a relay has told it directly.
       const Spans later = its.following & Span{news->at};
@@ -107,7 +165,8 @@ class StatusRules {
       // Until its header connects, a tip is only one relay's claim. A paused client gets a turn.
       const Spans can_tell =
           (its.running & Span{said.knew_header(tip->parent)}).settled(conditions_.leeway.timer);
-      require(client, lacking, stale_time_, ~(said.fresh & can_tell),
+      require(client, Span{lacking.begin, std::min(lacking.end, owed.at(news->work))}, stale_time_,
+              ~(said.fresh & can_tell),
               "a client said fresh though a tip that it had heard of had not come");
     }
     require(client, could_be_fresh, kFreshDeadline + conditions_.leeway.backlog,
@@ -151,7 +210,8 @@ class StatusRules {
   std::vector<Spans> long_isolated_;
   // By block and relay: it is live, and has announced as much work.
   std::vector<std::vector<Spans>> announced_;
-  Spans busy_;  // A relay has lately been given a block.
+  std::vector<Spans> common_;  // By block: every relay that runs has.
+  Spans busy_;                 // A relay has lately been given a block.
 };
 
 }  // namespace

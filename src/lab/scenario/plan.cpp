@@ -97,6 +97,7 @@ void draw_servers(Plan& plan) {
 }
 
 void draw_rogues(Plan& plan) {
+  constexpr size_t kMixedKinds = static_cast<size_t>(Rogue::Kind::leave) + 1;
   std::vector<uint32_t> servers = numbers(0, plan.scenario.nodes);
   std::erase_if(servers, [&](uint32_t id) { return !plan.clients[id].serves; });
   Dice dice(plan.scenario.seed, Purpose::rogues);
@@ -104,7 +105,7 @@ void draw_rogues(Plan& plan) {
     const auto* rogue = event.as<Rogue>();
     if (!rogue) continue;
     for (size_t turn = 0; const uint32_t client : sample(servers, rogue->share, dice)) {
-      const auto next = static_cast<Rogue::Kind>(turn++ % static_cast<size_t>(Rogue::Kind::mixed));
+      const auto next = static_cast<Rogue::Kind>(turn++ % kMixedKinds);
       plan.rogues.push_back(
           {client, rogue->kind == Rogue::Kind::mixed ? next : rogue->kind, event.when});
     }

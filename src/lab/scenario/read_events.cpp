@@ -140,10 +140,11 @@ void read_rogue(const Table& table, const Scenario& scenario, Event& event) {
   if (!scenario.has_serving_class()) {
     table.fail("no client serves, so none can turn rogue; give a class a serving_percent");
   }
-  const Rogue rogue{
-      read_choice(table, "kind", {"silent", "stall", "corrupt", "old", "invalid", "leave", "mixed"},
-                  Rogue::Kind::mixed),
-      table.get("share", 1.0, 0.0, 1.0)};
+  const Rogue rogue{read_choice(table, "kind",
+                                {"silent", "stall", "corrupt", "old", "invalid", "leave", "padded",
+                                 "withholding", "mixed"},
+                                Rogue::Kind::mixed),
+                    table.get("share", 1.0, 0.0, 1.0)};
   event.action = rogue;
   event.details =
       fmt::format("{:g}% of the servers, {}", 100 * rogue.share, text_of(table, "kind", "mixed"));

@@ -156,7 +156,17 @@ struct Fork {
 };
 
 struct Rogue {
-  enum class Kind : uint8_t { silent, stall, corrupt, old, invalid, leave, mixed };
+  enum class Kind : uint8_t {
+    silent,
+    stall,
+    corrupt,
+    old,
+    invalid,
+    leave,
+    padded,
+    withholding,
+    mixed
+  };
   Kind kind = Kind::mixed;
   double share = 1;  // Of the serving clients.
 };

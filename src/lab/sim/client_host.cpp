@@ -78,9 +78,9 @@ void ClientHost::listen() {
   const auto take = [this](const wire::Path& path, const Packet& packet) {
     process_.post_datagram([this, path, packet, arrived = clock.now()] {
       from_relay_ = packet.from < world_.relays.size();
-      if (!middleman_ || middleman_->receive(path, packet.bytes, arrived)) {
-        client_->receive(path, packet.bytes, arrived);
-      }
+      const ByteView bytes = packet.bytes;
+      if (const auto passed = middleman_ ? middleman_->receive(path, bytes, arrived) : bytes)
+        client_->receive(path, *passed, arrived);
     });
   };
   port_.listen(take);
@@ -204,7 +204,8 @@ void ClientHost::move_serving_port() {
 }
 
 void ClientHost::turn_rogue(adversary::RogueKind kind) {
-  constexpr std::array kKinds{"silent", "stall", "corrupt", "old", "invalid", "leave"};
+  constexpr std::array kKinds{"silent",  "stall", "corrupt", "old",
+                              "invalid", "leave", "padded",  "withholding"};
   world_.trace.event("{} turns rogue: {}", name(), kKinds.at(static_cast<size_t>(kind)));
   rogue_kind_ = kind;
   process_.post([] {});

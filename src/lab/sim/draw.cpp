@@ -129,7 +129,8 @@ Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {
     draw_machines(world, family);
     if (family != Family::relays) draw_servers(world);
     const std::vector<Time> block_times = draw_blocks(world, puppets, drawn);
-    world.run_for(std::max(draw_faults(world, block_times, drawn), kLastEvent) + kSettleTime +
+    world.run_for(std::max(draw_faults(world, block_times, family, drawn), kLastEvent) +
+                  kSettleTime +
                   (family == Family::pools ? scenario::kHiddenWait + kClientDeadline : 0s) +
                   2 * world.observer.backlog());
   } catch (const std::exception& error) {

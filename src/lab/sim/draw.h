@@ -21,6 +21,7 @@ enum class Family : uint8_t {
   relays,      // No client serves.
   neighbours,  // Several do, relays may have spare addresses, and a hijack leaves only chains.
   pools,       // The same, and pools have hidden addresses, and lose their public ones.
+  rogues,      // As with neighbours, and one more server pads attestations or withholds all else.
 };
 
 Outcome run_seed(uint64_t seed, const TraceOptions& trace = {}, Family family = Family::relays);
@@ -32,6 +33,6 @@ inline constexpr Time kLastEvent = 12s;
 // `world` has its clients, and the first of them is a pool. Returns when blocks are submitted.
 std::vector<Time> draw_blocks(World& world, std::deque<Puppet>& puppets, Tally& drawn);
 // Returns when the last fault that ends does so.
-Time draw_faults(World& world, const std::vector<Time>& block_times, Tally& drawn);
+Time draw_faults(World& world, const std::vector<Time>& block_times, Family family, Tally& drawn);
 
 }  // namespace tessera::sim

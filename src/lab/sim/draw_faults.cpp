@@ -14,7 +14,7 @@ class FaultDraw {
  public:
   FaultDraw(World& world, Tally& drawn) : world_(world), random_(world.random), drawn_(drawn) {}
 
-  Time draw(const std::vector<Time>& block_times) {
+  Time draw(const std::vector<Time>& block_times, Family family) {
     using D = FaultDraw;
     if (random_.chance(0.15)) amnesia(random_.one_of(block_times));
     for (int count = random_.one_of({0, 1, 1, 2, 2, 3, 4, 6}); count > 0; --count) {
@@ -33,6 +33,7 @@ class FaultDraw {
       if (client.spec().serves_mbit) servers_.push_back(&client);
     }
     if (!servers_.empty()) trouble_neighbours(block_times);
+    if (family == Family::rogues) abuse_attestations(block_times);
     for (ClientHost& client : world_.clients) {
       if (!client.hidden.empty()) hijack_pool(client, block_times);
     }
@@ -402,6 +403,14 @@ class FaultDraw {
              [&server = any_server(), kind] { server.turn_rogue(adversary::RogueKind(kind)); });
   }
 
+  void abuse_attestations(const std::vector<Time>& block_times) {
+    using enum adversary::RogueKind;
+    draw_spell(block_times);
+    const adversary::RogueKind kind = random_.one_of({padded, withholding});
+    schedule(kind == padded ? "rogues: padded" : "rogues: withholding",
+             [&server = any_server(), kind] { server.turn_rogue(kind); });
+  }
+
   // Every relay keeps one address, the same for the whole run. A client has 2 s to find it.
   void take_addresses() {
     if (world_.options.addresses_per_relay == 1) return;
@@ -428,8 +437,8 @@ class FaultDraw {
 
 }  // namespace
 
-Time draw_faults(World& world, const std::vector<Time>& block_times, Tally& drawn) {
-  return FaultDraw(world, drawn).draw(block_times);
+Time draw_faults(World& world, const std::vector<Time>& block_times, Family family, Tally& drawn) {
+  return FaultDraw(world, drawn).draw(block_times, family);
 }
 
 }  // namespace tessera::sim

@@ -52,7 +52,7 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
           ->expected(0, 1)
           ->default_str("overload")
           ->check(CLI::IsMember(shapes))
-          ->excludes("--neighbours", "--pools");
+          ->excludes("--neighbours", "--pools", "--rogues");
   const auto add = [&]<class Value>(const char* name, Value CrowdOptions::* field,
                                     const char* help) {
     const auto set = [&crowd, field](const Value& value) {
@@ -172,6 +172,9 @@ int main(int argc, char** argv) {
     app.add_flag_callback(
         "--neighbours", [&] { settings.family = sim::Family::neighbours; },
         "Draw serving clients too, and a hijack that leaves only chains of them");
+    app.add_flag_callback(
+        "--rogues", [&] { settings.family = sim::Family::rogues; },
+        "As --neighbours, with a further rogue that abuses attestations");
     app.add_flag("--trace", settings.trace, "Print every event");
     app.add_flag("--packets", settings.packets, "Print every event and every datagram");
     app.add_flag("--tally", settings.tally, "Print what was drawn and what was checked");

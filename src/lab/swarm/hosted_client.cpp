@@ -77,8 +77,8 @@ class LibraryClient final : public HostedClient, client::Listener {
                 middleman_ ? *middleman_ : link, assembler_, *this, monotonic_now()) {}
 
   void receive(const wire::Path& path, ByteView datagram, Instant arrived) override {
-    if (!middleman_ || middleman_->receive(path, datagram, arrived))
-      client_.receive(path, datagram, arrived);
+    if (const auto passed = middleman_ ? middleman_->receive(path, datagram, arrived) : datagram)
+      client_.receive(path, *passed, arrived);
   }
   Instant advance(Instant now) override {
     const Instant middleman_due = middleman_ ? middleman_->advance(now) : kNever;

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/time.h"
 #include "wire/endpoint.h"
@@ -13,8 +14,9 @@ namespace tessera::swarm {
 // The client sends through it.
 class Middleman : public wire::Outbox {
  public:
-  // Whether the client gets the datagram.
-  virtual bool receive(const wire::Path& path, ByteView datagram, Instant now) = 0;
+  // What the client gets in the datagram's place, if anything. It lasts until the next call.
+  virtual std::optional<ByteView> receive(const wire::Path& path, ByteView datagram,
+                                          Instant now) = 0;
   // Call it before the client's own. Returns when it next must be called.
   virtual Instant advance(Instant now) = 0;
 };

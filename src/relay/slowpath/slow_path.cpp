@@ -313,7 +313,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
   receipts_.advance(now);
-  next = std::min({next, listing_.advance(now), attester_.advance(announcer_.current(), now)});
+  next = std::min({next, listing_.advance(now),
+                   attester_.advance(announcer_.current(), announcer_.awaited(), now)});
   if (!subscribers_.pushing() && !quarantine_.validating()) {
     const uint64_t edition = forecast_.edition();
     next = std::min(next, forecast_.advance(subscribers_.followers() > 0, now));

@@ -68,8 +68,11 @@ TEST_F(Attestations, DoNotKeepAClientFreshWhoseNeighbourWithholdsTheTip) {
            wire::sign(wire::Attestation{0, 0, true, nonce, withheld.block->header(), withheld.work},
                       roster->chain, relay_key));
   };
-  attest_withheld();
+  const wire::Nonce before = next_ask();
+  answer(before, attest(before, relay_key));
+  ASSERT_EQ(node->status(), Status::fresh);
   const Instant due = now + 5s;
+  attest_withheld();
   attest_withheld();
   attest_withheld();
   ASSERT_GT(now + 4s, due) << "the last attestation is still good then";
@@ -91,6 +94,54 @@ TEST_F(Attestations, OneRequestUpstreamAnswersEveryoneBehindAServer) {
     EXPECT_EQ(wire::root_of({i++}, answers[0].branch), root);
     EXPECT_TRUE(wire::verify<wire::Attestation>(answers[0].attestation, *roster));
   }
+}
+
+TEST_F(Attestations, OneNetworkCanFillNeitherTheBatchNorAnothersBranch) {
+  wire::Channel greedy = greet(at("100.2.0.1:5"));
+  wire::Channel honest = greet(at("100.1.0.1:5"));
+  next_ask();
+  for (int count = 0; count < 20'000; ++count) greedy.send(wire::AskAttestation{{2}});
+  honest.send(wire::AskAttestation{{1}});
+  const wire::Nonce root = next_ask();
+  const Sent sent = answer(root, attest(root, relay_key));
+  const auto answers = messages_to<wire::Attested>(honest.path.remote, sent);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_LE(answers[0].branch.size(), 2);
+  // An eighth of what the port may send until the next batch.
+  EXPECT_LE(bytes_to(greedy.path.remote, sent), kMbit * 1e6 / 8 / 10 / 8);
+}
+
+TEST_F(Attestations, ManyNetworksThatAskFirstLeaveAPlaceForOneMore) {
+  std::vector<wire::Channel> crowd;
+  for (int i = 0; i < 100; ++i) crowd.push_back(greet(at(fmt::format("100.2.{}.1:5", i))));
+  wire::Channel honest = greet(at("100.1.0.1:5"));
+  next_ask();
+  for (wire::Channel& greedy : crowd) {
+    for (int count = 0; count < 200; ++count) greedy.send(wire::AskAttestation{{2}});
+  }
+  honest.send(wire::AskAttestation{{1}});
+  const wire::Nonce root = next_ask();
+  const Sent sent = answer(root, attest(root, relay_key));
+  EXPECT_EQ(messages_to<wire::Attested>(honest.path.remote, sent).size(), 1);
+}
+
+TEST_F(Attestations, ABetterAnswerIsPassedOnAfterAWorseAndNoOtherIs) {
+  wire::Channel asker = greet(at("100.1.0.1:5"));
+  asker.send(wire::AskAttestation{{1}});
+  const wire::Nonce nonce = next_ask();
+  const auto passed_on = [&](size_t length, uint64_t false_work) {
+    const wire::Branch branch(length);
+    auto claim = *wire::peek<wire::Attestation>(attest(wire::root_of(nonce, branch), relay_key));
+    claim.work = claim.work + ledger::Work{{false_work}};
+    const Sent sent = answer(nonce, wire::sign(claim, roster->chain, relay_key), branch);
+    return messages_to<wire::Attested>(asker.path.remote, sent).size();
+  };
+  EXPECT_EQ(passed_on(3, 1000), 1);
+  EXPECT_EQ(passed_on(3, 2000), 0);
+  EXPECT_EQ(passed_on(50, 0), 1);
+  EXPECT_EQ(passed_on(49, 0), 0);
+  EXPECT_EQ(passed_on(3, 0), 1);
+  EXPECT_EQ(passed_on(2, 0), 0);
 }
 
 }  // namespace

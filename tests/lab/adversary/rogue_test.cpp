@@ -98,6 +98,29 @@ TEST_F(RogueTest, CorruptSpoilsEveryPiece) {
   EXPECT_THAT(serve_three_pieces(), testing::Pointwise(testing::Ne(), right));
 }
 
+TEST_F(RogueTest, PaddedGivesATrueBranchOfTheGreatestLength) {
+  turn(RogueKind::padded);
+  wire::DatagramBuffer buffer;
+  wire::Channel asker{.session = {.secret = kSecret}};
+  const auto passed = bad_->receive(kWatcher, asker.seal(buffer, wire::AskAttestation{{1}}), now_);
+  const wire::Sealed sealed = wire::Sealed::split(passed.value()).value();
+  ASSERT_TRUE(sealed.authentic(kSecret));
+  const wire::Nonce nonce = wire::parse<wire::AskAttestation>(sealed.payload).value().nonce;
+  const wire::Branch above{{2}, {3}};
+  honest_.send(wire::Attested{.nonce = nonce, .branch = above});
+  const wire::Attested answer = heard<wire::Attested>().at(0);
+  EXPECT_EQ(answer.branch.size(), answer.branch.capacity());
+  EXPECT_EQ(wire::root_of({1}, answer.branch), wire::root_of(nonce, above));
+}
+
+TEST_F(RogueTest, WithholdingPassesOnlyAttestations) {
+  turn(RogueKind::withholding);
+  honest_.send(wire::Have{});
+  EXPECT_THAT(serve_three_pieces(), IsEmpty());
+  honest_.send(wire::Attested{});
+  EXPECT_EQ(heard<wire::Attested>().size(), 1);
+}
+
 TEST_F(RogueTest, OldRepeatsItsFirstWordsUnderATrueSeal) {
   turn(RogueKind::old);
   honest_.send(wire::Have{.announcement = bytes_of_text("new tip")});

@@ -183,6 +183,8 @@ TEST_F(Checker, P2AJoinerIsOwedOnlyTheTip) {
   more_keys_ = ", join_at_s = 11";
   erase({have, tip}, 2, 1);
   redeliver(2, 2, 16s);
+  say(2, client::Status::stale, 11s);
+  say(2, client::Status::fresh, 16001ms);
   EXPECT_THAT(broken(), IsEmpty());
   EXPECT_EQ(summary_["time_to_all_ms"], 700);
   redeliver(2, 2, 16001ms);
@@ -440,6 +442,36 @@ TEST_F(Checker, P8NorMustOneThatLacksAnAnnouncedTip) {
   EXPECT_THAT(broken(), ElementsAre(2));
 }
 
+TEST_F(Checker, P8TheTimeCountsFromTheRelaysHoweverLateAClientHears) {
+  constexpr auto kCut = R"({at_s = 10, for_s = 3, do = "cut", class = "one"})";
+  redeliver(2, 2, 16s);
+  say(2, client::Status::stale, 15251ms);
+  say(2, client::Status::fresh, 16s);
+  EXPECT_THAT(broken(kCut), ElementsAre(8));
+  say(2, client::Status::stale, 15250ms);
+  EXPECT_THAT(broken(kCut), IsEmpty());
+}
+
+TEST_F(Checker, P8AClientThatComesBackFarBehindHasNoTimeAtAll) {
+  constexpr auto kCut = R"({at_s = 2, for_s = 14, do = "cut", class = "one"})";
+  redeliver(2, 2, 17s);
+  say(2, client::Status::stale, 6s);
+  say(2, client::Status::fresh, 17s);
+  EXPECT_THAT(broken(kCut), IsEmpty());
+  say(2, client::Status::fresh, 16900ms);
+  EXPECT_THAT(broken(kCut), ElementsAre(8));
+}
+
+TEST_F(Checker, P8ATipDoesNotStandForAnAncestorThatIsLacking) {
+  erase({have, tip}, 0, 1);
+  add({.kind = have, .at = 17s, .block = hash(1)});
+  say(0, client::Status::stale, 5s);
+  say(0, client::Status::fresh, 17s);
+  EXPECT_THAT(broken(), ElementsAre(2));
+  say(0, client::Status::fresh, 11s);
+  EXPECT_THAT(broken(), ElementsAre(2, 8));
+}
+
 TEST_F(Checker, P8SayingIsolatedForGoodDoesNotPass) {
   say(0, client::Status::isolated, 1s);
   say(0, client::Status::fresh, 7001ms);
@@ -471,6 +503,8 @@ TEST_F(Checker, APromiseThatWasNotExercisedIsNotTested) {
 
 TEST_F(Checker, AMissWithinTheLabsLagIsCalledThatAndStillFails) {
   add({.kind = lag, .amount = 300'000, .reason = "swarm"});
+  say(0, client::Status::stale, 15s);
+  say(0, client::Status::fresh, 15500ms);
   redeliver(0, 2, 15300ms);
   EXPECT_THAT(broken(), ElementsAre(2));
   EXPECT_EQ(summary_["promises"]["P2"], "MISSED, within the lab's lag");
@@ -511,6 +545,7 @@ TEST_F(CheckerWithNeighbours, AChainIsOwedEachBlockAndFreshness) {
 TEST_F(CheckerWithNeighbours, ForgettingThemEscapesP2ButNotTheReach) {
   erase({have, tip}, 2, 2);
   know(2, {}, 5s);
+  say(2, client::Status::stale, 15s);
   EXPECT_THAT(broken_with(), IsEmpty());
   EXPECT_EQ(summary_["cut_off_clients"], 1);
   EXPECT_EQ(summary_["reach_percent"], 80);

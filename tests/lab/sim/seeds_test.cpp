@@ -42,6 +42,14 @@ TEST_P(Seeds, KeepEveryPromiseToPoolsWithHiddenAddresses) {
       ADD_FAILURE() << violation << "\nTo see why: tessera-sim --pools --packets --seed " << seed;
   }
 }
+
+TEST_P(Seeds, KeepEveryPromiseBesideRoguesThatAbuseAttestations) {
+  constexpr uint64_t kCount = kSeedsPerBatch / 10;
+  for (uint64_t seed = GetParam() * kCount; seed < (GetParam() + 1) * kCount; ++seed) {
+    for (const Violation& violation : run_seed(seed, {}, Family::rogues).violations)
+      ADD_FAILURE() << violation << "\nTo see why: tessera-sim --rogues --packets --seed " << seed;
+  }
+}
 INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 
 // In turn: a false description and a lost second opinion (two); an overrun uplink; a new port and

@@ -110,8 +110,9 @@ Lag lag_behind(const std::function<void()>& hold_up) {
     void send_train(const wire::Path& path, ByteView train, size_t stride) override {
       link.send_train(path, train, stride);
     }
-    bool receive(const wire::Path& /*path*/, ByteView /*datagram*/, Instant /*now*/) override {
-      return true;
+    std::optional<ByteView> receive(const wire::Path& /*path*/, ByteView datagram,
+                                    Instant /*now*/) override {
+      return datagram;
     }
     Instant advance(Instant /*now*/) override {
       std::exchange(once, [] {})();

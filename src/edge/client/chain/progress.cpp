@@ -151,6 +151,11 @@ bool Progress::lacks(const Entry& entry) const {
          (!below_complete(entry) || (entry.work > tip_->work && lesser_tips_.contains(&entry)));
 }
 
+ledger::Work Progress::complete_work() const {
+  if (complete_ == nullptr || complete_->height + 1 < history_below_) return tip_->work;
+  return owed_from_ ? ledger::Work{} : std::min(complete_->work, tip_->work);
+}
+
 bool Progress::rooted(const Entry& entry) const {
   const auto found = marks_.find({entry.height, entry.hash});
   return (found != marks_.end() && found->second.rooted) || below_complete(entry);
@@ -158,6 +163,7 @@ bool Progress::rooted(const Entry& entry) const {
 
 std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
   if (complete_ == nullptr) {
+    if (is_new() && history_ > 0) history_below_ = entry.height;
     find_held();
     find_fork(entry);
     // The genesis block is never owed, and the tip always is.

@@ -41,6 +41,8 @@ class Progress {
   // Of the best tip that it has had. A new tree may lack that block.
   const ledger::Work& most_work() const { return most_work_; }
 
+  // It lacks no block of a chain with this much work, but for a new client's history.
+  ledger::Work complete_work() const;
   // The root, if it has none.
   const ledger::Entry& tip() const { return *tip_; }
   bool has_tip() const { return tip_->parent != nullptr; }
@@ -70,6 +72,7 @@ class Progress {
   const ledger::HeaderTree& tree_;
   Listener& listener_;
   uint32_t history_;
+  ledger::Height history_below_ = 0;  // the first tip that a new client heard of
   ledger::Work most_work_;
   const ledger::Entry* tip_ = nullptr;
   const ledger::Entry* best_ = nullptr;  // the held block with most work

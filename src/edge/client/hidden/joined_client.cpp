@@ -200,7 +200,9 @@ void JoinedClient::review_status() {
       best = std::move(its);
       break;
     }
-    if (best ? its->status < best->status : its->status == Status::fresh) best = std::move(its);
+    // A client that began late does not know what the user lacks below its first tip.
+    const bool better = best ? its->status < best->status : its->status == Status::fresh;
+    if (better && chain_->missing().empty()) best = std::move(its);
   }
   if (!best || best == diagnosis_) return;
   const std::optional<Diagnosis> before = std::exchange(diagnosis_, best);

@@ -252,7 +252,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
       (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
     overdue_replies_ = reply.overdue ? overdue_replies_ + 1 : 0;
     if (!reply.overdue) {
-      proof_.on_answer(*sent, arrived);
+      proof_.on_answer(*sent, arrived, heard_work_);
       proved_half_ = announcement_->hears_half();
       const Duration rtt = source.path.rtt();
       answer_due_ = *sent + kPollPeriod + repeat_after(rtt) + rtt + source.path.margin();

@@ -8,8 +8,9 @@ constexpr Duration kGap = 2s;
 
 }  // namespace
 
-void Proof::on_answer(Instant sent, Instant arrived) {
+void Proof::on_answer(Instant sent, Instant arrived, const ledger::Work& work) {
   const bool ends_gap = std::exchange(cut_, false) || sent > std::max(answered_, confirmed_) + kGap;
+  if (sent >= answered_) work_ = work;
   answered_ = std::max(answered_, sent);
   while (!unconfirmed_.empty() && sent >= unconfirmed_.front().confirmable) {
     confirmed_ = std::max(confirmed_, unconfirmed_.front().sent);

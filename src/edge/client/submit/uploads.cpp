@@ -224,7 +224,9 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
     return own(job) && job.kind != Class::burst && job.kind != Class::blind;
   });
   const bool at_once = leased && (uplink_.wide() || !waits);
-  const bool spare = uplink_.wide() || (!waits && !bars(route, *item, now));
+  // A block of one datagram costs the holder no more than refusing it again and again.
+  const bool barred = item->info.body_bytes > wire::kPieceBytes && bars(route, *item, now);
+  const bool spare = uplink_.wide() || (!waits && !barred);
   const Duration wait =
       std::max(queue_.idle_at() - now, Duration{}) + queue_.backlog(Class::spare, rank_of(account));
   if (!at_once && (!spare || wait > kPatience || queue_.size() >= kMostQueued))

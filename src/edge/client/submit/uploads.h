@@ -108,7 +108,8 @@ class Uploads {
     Instant renewed;
     Instant earned;  // Each acknowledged byte moves this on.
 
-    Instant silent_at() const { return renewed + patience_with(route); }
+    // However slow its path, a silent holder must leave the others most of their deadline.
+    Instant silent_at() const { return renewed + std::min<Duration>(patience_with(route), 1s); }
   };
 
   // How soon what has been sent should be acknowledged.

@@ -3,34 +3,46 @@
 namespace tessera::slowpath {
 
 // A hundredth of the time for which an attestation proves anything.
-constexpr Duration kSigningGap = 45ms;
+constexpr Duration kSigningGap = wire::kWordLife / 100;
+// 90,000 a second: twenty times what the reference network's servers can ask of one relay.
+constexpr size_t kPlaces = 4096;
 
 void Attester::on_ask(const wire::Channel& channel, const wire::AskAttestation& ask, Instant now) {
-  if (batch_.full()) sign(now);
-  batch_.add(channel, ask.nonce);
+  if (!open_) {
+    const std::array<uint64_t, 2> own{context_.random(), context_.random()};
+    open_.emplace(kPlaces, std::bit_cast<wire::Nonce>(own));
+  }
+  open_->add(channel, ask.nonce, now);
 }
 
-// It attests just what a poll would be told, and only if that would prove freshness.
-void Attester::sign(Instant now) {
-  transfer::AttestationBatch batch = std::exchange(batch_, {});
-  sign_at_ = now + kSigningGap;
-  const fastpath::Bulletin bulletin = context_.cache.bulletin();
-  if (!current_ || !bulletin.advertising(now)) return;
-  const wire::Announcement current = *wire::peek<wire::Announcement>(bulletin.announcement());
+void Attester::sign(const wire::Announcement& current) {
   const wire::Attestation attestation{.relay = current.relay,
                                       .time_ms = context_.wall.time_since_epoch().count(),
                                       .hears_half = current.hears_half(),
-                                      .root = batch.close({}),
+                                      .root = held_->close(),
                                       .tip = current.holdings.tip.header,
                                       .work = current.holdings.work};
-  batch.answer(wire::sign(attestation, context_.roster().chain, context_.signing_key()), {}, 0);
+  held_->answer(wire::sign(attestation, context_.roster().chain, context_.signing_key()), {}, 0);
   context_.count("attestations");
 }
 
-Instant Attester::advance(bool current, Instant now) {
-  current_ = current;
-  if (!batch_.empty() && now >= sign_at_) sign(now);
-  return batch_.empty() ? kNever : sign_at_;
+// It attests just what a poll would be told, and only if that would prove freshness.
+Instant Attester::advance(bool current, const ledger::Work& awaited, Instant now) {
+  if (!held_ && open_ && now >= sign_at_) {
+    held_ = std::exchange(open_, std::nullopt);
+    held_for_ = awaited;
+  }
+  if (held_) {
+    const fastpath::Bulletin bulletin = context_.cache.bulletin();
+    if (current && bulletin.advertising(now)) {
+      const auto announcement = *wire::peek<wire::Announcement>(bulletin.announcement());
+      if (announcement.holdings.work < std::min(held_for_, awaited)) return kNever;
+      sign(announcement);
+    }
+    held_.reset();
+    sign_at_ = now + kSigningGap;
+  }
+  return open_ ? sign_at_ : kNever;
 }
 
 }  // namespace tessera::slowpath

@@ -1,5 +1,8 @@
 // Proves to clients behind neighbours that this relay is current. One signature answers all who
 // have asked since the last, so the cost does not grow with the clients behind them.
+//
+// A neighbour chooses which relay its clients hear, and a bad one would choose the slowest. So a
+// relay that knows that its peers are ahead holds its answers until it has their block too.
 #pragma once
 
 #include "slowpath/context.h"
@@ -12,15 +15,16 @@ class Attester {
   explicit Attester(Context& context) : context_(context) {}
 
   void on_ask(const wire::Channel& channel, const wire::AskAttestation& ask, Instant now);
-  // `current`: the relay advertises, and is not behind its peers.
-  Instant advance(bool current, Instant now);
+  // `current`: the relay advertises, and is not behind its peers. `awaited`: see Lag::awaited().
+  Instant advance(bool current, const ledger::Work& awaited, Instant now);
 
  private:
-  void sign(Instant now);
+  void sign(const wire::Announcement& current);
 
   Context& context_;
-  transfer::AttestationBatch batch_;
-  bool current_ = false;
+  std::optional<transfer::AttestationBatch> open_;
+  std::optional<transfer::AttestationBatch> held_;
+  ledger::Work held_for_;  // what was awaited when it took no more askers
   Instant sign_at_ = kLongAgo;
 };
 

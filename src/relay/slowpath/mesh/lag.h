@@ -31,6 +31,8 @@ class Lag {
   void update(const ledger::Work& own, bool advertising, Instant now);
 
   bool behind() const { return behind_; }
+  // The work that would make it behind if it went on lacking it. None if there is no such work.
+  ledger::Work awaited() const { return debts_.empty() ? ledger::Work{} : debts_.back().work; }
   // These two are for a relay that is behind.
   ledger::Height peers_height() const { return target_.height; }
   std::string reason() const;
