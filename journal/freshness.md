@@ -45,3 +45,39 @@ handover. With confirmation taken out, 7 of the first 2,000 seeds and 15 of the 
 
 Messages cannot prove that the path and the signer worked at the same instant, only that they
 alternated closely. `docs/promises.md` states what is left.
+
+## Counting from the relays
+
+A client started a timer of 4.5 s for each relay when it heard of a tip. So hearing late bought time. One that restarted
+ten blocks behind said `fresh`. A neighbour that withheld three blocks, so that the tip did not connect, and passed on
+true attestations from another of eight relays every 4 s, kept its client `fresh` for 33 s. And a tip that had
+gone ahead of its ancestors counted as if they were there. The checker saw little of it, since it too started its
+clock when a path opened.
+
+| Option | Why not |
+|---|---|
+| Compare the relay's signed time with the client's clock | P8 holds whatever that clock says. |
+| Ask the relay how old the block is | A new question from every late client, just when the ports are full. No neighbour can answer it. |
+| Put the age into announcements and attestations | Released messages keep their layout, and a second kind of each would have to cross released servers. |
+| Take a notice's arrival as the time | A wave under overload, or an attacker, delays it by any amount. |
+| An answer counts only once the client has its tip | Chosen. |
+
+Only the last was built. Each answer already shows what the relay had after the question left. The last answer whose
+tip the client holds is therefore older than the oldest block that it lacks, and 4.5 s from that question is a bound
+with no clock, message or timer. In a quiet spell every answer counts at once. The rotating neighbour now gets 4.1 s.
+
+The price is that the bound is early by up to a poll period: a block that takes 3.5 to 4.5 s may show as a moment of `stale`.
+Answers could have lasted 4.7 s. That was not taken, since under overload every client meets this deadline for every
+block, and the checker's 5 s must also cover a late timer.
+
+A neighbour can still choose the slowest relay, which counted as current for 2 s after its peers were ahead. A relay now holds
+its attestations until it has what they had when it was asked. Polls keep the 2 s: a flag on their replies at each block
+would make clients poll more.
+
+With the stricter checker, the old client failed 213 of 2,000 seeds, and 331 of 2,000 with neighbours. The new one failed
+neither of the new rules in 10,000 of each.
+
+| Wrong guess | What showed it |
+|---|---|
+| A joiner owes itself every block above the first tip that it reports | In 1.5% of seeds with neighbours that tip is a side block, below the one that it started from. The checker now goes by time. |
+| A client knows what it lacks | One seed in 20,000 stayed `stale` for good. A new client had followed a rival branch and returned, and then missed the block that it had started above, which it never meant to fetch. That had cost only 2 s before. |

@@ -63,3 +63,37 @@ still a block behind. The two announcements came by turns every 0.8 s, and the o
 
 An announcement with less work than that neighbour has told of is now ignored, if the client has all its blocks. The seed passes. I also considered having header sync
 ignore any lower announcement during a search, and did not build it: a lying relay's claim could then hide an honest tip from that neighbour until the search gave up.
+
+## No neighbour spends another's attestation
+
+One rogue beside an honest server cut off everyone behind that server. It answered first, truly, with a branch of 58
+hashes. The server took that as the answer and had no room to add its own. Going through each step up and down gave more of the kind.
+
+| Fault | Now |
+|---|---|
+| The first valid answer won, though padded, or signed by a relay that claims false work | Answers are ranked. Only a sound one ends the search, and a better one is passed on after a worse. |
+| A later answer was not checked, and still made its sender a way up for blocks | It is checked. |
+| One asker could take all 1,023 places, or spend the port's shared ration | A network has a quarter of the places at most, the fullest gives way, and the places follow from the port's cap. |
+| One asker lengthened everyone's branch by ten hashes | Each network has a tree of its own. |
+| A guide that answered every third request was never overdue, and the askers of the other two got nothing | They go into every later request until one is answered. Honest servers that were searching did this too. |
+
+Refusing only a branch that does not fit this hop was not built: the rogue would pad by one hash less, and cut off the
+next hop. No hop knows how many follow, so a branch is sound up to 24 hashes, which leaves 34. A longer one is still used
+while there is no better. Passing on every shorter one would let a rogue send 34 in turn, each to a thousand askers, so
+lengths count in steps of 12.
+
+**Silence.** A search asked all the watched every 450 ms and everyone every 2 s, each with a poll. It now has one budget: 32
+questions at once, then eight a second, by turns, and the guide in every round. For a client with 16 watched neighbours, none of
+which has a way, in the simulator:
+
+| Datagrams a second | With a chain | Searching, before | Searching, now |
+|---|---|---|---|
+| Questions | 2 | 16 to 21 | 10 |
+| Polls and greetings | 0.5 | 52 | 26 |
+
+Eight is the least that goes round 32 neighbours within a deadline of 5 s. The guide is kept out of the turns, since a
+long chain loses many questions by chance, and one try in 4 s would let its proof run out.
+
+One fixed seed then drew other dice, and showed a fault of uploads: a relay on a path of 2 s had the lease, and barred every
+neighbour for as long as its own timeout. A silent holder now keeps it for a second at most. In another, a block of
+173 bytes was refused for 2.5 s while a larger one had the lease. A block of one datagram is now never barred.

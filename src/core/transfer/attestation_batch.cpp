@@ -29,11 +29,16 @@ void AttestationBatch::add(const wire::Channel& asker, const wire::Nonce& nonce,
   if (most == 1) askers_.erase(fullest);
 }
 
-void AttestationBatch::adopt(const AttestationBatch& earlier, Instant now) {
+void AttestationBatch::adopt(const AttestationBatch& earlier, Instant now,
+                             const AttestationBatch* answered) {
   boost::unordered_flat_set<uint64_t> present;
-  for (const auto& [network, askers] : askers_) {
-    for (const Asker& asker : askers) present.insert(asker.channel.session.secret.k0);
-  }
+  const auto note = [&](const AttestationBatch& batch) {
+    for (const auto& [network, askers] : batch.askers_) {
+      for (const Asker& asker : askers) present.insert(asker.channel.session.secret.k0);
+    }
+  };
+  note(*this);
+  if (answered != nullptr) note(*answered);
   for (const auto& [network, askers] : earlier.askers_) {
     for (const auto& [channel, nonce, asked] : askers) {
       if (now < asked + wire::kWordLife && present.insert(channel.session.secret.k0).second)

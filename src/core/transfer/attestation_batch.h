@@ -21,11 +21,13 @@ class AttestationBatch {
   // four places.
   AttestationBatch(size_t places, const wire::Nonce& own) : places_(places), own_(own) {}
 
-  bool empty() const { return size_ == 0; }
+  size_t size() const { return size_; }
   // Only before close().
   void add(const wire::Channel& asker, const wire::Nonce& nonce, Instant now);
-  // Adds those of `earlier` that have not asked again, while an answer is still of use to them.
-  void adopt(const AttestationBatch& earlier, Instant now);
+  // Adds those of `earlier` that are neither here nor in `answered`, while an answer is still of
+  // use to them.
+  void adopt(const AttestationBatch& earlier, Instant now,
+             const AttestationBatch* answered = nullptr);
 
   // Returns the root.
   const wire::Nonce& close();

@@ -84,6 +84,11 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
 
   latency_ = std::max(arrived - request->sent, latency_ * 3 / 4);
   settled_ = request->sent;
+  const size_t before = waiting().size();
+  for (auto earlier = std::make_reverse_iterator(request); earlier != requests_.rend(); ++earlier) {
+    if (earlier->sent >= unanswered_) waiting().adopt(earlier->batch, arrived, &request->batch);
+  }
+  if (waiting().size() > before) carried_ = arrived;
   unanswered_ = std::next(request) != requests_.end() ? std::next(request)->sent : kNever;
   return attestation;
 }
@@ -114,7 +119,7 @@ Instant Chain::overdue_at() const {
 }
 
 Instant Chain::send_at(bool direct, Instant now) const {
-  if (direct && !waiting_) return kNever;
+  if (direct && !has_askers()) return kNever;
   if (now >= overdue_at()) {
     // A search begins at once. What was asked in a session that had ended was lost.
     const auto renewed = [&](const auto& member) { return member->renewed() > sent_; };
@@ -123,7 +128,7 @@ Instant Chain::send_at(bool direct, Instant now) const {
     return sent_ + (at_once ? kLeastGap : kSearchGap);
   }
   const Instant for_others =
-      waiting_ ? sent_ + (direct || guide_ != nullptr ? kLeastGap : kSearchGap) : kNever;
+      has_askers() ? sent_ + (direct || guide_ != nullptr ? kLeastGap : kSearchGap) : kNever;
   return direct ? for_others : std::min({for_others, explored_ + kRoundPeriod, overdue_at()});
 }
 
@@ -158,7 +163,8 @@ void Chain::send(bool direct, Instant now) {
   requests_.remove_if([&](const Request& each) { return now >= each.sent + wire::kWordLife; });
   // Those whose request met a dead end need not ask again.
   for (const Request& earlier : requests_ | std::views::reverse) {
-    if (searches && earlier.sent >= unanswered_) waiting().adopt(earlier.batch, now);
+    if ((searches || settled_ < carried_) && earlier.sent >= unanswered_)
+      waiting().adopt(earlier.batch, now);
   }
   const wire::Nonce root = requests_.emplace_back(Request{std::move(waiting()), now}).batch.close();
   waiting_.reset();
@@ -184,8 +190,8 @@ void Chain::send(bool direct, Instant now) {
 Instant Chain::advance(bool direct, Instant now) {
   if (direct) guide_ = nullptr;
   // It has given up that request, and a later search must not start out as a long one.
-  if (direct && !waiting_ && now - kGivingUp >= unanswered_) unanswered_ = kNever;
-  if (neighbourhood_.members().empty() && !waiting_) return kNever;
+  if (direct && !has_askers() && now - kGivingUp >= unanswered_) unanswered_ = kNever;
+  if (neighbourhood_.members().empty() && !has_askers()) return kNever;
   if (now >= send_at(direct, now)) send(direct, now);
   return send_at(direct, now);
 }

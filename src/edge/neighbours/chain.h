@@ -9,7 +9,8 @@
 // Down. An answer counts for nothing until its branch and signature are checked. Even then it ends
 // the wait only if it is *sound*: its tip proves its work, its relay hears half of the roster, and
 // its branch leaves room for the hops below. Any other is passed on if it is the best so far, and
-// the search goes on. So no neighbour's answer can displace a better one.
+// the search goes on. So no neighbour's answer can displace a better one. Askers whose request
+// is skipped go into every later one until that is answered, so none can be left out either.
 //
 // Limits. One timer sends: a round a second, or one every 450 ms in a search, and for a server's
 // askers every 100 ms at most. A round asks one relay and the guide. All others together are asked
@@ -61,6 +62,7 @@ class Chain {
   Merit merit_of(const wire::Attestation& attestation, const wire::Branch& branch) const;
   void choose_guide(Neighbour* from, const Merit& merit, uint8_t hops, Instant sent, Instant now);
   transfer::AttestationBatch& waiting();
+  bool has_askers() const { return waiting_ && waiting_->size() > 0; }
   Instant overdue_at() const;
   Instant send_at(bool direct, Instant now) const;
   std::vector<Neighbour*> by_turns(bool only_watched);
@@ -75,6 +77,7 @@ class Chain {
   Instant unanswered_ = kNever;  // when the first was sent that followed the last sound answer
   Instant settled_ = kLongAgo;   // when the last that got a sound answer was sent
   Instant attested_ = kLongAgo;  // and the last that a relay which hears half has answered
+  Instant carried_ = kLongAgo;   // when an answer last skipped an asker
   Instant sent_ = kLongAgo;
   Instant explored_ = kLongAgo;
   std::map<const Neighbour*, Instant>

@@ -17,15 +17,19 @@ constexpr Duration kPromptDelivery = 1s;
 // When a client first had a tip with so much work, and every block below it too.
 class CaughtUp {
  public:
-  // A block from before a joiner's first tip counts as always held, unless `as_fetched` and it
-  // came.
+  // A block from before a joiner's first tip counts as always held, unless `as_fetched` and it or
+  // its parent came.
   CaughtUp(const Duties& duties, uint32_t client, bool as_fetched)
       : facts_(duties.facts), said_(facts_.clients[client]) {
     const bool joiner = duties.conditions.clients[client].joined && !said_.tips.empty();
+    const auto has_parent = [&](const BlockFacts& block) {
+      return block.parent ? facts_.blocks[*block.parent].have[client] != kForever
+                          : said_.tips.front()->work <= facts_.prefix_work;
+    };
     for (const BlockFacts& block : facts_.blocks) {
       Duration has = block.valid ? block.have[client] : kForever;
       const bool owed = !joiner || block.released > said_.tips.front()->at;
-      if (!owed && (!as_fetched || has == kForever)) has = -kForever;
+      if (!owed && !(as_fetched && (has != kForever || has_parent(block)))) has = -kForever;
       whole_.push_back(block.parent ? std::max(has, whole_[*block.parent]) : has);
     }
     std::inclusive_scan(whole_.rbegin(), whole_.rend(), whole_.rbegin(), std::ranges::min);

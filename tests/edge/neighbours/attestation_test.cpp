@@ -125,6 +125,23 @@ TEST_F(Attestations, ManyNetworksThatAskFirstLeaveAPlaceForOneMore) {
   EXPECT_EQ(messages_to<wire::Attested>(honest.path.remote, sent).size(), 1);
 }
 
+TEST_F(Attestations, ANeighbourThatAnswersOnlySomeRequestsLeavesNoAskerOut) {
+  wire::Channel busy = greet(at("100.2.0.1:5"));
+  wire::Channel rare = greet(at("100.1.0.1:5"));
+  const wire::Nonce first = next_ask();
+  answer(first, attest(first, relay_key));
+  size_t answers = 0;
+  for (uint8_t round = 1; round <= 9; ++round) {
+    busy.send(wire::AskAttestation{{round}});
+    if (round == 1) rare.send(wire::AskAttestation{{100}});
+    const wire::Nonce root = next_ask();
+    if (round % 3 != 0) continue;
+    const Sent sent = answer(root, attest(root, relay_key));
+    answers += messages_to<wire::Attested>(rare.path.remote, sent).size();
+  }
+  EXPECT_EQ(answers, 1);
+}
+
 TEST_F(Attestations, ABetterAnswerIsPassedOnAfterAWorseAndNoOtherIs) {
   wire::Channel asker = greet(at("100.1.0.1:5"));
   asker.send(wire::AskAttestation{{1}});

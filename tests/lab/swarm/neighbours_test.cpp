@@ -33,10 +33,10 @@ class StandInClient final : public Middleman {
       : exchange_(exchange), link_(link), sends_(sends) {}
 
   void send_train(const wire::Path& /*path*/, ByteView /*train*/, size_t /*stride*/) override {}
-  bool receive(const wire::Path& path, ByteView datagram, Instant now) override {
+  std::optional<ByteView> receive(const wire::Path& path, ByteView datagram, Instant now) override {
     const std::scoped_lock lock(exchange_.mutex);
     exchange_.got.push_back({path.remote, datagram.back(), now, monotonic_now() < now});
-    return false;
+    return std::nullopt;
   }
   Instant advance(Instant now) override {
     const std::scoped_lock lock(exchange_.mutex);

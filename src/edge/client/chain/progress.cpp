@@ -223,6 +223,10 @@ void Progress::complete_to(const Entry& entry) {
       listener_.on_gap(std::exchange(gap_, nullptr)->height, at->height - 1);
     }
   }
+  // A new client never fetches the block that it started from, so the chain must be able to return
+  // to that branch without it.
+  if (!path.empty() && path.back()->parent != complete_)
+    marks_.try_emplace({complete_->height, complete_->hash}, Mark{complete_, true, true});
   complete_ = &entry;
 }
 
