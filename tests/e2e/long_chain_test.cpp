@@ -75,6 +75,23 @@ TEST_F(LongChain, RelaysSignTheCheckpointAgainWithTheirNewKeys) {
   }));
 }
 
+TEST_F(LongChain, TheCertificateOutlastsARestartOfAllWhenNoMajorityComesBack) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(4, "", miner::long_chain_params()));
+  const miner::Mined tip = extend(700, 0);
+  for (const size_t relay : {0, 1}) ASSERT_TRUE(advertises(relay, tip.hash));
+  ASSERT_TRUE(eventually([&] {
+    const auto file = files_.relay_dir(0) / "data/certificate";
+    return exists(file) && Reader(read_file(file)).get<ledger::Anchor>().height > 500;
+  }));
+  for (const size_t relay : {0, 1, 2, 3}) crash(relay);
+  for (const size_t relay : {0, 1}) start(relay);
+  for (const size_t relay : {0, 1}) ASSERT_TRUE(advertises(relay, tip.hash));
+  Process follower(follow());
+  ASSERT_TRUE(reports(follower, "tip", tip.hash));
+  ASSERT_THAT(follower.stop(), Succeeds());
+  EXPECT_GT(stored_root(), 500);
+}
+
 TEST_F(LongChain, AClaimThatTheSecondReleaseStoredIsNeverPrinted) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "", ledger::ChainParams::regtest()));
   copy(std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/edge/runner/release-0.2.0/provisional",

@@ -28,6 +28,24 @@ void Certificate::check_again(const Roster& roster) {
                 [&](const auto& held) { return !is_valid({held.first, held.second}, roster); });
 }
 
+Bytes Certificate::to_bytes() const {
+  Bytes bytes;
+  append_plain(bytes, anchor_);
+  for (const auto& [relay, signature] : signatures_) append_plain(bytes, Vote{relay, signature});
+  return bytes;
+}
+
+Certificate Certificate::from_bytes(ByteView bytes, const Roster& roster) {
+  Reader in(bytes);
+  Certificate certificate(in.get<ledger::Anchor>());
+  while (in.ok() && in.rest().size() >= sizeof(Vote)) {
+    const auto vote = in.get<Vote>();
+    certificate.signatures_[vote.relay] = vote.signature;
+  }
+  certificate.check_again(roster);
+  return certificate;
+}
+
 bool Certificate::is_on(const ledger::Entry& tip) const {
   const ledger::Entry* entry = ledger::HeaderTree::ancestor(&tip, anchor_.height);
   return entry != nullptr && entry->header == anchor_.header;

@@ -77,6 +77,10 @@ class Certificate {
   // Drops the signatures that this roster does not stand for.
   void check_again(const Roster& roster);
 
+  // For a file. Damage loses signatures, and cannot make a false one count.
+  Bytes to_bytes() const;
+  static Certificate from_bytes(ByteView bytes, const Roster& roster);
+
   const ledger::Anchor& anchor() const { return anchor_; }
   bool signed_by(RelayId relay) const { return signatures_.contains(relay); }
   // `roster` must be the one by which the signatures were checked.

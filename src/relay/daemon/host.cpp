@@ -66,6 +66,25 @@ void Host::on_roster(const wire::RosterPtr& roster) {
   run(Worker::archive, keep, [](Instant) {});
 }
 
+void Host::on_certified(const Bytes& certificate) {
+  const auto keep = [file = data_dir_ / "certificate", certificate] {
+    try {
+      write_file(file, certificate);
+    } catch (const std::exception& error) {
+      spdlog::warn("the checkpoint's certificate is not kept: {}", error.what());
+    }
+  };
+  run(Worker::archive, keep, [](Instant) {});
+}
+
+Bytes Host::stored_certificate() const {
+  try {
+    return read_file(data_dir_ / "certificate");
+  } catch (const std::exception&) {
+    return {};
+  }
+}
+
 void Host::on_announced(const wire::Announcement& announcement) {
   trace("signed", announcement.holdings.tip.header.hash(),
         {{"work", announcement.holdings.work.hex()},

@@ -28,6 +28,9 @@ class Host final : public slowpath::Host {
   void on_timed(const slowpath::Stages& stages) override { stage_times_.add(stages); }
   void on_announced(const wire::Announcement& announcement) override;
   void on_roster(const wire::RosterPtr& roster) override;
+  void on_certified(const Bytes& certificate) override;
+  // Empty if there is none, or it cannot be read: the peers then give another.
+  Bytes stored_certificate() const;
 
   BlockLines& block_lines() { return block_lines_; }
   const StageTimes& stage_times() const { return stage_times_; }

@@ -209,11 +209,12 @@ class SlowDaemon {
 
   void start_logic() {
     std::random_device random;
-    logic_.emplace(slowpath::Setup{identity(), chain_, resources_.cache(), resources_.keyring(),
-                                   shared_.fast, resources_.order(), shared_.port, clients_, mesh_,
-                                   host_, uint64_t{random()} << 32 | random(),
-                                   config_.validator.has_value(), witnesses_.witnessed()},
-                   monotonic_now());
+    logic_.emplace(
+        slowpath::Setup{identity(), chain_, resources_.cache(), resources_.keyring(), shared_.fast,
+                        resources_.order(), shared_.port, clients_, mesh_, host_,
+                        uint64_t{random()} << 32 | random(), config_.validator.has_value(),
+                        witnesses_.witnessed(), host_.stored_certificate()},
+        monotonic_now());
     load_as_map();
   }
 

@@ -54,6 +54,8 @@ class Host {
   // Each new edition, before anyone can see it.
   virtual void on_announced(const wire::Announcement& /*announcement*/) {}
 
+  // A better certificate, to be given back as Setup::certificate at the next start.
+  virtual void on_certified(const Bytes& /*certificate*/) {}
   // A peer has given a newer signed roster. It is in force only after a reload() with it.
   virtual void on_roster(const wire::RosterPtr& /*roster*/) {}
 };
@@ -90,6 +92,7 @@ struct Setup {
   uint64_t seed = 0;           // new at every start
   bool has_validator = false;  // The built-in rules have BIP141 in force from the start.
   Witnessed witnessed;
+  Bytes certificate;
 };
 
 struct Report {

@@ -29,7 +29,7 @@ Progress::Progress(const HeaderTree& tree, const Options& options, Listener& lis
   if (memory.provisional && options.headers) {
     const Entry* complete = find(*options.headers, memory.complete ? memory.complete : memory.tip);
     if (complete != nullptr && memory.owed_from.value_or(UINT32_MAX) > complete->height) {
-      remember_chain(*complete);
+      remember_chain(complete);
       memory.owed_from = complete->height + 1;
     }
     if (memory.tip) memory.held.push_back(*memory.tip);
@@ -38,10 +38,10 @@ Progress::Progress(const HeaderTree& tree, const Options& options, Listener& lis
   load(memory);
 }
 
-void Progress::remember_chain(const Entry& complete) {
+void Progress::remember_chain(const Entry* complete) {
   former_.clear();
   replaced_ = 0;
-  for (const Entry* at = &complete; at != nullptr; at = at->parent) {
+  for (const Entry* at = complete; at != nullptr; at = at->parent) {
     former_.emplace_back(at->height, at->hash);
   }
   std::ranges::reverse(former_);
@@ -127,7 +127,7 @@ void Progress::restart(bool false_start) {
     memory.complete.reset();
     memory.owed_from.reset();
   } else if (complete_ != nullptr && !owed_from_ && find(tree_, memory.complete) == nullptr) {
-    remember_chain(gap_ != nullptr ? *gap_->parent : *complete_);
+    remember_chain(gap_ != nullptr ? gap_->parent : complete_);
   }
   // What was delivered from the old tree is not delivered again from the new.
   for (const auto& [place, mark] : marks_) {

@@ -58,7 +58,7 @@ class Progress {
   using Marks = std::map<Place, Mark>;
 
   void load(const Memory& memory);
-  void remember_chain(const ledger::Entry& complete);
+  void remember_chain(const ledger::Entry* complete);
   void find_fork(const ledger::Entry& tip);
   void find_held();
   void write(Memory& memory, size_t most_held) const;

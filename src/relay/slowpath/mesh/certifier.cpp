@@ -10,6 +10,14 @@ constexpr Duration kVoteTimeout = 150ms;
 
 }  // namespace
 
+Certifier::Certifier(Context& context, const Inventory& inventory, Mesh& mesh)
+    : context_(context),
+      inventory_(inventory),
+      mesh_(mesh),
+      held_(wire::Certificate::from_bytes(context.certificate, context.roster())) {
+  if (!held_.complete(context_.roster())) held_ = {};
+}
+
 void Certifier::reload() {
   held_.check_again(context_.roster());
   if (!held_.complete(context_.roster())) held_ = {};
@@ -56,6 +64,7 @@ void Certifier::consider(const wire::Certificate& certificate) {
   if (certificate.complete(context_.roster()) && certificate.is_on(inventory_.tip()) &&
       certificate.anchor().work >= held_.anchor().work) {
     held_ = certificate;
+    context_.host.on_certified(held_.to_bytes());
   }
 }
 

@@ -3,7 +3,8 @@
 // Each relay collects for itself. It asks the peers that it hears to sign its newest checkpoint,
 // until all have, so that a client whose roster lacks some of their keys still finds a majority. A
 // peer also answers with a better certificate of its own, which serves a relay that has restarted
-// or hears few peers. When the roster's relays or keys change, it collects anew.
+// or hears few peers. When the roster's relays or keys change, it collects anew. The host stores
+// the certificate, for when all relays stop and no majority comes back.
 //
 // A relay signs only what its own tree says, and takes only checkpoints that are on its own chain.
 #pragma once
@@ -15,8 +16,7 @@ namespace tessera::slowpath {
 
 class Certifier {
  public:
-  Certifier(Context& context, const Inventory& inventory, Mesh& mesh)
-      : context_(context), inventory_(inventory), mesh_(mesh) {}
+  Certifier(Context& context, const Inventory& inventory, Mesh& mesh);
 
   void reload();
   void on_ask(Peer& peer, const wire::AskVote& ask);
