@@ -71,6 +71,12 @@ chain, took 5.2 GB. 300 real processes on 60,000 blocks, which took 19 s, had th
 On idle machines, four seeds of `scenarios/scale/new-clients.toml` gave the last client its tip after 3.96,
 4.42, 4.73 and 4.89 s. The lab's clients ran 1.1 to 1.3 s late in the last three, and that counts against them.
 
+With checkpoints, on 100,000 blocks and a machine loaded to twice its cores, by turns with 0.2.0's design: 1,435 clients
+took 0.9 MB each for each block where they had taken 2.7 MB, and the swarm 26 core-seconds for 54. The times there say
+little. Of six runs, the two in which the swarm lagged under 0.7 s (300 clients) ended after 2.9 and 3.2 s, and the
+other four after 5.0 to 7.0 s; the old design's three ended after 3.6, 4.0 and 5.6 s. One real client that reached one
+relay, 300 ms away, had the tip of 3,000 blocks 1.7 s after its start.
+
 ## A client that runs for years
 
 Its tree grew by 200 MB a year, as the first release promises that entries last. Dropping entries under

@@ -124,7 +124,8 @@ relays; questions, datagrams of headers and descriptions, and the time from the 
 | 25 deep, then four times deeper | 4, 24, 415 ms | 10, 34, 355 ms | 43, 91, 165 ms |
 | Only down to a side branch that is growing; one holder is asked about a new side block | 4, 24, 415 ms | 9, 27, 355 ms | 35, 57, 265 ms |
 
-The last column got slower at its end, which was not traced. A question with a locator would need no guess of the
+A client's polls find a growing branch at a different end at each relay, so side blocks also wait one timeout while any
+holder's headers are being read. The last column got slower at its end, which was not traced. A question with a locator would need no guess of the
 depth, but released relays and neighbours would not answer it, so the guessing would have to stay beside it.
 
 ## A rival behind the tip
