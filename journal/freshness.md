@@ -75,7 +75,9 @@ its attestations until it has what they had when it was asked. Polls keep the 2 
 would make clients poll more.
 
 With the stricter checker, the old client failed 213 of 2,000 seeds, and 331 of 2,000 with neighbours. The new one failed
-neither of the new rules in 10,000 of each.
+neither of the new rules in 10,000 of each. Nine of those seeds had a client that was not `fresh` in a quiet spell. They led to
+the second row below, and to carrying skipped askers ([neighbour-chain.md](neighbour-chain.md)); the count was not repeated.
+On ports that dropped packets at three times their capacity, where blocks were over a minute late, no client broke P8.
 
 | Wrong guess | What showed it |
 |---|---|
