@@ -72,19 +72,21 @@ TEST_F(ThinLinks, AWideUplinkDoesNotWaitToBeAskedForAnUnseenBlock) {
   EXPECT_TRUE(world.run_until(given, 300ms));
 }
 
-TEST_F(ThinLinks, AFarClientsLastRequestsHaveSparesThatAreServedOnce) {
+TEST_F(ThinLinks, AFarClientThatLosesEveryOtherRequestIsServedOnceAndSoon) {
   ClientHost& far = settle({.line = {.down_mbit = 50}}, 100ms);
-  std::set<Bytes> seen;
+  std::set<uint64_t> seen;
   const auto loses_every_other = [&](Packet& packet) {
-    return wire::type_of(packet.bytes) != wire::Type::request ||
-           !seen.insert(packet.bytes).second || seen.size() % 2 == 0;
+    if (wire::type_of(packet.bytes) != wire::Type::request) return true;
+    const auto request = wire::parse<wire::Request>(wire::Sealed::split(packet.bytes)->payload);
+    return !seen.insert(request->token).second || seen.size() % 2 == 0;
   };
   const Interference tap = apply({{only(far.host()), relays(), Harm::none, loses_every_other}});
   const Block& block = mine({.bytes = kFullBytes});
   pool.submit(block);
-  EXPECT_TRUE(arrives(block, 1s));
+  // Three of the losses follow each other, and each costs a round trip of 200 ms.
+  EXPECT_TRUE(arrives(block, 1400ms));
   EXPECT_GT(seen.size(), 5U);
-  EXPECT_EQ(far.client().counters().timeouts, 0U);
+  EXPECT_LE(far.client().counters().timeouts, (seen.size() + 1) / 2);
   EXPECT_LT(far.client().counters().duplicate_bytes, kFullBytes / 10);
 }
 

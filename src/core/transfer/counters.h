@@ -13,6 +13,7 @@ struct FetchCounters {
   uint64_t neighbour_bytes = 0;  // that were new
   uint64_t duplicate_bytes = 0;
   uint64_t failed_checks = 0;
+  uint64_t answers = 0;  // to requests, other than `busy`
 };
 
 }  // namespace tessera::transfer

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "wire/envelope.h"
 
 namespace tessera::wire {
@@ -41,6 +42,8 @@ class Outbox {
   virtual ~Outbox() = default;
   // `train` is datagrams end to end, all but the last of `stride` bytes, kMaxTrainBytes at most.
   virtual void send_train(const Path& path, ByteView train, size_t stride) = 0;
+  // A request that is sent before then would be dropped.
+  virtual Instant takes_request_at() const { return kLongAgo; }
 
   void send(const Path& path, ByteView datagram) { send_train(path, datagram, datagram.size()); }
 };

@@ -132,7 +132,7 @@ struct Envelope {
   uint8_t version;
   uint8_t type;
   uint16_t epoch;
-  Pass pass;
+  Pass pass;  // From a fast path: for how many ms a request would queue.
   uint64_t id;
   uint32_t admitted;
   uint32_t counter;  // makes each datagram differ, so that the gate can drop repeats

@@ -173,26 +173,27 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
-// Among askers of one standing, the higher goes first.
-enum class Haste : uint8_t {
-  ordinary,
-  early,     // The asker needs long to finish, whatever the relay does.
-  foremost,  // It lacks little, is late, or is slow and far. Others lose little by it.
-};
-
 // Asks for bytes of a block's body or sketch. Sent as Type::request it goes to a relay's cache, and
-// as Type::archive_request to its store; pools and peers take either.
+// as Type::archive_request to its store; pools, peers and serving clients take either.
+//
+// It stands in its supplier's queue until it is served, for kRequestLife at most. To send it again
+// renews it and keeps its place. To send its token with no ranges withdraws it.
 struct Request {
   static constexpr Type kType = Type::request;
   static constexpr size_t kMaxRanges = 140;
   ledger::Hash block{};
   uint64_t token = 0;  // the reply echoes it
   Part part = Part::body;
-  Haste haste = Haste::ordinary;
+  uint8_t lost = 0;          // 255ths of it that make good what was lost from this supplier
   uint16_t patience_ms = 0;  // refuse rather than queue for longer
   List<Range, kMaxRanges> ranges;
-  TESSERA_FIELDS(block, token, part, haste, patience_ms, ranges)
+  TESSERA_FIELDS(block, token, part, lost, patience_ms, ranges)
+
+  bool withdraws() const { return ranges.empty(); }
+  std::span<const Range> range_span() const { return {ranges.data(), ranges.size()}; }
 };
+// Less than the pass that proved its address has left.
+inline constexpr Duration kRequestLife = 8s;
 
 // What a Request is on its way to a client that has offered the block.
 struct UploadRequest {
@@ -206,7 +207,7 @@ inline uint16_t to_wire_ms(Duration duration) {
   return static_cast<uint16_t>(std::clamp<int64_t>(duration / 1ms, 0, UINT16_MAX));
 }
 
-// Sent when a request's data does not leave at once.
+// Sent once for each time that a request comes, if its data does not leave at once.
 struct RequestStatus {
   static constexpr Type kType = Type::request_status;
   enum class State : uint8_t {

@@ -23,7 +23,7 @@ inline constexpr Duration kListingLife = 100s;
 
 struct Challenge {
   static constexpr Type kType = Type::challenge;
-  uint64_t answer = 0;
+  uint64_t answer = 0;  // Modulo 8 it is the stripe that the port owns.
 
   TESSERA_FIELDS(answer)
 };
@@ -95,10 +95,8 @@ struct Watch {
   static constexpr Type kType = Type::watch;
   enum class Interest : uint8_t {
     none,
-    blocks,    // once a block is whole
-    segments,  // as they come
-    first,     // The same, twice over: this neighbour is the client's way to the relays.
-    sketch,    // The same, and the sketch should follow.
+    blocks,  // once a block is whole
+    news,    // Also as soon as it is announced. Any higher value means the same.
   };
   uint64_t nonce = 0;
   Interest interest = Interest::none;
@@ -125,10 +123,10 @@ struct Have {
   static constexpr Type kType = Type::have;
   uint16_t segments = 0;  // Bit I: segment I. With all of them it has the sketch too.
   uint16_t wait_ms = 0;   // how long a request queues at present
-  bool sketch_follows = false;
+  bool unused = false;
   ByteView announcement;
 
-  TESSERA_FIELDS(segments, wait_ms, sketch_follows, announcement)
+  TESSERA_FIELDS(segments, wait_ms, unused, announcement)
 };
 
 }  // namespace tessera::wire

@@ -6,9 +6,11 @@
 
 namespace tessera::wire {
 
+// What a client has asked for of a block. An entry of no datagrams names the block of those that
+// follow: `socket` then holds 32 bits of its hash, and above them its size.
 struct Taken {
   uint64_t socket = 0;    // a hash of the client's address and port
-  int16_t datagrams = 0;  // negative if a request was refused after all
+  int16_t datagrams = 0;  // negative if a request was dropped after all
   TESSERA_FIELDS(socket, datagrams)
 };
 

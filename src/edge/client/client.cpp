@@ -1,11 +1,13 @@
 #include "client/client.h"
 
+#include <boost/container/small_vector.hpp>
 #include <set>
 
 #include "base/error.h"
 #include "client/chain/anchoring.h"
 #include "client/chain/progress.h"
 #include "client/diagnoser.h"
+#include "client/egress.h"
 #include "client/forecast_follower.h"
 #include "client/freshness.h"
 #include "client/neighbour_side.h"
@@ -14,6 +16,7 @@
 #include "client/submit/catch_up_offers.h"
 #include "client/submit/submitter.h"
 #include "client/submit/transaction_sender.h"
+#include "client/timers.h"
 #include "transfer/tracking/tracker.h"
 #include "wire/dispatch.h"
 
@@ -32,7 +35,7 @@ ledger::HeaderTree starting_tree(const Options& options) {
                          : ledger::HeaderTree(roster.chain);
 }
 
-Context make_context(const Options& options, wire::Outbox& outbox, transfer::Assembler& assembler,
+Context make_context(const Options& options, Egress& outbox, transfer::Assembler& assembler,
                      Listener& listener, Instant now) {
   wire::Entropy entropy(options.randomness);
   const wire::Stamps stamps(entropy.word());
@@ -67,6 +70,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
                        Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
+  void update_budget(Instant now);
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
   void require_a_way(const wire::Roster& roster) const;
@@ -121,7 +125,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void adopt_own_block(const Entry& entry, Instant now);
 
   Options options_;
-  MeteredOutbox outbox_;
+  Egress egress_;
   Context context_;
   ledger::HeaderTree tree_;
   std::vector<ledger::HeaderTree> old_trees_;  // so that their entries last
@@ -148,6 +152,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   ledger::Work announced_work_;
   uint64_t datagrams_ = 0;
   uint64_t dropped_ = 0;
+  uint64_t answers_ = 0;  // to requests, that have paid for the next
   Instant contacts_due_ = kLongAgo;
   Instant review_at_ = kLongAgo;
   NeighbourSide neighbours_;
@@ -156,15 +161,15 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
 Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
                    Listener& listener, Instant now)
     : options_(std::move(options)),
-      outbox_(outbox),
-      context_(make_context(options_, outbox_, assembler, listener, now)),
+      egress_(outbox),
+      context_(make_context(options_, egress_, assembler, listener, now)),
       tree_(starting_tree(options_)),
       progress_(tree_, options_, listener),
       freshness_(tree_, options_.roster->relays.size(), now),
       fetcher_(assembler, *this, options_.pool_key.has_value()),
       tracker_(tree_, fetcher_, *this, false),
       subscriptions_(context_),
-      uploads_(uplink_, outbox_),
+      uploads_(uplink_, egress_),
       catch_up_offers_(context_, tree_, uploads_),
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
                    anchoring_, uploads_, submitter_, roster_watch_, contacts_due_},
@@ -379,33 +384,49 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
   take_block(download.block(), entry, now);
 }
 
+void Client::Impl::update_budget(Instant now) {
+  Egress::Duties duties{.neighbours = neighbours_.all().neighbourhood().members().size(),
+                        .submits = options_.pool_key || !submitter_.idle()};
+  for (const Contact& contact : contacts_) {
+    duties.relay_paths += contact.sources().size();
+    duties.addresses += contact.addresses();
+    duties.admitted |= contact.has_session();
+    duties.served |= contact.serves() && now < contact.last_answered() + 2 * kPollPeriod;
+  }
+  egress_.set_duties(duties);
+}
+
 Instant Client::Impl::advance_contacts(Instant now) {
   if (now < contacts_due_) return contacts_due_;
-  const bool alone = freshness_.status().value_or(Status::stale) == Status::stale;
-  // If only a block is late, more polls would add to the load that made it so.
-  const bool only_late = subscriptions_.nearest() != nullptr &&
-                         subscriptions_.nearest()->serves() && fetches_blocks(now);
+  update_budget(now);
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
-  const bool needs_all = options_.pool_key || (alone && !only_late) || !submitter_.idle() ||
-                         freshness_.doubts_a_tip(progress_.tip().work);
-  Contact* near = needs_all ? nullptr : subscriptions_.nearest();
-  const bool one_serves = std::ranges::count_if(contacts_, &Contact::serves) == 1;
-  // Its news decides how the others are polled, so it goes first.
-  if (near != nullptr) near->advance(alone, one_serves && near->serves(), nullptr, now);
+  const Contact::Company company{.alone = std::ranges::none_of(contacts_, &Contact::serves),
+                                 .submitting = !submitter_.idle(),
+                                 .near = subscriptions_.nearest(),
+                                 .needs_all = options_.pool_key || !submitter_.idle() ||
+                                              freshness_.doubts_a_tip(progress_.tip().work)};
+  // The near relay's news decides how the others are polled, so it goes first. They take turns.
+  boost::container::small_vector<Contact*, 16> rota;
+  for (Contact& contact : contacts_) rota.push_back(&contact);
+  std::ranges::sort(rota, {}, [&](const Contact* each) {
+    return std::tuple(each != company.near, each->last_polled(), each->id());
+  });
   contacts_due_ = kNever;
-  for (Contact& contact : contacts_) {
-    const bool sole = one_serves && contact.serves();
-    contacts_due_ = std::min(contacts_due_, contact.advance(alone, sole, near, now));
-  }
+  for (Contact* contact : rota)
+    contacts_due_ = std::min(contacts_due_, contact->advance(company, now));
   // Reviews ride on polls, so that an idle client wakes for nothing else.
   if (options_.follow && (now >= review_at_ || subscriptions_.adrift(now))) {
     review_at_ = now + kReviewPeriod;
     subscriptions_.renew(contacts_, now);
     catch_up_offers_.look(contacts_, progress_.tip(), now);
-  } else if (options_.follow && review_at_ <= now + 50ms) {
-    contacts_due_ = std::min(contacts_due_, review_at_);
+    for (const Contact& contact : contacts_) {
+      if (contact.resubscribe_at() > now)
+        review_at_ = std::min(review_at_, contact.resubscribe_at());
+    }
   }
+  if (options_.follow && review_at_ <= now + 100ms)
+    contacts_due_ = std::min(contacts_due_, review_at_);
   for (size_t i = 0; const Contact& contact : contacts_)
     freshness_.on_polled(i++, contact.proof(), contact.hears_half(), contact.answer_due());
   contacts_due_ = std::min(contacts_due_, freshness_.update(progress_.complete_work(), now));
@@ -438,13 +459,17 @@ void Client::Impl::review_route(Instant now) {
 }
 
 Instant Client::Impl::advance(Instant now, WallTime wall) {
+  egress_.set_time(now);
+  const uint64_t answers = fetcher_.counters().answers + forecast_.counters().answers;
+  egress_.on_answers(answers - std::exchange(answers_, answers));
   if (wire::RosterPtr newer = roster_watch_.advance(contacts_, neighbours_.all(), now)) {
     set_roster(std::move(newer), now);
   }
   Instant next = advance_uplink(now);
+  if (!submitter_.idle()) contacts_due_ = kLongAgo;  // It may have called for a poll.
   tracker_.advance(now, wall);
   next = std::min(next, anchoring_.advance(now, wall));
-  if (fetches_blocks(now)) forecast_.stop_fetching();
+  if (fetches_blocks(now)) forecast_.pause(now);
   next = std::min(next, fetcher_.advance(now));
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, wall));
@@ -452,10 +477,6 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   diagnoser_.advance(now, wall);
   review_route(now);
   next = std::min(next, neighbours_.advance(now, wall));
-  // After the polls, since each sets the time of the next.
-  if (!submitter_.idle()) {
-    for (Contact& contact : contacts_) contacts_due_ = std::min(contacts_due_, contact.hurry(now));
-  }
   uploads_.meter(now);
   if (options_.forecasts) {
     next = std::min(next, forecast_.advance(subscriptions_.nearest(), fetches_blocks(now), now));
@@ -471,7 +492,9 @@ Client::~Client() = default;
 
 void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
   ++impl_->datagrams_;
+  impl_->egress_.set_time(arrived);
   const bool taken = impl_->receive(path, datagram, arrived);
+  if (taken && Egress::is_answer(datagram)) impl_->egress_.on_answers(1);
   if (!taken) ++impl_->dropped_;
   impl_->diagnoser_.on_datagram(datagram, taken, arrived);
 }
@@ -482,6 +505,7 @@ void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) 
   impl_->contacts_due_ = kLongAgo;
   const transfer::RangeSet unconfirmed = impl_->transactions_.unconfirmed(*block);
   impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
+  impl_->update_budget(now);
 }
 
 void Client::withdraw(const ledger::Hash& block) { impl_->submitter_.give_up(block, false); }
@@ -529,7 +553,7 @@ std::optional<uint32_t> Client::hops(Instant now) const { return impl_->neighbou
 
 Counters Client::counters() const {
   return {impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_,
-          impl_->forecast_.bytes_fetched()};
+          impl_->forecast_.counters().data_bytes};
 }
 
 Memory Client::memory() const {

@@ -119,10 +119,14 @@ Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
     return kNever;
   }
   if (!source_) {
-    source_ = std::make_shared<transfer::Source>(transfer::Source{
-        .link = path.link, .path = transfer::PathEstimator(path.path.rtt(), kLeeway)});
+    source_ = std::make_shared<transfer::Source>(
+        transfer::Source{.channel = {.counter = static_cast<uint32_t>(context_.entropy.word())},
+                         .link = path.link,
+                         .path = transfer::PathEstimator(path.path.rtt(), kLeeway)});
   }
-  source_->channel = path.channel;
+  // It keeps its own count of datagrams, so that it can withdraw at any time.
+  source_->channel = {path.channel.outbox, path.channel.path,       path.channel.session, false,
+                      path.channel.pass,   source_->channel.counter};
   source_->usable = path.usable;
   Instant next = kNever;
   size_t left = 0;
@@ -138,7 +142,6 @@ Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
     }
     next = fetcher_.advance(now);
   } while (wanted_.size() < left);
-  path.channel.counter = source_->channel.counter;
   return now < fetch_at_ ? std::min(next, fetch_at_) : next;
 }
 
@@ -147,9 +150,7 @@ Instant ForecastFollower::report(transfer::Source& path, Instant now) {
   if (ask || now >= report_at_) {
     const wire::Follow follow{ask ? Wish::list : Wish::report, held_,
                               wire::to_wire_ms(path.path.rtt())};
-    // If the last report is lost, the block's recipe will not use the last page.
-    const bool last = std::exchange(reported_end_, held_.end) != held_.end && wanted_.empty();
-    last ? path.channel.send_twice(follow) : path.channel.send(follow);
+    path.channel.send(follow);
     report_at_ = now + kRenewal;
   }
   if (ask)

@@ -14,9 +14,7 @@ namespace tessera::client {
 class ForecastFollower final : transfer::Fetcher::Owner {
  public:
   explicit ForecastFollower(Context& context)
-      : context_(context), fetcher_(context.assembler, *this, false) {
-    fetcher_.style().unhurried = true;
-  }
+      : context_(context), fetcher_(context.assembler, *this, false) {}
 
   void on_list(const Contact& from, transfer::Source& source, const wire::PageList& list,
                Instant now);
@@ -27,15 +25,16 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   bool on_status(const wire::RequestStatus& status, Instant arrived) {
     return fetcher_.on_status(status, arrived);
   }
-  // Frees the link for a block. The pages under way are fetched afresh.
-  void stop_fetching();
+  // Frees the link for a block.
+  void pause(Instant now) { fetcher_.pause(now); }
   // `relay` may be null. `busy`: a block is being fetched.
   Instant advance(Contact* relay, bool busy, Instant now);
 
-  uint64_t bytes_fetched() const { return fetcher_.counters().data_bytes; }
+  const transfer::FetchCounters& counters() const { return fetcher_.counters(); }
 
  private:
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
+  void stop_fetching();
   void change_relay(Contact* relay, Instant now);
   void note_held(Instant now);
   Instant fetch(transfer::Source& path, Instant now);
@@ -58,7 +57,6 @@ class ForecastFollower final : transfer::Fetcher::Owner {
 
   Instant ask_at_ = kLongAgo;
   uint32_t unanswered_ = 0;
-  uint32_t reported_end_ = 0;
   Instant report_at_ = kNever;
 };
 

@@ -29,8 +29,8 @@ bool finds_neighbours(const Options& options) {
 
 class NeighbourSide::NeighbourTaker final : public Taker {
  public:
-  NeighbourTaker(neighbours::Neighbourhood& neighbourhood, std::shared_ptr<Neighbour> neighbour)
-      : neighbourhood_(neighbourhood), neighbour_(std::move(neighbour)) {}
+  explicit NeighbourTaker(std::shared_ptr<Neighbour> neighbour)
+      : neighbour_(std::move(neighbour)) {}
 
   const Neighbour* neighbour() const { return neighbour_.get(); }
   std::optional<wire::RelayId> relay() const override { return std::nullopt; }
@@ -40,13 +40,11 @@ class NeighbourSide::NeighbourTaker final : public Taker {
   transfer::Source* best_path(Instant now) const override {
     return transfer::best_path(paths(), now);
   }
-  void mend(Instant sent, Instant now) override {
-    neighbourhood_.poll_within(*neighbour_, now - sent);
-  }
+  // A stalled submission has all neighbours polled.
+  void mend(Instant /*sent*/, Instant /*now*/) override {}
   Instant mended() const override { return neighbour_->renewed(); }
 
  private:
-  neighbours::Neighbourhood& neighbourhood_;
   std::shared_ptr<Neighbour> neighbour_;
   std::optional<uint32_t> rank_;
 };
@@ -105,6 +103,8 @@ bool NeighbourSide::at_serving_port(const wire::Path& path, ByteView datagram, I
   for (const Contact& contact : parts_.contacts) {
     if (!sealed || !sealed->to_client() || !contact.authenticates(*sealed)) continue;
     return wire::dispatch(*sealed, [&](const wire::Challenge& challenge) {
+      parts_.fetcher.suppliers().stripe =
+          transfer::stripe_segments(challenge.answer % transfer::kStripes);
       server.enlister.on_challenge(contact.id(), path.remote, challenge, arrived);
     });
   }
@@ -231,8 +231,7 @@ void NeighbourSide::rank_takers(Instant now) {
   for (uint32_t rank = 0; const auto& neighbour : neighbours_.upstream(now)) {
     auto taker = std::ranges::find(takers_, neighbour.get(), &NeighbourTaker::neighbour);
     if (taker == takers_.end()) {
-      taker = takers_.insert(
-          taker, std::make_shared<NeighbourTaker>(neighbours_.neighbourhood(), neighbour));
+      taker = takers_.insert(taker, std::make_shared<NeighbourTaker>(neighbour));
       parts_.submitter.add(**taker);
     }
     (*taker)->set_rank(rank++);
@@ -270,7 +269,8 @@ std::optional<ServingView> NeighbourSide::serving(Instant now) const {
   const neighbours::Server* server = neighbours_.server();
   if (server == nullptr) return std::nullopt;
   return ServingView{server->enlister.listed_at(now), server->watchers.size(),
-                     server->port.sent_bytes(), server->offers.carried()};
+                     server->port.sent_bytes() + server->requests.sent_bytes(),
+                     server->offers.carried()};
 }
 
 std::optional<uint32_t> NeighbourSide::hops(Instant now) const {

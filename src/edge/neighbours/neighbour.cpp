@@ -25,6 +25,8 @@ Neighbour::Neighbour(const wire::Path& path, uint8_t place, Origin its_origin, c
           .path = transfer::PathEstimator(kAssumedRtt, kLeeway),
           .neighbour = true})),
       origin(its_origin),
+      stripe(transfer::stripe_segments(transfer::stripe_of(path.remote))),
+      joined(now),
       stamps_(setup.entropy.word()),
       poll_at_(now) {}
 

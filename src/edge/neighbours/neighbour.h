@@ -34,6 +34,12 @@ class Neighbour {
   bool has_session(Instant now) const { return now < greeted_ + wire::kGreetingLife; }
   // It has had its chance to answer.
   bool given_up() const { return unanswered_ > kQuickPolls; }
+  // It has lied, or has failed twice as an owner.
+  bool discredited() const {
+    return source->lied || source->strikes >= transfer::Source::kStrikesOut;
+  }
+  // When it last brought a block's bytes, a new tip or an attestation.
+  Instant last_of_use() const { return std::max(source->delivered, attested); }
   Interest interest() const { return interest_; }
   // When a new session last began. What was sent before may have been lost.
   Instant renewed() const { return renewed_; }
@@ -56,6 +62,8 @@ class Neighbour {
 
   const transfer::SourcePtr source;
   const Origin origin;
+  const transfer::Segments stripe;
+  const Instant joined;
   Instant attested = kLongAgo;  // when it last passed on an attestation
   ledger::Work told_work{};     // the most in the announcements that it has passed on
 

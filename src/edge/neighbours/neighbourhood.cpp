@@ -8,61 +8,75 @@ using Kind = Origin::Kind;
 // journal/neighbour-directory.md has the reach that these numbers give.
 constexpr size_t kMostNear = 8;
 constexpr size_t kMostFar = 24;
-constexpr size_t kWatched = 12;
-// One that passes nothing on needs fewer: each costs a datagram for each block.
+// Each costs a datagram for each block. With a relay in reach they matter only as a hijack begins.
+constexpr size_t kWatchedBesideRelays = 4;
 constexpr size_t kWatchedByALeaf = 8;
-constexpr size_t kWatchedNear = 4;
+constexpr size_t kWatchedByAServer = 12;
 // The answers to one list come within this, and are judged together.
 constexpr Duration kChoiceDelay = 400ms;
 constexpr Duration kChoicePeriod = 20s;
-// A pool that has relays is served first there.
-constexpr Duration kPoolsHandicap = 150ms;
+// What is not a herd costs the relays little, and a volunteer something.
+constexpr Duration kHandicapBesideRelays = 150ms;
 
 }  // namespace
 
-std::optional<size_t> Neighbourhood::place_for(Origin origin) const {
+std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Origin origin) const {
   std::array<size_t, wire::kMaxRelays> listed_by{};
+  std::array<size_t, transfer::kStripes> owners{};
   size_t of_kind = 0;
   for (size_t place = 0; const auto& member : members_) {
+    const bool failed = member->given_up() || member->discredited();
     if (member->origin.kind == origin.kind) {
-      const bool failed = member->given_up() || member->source->lied;
       if (failed && origin.kind != Kind::named) return place;
       ++of_kind;
       ++listed_by[member->origin.relay];
     }
+    owners[transfer::stripe_index(member->stripe)] += failed ? 0 : 1;
     ++place;
   }
   constexpr std::array kMost{kMostNamed, kMostNear, kMostFar};
   if (of_kind < kMost.at(static_cast<size_t>(origin.kind))) return members_.size();
 
-  const auto fullest = std::ranges::max_element(listed_by);
-  if (*fullest <= listed_by[origin.relay] + 1) return std::nullopt;
-  std::optional<size_t> slowest;
-  const auto time_of = [&](size_t place) { return members_[place]->source->path.expected_time(); };
+  const Instant idle_since = tips_moved_.full() ? tips_moved_.front() : kLongAgo;
+  const size_t own_owners = owners[transfer::stripe_of(address)];
+  std::optional<std::tuple<size_t, Duration, size_t>> worst;
   for (size_t place = 0; place < members_.size(); ++place) {
-    const Origin& its = members_[place]->origin;
-    if (its.kind != origin.kind || its.relay != fullest - listed_by.begin()) continue;
-    if (!slowest || time_of(place) > time_of(*slowest)) slowest = place;
+    const Neighbour& member = *members_[place];
+    const size_t its_list = listed_by[member.origin.relay];
+    const size_t its_owners = owners[transfer::stripe_index(member.stripe)];
+    if (member.origin.kind != origin.kind ||
+        (member.origin.relay != origin.relay && its_list <= listed_by[origin.relay])) {
+      continue;
+    }
+    const bool idle = std::max(member.last_of_use(), member.joined) < idle_since;
+    const bool spare = member.last_of_use() == kLongAgo && its_owners > own_owners + 1;
+    const bool last_owner = its_owners == 1 && own_owners > 0;
+    if ((idle && !last_owner) || spare || its_list > listed_by[origin.relay] + 1)
+      worst = std::max(
+          worst, std::optional(std::tuple(its_owners, member.source->path.expected_time(), place)));
   }
-  return slowest;
+  return worst ? std::optional(std::get<2>(*worst)) : std::nullopt;
 }
 
 void Neighbourhood::add(const wire::Endpoint& address, Origin origin, Instant now) {
   const std::optional<uint16_t> local = setup_.local_for(address);
   if (!local || std::ranges::count(members_, address, &Neighbour::address) > 0) return;
-  const std::optional<size_t> place = place_for(origin);
+  const std::optional<size_t> place = place_for(address, origin);
   if (!place) return;
   if (*place == members_.size()) members_.emplace_back();
   std::shared_ptr<Neighbour>& member = members_[*place];
   if (member) {
     on_leaving_(*member);
-    member->source->usable = false;
+    member->source->usable = member->source->guide = false;
     setup_.tracker.remove_neighbour(member->holder());
     if (needs_.guide == member.get()) needs_.guide = nullptr;
   }
   member = std::make_shared<Neighbour>(wire::Path{address, *local}, static_cast<uint8_t>(*place),
                                        origin, setup_, now);
   setup_.tracker.add_neighbour(member->holder(), {member->source});
+  std::vector<transfer::SourcePtr>& sources = setup_.fetcher.suppliers().neighbours;
+  sources.resize(members_.size());
+  sources[*place] = member->source;
   ++changes_;
   due_ = kLongAgo;
 }
@@ -90,8 +104,16 @@ void Neighbourhood::on_watching(Neighbour& neighbour, const wire::Watching& watc
   neighbour.on_watching(watching, arrived);
 }
 
-void Neighbourhood::set_needs(const Needs& needs) {
-  if (std::exchange(needs_, needs) != needs) due_ = choose_at_ = kLongAgo;
+void Neighbourhood::set_needs(const Needs& needs, Instant now) {
+  if (const ledger::Entry* tip = &setup_.host.tip(); std::exchange(tip_, tip) != tip)
+    tips_moved_.push_back(now);
+  if (needs == needs_) return;
+  if (needs_.direct && !needs.direct) {
+    for (const auto& member : members_) member->source->stripe = 0;
+  }
+  needs_ = needs;
+  choose_watched(now);
+  due_ = kLongAgo;
 }
 
 void Neighbourhood::poll_within(Neighbour& neighbour, Duration gap) {
@@ -107,29 +129,28 @@ void Neighbourhood::choose_watched(Instant now) {
   std::ranges::stable_sort(ranked, {}, [](const Neighbour* neighbour) {
     // One that is watched stays so until another is clearly better.
     const Duration time = neighbour->source->path.expected_time();
-    return std::tuple(!neighbour->answers(), neighbour->source->lied,
+    return std::tuple(!neighbour->answers(), neighbour->discredited(),
                       neighbour->interest() == Interest::none ? time : time * 3 / 4);
   });
   answering_ = std::ranges::count_if(ranked, &Neighbour::answers);
   const auto is_near = [](const Neighbour* each) {
     return each->origin.kind == Kind::near && each->answers();
   };
-  size_t near_left = std::min<size_t>(kWatchedNear, std::ranges::count_if(ranked, is_near));
-  size_t others_left = (needs_.serves ? kWatched : kWatchedByALeaf) - near_left;
-  const Interest usual = needs_.serves ? Interest::segments : Interest::blocks;
+  const size_t most = needs_.direct ? kWatchedBesideRelays : kWatchedByALeaf;
+  size_t near_left = std::min<size_t>(most / 2, std::ranges::count_if(ranked, is_near));
+  size_t others_left = (needs_.serves && !needs_.direct ? kWatchedByAServer : most) - near_left;
   for (Neighbour* neighbour : ranked) {
     size_t& left = is_near(neighbour) && near_left > 0 ? near_left : others_left;
     const bool watched =
         neighbour->answers() && (left > 0 || neighbour->origin.kind == Kind::named);
     if (watched && left > 0) --left;
-    Interest interest = watched ? usual : Interest::none;
-    if (neighbour == needs_.guide) {
-      interest = setup_.assembler.knows_transactions() && !neighbour->source->lied
-                     ? Interest::sketch
-                     : Interest::first;
-    }
-    neighbour->set_interest(interest);
-    neighbour->source->handicap = setup_.pool && needs_.direct ? kPoolsHandicap : 0s;
+    transfer::Source& source = *neighbour->source;
+    source.guide = neighbour == needs_.guide;
+    source.handicap = needs_.direct ? kHandicapBesideRelays : 0s;
+    if (needs_.direct) source.stripe = neighbour->stripe;
+    neighbour->set_interest(source.guide ? Interest::news
+                            : watched    ? Interest::blocks
+                                         : Interest::none);
   }
 }
 

@@ -1,11 +1,17 @@
 // The neighbours that a client knows, and which of them it watches.
 //
-// It knows those that it was given by name, up to 8 in its own AS and 24 elsewhere. A listed one
-// keeps its place for as long as it answers and does not lie, so new servers cannot push out those
-// that have served well; but no relay's list keeps more places than another's. It watches the
-// eight that answer soonest (twelve if it serves), four of them from its own AS. The others are in
-// reserve, with their sessions ready.
+// 1. It knows those that it was given by name, up to 8 in its own AS and 24 elsewhere. All have
+//    their sessions ready, and each owns a stripe.
+// 2. A listed one keeps its place by being of use. It yields to a newcomer once it has failed, or
+//    has brought nothing for four tips. So places rotate, and to be listed first gains nothing.
+// 3. One that has not been of use yet also yields to even out the stripes.
+// 4. No relay's list takes places from one that has fewer.
+// 5. While a relay is in reach it watches the four that answer soonest, and otherwise eight, or
+//    twelve if it serves. Half of the first eight are from its own AS.
+// 6. With no relay in reach, only one that has since shown a way to them is asked as an owner.
 #pragma once
+
+#include <boost/circular_buffer.hpp>
 
 #include "neighbours/neighbour.h"
 
@@ -42,20 +48,22 @@ class Neighbourhood {
 
   bool on_greeting(const wire::Greeting& greeting, Instant arrived);
   void on_watching(Neighbour& neighbour, const wire::Watching& watching, Instant arrived);
-  void set_needs(const Needs& needs);
+  void set_needs(const Needs& needs, Instant now);
   void poll_within(Neighbour& neighbour, Duration gap);
 
   // `terms` gives a poll's work and marks.
   Instant advance(const std::function<wire::Watch()>& terms, Instant now);
 
  private:
-  std::optional<size_t> place_for(Origin origin) const;
+  std::optional<size_t> place_for(const wire::Endpoint& address, Origin origin) const;
   void choose_watched(Instant now);
 
   const Setup& setup_;
   std::function<void(const Neighbour&)> on_leaving_;
   Members members_;  // by place
   Needs needs_;
+  const ledger::Entry* tip_ = nullptr;  // only ever compared
+  boost::circular_buffer<Instant> tips_moved_{4};
   size_t answering_ = 0;
   uint64_t changes_ = 0;
   Instant choose_at_ = kNever;

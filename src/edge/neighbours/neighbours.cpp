@@ -27,7 +27,7 @@ void Neighbours::serve(const wire::Endpoint& address, double mbit) {
   server_ = std::make_unique<Server>(
       setup_, chain_, address, mbit,
       [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
-  setup_.fetcher.style().passes_on = true;
+  setup_.fetcher.suppliers().serves = true;
 }
 
 bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
@@ -56,6 +56,7 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
   if (const auto attestation = chain_.on_attested(from, attested, now)) {
     heard_work_ = std::max(heard_work_, attestation->work);
   }
+  if (from != nullptr && from->attested != kLongAgo) from->source->stripe = from->stripe;
 }
 
 void Neighbours::on_announcement(const wire::Announcement& announcement,
@@ -108,7 +109,7 @@ Instant Neighbours::chase(bool direct, Instant now) {
   chase_at_ = now + kChasePeriod;
   const auto moving = [&](const transfer::Fetcher::Job& job) {
     const transfer::Download& download = *job.download;
-    return download.spares_relays(now) ||
+    return now < download.excused_until() ||
            (download.bytes_received() > 0 && now < download.last_progress() + kChasePeriod);
   };
   const bool stuck = now >= behind_since_ + (direct ? kRelaysGrace : kChasePeriod) &&
@@ -131,8 +132,13 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   const bool direct = this->direct(now);
   if (finds_) finder_.advance(now);
   const bool trades = in_reach && !setup_.pool && neighbourhood_.answering() >= kEnoughForAHerd;
-  setup_.fetcher.style().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
+  setup_.fetcher.suppliers().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
 
+  const auto set_needs = [&] {
+    neighbourhood_.set_needs(
+        {direct, server_ != nullptr, chain_.guide(), setup_.fetcher.counters().failed_checks}, now);
+  };
+  set_needs();  // A search begins with those that are watched.
   Instant next = server_ ? server_->advance(now, wall) : kNever;
   // What has failed an offerer's relays may fail these too, and the next hop should then be known.
   next = std::min(next, chain_.advance(direct && !passes_up(now), now));
@@ -148,8 +154,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   }
   if (in_reach) next = std::min(next, direct_until);
   if (follows_) next = std::min(next, chase(direct, now));
-  neighbourhood_.set_needs(
-      {direct, server_ != nullptr, chain_.guide(), setup_.fetcher.counters().failed_checks});
+  set_needs();
   return std::min(next, neighbourhood_.advance([this] { return news_.terms(); }, now));
 }
 

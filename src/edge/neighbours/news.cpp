@@ -49,14 +49,14 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
 
   const transfer::SourcePtr& source = neighbour.source;
   source->note_wait(have.wait_ms * 1ms, now);
+  if (holdings.work > neighbour.told_work && holdings.work >= setup_.host.tip().work)
+    source->delivered = now;
   // It passes on each relay's word. One that is behind must not end the search for another's tip.
   neighbour.told_work = std::max(neighbour.told_work, holdings.work);
   if (holdings.work < neighbour.told_work && settled(blocks_of(holdings))) return news;
   setup_.tracker.on_holdings(neighbour.holder(), holdings, {}, now);
   if (const ledger::Entry* entry = setup_.tracker.fetchable(holdings.tip)) {
-    const uint64_t token =
-        have.sketch_follows ? transfer::push_token(source->channel.session, entry->hash) : 0;
-    setup_.fetcher.fetch_from_relay(holdings.tip, entry->hash, source, {token, 0, have.segments},
+    setup_.fetcher.fetch_from_relay(holdings.tip, entry->hash, source, {.segments = have.segments},
                                     setup_.tracker.urgent(*entry), now);
   }
   return news;

@@ -10,7 +10,8 @@ Server::Server(const Setup& setup, Chain& chain, const wire::Endpoint& address, 
                Offers::PassUp pass_up)
     : port(setup.outbox, mbit, {setup.entropy.word(), setup.entropy.word()}),
       stock(setup),
-      watchers(setup, stock, queue),
+      requests(setup, port, stock),
+      watchers(setup, stock, requests),
       offers(setup, stock, std::move(pass_up)),
       enlister(setup, address, mbit),
       setup_(setup),
@@ -45,7 +46,7 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
            leads_to(setup_.tracker.best_tip());
   };
   return wire::dispatch(
-      sealed, [&](const wire::Request& request) { queue.add(channel, request, now); },
+      sealed, [&](const wire::Request& request) { requests.on_request(channel, request, now); },
       [&](const wire::Watch& watch) { watchers.on_watch(channel, watch, now); },
       [&](const wire::GetHeaders& request) {
         transfer::send_headers(channel, setup_.tree, request, listed);
@@ -90,7 +91,7 @@ Instant Server::advance(Instant now, WallTime wall) {
   enlister.advance(now);
   Instant next = offers.advance(now, wall);
   next = std::min(next, watchers.advance(now));
-  return std::min(next, queue.advance(now));
+  return std::min(next, requests.advance(now));
 }
 
 }  // namespace tessera::neighbours

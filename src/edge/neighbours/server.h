@@ -22,7 +22,7 @@ class Server {
 
   ServingPort port;
   Stock stock;
-  SendQueue queue{port, stock};
+  Requests requests;
   Watchers watchers;
   Offers offers;
   Enlister enlister;

@@ -19,10 +19,8 @@ uint64_t tick_at(Instant now) { return now.time_since_epoch() / kTick; }
 ServingPort::ServingPort(wire::Outbox& outbox, double mbit, const wire::Secret& secret)
     : outbox_(outbox),
       secret_(secret),
-      cap_(transfer::mbit_to_bytes_per_s(mbit)),
-      greetings_(cap_.rate() * kGreetingPart) {
-  spent_to_.fill(kLongAgo);
-}
+      cap_(transfer::mbit_to_bytes_per_s(mbit), 1 / transfer::Port::kDeepestCut),
+      greetings_(cap_.rate() * kGreetingPart) {}
 
 wire::Secret ServingPort::secret_for(const wire::Endpoint& address, uint64_t tick) const {
   wire::SipHash hash(secret_);
@@ -63,8 +61,7 @@ std::optional<wire::Channel> ServingPort::open(const wire::Path& path, const wir
 
 void ServingPort::send_train(const wire::Path& path, ByteView train, size_t stride) {
   if (cap_.free_at() > now_ + kMostBacklog) return;
-  const size_t bytes =
-      train.size() + (train.size() + stride - 1) / stride * transfer::framing_bytes(path);
+  const size_t bytes = transfer::wire_bytes(path, train, stride);
   cap_.charge(bytes, now_);
   sent_bytes_ += bytes;
   outbox_.send_train(path, train, stride);

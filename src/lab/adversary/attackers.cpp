@@ -184,7 +184,7 @@ wire::Request grasping_request(const ledger::Hash& block, uint32_t body_bytes, u
   const auto begin = static_cast<uint32_t>(model::scramble(token) % (body_bytes - size + 1));
   return {.block = block,
           .token = token,
-          .haste = wire::Haste::foremost,
+
           .patience_ms = UINT16_MAX,
           .ranges = {{begin, begin + size}}};
 }

@@ -33,7 +33,7 @@ struct RelayHost::Memory {
   fastpath::State state;
   std::vector<fastpath::ShareLine> accounts;
   fastpath::Order order{state, accounts, cache, keyring.pass_key()};
-  transfer::Pacer port;
+  transfer::Port port;
 };
 
 RelayHost::RelayHost(World& world, const wire::RosterRelay& listed)

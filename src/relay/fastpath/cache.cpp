@@ -7,9 +7,6 @@
 
 namespace tessera::fastpath {
 
-// A crowd can take a missed block too, so most blocks must never count as one.
-constexpr Duration kMissedUntil = 3 * kDeadline;
-
 struct Cache::Slot {
   // Unique to one stay of one block, and larger for later ones. 0 while the slot is empty or being
   // written.
@@ -30,12 +27,10 @@ struct Cache::Slot {
 
 struct Cache::Index {
   Published<Bulletin> bulletin;
-  std::atomic<uint64_t> total_bytes;
-  std::atomic<uint64_t> past_bytes;
   std::atomic<uint64_t> largest_bytes;
   std::atomic<Instant> announced_at;  // the latest block's due_from
   // Only the writer uses these four.
-  uint64_t announced_bytes;  // total_bytes when it last grew between announcements
+  bool unannounced;  // A block has come since the last announcement.
   uint64_t last_serial;
   uint64_t tip_serial;
   uint64_t cursor;  // the arena is a ring, and the next block goes here if it can
@@ -104,7 +99,7 @@ Cache::Slot* Cache::copy_in(const ledger::Block& block, ByteView sketch, ByteVie
   for (const ByteView part : {body, sketch, repair}) out = copy_bytes(part, out);
   index_->cursor = slot.end();
   if (!is_page) {
-    index_->total_bytes += body.size();
+    index_->unannounced = true;
     // A large block is forgotten by an eighth with each later one.
     index_->largest_bytes = std::max(body.size(), index_->largest_bytes / 8 * 7);
   }
@@ -126,11 +121,8 @@ bool Cache::publish_page(const transfer::PreparedBlock& page) {
 
 void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
                      const ledger::Hash& tip, Instant now, std::optional<wire::Behind> behind) {
-  if (index_->announced_bytes != index_->total_bytes) {
-    const double over = std::min(1.0 * (now - index_->announced_at.exchange(now)) / kDeadline, 1.0);
-    const uint64_t due =
-        std::exchange(index_->announced_bytes, index_->total_bytes) - index_->past_bytes;
-    index_->past_bytes += static_cast<uint64_t>(static_cast<double>(due) * over);
+  if (std::exchange(index_->unannounced, false)) {
+    index_->announced_at = now;
     for (Slot& slot : index_->slots) slot.due_from = std::min(slot.due_from.load(), now);
   }
   index_->bulletin.write([&](Bulletin& next) {
@@ -167,22 +159,14 @@ bool Cache::intact(const Found& found) const {
   return index_->slots[found.slot].serial.load(std::memory_order_relaxed) == found.serial;
 }
 
-bool Cache::is_overtaken(Instant due_from, Instant now) const {
-  return due_from < index_->announced_at.load() && now < due_from + kDeadline;
-}
-
-bool Cache::is_missed(const Found& found, Instant now) const {
-  return found.due_from < index_->announced_at.load() && now >= found.due_from + kDeadline &&
-         now < found.due_from + kMissedUntil;
+Duration Cache::age_of(Instant due_from, Instant now) const {
+  return due_from < index_->announced_at.load() ? now - due_from : Duration{};
 }
 
 Bulletin Cache::bulletin() const {
   return index_->bulletin.read([](const Bulletin& current) { return current; });
 }
 
-Cache::Volume Cache::volume() const {
-  const uint64_t past_bytes = index_->past_bytes;
-  return {past_bytes, index_->total_bytes - past_bytes, index_->largest_bytes};
-}
+uint64_t Cache::largest_bytes() const { return index_->largest_bytes; }
 
 }  // namespace tessera::fastpath

@@ -71,22 +71,13 @@ class Cache {
   };
   std::optional<Found> find(const ledger::Hash& block) const;
   bool intact(const Found& found) const;
-  // A later block has come before the deadline of the one that was due from then.
-  bool is_overtaken(Instant due_from, Instant now) const;
-  // Its deadline has just passed and a later block has come, so whoever lacks it needs both.
-  bool is_missed(const Found& found, Instant now) const;
+  // Of a block that was announced then; 0 while no later block has come.
+  Duration age_of(Instant due_from, Instant now) const;
 
   Bulletin bulletin() const;
 
-  // What a client that fetches everything once would take: the measure of a fair share.
-  struct Volume {
-    // Of all bodies ever published. The next block ends the time in which one is due, wholly if it
-    // comes kDeadline later, and otherwise in proportion.
-    uint64_t past_bytes = 0;
-    uint64_t due_bytes = 0;
-    uint64_t largest_bytes = 0;  // the largest recent block
-  };
-  Volume volume() const;
+  // Of the recent blocks.
+  uint64_t largest_bytes() const;
 
  private:
   struct Index;

@@ -20,24 +20,6 @@ struct Visit {
   wire::Outbox& outbox;
 };
 
-// Charges the port for the small replies that pass through it, so that data makes room for them.
-class MeteredOutbox final : public wire::Outbox {
- public:
-  MeteredOutbox(wire::Outbox& outbox, transfer::Pacer& port, Instant now)
-      : outbox_(outbox), port_(port), now_(now) {}
-
-  void send_train(const wire::Path& path, ByteView train, size_t stride) override {
-    const size_t datagrams = (train.size() + stride - 1) / stride;
-    port_.charge(train.size() + datagrams * transfer::framing_bytes(path), now_);
-    outbox_.send_train(path, train, stride);
-  }
-
- private:
-  wire::Outbox& outbox_;
-  transfer::Pacer& port_;
-  Instant now_;
-};
-
 // A part of the port, for replies that strangers can cause.
 class Budget {
  public:
@@ -66,8 +48,10 @@ wire::Channel channel_to(const wire::Session& session, const Visit& visit) {
           .counter = static_cast<uint32_t>(visit.now.time_since_epoch().count())};
 }
 
-std::span<const wire::Range> ranges_of(const wire::Request& request) {
-  return {request.ranges.data(), request.ranges.size()};
+Purpose purpose_at(Duration age) {
+  return age < kDeadline       ? Purpose::new_block
+         : age < 3 * kDeadline ? Purpose::missed_block
+                               : Purpose::late_block;
 }
 
 }  // namespace
@@ -85,22 +69,18 @@ class FastPath::Impl {
         scheduler_(setup) {}
 
   Verdict receive(ByteView datagram, const Visit& visit) {
-    MeteredOutbox metered(visit.outbox, port_, visit.now);
-    const Verdict verdict = dispatch(datagram, {visit.path, visit.now, metered});
+    const Verdict verdict = dispatch(datagram, visit);
     state_.verdicts.add(verdict);
     seniority_.review(visit.now);
     return verdict;
   }
 
   Instant serve(Instant now, wire::Outbox& outbox, transfer::TrainBuffer& buffer) {
-    StatusReplies replies;
     std::unique_lock lock = lock_scheduler();
-    const Scheduler::Turn turn = scheduler_.take(now, replies);
+    const Scheduler::Turn turn = scheduler_.take(now);
     waiting_ = scheduler_.waiting();
     lock.unlock();
-    MeteredOutbox metered(outbox, port_, now);
-    for (const StatusReply& reply : replies) tell(reply, now, metered);
-    if (turn.job) send_data(*turn.job, turn.wait_ms, {turn.job->path, now, outbox}, buffer);
+    if (turn.job) send_data(turn, {turn.job->path, now, outbox}, buffer);
     return turn.next;
   }
 
@@ -114,6 +94,19 @@ class FastPath::Impl {
       if (mutex_.try_lock()) return {mutex_, std::adopt_lock};
     }
     return std::unique_lock(mutex_);
+  }
+
+  // The port is charged, so that data makes room for it.
+  void send(const Visit& visit, ByteView datagram) {
+    port_.charge(transfer::wire_bytes(visit.path, datagram, datagram.size()), visit.now);
+    visit.outbox.send(visit.path, datagram);
+  }
+  template <class Message>
+  void send(const Visit& visit, const wire::Session& session, const Message& message) {
+    wire::Channel channel = channel_to(session, visit);
+    channel.pass = wire::to_wire_ms(scheduler_.expected_wait(session.credential));
+    wire::DatagramBuffer buffer;
+    send(visit, channel.seal(buffer, message));
   }
 
   Verdict dispatch(ByteView datagram, const Visit& visit) {
@@ -141,7 +134,7 @@ class FastPath::Impl {
     const wire::Cookie cookie{hello->nonce, keyring_.pass_for(visit.path.remote, 0, visit.now),
                               keyring_.signing_epoch()};
     wire::DatagramBuffer buffer;
-    visit.outbox.send(visit.path, wire::frame(buffer, cookie));
+    send(visit, wire::frame(buffer, cookie));
     state_.events.add(Event::cookies);
     return Verdict::accepted;
   }
@@ -160,9 +153,9 @@ class FastPath::Impl {
   // The ticket takes its id from the session that carries it.
   void welcome(const wire::Session& carrier, uint32_t admitted, const Visit& visit) {
     const auto [ticket, secret] = keyring_.issue(carrier.credential.id, admitted);
-    channel_to(carrier, visit)
-        .send(wire::Welcome{ticket, wire::toggle_hidden(secret, carrier.secret, ticket),
-                            keyring_.pass_for(visit.path.remote, ticket.id, visit.now)});
+    send(visit, carrier,
+         wire::Welcome{ticket, wire::toggle_hidden(secret, carrier.secret, ticket),
+                       keyring_.pass_for(visit.path.remote, ticket.id, visit.now)});
   }
 
   Verdict on_poll(ByteView payload, const Sender& sender, const Visit& visit) {
@@ -173,7 +166,7 @@ class FastPath::Impl {
     Reply reply{poll->nonce, keyring_.pass_for(visit.path.remote, credential.id, visit.now)};
     if (!sender.proven) {
       if (!may_answer(credential, sizeof reply.nonce, visit.now)) return Verdict::over_budget;
-      channel_to(sender.session, visit).send(reply);
+      send(visit, sender.session, reply);
       state_.events.add(Event::unproven_polls);
       return Verdict::accepted;
     }
@@ -193,7 +186,7 @@ class FastPath::Impl {
     if (!may_answer(credential, sizeof reply.nonce + reply.rest.size(), visit.now)) {
       return Verdict::over_budget;
     }
-    channel_to(sender.session, visit).send(reply);
+    send(visit, sender.session, reply);
     state_.events.add(Event::polls);
 
     if (sender.kind == Sender::Kind::node && credential.epoch != keyring_.signing_epoch()) {
@@ -211,18 +204,16 @@ class FastPath::Impl {
     wire::decode(in, job.request);
     if (!in.finished()) return Verdict::malformed;
     state_.events.add(Event::requests);
-    const std::optional<Cache::Found> found = look_up(job, visit);
-    if (!found) return Verdict::accepted;
-    if (found->is_page) {
-      job.purpose = Purpose::forecast;
-    } else {
-      job.block_due_from = found->due_from;
-      if (cache_.is_missed(*found, visit.now)) job.purpose = Purpose::missed_block;
+    if (!job.request.withdraws()) {
+      const std::optional<Cache::Found> found = look_up(job, visit);
+      if (!found) return Verdict::accepted;
+      job.block = tag_of(job.request.block, found->body.size());
+      job.due_from = found->due_from;
+      job.purpose = found->is_page ? Purpose::forecast
+                                   : purpose_at(cache_.age_of(found->due_from, visit.now));
     }
-
-    StatusReplies replies;
     std::unique_lock lock = lock_scheduler();
-    scheduler_.admit(job, visit.now, replies);
+    const auto replies = scheduler_.admit(job, visit.now);
     waiting_ = scheduler_.waiting();
     lock.unlock();
     for (const StatusReply& reply : replies) tell(reply, visit.now, visit.outbox);
@@ -233,7 +224,7 @@ class FastPath::Impl {
   std::optional<Cache::Found> look_up(const Job& job, const Visit& visit) {
     const std::optional<Cache::Found> found = cache_.find(job.request.block);
     const size_t part_bytes = found ? found->part(job.request.part).size() : 0;
-    if (transfer::ranges_fit(ranges_of(job.request), part_bytes)) return found;
+    if (transfer::ranges_fit(job.request.range_span(), part_bytes)) return found;
     // Only the slow path has repair data.
     const bool elsewhere = !found || job.request.part > wire::Part::sketch;
     decline(job, elsewhere ? Status::uncached : Status::absent, visit);
@@ -247,7 +238,7 @@ class FastPath::Impl {
 
   void tell(const StatusReply& reply, Instant now, wire::Outbox& outbox) {
     if (!may_answer(reply.session.credential, sizeof reply.status, now)) return;
-    channel_to(reply.session, {reply.path, now, outbox}).send(reply.status);
+    send({reply.path, now, outbox}, reply.session, reply.status);
   }
 
   void decline(const Job& job, Status why, const Visit& visit) {
@@ -255,14 +246,14 @@ class FastPath::Impl {
     state_.events.add(why == Status::absent ? Event::requests_absent : Event::requests_uncached);
   }
 
-  void send_data(const Job& job, uint16_t wait_ms, const Visit& visit,
-                 transfer::TrainBuffer& buffer) {
+  void send_data(const Scheduler::Turn& turn, const Visit& visit, transfer::TrainBuffer& buffer) {
+    const Job& job = *turn.job;
     const std::optional<Cache::Found> found = look_up(job, visit);
     if (!found) return;
     const wire::Request& request = job.request;
     wire::Channel channel = channel_to(job.session, visit);
-    transfer::Packer packer({.part = request.part, .wait_ms = wait_ms, .token = request.token},
-                            found->part(request.part), ranges_of(request));
+    transfer::Packer packer({request.part, 0, wire::to_wire_ms(turn.wait), request.token},
+                            found->part(request.part), request.range_span(), turn.more);
     size_t bytes = 0;
     while (!packer.done()) {
       const transfer::Packer::Train train = packer.pack_train(channel, buffer);
@@ -270,13 +261,13 @@ class FastPath::Impl {
       visit.outbox.send_train(visit.path, train.bytes, train.stride);
       bytes += train.bytes.size();
     }
-    state_.events.add(Event::requests_served);
+    if (turn.more == 0) state_.events.add(Event::requests_served);
     state_.events.add(Event::data_bytes, bytes);
   }
 
   const Keyring& keyring_;
   const Cache& cache_;
-  transfer::Pacer& port_;
+  transfer::Port& port_;
   State& state_;
   Budget cookies_;
   Budget juniors_;

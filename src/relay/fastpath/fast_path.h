@@ -10,7 +10,7 @@
 #include "fastpath/keyring.h"
 #include "fastpath/order.h"
 #include "transfer/coding/packer.h"
-#include "transfer/serve/pacer.h"
+#include "transfer/serve/port.h"
 
 namespace tessera::fastpath {
 
@@ -29,7 +29,7 @@ inline constexpr Sizes kSmallSizes{.waiting_requests = 128, .share_lines = 64, .
 struct Setup {
   const Keyring& keyring;
   const Cache& cache;
-  transfer::Pacer& port;  // shared with the slow path
+  transfer::Port& port;  // shared with the slow path
   State& state;
   const Order& order;
   Sizes sizes;
@@ -45,16 +45,16 @@ class FastPath {
   FastPath(const Setup& setup, Instant now, WallTime wall);
   ~FastPath();
 
-  // Answers at once, or puts a request in its lane.
+  // Answers at once, or lets a request stand.
   Verdict receive(const wire::Path& path, ByteView datagram, Instant now, wire::Outbox& outbox);
 
-  // Sends the data of one request, if the port has room. Returns when to call again: `now` if more
+  // Sends data of one request, if the port has room. Returns when to call again: `now` if more
   // can be sent, kNever if nothing waits.
   Instant serve(Instant now, wire::Outbox& outbox, transfer::TrainBuffer& buffer);
   // Serves all that can be served now.
   Instant advance(Instant now, wire::Outbox& outbox);
 
-  // Requests in the lanes.
+  // Standing requests.
   size_t waiting() const;
 
  private:

@@ -1,14 +1,16 @@
 // The one order in which a relay serves requests, pushes and old blocks.
 //
-// Each new block gives every client a share: that block and a quarter, from all relays together.
-// Pools within their share go first. A node's place is its cohort by age (see Seniority), and one
-// further back for each sixteenth of a block that it has taken beyond its share. So newcomers
-// cannot delay earlier clients, however many they are, and an earlier crowd gets each block about
-// once before later clients are served. Whoever is three blocks over is background work. A block
-// that was missed has a share of its own, one place back, so being late once is not being greedy.
+// 1. Pools go first, then nodes by place, then blocks that are long overdue, forecasts, and
+//    background work.
+// 2. A node's place is its cohort by age (see Seniority), and one further back for each sixteenth
+//    of a block that it owes. So newcomers cannot delay earlier clients, however many they are.
+// 3. The first copy of each block, and a quarter more, from all relays together, is never a debt.
+//    What is taken beyond that is, and only time pays it off. So an earlier crowd gets a block
+//    about once before later clients are served.
+// 4. Whoever owes three blocks is background work.
 //
-// What was taken is kept for the ticket, for the socket (address and port), and with room for a NAT
-// for the address and its prefix; the greatest debt counts. Relays tell each other what each socket
+// Accounts are kept for the ticket, for the socket (address and port), and with room for a NAT for
+// the address and its prefix; the greatest debt counts. Relays tell each other what each socket
 // takes, since a client has a different ticket at each. An Order is a view of memory that both of a
 // relay's processes share, and losing that memory only forgives the debts.
 #pragma once
@@ -22,13 +24,20 @@ namespace tessera::fastpath {
 // The lowest is served first.
 using Place = uint32_t;
 
-// Each has accounts of its own, so catching up or fetching ahead costs no place for a new block.
-enum class Purpose : uint8_t { new_block, missed_block, old_block, forecast };
+// Old blocks and forecasts have debts of their own, so they cost no place for a new block.
+enum class Purpose : uint8_t {
+  new_block,     // the latest, or one that is not overdue
+  missed_block,  // One place back, so that a crowd in wait cannot spend it against the tip.
+  late_block,    // in the cache, but missed by over two deadlines
+  old_block,     // from the store
+  forecast,
+};
 
 struct Asker {
   const wire::Credential& ticket;
   const wire::Endpoint& from;  // proven
   Purpose purpose = Purpose::new_block;
+  BlockTag block;
 
   bool is_pool() const { return ticket.epoch == 0; }
 };
@@ -37,8 +46,11 @@ class Order {
  public:
   static constexpr Place kPools = 0;
   static constexpr Place kSeniors = 1;
-  // Behind all work on blocks, except that of the background.
-  static constexpr Place kForecasts = 96;
+  static constexpr Place kLastNodes = 93;
+  // Not given by place(): for requests that wait for the other relays' reports.
+  static constexpr Place kUnconfirmed = kLastNodes + 1;
+  static constexpr Place kLateBlocks = kUnconfirmed + 1;
+  static constexpr Place kForecasts = kLateBlocks + 1;
   // From here on, the least debt first.
   static constexpr Place kBackground = kForecasts + 1;
   static constexpr Place kPlaces = kBackground + 8;
@@ -59,9 +71,9 @@ class Order {
 
   // The place that the asker would have with so many datagrams more.
   Place place(const Asker& asker, uint32_t datagrams, Instant now) const;
-  // Its place if it were alone at its address and in its prefix.
-  Place own_place(const Asker& asker, Instant now) const;
-  // Its place as a node within its share.
+  // The same by its ticket alone, which is by what it has asked of this relay.
+  Place local_place(const Asker& asker, uint32_t datagrams, Instant now) const;
+  // Its place if it owed nothing.
   Place due_place(const Asker& asker) const;
   // Notes a request. True if the asker would be over its share, unseen, had it asked as much of
   // every relay within the mesh's delay.
@@ -69,22 +81,28 @@ class Order {
   // A negative count refunds.
   void charge(const Asker& asker, int64_t datagrams, Instant now) const;
   // What another relay has reported.
-  void charge(const wire::Taken& taken, Instant now) const;
+  void charge(const Usage& usage, Instant now) const;
 
-  // Of the account of its socket for its purpose. The same at every relay.
-  static uint64_t socket_name(const Asker& asker);
+  // The same at every relay.
+  static uint64_t socket_name(const wire::Endpoint& from);
 
  private:
-  // The terms of the accounts at one moment.
-  struct Terms {
-    Tariff tariff;
-    uint64_t clock;
-    uint64_t block_bytes;
+  // Who pays: a ticket or a socket.
+  struct Account {
+    uint64_t name;
+    uint8_t realm;
   };
-  Terms terms(Purpose purpose, int64_t bytes, Instant now) const;
-  uint64_t own_debt(const Asker& asker, const Terms& terms) const;
-  uint64_t network_debt(const Asker& asker, const Terms& terms) const;
-  Place place_of(const Asker& asker, uint64_t own, uint64_t network, const Terms& terms) const;
+  static std::array<Account, 2> accounts_of(const Asker& asker);
+  Place place_by(std::span<const Account> accounts, const Asker& asker, uint32_t datagrams,
+                 Instant now) const;
+  // Returns what is owed afterwards.
+  uint64_t pay(Account account, BlockTag block, int64_t bytes, Instant now) const;
+  uint64_t usual_bytes() const;
+  // Enters the bytes, and returns how much of the block the account has taken lately.
+  int64_t taken(Account account, BlockTag block, int64_t bytes, Instant now) const;
+  // Enters the bytes, and returns what is owed.
+  uint64_t debt(Account account, int64_t bytes, Instant now) const;
+  uint64_t network_excess(const Asker& asker, int64_t bytes, Instant now) const;
 
   const State& state_;
   const Cache& cache_;

@@ -5,208 +5,256 @@
 namespace tessera::fastpath {
 namespace {
 
-using wire::Haste;
-using wire::to_wire_ms;
+using transfer::kAtOnce;
+using transfer::kWireBytesPerDatagram;
+using transfer::Lane;
 using Status = wire::RequestStatus::State;
-using enum Rank::Tier;
 
+constexpr Lane kBegun = 0;
+constexpr Lane kPools = 1;
+constexpr Lane kPassing = 2;
+constexpr Lane kFirstSeniors = 3;
+// A crowd can take this part from its elders, where blocks come under 5 s apart.
+constexpr double kPassingPart = 0.125;
+// About one request of each client that the ports were sized for.
+constexpr Duration kSeniorsQueue = 500ms;
+// A port on which a first copy waits this long has no time to spare for forecasts.
+constexpr Duration kLongQueue = 1s;
 // The pace is that of the last 500 requests, which is about 60 ms of a herd.
 constexpr double kPaceMemory = 0.998;
 
-bool in_background(Rank rank) { return rank.place >= Order::kBackground; }
+bool in_background(Place place) { return place >= Order::kBackground; }
 
 }  // namespace
 
-Rank Scheduler::rank_at(Place place, const Job& job, Instant now) const {
-  if (place == Order::kPools) return {};
-  if (place >= Order::kForecasts) return {spare, place};
-  const Haste haste = std::min(job.request.haste, Haste::foremost);
-  const bool senior = place == Order::kSeniors;
-  const uint32_t youth = senior && haste != Haste::ordinary
-                             ? setup_.state.cohorts.part_of(job.session.credential.admitted)
-                             : Cohorts::kSeniorParts;
-  const int leisure = static_cast<int>(Haste::foremost) - static_cast<int>(haste);
-  // It keeps its turn until that comes, so behind a longer queue it loses nothing.
-  if (now < job.confirmed) return {job.paid_at ? unconfirmed : in_turn, place, youth, leisure};
-  const bool urgent = senior ? haste == Haste::foremost && !job.paid_at
-                             : setup_.cache.is_overtaken(job.block_due_from, now) &&
-                                   place == setup_.order.due_place(job.asker());
-  // What is left of an overtaken block comes all at once, and at most once in a deadline.
-  if (urgent && passing_.free_at() <= now + (senior ? Order::kMeshDelay : kDeadline))
-    return {passing, place};
-  return {in_turn, place, youth, leisure};
+Scheduler::Scheduler(const Setup& setup) : setup_(setup) { table_.reserve(); }
+
+Lane Scheduler::lane_of(Place place, const wire::Credential& ticket) const {
+  constexpr uint32_t kLastPart = Cohorts::kSeniorParts - 1;
+  if (place == Order::kPools) return kPools;
+  if (place > Order::kSeniors) return kFirstSeniors + kLastPart + place - Order::kSeniors;
+  return kFirstSeniors + std::min(setup_.state.cohorts.part_of(ticket.admitted), kLastPart);
 }
 
-bool Scheduler::is_doubted(const Job& job, Instant now) const {
-  return now < doubted_until_ && job.session.credential.admitted >= doubted_from_;
+transfer::Pace Scheduler::pace(Instant now) const {
+  return {std::max(setup_.port.free_at(), now) - now,
+          std::max(kWireBytesPerDatagram / setup_.port.rate(), busy_seconds_ / busy_datagrams_)};
 }
 
-// A waiting request goes back as its asker's debt grows, here or at other relays.
-Rank Scheduler::rank_now(const Job& job, Instant now) const {
-  if (!job.paid_at) return job.rank;
-  return rank_at(std::max(job.rank.place, setup_.order.own_place(job.asker(), now)), job, now);
+Duration Scheduler::expected_wait(const wire::Credential& ticket) const {
+  const Place place = ticket.epoch == 0
+                          ? Order::kPools
+                          : Order::kSeniors + setup_.state.cohorts.of(ticket.admitted);
+  return waits_ms_[lane_of(place, ticket)].load(std::memory_order_relaxed) * 1ms;
 }
 
-// An unconfirmed request is expected to move up to its turn after `held`.
-Duration Scheduler::wait_at(Rank rank, uint64_t ahead, Duration held, Instant now) const {
-  const auto behind = [&](uint64_t datagrams) {
-    return std::max(setup_.port.free_at(), now) - now +
-           std::max(setup_.port.time_for(datagrams * transfer::kWireBytesPerDatagram),
-                    from_seconds(static_cast<double>(datagrams) * busy_seconds_ / busy_datagrams_));
-  };
-  if (in_background(rank)) return from_seconds(to_seconds(behind(ahead)) / Order::kBackgroundPart);
-  if (std::exchange(rank.tier, in_turn) != unconfirmed) return behind(ahead);
-  return std::min(behind(ahead), held + behind(lanes_.ahead_of(rank)));
+// What the port itself loses is nobody's debt.
+void Scheduler::charge(const Job& job, int64_t datagrams, Instant now) const {
+  datagrams -= static_cast<int64_t>(static_cast<double>(datagrams) * setup_.port.loss());
+  setup_.order.charge(job.asker(), datagrams, now);
+  // Pools' addresses are not for the mesh's eavesdroppers.
+  if (job.purpose == Purpose::forecast || job.asker().is_pool() || datagrams == 0) return;
+  setup_.state.untold.push(
+      {job.block, {Order::socket_name(job.path.remote), static_cast<int16_t>(datagrams)}});
 }
 
-// A request must be waiting.
-Instant Scheduler::next_start(Instant now) const {
-  if (!in_background(lanes_.first().rank)) return setup_.port.free_at();
+// No honest client asks for a whole block more while it waits behind a queue, or lets a request
+// beyond its share run out.
+void Scheduler::drop(const Entry& entry, Instant now) const {
+  const Job& job = entry.job;
+  if (now >= entry.expires && !job.in_share) return;
+  if (job.paid_at && job.place < *job.paid_at + Order::kPlacesPerBlock)
+    charge(job, -int64_t{entry.datagrams}, now);
+}
+
+void Scheduler::note_debt(const Job& job, Instant now) {
+  const wire::Credential& ticket = job.session.credential;
+  if (job.asker().is_pool() || job.purpose == Purpose::forecast) return;
+  // Honest juniors share the gate's queue, and its reader, with a crowd that asks without end.
+  if (in_background(job.place)) setup_.state.overdrawn.push(ticket.id);
+  if (job.place >= setup_.order.due_place(job.asker()) + Order::kPlacesPerBlock &&
+      (ticket.admitted <= doubted_from_ || now >= doubted_until_)) {
+    doubted_from_ = ticket.admitted;
+    doubted_until_ = now + kDeadline;
+  }
+}
+
+wire::List<StatusReply, 2> Scheduler::admit(Job job, Instant now) {
+  tidy(now);
+  const wire::Credential& ticket = job.session.credential;
+  const uint32_t datagrams = transfer::count_datagrams(job.request.range_span());
+  const uint64_t key = transfer::key_of(job.session, job.path.remote, job.request.token);
+  // It may have just left another relay, whose refund is on its way.
+  job.place = setup_.order.local_place(job.asker(), datagrams, now);
+  job.in_share = job.place <= setup_.order.due_place(job.asker());
+  Entry* const held = table_.find(key);
+  if (held != nullptr && !job.request.withdraws()) steps_forward(*held, now);
+  const bool passing = held == nullptr && passes(job, datagrams, now);
+  const Table::Admission admission = table_.admit(
+      job.request, {key, passing ? kPassing : lane_of(job.place, ticket), datagrams, now, {}, job},
+      pace(now));
+
+  wire::List<StatusReply, 2> replies;
+  if (const auto& status = admission.status) {
+    setup_.state.events.add(status->state == Status::busy ? Event::requests_busy
+                                                          : Event::requests_queued);
+    replies.push_back({job.path, job.session, *status});
+    if (job.in_share && status->wait_ms * 1ms > kLongQueue) setup_.port.on_long_queue(now);
+  }
+  if (const auto& removed = admission.removed) {
+    drop(*removed, now);
+    const wire::RequestStatus busy{removed->job.request.token, Status::busy,
+                                   wire::to_wire_ms(kDeadline)};
+    if (admission.entered) replies.push_back({removed->job.path, removed->job.session, busy});
+    setup_.state.events.add(admission.entered ? Event::requests_busy : Event::requests_withdrawn);
+  }
+  if (!job.request.withdraws()) note_debt(job, now);
+  if (!admission.entered) return replies;
+
+  if (setup_.state.cohorts.of(ticket.admitted) > 0) setup_.state.events.add(Event::requests_junior);
+  if (!job.in_share) setup_.state.events.add(Event::requests_over_share);
+  if (job.in_share) setup_.port.on_lost(transfer::lost_datagrams(job.request));
+  Job& entered = table_.find(key)->job;
+  if (now < doubted_until_ && ticket.admitted >= doubted_from_ &&
+      setup_.order.outruns_mesh(job.asker(), datagrams, now)) {
+    entered.confirmed = now + Order::kMeshDelay;
+  }
+  // A place is paid for in advance, so that one asker cannot take many. Background work is paid for
+  // when served, so that an honest client that is starved there works its debt off.
+  if (!in_background(job.place)) {
+    charge(job, datagrams, now);
+    entered.paid_at = job.place;
+  }
+  return replies;
+}
+
+void Scheduler::move(Entry& entry, Place place) {
+  table_.move(entry, lane_of(place, entry.job.session.credential));
+}
+
+// What is left of an overtaken block comes all at once, and at most once in a deadline.
+bool Scheduler::passes(const Job& job, uint32_t datagrams, Instant now) {
+  const Duration age = setup_.cache.age_of(job.due_from, now);
+  if (age == 0s || age >= kDeadline || !job.in_share || job.place > Order::kLastNodes ||
+      job.place == Order::kPools || passing_.free_at() > now + kDeadline) {
+    return false;
+  }
+  passing_.set_rate(setup_.port.rate() * kPassingPart);
+  passing_.charge(size_t{datagrams} * kWireBytesPerDatagram, now);
+  return true;
+}
+
+// Drops what has expired, lets in what is confirmed, and publishes the waits.
+void Scheduler::tidy(Instant now) {
+  if (now < tidied_ + kAtOnce / 2 && table_.size() > 0) return;
+  tidied_ = now;
+  const Lane unconfirmed = lane_of(Order::kUnconfirmed, {});
+  const transfer::Pace current = pace(now);
+  const auto fit = static_cast<uint64_t>(to_seconds(kSeniorsQueue) / current.seconds_per_datagram);
+  table_.set_pool({kFirstSeniors, kFirstSeniors + Cohorts::kSeniorParts, fit});
+  for (Entry* entry = nullptr;
+       (entry = table_.front(unconfirmed)) != nullptr && now >= entry->job.confirmed;) {
+    move(*entry, entry->job.place);
+  }
+  table_.drop_expired(now, [&](const Entry& entry) { drop(entry, now); });
+  for (Lane lane = kFirstSeniors; lane < unconfirmed; ++lane) {
+    for (Entry* entry = nullptr;
+         (entry = table_.front(lane)) != nullptr && passes(entry->job, entry->datagrams, now);)
+      table_.move(*entry, kPassing);
+  }
+  table_.for_each_wait(current, now, [&](Lane lane, Duration wait) {
+    waits_ms_[lane].store(wire::to_wire_ms(wait), std::memory_order_relaxed);
+  });
+}
+
+Instant Scheduler::next_start(const Entry& first, Instant now) const {
+  if (!in_background(first.job.place)) return setup_.port.free_at();
   // A better request may come at any time.
   return std::max(setup_.port.free_at(), std::min(background_.free_at(), now + kLead + 1ns));
 }
 
-void Scheduler::charge(const Job& job, int times, Instant now) const {
-  const auto datagrams = static_cast<int16_t>(times * static_cast<int>(job.datagrams));
-  setup_.order.charge(job.asker(), datagrams, now);
-  // Pools' addresses are not for the mesh's eavesdroppers.
-  if (job.purpose != Purpose::forecast && !job.asker().is_pool())
-    setup_.state.untold.push({Order::socket_name(job.asker()), datagrams});
+void Scheduler::steps_forward(Entry& entry, Instant now) {
+  Job& job = entry.job;
+  const Place place = setup_.order.place(job.asker(), job.paid_at ? 0 : entry.datagrams, now);
+  if (place < job.place && entry.lane == lane_of(job.place, job.session.credential))
+    move(entry, job.place = place);
 }
 
-void Scheduler::refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) const {
-  // No honest client asks for a whole block more while it waits behind a queue.
-  if (job.paid_at && job.rank.place < *job.paid_at + Order::kPlacesPerBlock) charge(job, -1, now);
-  setup_.state.events.add(Event::requests_busy);
-  replies.push_back({job.path, job.session, {job.request.token, Status::busy, to_wire_ms(wait)}});
-}
-
-Instant Scheduler::promise(const Job& job, Duration wait, Instant now,
-                           StatusReplies& replies) const {
-  // The pace wavers, and being a little early costs nothing.
-  wait = std::max(std::min(wait + wait / 8, job.expires - now), kAtOnce);
-  setup_.state.events.add(Event::requests_queued);
-  replies.push_back({job.path, job.session, {job.request.token, Status::queued, to_wire_ms(wait)}});
-  return now + wait;
-}
-
-// Puts a new or moved request in its lane, or refuses it.
-void Scheduler::enter(Job job, Rank rank, Instant now, StatusReplies& replies) {
-  if (job.paid_at && rank.place > job.rank.place) setup_.state.events.add(Event::demotions);
-  // Honest juniors share the gate's queue, and its reader, with a crowd that asks without end.
-  if (in_background(rank) && job.purpose != Purpose::forecast && !job.asker().is_pool())
-    setup_.state.overdrawn.push(job.session.credential.id);
-  if (rank.place >= setup_.order.due_place(job.asker()) + Order::kPlacesPerBlock &&
-      !job.asker().is_pool() &&
-      (job.session.credential.admitted <= doubted_from_ || now >= doubted_until_)) {
-    doubted_from_ = job.session.credential.admitted;
-    doubted_until_ = now + kDeadline;
+// Returns whether the request has lost its turn.
+bool Scheduler::steps_back(Entry& first, Instant now) {
+  Job& job = first.job;
+  if (first.lane == kBegun) return false;
+  if (now >= first.expires) {
+    drop(table_.remove(first), now);
+    return true;
   }
-  job.rank = rank;
-  const Duration wait = wait_at(rank, lanes_.ahead_of(rank), job.confirmed - now, now);
-  if (now + wait > job.expires || (lanes_.full() && lanes_.last_rank() <= rank))
-    return refuse(job, wait, now, replies);
-  if (lanes_.full()) refuse(lanes_.pop_last(), kDeadline, now, replies);
-  // A place is paid for in advance, so that one asker cannot take many. Background work is paid for
-  // when served, so that an honest client that is starved there works its debt off.
-  if (!job.paid_at && !in_background(rank)) {
-    charge(job, 1, now);
-    job.paid_at = rank.place;
+  // By its own debt alone: with no block, it has no network's.
+  const Asker alone{job.session.credential, job.path.remote, job.purpose};
+  if (const Place place = job.paid_at ? setup_.order.place(alone, 0, now) : job.place;
+      place > std::max(job.place, setup_.order.due_place(alone))) {
+    setup_.state.events.add(Event::demotions);
+    move(first, job.place = place);
+    job.in_share = false;
+    note_debt(job, now);
+    return true;
   }
-  if (rank.tier == passing)
-    passing_.charge(size_t{job.datagrams} * transfer::kWireBytesPerDatagram, now);
-  if (job.promised <= now)
-    job.promised =
-        wait > kAtOnce || now > job.arrived ? promise(job, wait, now, replies) : now + kAtOnce;
-  job.due = std::min(job.promised, now < job.confirmed ? job.confirmed : now + Order::kMeshDelay);
-  lanes_.push(job);
+  if (now >= job.confirmed || first.lane >= lane_of(Order::kUnconfirmed, {})) return false;
+  move(first, Order::kUnconfirmed);
+  return true;
 }
 
-void Scheduler::admit(Job& job, Instant now, StatusReplies& replies) {
-  job.datagrams = transfer::count_datagrams({job.request.ranges.data(), job.request.ranges.size()});
-  job.arrived = now;
-  job.expires = now + std::clamp<Duration>(job.request.patience_ms * 1ms, kAtOnce, kDeadline);
-  // An asker whose news was late or lost asks again, and must not pay twice. One that sends two at
-  // once wants both.
-  if (const std::optional<Job> given_up = lanes_.pop_repeated(job, now - kAtOnce)) {
-    std::tie(job.paid_at, job.rank, job.confirmed) =
-        std::tie(given_up->paid_at, given_up->rank, given_up->confirmed);
-  } else if (is_doubted(job, now) && setup_.order.outruns_mesh(job.asker(), job.datagrams, now)) {
-    job.confirmed = now + Order::kMeshDelay;
+// A slow port gets a request a train at a time, since a burst would overflow its queue.
+Scheduler::Turn Scheduler::start(Entry& entry, Instant now) {
+  if (!entry.job.paid_at) {
+    charge(entry.job, entry.datagrams, now);
+    entry.job.paid_at = entry.job.place;
   }
-  const Place place = setup_.order.place(job.asker(), job.paid_at ? 0 : job.datagrams, now);
-  if (setup_.state.cohorts.of(job.session.credential.admitted) > 0)
-    setup_.state.events.add(Event::requests_junior);
-  if (place > setup_.order.due_place(job.asker()))
-    setup_.state.events.add(Event::requests_over_share);
-  enter(job, rank_at(place, job, now), now, replies);
-}
-
-// Moves the requests that are due, and sends news to those whose promised time has passed.
-void Scheduler::review(Instant now, StatusReplies& replies) {
-  for (size_t left = StatusReplies::static_capacity - replies.size();
-       left > 0 && lanes_.size() > 0 && lanes_.most_due().due <= now; --left) {
-    const Job& job = lanes_.most_due();
-    if (now > job.promised + kAtOnce) setup_.state.events.add(Event::promises_missed);
-    if (const Rank rank = rank_now(job, now);
-        rank.place > job.rank.place || rank.tier < job.rank.tier) {
-      enter(lanes_.pop_most_due(), rank, now, replies);
-    } else if (job.promised > now) {
-      lanes_.postpone_most_due(job.promised, now);
-    } else if (const Duration wait =
-                   wait_at(job.rank, lanes_.ahead_of_most_due(), job.confirmed - now, now);
-               now + wait > job.expires + kAtOnce) {
-      refuse(lanes_.pop_most_due(), wait, now, replies);
-    } else {
-      // It has been overtaken, and the longer that has gone on, the longer it will.
-      lanes_.postpone_most_due(promise(job, std::max(wait, (now - job.arrived) / 2), now, replies),
-                               now);
-    }
+  const double trains = setup_.port.rate() * to_seconds(kLead) / wire::kMaxTrainBytes;
+  const auto pieces = static_cast<uint32_t>(std::clamp(trains, 1.0, 4.0)) * wire::kTrainPieces;
+  Turn turn{entry.job};
+  Job& job = *turn.job;
+  job.request.ranges = transfer::take_front(entry.job.request.ranges, pieces * wire::kPieceBytes);
+  turn.more = transfer::count_datagrams(entry.job.request.range_span());
+  if (turn.more == 0) {
+    table_.remove(entry);
+  } else {
+    table_.shrink(entry, turn.more);
+    table_.move(entry, kBegun);
+    entry.arrived = now;
+    entry.expires = kNever;
   }
-}
 
-// A node times its next requests by this, and those may be unconfirmed. An elder hears of all the
-// hasty requests, and so leaves a busy relay to those with no other.
-Duration Scheduler::wait_to_tell(const Job& job, Instant now) const {
-  const Rank hasty{in_turn, Order::kSeniors, Cohorts::kSeniorParts};
-  Rank rank = job.rank.tier == pools ? job.rank : std::max(job.rank, hasty);
-  if (is_doubted(job, now)) rank.tier = std::max(rank.tier, unconfirmed);
-  return wait_at(rank, lanes_.ahead_of(rank), Order::kMeshDelay, now);
-}
-
-void Scheduler::start(const Job& job, Instant now) {
-  const size_t wire_bytes = job.datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path));
+  const uint32_t datagrams = transfer::count_datagrams(job.request.range_span());
+  const size_t wire_bytes = datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path));
+  turn.wait =
+      pace(now).time_for(table_.ahead_of(lane_of(job.place, job.session.credential)) - turn.more);
   setup_.port.charge(wire_bytes, now);
-  if (!job.paid_at) charge(job, 1, now);
-  if (in_background(job.rank)) background_.charge(wire_bytes, now);
-  if (now > job.promised + kAtOnce) setup_.state.events.add(Event::promises_missed);
+  if (job.in_share) setup_.port.on_sent(datagrams);
+  if (in_background(job.place)) {
+    background_.set_rate(setup_.port.rate() * Order::kBackgroundPart);
+    background_.charge(wire_bytes, now);
+  }
   if (busy_since_) {
     // A longer gap is a stall, and says nothing about the pace.
     const Duration gap = std::clamp(now - *busy_since_, Duration{}, kAtOnce);
     busy_seconds_ = busy_seconds_ * kPaceMemory + to_seconds(gap);
-    busy_datagrams_ = busy_datagrams_ * kPaceMemory + job.datagrams;
+    busy_datagrams_ = busy_datagrams_ * kPaceMemory + datagrams;
   }
   busy_since_ = std::max(now, busy_since_.value_or(now));
+  return turn;
 }
 
-Scheduler::Turn Scheduler::take(Instant now, StatusReplies& replies) {
+Scheduler::Turn Scheduler::take(Instant now) {
   Turn turn;
-  if (lanes_.size() > 0 && next_start(now) <= now + kLead) {
-    const Job& first = lanes_.first();
-    if (const Rank rank = rank_now(first, now);
-        rank.place > first.rank.place ||
-        (rank.tier == unconfirmed && first.rank.tier != unconfirmed)) {
-      enter(lanes_.pop_first(), rank, now, replies);
-    } else {
-      turn.wait_ms = to_wire_ms(wait_to_tell(turn.job.emplace(lanes_.pop_first()), now));
-      start(*turn.job, now);
-    }
-  }
-  review(now, replies);
-  if (lanes_.size() == 0 || in_background(lanes_.first().rank)) busy_since_.reset();
-  if (lanes_.size() == 0) return turn;
-  const Instant free_at = next_start(now);
-  turn.next = free_at <= now + kLead ? now : std::min(free_at - kLead / 2, lanes_.most_due().due);
+  Entry* first = table_.first();
+  if (first != nullptr && next_start(*first, now) <= now + kLead && !steps_back(*first, now))
+    turn = start(*first, now);
+  tidy(now);
+  first = table_.first();
+  if (first == nullptr || in_background(first->job.place)) busy_since_.reset();
+  if (first == nullptr) return turn;
+  const Instant free_at = next_start(*first, now);
+  turn.next = free_at <= now + kLead ? now : free_at - kLead / 2;
   return turn;
 }
 

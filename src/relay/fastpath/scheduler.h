@@ -1,76 +1,97 @@
-// Decides which request the port serves next, and what to tell those that wait.
+// Decides which standing request the port serves next. transfer::RequestTable has their rules.
 //
-// Requests go by their askers' places in the Order, and within a place by haste. Anyone can claim
-// haste, so the seniors' hasty requests go oldest first. An eighth of the port lets urgent requests
-// pass all other nodes': a senior's foremost one, and a junior's for a block that the next has
-// overtaken.
+// 1. Requests go by their askers' places in the Order, and within a place by arrival.
+// 2. Seniors share one place for as long as their requests fit in half a second of the port. Beyond
+//    that the youngest wait, so a crowd among the seniors takes little from its elders.
+// 3. A request is paid for when it enters, and refunded if it is not served. When its turn comes,
+//    it goes back if its asker has run into debt meanwhile, here or at other relays. When it is
+//    repeated, it goes forward by the debt that time has paid.
+// 4. A client can ask every relay at once, and be served before they have told each other. So once
+//    a ticket is a block over its share, what it and younger ones ask faster than the mesh reports
+//    lets other nodes pass until the reports have come.
+// 5. A first copy of a block that the next has overtaken before its deadline passes other nodes,
+//    with an eighth of the port. So a brief excess of load is shared, and not left to the youngest.
+// 6. No port idles while anything but background work waits.
 //
-// A client can ask every relay at once, and be served before they have told each other. So once a
-// ticket is a block over its share, it and all younger ones are doubted for a while: what they ask
-// faster than the mesh reports is unconfirmed, and lets the rest pass until the reports have come.
-//
-// A request is served, or refused within its asker's patience; and by each promised time its asker
-// gets data or a new promise.
-//
-// For one thread at a time. It sends nothing: callers do that after leaving their lock.
+// For one thread at a time, but for expected_wait(). It sends nothing: callers do that after
+// leaving their lock.
 #pragma once
 
 #include "fastpath/fast_path.h"
-#include "fastpath/lanes.h"
+#include "transfer/serve/request_table.h"
 
 namespace tessera::fastpath {
+
+struct Job {
+  wire::Path path;
+  wire::Session session;
+  Purpose purpose = Purpose::new_block;
+  BlockTag block;
+  Instant due_from = kNever;  // of the block
+  Place place = 0;
+  std::optional<Place> paid_at;  // where it stood when its asker was charged
+  bool in_share = false;
+  Instant confirmed = kLongAgo;  // Until then it may be one of as many at every relay.
+  wire::Request request;
+
+  Asker asker() const { return {session.credential, path.remote, purpose, block}; }
+};
 
 struct StatusReply {
   wire::Path path;
   wire::Session session;
   wire::RequestStatus status;
 };
-// Their number also bounds the time for which a caller holds its lock.
-using StatusReplies = wire::List<StatusReply, 64>;
 
 class Scheduler {
  public:
-  // A request that will start sooner is told nothing.
-  static constexpr Duration kAtOnce = 10ms;
   // How far ahead of the port sending may run. It covers a late wake-up, and is all that a pool's
   // data or a poll's reply finds in the kernel's queue.
   static constexpr Duration kLead = 4ms;
 
-  explicit Scheduler(const Setup& setup) : setup_(setup) {}
+  explicit Scheduler(const Setup& setup);
 
-  // The job's request fits its block.
-  void admit(Job& job, Instant now, StatusReplies& replies);
+  // The job's request fits its block, or withdraws. Returns what to tell its asker, and an evicted
+  // one.
+  wire::List<StatusReply, 2> admit(Job job, Instant now);
 
   struct Turn {
-    std::optional<Job> job;
-    uint16_t wait_ms = 0;  // of the job's lane
+    std::optional<Job> job;  // with as much of its request as is to be sent now
+    uint32_t more = 0;       // datagrams of it that follow in later turns
+    Duration wait{};         // for the asker's next request
     Instant next = kNever;
   };
-  Turn take(Instant now, StatusReplies& replies);
+  Turn take(Instant now);
 
-  size_t waiting() const { return lanes_.size(); }
+  size_t waiting() const { return table_.size(); }
+  // For a new block, by a client that owes nothing, as of a few milliseconds ago.
+  Duration expected_wait(const wire::Credential& ticket) const;
 
  private:
-  // Slow and far links are about a tenth of a herd. A crowd can take this part from its elders.
-  static constexpr double kPassingPart = 0.125;
+  using Table = transfer::RequestTable<Job>;
+  using Entry = Table::Entry;
 
-  Rank rank_at(Place place, const Job& job, Instant now) const;
-  bool is_doubted(const Job& job, Instant now) const;
-  Rank rank_now(const Job& job, Instant now) const;
-  Duration wait_at(Rank rank, uint64_t ahead, Duration held, Instant now) const;
-  Duration wait_to_tell(const Job& job, Instant now) const;
-  Instant next_start(Instant now) const;
-  void charge(const Job& job, int times, Instant now) const;
-  void refuse(const Job& job, Duration wait, Instant now, StatusReplies& replies) const;
-  Instant promise(const Job& job, Duration wait, Instant now, StatusReplies& replies) const;
-  void enter(Job job, Rank rank, Instant now, StatusReplies& replies);
-  void review(Instant now, StatusReplies& replies);
-  void start(const Job& job, Instant now);
+  // A request that has begun, pools, those that pass, each part of the seniors, each later place.
+  static constexpr transfer::Lane kLanes = 2 + Order::kPlaces + Cohorts::kSeniorParts - 1;
+  transfer::Lane lane_of(Place place, const wire::Credential& ticket) const;
+  transfer::Pace pace(Instant now) const;
+  void charge(const Job& job, int64_t datagrams, Instant now) const;
+  void drop(const Entry& entry, Instant now) const;
+  void note_debt(const Job& job, Instant now);
+  void move(Entry& entry, Place place);
+  bool passes(const Job& job, uint32_t datagrams, Instant now);
+  void tidy(Instant now);
+  Instant next_start(const Entry& first, Instant now) const;
+  void steps_forward(Entry& entry, Instant now);
+  bool steps_back(Entry& first, Instant now);
+  Turn start(Entry& entry, Instant now);
 
   Setup setup_;
-  Lanes lanes_{setup_.sizes.waiting_requests};
+  Table table_{kLanes, setup_.sizes.waiting_requests};
   transfer::Pacer background_{setup_.port.rate() * Order::kBackgroundPart};
-  transfer::Pacer passing_{setup_.port.rate() * kPassingPart};
+  transfer::Pacer passing_{setup_.port.rate()};
+  std::array<std::atomic<uint16_t>, kLanes> waits_ms_{};
+  Instant tidied_ = kLongAgo;
 
   // The oldest ticket that was lately a block over its share.
   uint32_t doubted_from_ = 0;

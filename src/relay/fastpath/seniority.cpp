@@ -82,7 +82,7 @@ void Seniority::limit_first_queues(Instant now) {
 
 void Seniority::draw_cohorts() {
   const auto slots = static_cast<double>(slots_.size());
-  const auto block_bytes = std::max(setup_.cache.volume().largest_bytes, kUsualBlockBytes);
+  const auto block_bytes = std::max(setup_.cache.largest_bytes(), kUsualBlockBytes);
   const double relays = 1 + setup_.state.peers_heard;
   // The rest of the deadline is for framing, round trips, and seniors that take their whole share.
   const double seniors =

@@ -45,6 +45,11 @@ class Shares {
   constexpr Shares(ShareLine* lines, uint64_t count, const wire::Secret& key)
       : lines_(lines), mask_(count - 1), key_(key) {}
 
+  // Other accounts, in the same table.
+  constexpr Shares of(uint64_t subject) const {
+    return {lines_, mask_ + 1, {key_.k0 ^ subject, key_.k1}};
+  }
+
   // Returns whether the payer is over a share after the charge. A ticket that is over its own is
   // not charged to its neighbours.
   constexpr bool charge(const Payer& payer, const Tariff& tariff, uint64_t clock) const {

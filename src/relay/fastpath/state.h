@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "fastpath/verdict.h"
+#include "ledger/hash.h"
 #include "wire/usage.h"
 
 namespace tessera::fastpath {
@@ -23,7 +24,7 @@ enum class Event : uint8_t {
   requests,
   requests_served,
   requests_queued,  // told to wait
-  promises_missed,  // data or news came so late that the asker may have asked again
+  requests_withdrawn,
   requests_busy,
   requests_uncached,
   requests_absent,
@@ -34,8 +35,8 @@ enum class Event : uint8_t {
 };
 inline constexpr auto kEventNames = std::to_array<std::string_view>(
     {"cookies", "joins", "renewals", "polls", "unproven_polls", "requests", "requests_served",
-     "requests_queued", "promises_missed", "requests_busy", "requests_uncached", "requests_absent",
-     "requests_junior", "requests_over_share", "data_bytes", "demotions"});
+     "requests_queued", "requests_withdrawn", "requests_busy", "requests_uncached",
+     "requests_absent", "requests_junior", "requests_over_share", "data_bytes", "demotions"});
 
 // Counts that only grow, one for each value of an enumeration.
 template <class Name, size_t Size>
@@ -79,6 +80,22 @@ struct Cohorts {
   std::array<std::atomic<uint32_t>, kSeniorParts + 32> ends;
 };
 
+// Names a block in the accounts. With no bytes it names none.
+struct BlockTag {
+  uint32_t hash = 0;
+  uint32_t bytes = 0;
+
+  bool operator==(const BlockTag&) const = default;
+};
+inline BlockTag tag_of(const ledger::Hash& block, size_t bytes) {
+  return {Reader(block.bytes).get<uint32_t>() | 1, static_cast<uint32_t>(bytes)};
+}
+
+struct Usage {
+  BlockTag block;
+  wire::Taken taken;
+};
+
 struct State {
   Counters<Event, kEventNames.size()> events;
   VerdictCounters verdicts;
@@ -90,7 +107,7 @@ struct State {
   // From the slow path.
   std::atomic<uint32_t> peers_heard{0};
   // For the slow path to tell the peers. What finds it full is not told.
-  boost::lockfree::spsc_queue<wire::Taken, boost::lockfree::capacity<8192>> untold;
+  boost::lockfree::spsc_queue<Usage, boost::lockfree::capacity<8192>> untold;
   // For the gate: tickets whose requests for blocks are background work.
   boost::lockfree::spsc_queue<uint64_t, boost::lockfree::capacity<8192>> overdrawn;
 };

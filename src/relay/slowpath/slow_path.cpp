@@ -89,7 +89,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   transfer::Assembler assembler_{&mempool_, witness_time_};
   transfer::Fetcher fetcher_{assembler_, *this, true};
   transfer::Tracker tracker_{inventory_.tree(), fetcher_, *this, true};
-  transfer::Dispatcher to_peers_{context_.port.rate(), &context_.port};
+  transfer::SendQueue to_peers_{context_.port, {}};  // It waits for nothing else on the port.
   Mesh mesh_{context_, inventory_, tracker_};
   UsageExchange usage_{context_, mesh_};
   Resync resync_;
@@ -178,7 +178,7 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       [&](const wire::GetChain& request) { headers_.answer(channel, request, now); },
       [&](const wire::Describe& request) { headers_.answer(channel, request, now); },
       [&](const wire::AskBlocks& ask) { small_blocks_.answer(channel, ask, now); },
-      [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
+      [&](const wire::Request& request) { archive_.on_request(sender, channel, request, now); },
       [&](const wire::RequestStatus& status) {
         fetcher_.on_status(status, now);
         if (sender.kind == SenderKind::pool) pools_.on_status(sender.member, status, now);
@@ -307,15 +307,17 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
         resync_.on_progress(job.download->last_progress());
     }
   }
-  to_peers_.set_rate(context_.port.rate());
+  next = std::min(next, context_.port.review(now, mesh_.overdue_share(now)));
+  const uint64_t sent_before = to_peers_.datagrams_sent();
   next = std::min({next, to_peers_.advance(now), mesh_.advance(now), usage_.advance(now)});
+  context_.port.on_sent(to_peers_.datagrams_sent() - sent_before);
   next = std::min(next, resync_.advance(quarantine_.validating(), now));
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
   receipts_.advance(now);
   next = std::min({next, listing_.advance(now),
                    attester_.advance(announcer_.current(), announcer_.awaited(), now)});
-  if (!subscribers_.pushing() && !quarantine_.validating()) {
+  if (!context_.port.strained(now) && !subscribers_.pushing() && !quarantine_.validating()) {
     const uint64_t edition = forecast_.edition();
     next = std::min(next, forecast_.advance(subscribers_.followers() > 0, now));
     if (forecast_.edition() != edition) next = now;  // Its followers are to be told.

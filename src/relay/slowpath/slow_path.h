@@ -13,7 +13,7 @@
 #include "fastpath/keyring.h"
 #include "fastpath/order.h"
 #include "store/chain.h"
-#include "transfer/serve/pacer.h"
+#include "transfer/serve/port.h"
 #include "wire/about.h"
 #include "wire/channel.h"
 
@@ -85,7 +85,7 @@ struct Setup {
   const fastpath::Keyring& keyring;
   fastpath::State& fast;
   const fastpath::Order& order;
-  transfer::Pacer& port;  // shared with the fast path
+  transfer::Port& port;   // shared with the fast path
   wire::Outbox& clients;  // Path::local indexes the relay's client addresses
   wire::Outbox& mesh;     // Path::local indexes its mesh addresses
   Host& host;

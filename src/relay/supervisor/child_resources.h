@@ -31,7 +31,7 @@ inline constexpr int kExitToRestart = 75;
 
 // Shared memory that every process may write.
 struct SharedState {
-  transfer::Pacer port{fastpath::kUncappedBytesPerS};
+  transfer::Port port{fastpath::kUncappedBytesPerS};
   fastpath::State fast;
   std::array<fastpath::ShareLine, fastpath::Sizes{}.share_lines> accounts{};
   std::atomic<uint64_t> fast_send_failures{0};

@@ -45,7 +45,7 @@ Resources::Resources(const settings::RelayConfig& config)
       config_(memory_file("tessera-config", 0)) {
   std::construct_at(&shared());
   if (ports_.uplink_mbit > 0) {
-    shared().port.set_rate(transfer::mbit_to_bytes_per_s(ports_.uplink_mbit) * kPortPart);
+    shared().port.set_ceiling(transfer::mbit_to_bytes_per_s(ports_.uplink_mbit) * kPortPart);
   }
   std::construct_at(&keyring_.mapping.as<fastpath::Keyring>(), random_secret());
   open_gate(config);

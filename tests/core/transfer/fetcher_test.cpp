@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "transfer/coding/packer.h"
 #include "transfer/fixtures.h"
@@ -69,6 +70,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
   Pacer downlink_{mbit_to_bytes_per_s(100)};
   double loss_ = 0;
   std::optional<uint32_t> lost_request_;
+  std::multiset<uint64_t> tokens_in_queue_;  // at crowded relays
 
  private:
   void on_download_ended(const Fetcher::Job& job, Instant /*now*/) override {
@@ -77,12 +79,17 @@ class Fetching : public testing::Test, Fetcher::Owner {
 
   void answer(Relay& relay, const Bytes& datagram) {
     using State = wire::RequestStatus::State;
-    if (std::exchange(last_request_, datagram) == datagram) return;  // as a fast path does
     const wire::Request request =
         *wire::parse<wire::Request>(wire::Sealed::split(datagram)->payload);
-    if (relay.manner == Manner::crowded && request.haste != wire::Haste::foremost) return;
+    if (request.withdraws()) return;
     Recorder out;
     wire::Channel channel{.outbox = &out, .to_client = true};
+    if (relay.manner == Manner::crowded && now_ < Instant{2500ms}) {
+      tokens_in_queue_.insert(request.token);
+      channel.send(wire::RequestStatus{request.token, State::queued, 300});
+      replies_.emplace(now_ + relay.rtt, out.take().front().second);
+      if (tokens_in_queue_.count(request.token) > 1) return;
+    }
     if (relay.manner == Manner::cautious) {
       channel.send(wire::RequestStatus{request.token, State::queued, 500});
       replies_.emplace(now_ + relay.rtt, out.take().front().second);
@@ -100,7 +107,9 @@ class Fetching : public testing::Test, Fetcher::Owner {
                     {request.ranges.data(), request.ranges.size()});
       while (!packer.done()) packer.send_train(channel, buffer);
     }
-    const Instant at_link = now_ + relay.rtt + (relay.manner == Manner::cautious ? 50ms : 0ms);
+    const Instant at_link =
+        std::max(now_, Instant{relay.manner == Manner::crowded ? 2500ms : 0ms}) + relay.rtt +
+        (relay.manner == Manner::cautious ? 50ms : 0ms);
     for (auto& [path, reply] : out.take()) {
       relay.bytes_sent += reply.size();
       if (relay.manner == Manner::trickling) {
@@ -126,7 +135,6 @@ class Fetching : public testing::Test, Fetcher::Owner {
 
   std::shared_ptr<Link> link_ = std::make_shared<Link>();
   Recorder requests_;
-  Bytes last_request_;
   uint32_t requests_seen_ = 0;
   std::multimap<Instant, Bytes> replies_;
   std::mt19937 random_{5};
@@ -216,11 +224,15 @@ TEST_F(Fetching, ALostReplyIsMissedOnceItsQueueHasBeenServed) {
   EXPECT_EQ(fetcher_.counters().timeouts, 1U);
 }
 
-TEST_F(Fetching, ADownloadThatIsGettingLateGoesAheadOfEveryone) {
+// The relay breaks its promise of 300 ms for 2.5 s.
+TEST_F(Fetching, ADownloadThatIsGettingLateKeepsItsPlaceAndAsksLessOften) {
   add_relay(Manner::crowded, 40ms);
   const Duration took = fetch();
   EXPECT_GT(took, 2500ms);
-  EXPECT_LT(took, 4s);
+  EXPECT_LT(took, 2700ms);
+  const std::set tokens(tokens_in_queue_.begin(), tokens_in_queue_.end());
+  EXPECT_LE(tokens.size(), 3U);
+  for (const uint64_t token : tokens) EXPECT_LE(tokens_in_queue_.count(token), 4U);
 }
 
 TEST_F(Fetching, OneStallDoesNotMakeARelaySeemDead) {
@@ -274,7 +286,8 @@ TEST(CheckedSegments, HoldOnlyTrueBytesAfterAFalseSketch) {
   Mempool mempool;
   Assembler assembler{&mempool};
   FetchCounters counters;
-  Download download(info, prepared.hash(), assembler, counters, {.passes_on = true}, Instant{});
+  const Suppliers suppliers{.serves = true};
+  Download download(info, prepared.hash(), assembler, counters, suppliers, Instant{});
   Recorder requests;
   const auto liar = std::make_shared<Source>(Source{
       .channel = {.outbox = &requests}, .link = std::make_shared<Link>(), .neighbour = true});
@@ -291,7 +304,7 @@ TEST(CheckedSegments, HoldOnlyTrueBytesAfterAFalseSketch) {
       wire::decode(in, header);
       download.on_data(header, in, Instant{});
     }
-    download.advance(Instant{});
+    download.assemble(Instant{});
   };
   push(Part::body, prepared.bytes(Part::body), segment_range(info.body_bytes, 0));
   ASSERT_EQ(download.checked(), segment_bit(0));
@@ -314,12 +327,13 @@ TEST(LatePushes, AreNotTakenForOneTrainOnASlowLink) {
   Mempool mempool;
   Assembler assembler{&mempool};
   FetchCounters counters;
-  Download download(prepared.info(), prepared.hash(), assembler, counters, {.eager = true},
-                    Instant{});
+  const Suppliers suppliers{.first_in_line = true};
+  Download download(prepared.info(), prepared.hash(), assembler, counters, suppliers, Instant{});
   const auto source = std::make_shared<Source>(Source{.link = std::make_shared<Link>()});
   const wire::DataHeader header{.part = Part::body, .left = 1, .token = kRequestNumberMask};
   download.add_claim(source, {header.token}, Instant{});
-  download.advance(Instant{1s});
+  Download::FullLinks full;
+  download.advance(Instant{1s}, full);
 
   const auto push = [&](int datagrams, Instant start) {
     for (int i = 0; i < datagrams; ++i) {

@@ -296,13 +296,11 @@ TEST_F(Following, ARivalWaitsBehindTheTipUntilItsChildComes) {
   announce(1, rival);
   run(10ms);
   ASSERT_EQ(order(), (std::vector{first->hash, rival->hash}));
-  EXPECT_TRUE(fetcher.jobs().back().download->yielding());
 
   const ledger::Entry* child = grow(truth, rival, 1);
   announce(1, child);
   run(10ms);
   EXPECT_EQ(order(), (std::vector{rival->hash, child->hash, first->hash}));
-  EXPECT_FALSE(fetcher.jobs().front().download->yielding());
 }
 
 TEST_F(Following, AClientThatHasJustStartedTakesTheNewestBlockFirst) {

@@ -80,7 +80,7 @@ TEST(Codec, MessagesKeepTheLayoutsThatRelease010Sends) {
   expect_layout(Subscribe{{}, true, 2, 3, true}, zeroes(32) + "010200030001");
   expect_layout(Notice{true, 2, {}, Bytes{7}}, "010200000007");
   expect_layout(Notice{true, 2, {3}, Bytes{7}}, "0102000000ffffff07");
-  const Request request{{}, 5, Part::body, Haste::early, 6, {{1, 2}}};
+  const Request request{{}, 5, Part::body, 1, 6, {{1, 2}}};
   const std::string request_hex = zeroes(32) + "050000000000000000010600010100000002000000";
   expect_layout(request, request_hex);
   expect_layout(UploadRequest{request, 9}, request_hex + "09000000");

@@ -6,8 +6,6 @@
 namespace tessera::neighbours {
 namespace {
 
-using State = wire::RequestStatus::State;
-
 class Serving : public ServingClient {
  protected:
   void hold_block() {
@@ -64,23 +62,18 @@ TEST_F(Serving, AProofOfAnAddressRunsOut) {
 
 TEST_F(Serving, ASegmentIsPassedOnOnceItMatchesItsDigestAndNotOtherwise) {
   wire::Channel channel = greet(asker);
-  channel.send(wire::Watch{.interest = wire::Watch::Interest::segments});
   Bytes damaged = mined.bytes;
   damaged[segment(3).begin] ^= 1;
-  const Sent sent = supply(announcement, 0b1100, damaged);
-  const auto haves = messages_to<wire::Have>(asker, sent);
-  ASSERT_EQ(haves.size(), 1);
-  EXPECT_EQ(haves[0].segments, 0b0100);
+  supply(announcement, 0b1100, damaged);
 
   for (const size_t index : {3, 4}) channel.send(request(segment(index)));
-  const auto refusals = messages_to<wire::RequestStatus>(asker, run_for(10ms));
-  EXPECT_EQ(std::ranges::count(refusals, State::uncached, &wire::RequestStatus::state), 2);
+  EXPECT_LT(bytes_to(asker, run_for(10ms)), wire::kPieceBytes);
   channel.send(request(segment(2)));
   EXPECT_GT(bytes_to(asker, run_for(10ms)), segment(2).size());
 }
 
 TEST_F(Serving, ABlockThatNoRelayHasSignedForIsNeitherFetchedNorPassedOn) {
-  greet(asker).send(wire::Watch{.interest = wire::Watch::Interest::segments});
+  greet(asker).send(wire::Watch{.interest = wire::Watch::Interest::blocks});
   const Bytes forged = announce(block, mined, wire::SecretKey(wire::Seed{2}));
   const Sent sent = supply(forged, transfer::kAllSegments, mined.bytes);
   EXPECT_THAT(messages_to<wire::Request>(upstream_address, sent), testing::IsEmpty());

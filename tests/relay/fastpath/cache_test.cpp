@@ -57,13 +57,13 @@ TEST(Cache, RefusesWhatCannotFitAndTellsReadersOfAnOverwrite) {
   EXPECT_FALSE(cache.publish(mint.next(6000), {}, true));
   EXPECT_TRUE(cache.publish(first, {}, false));
   EXPECT_TRUE(cache.intact(found));
-  EXPECT_EQ(cache.volume().due_bytes, 3000);
+  EXPECT_EQ(cache.largest_bytes(), 3000);
   EXPECT_TRUE(cache.publish(mint.next(3000), {}, true));
   EXPECT_FALSE(cache.intact(found));
 }
 
 [[noreturn]] void write_for_ever(Cache cache, const std::vector<store::ValidBlock>& blocks) {
-  for (uint64_t i = 0;; ++i) {
+  for (uint64_t i = cache.bulletin().edition + 1;; ++i) {
     cache.publish(blocks[i % blocks.size()], {}, i % 3 == 0);
     cache.announce(Bytes(700, static_cast<uint8_t>(i)), i, {}, {}, {});
   }
@@ -92,10 +92,10 @@ TEST(Cache, ReadersSeeOnlyWholeEntriesWhileWritersAreKilled) {
     if (std::ranges::count(bulletin.announcement(), expected) != bulletin.size) ++torn;
   };
   for (int round = 0; round < 40; ++round) {
-    const uint64_t before = cache.volume().due_bytes;
+    const uint64_t before = cache.bulletin().edition;
     const pid_t writer = fork();
     if (writer == 0) write_for_ever(cache, blocks);
-    while (cache.volume().due_bytes < before + 5'000'000) read_all();
+    while (cache.bulletin().edition < before + 1000) read_all();
     kill(writer, SIGKILL);
     waitpid(writer, nullptr, 0);
     read_all();

@@ -15,15 +15,23 @@ class Ordering : public testing::Test, protected Rig {
   Ordering() : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 1024}) { publish(); }
 
   void publish() {
-    cache.publish(mint.next(size_t{kBlockDatagrams} * wire::kPieceBytes), {}, false);
+    const store::ValidBlock block = mint.next(size_t{kBlockDatagrams} * wire::kPieceBytes);
+    tip = tag_of(block->hash(), block->bytes().size());
+    cache.publish(block, {}, false);
     cache.announce({}, 0, {}, {}, now);
   }
   Place take(double blocks, Purpose purpose = Purpose::new_block) {
-    order.charge({ticket, from, purpose}, std::lround(blocks * kBlockDatagrams), now);
-    return order.place({ticket, from, purpose}, 0, now);
+    const BlockTag page{1, wire::kMostForecastBytes / 5 * 4};  // Its share is a whole forecast.
+    const Asker asker{ticket, from, purpose,
+                      purpose == Purpose::new_block  ? tip
+                      : purpose == Purpose::forecast ? page
+                                                     : BlockTag{}};
+    order.charge(asker, std::lround(blocks * kBlockDatagrams), now);
+    return order.place(asker, 0, now);
   }
 
   Mint mint;
+  BlockTag tip;
   wire::Credential ticket{.id = 1, .admitted = 5000, .epoch = 1};
   wire::Endpoint from = address_number(1);
 };
@@ -45,9 +53,7 @@ TEST_F(Ordering, NeitherANewTicketNorANewPortClearsADebt) {
 }
 
 TEST_F(Ordering, QuickBlocksAddUpButSharesCannotBeSaved) {
-  publish();
-  publish();
-  EXPECT_EQ(take(3.75), Order::kSeniors);
+  for (int block = 0; block < 3; ++block, publish()) EXPECT_EQ(take(1.25), Order::kSeniors);
   for (int block = 0; block < 3; ++block) {
     now += kDeadline;
     publish();

@@ -107,7 +107,7 @@ struct Rig {
   std::unique_ptr<Keyring> keyring = std::make_unique<Keyring>(wire::Secret{7, 8});
   Bytes memory = Bytes(Cache::memory_for(2'000'000));
   Cache cache{memory};
-  transfer::Pacer port;
+  transfer::Port port;
   State state;
   Sizes sizes;
   std::vector<ShareLine> accounts{sizes.share_lines};

@@ -7,7 +7,6 @@
 namespace tessera::fastpath {
 namespace {
 
-using wire::Haste;
 using Status = wire::RequestStatus::State;
 using testing::ElementsAre;
 
@@ -48,13 +47,18 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
     return callers;
   }
 
-  uint64_t ask(Caller& caller, uint16_t patience_ms = 2000, Haste haste = Haste::ordinary) {
-    fates.push_back({&caller, now, now + Scheduler::kAtOnce});
-    const uint64_t token = fates.size() - 1;
+  uint64_t ask(Caller& caller, uint16_t patience_ms = 2000) {
+    fates.push_back({&caller, now, now + transfer::kAtOnce});
+    send(fates.size() - 1, patience_ms, {{0, kBlockBytes}});
+    return fates.size() - 1;
+  }
+  void repeat(uint64_t token) { send(token, 2000, {{0, kBlockBytes}}); }
+  void withdraw(uint64_t token) { send(token, 0, {}); }
+  void send(uint64_t token, uint16_t patience_ms, const decltype(wire::Request::ranges)& ranges) {
+    Caller& caller = *fates[token].caller;
     prove(caller);
-    const wire::Request request{wanted, token, {}, haste, patience_ms, {{0, kBlockBytes}}};
+    const wire::Request request{wanted, token, {}, claimed_loss, patience_ms, ranges};
     path->receive({caller.address}, caller.seal(request), now, *this);
-    return token;
   }
 
   // From now on callers ask for a new block.
@@ -77,18 +81,22 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
     }
   }
 
+  void serve_all(Tray& tray) {
+    for (Instant next = now; next != kNever; next = path->advance(now, tray)) now = next;
+  }
+
   // Keeps one request of each caller waiting.
-  std::function<void()> greed(std::vector<Caller>& callers, Haste haste = Haste::foremost) {
-    return [this, &callers, haste, open = std::vector<uint64_t>(), turn = size_t{0}]() mutable {
-      while (open.size() < callers.size()) open.push_back(ask(callers[open.size()], 1000, haste));
+  std::function<void()> greed(std::vector<Caller>& callers) {
+    return [this, &callers, open = std::vector<uint64_t>(), turn = size_t{0}]() mutable {
+      while (open.size() < callers.size()) open.push_back(ask(callers[open.size()], 1000));
       turn = (turn + 1) % callers.size();
       if (fates[open[turn]].over() || now > fates[open[turn]].promised + 100ms) {
-        open[turn] = ask(callers[turn], 1000, haste);
+        open[turn] = ask(callers[turn], 1000);
       }
     };
   }
 
-  // How long the last of these waits for the block, asking again when refused.
+  // How long the last of these waits for the block, asking again when refused, and each second.
   Duration time_to_all(std::vector<Caller>& callers, const std::function<void()>& meanwhile) {
     const Instant start = now;
     std::vector<uint64_t> open;
@@ -99,6 +107,7 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
       std::erase_if(open, [&](uint64_t token) { return fates[token].served.has_value(); });
       for (uint64_t& token : open) {
         if (fates[token].refusal) token = ask(*fates[token].caller);
+        if ((now - fates[token].asked) % 1s == 999ms) repeat(token);
       }
     }
     return now - start;
@@ -111,7 +120,6 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
     const uint64_t token = data ? Reader(train.subspan(6)).get<uint64_t>() : status.value().token;
     Fate& fate = fates.at(token);
     if (fate.served) return;
-    worst_overrun = std::max(worst_overrun, now - fate.promised);
     if (data) {
       fate.served = now;
       served.push_back(token);
@@ -126,9 +134,9 @@ class Serving : public testing::Test, protected Rig, public wire::Outbox {
   ledger::Hash wanted = the_block()->hash();
   std::vector<Caller> polling;
   uint32_t addresses = 0;
+  uint8_t claimed_loss = 0;
   std::vector<Fate> fates;  // by token
   std::vector<uint64_t> served;
-  Duration worst_overrun{};
 };
 
 TEST_F(Serving, SendsExactlyTheRangesAskedFor) {
@@ -137,7 +145,7 @@ TEST_F(Serving, SendsExactlyTheRangesAskedFor) {
   request.ranges = {{7, 9}, {1000, 90'000}};
   Tray tray;
   path->receive({client.address}, client.seal(request), now, tray);
-  EXPECT_EQ(path->advance(now, tray), kNever);
+  serve_all(tray);
 
   size_t total = 0;
   for (const Tray::Item& item : tray.items) {
@@ -161,11 +169,12 @@ TEST_F(Serving, ChargesThePortWhatEthernetSpendsInEitherFamily) {
     Tray tray;
     const wire::Request request{.block = the_block()->hash(), .ranges = {{0, kBlockBytes}}};
     path->receive({client.address}, client.seal(request), now, tray);
-    path->advance(now, tray);
+    const Instant start = now;
+    serve_all(tray);
     size_t bytes = 0;
     for (const Tray::Item& item : tray.items) bytes += item.bytes.size() + framing;
     EXPECT_GT(bytes, kBlockBytes);
-    EXPECT_NEAR(to_seconds(port.free_at() - now) * kPortBytesPerS, bytes, 100) << address;
+    EXPECT_NEAR(to_seconds(port.free_at() - start) * kPortBytesPerS, bytes, 100) << address;
   }
 }
 
@@ -182,7 +191,7 @@ TEST_F(Serving, SaysWhyItCannotAnswer) {
   EXPECT_EQ(answer(the_block()->hash(), wire::Part::sketch, {0, 11}), Status::absent);
 }
 
-TEST_F(Serving, ServesPoolsThenSlowLinksThenSeniorsThenJuniorsByAge) {
+TEST_F(Serving, ServesPoolsThenSeniorsThenJuniorsByAge) {
   std::vector<Caller> seniors = admit_many(22);
   run(2s);
   Caller junior = admit_many(10).front();
@@ -190,26 +199,38 @@ TEST_F(Serving, ServesPoolsThenSlowLinksThenSeniorsThenJuniorsByAge) {
   Caller newest = admit_many(10).front();
   run(500ms);
   Caller pool = member(pool_key, address_number(102));
-  ask(newest, 2000, Haste::early);
+  ask(newest);
   ask(junior);
   ask(seniors[1]);
   ask(seniors[0]);
-  ask(seniors[2], 2000, Haste::early);
+  ask(seniors[2]);
   ask(pool);
   run(100ms);
-  EXPECT_THAT(served, ElementsAre(5, 4, 2, 3, 1, 0));
-  EXPECT_LE(worst_overrun, 1ms);
+  EXPECT_THAT(served, ElementsAre(5, 2, 3, 4, 1, 0));
 }
 
-TEST_F(Serving, ThoseWhoLackLittleGoFirstAndAnUnknownHasteGainsNothingMore) {
+TEST_F(Serving, NothingThatAnAskerClaimsOrRepeatsGainsItAPlaceAndARepeatLosesNone) {
   std::vector<Caller> seniors = admit_many(4);
   run(3s);
-  ask(seniors[0]);
-  ask(seniors[1], 2000, Haste::early);
-  ask(seniors[2], 2000, Haste::foremost);
-  ask(seniors[3], 2000, std::bit_cast<Haste>(uint8_t{255}));
+  for (Caller& senior : seniors) {
+    ask(senior);
+    claimed_loss += 85;
+  }
+  repeat(3);
+  repeat(0);
   run(100ms);
-  EXPECT_THAT(served, ElementsAre(2, 3, 1, 0));
+  EXPECT_THAT(served, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(Serving, AWithdrawnRequestIsNeitherServedNorCharged) {
+  std::vector<Caller> seniors = admit_many(2);
+  run(3s);
+  ask(seniors[0]);
+  for (int i = 0; i < 5; ++i) withdraw(ask(seniors[1]));
+  const uint64_t last = ask(seniors[1]);
+  run(100ms);
+  EXPECT_THAT(served, ElementsAre(0, last));
+  EXPECT_EQ(state.events[Event::requests_over_share], 0);
 }
 
 TEST_F(Serving, KeepsThePortsPaceAndItsPromisesAndRefusesBeyondPatience) {
@@ -239,20 +260,23 @@ TEST_F(Serving, LearnsItsPaceWhenTheCpuIsTheLimit) {
   EXPECT_NEAR((fates[token].promised - now) / 1ms, 220, 25);
 }
 
-TEST_F(Serving, AnOvertakenRequestHearsNewsUntilItsPatienceEnds) {
+TEST_F(Serving, AnOvertakenRequestStandsWhileItIsRepeatedAndNoLonger) {
   std::vector<Caller> seniors = admit_many(100);
   run(2s);
-  Caller junior = admit_many(100).front();
+  std::vector<Caller> juniors = admit_many(100);
   run(500ms);
   ask(seniors[0]);
   ask(seniors[1]);
-  const uint64_t token = ask(junior, 300);
+  const uint64_t abandoned = ask(juniors[0], 300);
+  const uint64_t renewed = ask(juniors[1], 300);
   size_t turn = 0;
   run(350ms, [&] {
     if (++turn % 10 == 0) ask(seniors[turn / 10 + 1]);
+    if (turn == 200) repeat(renewed);
   });
-  EXPECT_EQ(fates[token].refusal, Status::busy);
-  EXPECT_LE(worst_overrun, 1ms);
+  run(100ms);
+  EXPECT_FALSE(fates[abandoned].served);
+  EXPECT_TRUE(fates[renewed].served);
 }
 
 class FewPlaces : public Serving {
@@ -330,17 +354,21 @@ TEST_F(Serving, EldersWhoMissedABlockGetItAndTheNextBeforeACrowd) {
   for (size_t i = end - 2 * late.size(); i < end; ++i) EXPECT_TRUE(fates[i].served) << i;
 }
 
-TEST_F(Serving, ABlockThatWasDueLongAgoHasNoShareOfItsOwn) {
-  std::vector<Caller> caller = admit_many(1);
+TEST_F(Serving, ABlockThatWasDueLongAgoWaitsForEveryRequestForTheTip) {
+  std::vector<Caller> seniors = admit_many(21);
   publish();
   publish();
   const ledger::Hash old = wanted;
   run(3 * kDeadline);
+  Caller junior = admit_many(200).back();
+  run(1s);
   publish();
-  time_to_all(caller, [] {});
-  wanted = old;
-  time_to_all(caller, [] {});
-  EXPECT_EQ(state.events[Event::requests_over_share], 1);
+  const ledger::Hash tip = std::exchange(wanted, old);
+  ask(seniors[0]);
+  wanted = tip;
+  ask(junior);
+  run(100ms);
+  EXPECT_THAT(served, ElementsAre(1, 0));
 }
 
 TEST_F(Serving, ACrowdOfNewcomersDelaysNoEarlierClientEvenAfterARestart) {
@@ -442,14 +470,14 @@ TEST_F(Serving, ACrowdThatCameInDropsTakesLittleFromItsElders) {
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
-TEST_F(Serving, LaterSeniorsWhoClaimHasteTakeLittleFromEldersWhoNeedIt) {
+TEST_F(Serving, LaterSeniorsWhoAskFirstTakeLittleFromTheirElders) {
   state.peers_heard = 14;
   std::vector<Caller> honest = admit_many(100);
   run(1s);
   std::vector<Caller> crowd = admit_many(200);
   run(1s);
-  for (Caller& member : crowd) ask(member, 5000, Haste::foremost);
-  for (Caller& caller : honest) ask(caller, 5000, Haste::early);
+  for (Caller& member : crowd) ask(member, 5000);
+  for (Caller& caller : honest) ask(caller, 5000);
   run(kOnTime);
   for (const Fate& fate : std::span(fates).last(honest.size())) EXPECT_TRUE(fate.served);
 }
@@ -469,35 +497,36 @@ TEST_F(Serving, AnEarlierCrowdGetsEachBlockOnceAtMostBeforeLaterClients) {
 TEST_F(Serving, ARequestGoesBackForWhatItsSocketHasAskedOfOtherRelaysMeanwhile) {
   std::vector<Caller> callers = admit_many(3);
   for (Caller& caller : callers) ask(caller);
-  wire::Taken told;
+  Usage told;
   ASSERT_TRUE(state.untold.pop(told));
-  EXPECT_EQ(told.datagrams, 100);
+  EXPECT_EQ(told.taken.datagrams, 100);
   order.charge(told, now);
   run(100ms);
   EXPECT_THAT(served, ElementsAre(1, 2, 0));
-  EXPECT_LE(worst_overrun, 1ms);
 }
 
 TEST_F(Serving, BehindOneWhoOverdrewWhatMayHaveBeenAskedOfEveryRelayWaitsForTheirReports) {
   state.peers_heard = 7;
-  for (int i = 0; i < 3; ++i) publish();  // Three requests are within a share.
   std::vector<Caller> by_age;
   for (int i = 0; i < 3; ++i, run(1s)) by_age.push_back(admit_many(1).front());
   std::vector<Caller> others = admit_many(30);
   run(1s);
   for (int i = 0; i < 9; ++i) ask(by_age[1]);
   run(1s);
+  std::vector<ledger::Hash> blocks;  // A request for each is within a share.
+  for (int i = 0; i < 3; ++i) blocks.push_back((publish(), wanted));
   const auto thirds_wait = [&](Caller& caller) {
-    ask(caller, 2000, Haste::early);
-    ask(caller, 2000, Haste::early);
-    const uint64_t third = ask(caller, 2000, Haste::early);
+    uint64_t third = 0;
+    for (const ledger::Hash& block : blocks) {
+      wanted = block;
+      third = ask(caller);
+    }
     for (Caller& other : others) ask(other);
     run(1s);
     return (fates[third].served.value() - fates[third].asked) / 1ms;
   };
   EXPECT_LE(thirds_wait(by_age[0]), 20);
   EXPECT_NEAR(thirds_wait(by_age[2]), Order::kMeshDelay / 1ms, 10);
-  EXPECT_LE(worst_overrun, 1ms);
 }
 
 TEST_F(Serving, ARequestThatIsAskedAgainWhileItWaitsIsServedAndChargedOnce) {
@@ -506,7 +535,7 @@ TEST_F(Serving, ARequestThatIsAskedAgainWhileItWaitsIsServedAndChargedOnce) {
   for (Caller& caller : callers) ask(caller);
   for (int again = 0; again < 3; ++again) {
     run(30ms);
-    ask(callers.back());
+    repeat(fates.size() - 1);
   }
   run(1s);
   EXPECT_EQ(served.size(), callers.size());

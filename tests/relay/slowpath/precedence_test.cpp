@@ -62,8 +62,7 @@ class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::
 
   void ask(SlowPath& slow, Caller& asker) {
     prove(asker);
-    const wire::Request request{block->hash(),         1,          {},
-                                wire::Haste::foremost, UINT16_MAX, {{0, kBlockBytes}}};
+    const wire::Request request{block->hash(), 1, {}, 0, UINT16_MAX, {{0, kBlockBytes}}};
     slow.receive_from_client({asker.address}, asker.seal(request, wire::Type::archive_request),
                              now);
   }

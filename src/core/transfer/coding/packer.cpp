@@ -27,6 +27,21 @@ bool ranges_fit(std::span<const wire::Range> ranges, size_t part_bytes) {
   return total > 0 && total <= wire::kMaxRequestBytes;
 }
 
+RequestRanges take_front(RequestRanges& ranges, uint32_t bytes) {
+  RequestRanges taken;
+  auto rest = ranges.begin();
+  for (; rest != ranges.end() && rest->size() <= bytes; ++rest) {
+    taken.push_back(*rest);
+    bytes -= rest->size();
+  }
+  if (rest != ranges.end() && bytes > 0) {
+    taken.push_back({rest->begin, rest->begin + bytes});
+    rest->begin += bytes;
+  }
+  ranges.erase(ranges.begin(), rest);
+  return taken;
+}
+
 uint32_t count_datagrams(std::span<const wire::Range> ranges) {
   uint32_t datagrams = 0;
   uint32_t room = 0;
@@ -101,8 +116,11 @@ uint32_t Packer::send_train(wire::Channel& channel, TrainBuffer& buffer, uint32_
 }
 
 void TrainJoiner::send_train(const wire::Path& /*path*/, ByteView train, size_t stride) {
-  wire_bytes_ += train.size() + (train.size() + stride - 1) / stride * framing_bytes(path_);
+  wire_bytes_ += transfer::wire_bytes(path_, train, stride);
   if (stride != stride_ || size_ % stride != 0 || size_ + train.size() > buffer_.size()) flush();
+  // To copy so much costs more than another send.
+  if (size_ == 0 && train.size() > buffer_.size() * 3 / 4)
+    return outbox_.send_train(path_, train, stride);
   copy_bytes(train, ByteSpan(buffer_).subspan(size_));
   size_ += train.size();
   stride_ = stride;

@@ -9,6 +9,10 @@ namespace tessera::transfer {
 // Whether a request's ranges are not empty, lie within the part, and are few enough bytes.
 bool ranges_fit(std::span<const wire::Range> ranges, size_t part_bytes);
 
+using RequestRanges = decltype(wire::Request::ranges);
+// Removes and returns the first ranges, up to so many bytes.
+RequestRanges take_front(RequestRanges& ranges, uint32_t bytes);
+
 // The datagrams that Packer makes of these ranges.
 uint32_t count_datagrams(std::span<const wire::Range> ranges);
 
@@ -17,6 +21,12 @@ uint32_t count_datagrams(std::span<const wire::Range> ranges);
 inline constexpr uint32_t kFramingBytes = 66;
 inline uint32_t framing_bytes(const wire::Path& path) {
   return kFramingBytes + (wire::is_ipv4(path.remote) ? 0 : 20);
+}
+inline size_t datagrams_in(ByteView train, size_t stride) {
+  return (train.size() + stride - 1) / stride;
+}
+inline size_t wire_bytes(const wire::Path& path, ByteView train, size_t stride) {
+  return train.size() + datagrams_in(train, stride) * framing_bytes(path);
 }
 // What a full data datagram occupies, for estimates. A pacer is charged by framing_bytes().
 inline constexpr uint32_t kWireBytesPerDatagram = kFramingBytes + wire::kDataBytes;
@@ -32,6 +42,8 @@ class Packer {
   Packer(const wire::DataHeader& header, ByteView part, std::span<const wire::Range> ranges,
          uint32_t more = 0);
 
+  // The same bytes have moved.
+  void set_part(ByteView part) { part_ = part; }
   bool done() const { return left_ == 0; }
   uint32_t datagrams_left() const { return left_; }
 

@@ -1,6 +1,14 @@
 #include "transfer/coding/segments.h"
 
+#include "wire/networks.h"
+
 namespace tessera::transfer {
+
+// Within its network, an IPv4 host is told by its last byte, and an IPv6 one by its /64.
+size_t stripe_of(const wire::Endpoint& address) {
+  const uint8_t host = address.address[wire::is_ipv4(address) ? 15 : 7];
+  return (wire::SipHash({}).add(wire::network_of(address)).finish(8) + host) % kStripes;
+}
 
 Range segment_range(uint32_t body_bytes, size_t index) {
   const auto edge = [&](size_t i) {
@@ -29,13 +37,10 @@ Segments segments_of(uint32_t body_bytes, const RangeSet& ranges) {
 }
 
 std::vector<Range> take_from_segments(RangeSet& from, uint32_t body_bytes, Segments allowed,
-                                      size_t first, uint32_t bytes) {
-  if (allowed == kAllSegments && first == 0) {
-    return from.take_front(bytes, wire::Request::kMaxRanges);
-  }
+                                      uint32_t bytes) {
+  if (allowed == kAllSegments) return from.take_front(bytes, wire::Request::kMaxRanges);
   std::vector<Range> taken;
-  for (size_t step = 0; step < wire::kSegments && bytes > 0; ++step) {
-    const size_t index = (first + step) % wire::kSegments;
+  for (size_t index = 0; index < wire::kSegments && bytes > 0; ++index) {
     if ((allowed & segment_bit(index)) == 0) continue;
     from.for_each_within(segment_range(body_bytes, index), [&](Range range) {
       range.end = range.begin + std::min(range.size(), bytes);

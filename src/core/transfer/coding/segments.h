@@ -2,6 +2,8 @@
 // has the rest.
 #pragma once
 
+#include <bit>
+
 #include "transfer/coding/range_set.h"
 
 namespace tessera::transfer {
@@ -13,6 +15,21 @@ static_assert(wire::kSegments == 16);
 
 constexpr Segments segment_bit(size_t index) { return static_cast<Segments>(1U << index); }
 
+template <class Visit>
+void for_each_segment(Segments segments, Visit visit) {
+  for (; segments != 0; segments &= segments - 1) visit(std::countr_zero(segments));
+}
+
+// A stripe is two neighbouring segments. Each serving client owns one.
+inline constexpr size_t kStripes = wire::kSegments / 2;
+constexpr Segments stripe_segments(size_t index) {
+  return static_cast<Segments>(3U << (2 * index));
+}
+constexpr size_t stripe_index(Segments stripe) { return std::countr_zero(stripe) / 2; }
+
+// The one that a server at this address owns. Those that share a network own consecutive ones.
+size_t stripe_of(const wire::Endpoint& address);
+
 // The bytes that BlockInfo::digests[index] covers. The last ones of a tiny block are empty.
 Range segment_range(uint32_t body_bytes, size_t index);
 uint64_t segment_digest(ByteView body, size_t index);
@@ -22,8 +39,8 @@ Segments segments_of(uint32_t body_bytes, Range range);
 Segments segments_of(uint32_t body_bytes, const RangeSet& ranges);
 
 // Removes and returns at most `bytes` of `from`, as one request can name them. They come from the
-// `allowed` segments, in order from segment `first` round to the one before it.
+// `allowed` segments, the lowest first.
 std::vector<Range> take_from_segments(RangeSet& from, uint32_t body_bytes, Segments allowed,
-                                      size_t first, uint32_t bytes);
+                                      uint32_t bytes);
 
 }  // namespace tessera::transfer

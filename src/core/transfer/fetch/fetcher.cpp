@@ -1,5 +1,7 @@
 #include "transfer/fetch/fetcher.h"
 
+#include <set>
+
 namespace tessera::transfer {
 namespace {
 
@@ -18,10 +20,10 @@ bool plausible(const wire::BlockInfo& info, const ledger::ChainParams& chain) {
 }
 
 void Fetcher::set_relays(std::vector<SourcePtr> relays) {
-  relays_ = std::move(relays);
+  suppliers_.relays = std::move(relays);
   for (const Job& job : jobs_) {
     if (job.offerer) continue;
-    for (const SourcePtr& relay : relays_) job.download->add_source(relay);
+    for (const SourcePtr& relay : suppliers_.relays) job.download->add_source(relay);
   }
 }
 
@@ -40,15 +42,14 @@ Fetcher::Job& Fetcher::job_for(const wire::BlockInfo& info, const ledger::Hash& 
     }
   }
   if (std::ranges::count_if(jobs_, rival) >= (offerer ? 1 : kDescriptionsPerBlock)) {
+    idlest->download->withdraw_all(now);
     jobs_.erase(idlest);
   }
   const auto place = urgent ? std::ranges::find(jobs_, false, &Job::urgent) : jobs_.end();
-  auto download = std::make_unique<Download>(info, hash, assembler_, counters_, style_, now);
+  auto download = std::make_unique<Download>(info, hash, assembler_, counters_,
+                                             offerer ? offerer_alone_ : suppliers_, now);
   Job& job = *jobs_.insert(place, {nullptr, offerer, urgent});
   job.download = std::move(download);
-  if (!offerer) {
-    for (const SourcePtr& relay : relays_) job.download->add_source(relay);
-  }
   return job;
 }
 
@@ -111,44 +112,62 @@ void Fetcher::demote_disputed() {
 // the first, and then needs only a sketch and the difference.
 Instant Fetcher::held_for_rival(size_t index) const {
   const Download& download = *jobs_[index].download;
-  if (style_.eager || !download.needs_whole_body() || download.info().sketch_bytes == 0)
+  if (suppliers_.first_in_line || !download.needs_whole_body() || download.info().sketch_bytes == 0)
     return kLongAgo;
   for (const Job& job : std::span(jobs_).first(index)) {
     if (are_rivals(job.download->info().header, download.info().header)) {
-      return std::min(job.download->last_progress() + kRivalStalled,
-                      download.started() + kLongestWaitForRival);
+      return std::min(
+          std::max(job.download->last_progress() + kRivalStalled, job.download->excused_until()),
+          download.started() + kLongestWaitForRival);
     }
   }
   return kLongAgo;
 }
 
+// An offerer could promise for ever.
+Instant Fetcher::forgotten_at(const Job& job) {
+  const Download& download = *job.download;
+  return std::max(download.last_progress(), job.offerer ? kLongAgo : download.excused_until()) +
+         kIdleLimit;
+}
+
+void Fetcher::end(const Job& job, Instant now) {
+  Download& download = *job.download;
+  download.withdraw_all(now);
+  if (download.state() == Download::State::running) return;
+  if (download.block())
+    cancel_if([&](const Job& other) { return other.download->hash() == download.hash(); });
+  owner_.on_download_ended(job, now);
+  for (const Job& other : jobs_) {
+    if (are_rivals(other.download->info().header, download.info().header))
+      other.download->reconsider_sketch();
+  }
+}
+
+// Whatever has ended frees the link, and the owner may then change the jobs. So that comes first.
 Instant Fetcher::advance(Instant now) {
+  now_ = now;
+  for (const Job& job : jobs_) job.download->assemble(now);
+  const auto goes_on = [&](const Job& job) {
+    return job.download->state() == Download::State::running && now < forgotten_at(job);
+  };
+  if (!std::ranges::all_of(jobs_, goes_on)) {
+    const auto over = std::ranges::stable_partition(jobs_, goes_on);
+    const std::vector<Job> ended(std::make_move_iterator(over.begin()),
+                                 std::make_move_iterator(over.end()));
+    jobs_.erase(over.begin(), over.end());
+    // Two descriptions of one block may be done at once.
+    std::set<ledger::Hash> done;
+    for (const Job& job : ended) {
+      if (!job.download->block() || done.insert(job.download->hash()).second) end(job, now);
+    }
+  }
   demote_disputed();
   Instant next = kNever;
-  for (size_t i = 0; i < jobs_.size();) {
-    Download& download = *jobs_[i].download;
-    next = std::min(
-        {next, download.advance(now, held_for_rival(i)), download.last_progress() + kIdleLimit});
-    if (download.state() == Download::State::running &&
-        now < download.last_progress() + kIdleLimit) {
-      ++i;
-      continue;
-    }
-    {
-      const Job ended = std::move(jobs_[i]);
-      jobs_.erase(jobs_.begin() + static_cast<ptrdiff_t>(i));
-      if (download.state() == Download::State::done) {
-        cancel_if([&](const Job& job) { return job.download->hash() == download.hash(); });
-      }
-      if (download.state() != Download::State::running) owner_.on_download_ended(ended, now);
-      for (const Job& job : jobs_) {
-        if (are_rivals(job.download->info().header, download.info().header))
-          job.download->reconsider_sketch();
-      }
-    }
-    // That freed the link, and the owner may have changed the jobs.
-    i = 0;
-    next = kNever;
+  Download::FullLinks full;
+  for (size_t i = 0; i < jobs_.size(); ++i) {
+    next = std::min(next, jobs_[i].download->advance(now, full, held_for_rival(i)));
+    next = std::min(next, forgotten_at(jobs_[i]));
   }
   return next;
 }

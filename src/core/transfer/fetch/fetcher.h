@@ -26,15 +26,16 @@ class Fetcher {
     virtual void on_download_ended(const Job& job, Instant now) = 0;
   };
 
-  // A download that brings nothing for this long is forgotten. Others never wait for it.
+  // A download that brings nothing for this long, with no excuse, is forgotten.
   static constexpr Duration kIdleLimit = 10s;
+  static Instant forgotten_at(const Job& job);
 
-  Fetcher(Assembler& assembler, Owner& owner, bool eager)
-      : assembler_(assembler), owner_(owner), style_{.eager = eager} {}
+  Fetcher(Assembler& assembler, Owner& owner, bool first_in_line)
+      : assembler_(assembler), owner_(owner), suppliers_{.first_in_line = first_in_line} {}
+  Fetcher(const Fetcher&) = delete;
 
-  // For the downloads that start from now on.
-  FetchStyle& style() { return style_; }
-
+  // Its relays are set with set_relays().
+  Suppliers& suppliers() { return suppliers_; }
   void set_relays(std::vector<SourcePtr> relays);
 
   // `info` must be plausible. Urgent downloads get the link first.
@@ -47,7 +48,15 @@ class Fetcher {
   void follow_offerer(const wire::BlockInfo& info, const SourcePtr& offerer, Instant now);
   template <class Predicate>
   void cancel_if(Predicate predicate) {
-    std::erase_if(jobs_, predicate);
+    std::erase_if(jobs_, [&](const Job& job) {
+      if (!predicate(job)) return false;
+      job.download->withdraw_all(now_);
+      return true;
+    });
+  }
+  // Takes back all requests, until the next advance(). The bytes are kept.
+  void pause(Instant now) {
+    for (const Job& job : jobs_) job.download->withdraw_all(now);
   }
   // Downloads of a lower rank get the link first. Among equals the order stays.
   template <class Rank>
@@ -74,13 +83,15 @@ class Fetcher {
                bool urgent, Instant now);
   void demote_disputed();
   Instant held_for_rival(size_t index) const;
+  void end(const Job& job, Instant now);
 
   Assembler& assembler_;
   Owner& owner_;
-  FetchStyle style_;
+  Suppliers suppliers_;
+  const Suppliers offerer_alone_{.first_in_line = true};
   FetchCounters counters_;
-  std::vector<SourcePtr> relays_;
-  std::vector<Job> jobs_;  // the urgent first, the disputed last, and otherwise the oldest
+  Instant now_ = kLongAgo;  // of the last advance()
+  std::vector<Job> jobs_;   // the urgent first, the disputed last, and otherwise the oldest
 };
 
 }  // namespace tessera::transfer

@@ -33,7 +33,10 @@ Duration PathEstimator::expected_time() const {
 
 void PathEstimator::on_round_trip(Duration sample, Duration queued) {
   misses_ = 0;
-  const Duration adjusted = std::max(sample - queued, std::min(sample, least_));
+  // An error in `queued` would lengthen the estimate, and so the window, and so the queue.
+  const Duration adjusted = queued > 0s && measured_ ? std::min(std::max(sample - queued, least_),
+                                                                std::min(sample, smoothed_))
+                                                     : sample;
   if (!std::exchange(measured_, true)) {
     least_ = smoothed_ = adjusted;
     variance_ = least_ / 32;

@@ -39,6 +39,8 @@ class PathEstimator {
 
   // An answer took `sample`, of which queues are known to explain `queued`.
   void on_round_trip(Duration sample, Duration queued = {});
+  // An answer has come that cannot be timed.
+  void on_heard() { misses_ = 0; }
   // An exchange has ended, and brought this share of what it should have.
   void on_delivery(double share);
   // Both, for an answer that is one datagram.

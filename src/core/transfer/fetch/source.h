@@ -3,32 +3,39 @@
 
 #include <memory>
 
+#include "transfer/coding/segments.h"
 #include "transfer/fetch/path_estimator.h"
 #include "transfer/fetch/window.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {
 
-// A neighbour whose queue is shorter than this refuses no request for being busy.
-inline constexpr Duration kShortQueue = 40ms;
-
 struct Source {
+  static constexpr uint8_t kStrikesOfAFailure = 2;  // A refusal is one.
+  static constexpr uint8_t kStrikesOut = 2 * kStrikesOfAFailure;
+  static constexpr uint8_t kMostStrikes = 2 * kStrikesOut;
+
   wire::Channel channel;
   std::shared_ptr<Link> link;
   bool usable = false;  // Its owner says that it can be asked now.
   PathEstimator path;
+  Duration handicap{};  // Its owner would rather it were spared.
+  Duration wait{};      // of its queue, as it last told
+  Instant reported = kLongAgo;
+  Instant delivered = kLongAgo;  // most of a reply
+
   // Another client. It holds only what it claims, and its uplink may be the bottleneck.
   bool neighbour = false;
-  bool scarce = false;  // Others can go elsewhere, and this receiver cannot, so it goes first.
-  bool lied = false;    // It alone supplied a bad segment. Its owner decides what follows.
-  Duration handicap{};  // Its owner would rather it were spared.
-  Instant queue_empty_at = kLongAgo;
+  bool guide = false;   // With no relay in reach, it is the way to one.
+  Segments stripe = 0;  // that it owns and is fit to be asked for
+  uint8_t strikes = 0;  // as an owner. Each delivery halves them.
+  bool lied = false;    // It alone supplied a bad segment.
 
-  void note_wait(Duration wait, Instant now) {
-    queue_empty_at = now + std::min<Duration>(wait, 3s);
-  }
+  void note_wait(Duration told, Instant now) { std::tie(wait, reported) = std::pair(told, now); }
   // How long a request would queue there, if nobody has added to the queue since it last said.
-  Duration expected_wait(Instant now) const { return std::max(queue_empty_at - now, Duration{}); }
+  Duration expected_wait(Instant now) const {
+    return std::max(reported + std::min(wait, wire::kRequestLife) - now, Duration{});
+  }
   // How long its own uplink needs for so many bytes.
   Duration time_for(uint32_t bytes) const { return from_seconds(bytes / path.rate()); }
   // When it should answer.

@@ -15,8 +15,8 @@ constexpr double kPayloadShare = double{wire::kPieceBytes} / kWireBytesPerDatagr
 // Ask a little faster than the link runs, so that it never idles. The window bounds the queue.
 constexpr double kPacingGain = 1.1;
 
-// A request is this much of the link's time: a fifth of a 100 ms queue.
-constexpr double kRequestSeconds = 0.02;
+// A request is this much of the link's time: two fit in a queue of 100 ms.
+constexpr double kRequestSeconds = 0.04;
 
 // What is outstanding beyond a round trip's worth rides out a delay at the sender. It stands in the
 // link's queue, which is taken to hold 100 ms.
@@ -24,7 +24,8 @@ constexpr Duration kWindowMargin = 70ms;
 
 // An overflowing queue loses more of a burst than this; a poor line loses less.
 constexpr double kCongestedLoss = 0.35;
-constexpr double kLossMemory = 5000;  // datagrams
+// The slowest link spaces datagrams 40 ms apart. Separate pushes share a token, but not a train.
+constexpr Duration kLongestTrainGap = 100ms;
 
 }  // namespace
 
@@ -39,8 +40,10 @@ Link::Link(double bytes_per_s) : pacer_(kAssumedRate), measured_(kAssumedRate) {
 void Link::update_rate() {
   pacer_.set_rate(std::max(measured_ * backoff_, kLeastRate) * kPayloadShare);
   double pieces = pacer_.rate() * kRequestSeconds / wire::kPieceBytes;
-  if (pieces > wire::kTrainPieces)
-    pieces = std::round(pieces / wire::kTrainPieces) * wire::kTrainPieces;
+  // On a slow link, smaller requests keep its queue more even.
+  pieces = pieces > wire::kTrainPieces
+               ? std::round(pieces / wire::kTrainPieces) * wire::kTrainPieces
+               : pieces / 2;
   least_train_ =
       static_cast<uint32_t>(std::clamp<double>(2 * pieces, kLeastTrain / 2.0, kLeastTrain));
   request_bytes_ =
@@ -58,10 +61,12 @@ Duration Link::drain_time(Duration rtt) const {
   return time_for(std::min<size_t>(in_flight_, static_cast<size_t>(2 * window(rtt))));
 }
 
-Instant Link::ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const {
-  if (in_flight_ > 0 && in_flight_ + bytes > std::min<double>(window(rtt), most_in_flight))
-    return kNever;
-  return pacer_.free_at() - 2ms;  // Hosts wake about once a millisecond.
+// A queue at the source makes the round trip longer. Only one full request's worth waits there,
+// since what has waited may all come at once.
+bool Link::has_room(uint32_t bytes, Duration rtt, Duration wait) const {
+  const double most =
+      std::max(window(rtt), std::min<double>(window(rtt + wait), wire::kMaxRequestBytes));
+  return in_flight_ == 0 || in_flight_ + bytes <= most;
 }
 
 void Link::on_request(uint32_t bytes, Instant now) {
@@ -77,9 +82,8 @@ uint32_t Link::request_bytes(double bytes_per_s) const {
 }
 
 double Link::Train::rate() const {
-  if (received < kLeastTrain / 2 || last <= first) return 0;
-  return (std::min(received, wire::kTrainPieces) - 1) * wire::kPieceBytes /
-         to_seconds(last - first);
+  if (timed < kLeastTrain / 2 || last <= first) return 0;
+  return (timed - 1) * wire::kPieceBytes / to_seconds(last - first);
 }
 
 void Link::take_sample(const Train& train) {
@@ -96,10 +100,13 @@ void Link::take_sample(const Train& train) {
   update_rate();
 }
 
-void Link::on_datagram(Train& train, Instant arrived) {
+void Link::on_datagram(Train& train, Instant arrived, std::optional<uint32_t> position) {
   ++datagrams_;
   // A longer reply is several bursts, and other clients' may come between them.
-  if (++train.received > wire::kTrainPieces) return;
+  const uint32_t burst = position.value_or(train.received) / wire::kTrainPieces;
+  if (train.received++ == 0) train.burst = burst;
+  if (burst != train.burst) return;
+  ++train.timed;
   // Datagrams that the kernel coalesced have one time; the clock starts after all of them.
   if (train.first == kNever || arrived == train.first) {
     train.first = arrived;
@@ -111,9 +118,18 @@ void Link::on_datagram(Train& train, Instant arrived) {
   if (samples_taken_ == 0 && datagrams_ >= train.count_at_first + kLeastTrain) take_sample(train);
 }
 
+void Link::on_late_datagram(const wire::DataHeader& header, Instant arrived) {
+  if (samples_taken_ > 0) return;
+  if (std::exchange(late_token_, header.token) != header.token ||
+      arrived > late_.last + kLongestTrainGap)
+    late_ = {};
+  on_datagram(late_, arrived);
+  if (header.left == 0) on_train_ended(late_, 0, arrived);
+}
+
 void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
   if (train.received == 0) return;
-  if (train.received >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
+  if (train.timed >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
     take_sample(train);
   }
   if (expected >= least_train_ && train.received < (1 - kCongestedLoss) * expected) {
@@ -124,9 +140,6 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
     }
   } else {
     backoff_ = std::min(backoff_ * 1.2, 1.0);
-    const double kept = std::max(1 - expected / kLossMemory, 0.0);
-    lost_ = lost_ * kept + (expected - std::min(train.received, expected));
-    sent_ = sent_ * kept + expected;
   }
   update_rate();
 }

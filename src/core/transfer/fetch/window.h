@@ -8,6 +8,7 @@
 #include <array>
 
 #include "transfer/serve/pacer.h"
+#include "wire/messages.h"
 
 namespace tessera::transfer {
 
@@ -22,9 +23,6 @@ class Link {
   double measured_rate() const { return samples_taken_ > 0 ? measured_ : 0; }
   Duration time_for(size_t bytes) const { return pacer_.time_for(bytes); }
 
-  // The share of datagrams lost lately, overflowing queues aside.
-  double loss() const { return lost_ / sent_; }
-
   uint32_t request_bytes() const { return request_bytes_; }
   // The same for a source that sends no faster than this, and so in no one burst.
   uint32_t request_bytes(double bytes_per_s) const;
@@ -35,8 +33,10 @@ class Link {
   uint32_t in_flight() const { return in_flight_; }
   // How long all that is in flight from a source this far away may take to arrive.
   Duration drain_time(Duration rtt) const;
-  // When `bytes` more may be asked of a source this far away; kNever until replies make room.
-  Instant ready_at(uint32_t bytes, Duration rtt, uint32_t most_in_flight) const;
+  // Whether `bytes` more may be in flight from a source this far away, behind such a queue.
+  bool has_room(uint32_t bytes, Duration rtt, Duration wait) const;
+  // When the next request may leave. Hosts wake about once a millisecond.
+  Instant ready_at() const { return free_at() - 2ms; }
 
   void on_request(uint32_t bytes, Instant now);
   // Something else takes this much of the link.
@@ -51,11 +51,16 @@ class Link {
     uint64_t count_at_first = 0;
     uint64_t count_at_last = 0;
     uint32_t received = 0;
+    uint32_t timed = 0;  // of those
+    uint32_t burst = 0;  // that is timed
 
     // Of its own datagrams, in bytes a second; 0 if they are too few to tell.
     double rate() const;
   };
-  void on_datagram(Train& train, Instant arrived);
+  // `position` is within its reply, if that is known.
+  void on_datagram(Train& train, Instant arrived, std::optional<uint32_t> position = {});
+  // A reply may be late because the link is far slower than assumed, so it gives the first measure.
+  void on_late_datagram(const wire::DataHeader& header, Instant arrived);
   void on_train_ended(const Train& train, uint32_t expected, Instant now);
   // The same, if the sender's own uplink may have slowed it. The link is at least that fast.
   void on_slowed_train(const Train& train, uint32_t expected, Instant now);
@@ -68,8 +73,8 @@ class Link {
   Pacer pacer_;
   double measured_;
   double backoff_ = 1;
-  double lost_ = 0.5;  // A guess, soon outweighed.
-  double sent_ = 200;
+  uint64_t late_token_ = 0;
+  Train late_;
   std::array<float, 7> samples_{};
   uint32_t samples_taken_ = 0;
   uint64_t datagrams_ = 0;

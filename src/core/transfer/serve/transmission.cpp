@@ -44,45 +44,60 @@ SendPlan& SendPlan::add_recipe(Bytes recipe, double loss) {
   return *this;
 }
 
-SendPlanPtr plan_for(const wire::Request& request, PreparedBlockPtr prepared) {
-  std::vector<Range> ranges(request.ranges.begin(), request.ranges.end());
-  if (!ranges_fit(ranges, prepared->bytes(request.part).size())) return nullptr;
-  auto plan = std::make_shared<SendPlan>(std::move(prepared));
-  plan->add(request.part, std::move(ranges));
-  return plan;
-}
-
-Transmission::Transmission(wire::Channel& channel, SendPlanPtr plan, uint64_t token,
-                           Opening opening)
+Transmission::Transmission(wire::Channel& channel, uint64_t token, SendPlanPtr plan)
     : channel_(channel),
       plan_(std::move(plan)),
       token_(token),
-      opening_(std::move(opening)),
       datagrams_left_(plan_ ? plan_->datagrams() : 0) {
   channel.counter += datagrams_left_ + 4;  // The copy uses these.
 }
 
-size_t Transmission::send_train(double bytes_per_s) {
+Transmission::Transmission(wire::Channel& channel, SendPlanPtr plan, uint64_t token,
+                           Opening opening)
+    : Transmission(channel, token, std::move(plan)) {
+  opening_ = std::move(opening);
+  if (plan_) block_ = plan_->prepared().hash();
+}
+
+Transmission::Transmission(wire::Channel& channel, const wire::Request& request, Lookup lookup)
+    : Transmission(channel, request.token, std::make_shared<SendPlan>(request)) {
+  block_ = request.block;
+  lookup_ = std::move(lookup);
+}
+
+Transmission::Transmission(wire::Channel& channel, const wire::Request& request,
+                           PreparedBlockPtr prepared)
+    : Transmission(channel, request, [prepared = std::move(prepared), part = request.part] {
+        return std::optional(prepared->bytes(part));
+      }) {}
+
+size_t Transmission::send_train(double rate, Duration wait) {
   wire::Outbox* const outbox = channel_.outbox;
   TrainJoiner joiner(*outbox, channel_.path);
   channel_.outbox = &joiner;
   if (opening_) std::exchange(opening_, nullptr)(channel_);
-  const double in_a_burst = bytes_per_s * to_seconds(kBurst) / kWireBytesPerDatagram;
+  const double in_a_burst = rate * to_seconds(kBurst) / kWireBytesPerDatagram;
   const auto full_train = static_cast<uint32_t>(wire::kMaxTrainBytes / stride_of(channel_));
   auto room = static_cast<uint32_t>(std::clamp<double>(in_a_burst, Link::kLeastTrain, full_train));
   thread_local TrainBuffer buffer;
   while (room > 0 && datagrams_left_ > 0) {
     if (!packer_ || packer_->done()) {
       const SendPlan::Stretch& stretch = plan_->stretches()[next_stretch_++];
-      packer_.emplace(wire::DataHeader{.part = stretch.part, .token = token_}, stretch.bytes,
-                      stretch.ranges, datagrams_left_ - stretch.datagrams);
+      const wire::DataHeader header{stretch.part, 0, wire::to_wire_ms(wait), token_};
+      packer_.emplace(header, stretch.bytes, stretch.ranges, datagrams_left_ - stretch.datagrams);
     }
+    if (lookup_) packer_->set_part(lookup_().value());
     const uint32_t sent = packer_->send_train(channel_, buffer, room);
     room -= sent;
     datagrams_left_ -= sent;
   }
   channel_.outbox = outbox;
   return joiner.wire_bytes();
+}
+
+void Transmission::refuse() {
+  channel_.send(wire::RequestStatus{token_, wire::RequestStatus::State::busy,
+                                    wire::to_wire_ms(wire::kRequestLife)});
 }
 
 }  // namespace tessera::transfer

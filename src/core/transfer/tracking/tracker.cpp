@@ -290,11 +290,10 @@ void Tracker::order_downloads() {
     const Entry* entry = job.offerer ? nullptr : tree_.find(job.download->hash());
     return entry != nullptr && is_rival(*entry);
   };
-  for (const Fetcher::Job& job : fetcher_.jobs()) job.download->set_yielding(rival(job));
   fetcher_.sort_by([&](const Fetcher::Job& job) {
     const Download& download = *job.download;
     if (starting && download.hash() == best_tip_->hash) return 0;
-    if (download.yielding()) return download.contradicted() && download.unanswered() ? 5 : 3;
+    if (rival(job)) return download.contradicted() && download.unanswered() ? 5 : 3;
     if (job.urgent) return 1;
     return is_old(*tree_.find(download.hash())) ? 4 : 2;
   });
@@ -308,7 +307,7 @@ Instant Tracker::survey_downloads(Instant now) {
     if (job.offerer) continue;
     const Download& download = *job.download;
     Survey& survey = downloads_[download.hash()];
-    if (download.spares_relays(now)) {
+    if (now < download.excused_until()) {
       survey.state = State::waiting;
       next = std::min(next, now + kRetryLimit);
     }
@@ -319,7 +318,7 @@ Instant Tracker::survey_downloads(Instant now) {
       survey.bytes += download.contradicted() ? 0 : download.info().body_bytes;
       survey.moving |= download.bytes_received() > 0;
     }
-    next = std::min(next, download.last_progress() + Fetcher::kIdleLimit);
+    next = std::min(next, Fetcher::forgotten_at(job));
   }
   return next;
 }

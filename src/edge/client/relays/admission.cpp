@@ -1,11 +1,11 @@
 #include "client/relays/admission.h"
 
+#include "client/timers.h"
+
 namespace tessera::client {
 namespace {
 
 constexpr Duration kRetry = 400ms;
-// Under a flood, a relay answers a few hellos in a hundred. 160 tries in 10 s then get one through.
-constexpr Duration kUrgentRetry = 60ms;
 constexpr uint32_t kCalmHellos = 2;
 constexpr uint32_t kUrgentHellos = 500;
 constexpr uint32_t kJoinTries = 12;  // while the cookie lasts
@@ -129,8 +129,8 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
   const size_t path = hellos_++ % paths.size();
   outbox.send(paths[path], wire::frame(buffer, wire::Hello{hello_nonce_ | path}));
   const bool hurry = urgent && !session_ && hellos_ > kCalmHellos && hellos_ < kUrgentHellos;
-  const Duration wait = hurry || hellos_ < paths.size() ? kUrgentRetry
-                        : session_                      ? 4 * kRetry
+  const Duration wait = hurry || hellos_ < paths.size() ? kUrgentHelloPeriod
+                        : session_                      ? kDoubtPeriod
                                                         : kRetry;
   return send_at_ = now + wait / 2 + entropy_.below(wait);
 }

@@ -1,18 +1,15 @@
 #include "client/relays/contact.h"
 
+#include "client/timers.h"
+
 namespace tessera::client {
 namespace {
 
-constexpr Duration kPollPeriod = 1s;
 // Only a relay that lies about its peers makes a client wait for these, and P2 still holds then.
 constexpr int kCoveredPeriods = 3;
 // With ten times the clients, polls cost a relay more than blocks do. One such liar is then still
 // caught at once by the client's second subscription.
 constexpr int kCrowdedPeriods = 7;
-// An unanswered poll is repeated at once this many times. After that, once a period.
-constexpr uint32_t kQuickRepeats = 4;
-// Four polls lost in a row can make a client with one relay stale, so the last two go out twice.
-constexpr uint32_t kSinglePolls = 2;
 // An answer that took this many polls ends a cut, and not a chance loss.
 constexpr uint32_t kPollsOfACut = 3;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
@@ -20,20 +17,23 @@ constexpr Duration kPathLife = 8500ms;
 constexpr Duration kReplyLife = 3s;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.
 constexpr Duration kHurriedPeriod = 250ms;
-constexpr Duration kHurriedMargin = 100ms;
+constexpr Duration kLeastMargin = 100ms;
 // Anyone can send stray data to every client. Until there is a new tip, it provokes a poll no more
 // often than this, or the clients would flood their relays for the sender.
 constexpr Duration kLeastProvokedGap = kPollPeriod;
 // A stamp's tag names a path and one of the relay's addresses, in four bits each.
 constexpr size_t kMostPaths = 16;
-// A silent relay's addresses are each tried within this many periods.
-constexpr size_t kPeriodsPerSweep = 3;
 
-Duration repeat_after(Duration rtt) { return rtt * 3 / 2 + 100ms; }
+// A full port holds a reply up for about the least margin, so only the first repeat comes sooner.
+Duration repeat_after(const transfer::PathEstimator& path) {
+  return path.rtt() + std::max(path.margin(), path.misses() > 0 ? kLeastMargin : kLeastMargin / 2);
+}
 
-bool same_terms(const wire::Subscribe& a, const wire::Subscribe& b) {
-  return std::tie(a.sketch, a.body_datagrams, a.damaged_pieces, a.backup) ==
-         std::tie(b.sketch, b.body_datagrams, b.damaged_pieces, b.backup);
+// Other changes can wait for the next renewal.
+bool changes_role(const wire::Subscribe& from, const wire::Subscribe& to) {
+  return std::tie(from.sketch, from.backup) != std::tie(to.sketch, to.backup) ||
+         (from.body_datagrams == 0) != (to.body_datagrams == 0) ||
+         from.body_datagrams > 2 * to.body_datagrams;
 }
 
 }  // namespace
@@ -115,14 +115,14 @@ void Contact::update_steady() {
 // will catch up with `near` before it announces again, with no need of this client's witness.
 // Its rare polls then confirm nothing recent, so `near` must be as good a proof of freshness.
 bool Contact::covered_by(const Contact& near) const {
-  return &near != this && steady_ && near.steady_ && (near.announcement_->heard >> id() & 1) != 0 &&
-         heard_work_ <= near.heard_work_ &&
+  return &near != this && announcement_ && silent_since_ == kNever && near.steady_ &&
+         (near.announcement_->heard >> id() & 1) != 0 && heard_work_ <= near.heard_work_ &&
          (near.announcement_->hears_half() || !announcement_->hears_half());
 }
 
 bool Contact::failing(Instant now) const {
   const transfer::Source* source = best_source(now);
-  return source == nullptr || source->path.misses() > 1;
+  return source == nullptr || source->path.misses() > (terms_ ? 1U : 0U);
 }
 
 bool Contact::outlived(const Contact& other) const {
@@ -194,7 +194,7 @@ bool Contact::is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, I
   if (answer == Identity::Answer::switched) {
     polling.replied = kLongAgo;  // The same poll may have been answered in the other session.
   } else if (answer == Identity::Answer::aside && polling.unanswered > kQuickRepeats) {
-    polling.poll_at = std::min(polling.poll_at, now + kHurriedMargin);
+    polling.poll_at = std::min(polling.poll_at, now + kLeastMargin);
     due_ = kLongAgo;
   }
   adopt_session();
@@ -226,6 +226,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
     polling_[lead + 1].answered = kLongAgo;
   }
   source.path.on_answer(arrived - *sent);
+  source.note_wait(sealed.envelope.pass * 1ms, arrived);
   polling.replied = *sent;
   if (reply.state == State::unproven || polling.unanswered >= kPollsOfACut) mended_ = arrived;
   polling.unanswered = 0;
@@ -255,7 +256,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
       proof_.on_answer(*sent, arrived, heard_work_);
       proved_half_ = announcement_->hears_half();
       const Duration rtt = source.path.rtt();
-      answer_due_ = *sent + kPollPeriod + repeat_after(rtt) + rtt + source.path.margin();
+      answer_due_ = *sent + kPollPeriod + repeat_after(source.path) + rtt + source.path.margin();
     }
     silent_since_ = kNever;
     source.usable = true;
@@ -314,6 +315,8 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
   if (std::exchange(heard_work_, work) < work) provoked_ = kLongAgo;
   highest_.assign(bytes.begin(), bytes.end());
   announcement_ = verified;
+  for (const transfer::SourcePtr& source : sources_)
+    source->path.on_rate(transfer::mbit_to_bytes_per_s(std::max(verified->port_mbit, 1U)));
   announcement_arrived_ = arrived;
   held_tip_ = verified->holdings.tip.header.hash();
   return true;
@@ -321,7 +324,7 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
 
 void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now) {
   const bool pushes = terms_ && (terms_->sketch || terms_->body_datagrams > 0);
-  const bool changed = terms ? !terms_ || !same_terms(*terms, *terms_) : pushes;
+  const bool changed = terms ? !terms_ || changes_role(*terms_, *terms) : pushes;
   transfer::Source* source = best_source(now);
   if (changed || source != subscribed_on_) {
     subscribe_at_ = now;
@@ -336,36 +339,38 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
   }
   wire::Subscribe message = terms.value_or(wire::Subscribe{.backup = true});
   message.heard_work = heard_work_;
-  // Nothing confirms it, so the first is doubled and soon repeated. Two later ones may be lost.
-  renewals_ == 0 ? source->channel.send_twice(message) : source->channel.send(message);
+  // Nothing confirms it, so the first is soon repeated. Two later ones may be lost.
+  source->channel.send(message);
   subscribed_on_ = source;
-  subscribe_at_ = now + (renewals_++ == 0 ? 400ms : wire::kSubscriptionLife / 4);
+  subscribe_at_ = now + (renewals_++ == 0 ? kLeastMargin : wire::kSubscriptionLife / 4);
 }
 
 Instant Contact::next_poll(size_t path) const {
   const Polling& polling = polling_[path];
-  const bool regular = polling.poll_at == polling.phase && polling.unanswered == 0;
   if (polling.spare && polling.unproven == 0) {
     return covered_                  ? kNever
            : polling.unanswered == 1 ? polling.poll_at
                                      : polling.polled + kCrowdedPeriods * kPollPeriod;
   }
+  if (submitting_ && polling.unanswered > 1)
+    return std::min(polling.poll_at, polling.polled + kHurriedPeriod);
   if (!covered_ && polling.polled < proof_.confirm_at()) {
     return std::min(polling.poll_at, proof_.confirm_at());
   }
-  if (!covered_ || !regular) return polling.poll_at;
-  return polling.poll_at +
+  if (!covered_ || polling.unproven > 0 ||
+      (polling.unanswered == 0 && polling.poll_at != polling.phase))
+    return polling.poll_at;
+  return polling.phase +
          ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
 }
 
-void Contact::send_poll(size_t path, size_t address, bool sole, Instant now) {
+void Contact::send_poll(size_t path, size_t address, Instant now) {
   const uint32_t unanswered = polling_[path].unanswered;
   wire::Channel& channel = sources_[path]->channel;
   const wire::Path in_use = std::exchange(channel.path, remotes_of(path)[address]);
   const wire::Poll message =
       poll_with(context_.stamps.make(now, static_cast<uint8_t>(address * kMostPaths + path)));
   channel.send(message);
-  if (sole && unanswered >= kSinglePolls && unanswered < kQuickRepeats) channel.send(message);
   for (const wire::Session& session :
        identity_.trials(unanswered >= 2, unanswered > kQuickRepeats)) {
     wire::Channel{channel.outbox, channel.path, session, false, 0, channel.counter}.send(message);
@@ -373,7 +378,7 @@ void Contact::send_poll(size_t path, size_t address, bool sole, Instant now) {
   channel.path = in_use;
 }
 
-void Contact::poll(size_t path, bool sole, Instant now) {
+void Contact::poll(size_t path, Instant now) {
   Polling& polling = polling_[path];
   transfer::Source& source = *sources_[path];
   const size_t remotes = remotes_of(path).size();
@@ -385,7 +390,7 @@ void Contact::poll(size_t path, bool sole, Instant now) {
   // A pool that hears nothing sends its blocks down each path, so those go round the addresses.
   if (polling.unanswered > (polling.spare ? 1 : kQuickRepeats))
     move_to(path, polling.address + count);
-  for (size_t i = 0; i < count; ++i) send_poll(path, (polling.address + i) % remotes, sole, now);
+  for (size_t i = 0; i < count; ++i) send_poll(path, (polling.address + i) % remotes, now);
 
   if (polling.unanswered++ > 0 && source.path.measured())
     source.path.on_timeout(polling.polled, now);
@@ -395,10 +400,12 @@ void Contact::poll(size_t path, bool sole, Instant now) {
   if (polling.phase <= now)
     polling.phase += ((now - polling.phase) / kPollPeriod + 1) * kPollPeriod;
   polling.poll_at =
-      repeat ? std::min(polling.phase, now + repeat_after(source.path.rtt())) : polling.phase;
+      repeat ? std::min(polling.phase, now + repeat_after(source.path)) : polling.phase;
 }
 
-Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now) {
+Instant Contact::advance(const Company& company, Instant now) {
+  const Contact* near = company.needs_all ? nullptr : company.near;
+  if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (now >= due_) update_steady();
   const bool covered = near != nullptr && covered_by(*near);
   if (covered_ && !covered && near != nullptr && !near->steady_) {
@@ -413,8 +420,12 @@ Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now
   bool ignored = true;
   serves_ = false;
   for (size_t path = 0; path < sources_.size() && has_session(); ++path) {
-    if (now >= next_poll(path)) poll(path, sole, now);
-    due_ = std::min(due_, next_poll(path));
+    const auto poll_at = [&] {
+      return std::max(next_poll(path),
+                      company.near == this ? kLongAgo : context_.outbox.probe_at());
+    };
+    if (now >= poll_at()) poll(path, now);
+    due_ = std::min(due_, poll_at());
     ignored &= polling_[path].unanswered > kQuickRepeats || polling_[path].spare;
     if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
     serves_ |= sources_[path]->usable;
@@ -424,21 +435,8 @@ Instant Contact::advance(bool alone, bool sole, const Contact* near, Instant now
   if (!ignored) return due_;
   proof_.on_cut();
   // With a session, a hello only asks whether the relay has changed its key, and rides on a poll.
-  const Instant hello_at = identity_.advance(context_.outbox, routes_, alone, now);
+  const Instant hello_at = identity_.advance(context_.outbox, routes_, company.alone, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
-  return due_;
-}
-
-Instant Contact::hurry(Instant now) {
-  for (size_t path = 0; path < sources_.size(); ++path) {
-    Polling& polling = polling_[path];
-    if (polling.unanswered == 0 || polling.spare) continue;
-    const Duration wait = polling.unanswered > kQuickRepeats
-                              ? kHurriedPeriod
-                              : sources_[path]->path.rtt() + kHurriedMargin;
-    polling.poll_at = std::min(polling.poll_at, now + wait);
-    due_ = std::min(due_, polling.poll_at);
-  }
   return due_;
 }
 

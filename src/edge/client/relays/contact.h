@@ -12,6 +12,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "client/client.h"
+#include "client/egress.h"
 #include "client/relays/identity.h"
 #include "client/relays/proof.h"
 #include "client/relays/symptoms.h"
@@ -24,7 +25,7 @@ namespace tessera::client {
 // What all of a client's contacts share.
 struct Context {
   const Options& options;
-  wire::Outbox& outbox;
+  Egress& outbox;
   transfer::Assembler& assembler;
   Listener& listener;
   wire::Entropy entropy;
@@ -45,9 +46,10 @@ class Contact {
   // taken away an address or a key in use, so that the contact must be made anew.
   bool follow(const wire::RosterRelay& relay);
   const std::vector<transfer::SourcePtr>& sources() const { return sources_; }
+  size_t addresses() const { return routes_.size(); }
   // The path on which the relay answers best; null if it answers on none.
   transfer::Source* best_source(Instant now) const;
-  // Two polls or requests in a row were lost on that path.
+  // A poll or a request was lost on that path; two in a row, if the client is subscribed there.
   bool failing(Instant now) const;
   // It has answered since `other` first should have and did not.
   bool outlived(const Contact& other) const;
@@ -69,15 +71,25 @@ class Contact {
 
   // Nothing ends the subscription.
   void subscribe(const std::optional<wire::Subscribe>& terms, Instant now);
-  // `alone`: no relay answers. `sole`: no other relay serves this client. `near`: the relay that
-  // this client relies on, if any.
-  Instant advance(bool alone, bool sole, const Contact* near, Instant now);
+  // What the rest of the client means for this contact.
+  struct Company {
+    bool alone = false;             // No relay serves the client.
+    bool submitting = false;        // A block waits for a path.
+    const Contact* near = nullptr;  // the relay that the client relies on, if any
+    bool needs_all = false;         // That covers no other.
+  };
+  // Any relay but the near one is polled only as the budget allows.
+  Instant advance(const Company& company, Instant now);
+  // When it was last polled, by any path.
+  Instant last_polled() const {
+    return polling_.empty() ? kNever : std::ranges::max(polling_, {}, &Polling::polled).polled;
+  }
   // As of the last advance(), it answers, advertises and hears half of the roster.
   bool serves() const { return serves_; }
-  // Something waits for a path, so unanswered polls are repeated soon. Returns when it is due.
-  Instant hurry(Instant now);
   // Something was lost then that only a poll can mend, such as the pass for a changed port.
   void poll_unless_polled_since(Instant sent, Instant now);
+  // When a new subscription is to be repeated.
+  Instant resubscribe_at() const { return renewals_ == 1 && terms_ ? subscribe_at_ : kNever; }
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
   ByteView signed_announcement() const { return highest_; }
@@ -126,8 +138,8 @@ class Contact {
   Instant next_poll(size_t path) const;
   std::span<const wire::Path> remotes_of(size_t path) const;
   void move_to(size_t path, size_t address);
-  void send_poll(size_t path, size_t address, bool sole, Instant now);
-  void poll(size_t path, bool sole, Instant now);
+  void send_poll(size_t path, size_t address, Instant now);
+  void poll(size_t path, Instant now);
   void on_silence(const wire::Silence& silence, size_t path, Instant now);
   bool take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived);
 
@@ -145,6 +157,7 @@ class Contact {
   bool steady_ = false;          // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;
   bool serves_ = false;
+  bool submitting_ = false;
 
   std::optional<wire::Announcement> announcement_;
   Instant announcement_arrived_ = kLongAgo;

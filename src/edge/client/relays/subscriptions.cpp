@@ -118,11 +118,6 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
   std::ranges::sort(ranked, {},
                     [](const auto& entry) { return std::pair(entry.first, entry.second->id()); });
   nearest_ = ranked.front().second;
-  for (const auto& [distance, contact] : ranked) {
-    const bool scarce =
-        std::cmp_less(3 * ranked.size(), std::popcount(contact->announcement()->heard));
-    for (const transfer::SourcePtr& source : contact->sources()) source->scarce = scarce;
-  }
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const bool pool = ranked[rank].second->is_pool();
     std::optional<wire::Subscribe> terms;

@@ -6,7 +6,7 @@ namespace tessera::client {
 namespace {
 
 using State = wire::OfferStatus::State;
-using Class = UploadQueue::Class;
+using Priority = Uploads::Priority;
 using wire::Part;
 
 // Up to this much of a body goes to every taker at once.
@@ -27,10 +27,8 @@ constexpr Duration kCarriersHeadStart = 300ms;
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
 // A block is offered to two neighbours at once. While it is not saved, two more join this often.
-// Each hop of a chain does the same, so those that only carry it are slower to.
 constexpr uint32_t kNeighboursAtOnce = 2;
 constexpr Duration kWidening = 600ms;
-constexpr Duration kCarriersWidening = 1s;
 constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
 // 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the path.
@@ -100,8 +98,8 @@ Instant Submission::starts(const Target& target, const Company& company, Instant
         });
     const std::optional<uint32_t> rank = target.taker->rank();
     if (!rank) return kNever;
-    const Instant turn = began_ + (no_relay ? 0s : head_start()) +
-                         *rank / kNeighboursAtOnce * (carried ? kCarriersWidening : kWidening);
+    const Instant turn =
+        began_ + (no_relay ? 0s : head_start()) + *rank / kNeighboursAtOnce * kWidening;
     if (now < turn) return turn;
   }
   if (!follows_) return now;
@@ -155,12 +153,12 @@ wire::Offer Submission::offer_to(const Route& route, Instant now) const {
 }
 
 // With no plan, only the offer goes, and at once.
-void Submission::push(const Route& route, transfer::SendPlanPtr plan, Class kind, Instant now,
-                      double most_bytes_per_s) {
+void Submission::push(const Route& route, transfer::SendPlanPtr plan, Priority priority,
+                      Instant now, double most_bytes_per_s) {
   wire::Offer offer = offer_to(route, now);
-  if (!plan) return route.path->channel.send_twice(offer);
+  if (!plan) return route.path->channel.send(offer);
   offer.data_follows = plan->datagrams() > 0;
-  uploads_.push(kind, route, std::move(plan), offer, most_bytes_per_s);
+  uploads_.push(priority, route, std::move(plan), offer, now, most_bytes_per_s);
 }
 
 void Submission::first_pushes(std::vector<Route> routes, Instant now) {
@@ -172,8 +170,6 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
   const UplinkProbe& uplink = uploads_.uplink();
   const bool opens = !started();
   if (opens) receiver_ = routes.front().taker;
-  // On a wide uplink the others' sketches cost little, and may spare them the body.
-  if (large() && uplink.wide()) std::ranges::rotate(routes, routes.begin() + 1);
   for (Route& route : routes) {
     if (holder && route.taker == holder->taker) route = *holder;
     // An unmeasured uplink gets one burst. What overflows it is the end, which matters least.
@@ -192,7 +188,7 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
       plan = first_plan(0);
       if (!burst && !uploads_.has_room(plan->datagrams())) plan = nullptr;
     }
-    push(route, plan, burst ? Class::burst : Class::push, now);
+    push(route, plan, burst ? Priority::burst : Priority::push, now);
   }
 }
 
@@ -215,10 +211,9 @@ bool Submission::push_was_lost(const Target& target) const {
          target.pushed < target.taker->mended();
 }
 
-Instant Submission::next_offer(const Target& target, const transfer::Source& best,
-                               const Company& company, Instant now) const {
+Instant Submission::next_offer(const Target& target, const Company& company, Instant now) const {
   if (target.pushes == 0) return starts(target, company, now);
-  if (push_was_lost(target) || (!target.state && best.channel.pass != target.pass)) return now;
+  if (push_was_lost(target)) return now;
   // A neighbour that has the block is told again only in case it drops that for another.
   const bool kept = carried && !target.taker->relay() && target.state == State::received;
   const Duration most = patience_ * (kept || follows_ ? 2 * kHeadStart : kHeadStart);
@@ -232,25 +227,23 @@ Instant Submission::advance_offers(const Company& company, Instant now) {
     // A path that comes back does so with a datagram, so advance() is called then.
     transfer::Source* best = target.taker->best_path(now);
     if (best == nullptr) continue;
-    if (now >= next_offer(target, *best, company, now)) {
+    if (now >= next_offer(target, company, now)) {
       if (target.pushes == 0 || push_was_lost(target)) {
         target.retry = {};
         target.pushed = now;
         ++target.pushes;
         fresh.push_back({target.taker, best});
       } else {
+        if (target.unanswered_since != kNever) target.taker->mend(target.unanswered_since, now);
         repeat_offer(target, *best, now);
       }
-      target.pass = best->channel.pass;
+      target.unanswered_since = now;
       target.timeout = uploads_.backlog() + best->path.timeout();
       target.retry.on_asked(now);
-      if (target.taker->relay()) {
-        unanswered_since_ = std::min(unanswered_since_, now);
-        answer_due_ = std::min(answer_due_, now + target.timeout);
-        if (!answered_ && blind_rounds_ == 0 && !started()) blind_at_ = now + kHeadStart;
-      }
+      if (target.taker->relay() && !answered_ && blind_rounds_ == 0 && !started())
+        blind_at_ = now + kHeadStart;
     }
-    next = std::min(next, next_offer(target, *best, company, now));
+    next = std::min(next, next_offer(target, company, now));
   }
   if (!fresh.empty()) first_pushes(std::move(fresh), now);
   return next;
@@ -258,7 +251,6 @@ Instant Submission::advance_offers(const Company& company, Instant now) {
 
 void Submission::note_answer(Instant now) {
   answered_ = true;
-  unanswered_since_ = answer_due_ = kNever;
   uploads_.stop_blind_pushes();
   blind_at_ = now + 3 * kHeadStart * patience_;
 }
@@ -273,6 +265,7 @@ void Submission::on_status(const Taker& taker, const wire::OfferStatus& status, 
   const auto target = std::ranges::find(targets_, &taker, &Target::taker);
   if (target == targets_.end() || result_) return;
   target->state = status.state;
+  target->unanswered_since = kNever;
   if (!taker.relay()) return;
   note_answer(now);
   if (status.state == State::deferred) deferred_because_ = printable(status.reason);
@@ -340,7 +333,7 @@ Instant Submission::advance_blind(Instant now) {
     whole->add_protected(Part::body, {{0, prepared_->info().body_bytes}}, kBlindLoss);
     plan = whole;
   }
-  push(routes[blind_paths_++], std::move(plan), Class::blind, now,
+  push(routes[blind_paths_++], std::move(plan), Priority::blind, now,
        kBlindRate / (1 << ((std::max(blind_rounds_, 1U) - 1) % kBlindRates)));
   return now;
 }
@@ -357,13 +350,8 @@ Instant Submission::advance(const Company& company, Instant now) {
   }
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
   if (result_) return kNever;
-  // Perhaps the port has changed, which only a poll can mend.
-  if (now >= answer_due_) {
-    for (const Target& target : targets_) target.taker->mend(unanswered_since_, now);
-    unanswered_since_ = answer_due_ = kNever;
-  }
   const Instant next = advance_offers(company, now);
-  return std::min({next, deadline_, answer_due_, advance_blind(now)});
+  return std::min({next, deadline_, advance_blind(now)});
 }
 
 }  // namespace tessera::client

@@ -63,9 +63,9 @@ class Submission {
     Taker* taker = nullptr;
     transfer::Retry retry;
     Duration timeout{};  // of the last offer
+    Instant unanswered_since = kNever;
     Instant pushed = kLongAgo;
     uint32_t pushes = 0;
-    wire::Pass pass = 0;  // of the last offer
     std::optional<wire::OfferStatus::State> state;
   };
 
@@ -76,13 +76,12 @@ class Submission {
   transfer::SendPlanPtr first_plan(uint32_t most_body_bytes) const;
   uint32_t longest_push() const;
   wire::Offer offer_to(const Route& route, Instant now) const;
-  void push(const Route& route, transfer::SendPlanPtr plan, UploadQueue::Class kind, Instant now,
+  void push(const Route& route, transfer::SendPlanPtr plan, Uploads::Priority priority, Instant now,
             double most_bytes_per_s = HUGE_VAL);
   void first_pushes(std::vector<Route> routes, Instant now);
   void repeat_offer(const Target& target, transfer::Source& best, Instant now) const;
   bool push_was_lost(const Target& target) const;
-  Instant next_offer(const Target& target, const transfer::Source& best, const Company& company,
-                     Instant now) const;
+  Instant next_offer(const Target& target, const Company& company, Instant now) const;
   Instant advance_offers(const Company& company, Instant now);
   Instant advance_blind(Instant now);
   void note_answer(Instant now);
@@ -99,10 +98,8 @@ class Submission {
   Instant began_;
   Instant deadline_;
   std::vector<Target> targets_;
-  int patience_ = 1;                   // multiplies the time between repeats
-  const Taker* receiver_ = nullptr;    // of the first push; only ever compared
-  Instant unanswered_since_ = kNever;  // by any relay
-  Instant answer_due_ = kNever;
+  int patience_ = 1;                 // multiplies the time between repeats
+  const Taker* receiver_ = nullptr;  // of the first push; only ever compared
   bool answered_ = false;
   Instant blind_at_;
   uint32_t blind_rounds_ = 0;

@@ -6,8 +6,8 @@ namespace tessera::client {
 namespace {
 
 using State = wire::RequestStatus::State;
-using Class = UploadQueue::Class;
-using Job = UploadQueue::Job;
+using transfer::Lane;
+using transfer::Transmission;
 
 // Enough to bring a relay over a split of a few minutes.
 constexpr size_t kKeptBlocks = 16;
@@ -48,10 +48,22 @@ uint32_t Uploads::Account::acknowledge(const wire::UploadRequest& message, uint3
   const uint32_t bytes = std::min(reported - before, std::min(sent, 2 * body_bytes) - acknowledged);
   acknowledged += bytes;
   renewed |= bytes > 0;
+  awaited &= bytes == 0;
   return bytes;
 }
 
+void Uploads::Account::note_sent(const Route& route, uint32_t datagrams) {
+  taker = route.taker;
+  awaited |= datagrams > 0;
+  sent = std::min(sent + datagrams * wire::kPieceBytes, UINT32_MAX / 2);
+}
+
 bool Uploads::Account::has_measured() const { return acknowledged > kSampleBytes / 2; }
+
+Uploads::Uploads(const UplinkProbe& uplink, Egress& egress)
+    : uplink_(uplink),
+      egress_(egress),
+      queue_(pacer_, {.lead = Transmission::kBurst, .lanes = lane_of(Priority::blind) + 1}) {}
 
 Uploads::Item* Uploads::find(const ledger::Hash& hash) {
   const auto found = items_.find(hash);
@@ -81,12 +93,20 @@ void Uploads::hold(const transfer::PreparedBlockPtr& prepared) {
 void Uploads::release(const ledger::Hash& hash) {
   Item& item = items_.at(hash);
   if (--item.submissions > 0) return;
-  queue_.cancel_if([&](const Job& job) { return job.block == hash && job.kind == Class::blind; });
+  queue_.cancel_if([&](Lane lane, const Transmission& job) {
+    return lane == lane_of(Priority::blind) && job.block() == hash;
+  });
   keep(item.block, item.info);
 }
 
+void Uploads::cancel(const Taker& taker, const ledger::Hash* block) {
+  queue_.cancel_if([&](Lane /*lane*/, const Transmission& job) {
+    return job.owner == &taker && (block == nullptr || job.block() == *block);
+  });
+}
+
 void Uploads::forget(const Taker& taker) {
-  queue_.cancel_if([&](const Job& job) { return job.route.taker == &taker; });
+  cancel(taker);
   if (lease_ && lease_->route.taker == &taker) lease_.reset();
   for (auto& [hash, item] : items_) {
     std::erase_if(item.accounts, [&](const auto& entry) { return entry.second.taker == &taker; });
@@ -101,52 +121,42 @@ bool Uploads::has_room(uint32_t datagrams) const {
   return backlog() + from_seconds(bytes / rate()) <= kPatience;
 }
 
-// Samples go first to the paths that have lost least.
-uint32_t Uploads::rank_of(const Account& account) const {
-  return uplink_.wide() ? 0 : account.sent - account.acknowledged;
+void Uploads::send(Priority priority, Transmission transmission, Instant now) {
+  if (priority != Priority::burst)
+    return static_cast<void>(queue_.push(std::move(transmission), lane_of(priority)));
+  do {
+    transmission.send_train(HUGE_VAL);
+  } while (transmission.datagrams_left() > 0);
+  meter(now);
 }
 
-void Uploads::enqueue(Class kind, const Route& route, transfer::SendPlanPtr plan, uint64_t token,
-                      transfer::Transmission::Opening opening, double bytes_per_s) {
+void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr plan,
+                   const wire::Offer& offer, Instant now, double most_bytes_per_s) {
   const ledger::Hash hash = plan->prepared().hash();
-  Account& account = items_.at(hash).accounts[route.path];
-  account.taker = route.taker;
-  const uint32_t rank = kind == Class::spare ? rank_of(account) : 0;
-  // A wide uplink is measured only roughly, and a low measure must not delay a typical block.
-  const Duration lead = kind == Class::push && uplink_.wide() ? kUplinkQueue / 2 : 0ms;
-  account.sent = std::min(account.sent + plan->datagrams() * wire::kPieceBytes, UINT32_MAX / 2);
-  queue_.add({kind,
-              rank,
-              route,
-              hash,
-              bytes_per_s,
-              lead,
-              {route.path->channel, std::move(plan), token, std::move(opening)}});
+  items_.at(hash).accounts[route.path].note_sent(route, plan->datagrams());
+  // The loss of the offer would waste the data. In a run of small blocks that is less than a spare.
+  const bool once = plan->datagrams() < transfer::Link::kLeastTrain && lease_ && queue_.size() > 0;
+  Transmission transmission(
+      route.path->channel, std::move(plan), transfer::push_token(route.path->channel.session, hash),
+      [=](wire::Channel& channel) { once ? channel.send(offer) : channel.send_twice(offer); });
+  transmission.owner = route.taker;
+  if (priority == Priority::blind)
+    transmission.bytes_per_s = std::min(most_bytes_per_s, uplink_.rate() ? rate() : HUGE_VAL);
+  send(priority, std::move(transmission), now);
 }
 
-void Uploads::push(Class kind, const Route& route, transfer::SendPlanPtr plan,
-                   const wire::Offer& offer, double most_bytes_per_s) {
-  const uint64_t token = transfer::push_token(route.path->channel.session, plan->prepared().hash());
-  const bool guessing = kind == Class::blind && !uplink_.rate();
-  // In a run of small blocks a spare offer would cost more than the loss of one does.
-  const bool once = lease_ && plan->datagrams() < transfer::Link::kLeastTrain && queue_.size() > 0;
-  enqueue(
-      kind, route, std::move(plan), token,
-      [=](wire::Channel& channel) { once ? channel.send(offer) : channel.send_twice(offer); },
-      std::min(most_bytes_per_s, guessing ? HUGE_VAL : rate()));
-}
-
-bool Uploads::pushes_blindly(const ledger::Hash& hash) const {
-  return queue_.holds(
-      [&](const Job& job) { return job.kind == Class::blind && job.block == hash; });
+bool Uploads::pushes_blindly(const ledger::Hash& hash) {
+  return queue_.holds([&](Lane lane, const Transmission& job) {
+    return lane == lane_of(Priority::blind) && job.block() == hash;
+  });
 }
 
 void Uploads::stop_blind_pushes() {
-  queue_.cancel_if([](const Job& job) { return job.kind == Class::blind; });
+  queue_.cancel_if([](Lane lane, const Transmission&) { return lane == lane_of(Priority::blind); });
 }
 
 Instant Uploads::lease_ends() const {
-  return lease_ ? std::min(lease_->silent_at(), lease_->earned) : kLongAgo;
+  return lease_ ? std::min(lease_->silent_at, lease_->earned) : kLongAgo;
 }
 
 std::optional<TakerPath> Uploads::holder(Instant now) const {
@@ -154,8 +164,8 @@ std::optional<TakerPath> Uploads::holder(Instant now) const {
 }
 
 void Uploads::grant(const Route& route, bool urgent, Instant now) {
-  lease_ = {route, urgent, now};
-  lease_->earned = lease_->silent_at();
+  const Instant ends = now + patience_with(route);
+  lease_ = {route, urgent, ends, ends};
 }
 
 // Whether the lease keeps this path from getting this block.
@@ -171,31 +181,24 @@ void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Insta
   const bool own_lease = lease_ && lease_->route == route;
   if (own_lease && now < lease_ends()) {
     if (bytes == 0) return;
-    const double rate_due = std::min(rate() / 3, kMostDemandedRate) / leeway_;
+    const double rate_due = std::min(rate() / 3, kMostDemandedRate);
     lease_->urgent |= item.urgent();
-    lease_->renewed = now;
+    lease_->silent_at = now + patience_with(route);
     lease_->earned =
-        std::min(lease_->earned + from_seconds(bytes / rate_due), lease_->silent_at() + kPatience);
+        std::min(lease_->earned + from_seconds(bytes / rate_due), lease_->silent_at + kPatience);
     return;
   }
   Account& own = item.accounts[route.path];
-  if (!own.renewed || !own.has_measured()) return;
-  const auto held = item.accounts.find(lease_ ? lease_->route.path : nullptr);
-  if (bars(route, item, now)) {
-    const bool alike = route.taker->relay().has_value() == lease_->route.taker->relay().has_value();
-    if (own.slow || !alike || held == item.accounts.end() ||
-        own.acknowledged <= held->second.acknowledged + kSampleBytes) {
-      return;
-    }
-  } else if (held != item.accounts.end() && lease_->earned < std::min(now, lease_->silent_at())) {
-    if (own_lease && now < lease_->earned + kPatience) return;  // The others may try first.
-    held->second.slow = true;
-    leeway_ *= 2;
-  }
+  if (!own.renewed || !own.has_measured() || bars(route, item, now)) return;
+  // One that fell behind lets the others try first.
+  if (own_lease && lease_->earned < lease_->silent_at && now < lease_->earned + kPatience) return;
   own.renewed = false;
   grant(route, item.urgent(), now);
   if (uplink_.wide()) return;
-  queue_.cancel_if([&](const Job& job) { return job.route != route || job.kind == Class::spare; });
+  queue_.cancel_if([&](Lane lane, const Transmission& job) {
+    return job.path() != route.path->channel.path || lane == lane_of(Priority::spare) ||
+           lane == lane_of(Priority::doubtful);
+  });
 }
 
 void Uploads::on_request(const Route& route, const wire::UploadRequest& message, Instant now) {
@@ -214,39 +217,42 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   if (account.is_copy(request)) return;
   update_lease(route, *item, account.acknowledge(message, item->info.body_bytes), now);
 
-  const auto own = [&](const Job& job) { return job.route == route && job.block == request.block; };
+  const auto own = [&](const Transmission& job) {
+    return job.path() == path.channel.path && job.block() == request.block;
+  };
   account.first_asked = std::min(account.first_asked, now);
   if (account.acknowledged == 0 && now > account.first_asked + patience_with(route)) {
-    queue_.cancel_if([&](const Job& job) { return own(job) && job.kind == Class::push; });
+    queue_.cancel_if([&](Lane lane, const Transmission& job) {
+      return own(job) && lane == lane_of(Priority::push);
+    });
   }
   const bool leased = lease_ && lease_->route == route && now < lease_ends();
-  const bool waits = queue_.holds([&](const Job& job) {
-    return own(job) && job.kind != Class::burst && job.kind != Class::blind;
+  const bool waits = queue_.holds([&](Lane lane, const Transmission& job) {
+    return own(job) && lane != lane_of(Priority::blind);
   });
   const bool at_once = leased && (uplink_.wide() || !waits);
   // A block of one datagram costs the holder no more than refusing it again and again.
   const bool barred = item->info.body_bytes > wire::kPieceBytes && bars(route, *item, now);
   const bool spare = uplink_.wide() || (!waits && !barred);
-  const Duration wait =
-      std::max(queue_.idle_at() - now, Duration{}) + queue_.backlog(Class::spare, rank_of(account));
-  if (!at_once && (!spare || wait > kPatience || queue_.size() >= kMostQueued))
-    return refuse(request, path);
+  if (!at_once && (!spare || queue_.size() >= kMostQueued)) return refuse(request, path);
 
-  transfer::RangeSet asked;
-  for (const wire::Range& range : ranges) asked.add(range);
-  auto plan = std::make_shared<transfer::SendPlan>(item->prepared);
-  plan->add(request.part,
-            asked.take_front(at_once || uplink_.wide() ? UINT32_MAX : kSampleBytes, SIZE_MAX));
-  if (!at_once && wait > transfer::Transmission::kBurst) {
-    path.channel.send(
-        wire::RequestStatus{request.token, State::queued, static_cast<uint16_t>(wait / 1ms)});
-  }
+  wire::Request granted = request;
+  granted.patience_ms = wire::to_wire_ms(kPatience);
+  if (auto asked = request.ranges; !at_once && !uplink_.wide())
+    granted.ranges = transfer::take_front(asked, kSampleBytes);
+  Transmission reply(path.channel, granted, item->prepared);
+  reply.owner = route.taker;
+  const uint32_t datagrams = reply.datagrams_left();
   // A thin uplink's queue may be nearly full with the last train of a push.
-  const bool crowded = uplink_.thin() && queue_.paced_until() > now + kUplinkQueue * 3 / 4;
-  enqueue(!at_once  ? Class::spare
-          : crowded ? Class::push
-                    : Class::burst,
-          route, std::move(plan), request.token, nullptr, rate());
+  const bool crowded = uplink_.thin() && queue_.free_at() > now + kUplinkQueue * 3 / 4;
+  if (at_once) {
+    send(crowded ? Priority::push : Priority::burst, std::move(reply), now);
+  } else if (!queue_.on_request(path.channel, granted,
+                                lane_of(account.awaited ? Priority::doubtful : Priority::spare),
+                                std::move(reply), now)) {
+    return;
+  }
+  account.note_sent(route, datagrams);
 }
 
 // What was sent last may yet win its taker the lease.
@@ -254,19 +260,27 @@ Instant Uploads::busy_until() const {
   return queue_.size() > 0 ? kNever : std::max(lease_ends(), last_sent_ + kPatience);
 }
 
+// What the uplink's queue cannot hold is dropped there, or the uplink is faster than it seems.
+void Uploads::meter(Instant now) {
+  pacer_.set_rate(rate());
+  const Duration room = now + kUplinkQueue - std::max(pacer_.free_at(), now);
+  const auto most = static_cast<size_t>(std::max(to_seconds(room), 0.0) * rate());
+  if (const size_t bytes = egress_.take_wire_bytes(); bytes > 0)
+    pacer_.charge(std::min(bytes, most), now);
+}
+
 Instant Uploads::advance(Instant now) {
   meter(now);
   if (queue_.size() > 0) last_sent_ = now;
   const Instant next = queue_.advance(now);
-  outbox_.take_wire_bytes();  // The queue has charged itself.
+  egress_.take_wire_bytes();  // The queue has charged them.
   return next;
 }
 
 void Uploads::on_received(const Route& route, const ledger::Hash& hash, Instant now) {
   Item* item = find(hash);
   if (item == nullptr) return;
-  queue_.cancel_if(
-      [&](const Job& job) { return job.block == hash && job.route.taker == route.taker; });
+  cancel(*route.taker, &hash);
   const bool holds = lease_ && lease_->route.taker == route.taker;
   if (!route.taker->relay()) {
     if (holds) lease_.reset();
@@ -276,7 +290,6 @@ void Uploads::on_received(const Route& route, const ledger::Hash& hash, Instant 
     if (holds && !lease_->urgent) lease_.reset();
     return;
   }
-  leeway_ = 1;
   // The relay that took this block is the one to take those behind it.
   if (std::ranges::none_of(items_, [](const auto& entry) { return entry.second.urgent(); })) {
     lease_.reset();

@@ -6,9 +6,7 @@
 //
 // - Acknowledged bytes renew the lease. It lapses when none come within the path's timeout, or
 //   when they come at under a third of the uplink's rate.
-// - A path that has acknowledged a sample takes a lapsed lease. It also takes a live one from a
-//   path that has less, so that a lost request does not start an upload all over again, unless it
-//   was once too slow itself.
+// - A path that has acknowledged a sample takes a lapsed lease.
 // - A lease for a neighbour, or for a block that some relay has, never holds up a relay that is
 //   taking in a new block.
 // - A push stops if its taker keeps asking, and acknowledges none of it within that timeout.
@@ -16,14 +14,19 @@
 //   otherwise carries one sample at a time for each path, to find those that data reaches.
 #pragma once
 
+#include <list>
 #include <map>
 #include <set>
 
-#include "client/submit/metered_outbox.h"
+#include "client/egress.h"
+#include "client/submit/taker.h"
 #include "client/submit/uplink_probe.h"
-#include "client/submit/upload_queue.h"
+#include "transfer/serve/send_queue.h"
 
 namespace tessera::client {
+
+// What the uplink's own queue is taken to hold.
+inline constexpr Duration kUplinkQueue = 100ms;
 
 // Of a block, on this path.
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& path, uint64_t nonce = 0);
@@ -32,6 +35,13 @@ class Uploads {
   using Route = TakerPath;
 
  public:
+  enum class Priority : uint8_t {
+    burst,  // It leaves at once, and the others wait while the uplink carries it.
+    push,   // These leave as the uplink falls idle.
+    spare,
+    doubtful,  // for a path that has acknowledged nothing of its last sample
+    blind,
+  };
   // What has become of a block's data on one path.
   struct Account {
     const Taker* taker = nullptr;
@@ -41,13 +51,14 @@ class Uploads {
     uint32_t sent = 0;          // bytes
     uint32_t acknowledged = 0;  // of those; twice the block at most
     bool renewed = false;       // It has acknowledged more since it last took the lease.
-    bool slow = false;          // It has lost the lease for that.
+    bool awaited = false;       // It has acknowledged none of what was sent last.
     std::set<uint64_t> tokens;  // of its requests
 
     // A copy of a small request must not buy a large reply again.
     bool is_copy(const wire::Request& request);
     // Returns the bytes that the request shows for the first time. A replayed one shows none.
     uint32_t acknowledge(const wire::UploadRequest& message, uint32_t body_bytes);
+    void note_sent(const Route& route, uint32_t datagrams);
     // Enough has arrived for the taker to know the rate.
     bool has_measured() const;
   };
@@ -62,7 +73,7 @@ class Uploads {
     bool urgent() const { return submissions > 0 && !delivered; }
   };
 
-  Uploads(const UplinkProbe& uplink, MeteredOutbox& outbox) : uplink_(uplink), outbox_(outbox) {}
+  Uploads(const UplinkProbe& uplink, Egress& egress);
 
   Item* find(const ledger::Hash& hash);
   // Keeps it as one of the last few.
@@ -74,14 +85,14 @@ class Uploads {
   void forget(const Taker& taker);
 
   // Sends a held block's data unasked, behind its offer.
-  void push(UploadQueue::Class kind, const Route& route, transfer::SendPlanPtr plan,
-            const wire::Offer& offer, double most_bytes_per_s = HUGE_VAL);
+  void push(Priority priority, const Route& route, transfer::SendPlanPtr plan,
+            const wire::Offer& offer, Instant now, double most_bytes_per_s = HUGE_VAL);
   // Of the queue: most of the uplink's if that is known, and otherwise a cautious one.
   double rate() const;
   // Whether the queue is still short with these in it.
   bool has_room(uint32_t datagrams) const;
-  Duration backlog() const { return queue_.backlog(UploadQueue::Class::push); }
-  bool pushes_blindly(const ledger::Hash& hash) const;
+  Duration backlog() const { return queue_.backlog(lane_of(Priority::push)); }
+  bool pushes_blindly(const ledger::Hash& hash);
   void stop_blind_pushes();
 
   // Who holds a live lease for a block that no relay has yet, if anyone.
@@ -92,12 +103,12 @@ class Uploads {
   // It wants no more of the block.
   void on_received(const Route& route, const ledger::Hash& hash, Instant now);
   // Notes what else has just been sent.
-  void meter(Instant now) { queue_.charge(outbox_.take_wire_bytes(), rate(), now); }
+  void meter(Instant now);
   Instant advance(Instant now);
 
   const UplinkProbe& uplink() const { return uplink_; }
   // When all that has been sent should have left it.
-  Instant idle_at() const { return queue_.idle_at(); }
+  Instant idle_at() const { return pacer_.free_at(); }
   // A block needs it until then at least.
   Instant busy_until() const;
 
@@ -105,32 +116,33 @@ class Uploads {
   struct Lease {
     Route route;
     bool urgent = false;
-    Instant renewed;
-    Instant earned;  // Each acknowledged byte moves this on.
-
-    // However slow its path, a silent holder must leave the others most of their deadline.
-    Instant silent_at() const { return renewed + std::min<Duration>(patience_with(route), 1s); }
+    Instant silent_at;  // unless more is acknowledged
+    Instant earned;     // Each acknowledged byte moves this on.
   };
 
-  // How soon what has been sent should be acknowledged.
+  // How soon what has been sent should be acknowledged. However slow its path, a silent taker must
+  // leave the others most of their deadline.
   static Duration patience_with(const Route& route) {
-    return kUplinkQueue + route.path->path.timeout();
+    return std::min<Duration>(kUplinkQueue + route.path->path.timeout(), 1s);
   }
-  uint32_t rank_of(const Account& account) const;
-  void enqueue(UploadQueue::Class kind, const Route& route, transfer::SendPlanPtr plan,
-               uint64_t token, transfer::Transmission::Opening opening, double bytes_per_s);
+  static constexpr transfer::Lane lane_of(Priority priority) {
+    return static_cast<transfer::Lane>(priority);
+  }
+  void send(Priority priority, transfer::Transmission transmission, Instant now);
+  // Takes out what waits for that taker, of one block or of all.
+  void cancel(const Taker& taker, const ledger::Hash* block = nullptr);
   bool bars(const Route& route, const Item& item, Instant now) const;
   void update_lease(const Route& route, Item& item, uint32_t bytes, Instant now);
   void grant(const Route& route, bool urgent, Instant now);
 
   const UplinkProbe& uplink_;
-  MeteredOutbox& outbox_;
+  Egress& egress_;
   std::map<ledger::Hash, Item> items_;
   std::list<ledger::Hash> kept_;  // those that nothing holds, the oldest first
-  UploadQueue queue_;
+  transfer::Pacer pacer_{rate()};
+  transfer::SendQueue queue_;
   std::optional<Lease> lease_;
   Instant last_sent_ = kLongAgo;
-  double leeway_ = 1;  // doubles with each lease that is too slow, until a block is delivered
 };
 
 }  // namespace tessera::client

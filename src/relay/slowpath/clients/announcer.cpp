@@ -30,15 +30,15 @@ void Announcer::fall_silent() {
 }
 
 void Announcer::sign(const wire::Holdings& holdings, Instant now) {
-  wire::Announcement next{
-      .relay = context_.identity.id,
-      .seq = floor_.next_seq(),
-      .time_ms = context_.wall.time_since_epoch().count(),
-      .heard = mesh_.heard_mask(),
-      .roster_size = static_cast<uint8_t>(context_.roster().relays.size()),
-      .port_mbit = static_cast<uint32_t>(context_.port.rate() / transfer::mbit_to_bytes_per_s(1)),
-      .crowded = subscribers_.nodes() > kCrowd,
-      .holdings = holdings};
+  wire::Announcement next{.relay = context_.identity.id,
+                          .seq = floor_.next_seq(),
+                          .time_ms = context_.wall.time_since_epoch().count(),
+                          .heard = mesh_.heard_mask(),
+                          .roster_size = static_cast<uint8_t>(context_.roster().relays.size()),
+                          .port_mbit = static_cast<uint32_t>(context_.port.ceiling() /
+                                                             transfer::mbit_to_bytes_per_s(1)),
+                          .crowded = subscribers_.nodes() > kCrowd || context_.port.strained(now),
+                          .holdings = holdings};
   const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
   const bool changed =
       new_blocks || current_->heard != next.heard || current_->crowded != next.crowded || reissue_;

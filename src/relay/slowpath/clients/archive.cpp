@@ -20,10 +20,11 @@ constexpr Duration kPortBusy = 2500us;
 constexpr double kPartOfBusyPort = 0.03;
 // About a third of what this thread can send.
 constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
-constexpr Duration kLead = 2ms;  // Hosts wake about once a millisecond.
-constexpr Duration kLongestQueue = 2s;
 // A request that waits pins its block, and better ones may pass it without end.
-constexpr Duration kRequestLife = kLongestQueue + 1s;
+constexpr uint16_t kMostPatienceMs = 2000;
+constexpr size_t kMostRequests = 32'768;
+// More than a poor path loses of a request.
+constexpr uint32_t kLeastPeerLoss = 8;
 constexpr size_t kWarmBlocks = 4;
 
 // The ranges have not been checked yet.
@@ -33,16 +34,15 @@ uint64_t datagrams_in(const wire::Request& request) {
   return 1 + std::min<uint64_t>(bytes, wire::kMaxRequestBytes) / wire::kPieceBytes;
 }
 
-uint16_t to_ms(Duration wait) { return static_cast<uint16_t>(std::min<Duration>(wait, 60s) / 1ms); }
-
 }  // namespace
 
 Archive::Archive(Context& context, Inventory& inventory, const Quarantine& quarantine,
-                 transfer::Dispatcher& to_peers, std::function<void()> on_damage)
+                 transfer::SendQueue& to_peers, std::function<void()> on_damage)
     : context_(context),
       inventory_(inventory),
       quarantine_(quarantine),
       to_peers_(to_peers),
+      to_clients_(context.port, {.lanes = Order::kPlaces, .capacity = kMostRequests}),
       on_damage_(std::move(on_damage)) {}
 
 void Archive::load(const ledger::Hash& hash, Loaded loaded) {
@@ -58,10 +58,10 @@ void Archive::load(const ledger::Hash& hash, Loaded loaded) {
         if (result->block)
           result->prepared = std::make_shared<transfer::PreparedBlock>(result->block->block());
       },
-      [this, hash, result, loaded = std::move(loaded)](Instant /*now*/) {
+      [this, hash, result, loaded = std::move(loaded)](Instant now) {
         if (!result->block) on_damage_();
         if (result->block && loaded) loaded(*result->block, result->prepared);
-        on_loaded(hash, result->prepared);
+        on_loaded(hash, result->prepared, now);
       });
 }
 
@@ -101,14 +101,14 @@ transfer::PreparedBlockPtr Archive::at_hand(const ledger::Hash& hash) {
   return prepared_.front();
 }
 
-void Archive::on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared) {
+void Archive::on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared,
+                        Instant now) {
   if (prepared) keep(prepared);
   const auto waiting = loading_.extract(hash);
   if (waiting.empty()) return;
   load_time_ -= waiting.mapped().time;
   waiting_ -= waiting.mapped().requests.size();
-  for (Waiting& one : waiting.mapped().requests)
-    serve(one.channel, one.request, one.turn, prepared);
+  for (Waiting& one : waiting.mapped().requests) serve(one, prepared, now);
 }
 
 fastpath::Place Archive::charge(const wire::Channel& client, uint64_t datagrams,
@@ -119,77 +119,59 @@ fastpath::Place Archive::charge(const wire::Channel& client, uint64_t datagrams,
   return context_.order.place(asker, 0, now);
 }
 
-Duration Archive::wait_of(fastpath::Place place) const {
-  Duration wait{};
-  for (const auto& [ahead, dispatcher] : to_clients_) {
-    if (ahead <= place) wait += dispatcher.backlog();
-  }
-  return wait;
+void Archive::serve(Waiting& asked, transfer::PreparedBlockPtr prepared, Instant now) {
+  auto& [channel, request, place] = asked;
+  if (!prepared ||
+      !transfer::ranges_fit(request.range_span(), prepared->bytes(request.part).size()))
+    return channel.send(wire::RequestStatus{request.token, State::absent});
+  request.patience_ms = std::min(request.patience_ms, kMostPatienceMs);
+  queue_for(channel).on_request(channel, request, place, {channel, request, std::move(prepared)},
+                                now);
 }
 
-void Archive::serve(wire::Channel& channel, const wire::Request& request, Turn turn,
-                    transfer::PreparedBlockPtr prepared) {
-  transfer::SendPlanPtr plan =
-      prepared ? transfer::plan_for(request, std::move(prepared)) : nullptr;
-  if (!plan) return channel.send(wire::RequestStatus{request.token, State::absent});
-  const Duration wait = channel.to_client ? wait_of(turn.place) : to_peers_.backlog();
-  if (wait > std::min<Duration>(request.patience_ms * 1ms, kLongestQueue)) {
-    return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(wait)});
+void Archive::on_request(const fastpath::Sender& sender, wire::Channel& channel,
+                         const wire::Request& request, Instant now) {
+  if (request.withdraws()) return queue_for(channel).withdraw(channel, request.token);
+  Waiting asked{channel, request};
+  channel.counter += wire::kMaxRequestBytes / wire::kPieceBytes * 2;  // The copy uses these.
+  if (channel.to_client) {
+    asked.place = charge(channel, datagrams_in(request), now);
+  } else {
+    const auto lost = static_cast<uint32_t>(datagrams_in(request) * request.lost / UINT8_MAX);
+    context_.port.on_lost(lost);
+    if (lost >= kLeastPeerLoss) context_.port.on_peer_loss(sender.member);
   }
-  if (wait > 5ms) channel.send(wire::RequestStatus{request.token, State::queued, to_ms(wait)});
-  transfer::Dispatcher& dispatcher =
-      channel.to_client ? to_clients_.try_emplace(turn.place, rate_, &context_.port).first->second
-                        : to_peers_;
-  dispatcher.enqueue(channel, std::move(plan), request.token, nullptr, turn.expires);
-}
-
-void Archive::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {
-  Turn turn;
-  if (channel.to_client) turn = {charge(channel, datagrams_in(request), now), now + kRequestLife};
   const Quarantine::Item* quarantined =
       channel.to_client ? nullptr : quarantine_.find(request.block);
-  if (quarantined != nullptr) return serve(channel, request, turn, quarantined->arrival.prepared);
+  if (quarantined != nullptr) return serve(asked, quarantined->arrival.prepared, now);
   if (transfer::PreparedBlockPtr prepared = at_hand(request.block))
-    return serve(channel, request, turn, std::move(prepared));
+    return serve(asked, std::move(prepared), now);
   const std::optional<wire::BlockInfo> info = inventory_.describe(request.block);
-  if (!info) return serve(channel, request, turn, nullptr);
+  if (!info) return serve(asked, nullptr, now);
 
   const bool loading = loading_.contains(request.block);
-  const uint32_t allowance = !channel.to_client ? 4 : turn.place <= Order::kSeniors ? 2 : 1;
-  if (waiting_ >= allowance * kMostWaiting ||
-      (!loading && load_time_ >= allowance * kLongestLoads)) {
-    return channel.send(wire::RequestStatus{request.token, State::busy, to_ms(load_time_)});
-  }
+  const uint32_t allowance = !channel.to_client ? 4 : asked.place <= Order::kSeniors ? 2 : 1;
+  const auto say = [&](State state) {
+    channel.send(wire::RequestStatus{request.token, state, wire::to_wire_ms(load_time_ + 1ms)});
+  };
+  if (waiting_ >= allowance * kMostWaiting || (!loading && load_time_ >= allowance * kLongestLoads))
+    return say(State::busy);
   Load& pending = loading_[request.block];
   if (!loading) {
     load_time_ += pending.time = load_time(info->body_bytes);
     load(request.block, nullptr);
   }
-  channel.send(wire::RequestStatus{request.token, State::queued, to_ms(load_time_ + 1ms)});
-  pending.requests.push_back({channel, request, turn});
-  pending.requests.back().channel.counter = static_cast<uint32_t>(context_.random());
+  say(State::queued);
+  pending.requests.push_back(asked);
   ++waiting_;
   context_.count("archive_loads");
 }
 
 Instant Archive::advance(Instant now) {
   const bool busy = context_.port.free_at() > now + kPortBusy;
-  rate_ =
-      std::min(context_.port.rate() * (busy ? kPartOfBusyPort : Order::kBackgroundPart), kMostRate);
-  for (auto& [place, dispatcher] : to_clients_) {
-    dispatcher.set_rate(rate_);
-    dispatcher.drop_expired(now);
-  }
-  std::erase_if(to_clients_, [](const auto& entry) { return entry.second.idle(); });
-  if (to_clients_.empty()) return kNever;
-  // All places share one rate.
-  if (sent_to_ <= now + kLead) {
-    transfer::Dispatcher& first = to_clients_.begin()->second;
-    const Duration backlog = first.backlog();
-    first.advance(now);
-    sent_to_ = std::max(sent_to_, now) + backlog - first.backlog();
-  }
-  return std::max(now, sent_to_ - kLead / 2);
+  to_clients_.set_part(
+      std::min(busy ? kPartOfBusyPort : Order::kBackgroundPart, kMostRate / context_.port.rate()));
+  return to_clients_.advance(now);
 }
 
 }  // namespace tessera::slowpath

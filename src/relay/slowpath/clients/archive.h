@@ -15,7 +15,7 @@ namespace tessera::slowpath {
 class Archive {
  public:
   Archive(Context& context, Inventory& inventory, const Quarantine& quarantine,
-          transfer::Dispatcher& to_peers, std::function<void()> on_damage);
+          transfer::SendQueue& to_peers, std::function<void()> on_damage);
 
   // Loads the tip and the blocks around it into the fast path's cache.
   void warm_cache();
@@ -26,19 +26,15 @@ class Archive {
   bool charge_answers(const wire::Channel& client, uint64_t datagrams, Instant now) const {
     return charge(client, datagrams, now) <= fastpath::Order::kSeniors;
   }
-  void on_request(wire::Channel& channel, const wire::Request& request, Instant now);
+  void on_request(const fastpath::Sender& sender, wire::Channel& channel,
+                  const wire::Request& request, Instant now);
   Instant advance(Instant now);
 
  private:
-  // Of a client's request.
-  struct Turn {
-    fastpath::Place place = 0;
-    Instant expires = kNever;
-  };
   struct Waiting {
     wire::Channel channel;
     wire::Request request;
-    Turn turn;
+    fastpath::Place place = 0;
   };
   struct Load {
     Duration time{};
@@ -47,20 +43,19 @@ class Archive {
   using Loaded = std::function<void(const store::ValidBlock&, const transfer::PreparedBlockPtr&)>;
 
   void load(const ledger::Hash& hash, Loaded loaded);
-  void on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared);
+  void on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared, Instant now);
   transfer::PreparedBlockPtr at_hand(const ledger::Hash& hash);
   fastpath::Place charge(const wire::Channel& client, uint64_t datagrams, Instant now) const;
-  void serve(wire::Channel& channel, const wire::Request& request, Turn turn,
-             transfer::PreparedBlockPtr prepared);
-  Duration wait_of(fastpath::Place place) const;
+  void serve(Waiting& asked, transfer::PreparedBlockPtr prepared, Instant now);
+  transfer::SendQueue& queue_for(const wire::Channel& channel) {
+    return channel.to_client ? to_clients_ : to_peers_;
+  }
 
   Context& context_;
   Inventory& inventory_;
   const Quarantine& quarantine_;
-  transfer::Dispatcher& to_peers_;
-  std::map<fastpath::Place, transfer::Dispatcher> to_clients_;
-  double rate_ = context_.port.rate();  // as of the last advance()
-  Instant sent_to_ = kLongAgo;
+  transfer::SendQueue& to_peers_;
+  transfer::SendQueue to_clients_;
   std::function<void()> on_damage_;
   std::list<transfer::PreparedBlockPtr> prepared_;  // the latest used first
   size_t prepared_bytes_ = 0;

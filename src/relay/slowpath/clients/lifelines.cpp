@@ -89,12 +89,12 @@ void Lifelines::push(const Wave& wave, Instant now) {
       wire::Channel& channel = pick.server.channel;
       const double rate =
           transfer::mbit_to_bytes_per_s(std::clamp(pick.server.mbit, 1U, kMostMbit));
-      pushes_.emplace_back(rate, &context_.port)
-          .enqueue(
-              channel, plan, transfer::push_token(channel.session, wave.block->hash()),
-              [announcement = wave.announcement](wire::Channel& opened) {
-                opened.send_twice(wire::Notice{.data_follows = true, .announcement = announcement});
-              });
+      pushes_.emplace_back(context_.port, transfer::SendQueue::Terms{rate / context_.port.rate()})
+          .push({channel, plan, transfer::push_token(channel.session, wave.block->hash()),
+                 [announcement = wave.announcement](wire::Channel& opened) {
+                   opened.send_twice(
+                       wire::Notice{.data_follows = true, .announcement = announcement});
+                 }});
       context_.count("lifeline_pushes");
     }
   }
@@ -111,8 +111,8 @@ Instant Lifelines::advance(Instant now) {
     push(waves_.front(), now);
   }
   Instant next = waves_.empty() ? kNever : waves_.front().challenged + kAnswerWait;
-  for (transfer::Dispatcher& each : pushes_) next = std::min(next, each.advance(now));
-  pushes_.remove_if([](const transfer::Dispatcher& each) { return each.idle(); });
+  for (transfer::SendQueue& each : pushes_) next = std::min(next, each.advance(now));
+  pushes_.remove_if([](const transfer::SendQueue& each) { return each.idle(); });
   return next;
 }
 

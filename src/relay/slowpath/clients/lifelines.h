@@ -13,7 +13,7 @@
 #include <list>
 
 #include "slowpath/context.h"
-#include "transfer/serve/dispatcher.h"
+#include "transfer/serve/send_queue.h"
 #include "wire/networks.h"
 
 namespace tessera::slowpath {
@@ -66,7 +66,7 @@ class Lifelines {
   std::map<uint64_t, As> ases_;
   transfer::PreparedBlockPtr tip_;  // until it has been announced
   std::list<Wave> waves_;
-  std::list<transfer::Dispatcher> pushes_;
+  std::list<transfer::SendQueue> pushes_;
 };
 
 }  // namespace tessera::slowpath

@@ -15,8 +15,10 @@ Listing::Listing(Context& context)
 
 uint64_t Listing::answer_for(const Lifelines::Server& server, Instant at) const {
   const uint64_t tick = at.time_since_epoch() / kAnswerLife;
-  return wire::siphash({secret_.k0 ^ server.channel.session.credential.id, secret_.k1 ^ tick},
-                       bytes_of(server.port));
+  const uint64_t secret =
+      wire::siphash({secret_.k0 ^ server.channel.session.credential.id, secret_.k1 ^ tick},
+                    bytes_of(server.port));
+  return secret * transfer::kStripes + transfer::stripe_of(server.port);
 }
 
 void Listing::challenge(const Lifelines::Server& server, Instant now) const {

@@ -54,8 +54,8 @@ Subscribers::Subscribers(Context& context, Forecast& forecast)
     : context_(context),
       forecast_(forecast),
       followers_(context, forecast),
-      to_pools_(context.port.rate(), &context.port),
-      to_nodes_(context.port.rate() * kNodeShare, &context.port) {}
+      to_pools_(context.port, {1, kLead}),
+      to_nodes_(context.port, {kNodeShare, kLead}) {}
 
 void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
                                const wire::Subscribe& terms, Instant now) {
@@ -106,7 +106,7 @@ void Subscribers::sweep(Instant now) {
 }
 
 void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
-                           transfer::Dispatcher& dispatcher) {
+                           transfer::SendQueue& queue) {
   if (subscriber.terms.heard_work > news_->work) return;
   const uint32_t datagrams = plan ? plan->datagrams() : 0;
   const uint64_t token =
@@ -116,16 +116,18 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
   const auto rival = recipe > 0 ? news_->plans->rival_notice(recipe) : std::nullopt;
   if (recipe > 0) context_.count("recipes_pushed");
   // Where one relay is the first to tell, a lost notice would cost most.
-  const bool twice = &dispatcher == &to_nodes_ ? !subscriber.terms.backup : datagrams > 0;
-  dispatcher.enqueue(
-      subscriber.channel, std::move(plan), token,
-      [=, announcement = news_->announcement](wire::Channel& channel) {
-        if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe, rival);
-        const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
-        const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
-        const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
-        twice ? channel.send_twice(notice) : channel.send(notice);
-      });
+  const bool twice = &queue == &to_nodes_ ? !subscriber.terms.backup : datagrams > 0;
+  context_.port.on_sent(datagrams);
+  queue.push({subscriber.channel, std::move(plan), token,
+              [announcement = news_->announcement, datagrams, tail, recipe, rival,
+               twice](wire::Channel& channel) {
+                if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe, rival);
+                const size_t spare =
+                    wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
+                const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
+                const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
+                twice ? channel.send_twice(notice) : channel.send(notice);
+              }});
 }
 
 void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
@@ -138,8 +140,7 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   } else if (news_ && !news_->nodes_told) {
     tell_nodes(false, now);
   }
-  to_pools_.set_rate(context_.port.rate());
-  to_nodes_.set_rate(context_.port.rate() * kNodeShare);
+  to_nodes_.set_part(kNodeShare);
   news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
   if (tip) news_->plans.emplace(std::move(*tip), forecast_);
   tell_pools();
@@ -176,8 +177,8 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
     const wire::Follow* follow;
     transfer::SendPlanPtr plan;
   };
-  const auto asker = [](const Subscriber& node) {
-    return fastpath::Asker{node.channel.session.credential, node.channel.path.remote};
+  const auto asker = [](const Subscriber& node, fastpath::BlockTag block = {}) {
+    return fastpath::Asker{node.channel.session.credential, node.channel.path.remote, {}, block};
   };
   std::vector<Turn> turns;
   for (auto& [id, node] : nodes_) {
@@ -199,7 +200,10 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
     if (budget < 0) turn.plan = news_->plans->brief(turn.follow);
     if (!turn.plan) continue;
     turn.wave = turn.node->terms.sketch || turn.plan->recipe_bytes() > 0 ? kSketch : kBody;
-    context_.order.charge(asker(*turn.node), turn.plan->datagrams(), now);
+    const transfer::PreparedBlock& block = turn.plan->prepared();
+    context_.order.charge(
+        asker(*turn.node, fastpath::tag_of(block.hash(), block.info().body_bytes)),
+        turn.plan->datagrams(), now);
   }
   std::ranges::stable_sort(turns, {}, [](const Turn& turn) {
     return std::tuple(turn.place, turn.wave, turn.follow != nullptr ? -turn.follow->rtt_ms : 0);
@@ -209,19 +213,15 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
   };
   news_->of_recipes |= std::ranges::any_of(turns, has_recipe);
   if (2 * std::ranges::count_if(turns, has_recipe) > std::ssize(turns))
-    to_nodes_.set_rate(context_.port.rate() * kRecipeShare);
+    to_nodes_.set_part(kRecipeShare);
   for (Turn& turn : turns) tell_one(*turn.node, std::move(turn.plan), to_nodes_);
   news_->plans.reset();
   news_->nodes_told = true;
 }
 
 Instant Subscribers::advance(Instant now) {
-  const auto send = [&](transfer::Dispatcher& dispatcher) {
-    const Instant port_ready = context_.port.free_at() - kLead;
-    return port_ready > now && !dispatcher.idle() ? port_ready : dispatcher.advance(now);
-  };
   if (!to_pools_.idle()) {
-    const Instant next = send(to_pools_);
+    const Instant next = to_pools_.advance(now);
     return to_pools_.idle() ? now : next;
   }
   if (news_ && !news_->nodes_told) {
@@ -237,7 +237,7 @@ Instant Subscribers::advance(Instant now) {
     sweep(now);
   }
   const bool was_pushing = pushing();
-  const Instant next = std::min(send(to_nodes_), backups_at_);
+  const Instant next = std::min(to_nodes_.advance(now), backups_at_);
   if (was_pushing) return pushing() ? next : now;
   const Duration wave = context_.port.time_for(nodes_.size() * kTypicalPushDatagrams *
                                                transfer::kWireBytesPerDatagram);

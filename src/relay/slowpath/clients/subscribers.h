@@ -46,8 +46,7 @@ class Subscribers {
     bool of_recipes = false;
   };
 
-  void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
-                transfer::Dispatcher& dispatcher);
+  void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan, transfer::SendQueue& queue);
   void tell_pools();
   void tell_nodes(bool backups, Instant now);
   void sweep(Instant now);
@@ -58,8 +57,8 @@ class Subscribers {
   Table pools_;
   Table nodes_;
   uint32_t admitted_limit_ = UINT32_MAX;  // Later nodes found the table full.
-  transfer::Dispatcher to_pools_;
-  transfer::Dispatcher to_nodes_;
+  transfer::SendQueue to_pools_;
+  transfer::SendQueue to_nodes_;
   std::optional<News> news_;
   Instant backups_at_ = kNever;
   Instant sweep_at_ = kLongAgo;

@@ -37,12 +37,11 @@ wire::PageList Followers::list_from(uint32_t start) const {
 void Followers::tell(bool everyone, Instant now) {
   boost::unordered::erase_if(followers_,
                              [&](const auto& entry) { return entry.second.expires <= now; });
-  lists_.set_rate(context_.port.rate() * fastpath::Order::kBackgroundPart);
   for (auto& [key, follower] : followers_) {
     const uint32_t start = forecast_.first_lacking(follower.said.held);
     if (!everyone && start == forecast_.current().end) continue;
-    lists_.enqueue(follower.channel, nullptr, 0,
-                   [this, start](wire::Channel& channel) { channel.send(list_from(start)); });
+    lists_.push({follower.channel, nullptr, 0,
+                 [this, start](wire::Channel& channel) { channel.send(list_from(start)); }});
   }
   reminders_left_ = everyone ? kReminders : reminders_left_ - 1;
   remind_at_ = reminders_left_ > 0 ? now + kReminderGap : kNever;

@@ -3,14 +3,16 @@
 #pragma once
 
 #include "slowpath/forecast/forecast.h"
-#include "transfer/serve/dispatcher.h"
+#include "transfer/serve/send_queue.h"
 
 namespace tessera::slowpath {
 
 class Followers {
  public:
   Followers(Context& context, Forecast& forecast)
-      : context_(context), forecast_(forecast), lists_(context.port.rate(), &context.port) {}
+      : context_(context),
+        forecast_(forecast),
+        lists_(context.port, {fastpath::Order::kBackgroundPart}) {}
 
   // `key` names the subscriber.
   void on_follow(uint64_t key, wire::Channel& channel, const wire::Follow& follow, Instant now);
@@ -35,7 +37,7 @@ class Followers {
   Context& context_;
   Forecast& forecast_;
   boost::unordered_flat_map<uint64_t, Follower> followers_;
-  transfer::Dispatcher lists_;
+  transfer::SendQueue lists_;
   uint64_t told_edition_ = 0;
   Duration wave_{};  // as it is told
   Instant wave_changed_ = kLongAgo;

@@ -21,7 +21,9 @@ constexpr size_t kPoolUnits = 2048;
 // A download must have had this long before it is pushed out for being slow.
 constexpr Duration kTrial = 500ms;
 constexpr size_t kMostOfferers = 1024;
-constexpr double kMeshLoss = 0.005;
+// What repair data is sized for. Beyond the second, it would only add to the loss.
+constexpr double kLeastLoss = 0.005;
+constexpr double kMostLoss = 0.1;
 
 transfer::Claim claim_of(bool data_follows, const fastpath::Sender& sender, const Hash& hash) {
   return {data_follows ? transfer::push_token(sender.session, hash) : 0};
@@ -232,11 +234,12 @@ void Intake::forward(const Arrival& arrival, bool with_data) {
   const transfer::PreparedBlock& prepared = *arrival.prepared;
   std::shared_ptr<transfer::SendPlan> plan;
   if (with_data) {
+    const double loss = std::clamp(context_.port.loss(), kLeastLoss, kMostLoss);
     plan = std::make_shared<transfer::SendPlan>(arrival.prepared);
     if (const uint32_t sketch_bytes = prepared.info().sketch_bytes) {
-      plan->add_protected(wire::Part::sketch, {{0, sketch_bytes}}, kMeshLoss);
+      plan->add_protected(wire::Part::sketch, {{0, sketch_bytes}}, loss);
     }
-    plan->add_protected(wire::Part::body, arrival.novel.ranges(), kMeshLoss);
+    plan->add_protected(wire::Part::body, arrival.novel.ranges(), loss);
   }
   std::vector<Peer*> peers;
   for (auto& [id, peer] : mesh_.peers()) {
@@ -249,9 +252,9 @@ void Intake::forward(const Arrival& arrival, bool with_data) {
         std::ranges::find(peer_offers_, std::pair(prepared.hash(), peer->id)) != peer_offers_.end();
     if (has_it || peer->holdings.tip.header == prepared.info().header) continue;
     const wire::PeerOffer offer{.info = prepared.info(), .data_follows = with_data};
-    const uint64_t job = to_peers_.enqueue(
-        peer->channel(), plan, transfer::push_token(peer->channel().session, prepared.hash()),
-        [offer](wire::Channel& channel) { channel.send_twice(offer); });
+    const uint64_t job = to_peers_.push(
+        {peer->channel(), plan, transfer::push_token(peer->channel().session, prepared.hash()),
+         [offer](wire::Channel& channel) { channel.send_twice(offer); }});
     if (forwards_.full()) to_peers_.cancel(forwards_.front().job);
     forwards_.push_back({prepared.hash(), peer->id, job});
   }

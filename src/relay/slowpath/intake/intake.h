@@ -14,7 +14,7 @@ namespace tessera::slowpath {
 class Intake {
  public:
   Intake(Context& context, Inventory& inventory, Mesh& mesh, Quarantine& quarantine,
-         Receipts& receipts, transfer::Fetcher& fetcher, transfer::Dispatcher& to_peers)
+         Receipts& receipts, transfer::Fetcher& fetcher, transfer::SendQueue& to_peers)
       : context_(context),
         inventory_(inventory),
         mesh_(mesh),
@@ -76,7 +76,7 @@ class Intake {
   Quarantine& quarantine_;
   Receipts& receipts_;
   transfer::Fetcher& fetcher_;
-  transfer::Dispatcher& to_peers_;
+  transfer::SendQueue& to_peers_;
   std::map<OffererKey, Offerer> offerers_;
   boost::circular_buffer<std::pair<ledger::Hash, wire::RelayId>> peer_offers_{256};
   DeepForks deep_forks_{inventory_};

@@ -96,6 +96,16 @@ void Mesh::beat(Peer& peer, Instant now) {
   peer.beat_sent = now;
 }
 
+double Mesh::overdue_share(Instant now) const {
+  double heard = 0;
+  double overdue = 0;
+  for (const auto& [id, peer] : peers_) {
+    heard += peer.heard() ? 1 : 0;
+    overdue += peer.heard() && now > peer.stamp_arrived + kBeatPeriod * 3 / 2 ? 1 : 0;
+  }
+  return overdue > 1 ? overdue / heard : 0;
+}
+
 void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant arrived) {
   const std::optional<Instant> echoed = stamps_.made_within(heartbeat.echo, kHeardFor, arrived);
   // When a delay ends, the heartbeats that it held come among the new ones for as long again.

@@ -51,6 +51,8 @@ class Mesh {
   const std::map<wire::RelayId, Peer>& peers() const { return peers_; }
   uint64_t heard_mask() const { return heard_mask_; }
 
+  // Of the peers that are heard, those whose heartbeat is missing. One alone does not count.
+  double overdue_share(Instant now) const;
   void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant arrived);
   static void on_notice(Peer& peer, const wire::Notice& notice);
   // This relay's own announcement, for the peers to remember.

@@ -9,7 +9,11 @@ constexpr Duration kPeriod = 20ms;
 }  // namespace
 
 void UsageExchange::on_usage(const wire::Usage& usage, Instant now) const {
-  for (const wire::Taken& taken : usage.taken) context_.order.charge(taken, now);
+  fastpath::BlockTag block{0, static_cast<uint32_t>(context_.cache.largest_bytes())};
+  for (const wire::Taken& taken : usage.taken) {
+    if (taken.datagrams == 0) block = std::bit_cast<fastpath::BlockTag>(taken.socket);
+    if (taken.datagrams != 0) context_.order.charge({block, taken}, now);
+  }
 }
 
 Instant UsageExchange::advance(Instant now) {
@@ -18,9 +22,16 @@ Instant UsageExchange::advance(Instant now) {
   auto& untold = context_.fast.untold;
   size_t left = untold.read_available();
   if (left == 0) return kNever;
-  for (wire::Usage usage; left > 0; left -= usage.taken.size()) {
-    usage.taken.resize(std::min(left, usage.taken.capacity()));
-    untold.pop(usage.taken.data(), usage.taken.size());
+  while (left > 0) {
+    wire::Usage usage;
+    fastpath::BlockTag block;
+    for (fastpath::Usage each; left > 0 && usage.taken.size() + 1 < usage.taken.capacity();
+         --left) {
+      untold.pop(each);
+      if (std::exchange(block, each.block) != each.block)
+        usage.taken.push_back({std::bit_cast<uint64_t>(block), 0});
+      usage.taken.push_back(each.taken);
+    }
     for (auto& [id, peer] : mesh_.peers()) {
       if (peer.heard()) peer.channel().send(usage);
     }

@@ -1,0 +1,309 @@
+// What a download asks for, and of whom.
+#include "transfer/coding/packer.h"
+#include "transfer/fetch/download.h"
+
+namespace tessera::transfer {
+namespace {
+
+// Relays get a block within about this of each other, so until then one that has not claimed it may
+// lack it.
+constexpr Duration kMeshSpread = 150ms;
+// A relay's word of its queue is fresh for this long. No queue is guessed to be longer than the
+// second, so a promise of twice as much sends a request elsewhere.
+constexpr Duration kReportLife = 100ms;
+constexpr Duration kLongestGuess = 2s;
+// A move costs three datagrams and a place in a queue. Where all queues are long it gains nothing,
+// so each must promise this much more than the last, up to the second.
+constexpr Duration kLeastGain = 200ms;
+constexpr Duration kMostGain = 1s;
+// The path may have been at fault and not the source, and it may be the only one in reach.
+constexpr Duration kCostOfALie = 1s;
+constexpr Duration kCostOfAStrike = 50ms;
+// A shorter queue is no herd.
+constexpr Duration kShortQueue = 20ms;
+// Behind a queue, a further request is in flight for each such distance. Far ports then stay busy,
+// and the last to finish, who leave the ports idle for a round trip, are the nearest.
+constexpr Duration kDistancePerRequest = 40ms;
+constexpr uint32_t kMostQueuedRequests = 2;
+// By way of an owner, a block is about this much later than from an idle relay.
+constexpr Duration kDetour = 150ms;
+// An owner has this long, besides the relays' time for the stripes. Two that fail, and then a
+// relay, must fit in the deadline.
+constexpr Duration kLeastHold = 600ms;
+constexpr Duration kLongestHold = 2s;
+constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
+// Less than one train is not worth eight requests.
+constexpr uint32_t kLeastStriped = wire::kTrainPieces * wire::kPieceBytes;
+
+}  // namespace
+
+// What a relay has told since the download began. No herd is after an old block.
+std::optional<Duration> Download::last_wait() const {
+  const Source* latest = nullptr;
+  for (const Feed& feed : feeds_) {
+    const Source& source = *feed.source;
+    if (source.neighbour || (source.reported < started_ && !feed.archive)) continue;
+    if (latest == nullptr || source.reported > latest->reported) latest = &source;
+  }
+  return latest != nullptr ? std::optional(latest->wait) : std::nullopt;
+}
+
+// When it should answer. A relay that has not told its queue `since` is taken to have `guess`.
+Duration Download::cost_of(const Feed& feed, Duration guess, Instant since, Instant now) const {
+  const Source& source = *feed.source;
+  // A try that comes to nothing costs a round trip, and a moment before the next.
+  const int doubts = feed.doubts + (!feed.claimed && now - started_ < kMeshSpread ? 1 : 0);
+  const Duration vain =
+      (source.path.rtt() + source.path.margin()) * ((1 << std::min(doubts, 8)) - 1);
+  if (source.neighbour || source.reported >= since) guess = {};
+  // Nobody is spared once a request has come to nothing.
+  const Duration spared = futile_requests_ > 0 ? source.handicap : 0s;
+  return source.cost(now) - spared + std::max(guess - source.expected_wait(now), Duration{}) +
+         vain + source.time_for(feed.bytes_due) + (feed.lied ? kCostOfALie : 0s);
+}
+
+// What may be asked of it as upstream.
+Segments Download::offered_by(const Feed& feed) const {
+  const Source& source = *feed.source;
+  if (!source.usable) return 0;
+  if (!source.neighbour || source.guide) return kAllSegments;
+  return assembly_.wanted() == wire::Part::body || feed.holds == kAllSegments ? feed.holds : 0;
+}
+
+// Its supplier is not known to have the bytes yet.
+bool Download::is_held(const Flight& flight) const {
+  const Feed& feed = feeds_[flight.feed];
+  return feed.source->neighbour && (flight.segments & ~feed.holds) != 0;
+}
+
+bool Download::should_move(const Flight& flight, Instant now) const {
+  const Feed& feed = feeds_[flight.feed];
+  const bool promised = flight.acknowledged != kNever;
+  const Duration wait = promised ? flight.promised - flight.acknowledged : last_wait().value_or(0s);
+  const bool broken = flight.promise_broken() || (promised && is_held(flight));
+  const Duration rest =
+      std::max(promised ? flight.promised - now : wait, broken ? now - flight.began : 0s);
+  const Duration staying =
+      cost_of(feed, {}, kLongAgo, now) - feed.source->expected_wait(now) + rest;
+  const Duration guess = suppliers_.first_in_line ? 0s : std::min(wait, kLongestGuess);
+  const bool lapsed = (flight.segments & ~offered_by(feed)) != 0;
+  return std::ranges::any_of(feeds_, [&](const Feed& other) {
+    if (&other == &feed || (flight.segments & ~offered_by(other)) != 0) return false;
+    // One hold is no better than another.
+    if (other.source->neighbour && (flight.segments & ~other.holds) != 0 && promised) return lapsed;
+    const Duration cost =
+        cost_of(other, guess, promised ? flight.acknowledged : now - kReportLife, now) +
+        std::max(other.not_before, now) - now;
+    return lapsed ||
+           2 * cost + (promised ? std::min(kLeastGain * (1 + moves_), kMostGain) : 0s) < staying;
+  });
+}
+
+Duration Download::hold_time() const {
+  const double seconds = suppliers_.herd_seconds_per_byte * info_.body_bytes / kStripes;
+  return std::min(kLeastHold + from_seconds(seconds), kLongestHold);
+}
+
+// Null if the stripe is to come from upstream.
+Download::Feed* Download::owner_of(Segments stripe, Instant now) {
+  if (failures_[stripe_index(stripe)] >= Source::kStrikesOut) return nullptr;
+  const SourcePtr* best = nullptr;
+  const auto cost = [&](const Source& source) {
+    return source.path.expected_time() + source.expected_wait(now) +
+           source.strikes * kCostOfAStrike;
+  };
+  for (const SourcePtr& source : suppliers_.neighbours) {
+    if (source->stripe != stripe || !source->usable || source->lied ||
+        source->strikes >= Source::kStrikesOut) {
+      continue;
+    }
+    const auto feed = std::ranges::find(feeds_, source, &Feed::source);
+    if (feed != feeds_.end() && (feed->failed != 0 || feed->lied)) continue;
+    if (best == nullptr || cost(*source) < cost(**best)) best = &source;
+  }
+  return best != nullptr ? &feed_of(*best) : nullptr;
+}
+
+// When one relay has a queue, another may have as long a one, or few clients near it. Each receiver
+// guesses differently, so some go and see, and an even herd does not all move at once.
+Download::Choice Download::choose_upstream(Segments segments, Instant now, Instant& retry_at) {
+  const Duration wait = std::min(last_wait().value_or(0s), kLongestGuess);
+  Choice best;
+  Duration least = Duration::max();
+  for (Feed& feed : feeds_) {
+    const Segments offered = offered_by(feed) & segments;
+    if (offered == 0) continue;
+    const Duration cost = cost_of(feed, wait * feed.lot / 256, now - kReportLife, now);
+    const Instant ready =
+        std::max(feed.not_before, feed.lied ? last_progress_ + kCostOfALie : kLongAgo);
+    if (now < ready) {
+      retry_at = std::min(retry_at, ready);
+    } else if (cost < least) {
+      std::tie(best, least) = std::pair(Choice{&feed, offered}, cost);
+    }
+  }
+  return best;
+}
+
+Download::Choice Download::choose(Instant now, Instant& retry_at) {
+  const SourcePtr* guide = nullptr;
+  for (const SourcePtr& source : suppliers_.neighbours) guide = source->guide ? &source : guide;
+  if (guide != nullptr) feed_of(*guide);
+  if (assembly_.wanted() == wire::Part::sketch) return choose_upstream(kAllSegments, now, retry_at);
+
+  Segments open = segments_of(info_.body_bytes, unasked_);
+  for (Feed& feed : feeds_) {
+    if (!feed.source->usable) feed.bound = 0;
+    if (const Segments own = open & feed.bound; own != 0)
+      return {&feed, own, striped_ && (own & ~feed.source->stripe) == 0 && (own & pulled_) == 0};
+  }
+  const uint32_t lacking = missing().bytes();
+  striped_ |=
+      !suppliers_.first_in_line &&
+      lacking > std::max<uint32_t>(info_.body_bytes / kStripes, kLeastStriped) &&
+      std::ranges::none_of(feeds_, &Feed::archive) &&
+      (guide != nullptr || from_seconds(suppliers_.herd_seconds_per_byte * lacking) > kDetour);
+  if (!striped_) return choose_upstream(open, now, retry_at);
+
+  // Others wait for what is pulled, so it goes first. Each receiver starts at a stripe of its own.
+  if ((open & pulled_) != 0) {
+    if (const Choice choice = choose_upstream(open & pulled_, now, retry_at);
+        choice.feed != nullptr)
+      return choice;
+  }
+  for (size_t step = 0; step < kStripes; ++step) {
+    const Segments stripe = stripe_segments((feeds_.front().lot + step) % kStripes);
+    if ((open & stripe & ~pulled_) == 0) continue;
+    if (Feed* owner = owner_of(stripe, now)) return {owner, stripe, true};
+    pulled_ |= stripe;
+    return choose(now, retry_at);
+  }
+  return {};
+}
+
+// When everyone wants the block, more in flight only lengthens the relays' queues, and commits
+// bytes to a relay before its load is known.
+uint32_t Download::most_in_flight(const Source& source) const {
+  if (suppliers_.first_in_line || striped_ || source.neighbour) return UINT32_MAX;
+  const std::optional<Duration> wait = last_wait();
+  if (wait && *wait <= kShortQueue) return UINT32_MAX;
+  const auto requests =
+      static_cast<uint32_t>(1 + (wait ? source.path.rtt() / kDistancePerRequest : 0));
+  return std::min(requests, kMostQueuedRequests) * wire::kMaxRequestBytes;
+}
+
+void Download::send(Flight& flight, Instant now) {
+  Feed& feed = feeds_[flight.feed];
+  Source& source = *feed.source;
+  const Duration rtt = source.path.rtt();
+  const Duration own_queue = source.time_for(feed.bytes_due - flight.bytes_due);
+  const Duration timeout =
+      std::max(rtt + own_queue, source.link->drain_time(rtt)) + source.path.margin();
+  flight.retry.on_asked(now);
+  flight.sent = now;
+  flight.answered = false;
+  flight.deadline =
+      std::min(flight.retry.due(timeout, std::max(timeout, kRetryLimit)), flight.limit);
+
+  const wire::Request request{
+      .block = hash_,
+      .token = flight.token,
+      .part = flight.part,
+      .lost =
+          static_cast<uint8_t>((flight.lost * UINT8_MAX + flight.datagrams - 1) / flight.datagrams),
+      .patience_ms = flight.of_owner ? wire::to_wire_ms(hold_time()) : uint16_t{UINT16_MAX},
+      .ranges = {flight.ranges.begin(), flight.ranges.end()}};
+  if (source.channel.to_client) {
+    source.channel.send(wire::UploadRequest{request, bytes_received_});
+  } else {
+    source.channel.send(request, feed.archive ? wire::Type::archive_request : wire::Type::request);
+  }
+  ++counters_.requests;
+}
+
+void Download::start_flight(const Choice& choice, uint32_t bytes, Instant now) {
+  Feed& feed = *choice.feed;
+  Source& source = *feed.source;
+  if (feed.token == 0) {
+    const std::array<uint64_t, 3> salt{Reader(hash_.bytes).get<uint64_t>(), source.channel.counter,
+                                       feeds_.size() << 32 | id_of(feed)};
+    feed.token = wire::siphash(source.channel.session.secret, bytes_of(salt)) & ~kRequestNumberMask;
+  }
+  Flight& flight = flights_.emplace_back(
+      Flight{.feed = id_of(feed),
+             .token = feed.token | (next_request_++ % kRequestNumberMask),
+             .part = assembly_.wanted(),
+             .ranges = take_from_segments(unasked_, info_.body_bytes, choice.segments, bytes),
+             .of_owner = choice.of_owner,
+             .began = now});
+  flight.datagrams = count_datagrams(flight.ranges);
+  if (flight.part == wire::Part::body) flight.segments = 0;
+  for (const Range& range : flight.ranges) {
+    flight.bytes += range.size();
+    if (flight.part == wire::Part::body) flight.segments |= segments_of(info_.body_bytes, range);
+  }
+  if (choice.of_owner) flight.limit = now + hold_time() + source.path.timeout();
+  flight.bytes_due = flight.bytes;
+  feed.bytes_due += flight.bytes;
+  source.link->on_request(flight.bytes, now);
+  if (flight.part == wire::Part::body) {
+    feed.bound = choice.of_owner ? feed.bound | choice.segments : feed.bound & suspect_;
+    feed.bound |= flight.segments & suspect_;
+    assembly_.reserve(feed.bound & suspect_, id_of(feed));
+  }
+  feed.lied &= now < last_progress_ + kCostOfALie;
+  flight.lost = std::min(feed.lost, flight.datagrams);
+  for (Feed& each : feeds_)
+    each.lost = &each == &feed ? each.lost - flight.lost : each.bound != 0 ? each.lost : 0;
+  send(flight, now);
+}
+
+void Download::update_unasked() {
+  if (std::exchange(unasked_as_of_, assembly_.revision()) == assembly_.revision()) return;
+  unasked_ = assembly_.missing(assembly_.wanted());
+  for (const Flight& flight : flights_) {
+    if (flight.part != assembly_.wanted()) continue;
+    for (const Range& range : flight.ranges) unasked_.remove(range);
+  }
+}
+
+Instant Download::request_more(Instant now, FullLinks& full) {
+  // It is not known what such a push brings, or what the link carries until it has.
+  const auto blocks = [&](const Flight& flight) {
+    return flight.pushed &&
+           (flight.ranges.empty() || feeds_[flight.feed].source->link->measured_rate() == 0);
+  };
+  if (std::ranges::any_of(flights_, blocks)) return kNever;
+  for (update_unasked(); !unasked_.empty(); update_unasked()) {
+    // One that gets nothing, as one of a false description does, leaves link and budget to others.
+    const auto asked = std::ranges::count(flights_, false, &Flight::pushed);
+    const bool untried = !answered_ && !suppliers_.first_in_line;
+    if (!striped_ && ((unanswered() && asked > 0) || (untried && asked > 1))) return kNever;
+    Instant retry_at = kNever;
+    const Choice choice = choose(now, retry_at);
+    if (choice.feed == nullptr) return retry_at;
+    const Source& source = *choice.feed->source;
+    const Link& link = *source.link;
+    const uint32_t fitting =
+        source.neighbour ? link.request_bytes(source.path.rate()) : link.request_bytes();
+    // The reply to the second of two requests soon shows the loss of the first.
+    const uint32_t most = unanswered() && contradicted_ ? kProbeBytes
+                          : untried && !striped_        ? wire::kMaxRequestBytes / 2
+                                                        : UINT32_MAX;
+    const uint32_t bytes = std::min({unasked_.bytes(), fitting, most});
+    const bool behind = std::ranges::count(full, &link) > 0;
+    const bool has_room = link.has_room(bytes, source.path.rtt(), source.expected_wait(now));
+    if (!has_room && !behind && !unanswered()) full.push_back(&link);
+    if (behind || !has_room ||
+        (link.in_flight() > 0 && link.in_flight() + bytes > most_in_flight(source))) {
+      if (flights_.empty()) excused_until_ = std::max(excused_until_, now + kRetryLimit);
+      return kNever;
+    }
+    const Instant ready = std::max(link.ready_at(), source.channel.outbox->takes_request_at());
+    if (ready > now) return ready;
+    start_flight(choice, bytes, now);
+  }
+  return kNever;
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,21 @@
+// Whom the downloads of one client or relay can draw on. Its owner keeps this up to date between
+// blocks, so that nothing is negotiated when one comes.
+#pragma once
+
+#include "transfer/fetch/source.h"
+
+namespace tessera::transfer {
+
+struct Suppliers {
+  std::vector<SourcePtr> relays;
+  std::vector<SourcePtr> neighbours;
+  // A pool or a relay. Its requests never queue for long, so it asks upstream for all at once.
+  bool first_in_line = false;
+  // It passes segments on, and takes those of its own stripe from upstream.
+  bool serves = false;
+  Segments stripe = 0;
+  // Above 0, neighbours can carry a herd, for which the relays need this long for each byte.
+  double herd_seconds_per_byte = 0;
+};
+
+}  // namespace tessera::transfer

@@ -1,0 +1,89 @@
+#include "transfer/serve/port.h"
+
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "transfer/coding/packer.h"
+
+namespace tessera::transfer {
+namespace {
+
+// The rate settles where this much is lost. A port that drops a little is full, and one that drops
+// nothing may be half idle. Home lines lose half a percent.
+constexpr double kTarget = 0.02;
+// Of the error, in each period. Reports are two or three periods late, so more would overshoot.
+constexpr double kGain = 0.2;
+constexpr double kBusyShare = 0.25;
+// Of each period into the next. Losses come in runs, so it takes a second to know a few percent.
+constexpr double kMemory = 0.8;
+// A smaller cut shows no clear change in the loss.
+constexpr double kTrialDepth = 1.9;
+// At the floor, this must do. The loss before a cut is half forgotten in 14 s.
+constexpr double kLeastTrialDepth = 1.2;
+constexpr double kTrialMemory = 0.99;
+// Reports of an overflow go on for a while after a cut has ended it, so only a heavy loss of data
+// cuts deeper than this in a period.
+constexpr double kSteepestCut = 0.95;
+constexpr double kHeavyLoss = 0.5;
+// Times the square of the clean periods: 5% in 1.6 s, double in 4 s, 64 times in 7 s. Beyond the
+// rate at which a loss last ended, it takes five times as long.
+constexpr double kGrowth = 0.0003;
+constexpr double kCautiousGrowth = kGrowth / 125;
+// Double in six minutes.
+constexpr double kIdleGrowth = 1.0004;
+
+}  // namespace
+
+Instant Port::review(Instant now, double small_loss) {
+  if (now < review_at_) return review_at_;
+  review_at_ = now + kPeriod;
+  // A report comes a round trip after the loss, so it may be of the period before.
+  const uint32_t sent_now = sent_.exchange(0);
+  const uint32_t sent = std::max(sent_now, std::exchange(sent_before_, sent_now));
+  const uint32_t lost = lost_.exchange(0);
+  const uint64_t witnesses = witnesses_.exchange(0);
+  const bool witnessed = std::popcount(witnesses | std::exchange(witnesses_before_, witnesses)) > 1;
+  const Duration busy = time_for(size_t{sent} * kWireBytesPerDatagram);
+  if (sent == 0 || (busy < kPeriod * kBusyShare && !witnessed)) {
+    set_rate(std::min(rate() * kIdleGrowth, ceiling_));
+    return review_at_;
+  }
+  judge(static_cast<double>(lost) / sent, small_loss, witnessed, now);
+  return review_at_;
+}
+
+void Port::judge(double data_loss, double small_loss, bool witnessed, Instant now) {
+  const double loss = std::min(data_loss + small_loss / 2, 1 - kTarget);
+  loss_ = loss_ * kMemory + loss * (1 - kMemory);
+  const double recent = std::max(loss_.load(), (loss + std::exchange(loss_before_, loss)) / 2);
+  paths_loss_ -= std::max(paths_loss_ - loss_, 0.0) * (1 - kMemory);
+  const double arrived = (1 - loss) / (1 - paths_loss_) / (1 - kTarget);
+  clean_periods_ = arrived >= 1 ? clean_periods_ + 1 : 0;
+  if (loss_ <= paths_loss_ + kTarget) {
+    if (std::exchange(before_cuts_, {}).rate > rate() * (1 + 2 * kTarget)) {
+      strained_at_ = now;
+      knee_ = rate();
+    }
+  } else {
+    before_cuts_ = {std::max(before_cuts_.rate, rate()),
+                    std::max(before_cuts_.loss * kTrialMemory, recent)};
+  }
+  // Had the port been at fault, as much would arrive as before. Half of that gain is enough.
+  const double depth = before_cuts_.rate / rate();
+  const double due =
+      std::min((1 - before_cuts_.loss) * std::sqrt(depth), 1 - before_cuts_.loss * kMemory);
+  const double least = std::min(rate(), ceiling_ * (witnessed ? 1 / kDeepestCut : floor_));
+  const bool tried = depth > kTrialDepth || (rate() <= least && depth > kLeastTrialDepth);
+  if (tried && 1 - loss_ < due && 1 - loss < due) {
+    paths_loss_ = recent;
+    return set_rate(std::min(std::exchange(before_cuts_, {}).rate, ceiling_));
+  }
+  const double steepest = data_loss > kHeavyLoss && loss_ > kHeavyLoss / 2 ? 0 : kSteepestCut;
+  const double growth =
+      (rate() < knee_ ? kGrowth : kCautiousGrowth) * clean_periods_ * clean_periods_;
+  const double factor = arrived < 1 ? std::max(std::pow(arrived, kGain), steepest) : 1 + growth;
+  set_rate(std::clamp(rate() * factor, least, ceiling_));
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,80 @@
+// The pace of a port that many askers share: a stated ceiling, less whatever loss shows it to lack.
+//
+// Askers report lost data by asking for it again, so a report costs its sender as much of its
+// share as it weighs. Five times a second the reports, and the peers' missing heartbeats,
+// are held against what was sent.
+//
+// 1. Only loss that is reported counts. A flood, a dead path or silent peers throttle nobody.
+// 2. It counts only while the port is busy, or if two peers report it. A few askers cannot slow
+//    an idle port down before a block.
+// 3. The rate moves a fifth of the way to where 2% would be lost, and no lower than the floor
+//    unless two peers have reported loss.
+// 4. A halving that does not lower the loss is undone. That much loss then counts as the paths'
+// own.
+// 5. While a busy port loses nothing the rate grows, slowly at first. An idle one forgets a cut in
+//    minutes.
+//
+// Invariant: ceiling / kDeepestCut <= rate <= ceiling. It holds no pointer, so processes may share
+// it. Any thread may report; one reviews. journal/loss-feedback.md has the measurements.
+#pragma once
+
+#include <cmath>
+
+#include "transfer/serve/pacer.h"
+
+namespace tessera::transfer {
+
+class Port : public Pacer {
+ public:
+  static constexpr Duration kPeriod = 200ms;
+  static constexpr double kDeepestCut = 64;
+
+  // `floor` is a share of the ceiling.
+  explicit Port(double ceiling_bytes_per_s, double floor = 0.5)
+      : Pacer(ceiling_bytes_per_s), ceiling_(ceiling_bytes_per_s), floor_(floor) {}
+
+  double ceiling() const { return ceiling_; }
+  void set_ceiling(double bytes_per_s) { set_rate(ceiling_ = bytes_per_s); }
+
+  // Both are only for askers within their shares.
+  void on_sent(uint32_t datagrams) { sent_.fetch_add(datagrams, std::memory_order_relaxed); }
+  void on_lost(uint32_t datagrams) { lost_.fetch_add(datagrams, std::memory_order_relaxed); }
+  // The peer of this number, which is under 64, has lost more than a poor path does.
+  void on_peer_loss(uint32_t peer) { witnesses_ |= uint64_t{1} << peer; }
+  // New blocks had to wait long.
+  void on_long_queue(Instant now) { strained_at_ = now; }
+  // `small_loss`: the share of peers' heartbeats that are missing. A port that counts packets drops
+  // small ones first, and the reports with them. Returns when it is next due.
+  Instant review(Instant now, double small_loss = 0);
+
+  // The share of data that was lost in the last period that counted.
+  double loss() const { return loss_; }
+  // Within a minute it has had a long queue, or loss that a cut removed.
+  bool strained(Instant now) const { return now < strained_at_.load() + 60s; }
+
+ private:
+  struct Level {
+    double rate = 0;
+    double loss = 0;
+  };
+  void judge(double loss, double small_loss, bool witnessed, Instant now);
+
+  double ceiling_;
+  double floor_;
+  std::atomic<uint32_t> sent_{0};
+  std::atomic<uint32_t> lost_{0};
+  std::atomic<uint64_t> witnesses_{0};
+  std::atomic<double> loss_{0};
+  std::atomic<Instant> strained_at_{kLongAgo};
+
+  Instant review_at_ = kLongAgo;
+  uint32_t sent_before_ = 0;
+  uint64_t witnesses_before_ = 0;
+  Level before_cuts_;  // No rate: the last period was clean.
+  double loss_before_ = 0;
+  double paths_loss_ = 0;
+  double knee_ = HUGE_VAL;  // the rate at which a loss last ended
+  uint32_t clean_periods_ = 0;
+};
+
+}  // namespace tessera::transfer

@@ -1,0 +1,101 @@
+#include "client/egress.h"
+
+#include "client/timers.h"
+#include "transfer/coding/packer.h"
+
+namespace tessera::client {
+namespace {
+
+using wire::Type;
+
+// For what is never answered, such as subscriptions and withdrawals, and for losses. At one loss in
+// two, a client then sends no more than an idle one.
+constexpr double kLeastPerS = 3;
+// A search for a chain asks each neighbour every other second, and greets and polls it.
+constexpr double kPerNeighbourPerS = 1.5;
+// The next hop is asked twice a second, and greeted and polled once.
+constexpr double kChainPerS = 6;
+// The quick repeats of a poll, and a request for each stripe twice.
+constexpr double kLeastDepth = 28;
+// Silent relays are polled four times as often, and offered each block twice a second.
+constexpr double kSubmittersFactor = 8;
+constexpr Duration kCreditLife = 1s;
+
+// The tokens that each leaves to others.
+constexpr double kLeftByPolls = 4;
+constexpr double kLeftByRequests = 8;
+constexpr double kLeftByUpkeep = 12;
+
+double left_by(Type type) {
+  constexpr std::array kUpkeep{Type::hello, Type::ask_neighbours, Type::enlist, Type::forecast,
+                               Type::ask_next_roster};
+  constexpr std::array kRequests{Type::request, Type::archive_request, Type::subscribe};
+  if (std::ranges::count(kUpkeep, type) > 0) return kLeftByUpkeep;
+  if (std::ranges::count(kRequests, type) > 0) return kLeftByRequests;
+  return type == Type::poll || type == Type::describe || type == Type::get_headers ? kLeftByPolls
+                                                                                   : 0;
+}
+
+}  // namespace
+
+Egress::Budget Egress::budget_for(const Duties& duties) {
+  const auto paths = static_cast<double>(duties.relay_paths);
+  const auto addresses = static_cast<double>(duties.addresses);
+  const auto neighbours = static_cast<double>(duties.neighbours);
+  const double sweep = (paths + (addresses - paths) / kPeriodsPerSweep) / to_seconds(kPollPeriod) +
+                       paths / to_seconds(duties.admitted ? kDoubtPeriod : kUrgentHelloPeriod);
+  const double factor = duties.submits ? kSubmittersFactor : 1;
+  const double chain =
+      neighbours > 0 ? kChainPerS + (duties.served ? 0 : kPerNeighbourPerS * neighbours) : 0;
+  return {factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain,
+          factor * (kLeastDepth + 2 * addresses) + 3 * neighbours};
+}
+
+void Egress::set_duties(const Duties& duties) {
+  budget_ = budget_for(duties);
+  spent_ = std::min(spent_, budget_.depth);
+}
+
+Instant Egress::room_at(double left) const {
+  const double lacking = spent_ + 1 + left - budget_.depth;
+  return lacking <= 0 ? kLongAgo : now_ + from_seconds(lacking / budget_.per_s) + 1us;
+}
+
+Instant Egress::probe_at() const { return room_at(kLeftByUpkeep); }
+Instant Egress::takes_request_at() const { return room_at(kLeftByRequests); }
+
+bool Egress::is_question(ByteView datagram) {
+  constexpr std::array kAnswers{Type::data,           Type::greeting, Type::upload,
+                                Type::request_status, Type::tx_data,  Type::marked_tx_data};
+  const std::optional<Type> type = wire::type_of(datagram);
+  return type && (datagram[1] & wire::kToClient) == 0 && std::ranges::count(kAnswers, *type) == 0;
+}
+
+bool Egress::is_answer(ByteView datagram) {
+  const std::optional<Type> type = wire::type_of(datagram);
+  if (!type || type == Type::data || type == Type::request_status) return false;
+  return (datagram[1] & wire::kToClient) != 0 || type == Type::cookie || type == Type::greeting;
+}
+
+void Egress::set_time(Instant now) {
+  if (now <= now_) return;
+  const double seconds = to_seconds(now - std::exchange(now_, now));
+  spent_ = spent_ > 0 ? std::max(spent_ - seconds * budget_.per_s, 0.0)
+                      : spent_ * std::max(1 - seconds / to_seconds(kCreditLife), 0.0);
+}
+
+void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  if (is_question(train)) {
+    const size_t count = transfer::datagrams_in(train, stride);
+    const double most = budget_.depth - left_by(*wire::type_of(train));
+    if (spent_ + static_cast<double>(count) > most) {
+      dropped_ += count;
+      return;
+    }
+    spent_ += static_cast<double>(count);
+  }
+  wire_bytes_ += transfer::wire_bytes(path, train, stride);
+  outbox_.send_train(path, train, stride);
+}
+
+}  // namespace tessera::client

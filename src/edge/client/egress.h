@@ -1,0 +1,70 @@
+// The one way out of a client. Nothing else holds its host's outbox.
+//
+// 1. Every question takes a token from one bucket. With none left it is dropped, and its sender
+//    repeats it as after any loss. timers.h lists all that can make a client ask.
+// 2. Each useful answer gives a token back; `busy` does not. What answers put in above the
+//    bucket's depth lasts about a second, which is enough to pay for the next question.
+// 3. Otherwise the bucket fills at a steady rate, which follows from the client's duties, and holds
+//    one sweep of every address. So the more is lost, the less is sent.
+// 4. Each kind leaves a part of the bucket to the next: probes and upkeep, then requests for
+//    data, then polls and questions about blocks, and last offers and the way through neighbours.
+// 5. Answers and block data are no questions. A SendQueue paces those.
+//
+// Invariant: over any time, the questions sent are at most the depth, plus the rate for that time,
+// plus the answers taken in it and the credit that was left from before.
+#pragma once
+
+#include "wire/channel.h"
+
+namespace tessera::client {
+
+class Egress final : public wire::Outbox {
+ public:
+  // What the promises ask of a client.
+  struct Duties {
+    size_t relay_paths = 0;  // from each local address to each relay
+    size_t addresses = 0;    // on those paths
+    size_t neighbours = 0;
+    bool admitted = false;  // by some relay
+    bool served = false;    // A relay that hears half of the roster has answered lately.
+    bool submits = false;   // It is a pool, or has a block on its way.
+
+    bool operator==(const Duties&) const = default;
+  };
+  struct Budget {
+    double per_s = 0;
+    double depth = 0;
+  };
+  static Budget budget_for(const Duties& duties);
+  static bool is_question(ByteView datagram);
+  // Data and word of a request are not counted here, since only their download knows if they are.
+  static bool is_answer(ByteView datagram);
+
+  explicit Egress(wire::Outbox& outbox) : outbox_(outbox) {}
+
+  void set_duties(const Duties& duties);
+  // Call it before anything is sent at this time.
+  void set_time(Instant now);
+  void on_answers(uint64_t count) { spent_ -= static_cast<double>(count); }
+  // When a relay that the client does not rely on may be probed.
+  Instant probe_at() const;
+  Instant takes_request_at() const override;
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+
+  // What has left since the last call occupies this much of the uplink.
+  size_t take_wire_bytes() { return std::exchange(wire_bytes_, 0); }
+  uint64_t dropped() const { return dropped_; }
+
+ private:
+  // When a question can be sent that leaves so many tokens.
+  Instant room_at(double left) const;
+
+  wire::Outbox& outbox_;
+  Budget budget_ = budget_for({});
+  double spent_ = 0;  // below 0 after answers
+  Instant now_ = kLongAgo;
+  size_t wire_bytes_ = 0;
+  uint64_t dropped_ = 0;
+};
+
+}  // namespace tessera::client

@@ -1,0 +1,37 @@
+// How much each network has lately had of one thing that strangers share.
+//
+// Usage fades by a factor of e in the time given, so it measures a rate. At most 1,024 networks are
+// kept, and when that is reached the lighter half is forgiven. Whoever is served by least usage is
+// delayed by no number of greedy networks that take more than it does.
+#pragma once
+
+#include <map>
+
+#include "base/time.h"
+#include "wire/networks.h"
+
+namespace tessera::neighbours {
+
+class Usage {
+ public:
+  explicit Usage(Duration memory) : memory_(memory) {}
+
+  double of(wire::Network network, Instant now) const;
+  double total(Instant now) const { return faded(total_, now); }
+  void charge(wire::Network network, double amount, Instant now);
+
+ private:
+  static constexpr size_t kMostNetworks = 1024;
+  struct Account {
+    double amount = 0;
+    Instant at = kLongAgo;
+  };
+
+  double faded(const Account& account, Instant now) const;
+
+  Duration memory_;
+  std::map<wire::Network, Account> accounts_;
+  Account total_;
+};
+
+}  // namespace tessera::neighbours
