@@ -1,7 +1,7 @@
 # The baseline
 
-Later versions are measured against **72b884f**, the first commit on which the whole job ran at full
-size. Its first `herd-loopback` run was void, because the machine was also compiling. On an idle one it
+Later versions are measured against **72b884f**, the first commit on which the whole system ran at full
+size. Its first `herd-loopback` run was void, because the machine was busy. On an idle one it
 holds every promise. Its tests of invalid blocks and its scripts were still being written.
 
 It and f4364aa were run by turns on an idle 32-core Zen 3 machine, with seeds 2201 to 2203. Times are in

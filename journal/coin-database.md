@@ -122,7 +122,7 @@ their run, with an empty store.
 worst in the second, where P1 (0.86 s) and P4 held. The lab's clients ran 0.95 s late, and the machine waited
 171 s for its host's processors over the two runs. `scenarios/faults/fork.toml`, with such a fork on a short chain
 and no restart or invalid blocks, held with 4.07 s on another machine. Whether the chain's length plays a part is
-not known: run both on one idle machine. Runs at a tenth of the size were void, beside other work.
+not known: run both on one idle machine. Runs at a tenth of the size were void, on a busy machine.
 
 ## The first release's data
 

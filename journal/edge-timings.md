@@ -56,7 +56,7 @@ arrival of the last datagram. Medians of 20 blocks sent ahead, in ms:
 | glibc's mmap and trim thresholds; huge pages | No gain above the noise. |
 | Prefetching matched transactions | No gain above the noise. Dropped. |
 
-A second round stamped each step inside a running relay, on a host with a load of 10 to 20. Typical
+A second measurement stamped each step inside a running relay, on a host with a load of 10 to 20. Typical
 values in ms, for the first blocks of a run:
 
 | Step | Before | After | Change |

@@ -47,7 +47,7 @@ Three runs on Zen 3. Every promise held. Those in brackets are from a slightly e
 
 | Scenario | Time-to-all, s | Note |
 |---|---|---|
-| `scale/ten-times`: 143,500 clients | 3.80, 4.39, 3.16 | 38, 107 and 10 s were stolen, and the lab's clients ran up to 1.6 s late. Beside other work it breaks P2. |
+| `scale/ten-times`: 143,500 clients | 3.80, 4.39, 3.16 | 38, 107 and 10 s were stolen, and the lab's clients ran up to 1.6 s late. On a busy machine it breaks P2. |
 | `faults/fork`: a branch of 20 blocks at once | (3.61, 2.81, 3.50) | Needs the whole machine too. |
 | `scale/sixteen-relays`, 4 MB blocks | (1.43, 1.41, 1.43) | |
 | `scale/one-survivor` | (2.94, 2.93, 2.92) | The one port needs about 2.8 s. |

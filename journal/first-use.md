@@ -40,7 +40,7 @@ with other inputs.
 - Of 15 private transactions, ten from a real bridge of 0.1.0, none reached a follower or crossed the mesh readable,
   by a capture of every datagram. All ten public ones reached the follower before their block.
 - Clients of both releases in a mesh of both, through a rolling upgrade.
-- `TesseraLargePoolSilent` fired. Prometheus ran every query of the dashboard. Grafana itself was not to be had.
+- `TesseraLargePoolSilent` fired. Prometheus ran every query of the dashboard. Grafana itself was not tried.
 
 ## Left as it is
 

@@ -1,9 +1,11 @@
 # Full-size runs with neighbours and forecasts
 
-All are on an idle 32-core EPYC virtual machine. Runs beside builds were useless: there `typical` took 3.5 s
+These runs predate [standing requests](standing-requests.md), [loss feedback](loss-feedback.md), [one send budget](send-budget.md) and [stripes](stripes.md), which replaced the rules that collapse here.
+
+All are on an idle 32-core EPYC virtual machine. Runs on a busy one were useless: there `typical` took 3.5 s
 with 0.1.0, and 26 s with neighbours and forecasts, which shows that the new code collapses harder when starved.
 
-| Build | Scenario and case | Seed | Each block, ms | Lag, ms | Swarm, core-s |
+| Build | Scenario and case | Seed | Each block, ms | Swarm's lag, ms | Swarm, core-s |
 |---|---|---|---|---|---|
 | 1cb6d19 | `world-attack` | 31 | 1210 2259 2240 1803 1883 1495 1580 1741 | 683 | 401 |
 | | with `aim-nodes+rogue-mixed`; reach 84.9%, P2 broke | 31 | 5533 to 10174 | 1,036 | 642 |
@@ -22,7 +24,7 @@ with 0.1.0, and 26 s with neighbours and forecasts, which shows that the new cod
 | | with `none-serves` | 44 | 4944 4600 4569 4536 4763 | 141 | |
 | | three herds; P2 broke | 44 | 6845 6908 10587 10097 9482 | 1,711 | |
 
-The manual's figures are from the last two builds, which differ only in the share of a block that a node has just missed.
+The last two builds differ only in the share of a block that a node has just missed.
 
 ## What they say
 
@@ -39,52 +41,54 @@ The manual's figures are from the last two builds, which differ only in the shar
 
 The three guesses above were a third right. [The map](relay-choice.md#on-a-map-guessing-by-lot) was the choice of relay, but
 [the first block](forecasts.md#the-tail-traced) was the lab's fees, and [the herd](herds.md#the-labs-lag-showed-three-faults-of-the-product)
-was the product's answer to lag as much as the cores. The manual's figures are these, from 1b27ec7:
+was the product's answer to lag as much as the cores. These figures are from 1b27ec7:
 
-```
-world-attack as-is 7001: reach 99.93%, all in 1796 ms (493 1796 1313 1126 1255 1302 1293 1347), pools 374 ms, light 94, 282 KB + 77 from neighbours, 4814 without a relay, mining 15%, lag 273 ms, held
-world-attack as-is 7002: reach 99.98%, all in 1537 ms (245 1537 1353 1185 1457 1306 1261 1261), pools 325 ms, light 61, 210 KB + 160 from neighbours, 11407 without a relay, mining 0%, lag 267 ms, held
-world-attack as-is 7003: reach 99.97%, all in 1584 ms (250 1584 1378 1428 1444 1234 1431 1272), pools 377 ms, light 95, 212 KB + 159 from neighbours, 10966 without a relay, mining 15%, lag 308 ms, held
-world-attack as-is 7004: reach 99.93%, all in 1611 ms (251 1611 1580 1337 1254 1311 1345 1340), pools 292 ms, light 58, 218 KB + 148 from neighbours, 10019 without a relay, mining 0.07%, lag 329 ms, held
-world-attack as-is 7005: reach 99.97%, all in 1696 ms (236 1696 1450 1272 1328 1470 1243 1355), pools 399 ms, light 127, 213 KB + 157 from neighbours, 11028 without a relay, mining 0.07%, lag 293 ms, held
-world-attack mid-block 7006: reach 99.99%, all in 2049 ms (286 2049 1455 1327 1367 1458 1282 1346), pools 395 ms, light 117, 227 KB + 140 from neighbours, 10977 without a relay, mining 0%, lag 515 ms, held
-world-attack aim-nodes 7007: reach 99.61%, all in 1066 ms (262 883 718 1066 670 942 930 697), pools 87 ms, light 57, 309 KB + 220 from neighbours, 2100 without a relay, mining 34.35%, lag 357 ms, held
-world-attack few-serve 7008: reach 98.98%, all in 2767 ms (308 1617 1847 1438 1658 1704 1575 2767), pools 571 ms, light 85, 177 KB + 156 from neighbours, 11585 without a relay, mining 45.51%, lag 363 ms, held
-world-attack rogue-mixed 7009: reach 99.95%, all in 5462 ms (389 5191 4274 5387 5462 2628 4123 2240), pools 737 ms, light 106, 206 KB + 224 from neighbours, 11393 without a relay, mining 15.07%, lag 1079 ms, BROKE P2 x1 P7 x1 P2 x1 P7 x1 P2 x1 P7 x1
-world-attack none-serves+spare-prefixes 7011: reach 55.57%, all in 1605 ms (654 1605 1029 1244 1388 1434 1469 1044), pools 114 ms, light 76, 228 KB + 0 from neighbours, 6466 without a relay, mining 40.94%, lag 158 ms, held
-world-attack no-hijack+rogue-mixed 7012: reach 100%, all in 953 ms (310 841 788 700 918 953 691 528), pools 91 ms, light 53, 290 KB + 17 from neighbours, 266 without a relay, mining 15.51%, lag 374 ms, held
-world-typical as-is 7013: reach 100%, all in 383 ms (235 267 379 264 262 320 383 248), pools 73 ms, light 45, 335 KB + 0 from neighbours, 0 without a relay, mining 0%, lag 219 ms, held
-world-typical as-is 7014: reach 100%, all in 381 ms (381 236 326 263 251 241 244 250), pools 86 ms, light 57, 339 KB + 0 from neighbours, 0 without a relay, mining 0%, lag 209 ms, held
-world-typical as-is 7015: reach 100%, all in 506 ms (338 506 262 246 392 253 253 400), pools 100 ms, light 67, 340 KB + 0 from neighbours, 0 without a relay, mining 0%, lag 202 ms, held
-world-herd as-is 7016: reach 100%, all in 3125 ms (3125 3097 2543 2813 2986), pools 453 ms, light 55, 417 KB + 1219 from neighbours, 0 without a relay, mining 0%, lag 435 ms, held
-world-herd as-is 7017: reach 100%, all in 3003 ms (2930 2802 3003 2980 2728), pools 427 ms, light 53, 462 KB + 1176 from neighbours, 0 without a relay, mining 0%, lag 541 ms, held
-world-herd as-is 7018: reach 100%, all in 3415 ms (2722 3415 2731 2928 2641), pools 388 ms, light 35, 425 KB + 1210 from neighbours, 0 without a relay, mining 0%, lag 406 ms, held
-world-herd none-serves 7019: reach 100%, all in 4385 ms (4385 3402 3342 3734 3344), pools 472 ms, light 66, 1630 KB + 0 from neighbours, 0 without a relay, mining 0%, lag 678 ms, held
-world-herd none-serves 7020: reach 100%, all in 3527 ms (3279 3057 3316 3527 3250), pools 433 ms, light 47, 1625 KB + 0 from neighbours, 0 without a relay, mining 0%, lag 508 ms, held
-world-herd none-serves 7021: reach 100%, all in 3758 ms (3507 3758 3458 3164 3223), pools 411 ms, light 54, 1631 KB + 0 from neighbours, 0 without a relay, mining 0%, lag 520 ms, held
-three-herds as-is 7022: reach 23.47%, all in 9263 ms (6289 5605 9263 8704 8172), pools 585 ms, light 28, 1276 KB + 398 from neighbours, 0 without a relay, mining 0%, lag 1399 ms, BROKE P2 x2016 P2 x1470 P2 x5965 P2 x8468 P8 x5 P2 x10767
-three-herds as-is 7023: reach 25.26%, all in 9346 ms (6295 5792 9346 9119 8547), pools 522 ms, light 32, 1283 KB + 391 from neighbours, 0 without a relay, mining 0%, lag 1958 ms, BROKE P2 x2481 P2 x1365 P2 x5995 P2 x8529 P2 x10601 P8 x8
-race-one-down as-is 7024: reach 100%, all in 3341 ms (3003 2961 3341 3310), pools 415 ms, light 37, 840 KB + 0 from neighbours, 0 without a relay, mining 0%, lag 518 ms, held
-world-herd slow-ports 7025: reach 100%, all in 3995 ms (3995 3696 3524 3461 3712), pools 1119 ms, light 44, 120 KB + 1506 from neighbours, 0 without a relay, mining 0%, lag 323 ms, held
-world-attack aim-nodes+delay 7026: reach 99.86%, all in 1704 ms (258 911 990 1209 1048 898 1098 1704), pools 89 ms, light 47, 322 KB + 232 from neighbours, 2036 without a relay, mining 2.46%, lag 806 ms, held
-world-attack aim-nodes+tamper 7027: reach 99.83%, all in 1808 ms (299 1087 1430 1451 1310 1808 1159 1676), pools 148 ms, light 65, 330 KB + 238 from neighbours, 2018 without a relay, mining 18.77%, lag 902 ms, held
-world-attack aim-nodes+replay 7028: reach 97.9%, all in 3757 ms (406 3757 2937 2551 2025 2245 1962 2246), pools 225 ms, light 77, 355 KB + 286 from neighbours, 2051 without a relay, mining 18.12%, lag 1258 ms, held
-world-attack rogue-silent 7029: reach 99.98%, all in 1833 ms (246 1815 1641 1653 1833 1734 1707 1605), pools 317 ms, light 54, 210 KB + 164 from neighbours, 11463 without a relay, mining 0%, lag 722 ms, held
-world-attack rogue-stall 7030: reach 99.94%, all in 5267 ms (426 5267 2624 2609 2441 2326 2634 2198), pools 521 ms, light 101, 204 KB + 164 from neighbours, 11592 without a relay, mining 15%, lag 770 ms, BROKE P2 x1 P7 x1
-world-attack rogue-corrupt 7031: reach 99.79%, all in 6065 ms (644 6065 5424 3187 2798 2624 2939 2535), pools 824 ms, light 64, 217 KB + 199 from neighbours, 10974 without a relay, mining 0%, lag 1435 ms, BROKE P2 x25 P7 x25 P2 x1 P7 x1
-world-attack rogue-old 7032: reach 99.98%, all in 2163 ms (372 2163 1732 1788 1894 1709 1634 1640), pools 499 ms, light 117, 210 KB + 167 from neighbours, 11505 without a relay, mining 0%, lag 715 ms, held
-world-attack rogue-invalid 7033: reach 99.11%, all in 6662 ms (905 5640 5732 3183 6662 5669 6023 3146), pools 1165 ms, light 91, 213 KB + 236 from neighbours, 11499 without a relay, mining 0%, lag 1695 ms, BROKE P2 x1 P7 x1 P2 x33 P7 x33 P2 x10 P7 x10 P2 x1 P7 x1
-world-attack rogue-leave 7034: reach 100%, all in 1730 ms (264 1730 1512 1367 1395 1355 1353 1275), pools 342 ms, light 73, 244 KB + 112 from neighbours, 7794 without a relay, mining 0%, lag 543 ms, held
-world-attack aim-pools 7035: reach 98.55%, all in 915 ms (293 915 899 713 767 735 662 663), pools 70 ms, light 40, 291 KB + 16 from neighbours, 668 without a relay, mining 32.32%, lag 295 ms, held
-world-attack aim-pools+advice 7036: reach 99.89%, all in 1348 ms (280 1348 968 991 1125 1267 985 1193), pools 90 ms, light 54, 291 KB + 29 from neighbours, 1230 without a relay, mining 0%, lag 592 ms, held
-world-attack aim-pools+no-renting 7037: reach 98.91%, all in 1400 ms (300 1010 685 694 920 1400 802 626), pools 113 ms, light 72, 289 KB + 13 from neighbours, 172 without a relay, mining 47.25%, lag 404 ms, held
-world-attack mid-block 7038: reach 100%, all in 1962 ms (550 1300 1873 1962 1780 1920 1679 1952), pools 422 ms, light 77, 225 KB + 149 from neighbours, 11506 without a relay, mining 0%, lag 837 ms, held
-world-attack aim-nodes 7039: reach 92.17%, all in 6664 ms (325 1679 6664 6291 5801 4952 3808 2137), pools 189 ms, light 69, 318 KB + 294 from neighbours, 2138 without a relay, mining 19.06%, lag 2558 ms, VOID, BROKE P2 x46 P7 x46 P2 x44 P7 x44 P2 x3 P7 x3
-world-attack few-serve 7040: reach 98.8%, all in 2154 ms (371 2154 1770 1788 1675 1721 1702 1466), pools 399 ms, light 98, 176 KB + 159 from neighbours, 11502 without a relay, mining 45.36%, lag 859 ms, held
-world-attack rogue-mixed 7041: reach 99.51%, all in 8624 ms (469 6208 6798 5700 8624 7303 5312 3152), pools 760 ms, light 105, 213 KB + 223 from neighbours, 11346 without a relay, mining 0%, lag 1584 ms, BROKE P2 x2 P7 x2 P2 x1 P7 x1 P2 x4 P7 x4 P2 x48 P7 x48 P2 x52 P7 x52 P2 x3 P7 x3
-world-attack mid-block 7043: reach 99.97%, all in 1887 ms (470 1471 1823 1457 1432 1887 1411 1555), pools 345 ms, light 58, 227 KB + 144 from neighbours, 11451 without a relay, mining 0%, lag 737 ms, held
-world-attack aim-nodes 7044: reach 99.83%, all in 1163 ms (251 1058 1163 941 1116 1096 1102 1042), pools 145 ms, light 71, 304 KB + 219 from neighbours, 2122 without a relay, mining 18.12%, lag 417 ms, held
-```
+| Scenario and case | Seed | Reach, % | Mining cut off, % | Without a relay | Each block, ms | Pool delay; light's, ms | KB a client: relays; neighbours | Lag, ms | Promises |
+|---|---|---|---|---|---|---|---|---|---|
+| `world-attack` | 7001 | 99.93 | 15 | 4814 | 493 **1796** 1313 1126 1255 1302 1293 1347 | 374; 94 | 282; 77 | 273 | Held |
+| `world-attack` | 7002 | 99.98 | 0 | 11407 | 245 **1537** 1353 1185 1457 1306 1261 1261 | 325; 61 | 210; 160 | 267 | Held |
+| `world-attack` | 7003 | 99.97 | 15 | 10966 | 250 **1584** 1378 1428 1444 1234 1431 1272 | 377; 95 | 212; 159 | 308 | Held |
+| `world-attack` | 7004 | 99.93 | 0.07 | 10019 | 251 **1611** 1580 1337 1254 1311 1345 1340 | 292; 58 | 218; 148 | 329 | Held |
+| `world-attack` | 7005 | 99.97 | 0.07 | 11028 | 236 **1696** 1450 1272 1328 1470 1243 1355 | 399; 127 | 213; 157 | 293 | Held |
+| `world-attack`, `mid-block` | 7006 | 99.99 | 0 | 10977 | 286 **2049** 1455 1327 1367 1458 1282 1346 | 395; 117 | 227; 140 | 515 | Held |
+| `world-attack`, `mid-block` | 7038 | 100 | 0 | 11506 | 550 1300 1873 **1962** 1780 1920 1679 1952 | 422; 77 | 225; 149 | 837 | Held |
+| `world-attack`, `mid-block` | 7043 | 99.97 | 0 | 11451 | 470 1471 1823 1457 1432 **1887** 1411 1555 | 345; 58 | 227; 144 | 737 | Held |
+| `world-attack`, `aim-nodes` | 7007 | 99.61 | 34.35 | 2100 | 262 883 718 **1066** 670 942 930 697 | 87; 57 | 309; 220 | 357 | Held |
+| `world-attack`, `aim-nodes` | 7039 | 92.17 | 19.06 | 2138 | 325 1679 **6664** 6291 5801 4952 3808 2137 | 189; 69 | 318; 294 | 2558 | Void. P2 and P7: 46, 44, 3 |
+| `world-attack`, `aim-nodes` | 7044 | 99.83 | 18.12 | 2122 | 251 1058 **1163** 941 1116 1096 1102 1042 | 145; 71 | 304; 219 | 417 | Held |
+| `world-attack`, `few-serve` | 7008 | 98.98 | 45.51 | 11585 | 308 1617 1847 1438 1658 1704 1575 **2767** | 571; 85 | 177; 156 | 363 | Held |
+| `world-attack`, `few-serve` | 7040 | 98.8 | 45.36 | 11502 | 371 **2154** 1770 1788 1675 1721 1702 1466 | 399; 98 | 176; 159 | 859 | Held |
+| `world-attack`, `rogue-mixed` | 7009 | 99.95 | 15.07 | 11393 | 389 5191 4274 5387 **5462** 2628 4123 2240 | 737; 106 | 206; 224 | 1079 | P2 and P7: 1, 1, 1 |
+| `world-attack`, `rogue-mixed` | 7041 | 99.51 | 0 | 11346 | 469 6208 6798 5700 **8624** 7303 5312 3152 | 760; 105 | 213; 223 | 1584 | P2 and P7: 2, 1, 4, 48, 52, 3 |
+| `world-attack`, `none-serves` and `spare-prefixes` | 7011 | 55.57 | 40.94 | 6466 | 654 **1605** 1029 1244 1388 1434 1469 1044 | 114; 76 | 228; 0 | 158 | Held |
+| `world-attack`, `no-hijack` and `rogue-mixed` | 7012 | 100 | 15.51 | 266 | 310 841 788 700 918 **953** 691 528 | 91; 53 | 290; 17 | 374 | Held |
+| `world-attack`, `aim-nodes` and `delay` | 7026 | 99.86 | 2.46 | 2036 | 258 911 990 1209 1048 898 1098 **1704** | 89; 47 | 322; 232 | 806 | Held |
+| `world-attack`, `aim-nodes` and `tamper` | 7027 | 99.83 | 18.77 | 2018 | 299 1087 1430 1451 1310 **1808** 1159 1676 | 148; 65 | 330; 238 | 902 | Held |
+| `world-attack`, `aim-nodes` and `replay` | 7028 | 97.9 | 18.12 | 2051 | 406 **3757** 2937 2551 2025 2245 1962 2246 | 225; 77 | 355; 286 | 1258 | Held |
+| `world-attack`, `rogue-silent` | 7029 | 99.98 | 0 | 11463 | 246 1815 1641 1653 **1833** 1734 1707 1605 | 317; 54 | 210; 164 | 722 | Held |
+| `world-attack`, `rogue-stall` | 7030 | 99.94 | 15 | 11592 | 426 **5267** 2624 2609 2441 2326 2634 2198 | 521; 101 | 204; 164 | 770 | P2 and P7: 1 |
+| `world-attack`, `rogue-corrupt` | 7031 | 99.79 | 0 | 10974 | 644 **6065** 5424 3187 2798 2624 2939 2535 | 824; 64 | 217; 199 | 1435 | P2 and P7: 25, 1 |
+| `world-attack`, `rogue-old` | 7032 | 99.98 | 0 | 11505 | 372 **2163** 1732 1788 1894 1709 1634 1640 | 499; 117 | 210; 167 | 715 | Held |
+| `world-attack`, `rogue-invalid` | 7033 | 99.11 | 0 | 11499 | 905 5640 5732 3183 **6662** 5669 6023 3146 | 1165; 91 | 213; 236 | 1695 | P2 and P7: 1, 33, 10, 1 |
+| `world-attack`, `rogue-leave` | 7034 | 100 | 0 | 7794 | 264 **1730** 1512 1367 1395 1355 1353 1275 | 342; 73 | 244; 112 | 543 | Held |
+| `world-attack`, `aim-pools` | 7035 | 98.55 | 32.32 | 668 | 293 **915** 899 713 767 735 662 663 | 70; 40 | 291; 16 | 295 | Held |
+| `world-attack`, `aim-pools` and `advice` | 7036 | 99.89 | 0 | 1230 | 280 **1348** 968 991 1125 1267 985 1193 | 90; 54 | 291; 29 | 592 | Held |
+| `world-attack`, `aim-pools` and `no-renting` | 7037 | 98.91 | 47.25 | 172 | 300 1010 685 694 920 **1400** 802 626 | 113; 72 | 289; 13 | 404 | Held |
+| `world-typical` | 7013 | 100 | 0 | 0 | 235 267 379 264 262 320 **383** 248 | 73; 45 | 335; 0 | 219 | Held |
+| `world-typical` | 7014 | 100 | 0 | 0 | **381** 236 326 263 251 241 244 250 | 86; 57 | 339; 0 | 209 | Held |
+| `world-typical` | 7015 | 100 | 0 | 0 | 338 **506** 262 246 392 253 253 400 | 100; 67 | 340; 0 | 202 | Held |
+| `world-herd` | 7016 | 100 | 0 | 0 | **3125** 3097 2543 2813 2986 | 453; 55 | 417; 1219 | 435 | Held |
+| `world-herd` | 7017 | 100 | 0 | 0 | 2930 2802 **3003** 2980 2728 | 427; 53 | 462; 1176 | 541 | Held |
+| `world-herd` | 7018 | 100 | 0 | 0 | 2722 **3415** 2731 2928 2641 | 388; 35 | 425; 1210 | 406 | Held |
+| `world-herd`, `none-serves` | 7019 | 100 | 0 | 0 | **4385** 3402 3342 3734 3344 | 472; 66 | 1630; 0 | 678 | Held |
+| `world-herd`, `none-serves` | 7020 | 100 | 0 | 0 | 3279 3057 3316 **3527** 3250 | 433; 47 | 1625; 0 | 508 | Held |
+| `world-herd`, `none-serves` | 7021 | 100 | 0 | 0 | 3507 **3758** 3458 3164 3223 | 411; 54 | 1631; 0 | 520 | Held |
+| `world-herd`, `slow-ports` | 7025 | 100 | 0 | 0 | **3995** 3696 3524 3461 3712 | 1119; 44 | 120; 1506 | 323 | Held |
+| `three-herds` | 7022 | 23.47 | 0 | 0 | 6289 5605 **9263** 8704 8172 | 585; 28 | 1276; 398 | 1399 | P2: 2016, 1470, 5965, 8468, 10767; P8: 5 |
+| `three-herds` | 7023 | 25.26 | 0 | 0 | 6295 5792 **9346** 9119 8547 | 522; 32 | 1283; 391 | 1958 | P2: 2481, 1365, 5995, 8529, 10601; P8: 8 |
+| `race-one-down` | 7024 | 100 | 0 | 0 | 3003 2961 **3341** 3310 | 415; 37 | 840; 0 | 518 | Held |
+
+The worst block is in bold. A broken promise has its count of cases, for each block on which it broke.
 
 Seeds up to 7018 had a quiet host. For the later ones it withheld 290 core-seconds (7019 to 7023), 26, 57, 143, 190 (7039 to 7042) and 12, in batches of about five runs.
 The `silent-servers` runs, 7010 and 7042, did not start: the lab gave up while the 10,000 servers were still being admitted. The `no-hijack` case

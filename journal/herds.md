@@ -1,5 +1,7 @@
 # Herds through neighbours
 
+Holding back from the relays, and waves of `Have`s, have since been replaced by [stripes](stripes.md).
+
 **Problem.** Whole blocks for 14,350 clients are 21.5 GB. Eight 10 Gbit/s ports need 2.3 s for that. The
 4,200 serving clients of `world-herd` have 840 Gbit/s between them, ten times as much.
 

@@ -24,7 +24,7 @@ Worst lag of the swarm, with 14,350 clients on 32 cores unless stated:
 
 | Run | Lag | Promises |
 |---|---|---|
-| attack.toml, with priority over other work | 0.25 s | held |
+| attack.toml, with priority over the host's other programs | 0.25 s | held |
 | typical.toml | 0.62 s | held |
 | herd-loopback.toml | 0.83 s | held |
 | 16 relays, 4 MB blocks | 0.85 s | held |

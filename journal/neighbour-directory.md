@@ -1,5 +1,7 @@
 # Whom a client knows
 
+Word of each arriving segment has since been replaced by [stripes](stripes.md), and a client with a relay in reach now watches four.
+
 **Problem.** A client must know its neighbours before the hijack, and the attacker can run servers too.
 The [model](reach-model.md) gave the numbers; this is how they became a directory.
 

@@ -26,7 +26,7 @@ was so much slower; it had 8 threads a side, which explains only a part.
 
 ## Result
 
-Three runs of one turn each, five blocks a side, on a machine with other work on it:
+Three runs of one turn each, five blocks a side, on a busy machine:
 
 | Run | nginx, ms | Tessera, ms | Ratio of medians |
 |---|---|---|---|
@@ -40,7 +40,7 @@ receiving) and handles 18 million datagrams singly: about 12 CPU-seconds a block
 cores. Its time also includes the wait for seven relays that are still validating at the first
 announcement, the polls that go on meanwhile, and a swarm that reads on 16 threads.
 
-On the same machine with no other work, nginx gained more than Tessera did: medians of 295 and 812 ms, or
+When the same machine was idle, nginx gained more than Tessera did: medians of 295 and 812 ms, or
 2.75 times. Half of that is further off still than the arithmetic below assumes.
 
 ## Why half is out of reach
@@ -58,7 +58,7 @@ design of ours avoids are already over the budget:
 
 I expected the gigabytes queued in the swarm's sockets to be the trouble, since they leave the cache. With
 one serving thread a relay there is no backlog, and the CPU time was the same (46 s against 47), so they
-are not. Mean time-to-all of four blocks, one run each, beside some other work:
+are not. Mean time-to-all of four blocks, one run each, on a slightly busy machine:
 
 | Swarm + serving threads | Priority | ms |
 |---|---|---|

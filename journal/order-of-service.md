@@ -1,5 +1,7 @@
 # One order of service
 
+Places remain, but haste, repeated promises and shares that lapse have since been replaced by [standing requests](standing-requests.md).
+
 **Problem.** In 0.1.0 whoever was admitted first won for as long as a relay ran
 ([seniority.md](seniority.md) has that design). At a tenth of the size, a crowd of 2,000 (full-size
 counts throughout) before 5,600 honest nodes made the first block take 19.5 s. Behind 15,000 it never
@@ -40,7 +42,7 @@ Reasoned out, and not built:
 
 ## What was wrong with the first version
 
-Full size showed what a tenth did not. Runs marked * shared the machine. "Model" is eight real schedulers
+Full size showed what a tenth did not. Runs marked * were on a busy machine. "Model" is eight real schedulers
 with modelled clients and a delayed mesh, on a simulated clock; it was not kept.
 
 | Fault | How it showed | Change | Then |
@@ -61,7 +63,7 @@ however fast the mesh reports, since the request at the head of a lane is always
 ## The second version
 
 At a tenth of the size 23383cd held every promise: `crowd-first` 3.5 s at worst, `crowd-first-large` 4.5,
-`crowd-renewing` 4.9 and `ambush-after-restart` 3.4. These runs shared 32 cores with other work:
+`crowd-renewing` 4.9 and `ambush-after-restart` 3.4. These runs were on 32 busy cores:
 
 | Scenario | Size | Build | Load | Swarm's lag | Each block, s |
 |---|---|---|---|---|---|
@@ -88,7 +90,7 @@ One run each of 8fec1a3. The lab's core time includes the clients and the crowd.
 | `ambush` | 102 | 4.39, 5.03, 4.49 | One relay 5.03, hosted 4.94 | 0.58 s | 219, 60, 243 | 41, 69 |
 | `ambush-after-restart` | 101 | 8.67, 4.46, 4.02, 3.95 | One relay 8.67, home 5.97 | 0.47 s | 318, 96, 409 | 73, 91 |
 
-The 16.4 s and the "never" above were mostly the shared machine. Two causes remain.
+The 16.4 s and the "never" above were mostly the busy machine. Two causes remain.
 
 **The cores.** In `ambush` the ports carried 110 GB, about two thirds of what they could during the blocks, while the machine
 averaged 21 busy cores over the whole run, set-up included. 0.1.0 held it, and quieted such a crowd during a block. Now a
@@ -114,7 +116,7 @@ of 94, the blocks took 5.2, 4.7, 5.0 and 6.0 s; two more such runs were void.
 
 Guesses from totals had run out, so each relay printed, twice a second, the port time that it gave each rank (the crowd
 apart) and the time for which its serving threads waited for the lock. All runs are at full size; "idle" ones had a
-machine to themselves, and traced ones a machine whose other work was paused.
+machine to themselves, and traced ones a shared machine that was quiet at the time.
 
 **A crowd went round the mesh.** The first block of `crowd-first-large` took 9.9 s (idle) and 9.2 s (traced). The 7,750
 senior members have a share of 1.6 s of the ports, and took 4.3 s at the seniors' place. Each asked eight relays for
@@ -133,7 +135,7 @@ In a modest ambush at a tenth of the size there were 510 timeouts with no hold, 
 wait. A status at every move did not help (1,820, on a busier machine).
 
 That was not enough at full size, nor was holding a request only once its turn had come (c94bed7). `ambush` with two blocks, one
-run each, other work paused:
+run each, on a quiet machine:
 
 | Variant | Each block, s | Timeouts |
 |---|---|---|

@@ -1,5 +1,7 @@
 # One estimator for a path
 
+The estimator remains, but the download around it has since been replaced by [standing requests](standing-requests.md).
+
 **Problem.** A download kept five counters for each source, and the link a "slack" for all of them. Each
 had been added for one simulator seed, and none knew of the others. Neighbours would have needed a
 third set, and they differ from relays in just these ways: they are slower, busier and hold only part

@@ -1,5 +1,7 @@
 # Polling less, and asking less when late
 
+Early service has since been replaced by [standing requests](standing-requests.md), and polls now also come under [one send budget](send-budget.md).
+
 ## Problem
 
 With 143,500 clients P2 broke before any block was large: in 32 s, three clients in ten had not even
@@ -42,8 +44,8 @@ in three places within ten minutes: here, in a 20-block fork, and on overloaded 
 
 Now a second opinion goes to one relay at a time, at doubling intervals, and is put off once two relays
 have described the block. Questions about many blocks share a datagram, header scans of several relays
-give way to each other, and side blocks share a wave of notices. One run each, on a machine that was
-also compiling:
+give way to each other, and side blocks share a wave of notices. One run each, on a busy
+machine:
 
 | | Before | After |
 |---|---|---|

@@ -1,7 +1,7 @@
 # How much neighbours and spare prefixes can reach
 
 **Problem.** Before neighbours existed, the numbers of the relays' directory had to be chosen, and the
-lab needed an attacker that a reviewer could not easily improve on. The model knew only paths between
+lab needed an attacker that would be hard to improve on. The model knew only paths between
 clients and relays, and one fixed list of announcements.
 
 All figures are from the model: CAIDA's graph of September 2025, the January 2024 census by prefix,

@@ -1,5 +1,7 @@
 # Several relays for a fetch, or one
 
+The short patience and its refusals have since been replaced by [standing requests](standing-requests.md), which move only for a clear gain.
+
 ## The problem
 
 A herd ends when the busiest port drains. Clients that move between relays can level the ports, but each move costs a round trip and rests on an old report of a queue.

@@ -1,5 +1,7 @@
 # Repair data, or asking again
 
+Repair data now goes only with pushes: asking for it, and asking twice for a small rest, have been replaced by [standing requests](standing-requests.md).
+
 ## The problem
 
 A whole block is about 1,270 datagrams. On a mesh link that loses 0.2%, nine copies in ten arrive incomplete, and asking again costs a round trip of up to 200 ms. Repair data saves that trip, but costs bytes and decoding whether or not it was needed.

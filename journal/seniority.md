@@ -6,7 +6,7 @@ This is the design of 0.1.0. [order-of-service.md](order-of-service.md) has what
 client miss 5 s. Shares cannot see them: on a 10 Gbit/s port each gets 83 KB/s, which is less than
 an honest client takes when blocks come every 5 s. Only the age of a ticket tells them apart.
 
-All runs are `scenarios/flood/crowd.toml`, on a 32-core machine that other work shared. Without the
+All runs are `scenarios/flood/crowd.toml`, on a busy 32-core machine. Without the
 crowd a block takes 3.0 to 3.6 s there.
 
 ## Options that were reasoned out, and not built

@@ -1,8 +1,8 @@
 # The promises on separate machines
 
 One host cannot show a power cut, a stepped clock, or a kernel that handles each 1,500-byte packet.
-So the relays were run on machines of their own, and judged by a second checker. The latest runs are in
-[the third round](#the-third-round); everything before it describes 0.1.0 and earlier builds.
+So the relays were run on machines of their own, and judged by a second checker. There were three series
+of runs. [The last](#with-neighbours-and-a-flood) is of builds that led to 0.2.0, and the others of 0.1.0 and earlier.
 
 ## Method
 
@@ -12,7 +12,7 @@ hosts (4 cores), one host for the pools (8 cores), and two witnesses running pla
 20 ms within a site. The MTU was 1,500. The classes are those of `scenarios/typical.toml`, with the
 network's delays in place of `rtt_ms`; their loss and caps were added on top.
 
-All traffic passes a user-space tunnel that has one core on each machine, and carries 1.0 to
+The network is virtual. Each machine's link is forwarded in user space by one core, and carries 1.0 to
 1.5 Gbit/s. Speeds vary between runs, and up to twofold between machines. A power cut drops unsynced
 writes but tears no 4 KiB block, and an `fsync` takes under a millisecond. All clients of a host
 share its address.
@@ -66,7 +66,7 @@ clients that lacked a swarm host and could not be judged; its blocks took 2.7 to
 | 14,350 | 15 | 1,000 | `6877625`, 11 | over 28 s | 969 ms | 5.5 s | P1, P2 broken |
 
 The relays' network is the limit. At 10,250 clients a block is 247 KB each, or 20 Gbit: 2.1 s of
-eight 1.2 Gbit/s ports. Each relay's tunnel then used its whole core, while the machine used 3 to 5
+eight 1.2 Gbit/s ports. Each relay's link then used its whole core, while the machine used 3 to 5
 of 8. A block takes nearly the 3 s until the next, so little more fits; no size between this and
 13,475 was tried. Nearly doubling the swarm hosts did not help 14,350 clients, whose 29 Gbit a block
 exceed what the ports carry in 3 s.
@@ -105,8 +105,8 @@ clients and 1,000 Mbit/s, on builds that also differ in other commits:
 
 So clients send less, but no gain in throughput is shown, and this is not cured: the ports could have
 carried 28 GB, and P1 still breaks. Over 4 M requests remain, most of them refused as busy; even at
-10,250 clients three in four are. Each small packet costs this
-tunnel far more than it costs a real port, so real servers should suffer less; that is unmeasured.
+10,250 clients three in four are. Each small packet costs such a
+virtual link far more than it costs a real port, so real servers should suffer less; that is unmeasured.
 
 ## The fault run, repeated
 
@@ -127,9 +127,9 @@ The relays' measured clock offsets, 12 ms at most, were taken out as before.
 There was no flood, so P7 was not tested. P2 has the least room: its longest wait was 0.4 s above
 run 3's. One run with another seed cannot say whether the build or chance caused that.
 
-## The second round
+## On the builds that became 0.1.0
 
-New machines, of the same sizes and with the same range of delays. The first round's scripts had not
+New machines, of the same sizes and with the same range of delays. The first series' scripts had not
 been kept, so the harness and the second checker were written again, by a model that wrote none of the
 product. The workload and the list of faults are those above; the faults' times and targets were
 chosen anew, before the first run. Clocks were set before each run, and ended within 7 ms.
@@ -201,22 +201,22 @@ deliveries that took over 5 s, of eight for each client.
 
 On `d2f33b7` the largest size that held with three seeds is 12,300; nothing between that and 14,350 was
 tried. The relays' network is the limit. A block for 14,350 clients is 28 Gbit, so each relay must
-average 1.2 Gbit/s for the whole 3 s. Its tunnel then used 0.8 to 0.96 of its one core, and the relay's
+average 1.2 Gbit/s for the whole 3 s. Its link then used 0.8 to 0.96 of its one core, and the relay's
 processes under one core of eight.
 
-The machines slowed during the round: the same run of `85cf6a7` at 11,275 clients cost the swarms about
+The machines slowed during these runs: the same run of `85cf6a7` at 11,275 clients cost the swarms about
 30% more CPU time when repeated just after those of `f4364aa`. Seven swarm hosts were also replaced before
 those of `d2f33b7`. So small differences between builds mean little.
 
 **Overload no longer feeds itself.** At 14,350 clients and 1,000 Mbit/s, where the ports are too small:
 
-| | First round, three builds | `85cf6a7` | `b03f973` |
+| | The three earlier builds | `85cf6a7` | `b03f973` |
 |---|---|---|---|
 | Datagrams from clients | 11.2 to 17.2 M | 3.0 M | 2.8 M |
 | Block data that they received | 11.0 to 15.9 GB | 23.0 GB | 23.4 GB |
 | Slowest relay | 2.5 to 6.0 s | 0.12 s | 0.10 s |
 
-Both the product and the machines changed between the rounds, and no old build was run on the new
+Both the product and the machines changed between the two series, and no old build was run on the new
 machines. The gain cannot be divided between the two.
 
 **The clients admitted last starved.** At 12,300 clients the ports kept up, and 99% of the clients had
@@ -233,15 +233,15 @@ after that change, the client needed whole blocks, and got the late one within 0
 both of the farthest relays about 160 ms later than usual, which is their round trip to the pools. None
 of the 25 earlier runs had that. The cause is not known, and P1 still has 1.7 s to spare.
 
-## The third round
+## With neighbours and a flood
 
-With neighbours and a flood. The harness, the recorder and the checker were again written by a model that
-wrote none of the product. Sites, delays and loss are as above. The tunnel is limited by packets more than
+The harness, the recorder and the checker were again written by a model that
+wrote none of the product. Sites, delays and loss are as above. A virtual link is limited by packets more than
 by bytes: about 130,000 a second for each machine, in and out together, with cores that vary twofold.
 
 ### What is promised, and what was checked
 
-From the design's list, `docs/promises.md`, `clients.md`, `neighbours.md` and `pools.md`.
+From `docs/promises.md`, `clients.md`, `neighbours.md` and `pools.md`.
 
 | Promise | Rule in the checker |
 |---|---|
@@ -273,7 +273,7 @@ A regtest block of 1.5 MB, made without the product's code, comes every 3 s for 
 | Relays | SIGKILL of all, of the slow path and of the fast path; pauses; an old disk; power cuts of one with its disk emptied, of two, and twice of all eight; a split of five against three; a one-way split |
 | Serving clients | Kills, with kept, old and empty state; pauses; power cuts of two machines; the loss of both servers that a machine depends on, for 9 s |
 | Other clients | 73 lose every relay for over 90 s, 16 of them two hops out; 40 hear only the three relays; 40 can only listen; 40 are cut off for 10 s; 10 are killed; 40 have 3% loss, jitter, reordering and duplicates throughout |
-| Floods, for 88 s | Separate packets of five kinds: 120,000 to 180,000 a second at four and then all relays, and 50,000 at three serving ports. Those come from the machine's own loopback, since the tunnel would be full; 8,000 more at each of four relays cross it. |
+| Floods, for 88 s | Separate packets of five kinds: 120,000 to 180,000 a second at four and then all relays, and 50,000 at three serving ports. Those come from the machine's own loopback, since its link would be full; 8,000 more at each of four relays cross it. |
 
 Cuts are kernel routes into an interface that drops silently. The *dense* run adds about 140 random kills, pauses
 and cuts, some one-way. The checker was shown 14 spoiled copies of the first record and of the third, covering P1 to P8, and reported each.
@@ -349,7 +349,7 @@ client's own site, with BBR and no slow start after idling. Build `aa9189f`, see
 
 The target of half is met, with these reservations:
 
-- The tunnel charges for TCP's acknowledgements too. By bytes alone nginx could take 2.4 s, of which 1.59 s is 0.66.
+- A virtual link charges for TCP's acknowledgements too. By bytes alone nginx could take 2.4 s, of which 1.59 s is 0.66.
   Its blocks also got quicker through each run, to 3.57 s at best, and Tessera's worst is 0.55 of that.
 - nginx's best setting was one request at a time from each machine, which real clients could not arrange. Two or
   three at a time took 3.5 to 7 s, eight with `limit_rate` 8 to 11 s, ten 10 to 15 s, and all at once 12 to 24 s.
@@ -385,8 +385,8 @@ until the next, so this size is at the network's limit for either build. Of 114,
 
 `edb2e24` bounds what a client has in flight and presses relays less once a block is overdue. That showed no gain here.
 At full size P1 broke in all six runs of these two builds, and P8 in five: 16 to 219 times, a client said `fresh` too long
-after an announced tip had not come. No size at which they hold was found; none below 12,350 was tried. A first
-run with seed 7301 was overwritten unread. The lab also reported P5 in all eleven runs, from clock offsets of up to 0.1 s:
+after an announced tip had not come. No size at which they hold was found; none below 12,350 was tried. The result of a first
+run with seed 7301 was lost before it was read. The lab also reported P5 in all eleven runs, from clock offsets of up to 0.1 s:
 on the relays' own clocks no signature came early in the ten that were examined.
 
 Once a port drops packets, clients send more small ones, and each draws a reply. With seed 7302 they sent 4.8 M polls,

@@ -1,5 +1,7 @@
 # Framing and sending blocks
 
+The lanes and promised waits have since been replaced by [standing requests](standing-requests.md), and the fixed pace by [loss feedback](loss-feedback.md).
+
 **Problem.** A whole block for everyone is 330,000 trains of 54 datagrams, and each datagram must
 carry its request's token. Is copying them into a train buffer too dear?
 

@@ -132,6 +132,6 @@ it within 12.9 s of the first, at worst.
 The blocks behind a revocation are about 0.3 s slower. That was not taken apart. The likely cause is that
 a relay with a new key is lost to its clients until they have the roster and have joined again.
 
-On a machine with a load of 65 to 150 from builds, the same scenario had 194 late deliveries, and one on
+On a machine with a load of 65 to 150, the same scenario had 194 late deliveries, and one on
 `typical.toml` had 620, the worst at 7.6 s. They fell on the blocks behind a revocation, when the one
 machine does 14,350 joins for both sides. Every client still had the roster within 15 s.

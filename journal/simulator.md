@@ -1,5 +1,7 @@
 # The simulator, and what it found
 
+The mends below that send a poll or a request twice have since been replaced by [one send budget](send-budget.md).
+
 ## The problem
 
 The promises must hold when faults overlap at awkward moments. A rehearsal on real processes takes
@@ -61,7 +63,7 @@ Unless it says otherwise, each is fixed and has a story in `tests/attacks/`.
 | After a change of port or a cut, a submitter waited for its next poll and then made a bare offer, and the relay began the body again. See below. | P1 | seed 20099450 |
 | Near relays that lacked a block were asked in turn. With seven of them, the far one that had it was not asked in time. | P2 | a near miss, then a story |
 | Probes for a false size, or for a withheld tip, followed each other without a gap. A download that needed the whole window never began, so one liar could stop a 1.5 MB block on a fast link. | P2 | seeds 31132812, 31295368 |
-| The pause between two blind pushes was measured as a link of 0.25 Mbit/s, and jitter kept the short replies from correcting it. (Tested in `tests/transfer/`.) | P1 | seed 31046158 |
+| The pause between two blind pushes was measured as a link of 0.25 Mbit/s, and jitter kept the short replies from correcting it. (Tested in `tests/core/transfer/`.) | P1 | seed 31046158 |
 | A wide uplink answered every copy of a replayed request, through a queue without a bound. | P1 | seed 23083331 |
 | False sizes for several blocks, each renewed by a few true bytes, kept a far client's link from the true ones. | P2 | seed 27014527 |
 | A relay asks twice for a lost piece, but the submitter refused the second request. | P1 | seed 27021787 |

@@ -21,7 +21,7 @@ into an outage for any relay that loses its disk. Replaying is slower but never 
 
 ## Pacing
 
-Measured in `tests/snapshot`, on a simulated path with a 100 ms round trip and a 100 ms queue. The
+Measured in `tests/relay/snapshot`, on a simulated path with a 100 ms round trip and a 100 ms queue. The
 narrow case is 20 MB at 10 Mbit/s, which cannot take less than 16.7 s with the datagrams' overhead.
 
 | Version | Time | Bytes sent per byte |

@@ -1,5 +1,7 @@
 # Who stages the herd: the client or the relay
 
+Asking for early service, and refusals after a short patience, have since been replaced by [standing requests](standing-requests.md).
+
 ## The problem
 
 A new block makes 14,350 clients ask at once. With empty mempools that is 21.5 GB through eight 10 Gbit/s ports, or 2.15 s before headers. The order matters too: a 50 Mbit/s client needs 240 ms however idle the port is, so it must not start last.

@@ -5,7 +5,7 @@
 The targets are measured through 14,350 clients that share 32 cores with eight relays, while 21 GB
 pass for each block. Every cycle and every stall of the swarm counts against the product.
 
-All figures here come from a shared virtual machine with a load of 30 to 100 from other work. Runs
+All figures here come from a shared virtual machine with a load of 30 to 100 from other programs. Runs
 had a raised priority and got about 23 cores. Most comparisons are single runs, so differences under
 about 15% mean little.
 
@@ -37,7 +37,7 @@ cache misses. 14,350 idle clients kept 4 cores busy in the swarm and 1.7 in the 
 ## Stalls
 
 `herd-wan.toml` showed lags of 0.9 to 1.1 s while the threads were only three quarters busy. I
-blamed the other work on the machine. Logging each slow step showed otherwise: 200 page faults and
+blamed those other programs. Logging each slow step showed otherwise: 200 page faults and
 0.6 s of system time in one step. A late thread read its whole backlog before delivering any, ran
 out of reserved memory, and then faulted huge pages in at 2 to 3 ms each, more slowly than the relays
 sent.

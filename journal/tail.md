@@ -1,5 +1,7 @@
 # The last clients
 
+Haste and spare requests have since been replaced by [standing requests](standing-requests.md), and doubled subscriptions by [one send budget](send-budget.md).
+
 ## The problem
 
 `typical` missed its 700 ms by a tenth, `herd-wan` its 2,800 ms by 3%, and one run of `attack` in three took
@@ -9,7 +11,7 @@
 
 A throwaway patch made every download keep a line of its events (claims, requests, queue reports, ends of
 replies) and print it if it took long. I read the two slowest of each block. A second probe read each
-port's byte counter every 50 ms. Figures are single runs on a machine with a few cores of other work.
+port's byte counter every 50 ms. Figures are single runs on a machine of which other programs kept a few cores busy.
 "An eighth" is 1,795 clients with 1,250 Mbit/s ports, where the host's cores are no limit.
 
 ## The 3.9 s under attack
@@ -127,7 +129,7 @@ independent, but not on a real line.
   several requests at once, the link's queue overflowed, and the mean of the last clients rose from 633 to
   938 ms (676 on another seed).
 - **A lower priority for the swarm's threads**, so that validation goes first. It seemed to gain 100 ms in
-  `herd-wan`, but the two runs had different other work. In `typical` it cost 60 ms, unless serving was lowered
+  `herd-wan`, but the machine's load differed between the two runs. In `typical` it cost 60 ms, unless serving was lowered
   too, and then it changed nothing.
 - **Huge pages for the heap**: 661 ms against 660.
 

@@ -1,5 +1,7 @@
 # Header sync, and one table of blocks and holders
 
+A rival's low haste and short patience have since been replaced by [standing requests](standing-requests.md).
+
 ## Problem
 
 One class did three jobs, and each retried in its own way: header scans (a timeout, 50 ms within a
@@ -136,7 +138,7 @@ with the lowest haste and a patience of 80 ms, so a relay takes it only when its
 That needs no new message.
 
 Whole blocks for 1,435 clients on eight 1 Gbit/s ports, two rivals 50 ms apart, three seeds by turns, on a
-machine that was building other things. Seconds until the last client has:
+busy machine. Seconds until the last client has:
 
 | | A lone block | One of the rivals | Both |
 |---|---|---|---|

@@ -1,5 +1,7 @@
 # Sharing a submitter's uplink
 
+The turns have since been replaced by [one lease](upload-lease.md).
+
 ## The problem
 
 In seed 3064497 a pool on about 1 Mbit/s missed P1 with a block of 7 KB. Three relays got its offers

@@ -1,5 +1,7 @@
 # One queue and one lease for uploads
 
+The lease remains, but its own queue has since been replaced by the one that serves all [standing requests](standing-requests.md).
+
 ## The problem
 
 The rules of [uplink.md](uplink.md) had grown one for each failed story: a turn for each block, a leader among
