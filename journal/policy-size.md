@@ -1,5 +1,7 @@
 # How large the policy code is
 
+The code that is counted here has since been replaced by [standing requests](standing-requests.md) and [one send budget](send-budget.md).
+
 The aim was less code than 0.1.0 (81be4b9), and under half as many tuned constants. **Both are missed, in
 every part.**
 
@@ -39,7 +41,7 @@ Each special case was switched off by itself, against 121 stories of submissions
 | The second push after a cut | Five | Kept |
 | No push without room in the queue | One | Kept |
 | A slow holder lets the others try first | One | Kept |
-| Doubling leeway, least loss first, a wide uplink's lead and its order of pushes, an offer after a new pass, carriers' slower widening, word of a queue, a poll after silence, taking a lease back | None | Kept. Each is for a case that these stories do not time, and there was no time for the 100,000 seeds that would clear it. |
+| Doubling leeway, least loss first, a wide uplink's lead and its order of pushes, an offer after a new pass, carriers' slower widening, word of a queue, a poll after silence, taking a lease back | None | Kept. Each is for a case that these stories do not time, and the 100,000 seeds that would clear it were not run. |
 
 The last row is where to go on: each needs a story, or should go. In tracking, relays and neighbours now share one
 rule for which descriptions count, and the header reader has one timeout where it had two.
