@@ -29,4 +29,17 @@ struct Recorder : wire::Outbox {
   std::vector<std::pair<wire::Path, Bytes>> sent;
 };
 
+template <class Message>
+Message message_in(ByteView sealed) {
+  return wire::parse<Message>(wire::Sealed::split(sealed).value().payload).value();
+}
+
+// The header and the chunks of a data datagram.
+inline std::pair<wire::DataHeader, Reader> data_in(ByteView datagram) {
+  Reader in(wire::unsealed_payload(datagram));
+  wire::DataHeader header;
+  wire::decode(in, header);
+  return {header, in};
+}
+
 }  // namespace tessera::transfer

@@ -6,6 +6,8 @@
 namespace tessera::neighbours {
 namespace {
 
+using State = wire::RequestStatus::State;
+
 class Serving : public ServingClient {
  protected:
   void hold_block() {
@@ -20,6 +22,20 @@ class Serving : public ServingClient {
   }
   wire::Range segment(size_t index) const {
     return transfer::segment_range(block.info().body_bytes, index);
+  }
+  Bytes true_bytes(wire::Range range) const {
+    return {mined.bytes.begin() + range.begin, mined.bytes.begin() + range.end};
+  }
+  // The chunks, end to end.
+  static Bytes data_to(const wire::Endpoint& address, const Sent& sent) {
+    Bytes all;
+    for (const auto& [path, datagram] : sent) {
+      if (path.remote != address || wire::type_of(datagram) != wire::Type::data) continue;
+      transfer::for_each_chunk(transfer::data_in(datagram).second, [&](uint32_t, ByteView bytes) {
+        all.insert(all.end(), bytes.begin(), bytes.end());
+      });
+    }
+    return all;
   }
 
   const miner::Mined mined = miner.mine({.bytes = 200'000});
@@ -67,9 +83,24 @@ TEST_F(Serving, ASegmentIsPassedOnOnceItMatchesItsDigestAndNotOtherwise) {
   supply(announcement, 0b1100, damaged);
 
   for (const size_t index : {3, 4}) channel.send(request(segment(index)));
-  EXPECT_LT(bytes_to(asker, run_for(10ms)), wire::kPieceBytes);
+  const Sent held = run_for(10ms);
+  const auto statuses = messages_to<wire::RequestStatus>(asker, held);
+  EXPECT_EQ(std::ranges::count(statuses, State::queued, &wire::RequestStatus::state), 2);
+  EXPECT_EQ(data_to(asker, held), Bytes{});
   channel.send(request(segment(2)));
-  EXPECT_GT(bytes_to(asker, run_for(10ms)), segment(2).size());
+  EXPECT_EQ(data_to(asker, run_for(10ms)), true_bytes(segment(2)));
+}
+
+TEST_F(Serving, AHeldRequestIsServedOnceItsBytesHaveComeUnlessItIsWithdrawn) {
+  wire::Channel channel = greet(asker);
+  supply(announcement, 0b0001, mined.bytes);
+  const wire::Request withdrawn = request(segment(5));
+  channel.send(withdrawn);
+  channel.send(request(segment(6)));
+  EXPECT_EQ(data_to(asker, run_for(10ms)), Bytes{});
+  channel.send(wire::Request{mined.hash, withdrawn.token});
+  EXPECT_EQ(data_to(asker, supply(announcement, transfer::kAllSegments, mined.bytes)),
+            true_bytes(segment(6)));
 }
 
 TEST_F(Serving, ABlockThatNoRelayHasSignedForIsNeitherFetchedNorPassedOn) {

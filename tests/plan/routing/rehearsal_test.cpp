@@ -162,16 +162,20 @@ class ObviousWays {
  public:
   ObviousWays(const World& world, const Hijack& hijack)
       : world_(world), hijack_(hijack), neighbours_(draw_neighbours(world)) {
-    for (size_t before = SIZE_MAX; std::exchange(before, ways_.size()) != ways_.size();) {
+    for (;; ++rounds_) {
+      auto found = ways_;
       for (uint32_t client = 0; client < world.clients.size(); ++client) {
         for (uint32_t relay = 0; relay < world.hosts.size(); ++relay) {
           if (direct(client, relay) || helped(client, 0, client, relay))
-            ways_.emplace(client, relay);
+            found.emplace(client, relay);
         }
       }
+      if (std::exchange(ways_, found) == found) return;
     }
   }
 
+  // In servers. The first round finds the direct ways, and each later one adds a server.
+  int longest_chain() const { return rounds_ - 1; }
   Standing standing(uint32_t client) const {
     const PlacedClient& placed = world_.clients[client];
     if (any_relay([&](uint32_t relay) { return direct(client, relay); })) return Standing::kRelay;
@@ -232,12 +236,14 @@ class ObviousWays {
   const Hijack& hijack_;
   Adjacency neighbours_;
   std::set<std::pair<uint32_t, uint32_t>> ways_;  // A client and a relay.
+  int rounds_ = 0;
 };
 
 TEST(Rehearsal, OnSmallGraphsEveryFateIsPlainBgpsAndEveryWayTheObviousOne) {
   std::mt19937_64 random(7);
   std::map<Standing, int> seen;
   int by_one_way_paths = 0;
+  int longest_chain = 0;
   for (uint64_t seed = 0; seed < 150; ++seed) {
     Ground ground{random_graph(random, 24)};
     ground.hosts = ground.graph.asns(random_ases(ground.graph, random, 1 + seed % 3));
@@ -269,6 +275,7 @@ TEST(Rehearsal, OnSmallGraphsEveryFateIsPlainBgpsAndEveryWayTheObviousOne) {
       world.one_way_paths = one_way;
       const Ways ways = campaign.ways();
       const ObviousWays obvious(world, hijack);
+      longest_chain = std::max(longest_chain, obvious.longest_chain());
       for (uint32_t client = 0; client < world.clients.size(); ++client) {
         const Standing standing = ways.standing(client);
         ASSERT_EQ(standing, obvious.standing(client)) << client;
@@ -280,6 +287,7 @@ TEST(Rehearsal, OnSmallGraphsEveryFateIsPlainBgpsAndEveryWayTheObviousOne) {
   }
   EXPECT_EQ(seen.size(), 5);
   EXPECT_GE(by_one_way_paths, 20);
+  EXPECT_GE(longest_chain, 3);
 }
 
 TEST_F(Rehearsing, TheAttackerCannotAimAtHiddenAddresses) {

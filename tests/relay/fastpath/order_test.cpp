@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "fastpath/rig.h"
+#include "fastpath/order_model.h"
 #include "fastpath/seniority.h"
 
 namespace tessera::fastpath {
@@ -35,6 +35,28 @@ class Ordering : public testing::Test, protected Rig {
   wire::Credential ticket{.id = 1, .admitted = 5000, .epoch = 1};
   wire::Endpoint from = address_number(1);
 };
+
+TEST(Order, KeepsSharesAndDebtsWithinItsModelsBounds) {
+  Tally met = play_seeds<OrderModel>(200, 900);
+  for (const char* name : {"in share", "in debt", "background", "refunded in debt"})
+    EXPECT_GT(met[name], 100U) << name;
+}
+
+TEST_F(Ordering, PoolsGoFirstThenNodesThenLateBlocksForecastsAndBackgroundWork) {
+  const wire::Credential pool{.id = 2};
+  const wire::Credential junior{.id = 3, .admitted = 9000, .epoch = 1};
+  std::ranges::for_each(state.cohorts.ends, [](auto& end) { end = 6000; });
+  const auto place = [&](const wire::Credential& whose, Purpose purpose, uint32_t blocks = 1) {
+    return order.place({whose, from, purpose, tip}, blocks * kBlockDatagrams, now);
+  };
+  const std::array places{
+      place(pool, Purpose::new_block),      place(ticket, Purpose::new_block),
+      place(ticket, Purpose::missed_block), place(junior, Purpose::new_block),
+      place(junior, Purpose::new_block, 4), place(ticket, Purpose::late_block),
+      place(ticket, Purpose::forecast),     place(ticket, Purpose::new_block, 5)};
+  EXPECT_EQ(std::ranges::adjacent_find(places, std::greater_equal()), places.end())
+      << testing::PrintToString(places);
+}
 
 TEST_F(Ordering, EachSixteenthBeyondTheShareCostsAPlace) {
   EXPECT_EQ(take(1.25), Order::kSeniors);

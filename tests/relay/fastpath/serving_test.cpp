@@ -470,6 +470,19 @@ TEST_F(Serving, ACrowdThatCameInDropsTakesLittleFromItsElders) {
   EXPECT_LE(time_to_all(honest, attack), kOnTime);
 }
 
+TEST_F(Serving, SeniorsOfAllAgesGoByArrivalWhileTheirQueueIsShort) {
+  std::vector<Caller> seniors;
+  for (int i = 0; i < 4; ++i, run(1s)) seniors.push_back(admit_many(3).front());
+  ASSERT_LT(state.cohorts.part_of(seniors[0].session.credential.admitted),
+            state.cohorts.part_of(seniors[3].session.credential.admitted));
+  for (const size_t age : {3, 2, 0, 1}) {
+    ask(seniors[age]);
+    now += 1us;
+  }
+  run(100ms);
+  EXPECT_THAT(served, ElementsAre(0, 1, 2, 3));
+}
+
 TEST_F(Serving, LaterSeniorsWhoAskFirstTakeLittleFromTheirElders) {
   state.peers_heard = 14;
   std::vector<Caller> honest = admit_many(100);
@@ -513,8 +526,11 @@ TEST_F(Serving, BehindOneWhoOverdrewWhatMayHaveBeenAskedOfEveryRelayWaitsForThei
   run(1s);
   for (int i = 0; i < 9; ++i) ask(by_age[1]);
   run(1s);
-  std::vector<ledger::Hash> blocks;  // A request for each is within a share.
-  for (int i = 0; i < 3; ++i) blocks.push_back((publish(), wanted));
+  std::array<ledger::Hash, 3> blocks;  // A request for each is within a share.
+  for (ledger::Hash& block : blocks) {
+    publish();
+    block = wanted;
+  }
   const auto thirds_wait = [&](Caller& caller) {
     uint64_t third = 0;
     for (const ledger::Hash& block : blocks) {
@@ -541,6 +557,52 @@ TEST_F(Serving, ARequestThatIsAskedAgainWhileItWaitsIsServedAndChargedOnce) {
   EXPECT_EQ(served.size(), callers.size());
   EXPECT_TRUE(fates.back().served);
   EXPECT_EQ(state.events[Event::requests_over_share], 0);
+}
+
+TEST_F(Serving, ARepeatGoesForwardByTheDebtThatTimeHasPaid) {
+  std::vector<Caller> seniors = admit_many(2);
+  run(1s);
+  std::vector<uint64_t> tokens;
+  for (Caller& senior : seniors) {
+    order.charge({senior.session.credential, senior.address}, 50, now);
+    tokens.push_back(ask(senior, 5000));
+  }
+  now += 4s;
+  repeat(tokens[1]);
+  run(100ms);
+  EXPECT_THAT(served, ElementsAre(1, 0));
+}
+
+TEST_F(Serving, FirstCopiesOfAnOvertakenBlockPassEldersWithAPartOfThePort) {
+  std::vector<Caller> elders = admit_many(150);
+  run(1s);
+  std::vector<Caller> youngest = admit_many(150);
+  publish();
+  run(1s);
+  for (Caller& caller : youngest) ask(caller, 5000);
+  publish();
+  for (Caller& caller : elders) ask(caller, 5000);
+  run(1500ms);
+  const auto passed = std::ranges::count_if(served, [](uint64_t token) { return token < 150; });
+  EXPECT_GT(passed, 20);
+  // Its part of one deadline, at once.
+  EXPECT_LT(passed, kDeadline / 10ms / 5);
+}
+
+TEST_F(Serving, ThePortDoesNotIdleWhileAnythingButBackgroundWorkWaits) {
+  state.peers_heard = 7;
+  std::vector<Caller> overdrawn = admit_many(1);
+  run(1s);
+  std::vector<Caller> callers = admit_many(20);
+  for (int i = 0; i < 9; ++i) ask(overdrawn[0]);
+  run(1s);
+  served.clear();
+  // Some are over their shares, and most wait for the other relays' reports.
+  for (Caller& caller : std::span(callers).first(4)) {
+    for (int i = 0; i < 3; ++i) ask(caller);
+  }
+  run(120ms);
+  EXPECT_EQ(served.size(), 12U);
 }
 
 TEST_F(Serving, ThoseFarOverTheirShareGetAQuarterOfThePort) {

@@ -1,0 +1,234 @@
+// The rules of assembly.h and download.h. fetcher_test.cpp has how long downloads take.
+#include <gmock/gmock.h>
+
+#include "transfer/assembly_model.h"
+#include "transfer/download_stage.h"
+#include "transfer/serve/request_table.h"
+
+namespace tessera::transfer {
+namespace {
+
+constexpr Duration kDeadline = 5s;
+
+TEST(Assembly, KeepsAndBlamesAsItsModelDoes) {
+  Tally met = play_seeds<AssemblyModel>(200, 600);
+  for (const char* name : {"failed with no liar", "named a liar"})
+    EXPECT_GT(met[name], 50U) << name;
+}
+
+TEST(Download, KeepsItsInvariantsAndEndsWithTheBlock) {
+  Tally met = play_seeds<DownloadModel>(400, 3000);
+  for (const char* name :
+       {"failed checks", "timeouts", "from neighbours", "withdrawn", "losses reported", "sketches"})
+    EXPECT_GT(met[name], 50U) << name;
+}
+
+class Downloading : public testing::Test, protected DownloadStage {
+ protected:
+  Segments all_asked_of(const Supplier& supplier) const {
+    Segments segments = 0;
+    for (const Asked& each : asked)
+      segments |= &all[each.supplier] == &supplier ? segments_in(each.request) : 0;
+    return segments;
+  }
+  // The first owner of each stripe is all[stripe].
+  Supplier& gather_a_herd() {
+    suppliers.herd_seconds_per_byte = 1e-5;
+    for (size_t stripe = 0; stripe < kStripes; ++stripe) add_owner(Manner::honest, 20ms, stripe);
+    return add_relay(Manner::honest, 40ms);
+  }
+
+  const uint32_t body_bytes = prepared.info().body_bytes;
+};
+
+TEST_F(Downloading, WithKnownTransactionsItAsksForTheSketchAndThenOnlyTheRest) {
+  know_all_but_each(50);
+  add_relay(Manner::honest, 40ms);
+  ASSERT_TRUE(run_for(1s));
+  EXPECT_EQ(asked.front().request.part, wire::Part::sketch);
+  uint32_t of_body = 0;
+  for (const Asked& each : asked)
+    of_body += each.request.part == wire::Part::body ? each.bytes() : 0;
+  EXPECT_EQ(of_body, download->novel().bytes());
+  EXPECT_LT(of_body, body_bytes / 10);
+}
+
+TEST_F(Downloading, TheHeaderAndNotTheDigestsDecidesWhetherTheBodyIsRight) {
+  const auto assemble = [&](ByteView described, ByteView written) {
+    Assembler assembler;
+    Assembly assembly(describe_bytes(described, 0), assembler, false);
+    assembly.write(0, false, wire::Part::body, 0, written);
+    const auto failure = assembly.advance();
+    EXPECT_NE(failure.has_value(), assembly.block() != nullptr);
+    return failure;
+  };
+  const ByteView truth = prepared.bytes(wire::Part::body);
+  Bytes forged(truth.begin(), truth.end());
+  forged.back() ^= 1;
+  EXPECT_FALSE(assemble(forged, truth));
+  EXPECT_EQ(assemble(forged, forged).value().bad, 0);
+}
+
+TEST_F(Downloading, ARequestThatMeetsSilenceIsRepeatedEverMoreRarely) {
+  Supplier& relay = add_relay(Manner::silent, 40ms);
+  run_for(2s);
+  const uint64_t early = counters.requests;
+  run_for(2s);
+  EXPECT_THAT(counters.requests - early, testing::AllOf(testing::Gt(0), testing::Lt(early / 2)));
+  EXPECT_LE(asked.size(), 2U);
+  relay.manner = Manner::honest;
+  EXPECT_TRUE(run_for(kRetryLimit + 1s));
+}
+
+TEST_F(Downloading, ARequestLeavesALongQueueAndIsWithdrawn) {
+  add_relay(Manner::honest, 20ms).queue = 6s;
+  add_relay(Manner::honest, 60ms);
+  EXPECT_TRUE(run_for(1s));
+  ASSERT_EQ(asked.front().supplier, 0U);
+  for (const Asked& each : asked) EXPECT_EQ(each.withdrawn, each.supplier == 0);
+}
+
+TEST_F(Downloading, ARequestStaysWhereNoOtherSupplierShouldBeTwiceAsQuick) {
+  add_relay(Manner::honest, 20ms).queue = 1500ms;
+  add_relay(Manner::honest, 60ms).queue = 1500ms;
+  EXPECT_TRUE(run_for(6s));
+  EXPECT_THAT(asked, testing::Each(testing::Field(&Asked::withdrawn, false)));
+}
+
+TEST_F(Downloading, ARequestLeavesARelayThatKeepsBreakingItsPromise) {
+  add_relay(Manner::promising, 20ms);
+  add_relay(Manner::honest, 150ms);
+  EXPECT_TRUE(run_for(kDeadline));
+  EXPECT_TRUE(asked.front().withdrawn);
+}
+
+TEST_F(Downloading, LittleIsInFlightUntilARelayHasToldItsQueueAndBehindAQueue) {
+  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  add_relay(Manner::honest, 20ms).queue = 300ms;
+  run_for(19ms);
+  EXPECT_GT(most_in_flight, 0U);
+  EXPECT_LE(most_in_flight, wire::kMaxRequestBytes);
+  EXPECT_TRUE(run_for(2s));
+  EXPECT_LT(most_in_flight, body_bytes);
+}
+
+TEST_F(Downloading, APoolAsksForAllAtOnce) {
+  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  suppliers.first_in_line = true;
+  add_relay(Manner::honest, 20ms);
+  run_for(19ms);
+  EXPECT_EQ(most_in_flight, body_bytes);
+}
+
+TEST_F(Downloading, ANearNeighbourIsAskedForWhatItHasClaimedAndNoMore) {
+  add_relay(Manner::honest, 200ms);
+  const Supplier& neighbour = add_owner(Manner::honest, 5ms, 0);
+  start();
+  download->add_claim(neighbour.source, {.segments = 0x00f0}, now);
+  EXPECT_TRUE(run_for(1s));
+  EXPECT_EQ(all_asked_of(neighbour), 0x00f0);
+}
+
+TEST_F(Downloading, InAHerdEachStripeIsAskedOfItsOwnerWhoMayHoldTheRequest) {
+  const Supplier& relay = gather_a_herd();
+  all[3].queue = 400ms;
+  EXPECT_TRUE(run_for(1s));
+  for (size_t i = 0; i < kStripes; ++i) EXPECT_EQ(all_asked_of(all[i]), stripe_segments(i));
+  EXPECT_EQ(all_asked_of(relay), 0);
+  EXPECT_EQ(counters.duplicate_bytes, 0U);
+}
+
+TEST_F(Downloading, WithLittleLackingNoOwnerIsAsked) {
+  gather_a_herd();
+  know_all_but_each(50);
+  EXPECT_TRUE(run_for(1s));
+  EXPECT_EQ(counters.neighbour_bytes, 0U);
+}
+
+TEST_F(Downloading, AfterTwoOwnersHaveFailedAStripeGoesUpstream) {
+  const Supplier& relay = gather_a_herd();
+  all[2].manner = all[5].manner = Manner::silent;
+  const Supplier& second = add_owner(Manner::promising, 30ms, 2);
+  const Supplier& third = add_owner(Manner::honest, 60ms, 2);
+  const Supplier& stand_in = add_owner(Manner::honest, 60ms, 5);
+  EXPECT_TRUE(run_for(kDeadline));
+  EXPECT_EQ(all_asked_of(second), stripe_segments(2));
+  EXPECT_EQ(all_asked_of(third), 0);
+  EXPECT_EQ(all_asked_of(stand_in), stripe_segments(5));
+  EXPECT_EQ(all_asked_of(relay), stripe_segments(2));
+}
+
+TEST_F(Downloading, OwnersWhoOnlyPromiseLeaveTheRelaysTimeHoweverLargeTheHerd) {
+  gather_a_herd();
+  suppliers.herd_seconds_per_byte = 1;
+  for (size_t i = 0; i < 4 * kStripes; ++i) add_owner(Manner::promising, 30ms, i % kStripes);
+  for (size_t i = 0; i < kStripes; ++i) all[i].manner = Manner::promising;
+  EXPECT_TRUE(run_for(kDeadline));
+}
+
+TEST_F(Downloading, AServersOwnStripeAndOneThatItIsAskedForGoUpstream) {
+  const Supplier& relay = gather_a_herd();
+  suppliers.serves = true;
+  suppliers.stripe = stripe_segments(1);
+  all[6].manner = Manner::promising;
+  run_for(200ms);
+  EXPECT_TRUE(download->pull(stripe_segments(6), now));
+  EXPECT_FALSE(download->pull(stripe_segments(6), now));
+  EXPECT_TRUE(run_for(100ms));
+  EXPECT_EQ(all_asked_of(relay), stripe_segments(1) | stripe_segments(6));
+  EXPECT_EQ(all_asked_of(all[1]), 0);
+}
+
+TEST_F(Downloading, AnOwnerThatLiesIsNamedAndNotAskedAgain) {
+  const Supplier& relay = gather_a_herd();
+  all[4].manner = Manner::tampering;
+  EXPECT_TRUE(run_for(1s));
+  EXPECT_TRUE(all[4].source->lied);
+  EXPECT_EQ(counters.failed_checks, 1U);
+  EXPECT_EQ(all_asked_of(relay) & ~stripe_segments(4), 0);
+}
+
+TEST_F(Downloading, AFailedSegmentTakesBytesOnlyFromTheOneWhoIsAskedForIt) {
+  add_relay(Manner::honest, 40ms);
+  const Supplier& liar = add_owner(Manner::silent, 500ms, 0);
+  const auto spoil_first_segment = [&] {
+    Recorder out;
+    wire::Channel channel{.outbox = &out, .to_client = true};
+    const Bytes junk(wire::kPieceBytes, 0xee);
+    const Range range{0, wire::kPieceBytes};
+    TrainBuffer buffer;
+    Packer({.token = kRequestNumberMask}, junk, {&range, 1}).send_train(channel, buffer);
+    const auto [header, chunks] = data_in(out.sent.front().second);
+    EXPECT_TRUE(download->on_data(header, chunks, now));
+  };
+  start();
+  download->add_claim(liar.source, {.push_token = kRequestNumberMask, .segments = 0}, now);
+  do {
+    spoil_first_segment();
+  } while (!run_for(1ms) && now < Instant{kDeadline});
+  EXPECT_TRUE(download->block());
+  EXPECT_EQ(counters.failed_checks, 1U);
+}
+
+TEST_F(Downloading, ARelayThatHasLiedIsAskedAgainWhenThereIsNoOther) {
+  Supplier& liar = add_relay(Manner::tampering, 20ms);
+  add_relay(Manner::silent, 40ms);
+  while (counters.failed_checks == 0) run_for(1ms);
+  liar.manner = Manner::honest;
+  EXPECT_FALSE(run_for(500ms));
+  EXPECT_TRUE(run_for(kDeadline));
+}
+
+TEST_F(Downloading, WhatIsLostIsAskedOfTheSameSupplierAndReportedOnce) {
+  gather_a_herd();
+  lost_datagram = 3;
+  EXPECT_TRUE(run_for(1s));
+  const auto reports = [](const Asked& each) { return each.request.lost > 0; };
+  ASSERT_EQ(std::ranges::count_if(asked, reports), 1);
+  const Asked& report = *std::ranges::find_if(asked, reports);
+  EXPECT_EQ(report.supplier, asked.front().supplier);
+  EXPECT_EQ(lost_datagrams(report.request), 1U);
+}
+
+}  // namespace
+}  // namespace tessera::transfer

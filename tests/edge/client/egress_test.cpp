@@ -1,0 +1,86 @@
+#include <gtest/gtest.h>
+
+#include "client/egress_model.h"
+
+namespace tessera::client {
+namespace {
+
+using wire::Type;
+
+TEST(Egress, KeepsItsInvariantAndItsPriorities) {
+  Tally met = play_seeds<EgressModel>(200, 2000);
+  for (const char* name : {"sent", "dropped", "no probe", "no request", "only offers"})
+    EXPECT_GT(met[name], 1000U) << name;
+}
+
+class Budgeting : public testing::Test {
+ protected:
+  Budgeting() {
+    egress.set_duties(kDuties);
+    egress.set_time(now);
+  }
+  // Returns how many got out.
+  size_t drain(Type type = Type::offer) {
+    size_t count = 0;
+    while (count < 100'000 && passes(egress, type)) ++count;
+    return count;
+  }
+
+  static constexpr Egress::Duties kDuties{.relay_paths = 8, .addresses = 24, .admitted = true};
+  const Egress::Budget budget = Egress::budget_for(kDuties);
+  CountingOutbox outbox;
+  Egress egress{outbox};
+  Instant now;
+};
+
+TEST_F(Budgeting, TheBucketHoldsASweepOfEveryAddressAndFillsAtItsRate) {
+  EXPECT_GE(drain(Type::hello), kDuties.addresses);
+  drain();
+  size_t sent = 0;
+  for (int i = 0; i < 1000; ++i, sent += drain()) egress.set_time(now += 10ms);
+  EXPECT_NEAR(sent, 10 * budget.per_s, 1);
+  egress.set_time(now += 1h);
+  EXPECT_NEAR(drain(), budget.depth, 1);
+}
+
+TEST_F(Budgeting, EachAnswerPaysForAQuestionButCannotBeSavedUp) {
+  drain();
+  egress.on_answers(1000);
+  EXPECT_EQ(drain(), 1000U);
+  egress.on_answers(1000);
+  for (int i = 0; i < 100; ++i) egress.set_time(now += 100ms);
+  EXPECT_NEAR(drain(), budget.depth, 1);
+}
+
+TEST_F(Budgeting, EachKindLeavesSomeToTheNext) {
+  for (const Type type : EgressModel::kKinds) EXPECT_GT(drain(type), 0U);
+  egress.set_time(now += 1h);
+  drain(Type::request);
+  EXPECT_EQ(drain(Type::archive_request) + drain(Type::ask_neighbours), 0U);
+  drain(Type::poll);
+  EXPECT_GT(drain(Type::offer), 0U);
+}
+
+TEST(Egress, AClientThatIsServedMaySendLessThanOneThatSearchesOrSubmits) {
+  const auto rate = [](bool admitted, bool served, bool submits) {
+    return Egress::budget_for({8, 24, 0, admitted, served, submits}).per_s;
+  };
+  EXPECT_LT(rate(true, true, false), rate(true, false, false));
+  EXPECT_LT(rate(true, false, false), rate(false, false, false));
+  EXPECT_LT(rate(true, true, false), rate(true, true, true));
+}
+
+TEST(Egress, WordOfARequestAndDataAreNotTakenForAnswersUnseen) {
+  const auto is_answer = [](Type type, uint8_t direction) {
+    const auto second = static_cast<uint8_t>(std::bit_cast<uint8_t>(type) | direction);
+    return Egress::is_answer(std::array{wire::kVersion, second});
+  };
+  EXPECT_TRUE(is_answer(Type::welcome, wire::kToClient));
+  EXPECT_TRUE(is_answer(Type::cookie, 0));
+  EXPECT_FALSE(is_answer(Type::request_status, wire::kToClient));
+  EXPECT_FALSE(is_answer(Type::data, 0));
+  EXPECT_FALSE(is_answer(Type::poll, 0));
+}
+
+}  // namespace
+}  // namespace tessera::client
