@@ -6,7 +6,7 @@ The lab's transactions all paid one rate, so nothing tested a forecast's choice.
 orders of magnitude, a backlog of three blocks on the lowest quarter of the scale, and a miner that takes the dearest that wait.
 A backlog wholly below the new transactions would have been simpler, and would have hidden the main fault below.
 
-The host had two to three times more work than cores, and the lab's times on it were noise. So these figures come from a
+The host had two to three times more busy threads than cores, and the lab's times on it were noise. So these figures come from a
 throwaway program, which is not in the project. It ran the production relays and clients on the simulator's clock, with the
 lab's plans, blocks and mempools, at a tenth of the size: 1,400 nodes, 35 pools and ports of 1 Gbit/s. A validation took 8 ms and
 other work none. **It shows what the protocol costs, and nothing of the CPU**, which decides the lab's times at full size.

@@ -48,7 +48,7 @@ that, but would let anyone with an old header fill every uplink above it.
 - **The search swamped the neighbours.** At first, an overdue answer made a client ask everyone, and each
   of those that was also cut off did the same at once. With 8,500 clients losing their relays in the same
   second, time-to-all was 5.3 s. Now a repeat adopts the askers of the unanswered request, searches are
-  450 ms apart, and only the second one goes beyond the watched. With the other changes of that hour it
+  450 ms apart, and only the second one goes beyond the watched. Together with other changes it
   came to 2.9–4.1 s on a busy machine.
 - **A block could be announced and never connect.** A client that polls most relays every third second
   took that long to find a parent which only one of them had. It now polls all while a tip does not connect.

@@ -57,7 +57,7 @@ work. Its format is the first release's with two more kinds of record, so there 
 
 ## Figures
 
-These are of release 0.2.0. In the lab, on a machine that was building other things, one run each. All nodes start in the same instant,
+These are of release 0.2.0. In the lab, on a busy machine, one run each. All nodes start in the same instant,
 up to 300 ms from the relays.
 
 | Blocks | Clients | Last admitted | Tip: median, last |
