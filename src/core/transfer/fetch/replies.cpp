@@ -10,6 +10,8 @@ using wire::Part;
 
 // A request is renewed this often at least, in case its supplier has restarted.
 constexpr Duration kLongestPromise = wire::kRequestLife / 2;
+// After a short promise it waits no longer than this, since the reply may have been lost.
+constexpr Duration kLongestBackoff = 1s;
 // A busy relay may pause this long between two trains, and a neighbour, which runs beside a node,
 // longer. To ask again for what is only late would add to the load that made it so.
 constexpr Duration kRelaysPause = 100ms;
@@ -143,7 +145,7 @@ void Download::on_promise(Flight& flight, Duration wait, Instant arrived) {
   on_answer(flight, wait, arrived);
   flight.promised = arrived + wait;
   const Duration least = is_held(flight) ? hold_time() : wait + wait / 4;
-  const Instant due = flight.retry.due(least, kLongestPromise) + (arrived - flight.sent);
+  const Instant due = flight.retry.due(least, std::clamp(least, kLongestBackoff, kLongestPromise)) + (arrived - flight.sent);
   flight.deadline = std::min(due + allowance(*feeds_[flight.feed].source), flight.limit);
   excused_until_ = std::max(excused_until_, flight.deadline);
   if (!contradicted_) futile_requests_ = 0;

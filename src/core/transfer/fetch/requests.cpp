@@ -25,8 +25,6 @@ constexpr Duration kShortQueue = 20ms;
 // and the last to finish, who leave the ports idle for a round trip, are the nearest.
 constexpr Duration kDistancePerRequest = 40ms;
 constexpr uint32_t kMostQueuedRequests = 2;
-// By way of an owner, a block is about this much later than from an idle relay.
-constexpr Duration kDetour = 150ms;
 // An owner has this long, besides the relays' time for the stripes. Two that fail, and then a
 // relay, must fit in the deadline.
 constexpr Duration kLeastHold = 600ms;
@@ -162,7 +160,7 @@ Download::Choice Download::choose(Instant now, Instant& retry_at) {
       !suppliers_.first_in_line &&
       lacking > std::max<uint32_t>(info_.body_bytes / kStripes, kLeastStriped) &&
       std::ranges::none_of(feeds_, &Feed::archive) &&
-      (guide != nullptr || from_seconds(suppliers_.herd_seconds_per_byte * lacking) > kDetour);
+      (guide != nullptr || suppliers_.is_herd(lacking));
   if (!striped_) return choose_upstream(open, now, retry_at);
 
   // Others wait for what is pulled, so it goes first. Each receiver starts at a stripe of its own.
@@ -292,10 +290,11 @@ Instant Download::request_more(Instant now, FullLinks& full) {
                                                         : UINT32_MAX;
     const uint32_t bytes = std::min({unasked_.bytes(), fitting, most});
     const bool behind = std::ranges::count(full, &link) > 0;
-    const bool has_room = link.has_room(bytes, source.path.rtt(), source.expected_wait(now));
+    const bool has_room =
+        link.has_room(bytes, source.path.rtt(), source.expected_wait(now)) &&
+        (link.in_flight() == 0 || link.in_flight() + bytes <= most_in_flight(source));
     if (!has_room && !behind && !unanswered()) full.push_back(&link);
-    if (behind || !has_room ||
-        (link.in_flight() > 0 && link.in_flight() + bytes > most_in_flight(source))) {
+    if (behind || !has_room) {
       if (flights_.empty()) excused_until_ = std::max(excused_until_, now + kRetryLimit);
       return kNever;
     }

@@ -16,6 +16,11 @@ struct Suppliers {
   Segments stripe = 0;
   // Above 0, neighbours can carry a herd, for which the relays need this long for each byte.
   double herd_seconds_per_byte = 0;
+
+  // By way of an owner, a block is about 150 ms later than from an idle relay.
+  bool is_herd(size_t lacking_bytes) const {
+    return from_seconds(herd_seconds_per_byte * static_cast<double>(lacking_bytes)) > 150ms;
+  }
 };
 
 }  // namespace tessera::transfer
