@@ -118,7 +118,7 @@ class DownloadStage {
         download->on_status(message_in<wire::RequestStatus>(datagram), now);
       }
     }
-    download->assemble(now);
+    assemble();
     Download::FullLinks full;
     const bool running = download->state() == Download::State::running;
     const Instant wake = running ? download->advance(now, full) : kNever;
@@ -127,6 +127,16 @@ class DownloadStage {
       on_request(path.local, message_in<wire::Request>(datagram));
     check(running);
     return std::min(wake, replies_.empty() ? kNever : replies_.begin()->first);
+  }
+
+  void assemble() {
+    const auto lacking = [&] {
+      return segments_of(prepared.info().body_bytes, download->missing());
+    };
+    const Segments before = lacking();
+    download->assemble(now);
+    // A wrong sketch spoils every segment, and is tried again as a whole.
+    if (mempool_.empty() && !download->block()) failed_ |= lacking() & ~before;
   }
 
   void check(bool running) {
@@ -154,7 +164,7 @@ class DownloadStage {
     if (known == asked.end()) {
       require(ranges_fit(request.range_span(), prepared.bytes(request.part).size()),
               "a request fits its part");
-      for (Asked& other : asked) require_apart(other, request);
+      for (Asked& other : asked) require_apart(other, supplier, request);
       asked.push_back({supplier, request, now});
     } else {
       require(known->supplier == supplier, "a token is one supplier's");
@@ -169,7 +179,7 @@ class DownloadStage {
   }
 
   // A download takes word of a request only while that stands.
-  void require_apart(Asked& earlier, const wire::Request& request) {
+  void require_apart(Asked& earlier, size_t supplier, const wire::Request& request) {
     if (earlier.ended || earlier.request.part != request.part) return;
     const auto require_ended = [&](const char* rule) {
       require(!download->on_status({earlier.request.token, State::queued}, now), rule);
@@ -181,6 +191,9 @@ class DownloadStage {
           return require_ended("no byte is asked twice at once");
       }
     }
+    if (earlier.supplier != supplier &&
+        (segments_in(earlier.request) & segments_in(request) & failed_) != 0)
+      require_ended("a segment that has failed has one supplier at a time");
   }
 
   void answer(const Supplier& supplier, const wire::Request& request) {
@@ -225,6 +238,7 @@ class DownloadStage {
   std::multimap<Instant, Bytes> replies_;
   uint32_t datagrams_ = 0;
   Segments checked_ = 0;
+  Segments failed_ = 0;
 
  public:
   std::optional<Download> download;  // It refers to the rest, so it comes last.
@@ -242,7 +256,10 @@ class DownloadModel : DownloadStage {
       disturb();
     script = Script({});
     all.front().source->usable = true;
-    require(run_for(30s), "once the network is calm, one honest relay is enough");
+    for (const Instant end = now + 30s; !run_for(1s);) {
+      require(now < end, "once the network is calm, one honest relay is enough");
+      all.front().source->path.on_answer(all.front().rtt);  // as a poll or a heartbeat is
+    }
     tally["failed checks"] += counters.failed_checks;
     tally["timeouts"] += counters.timeouts;
     tally["from neighbours"] += counters.neighbour_bytes > 0 ? 1 : 0;

@@ -120,6 +120,17 @@ TEST_F(Downloading, APoolAsksForAllAtOnce) {
   EXPECT_EQ(most_in_flight, body_bytes);
 }
 
+TEST_F(Downloading, APoolIsNotSentBackToTheSupplierThatItHasJustLeft) {
+  suppliers.first_in_line = true;
+  add_relay(Manner::honest, 5ms);
+  add_relay(Manner::honest, 40ms).source->note_wait(2s, now);
+  const Supplier& far = add_owner(Manner::promising, 100ms, 0);
+  start();
+  download->add_claim(far.source, {}, now);
+  EXPECT_TRUE(run_for(200ms));
+  EXPECT_THAT(asked, testing::Each(testing::Field(&Asked::withdrawn, false)));
+}
+
 TEST_F(Downloading, ANearNeighbourIsAskedForWhatItHasClaimedAndNoMore) {
   add_relay(Manner::honest, 200ms);
   const Supplier& neighbour = add_owner(Manner::honest, 5ms, 0);

@@ -94,7 +94,7 @@ TEST_P(Bottleneck, AskersCannotSlowAnIdlePortDown) {
 }
 
 TEST_P(Bottleneck, ThePathsOwnLossDoesNotKeepItDown) {
-  for (const double loss : {0.05, 0.1}) {
+  for (const double loss : {0.05, 0.1, 0.3}) {
     path_loss = loss;
     run(30s);
     EXPECT_GT(run(60s), 0.9) << loss;

@@ -197,11 +197,11 @@ class RequestTableModel {
     for (const Entry& entry : list_) sum += entry.lane < end ? entry.datagrams : 0;
     return sum;
   }
-  // A lane is in the pool if those before it there hold no more than the pool's datagrams.
+  // A lane is in the pool if it and those before it there hold no more than the pool's datagrams.
   std::pair<Lane, Lane> group_of(Lane lane) const {
     const auto pooled = [&](Lane each) {
       return each >= pool_.first && each < pool_.end &&
-             datagrams_before(each) - datagrams_before(pool_.first) <= pool_.datagrams;
+             datagrams_before(each + 1) - datagrams_before(pool_.first) <= pool_.datagrams;
     };
     Lane end = lane + 1;
     while (pooled(lane) && pooled(end)) ++end;

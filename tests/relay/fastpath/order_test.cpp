@@ -65,6 +65,12 @@ TEST_F(Ordering, EachSixteenthBeyondTheShareCostsAPlace) {
   EXPECT_EQ(take(1000), Order::kPlaces - 1);
 }
 
+TEST_F(Ordering, ATinyBlockCannotBeTakenWithoutEnd) {
+  tip = {1, wire::kPieceBytes};
+  for (int i = 0; i < 100; ++i) take(0.1);
+  EXPECT_GE(take(0), Order::kBackground);
+}
+
 TEST_F(Ordering, NeitherANewTicketNorANewPortClearsADebt) {
   const Place place = take(2.25);
   ++ticket.id;

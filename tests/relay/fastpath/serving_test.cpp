@@ -490,6 +490,7 @@ TEST_F(Serving, LaterSeniorsWhoAskFirstTakeLittleFromTheirElders) {
   std::vector<Caller> crowd = admit_many(200);
   run(1s);
   for (Caller& member : crowd) ask(member, 5000);
+  now += 1us;
   for (Caller& caller : honest) ask(caller, 5000);
   run(kOnTime);
   for (const Fate& fate : std::span(fates).last(honest.size())) EXPECT_TRUE(fate.served);
