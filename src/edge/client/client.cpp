@@ -168,7 +168,7 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       freshness_(tree_, options_.roster->relays.size(), now),
       fetcher_(assembler, *this, options_.pool_key.has_value()),
       tracker_(tree_, fetcher_, *this, false),
-      subscriptions_(context_),
+      subscriptions_(context_, fetcher_.suppliers()),
       uploads_(uplink_, egress_),
       catch_up_offers_(context_, tree_, uploads_),
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,

@@ -150,11 +150,9 @@ bool Order::outruns_mesh(const Asker& asker, uint32_t datagrams, Instant now) co
 // A refund undoes a charge where it went, so it pays off no debt of another block.
 uint64_t Order::pay(Account account, BlockTag block, int64_t bytes, Instant now) const {
   if (block.bytes == 0) return debt(account, bytes, now);
-  const auto beyond = [&](int64_t more) {
-    return std::max<int64_t>(taken(account, block, more, now) - share_of(block.bytes), 0);
-  };
-  const int64_t before = beyond(0);
-  return debt(account, beyond(bytes) - before, now);
+  const int64_t over = taken(account, block, 0, now) - share_of(block.bytes);
+  if (bytes != 0) taken(account, block, bytes, now);
+  return debt(account, std::max<int64_t>(over + bytes, 0) - std::max<int64_t>(over, 0), now);
 }
 
 // Whoever is over a share of their own is not charged to their neighbours.

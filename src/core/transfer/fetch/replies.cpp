@@ -145,7 +145,8 @@ void Download::on_promise(Flight& flight, Duration wait, Instant arrived) {
   on_answer(flight, wait, arrived);
   flight.promised = arrived + wait;
   const Duration least = is_held(flight) ? hold_time() : wait + wait / 4;
-  const Instant due = flight.retry.due(least, std::clamp(least, kLongestBackoff, kLongestPromise)) + (arrived - flight.sent);
+  const Instant due = flight.retry.due(least, std::clamp(least, kLongestBackoff, kLongestPromise)) +
+                      (arrived - flight.sent);
   flight.deadline = std::min(due + allowance(*feeds_[flight.feed].source), flight.limit);
   excused_until_ = std::max(excused_until_, flight.deadline);
   if (!contradicted_) futile_requests_ = 0;
@@ -314,9 +315,7 @@ void Download::review_flights(Instant now) {
     // Such as a sketch, once a recipe has come.
     const bool needless =
         (due || flight.part != assembly_.wanted()) && undelivered(flight).bytes == 0;
-    const bool barred =
-        flight.part == Part::body && (flight.segments & suspect_ & ~feeds_[flight.feed].bound) != 0;
-    if (waits && (needless || barred)) {
+    if (waits && needless) {
       withdraw(i, now);
     } else if (due) {
       on_deadline(i, now);

@@ -125,7 +125,8 @@ Download::Feed* Download::owner_of(Segments stripe, Instant now) {
 // When one relay has a queue, another may have as long a one, or few clients near it. Each receiver
 // guesses differently, so some go and see, and an even herd does not all move at once.
 Download::Choice Download::choose_upstream(Segments segments, Instant now, Instant& retry_at) {
-  const Duration wait = std::min(last_wait().value_or(0s), kLongestGuess);
+  const Duration wait =
+      suppliers_.first_in_line ? 0s : std::min(last_wait().value_or(0s), kLongestGuess);
   Choice best;
   Duration least = Duration::max();
   for (Feed& feed : feeds_) {
@@ -156,11 +157,10 @@ Download::Choice Download::choose(Instant now, Instant& retry_at) {
       return {&feed, own, striped_ && (own & ~feed.source->stripe) == 0 && (own & pulled_) == 0};
   }
   const uint32_t lacking = missing().bytes();
-  striped_ |=
-      !suppliers_.first_in_line &&
-      lacking > std::max<uint32_t>(info_.body_bytes / kStripes, kLeastStriped) &&
-      std::ranges::none_of(feeds_, &Feed::archive) &&
-      (guide != nullptr || suppliers_.is_herd(lacking));
+  striped_ |= !suppliers_.first_in_line &&
+              lacking > std::max<uint32_t>(info_.body_bytes / kStripes, kLeastStriped) &&
+              std::ranges::none_of(feeds_, &Feed::archive) &&
+              (guide != nullptr || suppliers_.is_herd(lacking));
   if (!striped_) return choose_upstream(open, now, retry_at);
 
   // Others wait for what is pulled, so it goes first. Each receiver starts at a stripe of its own.
@@ -222,6 +222,13 @@ void Download::send(Flight& flight, Instant now) {
 void Download::start_flight(const Choice& choice, uint32_t bytes, Instant now) {
   Feed& feed = *choice.feed;
   Source& source = *feed.source;
+  // What another supplier sends of a segment that has failed would not be taken.
+  for (size_t i = flights_.size(); i-- > 0;) {
+    const Flight& other = flights_[i];
+    if (!other.pushed && other.part == wire::Part::body && other.feed != id_of(feed) &&
+        (other.segments & suspect_ & choice.segments) != 0)
+      withdraw(i, now);
+  }
   if (feed.token == 0) {
     const std::array<uint64_t, 3> salt{Reader(hash_.bytes).get<uint64_t>(), source.channel.counter,
                                        feeds_.size() << 32 | id_of(feed)};

@@ -22,6 +22,8 @@ constexpr double kTrialDepth = 1.9;
 // At the floor, this must do. The loss before a cut is half forgotten in 14 s.
 constexpr double kLeastTrialDepth = 1.2;
 constexpr double kTrialMemory = 0.99;
+// The paths' own loss varies by about this from one second to the next.
+constexpr double kPathsMargin = 1.1;
 // Reports of an overflow go on for a while after a cut has ended it, so only a heavy loss of data
 // cuts deeper than this in a period.
 constexpr double kSteepestCut = 0.95;
@@ -57,7 +59,7 @@ void Port::judge(double data_loss, double small_loss, bool witnessed, Instant no
   const double loss = std::min(data_loss + small_loss / 2, 1 - kTarget);
   loss_ = loss_ * kMemory + loss * (1 - kMemory);
   const double recent = std::max(loss_.load(), (loss + std::exchange(loss_before_, loss)) / 2);
-  paths_loss_ -= std::max(paths_loss_ - loss_, 0.0) * (1 - kMemory);
+  paths_loss_ -= std::max(paths_loss_ - loss_ * kPathsMargin, 0.0) * (1 - kMemory);
   const double arrived = (1 - loss) / (1 - paths_loss_) / (1 - kTarget);
   clean_periods_ = arrived >= 1 ? clean_periods_ + 1 : 0;
   if (loss_ <= paths_loss_ + kTarget) {
@@ -76,7 +78,7 @@ void Port::judge(double data_loss, double small_loss, bool witnessed, Instant no
   const double least = std::min(rate(), ceiling_ * (witnessed ? 1 / kDeepestCut : floor_));
   const bool tried = depth > kTrialDepth || (rate() <= least && depth > kLeastTrialDepth);
   if (tried && 1 - loss_ < due && 1 - loss < due) {
-    paths_loss_ = recent;
+    paths_loss_ = std::min(recent * kPathsMargin, 1 - kTarget);
     return set_rate(std::min(std::exchange(before_cuts_, {}).rate, ceiling_));
   }
   const double steepest = data_loss > kHeavyLoss && loss_ > kHeavyLoss / 2 ? 0 : kSteepestCut;

@@ -241,8 +241,8 @@ class RequestTable {
   std::pair<Lane, Lane> group_of(Lane lane) const {
     Lane end = pool_.first;
     if (lane >= pool_.first && lane < pool_.end) {
-      for (uint64_t sum = 0; end < pool_.end && sum <= pool_.datagrams; ++end)
-        sum += lanes_[end].datagrams;
+      for (uint64_t sum = 0; end < pool_.end && (sum += lanes_[end].datagrams) <= pool_.datagrams;)
+        ++end;
     }
     return lane >= pool_.first && lane < end ? std::pair(pool_.first, end)
                                              : std::pair(lane, lane + 1);

@@ -4,12 +4,14 @@
 #include <deque>
 
 #include "client/relays/contact.h"
+#include "transfer/fetch/suppliers.h"
 
 namespace tessera::client {
 
 class Subscriptions {
  public:
-  explicit Subscriptions(Context& context) : context_(context), lot_(context.entropy.word()) {}
+  Subscriptions(Context& context, const transfer::Suppliers& suppliers)
+      : context_(context), suppliers_(suppliers), lot_(context.entropy.word()) {}
 
   // A sketch left these parts of a block unknown. The next block will be much the same.
   void on_gaps(const transfer::RangeSet& unknown);
@@ -29,6 +31,7 @@ class Subscriptions {
   wire::Subscribe pushed_terms(Duration rtt, bool pool) const;
 
   Context& context_;
+  const transfer::Suppliers& suppliers_;
   uint64_t lot_;
   double damaged_pieces_ = 0;
   std::map<wire::RelayId, Duration> waves_;
