@@ -190,7 +190,6 @@ void Duties::form_cohorts() {
   }
   const std::vector<Spans> in_public = open_ways({.hidden = false});
   const std::vector<Spans> anywhere = open_ways({});
-  const std::vector<Spans> by_any_means = open_ways({.one_way = true});
   const std::vector<Spans> unheard = deaf_to(audibles);
   const std::vector<Spans> isolated = deaf_to(well_linked);
   const std::vector<Spans> told_isolated = deaf_to(unaware);
@@ -199,7 +198,7 @@ void Duties::form_cohorts() {
     const Spans joined = Span{conditions.clients[client].joined.value_or(-kForever)};
     Ways ways{.no_relay_path = joined & ~direct[client],
               .hidden_only = anywhere[client] & ~in_public[client],
-              .cut_off = joined & ~by_any_means[client],
+              .cut_off = joined & ~anywhere[client],
               .unheard = unheard[client],
               .isolated = isolated[client],
               .told_isolated = told_isolated[client]};

@@ -10,14 +10,15 @@
 namespace tessera::check {
 
 // What one client can reach. A way is a path of its own, or a chain of honest neighbours to a
-// client that has one, from any of its addresses. Hidden ones count too.
+// client that has one, from any of its addresses. Hidden ones count too, and a link of a chain
+// may be a pair of one-way paths.
 struct Ways {
   // By relay. None while a flood keeps the client out, or it is unfit.
   std::vector<Spans> to_relay;
   Spans served;         // It has one of those to a live relay.
   Spans no_relay_path;  // It has joined, and has no path of its own to a live relay.
   Spans hidden_only;    // It has a way to one only from a hidden address.
-  Spans cut_off;        // It has no way to one, and no pair of one-way paths.
+  Spans cut_off;        // It has no way to one.
   // Through whatever neighbours, it can hear no relay that is live or already announces; none such
   // that may hear half of the roster; and none that could still believe that it does.
   Spans unheard;

@@ -20,7 +20,11 @@ Chains::Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServ
     if (rogue.kind == silent || rogue.kind == old || rogue.kind == leave)
       mute_[rogue.client] |= rogue.when;
   }
+  for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay)
+    live_.push_back(reach.live(relay));
   for (uint32_t client = 0; client < known.size(); ++client) {
+    std::vector<Spans>& paths = paths_.emplace_back();
+    while (paths.size() < live_.size()) paths.push_back(reach.path(client, paths.size()));
     direct_.push_back(reach.to_live_relay(client));
     own_.push_back(direct_.back());
     add_links(reach, {client}, known[client]);
@@ -33,7 +37,7 @@ Chains::Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServ
       for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
         const Spans path = reach.to_relay(address, relay) & reach.from_relay(address, relay);
         hidden_paths_[client][relay] |= path;
-        own_.back() |= path & reach.live(relay);
+        own_.back() |= path & live_[relay];
       }
     }
   }
@@ -59,8 +63,18 @@ void Chains::add_links(const Reach& reach, const Address& address, const KnownSe
   }
 }
 
-std::vector<Spans> Chains::public_ways() const {
-  return extend([&](uint32_t) { return direct_; }, 1, {.hidden = false});
+std::vector<Spans> Chains::ways_by(Use use) const {
+  const auto own = [&](uint32_t relay) {
+    std::vector<Spans> paths;
+    paths.reserve(paths_.size());
+    for (size_t client = 0; client < paths_.size(); ++client) {
+      Spans path = paths_[client][relay];
+      if (use.hidden && !hidden_paths_[client].empty()) path |= hidden_paths_[client][relay];
+      paths.push_back(path & live_[relay]);
+    }
+    return paths;
+  };
+  return extend(own, live_.size(), use);
 }
 
 std::vector<uint32_t> Chains::hops(Span span) const {

@@ -36,21 +36,23 @@ class Chains : public ServerLinks {
 
   // By client: when it has a path of its own to a live relay.
   const std::vector<Spans>& direct() const { return direct_; }
-  // By client: when it has any way to one, pairs of one-way paths apart.
-  std::vector<Spans> ways() const { return extend(own_); }
-  // The same without hidden addresses.
-  std::vector<Spans> public_ways() const;
+  // By client: when it has any way to one; and the same without hidden addresses.
+  std::vector<Spans> ways() const { return ways_by({}); }
+  std::vector<Spans> public_ways() const { return ways_by({.hidden = false}); }
   // By relay: when a hidden address of the client has a path to it. Empty if it has none.
   const std::vector<Spans>& hidden_paths(uint32_t client) const { return hidden_paths_[client]; }
   const Spans& rogue(uint32_t client) const { return rogue_[client]; }
 
  private:
+  std::vector<Spans> ways_by(Use use) const;
   void add_links(const Reach& reach, const Address& address, const KnownServers& known);
 
   const Plan& plan_;
   std::vector<Spans> direct_;
   std::vector<Spans> own_;  // With the paths of hidden addresses.
   std::vector<std::vector<Spans>> hidden_paths_;
+  std::vector<std::vector<Spans>> paths_;  // By client and relay, without those.
+  std::vector<Spans> live_;                // By relay.
   std::vector<Spans> mute_;
   std::vector<Spans> rogue_;
 };

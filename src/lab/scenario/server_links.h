@@ -29,7 +29,7 @@ class ServerLinks {
   struct Use {
     Through through = Through::honest;
     bool hidden = true;
-    bool one_way = false;
+    bool one_way = true;
   };
   // By client: when something holds for it and this relay.
   using Own = std::function<std::vector<Spans>(uint32_t relay)>;

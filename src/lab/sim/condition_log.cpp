@@ -1,10 +1,14 @@
 #include "sim/condition_log.h"
 
+#include "check/findings.h"
 #include "sim/world.h"
 #include "transfer/serve/pacer.h"
 
 namespace tessera::sim {
 namespace {
+
+// In this long on a path, a client has the relay's word for its address, which a carrier needs.
+constexpr Duration kTimeToBeKnown = 5s;
 
 // Whether a machine with this error takes a block that was mined just now.
 bool clock_is_usable(const Clock& clock, const World& world) {
@@ -59,8 +63,10 @@ void ConditionLog::update(const ClientHost& host, Time now) {
 
 void ConditionLog::update_links(Links& links, const ClientHost& client, HostId host,
                                 std::span<const wire::Endpoint> known, Time now) {
-  for (HostId relay = 0; relay < world_.relays.size(); ++relay)
+  for (HostId relay = 0; relay < world_.relays.size(); ++relay) {
     links.relays[relay].update(world_.network.round_trip_harm(host, relay), now);
+    links.from_relays[relay].update(world_.network.harm(relay, host), now);
+  }
   for (const wire::Endpoint& port : known) {
     const std::optional<HostId> at = world_.network.host_at(port);
     const ClientHost* server = at ? world_.client_at(*at) : nullptr;
@@ -72,32 +78,57 @@ void ConditionLog::update_links(Links& links, const ClientHost& client, HostId h
     if (number != number_of(server)) continue;
     const bool knows =
         server.spec().serves_mbit && std::ranges::count(known, server.serving_port()) > 0;
-    link.update(client.running() && is_fit(client, world_) && knows && server.running() &&
-                    is_fit(server, world_) &&
-                    world_.network.round_trip_harm(host, server.host()) == Harm::none,
-                now);
+    const bool usable = client.running() && is_fit(client, world_) && knows && server.running() &&
+                        is_fit(server, world_);
+    const Harm out = world_.network.harm(host, server.host());
+    link.both_ways.update(
+        usable && world_.network.round_trip_harm(host, server.host()) == Harm::none, now);
+    link.outward.update(usable && out == Harm::none, now);
+    link.may_carry.update(server.running() && out != Harm::severs, now);
   }
 }
 
-// What a client may hear through any chain needs no links, since each attestation is recorded.
-void ConditionLog::add_links(const Client& client, uint32_t number, check::Conditions& all) const {
-  const size_t count = world_.relays.size();
-  check::ClientConditions& its = all.clients[number];
-  for (const ConnectionTrail& path : std::span(client.own.relays).first(count))
-    its.relays.push_back(path.connection());
-  for (const auto& [server, link] : client.own.servers)
-    all.links.add(server, {number, {link.spans()}});
+// What a client may hear through any chain needs no links, since each attestation is recorded. It
+// may hear a relay directly while some server may carry its datagrams.
+std::vector<check::Connection> ConditionLog::add_links(const Links& links,
+                                                       scenario::ServerLinks::Link blank,
+                                                       const check::Spans& started,
+                                                       check::Conditions& all) const {
+  check::Spans carried;
+  for (const auto& [server, link] : links.servers) carried |= link.may_carry.spans();
+  std::vector<check::Connection> paths;
+  std::vector<check::Spans> hears;
+  for (size_t relay = 0; relay < world_.relays.size(); ++relay) {
+    const check::Connection path = links.relays[relay].connection();
+    const check::Connection back = links.from_relays[relay].connection();
+    paths.push_back({path.whole & started, path.passable() | (back.passable() & carried)});
+    const check::Spans met = path.whole & all.clients[blank.client].running &
+                             all.relays[relay].fast_running & all.relays[relay].slow_running;
+    hears.push_back(back.whole &
+                    check::Span{check::first_from(met.settled(kTimeToBeKnown), -kForever)});
+  }
+  for (const auto& [server, trails] : links.servers) {
+    scenario::ServerLinks::Link link = blank;
+    link.open[0] = trails.both_ways.spans() & started;
+    const check::Spans only_out = trails.outward.spans() & started & ~link.open[0];
+    for (size_t relay = 0; relay < hears.size() && !only_out.empty(); ++relay)
+      link.one_way.push_back({only_out & hears[relay]});
+    all.links.add(server, std::move(link));
+  }
+  return paths;
+}
 
+void ConditionLog::add_links(const Client& client, uint32_t number, check::Conditions& all) const {
+  check::ClientConditions& its = all.clients[number];
+  its.relays = add_links(client.own, {.client = number}, check::kAlways, all);
   const check::Spans started = its.running.settled(client::JoinedClient::kLatestStart);
   for (const Links& line : client.hidden) {
-    its.hidden.resize(count);
-    for (size_t relay = 0; relay < count; ++relay) {
-      const check::Connection path = line.relays[relay].connection();
-      its.hidden[relay].whole |= path.whole & started;
-      its.hidden[relay].impaired |= path.passable();
+    its.hidden.resize(its.relays.size());
+    for (size_t relay = 0; const check::Connection& path :
+                           add_links(line, {.client = number, .hidden = true}, started, all)) {
+      its.hidden[relay].whole |= path.whole;
+      its.hidden[relay++].impaired |= path.impaired;
     }
-    for (const auto& [server, link] : line.servers)
-      all.links.add(server, {number, {link.spans() & started}, true});
   }
 }
 

@@ -59,7 +59,13 @@ class ConditionLog {
   // Of one of a client's machines on the network.
   struct Links {
     PerRelay<ConnectionTrail> relays;
-    std::map<uint32_t, Trail> servers;  // the honest ones that it knows, and can reach
+    PerRelay<ConnectionTrail> from_relays;  // in that direction alone
+    struct Server {
+      Trail both_ways;  // It is honest and known, and can be reached so.
+      Trail outward;
+      Trail may_carry;  // It runs, and some datagrams may reach it.
+    };
+    std::map<uint32_t, Server> servers;  // all that it ever knew
   };
   // From its start until it loses its state. After that its machine runs another.
   struct Client {
@@ -93,6 +99,10 @@ class ConditionLog {
   void update_links(Links& links, const ClientHost& client, HostId host,
                     std::span<const wire::Endpoint> known, Time now);
   void add_links(const Client& client, uint32_t number, check::Conditions& all) const;
+  // Of one machine, which runs during `started`. Returns its connections to the relays.
+  std::vector<check::Connection> add_links(const Links& links, scenario::ServerLinks::Link blank,
+                                           const check::Spans& started,
+                                           check::Conditions& all) const;
 
   World& world_;
   std::map<const ClientHost*, uint32_t> numbers_;

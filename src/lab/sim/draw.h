@@ -20,8 +20,9 @@ Outcome outcome_of(World& world);
 enum class Family : uint8_t {
   relays,      // No client serves.
   neighbours,  // Several do, relays may have spare addresses, and a hijack leaves only chains.
-  pools,       // The same, and pools have hidden addresses, and lose their public ones.
-  rogues,      // As with neighbours, and one more server pads attestations or withholds all else.
+  pools,   // The same, and pools have hidden addresses, and lose their public ones. Some clients
+           // keep only one-way paths.
+  rogues,  // As with neighbours, and one more server pads attestations or withholds all else.
 };
 
 Outcome run_seed(uint64_t seed, const TraceOptions& trace = {}, Family family = Family::relays);

@@ -37,6 +37,7 @@ class FaultDraw {
     for (ClientHost& client : world_.clients) {
       if (!client.hidden.empty()) hijack_pool(client, block_times);
     }
+    if (!world_.clients[0].hidden.empty() && random_.chance(0.5)) hijack_one_way();
     return last_;
   }
 
@@ -366,6 +367,21 @@ class FaultDraw {
         });
       };
     }
+  }
+
+  // Some clients' datagrams reach only other clients, and only the relays' come back.
+  void hijack_one_way() {
+    ++drawn_["one-way hijacks"];
+    begin_ = random_.between(6s, 10s);
+    end_ = random_.chance(0.7) ? kForever : begin_ + random_.between(1s, 12s);
+    const Hosts lost =
+        (only(any_client().host()) | only(any_client().host()) | only(any_server().host())) &
+        ~only(servers_.front()->host());
+    const Hosts unheard = random_.chance(0.5) ? Hosts{} : some_relays() & ~only(any_relay().host());
+    schedule_taps("cut",
+                  [=, relays = world_.relay_hosts(), others = world_.client_hosts() & ~lost] {
+                    return std::vector{cut(lost, relays), cut(others | unheard, lost)};
+                  });
   }
 
   void break_chain() {

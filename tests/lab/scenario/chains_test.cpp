@@ -98,8 +98,8 @@ TEST(Chains, AgreeWithThePlannerOnOneWayPathsAndHiddenAddresses) {
     }
     return paths;
   };
-  const std::vector<Spans> by_any_means = chains.extend(own, 4, {.one_way = true});
-  const std::vector<Spans> two_way = chains.extend(own, 4, {});
+  const std::vector<Spans> by_any_means = chains.extend(own, 4, {});
+  const std::vector<Spans> two_way = chains.extend(own, 4, {.one_way = false});
   int by_one_way_paths = 0;
   for (uint32_t client = 0; client < 360; ++client) {
     const bool has_way = by_any_means[client].contains(3s);
