@@ -371,43 +371,5 @@ TEST_F(FullBlocks, ACorruptNeighbourCostsOneMoreSketchAndIsNotAskedAgain) {
   }
 }
 
-class SealedAs : public ChainStory {
- protected:
-  SealedAs() : ChainStory(0) {
-    while (servers.size() < 5) {
-      inside.set(
-          servers.emplace_back(&world.add_client({.serves_mbit = 200, .shared_as = true}))->host());
-    }
-    inside.set(node.host());
-  }
-
-  Hosts inside;
-};
-
-// Relays push to their subscribers too, until those have been silent for long enough.
-TEST_F(SealedAs, StillLearnsBlocksByALifelineAndSaysStale) {
-  world.run_for(30s);
-  const auto attack = apply({cut(inside, ~inside)});
-  world.run_for(wire::kSubscriptionLife + 5s);
-  size_t pushed = 0;
-  const auto count = apply({counting(relays(), inside, wire::Type::data, pushed)});
-  publish(mine());
-  EXPECT_EQ(node.status(), Status::stale);
-  // Two servers for each relay, with repair data.
-  EXPECT_LE(pushed, 2 * world.relays.size() * 2 * kBlockBytes / wire::kPieceBytes);
-}
-
-TEST_F(SealedAs, IsSentNothingOnceItsConsentHasRunOut) {
-  const auto attack = apply({cut(inside, ~inside)});
-  world.run_for(wire::kListingLife + 5s);
-  size_t pushed = 0;
-  const auto count = apply({counting(relays(), inside, wire::Type::data, pushed)});
-  const Block& block = mine();
-  pool.submit(block);
-  world.run_for(3s);
-  EXPECT_TRUE(saved(block));
-  EXPECT_EQ(pushed, 0U);
-}
-
 }  // namespace
 }  // namespace tessera::sim

@@ -66,6 +66,11 @@ enum class Type : uint8_t {
   block_slice = 0x4c,  // only ever from a relay
   rival_notice = 0x67,
   ask_next_roster = 0x64,
+  ask_voucher = 0x72,
+  voucher = 0x73,
+  // A sealed datagram on its way through neighbours. The second never reaches a relay.
+  carried = 0x70,
+  carried_upload = 0x71,
   // Sealed; between relays only.
   heartbeat = 0x40,
   inquiry = 0x41,
@@ -91,9 +96,11 @@ inline constexpr uint8_t kToClient = 0x80;
 inline constexpr uint8_t kSlowPathMask = 0xa0;
 constexpr bool is_slow_path_type(uint8_t type) { return (type & kSlowPathMask) == 0x20; }
 
-// What a pool may send without a pass, so that it can submit while it hears nothing.
-constexpr bool may_be_blind(Type type) {
-  return type == Type::offer || (type >= Type::upload && type <= Type::tx_data);
+// What may come without a pass. A pool must submit while it hears nothing. An upload draws no
+// reply, is of no use without its token, and comes from a carrier's address on a one-way path.
+constexpr bool may_be_blind(Type type, bool pool) {
+  return type == Type::upload ||
+         (pool && (type == Type::offer || (type >= Type::tx_list && type <= Type::tx_data)));
 }
 
 // IPv4 addresses are held in their IPv6-mapped form.
@@ -137,6 +144,21 @@ struct Envelope {
   uint32_t admitted;
   uint32_t counter;  // makes each datagram differ, so that the gate can drop repeats
 };
+
+// These head a datagram that neighbours carry: see carried.h.
+struct Way {
+  uint8_t version;
+  Type type;
+  uint8_t relay;
+  uint8_t carriers;  // that have passed it on
+};
+struct CarriedHead {
+  Way way;
+  Endpoint from;  // as the first carrier saw it
+  uint16_t unused;
+  uint64_t voucher;
+};
+
 // The gate knows these two unsealed datagrams by their sizes.
 inline constexpr size_t kHelloBytes = 32;
 inline constexpr size_t kJoinBytes = 72;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "wire/carried.h"
 #include "wire/checkpoint.h"
 
 namespace tessera::wire {
@@ -61,6 +62,9 @@ template std::optional<Attestation> peek(ByteView);
 template std::optional<Attestation> verify(ByteView, const Roster&);
 template Bytes sign(const Receipt&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Announcement> peek(ByteView);
+template Bytes sign(const Rejection&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Rejection> peek(ByteView);
+template std::optional<Rejection> verify(ByteView, const Roster&);
 template std::optional<Receipt> peek(ByteView);
 template bool signed_by<Announcement>(ByteView, const ledger::ChainParams&, const PublicKey&);
 template std::optional<Announcement> verify(ByteView, const Roster&);

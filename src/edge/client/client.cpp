@@ -152,7 +152,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   ledger::Work announced_work_;
   uint64_t datagrams_ = 0;
   uint64_t dropped_ = 0;
-  uint64_t answers_ = 0;  // to requests, that have paid for the next
+  uint64_t answers_ = 0;              // to requests, that have paid for the next
+  std::vector<wire::Path> carriers_;  // that the contacts may try
   Instant contacts_due_ = kLongAgo;
   Instant review_at_ = kLongAgo;
   NeighbourSide neighbours_;
@@ -303,6 +304,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         submitter_.on_receipt(message.receipt, now);
         neighbours_.on_receipt(message.receipt, now);
       },
+      [&](const wire::Voucher& voucher) { contact.on_voucher(sealed, voucher); },
       [&](const wire::TxWant& want) { transactions_.on_want(want, now); });
 }
 
@@ -386,18 +388,22 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
 
 void Client::Impl::update_budget(Instant now) {
   Egress::Duties duties{.neighbours = neighbours_.all().neighbourhood().members().size(),
+                        .seeks_carriers = !carriers_.empty(),
                         .submits = options_.pool_key || !submitter_.idle()};
   for (const Contact& contact : contacts_) {
     duties.relay_paths += contact.sources().size();
     duties.addresses += contact.addresses();
     duties.admitted |= contact.has_session();
-    duties.served |= contact.serves() && now < contact.last_answered() + 2 * kPollPeriod;
+    duties.served |=
+        contact.serves() && carriers_.empty() && now < contact.last_answered() + 2 * kPollPeriod;
   }
   egress_.set_duties(duties);
 }
 
 Instant Client::Impl::advance_contacts(Instant now) {
-  if (now < contacts_due_) return contacts_due_;
+  const std::vector<wire::Path> former = std::exchange(carriers_, neighbours_.carriers(now));
+  if (now < contacts_due_ && carriers_ == former) return contacts_due_;
+  for (Contact& contact : contacts_) contact.set_carriers(carriers_, now);
   update_budget(now);
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
@@ -452,7 +458,8 @@ Instant Client::Impl::advance_uplink(Instant now) {
 
 void Client::Impl::review_route(Instant now) {
   const std::optional<uint32_t> hops = neighbours_.hops(now);
-  const Ways ways{.relay = hops == 0, .neighbours = hops > 0};
+  const bool one_way = hops && neighbours_.one_way();
+  const Ways ways{.relay = hops == 0, .neighbours = hops > 0 && !one_way, .one_way = one_way};
   if (route_watch_.update(ways, freshness_.status(), now)) {
     context_.listener.on_route(*route_watch_.route());
   }

@@ -89,7 +89,8 @@ struct Memory {
   struct Relay {
     wire::RelayId id = 0;
     std::optional<wire::Session> ticket;
-    Bytes announcement;  // the one with most work
+    Bytes announcement;              // the one with most work
+    std::vector<uint64_t> vouchers;  // for one-way paths, by local address; 0 for none
   };
   struct Neighbour {
     wire::Endpoint address{};
@@ -265,7 +266,8 @@ class Client {
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.
   std::optional<ServingView> serving(Instant now) const;
-  // The serving clients between it and a relay: 0 if one answers it, nothing if there is no chain.
+  // The serving clients between it and a relay: 0 if it reaches one, 1 on a one-way path, and
+  // nothing if it has no way.
   std::optional<uint32_t> hops(Instant now) const;
   // Transactions given to send_ahead() that no relay has confirmed yet.
   size_t unsent_transactions() const;

@@ -2,6 +2,7 @@
 
 #include "client/timers.h"
 #include "transfer/coding/packer.h"
+#include "wire/carried.h"
 
 namespace tessera::client {
 namespace {
@@ -36,6 +37,15 @@ double left_by(Type type) {
                                                                                    : 0;
 }
 
+// The first datagram as this client sealed it. Empty for an upload, or for another's that it
+// carries.
+ByteView own_datagram(ByteView train, size_t stride) {
+  const ByteView first = train.first(std::min(stride, train.size()));
+  const std::optional<wire::Carried> carried = wire::Carried::split(first);
+  if (!carried) return first;
+  return carried->is_upload() || carried->head.way.carriers > 0 ? ByteView() : carried->rest;
+}
+
 }  // namespace
 
 Egress::Budget Egress::budget_for(const Duties& duties) {
@@ -45,10 +55,14 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   const double sweep = (paths + (addresses - paths) / kPeriodsPerSweep) / to_seconds(kPollPeriod) +
                        paths / to_seconds(duties.admitted ? kDoubtPeriod : kUrgentHelloPeriod);
   const double factor = duties.submits ? kSubmittersFactor : 1;
+  const auto carried = [&](size_t tried) {
+    return duties.seeks_carriers ? paths * static_cast<double>(std::min(tried, duties.neighbours))
+                                 : 0;
+  };
   const double chain =
       neighbours > 0 ? kChainPerS + (duties.served ? 0 : kPerNeighbourPerS * neighbours) : 0;
-  return {factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain,
-          factor * (kLeastDepth + 2 * addresses) + 3 * neighbours};
+  return {factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain + carried(kCarriersTried) / to_seconds(kPollPeriod),
+          factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + carried(kFirstCarriersTried)};
 }
 
 void Egress::set_duties(const Duties& duties) {
@@ -85,9 +99,9 @@ void Egress::set_time(Instant now) {
 }
 
 void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
-  if (is_question(train)) {
+  if (const ByteView own = own_datagram(train, stride); is_question(own)) {
     const size_t count = transfer::datagrams_in(train, stride);
-    const double most = budget_.depth - left_by(*wire::type_of(train));
+    const double most = budget_.depth - left_by(*wire::type_of(own));
     if (spent_ + static_cast<double>(count) > most) {
       dropped_ += count;
       return;

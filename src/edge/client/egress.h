@@ -8,7 +8,8 @@
 //    one sweep of every address. So the more is lost, the less is sent.
 // 4. Each kind leaves a part of the bucket to the next: probes and upkeep, then requests for
 //    data, then polls and questions about blocks, and last offers and the way through neighbours.
-// 5. Answers and block data are no questions. A SendQueue paces those.
+// 5. Answers and block data are no questions. A SendQueue paces those. Nor is what the client
+//    carries for others, which its Carrier rations.
 //
 // Invariant: over any time, the questions sent are at most the depth, plus the rate for that time,
 // plus the answers taken in it and the credit that was left from before.
@@ -25,9 +26,10 @@ class Egress final : public wire::Outbox {
     size_t relay_paths = 0;  // from each local address to each relay
     size_t addresses = 0;    // on those paths
     size_t neighbours = 0;
-    bool admitted = false;  // by some relay
-    bool served = false;    // A relay that hears half of the roster has answered lately.
-    bool submits = false;   // It is a pool, or has a block on its way.
+    bool seeks_carriers = false;  // It has no way but one-way paths.
+    bool admitted = false;        // by some relay
+    bool served = false;          // A relay that hears half of the roster has answered lately.
+    bool submits = false;         // It is a pool, or has a block on its way.
 
     bool operator==(const Duties&) const = default;
   };

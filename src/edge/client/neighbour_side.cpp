@@ -198,6 +198,44 @@ std::vector<neighbours::RelayPath> NeighbourSide::relay_paths(Instant /*now*/) c
   return paths;
 }
 
+// A relay that is not heard may still be reached, so with no better way it is sent to anyway.
+std::optional<neighbours::Hop> NeighbourSide::hop_toward(wire::RelayId relay, bool ipv4,
+                                                         Instant now) const {
+  if (index_of(relay) == parts_.contacts.size()) return std::nullopt;
+  const Contact& contact = parts_.contacts[index_of(relay)];
+  const auto cost = [&](const transfer::SourcePtr& source) {
+    return std::tuple(is_ipv4(source->channel.path.remote) != ipv4, !source->usable,
+                      source.get() != contact.best_source(now));
+  };
+  const auto best = std::ranges::min_element(contact.sources(), {}, cost);
+  const bool has_address = best != contact.sources().end() && !std::get<0>(cost(*best));
+  if (has_address && (*best)->usable && !contact.carrier_of(**best))
+    return neighbours::Hop{(*best)->channel.path, true};
+  if (has_address && (*best)->usable) return neighbours::Hop{*contact.carrier_of(**best)};
+  if (const Neighbour* guide = neighbours_.chain().guide())
+    return neighbours::Hop{guide->source->channel.path};
+  if (!has_address) return std::nullopt;
+  return neighbours::Hop{(*best)->channel.path, true};
+}
+
+bool NeighbourSide::one_way() const {
+  const auto is_carried = [](const Contact& contact) {
+    return std::ranges::any_of(contact.sources(), [&](const transfer::SourcePtr& source) {
+      return source->usable && contact.carrier_of(*source);
+    });
+  };
+  return std::ranges::none_of(parts_.contacts, &Contact::serves_directly) &&
+         std::ranges::any_of(parts_.contacts, is_carried);
+}
+
+std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
+  std::vector<wire::Path> carriers;
+  if (!one_way() && (now < direct_until() || !neighbours_.chain().fails(now))) return carriers;
+  for (const auto& member : neighbours_.neighbourhood().members())
+    carriers.push_back(member->source->channel.path);
+  return carriers;
+}
+
 Instant NeighbourSide::direct_until() const { return parts_.freshness.direct_until(); }
 
 void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant now) {
@@ -274,7 +312,8 @@ std::optional<ServingView> NeighbourSide::serving(Instant now) const {
 }
 
 std::optional<uint32_t> NeighbourSide::hops(Instant now) const {
-  return now < direct_until() ? 0 : neighbours_.chain().hops(now);
+  const std::optional<uint32_t> hops = now < direct_until() ? 0 : neighbours_.chain().hops(now);
+  return hops == 0 && one_way() ? 1 : hops;
 }
 
 // Those that did not answer last time are kept too: that may have been during an attack.

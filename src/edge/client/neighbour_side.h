@@ -55,12 +55,18 @@ class NeighbourSide final : neighbours::Host {
   std::vector<NeighbourView> views() const;
   std::optional<ServingView> serving(Instant now) const;
   std::optional<uint32_t> hops(Instant now) const;
+  // Some relay is reached by way of a neighbour that need not be heard, and none directly.
+  bool one_way() const;
+  // The neighbours that are to be tried for that. None while a relay or a chain serves.
+  std::vector<wire::Path> carriers(Instant now) const;
   std::vector<Memory::Neighbour> memory() const;
 
  private:
   class NeighbourTaker;
 
   std::vector<neighbours::RelayPath> relay_paths(Instant now) const override;
+  std::optional<neighbours::Hop> hop_toward(wire::RelayId relay, bool ipv4,
+                                            Instant now) const override;
   Instant direct_until() const override;
   bool upload_stalled(Instant now) const override { return parts_.submitter.stalled(now); }
   const ledger::Entry& tip() const override { return parts_.progress.tip(); }

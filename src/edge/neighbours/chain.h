@@ -42,6 +42,8 @@ class Chain {
   Neighbour* guide() const { return guide_; }
   // The serving clients on the way to a relay, while an attestation holds.
   std::optional<uint32_t> hops(Instant now) const;
+  // A search has had its time, and found nothing.
+  bool fails(Instant now) const { return now >= overdue_at(); }
 
  private:
   // What an answer is worth, the weightiest first.

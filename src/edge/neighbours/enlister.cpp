@@ -5,7 +5,7 @@ namespace tessera::neighbours {
 // Two renewals in a row may fail.
 constexpr Duration kRenewal = wire::kListingLife * 3 / 10;
 
-// A relay may challenge at each new tip, and anyone on the path may repeat that.
+// Anyone on the path may repeat a challenge.
 constexpr Duration kLeastAnswerGap = 20ms;
 
 constexpr Duration kTick = 500ms;

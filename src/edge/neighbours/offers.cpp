@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "wire/carried.h"
+
 namespace tessera::neighbours {
 namespace {
 
@@ -139,7 +141,9 @@ void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
 
 // The same one may come by several ways, and round a loop.
 void Offers::on_receipt(ByteView signed_receipt) {
-  const auto receipt = wire::peek<wire::Receipt>(signed_receipt);
+  auto receipt = wire::peek<wire::Receipt>(signed_receipt);
+  if (const auto rejection = wire::peek<wire::Rejection>(signed_receipt))
+    receipt = {rejection->relay, rejection->offered.header.hash(), rejection->nonce};
   if (!receipt) return;
   const Bytes bytes(signed_receipt.begin(), signed_receipt.end());
   for (Waiter& waiter : waiters_) {

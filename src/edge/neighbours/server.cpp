@@ -19,6 +19,8 @@ Server::Server(const Setup& setup, Chain& chain, const wire::Endpoint& address, 
 
 bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
   port.set_time(arrived);
+  if (const auto carried = wire::Carried::split(datagram))
+    return carrier_.receive(path, *carried, arrived);
   if (wire::type_of(datagram) == wire::Type::greet) {
     return port.on_greet(path, wire::unsealed_payload(datagram), arrived);
   }

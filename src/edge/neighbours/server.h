@@ -2,6 +2,7 @@
 // hands each message to the part that deals with it.
 #pragma once
 
+#include "neighbours/carrier.h"
 #include "neighbours/chain.h"
 #include "neighbours/enlister.h"
 #include "neighbours/offers.h"
@@ -33,6 +34,7 @@ class Server {
 
   const Setup& setup_;
   Chain& chain_;
+  Carrier carrier_{setup_, port};
   // Who was told that a block is not here. They are told when it comes, or a side block would wait
   // at each hop for the question to be repeated.
   boost::circular_buffer_space_optimized<std::pair<wire::Channel, ledger::Hash>> denied_{1024};

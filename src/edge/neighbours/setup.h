@@ -13,12 +13,20 @@ struct RelayPath {
   transfer::Source* source = nullptr;
 };
 
+// Where a datagram that is being carried goes next.
+struct Hop {
+  wire::Path path;
+  bool is_relay = false;
+};
+
 class Host {
  public:
   virtual ~Host() = default;
 
   // The paths on which a relay answers and advertises, the best first.
   virtual std::vector<RelayPath> relay_paths(Instant now) const = 0;
+  // Toward that relay's addresses of this family. Nothing if the roster has none.
+  virtual std::optional<Hop> hop_toward(wire::RelayId relay, bool ipv4, Instant now) const = 0;
   // From then on, unless it answers again, no relay that hears half of the roster is in reach.
   virtual Instant direct_until() const = 0;
   // Whether or not the relays answer, a block is not getting saved by way of them.

@@ -60,6 +60,10 @@ Bytes encode_memory(const client::Memory& memory) {
   append_plain(out, memory.confirmed_work);
   append_plain(out, static_cast<uint16_t>(memory.held.size()));
   for (const ledger::Hash& block : memory.held) append_plain(out, block);
+  for (const auto& relay : memory.relays) {
+    append_plain(out, static_cast<uint16_t>(relay.vouchers.size()));
+    for (const uint64_t voucher : relay.vouchers) append_plain(out, voucher);
+  }
   append_plain(out, checksum(out));
   return out;
 }
@@ -81,6 +85,11 @@ client::Memory decode_memory(ByteView bytes, const fs::path& path) {
     memory.confirmed_work = in.get<ledger::Work>();
     memory.held.resize(in.get<uint16_t>());
     for (ledger::Hash& block : memory.held) block = in.get<ledger::Hash>();
+  }
+  for (auto& relay : memory.relays) {
+    if (in.rest().size() <= sizeof(Checksum)) break;  // Version 0.2.0 ended here.
+    relay.vouchers.resize(in.get<uint16_t>());
+    for (uint64_t& voucher : relay.vouchers) voucher = in.get<uint64_t>();
   }
   in.get<Checksum>();
   if (!in.finished() || !intact(bytes)) throw damaged(path);

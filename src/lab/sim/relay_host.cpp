@@ -68,8 +68,12 @@ void RelayHost::preload() {
 }
 
 void RelayHost::receive_from_client(const wire::Path& path, const Packet& packet) {
-  if (wire::type_of(packet.bytes) == wire::Type::poll) world_.observer.polled(*this, packet.from);
-  if (!heeds_clients && wire::type_of(packet.bytes) == wire::Type::witness) return;
+  const wire::Delivery delivery = wire::Delivery::unwrap(path, packet.bytes);
+  const std::optional<wire::Type> type = wire::type_of(delivery.datagram);
+  if (type == wire::Type::poll)
+    world_.observer.polled(*this,
+                           world_.network.host_at(delivery.path.remote).value_or(packet.from));
+  if (!heeds_clients && type == wire::Type::witness) return;
   if (fastpath::is_for_slow_path(packet.bytes)) {
     if (witnesses_) return witnesses_->receive(path, packet.bytes, clock_.now());
     slow_process_.post_datagram([this, path, bytes = packet.bytes, arrived = clock_.now()] {

@@ -2,14 +2,14 @@
 
 #include <utility>
 
-#include "wire/channel.h"
+#include "wire/carried.h"
 
 namespace tessera::sim {
 namespace {
 
 bool is_bulk(wire::Type type) {
   using enum wire::Type;
-  return type == data || type == upload || type == tx_data || type == marked_tx_data;
+  return type == data || type == upload || type == carried_upload || type == tx_data || type == marked_tx_data;
 }
 
 }  // namespace
@@ -26,8 +26,10 @@ void SendMeter::send_train(const wire::Path& path, ByteView train, size_t stride
   const size_t datagrams = (train.size() + stride - 1) / stride;
   ++sends_[static_cast<size_t>(type)];
   datagrams_ += datagrams;
+  const auto carried = wire::Carried::split(train.first(std::min(stride, train.size())));
+  const bool serves = path.local == serving_local_ || (carried && carried->head.way.carriers > 0);
   if (!is_bulk(type))
-    charge(path.local == serving_local_ ? Sender::serving_port : own_, type, datagrams);
+    charge(serves ? Sender::serving_port : own_, type, datagrams);
   next_->send_train(path, train, stride);
 }
 

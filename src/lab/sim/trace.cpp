@@ -1,5 +1,6 @@
 #include "sim/trace.h"
 
+#include "wire/carried.h"
 #include "wire/neighbour_messages.h"
 
 namespace tessera::sim {
@@ -139,6 +140,10 @@ std::string describe_neighbourly(Type type, ByteView payload) {
 
 std::string describe_sealed(Type type, ByteView payload) {
   switch (type) {
+    case Type::ask_voucher:
+      return "ask-voucher";
+    case Type::voucher:
+      return "voucher";
     case Type::welcome:
       return "welcome";
     case Type::poll:
@@ -187,6 +192,11 @@ std::string describe(ByteView datagram) {
   if (type == Type::greeting) return "greeting";
   if (type == Type::join) return "join";
   if (type == Type::data) return say_data("data", unsealed_payload(datagram));
+  if (const auto carried = Carried::split(datagram)) {
+    const auto inner = Sealed::split(carried->rest);
+    const bool readable = inner && !carried->is_upload();
+    return fmt::format("for r{}: {}", carried->head.way.relay, readable ? describe_sealed(inner->type(), inner->payload) : "data");
+  }
   const auto sealed = Sealed::split(datagram);
   return type && sealed ? describe_sealed(*type, sealed->payload) : "garbage";
 }

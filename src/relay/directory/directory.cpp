@@ -91,14 +91,13 @@ void Directory::set_map(std::shared_ptr<const AsMap> map) {
   for (const auto& [network, servers] : networks_) enter(network);
 }
 
-std::optional<Directory::Listed> Directory::add(const wire::Endpoint& port, uint64_t owner,
-                                                uint32_t mbit, Instant now) {
+bool Directory::add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now) {
   const Network network = network_of(port);
-  if (size_ == kMostServers && !networks_.contains(network)) return std::nullopt;
+  if (size_ == kMostServers && !networks_.contains(network)) return false;
   std::vector<Server>& servers = networks_[network];
   auto server = std::ranges::find(servers, port, &Server::port);
   if (server == servers.end()) {
-    if (size_ == kMostServers || servers.size() == kMostInNetwork) return std::nullopt;
+    if (size_ == kMostServers || servers.size() == kMostInNetwork) return false;
     if (servers.empty()) enter(network);
     server = servers.insert(server, {.port = port, .listed = now});
     ++size_;
@@ -107,8 +106,7 @@ std::optional<Directory::Listed> Directory::add(const wire::Endpoint& port, uint
   total_mbit_ = total_mbit_ - std::exchange(server->mbit, mbit) + mbit;
   server->owner = owner;
   server->expires = now + wire::kListingLife;
-  const uint64_t as = place_of_as(network);
-  return Listed{server->listed, as, ring_for(network).at(as).size()};
+  return true;
 }
 
 template <class Predicate>

@@ -26,13 +26,8 @@ class Directory {
   void set_map(std::shared_ptr<const AsMap> map);
 
   // Lists the port, or renews it, for wire::kListingLife. `owner` is the id of its client.
-  // Nothing if there is no room.
-  struct Listed {
-    Instant since;
-    uint64_t as = 0;      // a keyed hash of it
-    size_t networks = 0;  // in which that AS has servers
-  };
-  std::optional<Listed> add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now);
+  // False if there is no room.
+  bool add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now);
   // Call about once a second.
   void sweep(Instant now);
 

@@ -68,8 +68,8 @@ class FastPath::Impl {
         seniority_(setup, now, wall),
         scheduler_(setup) {}
 
-  Verdict receive(ByteView datagram, const Visit& visit) {
-    const Verdict verdict = dispatch(datagram, visit);
+  Verdict receive(const wire::Delivery& delivery, const Visit& visit) {
+    const Verdict verdict = dispatch(delivery, visit);
     state_.verdicts.add(verdict);
     seniority_.review(visit.now);
     return verdict;
@@ -109,18 +109,22 @@ class FastPath::Impl {
     send(visit, channel.seal(buffer, message));
   }
 
-  Verdict dispatch(ByteView datagram, const Visit& visit) {
+  Verdict dispatch(const wire::Delivery& delivery, const Visit& visit) {
+    const ByteView datagram = delivery.datagram;
     if (!wire::type_of(datagram)) return Verdict::malformed;
     const auto type = static_cast<Type>(datagram[1]);
+    if (delivery.voucher && (type == Type::hello || type == Type::join))
+      return Verdict::misdirected;
     if (type == Type::hello) return on_hello(wire::unsealed_payload(datagram), visit);
     if (type == Type::join) return on_join(wire::unsealed_payload(datagram), visit);
     if (type != Type::poll && type != Type::request) return Verdict::misdirected;
 
     const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
     if (!sealed) return Verdict::malformed;
-    const std::optional<Sender> sender = keyring_.open(*sealed, visit.path.remote, visit.now);
+    const std::optional<Sender> sender = keyring_.open_delivered(*sealed, delivery, visit.now);
     if (!sender) return Verdict::forged;
     if (sender->kind == Sender::Kind::peer) return Verdict::misdirected;
+    if (!sender->vouched) return Verdict::unproven;
     if (sender->kind == Sender::Kind::node)
       seniority_.witness(sender->session.credential, visit.now);
     return type == Type::poll ? on_poll(sealed->payload, *sender, visit)
@@ -286,7 +290,8 @@ FastPath::~FastPath() = default;
 
 Verdict FastPath::receive(const wire::Path& path, ByteView datagram, Instant now,
                           wire::Outbox& outbox) {
-  return impl_->receive(datagram, {path, now, outbox});
+  const wire::Delivery delivery = wire::Delivery::unwrap(path, datagram);
+  return impl_->receive(delivery, {delivery.path, now, outbox});
 }
 
 Instant FastPath::serve(Instant now, wire::Outbox& outbox, transfer::TrainBuffer& buffer) {

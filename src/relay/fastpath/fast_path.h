@@ -37,6 +37,8 @@ struct Setup {
 
 // Whether a datagram on a client port is for the slow path.
 inline bool is_for_slow_path(ByteView datagram) {
+  const auto carried = wire::Carried::split(datagram);
+  if (carried && !carried->is_upload()) datagram = carried->rest;
   return datagram.size() >= 2 && wire::is_slow_path_type(datagram[1]);
 }
 

@@ -11,6 +11,13 @@ using wire::SecretKey;
 
 uint64_t tick_of(Instant now) { return wire::tick_at(now.time_since_epoch().count()); }
 
+// The port is left out, since a restart or a NAT changes it. The length keeps it apart from
+// secrets.
+uint64_t make_voucher(const KeyTable::Master& master, const wire::Endpoint& host, uint64_t id) {
+  wire::SipHash hash(master.secret);
+  return hash.add(address_word(host, 0)).add(address_word(host, 1)).add(id).finish(24) | 1;
+}
+
 // The distinct keys, with the one that signs first.
 std::vector<SecretKey> order_keys(const wire::Roster& roster, wire::RelayId id,
                                   std::span<const SecretKey> keys) {
@@ -115,6 +122,24 @@ std::optional<Sender> Keyring::open(const wire::Sealed& sealed, const wire::Endp
   if (!sender || !sealed.authentic(sender->session.secret)) return std::nullopt;
   sender->proven = accepts(sealed.envelope.pass, from, credential.id, now);
   return sender;
+}
+
+std::optional<Sender> Keyring::open_delivered(const wire::Sealed& sealed,
+                                              const wire::Delivery& delivery, Instant now) const {
+  std::optional<Sender> sender = open(sealed, delivery.path.remote, now);
+  if (!sender || !delivery.voucher) return sender;
+  sender->vouched = keys_.read([&](const Keys& keys) {
+    return std::ranges::any_of(keys.table.masters, [&](const KeyTable::Master& master) {
+      return master.epoch != 0 &&
+             make_voucher(master, delivery.path.remote, sealed.envelope.id) == delivery.voucher;
+    });
+  });
+  sender->proven &= sender->vouched;
+  return sender;
+}
+
+uint64_t Keyring::voucher_for(const wire::Endpoint& host, uint64_t id) const {
+  return make_voucher(keys_.read([](const Keys& keys) { return keys.table.masters[0]; }), host, id);
 }
 
 wire::Pass Keyring::pass_for(const wire::Endpoint& from, uint64_t id, Instant now) const {

@@ -6,7 +6,7 @@
 
 #include "fastpath/key_table.h"
 #include "fastpath/published.h"
-#include "wire/channel.h"
+#include "wire/carried.h"
 
 namespace tessera::fastpath {
 
@@ -16,6 +16,7 @@ struct Sender {
   Kind kind = Kind::node;
   uint16_t member = 0;  // pool index or relay id
   bool proven = false;  // its pass is valid for the address that it sends from
+  bool vouched = true;  // False if it was carried, and names a host that it has never proven.
 };
 
 class Keyring {
@@ -30,6 +31,12 @@ class Keyring {
   // Nothing if the datagram is forged, from an unknown sender, or marked as meant for a client.
   std::optional<Sender> open(const wire::Sealed& sealed, const wire::Endpoint& from,
                              Instant now) const;
+
+  // The same for what may have been carried.
+  std::optional<Sender> open_delivered(const wire::Sealed& sealed, const wire::Delivery& delivery,
+                                       Instant now) const;
+  // That the session with this id has proven this host. It outlives a restart, and is never 0.
+  uint64_t voucher_for(const wire::Endpoint& host, uint64_t id) const;
 
   // With `id` 0, a cookie.
   wire::Pass pass_for(const wire::Endpoint& from, uint64_t id, Instant now) const;

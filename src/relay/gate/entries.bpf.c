@@ -18,7 +18,7 @@ struct four_words {
   __u64 of[4];
 };
 
-__u64 packet_mac_body(void* buffer, __u64 k0, __u64 k1);
+__u64 packet_mac_body(void* buffer, __u64 k0, __u64 k1, __u32 start);
 __u64 frame_mac_body(void* buffer, __u64 k0, __u64 k1, __u32 start, __u32 size);
 int over_share_body(void* payer, void* tariff, __u64 now);
 int find_sender_body(void* envelope, void* secret);
@@ -30,8 +30,8 @@ int guard_interface_body(void* buffer);
 #define GLOBAL __attribute__((noinline))
 #define PROGRAM __attribute__((section("socket")))
 
-GLOBAL __u64 packet_mac(struct __sk_buff* buffer, __u64 k0, __u64 k1) {
-  return packet_mac_body(buffer, k0, k1);
+GLOBAL __u64 packet_mac(struct __sk_buff* buffer, __u64 k0, __u64 k1, __u32 start) {
+  return packet_mac_body(buffer, k0, k1, start);
 }
 GLOBAL __u64 frame_mac(struct xdp_md* buffer, __u64 k0, __u64 k1, __u32 start, __u32 size) {
   return frame_mac_body(buffer, k0, k1, start, size);

@@ -6,6 +6,9 @@
 // that has not been seen is charged, so nobody can spend another's share. `guard_mesh` lets in
 // genuine datagrams of the roster's relays.
 //
+// What neighbours have carried is judged as if it had come from the address that it names, which
+// anyone could forge anyway. So it is charged to whoever sealed it, and never to a carrier.
+//
 // `guard_interface` runs the same checks in a network card's driver (XDP), and changes nothing. It
 // only drops sooner what the other two would drop, so a datagram that it cannot parse loses
 // nothing.
@@ -69,24 +72,32 @@ void route(Claim& claim, Account account, bool pool, bool senior) {
     claim.tariff = pool ? rate(1600, 8192) : rate(100, 512);
   } else {
     claim.overflow = Queue::slow_crowd;
-    claim.queue = pool ? Queue::slow_pools : senior ? Queue::slow_nodes : Queue::slow_crowd;
+    claim.queue = pool                         ? Queue::slow_pools
+                  : senior && account == kSlow ? Queue::slow_nodes
+                                               : Queue::slow_crowd;
     claim.tariff = pool ? rate(200'000, 16'384) : rate(200, 1024);
   }
 }
 
-// Checks all that needs no secret of the sender's.
+// Checks all that needs no secret of the sender's, and takes off a carrier's head.
 template <class Datagram>
-Verdict read_claim(const Datagram& packet, uint64_t now, Claim& claim) {
+Verdict read_claim(Datagram& packet, uint64_t now, Claim& claim) {
   const wire::Envelope& envelope = claim.envelope;
   if (read_envelope(packet, claim.envelope) != Verdict::accepted) return Verdict::malformed;
+  const bool carried = static_cast<Type>(envelope.type) == Type::carried;
+  if (carried) {
+    packet.read(offsetof(wire::CarriedHead, from), claim.payer.from);
+    packet.skip(sizeof(wire::CarriedHead));
+    if (read_envelope(packet, claim.envelope) != Verdict::accepted) return Verdict::malformed;
+  }
   const auto type = static_cast<Type>(envelope.type);
   claim.queue = claim.overflow = Queue::hellos;
-  if (type == Type::hello) return Verdict::accepted;
+  if (type == Type::hello && !carried) return Verdict::accepted;
   const bool slow = wire::is_slow_path_type(envelope.type);
-  const bool join = type == Type::join;
+  const bool join = type == Type::join && !carried;
   if (!slow && !join && type != Type::poll && type != Type::request) return Verdict::misdirected;
 
-  claim.payer.from = packet.source();
+  if (!carried) claim.payer.from = packet.source();
   claim.payer.id = join ? envelope.pass : envelope.id;
   claim.payer.proven = wire::pass_is_valid(envelope.pass, state.pass_key, claim.payer.from,
                                            join ? 0 : envelope.id, wire::tick_at(now));
@@ -95,7 +106,7 @@ Verdict read_claim(const Datagram& packet, uint64_t now, Claim& claim) {
   Account account = kUnproven;
   if (claim.payer.proven) {
     account = join ? kJoins : slow ? kSlow : type == Type::poll ? kPolls : kRequests;
-  } else if (pool && wire::may_be_blind(type)) {
+  } else if (wire::may_be_blind(type, pool)) {
     account = kBlind;
   } else if (type != Type::poll) {
     return Verdict::unproven;
@@ -114,8 +125,9 @@ int find_sender(const wire::Envelope* envelope, wire::Secret* secret);
 static_assert(sizeof(fastpath::Payer) == 32 && sizeof(fastpath::Tariff) == 24 &&
               sizeof(wire::Envelope) == 24);
 
-[[gnu::always_inline]] uint64_t packet_mac_body(__sk_buff* buffer, uint64_t k0, uint64_t k1) {
-  return checked_mac(Packet(buffer, kUdpHeaderBytes), {k0, k1});
+[[gnu::always_inline]] uint64_t packet_mac_body(__sk_buff* buffer, uint64_t k0, uint64_t k1,
+                                                uint32_t start) {
+  return checked_mac(Packet(buffer, start), {k0, k1});
 }
 
 [[gnu::always_inline]] uint64_t frame_mac_body(xdp_md* buffer, uint64_t k0, uint64_t k1,
@@ -217,7 +229,7 @@ bool within_budget(Queue queue, uint64_t now) {
 }
 
 template <class Datagram>
-Verdict judge_client(const Datagram& packet) {
+Verdict judge_client(Datagram packet) {
   if (packet.size() > wire::kMaxDatagram) return Verdict::malformed;
   const uint64_t now = now_ns();
   Claim claim{};
@@ -292,7 +304,8 @@ extern "C" {
 [[gnu::always_inline]] int steer_body(__sk_buff* buffer) {
   const uint64_t now = now_ns();
   Claim claim{};
-  const Verdict form = read_claim(Packet(buffer, 0), now, claim);
+  Packet packet(buffer, 0);
+  const Verdict form = read_claim(packet, now, claim);
   if (form != Verdict::accepted || claim.queue == Queue::hellos) {
     return static_cast<int>(Queue::hellos);
   }

@@ -137,14 +137,17 @@ void steer_by_type(SocketGroup group) {
   };
   // clang-format off
   std::array code = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LDX | BPF_IMM, 0),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(wire::Envelope, type)),
+      next_if(Type::carried), BPF_STMT(BPF_LDX | BPF_IMM, sizeof(wire::CarriedHead)),
+      BPF_STMT(BPF_LD | BPF_B | BPF_IND, offsetof(wire::Envelope, type)),
       next_if(Type::join), choose(Queue::joins),
       next_if(Type::poll), choose(Queue::polls),
       next_if(Type::request), choose(Queue::requests),
       BPF_STMT(BPF_ALU | BPF_AND | BPF_K, wire::kSlowPathMask),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint32_t>(Type::subscribe), 1, 0),
       choose(Queue::hellos),
-      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(wire::Envelope, epoch)),
+      BPF_STMT(BPF_LD | BPF_H | BPF_IND, offsetof(wire::Envelope, epoch)),
       next_if(0), choose(Queue::slow_pools),
       choose(Queue::slow_nodes),
   });

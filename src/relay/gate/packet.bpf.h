@@ -22,7 +22,7 @@ inline constexpr uint32_t kIpv4AddressAt = 12;
 inline constexpr uint32_t kIpv6AddressAt = 8;
 
 // entries.bpf.c defines these round checked_mac(), and has the reason.
-extern "C" uint64_t packet_mac(__sk_buff* buffer, uint64_t k0, uint64_t k1);
+extern "C" uint64_t packet_mac(__sk_buff* buffer, uint64_t k0, uint64_t k1, uint32_t start);
 extern "C" uint64_t frame_mac(xdp_md* buffer, uint64_t k0, uint64_t k1, uint32_t start,
                               uint32_t size);
 
@@ -37,8 +37,9 @@ class Packet {
 
   uint32_t size() const { return buffer_->len - start_; }
   uint64_t mac(const wire::Secret& secret) const {
-    return packet_mac(buffer_, secret.k0, secret.k1);
+    return packet_mac(buffer_, secret.k0, secret.k1, start_);
   }
+  void skip(uint32_t bytes) { start_ += bytes; }
 
   template <class T>
   bool read(uint32_t at, T& out) const {
@@ -119,6 +120,10 @@ class Frame {
   uint32_t size() const { return size_; }
   uint64_t mac(const wire::Secret& secret) const {
     return frame_mac(buffer_, secret.k0, secret.k1, start_, size_);
+  }
+  void skip(uint32_t bytes) {
+    start_ += bytes;
+    size_ -= bytes;
   }
   const wire::Endpoint& source() const { return from_; }
   const wire::Endpoint& destination() const { return to_; }

@@ -19,7 +19,7 @@ enum class Queue : uint8_t {
   // The slow path reads these.
   slow_pools,
   slow_nodes,
-  slow_crowd,  // juniors, and senders that have had their share
+  slow_crowd,  // juniors, senders that have had their share, and nodes' uploads without a pass
 };
 inline constexpr size_t kQueues = 10;
 

@@ -35,7 +35,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Impl(Setup setup, Instant now);
 
   // Both return the reason for which the datagram was dropped, if it was.
-  std::string_view from_client(const wire::Path& path, ByteView datagram, Instant now);
+  std::string_view from_client(const wire::Delivery& delivery, Instant now);
   // Without a path, it came by a detour.
   std::string_view from_peer(ByteView datagram, const wire::Path* path, Instant now);
   Instant advance(Instant now, WallTime wall);
@@ -148,7 +148,6 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
   tracker_.poke();
   if (&entry == &inventory_.tip()) {
     tip_moved_ = now;
-    listing_.on_new_tip(arrival.prepared);
     announcer_.on_new_tip(std::move(arrival));
   } else if (entry.work == inventory_.tip().work) {
     announcer_.on_rival(std::move(arrival), entry.height);
@@ -185,14 +184,15 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       });
 }
 
-std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView datagram,
-                                             Instant now) {
-  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Instant now) {
+  const wire::Path& path = delivery.path;
+  const std::optional<wire::Sealed> sealed = wire::Sealed::split(delivery.datagram);
   if (!sealed) return "malformed";
-  const std::optional<fastpath::Sender> sender = context_.keyring.open(*sealed, path.remote, now);
+  const std::optional<fastpath::Sender> sender =
+      context_.keyring.open_delivered(*sealed, delivery, now);
   if (!sender || sender->kind == SenderKind::peer) return "forged";
   const bool pool = sender->kind == SenderKind::pool;
-  if (!sender->proven && !(pool && wire::may_be_blind(sealed->type()))) return "unproven";
+  if (!sender->proven && !wire::may_be_blind(sealed->type(), pool)) return "unproven";
   if (is_costly_repeat(*sealed)) return "repeated";
   if (pool && sender->proven) pools_.on_heard(sender->member, now);
 
@@ -231,6 +231,10 @@ std::string_view SlowPath::Impl::from_client(const wire::Path& path, ByteView da
           },
           [&](const wire::AskCheckpoint& ask) {
             headers_.answer(channel, certifier_.certificate(), ask, now);
+          },
+          [&](const wire::AskVoucher& ask) {
+            channel.send(wire::Voucher{
+                ask.path, context_.keyring.voucher_for(path.remote, sealed->envelope.id)});
           },
           [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
           [&](const wire::Follow& follow) { subscribers_.on_follow(channel, pool, follow, now); },
@@ -315,8 +319,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
   receipts_.advance(now);
-  next = std::min({next, listing_.advance(now),
-                   attester_.advance(announcer_.current(), announcer_.awaited(), now)});
+  listing_.advance(now);
+  next = std::min(next, attester_.advance(announcer_.current(), announcer_.awaited(), now));
   if (!context_.port.strained(now) && !subscribers_.pushing() && !quarantine_.validating()) {
     const uint64_t edition = forecast_.edition();
     next = std::min(next, forecast_.advance(subscribers_.followers() > 0, now));
@@ -375,7 +379,7 @@ SlowPath::SlowPath(Setup setup, Instant now)
 SlowPath::~SlowPath() = default;
 
 void SlowPath::receive_from_client(const wire::Path& path, ByteView datagram, Instant arrived) {
-  impl_->count_drop(impl_->from_client(path, datagram, arrived));
+  impl_->count_drop(impl_->from_client(wire::Delivery::unwrap(path, datagram), arrived));
 }
 
 void SlowPath::receive_from_peer(const wire::Path& path, ByteView datagram, Instant arrived) {

@@ -40,7 +40,7 @@ TEST_F(StateTest, KeepsEverythingAndKeepsTicketsPrivate) {
     advance(state, 3);
     state.log().add(chain[3]->header());
     state.save({.complete = chain[1]->hash(),
-                .relays = {{3, ticket, {1, 2, 3}}, {.id = 4}},
+                .relays = {{3, ticket, {1, 2, 3}, {0, 77}}, {.id = 4}},
                 .downlink_bytes_per_s = 125e6});
   }
   const State state(directory, roster);
@@ -50,6 +50,7 @@ TEST_F(StateTest, KeepsEverythingAndKeepsTicketsPrivate) {
   EXPECT_EQ(state.memory().downlink_bytes_per_s, 125e6);
   ASSERT_EQ(state.memory().relays.size(), 1) << "relay 4 is not on the roster";
   EXPECT_EQ(state.memory().relays[0].ticket->secret.k1, 11);
+  EXPECT_EQ(state.memory().relays[0].vouchers, (std::vector<uint64_t>{0, 77}));
   EXPECT_EQ(state.memory().relays[0].announcement, (Bytes{1, 2, 3}));
   EXPECT_EQ(status(directory / "memory").permissions(),
             std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);

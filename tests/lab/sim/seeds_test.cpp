@@ -36,7 +36,7 @@ TEST_P(Seeds, KeepEveryPromiseAlongChains) {
 }
 
 TEST_P(Seeds, KeepEveryPromiseToPoolsWithHiddenAddresses) {
-  constexpr uint64_t kCount = (kSeedsPerBatch + 19) / 20;
+  constexpr uint64_t kCount = (kSeedsPerBatch + 9) / 10;
   for (uint64_t seed = GetParam() * kCount; seed < (GetParam() + 1) * kCount; ++seed) {
     for (const Violation& violation : run_seed(seed, {}, Family::pools).violations)
       ADD_FAILURE() << violation << "\nTo see why: tessera-sim --pools --packets --seed " << seed;

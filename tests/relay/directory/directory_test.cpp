@@ -24,7 +24,7 @@ class DirectoryTest : public testing::Test {
       text += fmt::format("20.{0}.0.0 16 {0}\n40.{0}.0.0 16 {0}\n", as);
     directory.set_map(std::make_shared<AsMap>(AsMap::read(std::array{folder.write("map", text)})));
   }
-  bool add(const Endpoint& port) { return directory.add(port, ++owners, 200, now).has_value(); }
+  bool add(const Endpoint& port) { return directory.add(port, ++owners, 200, now); }
   wire::NeighbourList sample(const Endpoint& asker, uint64_t id = 0) const {
     wire::NeighbourList list;
     directory.sample(asker, id, list, now);

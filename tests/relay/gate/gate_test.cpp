@@ -121,12 +121,13 @@ class GateTest : public testing::TestWithParam<const char*>, protected fastpath:
   // What the relay's two halves make of a datagram without the gate.
   Verdict in_user_space(ByteView datagram) {
     if (!fastpath::is_for_slow_path(datagram)) return judge(here, datagram);
-    const auto sealed = wire::Sealed::split(datagram);
+    const wire::Delivery delivery = wire::Delivery::unwrap({here}, datagram);
+    const auto sealed = wire::Sealed::split(delivery.datagram);
     if (!sealed) return Verdict::malformed;
-    const auto sender = keyring->open(*sealed, here, now);
+    const auto sender = keyring->open_delivered(*sealed, delivery, now);
     if (!sender) return Verdict::forged;
     if (sender->kind == fastpath::SenderKind::peer) return Verdict::misdirected;
-    const bool blind = sender->kind == fastpath::SenderKind::pool && may_be_blind(sealed->type());
+    const bool blind = may_be_blind(sealed->type(), sender->kind == fastpath::SenderKind::pool);
     return sender->proven || blind ? Verdict::accepted : Verdict::unproven;
   }
 
@@ -156,6 +157,19 @@ Bytes with_byte(Bytes bytes, size_t at, uint8_t value) {
   return bytes;
 }
 
+Bytes carried_from(const wire::Endpoint& from, ByteView sealed, uint64_t voucher = 0) {
+  wire::Carried carried = wire::Carried::of(sealed, 0, voucher);
+  carried.head.from = from;
+  wire::DatagramBuffer buffer;
+  const ByteView bytes = carried.for_relay(buffer);
+  return {bytes.begin(), bytes.end()};
+}
+struct Upload {
+  static constexpr wire::Type kType = wire::Type::upload;
+  wire::DataHeader header;
+  TESSERA_FIELDS(header)
+};
+
 TEST_P(GateTest, AgreesWithXdpAndUserSpaceOnATableOfDatagrams) {
   Caller pool = member(pool_key, here);
   Caller peer = member(peer_key, here);
@@ -170,8 +184,24 @@ TEST_P(GateTest, AgreesWithXdpAndUserSpaceOnATableOfDatagrams) {
   const wire::Poll poll;
   const wire::Request request;
   const wire::Subscribe subscribe;
+  Caller afar = senior;
+  ++afar.address.address[15];
+  afar.pass = keyring->pass_for(afar.address, afar.session.credential.id, now);
+  const auto carried = [&](const Bytes& sealed) {
+    return carried_from(afar.address, sealed,
+                        keyring->voucher_for(afar.address, afar.session.credential.id));
+  };
 
   const std::vector<std::pair<Bytes, Outcome>> table{
+      {carried(afar.seal(poll)), into(Queue::polls)},
+      {carried(afar.seal(request)), into(Queue::requests)},
+      {carried(afar.seal(subscribe)), into(Queue::slow_nodes)},
+      {carried(without_pass(afar).seal(wire::Poll{1})), into(Queue::unproven)},
+      {carried(senior.seal(wire::Request{.token = 1})), {Verdict::unproven}},
+      {carried(without_secret(afar).seal(poll)), {Verdict::forged}},
+      {carried(hello), {Verdict::misdirected}},
+      {carried(join), {Verdict::misdirected}},
+      {without_pass(senior).seal(Upload{}), into(Queue::slow_crowd)},
       {hello, into(Queue::hellos)},
       {join, into(Queue::joins)},
       {senior.seal(poll), into(Queue::polls)},
@@ -325,14 +355,18 @@ TEST(SteerByType, SortsWithoutAGate) {
   steer_by_type(port.group);
   Caller pool{};
   Caller node{.session = {.credential = {.epoch = 256}}};
-  std::vector<std::pair<Bytes, Queue>> table{{framed(wire::Hello{}), Queue::hellos},
-                                             {framed(wire::Join{}), Queue::joins},
-                                             {node.seal(wire::Poll{}), Queue::polls},
-                                             {pool.seal(wire::Request{}), Queue::requests},
-                                             {node.seal(wire::Subscribe{}), Queue::slow_nodes},
-                                             {pool.seal(wire::TxData{}), Queue::slow_pools},
-                                             {Bytes(1), Queue::hellos}};
+  std::vector<std::pair<Bytes, Queue>> table{
+      {framed(wire::Hello{}), Queue::hellos},
+      {framed(wire::Join{}), Queue::joins},
+      {node.seal(wire::Poll{}), Queue::polls},
+      {pool.seal(wire::Request{}), Queue::requests},
+      {node.seal(wire::Subscribe{}), Queue::slow_nodes},
+      {pool.seal(wire::TxData{}), Queue::slow_pools},
+      {carried_from({}, node.seal(wire::Poll{})), Queue::polls},
+      {carried_from({}, pool.seal(wire::Offer{})), Queue::slow_pools},
+      {Bytes(1), Queue::hellos}};
   for (uint8_t type = 0x20; type != 0; ++type) {
+    if (type == static_cast<uint8_t>(wire::Type::carried)) continue;
     Bytes datagram = node.seal(wire::Subscribe{});
     datagram[offsetof(wire::Envelope, type)] = type;
     table.emplace_back(datagram, wire::is_slow_path_type(type) ? Queue::slow_nodes : Queue::hellos);

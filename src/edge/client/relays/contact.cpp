@@ -55,13 +55,7 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, const Memory:
     // Clients spread over the prefixes, so that taking one of them moves few.
     const size_t first = count > 2 ? context.entropy.word() % count : 0;
     for (size_t i = 0; i < std::min<size_t>(count, 2) && sources_.size() < kMostPaths; ++i) {
-      const wire::Channel channel{.outbox = &context.outbox,
-                                  .path = routes_.back(),
-                                  .counter = static_cast<uint32_t>(context.entropy.word())};
-      sources_.push_back(
-          std::make_shared<transfer::Source>(transfer::Source{channel, context.downlink}));
-      polling_.push_back(
-          {.poll_at = now, .phase = now + context.entropy.below(kPollPeriod), .spare = i > 0});
+      add_path(i > 0, memory, now);
       move_to(sources_.size() - 1, first + i);
     }
   }
@@ -73,6 +67,51 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, const Memory:
     highest_ = highest;
     heard_work_ = announcement->holdings.work;
   }
+}
+
+void Contact::add_path(bool spare, const Memory::Relay& memory, Instant now) {
+  const uint16_t local = routes_.back().local;
+  const auto counter = static_cast<uint32_t>(context_.entropy.word());
+  const uint64_t voucher = local < memory.vouchers.size() ? memory.vouchers[local] : 0;
+  // A download may keep the source for longer than the contact lasts.
+  const auto both = std::make_shared<std::pair<transfer::Source, OneWay>>(
+      transfer::Source{{.path = routes_.back(), .counter = counter}, context_.downlink},
+      OneWay(context_.outbox, id(), voucher, counter));
+  both->first.channel.outbox = &both->second.outbox();
+  sources_.emplace_back(both, &both->first);
+  polling_.push_back({.poll_at = now,
+                      .phase = now + context_.entropy.below(kPollPeriod),
+                      .spare = spare,
+                      .one_way = spare ? nullptr : &both->second});
+}
+
+OneWay* Contact::one_way_of(const transfer::Source& path) const {
+  const auto found = std::ranges::find(sources_, &path, &transfer::SourcePtr::get);
+  return polling_[found - sources_.begin()].one_way;
+}
+
+std::optional<wire::Path> Contact::carrier_of(const transfer::Source& path) const {
+  const OneWay* one_way = one_way_of(path);
+  return one_way != nullptr ? one_way->carrier() : std::nullopt;
+}
+
+void Contact::set_carriers(std::span<const wire::Path> carriers, Instant now) {
+  for (size_t path = 0; path < sources_.size(); ++path) {
+    Polling& polling = polling_[path];
+    if (polling.one_way == nullptr) continue;
+    std::vector<wire::Path> own;
+    std::ranges::copy_if(carriers, std::back_inserter(own), [&](const wire::Path& carrier) {
+      return carrier.local == sources_[path]->channel.path.local;
+    });
+    if (!polling.one_way->set_candidates(std::move(own))) continue;
+    polling.poll_at = std::min(polling.poll_at, now);
+    due_ = kLongAgo;
+  }
+}
+
+void Contact::on_voucher(const wire::Sealed& sealed, const wire::Voucher& voucher) {
+  if (voucher.path < polling_.size() && polling_[voucher.path].one_way != nullptr)
+    polling_[voucher.path].one_way->on_voucher(voucher.voucher, sealed.envelope.id);
 }
 
 std::span<const wire::Path> Contact::remotes_of(size_t path) const {
@@ -87,6 +126,10 @@ void Contact::move_to(size_t path, size_t address) {
 }
 
 bool Contact::follow(const wire::RosterRelay& relay) {
+  for (const Polling& polling : polling_) {
+    if (polling.one_way != nullptr && relay.keys.current != relay_.keys.current)
+      polling.one_way->doubt_voucher();
+  }
   const bool same_paths = std::exchange(relay_, relay).addresses == relay.addresses;
   return identity_.set_keys(relay.keys, context_.options.pool_key) && same_paths &&
          (highest_.empty() ||
@@ -201,6 +244,33 @@ bool Contact::is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, I
   return answer != Identity::Answer::aside;
 }
 
+// The path goes on by the way that the answered poll took.
+void Contact::follow_answer(size_t path, size_t address, const wire::PollReply& reply) {
+  const Polling& polling = polling_[path];
+  if (OneWay* one_way = polling.one_way) {
+    const bool was_carried = one_way->carrier().has_value();
+    if (one_way->on_answer(reply.nonce) != was_carried) subscribed_on_ = nullptr;
+    wire::Channel& channel = sources_[path]->channel;
+    if (reply.state == wire::PollReply::State::unproven) {
+      one_way->doubt_voucher();
+    } else if (one_way->needs_voucher(channel.session)) {
+      channel.send(wire::AskVoucher{static_cast<uint8_t>(path)});
+    }
+    if (one_way->carrier()) return;
+  }
+  if (address != polling.address) {
+    move_to(path, address);
+    subscribed_on_ = nullptr;
+  }
+  // Two paths to one address would be no spare.
+  const size_t lead = path - (polling.spare ? 1 : 0);
+  if (remotes_of(path).size() > 1 && lead + 1 < polling_.size() && polling_[lead + 1].spare &&
+      polling_[lead].address == polling_[lead + 1].address) {
+    move_to(lead + 1, polling_[lead].address + 1U);
+    polling_[lead + 1].answered = kLongAgo;
+  }
+}
+
 bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply,
                             Instant arrived) {
   using State = wire::PollReply::State;
@@ -214,17 +284,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   Polling& polling = polling_[path];
   transfer::Source& source = *sources_[path];
   source.channel.pass = reply.pass;
-  if (address != polling.address) {
-    move_to(path, address);
-    subscribed_on_ = nullptr;
-  }
-  // Two paths to one address would be no spare.
-  const size_t lead = path - (polling.spare ? 1 : 0);
-  if (remotes_of(path).size() > 1 && lead + 1 < polling_.size() && polling_[lead + 1].spare &&
-      polling_[lead].address == polling_[lead + 1].address) {
-    move_to(lead + 1, polling_[lead].address + 1U);
-    polling_[lead + 1].answered = kLongAgo;
-  }
+  follow_answer(path, address, reply);
   source.path.on_answer(arrived - *sent);
   source.note_wait(sealed.envelope.pass * 1ms, arrived);
   polling.replied = *sent;
@@ -367,15 +427,15 @@ Instant Contact::next_poll(size_t path) const {
 void Contact::send_poll(size_t path, size_t address, Instant now) {
   const uint32_t unanswered = polling_[path].unanswered;
   wire::Channel& channel = sources_[path]->channel;
-  const wire::Path in_use = std::exchange(channel.path, remotes_of(path)[address]);
+  const wire::Path& remote = remotes_of(path)[address];
   const wire::Poll message =
       poll_with(context_.stamps.make(now, static_cast<uint8_t>(address * kMostPaths + path)));
-  channel.send(message);
+  wire::DatagramBuffer buffer;
+  context_.outbox.send(remote, channel.seal(buffer, message));
   for (const wire::Session& session :
        identity_.trials(unanswered >= 2, unanswered > kQuickRepeats)) {
-    wire::Channel{channel.outbox, channel.path, session, false, 0, channel.counter}.send(message);
+    wire::Channel{&context_.outbox, remote, session, false, 0, channel.counter}.send(message);
   }
-  channel.path = in_use;
 }
 
 void Contact::poll(size_t path, Instant now) {
@@ -390,7 +450,15 @@ void Contact::poll(size_t path, Instant now) {
   // A pool that hears nothing sends its blocks down each path, so those go round the addresses.
   if (polling.unanswered > (polling.spare ? 1 : kQuickRepeats))
     move_to(path, polling.address + count);
-  for (size_t i = 0; i < count; ++i) send_poll(path, (polling.address + i) % remotes, now);
+  const size_t first =
+      carrier_of(source) && polling.unanswered == 0 ? polling.swept++ : polling.address;
+  for (size_t i = 0; i < count; ++i) send_poll(path, (first + i) % remotes, now);
+  if (polling.one_way != nullptr) {
+    const auto poll_made_at = [&](Instant at) {
+      return poll_with(context_.stamps.make(at, static_cast<uint8_t>(path)));
+    };
+    polling.one_way->poll(source.channel, polling.unanswered > 0, poll_made_at, now);
+  }
 
   if (polling.unanswered++ > 0 && source.path.measured())
     source.path.on_timeout(polling.polled, now);
@@ -418,7 +486,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   due_ = kNever;
   if (sources_.empty()) return due_;
   bool ignored = true;
-  serves_ = false;
+  serves_ = serves_directly_ = false;
   for (size_t path = 0; path < sources_.size() && has_session(); ++path) {
     const auto poll_at = [&] {
       return std::max(next_poll(path),
@@ -429,8 +497,11 @@ Instant Contact::advance(const Company& company, Instant now) {
     ignored &= polling_[path].unanswered > kQuickRepeats || polling_[path].spare;
     if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
     serves_ |= sources_[path]->usable;
+    serves_directly_ |= sources_[path]->usable && polling_[path].unanswered <= 1 &&
+                        !polling_[path].spare && !carrier_of(*sources_[path]);
   }
   serves_ &= announcement_ && announcement_->hears_half();
+  serves_directly_ &= serves_;
   update_steady();
   if (!ignored) return due_;
   proof_.on_cut();
@@ -488,6 +559,14 @@ RelayView Contact::view(Instant now) const {
   return view;
 }
 
-Memory::Relay Contact::memory() const { return {id(), identity_.ticket(), highest_}; }
+Memory::Relay Contact::memory() const {
+  Memory::Relay memory{id(), identity_.ticket(), highest_};
+  memory.vouchers.resize(context_.options.locals.size());
+  for (const transfer::SourcePtr& source : sources_) {
+    if (const OneWay* one_way = one_way_of(*source))
+      memory.vouchers[source->channel.path.local] = one_way->voucher();
+  }
+  return memory;
+}
 
 }  // namespace tessera::client

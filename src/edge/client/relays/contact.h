@@ -6,7 +6,7 @@
 // and the first to answer is used from then on; so spare prefixes cost nothing until they are
 // needed. A second address is kept ready by a rare poll, since a path may carry polls and no
 // blocks. A poll's reply echoes a stamp under the session's secret: that, and never a signed time,
-// is what proves the relay's word recent.
+// is what proves the relay's word recent. OneWay takes a path through a neighbour where need be.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -14,6 +14,7 @@
 #include "client/client.h"
 #include "client/egress.h"
 #include "client/relays/identity.h"
+#include "client/relays/one_way.h"
 #include "client/relays/proof.h"
 #include "client/relays/symptoms.h"
 #include "transfer/assembler.h"
@@ -56,6 +57,14 @@ class Contact {
   // The path to which this datagram should be answered.
   const transfer::SourcePtr& source_for(const wire::Path& path) const;
 
+  // The neighbour by which this path of the contact's leads, if any.
+  std::optional<wire::Path> carrier_of(const transfer::Source& path) const;
+  // Null for a spare path.
+  OneWay* one_way_of(const transfer::Source& path) const;
+  // The serving ports that it may try as carriers. None while the client has a better way.
+  void set_carriers(std::span<const wire::Path> carriers, Instant now);
+  void on_voucher(const wire::Sealed& sealed, const wire::Voucher& voucher);
+
   bool has_session() const { return identity_.session().has_value(); }
   bool is_pool() const { return identity_.is_pool(); }
   bool key_refused() const { return identity_.key_refused(); }
@@ -86,6 +95,8 @@ class Contact {
   }
   // As of the last advance(), it answers, advertises and hears half of the roster.
   bool serves() const { return serves_; }
+  // And it does so on a path that needs no carrier, and has missed no poll.
+  bool serves_directly() const { return serves_directly_; }
   // Something was lost then that only a poll can mend, such as the pass for a changed port.
   void poll_unless_polled_since(Instant sent, Instant now);
   // When a new subscription is to be repeated.
@@ -127,13 +138,17 @@ class Contact {
     uint32_t unproven = 0;
     uint8_t address = 0;  // of remotes_of() the path
     bool spare = false;
+    uint8_t swept = 0;          // While it is carried, its straight polls go round the addresses.
+    OneWay* one_way = nullptr;  // It lasts as long as the path's source. Null for a spare.
   };
 
+  void add_path(bool spare, const Memory::Relay& memory, Instant now);
   bool answers(size_t path, Instant now) const;
   void update_steady();
   bool covered_by(const Contact& near) const;
   void adopt_session();
   bool is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, Instant now);
+  void follow_answer(size_t path, size_t address, const wire::PollReply& reply);
   bool knows_key(uint16_t epoch) const;
   Instant next_poll(size_t path) const;
   std::span<const wire::Path> remotes_of(size_t path) const;
@@ -157,6 +172,7 @@ class Contact {
   bool steady_ = false;          // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;
   bool serves_ = false;
+  bool serves_directly_ = false;
   bool submitting_ = false;
 
   std::optional<wire::Announcement> announcement_;

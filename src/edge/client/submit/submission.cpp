@@ -294,6 +294,18 @@ void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
   if (receipts_.size() >= 2) end(SubmitResult::State::saved, "");
 }
 
+// Behind neighbours it cannot be known whether a second relay can be asked, so one is not enough.
+void Submission::on_rejection(const wire::Rejection& rejection, Instant now) {
+  if (result_ || !receipts_.empty() || rejection.offered != prepared_->info() ||
+      !context_.stamps.made_within(rejection.nonce, options_.timeout, now)) {
+    return;
+  }
+  rejecters_.insert(rejection.relay);
+  rejected_because_ = printable(rejection.reason);
+  if (rejecters_.size() >= std::min<size_t>(context_.options.roster->relays.size(), 2))
+    end(SubmitResult::State::rejected, rejected_because_);
+}
+
 void Submission::end(SubmitResult::State state, std::string reason) {
   result_ = SubmitResult{.block = prepared_->hash(), .state = state, .reason = std::move(reason)};
   for (const auto& [relay, asked] : receipts_) result_->receipts.push_back(relay);
@@ -304,6 +316,10 @@ std::string Submission::progress_so_far() const {
     return fmt::format("only relay {} holds it; a block is saved once two relays do",
                        receipts_.begin()->first);
   }
+  if (!rejecters_.empty()) {
+    return fmt::format("relay {} rejected it, and no other answered: {}", *rejecters_.begin(),
+                       rejected_because_);
+  }
   if (!deferred_because_.empty()) return deferred_because_;
   if (!answered_) return "no relay answered";
   return delivered() ? "a relay has it but gave no receipt" : "the upload did not finish";
@@ -313,13 +329,17 @@ std::string Submission::progress_so_far() const {
 Instant Submission::advance_blind(Instant now) {
   if (!context_.options.pool_key || uploads_.pushes_blindly(prepared_->hash())) return kNever;
   if (const Instant at = std::max(blind_at_, uploads_.lease_ends()); now < at) return at;
-  std::vector<Route> routes;
+  std::vector<std::pair<Route, OneWay*>> routes;
   for (const Target& target : targets_) {
     const bool open =
         is_first(*target.taker) || (!options_.only_first && now >= began_ + kHeadStart);
     if (!open || !target.taker->relay()) continue;
-    for (const transfer::SourcePtr& path : target.taker->paths())
-      routes.push_back({target.taker, path.get()});
+    for (const transfer::SourcePtr& path : target.taker->paths()) {
+      const Route route{target.taker, path.get()};
+      OneWay* one_way = target.taker->one_way(*path);
+      if (one_way != nullptr && one_way->has_candidates()) routes.emplace_back(route, one_way);
+      routes.emplace_back(route, nullptr);
+    }
   }
   if (blind_paths_ >= routes.size()) {
     blind_paths_ = 0;
@@ -333,8 +353,14 @@ Instant Submission::advance_blind(Instant now) {
     whole->add_protected(Part::body, {{0, prepared_->info().body_bytes}}, kBlindLoss);
     plan = whole;
   }
-  push(routes[blind_paths_++], std::move(plan), Priority::blind, now,
+  const auto [route, one_way] = routes[blind_paths_++];
+  // The push keeps a copy of the channel.
+  wire::Outbox*& outbox = route.path->channel.outbox;
+  wire::Outbox* const usual =
+      std::exchange(outbox, one_way != nullptr ? &one_way->next_blind_way() : outbox);
+  push(route, std::move(plan), Priority::blind, now,
        kBlindRate / (1 << ((std::max(blind_rounds_, 1U) - 1) % kBlindRates)));
+  outbox = usual;
   return now;
 }
 

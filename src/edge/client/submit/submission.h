@@ -9,8 +9,11 @@
 // waiting for an answer. The others hear of it only if that fails.
 //
 // A pool that hears nothing sends the whole block with repair data down every path to a relay,
-// again and again, more slowly each time.
+// again and again, more slowly each time. Before each path it tries the next of its neighbours as a
+// carrier to that relay.
 #pragma once
+
+#include <set>
 
 #include "client/submit/uploads.h"
 #include "transfer/tracking/retry.h"
@@ -42,6 +45,8 @@ class Submission {
   void on_status(const Taker& taker, const wire::OfferStatus& status, Instant now);
   // `receipt` has been verified.
   void on_receipt(const wire::Receipt& receipt, Instant now);
+  // So has this.
+  void on_rejection(const wire::Rejection& rejection, Instant now);
   Instant advance(const Company& company, Instant now);
 
   const transfer::PreparedBlock& prepared() const { return *prepared_; }
@@ -107,6 +112,8 @@ class Submission {
   Instant delivered_at_ = kNever;
   std::string deferred_because_;
   std::map<wire::RelayId, Instant> receipts_;  // when each was asked for
+  std::set<wire::RelayId> rejecters_;          // by their signatures
+  std::string rejected_because_;
   std::optional<SubmitResult> result_;
 };
 

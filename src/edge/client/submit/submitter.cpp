@@ -57,6 +57,13 @@ void Submitter::on_status(const Route& route, const wire::OfferStatus& status, I
 }
 
 void Submitter::on_receipt(ByteView signed_receipt, Instant now) {
+  if (const auto rejection = wire::peek<wire::Rejection>(signed_receipt)) {
+    const auto about =
+        boost::make_iterator_range(by_hash_.equal_range(rejection->offered.header.hash()));
+    if (about.empty() || !wire::verify<wire::Rejection>(signed_receipt, *context_.options.roster))
+      return;
+    for (const auto& entry : about) entry.second->on_rejection(*rejection, now);
+  }
   const std::optional<wire::Receipt> claimed = wire::peek<wire::Receipt>(signed_receipt);
   if (!claimed) return;
   for (const auto& [hash, submission] :

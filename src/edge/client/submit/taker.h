@@ -6,6 +6,8 @@
 
 namespace tessera::client {
 
+class OneWay;
+
 class Taker {
  public:
   virtual ~Taker() = default;
@@ -18,6 +20,8 @@ class Taker {
   virtual std::span<const transfer::SourcePtr> paths() const = 0;
   // The one of these on which it should answer soonest; null if it answers on none.
   virtual transfer::Source* best_path(Instant now) const = 0;
+  // Of a relay's path: its ways through neighbours. Null if there are none.
+  virtual OneWay* one_way(const transfer::Source& /*path*/) const { return nullptr; }
   // What was sent since then got no answer, perhaps for want of a new pass. Poll, unless a poll
   // has gone out since.
   virtual void mend(Instant sent, Instant now) = 0;

@@ -31,7 +31,8 @@ Instant TransactionSender::advance(const std::deque<Contact>& contacts, const Up
   transfer::Source* nearest = nullptr;
   for (const Contact& contact : contacts) {
     transfer::Source* source = contact.best_source(now);
-    if (source == nullptr || !source->usable || !contact.is_pool()) continue;
+    if (source == nullptr || !source->usable || !contact.is_pool() || contact.carrier_of(*source))
+      continue;
     if (nearest == nullptr || source->cost(now) < nearest->cost(now)) nearest = source;
   }
   if (nearest == nullptr) return kNever;

@@ -44,7 +44,9 @@ Instant UplinkProbe::advance(const std::deque<Contact>& contacts, Context& conte
   // Each try goes to another relay, in case one's path is at fault.
   for (size_t i = 0; i < contacts.size(); ++i) {
     const Contact& contact = contacts[(i + futile_probes_ + samples_taken_) % contacts.size()];
-    if (transfer::Source* source = contact.best_source(now)) {
+    // Filler is too long to be carried.
+    if (transfer::Source* source = contact.best_source(now);
+        source != nullptr && !contact.carrier_of(*source)) {
       probe(contact, *source, context, now);
       return probe_at_;
     }

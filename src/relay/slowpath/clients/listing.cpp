@@ -1,5 +1,7 @@
 #include "slowpath/clients/listing.h"
 
+#include "transfer/coding/segments.h"
+
 namespace tessera::slowpath {
 
 constexpr Duration kAnswerLife = 4s;
@@ -8,38 +10,27 @@ constexpr Duration kAnswerLife = 4s;
 Listing::Listing(Context& context)
     : context_(context),
       secret_{context.random(), context.random()},
-      directory_(wire::derive_secret(context.signing_key().master_secret(), {})),
-      lifelines_(context,
-                 [this](const Lifelines::Server& server, Instant now) { challenge(server, now); }) {
-}
+      directory_(wire::derive_secret(context.signing_key().master_secret(), {})) {}
 
-uint64_t Listing::answer_for(const Lifelines::Server& server, Instant at) const {
+uint64_t Listing::answer_for(uint64_t id, const wire::Endpoint& port, Instant at) const {
   const uint64_t tick = at.time_since_epoch() / kAnswerLife;
-  const uint64_t secret =
-      wire::siphash({secret_.k0 ^ server.channel.session.credential.id, secret_.k1 ^ tick},
-                    bytes_of(server.port));
-  return secret * transfer::kStripes + transfer::stripe_of(server.port);
-}
-
-void Listing::challenge(const Lifelines::Server& server, Instant now) const {
-  wire::Channel to_port = server.channel;
-  to_port.path.remote = server.port;
-  to_port.send(wire::Challenge{answer_for(server, now)});
+  const uint64_t secret = wire::siphash({secret_.k0 ^ id, secret_.k1 ^ tick}, bytes_of(port));
+  return secret * transfer::kStripes + transfer::stripe_of(port);
 }
 
 void Listing::on_enlist(const wire::Channel& channel, const wire::Enlist& enlist, Instant now) {
   wire::Endpoint port = channel.path.remote;
   port.port = enlist.port.port;
   if (port.port == 0) return;
-  Lifelines::Server server{channel, port, enlist.mbit};
-  if (enlist.answer != answer_for(server, now) &&
-      enlist.answer != answer_for(server, now - kAnswerLife)) {
-    return challenge(server, now);
+  const uint64_t id = channel.session.credential.id;
+  const uint64_t answer = answer_for(id, port, now);
+  if (enlist.answer == answer || enlist.answer == answer_for(id, port, now - kAnswerLife)) {
+    directory_.add(port, id, enlist.mbit, now);
+    return;
   }
-  if (const auto listed = directory_.add(port, channel.session.credential.id, enlist.mbit, now)) {
-    server.listed = listed->since;
-    lifelines_.on_heard(server, listed->as, listed->networks, now);
-  }
+  wire::Channel to_port = channel;
+  to_port.path.remote = port;
+  to_port.send(wire::Challenge{answer});
 }
 
 void Listing::on_ask(wire::Channel& channel, const wire::AskNeighbours& ask, size_t nodes,
@@ -55,12 +46,11 @@ void Listing::on_ask(wire::Channel& channel, const wire::AskNeighbours& ask, siz
   channel.send(list);
 }
 
-Instant Listing::advance(Instant now) {
+void Listing::advance(Instant now) {
   if (now >= sweep_at_) {
     sweep_at_ = now + 2s;
     directory_.sweep(now);
   }
-  return lifelines_.advance(now);
 }
 
 }  // namespace tessera::slowpath

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "directory/directory.h"
-#include "slowpath/clients/lifelines.h"
+#include "slowpath/context.h"
 
 namespace tessera::slowpath {
 
@@ -19,20 +19,16 @@ class Listing {
   void on_enlist(const wire::Channel& channel, const wire::Enlist& enlist, Instant now);
   // `nodes` rely on this relay.
   void on_ask(wire::Channel& channel, const wire::AskNeighbours& ask, size_t nodes, Instant now);
-  void on_new_tip(transfer::PreparedBlockPtr tip) { lifelines_.on_new_tip(std::move(tip)); }
-  // Call it after the announcer's.
-  Instant advance(Instant now);
+  void advance(Instant now);
 
   size_t servers() const { return directory_.size(); }
 
  private:
-  uint64_t answer_for(const Lifelines::Server& server, Instant at) const;
-  void challenge(const Lifelines::Server& server, Instant now) const;
+  uint64_t answer_for(uint64_t id, const wire::Endpoint& port, Instant at) const;
 
   Context& context_;
   wire::Secret secret_;
   directory::Directory directory_;
-  Lifelines lifelines_;
   Instant sweep_at_ = kLongAgo;
 };
 

@@ -207,6 +207,7 @@ void Intake::on_client_offer(const fastpath::Sender& sender, wire::Channel& chan
   std::optional<Answer> answer = judge(offer.info, hash, pool, name);
   if (answer && answer->state == State::rejected) {
     context_.host.on_refused({hash, name, answer->reason, !pool});
+    if (sender.proven) receipts_.reject(channel, sender.kind, offer, answer->reason, now);
   }
   if (!answer) answer = collect(sender, channel, offer, hash, now);
   if (!sender.proven) return;

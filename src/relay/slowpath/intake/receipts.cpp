@@ -36,13 +36,26 @@ void Receipts::answer(Waiter& waiter) {
   for (Peer* peer : peers) peer->channel().send(wire::AskReceipt{waiter.block, waiter.nonce});
 }
 
+bool Receipts::may_sign_for(SenderKind kind, Instant now) {
+  if (kind != SenderKind::node) return true;
+  if (strangers_.free_at() > now + 250ms) return false;
+  strangers_.charge(1, now);
+  return true;
+}
+
+void Receipts::reject(wire::Channel& channel, SenderKind kind, const wire::Offer& offer,
+                      std::string_view reason, Instant now) {
+  // Only a node passes offers on.
+  if (offer.nonce == 0 || kind != SenderKind::node || !may_sign_for(kind, now)) return;
+  const wire::Rejection rejection{context_.identity.id, offer.nonce, offer.info,
+                                  bytes_of_text(reason.substr(0, kMostReasonBytes))};
+  const Bytes bytes = wire::sign(rejection, context_.roster().chain, context_.signing_key());
+  channel.send(wire::SignedReceipt{bytes});
+}
+
 void Receipts::ask(const wire::Channel& channel, SenderKind kind, const ledger::Hash& block,
                    uint64_t nonce, Instant now) {
-  if (nonce == 0) return;
-  if (kind == SenderKind::node) {
-    if (strangers_.free_at() > now + 250ms) return;
-    strangers_.charge(1, now);
-  }
+  if (nonce == 0 || !may_sign_for(kind, now)) return;
   Waiter waiter{block, channel, kind, nonce, now + kWaitLife};
   waiter.channel.counter = static_cast<uint32_t>(context_.random());
   const auto earlier = std::ranges::find_if(waiters_, [&](const Waiter& other) {

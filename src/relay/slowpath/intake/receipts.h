@@ -19,6 +19,9 @@ class Receipts {
   // Answers now if the block is held, and otherwise if it soon is.
   void ask(const wire::Channel& channel, fastpath::SenderKind kind, const ledger::Hash& block,
            uint64_t nonce, Instant now);
+  // Signs that the offer is of an invalid block, for a submitter behind neighbours.
+  void reject(wire::Channel& channel, fastpath::SenderKind kind, const wire::Offer& offer,
+              std::string_view reason, Instant now);
   void on_peer_receipt(ByteView signed_receipt);
   void tell(const ledger::Hash& block, wire::OfferStatus::State state,
             std::string_view reason = {});
@@ -36,6 +39,7 @@ class Receipts {
     uint32_t turn = 0;  // picks the second peer
     uint32_t owed = 0;  // receipts of peers
   };
+  bool may_sign_for(fastpath::SenderKind kind, Instant now);
   void answer(Waiter& waiter);
 
   Context& context_;

@@ -26,9 +26,10 @@ void EarlyWitnesses::advance(Instant now) {
 }
 
 void EarlyWitnesses::receive(const wire::Path& path, ByteView datagram, Instant now) {
-  if (wire::type_of(datagram) != wire::Witness::kType) return;
-  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
-  const auto sender = sealed ? keyring_.open(*sealed, path.remote, now) : std::nullopt;
+  const wire::Delivery delivery = wire::Delivery::unwrap(path, datagram);
+  if (wire::type_of(delivery.datagram) != wire::Witness::kType) return;
+  const std::optional<wire::Sealed> sealed = wire::Sealed::split(delivery.datagram);
+  const auto sender = sealed ? keyring_.open_delivered(*sealed, delivery, now) : std::nullopt;
   if (!sender || !sender->proven) return;
   wire::dispatch(*sealed, [&](const wire::Witness& witness) {
     const auto shown = wire::peek<wire::Announcement>(witness.announcement);

@@ -1,0 +1,77 @@
+// The way from one local address to one relay through a neighbour, for when the relay is heard but
+// not reached. wire/carried.h has the datagrams.
+//
+// 1. It is the outbox of that path. With a carrier, all that is sent on the path goes by it.
+// 2. It has no timer. While the client has no other way, each poll also goes by the next of its
+//    neighbours. The last of those to be answered becomes the carrier, so one that passes polls and
+//    nothing else is soon left.
+// 3. Each poll also goes straight to the relay, and an answer to that ends the carrying.
+// 4. Nothing is tried without the relay's voucher, except a pool's blind pushes, which draw no
+// reply.
+#pragma once
+
+#include <functional>
+
+#include "wire/carried.h"
+
+namespace tessera::client {
+
+// Sends to a relay by way of `carrier`, or straight if there is none.
+struct Detour final : wire::Outbox {
+  Detour(wire::Outbox& its_next, wire::RelayId its_relay) : next(its_next), relay(its_relay) {}
+
+  // What is too long to be carried is dropped.
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  Instant takes_request_at() const override { return next.takes_request_at(); }
+
+  wire::Outbox& next;
+  wire::RelayId relay;
+  std::optional<wire::Path> carrier;
+  uint64_t voucher = 0;
+};
+
+class OneWay {
+ public:
+  // `draw` is random, so that a client tries other neighbours first for each relay.
+  OneWay(wire::Outbox& outbox, wire::RelayId relay, uint64_t voucher, uint64_t draw);
+
+  wire::Outbox& outbox() { return detour_; }
+  const std::optional<wire::Path>& carrier() const { return detour_.carrier; }
+  uint64_t voucher() const { return detour_.voucher; }
+  // Whether the voucher may not be for the session and the address that are in use.
+  bool needs_voucher(const wire::Session& session) const {
+    return vouched_id_ != session.credential.id;
+  }
+  void on_voucher(uint64_t voucher, uint64_t session_id);
+  void doubt_voucher() { vouched_id_ = 0; }
+
+  // The neighbours that can be tried. True if that begins a search, which should not wait.
+  bool set_candidates(std::vector<wire::Path> candidates);
+  // Sends a poll by the carrier and by the next candidates, each with a nonce from before `now`.
+  // `missed`: the last was not answered.
+  void poll(wire::Channel& channel, bool missed,
+            const std::function<wire::Poll(Instant)>& poll_made_at, Instant now);
+  // The latest poll to be answered had this nonce. False if it went straight to the relay.
+  bool on_answer(uint64_t nonce);
+  // An outbox that leads through the next candidate, until the next call. There must be one.
+  wire::Outbox& next_blind_way();
+  bool has_candidates() const { return !candidates_.empty(); }
+
+ private:
+  struct Try {
+    uint64_t nonce = 0;
+    wire::Path carrier;
+    Instant sent;
+  };
+
+  Detour detour_;
+  Detour blind_;
+  uint64_t vouched_id_ = 0;
+  std::vector<wire::Path> candidates_;
+  uint64_t turn_;
+  uint64_t blind_turn_;
+  bool search_begins_ = false;
+  std::vector<Try> tries_;
+};
+
+}  // namespace tessera::client

@@ -1,0 +1,57 @@
+#include "neighbours/carrier.h"
+
+#include "transfer/coding/packer.h"
+#include "wire/dispatch.h"
+
+namespace tessera::neighbours {
+namespace {
+
+// Of the cap. At the default that is 7,000 polls a second.
+constexpr double kQuestionsPart = 0.05;
+constexpr double kUploadsPart = 0.5;
+// One offer has faded to this after 9 s, in which the slowest blind push of a full block ends.
+constexpr double kLeastOffered = 0.01;
+constexpr wire::Network kPassedOn = wire::kIpv4Network << 1;
+
+}  // namespace
+
+// Its parent may be on the way too.
+bool Carrier::offers_new_work(const wire::Sealed& sealed) const {
+  bool sound = false;
+  wire::dispatch(sealed, [&](const wire::Offer& offer) {
+    const ledger::Header& header = offer.info.header;
+    const ledger::Hash hash = header.hash();
+    sound = setup_.tree.find(hash) == nullptr &&
+            ledger::has_claimed_work(header, hash, setup_.roster->chain) &&
+            (setup_.tree.check(header, WallTime::max()) == ledger::HeaderVerdict::ok ||
+             ledger::comparable_work(header, setup_.host.tip().header));
+  });
+  return sound;
+}
+
+bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now) {
+  wire::Way& way = carried.head.way;
+  if (way.carriers >= wire::kMostCarriers) return false;
+  const wire::Network network = wire::network_of(path.remote) | (way.carriers > 0 ? kPassedOn : 0);
+  const bool upload = carried.is_upload();
+  Usage& usage = upload ? uploads_ : questions_;
+  const double part = port_.cap().rate() * (upload ? kUploadsPart : kQuestionsPart);
+  if (usage.of(network, now) > part * to_seconds(kMemory) - usage.total(now)) return false;
+  if (upload && offers_.of(network, now) < kLeastOffered) return false;
+  if (!upload) {
+    const std::optional<wire::Sealed> sealed = wire::Sealed::split(carried.rest);
+    if (!sealed || sealed->to_client()) return false;
+    if (offers_new_work(*sealed)) offers_.charge(network, 1, now);
+  }
+  if (way.carriers++ == 0 || upload) carried.head.from = path.remote;
+  const std::optional<Hop> hop = setup_.host.hop_toward(way.relay, is_ipv4(carried.head.from), now);
+  if (!hop) return false;
+
+  wire::DatagramBuffer buffer;
+  const ByteView datagram = hop->is_relay ? carried.for_relay(buffer) : carried.for_carrier(buffer);
+  usage.charge(network, static_cast<double>(datagram.size() + transfer::framing_bytes(path)), now);
+  port_.send(hop->path, datagram);
+  return true;
+}
+
+}  // namespace tessera::neighbours
