@@ -27,6 +27,8 @@ serves. It turns to the others only when no watched one has a way to a relay.
 
 ## Sealed networks
 
+[One-way paths](one-way-paths.md) have replaced these pushes.
+
 An attacker who aims at nodes can close every way *out* of the fullest AS, which holds 14% of them. No
 directory helps then: the model gave 84.8–86.0% for every size of list. A relay's own packets still get
 *in*, along routes that its operator pins. So relays push whole blocks, unasked, to two servers in each

@@ -1,23 +1,221 @@
 // Clients whose datagrams reach only a neighbour, and which hear only the relays. The checker owes
 // them blocks, freshness and the saving of their own.
 #include "attacks/chain_story.h"
+#include "wire/carried.h"
 
 namespace tessera::sim {
 namespace {
 
+constexpr size_t kFullBytes = 900'000;
+
 class OneWay : public ChainStory {
  protected:
-  OneWay() : ChainStory(1) {}
+  explicit OneWay(size_t count = 1) : ChainStory(count, {.block_bytes = kFullBytes}) {}
+
+  Hosts carrier() const { return only(servers.front()->host()); }
+  Interference hijack_one_way() {
+    world.run_for(5s);
+    return apply({cut(stranded(), relays()), cut(carrier(), stranded())});
+  }
+  // Counts the bytes that are sent, whether or not they arrive.
+  static Tap weighing(Hosts from, Hosts to, size_t& bytes) {
+    return {from, to, Harm::none, [&bytes](Packet& packet) {
+              bytes += packet.bytes.size();
+              return true;
+            }};
+  }
+  // From the stranger to the first server's port.
+  void send_to_carrier(const wire::Carried& carried) {
+    wire::DatagramBuffer buffer;
+    world.network.send(stranger, strangers_address, servers.front()->serving_port(),
+                       carried.for_carrier(buffer));
+  }
+
+  HostId stranger = world.network.add_host("stranger", {});
+  wire::Endpoint strangers_address = world.new_endpoint();
 };
 
 TEST_F(OneWay, TwoSuchPathsMakeAPath) {
-  world.run_for(5s);
-  const auto attack =
-      apply({cut(stranded(), relays()), cut(only(servers.front()->host()), stranded())});
+  const auto attack = hijack_one_way();
   world.run_for(30s);  // Every pass and session of before has run out.
   publish(mine());
   EXPECT_EQ(node.status(), Status::fresh);
   EXPECT_EQ(node.client().route(), client::Route::one_way);
+}
+
+TEST_F(OneWay, ANodesFullBlockIsSaved) {
+  const auto attack = hijack_one_way();
+  world.run_for(30s);
+  const Block& block = mine({.bytes = kFullBytes});
+  node.submit(block);
+  ASSERT_TRUE(world.run_until([&] { return node.result(block) != nullptr; }, 5s));
+  EXPECT_EQ(node.result(block)->state, Submitted::saved);
+}
+
+TEST_F(OneWay, OutlastsRestartsAndANewPortAndEndsWithTheHijack) {
+  auto attack = hijack_one_way();
+  world.run_for(5s);
+  node.stop();
+  node.start();
+  pool.change_port();
+  for (RelayHost& relay : world.relays) {
+    relay.cut_power();
+    relay.start();
+    world.run_for(4s);
+  }
+  publish(mine());
+  EXPECT_EQ(node.client().route(), client::Route::one_way);
+
+  attack.lift();
+  world.run_for(5s);
+  EXPECT_EQ(node.client().route(), client::Route::relay);
+  size_t carried = 0;
+  const auto count = apply({counting(stranded(), carrier(), wire::Type::carried, carried)});
+  publish(mine());
+  world.run_for(5s);
+  EXPECT_EQ(carried, 0U);
+}
+
+TEST_F(OneWay, AChainThatAnswersIsPreferred) {
+  world.run_for(5s);
+  const auto attack = apply({cut(stranded(), relays())});
+  world.run_for(10s);
+  EXPECT_EQ(node.client().route(), client::Route::neighbours);
+}
+
+TEST_F(OneWay, APoolThatHearsNothingGetsItsBlockOut) {
+  const auto attack =
+      apply({cut(only(pool.host()), relays()), cut(~only(pool.host()), only(pool.host()))});
+  world.run_for(30s);
+  const Block& block = mine({.bytes = kFullBytes});
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 3s));
+}
+
+TEST_F(OneWay, NeitherACarrierNorAClientCanAimARelayAtAThirdAddress) {
+  const wire::Endpoint victim = strangers_address;
+  world.network.bind(stranger, victim, [](const Packet&) {});
+  size_t aimed = 0;
+  size_t redirected = 0;
+  const auto redirect = [&](Packet& packet) {
+    auto carried = wire::Carried::split(packet.bytes);
+    if (!carried) return true;
+    carried->head.from = victim;
+    Packet copy = packet;
+    wire::DatagramBuffer buffer;
+    const ByteView bytes = carried->for_relay(buffer);
+    copy.bytes.assign(bytes.begin(), bytes.end());
+    world.network.inject(std::move(copy), 0s);  // Ahead of the true one.
+    ++redirected;
+    return true;
+  };
+  const auto lie = apply({{carrier(), relays(), Harm::none, redirect},
+                          weighing(~only(stranger), only(stranger), aimed)});
+  const auto attack = hijack_one_way();
+  world.run_for(15s);
+  publish(mine());
+  EXPECT_GT(redirected, 20U);
+  EXPECT_EQ(aimed, 0U);
+}
+
+TEST_F(OneWay, AFloodOfJunkSpendsNeitherTheCarriersShareNorItsClients) {
+  const auto attack = hijack_one_way();
+  world.run_for(5s);
+  size_t uploads = 0;
+  size_t passed_on = 0;
+  const auto count = apply({counting(carrier(), relays(), wire::Type::upload, uploads),
+                            weighing(carrier(), relays(), passed_on)});
+  Bytes question(1000, 1);
+  question[1] = static_cast<uint8_t>(wire::Type::request);
+  Bytes upload(1230, 1);
+  upload[1] = static_cast<uint8_t>(wire::Type::upload);
+  // 180 Mbit/s.
+  world.scheduler.every(100us, world.now() + 4s, [=, this] {
+    send_to_carrier(wire::Carried::of(question, 0, 1));
+    send_to_carrier(wire::Carried::of(upload, 0, 1));
+  });
+  world.run_for(3s);
+  EXPECT_EQ(uploads, 0U);
+  // Half of a twentieth of the cap, for the three seconds and the two that are remembered.
+  EXPECT_LT(passed_on, 25'000'000 / 40 * 5);
+  publish(mine());
+  EXPECT_EQ(node.status(), Status::fresh);
+  EXPECT_EQ(servers.front()->client().route(), client::Route::relay);
+}
+
+class TwoCarriers : public OneWay {
+ protected:
+  TwoCarriers() : OneWay(2) {}
+};
+
+TEST_F(TwoCarriers, OneThatPassesOnlyPollsIsLeft) {
+  const Hosts liar = only(servers.back()->host());
+  const Hosts cut_off = only(node.host()) | only(pool.host());
+  const auto polls_only = [](Packet& packet) {
+    const auto carried = wire::Carried::split(packet.bytes);
+    return carried && !carried->is_upload() && wire::type_of(carried->rest) == wire::Type::poll;
+  };
+  world.run_for(5s);
+  const auto attack = apply({cut(cut_off, relays()),
+                             cut(carrier() | liar, cut_off),
+                             {cut_off, liar, Harm::impairs, polls_only}});
+  world.run_for(30s);
+  for (int i = 0; i < 6; ++i) {
+    publish(mine({.bytes = 200'000}));
+    world.run_for(700ms);
+  }
+}
+
+TEST_F(TwoCarriers, ALinkThatWorksOneWayMayLeadIntoAChain) {
+  const Hosts last = only(servers.back()->host());
+  const Hosts cut_off = only(node.host()) | only(pool.host());
+  world.run_for(5s);
+  const auto attack = apply({cut(stranded(), relays()), cut(relays(), last),
+                             cut(cut_off, carrier()), cut(carrier() | last, cut_off)});
+  world.run_for(30s);
+  publish(mine());
+  EXPECT_EQ(node.client().route(), client::Route::one_way);
+}
+
+class Rejections : public ChainStory {
+ protected:
+  Rejections() : ChainStory(2) {}
+};
+
+TEST_F(Rejections, ReachAPoolBehindNeighbours) {
+  const auto attack = hijack();
+  const auto line = line_up();
+  world.run_for(5s);
+  const Block& bad = mine({.bytes = 3000, .flaw = miner::Flaw::bad_signature});
+  pool.submit(bad);
+  ASSERT_TRUE(world.run_until([&] { return pool.result(bad) != nullptr; }, 5s));
+  EXPECT_EQ(pool.result(bad)->state, Submitted::rejected);
+  EXPECT_THAT(pool.result(bad)->reason, testing::HasSubstr("signature"));
+}
+
+// Whoever passes an offer on can describe it falsely, and have two relays sign that it is invalid.
+TEST_F(Rejections, OfAFalseDescriptionDoNotEndASubmission) {
+  const auto attack = hijack();
+  world.run_for(5s);
+  const Block& block = mine();
+  Forger forger(world);
+  size_t rejections = 0;
+  const auto inflate = [&](Packet& packet) {
+    if (auto offer = sealed_message<wire::Offer>(packet)) {
+      offer->info.body_bytes = UINT32_MAX;
+      forger.reseal(packet, wire::Type::offer, encoded(*offer));
+    }
+    return true;
+  };
+  auto lie = apply({{only(servers.front()->host()), relays(), Harm::impairs, inflate},
+                    counting(stranded() | only(servers.front()->host()), only(pool.host()),
+                             wire::Type::receipt, rejections)});
+  pool.submit(block);
+  world.run_for(2s);
+  EXPECT_GE(rejections, 2U);
+  EXPECT_EQ(pool.result(block), nullptr);
+  lie.lift();
+  EXPECT_TRUE(world.run_until([&] { return saved(block); }, 5s));
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ std::optional<Carried> Carried::split(ByteView datagram) {
   Reader in(datagram);
   const CarriedHead head =
       type == Type::carried ? in.get<CarriedHead>() : CarriedHead{.way = in.get<Way>()};
+  if (head.unused != 0 || (head.way.carriers == 0 && head.from != Endpoint{})) return std::nullopt;
   return Carried{head, in.rest()};
 }
 

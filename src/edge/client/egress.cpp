@@ -61,7 +61,8 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   };
   const double chain =
       neighbours > 0 ? kChainPerS + (duties.served ? 0 : kPerNeighbourPerS * neighbours) : 0;
-  return {factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain + carried(kCarriersTried) / to_seconds(kPollPeriod),
+  return {factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain +
+              carried(kCarriersTried) / to_seconds(kPollPeriod),
           factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + carried(kFirstCarriersTried)};
 }
 

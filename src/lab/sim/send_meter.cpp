@@ -9,7 +9,8 @@ namespace {
 
 bool is_bulk(wire::Type type) {
   using enum wire::Type;
-  return type == data || type == upload || type == carried_upload || type == tx_data || type == marked_tx_data;
+  return type == data || type == upload || type == carried_upload || type == tx_data ||
+         type == marked_tx_data;
 }
 
 }  // namespace
@@ -28,8 +29,7 @@ void SendMeter::send_train(const wire::Path& path, ByteView train, size_t stride
   datagrams_ += datagrams;
   const auto carried = wire::Carried::split(train.first(std::min(stride, train.size())));
   const bool serves = path.local == serving_local_ || (carried && carried->head.way.carriers > 0);
-  if (!is_bulk(type))
-    charge(serves ? Sender::serving_port : own_, type, datagrams);
+  if (!is_bulk(type)) charge(serves ? Sender::serving_port : own_, type, datagrams);
   next_->send_train(path, train, stride);
 }
 

@@ -15,7 +15,8 @@ constexpr int kStormPerSecond = 2000;
 
 bool carries_data(const Packet& packet) {
   const auto type = wire::type_of(packet.bytes);
-  return type == wire::Type::data || type == wire::Type::upload || type == wire::Type::carried_upload || type == wire::Type::block_slice;
+  return type == wire::Type::data || type == wire::Type::upload ||
+         type == wire::Type::carried_upload || type == wire::Type::block_slice;
 }
 
 void alter(Dice& random, Bytes& payload) {

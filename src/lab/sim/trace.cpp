@@ -195,7 +195,8 @@ std::string describe(ByteView datagram) {
   if (const auto carried = Carried::split(datagram)) {
     const auto inner = Sealed::split(carried->rest);
     const bool readable = inner && !carried->is_upload();
-    return fmt::format("for r{}: {}", carried->head.way.relay, readable ? describe_sealed(inner->type(), inner->payload) : "data");
+    return fmt::format("for r{}: {}", carried->head.way.relay,
+                       readable ? describe_sealed(inner->type(), inner->payload) : "data");
   }
   const auto sealed = Sealed::split(datagram);
   return type && sealed ? describe_sealed(*type, sealed->payload) : "garbage";

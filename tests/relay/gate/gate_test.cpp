@@ -159,6 +159,7 @@ Bytes with_byte(Bytes bytes, size_t at, uint8_t value) {
 
 Bytes carried_from(const wire::Endpoint& from, ByteView sealed, uint64_t voucher = 0) {
   wire::Carried carried = wire::Carried::of(sealed, 0, voucher);
+  carried.head.way.carriers = 1;
   carried.head.from = from;
   wire::DatagramBuffer buffer;
   const ByteView bytes = carried.for_relay(buffer);
