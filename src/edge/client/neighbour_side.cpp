@@ -236,7 +236,10 @@ std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
   return carriers;
 }
 
-Instant NeighbourSide::direct_until() const { return parts_.freshness.direct_until(); }
+// A carrier may fail or lie, so a client that relies on one keeps its neighbours at work too.
+Instant NeighbourSide::direct_until() const {
+  return one_way() ? kLongAgo : parts_.freshness.direct_until();
+}
 
 void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant now) {
   const wire::Holdings& holdings = announcement.holdings;
@@ -312,7 +315,8 @@ std::optional<ServingView> NeighbourSide::serving(Instant now) const {
 }
 
 std::optional<uint32_t> NeighbourSide::hops(Instant now) const {
-  const std::optional<uint32_t> hops = now < direct_until() ? 0 : neighbours_.chain().hops(now);
+  const std::optional<uint32_t> hops =
+      now < parts_.freshness.direct_until() ? 0 : neighbours_.chain().hops(now);
   return hops == 0 && one_way() ? 1 : hops;
 }
 

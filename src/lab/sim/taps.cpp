@@ -5,6 +5,7 @@
 #include "sim/forger.h"
 #include "sim/world.h"
 #include "transfer/coding/prepared_block.h"
+#include "wire/carried.h"
 
 namespace tessera::sim {
 namespace {
@@ -14,7 +15,8 @@ namespace {
 constexpr int kStormPerSecond = 2000;
 
 bool carries_data(const Packet& packet) {
-  const auto type = wire::type_of(packet.bytes);
+  const auto carried = wire::Carried::split(packet.bytes);
+  const auto type = wire::type_of(carried && !carried->is_upload() ? carried->rest : packet.bytes);
   return type == wire::Type::data || type == wire::Type::upload ||
          type == wire::Type::carried_upload || type == wire::Type::block_slice;
 }
