@@ -256,7 +256,12 @@ void Contact::follow_answer(size_t path, size_t address, const wire::PollReply& 
     } else if (one_way->needs_voucher(channel.session)) {
       channel.send(wire::AskVoucher{static_cast<uint8_t>(path)});
     }
-    if (one_way->carrier()) return;
+    if (one_way->carrier()) {
+      // The spare is polled too seldom to have noticed, and would draw requests for seconds.
+      if (path + 1 < polling_.size() && polling_[path + 1].spare)
+        polling_[path + 1].answered = kLongAgo;
+      return;
+    }
   }
   if (address != polling.address) {
     move_to(path, address);
