@@ -44,6 +44,7 @@ class FalseAnnouncer {
         falsify_(std::move(falsify)) {}
 
   bool operator()(Packet& packet) {
+    if (packet.tampered) return true;  // The relay cannot sign what was altered after it left.
     if (auto notice = sealed_message<wire::Notice>(packet)) {
       notice->announcement = falsify(notice->announcement);
       forger_.reseal(packet, wire::Type::notice, encoded(*notice));

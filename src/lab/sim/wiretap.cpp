@@ -3,6 +3,7 @@
 #include "sim/forger.h"
 #include "sim/world.h"
 #include "transfer/coding/page.h"
+#include "wire/carried.h"
 #include "wire/neighbour_messages.h"
 #include "wire/small_blocks.h"
 
@@ -17,15 +18,20 @@ void Wiretap::served(HostId host, const ledger::Hash& block, const char* how) {
                  .reason = how});
 }
 
-void Wiretap::on_packet(const Packet& packet) {
-  const size_t relays = world_.relays.size();
-  if (packet.from >= relays) {
-    for (const wire::Type type : {wire::Type::request, wire::Type::archive_request}) {
-      if (const auto request = sealed_message<wire::Request>(packet, type)) {
-        requests_[request->token] = request->block;
-      }
+void Wiretap::note_request(const Packet& packet) {
+  for (const wire::Type type : {wire::Type::request, wire::Type::archive_request}) {
+    if (const auto request = sealed_message<wire::Request>(packet, type)) {
+      requests_[request->token] = request->block;
     }
   }
+}
+
+void Wiretap::on_packet(const Packet& packet) {
+  const size_t relays = world_.relays.size();
+  if (const auto carried = wire::Carried::split(packet.bytes); carried && !carried->is_upload()) {
+    note_request({.bytes = {carried->rest.begin(), carried->rest.end()}});
+  }
+  if (packet.from >= relays) note_request(packet);
   if (packet.to < relays) return;
   if (packet.from < relays) {
     if (const auto answer = sealed_message<wire::Attested>(packet)) {
