@@ -70,12 +70,13 @@ class EgressModel {
 
   void take_duties() {
     const size_t paths = script_.below(9);
-    const Egress::Duties duties{paths,
-                                paths * (1 + script_.below(3)),
-                                script_.below(12),
-                                script_.one_in(2),
-                                script_.one_in(2),
-                                script_.one_in(8)};
+    const Egress::Duties duties{.relay_paths = paths,
+                                .addresses = paths * (1 + script_.below(3)),
+                                .neighbours = script_.below(12),
+                                .seeks_carriers = script_.one_in(4),
+                                .admitted = script_.one_in(2),
+                                .served = script_.one_in(2),
+                                .submits = script_.one_in(8)};
     egress_.set_duties(duties);
     budget_ = Egress::budget_for(duties);
     least_spent_ = std::min(least_spent_, budget_.depth);

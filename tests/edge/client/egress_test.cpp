@@ -63,7 +63,12 @@ TEST_F(Budgeting, EachKindLeavesSomeToTheNext) {
 
 TEST(Egress, AClientThatIsServedMaySendLessThanOneThatSearchesOrSubmits) {
   const auto rate = [](bool admitted, bool served, bool submits) {
-    return Egress::budget_for({8, 24, 0, admitted, served, submits}).per_s;
+    return Egress::budget_for({.relay_paths = 8,
+                               .addresses = 24,
+                               .admitted = admitted,
+                               .served = served,
+                               .submits = submits})
+        .per_s;
   };
   EXPECT_LT(rate(true, true, false), rate(true, false, false));
   EXPECT_LT(rate(true, false, false), rate(false, false, false));
