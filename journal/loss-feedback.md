@@ -1,0 +1,51 @@
+# Pacing a port by loss
+
+## The problem
+
+A relay sent at its `uplink_mbit` whatever arrived. A port that counts packets, or is slower than
+believed, then dropped half of the data, and the polls and heartbeats with it.
+
+## The signal
+
+A client asks the same supplier again for what a reply lacked, and says so in that request. A report
+therefore costs as much of the client's share as it weighs, and silence throttles nobody. At first
+the rest was asked of whichever relay was best, and most reports reached the wrong one.
+
+On a port that smooths the relay's output, small packets die first, and the reports with them: in the
+simulator a relay sent 110% of capacity for 2 s and heard of no loss. Two more signals were tried.
+
+| Signal | `smoothed` at 0.7 in the simulator |
+|---|---|
+| Peers count the heartbeats that they miss, and say so in their own | It came after the overflow, and drove the rate to the floor of a half. Reach 53 to 75%. |
+| The share of peers whose heartbeat is overdue now (kept) | The first cut comes within 0.4 s, and the rate stays between 0.63 and 0.83. Reach 68%. |
+
+The second gives no better reach in that one seed. It was kept because it needs no field on the wire
+and does not overshoot. Its cost is that two peers which fall silent during a herd cut the rate by up
+to 5% a period, for at most 2 s.
+
+## The controller
+
+| Tried | Result on `packets` at 0.7, simulator |
+|---|---|
+| Cut to what was delivered, each period | Reports are two or three periods late, so it overshot. Reach 77 to 85%. |
+| A moving estimate of capacity | The same, and it undid cuts that had helped |
+| Move a fifth of the way to 2% loss, with cubic growth | Reach 90 to 95%. On `smoothed` it swung between 0.5 and 1.0 every 6 s. |
+| The same, with cuts of at most 5% a period, growth five times slower beyond the last knee, and fewer polls and no forecasts while strained (kept) | Reach 99 to 100% |
+
+I expected the caution beyond the knee to matter. At a load of 1.1, dividing the growth by 30, 300 or
+3,000 gave 64 to 66% on `packets` and 51 to 56% on `smoothed`. Jumping back up by 8% after an episode
+cost `smoothed` two to four points each time, and was dropped. Much of the last row's gain is from the
+small packets: polls fell from 25,600 to 15,700 in that run, and forecast messages from 5,000 to 50.
+
+## Liars and poor paths
+
+Askers alone cannot take a port under half of its ceiling, and only while it is busy. Deeper cuts
+need loss at two peers. A halving that does not lower the loss is undone, and that loss then counts
+as the paths' own. The model test found that the comparison used a lagging average, so that a port at
+a tenth of its ceiling undid a cut that had helped; and that at 30% path loss the estimate crept
+down. Both are mended.
+
+## What is left
+
+On `smoothed` ports about 78% of the packets are data. The rest are polls, requests and their
+answers. Goodput counts only finished blocks, which takes off ten points or more under overload.

@@ -1,0 +1,40 @@
+# One budget for all that a client asks
+
+## The problem
+
+Forty-nine timers made a client send, and most of them sent more when less came back. Each had been
+added for a failing seed. Together they turned loss into load.
+
+## The design
+
+`Egress` is the only holder of the socket. Each question takes a token from one bucket, and each
+useful answer gives one back. So a client that is served is never slowed, and one that hears nothing
+falls to a steady rate. With the other two changes, clients on `packets` at 0.7 went from 13.5
+datagrams a second to 4.1.
+
+Doubled polls, subscriptions and follows are gone, and so are the quick repeats to relays that
+another covers.
+
+## What failed
+
+- **A steady rate large enough for every duty.** On `smoothed` ports the clients then sent 31
+  datagrams a second, and goodput was 30%. While a relay serves the client the rate is now 3 a
+  second, and answers pay for the rest.
+- **Only data gave a token back.** A near relay that denied a block drained the bucket. Every answer
+  but `busy` now does.
+- **One level for all.** Requests that waited for a token took each as it came, and a client whose
+  bodies were dropped never asked its neighbours. Under a delay of 1 s, repeated polls did the same to
+  greetings, and two fixed seeds missed P8. Each kind now leaves a part of the bucket to the next.
+- **A rate for each neighbour, always.** With 32 neighbours that was 48 a second, which requests to an
+  overloaded relay could spend. It now applies only while no relay serves.
+- **Dropping the uploader's rank by loss.** Samples for four relays that swallowed bodies filled a
+  1 Mbit/s queue, and the one neighbour that worked waited 3 s. A backoff for each path did not mend
+  that. Two lanes did: a path that has acknowledged nothing of its last sample goes second.
+- **A first repeat after a round trip and 100 ms.** A node left with its farthest relay missed 1.6 s
+  at one phase in seven. The first repeat now waits 50 ms, and later ones 100.
+
+## A fault that was there before
+
+A round trip measured behind the client's own data is corrected by an estimate of that queue. An
+error of 3% in the link's rate then added to the estimate with each request: 300 ms grew to 340, the
+window with it, and a 3 Mbit/s line overflowed. Such a sample can now only lower the estimate.
