@@ -21,6 +21,8 @@ constexpr double kLeastDepth = 28;
 // Silent relays are polled four times as often, and offered each block twice a second.
 constexpr double kSubmittersFactor = 8;
 constexpr Duration kCreditLife = 1s;
+// Longer than the least rate needs for a token.
+constexpr Duration kRequestGap = 400ms;
 
 // The tokens that each leaves to others.
 constexpr double kLeftByPolls = 4;
@@ -77,7 +79,9 @@ Instant Egress::room_at(double left) const {
 }
 
 Instant Egress::probe_at() const { return room_at(kLeftByUpkeep); }
-Instant Egress::takes_request_at() const { return room_at(kLeftByRequests); }
+Instant Egress::takes_request_at() const {
+  return std::min(room_at(kLeftByRequests), asked_ + kRequestGap);
+}
 
 bool Egress::is_question(ByteView datagram) {
   constexpr std::array kAnswers{Type::data,           Type::greeting, Type::upload,
@@ -102,12 +106,15 @@ void Egress::set_time(Instant now) {
 void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
   if (const ByteView own = own_datagram(train, stride); is_question(own)) {
     const size_t count = transfer::datagrams_in(train, stride);
-    const double most = budget_.depth - left_by(*wire::type_of(own));
-    if (spent_ + static_cast<double>(count) > most) {
+    const Type type = *wire::type_of(own);
+    const double most = budget_.depth - left_by(type);
+    const bool asks = count == 1 && (type == Type::request || type == Type::archive_request);
+    if (spent_ + static_cast<double>(count) > most && !(asks && now_ >= asked_ + kRequestGap)) {
       dropped_ += count;
       return;
     }
     spent_ += static_cast<double>(count);
+    if (asks) asked_ = now_;
   }
   wire_bytes_ += transfer::wire_bytes(path, train, stride);
   outbox_.send_train(path, train, stride);

@@ -8,11 +8,12 @@
 //    one sweep of every address. So the more is lost, the less is sent.
 // 4. Each kind leaves a part of the bucket to the next: probes and upkeep, then requests for
 //    data, then polls and questions about blocks, and last offers and the way through neighbours.
+//    But a request for data may borrow a token every 400 ms, so that nothing starves a download.
 // 5. Answers and block data are no questions. A SendQueue paces those. Nor is what the client
 //    carries for others, which its Carrier rations.
 //
-// Invariant: over any time, the questions sent are at most the depth, plus the rate for that time,
-// plus the answers taken in it and the credit that was left from before.
+// Invariant: over any time, the questions sent are at most the depth and one, plus the rate for
+// that time, plus the answers taken in it and the credit that was left from before.
 #pragma once
 
 #include "wire/channel.h"
@@ -65,6 +66,7 @@ class Egress final : public wire::Outbox {
   Budget budget_ = budget_for({});
   double spent_ = 0;  // below 0 after answers
   Instant now_ = kLongAgo;
+  Instant asked_ = kLongAgo;  // for data
   size_t wire_bytes_ = 0;
   uint64_t dropped_ = 0;
 };

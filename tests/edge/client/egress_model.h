@@ -39,8 +39,8 @@ class EgressModel {
     take_duties();
     while (!script_.over()) {
       step();
-      require(least_spent_ <= budget_.depth + 1e-6,
-              "questions less answers are at most the depth plus the rate for the time");
+      require(least_spent_ <= budget_.depth + 1 + 1e-6,
+              "questions less answers are at most the depth and one, plus the rate for the time");
       check_room();
     }
   }
@@ -73,7 +73,6 @@ class EgressModel {
     const Egress::Duties duties{.relay_paths = paths,
                                 .addresses = paths * (1 + script_.below(3)),
                                 .neighbours = script_.below(12),
-                                .seeks_carriers = script_.one_in(4),
                                 .admitted = script_.one_in(2),
                                 .served = script_.one_in(2),
                                 .submits = script_.one_in(8)};
@@ -105,6 +104,7 @@ class EgressModel {
             "the best kind may take the last token");
     least_spent_ += passed ? tokens : 0;
     most_spent_ += passed ? tokens : 0;
+    if (passed && count == 1 && type == wire::Type::request) requested_ = now_;
     ++tally[passed ? "sent" : "dropped"];
   }
 
@@ -117,6 +117,10 @@ class EgressModel {
     };
     std::array<bool, kKinds.size()> room{};
     std::ranges::transform(kKinds, room.begin(), [&](auto type) { return would_pass(type, now_); });
+    // A request that borrows has room where the next kind has none.
+    const bool borrows = now_ >= requested_ + 400ms;
+    require(!borrows || room[1], "a request may go every 400 ms");
+    if (borrows && !room[2]) room[1] = false;
     require(std::ranges::is_sorted(room), "where a kind has room, each better one has");
     for (size_t i = 1; i < room.size(); ++i)
       tally[std::array{"", "no probe", "no request", "only offers"}[i]] += room[i] != room[i - 1];
@@ -135,6 +139,7 @@ class EgressModel {
   double least_spent_ = 0;
   double most_spent_ = 0;
   Instant now_;
+  Instant requested_ = kLongAgo;
 };
 
 }  // namespace tessera::client

@@ -94,6 +94,7 @@ class Download {
  private:
   using Answer = wire::RequestStatus::State;
   using FeedId = uint32_t;
+  static constexpr uint8_t kMostDoubts = 5;
 
   // A source's part in this download.
   struct Feed {
@@ -106,14 +107,15 @@ class Download {
     Segments holds = 0;
     Segments bound = 0;   // These are asked of it alone.
     Segments failed = 0;  // as their owner
-    // Each halves the chance that it has the right bytes: a denial, a silence, or a part in a bad
-    // segment.
+    // Each halves the chance that it has the right bytes: a denial, a silence, a reply that
+    // lacks most, or a part in a bad segment.
     uint8_t doubts = 0;
     uint8_t lot = 0;  // differs between receivers, sources and blocks
     bool claimed = false;
     bool archive = false;
     bool lied = false;
 
+    void doubt() { doubts = std::min<uint8_t>(doubts + 1, kMostDoubts); }
     bool has_token(uint64_t other) const {
       return is_push_token(other) ? other == push_token
                                   : token != 0 && (other & ~kRequestNumberMask) == token;
@@ -177,6 +179,7 @@ class Download {
 
   std::optional<Duration> last_wait() const;
   Duration cost_of(const Feed& feed, Duration guess, Instant since, Instant now) const;
+  Instant ready_at(const Feed& feed) const;
   Segments offered_by(const Feed& feed) const;
   bool is_held(const Flight& flight) const;
   bool should_move(const Flight& flight, Instant now) const;

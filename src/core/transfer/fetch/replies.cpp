@@ -19,7 +19,6 @@ constexpr Duration kNeighboursPause = 250ms;
 // The end of a reply costs little to ask for again, so it is not waited for.
 constexpr uint32_t kCheapDatagrams = 4;
 constexpr Duration kShortMargin = 25ms;
-constexpr uint8_t kMostDoubts = 5;
 
 // How long after its source starts to send a reply may take to begin arriving.
 Duration allowance(const Source& source) {
@@ -57,7 +56,6 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   counters_.data_bytes += all;
   counters_.duplicate_bytes += all - fresh;
   if (fresh == 0) return;
-  if (suspect_ == 0) feed.doubts = 0;
   answered_ = true;
   // The start of a falsely long body can be had, and must not excuse all that was denied.
   futile_requests_ = contradicted_ ? std::max(futile_requests_, 1U) - 1 : 0;
@@ -188,7 +186,7 @@ void Download::on_refusal(const Flight& flight, Answer answer, Duration wait, In
   } else if (arrived >= feed.not_before) {
     // A relay that has not claimed a new block is probably still validating it.
     feed.archive = false;
-    feed.doubts = std::min<uint8_t>(feed.doubts + 1, kMostDoubts);
+    feed.doubt();
     feed.not_before = arrived + (20ms * (1 << feed.doubts));
   }
 }
@@ -240,10 +238,12 @@ void Download::end_flight(size_t index, Instant now) {
   if (flight.pushed) return;
   source.path.on_delivery(1 - static_cast<double>(lacking) / flight.bytes);
   if (lacking <= flight.bytes / 2) {
+    if (suspect_ == 0) feed.doubts = 0;
     source.delivered = now;
     source.strikes /= 2;
     if (lacking > 0 && flight.part == Part::body) feed.bound |= gaps;
   } else if (flight.datagrams > kCheapDatagrams) {
+    feed.doubt();
     leave(flight, Source::kStrikesOfAFailure);
   }
   // The last repeat crossed the reply, and would be served again.
@@ -288,7 +288,7 @@ void Download::on_deadline(size_t index, Instant now) {
   if (!flight.answered && feed.source->reported < flight.sent + path.rtt() / 2) {
     ++futile_requests_;
     // Or two near sources that bring nothing would take turns, and a far one never be asked.
-    if (unanswered()) feed.doubts = std::min<uint8_t>(feed.doubts + 1, kMostDoubts);
+    if (unanswered()) feed.doubt();
     path.on_timeout(flight.sent, now);
   }
   const bool owner_failed = now >= flight.limit || (!flight.answered && flight.retry.times() > 1);
@@ -323,8 +323,10 @@ void Download::review_flights(Instant now) {
                should_move(flight, now)) {
       leave(flight, 0);
       ++moves_;
-      if (Feed& feed = feeds_[flight.feed]; flight.promise_broken()) {
-        feed.doubts = std::min<uint8_t>(feed.doubts + 1, kMostDoubts);
+      Feed& feed = feeds_[flight.feed];
+      feed.not_before = now + feed.source->path.margin();  // Or it might be chosen again.
+      if (flight.promise_broken()) {
+        feed.doubt();
         feed.source->note_wait(now - flight.began, now);
       }
       withdraw(i, now);

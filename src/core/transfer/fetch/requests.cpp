@@ -60,6 +60,10 @@ Duration Download::cost_of(const Feed& feed, Duration guess, Instant since, Inst
          vain + source.time_for(feed.bytes_due) + (feed.lied ? kCostOfALie : 0s);
 }
 
+Instant Download::ready_at(const Feed& feed) const {
+  return std::max(feed.not_before, feed.lied ? last_progress_ + kCostOfALie : kLongAgo);
+}
+
 // What may be asked of it as upstream.
 Segments Download::offered_by(const Feed& feed) const {
   const Source& source = *feed.source;
@@ -87,11 +91,11 @@ bool Download::should_move(const Flight& flight, Instant now) const {
   const bool lapsed = (flight.segments & ~offered_by(feed)) != 0;
   return std::ranges::any_of(feeds_, [&](const Feed& other) {
     if (&other == &feed || (flight.segments & ~offered_by(other)) != 0) return false;
+    if (now < ready_at(other) && !lapsed) return false;
     // One hold is no better than another.
     if (other.source->neighbour && (flight.segments & ~other.holds) != 0 && promised) return lapsed;
     const Duration cost =
-        cost_of(other, guess, promised ? flight.acknowledged : now - kReportLife, now) +
-        std::max(other.not_before, now) - now;
+        cost_of(other, guess, promised ? flight.acknowledged : now - kReportLife, now);
     return lapsed ||
            2 * cost + (promised ? std::min(kLeastGain * (1 + moves_), kMostGain) : 0s) < staying;
   });
@@ -133,8 +137,7 @@ Download::Choice Download::choose_upstream(Segments segments, Instant now, Insta
     const Segments offered = offered_by(feed) & segments;
     if (offered == 0) continue;
     const Duration cost = cost_of(feed, wait * feed.lot / 256, now - kReportLife, now);
-    const Instant ready =
-        std::max(feed.not_before, feed.lied ? last_progress_ + kCostOfALie : kLongAgo);
+    const Instant ready = ready_at(feed);
     if (now < ready) {
       retry_at = std::min(retry_at, ready);
     } else if (cost < least) {
