@@ -16,6 +16,8 @@ constexpr Lane kPassing = 2;
 constexpr Lane kFirstSeniors = 3;
 // A crowd can take this part from its elders, where blocks come under 5 s apart.
 constexpr double kPassingPart = 0.125;
+// A fiftieth of a usual block.
+constexpr uint32_t kMostMendingDatagrams = 24;
 // About one request of each client that the ports were sized for.
 constexpr Duration kSeniorsQueue = 500ms;
 // A port on which a first copy waits this long has no time to spare for forecasts.
@@ -135,7 +137,8 @@ void Scheduler::move(Entry& entry, Place place) {
 // What is left of an overtaken block comes all at once, and at most once in a deadline.
 bool Scheduler::passes(const Job& job, uint32_t datagrams, Instant now) {
   const Duration age = setup_.cache.age_of(job.due_from, now);
-  if (age == 0s || age >= kDeadline || !job.in_share || job.place > Order::kLastNodes ||
+  const bool mends = job.request.lost > 0 && datagrams <= kMostMendingDatagrams;
+  if (!(mends || (age > 0s && age < kDeadline)) || !job.in_share || job.place > Order::kLastNodes ||
       job.place == Order::kPools || passing_.free_at() > now + kDeadline) {
     return false;
   }

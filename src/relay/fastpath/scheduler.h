@@ -11,6 +11,7 @@
 //    lets other nodes pass until the reports have come.
 // 5. A first copy of a block that the next has overtaken before its deadline passes other nodes,
 //    with an eighth of the port. So a brief excess of load is shared, and not left to the youngest.
+//    So does a small request for what was lost, which would cost a whole turn in the queue.
 // 6. No port idles while anything but background work waits.
 //
 // For one thread at a time, but for expected_wait(). It sends nothing: callers do that after

@@ -222,6 +222,19 @@ TEST_F(Serving, NothingThatAnAskerClaimsOrRepeatsGainsItAPlaceAndARepeatLosesNon
   EXPECT_THAT(served, ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(Serving, ASmallRequestForWhatWasLostPassesTheQueueAndALargeOneDoesNot) {
+  std::vector<Caller> seniors = admit_many(4);
+  run(3s);
+  ask(seniors[0]);
+  ask(seniors[1]);
+  claimed_loss = UINT8_MAX;
+  ask(seniors[2]);
+  fates.push_back({&seniors[3], now});
+  send(3, 2000, {{0, 3 * wire::kPieceBytes}});
+  run(100ms);
+  EXPECT_THAT(served, ElementsAre(3, 0, 1, 2));
+}
+
 TEST_F(Serving, AWithdrawnRequestIsNeitherServedNorCharged) {
   std::vector<Caller> seniors = admit_many(2);
   run(3s);
