@@ -43,8 +43,16 @@ Each was found by `tessera-sim --pools`.
   were fresh without a path (3 of 600 seeds). Such bytes must now be zero.
 - The simulator's privacy check, send meter and body filter each read the carrier's head as an envelope.
 
+## Result
+
+Of 2,000 seeds each, 2 fail plain, 1 with `--neighbours` and 8 with `--pools`. Before, 23 of 200 failed with `--pools`. In
+six late deliveries that were traced, the late client sent at most six datagrams through a carrier. Reach at full size has
+not been measured.
+
 ## Not solved
 
+- A recent header with real work that no relay stands for can be offered again and again, to have junk carried as uploads
+  within their allowance.
 - Two servers that both depend on one-way paths can choose each other. The loop lasts until a poll goes by a third.
 - A carrier that cannot reach the named relay tries only its own carrier or guide. The model assumes any neighbour.
 - A flood from forged addresses can use up a carrier's allowance for questions.
