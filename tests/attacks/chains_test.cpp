@@ -270,7 +270,8 @@ TEST_P(Rogues, CannotKeepAClientFreshOrHaveItsBlockSaved) {
 INSTANTIATE_TEST_SUITE_P(OfEachKind, Rogues,
                          testing::Values(RogueKind::silent, RogueKind::stall, RogueKind::corrupt,
                                          RogueKind::old, RogueKind::invalid, RogueKind::leave,
-                                         RogueKind::padded, RogueKind::withholding));
+                                         RogueKind::padded, RogueKind::withholding, RogueKind::mute,
+                                         RogueKind::hoarding, RogueKind::asking));
 
 // The node hangs on the last server, which is nearer to the second than to the first.
 class BesideAServer : public ChainStory {

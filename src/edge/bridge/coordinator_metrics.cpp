@@ -21,6 +21,12 @@ static void write_neighbour_metrics(const runner::Snapshot& client, monitor::Met
                 "Relays that have lately reached the serving port", client.serving->listed_at);
   metrics.gauge("tessera_bridge_watchers", "Clients that it tells of new blocks",
                 client.serving->watchers);
+  metrics.gauge("tessera_bridge_dependents", "Clients whose way to the relays is this one",
+                client.serving->dependents.size());
+  metrics.gauge("tessera_bridge_served_bytes_today",
+                "Sent from the serving port since midnight UTC", client.serving->sent_bytes_today);
+  metrics.gauge("tessera_bridge_serving_budget_bytes", "The most that it sends in a day",
+                client.serving->budget_bytes);
   metrics.counter("tessera_bridge_served_bytes_total", "Sent from the serving port",
                   client.serving->sent_bytes);
   metrics.counter("tessera_bridge_carried_blocks_total",

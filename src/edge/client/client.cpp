@@ -566,7 +566,7 @@ Counters Client::counters() const {
 Memory Client::memory() const {
   Memory memory{.downlink_bytes_per_s = impl_->context_.downlink->measured_rate()};
   impl_->progress_.save(memory);
-  memory.neighbours = impl_->neighbours_.memory();
+  impl_->neighbours_.save(memory);
   for (const Contact& contact : impl_->contacts_) memory.relays.push_back(contact.memory());
   return memory;
 }

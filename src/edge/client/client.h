@@ -116,6 +116,9 @@ struct Memory {
   std::vector<Relay> relays;
   double downlink_bytes_per_s = 0;  // 0: not measured yet
   std::vector<Neighbour> neighbours;
+  // What has left the serving port on one day.
+  std::chrono::sys_days served_day{};
+  uint64_t served_bytes = 0;
 };
 
 // Serving other clients. The relays are asked to list the port.
@@ -124,6 +127,8 @@ struct Serving {
   double mbit = 200;   // the cap on all that leaves it
   // The port that the relays should list, where a NAT translates it.
   std::optional<uint16_t> outside_port;
+  // The most that leaves it from one midnight UTC to the next. The default is under 1 TB a month.
+  double gb_per_day = 30;
 };
 
 // A week of 30 s blocks: 4 MB of headers. Older ones can be had from the relays again.
@@ -208,7 +213,10 @@ struct ServingView {
   size_t listed_at = 0;  // relays
   size_t watchers = 0;
   uint64_t sent_bytes = 0;
-  uint64_t carried_blocks = 0;  // toward the relays
+  uint64_t carried_blocks = 0;             // toward the relays
+  std::vector<wire::Endpoint> dependents;  // Their way to the relays is this client.
+  uint64_t sent_bytes_today = 0;
+  uint64_t budget_bytes = 0;  // for a day
 };
 
 struct Counters : transfer::FetchCounters {

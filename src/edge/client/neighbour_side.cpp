@@ -9,6 +9,8 @@ namespace {
 using neighbours::Neighbour;
 using Kind = neighbours::Origin::Kind;
 
+constexpr double kMostGbPerDay = 1e9;
+
 std::vector<wire::Endpoint> own_locals(const Options& options) {
   if (!options.serve) return options.locals;
   if (options.pool_key)
@@ -17,6 +19,8 @@ std::vector<wire::Endpoint> own_locals(const Options& options) {
   if (options.serve->local + 1U != options.locals.size() || !(options.serve->mbit > 0)) {
     throw InputError("the serving port must be the last local address, and its rate above 0");
   }
+  if (!(options.serve->gb_per_day > 0 && options.serve->gb_per_day <= kMostGbPerDay))
+    throw InputError("the serving budget must be above 0 and at most {} GB a day", kMostGbPerDay);
   return {options.locals.begin(), options.locals.end() - 1};
 }
 
@@ -61,7 +65,9 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
   if (options.serve) {
     wire::Endpoint port = options.locals[options.serve->local];
     port.port = options.serve->outside_port.value_or(port.port);
-    neighbours_.serve(port, options.serve->mbit);
+    neighbours_.serve(port, options.serve->mbit,
+                      {static_cast<uint64_t>(options.serve->gb_per_day * 1e9),
+                       {options.memory.served_day, options.memory.served_bytes}});
   }
   if (options.neighbours.size() > neighbours::kMostNamed) {
     throw InputError("{} neighbours are named, and {} is the most", options.neighbours.size(),
@@ -309,9 +315,13 @@ std::vector<NeighbourView> NeighbourSide::views() const {
 std::optional<ServingView> NeighbourSide::serving(Instant now) const {
   const neighbours::Server* server = neighbours_.server();
   if (server == nullptr) return std::nullopt;
-  return ServingView{server->enlister.listed_at(now), server->watchers.size(),
-                     server->port.sent_bytes() + server->requests.sent_bytes(),
-                     server->offers.carried()};
+  return ServingView{.listed_at = server->enlister.listed_at(now),
+                     .watchers = server->watchers.size(),
+                     .sent_bytes = server->port.sent_bytes(),
+                     .carried_blocks = server->offers.carried(),
+                     .dependents = server->watchers.dependents(now),
+                     .sent_bytes_today = server->port.budget().spent(),
+                     .budget_bytes = server->port.budget().limit()};
 }
 
 std::optional<uint32_t> NeighbourSide::hops(Instant now) const {
@@ -320,15 +330,24 @@ std::optional<uint32_t> NeighbourSide::hops(Instant now) const {
   return hops == 0 && one_way() ? 1 : hops;
 }
 
-// Those that did not answer last time are kept too: that may have been during an attack.
-std::vector<Memory::Neighbour> NeighbourSide::memory() const {
-  if (!finds_neighbours(parts_.context.options)) return parts_.context.options.memory.neighbours;
-  std::vector<Memory::Neighbour> memory;
+void NeighbourSide::save(Memory& memory) const {
+  const Memory& earlier = parts_.context.options.memory;
+  const neighbours::Server* server = neighbours_.server();
+  const auto [day, bytes] = server != nullptr
+                                ? server->port.budget().to_save()
+                                : neighbours::Spending{earlier.served_day, earlier.served_bytes};
+  memory.served_day = day;
+  memory.served_bytes = bytes;
+  if (!finds_neighbours(parts_.context.options)) {
+    memory.neighbours = earlier.neighbours;
+    return;
+  }
+  // Those that did not answer last time are kept too: that may have been during an attack.
   for (const auto& member : neighbours_.neighbourhood().members()) {
     if (member->origin.kind == Kind::named || member->source->lied) continue;
-    memory.push_back({member->address(), member->origin.kind == Kind::near, member->origin.relay});
+    memory.neighbours.push_back(
+        {member->address(), member->origin.kind == Kind::near, member->origin.relay});
   }
-  return memory;
 }
 
 }  // namespace tessera::client

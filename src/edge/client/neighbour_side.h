@@ -59,7 +59,7 @@ class NeighbourSide final : neighbours::Host {
   bool one_way() const;
   // The neighbours that are to be tried for that. None while a relay or a chain serves.
   std::vector<wire::Path> carriers(Instant now) const;
-  std::vector<Memory::Neighbour> memory() const;
+  void save(Memory& memory) const;
 
  private:
   class NeighbourTaker;

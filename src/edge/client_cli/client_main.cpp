@@ -72,6 +72,12 @@ class CommonFlags {
         ->capture_default_str()
         ->needs("--serve");
     command
+        .add_option("--serve-gb-per-day", serve_gb_per_day_,
+                    "The most to send them in a day; half is kept for those with no relay")
+        ->type_name("N")
+        ->capture_default_str()
+        ->needs("--serve");
+    command
         .add_option("--serve-outside-port", serve_outside_port_,
                     "The port that the relays should list, where a NAT translates it")
         ->type_name("N")
@@ -102,7 +108,10 @@ class CommonFlags {
       throw InputError("--serve-mbit must be from {} to {}, not {}", kLeastServeMbit,
                        kMostServeMbit, serve_mbit_);
     }
+    if (!(serve_gb_per_day_ > 0))
+      throw InputError("--serve-gb-per-day must be above 0, not {}", serve_gb_per_day_);
     options.serve_mbit = serve_mbit_;
+    options.serve_gb_per_day = serve_gb_per_day_;
     options.serve_outside_port = serve_outside_port_;
     return options;
   }
@@ -127,6 +136,7 @@ class CommonFlags {
   bool no_forecasts_ = false;
   std::optional<std::string> serve_;
   double serve_mbit_ = client::Serving{}.mbit;
+  double serve_gb_per_day_ = client::Serving{}.gb_per_day;
   std::optional<uint16_t> serve_outside_port_;
 };
 

@@ -206,7 +206,12 @@ Json status_report(const runner::Snapshot& snapshot) {
     report["serving"] = {{"listed_at", serving->listed_at},
                          {"watchers", serving->watchers},
                          {"sent_bytes", serving->sent_bytes},
-                         {"carried_blocks", serving->carried_blocks}};
+                         {"carried_blocks", serving->carried_blocks},
+                         {"sent_bytes_today", serving->sent_bytes_today},
+                         {"budget_bytes", serving->budget_bytes},
+                         {"dependents", Json::array()}};
+    for (const wire::Endpoint& address : serving->dependents)
+      report["serving"]["dependents"].push_back(wire::to_string(address));
   }
   for (const runner::Snapshot::Hidden& hidden : snapshot.hidden) {
     report["hidden"].push_back({{"address", wire::to_string(hidden.address)},
@@ -264,6 +269,11 @@ std::string as_text(const Json& report) {
     page.field("listed at", serving->at("listed_at"), " relay(s)", 2);
     page.field("sent", serving->at("sent_bytes"), " bytes", 2);
     page.field("carried", serving->at("carried_blocks"), " block(s) toward the relays", 2);
+    page.field("sent today", serving->value("sent_bytes_today", Json()), " bytes", 2);
+    page.field("daily budget", serving->value("budget_bytes", Json()), " bytes", 2);
+    const Json dependents = serving->value("dependents", Json::array());
+    page.field("the way to the relays for", dependents.size(), " client(s)", 2);
+    for (const Json& address : dependents) page.field("client", address, "", 4);
   }
   if (report.contains("blocks")) {
     add_blocks(page, report.at("blocks"));

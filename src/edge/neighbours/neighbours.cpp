@@ -23,9 +23,9 @@ constexpr Duration kWariness = 5s;
 Neighbours::Neighbours(Setup setup, bool follows, bool finds)
     : setup_(std::move(setup)), follows_(follows), finds_(finds) {}
 
-void Neighbours::serve(const wire::Endpoint& address, double mbit) {
+void Neighbours::serve(const wire::Endpoint& address, double mbit, DailyBudget budget) {
   server_ = std::make_unique<Server>(
-      setup_, chain_, address, mbit,
+      setup_, chain_, address, mbit, std::move(budget),
       [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
   setup_.fetcher.suppliers().serves = true;
 }

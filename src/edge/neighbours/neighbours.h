@@ -17,7 +17,7 @@ class Neighbours {
   Neighbours(Setup setup, bool follows, bool finds);
   Neighbours(const Neighbours&) = delete;
 
-  void serve(const wire::Endpoint& address, double mbit);
+  void serve(const wire::Endpoint& address, double mbit, DailyBudget budget);
   // Null unless it serves.
   Server* server() const { return server_.get(); }
   Neighbourhood& neighbourhood() { return neighbourhood_; }

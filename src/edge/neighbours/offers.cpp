@@ -18,6 +18,11 @@ constexpr Duration kSafeFor = 700ms;
 constexpr Duration kKeptFor = 10s;
 // An offer is repeated sooner, until its block is saved.
 constexpr Duration kBusyFor = 2s;
+// A first upload that brings this much in each kSafeFor, or 2.3 Mbit/s, never has to yield.
+constexpr double kBytesOfASafeSpell = 200'000;
+// By each of the two rations. An offerer needs two. Each brings up to four receipts, and a client
+// checks a hundred signatures a second from one neighbour.
+constexpr double kPassedPerSecond = 10;
 
 }  // namespace
 
@@ -42,12 +47,36 @@ void Offers::release(const Place& place) {
   if (place.info) setup_.host.stop_carrying(place.hash);
 }
 
-Offers::Place* Offers::find_place(const wire::Channel& channel, const wire::BlockInfo& offered,
-                                  Instant now) {
+void Offers::charge_places(Instant now) {
+  const Instant since = std::exchange(charged_, std::max(charged_, now));
   for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
     Place& place = *std::ranges::find(places_, job.offerer, &Place::source);
     place.active = std::max(place.active, job.download->last_progress());
+    place.received_bytes = job.download->bytes_received();
+    held_seconds_.charge(place.network, to_seconds(charged_ - since), now);
   }
+}
+
+// In seconds.
+double Offers::debt_of(const Place& place, Instant now) const {
+  if (place.info) return 0;
+  return held_seconds_.of(place.network, now) / (1 + place.received_bytes / kBytesOfASafeSpell);
+}
+
+bool Offers::yields(const Place& place, wire::Network network, const ledger::Hash& hash,
+                    Instant now) const {
+  if (stock_.holds(place.hash)) return true;
+  if (is_signed(place.hash) != is_signed(hash)) return is_signed(place.hash);
+  const double held = held_seconds_.of(network, now);
+  const double safe = to_seconds(kSafeFor);
+  return debt_of(place, now) > 2 * held + safe ||
+         (now >= place.active + kSafeFor && held <= held_seconds_.of(place.network, now) + safe);
+}
+
+Offers::Place* Offers::find_place(const wire::Channel& channel, const wire::BlockInfo& offered,
+                                  Instant now) {
+  charge_places(now);
+  const ledger::Hash hash = offered.header.hash();
   const wire::Network network = wire::network_of(channel.path.remote);
   const auto own = [&](const Place& each) { return each.network == network; };
   auto place = std::ranges::find_if(places_, [&](const Place& each) {
@@ -63,17 +92,28 @@ Offers::Place* Offers::find_place(const wire::Channel& channel, const wire::Bloc
   } else {
     if (place == places_.end()) {
       place = std::ranges::min_element(places_, {}, [&](const Place& each) {
-        return std::pair(has_its_share && !own(each), each.active);
+        return std::tuple(has_its_share && !own(each), !yields(each, network, hash, now),
+                          !is_signed(each.hash), -debt_of(each, now), each.active);
       });
     }
-    if (now < place->active + kSafeFor && !stock_.holds(place->hash)) return nullptr;
+    if (!yields(*place, network, hash, now)) return nullptr;
     release(*place);
   }
-  *place = {network, offered.header.hash(), offered,
+  *place = {network, hash, offered,
             std::make_shared<transfer::Source>(
                 transfer::Source{channel, std::make_shared<transfer::Link>(), true}),
             now};
   return &*place;
+}
+
+void Offers::fetch(Place& place, const wire::Channel& channel, const wire::Offer& offer,
+                   Instant now) {
+  transfer::Source& source = *place.source;
+  source.channel.session = channel.session;
+  if (!source.path.measured())
+    source.path = transfer::PathEstimator(std::clamp<Duration>(offer.rtt_ms * 1ms, 1ms, 1s));
+  const uint64_t token = offer.data_follows ? transfer::push_token(channel.session, place.hash) : 0;
+  fetcher_.fetch_from_offerer(offer.info, place.hash, place.source, {token}, now);
 }
 
 void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant now) {
@@ -84,14 +124,11 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
     const bool sound =
         transfer::plausible(offer.info, setup_.roster->chain) && has_work(offer.info.header);
     Place* place = sound ? find_place(channel, offer.info, now) : nullptr;
-    if (place == nullptr) return answer(State::deferred);
-    transfer::Source& source = *place->source;
-    source.channel.session = channel.session;
-    if (!source.path.measured()) {
-      source.path = transfer::PathEstimator(std::clamp<Duration>(offer.rtt_ms * 1ms, 1ms, 1s));
+    if (place != nullptr) {
+      fetch(*place, channel, offer, now);
+    } else if (!sound || !is_signed(hash)) {
+      return answer(State::deferred);
     }
-    const uint64_t token = offer.data_follows ? transfer::push_token(channel.session, hash) : 0;
-    fetcher_.fetch_from_offerer(offer.info, hash, place->source, {token}, now);
   }
   answer(whole ? State::received : State::fetching);
   busy_until_ = now + kBusyFor;
@@ -99,18 +136,31 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   if (offer.nonce == 0) return;
   // An offer goes up once, so a loop ends. Its receipts go down each way by which it came, since
   // the first may be through a rogue. Offers that leave together have the same nonce.
-  Waiter waiter{channel, hash, offer.nonce};
+  waiters_.remove_if([&](const Waiter& each) { return now >= each.expires; });
+  Waiter waiter{channel, hash, offer.nonce, now + kKeptFor};
   for (const Waiter& each : waiters_) {
     if (each.nonce != offer.nonce || each.hash != hash) continue;
     if (each.channel.path == channel.path) return;
     waiter.receipts = each.receipts;
     waiter.passed_up = each.passed_up;
   }
-  for (const Bytes& receipt : waiter.receipts) channel.send(wire::SignedReceipt{receipt});
-  waiters_.push_back(waiter);
+  for (const auto& [verdict, receipt] : waiter.receipts) channel.send(wire::SignedReceipt{receipt});
+  waiters_.add(waiter);
   if (whole) return pass_up(hash, now);
   // A relay has stood for every header in the tree, so receipts need not wait for the body.
-  if (setup_.tree.find(hash) != nullptr) pass_up_({.info = offer.info, .nonce = offer.nonce}, now);
+  if (is_signed(hash)) pass_up(waiter, offer.info, now);
+}
+
+void Offers::pass_up(const Waiter& waiter, const wire::BlockInfo& info, Instant now) {
+  const auto takes = [&](Usage& passed, uint64_t key) {
+    const bool admitted = passed.within_share(key, kPassedPerSecond, now);
+    if (admitted) passed.charge(key, 1, now);
+    return admitted;
+  };
+  if (takes(passed_by_network_, wire::network_of(waiter.channel.path.remote)) ||
+      takes(passed_by_block_, Reader(waiter.hash.bytes).get<uint64_t>())) {
+    pass_up_({.info = info, .nonce = waiter.nonce}, now);
+  }
 }
 
 // The latest offer of each offerer is enough.
@@ -122,7 +172,7 @@ void Offers::pass_up(const ledger::Hash& hash, Instant now) {
       continue;
     }
     passed.push_back(waiter.channel.path);
-    pass_up_({.info = *in_hand(hash), .nonce = waiter.nonce}, now);
+    pass_up(waiter, *in_hand(hash), now);
   }
 }
 
@@ -141,24 +191,30 @@ void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
 
 // The same one may come by several ways, and round a loop.
 void Offers::on_receipt(ByteView signed_receipt) {
-  auto receipt = wire::peek<wire::Receipt>(signed_receipt);
-  if (const auto rejection = wire::peek<wire::Rejection>(signed_receipt))
-    receipt = {rejection->relay, rejection->offered.header.hash(), rejection->nonce};
-  if (!receipt) return;
-  const Bytes bytes(signed_receipt.begin(), signed_receipt.end());
+  auto claimed = wire::peek<wire::Receipt>(signed_receipt);
+  const auto rejection = wire::peek<wire::Rejection>(signed_receipt);
+  if (rejection) claimed = {rejection->relay, rejection->offered.header.hash(), rejection->nonce};
+  if (!claimed) return;
+  const std::pair verdict(claimed->relay, rejection.has_value());
+  const auto lacks = [&](const Waiter& waiter) {
+    return waiter.nonce == claimed->nonce && waiter.hash == claimed->block &&
+           !waiter.receipts.contains(verdict);
+  };
+  if (std::ranges::none_of(waiters_, lacks)) return;
+  if (rejection ? !wire::verify<wire::Rejection>(signed_receipt, *setup_.roster)
+                : !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
+    return;
+  }
   for (Waiter& waiter : waiters_) {
-    if (waiter.nonce != receipt->nonce || waiter.hash != receipt->block ||
-        waiter.receipts.size() >= 2 * setup_.roster->relays.size() ||
-        std::ranges::count(waiter.receipts, bytes) > 0) {
-      continue;
-    }
-    waiter.receipts.push_back(bytes);
+    if (!lacks(waiter)) continue;
+    append(waiter.receipts[verdict], signed_receipt);
     waiter.channel.send(wire::SignedReceipt{signed_receipt});
   }
 }
 
 Instant Offers::advance(Instant now, WallTime wall) {
   wall_ = wall;
+  charge_places(now);
   const Instant next = fetcher_.advance(now);
   std::erase_if(places_, [&](const Place& place) {
     if (now < place.active + kKeptFor) return false;

@@ -4,14 +4,21 @@
 // goes only upward, and never into the stock: that takes a relay's signature. The offerer's nonce
 // follows it, so the receipts that come back are the relays' own word to that offerer.
 //
-// It handles eight blocks at once, three for each network, and one that stands still yields its
-// place.
+// 1. It handles eight blocks at once, three for each network.
+// 2. A block that a relay has signed for needs no place to get its receipts. It is taken only into
+//    one that is spare, in case that relay has lost it, and yields that to any other at once.
+// 3. A network is charged for the time that its uploads hold places. The place of the one that has
+//    held most for what it delivers yields to a network that has held less than half of that.
+// 4. One that stands still yields to any network that has not held more.
+// 5. Offers that go up spend this client's share of its relays and neighbours, so they are
+// rationed:
+//    by network, or else by block, since one network may be a carrier for many.
+// 6. Those who wait for receipts have Places. A receipt is checked before it is passed down.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
-
+#include "neighbours/places.h"
 #include "neighbours/stock.h"
-#include "wire/networks.h"
+#include "neighbours/usage.h"
 
 namespace tessera::neighbours {
 
@@ -28,7 +35,7 @@ class Offers final : transfer::Fetcher::Owner {
   void on_status(const wire::RequestStatus& status, Instant arrived) {
     fetcher_.on_status(status, arrived);
   }
-  // It is passed down unchecked, if an offerer waits for it.
+  // It is passed down, if an offerer waits for it.
   void on_receipt(ByteView signed_receipt);
   Instant advance(Instant now, WallTime wall);
 
@@ -45,20 +52,30 @@ class Offers final : transfer::Fetcher::Owner {
     Instant active;  // when it began, or last brought something
     // Once the block is whole. The offerer's own description may be false.
     std::optional<wire::BlockInfo> info;
+    uint32_t received_bytes = 0;
   };
   struct Waiter {
     wire::Channel channel;
     ledger::Hash hash;
     uint64_t nonce = 0;
-    std::vector<Bytes> receipts;  // that it has been passed
+    Instant expires;
+    // Those that it has been passed, by relay and whether it is a rejection.
+    std::map<std::pair<wire::RelayId, bool>, Bytes> receipts;
     bool passed_up = false;
   };
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
   bool has_work(const ledger::Header& header) const;
   std::optional<wire::BlockInfo> in_hand(const ledger::Hash& hash) const;
+  bool is_signed(const ledger::Hash& hash) const { return setup_.tree.find(hash) != nullptr; }
+  void charge_places(Instant now);
+  double debt_of(const Place& place, Instant now) const;
+  bool yields(const Place& place, wire::Network network, const ledger::Hash& hash,
+              Instant now) const;
   Place* find_place(const wire::Channel& channel, const wire::BlockInfo& offered, Instant now);
   void release(const Place& place);
+  void fetch(Place& place, const wire::Channel& channel, const wire::Offer& offer, Instant now);
+  void pass_up(const Waiter& waiter, const wire::BlockInfo& info, Instant now);
   void pass_up(const ledger::Hash& hash, Instant now);
 
   const Setup& setup_;
@@ -66,7 +83,11 @@ class Offers final : transfer::Fetcher::Owner {
   PassUp pass_up_;
   transfer::Fetcher fetcher_{setup_.assembler, *this, true};
   std::vector<Place> places_;
-  boost::circular_buffer_space_optimized<Waiter> waiters_{128};
+  Usage held_seconds_{60s};
+  Instant charged_ = kLongAgo;
+  Places<Waiter> waiters_{128};
+  Usage passed_by_network_{4s};
+  Usage passed_by_block_{4s};
   Instant busy_until_ = kLongAgo;
   WallTime wall_{};
   uint64_t carried_ = 0;

@@ -9,11 +9,14 @@ constexpr double kFirstLaneBytes = 400'000;
 constexpr Duration kMemory = 10s;
 // A host beside a busy node wakes this late.
 constexpr Duration kMostBurst = 50ms;
+// No owner of a stripe is asked to hold a request for longer.
+constexpr Duration kUsualHold = 2s;
 
 }  // namespace
 
 Requests::Requests(const Setup& setup, ServingPort& port, Stock& stock)
     : setup_(setup),
+      port_(port),
       cap_(port.cap()),
       stock_(stock),
       queue_(cap_, {.lead = transfer::Transmission::kBurst,
@@ -32,7 +35,10 @@ bool Requests::may_come(const wire::Request& request) const {
 
 void Requests::on_request(wire::Channel& asker, wire::Request request, Instant now) {
   using State = wire::RequestStatus::State;
-  if (request.withdraws()) return queue_.withdraw(asker, request.token);
+  if (request.withdraws()) {
+    uplink_.on_withdrawal(asker, request.token);
+    return queue_.withdraw(asker, request.token);
+  }
   const wire::Network network = wire::network_of(asker.path.remote);
   const auto steps = static_cast<uint64_t>(asked_bytes_.of(network, now) / kFirstLaneBytes);
   const auto lane =
@@ -44,18 +50,39 @@ void Requests::on_request(wire::Channel& asker, wire::Request request, Instant n
   if (const Duration wait = queue_.backlog(lane); held && wait > request.patience_ms * 1ms / 2)
     return asker.send(wire::RequestStatus{request.token, State::busy, wire::to_wire_ms(wait)});
 
+  const double promised = to_seconds(queue_.backlog(kLanes - 1)) * cap_.rate();
+  if (!port_.budget().has_data_for(network, promised, now)) {
+    return asker.send(
+        wire::RequestStatus{request.token, State::busy, wire::to_wire_ms(wire::kRequestLife)});
+  }
+
+  holds_.remove_if([](const Hold& hold) { return hold.standing.expired(); });
+  if (queue_.size() == kMostRequests) {
+    if (const auto hold = holds_.displace_for(network)) queue_.withdraw(hold->channel, hold->token);
+  }
   wire::Channel data = asker;
-  data.outbox = &setup_.outbox;  // The queue charges the port itself.
-  const auto lookup = [this, block = request.block, part = request.part,
-                       ranges = std::vector(request.ranges.begin(), request.ranges.end())] {
-    return stock_.bytes(block, part, ranges);
+  data.outbox = &port_.data_outbox();
+  const auto standing = std::make_shared<const wire::Request>(request);
+  const auto lookup = [this, standing] {
+    return stock_.bytes(standing->block, standing->part, standing->range_span());
   };
-  if (!queue_.on_request(asker, request, lane, {data, request, lookup}, now)) return;
-  asked_bytes_.charge(network, transfer::count_datagrams(request.range_span()) * wire::kPieceBytes,
-                      now);
-  cap_.on_lost(transfer::lost_datagrams(request));
-  if (held && request.part == wire::Part::body)
-    pulls_.push_back({request.block, {request.ranges.front().begin, request.ranges.back().end}});
+  transfer::Transmission reply(data, request, lookup);
+  reply.bytes_per_s = uplink_.rate_for(network, now);
+  const bool entered = queue_.on_request(asker, request, lane, std::move(reply), now);
+  const double bytes = transfer::count_datagrams(request.range_span()) * wire::kPieceBytes;
+  if (setup_.tree.find(request.block) == nullptr) {
+    const Duration hold =
+        std::clamp<Duration>(request.patience_ms * 1ms, kUsualHold, wire::kRequestLife);
+    asked_bytes_.charge(network, bytes * to_seconds(hold) / to_seconds(kUsualHold), now);
+  } else if (entered) {
+    asked_bytes_.charge(network, bytes, now);
+  }
+  if (!entered) return;
+  uplink_.on_request(asker, standing, now);
+  if (!held) return;
+  const wire::Range span{request.ranges.front().begin, request.ranges.back().end};
+  holds_.add({asker, request.token, request.block,
+              request.part == wire::Part::body ? std::optional(span) : std::nullopt, standing});
 }
 
 Instant Requests::advance(Instant now) {
@@ -63,17 +90,15 @@ Instant Requests::advance(Instant now) {
   for (const transfer::Fetcher::Job& job : setup_.fetcher.jobs()) {
     transfer::Download& download = *job.download;
     const uint32_t size = download.info().body_bytes;
-    const auto pulled = std::ranges::remove_if(pulls_, [&](const Pull& pull) {
-      if (pull.block != download.hash()) return false;
-      if (pull.span.end <= size && download.pull(transfer::segments_of(size, pull.span), now))
-        next = now;
-      return true;
-    });
-    pulls_.erase(pulled.begin(), pulled.end());
+    for (Hold& hold : holds_) {
+      if (!hold.unpulled || hold.block != download.hash() || hold.standing.expired()) continue;
+      const wire::Range span = *std::exchange(hold.unpulled, std::nullopt);
+      if (span.end <= size && download.pull(transfer::segments_of(size, span), now)) next = now;
+    }
   }
   const uint64_t sent_before = queue_.datagrams_sent();
   next = std::min(next, queue_.advance(now));
-  cap_.on_sent(static_cast<uint32_t>(queue_.datagrams_sent() - sent_before));
+  uplink_.on_sent(static_cast<uint32_t>(queue_.datagrams_sent() - sent_before), now);
   const Instant review_at = cap_.review(now);
   return queue_.idle() ? next : std::min(next, review_at);
 }

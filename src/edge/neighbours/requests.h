@@ -4,13 +4,15 @@
 //    makes this client take them from upstream. Its queue may use half of its patience.
 // 2. Networks go by how little they have lately asked for, in steps that double; within a step,
 //    by arrival. So no asker can spend another's share, and the port never idles.
-// 3. Loss that askers report lowers the port's rate, by the rules of transfer::Port.
+// 3. Loss lowers the port's rate, by the rules of Uplink.
+// 4. A hold for a block that no relay has signed for is charged by its length, and again when it is
+//    renewed. When the table is full, holds yield as Places do.
+// 5. A request beyond the DailyBudget is refused as if the queue were as long as can be.
 #pragma once
-
-#include <boost/circular_buffer.hpp>
 
 #include "neighbours/serving_port.h"
 #include "neighbours/stock.h"
+#include "neighbours/uplink.h"
 #include "transfer/serve/send_queue.h"
 
 namespace tessera::neighbours {
@@ -24,24 +26,27 @@ class Requests {
   void on_request(wire::Channel& asker, wire::Request request, Instant now);
   // Of a request from a network that has asked for little.
   Duration wait() const { return queue_.backlog(); }
-  uint64_t sent_bytes() const { return queue_.bytes_sent(); }
   Instant advance(Instant now);
 
  private:
-  struct Pull {
+  struct Hold {
+    wire::Channel channel;
+    uint64_t token = 0;
     ledger::Hash block;
-    wire::Range span;
+    std::optional<wire::Range> unpulled;  // until the block's download has begun
+    std::weak_ptr<const wire::Request> standing;
   };
 
   bool may_come(const wire::Request& request) const;
 
   const Setup& setup_;
+  ServingPort& port_;
   transfer::Port& cap_;
   Stock& stock_;
   transfer::SendQueue queue_;
   Usage asked_bytes_;
-  // Until the block's download has begun.
-  boost::circular_buffer_space_optimized<Pull> pulls_{kMostRequests};
+  Uplink uplink_{cap_};
+  Places<Hold> holds_{kMostRequests};
 };
 
 }  // namespace tessera::neighbours

@@ -5,13 +5,28 @@
 #include "wire/dispatch.h"
 
 namespace tessera::neighbours {
+namespace {
+
+using Reply = ServingPort::Reply;
+
+// By then the question has been repeated.
+constexpr Duration kDenialLife = 10s;
+
+Reply reply_to(wire::Type question) {
+  using enum wire::Type;
+  const bool brief = question == request || question == request_status || question == watch ||
+                     question == offer || question == describe;
+  return brief ? Reply::brief : Reply::listing;
+}
+
+}  // namespace
 
 Server::Server(const Setup& setup, Chain& chain, const wire::Endpoint& address, double mbit,
-               Offers::PassUp pass_up)
-    : port(setup.outbox, mbit, {setup.entropy.word(), setup.entropy.word()}),
+               DailyBudget budget, Offers::PassUp pass_up)
+    : port(setup.outbox, mbit, std::move(budget), {setup.entropy.word(), setup.entropy.word()}),
       stock(setup),
       requests(setup, port, stock),
-      watchers(setup, stock, requests),
+      watchers(setup, port, stock, requests),
       offers(setup, stock, std::move(pass_up)),
       enlister(setup, address, mbit),
       setup_(setup),
@@ -22,7 +37,8 @@ bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived)
   if (const auto carried = wire::Carried::split(datagram))
     return carrier_.receive(path, *carried, arrived);
   if (wire::type_of(datagram) == wire::Type::greet) {
-    return port.on_greet(path, wire::unsealed_payload(datagram), arrived);
+    const auto greet = wire::parse<wire::Greet>(wire::unsealed_payload(datagram));
+    return greet && port.on_greet(path, *greet, watchers.has_polled(path, greet->nonce), arrived);
   }
   const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
   if (!sealed || sealed->to_client()) return false;
@@ -30,10 +46,12 @@ bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived)
   if (!channel) return false;
   if (sealed->type() == wire::Type::upload) return offers.on_upload(sealed->payload, arrived);
   bool taken = wire::dispatch(*sealed, [&](const wire::AskAttestation& ask) {
+    port.budget().on_cut_off(wire::network_of(path.remote), arrived);
     chain_.on_ask(*channel, ask, port.cap().rate(), arrived);
   });
   if (taken) return true;
-  port.ration(path, arrived, [&] { taken = answer(*channel, *sealed, arrived); });
+  port.ration(reply_to(sealed->type()), path, arrived,
+              [&] { taken = answer(*channel, *sealed, arrived); });
   return taken;
 }
 
@@ -62,10 +80,11 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
                                   setup_.host.tip(), ask);
       },
       [&](const wire::Describe& request) {
+        denied_.remove_if([&](const Denial& each) { return now >= each.expires; });
         for (const ledger::Hash& hash : request.blocks) {
           if (stock.holds(hash)) continue;
           stock.on_asked(hash);
-          denied_.push_back({channel, hash});
+          denied_.add({channel, hash, now + kDenialLife});
         }
         describe(channel, request);
       },
@@ -82,14 +101,17 @@ void Server::describe(wire::Channel& channel, const wire::Describe& request) {
 void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {
   stock.add(block, entry);
   port.set_time(now);
-  for (auto& asker : denied_) {
-    if (asker.second != entry.hash) continue;
-    port.ration(asker.first.path, now, [&] { describe(asker.first, {.blocks = {entry.hash}}); });
-  }
+  denied_.remove_if([&](Denial& asker) {
+    if (asker.block != entry.hash) return false;
+    port.ration(Reply::brief, asker.channel.path, now,
+                [&] { describe(asker.channel, {.blocks = {entry.hash}}); });
+    return true;
+  });
 }
 
 Instant Server::advance(Instant now, WallTime wall) {
   port.set_time(now);
+  port.budget().set_time(wall);
   enlister.advance(now);
   Instant next = offers.advance(now, wall);
   next = std::min(next, watchers.advance(now));

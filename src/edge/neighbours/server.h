@@ -13,7 +13,7 @@ namespace tessera::neighbours {
 class Server {
  public:
   Server(const Setup& setup, Chain& chain, const wire::Endpoint& address, double mbit,
-         Offers::PassUp pass_up);
+         DailyBudget budget, Offers::PassUp pass_up);
 
   // False if it is dropped.
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
@@ -29,6 +29,12 @@ class Server {
   Enlister enlister;
 
  private:
+  struct Denial {
+    wire::Channel channel;
+    ledger::Hash block;
+    Instant expires;
+  };
+
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
   void describe(wire::Channel& channel, const wire::Describe& request);
 
@@ -37,7 +43,7 @@ class Server {
   Carrier carrier_{setup_, port};
   // Who was told that a block is not here. They are told when it comes, or a side block would wait
   // at each hop for the question to be repeated.
-  boost::circular_buffer_space_optimized<std::pair<wire::Channel, ledger::Hash>> denied_{1024};
+  Places<Denial> denied_{256};
 };
 
 }  // namespace tessera::neighbours

@@ -9,6 +9,13 @@ namespace {
 constexpr Duration kTick = wire::kGreetingLife / 2;
 // Of the cap, for replies that a forged source can cause.
 constexpr double kGreetingPart = 0.02;
+// Those also take no more than would spend the day's rest in this time, which leaves 13% after a
+// whole day of them. A hundred a second are always answered.
+constexpr Duration kGreetingsSpendIn = 12h;
+constexpr double kLeastGreetingRate = 10'000;
+// Of the cap.
+constexpr double kBriefPart = 0.2;
+constexpr double kListingPart = 0.1;
 // Far more than a queue holds. Only a cap too low for the watchers' news gets there.
 constexpr Duration kMostBacklog = 1s;
 
@@ -16,11 +23,19 @@ uint64_t tick_at(Instant now) { return now.time_since_epoch() / kTick; }
 
 }  // namespace
 
-ServingPort::ServingPort(wire::Outbox& outbox, double mbit, const wire::Secret& secret)
+ServingPort::ServingPort(wire::Outbox& outbox, double mbit, DailyBudget budget,
+                         const wire::Secret& secret)
     : outbox_(outbox),
       secret_(secret),
       cap_(transfer::mbit_to_bytes_per_s(mbit), 1 / transfer::Port::kDeepestCut),
-      greetings_(cap_.rate() * kGreetingPart) {}
+      budget_(std::move(budget)) {}
+
+double ServingPort::rate_of(Reply kind) const {
+  if (kind != Reply::greeting)
+    return cap_.rate() * (kind == Reply::brief ? kBriefPart : kListingPart);
+  const double affordable = static_cast<double>(budget_.left()) / to_seconds(kGreetingsSpendIn);
+  return std::min(cap_.rate() * kGreetingPart, std::max(affordable, kLeastGreetingRate));
+}
 
 wire::Secret ServingPort::secret_for(const wire::Endpoint& address, uint64_t tick) const {
   wire::SipHash hash(secret_);
@@ -29,20 +44,20 @@ wire::Secret ServingPort::secret_for(const wire::Endpoint& address, uint64_t tic
   return {hash.finish(25, 0), second.finish(25, 1)};
 }
 
-bool ServingPort::on_greet(const wire::Path& path, ByteView payload, Instant now) {
-  if (greetings_.free_at() > now + kBurst) return false;
-  const auto greet = wire::parse<wire::Greet>(payload);
-  if (!greet) return false;
-  const uint64_t tick = tick_at(now);
-  const auto kbit = static_cast<uint32_t>(cap_.rate() / transfer::mbit_to_bytes_per_s(0.001));
-  wire::DatagramBuffer buffer;
-  const ByteView reply =
-      wire::frame(buffer, wire::Greeting{greet->nonce, secret_for(path.remote, tick),
-                                         static_cast<uint16_t>(tick), kbit});
-  assert(wire::unsealed_payload(reply).size() <= payload.size());
-  greetings_.charge(reply.size() + transfer::framing_bytes(path), now);
-  send(path, reply);
-  return true;
+bool ServingPort::on_greet(const wire::Path& path, const wire::Greet& greet, bool proven,
+                           Instant now) {
+  const uint64_t before = sent_bytes_;
+  ration(proven ? Reply::brief : Reply::greeting, path, now, [&] {
+    const uint64_t tick = tick_at(now);
+    const auto kbit = static_cast<uint32_t>(cap_.rate() / transfer::mbit_to_bytes_per_s(0.001));
+    wire::DatagramBuffer buffer;
+    const ByteView reply =
+        wire::frame(buffer, wire::Greeting{greet.nonce, secret_for(path.remote, tick),
+                                           static_cast<uint16_t>(tick), kbit});
+    assert(wire::unsealed_payload(reply).size() <= sizeof(greet.nonce) + greet.padding.size());
+    emit(proven ? DailyBudget::Use::other : DailyBudget::Use::unproven, path, reply, reply.size());
+  });
+  return sent_bytes_ > before;
 }
 
 std::optional<wire::Channel> ServingPort::open(const wire::Path& path, const wire::Sealed& sealed,
@@ -60,9 +75,16 @@ std::optional<wire::Channel> ServingPort::open(const wire::Path& path, const wir
 }
 
 void ServingPort::send_train(const wire::Path& path, ByteView train, size_t stride) {
-  if (cap_.free_at() > now_ + kMostBacklog) return;
+  emit(DailyBudget::Use::other, path, train, stride);
+}
+
+void ServingPort::emit(DailyBudget::Use use, const wire::Path& path, ByteView train,
+                       size_t stride) {
+  const bool paced = use == DailyBudget::Use::data;
+  if (!paced && cap_.free_at() > now_ + kMostBacklog) return;
   const size_t bytes = transfer::wire_bytes(path, train, stride);
-  cap_.charge(bytes, now_);
+  if (!budget_.spend(use, wire::network_of(path.remote), bytes)) return;
+  if (!paced) cap_.charge(bytes, now_);
   sent_bytes_ += bytes;
   outbox_.send_train(path, train, stride);
 }

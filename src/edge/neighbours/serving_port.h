@@ -3,9 +3,13 @@
 // It holds nothing for a sender until that has proven its address, and answers an unproven one with
 // no more bytes than it sent. A session's secret follows from its holder's address and the time, so
 // using it is that proof. Checks go from cheapest to dearest: type, age, MAC, share.
+//
+// Replies other than block data are rationed by network, each kind within its own part of the cap.
+// So long answers cannot crowd out short ones, nor forged greetings either. All that leaves is
+// charged to the DailyBudget.
 #pragma once
 
-#include "neighbours/usage.h"
+#include "neighbours/daily_budget.h"
 #include "transfer/serve/port.h"
 #include "wire/neighbour_messages.h"
 #include "wire/networks.h"
@@ -15,48 +19,64 @@ namespace tessera::neighbours {
 
 class ServingPort final : public wire::Outbox {
  public:
-  ServingPort(wire::Outbox& outbox, double mbit, const wire::Secret& secret);
+  enum class Reply : uint8_t { greeting, brief, listing };
 
-  // False if it is dropped.
-  bool on_greet(const wire::Path& path, ByteView payload, Instant now);
+  ServingPort(wire::Outbox& outbox, double mbit, DailyBudget budget, const wire::Secret& secret);
+  ServingPort(const ServingPort&) = delete;
+
+  // False if it is dropped. `proven`: its sender has sealed the same nonce.
+  bool on_greet(const wire::Path& path, const wire::Greet& greet, bool proven, Instant now);
   // The way back to the sender, if it has proven its address. What is sent on it counts against
   // the rate cap.
   std::optional<wire::Channel> open(const wire::Path& path, const wire::Sealed& sealed,
                                     Instant now);
 
-  // Runs `answer` unless the sender's network has had its share of replies other than block data.
-  // Those take half of the cap at most, and a network as much as all leave unused. So those who
-  // ask for little are always answered.
+  // Runs `answer` unless the sender's network has had its share of such replies.
   template <class Answer>
-  void ration(const wire::Path& path, Instant now, Answer answer) {
+  void ration(Reply kind, const wire::Path& path, Instant now, Answer answer) {
     const wire::Network network = wire::network_of(path.remote);
-    const double unused = cap_.rate() / 2 * to_seconds(kMemory) - replies_.total(now);
-    if (replies_.of(network, now) > std::max(unused / 4, 0.0)) return;
+    Usage& replies = replies_[static_cast<size_t>(kind)];
+    if (!replies.within_share(network, rate_of(kind), now)) return;
     const uint64_t before = sent_bytes_;
     answer();
-    replies_.charge(network, static_cast<double>(sent_bytes_ - before + kBytesOfAQuestion), now);
+    const size_t reading = kind == Reply::greeting ? 0 : kBytesOfAQuestion;
+    replies.charge(network, static_cast<double>(sent_bytes_ - before + reading), now);
   }
 
+  // For block data, whose queue charges the cap itself.
+  wire::Outbox& data_outbox() { return data_outbox_; }
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
   // The time as of which sending is charged.
   void set_time(Instant now) { now_ = now; }
 
   transfer::Port& cap() { return cap_; }
+  DailyBudget& budget() { return budget_; }
+  const DailyBudget& budget() const { return budget_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
-  static constexpr Duration kBurst = 500ms;
+  struct DataOutbox final : wire::Outbox {
+    explicit DataOutbox(ServingPort& its_port) : port(its_port) {}
+    void send_train(const wire::Path& path, ByteView train, size_t stride) override {
+      port.emit(DailyBudget::Use::data, path, train, stride);
+    }
+    ServingPort& port;
+  };
+
   static constexpr Duration kMemory = 1s;
   // What reading one costs the client, as bytes of a reply.
   static constexpr size_t kBytesOfAQuestion = 200;
 
   wire::Secret secret_for(const wire::Endpoint& address, uint64_t tick) const;
+  double rate_of(Reply kind) const;
+  void emit(DailyBudget::Use use, const wire::Path& path, ByteView train, size_t stride);
 
   wire::Outbox& outbox_;
   wire::Secret secret_;
   transfer::Port cap_;
-  transfer::Pacer greetings_;
-  Usage replies_{kMemory};
+  DailyBudget budget_;
+  DataOutbox data_outbox_{*this};
+  std::array<Usage, 3> replies_{Usage(kMemory), Usage(kMemory), Usage(kMemory)};  // by kind
   Instant now_ = kLongAgo;
   uint64_t sent_bytes_ = 0;
   wire::RecentSeals recent_;

@@ -18,7 +18,13 @@ class Usage {
 
   double of(wire::Network network, Instant now) const;
   double total(Instant now) const { return faded(total_, now); }
+  // Whether the network has had no more than all have left of `rate`, which is per second. One
+  // alone gets half of that, and N greedy ones leave 1 / (N + 1) to those who ask for little.
+  bool within_share(wire::Network network, double rate, Instant now) const {
+    return of(network, now) <= rate * to_seconds(memory_) - total(now);
+  }
   void charge(wire::Network network, double amount, Instant now);
+  void clear() { *this = Usage(memory_); }
 
  private:
   static constexpr size_t kMostNetworks = 1024;

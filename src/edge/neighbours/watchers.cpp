@@ -1,10 +1,13 @@
 #include "neighbours/watchers.h"
 
+#include <ranges>
+
 namespace tessera::neighbours {
 namespace {
 
 // Blocks that come on each other's heels.
 constexpr ptrdiff_t kMostSuperseded = 8;
+constexpr ptrdiff_t kLatestPolls = 64;
 
 }  // namespace
 
@@ -44,20 +47,29 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
   }
 }
 
-void Watchers::subscribe(const wire::Channel& channel, Interest interest, Instant now) {
-  std::erase_if(watchers_, [&](const Watcher& watcher) {
+void Watchers::subscribe(const wire::Channel& channel, const wire::Watch& watch, Instant now) {
+  watchers_.remove_if([&](const Watcher& watcher) {
     return watcher.expires <= now || watcher.channel.path.remote == channel.path.remote;
   });
-  if (interest == Interest::none) return;
-  const Watcher watcher{channel, interest, now + wire::kWatchLife};
-  if (watchers_.size() < kMostWatchers) return watchers_.push_back(watcher);
+  if (watch.interest != Interest::none)
+    watchers_.add({channel, watch.interest, now + wire::kWatchLife, watch.nonce});
+}
 
-  const auto network = [](const Watcher& each) { return network_of(each.channel.path.remote); };
-  const auto places_of = [&](const Watcher& one) {
-    return std::ranges::count(watchers_, network(one), network);
-  };
-  Watcher& drawn = watchers_[setup_.entropy.word() % watchers_.size()];
-  if (places_of(drawn) > places_of(watcher) + 1) drawn = watcher;
+// A greeting follows its poll at once, so only the latest polls are looked at.
+bool Watchers::has_polled(const wire::Path& path, uint64_t nonce) const {
+  return std::ranges::any_of(
+      watchers_ | std::views::reverse | std::views::take(kLatestPolls), [&](const Watcher& each) {
+        return each.nonce == nonce && each.channel.path.remote == path.remote;
+      });
+}
+
+std::vector<wire::Endpoint> Watchers::dependents(Instant now) const {
+  std::vector<wire::Endpoint> addresses;
+  for (const Watcher& watcher : watchers_) {
+    if (now < watcher.expires && watcher.interest >= Interest::news)
+      addresses.push_back(watcher.channel.path.remote);
+  }
+  return addresses;
 }
 
 wire::Have Watchers::have_of(const Item& item) const {
@@ -67,7 +79,7 @@ wire::Have Watchers::have_of(const Item& item) const {
 }
 
 void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now) {
-  subscribe(channel, watch.interest, now);
+  subscribe(channel, watch, now);
   channel.send(wire::Watching{watch.nonce});
   for (const Item& item : items_) {
     if (wants(watch.interest, item) && item.work >= watch.work &&
@@ -87,7 +99,9 @@ Instant Watchers::advance(Instant now) {
     item.told = due;
     const wire::Have have = have_of(item);
     for (Watcher& watcher : watchers_) {
-      if (now < watcher.expires && wants(watcher.interest, item)) watcher.channel.send(have);
+      if (now >= watcher.expires || !wants(watcher.interest, item)) continue;
+      port_.ration(ServingPort::Reply::brief, watcher.channel.path, now,
+                   [&] { watcher.channel.send(have); });
     }
   }
   return kNever;

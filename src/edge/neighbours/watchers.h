@@ -1,9 +1,9 @@
 // Tells the clients that watch a serving port what it has, as it gets it.
 //
 // It keeps each relay's latest announcement, and passes one on at once to those who want news, and
-// to all once it can serve the whole of that
-// announcement's tip. The table of watchers is bounded, and when it is full a network with more
-// places yields to one with fewer. Polls are the guarantee, so nothing here needs to be reliable.
+// to all once it can serve the whole of that announcement's tip. Watchers have Places, and what
+// they are told is rationed like any reply. Polls are the guarantee, so nothing here needs to be
+// reliable.
 #pragma once
 
 #include "neighbours/requests.h"
@@ -14,15 +14,20 @@ class Watchers {
  public:
   static constexpr size_t kMostWatchers = 1024;
 
-  Watchers(const Setup& setup, const Stock& stock, const Requests& requests)
-      : setup_(setup), stock_(stock), requests_(requests) {}
+  Watchers(const Setup& setup, ServingPort& port, const Stock& stock, const Requests& requests)
+      : setup_(setup), port_(port), stock_(stock), requests_(requests) {}
 
   // It is validly signed.
   void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
   void on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now);
   Instant advance(Instant now);
 
+  // Whether a watcher's last poll had this nonce. Nobody off its path can know that.
+  bool has_polled(const wire::Path& path, uint64_t nonce) const;
+
   size_t size() const { return watchers_.size(); }
+  // Those whose way to the relays is this port.
+  std::vector<wire::Endpoint> dependents(Instant now) const;
 
  private:
   using Interest = wire::Watch::Interest;
@@ -30,6 +35,7 @@ class Watchers {
     wire::Channel channel;
     Interest interest = Interest::none;
     Instant expires;
+    uint64_t nonce = 0;  // of its last poll
   };
   enum class Told : uint8_t { nothing, news, whole };
   // Holdings that are the latest word of some relays.
@@ -43,16 +49,17 @@ class Watchers {
     Told told = Told::nothing;
   };
 
-  void subscribe(const wire::Channel& channel, Interest interest, Instant now);
+  void subscribe(const wire::Channel& channel, const wire::Watch& watch, Instant now);
   wire::Have have_of(const Item& item) const;
   static bool wants(Interest interest, const Item& item) {
     return interest >= (item.told == Told::whole ? Interest::blocks : Interest::news);
   }
 
   const Setup& setup_;
+  ServingPort& port_;
   const Stock& stock_;
   const Requests& requests_;
-  std::vector<Watcher> watchers_;
+  Places<Watcher> watchers_{kMostWatchers};
   std::vector<Item> items_;
   std::map<wire::RelayId, std::pair<ledger::Work, uint64_t>> latest_;  // its work and seq
   transfer::Pacer waves_{100};  // a second, whatever a relay signs

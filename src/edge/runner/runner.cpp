@@ -123,7 +123,8 @@ class Runner::Impl : public Reporter {
             .kept_heights = options_.kept_heights,
             .memory = std::move(memory),
             .serve = options_.serve ? std::optional(client::Serving{last_local, options_.serve_mbit,
-                                                                    options_.serve_outside_port})
+                                                                    options_.serve_outside_port,
+                                                                    options_.serve_gb_per_day})
                                     : std::nullopt,
             .neighbours = options_.neighbours,
             .relays_only = options_.relays_only,

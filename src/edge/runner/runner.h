@@ -54,6 +54,7 @@ struct Options {
   std::optional<wire::Endpoint> serve;
   double serve_mbit = client::Serving{}.mbit;
   std::optional<uint16_t> serve_outside_port;  // as in client::Serving
+  double serve_gb_per_day = client::Serving{}.gb_per_day;
   // Serving ports to use besides those that the relays list.
   std::vector<wire::Endpoint> neighbours;
   // It sends to nobody but the roster's relays and `neighbours`.

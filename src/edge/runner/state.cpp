@@ -64,6 +64,10 @@ Bytes encode_memory(const client::Memory& memory) {
     append_plain(out, static_cast<uint16_t>(relay.vouchers.size()));
     for (const uint64_t voucher : relay.vouchers) append_plain(out, voucher);
   }
+  if (memory.served_bytes > 0) {
+    append_plain(out, static_cast<int32_t>(memory.served_day.time_since_epoch().count()));
+    append_plain(out, memory.served_bytes);
+  }
   append_plain(out, checksum(out));
   return out;
 }
@@ -90,6 +94,10 @@ client::Memory decode_memory(ByteView bytes, const fs::path& path) {
     if (in.rest().size() <= sizeof(Checksum)) break;  // Version 0.2.0 ended here.
     relay.vouchers.resize(in.get<uint16_t>());
     for (uint64_t& voucher : relay.vouchers) voucher = in.get<uint64_t>();
+  }
+  if (in.rest().size() > sizeof(Checksum)) {  // Only for a client that has served.
+    memory.served_day += std::chrono::days(in.get<int32_t>());
+    memory.served_bytes = in.get<uint64_t>();
   }
   in.get<Checksum>();
   if (!in.finished() || !intact(bytes)) throw damaged(path);

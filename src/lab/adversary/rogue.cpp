@@ -14,6 +14,7 @@ using wire::Type;
 
 constexpr Duration kTrickleGap = 250ms;
 constexpr Duration kForgeryCheck = 100ms;
+constexpr Duration kQuestionGap = 10ms;
 
 // The sessions on one side of the client. Their secrets come in greetings, in the clear.
 class Sessions {
@@ -21,6 +22,17 @@ class Sessions {
   void on_greeting(const wire::Endpoint& remote, ByteView datagram) {
     const auto greeting = wire::parse<wire::Greeting>(wire::unsealed_payload(datagram));
     if (greeting) channels_[remote].session.secret = greeting->secret;
+  }
+
+  // A session of the rogue's own, whether or not the client uses that server.
+  void open(const wire::Path& path, ByteView datagram, wire::Outbox& link) {
+    const auto greeting = wire::parse<wire::Greeting>(wire::unsealed_payload(datagram));
+    if (!greeting) return;
+    wire::Channel& channel = channels_[path.remote];
+    channel = {.outbox = &link,
+               .path = path,
+               .session = {{.epoch = greeting->epoch}, greeting->secret},
+               .counter = channel.counter};
   }
 
   // The channel on which the client has sealed this. Null if its secret is unknown.
@@ -95,8 +107,13 @@ class Rogue final : public swarm::Middleman {
     if (kind_ == RogueKind::leave) return std::nullopt;
     const bool serving = path.local == order_.serving_local;
     const std::optional<Type> type = wire::type_of(datagram);
-    if (type == Type::greeting && !serving) servers_.on_greeting(path.remote, datagram);
+    if (type == Type::greeting && !serving) {
+      servers_.on_greeting(path.remote, datagram);
+      victims_.open(path, datagram, link_);
+    }
     if (type == Type::poll_reply && first_announcement_.empty()) keep_announcement(datagram);
+    if (kind_ == RogueKind::hoarding && !serving && type == Type::request)
+      keep_request(path, datagram);
     if (type == Type::request && forgery_ != nullptr && supply_forgery(path, datagram))
       return std::nullopt;
     if (kind_ && type == Type::upload) return std::nullopt;
@@ -113,6 +130,8 @@ class Rogue final : public swarm::Middleman {
       servers_.send_to_all(wire::Offer{
           .info = forgery->info, .nonce = static_cast<uint64_t>(now.time_since_epoch().count())});
     }
+    if (kind_ == RogueKind::hoarding) return hoard(now);
+    if (kind_ == RogueKind::asking) return ask(now);
     return kind_ == RogueKind::invalid ? now + kForgeryCheck : kNever;
   }
 
@@ -147,6 +166,37 @@ class Rogue final : public swarm::Middleman {
     kind_ = order_.kind_at(now);
   }
 
+  void keep_request(const wire::Path& path, ByteView datagram) {
+    const auto sealed = wire::Sealed::split(datagram);
+    if (const auto asked =
+            sealed ? wire::parse<wire::UploadRequest>(sealed->payload) : std::nullopt)
+      uploads_[path.remote] = asked->request;
+  }
+
+  Instant hoard(Instant now) {
+    if (now < next_turn_) return next_turn_;
+    if (const Forgery* forgery = order_.forgery_at(now)) {
+      victims_.send_to_all(wire::Offer{.info = forgery->info, .rtt_ms = 200});
+      for (auto& [server, request] : uploads_) {
+        wire::Channel* channel = victims_.find(server);
+        if (channel == nullptr || request.withdraws()) continue;
+        const uint32_t offset = request.ranges.front().begin++;
+        const std::array<wire::Range, 1> byte{{{offset, offset + 1}}};
+        if (!transfer::ranges_fit(byte, forgery->body.size())) continue;
+        transfer::TrainBuffer buffer;
+        transfer::Packer({.token = request.token}, forgery->body, byte)
+            .send_train(*channel, buffer);
+      }
+    }
+    return next_turn_ = now + kTrickleGap;
+  }
+
+  Instant ask(Instant now) {
+    if (now < next_turn_) return next_turn_;
+    victims_.send_to_all(wire::GetHeaders{{1, 0}});
+    return next_turn_ = now + kQuestionGap;
+  }
+
   void keep_announcement(ByteView datagram) {
     const auto sealed = wire::Sealed::split(datagram);
     const auto reply = sealed ? wire::parse<wire::PollReply>(sealed->payload) : std::nullopt;
@@ -159,6 +209,7 @@ class Rogue final : public swarm::Middleman {
     const Type type = honest.type();
     if (!kind_ && type == Type::attested && first_proof_.empty())
       append(first_proof_, honest.payload);
+    if (kind_ >= RogueKind::mute) return type != Type::watching;
     if (kind_ == RogueKind::withholding) return type != Type::attested && type != Type::watching;
     if (kind_ == RogueKind::padded && type == Type::attested) {
       padder_.answer(channel, wire::parse<wire::Attested>(honest.payload).value());
@@ -226,12 +277,15 @@ class Rogue final : public swarm::Middleman {
   std::optional<RogueKind> kind_;
   Sessions watchers_;  // of its serving port
   Sessions servers_;   // that it uses
+  Sessions victims_;   // all that have greeted it
   Bytes first_announcement_;
   Bytes first_proof_;  // an Attested
   Padder padder_;
   wire::Endpoint last_asked_{};  // a relay, for an attestation
   const Forgery* forgery_ = nullptr;
   Instant next_trickle_ = kLongAgo;
+  swarm::ByEndpoint<wire::Request> uploads_;  // the last that each server has asked for
+  Instant next_turn_ = kLongAgo;
 };
 
 }  // namespace

@@ -17,6 +17,9 @@ enum class RogueKind : uint8_t {
   leave,    // Nothing passes either way, to relays or neighbours.
   padded,   // Its attestations are true, and their branches as long as a message allows.
   withholding,  // It passes on true attestations, from changing relays, and nothing else.
+  mute,         // It answers greetings and polls, and nothing else. So do the next two.
+  hoarding,  // It offers a Forgery to every server that it knows, and uploads four bytes a second.
+  asking,    // It asks each of them for headers a hundred times a second.
 };
 
 // An invalid block with real work, and an announcement of it that no relay has signed.

@@ -12,9 +12,11 @@ Rogues::Rogues(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock
                const wire::Roster& roster)
     : clock_(clock) {
   for (const scenario::PlannedRogue& rogue : plan.rogues) turns_[rogue.client].push_back(rogue);
-  if (std::ranges::count(plan.rogues, scenario::Rogue::Kind::invalid,
-                         &scenario::PlannedRogue::kind) == 0)
-    return;
+  const auto forges = [](const scenario::PlannedRogue& rogue) {
+    return rogue.kind == scenario::Rogue::Kind::invalid ||
+           rogue.kind == scenario::Rogue::Kind::hoarding;
+  };
+  if (std::ranges::none_of(plan.rogues, forges)) return;
   for (const scenario::PlannedBlock& block : plan.blocks) {
     miner::Mined mined = blocks.mine_poison(miner::Flaw::overpay, kForgeryBytes, block.at - 1ns);
     forgeries_.try_emplace(block.at, std::move(mined.bytes), mined.work, mined.height, roster);

@@ -142,7 +142,7 @@ void read_rogue(const Table& table, const Scenario& scenario, Event& event) {
   }
   const Rogue rogue{read_choice(table, "kind",
                                 {"silent", "stall", "corrupt", "old", "invalid", "leave", "padded",
-                                 "withholding", "mixed"},
+                                 "withholding", "mute", "hoarding", "asking", "mixed"},
                                 Rogue::Kind::mixed),
                     table.get("share", 1.0, 0.0, 1.0)};
   event.action = rogue;

@@ -165,6 +165,9 @@ struct Rogue {
     leave,
     padded,
     withholding,
+    mute,
+    hoarding,
+    asking,
     mixed
   };
   Kind kind = Kind::mixed;

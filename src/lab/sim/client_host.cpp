@@ -204,8 +204,8 @@ void ClientHost::move_serving_port() {
 }
 
 void ClientHost::turn_rogue(adversary::RogueKind kind) {
-  constexpr std::array kKinds{"silent",  "stall", "corrupt", "old",
-                              "invalid", "leave", "padded",  "withholding"};
+  constexpr std::array kKinds{"silent", "stall",       "corrupt", "old",      "invalid", "leave",
+                              "padded", "withholding", "mute",    "hoarding", "asking"};
   world_.trace.event("{} turns rogue: {}", name(), kKinds.at(static_cast<size_t>(kind)));
   rogue_kind_ = kind;
   process_.post([] {});

@@ -34,6 +34,8 @@ class FaultDraw {
     }
     if (!servers_.empty()) trouble_neighbours(block_times);
     if (family == Family::rogues) abuse_attestations(block_times);
+    if (family == Family::rogues && Dice(~world_.options.seed).below(2) == 0)
+      abuse_serving_ports(block_times);
     for (ClientHost& client : world_.clients) {
       if (!client.hidden.empty()) hijack_pool(client, block_times);
     }
@@ -424,6 +426,14 @@ class FaultDraw {
     draw_spell(block_times);
     const adversary::RogueKind kind = random_.one_of({padded, withholding});
     schedule(kind == padded ? "rogues: padded" : "rogues: withholding",
+             [&server = any_server(), kind] { server.turn_rogue(kind); });
+  }
+
+  void abuse_serving_ports(const std::vector<Time>& block_times) {
+    using enum adversary::RogueKind;
+    draw_spell(block_times);
+    const adversary::RogueKind kind = random_.one_of({mute, hoarding});
+    schedule("rogues: at serving ports",
              [&server = any_server(), kind] { server.turn_rogue(kind); });
   }
 

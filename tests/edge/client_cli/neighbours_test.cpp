@@ -222,6 +222,8 @@ TEST_F(NeighbourFlags, BadOnesAreRefusedByName) {
            {{"--serve", "127.0.0.1"}, "--serve must be an address and a port"},
            {{"--serve", "192.0.2.1:8405"}, "192.0.2.1:8405"},
            {{"--serve", "127.0.0.1:8405", "--serve-mbit", "0"}, "--serve-mbit must be from"},
+           {{"--serve", "127.0.0.1:8405", "--serve-gb-per-day", "0"},
+            "--serve-gb-per-day must be above 0"},
            {{"--serve", "127.0.0.1:8405", "--serve-outside-port", "0"}, "--serve-outside-port"},
            {{"--serve-outside-port", "9405"}, "requires --serve"},
            {{"--neighbour", "224.0.0.1:8405"}, "--neighbour must name one host"},

@@ -19,6 +19,7 @@ class ServingClient : public testing::Test, protected client::Listener {
  protected:
   static constexpr uint16_t kServing = 1;
   static constexpr double kMbit = 80;
+  static constexpr WallTime kWall{std::chrono::sys_days(std::chrono::year(2100) / 1 / 1)};
   using Sent = std::vector<std::pair<wire::Path, Bytes>>;
 
   static miner::Miner make_miner() {
@@ -27,7 +28,9 @@ class ServingClient : public testing::Test, protected client::Listener {
 
   // A fuzzer brings its own, since making one takes longer than a run.
   explicit ServingClient(miner::Miner* shared = nullptr,
-                         std::vector<wire::Endpoint> locals = {at("192.0.2.1:1000")})
+                         std::vector<wire::Endpoint> locals = {at("192.0.2.1:1000")},
+                         double gb_per_day = client::Serving{}.gb_per_day,
+                         const client::Memory& memory = {})
       : miner(shared != nullptr ? *shared : own_miner.emplace(make_miner())) {
     auto made =
         std::make_shared<wire::Roster>(wire::Roster{.chain = ledger::ChainParams::tessera()});
@@ -37,12 +40,15 @@ class ServingClient : public testing::Test, protected client::Listener {
     for (const auto& block : miner.prefix()) headers->add(block->header(), WallTime::max());
     const auto serving = static_cast<uint16_t>(locals.size());
     locals.push_back(at("192.0.2.1:8405"));
-    node.emplace(client::Options{.roster = roster,
-                                 .locals = locals,
-                                 .headers = headers,
-                                 .serve = client::Serving{serving, kMbit},
-                                 .neighbours = {upstream_address}},
-                 out, assembler, static_cast<client::Listener&>(*this), now);
+    node.emplace(
+        client::Options{
+            .roster = roster,
+            .locals = locals,
+            .headers = headers,
+            .memory = memory,
+            .serve = client::Serving{.local = serving, .mbit = kMbit, .gb_per_day = gb_per_day},
+            .neighbours = {upstream_address}},
+        out, assembler, static_cast<client::Listener&>(*this), now);
     for (const auto& [path, datagram] : run_for(1ms)) {
       if (wire::type_of(datagram) != wire::Type::greet) continue;
       const auto greet = wire::parse<wire::Greet>(wire::unsealed_payload(datagram));
@@ -63,7 +69,7 @@ class ServingClient : public testing::Test, protected client::Listener {
   Sent run_for(Duration duration) {
     for (const auto& [path, datagram] : in.take()) node->receive(path, datagram, now);
     for (const Instant end = now + duration; now < end;) {
-      now = std::min(std::max(node->advance(now, WallTime::max() - 24h), now + 1us), end);
+      now = std::min(std::max(node->advance(now, wall), now + 1us), end);
     }
     return out.take();
   }
@@ -142,6 +148,7 @@ class ServingClient : public testing::Test, protected client::Listener {
   transfer::Recorder out;
   transfer::Assembler assembler;
   Instant now{1000s};
+  WallTime wall = kWall;
   std::optional<client::Client> node;
   wire::Channel upstream;
   std::vector<ledger::Hash> delivered;

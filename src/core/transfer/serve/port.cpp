@@ -55,6 +55,15 @@ Instant Port::review(Instant now, double small_loss) {
   return review_at_;
 }
 
+void Port::cut(double factor) {
+  knee_ = rate() / 2;
+  set_rate(std::max(rate() / factor, std::min(rate(), ceiling_ * floor_)));
+  lost_ = 0;
+  loss_ = loss_before_ = paths_loss_ = 0;
+  before_cuts_ = {};
+  clean_periods_ = 0;
+}
+
 void Port::judge(double data_loss, double small_loss, bool witnessed, Instant now) {
   const double loss = std::min(data_loss + small_loss / 2, 1 - kTarget);
   loss_ = loss_ * kMemory + loss * (1 - kMemory);

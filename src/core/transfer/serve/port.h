@@ -43,6 +43,9 @@ class Port : public Pacer {
   void on_peer_loss(uint32_t peer) { witnesses_ |= uint64_t{1} << peer; }
   // New blocks had to wait long.
   void on_long_queue(Instant now) { strained_at_ = now; }
+  // The reviewer has its own proof of overflow. The rate is divided by so much, which no trial
+  // undoes.
+  void cut(double factor);
   // `small_loss`: the share of peers' heartbeats that are missing. A port that counts packets drops
   // small ones first, and the reports with them. Returns when it is next due.
   Instant review(Instant now, double small_loss = 0);

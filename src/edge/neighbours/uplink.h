@@ -1,0 +1,65 @@
+// Finds out what a serving port's line carries, which may be a twentieth of its cap.
+//
+// 1. Loss is what an asker asks for again. Its own report misses a reply of which nothing came,
+//    which is how a full queue drops, and tells of a large loss only as fast as that is made good.
+//    So only bytes that left within the last second count, each of them once.
+// 2. Light loss moves the rate by the rules of transfer::Port. Heavy loss cuts it deeply at
+//    once, and what left at a higher rate counts no further.
+// 3. The lower rate binds only networks that have themselves lost data in the last minutes. A slow
+//    line soon makes that all of them. A stranger who feigns loss slows its own replies.
+//
+// journal/serving-port.md has the measurements.
+#pragma once
+
+#include "neighbours/places.h"
+#include "neighbours/usage.h"
+#include "transfer/coding/range_set.h"
+#include "transfer/serve/port.h"
+#include "wire/messages.h"
+
+namespace tessera::neighbours {
+
+class Uplink {
+ public:
+  explicit Uplink(transfer::Port& cap) : cap_(cap) {}
+
+  // The request is new, and stands for as long as the pointer lives.
+  void on_request(const wire::Channel& asker, const std::shared_ptr<const wire::Request>& request,
+                  Instant now);
+  void on_withdrawal(const wire::Channel& asker, uint64_t token);
+  // Call it whenever the queue has had its turn.
+  void on_sent(uint32_t datagrams, Instant now);
+
+  // For a reply to this network, if that is not the port's rate.
+  std::optional<double> rate_for(wire::Network network, Instant now) const;
+
+ private:
+  struct Reply {
+    wire::Channel channel;
+    std::weak_ptr<const wire::Request> standing;
+    ledger::Hash block;
+    wire::Part part = wire::Part::body;
+    uint64_t token = 0;
+    transfer::RangeSet ranges;
+    Instant ended = kNever;
+    bool tests_rate = true;  // It leaves at the port's present rate.
+  };
+  // In datagrams.
+  struct Repeats {
+    uint32_t all = 0;
+    uint32_t at_present_rate = 0;
+  };
+
+  Repeats take_repeats(const wire::Channel& asker, const wire::Request& request, Instant now);
+
+  transfer::Port& cap_;
+  Places<Reply> replies_{512};
+  Instant cut_at_ = kLongAgo;
+  // All in datagrams.
+  Usage asked_{10min};
+  Usage lost_{10min};
+  Usage sent_since_cut_{1s};
+  Usage lost_since_cut_{1s};
+};
+
+}  // namespace tessera::neighbours
