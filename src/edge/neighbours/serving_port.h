@@ -43,6 +43,11 @@ class ServingPort final : public wire::Outbox {
     replies.charge(network, static_cast<double>(sent_bytes_ - before + reading), now);
   }
 
+  // What is carried for an unproven sender is no part of its receiver's share.
+  void pass_on(const wire::Path& path, ByteView datagram) {
+    emit(DailyBudget::Use::unproven, path, datagram, datagram.size());
+  }
+
   // For block data, whose queue charges the cap itself.
   wire::Outbox& data_outbox() { return data_outbox_; }
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
