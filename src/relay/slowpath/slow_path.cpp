@@ -102,7 +102,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
   HeaderService headers_{inventory_, context_.port,
-                         std::bind_front(&Archive::charge_answers, &archive_)};
+                         std::bind_front(&Archive::charge_answers, &archive_),
+                         [this] { return announcer_.advertising(); }};
   SmallBlocks small_blocks_{context_, inventory_, headers_};
   TransactionIntake transactions_{context_, mesh_, mempool_, forecast_};
 

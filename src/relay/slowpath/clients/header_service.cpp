@@ -15,10 +15,12 @@ constexpr Duration kPortBusy = 5ms;
 
 }  // namespace
 
-HeaderService::HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge)
+HeaderService::HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge,
+                             std::function<bool()> advertising)
     : inventory_(inventory),
       port_(port),
       charge_(std::move(charge)),
+      advertising_(std::move(advertising)),
       budget_(kDatagramsPerSecond) {}
 
 bool HeaderService::admits(const wire::Channel& channel, ledger::Height from, Instant now) const {
@@ -52,7 +54,14 @@ void HeaderService::answer(wire::Channel& channel, const wire::GetChain& request
 void HeaderService::answer(wire::Channel& channel, const wire::Describe& request, Instant now) {
   if (!admits(channel, inventory_.tip().height, now)) return;
   const auto describe = [&](const ledger::Hash& block) { return inventory_.describe(block); };
-  account(channel, transfer::send_descriptions(channel, inventory_.tree(), request, describe), now);
+  // A client gives up an old block that is denied, and a relay that resyncs may be about to regain
+  // it.
+  const bool may_deny = !channel.to_client || advertising_();
+  wire::Describe answerable;
+  std::ranges::copy_if(request.blocks, std::back_inserter(answerable.blocks),
+                       [&](const ledger::Hash& block) { return may_deny || describe(block); });
+  account(channel, transfer::send_descriptions(channel, inventory_.tree(), answerable, describe),
+          now);
 }
 
 void HeaderService::answer(wire::Channel& channel, const wire::Certificate& certificate,

@@ -3,6 +3,7 @@
 // Answers to clients are charged to the asker's share, and all together have a fixed rate. A
 // question that would exceed it is dropped: first those about old headers, which also wait for an
 // idle port, and next those of clients that are not in good standing. Peers are always answered.
+// A relay that is not advertising describes what it holds, and denies nothing to a client.
 #pragma once
 
 #include "slowpath/intake/inventory.h"
@@ -17,7 +18,8 @@ class HeaderService {
   // Charges a client's share, and says whether it is in good standing.
   using Charge = std::function<bool(const wire::Channel&, uint64_t datagrams, Instant now)>;
 
-  HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge);
+  HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge,
+                std::function<bool()> advertising);
 
   void answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
   void answer(wire::Channel& channel, const wire::GetChain& request, Instant now);
@@ -35,6 +37,7 @@ class HeaderService {
   const Inventory& inventory_;
   const transfer::Pacer& port_;
   Charge charge_;
+  std::function<bool()> advertising_;
   transfer::Pacer budget_;
 };
 
