@@ -163,7 +163,8 @@ class StatusRules {
       const Span lacking{news->at,
                          std::min(reached, later.empty() ? kForever : later.begin()->end)};
       const bool directly = news->kind == Kind::heard && news->relays != 0;
-      expecting |= directly ? Span{news->at, reached} : lacking;
+      // The client gets a turn between taking the last block and saying so.
+      expecting |= Span{news->at, (directly ? reached : lacking.end) + conditions_.leeway.timer};
       const BlockFacts* tip = news->kind == Kind::heard ? facts_.find(news->block) : nullptr;
       if (tip == nullptr || !its.following.contains(news->at)) continue;
       // Until its header connects, a tip is only one relay's claim. A paused client gets a turn.
