@@ -287,6 +287,9 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     const auto asked = std::ranges::count(flights_, false, &Flight::pushed);
     const bool untried = !answered_ && !suppliers_.first_in_line;
     if (!striped_ && ((unanswered() && asked > 0) || (untried && asked > 1))) return kNever;
+    // The link's window counts bytes, and would let a probe go for every two pieces that it holds.
+    const bool probes = unanswered() && contradicted_;
+    if (probes && std::cmp_greater_equal(asked, kStripes)) return kNever;
     Instant retry_at = kNever;
     const Choice choice = choose(now, retry_at);
     if (choice.feed == nullptr) return retry_at;
@@ -295,9 +298,9 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     const uint32_t fitting =
         source.neighbour ? link.request_bytes(source.path.rate()) : link.request_bytes();
     // The reply to the second of two requests soon shows the loss of the first.
-    const uint32_t most = unanswered() && contradicted_ ? kProbeBytes
-                          : untried && !striped_        ? wire::kMaxRequestBytes / 2
-                                                        : UINT32_MAX;
+    const uint32_t most = probes                 ? kProbeBytes
+                          : untried && !striped_ ? wire::kMaxRequestBytes / 2
+                                                 : UINT32_MAX;
     const uint32_t bytes = std::min({unasked_.bytes(), fitting, most});
     const bool behind = std::ranges::count(full, &link) > 0;
     const bool has_room =
