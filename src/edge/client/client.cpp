@@ -422,10 +422,13 @@ Instant Client::Impl::advance_contacts(Instant now) {
   for (Contact* contact : rota)
     contacts_due_ = std::min(contacts_due_, contact->advance(company, now));
   // Reviews ride on polls, so that an idle client wakes for nothing else.
-  if (options_.follow && (now >= review_at_ || subscriptions_.adrift(now))) {
+  const bool review = options_.follow && now >= review_at_;
+  if (review) {
     review_at_ = now + kReviewPeriod;
-    subscriptions_.renew(contacts_, now);
     catch_up_offers_.look(contacts_, progress_.tip(), now);
+  }
+  if (review || (options_.follow && subscriptions_.adrift(now))) {
+    subscriptions_.renew(contacts_, now);
     for (const Contact& contact : contacts_) {
       if (contact.resubscribe_at() > now)
         review_at_ = std::min(review_at_, contact.resubscribe_at());
