@@ -83,13 +83,16 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
 // search that began late; one in sessions that had ended (two); receipts asked of two dead relays;
 // a neighbour blamed for a tampered relay path; a next hop that was sought late; a lost block that
 // only servers' stocks held; several blocks through one neighbour; a server's tip whose successor
-// never came; receipts that went only to a rogue (two); a replay to a peer that had answered.
+// never came; receipts that went only to a rogue (two); a replay to a peer that had answered;
+// probes past a false size; freshness in the turn of the last block; an offer at every wake-up; two
+// servers that carried for each other (two).
 TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
   for (const uint64_t seed :
        {912,      1035,     102011,   41031441, 41099033, 41022651, 41077139, 41026819,
         41055469, 41093724, 41033479, 41086046, 41005271, 41083957, 41004120, 45036318,
         45078236, 45012807, 741033,   45050751, 45046865, 45024603, 45047790, 45062621,
-        45086950, 45013003, 45090615, 741310,   46001223, 45036390, 45043374, 49005504}) {
+        45086950, 45013003, 45090615, 741310,   46001223, 45036390, 45043374, 49005504,
+        72201248, 72001133, 72400750, 72000695, 72500570}) {
     for (const Violation& violation : run_seed(seed, {}, Family::neighbours).violations)
       ADD_FAILURE() << violation;
   }
