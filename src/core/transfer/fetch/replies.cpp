@@ -177,10 +177,11 @@ void Download::on_refusal(const Flight& flight, Answer answer, Duration wait, In
     return;
   }
   counters_.answers += flight.answered ? 0 : 1;
-  if (answer == Answer::absent && !source.neighbour) {
-    ++futile_requests_;
-    contradicted_ = true;
-  }
+  // A neighbour cannot tell bytes past a block's end from those that it lacks.
+  const bool denied =
+      source.neighbour ? feed.claimed && !flight.of_owner : answer == Answer::absent;
+  futile_requests_ += denied ? 1 : 0;
+  contradicted_ |= denied && !source.neighbour;
   if (answer == Answer::uncached && !source.neighbour && (feed.claimed || feed.doubts >= 2)) {
     feed.archive = true;
   } else if (arrived >= feed.not_before) {
@@ -257,7 +258,8 @@ void Download::withdraw(size_t index, Instant now) {
   wire::Channel& channel = feed.source->channel;
   // An offerer has one taker at a time, and is told when that has the block.
   const bool stands = !flight.pushed && flight.train.received == 0 && !channel.to_client;
-  if (stands && (flight.acknowledged != kNever || feed.source->path.misses() <= 1)) {
+  if (stands &&
+      (flight.acknowledged != kNever || (feed.source->path.misses() <= 1 && !unanswered()))) {
     channel.send(wire::Request{hash_, flight.token},
                  feed.archive ? wire::Type::archive_request : wire::Type::request);
   }
@@ -319,8 +321,7 @@ void Download::review_flights(Instant now) {
       withdraw(i, now);
     } else if (due) {
       on_deadline(i, now);
-    } else if (waits && (flight.answered || unanswered()) && !flight.of_owner &&
-               should_move(flight, now)) {
+    } else if (waits && flight.answered && !flight.of_owner && should_move(flight, now)) {
       leave(flight, 0);
       ++moves_;
       Feed& feed = feeds_[flight.feed];

@@ -295,7 +295,8 @@ void Tracker::order_downloads() {
     if (starting && download.hash() == best_tip_->hash) return 0;
     if (rival(job)) return download.contradicted() && download.unanswered() ? 5 : 3;
     // Under overload each new tip would otherwise leave another block half done.
-    if (download.bytes_received() > download.info().body_bytes / 4) return 0;
+    const bool sound = !download.contradicted() && !download.unanswered();
+    if (sound && download.bytes_received() > download.info().body_bytes / 4) return 0;
     if (job.urgent) return 1;
     return is_old(*tree_.find(download.hash())) ? 4 : 2;
   });
