@@ -90,6 +90,21 @@ TEST_F(ThinLinks, AFarClientThatLosesEveryOtherRequestIsServedOnceAndSoon) {
   EXPECT_LT(far.client().counters().duplicate_bytes, kFullBytes / 10);
 }
 
+TEST_F(ThinLinks, AFarClientThatMissedFourteenBlocksSoonHasThem) {
+  ClientHost& far = settle({}, 100ms);
+  auto away = separate(only(far.host()), relays());
+  std::vector<const Block*> blocks;
+  for (int count = 0; count < 14; ++count) {
+    pool.submit(*blocks.emplace_back(&mine({.bytes = 900'000})));
+    world.run_for(2s);
+  }
+  away.lift();
+  const auto has_all = [&] {
+    return std::ranges::all_of(blocks, [&](const Block* block) { return far.holds(*block); });
+  };
+  EXPECT_TRUE(world.run_until(has_all, 2500ms));
+}
+
 TEST_F(ThinLinks, AFarSlowLinksQueueIsNotOverrun) {
   settle({.line = {.down_mbit = 3}}, 150ms);
   for (int blocks = 0; blocks < 2; ++blocks) {

@@ -96,7 +96,11 @@ void Download::withdraw_all(Instant now) {
 void Download::on_failure(const Assembly::Failure& failure, Instant now) {
   ++counters_.failed_checks;
   ++failed_checks_;
-  for (const FeedId id : failure.liars) feeds_[id].lied = true;
+  for (const FeedId id : failure.liars) {
+    feeds_[id].lied = true;
+    // The download may end here, and the next must not begin with the same path.
+    if (!feeds_[id].source->neighbour) feeds_[id].source->path.on_false_data();
+  }
   for (const FeedId id : failure.suspects) {
     Feed& feed = feeds_[id];
     feed.doubts += 2;

@@ -12,9 +12,10 @@
 //    upstream. So do a server's own, and any that it is asked for.
 // 5. A segment that failed its check has one supplier at a time, so that a second failure names
 //    the liar. A liar is asked again only when all others would take a second longer.
-// 6. What a supplier has lost of a reply is asked of it again, and reported as lost.
+// 6. What a supplier has lost of a reply is asked of it again, and reported as lost. A small
+//    last request to an idle relay then has a spare, which never queues and is not kept track of.
 //
-// Invariants: no byte is asked twice at once; a feed's and a link's bytes in flight are the sums
+// Invariants: no byte is in two flights; a feed's and a link's bytes in flight are the sums
 // over the flights. requests.cpp has rules 2 to 4, and replies.cpp the others.
 #pragma once
 
@@ -188,6 +189,7 @@ class Download {
   Choice choose_upstream(Segments segments, Instant now, Instant& retry_at);
   Choice choose(Instant now, Instant& retry_at);
   uint32_t most_in_flight(const Source& source) const;
+  bool deserves_spare(const Flight& flight, Instant now) const;
   void send(Flight& flight, Instant now);
   void start_flight(const Choice& choice, uint32_t bytes, Instant now);
   void update_unasked();
@@ -206,6 +208,7 @@ class Download {
   uint32_t bytes_received_ = 0;
   uint32_t futile_requests_ = 0;  // since the last new byte
   bool contradicted_ = false;
+  bool lost_some_ = false;
   bool answered_ = false;  // Data or a promise has come.
   uint32_t failed_checks_ = 0;
   uint32_t moves_ = 0;  // from one queue to another

@@ -49,6 +49,8 @@ class PathEstimator {
     on_delivery(1);
   }
   // What was sent at `sent` got no answer. One stall ends all that is in flight, and counts once.
+  // A few good answers make up for it.
+  void on_false_data() { delivery_ = std::min(delivery_, 1.0 / 16); }
   void on_timeout(Instant sent, Instant now);
   void on_rate(double bytes_per_s);
 

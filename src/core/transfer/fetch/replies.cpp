@@ -221,6 +221,7 @@ void Download::end_flight(size_t index, Instant now) {
   flights_.erase(flights_.begin() + static_cast<ptrdiff_t>(index));
   const auto [lacking, gaps] = undelivered(flight);
   if (lacking > 0 || flight.ranges.empty()) unasked_as_of_.reset();
+  lost_some_ |= flight.train.received < flight.datagrams;
   if (flight.train.received == 0) return;
 
   Feed& feed = feeds_[flight.feed];
@@ -286,6 +287,7 @@ void Download::on_deadline(size_t index, Instant now) {
   }
   PathEstimator& path = feed.source->path;
   ++counters_.timeouts;
+  lost_some_ = true;
   // Otherwise the path works, and has lost one datagram.
   if (!flight.answered && feed.source->reported < flight.sent + path.rtt() / 2) {
     ++futile_requests_;

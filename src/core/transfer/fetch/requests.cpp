@@ -1,6 +1,7 @@
 // What a download asks for, and of whom.
 #include "transfer/coding/packer.h"
 #include "transfer/fetch/download.h"
+#include "transfer/serve/request_table.h"
 
 namespace tessera::transfer {
 namespace {
@@ -29,6 +30,7 @@ constexpr uint32_t kMostQueuedRequests = 2;
 // relay, must fit in the deadline.
 constexpr Duration kLeastHold = 600ms;
 constexpr Duration kLongestHold = 2s;
+constexpr uint32_t kMostSpareDatagrams = 6;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
 // Less than one train is not worth eight requests.
 constexpr uint32_t kLeastStriped = wire::kTrainPieces * wire::kPieceBytes;
@@ -193,6 +195,14 @@ uint32_t Download::most_in_flight(const Source& source) const {
   return std::min(requests, kMostQueuedRequests) * wire::kMaxRequestBytes;
 }
 
+bool Download::deserves_spare(const Flight& flight, Instant now) const {
+  const Feed& feed = feeds_[flight.feed];
+  const Source& source = *feed.source;
+  return lost_some_ && flight.datagrams <= kMostSpareDatagrams && unasked_.empty() &&
+         !source.neighbour && !source.channel.to_client && !feed.archive && !unanswered() &&
+         source.wait <= kAtOnce && source.channel.outbox->takes_request_at() <= now;
+}
+
 void Download::send(Flight& flight, Instant now) {
   Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
@@ -206,7 +216,7 @@ void Download::send(Flight& flight, Instant now) {
   flight.deadline =
       std::min(flight.retry.due(timeout, std::max(timeout, kRetryLimit)), flight.limit);
 
-  const wire::Request request{
+  wire::Request request{
       .block = hash_,
       .token = flight.token,
       .part = flight.part,
@@ -220,6 +230,11 @@ void Download::send(Flight& flight, Instant now) {
     source.channel.send(request, feed.archive ? wire::Type::archive_request : wire::Type::request);
   }
   ++counters_.requests;
+  if (!deserves_spare(flight, now)) return;
+  request.token = feed.token | (next_request_++ % kRequestNumberMask);
+  request.lost = 0;
+  request.patience_ms = 0;
+  source.channel.send(request);
 }
 
 void Download::start_flight(const Choice& choice, uint32_t bytes, Instant now) {
