@@ -9,9 +9,9 @@ namespace {
 
 using wire::Type;
 
-// For what is never answered, such as subscriptions and withdrawals, and for losses. At one loss in
-// two, a client then sends no more than an idle one.
-constexpr double kLeastPerS = 3;
+// For what is never answered, such as subscriptions and withdrawals, and for losses. Questions
+// about blocks to a silent relay may take four.
+constexpr double kLeastPerS = 5;
 // A search for a chain asks each neighbour every other second, and greets and polls it.
 constexpr double kPerNeighbourPerS = 1.5;
 // The next hop is asked twice a second, and greeted and polled once.

@@ -161,7 +161,12 @@ class DownloadStage {
   void on_request(size_t supplier, const wire::Request& request) {
     const auto known = std::ranges::find(asked, request.token,
                                          [](const Asked& each) { return each.request.token; });
-    if (known == asked.end()) {
+    if (request.patience_ms == 0 && !request.withdraws()) {
+      const wire::Request& last = last_request_;
+      require(count_datagrams(request.range_span()) <= 6 && last.patience_ms > 0 &&
+                  std::ranges::equal(request.ranges, last.ranges),
+              "a spare is one copy of a small request that has just been sent");
+    } else if (known == asked.end()) {
       require(ranges_fit(request.range_span(), prepared.bytes(request.part).size()),
               "a request fits its part");
       for (Asked& other : asked) require_apart(other, supplier, request);
@@ -175,6 +180,7 @@ class DownloadStage {
       require(!known->ended && std::ranges::equal(request.ranges, known->request.ranges),
               "a repeat is of a request that stands, unchanged");
     }
+    last_request_ = request;
     if (!script.one_in(8)) answer(all[supplier], request);
   }
 
@@ -239,6 +245,7 @@ class DownloadStage {
   uint32_t datagrams_ = 0;
   Segments checked_ = 0;
   Segments failed_ = 0;
+  wire::Request last_request_;
 
  public:
   std::optional<Download> download;  // It refers to the rest, so it comes last.

@@ -293,7 +293,8 @@ void Tracker::order_downloads() {
   fetcher_.sort_by([&](const Fetcher::Job& job) {
     const Download& download = *job.download;
     if (starting && download.hash() == best_tip_->hash) return 0;
-    if (rival(job)) return download.contradicted() && download.unanswered() ? 5 : 3;
+    if (download.contradicted() && download.unanswered()) return 5;
+    if (rival(job)) return 3;
     // Under overload each new tip would otherwise leave another block half done.
     const bool sound = !download.contradicted() && !download.unanswered();
     if (sound && download.bytes_received() > download.info().body_bytes / 4) return 0;

@@ -495,7 +495,10 @@ Instant Contact::advance(const Company& company, Instant now) {
   for (size_t path = 0; path < sources_.size() && has_session(); ++path) {
     const auto poll_at = [&] {
       return std::max(next_poll(path),
-                      company.near == this ? kLongAgo : context_.outbox.probe_at());
+                      company.near == this
+                          ? kLongAgo
+                          : std::min(context_.outbox.probe_at(),
+                                     polling_[path].polled + kCoveredPeriods * kPollPeriod));
     };
     if (now >= poll_at()) poll(path, now);
     due_ = std::min(due_, poll_at());

@@ -87,7 +87,8 @@ class Contact {
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
   };
-  // Any relay but the near one is polled only as the budget allows.
+  // Any relay but the near one is polled only as the budget allows, or after three periods: the
+  // near one may lie, and keep the client busy.
   Instant advance(const Company& company, Instant now);
   // When it was last polled, by any path.
   Instant last_polled() const {
