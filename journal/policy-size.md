@@ -10,6 +10,15 @@ every part.**
 *Lines* are those of the files below that are neither blank, comment nor preprocessor line. A *named*
 constant is a `constexpr k…` whose value has a numeral in it, limits on memory included. A *bare* one is any
 other numeral but 0 and 1, each time that it occurs. Earlier journal entries counted in other ways.
+`scripts/policy-size [COMMIT]` counts the lines.
+
+| Lines | 0.1.0 | 0.2.0 | With standing requests |
+|---|---|---|---|
+| The four parts | 2,529 | 3,851 | 4,554 |
+| Besides: send queues and pacers | 178 | 300 | 702 |
+
+The last column misses the aim of 2,500. It includes `Assembly`, `Egress` and `Questions`, whose jobs the listed files
+once did. In the rest of this entry, "now" is just before 0.2.0.
 
 | Part | Files in 0.1.0 | Files now |
 |---|---|---|
