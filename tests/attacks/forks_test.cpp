@@ -157,6 +157,34 @@ TEST_F(Forks, AClientCarriesABlockAcrossASplitMesh) {
   EXPECT_TRUE(arrives(block, 10s));
 }
 
+// While a node's first relay fails and it has a block on its way, it reviews with every datagram.
+TEST_F(Forks, AnAnswerToACatchUpOfferDrawsNoFurtherOffer) {
+  const auto split = separate(only(0), relays());
+  const auto pool_sees_two = separate(only(pool.host()), only(0));
+  world.relay(0).kill();
+  world.relay(0).start();
+  const auto no_bodies = apply({block_bodies(only(node.host()), relays())});
+  const Block& block = mine();
+  pool.submit(block);
+  world.run_for(8s);
+  ASSERT_TRUE(node.holds(block));
+  ASSERT_FALSE(world.relay(0).holds(block));
+
+  // The other relays fall silent, and relay 0, which cannot resync, is no replacement.
+  size_t offers = 0;
+  const auto cut_off = separate(only(node.host()), relays() & ~only(0));
+  const auto counting = apply({{only(node.host()), only(0), Harm::none, [&](Packet& packet) {
+                                  const auto offer = sealed_message<wire::Offer>(packet);
+                                  offers +=
+                                      offer && offer->info.header.hash() == block.hash ? 1 : 0;
+                                  return true;
+                                }}});
+  node.submit(mine());
+  world.run_for(5s);
+  EXPECT_GT(offers, 0U);
+  EXPECT_LE(offers, 8U);  // one for each review
+}
+
 TEST_F(Forks, AClientAwayForAThousandBlocksCatchesUpWithoutEvictingTheTip) {
   publish(mine());
   node.stop();

@@ -26,8 +26,6 @@ namespace {
 using ledger::Entry;
 using wire::Type;
 
-constexpr Duration kReviewPeriod = 700ms;
-
 ledger::HeaderTree starting_tree(const Options& options) {
   if (options.headers && !options.memory.provisional) return ledger::HeaderTree(options.headers);
   const wire::Roster& roster = *options.roster;

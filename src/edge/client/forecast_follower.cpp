@@ -1,5 +1,6 @@
 #include "client/forecast_follower.h"
 
+#include "client/timers.h"
 #include "transfer/coding/page.h"
 
 namespace tessera::client {
@@ -8,13 +9,8 @@ namespace {
 using Wish = wire::Follow::Wish;
 
 constexpr size_t kPagesAtOnce = 8;
-constexpr Duration kFirstRetry = 250ms;
-constexpr Duration kRenewal = wire::kSubscriptionLife / 4;
-// While more pages are on their way, those that have come share a report.
-constexpr Duration kReportDelay = 200ms;
 // Pages wait behind all other work. To ask a busy relay again would only make it busier.
 constexpr Duration kLeeway = 100ms;
-constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace
 
@@ -30,7 +26,8 @@ void ForecastFollower::change_relay(Contact* relay, Instant now) {
   wanted_.clear();
   relay_ = relay;
   source_.reset();
-  ask_at_ = now;
+  follow_at_ = now;
+  listed_ = false;
   unanswered_ = 0;
 }
 
@@ -47,8 +44,8 @@ void ForecastFollower::on_list(const Contact& from, transfer::Source& source,
   if (current.forecast != held_.forecast || held_.end < current.begin) {
     held_ = {current.forecast, current.begin, current.begin};
   }
-  unanswered_ = 0;
-  ask_at_ = kNever;
+  listed_ = true;
+  if (std::exchange(unanswered_, 0) > 0) follow_at_ = now + kFollowPeriod;
   listed_end_ = current.end;
   waiting_bytes_ = list.waiting_bytes;
 
@@ -68,7 +65,7 @@ void ForecastFollower::on_list(const Contact& from, transfer::Source& source,
     }
   }
   // The relay does not know of all that is held.
-  if (list.start < held_.end) report_at_ = std::min(report_at_, now + kReportDelay);
+  if (list.start < held_.end) follow_within(kReportDelay, now);
   note_held(now);
 }
 
@@ -77,14 +74,8 @@ void ForecastFollower::note_held(Instant now) {
   const uint32_t end_before = held_.end;
   while (stock.has_page(held_.forecast, held_.end)) ++held_.end;
   while (held_.begin < held_.end && !stock.has_page(held_.forecast, held_.begin)) ++held_.begin;
-  if (held_.end != end_before) {
-    report_at_ = std::min(report_at_, now + (wanted_.empty() ? 0s : kReportDelay));
-  }
-  // A list was too short for all pages, or a page may have left the cache.
-  if (held_.end < listed_end_)
-    ask_at_ = std::min(ask_at_, now + (wanted_.empty() ? kFirstRetry : kRenewal));
-  else if (unanswered_ == 0)
-    ask_at_ = kNever;
+  if (held_.end != end_before) follow_within(wanted_.empty() ? 0s : kReportDelay, now);
+  if (needs_list()) follow_within(kFollowRetry, now);
   // Until here, another relay's pages have helped to fill in these.
   if (held_.end >= listed_end_ && held_.begin < held_.end)
     stock.drop_other_forecasts(held_.forecast);
@@ -100,8 +91,8 @@ void ForecastFollower::on_plain_notice(const Contact& from) {
 void ForecastFollower::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
   const transfer::Download& download = *job.download;
   if (!download.block()) {
-    fetch_at_ = now + kPauseAfterFailure;
-    return;
+    failed_ = true;
+    return follow_within(kPauseAfterFailure, now);
   }
   std::erase_if(wanted_, [&](const auto& entry) {
     if (entry.second.hash != download.hash()) return false;
@@ -109,7 +100,7 @@ void ForecastFollower::on_download_ended(const transfer::Fetcher::Job& job, Inst
     return true;
   });
   note_held(now);
-  if (wanted_.empty()) report_at_ = now;
+  if (wanted_.empty()) follow_at_ = now;
 }
 
 Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
@@ -137,26 +128,33 @@ Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
           wanted_, [&](const auto& entry) { return entry.second.hash == job.download->hash(); });
     });
     for (const auto& [number, page] : wanted_) {
-      if (now < fetch_at_ || fetcher_.jobs().size() >= std::min(kPagesAtOnce, left)) break;
+      if (failed_ || fetcher_.jobs().size() >= std::min(kPagesAtOnce, left)) break;
       fetcher_.fetch_from_relay(page.info, page.hash, source_, {}, false, now);
     }
     next = fetcher_.advance(now);
   } while (wanted_.size() < left);
-  return now < fetch_at_ ? std::min(next, fetch_at_) : next;
+  return next;
 }
 
-Instant ForecastFollower::report(transfer::Source& path, Instant now) {
-  const bool ask = now >= ask_at_;
-  if (ask || now >= report_at_) {
-    const wire::Follow follow{ask ? Wish::list : Wish::report, held_,
-                              wire::to_wire_ms(path.path.rtt())};
-    path.channel.send(follow);
-    report_at_ = now + kRenewal;
+// There is none yet, or it was too short for all pages.
+bool ForecastFollower::needs_list() const {
+  return !listed_ || (held_.end < listed_end_ && wanted_.empty());
+}
+
+void ForecastFollower::follow(transfer::Source& path, Instant now) {
+  // A page that does not come may have left the relay's cache.
+  const bool stuck =
+      std::exchange(reported_end_, held_.end) == held_.end && held_.end < listed_end_;
+  const bool ask = !listed_ || stuck;
+  const Duration rtt = path.path.rtt();
+  path.channel.send(wire::Follow{ask ? Wish::list : Wish::report, held_, wire::to_wire_ms(rtt)});
+  failed_ = false;
+  follow_at_ = now + kFollowPeriod;
+  if (ask) {
+    follow_within(rtt + kFollowRetry * (1 << std::min(unanswered_++, 5U)), now);
+  } else if (needs_list()) {
+    follow_within(kFollowRetry, now);
   }
-  if (ask)
-    ask_at_ = now + std::min(path.path.rtt() + kFirstRetry * (1 << std::min(unanswered_++, 5U)),
-                             kRenewal);
-  return std::min(ask_at_, report_at_);
 }
 
 Instant ForecastFollower::advance(Contact* relay, bool busy, Instant now) {
@@ -165,14 +163,15 @@ Instant ForecastFollower::advance(Contact* relay, bool busy, Instant now) {
       relay->announcement()->crowded)
     relay = nullptr;
   if (relay != relay_) change_relay(relay, now);
-  if (wanted_.empty() && now < std::min(ask_at_, report_at_)) return std::min(ask_at_, report_at_);
+  if (wanted_.empty() && now < follow_at_) return follow_at_;
   transfer::Source* path = relay_ != nullptr ? relay_->best_source(now) : nullptr;
   if (path == nullptr) {
     stop_fetching();
     return kNever;
   }
+  if (now >= follow_at_) follow(*path, now);
   const Instant next = busy ? kNever : fetch(*path, now);
-  return std::min(next, report(*path, now));
+  return std::min(next, follow_at_);
 }
 
 }  // namespace tessera::client

@@ -38,7 +38,9 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   void change_relay(Contact* relay, Instant now);
   void note_held(Instant now);
   Instant fetch(transfer::Source& path, Instant now);
-  Instant report(transfer::Source& path, Instant now);
+  bool needs_list() const;
+  void follow(transfer::Source& path, Instant now);
+  void follow_within(Duration wait, Instant now) { follow_at_ = std::min(follow_at_, now + wait); }
 
   Context& context_;
   transfer::Fetcher fetcher_;
@@ -53,11 +55,12 @@ class ForecastFollower final : transfer::Fetcher::Owner {
     ledger::Hash hash;
   };
   std::map<uint32_t, Wanted> wanted_;
-  Instant fetch_at_ = kLongAgo;
+  bool failed_ = false;  // No page is begun until the relay is next told what is held.
 
-  Instant ask_at_ = kLongAgo;
+  Instant follow_at_ = kLongAgo;
+  bool listed_ = false;  // by this relay
   uint32_t unanswered_ = 0;
-  Instant report_at_ = kNever;
+  uint32_t reported_end_ = 0;
 };
 
 }  // namespace tessera::client

@@ -1,12 +1,11 @@
 #include "client/roster_watch.h"
 
+#include "client/timers.h"
 #include "wire/dispatch.h"
 
 namespace tessera::client {
 namespace {
 
-// With no relay in reach, each link of a chain of neighbours adds its own wait.
-constexpr Duration kChainedPeriod = 500ms;
 // With fewer, a neighbour is asked in every turn, and otherwise in every fourth.
 constexpr size_t kEnoughRelays = 3;
 constexpr uint64_t kNeighbourTurns = 4;

@@ -143,13 +143,11 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   // What has failed an offerer's relays may fail these too, and the next hop should then be known.
   next = std::min(next, chain_.advance(direct && !passes_up(now), now));
   if (neighbourhood_.members().empty()) return next;
-  // What has cut the relays off may have cut off neighbours. They are polled once, if it lasts.
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
-  if (stalled || (now >= direct_until + kGuidePeriod / 3 &&
-                  std::exchange(checked_after_, direct_until) != direct_until)) {
+  if (stalled) {
     for (const auto& member : neighbourhood_.members()) {
-      if (member->interest() != Interest::none || (stalled && member->given_up()))
-        neighbourhood_.poll_within(*member, stalled ? kGuidePeriod / 2 : kGuidePeriod);
+      if (member->interest() != Interest::none || member->given_up())
+        neighbourhood_.poll_within(*member, kGuidePeriod / 2);
     }
   }
   if (in_reach) next = std::min(next, direct_until);

@@ -57,8 +57,7 @@ class Neighbours {
   Finder finder_{setup_, neighbourhood_};
   News news_{setup_};
   std::unique_ptr<Server> server_;
-  ledger::Work heard_work_;           // the most that has been signed for
-  Instant checked_after_ = kLongAgo;  // the loss of the relays
+  ledger::Work heard_work_;  // the most that has been signed for
   Instant wary_until_ = kLongAgo;
   Instant behind_since_ = kLongAgo;
   Instant chase_at_ = kLongAgo;

@@ -5,7 +5,6 @@
 namespace tessera::client {
 namespace {
 
-constexpr Duration kRetry = 400ms;
 constexpr uint32_t kCalmHellos = 2;
 constexpr uint32_t kUrgentHellos = 500;
 constexpr uint32_t kJoinTries = 12;  // while the cookie lasts
@@ -123,7 +122,7 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
     // The cookie may be the trouble: it was altered, the port changed, or the relay restarted.
     if (joining_->tries > 1)
       outbox.send(paths[path], wire::frame(buffer, wire::Hello{hello_nonce_ | path}));
-    return send_at_ = now + kRetry + entropy_.below(kRetry);
+    return send_at_ = now + kHelloRetry + entropy_.below(kHelloRetry);
   }
   joining_.reset();
   const size_t path = hellos_++ % paths.size();
@@ -131,7 +130,7 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
   const bool hurry = urgent && !session_ && hellos_ > kCalmHellos && hellos_ < kUrgentHellos;
   const Duration wait = hurry || hellos_ < paths.size() ? kUrgentHelloPeriod
                         : session_                      ? kDoubtPeriod
-                                                        : kRetry;
+                                                        : kHelloRetry;
   return send_at_ = now + wait / 2 + entropy_.below(wait);
 }
 

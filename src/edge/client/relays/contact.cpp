@@ -5,18 +5,11 @@
 namespace tessera::client {
 namespace {
 
-// Only a relay that lies about its peers makes a client wait for these, and P2 still holds then.
-constexpr int kCoveredPeriods = 3;
-// With ten times the clients, polls cost a relay more than blocks do. One such liar is then still
-// caught at once by the client's second subscription.
-constexpr int kCrowdedPeriods = 7;
 // An answer that took this many polls ends a cut, and not a chance loss.
 constexpr uint32_t kPollsOfACut = 3;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
 constexpr Duration kPathLife = 8500ms;
 constexpr Duration kReplyLife = 3s;
-// A submitter has 2 s from the return of its path, in which a poll or two may be lost.
-constexpr Duration kHurriedPeriod = 250ms;
 constexpr Duration kLeastMargin = 100ms;
 // Anyone can send stray data to every client. Until there is a new tip, it provokes a poll no more
 // often than this, or the clients would flood their relays for the sender.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "client/timers.h"
+
 namespace tessera::client {
 namespace {
 
@@ -17,18 +19,11 @@ constexpr Duration kLongestPush = 200ms;
 constexpr double kMostAhead = 5e6;
 // Two receipts count together only if both are this recent, or the first disk may be gone.
 constexpr Duration kReceiptLife = 1500ms;
-// After this long, the first way has probably failed: the relays named as first, any relay as
-// against a neighbour, or hearing from one at all. No offer waits longer to be repeated.
-constexpr Duration kHeadStart = 500ms;
-// Each hop of a chain may wait for its own relays, and six hops must leave most of 5 s to the
-// block.
-constexpr Duration kCarriersHeadStart = 300ms;
 // Those behind this many repeat themselves less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
-// A block is offered to two neighbours at once. While it is not saved, two more join this often.
+// A block is offered to two neighbours at once. While it is not saved, two more join in turn.
 constexpr uint32_t kNeighboursAtOnce = 2;
-constexpr Duration kWidening = 600ms;
 constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
 // 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the path.
@@ -99,7 +94,7 @@ Instant Submission::starts(const Target& target, const Company& company, Instant
     const std::optional<uint32_t> rank = target.taker->rank();
     if (!rank) return kNever;
     const Instant turn =
-        began_ + (no_relay ? 0s : head_start()) + *rank / kNeighboursAtOnce * kWidening;
+        began_ + (no_relay ? 0s : head_start()) + *rank / kNeighboursAtOnce * kOfferWidening;
     if (now < turn) return turn;
   }
   if (!follows_) return now;

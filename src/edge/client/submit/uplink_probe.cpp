@@ -1,5 +1,6 @@
 #include "client/submit/uplink_probe.h"
 
+#include "client/timers.h"
 #include "transfer/coding/packer.h"
 
 namespace tessera::client {
@@ -14,8 +15,6 @@ constexpr uint32_t kMostTrain = 64;
 constexpr Duration kLeastSpacing = 20ms;
 constexpr Duration kWantedSpacing = 40ms;
 
-constexpr Duration kPeriod = 2min;
-constexpr Duration kProbeGap = 100ms;
 constexpr Duration kReplyWait = 200ms;  // beyond the round trip
 constexpr uint32_t kQuickProbes = 4;
 // No path has these numbers, so a contact does not take the replies for its own.
@@ -39,7 +38,7 @@ Instant UplinkProbe::advance(const std::deque<Contact>& contacts, Context& conte
   if (now < probe_at_) return probe_at_;
   if (std::exchange(awaited_, false)) {
     train_ = 0;  // It may have overflowed the queue.
-    if (futile_probes_ >= kQuickProbes) return probe_at_ = now + kPeriod;
+    if (futile_probes_ >= kQuickProbes) return probe_at_ = now + kProbePeriod;
   }
   // Each try goes to another relay, in case one's path is at fault.
   for (size_t i = 0; i < contacts.size(); ++i) {
@@ -84,7 +83,7 @@ void UplinkProbe::take_sample(Duration spacing, Instant now) {
   if (too_short) return;
   samples_[samples_taken_++ % samples_.size()] = datagrams_per_s * transfer::kWireBytesPerDatagram;
   futile_probes_ = 0;
-  probe_at_ += wide() || samples_taken_ >= samples_.size() ? kPeriod : kProbeGap;
+  probe_at_ += wide() || samples_taken_ >= samples_.size() ? kProbePeriod : kProbeGap;
 }
 
 }  // namespace tessera::client
