@@ -44,7 +44,7 @@ ClientHost::ClientHost(World& world, size_t index, const ClientSpec& spec)
           world.network.add_host(fmt::format("{}{}", spec.pool_key ? 'p' : 'c', index), spec.line)),
       port_(world.network, host_, {}),
       process_(world.scheduler, clock, [this] { return advance(); }),
-      meter_(world.scheduler, spec.pool_key ? Sender::pool : Sender::node,
+      meter_(world.scheduler, world.send_bounds, spec.pool_key ? Sender::pool : Sender::node,
              spec.serves_mbit ? std::optional<uint16_t>(spec.addresses) : std::nullopt),
       assembler_(make_assembler(true)) {
   while (port_.locals.size() < spec.addresses)

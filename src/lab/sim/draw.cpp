@@ -100,6 +100,7 @@ void draw_servers(World& world) {
 
 Outcome outcome_of(World& world) {
   Outcome outcome{world.observer.violations(), world.trace.hash(), world.observer.tally()};
+  outcome.loose = world.send_bounds == kLooseSendBounds;
   const auto judge_sends = [&](const SendMeter& meter, HostId host) {
     outcome.depths.merge(meter.needed());
     const auto& excess = meter.excess();
@@ -110,7 +111,7 @@ Outcome outcome_of(World& world) {
          fmt::format("{}, as a {}, sent {:.0f} datagrams beyond {} a second, and may send {}; "
                      "the last was {}",
                      world.network.name(host), kSenderNames.at(sender), excess->depth,
-                     kSendBounds.at(sender).per_s, kSendBounds.at(sender).depth,
+                     world.send_bounds.at(sender).per_s, world.send_bounds.at(sender).depth,
                      model::type_name(excess->last))});
   };
   for (const ClientHost& client : world.clients) {
@@ -123,6 +124,7 @@ Outcome outcome_of(World& world) {
 
 Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {
   World world(draw_options(seed, trace, family));
+  if (family != Family::relays) world.send_bounds = kLooseSendBounds;
   std::deque<Puppet> puppets;
   Tally drawn;
   try {

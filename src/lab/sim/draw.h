@@ -11,6 +11,7 @@ struct Outcome {
   uint64_t trace_hash = 0;
   Tally tally;  // the observer's, and what was drawn
   NeededDepths depths;
+  bool loose = false;  // It was held to kLooseSendBounds.
 };
 
 // Judges a run that has ended, by the promises and by the bounds on what clients send.

@@ -137,6 +137,7 @@ class BlockDraw {
     ++drawn_["reorganisations beyond the fork window"];
     const Block& fork = world_.blocks.prefix_tip();
     world_.observer.expect_backlog(kDeepFork);
+    world_.send_bounds = kLooseSendBounds;
     world_.blocks.mine_branch(fork, kDeepFork);
     for (RelayHost& relay : world_.relays) relay.preload();
     ClientHost& client = submitter();

@@ -13,7 +13,7 @@ HiddenLine::HiddenLine(World& world, const ClientHost& pool, size_t number,
       number_(number),
       host_(world.network.add_host(fmt::format("h{}.{}", pool.index(), number), pool.spec().line)),
       port_(world.network, host_, {world.new_endpoint()}),
-      meter_(world.scheduler, Sender::node, std::nullopt),
+      meter_(world.scheduler, world.send_bounds, Sender::node, std::nullopt),
       assembler_(std::move(assembler)) {
   meter_.forward_to(port_);
 }

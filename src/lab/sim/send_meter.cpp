@@ -45,8 +45,8 @@ void SendMeter::charge(Sender sender, wire::Type type, size_t datagrams) {
     double& needed = needed_.by_sender[index][rate];
     needed = std::max(needed, fill(levels.probed[rate], kProbedRates[rate]));
   }
-  const double level = fill(levels.bounded, kSendBounds[index].per_s);
-  if (level > kSendBounds[index].depth && (!excess_ || level > excess_->depth))
+  const double level = fill(levels.bounded, bounds_[index].per_s);
+  if (level > bounds_[index].depth && (!excess_ || level > excess_->depth))
     excess_ = {sender, now, level, type};
 }
 

@@ -15,6 +15,8 @@ namespace tessera::sim {
 struct SendBound {
   double per_s = 0;
   double depth = 0;
+
+  bool operator==(const SendBound&) const = default;
 };
 
 // What leaves a serving port answers others, so it is counted apart from its client's own
@@ -22,9 +24,13 @@ struct SendBound {
 enum class Sender : uint8_t { node, pool, serving_port };
 inline constexpr std::array<std::string_view, 3> kSenderNames{"node", "pool", "serving port"};
 
-// By Sender. `tessera-sim --sends` prints the depth that seeds need at each rate. These are the
-// least that 10,500 seeds needed: see journal/crowds.md.
-inline constexpr std::array<SendBound, 3> kSendBounds{{{500, 6600}, {500, 3400}, {500, 700}}};
+// By Sender. `tessera-sim --sends` prints the depth that seeds need at each rate, and
+// journal/timers.md has the figures behind these.
+using SendBounds = std::array<SendBound, kSenderNames.size()>;
+inline constexpr SendBounds kSendBounds{{{100, 150}, {200, 400}, {100, 250}}};
+// For seeds that draw chains of neighbours, or over 100 blocks at once. A few of those still have
+// storms of offers, since each answer pays for the next.
+inline constexpr SendBounds kLooseSendBounds{{{500, 2700}, {500, 3100}, {500, 700}}};
 
 // By wire::Type.
 using CountsByType = std::array<uint64_t, wire::kToClient>;
@@ -47,8 +53,9 @@ class SendMeter final : public wire::Outbox {
   };
 
   // `serving_local` is the Path::local of the serving port, if there is one.
-  SendMeter(const Scheduler& scheduler, Sender own, std::optional<uint16_t> serving_local)
-      : scheduler_(scheduler), own_(own), serving_local_(serving_local) {}
+  SendMeter(const Scheduler& scheduler, const SendBounds& bounds, Sender own,
+            std::optional<uint16_t> serving_local)
+      : scheduler_(scheduler), bounds_(bounds), own_(own), serving_local_(serving_local) {}
 
   void forward_to(wire::Outbox& next) { next_ = &next; }
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
@@ -71,6 +78,7 @@ class SendMeter final : public wire::Outbox {
   void charge(Sender sender, wire::Type type, size_t datagrams);
 
   const Scheduler& scheduler_;
+  const SendBounds& bounds_;
   Sender own_;
   std::optional<uint16_t> serving_local_;
   wire::Outbox* next_ = nullptr;

@@ -78,8 +78,8 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
       ->check(CLI::Range(1.0, 1000.0));
 }
 
-void print_depths(const sim::NeededDepths& depths) {
-  fmt::print("{:<22}{:>7}\n", "Depth needed at a rate", fmt::join(sim::kProbedRates, ""));
+void print_depths(std::string_view title, const sim::NeededDepths& depths) {
+  fmt::print("{:<22}{:>7}\n", title, fmt::join(sim::kProbedRates, ""));
   for (size_t sender = 0; const std::string_view name : sim::kSenderNames)
     fmt::print("{:<22}{:>7.0f}\n", name, fmt::join(depths.by_sender.at(sender++), ""));
 }
@@ -118,6 +118,7 @@ int run(const Settings& settings) {
   std::mutex mutex;
   sim::Tally tally;
   sim::NeededDepths depths;
+  sim::NeededDepths loose_depths;
   uint64_t finished = 0;
   const auto work = [&] {
     for (uint64_t at = next++; at < settings.count && failures < settings.max_failures;
@@ -128,7 +129,7 @@ int run(const Settings& settings) {
       const std::lock_guard lock(mutex);
       ++finished;
       std::cout << figures << std::flush;
-      depths.merge(outcome.depths);
+      (outcome.loose ? loose_depths : depths).merge(outcome.depths);
       for (const auto& [what, count] : outcome.tally) tally[what] += count;
       bool failed = false;
       for (const sim::Violation& violation : outcome.violations) {
@@ -150,7 +151,8 @@ int run(const Settings& settings) {
   if (settings.tally) {
     for (const auto& [what, count] : tally) fmt::print("{:>10} {}\n", count, what);
   }
-  if (settings.sends) print_depths(depths);
+  if (settings.sends) print_depths("Depth needed at a rate", depths);
+  if (settings.sends && !settings.crowd) print_depths("Under the loose bounds", loose_depths);
   fmt::print("{} of {} seeds failed\n", failures.load(), finished);
   return failures == 0 ? 0 : 1;
 }

@@ -73,6 +73,7 @@ class World {
   // Shared, so that each signature is checked once.
   std::shared_ptr<store::SignatureCache> signatures;
   AnnouncementMemo announcements;
+  SendBounds send_bounds = kSendBounds;
   // In a crowd, clients share memory and checks for the blocks that are added here, as in the lab.
   std::optional<swarm::KnownBlocks> known;
   swarm::SharedChecks shared_checks{[](const wire::Announcement&) {}};

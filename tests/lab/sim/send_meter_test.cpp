@@ -21,7 +21,7 @@ class SendMeterTest : public testing::Test, wire::Outbox {
   }
 
   Scheduler scheduler;
-  SendMeter meter{scheduler, Sender::node, kServingLocal};
+  SendMeter meter{scheduler, kSendBounds, Sender::node, kServingLocal};
   double forwarded = 0;
 };
 
