@@ -18,13 +18,20 @@ another covers.
 ## What failed
 
 - **A steady rate large enough for every duty.** On `smoothed` ports the clients then sent 31
-  datagrams a second, and goodput was 30%. While a relay serves the client the rate is now 3 a
+  datagrams a second, and goodput was 30%. While a relay serves the client the rate is now 5 a
   second, and answers pay for the rest.
 - **Only data gave a token back.** A near relay that denied a block drained the bucket. Every answer
   but `busy` now does.
 - **One level for all.** Requests that waited for a token took each as it came, and a client whose
   bodies were dropped never asked its neighbours. Under a delay of 1 s, repeated polls did the same to
   greetings, and two fixed seeds missed P8. Each kind now leaves a part of the bucket to the next.
+- **Strict priority.** Whatever came last could starve. Questions to one silent relay kept the
+  bucket so low that a download asked once in 2 s, and that the only honest relay was never polled
+  while the near one sent false bytes. A request may now borrow a token every 400 ms, and every relay
+  is polled after three periods. The least rate went from 3 a second to 5.
+- **Moving a silent request early,** to a neighbour that had just claimed the block. The move and the
+  choice of a supplier disagreed, so a relay withdrew and asked again 1,900 times in a second.
+  Relays have no budget, which is why the simulator's check for storms found it there first.
 - **A rate for each neighbour, always.** With 32 neighbours that was 48 a second, which requests to an
   overloaded relay could spend. It now applies only while no relay serves.
 - **Dropping the uploader's rank by loss.** Samples for four relays that swallowed bodies filled a

@@ -65,6 +65,10 @@ They were written against the headers' rules, by someone other than the author.
 
 ## What it costs
 
-No request is sent twice at once any more. A client 200 ms from its relays that loses every other
+I first deleted every spare request. The worst block of `typical` at full size then went from 437, 451
+and 452 ms to 803, 587 and 615: among 14,000 clients, someone always loses a repair too. So one case
+is back. After a loss, a last request of up to six datagrams to an idle relay is sent twice.
+
+Large requests have no spares. A client 200 ms from its relays that loses every other
 request has a full block after about 1.25 s, where spare requests gave under 1 s. Its test now allows
 1.4 s.
