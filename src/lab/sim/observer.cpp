@@ -234,6 +234,13 @@ void Observer::client_has(const ClientHost& client, const ledger::Block& block,
 void Observer::client_gave(const ClientHost& client, const ledger::Entry& entry) {
   const Block* block = world_.blocks.find(entry.hash);
   if (block != nullptr && block->height == entry.height && block->work == entry.work) return;
+  // Work is cheap here, so a header that a liar has garbled may have it by chance.
+  const Block* parent = block == nullptr ? world_.blocks.find(entry.header.parent) : nullptr;
+  if (parent != nullptr && !log_.liars.empty() && entry.height == parent->height + 1 &&
+      entry.work == parent->work + ledger::work_of(entry.header.bits) &&
+      ledger::has_claimed_work(entry.header, entry.hash, world_.blocks.params())) {
+    return;
+  }
   fail("P6", "{} gave a false height or work for {}", world_.network.name(client.host()),
        brief(entry.hash));
 }
