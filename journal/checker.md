@@ -78,6 +78,14 @@ Since then a poll's reply says when the announcement has missed a refresh, and s
 nothing. That narrows the first case from 1.5 s after a slow path's stop to 0.4 s. Of the five mixtures,
 four then held, in one run each. [freshness.md](freshness.md) tells how both cases were closed.
 
+## Two false alarms
+
+- A client was "not fresh in a quiet spell" between the record of its last missing block and the record of its status, which
+  follows in the same turn. That made all 213 failures of P8 in `--crowd=hijack-end --port true --seed 2`. The rule now allows the
+  1 ms that the other rules give a timer.
+- In seed 73000897 a liar announced a header that the simulator had not mined, but that had its work on a known parent. The
+  height and work that a client gives for such a header are now checked against that parent.
+
 ## One checker for the simulator and the lab
 
 There were two, with each rule written twice and differently. The lab's judged a finished history by

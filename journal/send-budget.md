@@ -45,3 +45,18 @@ another covers.
 A round trip measured behind the client's own data is corrected by an estimate of that queue. An
 error of 3% in the link's rate then added to the estimate with each request: 300 ms grew to 340, the
 window with it, and a 3 Mbit/s line overflowed. Such a sample can now only lower the estimate.
+
+## Storms that the send meter found
+
+Each is a seed of `--neighbours`.
+
+| Seed | What was sent | Cause | Mend |
+|---|---|---|---|
+| 72400750 | 5,400 offers a second | While the nearest relay was failing, every wake-up ran the review that offers blocks to a lagging relay. The answer was the next wake-up. | A failing relay renews only the subscriptions. |
+| 72201248 | Up to 2,400 requests a second, which replays multiplied | Past the true end of a block of false size, each request is a probe of two pieces. A striped download had only the link's window, in bytes, to bound their number. | At most one probe in flight for each stripe. |
+| 72000695, 72500570 | 700 to 1,000 carried datagrams a second | Two servers had chosen each other, so each datagram went round until its eighth carrier. | Split horizon. Longer loops still end at the eighth. |
+
+Two more are no loops, and are not mended. In 72100028 a pool whose bodies are blocked repeats 106 offers to 11 takers, 575 a
+second, and answers 100 requests a second. That is the pace that `kSubmissionsAtFullPace` sets, and it is over the meter's 500 for
+as long as the block lasts. In 72200997 and 72300397 a serving port passes on answers for 106 blocks at once. Both went
+under the bound with an unrelated change to the serving port, so others like them may not.

@@ -148,3 +148,13 @@ busy machine. Seconds until the last client has:
 
 Sparing every slow link was a wrong guess: home lines finish the tip first, and then took the rival ahead
 of everyone. Two whole blocks for everyone still miss P2; the ports need 4.6 s for the bytes alone.
+
+## Denials during a resync
+
+In seed 72300397 of `--neighbours` the only relay lost a branch of 106 blocks to disk damage. It restarted, and in the moment
+before its clients' polls showed it silent, it denied blocks over 100 below the tip. A client gave those up for good. The
+relay regained them 1.5 s later, and the client said fresh with a gap in its chain.
+
+A relay that is not advertising now describes what it holds and says nothing of the rest to a client. The client cannot apply
+this rule itself, since the denial came before the poll. Not solved: a relay that loses old blocks, advertises a lower tip
+and only later regains them still leaves a gap, which the client reports.

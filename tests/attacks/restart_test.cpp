@@ -1,6 +1,7 @@
 // Each step of the restart rule, in a story that goes wrong without it. The checker fails any of
 // them in which the relay announces less than before.
 #include "attacks/story.h"
+#include "sim/forger.h"
 
 namespace tessera::sim {
 namespace {
@@ -51,6 +52,36 @@ TEST_F(Restart, PeersAreAskedAfreshAndTheirOldAnswersDoNotCount) {
 
   attack.lift();
   EXPECT_TRUE(advertises_within(kResyncTime));
+}
+
+// A client gives up for good an old block that is denied.
+TEST_F(Restart, ItDeniesNoBlockToAClientUntilItAdvertises) {
+  const Block& lost = publish(mine());
+  Puppet asker(world);
+  world.run_for(100ms);
+  const Recording answers = record(world, only(0), only(asker.host()));
+  const auto says_held = [&](const Block& block) -> std::optional<bool> {
+    answers->clear();
+    asker.send(0, wire::Describe{{block.hash}});
+    world.run_for(500ms);
+    for (const Packet& packet : *answers) {
+      if (const auto answer = sealed_message<wire::Description>(packet)) return answer->held;
+    }
+    return std::nullopt;
+  };
+  pool.stop(false);
+  node.stop(false);
+  auto alone = separate(only(0), peers());
+  relay.harm_disk(DiskFault::old);
+  relay.start();
+  EXPECT_FALSE(advertises_within(1s));
+  EXPECT_EQ(says_held(world.blocks.prefix_tip()), true);
+  EXPECT_EQ(says_held(lost), std::nullopt);
+
+  alone.lift();
+  ASSERT_TRUE(advertises_within(kResyncTime));
+  EXPECT_EQ(says_held(lost), true);
+  EXPECT_EQ(says_held(mine()), false);
 }
 
 TEST_F(Restart, APeerRemembersWhatARolledBackDiskForgot) {

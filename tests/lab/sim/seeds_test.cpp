@@ -61,13 +61,14 @@ INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
 // replay; a peer that starts on a harmed disk at the same instant; several false sizes; a refused
 // second request; two pushes measured as one; futile requests that kept out others (two); damage
 // that a start found; a short pause during a resync; a page of headers with a false height (two);
-// a pool's replayed requests for headers; a notice that ended an isolation during a cut.
+// a pool's replayed requests for headers; a notice that ended an isolation during a cut; a garbled
+// header that had its work.
 TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
   for (const uint64_t seed :
        {2011095,  2090787,  3064497,  4009508,  4026663,  4035955,  5006529,  5008480,  8008640,
         8160729,  4012084,  6025862,  8161289,  9029912,  9098070,  10026856, 10088736, 20099450,
         23011757, 23038374, 23083331, 23101230, 24009376, 27014527, 27021787, 31046158, 31132812,
-        31295368, 28059573, 42041937, 42019584, 42073541, 44009140, 48001129}) {
+        31295368, 28059573, 42041937, 42019584, 42073541, 44009140, 48001129, 73000897}) {
     for (const Violation& violation : run_seed(seed).violations) ADD_FAILURE() << violation;
   }
 }
@@ -85,14 +86,15 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromise) {
 // only servers' stocks held; several blocks through one neighbour; a server's tip whose successor
 // never came; receipts that went only to a rogue (two); a replay to a peer that had answered;
 // probes past a false size; freshness in the turn of the last block; an offer at every wake-up; two
-// servers that carried for each other (two).
+// servers that carried for each other (two); old blocks denied during a resync; receipts for 106
+// blocks at once.
 TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
   for (const uint64_t seed :
        {912,      1035,     102011,   41031441, 41099033, 41022651, 41077139, 41026819,
         41055469, 41093724, 41033479, 41086046, 41005271, 41083957, 41004120, 45036318,
         45078236, 45012807, 741033,   45050751, 45046865, 45024603, 45047790, 45062621,
         45086950, 45013003, 45090615, 741310,   46001223, 45036390, 45043374, 49005504,
-        72201248, 72001133, 72400750, 72000695, 72500570}) {
+        72201248, 72001133, 72400750, 72000695, 72500570, 72300397, 72200997}) {
     for (const Violation& violation : run_seed(seed, {}, Family::neighbours).violations)
       ADD_FAILURE() << violation;
   }
