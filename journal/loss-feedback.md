@@ -49,3 +49,18 @@ down. Both are mended.
 
 On `smoothed` ports about 78% of the packets are data. The rest are polls, requests and their
 answers. Goodput counts only finished blocks, which takes off ten points or more under overload.
+
+**A relay whose port is a tenth of its `uplink_mbit` is not mended.** In `scenarios/load/slow-entry.toml`
+the mesh takes 4 to 10 s, and on separate machines 3.7 to 7.8 s, where 0.2.0 took 25 s. The simulator
+shows only 1.5 to 2.5 s, so it misled me. A trace of the real relay gave four causes.
+
+| Cause | Tried | Result |
+|---|---|---|
+| The port loses about 80%, and reports say 5 to 20%: a reply that is lost whole is never reported, and a client that leaves forgets its report | A repeat reports its whole request, and reports are kept | Reports of 50 to 60%; mesh 3.4 to 12 s |
+| The relay sends a fifth of what it believes it can, so the port does not count as busy | Halve the rate at once when peers witness heavy loss | It reached 0.24, and then the next cause undid it |
+| Reports lag by a timeout, so the loss seems not to fall, and is taken for the paths' own | | |
+| Peers slow their own requests under loss, so two seldom report within 0.4 s. A queue that counts bytes lets heartbeats through. | Also count missing echoes of our heartbeats | It rarely fired |
+
+None of these was kept. A trial must be judged by what was sent, and only after the reports have
+caught up; and it must still be undone under a flood, which I had not checked. Meanwhile each client
+asks the relays that lack the block about 30 times a second, since every denial gives its token back.
