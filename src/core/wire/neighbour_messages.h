@@ -1,6 +1,6 @@
 // The messages by which clients find, watch and serve each other. Headers, descriptions, requests,
 // data, offers and receipts travel between them as they do to and from a relay.
-// docs/neighbours.md tells how they are used together.
+// docs/protocol.md tells how they are used together.
 #pragma once
 
 #include "wire/channel.h"

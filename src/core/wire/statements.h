@@ -50,7 +50,7 @@ struct Announcement {
   uint64_t heard = 0;    // bit I: it hears relay I; its own bit is set
   uint8_t roster_size = 0;
   uint32_t port_mbit = 0;  // clients spread themselves in proportion
-  bool crowded = false;    // It has far more clients than the network was sized for.
+  bool crowded = false;    // It has far more clients than planned, or a strained port.
   Holdings holdings;
   TESSERA_FIELDS(relay, seq, edition, time_ms, heard, roster_size, port_mbit, crowded, holdings)
 

@@ -152,6 +152,7 @@ void ClientHost::start() {
   meter_.forward_to(middleman_ ? static_cast<wire::Outbox&>(*middleman_) : port_);
   if (spec_.pool_key) options.pool_key = world_.pool_keys[*spec_.pool_key];
   std::vector<client::HiddenAddress> addresses;
+  addresses.reserve(hidden.size());
   for (HiddenLine& line : hidden) addresses.push_back(line.start());
   client_ = std::make_unique<client::JoinedClient>(
       std::move(options), std::move(addresses), static_cast<wire::Outbox&>(*this), *assembler_,

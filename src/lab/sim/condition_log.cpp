@@ -91,7 +91,7 @@ void ConditionLog::update_links(Links& links, const ClientHost& client, HostId h
 // What a client may hear through any chain needs no links, since each attestation is recorded. It
 // may hear a relay directly while some server may carry its datagrams.
 std::vector<check::Connection> ConditionLog::add_links(const Links& links,
-                                                       scenario::ServerLinks::Link blank,
+                                                       const scenario::ServerLinks::Link& blank,
                                                        const check::Spans& started,
                                                        check::Conditions& all) const {
   check::Spans carried;

@@ -100,7 +100,8 @@ class ConditionLog {
                     std::span<const wire::Endpoint> known, Time now);
   void add_links(const Client& client, uint32_t number, check::Conditions& all) const;
   // Of one machine, which runs during `started`. Returns its connections to the relays.
-  std::vector<check::Connection> add_links(const Links& links, scenario::ServerLinks::Link blank,
+  std::vector<check::Connection> add_links(const Links& links,
+                                           const scenario::ServerLinks::Link& blank,
                                            const check::Spans& started,
                                            check::Conditions& all) const;
 

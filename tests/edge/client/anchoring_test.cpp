@@ -111,7 +111,7 @@ class Anchors : public testing::Test {
   }
   static wire::SecretKey key_of(uint8_t id) { return wire::SecretKey(wire::Seed{id}); }
   // Signed by the relays from 0 up, as a holder with this roster would keep it.
-  wire::Certificate certify(const ledger::Anchor& anchor, size_t signers = 2) const {
+  wire::Certificate certify(const ledger::Anchor& anchor, uint8_t signers = 2) const {
     wire::Certificate certificate;
     for (uint8_t id = 0; id < signers; ++id) {
       certificate.add({anchor, {wire::vote_for(anchor, id, kChain, key_of(id))}}, roster);

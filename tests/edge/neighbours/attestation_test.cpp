@@ -113,6 +113,7 @@ TEST_F(Attestations, OneNetworkCanFillNeitherTheBatchNorAnothersBranch) {
 
 TEST_F(Attestations, ManyNetworksThatAskFirstLeaveAPlaceForOneMore) {
   std::vector<wire::Channel> crowd;
+  crowd.reserve(100);
   for (int i = 0; i < 100; ++i) crowd.push_back(greet(at(fmt::format("100.2.{}.1:5", i))));
   wire::Channel honest = greet(at("100.1.0.1:5"));
   next_ask();

@@ -15,6 +15,7 @@ TEST(ClientAddresses, MirrorTheRoutingModelWhereClientsServe) {
   const ClientAddresses addresses(plan);
   std::map<std::string, std::set<std::string>> hosts;  // By /24.
   std::vector<routing::Asn> ases;
+  ases.reserve(plan.clients.size());
   for (const scenario::PlannedClient& client : plan.clients) ases.push_back(client.as);
   for (const scenario::PlannedClient& client : plan.clients) {
     for (const scenario::Whereabouts& hidden : client.hidden) ases.push_back(hidden.as);

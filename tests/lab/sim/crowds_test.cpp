@@ -1,5 +1,5 @@
 // Crowds on ports that are near their capacity or beyond it. To see why one fails, give its options
-// to `tessera-sim --crowd --sends`.
+// to `tessera-sim --crowd --sends`. The disabled ones fail: docs/performance.md lists those misses.
 #include <gmock/gmock.h>
 
 #include <numeric>
@@ -53,26 +53,22 @@ class Crowds : public testing::Test {
 #endif
 };
 
-TEST_F(Crowds, DISABLED_PacketsAt40PercentReachEveryone) {
-  EXPECT_EQ(overload(1, packets, 0.4), 1);
-}
-TEST_F(Crowds, DISABLED_PacketsAt70PercentReachNearlyAll) {
-  EXPECT_GE(overload(2, packets, 0.7), 0.95);
-}
-TEST_F(Crowds, DISABLED_PacketsAt110Percent) { overload(3, packets, 1.1); }
-TEST_F(Crowds, DISABLED_PacketsAt150Percent) { overload(4, packets, 1.5); }
+TEST_F(Crowds, PacketsAt40PercentReachEveryone) { EXPECT_EQ(overload(1, packets, 0.4), 1); }
+TEST_F(Crowds, PacketsAt70PercentReachNearlyAll) { EXPECT_GE(overload(2, packets, 0.7), 0.95); }
+TEST_F(Crowds, PacketsAt110Percent) { overload(3, packets, 1.1); }
+TEST_F(Crowds, PacketsAt150Percent) { overload(4, packets, 1.5); }
 TEST_F(Crowds, DISABLED_PacketsAt300Percent) { overload(5, packets, 3); }
 
-TEST_F(Crowds, DISABLED_SmoothedAt70Percent) { overload(6, smoothed, 0.7); }
-TEST_F(Crowds, DISABLED_SmoothedAt110Percent) { overload(7, smoothed, 1.1); }
+TEST_F(Crowds, SmoothedAt70Percent) { overload(6, smoothed, 0.7); }
+TEST_F(Crowds, SmoothedAt110Percent) { overload(7, smoothed, 1.1); }
 TEST_F(Crowds, DISABLED_SmoothedAt150Percent) { overload(8, smoothed, 1.5); }
 TEST_F(Crowds, DISABLED_SmoothedAt300Percent) { overload(9, smoothed, 3); }
 
 TEST_F(Crowds, SlowAt40PercentReachEveryone) { EXPECT_EQ(overload(10, slow, 0.4), 1); }
 TEST_F(Crowds, SlowAt70PercentReachNearlyAll) { EXPECT_GE(overload(11, slow, 0.7), 0.95); }
 TEST_F(Crowds, SlowAt110Percent) { overload(12, slow, 1.1); }
-TEST_F(Crowds, DISABLED_SlowAt150Percent) { overload(13, slow, 1.5); }
-TEST_F(Crowds, DISABLED_SlowAt300Percent) { overload(14, slow, 3); }
+TEST_F(Crowds, SlowAt150Percent) { overload(13, slow, 1.5); }
+TEST_F(Crowds, SlowAt300Percent) { overload(14, slow, 3); }
 
 TEST_F(Crowds, AHerdKeepsEveryPromise) { expect_every_promise(shaped(Shape::herd, 15, honest)); }
 
@@ -93,7 +89,7 @@ TEST_F(Crowds, DISABLED_PortsStayUsefulAfterAHijack) {
   expect_no_collapse(run_safely(shaped(Shape::hijack_end, 18, honest)), 0.9);
 }
 
-TEST_F(Crowds, DISABLED_PortsThatDropPacketsDoNotCollapseAfterAHijack) {
+TEST_F(Crowds, PortsThatDropPacketsDoNotCollapseAfterAHijack) {
   expect_no_collapse(run_safely(shaped(Shape::hijack_end, 19, packets)), 0.6);
 }
 

@@ -43,7 +43,7 @@ class Views : public testing::Test {
       ++(name.ends_with(".log") ? log_reads : other_reads);
     };
   }
-  BlockPtr mine(miner::BlockSpec spec = {.bytes = Rig::kBlockBytes}) {
+  BlockPtr mine(const miner::BlockSpec& spec = {.bytes = Rig::kBlockBytes}) {
     return rig.miner.mine(spec).block;
   }
 

@@ -10,9 +10,7 @@ namespace tessera::slowpath {
 class Followers {
  public:
   Followers(Context& context, Forecast& forecast)
-      : context_(context),
-        forecast_(forecast),
-        lists_(context.port, {fastpath::Order::kBackgroundPart}) {}
+      : forecast_(forecast), lists_(context.port, {fastpath::Order::kBackgroundPart}) {}
 
   // `key` names the subscriber.
   void on_follow(uint64_t key, wire::Channel& channel, const wire::Follow& follow, Instant now);
@@ -34,7 +32,6 @@ class Followers {
   wire::PageList list_from(uint32_t start) const;
   void tell(bool everyone, Instant now);
 
-  Context& context_;
   Forecast& forecast_;
   boost::unordered_flat_map<uint64_t, Follower> followers_;
   transfer::SendQueue lists_;
