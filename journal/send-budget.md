@@ -28,7 +28,9 @@ another covers.
 - **Strict priority.** Whatever came last could starve. Questions to one silent relay kept the
   bucket so low that a download asked once in 2 s, and that the only honest relay was never polled
   while the near one sent false bytes. A request may now borrow a token every 400 ms, and every relay
-  is polled after three periods. The least rate went from 3 a second to 5.
+  is polled after three periods. The least rate went from 3 a second to 5. Three periods were too
+  long for a relay that no other covers: in one seed of 15,000 it lost its disk, missed its only
+  witness, and broke P4. Such a relay is now polled in every period.
 - **Moving a silent request early,** to a neighbour that had just claimed the block. The move and the
   choice of a supplier disagreed, so a relay withdrew and asked again 1,900 times in a second.
   Relays have no budget, which is why the simulator's check for storms found it there first.

@@ -1,6 +1,6 @@
 # The timers that make a client send, and the bound on what it sends
 
-The aim was at most 20 timers. **There are 30**, and `src/edge/client/timers.h` lists them.
+The aim was at most 20 timers. **There are 31**, and `src/edge/client/timers.h` lists them.
 
 ## Method
 
@@ -17,14 +17,14 @@ Reading the client found 34. Four went:
 |---|---|
 | A forecast's request for a list, beside its report | One timer sends either. It asks for a list if it has none, or has got no page since the last time. |
 | The pause after a failed page | It ends with that timer's next message. |
-| A server's backoff for a newer certificate | It asks one holder at each new tip. A lost answer costs one block's time, of an interval of hundreds. |
+| A server's backoff for a newer certificate | Asking one holder at each new tip failed its test: with no new block, a server kept an old certificate. The timer is back. |
 | One poll of all watched neighbours, a second after the relays were lost | Deleted. The search for a chain and the chase of a stuck block poll them anyway. |
 
 Of 3,000 seeds of each family, those that failed before and after were 2 and 2 with relays alone, 6 and 5 with
 neighbours, and 11 and 11 with hidden addresses. That is too few to show a change of one in a thousand.
 
 Not tried: the five timers of the tracker (20 to 24 in the list) could be one round for each holder. The roster, the
-directory, the listing and the renewals (5, 6, 29, 30) could be turns of the review. Those two steps would leave 22.
+directory, the listing and the renewals (5, 6, 29, 30) could be turns of the review. Those two steps would leave 23.
 
 ## The bound
 

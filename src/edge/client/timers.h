@@ -38,6 +38,7 @@
 // 28  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
 // 29  directory     Finder            ask for neighbours      1, 2 and 4 s, then every 7 s
 // 30  listing       Enlister          enlist                  0.5 s doubling to 30 s
+// 31  certificate   Anchoring         ask for a checkpoint    Retry, while a server's is old
 //
 // Retry is the backoff of transfer/tracking/retry.h. Timers 14 and 16 to 30 belong to libraries
 // below this one, which keep their constants.

@@ -147,7 +147,8 @@ void Download::on_promise(Flight& flight, Duration wait, Instant arrived) {
                       (arrived - flight.sent);
   flight.deadline = std::min(due + allowance(*feeds_[flight.feed].source), flight.limit);
   excused_until_ = std::max(excused_until_, flight.deadline);
-  if (!contradicted_) futile_requests_ = 0;
+  // A neighbour that holds a request may never get the bytes.
+  if (!contradicted_ && !is_held(flight)) futile_requests_ = 0;
 }
 
 bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {

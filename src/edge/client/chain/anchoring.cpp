@@ -168,22 +168,25 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   return outcome.next;
 }
 
-// One holder is asked at each new tip, in turn. One interval's grace lets the relays collect their
-// votes first.
-void Anchoring::renew_certificate(Instant now) {
+// The holders are asked in turn. One interval's grace lets the relays collect their votes first.
+Instant Anchoring::renew_certificate(Instant now) {
   const Entry& tip = progress_.tip();
-  if (!options_.serve || tip.height <= kFar) return;
+  if (!options_.serve || tip.height <= kFar) return kNever;
   if (progress_.owes_nothing() && !certificate_.is_on(tip)) certificate_ = {};
   const Height recent = wire::checkpoint_height(tip.height);
-  if (certificate_.anchor().height + wire::kCheckpointInterval >= recent) return;
-  if (renewed_for_ == tip.hash) return;
+  if (certificate_.anchor().height + wire::kCheckpointInterval >= recent) {
+    renewal_ = {};
+    return kNever;
+  }
+  if (now < renewal_.recheck_at()) return renewal_.recheck_at();
   std::vector<HolderId> ids;
   for (const auto& [id, holder] : tracker_.holders()) {
     if (holder.tip != nullptr && holder.path(now) != nullptr) ids.push_back(id);
   }
-  if (ids.empty()) return;
-  ask(ids[renewals_++ % ids.size()], false, now);
-  renewed_for_ = tip.hash;
+  if (ids.empty()) return kNever;
+  ask(ids[renewal_.times() % ids.size()], false, now);
+  renewal_.on_asked(now);
+  return renewal_.recheck_at();
 }
 
 // At a quiet moment, since a new tree ends every request for headers.
@@ -235,8 +238,7 @@ Instant Anchoring::advance(Instant now, WallTime wall) {
   replaced_ = false;
   forget_old_headers(now);
   if (replaced_) return now;
-  renew_certificate(now);
-  Instant next = kNever;
+  Instant next = renew_certificate(now);
   for (auto& [id, claimant] : claimants_) {
     if (claimant.window) next = std::min(next, advance_stretch(id, claimant.window, now, wall));
     if (replaced_) return now;

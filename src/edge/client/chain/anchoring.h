@@ -71,7 +71,7 @@ class Anchoring {
   bool start_long_read(Claimant& claimant, Instant now);
   Instant advance_long_reads(Instant now, WallTime wall);
   Instant advance_older(Instant now, WallTime wall);
-  void renew_certificate(Instant now);
+  Instant renew_certificate(Instant now);
   void forget_old_headers(Instant now);
   void adopt(ledger::HeaderTree window, Instant now);
   void replace(ledger::HeaderTree tree, bool false_start, Instant now);
@@ -86,8 +86,7 @@ class Anchoring {
   std::map<transfer::HolderId, wire::CheckpointAnswer> answers_;
   wire::RosterPtr roster_ = options_.roster;  // by which the signatures were checked
   wire::Certificate certificate_;
-  ledger::Hash renewed_for_;  // the tip at which a certificate was last asked for
-  uint32_t renewals_ = 0;
+  transfer::Retry renewal_;
   // Until then, the blocks that a new client's first tree made it owe go with that tree.
   Instant disputed_until_ = kLongAgo;
   ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new

@@ -487,11 +487,12 @@ Instant Contact::advance(const Company& company, Instant now) {
   serves_ = serves_directly_ = false;
   for (size_t path = 0; path < sources_.size() && has_session(); ++path) {
     const auto poll_at = [&] {
-      return std::max(next_poll(path),
-                      company.near == this
-                          ? kLongAgo
-                          : std::min(context_.outbox.probe_at(),
-                                     polling_[path].polled + kCoveredPeriods * kPollPeriod));
+      return std::max(
+          next_poll(path),
+          company.near == this
+              ? kLongAgo
+              : std::min(context_.outbox.probe_at(),
+                         polling_[path].polled + (covered_ ? kCoveredPeriods : 1) * kPollPeriod));
     };
     if (now >= poll_at()) poll(path, now);
     due_ = std::min(due_, poll_at());

@@ -87,8 +87,8 @@ class Contact {
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
   };
-  // Any relay but the near one is polled only as the budget allows, or after three periods: the
-  // near one may lie, and keep the client busy.
+  // Any relay but the near one is polled again only as the budget allows, or at its regular time:
+  // the near one may lie, and a relay that has lost its disk needs this client's witness.
   Instant advance(const Company& company, Instant now);
   // When it was last polled, by any path.
   Instant last_polled() const {
