@@ -50,8 +50,10 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
   }
   if (way.carriers++ == 0 || upload) carried.head.from = path.remote;
   const std::optional<Hop> hop = setup_.host.hop_toward(way.relay, is_ipv4(carried.head.from), now);
-  // Split horizon: two servers that have chosen each other would pass it back and forth.
-  if (!hop || hop->path.remote == path.remote) return false;
+  // Split horizon: two servers that have chosen each other would pass it back and forth. The first
+  // sends from another port than it serves at.
+  if (!hop || (!hop->is_relay && std::ranges::equal(hop->path.remote.address, path.remote.address)))
+    return false;
 
   wire::DatagramBuffer buffer;
   const ByteView datagram = hop->is_relay ? carried.for_relay(buffer) : carried.for_carrier(buffer);

@@ -103,6 +103,7 @@ class Download {
     uint64_t token = 0;
     uint64_t push_token = 0;
     Instant not_before = kLongAgo;
+    Instant asked = kLongAgo;
     uint32_t bytes_due = 0;
     uint32_t lost = 0;  // datagrams, not yet reported
     Segments holds = 0;

@@ -58,8 +58,11 @@ Duration Download::cost_of(const Feed& feed, Duration guess, Instant since, Inst
   if (source.neighbour || source.reported >= since) guess = {};
   // Nobody is spared once a request has come to nothing.
   const Duration spared = futile_requests_ > 0 ? source.handicap : 0s;
+  // While nothing comes from anyone, what counts against a holder wears off until it is asked.
+  const Duration rested = feed.claimed && unanswered() ? now - std::max(feed.asked, started_) : 0s;
+  const Duration distrust = std::max(vain + (feed.lied ? kCostOfALie : 0s) - rested, Duration{});
   return source.cost(now) - spared + std::max(guess - source.expected_wait(now), Duration{}) +
-         vain + source.time_for(feed.bytes_due) + (feed.lied ? kCostOfALie : 0s);
+         distrust + source.time_for(feed.bytes_due);
 }
 
 Instant Download::ready_at(const Feed& feed) const {
@@ -211,7 +214,7 @@ void Download::send(Flight& flight, Instant now) {
   const Duration timeout =
       std::max(rtt + own_queue, source.link->drain_time(rtt)) + source.path.margin();
   flight.retry.on_asked(now);
-  flight.sent = now;
+  flight.sent = feed.asked = now;
   flight.answered = false;
   flight.deadline =
       std::min(flight.retry.due(timeout, std::max(timeout, kRetryLimit)), flight.limit);
