@@ -231,8 +231,9 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
     return own(job) && lane != lane_of(Priority::blind);
   });
   const bool at_once = leased && (uplink_.wide() || !waits);
-  // A block of one datagram costs the holder no more than refusing it again and again.
-  const bool barred = item->info.body_bytes > wire::kPieceBytes && bars(route, *item, now);
+  // A block or sketch of one datagram costs the holder no more than refusing it again and again.
+  const bool barred =
+      item->prepared->bytes(request.part).size() > wire::kPieceBytes && bars(route, *item, now);
   const bool spare = uplink_.wide() || (!waits && !barred);
   if (!at_once && (!spare || queue_.size() >= kMostQueued)) return refuse(request, path);
 
