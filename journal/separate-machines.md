@@ -427,3 +427,14 @@ the spoiled records were not shown to the checker again.
 
 That relay came back on an old disk, and replayed 23 full blocks in 5.4 s on its four cores. The other five runs took 3.2 to 5.1 s for that. It had the slowest
 machine, which is the likely cause but not a proven one. The manual had estimated that 30 blocks would do. It is not mended.
+
+## With standing requests
+
+[Performance](../docs/performance.md#on-separate-machines) has the figures. Someone who had not written the engine ran them, on eight relays and 15 swarm hosts of four cores.
+
+- Nothing collapsed, but neither did 0.2.0 on these links, so the runs say little about that.
+- 0.1.0 still reaches more clients in `typical`. With the same 0.1.0 clients, changing only the relays lost 1.8 points of reach, so the cause is in the relays.
+  Each late block's first late client had no mempool. Late clients ended about 3 s after the next block, which suggests that they waited behind it. Two relays
+  sent 0.83 Gbit/s while the others sent 1.4. I have not traced either.
+- A relay whose port is a tenth of what it believes is [not mended](loss-feedback.md#what-is-left).
+- 0.1.0's lab mines other blocks from the same seed, so its clients cannot share a crowd with a newer lab's. That voided one run.

@@ -69,6 +69,9 @@ I first deleted every spare request. The worst block of `typical` at full size t
 and 452 ms to 803, 587 and 615: among 14,000 clients, someone always loses a repair too. So one case
 is back. After a loss, a last request of up to six datagrams to an idle relay is sent twice.
 
+`herd-wan`, in which nobody serves, went from 2.80, 2.82 and 3.01 s to 3.26, 3.24 and 3.12. The first tenth of the clients finish at 1.8 s where they
+took 0.9, since nobody is favoured for lacking little, and timeouts rose from 7,000 to 27,000. I have not traced those.
+
 Large requests have no spares. A client 200 ms from its relays that loses every other
 request has a full block after about 1.25 s, where spare requests gave under 1 s. Its test now allows
 1.4 s.

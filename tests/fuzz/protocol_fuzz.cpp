@@ -93,7 +93,7 @@ void play(World& world) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::vector<Edit> edits = read_edits(Reader({data, size}));
-  World world({.relays = 2, .pool_keys = 1, .block_bytes = kBlockBytes});
+  World world({.relays = 2, .pool_keys = 2, .block_bytes = kBlockBytes});
   Forger forger(world);
   world.observer.expect_lies_from(~Hosts{});
   world.network.add_tap({~Hosts{}, ~Hosts{}, Harm::impairs, [&](Packet& packet) {
