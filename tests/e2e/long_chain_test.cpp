@@ -7,6 +7,7 @@
 #include "e2e/network.h"
 #include "runner/runner.h"
 #include "runner/state.h"
+#include "wire/checkpoint.h"
 
 namespace tessera::e2e {
 namespace {
@@ -25,6 +26,14 @@ class LongChain : public Network {
         ->root()
         ->height;
   }
+  // The votes follow the blocks by a round trip or two.
+  bool certifies_the_last_checkpoint(size_t relay, const miner::Mined& tip) const {
+    const auto file = files_.relay_dir(relay) / "data/certificate";
+    return eventually([&] {
+      return exists(file) && Reader(read_file(file)).get<ledger::Anchor>().height ==
+                                 wire::checkpoint_height(tip.height);
+    });
+  }
   static bool reports(const Process& follower, std::string_view event, const ledger::Hash& block) {
     return eventually([&] {
       const std::vector<Json> events = follower.events(event);
@@ -37,6 +46,7 @@ TEST_F(LongChain, ANewFollowerStartsAtACheckpointWithTheTrueHeightAndWork) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "", miner::long_chain_params()));
   const miner::Mined tip = extend(700, 0);
   for (const size_t relay : {0, 1}) ASSERT_TRUE(advertises(relay, tip.hash));
+  for (const size_t relay : {0, 1}) ASSERT_TRUE(certifies_the_last_checkpoint(relay, tip));
   const auto line = [](std::string_view event, const miner::Mined& block) {
     return Json{{"event", event},
                 {"hash", block.hash.hex()},
@@ -79,10 +89,7 @@ TEST_F(LongChain, TheCertificateOutlastsARestartOfAllWhenNoMajorityComesBack) {
   ASSERT_NO_FATAL_FAILURE(bring_up(4, "", miner::long_chain_params()));
   const miner::Mined tip = extend(700, 0);
   for (const size_t relay : {0, 1}) ASSERT_TRUE(advertises(relay, tip.hash));
-  ASSERT_TRUE(eventually([&] {
-    const auto file = files_.relay_dir(0) / "data/certificate";
-    return exists(file) && Reader(read_file(file)).get<ledger::Anchor>().height > 500;
-  }));
+  ASSERT_TRUE(certifies_the_last_checkpoint(0, tip));
   for (const size_t relay : {0, 1, 2, 3}) crash(relay);
   for (const size_t relay : {0, 1}) start(relay);
   for (const size_t relay : {0, 1}) ASSERT_TRUE(advertises(relay, tip.hash));
