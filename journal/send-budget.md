@@ -62,3 +62,13 @@ Two more are no loops, and are not mended. In 72100028 a pool whose bodies are b
 second, and answers 100 requests a second. That is the pace that `kSubmissionsAtFullPace` sets, and it is over the meter's 500 for
 as long as the block lasts. In 72200997 and 72300397 a serving port passes on answers for 106 blocks at once. Both went
 under the bound with an unrelated change to the serving port, so others like them may not.
+
+## Mends that single seeds called for
+
+None of these was measured apart from the seed or test that it mended.
+
+| What was seen | Mend |
+|---|---|
+| The only holder had once sent damaged bytes, and was not asked again for 10 s | A held request no longer counts as an answer, which left 8.6 s. What counts against a holder now wears off while nothing comes. |
+| Two servers passed 5,700 carried datagrams between them in 1.8 s | The rule against carrying back compares hosts, since a client sends from another port than it serves at |
+| A lease kept a sketch of 785 bytes from its takers, and P1 was missed by 0.2 s | A part of one datagram is never barred. I did not find who held the lease, so this may only have moved the timing. |

@@ -4,13 +4,14 @@
 // share as it weighs. Five times a second the reports, and the peers' missing heartbeats,
 // are held against what was sent.
 //
-// 1. Only loss that is reported counts. A flood, a dead path or silent peers throttle nobody.
+// 1. Reported loss counts, and the missing heartbeats of two peers or more while they are still
+//    taken to be heard. Silent askers throttle nobody.
 // 2. It counts only while the port is busy, or if two peers report it. A few askers cannot slow
 //    an idle port down before a block.
 // 3. The rate moves a fifth of the way to where 2% would be lost, and no lower than the floor
 //    unless two peers have reported loss.
-// 4. A halving that does not lower the loss is undone. That much loss then counts as the paths'
-// own.
+// 4. A halving that does not lower the loss is undone. That much loss then counts as the
+//    paths' own.
 // 5. While a busy port loses nothing the rate grows, slowly at first. An idle one forgets a cut in
 //    minutes.
 //
@@ -50,7 +51,7 @@ class Port : public Pacer {
   // small ones first, and the reports with them. Returns when it is next due.
   Instant review(Instant now, double small_loss = 0);
 
-  // The share of data that was lost in the last period that counted.
+  // The loss, as a moving average over about a second of the periods that counted.
   double loss() const { return loss_; }
   // Within a minute it has had a long queue, or loss that a cut removed.
   bool strained(Instant now) const { return now < strained_at_.load() + 60s; }
