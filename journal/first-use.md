@@ -2,7 +2,7 @@
 
 ## The problem
 
-The tests ran each feature on loopback, as root, in the order that its author had in mind. The units had
+The tests ran each feature on loopback, as root, in the order in which it was meant to be used. The units had
 never run under systemd. So the package was installed on five Debian 12 systems, each with its own
 systemd in namespaces of one machine (Linux 7.3), and the manual was followed: three relays on port 443,
 a pool's and a node's bridge with bcoin, a signed roster with a quorum of two, a move, a revocation, an

@@ -37,9 +37,9 @@ The last two builds differ only in the share of a block that a node has just mis
   cores. I have not traced it. The first things to check are whether the far relays' ports stand idle, and whether the new order
   of service or the choice of relay keeps clients at the two that are near half of them.
 
-## After the herd's and the forecast's tails were traced
+## The builds that became 0.2.0
 
-The three guesses above were a third right. [The map](relay-choice.md#on-a-map-guessing-by-lot) was the choice of relay, but
+The three guesses above were mostly wrong. [The map](relay-choice.md#on-a-map-guessing-by-lot) was the choice of relay, but
 [the first block](forecasts.md#the-tail-traced) was the lab's fees, and [the herd](herds.md#the-labs-lag-showed-three-faults-of-the-product)
 was the product's answer to lag as much as the cores. These figures are from 1b27ec7:
 

@@ -9,7 +9,7 @@ every part.**
 
 *Lines* are those of the files below that are neither blank, comment nor preprocessor line. A *named*
 constant is a `constexpr k…` whose value has a numeral in it, limits on memory included. A *bare* one is any
-other numeral but 0 and 1, each time that it occurs. Earlier journal entries counted in other ways.
+other numeral but 0 and 1, each time that it occurs. Other entries counted in other ways.
 `scripts/policy-size [COMMIT]` counts the lines.
 
 | Lines | 0.1.0 | 0.2.0 | With standing requests |

@@ -1,8 +1,8 @@
 # The promises on separate machines
 
 One host cannot show a power cut, a stepped clock, or a kernel that handles each 1,500-byte packet.
-So the relays were run on machines of their own, and judged by a second checker. There were three series
-of runs. [The last](#with-neighbours-and-a-flood) is of builds that led to 0.2.0, and the others of 0.1.0 and earlier.
+So the relays were run on machines of their own, and judged by a second checker. The runs are in the order of their builds:
+before 0.1.0, [0.1.0](#on-the-builds-that-became-010), [0.2.0](#with-neighbours-and-a-flood), and [after it](#with-standing-requests).
 
 ## Method
 
@@ -129,7 +129,7 @@ run 3's. One run with another seed cannot say whether the build or chance caused
 
 ## On the builds that became 0.1.0
 
-New machines, of the same sizes and with the same range of delays. The first series' scripts had not
+New machines, of the same sizes and with the same range of delays. The earlier runs' scripts had not
 been kept, so the harness and the second checker were written again, by a model that wrote none of the
 product. The workload and the list of faults are those above; the faults' times and targets were
 chosen anew, before the first run. Clocks were set before each run, and ended within 7 ms.
@@ -216,7 +216,7 @@ those of `d2f33b7`. So small differences between builds mean little.
 | Block data that they received | 11.0 to 15.9 GB | 23.0 GB | 23.4 GB |
 | Slowest relay | 2.5 to 6.0 s | 0.12 s | 0.10 s |
 
-Both the product and the machines changed between the two series, and no old build was run on the new
+Both the product and the machines changed since the earlier runs, and no old build was run on the new
 machines. The gain cannot be divided between the two.
 
 **The clients admitted last starved.** At 12,300 clients the ports kept up, and 99% of the clients had
@@ -385,8 +385,8 @@ until the next, so this size is at the network's limit for either build. Of 114,
 
 `edb2e24` bounds what a client has in flight and presses relays less once a block is overdue. That showed no gain here.
 At full size P1 broke in all six runs of these two builds, and P8 in five: 16 to 219 times, a client said `fresh` too long
-after an announced tip had not come. No size at which they hold was found; none below 12,350 was tried. The result of a first
-run with seed 7301 was lost before it was read. The lab also reported P5 in all eleven runs, from clock offsets of up to 0.1 s:
+after an announced tip had not come. No size at which they hold was found; none below 12,350 was tried. One more
+run with seed 7301 has no result, since its record was lost. The lab also reported P5 in all eleven runs, from clock offsets of up to 0.1 s:
 on the relays' own clocks no signature came early in the ten that were examined.
 
 Once a port drops packets, clients send more small ones, and each draws a reply. With seed 7302 they sent 4.8 M polls,
@@ -430,7 +430,7 @@ machine, which is the likely cause but not a proven one. The manual had estimate
 
 ## With standing requests
 
-[Performance](../docs/performance.md#on-separate-machines) has the figures. Someone who had not written the engine ran them, on eight relays and 15 swarm hosts of four cores.
+[Performance](../docs/performance.md#on-separate-machines) has the figures. A model that had not written the engine ran them, on eight relays and 15 swarm hosts of four cores.
 
 - Nothing collapsed, but neither did 0.2.0 on these links, so the runs say little about that.
 - 0.1.0 still reaches more clients in `typical`. With the same 0.1.0 clients, changing only the relays lost 1.8 points of reach, so the cause is in the relays.

@@ -65,7 +65,7 @@ Seeds 912, 1035 and 102011 then still missed P2:
 ## A hundred thousand seeds
 
 With those mends, 3 of 100,000 fresh seeds without neighbours failed, and 127 of 100,000 with them. All but one were
-deadlines; checker.md has that one. Once links counted true framing, 67 of the 127 still failed. The causes:
+deadlines; [the checker's entry](checker.md) has that one. Once links counted true framing, 67 of the 127 still failed. The causes:
 
 17. **Offers that left in one instant had one nonce,** and a server took all but the first for a loop.
 18. **Copies of one receipt used up a waiter's allowance,** also by going round between two servers.
@@ -93,7 +93,7 @@ The others were made in groups, so there is no figure for each alone.
 Three of those last 100 did not end (mend 29). Two were storms of replays between a relay and a pool
 (mend 35, and 45070218 below). One was `fresh` for 2 ms too long. The rest were late.
 
-## The last hundred
+## The seeds that still failed
 
 Of those 100 seeds and five more, 49 still failed after mend 29. They were grouped by their traces, and each mend has fixed seeds
 in `tests/lab/sim/seeds_test.cpp`. The last column counts the 105, some of which pass or fail by chance after any change.

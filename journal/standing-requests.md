@@ -53,7 +53,7 @@ The three parts of the first row were built together, and I did not measure them
 
 ## What the model tests found
 
-They were written against the headers' rules, by someone other than the author.
+They were written against the headers' rules, by a model that wrote none of the code.
 
 | Fault | Mend |
 |---|---|
