@@ -360,7 +360,8 @@ routing::RehearsalSetup rehearsal_setup(const Plan& plan) {
                                 .follow_advice = scenario.follow_advice,
                                 .nodes_by_prefix = scenario.nodes_by_prefix,
                                 .prefixes_per_relay = scenario.prefixes_per_relay,
-                                .pools_may_rent = scenario.pools_may_rent};
+                                .pools_may_rent = scenario.pools_may_rent,
+                                .one_way_paths = !scenario.two_way_attacker};
   for (const PlannedClient& client : plan.clients) {
     const ClientClass& group = scenario.classes[client.client_class];
     setup.clients.push_back({group.pool, client.hash_percent, group.addresses});

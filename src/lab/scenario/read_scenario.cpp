@@ -176,7 +176,7 @@ void read_network(const Table& top, Scenario& scenario) {
   const std::optional<Table> network =
       top.table("network", {"map", "topology", "placement", "follow_advice", "mesh_rtt_ms",
                             "mesh_loss_percent", "nodes_by_prefix", "prefixes_per_relay",
-                            "pools_may_rent", "silent_servers"});
+                            "pools_may_rent", "two_way_attacker", "silent_servers"});
   if (!network) return;
   if (const auto map = network->find("map")) {
     scenario.map = read_map(map->as<std::filesystem::path>(), scenario.relays);
@@ -188,6 +188,7 @@ void read_network(const Table& top, Scenario& scenario) {
     scenario.nodes_by_prefix = nodes->as<std::filesystem::path>();
   scenario.prefixes_per_relay = network->get("prefixes_per_relay", 1U, 1U, kMostAddresses);
   scenario.pools_may_rent = network->get("pools_may_rent", true);
+  scenario.two_way_attacker = network->get("two_way_attacker", false);
   scenario.silent_servers = network->get("silent_servers", 0U, 0U, kMostSilentServers);
   scenario.placement = read_choice(*network, "placement", {"safe", "naive"}, scenario.placement);
   scenario.follow_advice = network->get("follow_advice", false);

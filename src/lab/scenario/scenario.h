@@ -211,8 +211,9 @@ struct Scenario {
   bool follow_advice = false;
   std::optional<std::filesystem::path> nodes_by_prefix;
   uint32_t prefixes_per_relay = 1;
-  uint32_t silent_servers = 0;  // An attacker's, which are listed before any honest one.
-  bool pools_may_rent = true;   // An address in a relay's network.
+  uint32_t silent_servers = 0;    // An attacker's, which are listed before any honest one.
+  bool pools_may_rent = true;     // An address in a relay's network.
+  bool two_way_attacker = false;  // Hijacks are aimed as if clients used no one-way paths.
   Range mesh_rtt_ms;
   Range mesh_loss_percent;
 
