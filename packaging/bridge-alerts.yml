@@ -41,11 +41,17 @@ groups:
           summary: The node is gone, lags or takes no blocks. `tessera-client status` says which.
 
       - alert: TesseraBridgeTrouble
-        expr: tessera_bridge_troubles{kind!="node"} > 0
+        expr: tessera_bridge_troubles{kind!~"node|exposed"} > 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: The bridge's {{ $labels.kind }} has stopped working. `tessera-client status` says more.
+
+      - alert: TesseraBridgeExposed
+        expr: tessera_bridge_troubles{kind="exposed"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A block has left from a hidden address, so a hijacker may take it. Restart with another.
 
       - alert: TesseraBridgeBlockNotSaved
         expr: increase(tessera_bridge_submitted_blocks_total{result!="saved"}[10m]) > 0

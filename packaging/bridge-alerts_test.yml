@@ -16,6 +16,7 @@ tests:
       - {series: 'tessera_bridge_status{instance="slow",state="fresh"}', values: 1x27 0 1 1 0x20}
       - {series: 'tessera_bridge_troubles{kind="node"}', values: 0x27 1 0 0 1x20}
       - {series: 'tessera_bridge_troubles{kind="key"}', values: 0x30 1x20}
+      - {series: 'tessera_bridge_troubles{kind="exposed"}', values: 0x30 1x20}
       - {series: 'tessera_bridge_troubles{kind="address"}', values: 0x51}
       - {series: 'tessera_bridge_submitted_blocks_total{result="saved"}', values: 0+1x51}
       - {series: 'tessera_bridge_submitted_blocks_total{result="timed_out"}', values: 0x30 1x20}
@@ -30,4 +31,5 @@ tests:
           - {labels: '{alertname="TesseraBridgeNotFresh", instance="slow"}', value: 1}
           - {labels: '{alertname="TesseraBridgeNodeTrouble", kind="node"}', value: 1}
           - {labels: '{alertname="TesseraBridgeTrouble", kind="key"}', value: 1}
+          - {labels: '{alertname="TesseraBridgeExposed", kind="exposed"}', value: 1}
           - {labels: '{alertname="TesseraBridgeBlockNotSaved"}', value: 1}

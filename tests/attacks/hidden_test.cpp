@@ -118,6 +118,18 @@ TEST_F(Hidden, AfterARestartInAHijackItStillKnowsItsNeighbours) {
   publish(mine());
 }
 
+TEST_F(Hidden, ARestartInAHijackDoesNotSayThatNoWayIsLeft) {
+  const auto cut = hijack();
+  const auto no_relay = separate(only(line(0).host()) | only(line(1).host()), relays());
+  // The hidden clients start after a random delay.
+  for (int restart = 0; restart < 10; ++restart) {
+    hider.stop();
+    hider.start();
+    ASSERT_TRUE(world.run_until([&] { return hider.joined().route().has_value(); }, 8s));
+    EXPECT_EQ(hider.joined().route(), Route::hidden);
+  }
+}
+
 // The checks of every seed can fail.
 TEST(HiddenLines, AreCaughtShowingAKeyOrANewBlock) {
   World world({});

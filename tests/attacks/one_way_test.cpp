@@ -43,6 +43,18 @@ TEST_F(OneWay, TwoSuchPathsMakeAPath) {
   EXPECT_EQ(node.client().route(), client::Route::one_way);
 }
 
+TEST_F(OneWay, TheCarrierShowsWhoDependsOnIt) {
+  const auto dependents = [&] {
+    return servers.front()->client().serving(servers.front()->clock.now())->dependents.size();
+  };
+  auto attack = hijack_one_way();
+  world.run_for(30s);
+  EXPECT_EQ(dependents(), 2);
+  attack.lift();
+  world.run_for(30s);
+  EXPECT_EQ(dependents(), 0);
+}
+
 TEST_F(OneWay, ANodesFullBlockIsSaved) {
   const auto attack = hijack_one_way();
   world.run_for(30s);

@@ -277,9 +277,15 @@ Way Coordinator::way_of_last_block() {
   const client::Counters before = std::exchange(counted_, client.counters);
   const uint64_t all = counted_.data_bytes - before.data_bytes;
   const uint64_t from_neighbours = counted_.neighbour_bytes - before.neighbour_bytes;
-  // The counters are those of the public addresses.
-  if (all == 0 && !client.hops && !client.hidden.empty()) return Way::hidden;
-  return client.hops > 0 || 2 * from_neighbours > all ? Way::neighbours : Way::relay;
+  uint64_t hidden = 0;
+  for (const runner::Snapshot::Hidden& address : client.hidden) hidden += address.blocks_brought;
+  if (hidden_blocks_ < hidden) {
+    ++hidden_blocks_;
+    return Way::hidden;
+  }
+  // On one-way paths only the questions go by neighbours.
+  const bool chained = client.hops > 0 && client.route != client::Route::one_way;
+  return chained || 2 * from_neighbours > all ? Way::neighbours : Way::relay;
 }
 
 void Coordinator::on_tip(const ledger::Entry& entry) {
@@ -338,6 +344,12 @@ void Coordinator::on_route(client::Route route) {
   notifier_.on_route(route);
   spdlog::log(route == client::Route::relay ? spdlog::level::info : spdlog::level::warn,
               "route: {} ({})", to_string(route), explain(route));
+}
+
+void Coordinator::on_exposed(const wire::Endpoint& address, const ledger::Hash& block) {
+  spdlog::warn(
+      "nothing else worked, so block {} leaves from the hidden address {}; it may now be exposed",
+      block.hex(), to_string(address));
 }
 
 void Coordinator::on_trouble(const runner::Trouble& trouble) {

@@ -54,6 +54,7 @@ class Coordinator : private client::Listener {
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
   void on_status(client::Status status) override;
   void on_route(client::Route route) override;
+  void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override;
   void on_trouble(const runner::Trouble& trouble);
   void on_announcement(const wire::Announcement& announcement) override;
   void on_roster(const wire::RosterPtr& roster) override;
@@ -115,6 +116,7 @@ class Coordinator : private client::Listener {
   Arrivals arrivals_;
   OwnBlocks own_blocks_;
   client::Counters counted_;  // at the last block
+  uint64_t hidden_blocks_ = 0;
   std::map<client::SubmitResult::State, uint64_t> results_;
   uint64_t transactions_ = 0;
 };

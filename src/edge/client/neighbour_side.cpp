@@ -319,7 +319,7 @@ std::optional<ServingView> NeighbourSide::serving(Instant now) const {
                      .watchers = server->watchers.size(),
                      .sent_bytes = server->port.sent_bytes(),
                      .carried_blocks = server->offers.carried(),
-                     .dependents = server->watchers.dependents(now),
+                     .dependents = server->dependents(now),
                      .sent_bytes_today = server->port.budget().spent(),
                      .budget_bytes = server->port.budget().limit()};
 }

@@ -61,7 +61,26 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
     usage->charge(network, static_cast<double>(datagram.size() + transfer::framing_bytes(path)),
                   now);
   port_.pass_on(hop->path, datagram);
+  if (!upload) note_sender(path, now);
   return true;
+}
+
+void Carrier::note_sender(const wire::Path& path, Instant now) {
+  for (Sender& sender : senders_) {
+    if (sender.channel.path.remote != path.remote) continue;
+    sender.expires = now + kSenderLife;
+    return;
+  }
+  senders_.remove_if([&](const Sender& sender) { return sender.expires <= now; });
+  senders_.add({{.path = path}, now + kSenderLife});
+}
+
+std::vector<wire::Endpoint> Carrier::senders(Instant now) const {
+  std::vector<wire::Endpoint> addresses;
+  for (const Sender& sender : senders_) {
+    if (now < sender.expires) addresses.push_back(sender.channel.path.remote);
+  }
+  return addresses;
 }
 
 }  // namespace tessera::neighbours

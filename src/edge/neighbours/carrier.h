@@ -4,13 +4,14 @@
 //    bytes than came. It keeps no session, and cannot tell whether a seal is genuine. The relay
 //    can, and charges whoever sealed it, never the carrier.
 // 2. Questions have a twentieth of the cap, and uploads half; each an eighth of the day's bytes.
-// Both are divided by network, and what
-//    a neighbour only passes on is not charged to what it sends for itself.
+//    Both are divided by network, and what a neighbour only passes on is not charged to what it
+//    sends for itself.
 // 3. Uploads are taken only from a network that has just offered a new block with real work.
 //
 // A flood from forged addresses can use up the questions' allowance, and nothing else.
 #pragma once
 
+#include "neighbours/places.h"
 #include "neighbours/serving_port.h"
 #include "neighbours/setup.h"
 #include "wire/carried.h"
@@ -23,8 +24,13 @@ class Carrier {
 
   // False if it is dropped.
   bool receive(const wire::Path& path, wire::Carried carried, Instant now);
+  // Those for whom it has lately carried a question. It is for people: the addresses are unproven.
+  std::vector<wire::Endpoint> senders(Instant now) const;
 
  private:
+  static constexpr size_t kMostSenders = 128;
+  // A client sends through each of its 32 neighbours more often than this.
+  static constexpr Duration kSenderLife = 10s;
   static constexpr Duration kMemory = 2s;
 
   struct Allowance {
@@ -32,13 +38,20 @@ class Carrier {
     Usage of_day{1h};
   };
 
+  struct Sender {
+    wire::Channel channel;
+    Instant expires;
+  };
+
   bool offers_new_work(const wire::Sealed& sealed) const;
+  void note_sender(const wire::Path& path, Instant now);
 
   const Setup& setup_;
   ServingPort& port_;
   Allowance questions_;
   Allowance uploads_;
   Usage offers_{kMemory};
+  Places<Sender> senders_{kMostSenders};
 };
 
 }  // namespace tessera::neighbours

@@ -32,6 +32,14 @@ Server::Server(const Setup& setup, Chain& chain, const wire::Endpoint& address, 
       setup_(setup),
       chain_(chain) {}
 
+std::vector<wire::Endpoint> Server::dependents(Instant now) const {
+  std::vector<wire::Endpoint> addresses = watchers.dependents(now);
+  for (const wire::Endpoint& sender : carrier_.senders(now)) {
+    if (std::ranges::count(addresses, sender) == 0) addresses.push_back(sender);
+  }
+  return addresses;
+}
+
 bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
   port.set_time(arrived);
   if (const auto carried = wire::Carried::split(datagram))

@@ -20,6 +20,8 @@ class Server {
   // It is the client's own now, on a relay's word.
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now);
   Instant advance(Instant now, WallTime wall);
+  // Those whose way to the relays is this port, in both directions or in one.
+  std::vector<wire::Endpoint> dependents(Instant now) const;
 
   ServingPort port;
   Stock stock;

@@ -210,9 +210,15 @@ class Runner::Impl : public Reporter {
                  own.neighbours(), own.serving(now), own.hops(now)};
     snapshot_.diagnosis = client_.diagnosis();
     std::vector<client::RelayView> paths = snapshot_.relays;
+    std::vector<Trouble> found = hosts_troubles_;
     for (size_t i = 0; i < hidden_.size(); ++i) {
-      hidden_views_[i].route = client_.hidden(i).route();
-      std::ranges::move(client_.hidden(i).relays(now), std::back_inserter(paths));
+      const client::Client& hidden = client_.hidden(i);
+      Snapshot::Hidden& view = hidden_views_[i];
+      view.route = hidden.route();
+      view.neighbours = hidden.neighbours().size();
+      if (view.blocks_sent > 0) found.push_back(exposure_of(view.address));
+      // One that works through neighbours is doing what it is there for.
+      if (!hidden.hops(now)) std::ranges::move(hidden.relays(now), std::back_inserter(paths));
     }
     snapshot_.hidden = hidden_views_;
     snapshot_.route = client_.route();
@@ -222,7 +228,7 @@ class Runner::Impl : public Reporter {
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
     snapshot_.traffic = sockets_.traffic();
     for (const Trouble& trouble :
-         troubles_.update({snapshot_.route, paths, snapshot_.serving, hosts_troubles_}, now)) {
+         troubles_.update({snapshot_.route, paths, snapshot_.serving, found}, now)) {
       if (options_.on_trouble) soon([this, trouble] { options_.on_trouble(trouble); });
     }
     snapshot_.troubles = troubles_.told();
@@ -230,6 +236,7 @@ class Runner::Impl : public Reporter {
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override {
     if (!mempool_.empty()) recent_blocks_.push_back(block);
+    if (const auto hidden = client_.hidden_source()) ++hidden_views_[*hidden].blocks_brought;
     has_news_ = true;
     Reporter::on_block(block, entry);
   }
@@ -273,11 +280,6 @@ class Runner::Impl : public Reporter {
   }
 
   void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override {
-    log_line(
-        "nothing else worked, so block {} leaves from the hidden address {}; it may now be "
-        "exposed, "
-        "so replace it when you can",
-        block.hex(), to_string(address));
     ++std::ranges::find(hidden_views_, address, &Snapshot::Hidden::address)->blocks_sent;
     has_news_ = true;
     Reporter::on_exposed(address, block);

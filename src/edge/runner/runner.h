@@ -95,6 +95,8 @@ struct Snapshot {
     wire::Endpoint address{};
     std::optional<client::Route> route;  // from that address
     uint64_t blocks_sent = 0;            // Any may have exposed it.
+    uint64_t blocks_brought = 0;         // before any other address did
+    size_t neighbours = 0;
   };
   std::vector<Hidden> hidden;
 };

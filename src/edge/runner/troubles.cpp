@@ -45,8 +45,17 @@ void add_key(std::span<const client::RelayView> relays, std::vector<Trouble>& fo
 }  // namespace
 
 std::string_view to_string(Kind kind) {
-  constexpr std::array<std::string_view, 4> kNames{"address", "key", "serving_port", "node"};
+  constexpr std::array<std::string_view, Trouble::kKinds.size()> kNames{
+      "address", "key", "serving_port", "node", "exposed"};
   return kNames.at(static_cast<size_t>(kind));
+}
+
+Trouble exposure_of(const wire::Endpoint& hidden_address) {
+  const std::string address = wire::to_string(hidden_address);
+  return {Kind::exposed, address,
+          fmt::format("a block has left from the hidden address {}, so a hijacker may take it; "
+                      "restart with another",
+                      address)};
 }
 
 std::string to_string(const Trouble& trouble) {

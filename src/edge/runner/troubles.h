@@ -16,8 +16,10 @@ struct Trouble {
     key,           // A relay does not take the pool's key.
     serving_port,  // No relay reaches it.
     node,          // A bridge's node is gone, lags, or does not take blocks.
+    exposed,       // A block has left from a hidden address. It does not end.
   };
-  static constexpr std::array kKinds{Kind::address, Kind::key, Kind::serving_port, Kind::node};
+  static constexpr std::array kKinds{Kind::address, Kind::key, Kind::serving_port, Kind::node,
+                                     Kind::exposed};
 
   Kind kind = Kind::address;
   std::string subject;  // which address or node, if there can be several
@@ -28,6 +30,7 @@ struct Trouble {
 };
 // The enumerator's name.
 std::string_view to_string(Trouble::Kind kind);
+Trouble exposure_of(const wire::Endpoint& hidden_address);
 // For a log.
 std::string to_string(const Trouble& trouble);
 
@@ -40,7 +43,7 @@ class TroubleWatch {
     std::optional<client::Route> route;
     std::span<const client::RelayView> relays;
     std::optional<client::ServingView> serving;
-    std::span<const Trouble> hosts;  // what the client's host has found
+    std::span<const Trouble> hosts;  // what has been found outside
   };
   // Returns those that are to be told now.
   std::vector<Trouble> update(const Sight& sight, Instant now);

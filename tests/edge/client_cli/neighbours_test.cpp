@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client_cli/rig.h"
+#include "monitor/http.h"
 #include "net/udp.h"
 
 namespace tessera::e2e {
@@ -34,11 +35,19 @@ class NeighbourCommands : public Rig {
     return client(verb, Command{"--bind", host(number)} + more);
   }
   // Number 0 stands for the relays.
+  static void cut(int from, int to) {
+    ASSERT_TRUE(ip(fmt::format("rule add pref 10 from {} to {} blackhole", host(from), host(to))));
+  }
   static void separate(int a, int b) {
-    for (const auto& [from, to] : {std::pair{a, b}, {b, a}}) {
-      ASSERT_TRUE(
-          ip(fmt::format("rule add pref 10 from {} to {} blackhole", host(from), host(to))));
-    }
+    cut(a, b);
+    cut(b, a);
+  }
+  static bool logs(const Process& bridge, const std::string& words) {
+    return eventually([&] { return bridge.err().find(words) != std::string::npos; });
+  }
+  Json status() const {
+    return Json::parse(
+        run({"tessera-client", "status", "--json", "--state", scratch_ / "state"}).out);
   }
   static bool turns(const Process& follower, std::string_view state) {
     return eventually([&] { return last(follower, "status", "state") == state; });
@@ -71,6 +80,37 @@ TEST_F(NeighbourCommands, AHiddenAddressKeepsItsOwnStateAndBringsBlocksAlone) {
   EXPECT_TRUE(reaches(*pool, mine_at(3).hash.hex()));
   EXPECT_TRUE(eventually([&] { return last(*pool, "route", "via") == "hidden"; }));
   EXPECT_TRUE(turns(*pool, "fresh"));
+}
+
+TEST_F(NeighbourCommands, ABridgeTellsWhatItsHiddenAddressBringsAndWhenItIsExposed) {
+  const Process server(on(1, "follow", {"--serve", port(1)}));
+  const Process bridge(on(2, "bridge",
+                          {"--state", scratch_ / "state", "--hidden-bind", host(4), "--listen", "0",
+                           "--rpc", "8404", "--on-trouble", "echo hook: $TESSERA_KIND"}));
+  ASSERT_TRUE(logs(bridge, "tip " + miner.tip().hex()));
+  ASSERT_TRUE(eventually([&] { return status()["hidden"][0]["neighbours"] == 1; }));
+  for (const int other : {0, 1}) separate(2, other);
+  separate(4, 0);
+  // The public address has not noticed yet.
+  EXPECT_TRUE(logs(bridge, "came by hidden: " + mine_at(3).hash.hex()));
+
+  const Json call{{"method", "submitblock"}, {"params", {to_hex(miner.mine().bytes)}}};
+  monitor::ask(*wire::parse_endpoint("127.0.0.1:8404"), {"POST", "/", call.dump()});
+  EXPECT_TRUE(logs(bridge, "hook: exposed"));
+  EXPECT_TRUE(logs(bridge, "no relay answers at the local address " + host(2)));
+  std::this_thread::sleep_for(4s);
+  EXPECT_EQ(status()["troubles"].size(), 2) << "the hidden address works, through its neighbour";
+}
+
+TEST_F(NeighbourCommands, OnOneWayPathsABridgesBlocksComeByRelay) {
+  const Process server(on(1, "follow", {"--serve", port(1)}));
+  const Process bridge(on(2, "bridge", {"--state", scratch_ / "state", "--listen", "0"}));
+  ASSERT_TRUE(logs(bridge, "tip " + miner.tip().hex()));
+  ASSERT_TRUE(eventually([&] { return status()["neighbours"].size() == 1; }));
+  cut(2, 0);
+  cut(1, 2);
+  ASSERT_TRUE(logs(bridge, "route: one_way"));
+  EXPECT_TRUE(logs(bridge, "came by relay: " + mine_at(3).hash.hex()));
 }
 
 TEST_F(NeighbourCommands, AnAddressThatWouldNotBeHiddenIsRefused) {

@@ -49,6 +49,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   }
   void on_block(const ledger::BlockPtr& block, const Entry& entry) override {
     if (is_public()) joined_.asked_in_public_.erase(entry.hash);
+    joined_.hidden_source_ = is_public() ? std::nullopt : std::optional(index_ - 1);
     if (chain() != nullptr) chain()->on_block(*client, block, entry);
   }
   void on_tip(const Entry& entry) override {
@@ -212,8 +213,10 @@ void JoinedClient::review_status() {
 
 void JoinedClient::review_route() {
   std::optional<Route> route = members_[0]->client->route();
-  const auto works = [](const auto& member) {
-    return member->client->route().value_or(Route::none) != Route::none;
+  // A client has its first way for a while before it tells of a route.
+  const auto works = [&](const auto& member) {
+    const std::optional<Route> its = member->client->route();
+    return its ? its != Route::none : member->client->hops(now_).has_value();
   };
   if (route == Route::none && std::ranges::any_of(members_, works)) route = Route::hidden;
   if (route && std::exchange(route_, route) != route) listener_.on_route(*route);

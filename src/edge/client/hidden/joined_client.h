@@ -61,6 +61,8 @@ class JoinedClient {
   std::optional<Diagnosis> diagnosis() const { return chain_ ? diagnosis_ : own().diagnosis(); }
   std::optional<Route> route() const { return chain_ ? route_ : own().route(); }
   Memory memory() const { return chain_ ? chain_->memory() : own().memory(); }
+  // During on_block: the hidden address at which the block came, if it did.
+  std::optional<size_t> hidden_source() const { return hidden_source_; }
   // Gives the hidden clients the roster that own() has just taken.
   void share_roster(const wire::RosterPtr& roster, Instant now);
 
@@ -81,6 +83,7 @@ class JoinedClient {
   Instant now_;
   std::optional<Diagnosis> diagnosis_;
   std::optional<Route> route_;
+  std::optional<size_t> hidden_source_;
   uint32_t roster_serial_;
   std::set<ledger::Hash> asked_in_public_;  // by fetch(), and not answered yet
 };

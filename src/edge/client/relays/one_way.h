@@ -7,7 +7,7 @@
 //    nothing else is soon left.
 // 3. Each poll also goes straight to the relay, and an answer to that ends the carrying.
 // 4. Nothing is tried without the relay's voucher, except a pool's blind pushes, which draw no
-// reply.
+//    reply.
 #pragma once
 
 #include <functional>
