@@ -6,7 +6,7 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 #include <vector>
 
@@ -53,7 +53,7 @@ class Places {
   auto end() const { return entries_.end(); }
 
  private:
-  using Counts = std::map<wire::Network, size_t>;
+  using Counts = boost::container::flat_map<wire::Network, size_t>;
 
   static wire::Network network_of(const Entry& entry) {
     return wire::network_of(entry.channel.path.remote);

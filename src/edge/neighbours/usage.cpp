@@ -22,8 +22,8 @@ void Usage::charge(wire::Network network, double amount, Instant now) {
     for (const auto& [each, account] : accounts_) amounts.push_back(faded(account, now));
     const auto median = amounts.begin() + kMostNetworks / 2;
     std::ranges::nth_element(amounts, median);
-    std::erase_if(accounts_,
-                  [&](const auto& entry) { return faded(entry.second, now) <= *median; });
+    boost::unordered::erase_if(
+        accounts_, [&](const auto& entry) { return faded(entry.second, now) <= *median; });
   }
   for (Account* account : {&accounts_[network], &total_})
     *account = {faded(*account, now) + amount, std::max(now, account->at)};

@@ -5,7 +5,7 @@
 // delayed by no number of greedy networks that take more than it does.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/time.h"
 #include "wire/networks.h"
@@ -36,7 +36,7 @@ class Usage {
   double faded(const Account& account, Instant now) const;
 
   Duration memory_;
-  std::map<wire::Network, Account> accounts_;
+  boost::unordered_flat_map<wire::Network, Account> accounts_;
   Account total_;
 };
 

@@ -9,7 +9,8 @@ void Interceptor::tamper(Packet& packet) {
 }
 
 void Interceptor::remember(Packet& packet, Direction direction) {
-  const ByteView datagram = packet.datagram_at(0);
+  wire::DatagramBuffer buffer;
+  const ByteView datagram = packet.read(0, buffer);
   kept_[{packet.peer, packet.path.local, direction}]
       .place_for(datagram, 1)
       .assign(datagram.begin(), datagram.end());

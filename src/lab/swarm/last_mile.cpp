@@ -29,7 +29,7 @@ void LinkQueue::find_next() {
   while (front_ != nullptr) {
     if (offset_ == 0) headers_ = header_bytes(front_->path.remote);
     for (; offset_ < front_->size; offset_ += front_->stride) {
-      exit_ = lane_.carry(headers_ + front_->datagram_at(offset_).size(), front_->at);
+      exit_ = lane_.carry(headers_ + front_->size_at(offset_), front_->at);
       if (exit_ != kNever) return;
     }
     pool_.give_back(std::exchange(front_, front_->next));

@@ -78,8 +78,9 @@ class LinkQueue {
   // Calls `take(path, datagram, exit)` for each datagram that is out by `now`.
   template <class Take>
   void deliver(Instant now, Take take) {
+    wire::DatagramBuffer buffer;
     while (exit_ <= now) {
-      take(front_->path, ByteView(front_->datagram_at(offset_)), exit_);
+      take(front_->path, front_->read(offset_, buffer), exit_);
       offset_ += front_->stride;
       find_next();
     }

@@ -5,6 +5,37 @@
 #include <algorithm>
 
 namespace tessera::swarm {
+namespace {
+
+// A data datagram up to the bytes of its first chunk.
+constexpr size_t kHeadBytes = wire::kDataBytes - wire::kPieceBytes;
+
+uint8_t* head_of(Packet& packet, size_t index) {
+  return reinterpret_cast<uint8_t*>(&packet + 1) + index * kHeadBytes;
+}
+
+size_t offset_in(const uint8_t* head) {
+  return Reader(ByteView(head, kHeadBytes).last(wire::kChunkHeaderBytes)).get<uint32_t>();
+}
+
+bool ends_in(ByteView datagram, ByteView body) {
+  if (datagram.size() < kHeadBytes) return false;
+  const size_t offset = offset_in(datagram.data());
+  const ByteView rest = datagram.subspan(kHeadBytes);
+  return offset + rest.size() <= body.size() &&
+         std::memcmp(rest.data(), body.data() + offset, rest.size()) == 0;
+}
+
+}  // namespace
+
+ByteView Packet::read(size_t offset, wire::DatagramBuffer& buffer) {
+  if (body == nullptr) return datagram_at(offset);
+  const uint8_t* head = head_of(*this, offset / wire::kDataBytes);
+  const ByteSpan datagram = ByteSpan(buffer).first(size_at(offset));
+  copy_bytes({head, kHeadBytes}, datagram);
+  copy_bytes({body + offset_in(head), datagram.size() - kHeadBytes}, datagram.subspan(kHeadBytes));
+  return datagram;
+}
 
 void PacketPool::add_slab() {
   auto* slab = static_cast<uint8_t*>(std::aligned_alloc(kSlabBytes, kSlabBytes));
@@ -46,6 +77,35 @@ Packet* PacketPool::copy_of(ByteView bytes) {
   Packet* packet = take(bytes.size());
   copy_bytes(bytes, packet->bytes());
   return packet;
+}
+
+Packet* PacketPool::fold(ByteView train, size_t stride, ByteView body) {
+  if (stride != wire::kDataBytes) return nullptr;
+  const size_t datagrams = (train.size() + stride - 1) / stride;
+  for (size_t offset = 0; offset < train.size(); offset += stride) {
+    if (!ends_in(train.subspan(offset, std::min(stride, train.size() - offset)), body))
+      return nullptr;
+  }
+  Packet* packet = take(datagrams * kHeadBytes);
+  for (size_t i = 0; i < datagrams; ++i)
+    std::memcpy(head_of(*packet, i), &train[i * stride], kHeadBytes);
+  packet->body = body.data();
+  packet->size = train.size();
+  packet->stride = stride;
+  return packet;
+}
+
+Packet* PacketPool::unfold(Packet* packet) {
+  if (packet->body == nullptr) return packet;
+  Packet* whole = take(packet->size);
+  const uint8_t size_class = whole->size_class;
+  *whole = *packet;
+  std::tie(whole->home, whole->body, whole->size_class) = std::tuple(this, nullptr, size_class);
+  wire::DatagramBuffer buffer;
+  for (size_t offset = 0; offset < packet->size; offset += packet->stride)
+    copy_bytes(packet->read(offset, buffer), whole->datagram_at(offset));
+  give_back(packet);
+  return whole;
 }
 
 void PacketPool::give_back(Packet* packet) {

@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 #include "model/on_path.h"
-#include "wire/endpoint.h"
+#include "wire/channel.h"
 
 namespace tessera::swarm {
 
@@ -32,10 +32,15 @@ struct Peer {
 class PacketPool;
 
 // A train: datagrams end to end, all but the last of `stride` bytes. They follow this header.
+//
+// A folded train holds only the head of each datagram. The rest of each was compared with the bytes
+// of `body` at the offset that its head names, and is read from there. So a herd's bytes stay in
+// the processor's cache while they are in flight.
 struct alignas(64) Packet {
   Packet* next = nullptr;  // in a link's queue, a stack or the pool
   PacketPool* home = nullptr;
-  Instant at;  // when it arrived, or will reach the next stage
+  const uint8_t* body = nullptr;  // null unless it is folded
+  Instant at;                     // when it arrived, or will reach the next stage
   wire::Path path;
   uint32_t owner = 0;  // what the receiving port was opened for
   Peer peer;
@@ -45,10 +50,15 @@ struct alignas(64) Packet {
   uint16_t port = 0;    // to which a neighbour in the same swarm sent it
   uint8_t size_class = 0;
 
-  ByteSpan bytes() { return {reinterpret_cast<uint8_t*>(this + 1), size}; }
-  ByteSpan datagram_at(size_t offset) {
-    return bytes().subspan(offset, std::min<size_t>(stride, size - offset));
+  // Neither is for a folded train.
+  ByteSpan bytes() {
+    assert(body == nullptr);
+    return {reinterpret_cast<uint8_t*>(this + 1), size};
   }
+  ByteSpan datagram_at(size_t offset) { return bytes().subspan(offset, size_at(offset)); }
+  // The datagram at this offset, which may be put together in `buffer`.
+  ByteView read(size_t offset, wire::DatagramBuffer& buffer);
+  size_t size_at(size_t offset) const { return std::min<size_t>(stride, size - offset); }
   uint32_t datagrams() const { return (size + stride - 1) / stride; }
 };
 
@@ -80,6 +90,10 @@ class PacketPool {
   // A packet of one datagram of `size` bytes.
   Packet* take(size_t size);
   Packet* copy_of(ByteView bytes);
+  // Null unless the train has only data of this body, which must outlast the packet.
+  Packet* fold(ByteView train, size_t stride, ByteView body);
+  // Exchanges a packet for one that is not folded, and otherwise the same.
+  Packet* unfold(Packet* packet);
   // It may be of another thread's pool, and then returns there.
   void give_back(Packet* packet);
   // Touches memory now, so that the first block does not pay for the page faults.

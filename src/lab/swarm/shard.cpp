@@ -37,6 +37,12 @@ Instant next_delivery(const LinkQueue& downlink) {
   return first == kNever ? kNever : std::min(downlink.train_exit(), first + kLongestBatch);
 }
 
+void address(Packet& packet, uint32_t sender, const wire::Path& path, Instant at) {
+  packet.at = at;
+  packet.path = path;
+  packet.owner = sender;
+}
+
 Record announcement_record(const wire::Announcement& announcement) {
   return {.kind = Record::Kind::announce,
           .block = announcement.holdings.tip.header.hash(),
@@ -215,13 +221,12 @@ void Shard::read_inbox() {
   }
 }
 
-Packet* Shard::packet_from(const Station& station, const wire::Path& path, ByteView bytes,
-                           Instant at) {
-  Packet* packet = pool_.copy_of(bytes);
-  packet->at = at;
-  packet->path = path;
-  packet->owner = station.index;
-  return packet;
+// Null if it cannot be folded.
+Packet* Shard::fold(ByteView train, size_t stride) {
+  for (const ByteView body : announcements_.latest_bodies()) {
+    if (Packet* packet = pool_.fold(train, stride, body)) return packet;
+  }
+  return nullptr;
 }
 
 void Shard::send(Station& station, const wire::Path& path, ByteView train, size_t stride) {
@@ -243,7 +248,8 @@ void Shard::send_to_relay(Station& station, const wire::Path& path, Peer relay, 
   }
   const Instant exit = station.uplink.carry(header_bytes(path.remote) + datagram.size(), now_);
   if (exit == kNever) return;
-  Packet* packet = packet_from(station, path, datagram, exit);
+  Packet* packet = pool_.copy_of(datagram);
+  address(*packet, station.index, path, exit);
   packet->peer = relay;
   if (station.cut == Cut::replay) return answer_with_replay(station, packet);
   packet = travel(station, packet, Direction::from_client);
@@ -263,7 +269,10 @@ void Shard::send_to_neighbour(Station& station, const wire::Path& path, ByteView
 
 void Shard::leave_uplink(Station& station, const wire::Path& path, ByteView train, size_t stride,
                          Instant exit) {
-  Packet* packet = packet_from(station, path, train, exit);
+  const Resident* to = peers_.resident_at(path.remote);
+  Packet* packet = to != nullptr ? fold(train, stride) : nullptr;
+  if (packet == nullptr) packet = pool_.copy_of(train);
+  address(*packet, station.index, path, exit);
   packet->stride = stride;
   if (station.cut == Cut::replay) {
     packet->peer = peers_.at(path.remote);
@@ -273,7 +282,6 @@ void Shard::leave_uplink(Station& station, const wire::Path& path, ByteView trai
     replace(packet, {});
     return;
   }
-  const Resident* to = peers_.resident_at(path.remote);
   if (to == nullptr) return outbound_.push(exit, packet);
   packet->path = {station.ports[path.local].endpoint, to->local};
   packet->port = path.remote.port;
@@ -318,6 +326,7 @@ Packet* Shard::travel(Station& station, Packet* packet, Direction direction) {
       packet->at += model::kAttackDelay;
       break;
     case Fate::tamper:
+      packet = pool_.unfold(packet);
       station.interceptor.tamper(*packet);
       break;
     case Fate::drop:

@@ -123,7 +123,7 @@ class Shard {
   void send_to_neighbour(Station& station, const wire::Path& path, ByteView train, size_t stride);
   void leave_uplink(Station& station, const wire::Path& path, ByteView train, size_t stride,
                     Instant exit);
-  Packet* packet_from(const Station& station, const wire::Path& path, ByteView bytes, Instant at);
+  Packet* fold(ByteView train, size_t stride);
   void answer_with_replay(Station& station, Packet* packet);
   Duration delay_of(const Station& station, Peer peer) const;
   Packet* travel(Station& station, Packet* packet, Direction direction);

@@ -14,6 +14,7 @@ using wire::Range;
 // Eight relays sign about this many announcements in two minutes.
 constexpr size_t kCachedStatements = 4096;
 constexpr size_t kCachedRecipes = 256;
+constexpr size_t kLatestBodies = 4;
 
 class ComparingBuffer final : public transfer::PartBuffer {
  public:
@@ -200,7 +201,10 @@ std::optional<wire::Attestation> SharedChecks::verify_attestation(ByteView bytes
 
 transfer::PreparedBlockPtr SharedChecks::prepare(const ledger::BlockPtr& block) {
   transfer::PreparedBlockPtr& prepared = prepared_[block.get()];
-  if (!prepared) prepared = std::make_shared<transfer::PreparedBlock>(block);
+  if (prepared) return prepared;
+  prepared = std::make_shared<transfer::PreparedBlock>(block);
+  if (latest_bodies_.size() == kLatestBodies) latest_bodies_.pop_back();
+  latest_bodies_.push_front(block->bytes());
   return prepared;
 }
 

@@ -23,6 +23,8 @@ class SharedChecks {
   std::optional<wire::Attestation> verify_attestation(ByteView bytes, const wire::Roster& roster);
   // For a block that lasts as long as this does.
   transfer::PreparedBlockPtr prepare(const ledger::BlockPtr& block);
+  // The last few that were prepared, which are those that servers are likely to be sending.
+  const std::deque<ByteView>& latest_bodies() const { return latest_bodies_; }
 
   // The slots of `known` whose transactions `source` has too, a bit each; empty if there are none.
   const std::vector<uint64_t>& slots_in(const KnownBlock& known, const ledger::Block& source,
@@ -52,6 +54,7 @@ class SharedChecks {
   boost::unordered_flat_map<std::pair<const KnownBlock*, const ledger::Block*>,
                             std::vector<uint64_t>>
       slots_in_;
+  std::deque<ByteView> latest_bodies_;
   std::deque<Followed> followed_;  // the latest first
 };
 

@@ -23,8 +23,8 @@ unsigned most_threads(const Setup& setup) {
   if (setup.threads > 0) return setup.threads;
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof cores, &cores), "counting the cores");
-  // The clients' side of a block costs about twice the relays'.
-  return std::max(1, CPU_COUNT(&cores) * 3 / 4);
+  // In a herd through neighbours, the relays need a tenth of the cores.
+  return std::max(1, CPU_COUNT(&cores) * 7 / 8);
 }
 
 // The clients of each thread. Pools and processes are timed as groups of their own, so they get

@@ -5,6 +5,7 @@
 
 #include "swarm/stand_in.h"
 #include "swarm/swarm.h"
+#include "transfer/coding/packer.h"
 
 namespace tessera::swarm {
 namespace {
@@ -142,6 +143,46 @@ TEST_F(Neighbours, AHijackAndEitherEndsCutLoseTheTrain) {
   expect_lost(9);
   swarm_.stop();
   EXPECT_TRUE(exchange_.got.empty());
+}
+
+class Folding : public testing::Test {
+ protected:
+  Folding() {
+    for (size_t i = 0; i < body_.size(); ++i) body_[i] = static_cast<uint8_t>(scramble(i));
+    wire::Channel channel{.to_client = true};
+    const wire::Range range{700, 9000};
+    transfer::TrainBuffer buffer;
+    append(train_,
+           transfer::Packer({.token = 7}, body_, {&range, 1}).pack_train(channel, buffer).bytes);
+  }
+  static Bytes read_all(Packet& packet) {
+    Bytes all;
+    wire::DatagramBuffer buffer;
+    for (size_t offset = 0; offset < packet.size; offset += packet.stride)
+      append(all, packet.read(offset, buffer));
+    return all;
+  }
+
+  Bytes body_ = Bytes(9000);
+  Bytes train_;
+  PacketPool pool_;
+};
+
+TEST_F(Folding, ATrueTrainFoldsAndUnfolds) {
+  Packet* packet = pool_.fold(train_, wire::kDataBytes, body_);
+  ASSERT_NE(packet, nullptr);
+  EXPECT_EQ(read_all(*packet), train_);
+  EXPECT_TRUE(std::ranges::equal(pool_.unfold(packet)->bytes(), train_));
+}
+
+TEST_F(Folding, NoWrongByteIsMendedOnTheWay) {
+  for (uint8_t& byte : train_) {
+    byte ^= 0x80;
+    if (Packet* packet = pool_.fold(train_, wire::kDataBytes, body_)) {
+      ASSERT_EQ(read_all(*packet), train_);
+    }
+    byte ^= 0x80;
+  }
 }
 
 TEST(PacketPool, GetsBackWhatAnotherPoolIsGiven) {
