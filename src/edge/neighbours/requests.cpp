@@ -3,7 +3,7 @@
 namespace tessera::neighbours {
 namespace {
 
-constexpr size_t kLanes = 8;
+constexpr size_t kLanes = 9;
 // The first lane is for a network that has lately asked for under two stripes of the usual block.
 constexpr double kFirstLaneBytes = 400'000;
 constexpr Duration kMemory = 10s;
@@ -41,8 +41,9 @@ void Requests::on_request(wire::Channel& asker, wire::Request request, Instant n
   }
   const wire::Network network = wire::network_of(asker.path.remote);
   const auto steps = static_cast<uint64_t>(asked_bytes_.of(network, now) / kFirstLaneBytes);
+  const size_t first = uplink_.is_repair(asker, request, now) ? 0 : kFirstLane;
   const auto lane =
-      static_cast<transfer::Lane>(std::min<size_t>(std::bit_width(steps), kLanes - 1));
+      static_cast<transfer::Lane>(std::min<size_t>(std::bit_width(steps) + first, kLanes - 1));
 
   const bool held = !stock_.bytes(request.block, request.part, request.range_span());
   if (held && !may_come(request))

@@ -3,7 +3,8 @@
 // 1. A request for a new block's bytes that this client lacks is held until they are checked, and
 //    makes this client take them from upstream. Its queue may use half of its patience.
 // 2. Networks go by how little they have lately asked for, in steps that double; within a step,
-//    by arrival. So no asker can spend another's share, and the port never idles.
+//    by arrival. So no asker can spend another's share, and the port never idles. The repair of a
+//    reply has already had its wait, and goes one step ahead.
 // 3. Loss lowers the port's rate, by the rules of Uplink.
 // 4. A hold for a block that no relay has signed for is charged by its length, and again when it is
 //    renewed. When the table is full, holds yield as Places do.
@@ -25,10 +26,12 @@ class Requests {
 
   void on_request(wire::Channel& asker, wire::Request request, Instant now);
   // Of a request from a network that has asked for little.
-  Duration wait() const { return queue_.backlog(); }
+  Duration wait() const { return queue_.backlog(kFirstLane); }
   Instant advance(Instant now);
 
  private:
+  static constexpr transfer::Lane kFirstLane = 1;  // Only repairs go before it.
+
   struct Hold {
     wire::Channel channel;
     uint64_t token = 0;

@@ -17,6 +17,8 @@ constexpr double kLeastHeavyDatagrams = 250;
 constexpr double kSearchCut = 3;
 constexpr double kLaterCut = 1.5;
 constexpr Duration kSearchGap = 1500ms;
+// A tenth of the usual stripe.
+constexpr uint32_t kMostInRepair = 16;
 constexpr wire::Network kAnyone = 0;
 
 }  // namespace
@@ -26,10 +28,7 @@ Uplink::Repeats Uplink::take_repeats(const wire::Channel& asker, const wire::Req
   replies_.remove_if([&](const Reply& reply) { return reply.ended < now - kRepeatTime; });
   Repeats repeats;
   for (Reply& reply : replies_) {
-    if (reply.ended == kNever || reply.channel.path.remote != asker.path.remote ||
-        reply.block != request.block || reply.part != request.part) {
-      continue;
-    }
+    if (!reply.precedes(asker, request)) continue;
     const uint32_t before = reply.ranges.bytes();
     for (const wire::Range& range : request.ranges) reply.ranges.remove(range);
     const uint32_t datagrams =
@@ -38,6 +37,14 @@ Uplink::Repeats Uplink::take_repeats(const wire::Channel& asker, const wire::Req
     repeats.at_present_rate += reply.tests_rate ? datagrams : 0;
   }
   return repeats;
+}
+
+bool Uplink::is_repair(const wire::Channel& asker, const wire::Request& request,
+                       Instant now) const {
+  return transfer::count_datagrams(request.range_span()) <= kMostInRepair &&
+         std::ranges::any_of(replies_, [&](const Reply& reply) {
+           return reply.ended >= now - kRepeatTime && reply.precedes(asker, request);
+         });
 }
 
 void Uplink::on_request(const wire::Channel& asker,

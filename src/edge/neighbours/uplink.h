@@ -29,6 +29,8 @@ class Uplink {
   void on_withdrawal(const wire::Channel& asker, uint64_t token);
   // Call it whenever the queue has had its turn.
   void on_sent(uint32_t datagrams, Instant now);
+  // Whether it asks for only a few datagrams, of a block that this asker has just been sent.
+  bool is_repair(const wire::Channel& asker, const wire::Request& request, Instant now) const;
 
   // For a reply to this network, if that is not the port's rate.
   std::optional<double> rate_for(wire::Network network, Instant now) const;
@@ -43,6 +45,11 @@ class Uplink {
     transfer::RangeSet ranges;
     Instant ended = kNever;
     bool tests_rate = true;  // It leaves at the port's present rate.
+
+    bool precedes(const wire::Channel& asker, const wire::Request& request) const {
+      return ended != kNever && channel.path.remote == asker.path.remote &&
+             block == request.block && part == request.part;
+    }
   };
   // In datagrams.
   struct Repeats {

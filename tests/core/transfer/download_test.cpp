@@ -149,6 +149,20 @@ TEST_F(Downloading, InAHerdEachStripeIsAskedOfItsOwnerWhoMayHoldTheRequest) {
   EXPECT_EQ(counters.duplicate_bytes, 0U);
 }
 
+TEST_F(Downloading, AStripeLeavesALongQueueForAnotherOwnerButOnlyTwice) {
+  const Supplier& relay = gather_a_herd();
+  all[3].queue = all[4].queue = 500ms;
+  const Supplier& idle = add_owner(Manner::honest, 90ms, 3);
+  add_owner(Manner::honest, 70ms, 4).queue = 500ms;
+  add_owner(Manner::honest, 80ms, 4).queue = 500ms;
+  const Supplier& fourth = add_owner(Manner::honest, 90ms, 4);
+  EXPECT_TRUE(run_for(2s));
+  EXPECT_EQ(all_asked_of(idle), stripe_segments(3));
+  EXPECT_EQ(all_asked_of(fourth), 0);
+  EXPECT_EQ(all_asked_of(relay), 0);
+  EXPECT_EQ(all[3].source->strikes, 0);
+}
+
 TEST_F(Downloading, WithLittleLackingNoOwnerIsAsked) {
   gather_a_herd();
   know_all_but_each(50);

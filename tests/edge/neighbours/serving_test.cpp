@@ -153,6 +153,23 @@ TEST_F(Serving, AGreedyNetworkNeitherPassesTheCapNorKeepsOthersOut) {
   EXPECT_GT(to_honest, 100'000);
 }
 
+TEST_F(Serving, ARepairPassesTheQueueAndAnotherSmallRequestDoesNot) {
+  hold_block();
+  const wire::Endpoint other = at("100.2.2.2:5");
+  wire::Channel repairing = greet(asker);
+  wire::Channel newcomer = greet(other);
+  std::vector<wire::Channel> herd;
+  for (int i = 1; i <= 40; ++i) herd.push_back(greet(at(fmt::format("100.4.{}.1:5", i))));
+  repairing.send(request({0, 100'000}));
+  ASSERT_GT(bytes_to(asker, run_for(100ms)), 100'000);
+  for (wire::Channel& channel : herd) channel.send(request({0, 190'000}, UINT16_MAX));
+  newcomer.send(request({5000, 6000}, UINT16_MAX));
+  repairing.send(request({5000, 6000}, UINT16_MAX));
+  const Sent sent = run_for(60ms);
+  EXPECT_EQ(data_to(asker, sent), true_bytes({5000, 6000}));
+  EXPECT_THAT(data_to(other, sent), testing::IsEmpty());
+}
+
 TEST_F(Serving, ACrowdOfWatchersFromAFewNetworksLeavesRoomForOthers) {
   for (int port = 1; port <= 1500; ++port) {
     greet(at(fmt::format("100.3.{}.1:{}", port % 4, port)))

@@ -9,7 +9,8 @@
 //    the guide. Until a relay has told its queue one request is in flight, and behind a queue few.
 // 4. In a herd, or with no relay, a node that lacks more than a stripe asks each stripe of one
 //    owner, who holds the request until it has the bytes. After two failures the stripe goes
-//    upstream. So do a server's own, and any that it is asked for.
+//    upstream. So do a server's own, and any that it is asked for. An owner's long queue moves
+//    the stripe to another, twice at most, and counts as half a failure.
 // 5. A segment that failed its check has one supplier at a time, so that a second failure names
 //    the liar. A liar is asked again only when all others would take a second longer.
 // 6. What a supplier has lost of a reply is asked of it again, and reported as lost. A small
@@ -186,7 +187,9 @@ class Download {
   bool is_held(const Flight& flight) const;
   bool should_move(const Flight& flight, Instant now) const;
   Duration hold_time() const;
-  Feed* owner_of(Segments stripe, Instant now);
+  const SourcePtr* owner_of(Segments stripe, Instant now, const Source* but = nullptr) const;
+  bool has_quicker_owner(const Flight& flight, Instant now) const;
+  Duration owners_wait() const;
   Choice choose_upstream(Segments segments, Instant now, Instant& retry_at);
   Choice choose(Instant now, Instant& retry_at);
   uint32_t most_in_flight(const Source& source) const;

@@ -324,10 +324,12 @@ void Download::review_flights(Instant now) {
       withdraw(i, now);
     } else if (due) {
       on_deadline(i, now);
-    } else if (waits && flight.answered && !flight.of_owner && should_move(flight, now)) {
+    } else if (waits && flight.answered &&
+               (flight.of_owner ? has_quicker_owner(flight, now) : should_move(flight, now))) {
       leave(flight, 0);
       ++moves_;
       Feed& feed = feeds_[flight.feed];
+      if (flight.of_owner) ++failures_[stripe_index(feed.source->stripe)];
       feed.not_before = now + feed.source->path.margin();  // Or it might be chosen again.
       if (flight.promise_broken()) {
         feed.doubt();

@@ -30,10 +30,20 @@ constexpr uint32_t kMostQueuedRequests = 2;
 // relay, must fit in the deadline.
 constexpr Duration kLeastHold = 600ms;
 constexpr Duration kLongestHold = 2s;
+// An owner that has not been asked is taken to have the usual queue of a herd.
+constexpr Duration kOwnersQueue = 150ms;
+constexpr uint8_t kMostMovesOfAStripe = 2;
+// Replies that have waited may come together, and a home line's queue must then hold them.
+constexpr Duration kWaitOfAStanding = 20ms;
+constexpr Duration kMostOwnersWait = 60ms;
 constexpr uint32_t kMostSpareDatagrams = 6;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
 // Less than one train is not worth eight requests.
 constexpr uint32_t kLeastStriped = wire::kTrainPieces * wire::kPieceBytes;
+
+Duration cost_as_owner(const Source& source, Instant now) {
+  return source.path.expected_time() + source.expected_wait(now) + source.strikes * kCostOfAStrike;
+}
 
 }  // namespace
 
@@ -112,23 +122,38 @@ Duration Download::hold_time() const {
 }
 
 // Null if the stripe is to come from upstream.
-Download::Feed* Download::owner_of(Segments stripe, Instant now) {
+const SourcePtr* Download::owner_of(Segments stripe, Instant now, const Source* but) const {
   if (failures_[stripe_index(stripe)] >= Source::kStrikesOut) return nullptr;
   const SourcePtr* best = nullptr;
-  const auto cost = [&](const Source& source) {
-    return source.path.expected_time() + source.expected_wait(now) +
-           source.strikes * kCostOfAStrike;
-  };
   for (const SourcePtr& source : suppliers_.neighbours) {
     if (source->stripe != stripe || !source->usable || source->lied ||
-        source->strikes >= Source::kStrikesOut) {
+        source->strikes >= Source::kStrikesOut || source.get() == but) {
       continue;
     }
     const auto feed = std::ranges::find(feeds_, source, &Feed::source);
     if (feed != feeds_.end() && (feed->failed != 0 || feed->lied)) continue;
-    if (best == nullptr || cost(*source) < cost(**best)) best = &source;
+    if (best == nullptr || cost_as_owner(*source, now) < cost_as_owner(**best, now)) best = &source;
   }
-  return best != nullptr ? &feed_of(*best) : nullptr;
+  return best;
+}
+
+// All ask the nearest first, so some owners have four times their share, and others are idle.
+bool Download::has_quicker_owner(const Flight& flight, Instant now) const {
+  const Source& source = *feeds_[flight.feed].source;
+  if (flight.promised < now + kOwnersQueue || source.stripe == 0 ||
+      failures_[stripe_index(source.stripe)] >= kMostMovesOfAStripe) {
+    return false;
+  }
+  const SourcePtr* other = owner_of(source.stripe, now, &source);
+  return other != nullptr && now + cost_as_owner(**other, now) + kOwnersQueue < flight.promised;
+}
+
+// How much longer the link's round trip is taken to be, for the requests that stand at owners.
+Duration Download::owners_wait() const {
+  const auto stands = [](const Flight& flight) {
+    return flight.of_owner && flight.acknowledged != kNever && flight.train.received == 0;
+  };
+  return std::min(kWaitOfAStanding * std::ranges::count_if(flights_, stands), kMostOwnersWait);
 }
 
 // When one relay has a queue, another may have as long a one, or few clients near it. Each receiver
@@ -180,7 +205,7 @@ Download::Choice Download::choose(Instant now, Instant& retry_at) {
   for (size_t step = 0; step < kStripes; ++step) {
     const Segments stripe = stripe_segments((feeds_.front().lot + step) % kStripes);
     if ((open & stripe & ~pulled_) == 0) continue;
-    if (Feed* owner = owner_of(stripe, now)) return {owner, stripe, true};
+    if (const SourcePtr* owner = owner_of(stripe, now)) return {&feed_of(*owner), stripe, true};
     pulled_ |= stripe;
     return choose(now, retry_at);
   }
@@ -322,7 +347,7 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     const uint32_t bytes = std::min({unasked_.bytes(), fitting, most});
     const bool behind = std::ranges::count(full, &link) > 0;
     const bool has_room =
-        link.has_room(bytes, source.path.rtt(), source.expected_wait(now)) &&
+        link.has_room(bytes, source.path.rtt() + owners_wait(), source.expected_wait(now)) &&
         (link.in_flight() == 0 || link.in_flight() + bytes <= most_in_flight(source));
     if (!has_room && !behind && !unanswered()) full.push_back(&link);
     if (behind || !has_room) {
