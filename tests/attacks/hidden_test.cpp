@@ -107,6 +107,25 @@ TEST_F(Hidden, ALineThatBeginsLateStillBringsWhatThePoolMissed) {
   EXPECT_TRUE(world.run_until([&] { return hider.holds(first) && hider.holds(second); }, 5s));
 }
 
+// The public client's first tip is above a block that the user is owed.
+TEST_F(Hidden, APublicAddressThatBeginsLateIsNotFreshAboveAGap) {
+  hider.stop(false);
+  auto cut = hijack();
+  hider.start();
+  ASSERT_TRUE(becomes(hider, Status::fresh, 5s));
+  const auto down = separate(only(line(0).host()) | only(line(1).host()), others());
+  const Block& first = mine();
+  const Block& second = mine_on(first);
+  pool.submit(first);
+  pool.submit(second);
+  world.run_for(6s);
+  ASSERT_EQ(hider.status(), Status::stale);
+  cut.lift();
+  ASSERT_TRUE(becomes(hider, Status::fresh, 5s));
+  EXPECT_TRUE(hider.holds(first));
+  EXPECT_TRUE(hider.holds(second));
+}
+
 TEST_F(Hidden, AfterARestartInAHijackItStillKnowsItsNeighbours) {
   const Block& before = publish(mine());
   const auto cut = hijack();

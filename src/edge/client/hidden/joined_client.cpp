@@ -1,5 +1,7 @@
 #include "client/hidden/joined_client.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "wire/entropy.h"
@@ -188,12 +190,13 @@ void JoinedClient::fill_gaps(Instant now) {
   if (member == members_.end() || (*member)->client->tip().work != chain_->work() ||
       std::exchange((*member)->filled_work, chain_->work()) == chain_->work())
     return;
-  for (const ledger::Hash& block : chain_->missing()) (*member)->wake().fetch(block);
+  for (const Entry* block : chain_->missing()) (*member)->wake().fetch(block->hash);
 }
 
 // The best of the clients', unless one has waited in vain for a tip that the user lacks.
 void JoinedClient::review_status() {
-  std::optional<Diagnosis> best = members_[0]->client->diagnosis();
+  const std::vector<const Entry*> missing = chain_->missing();
+  std::optional<Diagnosis> best;
   for (const auto& member : members_) {
     std::optional<Diagnosis> its = member->client->diagnosis();
     if (!its) continue;
@@ -202,8 +205,14 @@ void JoinedClient::review_status() {
       break;
     }
     // A client that began late does not know what the user lacks below its first tip.
-    const bool better = best ? its->status < best->status : its->status == Status::fresh;
-    if (better && chain_->missing().empty()) best = std::move(its);
+    if (its->status != Status::stale && !missing.empty() &&
+        member->client->tip().work > missing.back()->work) {
+      its = Diagnosis{
+          Status::stale, Reason::block_overdue,
+          fmt::format("block {}: {}", missing.back()->hash.hex(), explain(Reason::block_overdue))};
+    }
+    if (best ? its->status < best->status : member == members_[0] || its->status == Status::fresh)
+      best = std::move(its);
   }
   if (!best || best == diagnosis_) return;
   const std::optional<Diagnosis> before = std::exchange(diagnosis_, best);

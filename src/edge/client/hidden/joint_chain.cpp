@@ -120,12 +120,12 @@ void JointChain::on_unavailable(const Entry& entry) {
   if (requested_.erase(entry.hash) > 0 && found != nullptr) listener_.on_unavailable(*found);
 }
 
-std::vector<ledger::Hash> JointChain::missing() const {
-  std::vector<ledger::Hash> blocks;
+std::vector<const Entry*> JointChain::missing() const {
+  std::vector<const Entry*> blocks;
   for (const Entry* at = &tip(); floor_ && at->parent != nullptr && !had_before(*at) &&
                                  at->height + wire::kForkWindow > tip().height;
        at = at->parent) {
-    if (!had_.contains({at->height, at->hash})) blocks.push_back(at->hash);
+    if (!had_.contains({at->height, at->hash})) blocks.push_back(at);
   }
   return blocks;
 }

@@ -29,9 +29,9 @@ class JointChain {
   // The user is to get this block again.
   void request(const ledger::Hash& block) { requested_.insert(block); }
 
-  // The tip's recent ancestors that the user is owed and has not had. A client that heard its first
-  // tip after them does not fetch them by itself.
-  std::vector<ledger::Hash> missing() const;
+  // The tip's recent ancestors that the user is owed and has not had, highest first. A client that
+  // heard its first tip after them does not fetch them by itself.
+  std::vector<const ledger::Entry*> missing() const;
 
   const ledger::HeaderTree& headers() const { return tree_; }
   // The root, if the tip is not in the tree.
