@@ -91,6 +91,16 @@ TEST_F(Hidden, APathThatDropsOnlyBlocksCannotLoseOne) {
   EXPECT_EQ(exposed(), 1);
 }
 
+TEST_F(Hidden, LaterBlocksThatGetThroughDoNotPutOffOneThatIsStuck) {
+  const auto choked = apply({{only(hider.host()), others(), Harm::impairs,
+                              [](const Packet& packet) { return packet.bytes.size() < 800; }}});
+  const Block& stuck = mine();
+  hider.submit(stuck);
+  world.run_for(5s);
+  hider.submit(mine({.parent = stuck.header.parent, .bytes = 400}));
+  EXPECT_TRUE(world.run_until([&] { return hider.result(stuck) != nullptr; }, 3s));
+}
+
 TEST_F(Hidden, ALineThatBeginsLateStillBringsWhatThePoolMissed) {
   hider.stop(false);
   auto down = separate(only(line(0).host()) | only(line(1).host()), others());

@@ -17,9 +17,14 @@ void Handover::submit(ledger::BlockPtr block, SubmitOptions options, Instant now
 }
 
 void Handover::on_delivered(const ledger::Hash& block, Instant now) {
+  bool got_through = false;
   for (Open& open : open_) {
+    if (got_through) open.moved_up = now;
     if (open.block->hash() != block || open.ended || std::exchange(open.delivered, true)) continue;
-    if (open.tried.size() == 1) last_delivery_ = now;
+    if (open.tried.size() == 1) {
+      open.moved_up = now;
+      got_through = true;
+    }
     listener_.on_delivered(block);
   }
 }

@@ -3,8 +3,9 @@
 // Sending a block from there may expose the address, so the public client goes first. The block is
 // handed to one more hidden client, which must have a way to a relay, only if it has no result and
 // - none of the clients that hold it has a way, kPatience after the last one got it; or
-// - kLongPatience has passed since then, and since the public client last delivered any block. So
-//   a path that drops only blocks, or a neighbour that lies about passing one on, cannot lose it.
+// - kLongPatience has passed since then, and since the public client last delivered it or an
+//   earlier block. So a path that drops only large blocks, or a neighbour that lies about passing
+//   one on, cannot lose it.
 // An address that is exposed already is tried before others, and without the first wait.
 //
 // A block can get out one way, with no answer. So two relays' signed announcements of it, heard at
@@ -60,6 +61,7 @@ class Handover {
     SubmitOptions options;
     Instant submitted;
     Instant handed;
+    Instant moved_up = kLongAgo;  // The public client delivered it, or an earlier one.
     std::vector<size_t> tried{0};
     std::vector<size_t> waiting{0};  // for their results, which come even after `ended`
     std::vector<wire::RelayId> announcers;
@@ -68,13 +70,12 @@ class Handover {
     bool withdrawn = false;
   };
 
-  Instant stalls_at(const Open& open) const {
-    return std::max(open.handed, last_delivery_) + kLongPatience;
+  static Instant stalls_at(const Open& open) {
+    return std::max(open.handed, open.moved_up) + kLongPatience;
   }
 
   Listener& listener_;
   std::list<Open> open_;  // the oldest first
-  Instant last_delivery_ = kLongAgo;
 };
 
 }  // namespace tessera::client
