@@ -1,5 +1,6 @@
 // Clients that have lost the relays, and have only a chain of neighbours.
 #include "chain_story.h"
+#include "transfer/coding/prepared_block.h"
 
 namespace tessera::sim {
 namespace {
@@ -98,6 +99,17 @@ TEST_F(Chains, OneNeighbourCannotHideTheLoserOfARace) {
   world.run_for(3s);
   node.start();
   EXPECT_TRUE(arrives(loser, kClientDeadline));
+}
+
+TEST_F(Chains, PassOnNoTipWithoutWorkThoughARelayHasSignedIt) {
+  const auto line = line_up(), attack = hijack();
+  world.run_for(5s);
+  const auto lie = apply({lying_relay(world, 0, [&](wire::Holdings& holdings) {
+    ledger::Header& tip = holdings.tip.header;
+    while (ledger::has_claimed_work(tip, tip.hash(), world.blocks.params())) ++tip.nonce;
+  })});
+  publish(mine());
+  world.run_for(3s);
 }
 
 // Polls are answered all the while, so nobody has lost the relays.

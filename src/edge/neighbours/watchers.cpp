@@ -14,6 +14,8 @@ constexpr ptrdiff_t kLatestPolls = 64;
 void Watchers::on_announcement(const wire::Announcement& announcement,
                                ByteView signed_announcement) {
   const wire::Holdings& holdings = announcement.holdings;
+  const ledger::Header& tip = holdings.tip.header;
+  if (!ledger::has_claimed_work(tip, tip.hash(), setup_.tree.params())) return;
   auto& latest = latest_[announcement.relay];
   // One that was overtaken on its way here may still be all that there is to tell of the next tip.
   const bool overtaken = std::pair(holdings.work, announcement.seq) < latest;

@@ -17,7 +17,7 @@ class Watchers {
   Watchers(const Setup& setup, ServingPort& port, const Stock& stock, const Requests& requests)
       : setup_(setup), port_(port), stock_(stock), requests_(requests) {}
 
-  // It is validly signed.
+  // It is validly signed. One whose tip lacks its work is a lie, and is not passed on.
   void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
   void on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now);
   Instant advance(Instant now);

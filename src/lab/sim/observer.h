@@ -68,6 +68,7 @@ class Observer {
 
   // What these hosts sign and seal may be false from now on.
   void expect_lies_from(Hosts hosts);
+  bool lies(HostId host) const { return log_.liars.contains(host); }
   // This many blocks will come at once. The deadlines are for one block, and grow to match.
   void expect_backlog(size_t blocks) { backlog_ = kCatchUpPerBlock * static_cast<int64_t>(blocks); }
   Duration backlog() const { return backlog_; }

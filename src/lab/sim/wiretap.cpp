@@ -53,8 +53,20 @@ void Wiretap::on_neighbour_packet(const ClientHost& sender, const Packet& packet
   on_served(packet);
   if (const auto have = sealed_message<wire::Have>(packet)) {
     const auto said = wire::peek<wire::Announcement>(have->announcement).value();
-    served(packet.from, said.holdings.tip.header.hash(), "passed on");
+    if (!is_signed_lie(have->announcement))
+      served(packet.from, said.holdings.tip.header.hash(), "passed on");
   }
+}
+
+// Work is cheap here, so a header that a relay has garbled and signed may have it by chance. No
+// client can tell that from the header of a block that is on its way.
+bool Wiretap::is_signed_lie(ByteView announcement) const {
+  const ledger::Header tip =
+      wire::peek<wire::Announcement>(announcement).value().holdings.tip.header;
+  if (world_.blocks.find(tip.hash()) != nullptr) return false;
+  const auto said = wire::verify<wire::Announcement>(announcement, *world_.roster);
+  return said && observer_.lies(said->relay) &&
+         ledger::has_claimed_work(tip, tip.hash(), world_.blocks.params());
 }
 
 void Wiretap::on_served(const Packet& packet) {

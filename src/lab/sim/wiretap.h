@@ -24,6 +24,7 @@ class Wiretap {
 
  private:
   void on_neighbour_packet(const ClientHost& sender, const Packet& packet);
+  bool is_signed_lie(ByteView announcement) const;
   void note_request(const Packet& packet);
   void on_served(const Packet& packet);
 
