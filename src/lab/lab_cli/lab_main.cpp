@@ -6,6 +6,7 @@
 #include "lab_cli/compare.h"
 #include "lab_cli/hosts.h"
 #include "lab_cli/local.h"
+#include "lab_cli/process.h"
 #include "scenario/mixture.h"
 
 namespace tessera::lab {
@@ -150,6 +151,8 @@ class CommandLine {
 }  // namespace tessera::lab
 
 int main(int argc, char** argv) {
-  return tessera::run_program("tessera-lab",
-                              [&] { return tessera::lab::CommandLine().run(argc, argv); });
+  return tessera::run_program("tessera-lab", [&] {
+    tessera::lab::restart_with_large_heap(argv);
+    return tessera::lab::CommandLine().run(argc, argv);
+  });
 }

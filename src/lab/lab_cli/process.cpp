@@ -38,6 +38,22 @@ unsigned usable_cores() {
   return CPU_COUNT(&cores);
 }
 
+// Huge pages, in heaps that are mapped whole and never shrink. To grow one, or to unmap a block's
+// copy, would stop the page faults of every thread.
+void restart_with_large_heap(char** argv) {
+  constexpr const char* kName = "GLIBC_TUNABLES";
+  constexpr const char* kTunables =
+      "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x4000000:"
+      "glibc.malloc.mmap_threshold=0x2000000:glibc.malloc.trim_threshold=0x40000000";
+  if (const char* set = std::getenv(kName)) {
+    if (std::string_view(set) != kTunables) return;
+  } else {
+    setenv(kName, kTunables, 1);
+    execv(fs::read_symlink("/proc/self/exe").c_str(), argv);
+  }
+  unsetenv(kName);
+}
+
 pid_t spawn(std::vector<std::string> command, const fs::path& log) {
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });

@@ -14,6 +14,10 @@ namespace tessera::lab {
 std::filesystem::path program(std::string_view name);
 unsigned usable_cores();
 
+// Starts this program anew with a heap that suits a swarm, unless it has one or GLIBC_TUNABLES is
+// set. The programs that it starts get the usual heap. journal/swarm-in-memory.md has the gain.
+void restart_with_large_heap(char** argv);
+
 // Starts a program as the leader of a new process group, in the calling thread's network
 // namespace. With a `log`, its output is appended there.
 pid_t spawn(std::vector<std::string> command, const std::filesystem::path& log = {});

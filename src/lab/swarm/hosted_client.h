@@ -8,7 +8,7 @@
 
 namespace tessera::swarm {
 
-// What all of a swarm's threads share. Only the blocks, the address book and the log change.
+// What all of a swarm's threads share. All but the first two members change.
 struct SharedState {
   explicit SharedState(Setup from);
 
@@ -21,6 +21,7 @@ struct SharedState {
   Setup setup;
   std::shared_ptr<const ledger::HeaderTree> headers;
   KnownBlocks blocks;
+  AllThreadsAttestations attestations;
   AddressBook book;
   Log log;
 };

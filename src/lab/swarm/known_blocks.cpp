@@ -62,7 +62,10 @@ void MempoolShare::add_share(std::span<const LooseTx> all, std::vector<ledger::T
 }
 
 KnownBlocks::KnownBlocks(uint64_t seed, std::span<const ledger::TxPtr> others) : seed_(seed) {
-  for (const ledger::TxPtr& transaction : others) others_.push_back(tagged(transaction));
+  for (const ledger::TxPtr& transaction : others) {
+    others_.push_back(tagged(transaction));
+    others_wtxids_.push_back(transaction->wtxid());
+  }
   spread(others_, nullptr);
 }
 
@@ -193,8 +196,8 @@ std::optional<SketchMatch> KnownBlocks::match(const wire::BlockInfo& info, ByteV
 
   const ledger::Hash hash = info.header.hash();
   const ByteView truth = known != nullptr ? known->block->bytes() : ByteView();
-  const auto offer = [&](const LooseTx& loose, bool in_every_mempool) {
-    const auto found = slot_of.find(transfer::short_id(hash, loose.transaction->wtxid()));
+  const auto offer = [&](uint64_t id, const LooseTx& loose, bool in_every_mempool) {
+    const auto found = slot_of.find(id);
     if (found == slot_of.end()) return;
     SketchMatch::Slot& slot = result.slots[found->second];
     const ByteView bytes = loose.transaction->bytes();
@@ -208,10 +211,12 @@ std::optional<SketchMatch> KnownBlocks::match(const wire::BlockInfo& info, ByteV
                 std::ranges::equal(bytes, truth.subspan(slot.range.begin, bytes.size()))};
   };
   if (known != nullptr) {
-    for (const LooseTx& loose : known->seen) offer(loose, false);
+    for (const LooseTx& loose : known->seen)
+      offer(transfer::short_id(hash, loose.transaction->wtxid()), loose, false);
   }
   // These come last, so a collision takes the wrong transaction, as it may in a real mempool.
-  for (const LooseTx& loose : others_) offer(loose, true);
+  const std::vector<uint64_t> ids = transfer::short_ids(hash, others_wtxids_);
+  for (size_t i = 0; i < ids.size(); ++i) offer(ids[i], others_[i], true);
   return result;
 }
 

@@ -108,6 +108,7 @@ class KnownBlocks {
 
   uint64_t seed_;
   std::vector<LooseTx> others_;
+  std::vector<ledger::Hash> others_wtxids_;
   mutable std::shared_mutex mutex_;
   mutable std::unordered_map<ledger::Hash, KnownBlock> blocks_;
   mutable boost::unordered_flat_map<ledger::Hash, uint32_t, std::hash<ledger::Hash>> numbers_;

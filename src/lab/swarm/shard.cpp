@@ -88,9 +88,11 @@ Shard::Shard(SharedState& shared, std::optional<wire::Endpoint> only)
     : shared_(shared),
       peers_(*shared.setup.roster, shared.book),
       ports_(pool_, only),
-      announcements_([&shared](const wire::Announcement& announcement) {
-        shared.log.add(announcement_record(announcement));
-      }) {}
+      announcements_(
+          [&shared](const wire::Announcement& announcement) {
+            shared.log.add(announcement_record(announcement));
+          },
+          &shared.attestations) {}
 
 uint32_t Shard::address_number(const Station& station, uint16_t local) {
   const ClientSpec& spec = station.spec;

@@ -173,30 +173,39 @@ std::optional<std::vector<uint32_t>> check_recipe(const KnownBlock& known,
   return slots;
 }
 
-template <class Statement, class Cache, class OnNew>
-std::optional<Statement> verify_once(Cache& cache, ByteView bytes, const wire::Roster& roster,
-                                     OnNew on_new) {
+template <class Statement, class Verify>
+std::optional<Statement> verify_once(Verified<Statement>& cache, ByteView bytes,
+                                     const wire::Roster& roster, Verify verify) {
   if (bytes.size() < sizeof(wire::Signature)) return std::nullopt;
   const auto key = Reader(bytes.last(sizeof(uint64_t))).get<uint64_t>() + roster.serial();
   const auto found = cache.find(key);
   if (found != cache.end() && std::ranges::equal(found->second.first, bytes))
     return found->second.second;
-  auto statement = wire::verify<Statement>(bytes, roster);
+  auto statement = verify();
   if (cache.size() == kCachedStatements) cache.clear();
   cache[key] = {{bytes.begin(), bytes.end()}, statement};
-  if (statement) on_new(*statement);
   return statement;
 }
 
 }  // namespace
 
 std::optional<wire::Announcement> SharedChecks::verify(ByteView bytes, const wire::Roster& roster) {
-  return verify_once<wire::Announcement>(announcements_, bytes, roster, std::cref(on_new_));
+  return verify_once(announcements_, bytes, roster, [&] {
+    const auto announcement = wire::verify<wire::Announcement>(bytes, roster);
+    if (announcement) on_new_(*announcement);
+    return announcement;
+  });
 }
 
 std::optional<wire::Attestation> SharedChecks::verify_attestation(ByteView bytes,
                                                                   const wire::Roster& roster) {
-  return verify_once<wire::Attestation>(attestations_, bytes, roster, [](const auto&) {});
+  const auto verify = [&] { return wire::verify<wire::Attestation>(bytes, roster); };
+  return verify_once(attestations_, bytes, roster, [&] {
+    if (all_threads_ == nullptr) return verify();
+    // Another thread may have been put to sleep with it.
+    const std::unique_lock lock(all_threads_->mutex, std::try_to_lock);
+    return lock ? verify_once(all_threads_->verified, bytes, roster, verify) : verify();
+  });
 }
 
 transfer::PreparedBlockPtr SharedChecks::prepare(const ledger::BlockPtr& block) {

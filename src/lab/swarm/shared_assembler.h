@@ -5,19 +5,32 @@
 // difference, or with a gap, it gets a copy of its own, and the real checks run on that.
 #pragma once
 
+#include <mutex>
+
 #include "swarm/known_blocks.h"
 #include "swarm/setup.h"
 #include "transfer/assembler.h"
 
 namespace tessera::swarm {
 
+// What has become of signed statements, by the signature's last bytes.
+template <class Statement>
+using Verified = boost::unordered_flat_map<uint64_t, std::pair<Bytes, std::optional<Statement>>>;
+
+// Under a hijack the relays sign hundreds of attestations a second, and every thread sees each.
+struct AllThreadsAttestations {
+  std::mutex mutex;
+  Verified<wire::Attestation> verified;
+};
+
 // Does each distinct piece of work once: checking a signature, preparing a block. For one thread
 // and the editions of one roster.
 class SharedChecks {
  public:
   // `on_new` is told of each valid announcement that is not in the cache.
-  explicit SharedChecks(std::function<void(const wire::Announcement&)> on_new)
-      : on_new_(std::move(on_new)) {}
+  explicit SharedChecks(std::function<void(const wire::Announcement&)> on_new,
+                        AllThreadsAttestations* all_threads = nullptr)
+      : on_new_(std::move(on_new)), all_threads_(all_threads) {}
 
   std::optional<wire::Announcement> verify(ByteView bytes, const wire::Roster& roster);
   std::optional<wire::Attestation> verify_attestation(ByteView bytes, const wire::Roster& roster);
@@ -43,11 +56,8 @@ class SharedChecks {
     std::optional<std::vector<uint32_t>> slots_left;
   };
 
-  // By the signature's last bytes.
-  template <class Statement>
-  using Verified = boost::unordered_flat_map<uint64_t, std::pair<Bytes, std::optional<Statement>>>;
-
   std::function<void(const wire::Announcement&)> on_new_;
+  AllThreadsAttestations* all_threads_;
   Verified<wire::Announcement> announcements_;
   Verified<wire::Attestation> attestations_;
   boost::unordered_flat_map<const ledger::Block*, transfer::PreparedBlockPtr> prepared_;
