@@ -205,6 +205,18 @@ TEST_F(Rejections, ReachAPoolBehindNeighbours) {
   EXPECT_THAT(pool.result(bad)->reason, testing::HasSubstr("signature"));
 }
 
+TEST_F(Rejections, EndTheCarryingOfTheBlock) {
+  const auto attack = hijack();
+  const auto line = line_up();
+  world.run_for(5s);
+  pool.submit(mine({.bytes = 3000, .flaw = miner::Flaw::bad_signature}));
+  world.run_for(3s);
+  size_t offers = 0;
+  const auto count = apply({counting(stranded(), ~Hosts{}, wire::Type::offer, offers)});
+  world.run_for(5s);
+  EXPECT_EQ(offers, 0U);
+}
+
 // Whoever passes an offer on can describe it falsely, and have two relays sign that it is invalid.
 TEST_F(Rejections, OfAFalseDescriptionDoNotEndASubmission) {
   const auto attack = hijack();

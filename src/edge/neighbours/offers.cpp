@@ -23,6 +23,8 @@ constexpr double kBytesOfASafeSpell = 200'000;
 // By each of the two rations. An offerer needs two. Each brings up to four receipts, and a client
 // checks a hundred signatures a second from one neighbour.
 constexpr double kPassedPerSecond = 10;
+// As for the submitter.
+constexpr size_t kRejectionsNeeded = 2;
 
 }  // namespace
 
@@ -133,7 +135,7 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   answer(whole ? State::received : State::fetching);
   busy_until_ = now + kBusyFor;
 
-  if (offer.nonce == 0) return;
+  if (offer.nonce == 0) return send_rejections(channel, offer.info);
   // An offer goes up once, so a loop ends. Its receipts go down each way by which it came, since
   // the first may be through a rogue. Offers that leave together have the same nonce.
   waiters_.remove_if([&](const Waiter& each) { return now >= each.expires; });
@@ -189,6 +191,12 @@ void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
   pass_up(place.hash, now);
 }
 
+void Offers::send_rejections(wire::Channel& carrier, const wire::BlockInfo& offered) const {
+  const auto place = std::ranges::find(places_, offered, &Place::info);
+  if (place == places_.end() || place->rejections.size() < kRejectionsNeeded) return;
+  for (const auto& [relay, bytes] : place->rejections) carrier.send(wire::SignedReceipt{bytes});
+}
+
 // The same one may come by several ways, and round a loop.
 void Offers::on_receipt(ByteView signed_receipt) {
   auto claimed = wire::peek<wire::Receipt>(signed_receipt);
@@ -200,7 +208,12 @@ void Offers::on_receipt(ByteView signed_receipt) {
     return waiter.nonce == claimed->nonce && waiter.hash == claimed->block &&
            !waiter.receipts.contains(verdict);
   };
-  if (std::ranges::none_of(waiters_, lacks)) return;
+  const auto learns = [&](const Place& place) {
+    return rejection && place.info == rejection->offered &&
+           place.rejections.size() < kRejectionsNeeded &&
+           !place.rejections.contains(rejection->relay);
+  };
+  if (std::ranges::none_of(waiters_, lacks) && std::ranges::none_of(places_, learns)) return;
   if (rejection ? !wire::verify<wire::Rejection>(signed_receipt, *setup_.roster)
                 : !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
     return;
@@ -209,6 +222,11 @@ void Offers::on_receipt(ByteView signed_receipt) {
     if (!lacks(waiter)) continue;
     append(waiter.receipts[verdict], signed_receipt);
     waiter.channel.send(wire::SignedReceipt{signed_receipt});
+  }
+  for (Place& place : places_) {
+    if (!learns(place)) continue;
+    append(place.rejections[rejection->relay], signed_receipt);
+    if (place.rejections.size() == kRejectionsNeeded) setup_.host.stop_carrying(place.hash);
   }
 }
 

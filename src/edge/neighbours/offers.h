@@ -14,6 +14,8 @@
 // rationed:
 //    by network, or else by block, since one network may be a carrier for many.
 // 6. Those who wait for receipts have Places. A receipt is checked before it is passed down.
+// 7. Two relays' rejections of a block in hand end its carrying, whoever's nonce they bear. They
+//    are shown to each carrier that offers it, which would otherwise try all its neighbours.
 #pragma once
 
 #include "neighbours/places.h"
@@ -53,6 +55,7 @@ class Offers final : transfer::Fetcher::Owner {
     // Once the block is whole. The offerer's own description may be false.
     std::optional<wire::BlockInfo> info;
     uint32_t received_bytes = 0;
+    std::map<wire::RelayId, Bytes> rejections;  // of `info`, signed
   };
   struct Waiter {
     wire::Channel channel;
@@ -75,6 +78,7 @@ class Offers final : transfer::Fetcher::Owner {
   Place* find_place(const wire::Channel& channel, const wire::BlockInfo& offered, Instant now);
   void release(const Place& place);
   void fetch(Place& place, const wire::Channel& channel, const wire::Offer& offer, Instant now);
+  void send_rejections(wire::Channel& carrier, const wire::BlockInfo& offered) const;
   void pass_up(const Waiter& waiter, const wire::BlockInfo& info, Instant now);
   void pass_up(const ledger::Hash& hash, Instant now);
 
