@@ -183,6 +183,35 @@ TEST_F(Downloading, AfterTwoOwnersHaveFailedAStripeGoesUpstream) {
   EXPECT_EQ(all_asked_of(relay), stripe_segments(2));
 }
 
+TEST_F(Downloading, WhenTheFirstOwnersAreSilentTheOthersAreNotTriedInTurn) {
+  gather_a_herd();
+  for (size_t i = 0; i < kStripes; ++i) all[i].manner = Manner::silent;
+  for (size_t i = 0; i < kStripes; ++i) add_owner(Manner::silent, 30ms, i);
+  EXPECT_TRUE(run_for(kDeadline));
+  const auto was_asked = [&](const Supplier& each) { return all_asked_of(each) != 0; };
+  EXPECT_LE(std::count_if(all.end() - kStripes, all.end(), was_asked), 1);
+}
+
+TEST_F(Downloading, ANeighbourThatStalledAsUpstreamIsPassedOverInTheNextBlock) {
+  const Supplier& staller = add_owner(Manner::halting, 10ms, 0);
+  const Supplier& honest = add_owner(Manner::honest, 100ms, 0);
+  const auto start_anew = [&] {
+    asked.clear();
+    start();
+    for (const Supplier& each : all) download->add_claim(each.source, {}, now);
+  };
+  start_anew();
+  ASSERT_TRUE(run_for(kDeadline));
+  EXPECT_NE(all_asked_of(staller), 0);
+  now += 1s;
+  // It answers polls well.
+  for (int poll = 0; poll < 8; ++poll) staller.source->path.on_answer(staller.rtt);
+  start_anew();
+  run_for(1ms);
+  EXPECT_EQ(all_asked_of(staller), 0);
+  EXPECT_NE(all_asked_of(honest), 0);
+}
+
 TEST_F(Downloading, OwnersWhoOnlyPromiseLeaveTheRelaysTimeHoweverLargeTheHerd) {
   gather_a_herd();
   suppliers.herd_seconds_per_byte = 1;
@@ -253,6 +282,20 @@ TEST_F(Downloading, WhatIsLostIsAskedOfTheSameSupplierAndReportedOnce) {
   const Asked& report = *std::ranges::find_if(asked, reports);
   EXPECT_EQ(report.supplier, asked.front().supplier);
   EXPECT_EQ(lost_datagrams(report.request), 1U);
+}
+
+TEST_F(Downloading, WhatIsLostOfASketchIsAskedOfTheSameSupplier) {
+  know_all_but_each(50);
+  add_relay(Manner::honest, 200ms);
+  Supplier& untried = add_relay(Manner::silent, 20ms);
+  untried.source->usable = false;
+  lost_datagram = 0;
+  run_for(1ms);
+  untried.source->usable = true;
+  run_for(250ms);
+  ASSERT_GE(asked.size(), 2U);
+  EXPECT_EQ(asked[1].request.part, wire::Part::sketch);
+  EXPECT_EQ(asked[1].supplier, 0U);
 }
 
 }  // namespace

@@ -4,13 +4,15 @@
 // 1. A request stands until it is served. Silence, or a promise that has run out, repeats it, which
 //    keeps its place. Waits double by Retry.
 // 2. It moves only to a supplier that should be twice as quick, and is then withdrawn. A promise
-//    that has been broken twice counts as being as far from its end as from its start.
+//    that has been broken twice counts as being as far from its end as from its start. A
+//    neighbour's failures count against it in later blocks too.
 // 3. Upstream is the relay that should answer soonest, a neighbour that has claimed the bytes, or
 //    the guide. Until a relay has told its queue one request is in flight, and behind a queue few.
 // 4. In a herd, or with no relay, a node that lacks more than a stripe asks each stripe of one
 //    owner, who holds the request until it has the bytes. After two failures the stripe goes
 //    upstream. So do a server's own, and any that it is asked for. An owner's long queue moves
-//    the stripe to another, twice at most, and counts as half a failure.
+//    the stripe to another, twice at most, and counts as half a failure. Once two more owners
+//    have failed in silence than have been heard, all stripes go upstream.
 // 5. A segment that failed its check has one supplier at a time, so that a second failure names
 //    the liar. A liar is asked again only when all others would take a second longer.
 // 6. What a supplier has lost of a reply is asked of it again, and reported as lost. A small
@@ -117,6 +119,7 @@ class Download {
     bool claimed = false;
     bool archive = false;
     bool lied = false;
+    bool owes_sketch = false;  // It has lost some of one.
 
     void doubt() { doubts = std::min<uint8_t>(doubts + 1, kMostDoubts); }
     bool has_token(uint64_t other) const {

@@ -169,7 +169,7 @@ void Download::on_refusal(const Flight& flight, Answer answer, Duration wait, In
   Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
   source.path.on_heard();
-  leave(flight, 1);
+  leave(flight, flight.of_owner ? 1 : 0);
   if (answer == Answer::busy) {
     source.note_wait(wait, arrived);
     feed.not_before = arrived + std::clamp<Duration>(wait / 3, 10ms, 1s);
@@ -204,16 +204,16 @@ Download::Rest Download::undelivered(const Flight& flight) const {
   return rest;
 }
 
-// Its segments are free for another supplier. An owner's failure is remembered across blocks.
+// Its segments are free for another supplier. A neighbour's failure is remembered across blocks.
 void Download::leave(const Flight& flight, uint8_t strikes) {
   Feed& feed = feeds_[flight.feed];
   feed.bound &= ~flight.segments;
-  if (!flight.of_owner) return;
+  if (!flight.of_owner) return feed.source->strike(strikes);
   const Segments stripe = feed.source->stripe;
   feed.bound &= ~stripe;
   if (stripe == 0 || std::exchange(feed.failed, stripe) != 0) return;
   failures_[stripe_index(stripe)] += strikes;
-  feed.source->strikes = std::min<uint8_t>(feed.source->strikes + strikes, Source::kMostStrikes);
+  feed.source->strike(strikes);
 }
 
 void Download::end_flight(size_t index, Instant now) {
@@ -245,6 +245,7 @@ void Download::end_flight(size_t index, Instant now) {
     source.delivered = now;
     source.strikes /= 2;
     if (lacking > 0 && flight.part == Part::body) feed.bound |= gaps;
+    feed.owes_sketch = lacking > 0 && flight.part == Part::sketch;
   } else if (flight.datagrams > kCheapDatagrams) {
     feed.doubt();
     leave(flight, Source::kStrikesOfAFailure);
@@ -296,6 +297,7 @@ void Download::on_deadline(size_t index, Instant now) {
     if (unanswered()) feed.doubt();
     path.on_timeout(flight.sent, now);
   }
+  if (flight.answered && !flight.of_owner && !is_held(flight)) feed.source->strike(1);
   const bool owner_failed = now >= flight.limit || (!flight.answered && flight.retry.times() > 1);
   if (flight.of_owner ? owner_failed : !flight.answered && should_move(flight, now)) {
     leave(flight, Source::kStrikesOfAFailure);

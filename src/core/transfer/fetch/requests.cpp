@@ -19,7 +19,8 @@ constexpr Duration kLeastGain = 200ms;
 constexpr Duration kMostGain = 1s;
 // The path may have been at fault and not the source, and it may be the only one in reach.
 constexpr Duration kCostOfALie = 1s;
-constexpr Duration kCostOfAStrike = 50ms;
+// A failure, which is two, costs about a round trip and a pause.
+constexpr Duration kCostOfAStrike = 150ms;
 // A shorter queue is no herd.
 constexpr Duration kShortQueue = 20ms;
 // Behind a queue, a further request is in flight for each such distance. Far ports then stay busy,
@@ -33,6 +34,7 @@ constexpr Duration kLongestHold = 2s;
 // An owner that has not been asked is taken to have the usual queue of a herd.
 constexpr Duration kOwnersQueue = 150ms;
 constexpr uint8_t kMostMovesOfAStripe = 2;
+constexpr int kLeadOfTheSilent = 2;
 // Replies that have waited may come together, and a home line's queue must then hold them.
 constexpr Duration kWaitOfAStanding = 20ms;
 constexpr Duration kMostOwnersWait = 60ms;
@@ -43,6 +45,17 @@ constexpr uint32_t kLeastStriped = wire::kTrainPieces * wire::kPieceBytes;
 
 Duration cost_as_owner(const Source& source, Instant now) {
   return source.path.expected_time() + source.expected_wait(now) + source.strikes * kCostOfAStrike;
+}
+
+// A hijack may leave a client a relay and few of its neighbours. To find that out of each in turn
+// would take seconds.
+bool are_cut_off(std::span<const SourcePtr> neighbours, Instant since) {
+  int lead = 0;
+  for (const SourcePtr& source : neighbours) {
+    if (source->usable && source->strikes > 0 && source->path.misses() > 0) ++lead;
+    if (source->reported >= since) --lead;
+  }
+  return lead >= kLeadOfTheSilent;
 }
 
 }  // namespace
@@ -70,7 +83,8 @@ Duration Download::cost_of(const Feed& feed, Duration guess, Instant since, Inst
   const Duration spared = futile_requests_ > 0 ? source.handicap : 0s;
   // While nothing comes from anyone, what counts against a holder wears off until it is asked.
   const Duration rested = feed.claimed && unanswered() ? now - std::max(feed.asked, started_) : 0s;
-  const Duration distrust = std::max(vain + (feed.lied ? kCostOfALie : 0s) - rested, Duration{});
+  const Duration record = (feed.lied ? kCostOfALie : 0s) + source.strikes * kCostOfAStrike;
+  const Duration distrust = std::max(vain + record - rested, Duration{});
   return source.cost(now) - spared + std::max(guess - source.expected_wait(now), Duration{}) +
          distrust + source.time_for(feed.bytes_due);
 }
@@ -111,8 +125,9 @@ bool Download::should_move(const Flight& flight, Instant now) const {
     if (other.source->neighbour && (flight.segments & ~other.holds) != 0 && promised) return lapsed;
     const Duration cost =
         cost_of(other, guess, promised ? flight.acknowledged : now - kReportLife, now);
+    const bool queued = promised && !is_held(flight);
     return lapsed ||
-           2 * cost + (promised ? std::min(kLeastGain * (1 + moves_), kMostGain) : 0s) < staying;
+           2 * cost + (queued ? std::min(kLeastGain * (1 + moves_), kMostGain) : 0s) < staying;
   });
 }
 
@@ -181,7 +196,12 @@ Download::Choice Download::choose(Instant now, Instant& retry_at) {
   const SourcePtr* guide = nullptr;
   for (const SourcePtr& source : suppliers_.neighbours) guide = source->guide ? &source : guide;
   if (guide != nullptr) feed_of(*guide);
-  if (assembly_.wanted() == wire::Part::sketch) return choose_upstream(kAllSegments, now, retry_at);
+  if (assembly_.wanted() == wire::Part::sketch) {
+    for (Feed& feed : feeds_) {
+      if (feed.owes_sketch && offered_by(feed) != 0) return {&feed, kAllSegments};
+    }
+    return choose_upstream(kAllSegments, now, retry_at);
+  }
 
   Segments open = segments_of(info_.body_bytes, unasked_);
   for (Feed& feed : feeds_) {
@@ -195,6 +215,7 @@ Download::Choice Download::choose(Instant now, Instant& retry_at) {
               std::ranges::none_of(feeds_, &Feed::archive) &&
               (guide != nullptr || suppliers_.is_herd(lacking));
   if (!striped_) return choose_upstream(open, now, retry_at);
+  if (are_cut_off(suppliers_.neighbours, started_)) pulled_ = kAllSegments;
 
   // Others wait for what is pulled, so it goes first. Each receiver starts at a stripe of its own.
   if ((open & pulled_) != 0) {
@@ -302,6 +323,7 @@ void Download::start_flight(const Choice& choice, uint32_t bytes, Instant now) {
     feed.bound |= flight.segments & suspect_;
     assembly_.reserve(feed.bound & suspect_, id_of(feed));
   }
+  feed.owes_sketch = false;
   feed.lied &= now < last_progress_ + kCostOfALie;
   flight.lost = std::min(feed.lost, flight.datagrams);
   for (Feed& each : feeds_)

@@ -28,9 +28,12 @@ struct Source {
   bool neighbour = false;
   bool guide = false;   // With no relay in reach, it is the way to one.
   Segments stripe = 0;  // that it owns and is fit to be asked for
-  uint8_t strikes = 0;  // as an owner. Each delivery halves them.
+  uint8_t strikes = 0;  // Each delivery halves them.
   bool lied = false;    // It alone supplied a bad segment.
 
+  void strike(uint8_t count) {
+    if (neighbour) strikes = std::min<uint8_t>(strikes + count, kMostStrikes);
+  }
   void note_wait(Duration told, Instant now) { std::tie(wait, reported) = std::pair(told, now); }
   // How long a request would queue there, if nobody has added to the queue since it last said.
   Duration expected_wait(Instant now) const {
