@@ -469,7 +469,7 @@ void Client::Impl::review_route(Instant now) {
 Instant Client::Impl::advance(Instant now, WallTime wall) {
   egress_.set_time(now);
   const uint64_t answers = fetcher_.counters().answers + forecast_.counters().answers;
-  egress_.on_answers(answers - std::exchange(answers_, answers));
+  egress_.on_replies(answers - std::exchange(answers_, answers));
   if (wire::RosterPtr newer = roster_watch_.advance(contacts_, neighbours_.all(), now)) {
     set_roster(std::move(newer), now);
   }

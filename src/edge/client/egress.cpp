@@ -23,6 +23,8 @@ constexpr double kSubmittersFactor = 8;
 constexpr Duration kCreditLife = 1s;
 // Longer than the least rate needs for a token.
 constexpr Duration kRequestGap = 400ms;
+// One for each stripe.
+constexpr uint64_t kMostEarned = 8;
 
 // The tokens that each leaves to others.
 constexpr double kLeftByPolls = 4;
@@ -73,6 +75,12 @@ void Egress::set_duties(const Duties& duties) {
   spent_ = std::min(spent_, budget_.depth);
 }
 
+void Egress::on_replies(uint64_t count) {
+  const uint64_t kept = std::min(count, kMostEarned - earned_);
+  earned_ += kept;
+  on_answers(count - kept);
+}
+
 Instant Egress::room_at(double left) const {
   const double lacking = spent_ + 1 + left - budget_.depth;
   return lacking <= 0 ? kLongAgo : now_ + from_seconds(lacking / budget_.per_s) + 1us;
@@ -80,7 +88,7 @@ Instant Egress::room_at(double left) const {
 
 Instant Egress::probe_at() const { return room_at(kLeftByUpkeep); }
 Instant Egress::takes_request_at() const {
-  return std::min(room_at(kLeftByRequests), asked_ + kRequestGap);
+  return earned_ > 0 ? kLongAgo : std::min(room_at(kLeftByRequests), asked_ + kRequestGap);
 }
 
 bool Egress::is_question(ByteView datagram) {
@@ -109,11 +117,15 @@ void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
     const Type type = *wire::type_of(own);
     const double most = budget_.depth - left_by(type);
     const bool asks = count == 1 && (type == Type::request || type == Type::archive_request);
-    if (spent_ + static_cast<double>(count) > most && !(asks && now_ >= asked_ + kRequestGap)) {
+    if (asks && earned_ > 0) {
+      --earned_;
+    } else if (spent_ + static_cast<double>(count) <= most ||
+               (asks && now_ >= asked_ + kRequestGap)) {
+      spent_ += static_cast<double>(count);
+    } else {
       dropped_ += count;
       return;
     }
-    spent_ += static_cast<double>(count);
     if (asks) asked_ = now_;
   }
   wire_bytes_ += transfer::wire_bytes(path, train, stride);

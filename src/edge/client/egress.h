@@ -8,7 +8,8 @@
 //    one sweep of every address. So the more is lost, the less is sent.
 // 4. Each kind leaves a part of the bucket to the next: probes and upkeep, then requests for
 //    data, then polls and questions about blocks, and last offers and the way through neighbours.
-//    But a request for data may borrow a token every 400 ms, so that nothing starves a download.
+//    But a request for data may borrow a token every 400 ms, and the first eight tokens that
+//    requests earn are kept for requests. So a search for neighbours cannot starve a download.
 // 5. Answers and block data are no questions. A SendQueue paces those. Nor is what the client
 //    carries for others, which its Carrier rations.
 //
@@ -49,6 +50,8 @@ class Egress final : public wire::Outbox {
   // Call it before anything is sent at this time.
   void set_time(Instant now);
   void on_answers(uint64_t count) { spent_ -= static_cast<double>(count); }
+  // The same, for the answers to requests for data.
+  void on_replies(uint64_t count);
   // When a relay that the client does not rely on may be probed.
   Instant probe_at() const;
   Instant takes_request_at() const override;
@@ -64,7 +67,8 @@ class Egress final : public wire::Outbox {
 
   wire::Outbox& outbox_;
   Budget budget_ = budget_for({});
-  double spent_ = 0;  // below 0 after answers
+  double spent_ = 0;     // below 0 after answers
+  uint64_t earned_ = 0;  // by requests, and not in the bucket
   Instant now_ = kLongAgo;
   Instant asked_ = kLongAgo;  // for data
   size_t wire_bytes_ = 0;

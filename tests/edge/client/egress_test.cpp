@@ -75,6 +75,23 @@ TEST(Egress, AClientThatIsServedMaySendLessThanOneThatSearchesOrSubmits) {
   EXPECT_LT(rate(true, true, false), rate(true, true, true));
 }
 
+TEST(Egress, WhatRequestsEarnIsKeptForRequests) {
+  CountingOutbox outbox;
+  Egress egress(outbox);
+  const auto sendable = [&](Type type) {
+    int count = 0;
+    while (passes(egress, type)) ++count;
+    return count;
+  };
+  egress.set_time(Instant{1s});
+  sendable(Type::request);
+  sendable(Type::watch);
+  egress.on_replies(11);
+  EXPECT_EQ(sendable(Type::watch), 3);
+  EXPECT_LE(egress.takes_request_at(), Instant{1s});
+  EXPECT_EQ(sendable(Type::request), 8);
+}
+
 TEST(Egress, WordOfARequestAndDataAreNotTakenForAnswersUnseen) {
   const auto is_answer = [](Type type, uint8_t direction) {
     const auto second = static_cast<uint8_t>(std::bit_cast<uint8_t>(type) | direction);
