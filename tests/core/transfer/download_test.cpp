@@ -233,6 +233,14 @@ TEST_F(Downloading, AServersOwnStripeAndOneThatItIsAskedForGoUpstream) {
   EXPECT_EQ(all_asked_of(all[1]), 0);
 }
 
+TEST_F(Downloading, AServersOwnStripeFindsAnIdleRelay) {
+  gather_a_herd().queue = 1500ms;
+  suppliers.serves = true;
+  suppliers.stripe = stripe_segments(1);
+  for (int i = 0; i < 7; ++i) add_relay(Manner::honest, 100ms);
+  EXPECT_TRUE(run_for(1s));
+}
+
 TEST_F(Downloading, AnOwnerThatLiesIsNamedAndNotAskedAgain) {
   const Supplier& relay = gather_a_herd();
   all[4].manner = Manner::tampering;

@@ -123,8 +123,10 @@ bool Download::should_move(const Flight& flight, Instant now) const {
     if (now < ready_at(other) && !lapsed) return false;
     // One hold is no better than another.
     if (other.source->neighbour && (flight.segments & ~other.holds) != 0 && promised) return lapsed;
+    // A stripe is one request, so only a move can find an idle relay for it.
+    const Duration its_guess = striped_ ? guess * other.lot / 256 : guess;
     const Duration cost =
-        cost_of(other, guess, promised ? flight.acknowledged : now - kReportLife, now);
+        cost_of(other, its_guess, promised ? flight.acknowledged : now - kReportLife, now);
     const bool queued = promised && !is_held(flight);
     return lapsed ||
            2 * cost + (queued ? std::min(kLeastGain * (1 + moves_), kMostGain) : 0s) < staying;
