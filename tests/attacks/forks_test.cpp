@@ -99,6 +99,35 @@ TEST_F(Forks, ANodesDeepBranchIsTakenAlthoughItsFirstOfferComesLate) {
   EXPECT_TRUE(world.run_until([&] { return pool.tip() == branch.back(); }, 20s));
 }
 
+TEST_F(Forks, ALoserThatWasGivenUpIsFetchedWhenItsBranchWins) {
+  const Block& fork = publish(mine());
+  const Block& winner = publish(mine_on(fork));
+  const Block& loser = mine_on(fork);
+  {
+    const auto split = separate(only(0), relays());
+    const auto choked = apply({block_bodies(relays(), only(node.host()))});
+    pool.submit(loser, {.first = {0}, .only_first = true});
+    ASSERT_TRUE(world.run_until([&] { return node.client().headers().find(loser.hash); }, 3s));
+    pool.stop(false);
+    world.relay(0).kill();
+    world.relay(0).harm_disk(DiskFault::old);
+    world.run_for(1s);
+  }
+  world.relay(0).start();
+  pool.start();
+  world.run_for(5s);
+  for (const Block* block : world.blocks.mine_branch(winner, wire::kForkWindow + 5))
+    publish(*block);
+  world.run_for(15s);
+  ASSERT_FALSE(node.holds(loser));
+
+  const auto branch = world.blocks.mine_branch(loser, wire::kForkWindow + 6);
+  pool.submit(loser);
+  for (const Block* block : branch) pool.submit(*block);
+  ASSERT_TRUE(world.run_until([&] { return node.tip() == branch.back(); }, 20s));
+  EXPECT_TRUE(world.run_until([&] { return node.holds(loser); }, 1s));
+}
+
 TEST_F(Forks, AVeryDeepBranchIsFetchedOnce) {
   const Block& fork = publish(mine());
   for (const Block* block : world.blocks.mine_branch(fork, 3 * wire::kForkWindow)) publish(*block);

@@ -161,6 +161,23 @@ bool Progress::rooted(const Entry& entry) const {
   return (found != marks_.end() && found->second.rooted) || below_complete(entry);
 }
 
+// A side block that no relay had may be there now that its branch wins.
+std::vector<const Entry*> Progress::owe_again(const Entry& tip) {
+  const auto leads_to = [](const Entry& entry, const Entry* end) {
+    return HeaderTree::ancestor(end, entry.height) == &entry;
+  };
+  std::vector<const Entry*> owed;
+  if (tip.work <= best_->work || leads_to(*best_, &tip)) return owed;
+  for (auto& [place, mark] : marks_) {
+    const Entry& entry = *mark.entry;
+    if (!mark.held && leads_to(entry, &tip) && !leads_to(entry, best_) && !below_complete(entry))
+      owed.push_back(&entry);
+    if (!owed.empty() && leads_to(*owed.front(), &entry)) mark.rooted = false;
+  }
+  for (const Entry* entry : owed) marks_.erase({entry->height, entry->hash});
+  return owed;
+}
+
 std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
   if (complete_ == nullptr) {
     if (is_new() && history_ > 0) history_below_ = entry.height;
@@ -177,7 +194,7 @@ std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
   } else if (entry.work > tip_->work && below_complete(entry) && entry.parent != nullptr) {
     lesser_tips_.insert(&entry);
   }
-  std::vector<const Entry*> hidden;
+  std::vector<const Entry*> hidden = owe_again(entry);
   if (std::exchange(tip_heard_, true)) return hidden;
   settle(marks_.begin());
   for (const auto& [place, mark] : marks_) {

@@ -64,6 +64,7 @@ class Progress {
   void write(Memory& memory, size_t most_held) const;
   bool below_complete(const ledger::Entry& entry) const;
   bool rooted(const ledger::Entry& entry) const;
+  std::vector<const ledger::Entry*> owe_again(const ledger::Entry& tip);
   void mark(const ledger::Entry& entry, bool held, Instant now);
   void settle(Marks::iterator from);
   void complete_to(const ledger::Entry& entry);
