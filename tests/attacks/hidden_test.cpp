@@ -136,6 +136,26 @@ TEST_F(Hidden, APublicAddressThatBeginsLateIsNotFreshAboveAGap) {
   EXPECT_TRUE(hider.holds(second));
 }
 
+TEST_F(Hidden, AGapBelowThePublicAddressesFirstTipOutlastsARestart) {
+  hider.stop(false);
+  auto cut = hijack();
+  hider.start();
+  ASSERT_TRUE(becomes(hider, Status::fresh, 5s));
+  const auto down = separate(only(line(0).host()) | only(line(1).host()), others());
+  auto choked = apply({block_bodies(others(), only(hider.host()))});
+  const Block& first = mine();
+  const Block& second = mine_on(first);
+  pool.submit(first);
+  pool.submit(second);
+  world.run_for(1s);
+  cut.lift();
+  ASSERT_TRUE(world.run_until([&] { return hider.client().headers().find(second.hash); }, 5s));
+  hider.stop();
+  choked.lift();
+  hider.start();
+  EXPECT_TRUE(world.run_until([&] { return hider.holds(first) && hider.holds(second); }, 5s));
+}
+
 TEST_F(Hidden, AfterARestartInAHijackItStillKnowsItsNeighbours) {
   const Block& before = publish(mine());
   const auto cut = hijack();

@@ -120,10 +120,10 @@ void JointChain::on_unavailable(const Entry& entry) {
   if (requested_.erase(entry.hash) > 0 && found != nullptr) listener_.on_unavailable(*found);
 }
 
-std::vector<const Entry*> JointChain::missing() const {
+std::vector<const Entry*> JointChain::missing_up_to(const Entry& top) const {
   std::vector<const Entry*> blocks;
-  for (const Entry* at = &tip(); floor_ && at->parent != nullptr && !had_before(*at) &&
-                                 at->height + wire::kForkWindow > tip().height;
+  for (const Entry* at = &top; floor_ && at->parent != nullptr && !had_before(*at) &&
+                               at->height + wire::kForkWindow > top.height;
        at = at->parent) {
     if (!had_.contains({at->height, at->hash})) blocks.push_back(at);
   }
@@ -134,6 +134,13 @@ Memory JointChain::memory() const {
   Memory memory = own_.memory();
   if (tip().parent != nullptr) memory.tip = tip_;
   memory.confirmed_work = std::max(memory.confirmed_work, tip_work_);
+  // The public client takes all below its first tip for old, though the user may be owed some.
+  const Entry* complete = memory.complete ? tree_.find(*memory.complete) : &tip();
+  if (const auto gaps = missing_up_to(complete != nullptr ? *complete : *tree_.root());
+      !gaps.empty()) {
+    memory.complete = gaps.back()->header.parent;
+    memory.owed_from = std::min(memory.owed_from.value_or(UINT32_MAX), gaps.back()->height);
+  }
   const std::set<ledger::Hash> listed(memory.held.begin(), memory.held.end());
   for (const auto& [height, hash] : std::views::reverse(had_)) {
     if (memory.held.size() >= Memory::kMostHeld) break;

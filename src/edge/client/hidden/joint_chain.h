@@ -31,7 +31,7 @@ class JointChain {
 
   // The tip's recent ancestors that the user is owed and has not had, highest first. A client that
   // heard its first tip after them does not fetch them by itself.
-  std::vector<const ledger::Entry*> missing() const;
+  std::vector<const ledger::Entry*> missing() const { return missing_up_to(tip()); }
 
   const ledger::HeaderTree& headers() const { return tree_; }
   // The root, if the tip is not in the tree.
@@ -44,6 +44,7 @@ class JointChain {
   const ledger::Entry* add(const ledger::Entry& entry);
   const ledger::Entry& joined(const Client& from, const ledger::Entry& entry);
   void take_root_of(const ledger::HeaderTree& tree);
+  std::vector<const ledger::Entry*> missing_up_to(const ledger::Entry& top) const;
   bool had_before(const ledger::Entry& entry) const;
 
   const Client& own_;
