@@ -156,6 +156,23 @@ TEST_F(Hidden, AGapBelowThePublicAddressesFirstTipOutlastsARestart) {
   EXPECT_TRUE(world.run_until([&] { return hider.holds(first) && hider.holds(second); }, 5s));
 }
 
+// The hidden addresses reach only a relay that is cut off from the block.
+TEST_F(Hidden, ATipThatOnlyThePublicAddressHearsOfMustComeThoughThatCannotConnectIt) {
+  const Hosts lines = only(line(0).host()) | only(line(1).host());
+  auto cut = hijack();
+  const Block& parent = mine();
+  pool.submit(parent);
+  ASSERT_TRUE(arrives(parent, 5s));
+  const auto split = separate(only(0), relays());
+  const auto apart =
+      separate(lines | only(server.host()) | only(node.host()), only(0) | only(hider.host()));
+  const auto away = separate(only(pool.host()), others() & ~only(0));
+  const auto mute = apply({sim::cut(only(hider.host()), others())});
+  cut.lift();
+  pool.submit(mine_on(parent));
+  EXPECT_TRUE(becomes(hider, Status::stale, kStaleDeadline + 200ms));
+}
+
 TEST_F(Hidden, AfterARestartInAHijackItStillKnowsItsNeighbours) {
   const Block& before = publish(mine());
   const auto cut = hijack();

@@ -84,7 +84,6 @@ std::optional<ledger::Header> Freshness::overdue_tip(Instant now) const {
   return std::nullopt;
 }
 
-// Of a header that proves more work than the client holds. kNever if there is none.
 Instant Freshness::first_heard_of_more() const {
   Instant first = kNever;
   for (const Relay& relay : relays_) {

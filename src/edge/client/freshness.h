@@ -45,6 +45,8 @@ class Freshness {
   std::optional<Status> status() const { return status_; }
   // A relay has announced a tip with more work than this, whose header does not connect.
   bool doubts_a_tip(const ledger::Work& work) const;
+  // Of a header that proves more work than the client holds. kNever if there is none.
+  Instant first_heard_of_more() const;
   // A tip whose lateness is what keeps a relay that answers from making the client fresh.
   std::optional<ledger::Header> overdue_tip(Instant now) const;
   // As of the last update(): until then a relay that hears half of the roster is in reach, and
@@ -77,8 +79,6 @@ class Freshness {
     void prove(const ledger::Work& work, const Until& until);
     Until current(const ledger::Work& held) const;
   };
-
-  Instant first_heard_of_more() const;
 
   const ledger::HeaderTree& tree_;
   std::vector<Relay> relays_;

@@ -1,10 +1,10 @@
 #include "client/hidden/joined_client.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
+#include "client/freshness.h"
 #include "wire/entropy.h"
+#include "wire/nonce_tree.h"
 
 namespace tessera::client {
 
@@ -26,7 +26,6 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   Instant due;
   wire::Endpoint address{};
   bool exposed = false;
-  ledger::Work announced_work;
   ledger::Work filled_work;  // of the tip below which it was last asked to fill gaps
 
  private:
@@ -46,7 +45,6 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     if (chain() != nullptr) chain()->on_header(entry);
   }
   void on_tip_announced(const Entry& entry) override {
-    announced_work = entry.work;
     if (chain() != nullptr) chain()->on_tip_announced(*client, entry);
   }
   void on_block(const ledger::BlockPtr& block, const Entry& entry) override {
@@ -84,6 +82,11 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   }
   void on_announcement(const wire::Announcement& announcement) override {
     (is_public() ? joined_.listener_ : keeper_).on_announcement(announcement);
+    const wire::Holdings& holdings = announcement.holdings;
+    if (joined_.heard_) {
+      joined_.heard_->on_announced(announcement.relay, holdings.tip.header, holdings.work,
+                                   joined_.now_);
+    }
     joined_.handover_.on_announcement(announcement, joined_.now_);
   }
   void on_delivered(const ledger::Hash& block) override {
@@ -130,6 +133,7 @@ JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, w
                           member, *address.assembler, member, start);
   }
   chain_.emplace(*first.client, options, listener);
+  heard_ = std::make_unique<Freshness>(chain_->headers(), wire::kMaxRelays, now);
 }
 
 JoinedClient::~JoinedClient() = default;
@@ -160,9 +164,9 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
   hand_over(now);
   fill_gaps(now);
   const Instant next = advance_members();
-  review_status();
+  const Instant review_at = review_status(now);
   review_route();
-  return std::min(next, handover_.deadline(now));
+  return std::min({next, review_at, handover_.deadline(now)});
 }
 
 void JoinedClient::hand_over(Instant now) {
@@ -193,31 +197,29 @@ void JoinedClient::fill_gaps(Instant now) {
   for (const Entry* block : chain_->missing()) (*member)->wake().fetch(block->hash);
 }
 
-// The best of the clients', unless one has waited in vain for a tip that the user lacks.
-void JoinedClient::review_status() {
+// The best of the clients', but none is better than stale while the user lacks a block that is
+// overdue, or one below that client's tip, of which a client that began late knows nothing.
+Instant JoinedClient::review_status(Instant now) {
+  heard_->update(chain_->work(), now);
+  const Instant heard = heard_->first_heard_of_more();
+  const Instant overdue_at = heard == kNever ? kNever : heard + wire::kWordLife;
   const std::vector<const Entry*> missing = chain_->missing();
   std::optional<Diagnosis> best;
   for (const auto& member : members_) {
     std::optional<Diagnosis> its = member->client->diagnosis();
     if (!its) continue;
-    if (its->status == Status::stale && member->announced_work > chain_->work()) {
-      best = std::move(its);
-      break;
-    }
-    // A client that began late does not know what the user lacks below its first tip.
-    if (its->status != Status::stale && !missing.empty() &&
-        member->client->tip().work > missing.back()->work) {
-      its = Diagnosis{
-          Status::stale, Reason::block_overdue,
-          fmt::format("block {}: {}", missing.back()->hash.hex(), explain(Reason::block_overdue))};
-    }
+    const bool above_a_gap = !missing.empty() && member->client->tip().work > missing.back()->work;
+    if (its->status != Status::stale && (above_a_gap || now >= overdue_at))
+      its = {Status::stale, Reason::block_overdue, std::string(explain(Reason::block_overdue))};
     if (best ? its->status < best->status : member == members_[0] || its->status == Status::fresh)
       best = std::move(its);
   }
-  if (!best || best == diagnosis_) return;
-  const std::optional<Diagnosis> before = std::exchange(diagnosis_, best);
-  listener_.on_diagnosis(*best);
-  if (!before || before->status != best->status) listener_.on_status(best->status);
+  if (best && best != diagnosis_) {
+    const std::optional<Diagnosis> before = std::exchange(diagnosis_, best);
+    listener_.on_diagnosis(*best);
+    if (!before || before->status != best->status) listener_.on_status(best->status);
+  }
+  return now < overdue_at ? overdue_at : kNever;
 }
 
 void JoinedClient::review_route() {

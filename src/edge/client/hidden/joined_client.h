@@ -22,6 +22,8 @@
 
 namespace tessera::client {
 
+class Freshness;
+
 struct HiddenAddress {
   wire::Endpoint local{};
   // Both must outlive the client. The assembler must know none of the pool's transactions.
@@ -70,7 +72,7 @@ class JoinedClient {
   class Member;
 
   Member& fetcher();
-  void review_status();
+  Instant review_status(Instant now);
   void review_route();
   void hand_over(Instant now);
   void fill_gaps(Instant now);
@@ -79,6 +81,8 @@ class JoinedClient {
   size_t public_locals_;
   std::vector<std::unique_ptr<Member>> members_;  // the public one first
   std::optional<JointChain> chain_;               // only with hidden addresses
+  // The tips that any of them has heard of. One may lack the header to which another's connects.
+  std::unique_ptr<Freshness> heard_;
   Handover handover_{listener_};
   Instant now_;
   std::optional<Diagnosis> diagnosis_;
