@@ -112,6 +112,58 @@ TEST_F(Chains, PassOnNoTipWithoutWorkThoughARelayHasSignedIt) {
   world.run_for(3s);
 }
 
+TEST_F(Chains, AServerListsTheParentOfASideBlockBeforeItHasIt) {
+  const Block& fork = world.blocks.best();
+  for (const Block* block : world.blocks.mine_branch(fork, 3)) publish(*block);
+  const Hosts first = only(servers.front()->host());
+  const auto attack = separate(only(node.host()), ~first);
+  const auto choked = apply({{~first, first, Harm::impairs,
+                              [](const Packet& packet) { return packet.bytes.size() < 1200; }}});
+  auto apart = separate(first, only(node.host()));
+  const Block& large = mine({.parent = fork.hash, .bytes = kBlockBytes});
+  const Block& small = mine({.parent = large.hash});
+  for (const Block* block : {&large, &small}) pool.submit(*block);
+  ASSERT_TRUE(world.run_until([&] { return servers.front()->holds(small); }, 5s));
+  world.run_for(2s);
+  apart.lift();
+  EXPECT_TRUE(world.run_until([&] { return node.holds(small); }, kClientDeadline));
+}
+
+TEST_F(Chains, ATipThatAServerCouldNotConnectIsTakenAsSoonAsItHasIt) {
+  const Hosts first = only(servers.front()->host()), leaf = only(node.host());
+  const auto attack = separate(leaf, ~first), alone = separate(first, ~(relays() | leaf));
+  auto away = separate(first, relays());
+  const auto branch = world.blocks.mine_branch(world.blocks.best(), 3);
+  for (const Block* block : branch) pool.submit(*block);
+  world.run_for(2s);
+  auto choked = apply({{relays(), first, Harm::impairs, [](const Packet& packet) {
+                          return wire::type_of(packet.bytes) != wire::Type::headers;
+                        }}});
+  away.lift();
+  world.run_for(14s);
+  choked.lift();
+  ASSERT_TRUE(world.run_until([&] { return servers.front()->tip() == branch.back(); }, 5s));
+  EXPECT_TRUE(world.run_until([&] { return node.tip() == branch.back(); }, 2s));
+}
+
+TEST_F(Chains, APollFindsTheTipOfARelayWithLessWork) {
+  const Hosts first = only(servers.front()->host()), leaf = only(node.host());
+  const Block& fork = world.blocks.best();
+  const auto split = separate(only(0), relays()), attack = separate(leaf, ~first);
+  const auto away = separate(only(0), world.client_hosts() & ~(first | only(pool.host())));
+  const auto kept = apply({block_bodies(first, relays())});
+  const auto apart = separate(only(pool.host()), ~only(0));
+  for (const Block* block : world.blocks.mine_branch(fork, 2)) servers.back()->submit(*block);
+  world.run_for(5s);
+  auto lost = separate(first, leaf);
+  const Block& loser = mine_on(fork);
+  pool.submit(loser);
+  ASSERT_TRUE(world.run_until([&] { return servers.front()->holds(loser); }, 2s));
+  world.run_for(300ms);
+  lost.lift();
+  EXPECT_TRUE(world.run_until([&] { return node.holds(loser); }, kClientDeadline));
+}
+
 // Polls are answered all the while, so nobody has lost the relays.
 TEST_F(Chains, CarryBlocksPastAnAttackerWhoDropsOnlyTheirBytes) {
   const auto line = line_up(), attack = apply(both_ways(block_bodies(stranded(), relays())));

@@ -54,7 +54,10 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
   // It passes on each relay's word. One that is behind must not end the search for another's tip.
   neighbour.told_work = std::max(neighbour.told_work, holdings.work);
   if (holdings.work < neighbour.told_work && settled(blocks_of(holdings))) return news;
-  setup_.tracker.on_holdings(neighbour.holder(), holdings, {}, now);
+  // They are news again once it has the tip, since until then it may have lacked the headers too.
+  wire::Holdings its = holdings;
+  its.inventory += have.segments == transfer::kAllSegments ? 0 : 1;
+  setup_.tracker.on_holdings(neighbour.holder(), its, {}, now);
   if (const ledger::Entry* entry = setup_.tracker.fetchable(holdings.tip)) {
     setup_.fetcher.fetch_from_relay(holdings.tip, entry->hash, source, {.segments = have.segments},
                                     setup_.tracker.urgent(*entry), now);

@@ -64,14 +64,14 @@ bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived)
 }
 
 bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now) {
-  // Only headers that a relay has stood for are passed down. Watchers are told of a tip before
+  // Only headers that a relay has stood for are passed down. Others are told of a block before
   // this client has its parents, and must be able to connect it.
   const auto listed = [&](const ledger::Entry& entry) {
     const auto leads_to = [&](const ledger::Entry& tip) {
       return ledger::HeaderTree::ancestor(&tip, entry.height) == &entry;
     };
-    return stock.holds(entry.hash) || leads_to(setup_.host.tip()) ||
-           leads_to(setup_.tracker.best_tip());
+    return leads_to(setup_.host.tip()) || leads_to(setup_.tracker.best_tip()) ||
+           stock.holds_at_or_above(entry);
   };
   return wire::dispatch(
       sealed, [&](const wire::Request& request) { requests.on_request(channel, request, now); },

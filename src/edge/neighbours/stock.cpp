@@ -15,6 +15,13 @@ void Stock::add(const ledger::BlockPtr& block, const ledger::Entry& entry) {
   }
 }
 
+bool Stock::holds_at_or_above(const ledger::Entry& entry) const {
+  return std::ranges::any_of(held_, [&](const auto& held) {
+    return held.second.height >= entry.height &&
+           ledger::HeaderTree::ancestor(setup_.tree.find(held.first), entry.height) == &entry;
+  });
+}
+
 bool Stock::just_below_tip(const ledger::Entry& entry) const {
   const ledger::Entry& tip = setup_.host.tip();
   return entry.height < tip.height && entry.height + kFetchedDepth > tip.height &&

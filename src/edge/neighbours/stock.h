@@ -16,6 +16,8 @@ class Stock {
 
   void add(const ledger::BlockPtr& block, const ledger::Entry& entry);
   bool holds(const ledger::Hash& hash) const { return held_.contains(hash); }
+  // That block, or one that descends from it.
+  bool holds_at_or_above(const ledger::Entry& entry) const;
   // Whether to fetch it although the client itself has no need of it.
   bool wants(const ledger::Entry& entry) const;
   // A neighbour lacks it. It is fetched if it lies just below the tip, since a server that has

@@ -84,7 +84,11 @@ void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, Instan
   subscribe(channel, watch, now);
   channel.send(wire::Watching{watch.nonce});
   for (const Item& item : items_) {
-    if (wants(watch.interest, item) && item.work >= watch.work &&
+    // The tip of a relay that is cut off from the others may be a race's loser.
+    const ledger::Entry* tip = setup_.tree.find(item.tip);
+    const bool lost =
+        tip != nullptr && ledger::HeaderTree::ancestor(&setup_.host.tip(), tip->height) != tip;
+    if (wants(watch.interest, item) && (item.work >= watch.work || lost) &&
         std::ranges::count(watch.settled, item.mark) == 0) {
       channel.send(have_of(item));
     }
