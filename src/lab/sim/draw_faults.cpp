@@ -8,7 +8,12 @@ namespace tessera::sim {
 namespace {
 
 // A drawn run has no more.
-uint64_t first_hosts(const Hosts& hosts) { return (hosts & Hosts(UINT32_MAX)).to_ullong(); }
+std::string names_of(const Hosts& hosts, const Network& network) {
+  std::string names;
+  for (HostId host = 0; host < network.hosts(); ++host)
+    if (hosts[host]) names += " " + network.name(host);
+  return names;
+}
 
 class FaultDraw {
  public:
@@ -75,8 +80,8 @@ class FaultDraw {
         kind,
         [&world = world_, kind, make, ids] {
           for (const Tap& tap : make()) {
-            world.trace.event("{} begins: hosts {:b} to {:b}", kind, first_hosts(tap.from),
-                              first_hosts(tap.to));
+            world.trace.event("{} begins:{} to{}", kind, names_of(tap.from, world.network),
+                              names_of(tap.to, world.network));
             ids->push_back(world.network.add_tap(tap));
           }
         },
