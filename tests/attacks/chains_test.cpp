@@ -112,6 +112,31 @@ TEST_F(Chains, PassOnNoTipWithoutWorkThoughARelayHasSignedIt) {
   world.run_for(3s);
 }
 
+// The servers hold the requests for it, and never get the bytes.
+TEST_F(Chains, ALargeTipThatIsWithheldLeavesTheLinkToTheBlocksBelow) {
+  world.add_client({.line = {.down_mbit = 20}}).start();
+  world.run_for(10s);
+  const auto attack = hijack();
+  world.run_for(5s);
+  const auto rivals = world.blocks.mine_branch(world.blocks.best(), 2, kBlockBytes);
+  const Block& loser = mine_on(*world.blocks.find(rivals.front()->header.parent));
+  for (const Block* block : rivals) {
+    servers.front()->submit(*block);
+    ASSERT_TRUE(arrives(*block, kClientDeadline));
+  }
+  const Block& withheld = mine_on(*rivals.back());
+  const auto lie = apply({lying_relay(world, 0, [&](wire::Holdings& holdings) {
+    holdings.tip = transfer::PreparedBlock(withheld.block).info();
+    holdings.tip.body_bytes = 4'000'000;
+    holdings.tip.sketch_bytes = 0;
+    holdings.height = withheld.height;
+    holdings.work = withheld.work;
+  })});
+  world.run_for(3s);
+  servers.front()->submit(loser);
+  EXPECT_TRUE(arrives(loser, kClientDeadline));
+}
+
 TEST_F(Chains, AServerListsTheParentOfASideBlockBeforeItHasIt) {
   const Block& fork = world.blocks.best();
   for (const Block* block : world.blocks.mine_branch(fork, 3)) publish(*block);
@@ -162,6 +187,21 @@ TEST_F(Chains, APollFindsTheTipOfARelayWithLessWork) {
   world.run_for(300ms);
   lost.lift();
   EXPECT_TRUE(world.run_until([&] { return node.holds(loser); }, kClientDeadline));
+}
+
+// The guide has the relays' word and not their bytes, and what the other server tells is lost.
+TEST_F(Chains, AHoldThatRunsOutSendsAClientToOtherNeighbours) {
+  const Hosts guide = only(servers[0]->host()), other = only(servers[1]->host());
+  world.network.link(node.host(), servers[1]->host()).delay = 50ms;
+  const auto attack = separate(only(node.host()), ~(guide | other));
+  const auto choked = apply({block_bodies(~guide, guide)});
+  const auto untold = apply({{other, only(node.host()), Harm::none, [](const Packet& packet) {
+                                return wire::type_of(packet.bytes) != wire::Type::have;
+                              }}});
+  world.run_for(10s);
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, kClientDeadline));
 }
 
 // Polls are answered all the while, so nobody has lost the relays.

@@ -97,6 +97,24 @@ TEST_P(FarHolder, IsAskedThoughSevenNearerRelaysLackTheBlock) {
   pool.submit(block, {.first = {0}, .only_first = true});
   EXPECT_TRUE(world.run_until([&] { return client.holds(block); }, kClientDeadline));
 }
+
+// The near ones answer every poll, so their paths look better than one that has just been cut.
+TEST_P(FarHolder, IsAskedThoughItWasSilentAndNearerRelaysSendNoBytes) {
+  ClientHost& client = world.add_client();
+  for (const RelayHost& relay : world.relays) {
+    world.network.link(client.host(), relay.id()).delay =
+        relay.id() == 0 ? kRoundTrip / 2 : GetParam() * 1ms;
+  }
+  client.start();
+  world.run_for(3s);
+  auto outage = separate(only(client.host()), relays());
+  const auto attack = apply({block_bodies(relays() & ~only(0), only(client.host()))});
+  const auto missed = world.blocks.mine_branch(world.blocks.best(), 3, 1000);
+  for (const Block* block : missed) pool.submit(*block);
+  world.run_for(4s);
+  outage.lift();
+  EXPECT_TRUE(world.run_until([&] { return client.tip() == missed.back(); }, kClientDeadline));
+}
 INSTANTIATE_TEST_SUITE_P(AtEachDistance, FarHolder, testing::Values(5, 20, 40, 60));
 
 class FalseSize : public Story, public testing::WithParamInterface<std::tuple<size_t, double>> {

@@ -37,13 +37,32 @@ Download::Feed& Download::feed_of(const SourcePtr& source) {
       Feed{.source = source, .lot = static_cast<uint8_t>(lot), .lied = source->lied});
 }
 
+// Its turn is next, and does not wait for requests that will probably come to nothing too.
+void Download::take_hope(Feed& feed, Instant now) {
+  feed.last_claim = now;
+  went_by_turn_ = false;
+  for (size_t i = flights_.size(); next_in_turn(kAllSegments, now) == &feed && i-- > 0;) {
+    const Flight& flight = flights_[i];
+    if (!flight.answered && !flight.pushed && flight.feed != id_of(feed)) withdraw(i, now);
+  }
+}
+
+bool Download::in_doubt() const {
+  const auto is_sound = [&](const Feed& feed) {
+    return feed.claimed && !feed.lied && feed.doubts < 2 && !is_stuck_at(feed);
+  };
+  return contradicted() || unanswered() || std::ranges::none_of(feeds_, is_sound);
+}
+
 void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   Feed& feed = feed_of(source);
   if (!std::exchange(feed.claimed, true) || (claim.segments & ~feed.holds) != 0) {
     feed.not_before = kLongAgo;
     if (suspect_ == 0) feed.doubts = 0;
   }
+  const bool claims_more = (claim.segments & ~feed.holds) != 0;
   feed.holds |= claim.segments;
+  if (claims_more) take_hope(feed, now);
   feed.archive |= claim.archive;
   if (claim.push_token != 0) push_due_ = kLongAgo;
   if (claim.push_token == 0 || feed.push_token != 0 || feed.lied) return;

@@ -17,6 +17,9 @@
 //    the liar. A liar is asked again only when all others would take a second longer.
 // 6. What a supplier has lost of a reply is asked of it again, and reported as lost. A small
 //    last request to an idle relay then has a spare, which never queues and is not kept track of.
+// 7. A request whose hold has run out takes none of the link's window, since the block may be a
+//    lie. Its neighbour is asked for no more until that has the bytes.
+// 8. While nothing comes, every other request goes to the sources by turns, whatever they cost.
 //
 // Invariants: no byte is in two flights; a feed's and a link's bytes in flight are the sums
 // over the flights. requests.cpp has rules 2 to 4, and replies.cpp the others.
@@ -86,6 +89,8 @@ class Download {
   bool contradicted() const { return contradicted_; }
   // Its last requests have brought nothing, not even word of a queue.
   bool unanswered() const { return futile_requests_ > 1; }
+  // Or all who have claimed it have lied, sent next to nothing, or let a hold run out.
+  bool in_doubt() const;
 
   bool needs_whole_body() const { return assembly_.needs_whole_body(); }
   ByteView body() { return assembly_.body(); }
@@ -107,6 +112,7 @@ class Download {
     uint64_t push_token = 0;
     Instant not_before = kLongAgo;
     Instant asked = kLongAgo;
+    Instant last_claim = kLongAgo;  // of more than it had claimed before
     uint32_t bytes_due = 0;
     uint32_t lost = 0;  // datagrams, not yet reported
     Segments holds = 0;
@@ -138,6 +144,7 @@ class Download {
     bool pushed = false;
     bool of_owner = false;
     bool answered = false;  // since it was last sent
+    bool overdue = false;   // A hold of it has run out.
     uint32_t bytes = 0;
     uint32_t bytes_due = 0;
     uint32_t datagrams = 0;
@@ -163,10 +170,12 @@ class Download {
     Feed* feed = nullptr;
     Segments segments = 0;
     bool of_owner = false;
+    bool by_turn = false;
   };
 
   Feed& feed_of(const SourcePtr& source);
   FeedId id_of(const Feed& feed) const { return static_cast<FeedId>(&feed - feeds_.data()); }
+  void take_hope(Feed& feed, Instant now);
   void on_failure(const Assembly::Failure& failure, Instant now);
   void on_done();
 
@@ -188,6 +197,8 @@ class Download {
   Instant ready_at(const Feed& feed) const;
   Segments offered_by(const Feed& feed) const;
   bool is_held(const Flight& flight) const;
+  bool is_stuck_at(const Feed& feed) const;
+  const Feed* next_in_turn(Segments segments, Instant now) const;
   bool should_move(const Flight& flight, Instant now) const;
   Duration hold_time() const;
   const SourcePtr* owner_of(Segments stripe, Instant now, const Source* but = nullptr) const;
@@ -216,7 +227,8 @@ class Download {
   uint32_t futile_requests_ = 0;  // since the last new byte
   bool contradicted_ = false;
   bool lost_some_ = false;
-  bool answered_ = false;  // Data or a promise has come.
+  bool answered_ = false;      // Data or a promise has come.
+  bool went_by_turn_ = false;  // The last request did.
   uint32_t failed_checks_ = 0;
   uint32_t moves_ = 0;  // from one queue to another
 

@@ -290,8 +290,11 @@ void Download::on_deadline(size_t index, Instant now) {
   PathEstimator& path = feed.source->path;
   ++counters_.timeouts;
   lost_some_ = true;
+  flight.overdue |= flight.answered && is_held(flight);
+  if (flight.overdue) expect_at_most(flight, 0);
   // Otherwise the path works, and has lost one datagram.
-  if (!flight.answered && feed.source->reported < flight.sent + path.rtt() / 2) {
+  if (!flight.answered &&
+      (flight.retry.times() > 1 || feed.source->reported < flight.sent + path.rtt() / 2)) {
     ++futile_requests_;
     // Or two near sources that bring nothing would take turns, and a far one never be asked.
     if (unanswered()) feed.doubt();

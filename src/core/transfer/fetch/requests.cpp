@@ -39,6 +39,8 @@ constexpr int kLeadOfTheSilent = 2;
 constexpr Duration kWaitOfAStanding = 20ms;
 constexpr Duration kMostOwnersWait = 60ms;
 constexpr uint32_t kMostSpareDatagrams = 6;
+// Fewer in a row are bad luck, or a full port.
+constexpr uint32_t kFutileBeforeTurns = 3;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
 // Less than one train is not worth eight requests.
 constexpr uint32_t kLeastStriped = wire::kTrainPieces * wire::kPieceBytes;
@@ -107,8 +109,34 @@ bool Download::is_held(const Flight& flight) const {
   return feed.source->neighbour && (flight.segments & ~feed.holds) != 0;
 }
 
+bool Download::is_stuck_at(const Feed& feed) const {
+  return std::ranges::any_of(flights_, [&](const Flight& flight) {
+    return flight.overdue && flight.feed == id_of(feed) && is_held(flight);
+  });
+}
+
+// By cost alone, a few near sources that answer polls and bring nothing could be asked for ever.
+// First come those that have claimed or delivered something since they were asked, the latest
+// first, and then those that have waited longest. Null if the next request is to go by cost.
+const Download::Feed* Download::next_in_turn(Segments segments, Instant now) const {
+  if (futile_requests_ < kFutileBeforeTurns || went_by_turn_) return nullptr;
+  const auto place = [&](const Feed& feed) {
+    const Instant hope = std::max(feed.last_claim, feed.source->delivered);
+    return std::tuple(hope <= feed.asked, hope > feed.asked ? now - hope : feed.asked - now,
+                      feed.source->cost(now));
+  };
+  const Feed* next = nullptr;
+  for (const Feed& feed : feeds_) {
+    if ((offered_by(feed) & segments) == 0 || now < ready_at(feed)) continue;
+    if (next == nullptr || place(feed) < place(*next)) next = &feed;
+  }
+  return next;
+}
+
 bool Download::should_move(const Flight& flight, Instant now) const {
   const Feed& feed = feeds_[flight.feed];
+  if (const Feed* next = flight.answered ? nullptr : next_in_turn(flight.segments, now))
+    return next != &feed;
   const bool promised = flight.acknowledged != kNever;
   const Duration wait = promised ? flight.promised - flight.acknowledged : last_wait().value_or(0s);
   const bool broken = flight.promise_broken() || (promised && is_held(flight));
@@ -176,6 +204,9 @@ Duration Download::owners_wait() const {
 // When one relay has a queue, another may have as long a one, or few clients near it. Each receiver
 // guesses differently, so some go and see, and an even herd does not all move at once.
 Download::Choice Download::choose_upstream(Segments segments, Instant now, Instant& retry_at) {
+  if (const Feed* next = next_in_turn(segments, now))
+    return {&feeds_[id_of(*next)], static_cast<Segments>(offered_by(*next) & segments), false,
+            true};
   const Duration wait =
       suppliers_.first_in_line ? 0s : std::min(last_wait().value_or(0s), kLongestGuess);
   Choice best;
@@ -298,6 +329,7 @@ void Download::start_flight(const Choice& choice, uint32_t bytes, Instant now) {
         (other.segments & suspect_ & choice.segments) != 0)
       withdraw(i, now);
   }
+  went_by_turn_ = choice.by_turn;
   if (feed.token == 0) {
     const std::array<uint64_t, 3> salt{Reader(hash_.bytes).get<uint64_t>(), source.channel.counter,
                                        feeds_.size() << 32 | id_of(feed)};
@@ -360,6 +392,7 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     Instant retry_at = kNever;
     const Choice choice = choose(now, retry_at);
     if (choice.feed == nullptr) return retry_at;
+    if (is_stuck_at(*choice.feed)) return kNever;
     const Source& source = *choice.feed->source;
     const Link& link = *source.link;
     const uint32_t fitting =

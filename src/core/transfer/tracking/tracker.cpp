@@ -293,11 +293,11 @@ void Tracker::order_downloads() {
   fetcher_.sort_by([&](const Fetcher::Job& job) {
     const Download& download = *job.download;
     if (starting && download.hash() == best_tip_->hash) return 0;
-    if (download.contradicted() && download.unanswered()) return 5;
+    if (download.unanswered()) return download.contradicted() ? 6 : 5;
     if (rival(job)) return 3;
     // Under overload each new tip would otherwise leave another block half done.
-    const bool sound = !download.contradicted() && !download.unanswered();
-    if (sound && download.bytes_received() > download.info().body_bytes / 4) return 0;
+    if (!download.contradicted() && download.bytes_received() > download.info().body_bytes / 4)
+      return 0;
     if (job.urgent) return 1;
     return is_old(*tree_.find(download.hash())) ? 4 : 2;
   });
@@ -315,12 +315,12 @@ Instant Tracker::survey_downloads(Instant now) {
       survey.state = State::waiting;
       next = std::min(next, now + kRetryLimit);
     }
-    if (download.contradicted() || download.unanswered()) survey.state = State::doubted;
+    if (download.in_doubt()) survey.state = State::doubted;
     survey.suspect |= download.contradicted() || download.fault() != ledger::BodyFault::none;
     // One that stands still may be of a false description, and must not keep others from starting.
     if (now < download.last_progress() + kRetryLimit) {
       survey.bytes += download.contradicted() ? 0 : download.info().body_bytes;
-      survey.moving |= download.bytes_received() > 0;
+      survey.moving |= download.bytes_received() > 0 && !download.in_doubt();
     }
     next = std::min(next, Fetcher::forgotten_at(job));
   }
