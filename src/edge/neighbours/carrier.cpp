@@ -6,11 +6,6 @@
 namespace tessera::neighbours {
 namespace {
 
-// Of the cap. At the default that is 7,000 polls a second.
-constexpr double kQuestionsPart = 0.05;
-constexpr double kUploadsPart = 0.5;
-// For each. At the default, one network can have 50 full blocks carried at once.
-constexpr double kDailyPart = 0.125;
 // One offer has faded to this after 9 s, in which the slowest blind push of a full block ends.
 constexpr double kLeastOffered = 0.01;
 constexpr wire::Network kPassedOn = wire::kIpv4Network << 1;
@@ -36,12 +31,8 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
   if (way.carriers >= wire::kMostCarriers) return false;
   const wire::Network network = wire::network_of(path.remote) | (way.carriers > 0 ? kPassedOn : 0);
   const bool upload = carried.is_upload();
-  Allowance& allowance = upload ? uploads_ : questions_;
-  const double part = port_.cap().rate() * (upload ? kUploadsPart : kQuestionsPart);
-  const double daily = static_cast<double>(port_.budget().limit()) * kDailyPart / to_seconds(24h);
-  if (!allowance.of_cap.within_share(network, part, now) ||
-      !allowance.of_day.within_share(network, daily, now))
-    return false;
+  const Ration ration = upload ? Ration::carried_upload : Ration::carried_question;
+  if (!port_.has_share(ration, network, now)) return false;
   if (upload && offers_.of(network, now) < kLeastOffered) return false;
   if (!upload) {
     const std::optional<wire::Sealed> sealed = wire::Sealed::split(carried.rest);
@@ -57,9 +48,7 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
 
   wire::DatagramBuffer buffer;
   const ByteView datagram = hop->is_relay ? carried.for_relay(buffer) : carried.for_carrier(buffer);
-  for (Usage* usage : {&allowance.of_cap, &allowance.of_day})
-    usage->charge(network, static_cast<double>(datagram.size() + transfer::framing_bytes(path)),
-                  now);
+  port_.charge(ration, network, datagram.size() + transfer::framing_bytes(path), now);
   port_.pass_on(hop->path, datagram);
   if (!upload) note_sender(path, now);
   return true;

@@ -3,9 +3,8 @@
 // 1. It sends only to a relay of the roster or to a neighbour of its own, never back, and no more
 //    bytes than came. It keeps no session, and cannot tell whether a seal is genuine. The relay
 //    can, and charges whoever sealed it, never the carrier.
-// 2. Questions have a twentieth of the cap, and uploads half; each an eighth of the day's bytes.
-//    Both are divided by network, and what a neighbour only passes on is not charged to what it
-//    sends for itself.
+// 2. Questions and uploads each have a ration of the port's. What a neighbour only passes on is not
+//    charged to what it sends for itself.
 // 3. Uploads are taken only from a network that has just offered a new block with real work.
 //
 // A flood from forged addresses can use up the questions' allowance, and nothing else.
@@ -33,11 +32,6 @@ class Carrier {
   static constexpr Duration kSenderLife = 10s;
   static constexpr Duration kMemory = 2s;
 
-  struct Allowance {
-    Usage of_cap{kMemory};
-    Usage of_day{1h};
-  };
-
   struct Sender {
     wire::Channel channel;
     Instant expires;
@@ -48,8 +42,6 @@ class Carrier {
 
   const Setup& setup_;
   ServingPort& port_;
-  Allowance questions_;
-  Allowance uploads_;
   Usage offers_{kMemory};
   Places<Sender> senders_{kMostSenders};
 };

@@ -7,16 +7,14 @@
 namespace tessera::neighbours {
 namespace {
 
-using Reply = ServingPort::Reply;
-
 // By then the question has been repeated.
 constexpr Duration kDenialLife = 10s;
 
-Reply reply_to(wire::Type question) {
+Ration ration_for(wire::Type question) {
   using enum wire::Type;
   const bool brief = question == request || question == request_status || question == watch ||
                      question == offer || question == describe;
-  return brief ? Reply::brief : Reply::listing;
+  return brief ? Ration::brief : Ration::listing;
 }
 
 }  // namespace
@@ -58,7 +56,7 @@ bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived)
     chain_.on_ask(*channel, ask, port.cap().rate(), arrived);
   });
   if (taken) return true;
-  port.ration(reply_to(sealed->type()), path, arrived,
+  port.ration(ration_for(sealed->type()), path, arrived,
               [&] { taken = answer(*channel, *sealed, arrived); });
   return taken;
 }
@@ -111,7 +109,7 @@ void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
   port.set_time(now);
   denied_.remove_if([&](Denial& asker) {
     if (asker.block != entry.hash) return false;
-    port.ration(Reply::brief, asker.channel.path, now,
+    port.ration(Ration::brief, asker.channel.path, now,
                 [&] { describe(asker.channel, {.blocks = {entry.hash}}); });
     return true;
   });

@@ -7,18 +7,19 @@ namespace {
 
 // A secret is good in its own tick and the two after it.
 constexpr Duration kTick = wire::kGreetingLife / 2;
-// Of the cap, for replies that a forged source can cause.
-constexpr double kGreetingPart = 0.02;
-// Those also take no more than would spend the day's rest in this time, which leaves 13% after a
-// whole day of them. A hundred a second are always answered.
+// Of the cap, by Ration. At the default, 7,000 polls a second can be carried.
+constexpr std::array kParts{0.02, 0.2, 0.1, 0.05, 0.5};
+// Of the day's bytes, for each kind that is carried. At the default, one network can have 50 full
+// blocks carried at once.
+constexpr double kCarriedPartOfADay = 0.125;
+// Greetings, which a forged source can cause, take no more than would spend the day's rest in this
+// time, which leaves 13% after a whole day of them. A hundred a second are always answered.
 constexpr Duration kGreetingsSpendIn = 12h;
 constexpr double kLeastGreetingRate = 10'000;
-// Of the cap.
-constexpr double kBriefPart = 0.2;
-constexpr double kListingPart = 0.1;
 // Far more than a queue holds. Only a cap too low for the watchers' news gets there.
 constexpr Duration kMostBacklog = 1s;
 
+bool is_carried(Ration kind) { return kind >= Ration::carried_question; }
 uint64_t tick_at(Instant now) { return now.time_since_epoch() / kTick; }
 
 }  // namespace
@@ -30,11 +31,24 @@ ServingPort::ServingPort(wire::Outbox& outbox, double mbit, DailyBudget budget,
       cap_(transfer::mbit_to_bytes_per_s(mbit), 1 / transfer::Port::kDeepestCut),
       budget_(std::move(budget)) {}
 
-double ServingPort::rate_of(Reply kind) const {
-  if (kind != Reply::greeting)
-    return cap_.rate() * (kind == Reply::brief ? kBriefPart : kListingPart);
+double ServingPort::rate_of(Ration kind) const {
+  const double part = cap_.rate() * kParts[static_cast<size_t>(kind)];
+  if (kind != Ration::greeting) return part;
   const double affordable = static_cast<double>(budget_.left()) / to_seconds(kGreetingsSpendIn);
-  return std::min(cap_.rate() * kGreetingPart, std::max(affordable, kLeastGreetingRate));
+  return std::min(part, std::max(affordable, kLeastGreetingRate));
+}
+
+bool ServingPort::has_share(Ration kind, wire::Network network, Instant now) const {
+  const Shares& shares = shares_[static_cast<size_t>(kind)];
+  const double daily = static_cast<double>(budget_.limit()) * kCarriedPartOfADay / to_seconds(24h);
+  return shares.of_cap.within_share(network, rate_of(kind), now) &&
+         (!is_carried(kind) || shares.of_day.within_share(network, daily, now));
+}
+
+void ServingPort::charge(Ration kind, wire::Network network, size_t bytes, Instant now) {
+  Shares& shares = shares_[static_cast<size_t>(kind)];
+  shares.of_cap.charge(network, static_cast<double>(bytes), now);
+  if (is_carried(kind)) shares.of_day.charge(network, static_cast<double>(bytes), now);
 }
 
 wire::Secret ServingPort::secret_for(const wire::Endpoint& address, uint64_t tick) const {
@@ -47,7 +61,7 @@ wire::Secret ServingPort::secret_for(const wire::Endpoint& address, uint64_t tic
 bool ServingPort::on_greet(const wire::Path& path, const wire::Greet& greet, bool proven,
                            Instant now) {
   const uint64_t before = sent_bytes_;
-  ration(proven ? Reply::brief : Reply::greeting, path, now, [&] {
+  ration(proven ? Ration::brief : Ration::greeting, path, now, [&] {
     const uint64_t tick = tick_at(now);
     const auto kbit = static_cast<uint32_t>(cap_.rate() / transfer::mbit_to_bytes_per_s(0.001));
     wire::DatagramBuffer buffer;

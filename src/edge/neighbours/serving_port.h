@@ -4,7 +4,7 @@
 // no more bytes than it sent. A session's secret follows from its holder's address and the time, so
 // using it is that proof. Checks go from cheapest to dearest: type, age, MAC, share.
 //
-// Replies other than block data are rationed by network, each kind within its own part of the cap.
+// All but block data is rationed by network, each kind within its own part of the cap.
 // So long answers cannot crowd out short ones, nor forged greetings either. All that leaves is
 // charged to the DailyBudget.
 #pragma once
@@ -17,10 +17,10 @@
 
 namespace tessera::neighbours {
 
+enum class Ration : uint8_t { greeting, brief, listing, carried_question, carried_upload };
+
 class ServingPort final : public wire::Outbox {
  public:
-  enum class Reply : uint8_t { greeting, brief, listing };
-
   ServingPort(wire::Outbox& outbox, double mbit, DailyBudget budget, const wire::Secret& secret);
   ServingPort(const ServingPort&) = delete;
 
@@ -31,16 +31,17 @@ class ServingPort final : public wire::Outbox {
   std::optional<wire::Channel> open(const wire::Path& path, const wire::Sealed& sealed,
                                     Instant now);
 
+  bool has_share(Ration kind, wire::Network network, Instant now) const;
+  void charge(Ration kind, wire::Network network, size_t bytes, Instant now);
   // Runs `answer` unless the sender's network has had its share of such replies.
   template <class Answer>
-  void ration(Reply kind, const wire::Path& path, Instant now, Answer answer) {
+  void ration(Ration kind, const wire::Path& path, Instant now, Answer answer) {
     const wire::Network network = wire::network_of(path.remote);
-    Usage& replies = replies_[static_cast<size_t>(kind)];
-    if (!replies.within_share(network, rate_of(kind), now)) return;
+    if (!has_share(kind, network, now)) return;
     const uint64_t before = sent_bytes_;
     answer();
-    const size_t reading = kind == Reply::greeting ? 0 : kBytesOfAQuestion;
-    replies.charge(network, static_cast<double>(sent_bytes_ - before + reading), now);
+    const size_t reading = kind == Ration::greeting ? 0 : kBytesOfAQuestion;
+    charge(kind, network, sent_bytes_ - before + reading, now);
   }
 
   // What is carried for an unproven sender is no part of its receiver's share.
@@ -68,12 +69,16 @@ class ServingPort final : public wire::Outbox {
     ServingPort& port;
   };
 
-  static constexpr Duration kMemory = 1s;
+  struct Shares {
+    Usage of_cap{1s};
+    Usage of_day{1h};  // only of what is carried
+  };
+
   // What reading one costs the client, as bytes of a reply.
   static constexpr size_t kBytesOfAQuestion = 200;
 
   wire::Secret secret_for(const wire::Endpoint& address, uint64_t tick) const;
-  double rate_of(Reply kind) const;
+  double rate_of(Ration kind) const;
   void emit(DailyBudget::Use use, const wire::Path& path, ByteView train, size_t stride);
 
   wire::Outbox& outbox_;
@@ -81,7 +86,7 @@ class ServingPort final : public wire::Outbox {
   transfer::Port cap_;
   DailyBudget budget_;
   DataOutbox data_outbox_{*this};
-  std::array<Usage, 3> replies_{Usage(kMemory), Usage(kMemory), Usage(kMemory)};  // by kind
+  std::array<Shares, 5> shares_;  // by Ration
   Instant now_ = kLongAgo;
   uint64_t sent_bytes_ = 0;
   wire::RecentSeals recent_;

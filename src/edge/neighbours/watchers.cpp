@@ -106,8 +106,7 @@ Instant Watchers::advance(Instant now) {
     const wire::Have have = have_of(item);
     for (Watcher& watcher : watchers_) {
       if (now >= watcher.expires || !wants(watcher.interest, item)) continue;
-      port_.ration(ServingPort::Reply::brief, watcher.channel.path, now,
-                   [&] { watcher.channel.send(have); });
+      port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
     }
   }
   return kNever;
