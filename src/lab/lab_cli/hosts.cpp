@@ -76,10 +76,12 @@ int run_clients(const scenario::Scenario& scenario, const HostOptions& options,
         "a hijack among serving clients needs `tessera-lab run`: a swarm cannot tell who its "
         "neighbours on other hosts are");
   }
-  const Instant ready_by = clock.instant(
-      std::min(std::min(plan.run.begin, plan.blocks[0].arrivals.begin + scenario::kSendAheadLead) -
-                   kLeadTime,
-               plan.anyone_serves() ? -scenario::kNeighbourWait : 0s));
+  const Instant admitted_by = clock.instant(
+      std::min(plan.run.begin, plan.blocks[0].arrivals.begin + scenario::kSendAheadLead) -
+      kLeadTime);
+  // A client's first relay is enough to find neighbours, so its last may admit it meanwhile.
+  const Instant ready_by =
+      std::min(admitted_by, clock.instant(plan.anyone_serves() ? -scenario::kNeighbourWait : 0s));
   const auto check_time = [&] {
     if (monotonic_now() < ready_by) return;
     throw InputError("--start is {:.1f} s too early for this host to get ready",
@@ -94,7 +96,7 @@ int run_clients(const scenario::Scenario& scenario, const HostOptions& options,
 
   Clients clients(plan, blocks, clock, setting);
   // A process that is still starting would later be judged as a client that missed its blocks.
-  if (const size_t waiting = clients.settle(ready_by, [] {}); waiting > 0) {
+  if (const size_t waiting = clients.settle(admitted_by, [] {}); waiting > 0) {
     throw InputError("{} clients still lack a relay: check that all relays run, or delay --start",
                      grouped(waiting));
   }
