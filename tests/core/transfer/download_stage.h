@@ -94,10 +94,12 @@ class DownloadStage {
   std::vector<Asked> asked;
   std::optional<uint32_t> lost_datagram;  // the number of a data datagram that is lost
   uint32_t most_in_flight = 0;
+  uint32_t repair_requests = 0;
   Instant now{1s};
 
  private:
   using State = wire::RequestStatus::State;
+  static constexpr uint16_t kSparesPatienceMs = 50;
 
   Supplier& add(Manner manner, Duration rtt) {
     const wire::Channel channel{.outbox = &requests_,
@@ -161,11 +163,18 @@ class DownloadStage {
   void on_request(size_t supplier, const wire::Request& request) {
     const auto known = std::ranges::find(asked, request.token,
                                          [](const Asked& each) { return each.request.token; });
-    if (request.patience_ms == 0 && !request.withdraws()) {
+    if (request.patience_ms <= kSparesPatienceMs && !request.withdraws()) {
       const wire::Request& last = last_request_;
-      require(count_datagrams(request.range_span()) <= 6 && last.patience_ms > 0 &&
-                  std::ranges::equal(request.ranges, last.ranges),
-              "a spare is one copy of a small request that has just been sent");
+      require(last.patience_ms > kSparesPatienceMs, "a request has one spare at most");
+      if (request.part == wire::Part::body_repair) {
+        require(++repair_requests == 1, "repair data is asked for once");
+        require(ranges_fit(request.range_span(), prepared.bytes(request.part).size()),
+                "every holder has the repair data that is asked for");
+      } else {
+        require(count_datagrams(request.range_span()) <= wire::kTrainPieces &&
+                    std::ranges::equal(request.ranges, last.ranges),
+                "any other spare is a copy of a small request that has just been sent");
+      }
     } else if (known == asked.end()) {
       require(ranges_fit(request.range_span(), prepared.bytes(request.part).size()),
               "a request fits its part");

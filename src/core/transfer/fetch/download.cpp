@@ -64,7 +64,7 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   feed.holds |= claim.segments;
   if (claims_more) take_hope(feed, now);
   feed.archive |= claim.archive;
-  if (claim.push_token != 0) push_due_ = kLongAgo;
+  if (claim.push_token != 0) std::erase_if(flights_, [](auto& each) { return each.token == 0; });
   if (claim.push_token == 0 || feed.push_token != 0 || feed.lied) return;
 
   feed.push_token = claim.push_token;
@@ -81,6 +81,10 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   flight.ranges = {{info_.body_bytes - claim.tail_bytes, info_.body_bytes}};
   flight.datagrams = count_datagrams(flight.ranges);
   unasked_as_of_.reset();
+}
+
+void Download::await_push(Instant until) {
+  flights_.push_back({.pushed = true, .deadline = until});
 }
 
 void Download::move_source(const SourcePtr& source, Instant now) {
@@ -163,10 +167,9 @@ void Download::assemble(Instant now) {
   }
 }
 
-Instant Download::advance(Instant now, FullLinks& full, Instant hold_until) {
+Instant Download::advance(Instant now, FullLinks& full, bool waits) {
   review_flights(now);
-  hold_until = std::max(hold_until, push_due_);
-  Instant next = now < hold_until ? hold_until : request_more(now, full);
+  Instant next = waits ? kNever : request_more(now, full);
   for (const Flight& flight : flights_) next = std::min(next, flight.deadline);
   return next;
 }

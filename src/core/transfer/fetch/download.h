@@ -7,7 +7,7 @@
 //    that has been broken twice counts as being as far from its end as from its start. A
 //    neighbour's failures count against it in later blocks too.
 // 3. Upstream is the relay that should answer soonest, a neighbour that has claimed the bytes, or
-//    the guide. Until a relay has told its queue one request is in flight, and behind a queue few.
+//    the guide. Until a relay has told its queue few requests are in flight, and behind one fewer.
 // 4. In a herd, or with no relay, a node that lacks more than a stripe asks each stripe of one
 //    owner, who holds the request until it has the bytes. After two failures the stripe goes
 //    upstream. So do a server's own, and any that it is asked for. An owner's long queue moves
@@ -15,8 +15,8 @@
 //    have failed in silence than have been heard, all stripes go upstream.
 // 5. A segment that failed its check has one supplier at a time, so that a second failure names
 //    the liar. A liar is asked again only when all others would take a second longer.
-// 6. What a supplier has lost of a reply is asked of it again, and reported as lost. A small
-//    last request to an idle relay then has a spare, which never queues and is not kept track of.
+// 6. What a supplier has lost of a reply is asked of it again, and reported as lost. The last
+//    request to an idle relay has a spare, which hardly queues and is not kept track of.
 // 7. A request whose hold has run out takes none of the link's window, since the block may be a
 //    lie. Its neighbour is asked for no more until that has the bytes.
 // 8. While nothing comes, every other request goes to the sources by turns, whatever they cost.
@@ -57,7 +57,7 @@ class Download {
   void add_source(const SourcePtr& source) { feed_of(source); }
   void add_claim(const SourcePtr& source, Claim claim, Instant now);
   // A relay should start a push by then, which would cross any request.
-  void await_push(Instant until) { push_due_ = until; }
+  void await_push(Instant until);
   // The only source is now at this address.
   void move_source(const SourcePtr& source, Instant now);
   // Someone waits for these, who may be their owner. Returns whether that is news.
@@ -74,8 +74,8 @@ class Download {
   bool on_status(const wire::RequestStatus& status, Instant arrived);
   // Makes what it can of the data that has come, which may end it.
   void assemble(Instant now);
-  // While it is running. It asks for nothing before `hold_until`.
-  Instant advance(Instant now, FullLinks& full, Instant hold_until = kLongAgo);
+  // While it is running. If it `waits`, it asks for nothing new.
+  Instant advance(Instant now, FullLinks& full, bool waits = false);
 
   State state() const { return state_; }
   const wire::BlockInfo& info() const { return info_; }
@@ -134,10 +134,10 @@ class Download {
     }
   };
 
-  // A request that stands, or a push that is under way.
+  // A request that stands, or a push that is under way or due.
   struct Flight {
     FeedId feed = 0;
-    uint64_t token = 0;
+    uint64_t token = 0;  // none for a push that is due
     wire::Part part = wire::Part::body;
     std::vector<Range> ranges;  // none for a push of unknown content
     Segments segments = kAllSegments;
@@ -207,7 +207,7 @@ class Download {
   Choice choose_upstream(Segments segments, Instant now, Instant& retry_at);
   Choice choose(Instant now, Instant& retry_at);
   uint32_t most_in_flight(const Source& source) const;
-  bool deserves_spare(const Flight& flight, Instant now) const;
+  void send_spare(const Flight& flight, wire::Request request, Instant now);
   void send(Flight& flight, Instant now);
   void start_flight(const Choice& choice, uint32_t bytes, Instant now);
   void update_unasked();
@@ -222,11 +222,11 @@ class Download {
   Instant started_;
   Instant last_progress_;
   Instant excused_until_ = kLongAgo;
-  Instant push_due_ = kLongAgo;
   uint32_t bytes_received_ = 0;
   uint32_t futile_requests_ = 0;  // since the last new byte
   bool contradicted_ = false;
   bool lost_some_ = false;
+  bool repair_asked_ = false;
   bool answered_ = false;      // Data or a promise has come.
   bool went_by_turn_ = false;  // The last request did.
   uint32_t failed_checks_ = 0;

@@ -83,7 +83,7 @@ bool Fetcher::on_data(ByteView payload, Instant arrived) {
   Reader in(payload);
   wire::DataHeader header;
   wire::decode(in, header);
-  if (!in.ok() || header.part > wire::Part::recipe_repair) return false;
+  if (!in.ok() || header.token == 0 || header.part > wire::Part::recipe_repair) return false;
   return std::ranges::any_of(
       jobs_, [&](const Job& job) { return job.download->on_data(header, in, arrived); });
 }
@@ -109,19 +109,19 @@ void Fetcher::demote_disputed() {
 }
 
 // The sides of a race share most of their transactions. So the second of two whole bodies waits for
-// the first, and then needs only a sketch and the difference.
-Instant Fetcher::held_for_rival(size_t index) const {
+// the first, and then needs only a sketch and the difference. It has no deadline of its own, and so
+// waits only if the first's next is soon enough.
+bool Fetcher::waits_for_rival(size_t index) const {
   const Download& download = *jobs_[index].download;
   if (suppliers_.first_in_line || !download.needs_whole_body() || download.info().sketch_bytes == 0)
-    return kLongAgo;
-  for (const Job& job : std::span(jobs_).first(index)) {
-    if (are_rivals(job.download->info().header, download.info().header)) {
-      return std::min(
-          std::max(job.download->last_progress() + kRivalStalled, job.download->excused_until()),
-          download.started() + kLongestWaitForRival);
-    }
-  }
-  return kLongAgo;
+    return false;
+  return std::ranges::any_of(std::span(jobs_).first(index), [&](const Job& job) {
+    const Download& rival = *job.download;
+    return are_rivals(rival.info().header, download.info().header) &&
+           job.due <=
+               std::min(std::max(rival.last_progress() + kRivalStalled, rival.excused_until()),
+                        download.started() + kLongestWaitForRival);
+  });
 }
 
 // An offerer could promise for ever.
@@ -133,8 +133,8 @@ Instant Fetcher::forgotten_at(const Job& job) {
 
 void Fetcher::end(const Job& job, Instant now) {
   Download& download = *job.download;
+  if (download.state() == Download::State::running) return;  // Its requests run out by themselves.
   download.withdraw_all(now);
-  if (download.state() == Download::State::running) return;
   if (download.block())
     cancel_if([&](const Job& other) { return other.download->hash() == download.hash(); });
   owner_.on_download_ended(job, now);
@@ -166,8 +166,8 @@ Instant Fetcher::advance(Instant now) {
   Instant next = kNever;
   Download::FullLinks full;
   for (size_t i = 0; i < jobs_.size(); ++i) {
-    next = std::min(next, jobs_[i].download->advance(now, full, held_for_rival(i)));
-    next = std::min(next, forgotten_at(jobs_[i]));
+    jobs_[i].due = jobs_[i].download->advance(now, full, waits_for_rival(i));
+    next = std::min({next, jobs_[i].due, forgotten_at(jobs_[i])});
   }
   return next;
 }

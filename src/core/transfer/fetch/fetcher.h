@@ -18,6 +18,7 @@ class Fetcher {
     std::unique_ptr<Download> download;
     SourcePtr offerer;  // null: shared among the relays
     bool urgent = false;
+    Instant due = kNever;  // the download's next deadline
   };
   class Owner {
    public:
@@ -82,7 +83,7 @@ class Fetcher {
   Job& job_for(const wire::BlockInfo& info, const ledger::Hash& hash, const SourcePtr& offerer,
                bool urgent, Instant now);
   void demote_disputed();
-  Instant held_for_rival(size_t index) const;
+  bool waits_for_rival(size_t index) const;
   void end(const Job& job, Instant now);
 
   Assembler& assembler_;

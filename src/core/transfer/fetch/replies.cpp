@@ -19,6 +19,8 @@ constexpr Duration kNeighboursPause = 250ms;
 // The end of a reply costs little to ask for again, so it is not waited for.
 constexpr uint32_t kCheapDatagrams = 4;
 constexpr Duration kShortMargin = 25ms;
+// New data pays for the requests that a lossy line loses, and for spares.
+constexpr uint32_t kBytesPerAnswer = wire::kTrainPieces * wire::kPieceBytes;
 
 // How long after its source starts to send a reply may take to begin arriving.
 Duration allowance(const Source& source) {
@@ -59,6 +61,7 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   answered_ = true;
   // The start of a falsely long body can be had, and must not excuse all that was denied.
   futile_requests_ = contradicted_ ? std::max(futile_requests_, 1U) - 1 : 0;
+  counters_.answers += (bytes_received_ % kBytesPerAnswer + fresh) / kBytesPerAnswer;
   bytes_received_ += fresh;
   if (source.neighbour) counters_.neighbour_bytes += fresh;
   last_progress_ = std::max(last_progress_, arrived);

@@ -1,5 +1,6 @@
 // What a download asks for, and of whom.
 #include "transfer/coding/packer.h"
+#include "transfer/coding/repair.h"
 #include "transfer/fetch/download.h"
 #include "transfer/serve/request_table.h"
 
@@ -22,9 +23,9 @@ constexpr Duration kCostOfALie = 1s;
 // A failure, which is two, costs about a round trip and a pause.
 constexpr Duration kCostOfAStrike = 150ms;
 // A shorter queue is no herd.
-constexpr Duration kShortQueue = 20ms;
-// Behind a queue, a further request is in flight for each such distance. Far ports then stay busy,
-// and the last to finish, who leave the ports idle for a round trip, are the nearest.
+constexpr Duration kShortQueue = 50ms;
+// A further request is in flight for each such distance, which fills a home line. Behind a queue
+// there are two at most: far ports stay busy, and the last to finish are the nearest.
 constexpr Duration kDistancePerRequest = 40ms;
 constexpr uint32_t kMostQueuedRequests = 2;
 // An owner has this long, besides the relays' time for the stripes. Two that fail, and then a
@@ -38,7 +39,8 @@ constexpr int kLeadOfTheSilent = 2;
 // Replies that have waited may come together, and a home line's queue must then hold them.
 constexpr Duration kWaitOfAStanding = 20ms;
 constexpr Duration kMostOwnersWait = 60ms;
-constexpr uint32_t kMostSpareDatagrams = 6;
+// A spare takes no more than a train of a relay's port, and this much of the link.
+constexpr Duration kLongestSpare = 12ms;
 // Fewer in a row are bad luck, or a full port.
 constexpr uint32_t kFutileBeforeTurns = 3;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
@@ -272,17 +274,30 @@ uint32_t Download::most_in_flight(const Source& source) const {
   if (suppliers_.first_in_line || striped_ || source.neighbour) return UINT32_MAX;
   const std::optional<Duration> wait = last_wait();
   if (wait && *wait <= kShortQueue) return UINT32_MAX;
-  const auto requests =
-      static_cast<uint32_t>(1 + (wait ? source.path.rtt() / kDistancePerRequest : 0));
-  return std::min(requests, kMostQueuedRequests) * wire::kMaxRequestBytes;
+  const auto requests = static_cast<uint32_t>(1 + source.path.rtt() / kDistancePerRequest);
+  return (wait ? std::min(requests, kMostQueuedRequests) : requests) * wire::kMaxRequestBytes;
 }
 
-bool Download::deserves_spare(const Flight& flight, Instant now) const {
+// What is lost in the last round trip would cost another. The first spare of a whole body is repair
+// data. Any other is the same again.
+void Download::send_spare(const Flight& flight, wire::Request request, Instant now) {
   const Feed& feed = feeds_[flight.feed];
-  const Source& source = *feed.source;
-  return lost_some_ && flight.datagrams <= kMostSpareDatagrams && unasked_.empty() &&
-         !source.neighbour && !source.channel.to_client && !feed.archive && !unanswered() &&
-         source.wait <= kAtOnce && source.channel.outbox->takes_request_at() <= now;
+  Source& source = *feed.source;
+  if (!unasked_.empty() || source.neighbour || source.channel.to_client || feed.archive ||
+      unanswered() || source.wait > kShortQueue || source.channel.outbox->takes_request_at() > now)
+    return;
+  const uint32_t repair = RepairCode(info_.body_bytes).requestable_symbols() * wire::kPieceBytes;
+  if (needs_whole_body() && !striped_ && repair > 0 && !std::exchange(repair_asked_, true)) {
+    request.part = wire::Part::body_repair;
+    request.ranges = {{0, repair}};
+  } else if (!lost_some_ || flight.datagrams > wire::kTrainPieces ||
+             source.link->time_for(flight.bytes) > kLongestSpare) {
+    return;
+  }
+  request.token = feed.token | (next_request_++ % kRequestNumberMask);
+  request.lost = 0;
+  request.patience_ms = wire::to_wire_ms(kShortQueue);
+  source.channel.send(request);
 }
 
 void Download::send(Flight& flight, Instant now) {
@@ -312,11 +327,7 @@ void Download::send(Flight& flight, Instant now) {
     source.channel.send(request, feed.archive ? wire::Type::archive_request : wire::Type::request);
   }
   ++counters_.requests;
-  if (!deserves_spare(flight, now)) return;
-  request.token = feed.token | (next_request_++ % kRequestNumberMask);
-  request.lost = 0;
-  request.patience_ms = 0;
-  source.channel.send(request);
+  send_spare(flight, request, now);
 }
 
 void Download::start_flight(const Choice& choice, uint32_t bytes, Instant now) {
