@@ -91,6 +91,10 @@ std::string describe_transfer(Type type, ByteView payload) {
       });
     case Type::ask_checkpoint:
       return "ask-checkpoint";
+    case Type::tally:
+      return "tally";
+    case Type::tally_answer:
+      return "tally-answer";
     case Type::ask_vote:
       return "ask-vote";
     case Type::votes:

@@ -101,7 +101,7 @@ wire::List<StatusReply, 2> Scheduler::admit(Job job, Instant now) {
     setup_.state.events.add(status->state == Status::busy ? Event::requests_busy
                                                           : Event::requests_queued);
     replies.push_back({job.path, job.session, *status});
-    if (job.in_share && status->wait_ms * 1ms > kLongQueue) setup_.port.on_long_queue(now);
+    if (job.in_share && status->wait_ms * 1ms > kLongQueue) setup_.port.on_strain(now);
   }
   if (const auto& removed = admission.removed) {
     drop(*removed, now);

@@ -178,7 +178,7 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       [&](const wire::GetChain& request) { headers_.answer(channel, request, now); },
       [&](const wire::Describe& request) { headers_.answer(channel, request, now); },
       [&](const wire::AskBlocks& ask) { small_blocks_.answer(channel, ask, now); },
-      [&](const wire::Request& request) { archive_.on_request(sender, channel, request, now); },
+      [&](const wire::Request& request) { archive_.on_request(channel, request, now); },
       [&](const wire::RequestStatus& status) {
         fetcher_.on_status(status, now);
         if (sender.kind == SenderKind::pool) pools_.on_status(sender.member, status, now);
@@ -252,6 +252,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   const auto found = mesh_.peers().find(static_cast<wire::RelayId>(sender->member));
   if (found == mesh_.peers().end()) return "forged";
   Peer& peer = found->second;
+  if (!by_detour) mesh_.meter().on_received(peer.id, datagram.size());
   if (is_costly_repeat(*sealed)) return "repeated";
   sender->proven = true;  // Replies go to its address in the roster.
 
@@ -265,6 +266,10 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
       wire::dispatch(
           *sealed,
           [&](const wire::Heartbeat& heartbeat) { mesh_.on_heartbeat(peer, heartbeat, now); },
+          [&](const wire::Tally& tally) { mesh_.meter().on_tally(peer.id, peer.channel(), tally); },
+          [&](const wire::TallyAnswer& answer) {
+            mesh_.meter().on_answer(peer.id, answer, mesh_.peers_heard(), now);
+          },
           [&](const wire::Usage& usage) { usage_.on_usage(usage, now); },
           [&](const wire::AskRoster& ask) { roster_watch_.on_ask(peer, *path, ask); },
           [&](const wire::RosterPiece& piece) { roster_watch_.on_piece(peer, piece, now); },
@@ -313,9 +318,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
     }
   }
   next = std::min(next, context_.port.review(now, mesh_.overdue_share(now)));
-  const uint64_t sent_before = to_peers_.datagrams_sent();
   next = std::min({next, to_peers_.advance(now), mesh_.advance(now), usage_.advance(now)});
-  context_.port.on_sent(to_peers_.datagrams_sent() - sent_before);
   next = std::min(next, resync_.advance(quarantine_.validating(), now));
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});

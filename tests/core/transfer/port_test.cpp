@@ -32,7 +32,6 @@ class Bottleneck : public testing::TestWithParam<size_t> {
       reports_.push_back(std::binomial_distribution(sent, std::max(loss, claimed_loss))(dice_));
       port.on_lost(reports_.front());
       reports_.pop_front();
-      for (uint32_t peer = 0; peer < witnesses; ++peer) port.on_peer_loss(peer);
       now = port.review(now);
       sum += rate();
       lowest = std::min(lowest, rate());
@@ -46,7 +45,6 @@ class Bottleneck : public testing::TestWithParam<size_t> {
   double demand = 1;
   double path_loss = 0;
   double claimed_loss = 0;
-  uint32_t witnesses = 0;
   double lowest = 1;
   Instant now;
 
@@ -66,17 +64,16 @@ TEST_P(Bottleneck, TheRateSettlesNearTheCapacity) {
   EXPECT_TRUE(port.strained(now));
 }
 
-TEST_P(Bottleneck, WithTwoWitnessesItSettlesFarUnderTheFloor) {
-  witnesses = 2;
+TEST_P(Bottleneck, AfterARoughCutItSettlesFarUnderTheFloor) {
   for (const double share : {0.3, 0.1, 0.04}) {
     capacity = share;
+    port.cut(rate() / (1.5 * share));
     run(10s);
     EXPECT_NEAR(run(20s), share, share / 10);
   }
 }
 
-TEST_P(Bottleneck, OneLiarDoesNotPushItUnderTheFloor) {
-  witnesses = 1;
+TEST_P(Bottleneck, LiarsDoNotPushItUnderTheFloor) {
   for (const double claim : {0.05, 1.0, 0.3, 0.0, 0.9}) {
     claimed_loss = claim;
     run(20s);
@@ -88,7 +85,6 @@ TEST_P(Bottleneck, OneLiarDoesNotPushItUnderTheFloor) {
 TEST_P(Bottleneck, AskersCannotSlowAnIdlePortDown) {
   demand = 0.05;
   claimed_loss = 1;
-  witnesses = 1;
   run(60s);
   EXPECT_EQ(lowest, 1);
 }
@@ -119,11 +115,10 @@ TEST_P(Bottleneck, ThePathsOwnLossDoesNotHideThePorts) {
 }
 
 TEST_P(Bottleneck, ABusyPortRecoversWithinAMinuteAndSlowlyAtFirst) {
-  witnesses = 2;
   capacity = 0.1;
+  port.cut(8);
   run(20s);
   capacity = 1;
-  witnesses = 0;
   EXPECT_LT(run(1s), 0.15);
   run(1min);
   EXPECT_EQ(rate(), 1);

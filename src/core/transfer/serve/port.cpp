@@ -1,6 +1,5 @@
 #include "transfer/serve/port.h"
 
-#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -44,27 +43,31 @@ Instant Port::review(Instant now, double small_loss) {
   const uint32_t sent_now = sent_.exchange(0);
   const uint32_t sent = std::max(sent_now, std::exchange(sent_before_, sent_now));
   const uint32_t lost = lost_.exchange(0);
-  const uint64_t witnesses = witnesses_.exchange(0);
-  const bool witnessed = std::popcount(witnesses | std::exchange(witnesses_before_, witnesses)) > 1;
   const Duration busy = time_for(size_t{sent} * kWireBytesPerDatagram);
-  if (sent == 0 || (busy < kPeriod * kBusyShare && !witnessed)) {
+  const size_t all_bytes =
+      size_t{sent_now} * kWireBytesPerDatagram + std::exchange(other_bytes_, 0);
+  const double load = to_seconds(time_for(all_bytes)) / to_seconds(kPeriod);
+  load_ = std::max(load, load_ * kMemory);
+  if (load * rate() > ceiling_ / kDeepestCut) used_at_ = now;
+  peak_ = std::max(peak_, rate());
+  if (sent == 0 || busy < kPeriod * kBusyShare) {
     set_rate(std::min(rate() * kIdleGrowth, ceiling_));
     return review_at_;
   }
-  judge(static_cast<double>(lost) / sent, small_loss, witnessed, now);
+  judge(static_cast<double>(lost) / sent, small_loss, now);
   return review_at_;
 }
 
 void Port::cut(double factor) {
-  knee_ = rate() / 2;
-  set_rate(std::max(rate() / factor, std::min(rate(), ceiling_ * floor_)));
+  knee_ = rate() / std::max(factor / 2, 2.0);
+  set_rate(peak_ = std::max(rate() / factor, ceiling_ / kDeepestCut));
   lost_ = 0;
   loss_ = loss_before_ = paths_loss_ = 0;
   before_cuts_ = {};
   clean_periods_ = 0;
 }
 
-void Port::judge(double data_loss, double small_loss, bool witnessed, Instant now) {
+void Port::judge(double data_loss, double small_loss, Instant now) {
   const double loss = std::min(data_loss + small_loss / 2, 1 - kTarget);
   loss_ = loss_ * kMemory + loss * (1 - kMemory);
   const double recent = std::max(loss_.load(), (loss + std::exchange(loss_before_, loss)) / 2);
@@ -84,7 +87,7 @@ void Port::judge(double data_loss, double small_loss, bool witnessed, Instant no
   const double depth = before_cuts_.rate / rate();
   const double due =
       std::min((1 - before_cuts_.loss) * std::sqrt(depth), 1 - before_cuts_.loss * kMemory);
-  const double least = std::min(rate(), ceiling_ * (witnessed ? 1 / kDeepestCut : floor_));
+  const double least = std::min(rate(), least_rate());
   const bool tried = depth > kTrialDepth || (rate() <= least && depth > kLeastTrialDepth);
   if (tried && 1 - loss_ < due && 1 - loss < due) {
     paths_loss_ = std::min(recent * kPathsMargin, 1 - kTarget);

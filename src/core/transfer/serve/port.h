@@ -6,10 +6,10 @@
 //
 // 1. Reported loss counts, and the missing heartbeats of two peers or more while they are still
 //    taken to be heard. Silent askers throttle nobody.
-// 2. It counts only while the port is busy, or if two peers report it. A few askers cannot slow
-//    an idle port down before a block.
-// 3. The rate moves a fifth of the way to where 2% would be lost, and no lower than the floor
-//    unless two peers have reported loss.
+// 2. It counts only while the port is busy. A few askers cannot slow an idle port down before a
+//    block.
+// 3. The rate moves a fifth of the way to where 2% would be lost, and no lower than the floor.
+//    Only cut() goes deeper.
 // 4. A halving that does not lower the loss is undone. That much loss then counts as the
 //    paths' own.
 // 5. While a busy port loses nothing the rate grows, slowly at first. An idle one forgets a cut in
@@ -30,20 +30,20 @@ class Port : public Pacer {
   static constexpr Duration kPeriod = 200ms;
   static constexpr double kDeepestCut = 64;
 
-  // `floor` is a share of the ceiling.
+  // `floor` is a share of the highest rate since the last cut().
   explicit Port(double ceiling_bytes_per_s, double floor = 0.5)
       : Pacer(ceiling_bytes_per_s), ceiling_(ceiling_bytes_per_s), floor_(floor) {}
 
   double ceiling() const { return ceiling_; }
-  void set_ceiling(double bytes_per_s) { set_rate(ceiling_ = bytes_per_s); }
+  void set_ceiling(double bytes_per_s) { set_rate(peak_ = ceiling_ = bytes_per_s); }
 
   // Both are only for askers within their shares.
   void on_sent(uint32_t datagrams) { sent_.fetch_add(datagrams, std::memory_order_relaxed); }
   void on_lost(uint32_t datagrams) { lost_.fetch_add(datagrams, std::memory_order_relaxed); }
-  // The peer of this number, which is under 64, has lost more than a poor path does.
-  void on_peer_loss(uint32_t peer) { witnesses_ |= uint64_t{1} << peer; }
-  // New blocks had to wait long.
-  void on_long_queue(Instant now) { strained_at_ = now; }
+  // These are sent too, but nobody will report on them. By the reviewer's thread.
+  void on_other(size_t bytes) { other_bytes_ += bytes; }
+  // New blocks had to wait long, or the port has overflowed.
+  void on_strain(Instant now) { strained_at_ = now; }
   // The reviewer has its own proof of overflow. The rate is divided by so much, which no trial
   // undoes.
   void cut(double factor);
@@ -53,6 +53,12 @@ class Port : public Pacer {
 
   // The loss, as a moving average over about a second of the periods that counted.
   double loss() const { return loss_; }
+  // Reports take the rate no lower than this.
+  double least_rate() const { return std::max(peak_ * floor_, ceiling_ / kDeepestCut); }
+  // The share of the rate that was sent lately.
+  double load() const { return load_; }
+  // When it last sent more than the deepest cut would allow.
+  Instant used_at() const { return used_at_; }
   // Within a minute it has had a long queue, or loss that a cut removed.
   bool strained(Instant now) const { return now < strained_at_.load() + 60s; }
 
@@ -61,20 +67,22 @@ class Port : public Pacer {
     double rate = 0;
     double loss = 0;
   };
-  void judge(double loss, double small_loss, bool witnessed, Instant now);
+  void judge(double loss, double small_loss, Instant now);
 
   double ceiling_;
   double floor_;
   std::atomic<uint32_t> sent_{0};
   std::atomic<uint32_t> lost_{0};
-  std::atomic<uint64_t> witnesses_{0};
   std::atomic<double> loss_{0};
   std::atomic<Instant> strained_at_{kLongAgo};
 
   Instant review_at_ = kLongAgo;
   uint32_t sent_before_ = 0;
-  uint64_t witnesses_before_ = 0;
-  Level before_cuts_;  // No rate: the last period was clean.
+  size_t other_bytes_ = 0;
+  Instant used_at_ = kLongAgo;
+  double load_ = 0;
+  double peak_ = ceiling_;  // the highest rate since the last cut()
+  Level before_cuts_;       // No rate: the last period was clean.
   double loss_before_ = 0;
   double paths_loss_ = 0;
   double knee_ = HUGE_VAL;  // the rate at which a loss last ended

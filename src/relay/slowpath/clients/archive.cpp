@@ -23,8 +23,6 @@ constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
 // A request that waits pins its block, and better ones may pass it without end.
 constexpr uint16_t kMostPatienceMs = 2000;
 constexpr size_t kMostRequests = 32'768;
-// More than a poor path loses of a request.
-constexpr uint32_t kLeastPeerLoss = 8;
 constexpr size_t kWarmBlocks = 4;
 
 // The ranges have not been checked yet.
@@ -129,18 +127,11 @@ void Archive::serve(Waiting& asked, transfer::PreparedBlockPtr prepared, Instant
                                 now);
 }
 
-void Archive::on_request(const fastpath::Sender& sender, wire::Channel& channel,
-                         const wire::Request& request, Instant now) {
+void Archive::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {
   if (request.withdraws()) return queue_for(channel).withdraw(channel, request.token);
   Waiting asked{channel, request};
   channel.counter += wire::kMaxRequestBytes / wire::kPieceBytes * 2;  // The copy uses these.
-  if (channel.to_client) {
-    asked.place = charge(channel, datagrams_in(request), now);
-  } else {
-    const auto lost = static_cast<uint32_t>(datagrams_in(request) * request.lost / UINT8_MAX);
-    context_.port.on_lost(lost);
-    if (lost >= kLeastPeerLoss) context_.port.on_peer_loss(sender.member);
-  }
+  if (channel.to_client) asked.place = charge(channel, datagrams_in(request), now);
   const Quarantine::Item* quarantined =
       channel.to_client ? nullptr : quarantine_.find(request.block);
   if (quarantined != nullptr) return serve(asked, quarantined->arrival.prepared, now);

@@ -26,8 +26,7 @@ class Archive {
   bool charge_answers(const wire::Channel& client, uint64_t datagrams, Instant now) const {
     return charge(client, datagrams, now) <= fastpath::Order::kSeniors;
   }
-  void on_request(const fastpath::Sender& sender, wire::Channel& channel,
-                  const wire::Request& request, Instant now);
+  void on_request(wire::Channel& channel, const wire::Request& request, Instant now);
   Instant advance(Instant now);
 
  private:

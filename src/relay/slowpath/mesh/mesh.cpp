@@ -11,6 +11,8 @@ constexpr Duration kAboutPeriod = 10s;
 constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1000);
 // A difference that lasts this long is no block in transit.
 constexpr Duration kAuditAfter = 600ms;
+// Transactions come in bursts, which must not fill the port's queue before a block.
+constexpr double kGossipPart = 0.5;
 
 }  // namespace
 
@@ -41,10 +43,9 @@ void Mesh::reload() {
       }
     }
     if (!peer.source) {
-      peer.source = std::make_shared<transfer::Source>(
-          transfer::Source{.channel = {.outbox = &context_.mesh,
-                                       .counter = static_cast<uint32_t>(context_.random())},
-                           .link = std::make_shared<transfer::Link>(kAssumedRate)});
+      peer.source = std::make_shared<transfer::Source>(transfer::Source{
+          .channel = {.outbox = &meter_, .counter = static_cast<uint32_t>(context_.random())},
+          .link = std::make_shared<transfer::Link>(kAssumedRate)});
     }
     wire::Channel& channel = peer.channel();
     if (!peer.paths.empty() && std::ranges::find(peer.paths, channel.path) == peer.paths.end()) {
@@ -94,6 +95,7 @@ void Mesh::beat(Peer& peer, Instant now) {
   }
   peer.channel().path = in_use;
   peer.beat_sent = now;
+  if (peer.heard()) meter_.tally(peer.id, peer.channel());
 }
 
 double Mesh::overdue_share(Instant now) const {
@@ -211,11 +213,13 @@ Instant Mesh::advance(Instant now) {
     beats_.charge(1, now);
   }
   Instant next = beat_at_;
+  gossip_.set_rate(context_.port.rate() * kGossipPart);
   for (auto& [id, peer] : peers_) {
     peer.source->usable = now < peer.heard_until;
     if (beats) beat(peer, now);
     if (peer.heard())
-      next = std::min(next, peer.gossip.advance(peer.channel(), peer.source->path.rtt(), now));
+      next = std::min(next,
+                      peer.gossip.advance(peer.channel(), peer.source->path.rtt(), now, &gossip_));
   }
   update_heard(now);
   return next;

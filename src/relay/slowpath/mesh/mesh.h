@@ -8,6 +8,7 @@
 
 #include "slowpath/context.h"
 #include "slowpath/intake/inventory.h"
+#include "slowpath/mesh/loss_meter.h"
 #include "transfer/gossip.h"
 #include "transfer/tracking/tracker.h"
 #include "wire/stamps.h"
@@ -49,6 +50,8 @@ class Mesh {
 
   std::map<wire::RelayId, Peer>& peers() { return peers_; }
   const std::map<wire::RelayId, Peer>& peers() const { return peers_; }
+  LossMeter& meter() { return meter_; }
+  size_t peers_heard() const { return std::popcount(heard_mask_) - 1; }
   uint64_t heard_mask() const { return heard_mask_; }
 
   // Of the peers that are heard, those whose heartbeat is missing. One alone does not count.
@@ -80,11 +83,13 @@ class Mesh {
   Context& context_;
   const Inventory& inventory_;
   transfer::Tracker& tracker_;
+  LossMeter meter_{context_.mesh, context_.port};
   wire::Stamps stamps_;
   std::map<wire::RelayId, Peer> peers_;
   uint64_t heard_mask_ = uint64_t{1} << context_.identity.id;
   Instant rejoined_ = kNever;
   transfer::Pacer beats_{50};  // a second
+  transfer::Pacer gossip_{context_.port.rate()};
   Instant beat_at_ = kLongAgo;
   uint64_t told_inventory_ = 0;
   Bytes announcement_;

@@ -18,7 +18,7 @@ void UsageExchange::on_usage(const wire::Usage& usage, Instant now) const {
 
 Instant UsageExchange::advance(Instant now) {
   if (now < send_at_) return send_at_;
-  context_.fast.peers_heard = std::popcount(mesh_.heard_mask()) - 1;
+  context_.fast.peers_heard = mesh_.peers_heard();
   auto& untold = context_.fast.untold;
   size_t left = untold.read_available();
   if (left == 0) return kNever;

@@ -1,0 +1,74 @@
+#include "slowpath/mesh/loss_meter.h"
+
+#include "wire/messages.h"
+
+namespace tessera::slowpath {
+namespace {
+
+// Heartbeats alone make up a sample in about 10 s. Tallies with each would cost a port that counts
+// packets as much again.
+constexpr uint32_t kLeastSample = 16 * wire::kDataBytes;
+// The port's own rules remove a lighter loss.
+constexpr double kHeavyLoss = 0.25;
+// By then the samples of a burst are in.
+constexpr Duration kSettling = 1s;
+constexpr Duration kSampleLife = 60s;
+constexpr double kLeastArrived = 1 / transfer::Port::kDeepestCut;
+
+}  // namespace
+
+void LossMeter::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  for (auto& [id, line] : lines_) line.sent += line.remote == path.remote ? train.size() : 0;
+  port_.on_other(train.size());
+  outbox_.send_train(path, train, stride);
+}
+
+void LossMeter::tally(wire::RelayId peer, wire::Channel& channel) {
+  Line& line = lines_[peer];
+  if (std::exchange(line.remote, channel.path.remote) != line.remote) line.answer.reset();
+  if (line.sent - (line.answer ? line.answer->sent : 0) >= kLeastSample)
+    channel.send(wire::Tally{line.sent});
+}
+
+void LossMeter::on_tally(wire::RelayId peer, wire::Channel& channel, const wire::Tally& tally) {
+  channel.send(wire::TallyAnswer{tally.sent, lines_[peer].received});
+}
+
+std::optional<double> LossMeter::loss_since(Instant since, size_t peers) const {
+  std::vector<double> losses;
+  for (const auto& [id, line] : lines_) {
+    const auto& [earlier, later] = line.samples;
+    if (earlier.began >= since) losses.push_back(std::min(earlier.loss, later.loss));
+  }
+  const size_t witnesses = std::max<size_t>(peers / 2 + 1, 2);
+  if (losses.size() < witnesses) return std::nullopt;
+  std::ranges::sort(losses, std::greater());
+  return losses[witnesses - 1];
+}
+
+void LossMeter::on_answer(wire::RelayId peer, const wire::TallyAnswer& answer, size_t peers,
+                          Instant now) {
+  Line& line = lines_[peer];
+  const uint32_t base = line.answer ? line.answer->sent : 0;
+  const uint32_t sent = answer.sent - base;
+  if (sent < kLeastSample || sent > line.sent - base) return;
+  if (const auto before = std::exchange(line.answer, answer)) {
+    const uint32_t lost = sent - std::min(answer.received - before->received, sent);
+    line.samples = {line.samples.back(), {line.answered, static_cast<double>(lost) / sent}};
+  }
+  line.answered = now;
+
+  const bool idle = now > port_.used_at() + kSettling;
+  const std::optional<double> loss =
+      loss_since(std::max({cut_at_, now - kSampleLife, idle ? port_.used_at() : kLongAgo}), peers);
+  if (!loss) return;
+  paths_loss_ = idle ? *loss : std::min(paths_loss_, *loss);
+  const double arrived = (1 - *loss) / std::max(1 - paths_loss_, kLeastArrived);
+  if (idle || arrived > 1 - kHeavyLoss || port_.rate() * arrived > port_.least_rate()) return;
+  // A rate that was not used up did not bind. But a burst is no measure of a port either.
+  port_.cut(1 / std::max(arrived * std::clamp(port_.load(), 0.5, 1.0), kLeastArrived));
+  port_.on_strain(now);
+  cut_at_ = now;
+}
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,61 @@
+// Finds a port that is far slower than its relay believes, by what the peers receive of it.
+//
+// Askers cannot tell this: they say nothing of a reply that was lost whole, and they may lie.
+//
+// 1. Every datagram to a peer passes through here and is counted. A tally goes with a heartbeat
+//    once enough bytes are unaccounted for, and the peer answers with its own count.
+// 2. A peer's loss is the lesser of its last two samples, so a brief outage shows none. The mesh's
+//    is what more than half of the peers have, and two at least, so a bad path or a few liars
+//    show none either.
+// 3. What is lost while the port is idle is the paths' own.
+// 4. A heavy loss beyond that cuts the port to what came through, if its own rules cannot go so
+//    low. Only what has left since then can cut it again.
+//
+// journal/loss-feedback.md has the measurements.
+#pragma once
+
+#include <map>
+
+#include "transfer/serve/port.h"
+#include "wire/channel.h"
+#include "wire/roster.h"
+#include "wire/tally.h"
+
+namespace tessera::slowpath {
+
+class LossMeter final : public wire::Outbox {
+ public:
+  LossMeter(wire::Outbox& outbox, transfer::Port& port) : outbox_(outbox), port_(port) {}
+
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  void on_received(wire::RelayId peer, size_t bytes) { lines_[peer].received += bytes; }
+  // Call it with each heartbeat. Only what takes the channel's path is counted from then on.
+  void tally(wire::RelayId peer, wire::Channel& channel);
+  void on_tally(wire::RelayId peer, wire::Channel& channel, const wire::Tally& tally);
+  // `peers`: how many are heard.
+  void on_answer(wire::RelayId peer, const wire::TallyAnswer& answer, size_t peers, Instant now);
+
+ private:
+  struct Sample {
+    Instant began = kLongAgo;
+    double loss = 0;
+  };
+  struct Line {
+    wire::Endpoint remote{};
+    uint32_t sent = 0;
+    uint32_t received = 0;
+    std::optional<wire::TallyAnswer> answer;  // the latest
+    Instant answered = kLongAgo;
+    std::array<Sample, 2> samples;  // the earlier first
+  };
+
+  std::optional<double> loss_since(Instant since, size_t peers) const;
+
+  wire::Outbox& outbox_;
+  transfer::Port& port_;
+  std::map<wire::RelayId, Line> lines_;
+  double paths_loss_ = 0;
+  Instant cut_at_ = kLongAgo;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,109 @@
+// A relay's port in front of a bottleneck, and seven peers who answer its tallies.
+#include "slowpath/mesh/loss_meter.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "transfer/coding/packer.h"
+
+namespace tessera::slowpath {
+namespace {
+
+class Tallies : public testing::Test, wire::Outbox {
+ protected:
+  static constexpr double kCeiling = transfer::mbit_to_bytes_per_s(1000);
+  static constexpr Duration kBeat = 150ms;
+  struct Peer {
+    double path_loss = 0;
+    uint32_t received = 0;
+    std::optional<uint32_t> tally;
+  };
+
+  // Rates and capacities are shares of the ceiling. A twentieth of what is sent goes to the peers.
+  void run(Duration span) {
+    for (const Instant end = now_ + span; now_ < end; now_ += kBeat) {
+      const double offered = std::min(rate(), demand);
+      const auto datagrams = static_cast<uint32_t>(offered * kCeiling * to_seconds(kBeat) /
+                                                   transfer::kWireBytesPerDatagram);
+      port_loss_ = offered > capacity ? 1 - capacity / offered : 0;
+      port.on_sent(datagrams);
+      for (size_t id = 0; id < peers.size(); ++id) beat(id, datagrams / 20 / peers.size());
+      port.review(now_);
+      lowest = std::min(lowest, rate());
+    }
+  }
+  double rate() const { return port.rate() / kCeiling; }
+
+  // Its own rules are off, so only the meter can lower the rate.
+  transfer::Port port{kCeiling, 1};
+  std::array<Peer, 7> peers;
+  double capacity = 1;
+  double demand = 1;
+  double lowest = 1;
+
+ private:
+  void beat(wire::RelayId id, size_t datagrams) {
+    wire::Channel channel{.outbox = &meter_, .path = {.remote = {.port = id}}};
+    channel.send(wire::Heartbeat{});
+    for (size_t i = 0; i < datagrams; ++i) channel.send(wire::Notice{.padding = {1100}});
+    meter_.tally(id, channel);
+    if (const auto sent = std::exchange(peers[id].tally, std::nullopt))
+      meter_.on_answer(id, {*sent, peers[id].received}, peers.size(), now_);
+  }
+  void send_train(const wire::Path& path, ByteView train, size_t /*stride*/) override {
+    Peer& peer = peers[path.remote.port];
+    if (!std::bernoulli_distribution((1 - port_loss_) * (1 - peer.path_loss))(dice_)) return;
+    peer.received += train.size();
+    const wire::Sealed sealed = wire::Sealed::split(train).value();
+    if (sealed.type() == wire::Type::tally)
+      peer.tally = wire::parse<wire::Tally>(sealed.payload).value().sent;
+  }
+
+  LossMeter meter_{*this, port};
+  double port_loss_ = 0;
+  std::mt19937 dice_{1};
+  Instant now_ = Instant() + 1h;
+};
+
+TEST_F(Tallies, APortOfATenthIsFound) {
+  capacity = 0.1;
+  run(10s);
+  EXPECT_GT(rate(), 0.04);
+  EXPECT_LT(rate(), 0.14);
+}
+
+TEST_F(Tallies, SoIsOneThatIsAskedForAFifthOfItsCeiling) {
+  capacity = 0.1;
+  demand = 0.2;
+  run(5s);
+  EXPECT_GT(rate(), 0.04);
+  EXPECT_LT(rate(), 0.14);
+}
+
+TEST_F(Tallies, ThreePeersOfSevenCutNothing) {
+  for (Peer& peer : std::span(peers).first(3)) peer.path_loss = 0.7;
+  run(30s);
+  EXPECT_EQ(lowest, 1);
+}
+
+TEST_F(Tallies, ABriefOutageCutsNothing) {
+  run(2s);
+  for (Peer& peer : peers) peer.path_loss = 1;
+  run(900ms);
+  for (Peer& peer : peers) peer.path_loss = 0;
+  run(2s);
+  EXPECT_EQ(lowest, 1);
+}
+
+TEST_F(Tallies, WhatIsLostWhileThePortIsIdleCutsNothing) {
+  for (Peer& peer : peers) peer.path_loss = 0.3;
+  demand = 0;
+  run(60s);
+  demand = 1;
+  run(10s);
+  EXPECT_EQ(lowest, 1);
+}
+
+}  // namespace
+}  // namespace tessera::slowpath
