@@ -40,7 +40,7 @@ small packets: polls fell from 25,600 to 15,700 in that run, and forecast messag
 ## Liars and poor paths
 
 Askers alone cannot take a port under half of its ceiling, and only while it is busy. Deeper cuts
-need loss at two peers. A halving that does not lower the loss is undone, and that loss then counts
+need [loss at most peers](#a-port-far-slower-than-believed). A halving that does not lower the loss is undone, and that loss then counts
 as the paths' own. The model test found that the comparison used a lagging average, so that a port at
 a tenth of its ceiling undid a cut that had helped; and that at 30% path loss the estimate crept
 down. Both are mended.
@@ -50,8 +50,10 @@ down. Both are mended.
 On `smoothed` ports about 78% of the packets are data. The rest are polls, requests and their
 answers. Goodput counts only finished blocks, which takes off ten points or more under overload.
 
-**A relay whose port is a tenth of its `uplink_mbit` is not mended.** In `scenarios/load/slow-entry.toml`
-the mesh takes 4 to 10 s, and on separate machines 3.7 to 7.8 s, where 0.2.0 took 25 s. The simulator
+## A port far slower than believed
+
+Reports alone did not find a port that carries a tenth of its `uplink_mbit`. In `scenarios/load/slow-entry.toml`
+the mesh took 4 to 10 s, and on separate machines 3.7 to 7.8 s, where 0.2.0 took 25 s. The simulator
 shows only 1.5 to 2.5 s, so it misled me. A trace of the real relay gave four causes.
 
 | Cause | Tried | Result |
@@ -63,4 +65,18 @@ shows only 1.5 to 2.5 s, so it misled me. A trace of the real relay gave four ca
 
 None of these was kept. A trial must be judged by what was sent, and only after the reports have
 caught up; and it must still be undone under a flood, which I had not checked. Meanwhile each client
-asks the relays that lack the block about 30 times a second, since every denial gives its token back.
+asked the relays that lacked the block about 30 times a second, since every denial gives its token back.
+
+All four causes come from asking receivers what they miss. Peers now count the bytes that arrive, and
+say so when asked, so a reply that was lost whole counts too. The figures are of that scenario on real processes.
+
+| Step | Mesh, s | Result |
+|---|---|---|
+| Before | 4 to 11 | Reach 0.13%; 149 sends a client |
+| Tallies; the port is cut to what a majority of the peers received | 0.86 | Reach 98.4%. Transaction gossip went unpaced and kept the loss up, so the rate fell to 1/64. |
+| Gossip is charged to the port | 0.61 | Every promise held. But the simulator's `packets` crowd at 0.7 fell to 60% goodput and 75% reach, since its ports weigh gossip by the crowd's scale. |
+| Gossip has its own pacer, at half of the port's rate (kept) | 1.25, 0.62 | Every promise held on two seeds; time-to-all 2.5 and 2.0 s |
+
+A tally for every 16 datagrams cost that crowd 4 points of goodput and 9 of reach, since heartbeats
+alone then called for one. Counting bytes gave both back. The peers' reports as witnesses, and the
+archive's copy of that rule, are deleted.

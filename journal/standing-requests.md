@@ -68,7 +68,7 @@ They were written against the headers' rules, by a model that wrote none of the 
 I first deleted every spare request. The worst block of `typical` at full size then went from 437, 451
 and 452 ms to 803, 587 and 615: among 14,000 clients, someone always loses a repair too. So one case
 is back. After a loss, a last request of up to six datagrams to an idle relay is sent twice. Two runs on another machine then
-took 622 and 659 ms, so that guess explains little of the loss, and the spare has not yet earned its place.
+took 622 and 659 ms, so that guess explained little of the loss. [The last round trips](last-round-trips.md) has the causes.
 
 `herd-wan`, in which nobody serves, went from 2.80, 2.82 and 3.01 s to 3.26, 3.24 and 3.12. The first tenth of the clients finish at 1.8 s where they
 took 0.9, since nobody is favoured for lacking little, and timeouts rose from 7,000 to 27,000. I have not traced those.
