@@ -126,12 +126,13 @@ TEST(SmallCrowd, ALightLoadOnTruePortsIsDeliveredWholeAndTheSameEachTime) {
   EXPECT_EQ(run_crowd(options).outcome.trace_hash, result.outcome.trace_hash);
 }
 
-// The blocks need 40 s of the ports, so no rules can do better.
+// The blocks need 40 s of the ports, so no rules can do better. A smaller port would be full of the
+// mesh's heartbeats, and P2 is not owed for a block that no relay gets.
 TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
   CrowdOptions options = kSmall;
   options.block_bytes = 400'000;
-  options.block_s = 10;
-  options.blocks = 4;
+  options.block_s = 4;
+  options.blocks = 10;
   options.load = 10;
   options.claim = 3;
   for (const PortKind port : {packets, smoothed, slow}) {
