@@ -12,6 +12,7 @@ using wire::Part;
 constexpr Duration kLongestPromise = wire::kRequestLife / 2;
 // After a short promise it waits no longer than this, since the reply may have been lost.
 constexpr Duration kLongestBackoff = 1s;
+constexpr Duration kOvertaking = 500ms;
 // A busy relay may pause this long between two trains, and a neighbour, which runs beside a node,
 // longer. To ask again for what is only late would add to the load that made it so.
 constexpr Duration kRelaysPause = 100ms;
@@ -25,6 +26,12 @@ constexpr uint32_t kBytesPerAnswer = wire::kTrainPieces * wire::kPieceBytes;
 // How long after its source starts to send a reply may take to begin arriving.
 Duration allowance(const Source& source) {
   return source.link->drain_time(source.path.rtt()) + source.path.margin();
+}
+
+// At a relay better requests may pass, which lengthens a short wait most.
+Duration at_worst(const Source& source, Duration wait) {
+  const bool relay = !source.neighbour && !source.channel.to_client;
+  return wait + std::max(wait / 4, relay ? std::min(wait, kOvertaking) : 0s);
 }
 
 Duration pause_of(const Source& source) {
@@ -145,10 +152,11 @@ void Download::on_promise(Flight& flight, Duration wait, Instant arrived) {
   flight.acknowledged = arrived;
   on_answer(flight, wait, arrived);
   flight.promised = arrived + wait;
-  const Duration least = is_held(flight) ? hold_time() : wait + wait / 4;
+  const Source& source = *feeds_[flight.feed].source;
+  const Duration least = is_held(flight) ? hold_time() : at_worst(source, wait);
   const Instant due = flight.retry.due(least, std::clamp(least, kLongestBackoff, kLongestPromise)) +
                       (arrived - flight.sent);
-  flight.deadline = std::min(due + allowance(*feeds_[flight.feed].source), flight.limit);
+  flight.deadline = std::min(due + allowance(source), flight.limit);
   excused_until_ = std::max(excused_until_, flight.deadline);
   // A neighbour that holds a request may never get the bytes.
   if (!contradicted_ && !is_held(flight)) futile_requests_ = 0;
