@@ -281,6 +281,20 @@ TEST_F(Downloading, ARelayThatHasLiedIsAskedAgainWhenThereIsNoOther) {
   EXPECT_TRUE(run_for(kDeadline));
 }
 
+TEST_F(Downloading, AFarRelayIsAskedAgainBeforeItHasAnswered) {
+  add_relay(Manner::honest, 400ms);
+  EXPECT_FALSE(run_for(300ms));
+  EXPECT_GT(asked.size(), 1U);
+}
+
+TEST_F(Downloading, ALostDatagramOfAWholeBodyCostsNoRoundTrip) {
+  suppliers.first_in_line = true;
+  add_relay(Manner::honest, 400ms);
+  lost_datagram = 3;
+  EXPECT_TRUE(run_for(700ms));
+  EXPECT_EQ(repair_requests, 1U);
+}
+
 TEST_F(Downloading, WhatIsLostIsAskedOfTheSameSupplierAndReportedOnce) {
   gather_a_herd();
   lost_datagram = 3;
