@@ -217,7 +217,6 @@ Json status_report(const runner::Snapshot& snapshot) {
     report["hidden"].push_back({{"address", wire::to_string(hidden.address)},
                                 {"route", hidden.route ? Json(to_string(*hidden.route)) : Json()},
                                 {"neighbours", hidden.neighbours},
-                                {"blocks_brought", hidden.blocks_brought},
                                 {"blocks_sent", hidden.blocks_sent}});
   }
   report["relays"] = report["neighbours"] = Json::array();
@@ -285,7 +284,6 @@ std::string as_text(const Json& report) {
     page.section("hidden address", hidden.at("address"));
     page.field("route", hidden.at("route"));
     page.field("neighbours", hidden.at("neighbours"));
-    page.field("first with", hidden.at("blocks_brought"), " block(s)");
     if (hidden.at("blocks_sent") > 0)
       page.field("may be exposed by", hidden.at("blocks_sent"), " block(s)");
   }

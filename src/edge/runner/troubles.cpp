@@ -22,7 +22,8 @@ void add_addresses(std::span<const client::RelayView> relays, std::vector<Troubl
       if (is_wildcard(path.local)) continue;
       Signs& signs = addresses[wire::to_string(path.local)];
       signs.answered |= path.answered_ago && *path.answered_ago < kAnswerLife;
-      signs.ignored |= path.unanswered > 1;
+      // A node polls nobody until it is admitted.
+      signs.ignored |= path.unanswered > 1 || !path.answered_ago;
     }
   }
   for (const auto& [address, signs] : addresses) {

@@ -27,5 +27,14 @@ TEST(TroubleWatch, TellsOnceOfWhatLastsAndDoesNotEndItForWantOfRelays) {
   EXPECT_THAT(watch.told(), IsEmpty());
 }
 
+TEST(TroubleWatch, TellsOfAnAddressThatWasNeverAnswered) {
+  TroubleWatch watch;
+  const std::vector<client::RelayView> relays{{.paths = {{*wire::parse_endpoint("192.0.2.7")}}}};
+  const Instant start{1h};
+  EXPECT_THAT(watch.update({.relays = relays}, start), IsEmpty());
+  EXPECT_THAT(watch.update({.relays = relays}, start + TroubleWatch::kSettling),
+              ElementsAre(Field(&Trouble::kind, Trouble::Kind::address)));
+}
+
 }  // namespace
 }  // namespace tessera::runner
