@@ -1,5 +1,7 @@
 #include "scenario/chains.h"
 
+#include <set>
+
 namespace tessera::scenario {
 
 void replace_known(KnownServers& known, Duration at, const std::vector<uint32_t>& servers) {
@@ -106,6 +108,7 @@ void choose_stranded_miners(Plan& plan, const Reach& reach, const Chains& chains
   const std::vector<Spans> chained = chains.ways();
   const std::vector<Spans> in_public = chains.public_ways();
   size_t turn = 0;
+  std::set<uint32_t> spent;
   for (PlannedBlock& block : plan.blocks) {
     if (!block.via_neighbours) continue;
     std::vector<uint32_t> mute;
@@ -116,12 +119,15 @@ void choose_stranded_miners(Plan& plan, const Reach& reach, const Chains& chains
       if (chains.direct()[client].contains(block.at) ||
           !chained[client].covers({block.at, block.at + kSubmitDeadline}))
         continue;
+      // Its last block may have cost it the address.
+      if (spent.contains(pool)) continue;
       std::vector<uint32_t>& kind = reach.sends_to_live_relay(client, block.at) ? deaf : mute;
       (in_public[client].contains(block.at) ? kind : hiding).push_back(pool);
     }
     std::vector<uint32_t>* pools = mute.empty() ? &deaf : &mute;
     if (!hiding.empty() && (turn++ % 2 == 0 || pools->empty())) pools = &hiding;
     if (!pools->empty()) block.pool = dice.one_of(*pools);
+    if (pools == &hiding) spent.insert(block.pool);
   }
 }
 
