@@ -48,3 +48,23 @@ would give that away. Two relays' signed announcements of it count instead.
 blocks left from one, and 258 were taken. Of 1,500 seeds, none gave an address away, and three failed at a node, a
 serving port or a pool's public chain; a later build failed one of 200, at a node that was stale for 0.12 s between
 its path and its chain. Those four were not traced further. The tests run the first 100.
+
+## Exposed only to collect receipts
+
+On [separate machines](pools-under-attack.md#on-separate-machines), a pool that heard nothing got its block out through a neighbour in 0.9 s, and had it back at its
+hidden address 0.1 s later. At 3 s it sent the block again from there. The rule above wants two relays' announcements, and a neighbour passes on one
+for each tip. The test of that rule had left the hidden address its relays, which a real hijack does not.
+
+| Option | Verdict |
+|---|---|
+| The hidden client asks for a second announcement | No other node asks that, so the neighbour would learn whose block it is. |
+| Servers pass on a second relay's announcement, or attestations count too | Not built. In the lab's hijacks many servers reach only one relay, so there is no second word to pass on. |
+| One relay's word counts as saved | It breaks P3. |
+| A block that a hidden client has fetched exposes no address (kept) | It may end without `saved`. The public address goes on pushing it until the timeout. |
+
+One announcement alone only lengthens the wait to 7 s, since a lying relay can announce a header whose body it lacks.
+
+The checker had demanded `saved` through any hidden way, which is this very exposure. It now demands that only of a block that has left from
+all of its pool's hidden addresses; that the block reaches a relay is demanded as before. A first version demanded it once the block had left from any, and so
+asked pools with two addresses to give up the second (seeds 93, 1489 and 2340). In 4,000 seeds of `--pools`, 8,510 blocks left from a hidden address where 8,866 had,
+and 1,557 addresses were taken where 1,635 had been. The two builds also differed in how stripes are fetched.

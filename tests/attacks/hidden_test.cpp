@@ -85,6 +85,18 @@ TEST_F(Hidden, ABlockThatGetsOutOneWayExposesNothing) {
   EXPECT_EQ(exposed(), 0);
 }
 
+TEST_F(Hidden, NorDoesOneOfWhichItHearsOnlyThroughANeighbour) {
+  const auto deaf = apply({cut(others(), only(hider.host()))});
+  const auto no_relay = separate(only(line(0).host()) | only(line(1).host()), relays());
+  world.run_for(8s);
+  const Block& block = mine();
+  hider.submit(block);
+  ASSERT_TRUE(world.run_until([&] { return hider.result(block) != nullptr; }, 70s));
+  EXPECT_EQ(pool.tip(), &block);
+  EXPECT_EQ(exposed(), 0);
+  EXPECT_THAT(hider.result(block)->reason, testing::HasSubstr("it has got out"));
+}
+
 TEST_F(Hidden, APathThatDropsOnlyBlocksCannotLoseOne) {
   const auto choked = apply({block_bodies(only(hider.host()), others())});
   EXPECT_TRUE(saves(mine(), 8s));

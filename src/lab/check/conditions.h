@@ -27,6 +27,7 @@ struct ClientConditions {
   Spans following = kAlways;
   std::vector<Connection> relays;
   std::vector<Connection> hidden;  // The same from its hidden addresses. Empty if it has none.
+  size_t hidden_addresses = 0;
   double uplink_seconds_per_byte = 0;
 };
 

@@ -143,7 +143,10 @@ class DeliveryRules {
     }
     std::vector<Span> dues =
         duties_.deadlines(chances(index, submission, has_partner, By::chain), kSaveDeadline);
-    if (hides(submission)) {
+    // Once a block is out, no further address is to be exposed only to collect its receipts.
+    const auto left = facts_.left_hidden.find(facts_.blocks[index].hash);
+    if (hides(submission) && left != facts_.left_hidden.end() &&
+        left->second.size() == conditions_.clients[submission.client].hidden_addresses) {
       std::ranges::copy(
           duties_.deadlines(chances(index, submission, has_partner, By::hidden_address),
                             kSaveDeadline + scenario::kHiddenWait),

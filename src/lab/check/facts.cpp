@@ -131,7 +131,7 @@ void Facts::note(const Record& record) {
       break;
     case Kind::left_hidden:
       earliest(hidden[{record.who, record.seq}].exposed);
-      left_hidden.insert(record.block);
+      left_hidden[record.block].insert(record.seq);
       break;
     case Kind::neighbour_traffic:
       neighbour_bytes += record.amount;

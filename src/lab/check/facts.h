@@ -72,7 +72,8 @@ struct Facts {
   std::vector<ClientFacts> clients;
   std::vector<scenario::KnownServers> known;  // By client.
   scenario::HiddenOutcomes hidden;
-  std::set<ledger::Hash> left_hidden;  // The blocks that left from a hidden address.
+  // The blocks that left from a hidden address, and from which.
+  std::map<ledger::Hash, std::set<uint64_t>> left_hidden;
   std::vector<std::vector<const Record*>> statements;  // By relay: `announce` and `sign`.
   std::vector<const Record*> stray_results;            // of no submission that was open
   std::unordered_map<ledger::Hash, const Record*> prefix;

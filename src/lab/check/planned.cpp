@@ -75,6 +75,7 @@ Conditions conditions_of(const PlannedWays& ways) {
     for (uint32_t relay = 0; relay < scenario.relays; ++relay)
       client.relays.push_back({ways.reach.path(number, relay)});
     for (const Spans& path : ways.chains.hidden_paths(number)) client.hidden.push_back({path});
+    client.hidden_addresses = plan.clients[number].hidden.size();
   }
   return conditions;
 }

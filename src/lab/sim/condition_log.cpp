@@ -122,6 +122,7 @@ void ConditionLog::add_links(const Client& client, uint32_t number, check::Condi
   check::ClientConditions& its = all.clients[number];
   its.relays = add_links(client.own, {.client = number}, check::kAlways, all);
   const check::Spans started = its.running.settled(client::JoinedClient::kLatestStart);
+  its.hidden_addresses = client.hidden.size();
   for (const Links& line : client.hidden) {
     its.hidden.resize(its.relays.size());
     for (size_t relay = 0; const check::Connection& path :

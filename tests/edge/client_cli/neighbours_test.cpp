@@ -113,6 +113,16 @@ TEST_F(NeighbourCommands, OnOneWayPathsABridgesBlocksComeByRelay) {
   EXPECT_TRUE(logs(bridge, "came by relay: " + mine_at(3).hash.hex()));
 }
 
+using NewNetwork = Rig;
+
+TEST_F(NewNetwork, APoolWithAHiddenAddressStaysFreshBeforeTheFirstBlock) {
+  start_relays();
+  const Process pool(client("follow", {"--hidden-bind", "127.0.4.1"}));
+  ASSERT_TRUE(eventually([&] { return last(pool, "status", "state") == "fresh"; }));
+  std::this_thread::sleep_for(6s);
+  EXPECT_EQ(last(pool, "status", "state"), "fresh");
+}
+
 TEST_F(NeighbourCommands, AnAddressThatWouldNotBeHiddenIsRefused) {
   EXPECT_THAT(run(on(2, "follow", {"--hidden-bind", host(2)})), Exits(2, "given twice"));
   EXPECT_THAT(run(client("follow", {"--bind", "0.0.0.0", "--hidden-bind", host(2)})),

@@ -36,7 +36,12 @@ void Handover::on_submitted(size_t client, const SubmitResult& result) {
   if (open == open_.end()) return;
   std::erase(open->waiting, client);
   const bool final = result.state != SubmitResult::State::timed_out || open->waiting.empty();
-  if (final && !std::exchange(open->ended, true)) listener_.on_submitted(result);
+  if (final && !std::exchange(open->ended, true)) {
+    SubmitResult told = result;
+    if (open->fetched && result.state == SubmitResult::State::timed_out)
+      told.reason = "it has got out, and came back to a hidden address; no second relay is heard";
+    listener_.on_submitted(told);
+  }
   if (open->waiting.empty()) open_.erase(open);
 }
 
@@ -46,15 +51,17 @@ void Handover::on_announcement(const wire::Announcement& announcement, Instant n
     const ledger::Hash& block = open.block->hash();
     const bool names_it = holdings.tip.header.hash() == block ||
                           holdings.tip.header.parent == block || has(holdings.sides, block);
-    if (open.ended || !names_it || now > open.submitted + kPatience ||
-        has(open.announcers, announcement.relay))
-      continue;
+    if (open.ended || !names_it || has(open.announcers, announcement.relay)) continue;
     open.announcers.push_back(announcement.relay);
     on_delivered(block, now);
     if (open.announcers.size() < 2) continue;
     open.ended = true;
     listener_.on_submitted({block, SubmitResult::State::saved, open.announcers});
   }
+}
+
+void Handover::on_block(size_t client, const ledger::Hash& block) {
+  for (Open& open : open_) open.fetched |= open.block->hash() == block && !has(open.tried, client);
 }
 
 std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant now) {
@@ -65,10 +72,10 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
       if (!ways[client].works || has(open.tried, client)) continue;
       if (!best || (ways[client].exposed && !ways[*best].exposed)) best = client;
     }
-    if (open.ended || !best || left <= 0s) continue;
+    if (open.ended || !best || left <= 0s || (open.fetched && !ways[*best].exposed)) continue;
     const bool stranded =
         std::ranges::none_of(open.tried, [&](size_t client) { return ways[client].works; }) &&
-        (ways[*best].exposed || now >= open.handed + kPatience);
+        (ways[*best].exposed || (open.announcers.empty() && now >= open.handed + kPatience));
     if (!stranded && now < stalls_at(open)) continue;
     open.tried.push_back(*best);
     open.waiting.push_back(*best);

@@ -9,7 +9,9 @@
 // An address that is exposed already is tried before others, and without the first wait.
 //
 // A block can get out one way, with no answer. So two relays' signed announcements of it, heard at
-// any address within kPatience of its submission, count as their receipts.
+// any address, count as their receipts. Neighbours pass on only one, so there may be no second:
+// - after one announcement, only kLongPatience applies;
+// - once a hidden client has fetched the block, it exposes no address, even if it ends unsaved.
 #pragma once
 
 #include <list>
@@ -45,6 +47,8 @@ class Handover {
   void on_delivered(const ledger::Hash& block, Instant now);
   void on_submitted(size_t client, const SubmitResult& result);
   void on_announcement(const wire::Announcement& announcement, Instant now);
+  // A hidden client has it, on a relay's word.
+  void on_block(size_t client, const ledger::Hash& block);
 
   bool idle() const { return open_.empty(); }
   // A block that the caller must now give to that client. `ways` is by client.
@@ -66,6 +70,7 @@ class Handover {
     std::vector<size_t> waiting{0};  // for their results, which come even after `ended`
     std::vector<wire::RelayId> announcers;
     bool delivered = false;
+    bool fetched = false;  // by a hidden client that was not given it
     bool ended = false;
     bool withdrawn = false;
   };

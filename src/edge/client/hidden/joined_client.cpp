@@ -49,6 +49,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   }
   void on_block(const ledger::BlockPtr& block, const Entry& entry) override {
     if (is_public()) joined_.asked_in_public_.erase(entry.hash);
+    joined_.handover_.on_block(index_, entry.hash);
     joined_.hidden_source_ = is_public() ? std::nullopt : std::optional(index_ - 1);
     if (chain() != nullptr) chain()->on_block(*client, block, entry);
   }
@@ -200,7 +201,8 @@ void JoinedClient::fill_gaps(Instant now) {
 // The best of the clients', but none is better than stale while the user lacks a block that is
 // overdue, or one below that client's tip, of which a client that began late knows nothing.
 Instant JoinedClient::review_status(Instant now) {
-  heard_->update(chain_->work(), now);
+  // The genesis block is never delivered, and is not lacked either.
+  heard_->update(std::max(chain_->work(), chain_->tip().work), now);
   const Instant heard = heard_->first_heard_of_more();
   const Instant overdue_at = heard == kNever ? kNever : heard + wire::kWordLife;
   const std::vector<const Entry*> missing = chain_->missing();
