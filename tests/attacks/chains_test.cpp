@@ -377,6 +377,30 @@ INSTANTIATE_TEST_SUITE_P(OfEachKind, Rogues,
                                          RogueKind::padded, RogueKind::withholding, RogueKind::mute,
                                          RogueKind::hoarding, RogueKind::asking));
 
+class BesideAStaller : public ChainStory {
+ protected:
+  BesideAStaller() : ChainStory(2, {.block_bytes = 100'000}) {}
+};
+
+TEST_F(BesideAStaller, ItsTrickleDoesNotHideANeighbourThatWasGivenUp) {
+  const ClientHost& honest = *servers[1];
+  world.network.link(node.host(), servers[0]->host()).delay = 2ms;
+  world.network.link(node.host(), honest.host()).delay = 80ms;
+  servers[0]->turn_rogue(RogueKind::stall);
+  const auto attack = separate(only(node.host()), relays());
+  auto outage = separate(only(node.host()), only(honest.host()));
+  const auto is_given_up = [&](const client::NeighbourView& view) {
+    return view.address == honest.serving_port() && !view.answers;
+  };
+  ASSERT_TRUE(world.run_until(
+      [&] { return std::ranges::any_of(node.client().neighbours(), is_given_up); }, 60s));
+  outage.lift();
+  world.run_for(1s);
+  const Block& block = mine({.bytes = 100'000});
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
+}
+
 // The node hangs on the last server, which is nearer to the second than to the first.
 class BesideAServer : public ChainStory {
  protected:
