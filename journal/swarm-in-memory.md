@@ -54,3 +54,15 @@ void the run that showed it. Each thread now adds up the time inside calls to cl
 and compares the wall clock with its processor time every 2 ms. All the time for which it did not run is
 taken out of the clients' share, so a busy host cannot be blamed on the product. Reading the processor
 time around each call would be exact, but is a system call. The relay's gate still counts as the lab's.
+
+## At full size
+
+A herd of 14,350 clients takes 21 s of the swarm's processor time. The rest of the 50 s between two blocks is polls and idle ticks.
+The profile is flat: copying and comparing bytes is 11%, the kernel 14%, and no other function has over 4%.
+
+| Change | Why | Gain |
+|---|---|---|
+| A train of the block's own bytes is compared once, and queued as headers and a reference | Its bytes left the cache while they waited | Not measured by itself |
+| A heap of huge pages that is mapped whole and never shrinks | In the first herd the threads lagged while using a third of their cores. Growing a heap takes the lock that all page faults need. | The first block was 0.4 s slower than the others, and now is not. The worst went from 2.34 to 1.86 s, but the earlier run shared the machine. |
+| A damaged sketch is matched by short ids computed eight at a time | That took 1.2 cores among mixed rogues | Not measured by itself |
+| Threads share their checks of attestations | Every thread checked each one | Signatures take 0.2 cores under a hijack. They took 1.1, in a run that also had rogues' receipts to check. |
