@@ -197,7 +197,11 @@ class DownloadStage {
   void require_apart(Asked& earlier, size_t supplier, const wire::Request& request) {
     if (earlier.ended || earlier.request.part != request.part) return;
     const auto require_ended = [&](const char* rule) {
+      // The supplier has not really been heard.
+      PathEstimator& path = all[earlier.supplier].source->path;
+      const PathEstimator before = path;
       require(!download->on_status({earlier.request.token, State::queued}, now), rule);
+      path = before;
       earlier.ended = true;
     };
     for (const Range& one : earlier.request.ranges) {

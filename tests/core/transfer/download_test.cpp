@@ -192,6 +192,22 @@ TEST_F(Downloading, WhenTheFirstOwnersAreSilentTheOthersAreNotTriedInTurn) {
   EXPECT_LE(std::count_if(all.end() - kStripes, all.end(), was_asked), 1);
 }
 
+TEST_F(Downloading, OwnersThatWereOnlyLateDoNotSendTheNextBlockToTheRelays) {
+  const Supplier& relay = gather_a_herd();
+  for (size_t i = 0; i < 3; ++i) {
+    all[i].rtt = 400ms;
+    all[i].queue = 300ms;
+    add_owner(Manner::honest, 30ms, i).queue = 400ms;
+  }
+  ASSERT_TRUE(run_for(kDeadline));
+  ASSERT_GT(all[0].source->strikes, 0);
+  now += 1s;
+  asked.clear();
+  start();
+  EXPECT_TRUE(run_for(kDeadline));
+  EXPECT_EQ(all_asked_of(relay), 0);
+}
+
 TEST_F(Downloading, ANeighbourThatStalledAsUpstreamIsPassedOverInTheNextBlock) {
   const Supplier& staller = add_owner(Manner::halting, 10ms, 0);
   const Supplier& honest = add_owner(Manner::honest, 100ms, 0);

@@ -116,6 +116,7 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
         feeds_, [&](const Feed& each) { return each.has_token(header.token); });
     if (feed == feeds_.end()) return false;
     feed->source->link->on_late_datagram(header, arrived);
+    if (feed->source->neighbour) feed->source->path.on_heard();
     take_chunks(*feed, header.part, chunks, arrived);
     unasked_as_of_.reset();
     return true;
@@ -164,6 +165,12 @@ void Download::on_promise(Flight& flight, Duration wait, Instant arrived) {
 
 bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   const auto flight = std::ranges::find(flights_, status.token, &Flight::token);
+  if (flight == flights_.end()) {
+    // An owner that was left for its silence was only late.
+    for (const Feed& feed : feeds_) {
+      if (feed.source->neighbour && feed.has_token(status.token)) feed.source->path.on_heard();
+    }
+  }
   if (flight == flights_.end() || flight->pushed) return false;
   const Duration wait = status.wait_ms * 1ms;
   if (status.state != Answer::queued) {
