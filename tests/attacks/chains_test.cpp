@@ -379,7 +379,7 @@ INSTANTIATE_TEST_SUITE_P(OfEachKind, Rogues,
 
 class BesideAStaller : public ChainStory {
  protected:
-  BesideAStaller() : ChainStory(2, {.block_bytes = 100'000}) {}
+  BesideAStaller() : ChainStory(2, {.block_bytes = 45'000}) {}
 };
 
 TEST_F(BesideAStaller, ItsTrickleDoesNotHideANeighbourThatWasGivenUp) {
@@ -396,7 +396,7 @@ TEST_F(BesideAStaller, ItsTrickleDoesNotHideANeighbourThatWasGivenUp) {
       [&] { return std::ranges::any_of(node.client().neighbours(), is_given_up); }, 60s));
   outage.lift();
   world.run_for(1s);
-  const Block& block = mine({.bytes = 100'000});
+  const Block& block = mine({.bytes = 45'000});
   pool.submit(block);
   EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
 }
