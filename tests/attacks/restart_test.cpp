@@ -114,6 +114,23 @@ TEST_F(Restart, ItListensForAPollPeriodSoThatAClientCanShowWhatItAnnounced) {
   EXPECT_EQ(relay.report().tip, block.hash);
 }
 
+TEST_F(Restart, AClientWhoseOffersTakeItsWholeBudgetIsStillAWitness) {
+  const Block& fork = world.blocks.best();
+  const Block& block = announce_to_clients_alone();
+  const auto swallowed = apply({{only(node.host()), peers(), Harm::impairs, [](Packet& packet) {
+                                   return wire::type_of(packet.bytes) == wire::Type::poll;
+                                 }}});
+  for (int count = 0; count < 30; ++count) {
+    node.submit(mine({.parent = fork.hash, .bytes = 1000, .flaw = miner::Flaw::bad_signature}));
+    world.run_for(17ms);  // Their repeats then leave no pause.
+  }
+  world.run_for(2s);
+  relay.harm_disk(DiskFault::old);
+  relay.start();
+  ASSERT_TRUE(advertises_within(10s));
+  EXPECT_EQ(relay.report().tip, block.hash);
+}
+
 TEST_F(Restart, WhatAClientShowsWhileTheStoreOpensCounts) {
   const Block& block = announce_to_clients_alone();
   const auto one_relay = separate(only(node.host()), peers());

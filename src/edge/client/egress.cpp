@@ -117,12 +117,13 @@ void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
     const Type type = *wire::type_of(own);
     const double most = budget_.depth - left_by(type);
     const bool asks = count == 1 && (type == Type::request || type == Type::archive_request);
+    const bool insisted = std::exchange(insists_, false);
     if (asks && earned_ > 0) {
       --earned_;
     } else if (spent_ + static_cast<double>(count) <= most ||
                (asks && now_ >= asked_ + kRequestGap)) {
       spent_ += static_cast<double>(count);
-    } else {
+    } else if (!insisted) {
       dropped_ += count;
       return;
     }

@@ -10,11 +10,14 @@
 //    data, then polls and questions about blocks, and last offers and the way through neighbours.
 //    But a request for data may borrow a token every 400 ms, and the first eight tokens that
 //    requests earn are kept for requests. So a search for neighbours cannot starve a download.
+//    And a regular poll, of which each path has one in a period, leaves even if there is no token:
+//    a relay that has lost its disk may need this client's witness.
 // 5. Answers and block data are no questions. A SendQueue paces those. Nor is what the client
 //    carries for others, which its Carrier rations.
 //
 // Invariant: over any time, the questions sent are at most the depth and one, plus the rate for
-// that time, plus the answers taken in it and the credit that was left from before.
+// that time, plus the answers taken in it and the credit that was left from before, plus the
+// regular polls.
 #pragma once
 
 #include "wire/channel.h"
@@ -52,6 +55,8 @@ class Egress final : public wire::Outbox {
   void on_answers(uint64_t count) { spent_ -= static_cast<double>(count); }
   // The same, for the answers to requests for data.
   void on_replies(uint64_t count);
+  // The next question is a regular poll, or its repeat with the pass that it has brought.
+  void insist() { insists_ = true; }
   // When a relay that the client does not rely on may be probed.
   Instant probe_at() const;
   Instant takes_request_at() const override;
@@ -71,6 +76,7 @@ class Egress final : public wire::Outbox {
   uint64_t earned_ = 0;  // by requests, and not in the bucket
   Instant now_ = kLongAgo;
   Instant asked_ = kLongAgo;  // for data
+  bool insists_ = false;
   size_t wire_bytes_ = 0;
   uint64_t dropped_ = 0;
 };

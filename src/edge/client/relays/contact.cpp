@@ -450,6 +450,7 @@ void Contact::poll(size_t path, Instant now) {
     move_to(path, polling.address + count);
   const size_t first =
       carrier_of(source) && polling.unanswered == 0 ? polling.swept++ : polling.address;
+  if (now >= polling.phase || polling.has_new_pass()) context_.outbox.insist();
   for (size_t i = 0; i < count; ++i) send_poll(path, (first + i) % remotes, now);
   if (polling.one_way != nullptr) {
     const auto poll_made_at = [&](Instant at) {
@@ -489,7 +490,7 @@ Instant Contact::advance(const Company& company, Instant now) {
     const auto poll_at = [&] {
       return std::max(
           next_poll(path),
-          company.near == this
+          company.near == this || polling_[path].has_new_pass()
               ? kLongAgo
               : std::min(context_.outbox.probe_at(),
                          polling_[path].polled + (covered_ ? kCoveredPeriods : 1) * kPollPeriod));

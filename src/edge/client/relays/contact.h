@@ -141,6 +141,8 @@ class Contact {
     bool spare = false;
     uint8_t swept = 0;          // While it is carried, its straight polls go round the addresses.
     OneWay* one_way = nullptr;  // It lasts as long as the path's source. Null for a spare.
+
+    bool has_new_pass() const { return unproven > 0 && unanswered == 0; }
   };
 
   void add_path(bool spare, const Memory::Relay& memory, Instant now);
