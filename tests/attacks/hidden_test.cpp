@@ -103,6 +103,12 @@ TEST_F(Hidden, APathThatDropsOnlyBlocksCannotLoseOne) {
   EXPECT_EQ(exposed(), 1);
 }
 
+TEST_F(Hidden, ASecondLineHasTheBlockInTimeIfTheFirstDropsItToo) {
+  const auto choked = apply({block_bodies(only(hider.host()) | only(line(0).host()), others())});
+  EXPECT_TRUE(saves(mine(), 11s));
+  EXPECT_EQ(exposed(), 2);
+}
+
 TEST_F(Hidden, LaterBlocksThatGetThroughDoNotPutOffOneThatIsStuck) {
   const auto choked = apply({{only(hider.host()), others(), Harm::impairs,
                               [](const Packet& packet) { return packet.bytes.size() < 800; }}});

@@ -3,9 +3,9 @@
 // Sending a block from there may expose the address, so the public client goes first. The block is
 // handed to one more hidden client, which must have a way to a relay, only if it has no result and
 // - none of the clients that hold it has a way, kPatience after the last one got it; or
-// - kLongPatience has passed since then, and since the public client last delivered it or an
-//   earlier block. So a path that drops only large blocks, or a neighbour that lies about passing
-//   one on, cannot lose it.
+// - as long has passed, and kLongPatience since it was submitted and since the public client last
+//   delivered it or an earlier block. So a path that drops only large blocks, or a neighbour that
+//   lies about passing one on, cannot lose it.
 // An address that is exposed already is tried before others, and without the first wait.
 //
 // A block can get out one way, with no answer. So two relays' signed announcements of it, heard at
@@ -76,7 +76,8 @@ class Handover {
   };
 
   static Instant stalls_at(const Open& open) {
-    return std::max(open.handed, open.moved_up) + kLongPatience;
+    return std::max(open.handed + kPatience,
+                    std::max(open.submitted, open.moved_up) + kLongPatience);
   }
 
   Listener& listener_;
