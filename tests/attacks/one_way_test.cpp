@@ -95,6 +95,20 @@ TEST_F(OneWay, AChainThatAnswersIsPreferred) {
   EXPECT_EQ(node.client().route(), client::Route::neighbours);
 }
 
+TEST_F(OneWay, WithNoWayOutAtAllAClientSaysStaleAndIsSentNothingUnasked) {
+  const Hosts inside = carrier() | only(node.host());
+  const auto attack = apply({cut(inside, ~inside)});
+  world.run_for(wire::kSubscriptionLife + 5s);
+  size_t bytes = 0;
+  const auto count = apply({weighing(relays(), inside, bytes)});
+  const Block& block = mine();
+  pool.submit(block);
+  world.run_for(3s);
+  EXPECT_TRUE(saved(block));
+  EXPECT_EQ(node.status(), Status::stale);
+  EXPECT_EQ(bytes, 0U);
+}
+
 TEST_F(OneWay, APoolThatHearsNothingGetsItsBlockOut) {
   const auto attack =
       apply({cut(only(pool.host()), relays()), cut(~only(pool.host()), only(pool.host()))});
