@@ -47,6 +47,7 @@ struct Member {
   std::optional<size_t> pool_key;
   bool serves = false;
   bool hijacked = false;
+  bool captive = false;
 };
 
 double fraction(size_t index, size_t count) {
@@ -68,7 +69,8 @@ std::vector<Member> draw_members(const CrowdOptions& options) {
     members.push_back(
         {.group = group_at(kNodeGroups, position),
          .serves = position < options.serving,
-         .hijacked = options.shape == Shape::hijack_end && random.chance(kHijackedShare)});
+         .hijacked = options.shape == Shape::hijack_end && random.chance(kHijackedShare),
+         .captive = 1 - position < options.captive});
   }
   for (size_t pool = 0; pool < pools; ++pool)
     members.push_back({.group = group_at(kPoolGroups, fraction(pool, pools)), .pool_key = pool});
@@ -194,14 +196,17 @@ class Crowd {
                       .batch_time = kBatchTime};
       if (member.serves) spec.serves_mbit = spec.line.up_mbit = kServeMbit;
       ClientHost& client = world_.add_client(spec);
-      for (const RelayHost& relay : world_.relays)
-        world_.network.link(client.host(), relay.host()) = {delay_of(group), {}, group.loss};
+      for (const RelayHost& relay : world_.relays) {
+        const double loss = member.captive && relay.host() > 0 ? 1 : group.loss;
+        world_.network.link(client.host(), relay.host()) = {delay_of(group), {}, loss};
+      }
       for (size_t other = 0; other < client.index() && members_[other].serves; ++other) {
         const Group& its = members_[other].group;
         world_.network.link(client.host(), world_.clients[other].host()) = {
             (delay_of(group) + delay_of(its)) / 2, {}, group.loss + its.loss};
       }
-      world_.scheduler.at(world_.random.between(0s, 1s), [&client] { client.start(); });
+      world_.scheduler.at(world_.random.between(0s, 1s) + (member.captive ? 1s : 0s),
+                          [&client] { client.start(); });
     }
   }
 

@@ -43,6 +43,7 @@ struct CrowdOptions {
   size_t blocks = 8;
   double load = 1.1;       // block_s, over the time between those blocks
   double serving = 0;      // the share of the nodes that serve their neighbours
+  double captive = 0;      // the share that reach only relay 0. They are admitted last.
   double patience_s = 30;  // after the load has ended
   TraceOptions trace;
 };

@@ -74,6 +74,8 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
       ->check(CLI::Range(0.01, 100.0));
   add("--serving", &CrowdOptions::serving, "The share of the nodes that serve their neighbours")
       ->check(CLI::Range(0.0, 1.0));
+  add("--captive", &CrowdOptions::captive, "The share of the nodes that reach only relay 0")
+      ->check(CLI::Range(0.0, 1.0));
   add("--patience", &CrowdOptions::patience_s, "Seconds to wait for recovery after the load")
       ->check(CLI::Range(1.0, 1000.0));
 }

@@ -134,8 +134,12 @@ Place Order::place_by(std::span<const Account> accounts, const Asker& asker, uin
 Place Order::due_place(const Asker& asker) const {
   if (asker.purpose == Purpose::forecast) return kForecasts;
   if (asker.purpose == Purpose::late_block && !asker.is_pool()) return kLateBlocks;
-  return kSeniors + state_.cohorts.of(asker.ticket.admitted) +
-         (asker.purpose == Purpose::missed_block ? 1 : 0);
+  return place_by_age(asker.ticket) + (asker.purpose == Purpose::missed_block ? 1 : 0);
+}
+
+Place Order::place_by_age(const wire::Credential& ticket) const {
+  const uint32_t cohort = state_.cohorts.of(ticket.admitted);
+  return cohort == 0 ? kSeniors : kJuniors + cohort - 1;
 }
 
 bool Order::outruns_mesh(const Asker& asker, uint32_t datagrams, Instant now) const {

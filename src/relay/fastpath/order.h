@@ -46,6 +46,9 @@ class Order {
  public:
   static constexpr Place kPools = 0;
   static constexpr Place kSeniors = 1;
+  // The place between is for seniors that have missed a block. Behind newcomers they would miss the
+  // next one too, since a client finishes what it has begun.
+  static constexpr Place kJuniors = kSeniors + 2;
   static constexpr Place kLastNodes = 93;
   // Not given by place(): for requests that wait for the other relays' reports.
   static constexpr Place kUnconfirmed = kLastNodes + 1;
@@ -75,6 +78,8 @@ class Order {
   Place local_place(const Asker& asker, uint32_t datagrams, Instant now) const;
   // Its place if it owed nothing.
   Place due_place(const Asker& asker) const;
+  // The same for a node and a new block.
+  Place place_by_age(const wire::Credential& ticket) const;
   // Notes a request. True if the asker would be over its share, unseen, had it asked as much of
   // every relay within the mesh's delay.
   bool outruns_mesh(const Asker& asker, uint32_t datagrams, Instant now) const;

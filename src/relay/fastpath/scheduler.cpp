@@ -18,8 +18,10 @@ constexpr Lane kFirstSeniors = 3;
 constexpr double kPassingPart = 0.125;
 // A fiftieth of a usual block.
 constexpr uint32_t kMostMendingDatagrams = 24;
-// About one request of each client that the ports were sized for.
-constexpr Duration kSeniorsQueue = 500ms;
+// Two requests of each client that the ports were sized for take 0.85 s, and some ports get more
+// than their part. Honest nodes must fit: an elder that passes them sees no queue, and stays at a
+// relay that is all they have. See journal/order-of-service.md.
+constexpr Duration kSeniorsQueue = 1500ms;
 // A port on which a first copy waits this long has no time to spare for forecasts.
 constexpr Duration kLongQueue = 1s;
 // The pace is that of the last 500 requests, which is about 60 ms of a herd.
@@ -44,9 +46,7 @@ transfer::Pace Scheduler::pace(Instant now) const {
 }
 
 Duration Scheduler::expected_wait(const wire::Credential& ticket) const {
-  const Place place = ticket.epoch == 0
-                          ? Order::kPools
-                          : Order::kSeniors + setup_.state.cohorts.of(ticket.admitted);
+  const Place place = ticket.epoch == 0 ? Order::kPools : setup_.order.place_by_age(ticket);
   return waits_ms_[lane_of(place, ticket)].load(std::memory_order_relaxed) * 1ms;
 }
 

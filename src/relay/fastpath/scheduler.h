@@ -1,8 +1,8 @@
 // Decides which standing request the port serves next. transfer::RequestTable has their rules.
 //
 // 1. Requests go by their askers' places in the Order, and within a place by arrival.
-// 2. Seniors share one place for as long as their requests fit in half a second of the port. Beyond
-//    that the youngest wait, so a crowd among the seniors takes little from its elders.
+// 2. Seniors share one place for as long as their requests fit in 1.5 s of the port. Beyond that
+//    the youngest wait, so a crowd among the seniors takes little from its elders.
 // 3. A request is paid for when it enters, and refunded if it is not served. When its turn comes,
 //    it goes back if its asker has run into debt meanwhile, here or at other relays. When it is
 //    repeated, it goes forward by the debt that time has paid.

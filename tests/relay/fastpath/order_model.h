@@ -29,7 +29,7 @@ class OrderModel {
     }
     now_ += 1h;
     for (size_t node = 0; node < nodes_.size(); ++node)
-      require(places()[node] == Order::kSeniors + node, "time pays every debt");
+      require(places()[node] == due(node), "time pays every debt");
   }
 
   Tally tally;
@@ -49,6 +49,7 @@ class OrderModel {
     Ledger just_now{};
   };
 
+  static Place due(size_t node) { return node == 0 ? Order::kSeniors : Order::kJuniors + node - 1; }
   static BlockTag tag(size_t block) { return {static_cast<uint32_t>(2 * block + 1), kBlockBytes}; }
   static Asker asker(const Node& node, Purpose purpose, BlockTag block = {}) {
     return {node.ticket, node.from, purpose, block};
@@ -85,7 +86,7 @@ class OrderModel {
         if (order_.place(taker, datagrams, now_) >= Order::kBackground) return;
         order_.charge(taker, datagrams, now_);
         order_.charge(taker, -datagrams, now_);
-        tally["refunded in debt"] += before[index] > Order::kSeniors + index ? 1 : 0;
+        tally["refunded in debt"] += before[index] > due(index) ? 1 : 0;
         return require(places()[index] + 1 >= before[index] && places()[index] <= before[index] + 1,
                        "a request that is refunded leaves the debt as it was");
       case 3:
@@ -110,7 +111,7 @@ class OrderModel {
     for (const int64_t datagrams : taken) owed += std::max<int64_t>(datagrams - kShare, 0);
     owed = owed > 0 ? owed + rounding : 0;
     if (owed >= 3 * kBlockDatagrams) return Order::kBackground;
-    return Order::kSeniors + node + owed * Order::kPlacesPerBlock / kBlockDatagrams;
+    return due(node) + owed * Order::kPlacesPerBlock / kBlockDatagrams;
   }
 
   void check(size_t index) {
@@ -123,9 +124,9 @@ class OrderModel {
     require(with_more >= place && with_more < Order::kPlaces && with_more != Order::kUnconfirmed,
             "asking for more gains no place");
     require(order_.local_place(next, 100, now_) <= with_more, "other relays only add to a debt");
-    ++tally[place == Order::kBackground       ? "background"
-            : place > Order::kSeniors + index ? "in debt"
-                                              : "in share"];
+    ++tally[place == Order::kBackground ? "background"
+            : place > due(index)        ? "in debt"
+                                        : "in share"];
   }
 
   Script script_;

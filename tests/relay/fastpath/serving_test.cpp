@@ -367,6 +367,23 @@ TEST_F(Serving, EldersWhoMissedABlockGetItAndTheNextBeforeACrowd) {
   for (size_t i = end - 2 * late.size(); i < end; ++i) EXPECT_TRUE(fates[i].served) << i;
 }
 
+TEST_F(Serving, AnEldersMissedBlockGoesBeforeNewcomersWhoAskedFirst) {
+  std::vector<Caller> elders = admit_many(21);
+  run(1s);
+  Caller newcomer = admit_many(2).front();
+  publish();
+  publish();
+  const ledger::Hash missed = wanted;
+  run(kDeadline);
+  publish();
+  ASSERT_EQ(state.cohorts.of(newcomer.session.credential.admitted), 1);
+  ask(newcomer);
+  wanted = missed;
+  ask(elders.front());
+  run(100ms);
+  EXPECT_THAT(served, ElementsAre(1, 0));
+}
+
 TEST_F(Serving, ABlockThatWasDueLongAgoWaitsForEveryRequestForTheTip) {
   std::vector<Caller> seniors = admit_many(21);
   publish();
@@ -494,6 +511,19 @@ TEST_F(Serving, SeniorsOfAllAgesGoByArrivalWhileTheirQueueIsShort) {
   }
   run(100ms);
   EXPECT_THAT(served, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(Serving, SeniorsWhoFillASecondOfThePortStillGoByArrival) {
+  state.peers_heard = 7;
+  Caller elder = admit_many(10).front();
+  run(1s);
+  std::vector<Caller> younger = admit_many(100);
+  run(1s);
+  for (Caller& caller : younger) ask(caller);
+  now += 1us;
+  const uint64_t last = ask(elder);
+  run(2s);
+  EXPECT_EQ(served.back(), last);
 }
 
 TEST_F(Serving, LaterSeniorsWhoAskFirstTakeLittleFromTheirElders) {
