@@ -84,6 +84,33 @@ TEST_F(Economy, ForgedPushesDoNotTurnClientsIntoAFlood) {
   EXPECT_THAT(polls - usual, testing::AllOf(testing::Gt(0), testing::Le(10)));
 }
 
+class SlowPorts : public Story {
+ protected:
+  SlowPorts() : Story({.block_bytes = 400'000, .relay_uplink_mbit = 8}) {}
+};
+
+// As after a repeat that has crossed its reply. The relay would send it all again.
+TEST_F(SlowPorts, ARequestThatStandsForNobodyIsWithdrawn) {
+  const Recording recording = record(world, relays(), only(node.host()));
+  publish(mine({.bytes = 400'000}));
+  const auto word = std::ranges::find_if(*recording, [](const Packet& packet) {
+    const auto status = sealed_message<wire::RequestStatus>(packet);
+    return status && status->state == wire::RequestStatus::State::queued && status->wait_ms > 100;
+  });
+  ASSERT_NE(word, recording->end());
+  const Packet queued = *word;
+  std::vector<uint64_t> withdrawn;
+  const Interference tap =
+      apply({{only(node.host()), only(queued.from), Harm::none, [&](Packet& packet) {
+                const auto request = sealed_message<wire::Request>(packet);
+                if (request && request->withdraws()) withdrawn.push_back(request->token);
+                return true;
+              }}});
+  world.network.inject(queued, 0ms);
+  world.run_for(100ms);
+  EXPECT_THAT(withdrawn, testing::ElementsAre(sealed_message<wire::RequestStatus>(queued)->token));
+}
+
 class Failover : public Story, public testing::WithParamInterface<int> {
  protected:
   Failover()

@@ -287,7 +287,11 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         forecast_.on_list(contact, *source, list, now);
       },
       [&](const wire::RequestStatus& status) {
-        if (!fetcher_.on_status(status, now)) forecast_.on_status(status, now);
+        if (fetcher_.on_status(status, now) || forecast_.on_status(status, now)) return;
+        // It stands for nobody: a repeat has crossed the reply, or the download has moved on. A
+        // shorter wait may be a spare's, and is over before a withdrawal arrives.
+        if (status.state == wire::RequestStatus::State::queued && status.wait_ms * 1ms > 100ms)
+          source->channel.send(wire::Request{.token = status.token});
       },
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
       [&](const wire::Votes& votes) { anchoring_.on_votes(contact.id(), votes, now); },

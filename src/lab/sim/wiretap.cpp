@@ -20,9 +20,8 @@ void Wiretap::served(HostId host, const ledger::Hash& block, const char* how) {
 
 void Wiretap::note_request(const Packet& packet) {
   for (const wire::Type type : {wire::Type::request, wire::Type::archive_request}) {
-    if (const auto request = sealed_message<wire::Request>(packet, type)) {
-      requests_[request->token] = request->block;
-    }
+    const auto request = sealed_message<wire::Request>(packet, type);
+    if (request && !request->withdraws()) requests_[request->token] = request->block;
   }
 }
 

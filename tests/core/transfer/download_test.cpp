@@ -104,12 +104,30 @@ TEST_F(Downloading, ARequestLeavesARelayThatKeepsBreakingItsPromise) {
 
 TEST_F(Downloading, LittleIsInFlightUntilARelayHasToldItsQueueAndBehindAQueue) {
   link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
-  add_relay(Manner::honest, 20ms).queue = 300ms;
+  for (const Duration rtt : {20ms, 30ms}) add_relay(Manner::honest, rtt).queue = 300ms;
   run_for(19ms);
   EXPECT_GT(most_in_flight, 0U);
   EXPECT_LE(most_in_flight, wire::kMaxRequestBytes);
   EXPECT_TRUE(run_for(2s));
   EXPECT_LT(most_in_flight, body_bytes);
+}
+
+TEST_F(Downloading, ANodeWithOneRelayAsksForAllOnceItHasHeardOfTheQueue) {
+  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  add_relay(Manner::honest, 20ms).queue = 300ms;
+  add_relay(Manner::honest, 20ms).source->usable = false;
+  run_for(19ms);
+  EXPECT_LE(most_in_flight, wire::kMaxRequestBytes);
+  run_for(10ms);
+  EXPECT_EQ(most_in_flight, body_bytes);
+}
+
+TEST_F(Downloading, InAHerdARelayThatReadsLateIsNotAskedAgain) {
+  for (const Duration rtt : {20ms, 30ms}) add_relay(Manner::honest, rtt).queue = 300ms;
+  run_for(100ms);
+  for (Supplier& relay : all) relay.rtt += 200ms;
+  EXPECT_TRUE(run_for(10s));
+  EXPECT_EQ(counters.timeouts, 0U);
 }
 
 TEST_F(Downloading, APoolAsksForAllAtOnce) {

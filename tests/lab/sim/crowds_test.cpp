@@ -72,6 +72,16 @@ TEST_F(Crowds, SlowAt300Percent) { overload(14, slow, 3); }
 
 TEST_F(Crowds, AHerdKeepsEveryPromise) { expect_every_promise(shaped(Shape::herd, 15, honest)); }
 
+// As scenarios/flood/calm.toml. On a busy host its blocks take a second longer than here.
+TEST_F(Crowds, NodesWithOneRelayAreNotLeftToTheEndOfAHerd) {
+  CrowdOptions options = shaped(Shape::herd, 0, honest);
+  options.captive = 0.1;
+  options.block_bytes = 1'500'000;
+  options.block_s = 2.3;
+  options.blocks = 2;
+  EXPECT_LE(run_safely(options).time_to_all, 3750ms);
+}
+
 TEST_F(Crowds, AHerdWithNeighboursKeepsEveryPromise) {
   CrowdOptions options = shaped(Shape::herd, 16, packets);
   options.serving = 0.3;

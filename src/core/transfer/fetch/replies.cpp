@@ -17,6 +17,9 @@ constexpr Duration kOvertaking = 500ms;
 // longer. To ask again for what is only late would add to the load that made it so.
 constexpr Duration kRelaysPause = 100ms;
 constexpr Duration kNeighboursPause = 250ms;
+// In a herd a relay's reader may be this far behind. To give a request up meanwhile gains little
+// beside the queue, and the relay then sends it twice.
+constexpr Duration kLongestLag = 300ms;
 // The end of a reply costs little to ask for again, so it is not waited for.
 constexpr uint32_t kCheapDatagrams = 4;
 constexpr Duration kShortMargin = 25ms;
@@ -301,11 +304,17 @@ void Download::on_deadline(size_t index, Instant now) {
       return;
     }
   }
-  if (const Instant ready = feed.source->channel.outbox->takes_request_at(); ready > now) {
+  PathEstimator& path = feed.source->path;
+  Instant ready = feed.source->channel.outbox->takes_request_at();
+  if (!flight.answered && path.misses() == 0 && !feed.source->neighbour &&
+      !suppliers_.first_in_line) {
+    const Duration lag = std::min(last_wait().value_or(0s), kLongestLag);
+    if (lag > kAtOnce) ready = std::max(ready, flight.sent + path.timeout() + lag);
+  }
+  if (ready > now) {
     flight.deadline = ready;
     return;
   }
-  PathEstimator& path = feed.source->path;
   ++counters_.timeouts;
   lost_some_ = true;
   flight.overdue |= flight.answered && is_held(flight);

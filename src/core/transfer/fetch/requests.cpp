@@ -269,11 +269,16 @@ Download::Choice Download::choose(Instant now, Instant& retry_at) {
 }
 
 // When everyone wants the block, more in flight only lengthens the relays' queues, and commits
-// bytes to a relay before its load is known.
+// bytes to a relay before its load is known. But a node with no choice needs more of that port than
+// the others, and they leave it only for a queue that they can see.
 uint32_t Download::most_in_flight(const Source& source) const {
   if (suppliers_.first_in_line || striped_ || source.neighbour) return UINT32_MAX;
   const std::optional<Duration> wait = last_wait();
   if (wait && *wait <= kShortQueue) return UINT32_MAX;
+  const auto is_choice = [&](const Feed& other) {
+    return other.source.get() != &source && offered_by(other) != 0;
+  };
+  if (wait && std::ranges::none_of(feeds_, is_choice)) return UINT32_MAX;
   const auto requests = static_cast<uint32_t>(1 + source.path.rtt() / kDistancePerRequest);
   return (wait ? std::min(requests, kMostQueuedRequests) : requests) * wire::kMaxRequestBytes;
 }
