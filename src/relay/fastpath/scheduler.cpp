@@ -45,6 +45,13 @@ transfer::Pace Scheduler::pace(Instant now) const {
           std::max(kWireBytesPerDatagram / setup_.port.rate(), busy_seconds_ / busy_datagrams_)};
 }
 
+// Elders that pass younger seniors would see a short queue at the busiest relay, and stay.
+Duration Scheduler::least_told(const Job& job, Instant now) const {
+  if (job.place != Order::kSeniors) return {};
+  const uint64_t all = table_.ahead_of(kFirstSeniors + Cohorts::kSeniorParts - 1);
+  return pace(now).time_for(all) > kSeniorsQueue ? kSeniorsQueue : Duration{};
+}
+
 Duration Scheduler::expected_wait(const wire::Credential& ticket) const {
   const Place place = ticket.epoch == 0 ? Order::kPools : setup_.order.place_by_age(ticket);
   return waits_ms_[lane_of(place, ticket)].load(std::memory_order_relaxed) * 1ms;
@@ -101,6 +108,8 @@ wire::List<StatusReply, 2> Scheduler::admit(Job job, Instant now) {
     setup_.state.events.add(status->state == Status::busy ? Event::requests_busy
                                                           : Event::requests_queued);
     replies.push_back({job.path, job.session, *status});
+    uint16_t& told_ms = replies.back().status.wait_ms;
+    if (!passing) told_ms = std::max(told_ms, wire::to_wire_ms(least_told(job, now)));
     if (job.in_share && status->wait_ms * 1ms > kLongQueue) setup_.port.on_strain(now);
   }
   if (const auto& removed = admission.removed) {
@@ -231,6 +240,7 @@ Scheduler::Turn Scheduler::start(Entry& entry, Instant now) {
   const size_t wire_bytes = datagrams * (wire::kDataBytes + transfer::framing_bytes(job.path));
   turn.wait =
       pace(now).time_for(table_.ahead_of(lane_of(job.place, job.session.credential)) - turn.more);
+  turn.wait = std::max(turn.wait, least_told(job, now));
   setup_.port.charge(wire_bytes, now);
   if (job.in_share) setup_.port.on_sent(datagrams);
   if (in_background(job.place)) {

@@ -2,7 +2,8 @@
 //
 // 1. Requests go by their askers' places in the Order, and within a place by arrival.
 // 2. Seniors share one place for as long as their requests fit in 1.5 s of the port. Beyond that
-//    the youngest wait, so a crowd among the seniors takes little from its elders.
+//    the youngest wait, so a crowd among the seniors takes little from its elders. Those are then
+//    told of 1.5 s all the same, so that they leave the port to nodes that have no other.
 // 3. A request is paid for when it enters, and refunded if it is not served. When its turn comes,
 //    it goes back if its asker has run into debt meanwhile, here or at other relays. When it is
 //    repeated, it goes forward by the debt that time has paid.
@@ -76,6 +77,7 @@ class Scheduler {
   static constexpr transfer::Lane kLanes = 2 + Order::kPlaces + Cohorts::kSeniorParts - 1;
   transfer::Lane lane_of(Place place, const wire::Credential& ticket) const;
   transfer::Pace pace(Instant now) const;
+  Duration least_told(const Job& job, Instant now) const;
   void charge(const Job& job, int64_t datagrams, Instant now) const;
   void drop(const Entry& entry, Instant now) const;
   void note_debt(const Job& job, Instant now);

@@ -122,6 +122,16 @@ TEST_F(Downloading, ANodeWithOneRelayAsksForAllOnceItHasHeardOfTheQueue) {
   EXPECT_EQ(most_in_flight, body_bytes);
 }
 
+TEST_F(Downloading, ARequestLeavesAQueueFarLongerThanAnotherRelayToldEarlier) {
+  add_relay(Manner::honest, 20ms).queue = 1500ms;
+  Supplier& other = add_relay(Manner::honest, 200ms);
+  other.queue = 100ms;
+  run_for(10ms);
+  other.source->note_wait(other.queue, now);
+  run_for(100ms);
+  EXPECT_TRUE(asked.front().withdrawn);
+}
+
 TEST_F(Downloading, InAHerdARelayThatReadsLateIsNotAskedAgain) {
   for (const Duration rtt : {20ms, 30ms}) add_relay(Manner::honest, rtt).queue = 300ms;
   run_for(100ms);

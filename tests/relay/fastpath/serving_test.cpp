@@ -526,6 +526,21 @@ TEST_F(Serving, SeniorsWhoFillASecondOfThePortStillGoByArrival) {
   EXPECT_EQ(served.back(), last);
 }
 
+TEST_F(Serving, AnElderWhoPassesOtherSeniorsIsToldOfALongQueue) {
+  state.peers_heard = 14;
+  std::vector<Caller> elders = admit_many(10);
+  run(1s);
+  std::vector<Caller> younger = admit_many(200);
+  run(1s);
+  for (Caller& caller : younger) ask(caller, 5000);
+  ask(elders.back());
+  ask(elders[1]);
+  const Fate& fate = fates[ask(elders.front())];
+  run(100ms);
+  EXPECT_TRUE(fate.served);
+  EXPECT_GE(fate.promised, fate.asked + 1500ms);
+}
+
 TEST_F(Serving, LaterSeniorsWhoAskFirstTakeLittleFromTheirElders) {
   state.peers_heard = 14;
   std::vector<Caller> honest = admit_many(100);

@@ -62,18 +62,20 @@ bool are_cut_off(std::span<const SourcePtr> neighbours, Instant since) {
   return lead >= kLeadOfTheSilent;
 }
 
-}  // namespace
-
 // What a relay has told since the download began. No herd is after an old block.
-std::optional<Duration> Download::last_wait() const {
+std::optional<Duration> last_told(const auto& feeds, Instant began, const Source* but = nullptr) {
   const Source* latest = nullptr;
-  for (const Feed& feed : feeds_) {
+  for (const auto& feed : feeds) {
     const Source& source = *feed.source;
-    if (source.neighbour || (source.reported < started_ && !feed.archive)) continue;
+    if (&source == but || source.neighbour || (source.reported < began && !feed.archive)) continue;
     if (latest == nullptr || source.reported > latest->reported) latest = &source;
   }
   return latest != nullptr ? std::optional(latest->wait) : std::nullopt;
 }
+
+}  // namespace
+
+std::optional<Duration> Download::last_wait() const { return last_told(feeds_, started_); }
 
 // When it should answer. A relay that has not told its queue `since` is taken to have `guess`.
 Duration Download::cost_of(const Feed& feed, Duration guess, Instant since, Instant now) const {
@@ -146,7 +148,9 @@ bool Download::should_move(const Flight& flight, Instant now) const {
       std::max(promised ? flight.promised - now : wait, broken ? now - flight.began : 0s);
   const Duration staying =
       cost_of(feed, {}, kLongAgo, now) - feed.source->expected_wait(now) + rest;
-  const Duration guess = suppliers_.first_in_line ? 0s : std::min(wait, kLongestGuess);
+  // The others may have as long a queue, unless the last of them to tell had a shorter one.
+  const Duration elsewhere = last_told(feeds_, started_, feed.source.get()).value_or(wait);
+  const Duration guess = suppliers_.first_in_line ? 0s : std::min({wait, elsewhere, kLongestGuess});
   const bool lapsed = (flight.segments & ~offered_by(feed)) != 0;
   return std::ranges::any_of(feeds_, [&](const Feed& other) {
     if (&other == &feed || (flight.segments & ~offered_by(other)) != 0) return false;
