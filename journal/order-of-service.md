@@ -181,6 +181,43 @@ of those clients never had a block; that is not mended.
 The fast path held 129.7 MB with 105 clients and 130.1 MB with 14,350 and a crowd, on one machine with two serving threads. It used to
 grow by 256 KB in some runs, probably as the list of tickets in use was first touched; the tables are now touched at the start.
 
+## With standing requests: the nodes that have one relay
+
+The first full-size runs on [standing requests](standing-requests.md) broke P7 for hundreds of nodes, nearly all of those that
+reach only relay 0. Each relay printed its lanes four times a second, and the clients counted late data by how its request had ended.
+Each figure is one run on a machine that was building other things at idle priority, so only large differences mean anything.
+
+| What the trace showed | Change | `ambush-after-restart`, each block, s | Late | Sent twice, GB |
+|---|---|---|---|---|
+| | None (seed 2003) | 4.9, 14.8, 12.2, 7.2 | Reach 86% | 12.0 |
+| Relay 0 held 0.7 to 1.2 s of honest requests, so the youngest waited. Their elders were told of 0.3 s, as everywhere, and stayed. A late node then stood among the newcomers. | Seniors share a place for 1.5 s, and their missed blocks go before juniors | 4.3, 4.4, 10.4, 5.6 | Reach 91% | 7.6 |
+| Those nodes still had a quarter of the block when the other relays were done: they had one or two requests in flight, like everyone. | Four in flight with no choice of relay; a request that stands for nobody is withdrawn; the lab's heap has huge pages | 4.2, 4.9, 4.9, 5.6 | 11 | 6.8 |
+| | The same (seed 2103 from here) | 4.3, 4.9, 10.1, 6.0 | 599 | 13.8 |
+| 446,000 of 456,000 timeouts came before any word of the request. Nearly all late data was for requests that had been given up or moved. | In a herd, 0.3 s more for the first word | 4.7, 4.8, 4.7, 5.6 | 90 | 2.9 |
+| A crowd's senior members got their turns between those nodes' rounds (`crowd-on-one`: 147 late, then 7). | With no choice, the whole block is asked for at once | 5.0, 5.0, 4.9, 5.1 | 20 | 1.7 |
+| Relay 0 still gave half of its port to nodes that had a choice, and ended 1.1 s after the others. | Elders who pass other seniors are told of 1.5 s, and a client believes the last other relay's queue | 4.8, 4.2, 10.4, 5.3 | 1,173 | |
+| | The same on idle cores (seed 2203) | 4.6, 9.1, 4.2, 5.5 | 409 | 4.3 |
+
+**The last change is not shown to help this scenario.** In four of its eight blocks relay 0 ended within 0.45 s of the others, which no
+block did before. In two it ended far too late, and I have no trace of those. In `crowd-on-one` it cut that gap from 1.0 s in every block
+to 0.2, 0.4 and 0.9 s.
+
+`tessera-sim --crowd herd --captive 0.1 --block-time 2.3 --block-bytes 1500000 --blocks 2` shows the first fault with no crowd at all. Two seeds:
+
+| Rule | Time-to-all, s |
+|---|---|
+| Seniors share a place for 0.5 s | 4.51, 4.53 |
+| The same, and data tells of the whole seniors' queue (dropped) | 4.50, 4.25 |
+| For 1 s; 1.5 s; 3 s | 3.87, 3.81; 3.74, 3.73; 3.78, 3.78 |
+| 1.5 s, and with no choice three requests in flight; four; all | 3.44, 3.56; 3.61, 3.40; 3.47, 3.47 |
+| That with `--captive 0.12`; elders told of 1.5 s; the other relay's queue believed; both | 3.66, 3.92; 3.53, 3.66; 3.60, 3.75; 3.66, 3.61 |
+
+What is left:
+
+- The longer shared queue has a price. A crowd's senior members that all go for one relay look just like its honest nodes, and whenever the queue fits in 1.5 s they are served by arrival.
+- In `crowd-on-one` up to four nodes are still late, one of them by 5 s or more. I guess that two replies sent twice put them a place back, behind a crowd that never leaves the seniors' place. I did not trace one.
+- With 15,000 in the crowd all 32 cores are busy, and the serving threads fill only 50 to 90% of their ports.
+
 ## The three weakened tests
 
 A review found three tests weaker than those of 0.1.0. All have their old limits again.
