@@ -435,6 +435,6 @@ machine, which is the likely cause but not a proven one. The manual had estimate
 - Nothing collapsed, but neither did 0.2.0 on these links, so the runs say little about that.
 - 0.1.0 still reaches more clients in `typical`. With the same 0.1.0 clients, changing only the relays lost 1.8 points of reach, so the cause is in the relays.
   Each late block's first late client had no mempool. Late clients ended about 3 s after the next block, which suggests that they waited behind it. Two relays
-  sent 0.83 Gbit/s while the others sent 1.4. I have not traced either.
-- A relay whose port is a tenth of what it believes is [not mended](loss-feedback.md#what-is-left).
+  sent 0.83 Gbit/s while the others sent 1.4. [The order of juniors](juniors.md) was the cause.
+- A relay whose port is a tenth of what it believes was not found. [Tallies](loss-feedback.md#a-port-far-slower-than-believed) mended that.
 - 0.1.0's lab mines other blocks from the same seed, so its clients cannot share a crowd with a newer lab's. That voided one run.

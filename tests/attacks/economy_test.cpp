@@ -86,7 +86,7 @@ TEST_F(Economy, ForgedPushesDoNotTurnClientsIntoAFlood) {
 
 class SlowPorts : public Story {
  protected:
-  SlowPorts() : Story({.block_bytes = 400'000, .relay_uplink_mbit = 8}) {}
+  SlowPorts() : Story({.block_bytes = 400'000, .relay_uplink_mbit = 4}) {}
 };
 
 // As after a repeat that has crossed its reply. The relay would send it all again.

@@ -22,6 +22,8 @@ constexpr uint32_t kMostMendingDatagrams = 24;
 // than their part. Honest nodes must fit: an elder that passes them sees no queue, and stays at a
 // relay that is all they have. See journal/order-of-service.md.
 constexpr Duration kSeniorsQueue = 1500ms;
+// A crowd can make an older junior wait this long for each of a whole block's six requests.
+constexpr Duration kJuniorsQueue = 500ms;
 // A port on which a first copy waits this long has no time to spare for forecasts.
 constexpr Duration kLongQueue = 1s;
 // The pace is that of the last 500 requests, which is about 60 ms of a herd.
@@ -162,8 +164,13 @@ void Scheduler::tidy(Instant now) {
   tidied_ = now;
   const Lane unconfirmed = lane_of(Order::kUnconfirmed, {});
   const transfer::Pace current = pace(now);
-  const auto fit = static_cast<uint64_t>(to_seconds(kSeniorsQueue) / current.seconds_per_datagram);
-  table_.set_pool({kFirstSeniors, kFirstSeniors + Cohorts::kSeniorParts, fit});
+  const auto fit = [&](Duration time) {
+    return static_cast<uint64_t>(to_seconds(time) / current.seconds_per_datagram);
+  };
+  const Place youngest = setup_.order.place_by_age({.admitted = UINT32_MAX - 1});
+  table_.set_pools(
+      {{{kFirstSeniors, kFirstSeniors + Cohorts::kSeniorParts, fit(kSeniorsQueue)},
+        {lane_of(Order::kJuniors, {}), lane_of(youngest + 1, {}), fit(kJuniorsQueue)}}});
   for (Entry* entry = nullptr;
        (entry = table_.front(unconfirmed)) != nullptr && now >= entry->job.confirmed;) {
     move(*entry, entry->job.place);

@@ -4,6 +4,8 @@
 // 2. Seniors share one place for as long as their requests fit in 1.5 s of the port. Beyond that
 //    the youngest wait, so a crowd among the seniors takes little from its elders. Those are then
 //    told of 1.5 s all the same, so that they leave the port to nodes that have no other.
+//    Juniors likewise share the next place while they fit in half a second. Whoever is passed gets
+//    no true promise, asks again, and may be served twice.
 // 3. A request is paid for when it enters, and refunded if it is not served. When its turn comes,
 //    it goes back if its asker has run into debt meanwhile, here or at other relays. When it is
 //    repeated, it goes forward by the debt that time has paid.

@@ -41,10 +41,7 @@ class RequestTableModel {
       case 3:
         return move(key, script_.below(kLanes));
       case 4:
-        pool_.first = script_.below(kLanes);
-        pool_.end = pool_.first + script_.below(kLanes - pool_.first + 1);
-        pool_.datagrams = script_.below(256);
-        return table_.set_pool(pool_);
+        return draw_pools();
       case 5:
         return expire();
       case 6:
@@ -197,22 +194,32 @@ class RequestTableModel {
     for (const Entry& entry : list_) sum += entry.lane < end ? entry.datagrams : 0;
     return sum;
   }
-  // A lane is in the pool if it and those before it there hold no more than the pool's datagrams.
+  void draw_pools() {
+    Lane used = 0;
+    for (Table::Pool& pool : pools_) {
+      pool.first = used + script_.below(kLanes - used + 1);
+      used = pool.end = pool.first + script_.below(kLanes - pool.first + 1);
+      pool.datagrams = script_.below(256);
+    }
+    table_.set_pools(pools_);
+  }
+  // A lane is in a pool if it and those before it there hold no more than the pool's datagrams.
   std::pair<Lane, Lane> group_of(Lane lane) const {
+    const Table::Pool& pool = pools_[lane < pools_.front().end ? 0 : 1];
     const auto pooled = [&](Lane each) {
-      return each >= pool_.first && each < pool_.end &&
-             datagrams_before(each + 1) - datagrams_before(pool_.first) <= pool_.datagrams;
+      return each >= pool.first && each < pool.end &&
+             datagrams_before(each + 1) - datagrams_before(pool.first) <= pool.datagrams;
     };
     Lane end = lane + 1;
     while (pooled(lane) && pooled(end)) ++end;
-    return {pooled(lane) ? pool_.first : lane, end};
+    return {pooled(lane) ? pool.first : lane, end};
   }
 
   Script script_;
   size_t capacity_ = 1 + script_.below(16);
   Table table_{kLanes, capacity_};
   std::vector<Entry> list_;  // as they entered their lanes
-  Table::Pool pool_;
+  Table::Pools pools_;
   Pace pace_{.seconds_per_datagram = 1e-3};
   Instant now_;
   uint32_t jobs_ = 0;

@@ -274,6 +274,7 @@ TEST_F(Serving, LearnsItsPaceWhenTheCpuIsTheLimit) {
 }
 
 TEST_F(Serving, AnOvertakenRequestStandsWhileItIsRepeatedAndNoLonger) {
+  state.peers_heard = 4;  // So a hundred are senior.
   std::vector<Caller> seniors = admit_many(100);
   run(2s);
   std::vector<Caller> juniors = admit_many(100);
@@ -511,6 +512,26 @@ TEST_F(Serving, SeniorsOfAllAgesGoByArrivalWhileTheirQueueIsShort) {
   }
   run(100ms);
   EXPECT_THAT(served, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(Serving, JuniorsGoByArrivalWhileTheyFitInHalfASecond) {
+  admit_many(30);
+  run(1s);
+  Caller older = admit_many(1).front();
+  run(1s);
+  std::vector<Caller> younger = admit_many(90);
+  run(1s);
+  ASSERT_GT(state.cohorts.of(older.session.credential.admitted), 0);
+  const auto wait_behind = [&](size_t count) {
+    publish();
+    for (Caller& caller : std::span(younger).last(count)) ask(caller);
+    now += 1us;
+    const uint64_t token = ask(older);
+    run(2s);
+    return fates[token].served.value() - fates[token].asked;
+  };
+  EXPECT_GT(wait_behind(30), 250ms);
+  EXPECT_LT(wait_behind(90), 100ms);
 }
 
 TEST_F(Serving, SeniorsWhoFillASecondOfThePortStillGoByArrival) {

@@ -62,6 +62,7 @@ class RequestTable {
     Lane end = 0;
     uint64_t datagrams = 0;
   };
+  using Pools = std::array<Pool, 2>;  // that do not overlap
   struct Admission {
     bool entered = false;                       // anew
     std::optional<wire::RequestStatus> status;  // for the asker
@@ -75,7 +76,7 @@ class RequestTable {
   void reserve() {
     while (nodes_.size() < capacity_) free_.push_back(nodes_.emplace_back());
   }
-  void set_pool(const Pool& pool) { pool_ = pool; }
+  void set_pools(const Pools& pools) { pools_ = pools; }
 
   // `entry` has all but its expiry. `ready`: its bytes are at hand.
   Admission admit(const wire::Request& request, Entry entry, const Pace& pace, bool ready = true) {
@@ -186,7 +187,7 @@ class RequestTable {
     uint64_t ahead = 0;
     Instant oldest = now;
     for (Lane lane = 0; lane < lanes_.size();) {
-      const Lane end = lane == pool_.first ? group_of(lane).second : lane + 1;
+      const Lane end = group_of(lane).second;
       for (const Line& line : std::span(lanes_).subspan(lane, end - lane)) {
         ahead += line.datagrams;
         if (!line.entries.empty()) oldest = std::min(oldest, line.entries.front().arrived);
@@ -239,13 +240,14 @@ class RequestTable {
   }
   // The lanes that are served as one with this.
   std::pair<Lane, Lane> group_of(Lane lane) const {
-    Lane end = pool_.first;
-    if (lane >= pool_.first && lane < pool_.end) {
-      for (uint64_t sum = 0; end < pool_.end && (sum += lanes_[end].datagrams) <= pool_.datagrams;)
+    for (const Pool& pool : pools_) {
+      if (lane < pool.first || lane >= pool.end) continue;
+      Lane end = pool.first;
+      for (uint64_t sum = 0; end < pool.end && (sum += lanes_[end].datagrams) <= pool.datagrams;)
         ++end;
+      if (lane < end) return {pool.first, end};
     }
-    return lane >= pool_.first && lane < end ? std::pair(pool_.first, end)
-                                             : std::pair(lane, lane + 1);
+    return {lane, lane + 1};
   }
   // It takes its place in its group to be as far back as its place in its lane.
   uint64_t ahead_of(const Entry& entry) const {
@@ -262,7 +264,7 @@ class RequestTable {
   std::vector<Line> lanes_;
   boost::intrusive::set<Node, boost::intrusive::key_of_value<KeyOf>> by_key_;
   size_t capacity_;
-  Pool pool_;
+  Pools pools_;
 };
 
 }  // namespace tessera::transfer
