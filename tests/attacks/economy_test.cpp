@@ -84,31 +84,31 @@ TEST_F(Economy, ForgedPushesDoNotTurnClientsIntoAFlood) {
   EXPECT_THAT(polls - usual, testing::AllOf(testing::Gt(0), testing::Le(10)));
 }
 
-class SlowPorts : public Story {
- protected:
-  SlowPorts() : Story({.block_bytes = 400'000, .relay_uplink_mbit = 4}) {}
-};
-
 // As after a repeat that has crossed its reply. The relay would send it all again.
-TEST_F(SlowPorts, ARequestThatStandsForNobodyIsWithdrawn) {
-  const Recording recording = record(world, relays(), only(node.host()));
-  publish(mine({.bytes = 400'000}));
-  const auto word = std::ranges::find_if(*recording, [](const Packet& packet) {
-    const auto status = sealed_message<wire::RequestStatus>(packet);
-    return status && status->state == wire::RequestStatus::State::queued && status->wait_ms > 100;
+TEST_F(Economy, ARequestThatStandsForNobodyIsWithdrawnUnlessItsWaitIsShort) {
+  const Recording recording = record(world, only(0), only(node.host()));
+  world.run_for(4s);
+  const auto reply = std::ranges::find_if(*recording, [](const Packet& each) {
+    return wire::type_of(each.bytes) == wire::Type::poll_reply;
   });
-  ASSERT_NE(word, recording->end());
-  const Packet queued = *word;
+  ASSERT_NE(reply, recording->end());
+  Packet word = *reply;
   std::vector<uint64_t> withdrawn;
-  const Interference tap =
-      apply({{only(node.host()), only(queued.from), Harm::none, [&](Packet& packet) {
-                const auto request = sealed_message<wire::Request>(packet);
-                if (request && request->withdraws()) withdrawn.push_back(request->token);
-                return true;
-              }}});
-  world.network.inject(queued, 0ms);
-  world.run_for(100ms);
-  EXPECT_THAT(withdrawn, testing::ElementsAre(sealed_message<wire::RequestStatus>(queued)->token));
+  const Interference tap = apply({{only(node.host()), only(0), Harm::none, [&](Packet& packet) {
+                                     const auto request = sealed_message<wire::Request>(packet);
+                                     if (request && request->withdraws())
+                                       withdrawn.push_back(request->token);
+                                     return true;
+                                   }}});
+  for (const wire::RequestStatus& status :
+       {wire::RequestStatus{1, wire::RequestStatus::State::queued, 50},
+        wire::RequestStatus{2, wire::RequestStatus::State::busy, 500},
+        wire::RequestStatus{3, wire::RequestStatus::State::queued, 500}}) {
+    ASSERT_TRUE(Forger(world).reseal(word, wire::Type::request_status, encoded(status)));
+    world.network.inject(word, 0ms);
+    world.run_for(100ms);
+  }
+  EXPECT_THAT(withdrawn, testing::ElementsAre(3));
 }
 
 class Failover : public Story, public testing::WithParamInterface<int> {
