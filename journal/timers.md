@@ -1,6 +1,6 @@
 # The timers that make a client send, and the bound on what it sends
 
-The aim was at most 20 timers. **There are 31**, and `src/edge/client/timers.h` lists them.
+The aim was at most 20 timers, and `src/edge/client/timers.h` lists those that are left.
 
 ## Method
 
@@ -23,8 +23,38 @@ Reading the client found 34. Four went:
 Of 3,000 seeds of each family, those that failed before and after were 2 and 2 with relays alone, 6 and 5 with
 neighbours, and 11 and 11 with hidden addresses. That is too few to show a change of one in a thousand.
 
-Not tried: the five timers of the tracker (20 to 24 in the list) could be one round for each holder. The roster, the
-directory, the listing and the renewals (5, 6, 29, 30) could be turns of the review. Those two steps would leave 23.
+Then eleven more went:
+
+| Timers | Now |
+|---|---|
+| Renewals, the roster, the directory, the listing, the choice of neighbours, the survey, a server's certificate, the long reads' turn | Duties of the review. Reviews are numbered, and a duty is done in those with certain numbers. |
+| The silence that ends a long read | A count of its reader's timeouts. Pauses need no rule any more. |
+| The poll that confirms the end of a gap | The answer brings the next poll forward. |
+| A holder's turn to be read, and the question for its checkpoint | Rounds of the one `Retry` that its holdings had already |
+
+The long reads' turn and their silence were one line of the list. **The code did not shrink**: deadlines went, but the
+work that they called for is the same.
+
+Tried and dropped:
+
+| Attempt | Why |
+|---|---|
+| A count of reviews in each module, such as a subscription's age | That is a deadline in other units. Only the listing keeps one, for its backoff. |
+| Repeating a new subscription in the next review, where it had been after 0.1 s | Six of seven failover stories failed. It now goes twice at once. |
+| The chase as a duty of the review | Not measured. It would wait up to 1 s at each hop for 0.4 s, and needed a count and a wake-up of its own. |
+| Asking for neighbours in reviews 0, 1, 3 and 7 | The second came before servers were listed at all relays, and two stories missed a server. It is 0, 2, 4 and 8. |
+
+Moving the phases broke stories that had passed by luck:
+
+| Fault | Mend |
+|---|---|
+| A miss was counted only when the poll's repeat left, and the budget holds repeats back. After a hijack a node left its one live relay for dead ones. | An overdue poll counts as a miss when relays are ranked. |
+| A node's second relay changed with every jitter, and each former one went on sending notices: seven of eight in one story. | A subscribed relay has 5 ms in hand. |
+| New holdings threw away a read for a side block, and six more relays were asked: 21 questions where 12 are allowed. | The read goes on until the missing parent is known. |
+
+Two more were seen under other phases, and not mended. A block that comes while its parent is still being pushed to
+pools cancels the parent's recipes to nodes. And a replayed carried poll draws two datagrams, the carrier's and the
+relay's, where the story of replays allows one.
 
 ## The bound
 
@@ -43,7 +73,16 @@ need the loose one. But under a trial bound of depth 600, 2 to 4% of the seeds w
 **The budget does not stop a storm that is answered**, since each answer pays for the next question. One such loop is
 mended. A client whose first relay was failing reviewed its relays with every datagram, and each review offered a block
 to a relay that lagged, whose answer was the next datagram: 2,400 offers a second. Only the periodic review
-offers now. These were seen and not mended, though a change of timing can hide one:
+offers now. Two more are mended:
+
+- Every `received` from a relay that lagged drew a catch-up offer of the next block, so each of 106 submissions set off
+  its own run: 3,100 offers in a second (`--neighbours` 72300397). Only the answer to the last catch-up offer counts now.
+- A relay's `deferred` counts as delivery, so all 106 blocks of a deep fork then went to every neighbour too, which
+  takes none before a relay has signed for its parent. Neighbours are now offered only the first. The pool of
+  `--neighbours` 41000616 went from 8,181 datagrams beyond the loose rate to 1,745.
+
+The repeats to relays remain, since those count a deep fork's work from its offers. So do these, though a change of
+timing can hide one:
 
 | Seed | Storm |
 |---|---|

@@ -500,5 +500,21 @@ TEST_F(FullBlocks, ACorruptNeighbourCostsOneMoreSketchAndIsNotAskedAgain) {
   }
 }
 
+TEST_F(ChainStory, NoNeighbourIsOfferedABlockWhoseParentTheRelaysDefer) {
+  const auto run = world.blocks.mine_branch(world.blocks.best(), 10);
+  std::set<ledger::Hash> offered;
+  const auto note = [&](const Packet& packet) {
+    if (const auto offer = sealed_message<wire::Offer>(packet))
+      offered.insert(offer->info.header.hash());
+    return true;
+  };
+  const auto noting = apply({{only(pool.host()), world.client_hosts(), Harm::none, note}});
+  for (const Block* block : std::span(run).subspan(1)) pool.submit(*block);
+  world.run_for(4s);
+  EXPECT_EQ(offered, std::set{run[1]->hash});
+  pool.submit(*run.front());
+  EXPECT_TRUE(world.run_until([&] { return saved(*run.back()) && everywhere(*run.back()); }, 5s));
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -214,6 +214,33 @@ TEST_F(Forks, AnAnswerToACatchUpOfferDrawsNoFurtherOffer) {
   EXPECT_LE(offers, 8U);  // one for each review
 }
 
+// The first relay has all the blocks, but its word of that is lost, and so are the receipts.
+TEST_F(Forks, AnswersToSubmissionsDrawNoCatchUpOffers) {
+  const auto passes = [](const Packet& packet) {
+    const auto type = wire::type_of(packet.bytes);
+    const auto reply = sealed_message<wire::PollReply>(packet);
+    return type != wire::Type::notice && type != wire::Type::recipe_notice &&
+           !(reply && reply->state == wire::PollReply::State::changed);
+  };
+  const auto is_no_receipt = [](const Packet& packet) {
+    return !sealed_message<wire::SignedReceipt>(packet);
+  };
+  size_t offers = 0;
+  const auto count = [&](const Packet& packet) {
+    const auto offer = sealed_message<wire::Offer>(packet);
+    offers += offer && offer->nonce == 0 ? 1 : 0;
+    return true;
+  };
+  const auto taps = apply({{only(0), only(pool.host()), Harm::none, passes},
+                           {relays(), only(pool.host()), Harm::none, is_no_receipt},
+                           {only(pool.host()), only(0), Harm::none, count}});
+  const auto run = world.blocks.mine_branch(world.blocks.best(), 20);
+  for (const Block* block : run) pool.submit(*block);
+  world.run_for(2s);
+  EXPECT_EQ(pool.tip(), run.back());
+  EXPECT_LE(offers, run.size());
+}
+
 TEST_F(Forks, AClientAwayForAThousandBlocksCatchesUpWithoutEvictingTheTip) {
   publish(mine());
   node.stop();

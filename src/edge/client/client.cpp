@@ -71,6 +71,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void update_budget(Instant now);
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
+  void review(Instant now);
+  void on_relay_found(Instant now);
   void require_a_way(const wire::Roster& roster) const;
   void set_roster(wire::RosterPtr roster, Instant now);
   void review_route(Instant now);
@@ -154,6 +156,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   std::vector<wire::Path> carriers_;  // that the contacts may try
   Instant contacts_due_ = kLongAgo;
   Instant review_at_ = kLongAgo;
+  uint64_t turn_ = 0;  // of the next review
+  bool found_a_relay_ = false;
   NeighbourSide neighbours_;
 };
 
@@ -256,7 +260,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         uplink_.on_poll_reply(reply.nonce, now);
         const bool was_usable = source->usable;
         if (contact.on_poll_reply(sealed, reply, now)) on_polled_news(index, now);
-        if (source->usable && !was_usable) review_at_ = std::min(review_at_, now + 50ms);
+        if (source->usable && !was_usable) on_relay_found(now);
         contacts_due_ = kLongAgo;
       },
       [&](const wire::Notice& notice) {
@@ -423,25 +427,32 @@ Instant Client::Impl::advance_contacts(Instant now) {
   contacts_due_ = kNever;
   for (Contact* contact : rota)
     contacts_due_ = std::min(contacts_due_, contact->advance(company, now));
-  // Reviews ride on polls, so that an idle client wakes for nothing else.
-  const bool review = options_.follow && now >= review_at_;
-  if (review) {
-    review_at_ = now + kReviewPeriod;
-    catch_up_offers_.look(contacts_, progress_.tip(), now);
-  }
-  if (review || (options_.follow && subscriptions_.adrift(now))) {
-    subscriptions_.renew(contacts_, now);
-    for (const Contact& contact : contacts_) {
-      if (contact.resubscribe_at() > now)
-        review_at_ = std::min(review_at_, contact.resubscribe_at());
-    }
-  }
-  if (options_.follow && review_at_ <= now + 100ms)
-    contacts_due_ = std::min(contacts_due_, review_at_);
+  if (options_.follow && subscriptions_.adrift(now)) subscriptions_.renew(contacts_, now);
   for (size_t i = 0; const Contact& contact : contacts_)
     freshness_.on_polled(i++, contact.proof(), contact.hears_half(), contact.answer_due());
   contacts_due_ = std::min(contacts_due_, freshness_.update(progress_.complete_work(), now));
   return contacts_due_;
+}
+
+// The turns begin with the first relay, since the first few are those of a quick start.
+void Client::Impl::on_relay_found(Instant now) {
+  if (!std::exchange(found_a_relay_, true)) {
+    review_at_ = now + kReviewDelay;
+    turn_ = 0;
+  }
+  if (subscriptions_.nearest() != nullptr) subscriptions_.renew(contacts_, now);
+}
+
+// All upkeep takes its turns here, and keeps no deadline of its own.
+void Client::Impl::review(Instant now) {
+  review_at_ = now + kReviewPeriod;
+  if (options_.follow) {
+    catch_up_offers_.look(contacts_, progress_.tip(), now);
+    subscriptions_.renew(contacts_, now, turn_ % kReviewsPerRenewal == 0);
+    anchoring_.review(turn_, now);
+  }
+  roster_watch_.review(turn_, contacts_, neighbours_.all(), now);
+  neighbours_.review(turn_++, now);
 }
 
 // Blocks go first. Probes and transactions have the uplink in between.
@@ -474,9 +485,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   egress_.set_time(now);
   const uint64_t answers = fetcher_.counters().answers + forecast_.counters().answers;
   egress_.on_replies(answers - std::exchange(answers_, answers));
-  if (wire::RosterPtr newer = roster_watch_.advance(contacts_, neighbours_.all(), now)) {
-    set_roster(std::move(newer), now);
-  }
+  if (wire::RosterPtr newer = roster_watch_.take()) set_roster(std::move(newer), now);
   Instant next = advance_uplink(now);
   if (!submitter_.idle()) contacts_due_ = kLongAgo;  // It may have called for a poll.
   tracker_.advance(now, wall);
@@ -486,6 +495,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, wall));
   next = std::min({next, progress_.advance(now), advance_contacts(now)});
+  if (now >= review_at_) review(now);
   diagnoser_.advance(now, wall);
   review_route(now);
   next = std::min(next, neighbours_.advance(now, wall));
@@ -493,6 +503,8 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   if (options_.forecasts) {
     next = std::min(next, forecast_.advance(subscriptions_.nearest(), fetches_blocks(now), now));
   }
+  // Reviews ride on polls, so that an idle client wakes for nothing else.
+  if (review_at_ <= now + kReviewDelay) next = std::min(next, review_at_);
   return std::min(next, contacts_due_);  // A neighbour's block may have to be carried at once.
 }
 

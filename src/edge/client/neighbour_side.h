@@ -50,6 +50,7 @@ class NeighbourSide final : neighbours::Host {
   // Call the first before the submitter advances, and the second after the downloads have.
   void rank_takers(Instant now);
   Instant advance(Instant now, WallTime wall);
+  void review(uint64_t turn, Instant now) { neighbours_.review(turn, now); }
 
   const neighbours::Neighbours& all() const { return neighbours_; }
   std::vector<NeighbourView> views() const;

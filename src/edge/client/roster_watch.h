@@ -21,16 +21,16 @@ class RosterWatch {
   void restart() { fetch_ = {context_.options.roster, false}; }
   // False for any other message.
   bool receive(transfer::HolderId from, wire::Channel& channel, const wire::Sealed& sealed);
-  // Gives a newer roster, or null. It needs no timer: asking rides on the client's polls.
-  wire::RosterPtr advance(const std::deque<Contact>& contacts,
-                          const neighbours::Neighbours& neighbours, Instant now);
+  void review(uint64_t turn, const std::deque<Contact>& contacts,
+              const neighbours::Neighbours& neighbours, Instant now);
+  // Gives a newer roster, or null.
+  wire::RosterPtr take() { return std::exchange(ripe_, false) ? fetch_.take() : nullptr; }
 
  private:
   Context& context_;
   transfer::RosterFetch fetch_;
-  bool whole_ = false;
-  Instant ask_at_ = kLongAgo;
-  uint64_t turn_ = 0;
+  bool ripe_ = false;  // What has been fetched is to be taken.
+  uint64_t round_ = 0;
 };
 
 }  // namespace tessera::client

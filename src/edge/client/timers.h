@@ -5,43 +5,48 @@
 //
 //     Timer         Module            Sends                   When
 //     ------------  ----------------  ----------------------  -----------------------------------
-//  1  poll          Contact           poll                    kPollPeriod; kQuickRepeats if lost
-//  2  confirmation  Proof             poll                    once, 0.4 s after a gap has ended
-//  3  hello         Admission         hello, join             kHelloRetry, or urgent, or in doubt
-//  4  review        Client            subscribe, offer        kReviewPeriod
-//  5  renewal       Contact           subscribe               after 0.1 s, then every 7.5 s
-//  6  roster        RosterWatch       ask for a roster        2.5 s, or kChainedPeriod
-//  7  follow        ForecastFollower  follow, page requests   kFollowPeriod; kFollowRetry, doubling
-//  8  survey        OlderHeaders      get_chain               Retry
-//  9  long read     Anchoring,        get_chain, to the next  after a turn of 5 s, or 10 s of
-//                   Stretch           holder                  silence
-// 10  first offer   Submission        offer, upload           kHeadStart, kOfferWidening, or the
+//  1  poll          Contact           poll                    kPollPeriod; sooner if one is lost,
+//                                                             or to confirm the end of a gap
+//  2  hello         Admission         hello, join             kHelloRetry, or urgent, or in doubt
+//  3  review        Client            all upkeep; see below   kReviewPeriod, with the next poll
+//  4  follow        ForecastFollower  follow, page requests   kFollowPeriod; kFollowRetry, doubling
+//  5  first offer   Submission        offer, upload           kHeadStart, kOfferWidening, or the
 //                                                             end of another taker's lease
-// 11  offer         Submission        offer                   Retry, up to kHeadStart or twice that
-// 12  blind push    Submission        offer, upload           kHeadStart, while no relay answers
-// 13  uplink probe  UplinkProbe       two polls and filler    kProbePeriod; kProbeGap at first
-// 14  transactions  GossipSender      a list of ids           after 10 ms; 50 ms doubling to 1.6 s
-// 15  handover      Handover          a hidden line's offer   once for each line, after 3 s or more
-// 16  request       Download          request, withdrawal     the path's timeout, then Retry
-// 17  rest          Download          request                 20 ms doubling, or a third of the
+//  6  offer         Submission        offer                   Retry, up to kHeadStart or twice that
+//  7  blind push    Submission        offer, upload           kHeadStart, while no relay answers
+//  8  uplink probe  UplinkProbe       two polls and filler    kProbePeriod; kProbeGap at first
+//  9  transactions  GossipSender      a list of ids           after 10 ms; 50 ms doubling to 1.6 s
+// 10  handover      Handover          a hidden line's offer   once for each line, after 3 s or more
+// 11  request       Download          request, withdrawal     the path's timeout, then Retry
+// 12  rest          Download          request                 20 ms doubling, or a third of the
 //                                                             wait, after a supplier's refusal
-// 18  hold          Fetcher           the first request       when a push or a rival is overdue
-// 19  idle          Fetcher           withdrawal              once, after kIdleLimit
-// 20  describe      BlockTable        describe                Retry, to ever more holders
-// 21  holdings      HeaderSync        describe, get_headers   Retry
-// 22  turn          HeaderSync        get_headers             a timeout for each holder ahead
-// 23  checkpoint    HeaderSync        ask for a checkpoint    Retry
-// 24  headers       HeaderReader      get_headers, get_chain  Retry
-// 25  watch         Neighbour         watch, greet            21 s; the path's timeout if lost
-// 26  choice        Neighbourhood     watch                   20 s, or 0.4 s after a new answer
-// 27  chase         Neighbours        watch, greet            0.4 s while blocks or offers stall
-// 28  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
-// 29  directory     Finder            ask for neighbours      1, 2 and 4 s, then every 7 s
-// 30  listing       Enlister          enlist                  0.5 s doubling to 30 s
-// 31  certificate   Anchoring         ask for a checkpoint    Retry, while a server's is old
+// 13  hold          Fetcher           the first request       when a push or a rival is overdue
+// 14  idle          Fetcher           withdrawal              once, after kIdleLimit
+// 15  describe      BlockTable        describe                Retry, to ever more holders
+// 16  holdings      HeaderSync        describe, get_headers,  Retry, while a holder's holdings do
+//                                     ask for a checkpoint    not connect
+// 17  headers       HeaderReader      get_headers, get_chain  Retry
+// 18  watch         Neighbour         watch, greet            21 s, or 3 s for the guide; the
+//                                                             path's timeout if lost
+// 19  chase         Neighbours        watch, greet            0.4 s while blocks or offers stall
+// 20  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
 //
-// Retry is the backoff of transfer/tracking/retry.h. Timers 14 and 16 to 30 belong to libraries
+// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 20 belong to libraries
 // below this one, which keep their constants.
+//
+// Upkeep has no deadlines. Reviews are numbered, about one a second, and each duty is done in some:
+//
+//     Duty                                            Module         In one review of
+//     ----------------------------------------------  -------------  ------------------------------
+//     Choose relays; offer a block to one that lags   Client         1
+//     Renew the subscriptions                         Subscriptions  kReviewsPerRenewal
+//     Ask for the next roster                         RosterWatch    3; 1 with no relay in reach
+//     Ask for neighbours                              Finder         8; 2 at first
+//     Choose whom to watch                            Neighbourhood  24; 1 if more have answered
+//     Renew the listings                              Enlister       32; more until one is answered
+//     Renew a server's old certificate                Anchoring      12; more at first
+//     Let another holder have the long read           Anchoring      6
+//     Ask again how far back a relay goes             OlderHeaders   12; 1 in a new survey
 //
 // Pacers are not counted, since they only delay what an event or a timer above has called for:
 // Egress, Link, CatchUpWindow, Questions, the SendQueues of uploads and of the serving port,
@@ -53,9 +58,11 @@
 
 namespace tessera::client {
 
-inline constexpr Duration kReviewPeriod = 700ms;
-// With no relay in reach, each link of a chain of neighbours adds its own wait.
-inline constexpr Duration kChainedPeriod = 500ms;
+inline constexpr Duration kReviewPeriod = 800ms;
+// Relays whose first answers come within this are judged together.
+inline constexpr Duration kReviewDelay = 50ms;
+// Of a subscription. Two renewals in a row may be lost.
+inline constexpr uint64_t kReviewsPerRenewal = 9;
 
 inline constexpr Duration kFollowPeriod = wire::kSubscriptionLife / 4;
 inline constexpr Duration kFollowRetry = 250ms;

@@ -1,14 +1,15 @@
 #include "neighbours/enlister.h"
 
+#include "transfer/tracking/turns.h"
+
 namespace tessera::neighbours {
 
-// Two renewals in a row may fail.
-constexpr Duration kRenewal = wire::kListingLife * 3 / 10;
+// Two renewals in a row may fail, at a review a second.
+constexpr uint64_t kReviewsPerRenewal = 32;
+static_assert(3 * kReviewsPerRenewal * 1s < wire::kListingLife);
 
 // Anyone on the path may repeat a challenge.
 constexpr Duration kLeastAnswerGap = 20ms;
-
-constexpr Duration kTick = 500ms;
 
 bool Enlister::asks_by(const wire::Path& path) const {
   // A port on [::] takes both families.
@@ -24,7 +25,7 @@ void Enlister::on_challenge(wire::RelayId relay, const wire::Endpoint& from,
                             const wire::Challenge& challenge, Instant now) {
   const auto standing = standings_.find({relay, is_ipv4(from)});
   if (standing == standings_.end() || now < standing->second.challenged + kLeastAnswerGap) return;
-  standing->second = {.due = now + kRenewal, .challenged = now};
+  standing->second = {.challenged = now, .owed = false};
   for (const auto& [id, source] : setup_.host.relay_paths(now)) {
     const wire::Path& path = source->channel.path;
     if (id == relay && is_ipv4(path.remote) == is_ipv4(from) && asks_by(path))
@@ -32,15 +33,13 @@ void Enlister::on_challenge(wire::RelayId relay, const wire::Endpoint& from,
   }
 }
 
-void Enlister::advance(Instant now) {
-  if (now < ask_at_) return;
-  ask_at_ = now + kTick;
+void Enlister::review(uint64_t turn, Instant now) {
+  for (auto& [key, standing] : standings_) standing.owed |= turn % kReviewsPerRenewal == 0;
   for (const auto& [relay, source] : setup_.host.relay_paths(now)) {
     if (!asks_by(source->channel.path)) continue;
     Standing& standing = standings_[{relay, is_ipv4(source->channel.path.remote)}];
-    if (now < standing.due) continue;
-    source->channel.send(request(0));
-    standing.due = now + std::min(kTick * (1 << std::min(standing.unanswered++, 10U)), kRenewal);
+    if (standing.owed && transfer::takes_turn(standing.unanswered++, kReviewsPerRenewal))
+      source->channel.send(request(0));
   }
 }
 

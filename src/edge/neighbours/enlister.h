@@ -3,8 +3,8 @@
 // A relay lists only a port of the address from which it is asked. So the request names no address,
 // and leaves from the serving port's if the client has bound that.
 //
-// One timer sends. It asks each relay whose listing is due: with backoff until that relay's
-// challenge comes, and then three times in a listing's life.
+// Reviews ask each relay about three times in a listing's life, and with backoff until its
+// challenge comes.
 #pragma once
 
 #include "neighbours/setup.h"
@@ -20,17 +20,16 @@ class Enlister {
   // It came to the serving port, from this address of the relay.
   void on_challenge(wire::RelayId relay, const wire::Endpoint& from,
                     const wire::Challenge& challenge, Instant now);
-  // It rides on the polls of the relays, and needs no wake-up of its own.
-  void advance(Instant now);
+  void review(uint64_t turn, Instant now);
 
   // The relays that have lately reached the port.
   size_t listed_at(Instant now) const;
 
  private:
   struct Standing {
-    Instant due = kLongAgo;
     Instant challenged = kLongAgo;
-    uint32_t unanswered = 0;
+    uint32_t unanswered = 0;  // reviews
+    bool owed = true;
   };
   using Key = std::pair<wire::RelayId, bool>;  // and whether it is over IPv4
 
@@ -41,7 +40,6 @@ class Enlister {
   wire::Endpoint port_;
   uint32_t mbit_;
   std::map<Key, Standing> standings_;
-  Instant ask_at_ = kLongAgo;
 };
 
 }  // namespace tessera::neighbours

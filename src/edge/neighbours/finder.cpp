@@ -5,11 +5,9 @@
 namespace tessera::neighbours {
 namespace {
 
-// A server is known within 10 s of being listed, though the asking waits for a poll.
-constexpr Duration kAskPeriod = 7s;
-// The first rounds are 1, 2 and 4 s apart.
-constexpr uint32_t kQuickRounds = 3;
-constexpr Duration kNearestPeriod = 60s;
+// A server is known within 10 s of being listed. The first rounds come sooner.
+constexpr uint64_t kReviewsPerRound = 8;
+constexpr uint64_t kReviewsPerNearest = 8 * kReviewsPerRound;
 // With fewer, the nearest relay is asked in every round.
 constexpr size_t kEnoughNeighbours = 12;
 
@@ -19,7 +17,7 @@ void Finder::on_list(wire::RelayId relay, const wire::Endpoint& from,
                      const wire::NeighbourList& list, Instant now) {
   if (list.nonce != nonce_) return;
   if (relay == nearest_) {
-    nearest_answered_ = now;
+    nearest_answered_ = true;
     // Each node is the client of two relays, and needs a byte from only one.
     herd_seconds_per_byte_ = list.herd_ns_per_byte * 1e-9 / 2;
   }
@@ -34,27 +32,24 @@ void Finder::on_list(wire::RelayId relay, const wire::Endpoint& from,
   for (const wire::Endpoint& address : list.far) add(address, Origin::Kind::far);
 }
 
-void Finder::advance(Instant now) {
-  if (now < ask_at_) return;
+void Finder::review(uint64_t turn, Instant now) {
+  if (turn % kReviewsPerNearest == 0) nearest_answered_ = false;
+  if (turn % (turn <= 4 ? 2 : kReviewsPerRound) != 0) return;
   // What is near depends on the address that asks, which must be the one that neighbours see.
   std::vector<RelayPath> paths = setup_.host.relay_paths(now);
   std::erase_if(paths, [&](const RelayPath& path) {
     return setup_.local_for(path.source->channel.path.remote) != path.source->channel.path.local;
   });
-  ask_at_ = now + (paths.empty()            ? 250ms
-                   : rounds_ < kQuickRounds ? 1s * (1 << rounds_)
-                                            : kAskPeriod);
   if (paths.empty()) return;
 
   nonce_ = setup_.entropy.word();
   const bool few = neighbourhood_.answering() < kEnoughNeighbours;
-  const bool quick = rounds_++ <= kQuickRounds;
   const bool moved = std::exchange(nearest_, paths.front().relay) != paths.front().relay;
-  if (moved || few || quick || now >= nearest_answered_ + kNearestPeriod) {
+  if (moved || few || turn <= kReviewsPerRound || !nearest_answered_) {
     paths.front().source->channel.send(wire::AskNeighbours{nonce_});
   }
   if (const size_t others = paths.size() - 1; others > 0) {
-    paths[1 + turn_++ % others].source->channel.send(wire::AskNeighbours{nonce_});
+    paths[1 + round_++ % others].source->channel.send(wire::AskNeighbours{nonce_});
   }
 }
 

@@ -9,13 +9,12 @@ namespace tessera::neighbours {
 class Finder {
  public:
   Finder(const Setup& setup, Neighbourhood& neighbourhood)
-      : setup_(setup), neighbourhood_(neighbourhood), turn_(setup.entropy.word()) {}
+      : setup_(setup), neighbourhood_(neighbourhood), round_(setup.entropy.word()) {}
 
   // `from` is the relay's own address.
   void on_list(wire::RelayId relay, const wire::Endpoint& from, const wire::NeighbourList& list,
                Instant now);
-  // It rides on the polls of the relays, and needs no wake-up of its own.
-  void advance(Instant now);
+  void review(uint64_t turn, Instant now);
 
   // Of the nearest relay; see wire::NeighbourList.
   double herd_seconds_per_byte() const { return herd_seconds_per_byte_; }
@@ -23,12 +22,10 @@ class Finder {
  private:
   const Setup& setup_;
   Neighbourhood& neighbourhood_;
-  uint64_t turn_;
+  uint64_t round_;
   uint64_t nonce_ = 0;
-  uint32_t rounds_ = 0;
-  Instant ask_at_ = kLongAgo;
   wire::RelayId nearest_ = 0;
-  Instant nearest_answered_ = kLongAgo;
+  bool nearest_answered_ = false;  // lately
   double herd_seconds_per_byte_ = 0;
 };
 

@@ -11,6 +11,9 @@ namespace tessera::neighbours {
 
 using Interest = wire::Watch::Interest;
 
+// A client with no relay polls its guide often enough to learn of a side block in time.
+inline constexpr Duration kGuidePeriod = 3s;
+
 // How a neighbour came to be known.
 struct Origin {
   enum class Kind : uint8_t { named, near, far };

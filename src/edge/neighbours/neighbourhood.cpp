@@ -12,9 +12,7 @@ constexpr size_t kMostFar = 24;
 constexpr size_t kWatchedBesideRelays = 4;
 constexpr size_t kWatchedByALeaf = 8;
 constexpr size_t kWatchedByAServer = 12;
-// The answers to one list come within this, and are judged together.
-constexpr Duration kChoiceDelay = 400ms;
-constexpr Duration kChoicePeriod = 20s;
+constexpr uint64_t kReviewsPerChoice = 24;
 // What is not a herd costs the relays little, and a volunteer something.
 constexpr Duration kHandicapBesideRelays = 150ms;
 
@@ -91,7 +89,9 @@ bool Neighbourhood::on_greeting(const wire::Greeting& greeting, Instant arrived)
   for (const auto& member : members_) {
     const bool answered = member->answers();
     if (!member->on_greeting(greeting, arrived)) continue;
-    if (!answered) choose_at_ = std::min(choose_at_, arrived + (needs_.direct ? kChoiceDelay : 0s));
+    // Beside relays there is time to judge the answers to one list together.
+    newcomers_ |= !answered;
+    if (newcomers_ && !needs_.direct) choose_watched();
     due_ = kLongAgo;
     return true;
   }
@@ -100,8 +100,10 @@ bool Neighbourhood::on_greeting(const wire::Greeting& greeting, Instant arrived)
 
 void Neighbourhood::on_watching(Neighbour& neighbour, const wire::Watching& watching,
                                 Instant arrived) {
-  if (!neighbour.answers()) due_ = choose_at_ = kLongAgo;
+  const bool answered = neighbour.answers();
   neighbour.on_watching(watching, arrived);
+  due_ = std::min(due_, neighbour.poll_at());
+  if (!answered) choose_watched();
 }
 
 void Neighbourhood::set_needs(const Needs& needs, Instant now) {
@@ -112,8 +114,7 @@ void Neighbourhood::set_needs(const Needs& needs, Instant now) {
     for (const auto& member : members_) member->source->stripe = 0;
   }
   needs_ = needs;
-  choose_watched(now);
-  due_ = kLongAgo;
+  choose_watched();
 }
 
 void Neighbourhood::poll_within(Neighbour& neighbour, Duration gap) {
@@ -121,8 +122,13 @@ void Neighbourhood::poll_within(Neighbour& neighbour, Duration gap) {
   due_ = std::min(due_, neighbour.poll_at());
 }
 
-void Neighbourhood::choose_watched(Instant now) {
-  choose_at_ = now + kChoicePeriod;
+void Neighbourhood::review(uint64_t turn) {
+  if (newcomers_ || turn % kReviewsPerChoice == 0) choose_watched();
+}
+
+void Neighbourhood::choose_watched() {
+  newcomers_ = false;
+  due_ = kLongAgo;
   std::vector<Neighbour*> ranked;
   ranked.reserve(members_.size());
   for (const auto& member : members_) ranked.push_back(member.get());
@@ -156,18 +162,17 @@ void Neighbourhood::choose_watched(Instant now) {
 
 Instant Neighbourhood::advance(const std::function<wire::Watch()>& terms, Instant now) {
   if (now < due_) return due_;
-  if (now >= choose_at_) choose_watched(now);
   std::optional<wire::Watch> watch;
-  due_ = choose_at_;
+  due_ = kNever;
   for (const auto& member : members_) {
     if (now >= member->poll_at()) {
       const bool answered = member->answers();
       member->poll(watch ? *watch : watch.emplace(terms()), now);
-      if (answered && !member->answers()) due_ = choose_at_ = now;
+      if (answered && !member->answers()) choose_watched();
     }
     due_ = std::min(due_, member->poll_at());
   }
-  return due_;
+  return std::max(due_, now);
 }
 
 }  // namespace tessera::neighbours

@@ -50,13 +50,14 @@ class Neighbourhood {
   void on_watching(Neighbour& neighbour, const wire::Watching& watching, Instant arrived);
   void set_needs(const Needs& needs, Instant now);
   void poll_within(Neighbour& neighbour, Duration gap);
+  void review(uint64_t turn);
 
   // `terms` gives a poll's work and marks.
   Instant advance(const std::function<wire::Watch()>& terms, Instant now);
 
  private:
   std::optional<size_t> place_for(const wire::Endpoint& address, Origin origin) const;
-  void choose_watched(Instant now);
+  void choose_watched();
 
   const Setup& setup_;
   std::function<void(const Neighbour&)> on_leaving_;
@@ -66,7 +67,7 @@ class Neighbourhood {
   boost::circular_buffer<Instant> tips_moved_{4};
   size_t answering_ = 0;
   uint64_t changes_ = 0;
-  Instant choose_at_ = kNever;
+  bool newcomers_ = false;  // Some have begun to answer since the last choice.
   Instant due_ = kNever;
 };
 

@@ -7,10 +7,8 @@ namespace {
 
 // With fewer, waiting for them in a herd is a gamble.
 constexpr size_t kEnoughForAHerd = 3;
-// A client with no relay polls its guide often enough to learn of a side block in time.
-// Attestations tell it of a tip; if nothing of that has come for a while, it polls all that it
-// watches.
-constexpr Duration kGuidePeriod = 3s;
+// Attestations tell of a tip. If nothing of that has come for this long, all that are watched are
+// polled.
 constexpr Duration kChasePeriod = 400ms;
 // In a herd a block may be a second late in starting, with nothing wrong.
 constexpr Duration kRelaysGrace = 1200ms;
@@ -96,6 +94,14 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
   }
 }
 
+// One that was given up may be back, and be the only way.
+void Neighbours::poll_watched() {
+  for (const auto& member : neighbourhood_.members()) {
+    if (member->interest() != Interest::none || member->given_up())
+      neighbourhood_.poll_within(*member, kGuidePeriod / 2);
+  }
+}
+
 // A push may be lost, and nothing else would tell who has a block that no relay delivers.
 Instant Neighbours::chase(bool direct, Instant now) {
   // A race's loser adds no work, and shows only by its download.
@@ -113,16 +119,18 @@ Instant Neighbours::chase(bool direct, Instant now) {
     return now < download.excused_until() ||
            (download.bytes_received() > 0 && now < download.last_progress() + kChasePeriod);
   };
-  const bool stuck = now >= behind_since_ + (direct ? kRelaysGrace : kChasePeriod) &&
-                     std::ranges::none_of(setup_.fetcher.jobs(), moving);
-  for (const auto& member : neighbourhood_.members()) {
-    if (member.get() == chain_.guide())
-      neighbourhood_.poll_within(*member, stuck ? kChasePeriod : kGuidePeriod);
-    // One that was given up may be back, and be the only way.
-    if (stuck && (member->interest() != Interest::none || member->given_up()))
-      neighbourhood_.poll_within(*member, kGuidePeriod / 2);
+  if (now >= behind_since_ + (direct ? kRelaysGrace : kChasePeriod) &&
+      std::ranges::none_of(setup_.fetcher.jobs(), moving)) {
+    if (Neighbour* guide = chain_.guide()) neighbourhood_.poll_within(*guide, kChasePeriod);
+    poll_watched();
   }
   return behind ? chase_at_ : kNever;
+}
+
+void Neighbours::review(uint64_t turn, Instant now) {
+  if (finds_) finder_.review(turn, now);
+  if (server_) server_->enlister.review(turn, now);
+  neighbourhood_.review(turn);
 }
 
 Instant Neighbours::advance(Instant now, WallTime wall) {
@@ -131,7 +139,6 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   const bool stalled = setup_.host.upload_stalled(now);
   if ((!in_reach && direct_until != kLongAgo) || stalled) wary_until_ = now + kWariness;
   const bool direct = this->direct(now);
-  if (finds_) finder_.advance(now);
   const bool trades = in_reach && !setup_.pool && neighbourhood_.answering() >= kEnoughForAHerd;
   setup_.fetcher.suppliers().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
 
@@ -145,12 +152,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   next = std::min(next, chain_.advance(direct && !passes_up(now), now));
   if (neighbourhood_.members().empty()) return next;
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
-  if (stalled) {
-    for (const auto& member : neighbourhood_.members()) {
-      if (member->interest() != Interest::none || member->given_up())
-        neighbourhood_.poll_within(*member, kGuidePeriod / 2);
-    }
-  }
+  if (stalled) poll_watched();
   if (in_reach) next = std::min(next, direct_until);
   if (follows_) next = std::min(next, chase(direct, now));
   set_needs();

@@ -36,6 +36,8 @@ class Neighbours {
   void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
 
   Instant advance(Instant now, WallTime wall);
+  // Call it about once a second, before advance().
+  void review(uint64_t turn, Instant now);
 
   // Whether it is passing on another client's offers.
   bool passes_up(Instant now) const { return server_ && server_->offers.busy(now); }
@@ -48,6 +50,7 @@ class Neighbours {
   // Whether the relays alone give the client all that it needs.
   bool direct(Instant now) const { return now < setup_.host.direct_until() && now >= wary_until_; }
   Instant chase(bool direct, Instant now);
+  void poll_watched();
 
   Setup setup_;
   bool follows_;

@@ -118,7 +118,6 @@ void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
 Instant Server::advance(Instant now, WallTime wall) {
   port.set_time(now);
   port.budget().set_time(wall);
-  enlister.advance(now);
   Instant next = offers.advance(now, wall);
   next = std::min(next, watchers.advance(now));
   return std::min(next, requests.advance(now));

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "client/timers.h"
 #include "transfer/header_chains.h"
 
 namespace tessera::client {
@@ -31,6 +32,7 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
   void step(WallTime wall) {
     tracker.advance(now, wall);
     anchoring.advance(now, wall);
+    if (now >= Instant() + kReviewPeriod * reviews) anchoring.review(reviews++, now);
     while (!fetcher.jobs().empty()) {
       const Entry& entry = *tree.find(fetcher.jobs().front().download->hash());
       fetcher.cancel_if([&](const auto& job) { return job.download->hash() == entry.hash; });
@@ -94,6 +96,7 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
   std::vector<std::pair<Height, Height>> gaps;
   ledger::Work tip_work;
   Instant now;
+  uint64_t reviews = 0;
 };
 
 class Anchors : public testing::Test {

@@ -36,6 +36,7 @@ std::optional<wire::Headers> HeaderReader::take(Instant now) {
     if (page.next.height / kStride > cursor_.height / kStride)
       window_ = std::min(window_ + 1, kMostAhead);
     cursor_ = page.next;
+    timeouts_ = 0;
     retry_ = {};
     retry_.on_asked(now);
     return page;
@@ -55,14 +56,14 @@ std::optional<wire::Cursor> HeaderReader::next_request() const {
 }
 
 Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask) {
-  Source* path = holder.path(now);
-  if (path == nullptr) return now + kRetryLimit;
   if (now >= retry_.retransmit_at(holder.timeout(now))) {
+    ++timeouts_;
     window_ = std::max(window_ / 2, 1U);
     under_way_ = asked_to_ = mended_to_ = 0;
     retry_.on_asked(now);
   }
-  while (const std::optional<wire::Cursor> from = next_request()) {
+  Source* path = holder.path(now);
+  while (const auto from = path != nullptr ? next_request() : std::nullopt) {
     // A short read waits for nothing, since a new tip may depend on it.
     if (window_ > 1 && now < path->link->free_at()) return path->link->free_at();
     ask(*from);

@@ -25,6 +25,8 @@ class HeaderReader {
   // The next page in order, if it has come. It may repeat some headers.
   std::optional<wire::Headers> take(Instant now);
   bool ended() const { return ended_; }
+  // Since the last page was taken.
+  uint32_t timeouts() const { return timeouts_; }
   Instant advance(const Holder& holder, Instant now, const Ask& ask);
 
  private:
@@ -37,6 +39,7 @@ class HeaderReader {
   ledger::Height mended_to_ = 0;                 // and gaps below this have been asked for again.
   uint32_t under_way_ = 0;
   uint32_t window_ = 1;
+  uint32_t timeouts_ = 0;
   Retry retry_;
   bool ended_ = false;
 };

@@ -1,6 +1,7 @@
 #include "transfer/tracking/header_sync.h"
 
 #include "transfer/tracking/header_pages.h"
+#include "transfer/tracking/turns.h"
 
 namespace tessera::transfer {
 
@@ -12,6 +13,7 @@ constexpr size_t kMostSought = 16;
 // The first read below a fork takes three or four datagrams, and the second covers the fork window.
 constexpr uint64_t kDeepening = 4;
 constexpr uint64_t kFirstDepth = wire::kForkWindow / kDeepening;
+constexpr uint32_t kMostRoundsPerRecheck = kSilenceLimit / kRetryLimit;
 
 // Two side headers for each block of the best chain; one block in a hundred is a side block. Held
 // blocks count apart, or headers whose bodies never come would keep the real chain out.
@@ -72,7 +74,12 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
   const ledger::Hash hash = holdings.tip.header.hash();
   const HeaderVerdict verdict = add(id, holdings.tip.header, hash);
   const Entry* tip = tree_.find(hash);
-  if (std::exchange(task.orphan, std::nullopt) && tip != nullptr) task.reader.reset();
+  // A read for a side block goes on, though the new holdings may name another.
+  const std::optional<Orphan> orphan = std::exchange(task.orphan, std::nullopt);
+  if (orphan && tip != nullptr && tree_.find(orphan->parent) != nullptr) {
+    task.reader.reset();
+    task.depth.reset();
+  }
   if (verdict == HeaderVerdict::parent_unknown)
     task.orphan = {holdings.height - 1, holdings.tip.header.parent};
   if (tip == nullptr) return;
@@ -186,18 +193,12 @@ void HeaderSync::take_page(HolderId id, Task& task, const wire::Headers& page, I
 
 // The first holder with an unknown parent is asked at once, the next three after one timeout, and
 // so on.
-Instant HeaderSync::turn_of(HolderId id, Task& task, Instant now) {
-  if (task.turn_at != kNever) return task.turn_at;
-  auto ahead = std::ranges::count_if(tasks_, [&](const auto& other) {
-    return other.second.turn_at != kNever && !other.second.resting;
-  });
-  const Duration timeout = std::min(questions_.holders().at(id).timeout(now), kRetryLimit);
-  task.turn_at = now;
-  for (int64_t width = 1; ahead >= width; width *= kWidening) {
-    ahead -= width;
-    task.turn_at += timeout;
-  }
-  return task.turn_at;
+uint32_t HeaderSync::next_turn() const {
+  auto ahead = std::ranges::count_if(
+      tasks_, [](const auto& other) { return other.second.turn && !other.second.exhausted; });
+  uint32_t turn = 0;
+  for (int64_t width = 1; ahead >= width; width *= kWidening, ++turn) ahead -= width;
+  return turn;
 }
 
 // The unknown parent is most likely on the best chain, or on a side branch that is growing now.
@@ -207,49 +208,52 @@ uint64_t HeaderSync::first_depth(ledger::Height top) const {
   return growing ? std::min<uint64_t>(top - 1 - last_side_height_, kFirstDepth) : kFirstDepth;
 }
 
-// Starts a read below the orphan, or returns when it may.
-Instant HeaderSync::read_deeper(HolderId id, Task& task, Instant now) {
+// Starts a read below the orphan, or leaves that to a later round.
+void HeaderSync::read_deeper(HolderId id, Task& task, Instant now) {
   const ledger::Height top = std::min(task.orphan->read_from, tree_.best()->height + 1);
   const ledger::Height known = top - std::min(top, tree_.root()->height + 1);
   if (task.saw_early || task.depth >= (rationed_ ? std::min(known, kMostSideHeaders) : known)) {
     task.stranded = !std::exchange(task.saw_early, false);
     if (task.stranded) owner_.on_unexplained(id, *task.holdings, true, now);
     task.depth.reset();
-    task.resting = true;
-    task.retry.on_asked(now);
+    task.exhausted = task.resting = true;
   }
-  const Instant rested = task.stranded ? task.retry.recheck_at() : task.retry.retransmit_at();
-  const Instant start =
-      std::max(task.resting ? rested : kLongAgo, leader_ != id ? leads_until_ : kLongAgo);
-  if (now < start) return start;
+  task.resting |= is_led(id, now);
+  if (task.resting) return task.retry.postpone(now);
   const uint64_t deeper =
       task.depth ? std::max(kDeepening * *task.depth, kFirstDepth) : first_depth(top);
   task.depth = static_cast<uint32_t>(std::min<uint64_t>(deeper, top));
   read(id, top - *task.depth);
-  return kNever;
 }
 
 Instant HeaderSync::seek_parent(HolderId id, Task& task, Instant now) {
-  if (now < turn_of(id, task, now)) return task.turn_at;
-  Instant next = kNever;
-  if (owner_.is_far(task.holdings->height)) {
-    const auto due = [&] {
-      return owner_.awaits_checkpoint(id) ? task.far_retry.retransmit_at()
-                                          : task.far_retry.recheck_at();
-    };
-    if (now >= due()) {
-      task.far_retry.on_asked(now);
-      owner_.on_unexplained(id, *task.holdings, false, now);
-    }
-    next = due();
-    if (owner_.awaits_checkpoint(id)) return next;
+  if (!task.turn) {
+    task.turn = next_turn();
+    task.retry = {};
   }
-  return task.reader ? next : std::min(next, read_deeper(id, task, now));
+  const bool far = owner_.is_far(task.holdings->height);
+  const auto waits = [&] { return task.retry.times() <= *task.turn; };
+  const auto due = [&] {
+    if (waits()) return task.retry.retransmit_at(questions_.holders().at(id).timeout(now));
+    return far || task.resting ? task.retry.retransmit_at() : kNever;
+  };
+  if (now >= due()) {
+    const uint32_t round = task.retry.times() - *task.turn;
+    task.retry.on_asked(now);
+    if (waits()) return due();
+    const bool rechecks = takes_turn(round, kMostRoundsPerRecheck);
+    if (far && (rechecks || owner_.awaits_checkpoint(id)))
+      owner_.on_unexplained(id, *task.holdings, false, now);
+    task.resting &= (task.stranded && !rechecks) || is_led(id, now);
+  }
+  const bool reads = !waits() && !task.resting && !(far && owner_.awaits_checkpoint(id));
+  if (reads && !task.reader) read_deeper(id, task, now);
+  return due();
 }
 
 Instant HeaderSync::advance(HolderId id, Task& task, Instant now) {
   const Holder& holder = questions_.holders().at(id);
-  if (task.reader && task.orphan && leader_ != id && now < leads_until_) {
+  if (task.reader && task.orphan && is_led(id, now)) {
     task.reader.reset();
     task.depth.reset();
   }

@@ -27,7 +27,7 @@ class HeaderSync {
     virtual void on_listed(HolderId holder, const ledger::Entry& entry) = 0;
     // A tip this high is better reached from a checkpoint.
     virtual bool is_far(ledger::Height height) const = 0;
-    // The tip is far or, if `stranded`, connects nowhere. This is repeated by the rule of retry.h.
+    // The tip is far or, if `stranded`, connects nowhere. This is repeated, with backoff.
     virtual void on_unexplained(HolderId holder, const wire::Holdings& holdings, bool stranded,
                                 Instant now) = 0;
     // Meanwhile a far holder's headers are not read.
@@ -71,13 +71,14 @@ class HeaderSync {
     std::optional<wire::Holdings> holdings;
     std::optional<Orphan> orphan;
     std::optional<HeaderReader> reader;
-    Instant turn_at = kNever;  // It is not asked before, while others are.
+    // Its one timer. A round asks about side blocks, or does what is next for the orphan.
     Retry retry;
-    Retry far_retry;
+    std::optional<uint32_t> turn;   // the rounds that it leaves to other holders of an orphan
     std::optional<uint32_t> depth;  // how far below the known headers the last read started
     uint32_t extended = 0;   // the best chain, by so many headers since `leader_` was last set
     bool stranded = false;   // Even its whole chain connected nothing.
-    bool resting = false;    // Reading starts over when `retry` is due.
+    bool exhausted = false;  // A read has gone as deep as it may, so others need not wait for it.
+    bool resting = false;    // Reading starts over in a later round.
     bool saw_early = false;  // A header was early by the local clock.
   };
   struct Account {
@@ -94,9 +95,10 @@ class HeaderSync {
   void connect(HolderId id, Task& task, Instant now);
   void seek_sides(HolderId id, const Task& task, Instant now);
   void take_page(HolderId id, Task& task, const wire::Headers& page, Instant now);
-  Instant turn_of(HolderId id, Task& task, Instant now);
+  uint32_t next_turn() const;
+  bool is_led(HolderId id, Instant now) const { return leader_ != id && now < leads_until_; }
   uint64_t first_depth(ledger::Height top) const;
-  Instant read_deeper(HolderId id, Task& task, Instant now);
+  void read_deeper(HolderId id, Task& task, Instant now);
   Instant seek_parent(HolderId id, Task& task, Instant now);
   Instant advance(HolderId id, Task& task, Instant now);
 

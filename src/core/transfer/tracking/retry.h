@@ -26,6 +26,8 @@ class Retry {
     last_ = now;
     ++times_;
   }
+  // The wait starts again, with nothing asked.
+  void postpone(Instant now) { last_ = now; }
   uint32_t times() const { return times_; }
 
   // At once, if it has not been asked yet. `most` outweighs `least`.

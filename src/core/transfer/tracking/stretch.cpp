@@ -7,6 +7,9 @@ namespace tessera::transfer {
 using ledger::HeaderTree;
 using ledger::Height;
 
+// The first few are shorter than kRetryLimit.
+constexpr uint32_t kMostTimeouts = kSilenceLimit / kRetryLimit + 4;
+
 HeaderTree graft(HeaderTree base, const HeaderTree& tree) {
   for (const ledger::Entry* entry : tree.entries_from(base.root()->height + 1)) {
     base.add_checked(entry->header, entry->hash);
@@ -18,21 +21,17 @@ HeaderTree cut_below(const HeaderTree& tree, const ledger::Entry& tip, Height he
   return graft(HeaderTree(tree.params(), tree.anchor_at(HeaderTree::ancestor(&tip, height))), tree);
 }
 
-Stretch::Stretch(const ledger::ChainParams& chain, Height from, Height end, Instant now)
-    : chain_(chain),
-      from_(from),
-      end_(end),
-      reader_({from + 1, wire::kBestChain}, end),
-      last_progress_(now) {}
+Stretch::Stretch(const ledger::ChainParams& chain, Height from, Height end)
+    : chain_(chain), from_(from), end_(end), reader_({from + 1, wire::kBestChain}, end) {}
 
 Stretch::Stretch(const ledger::ChainParams& chain, const ledger::Anchor& anchor, Height end,
-                 Height kept, Instant now)
-    : Stretch(chain, anchor.height, end, now) {
+                 Height kept)
+    : Stretch(chain, anchor.height, end) {
   kept_ = kept;
   tree_.emplace(chain, anchor);
 }
 
-void Stretch::on_anchor(const wire::ChainAnchor& message, Instant now) {
+void Stretch::on_anchor(const wire::ChainAnchor& message) {
   if (tree_ || message.from != from_ + 1) return;
   const ledger::Anchor& anchor = message.anchor;
   // Neither the height nor the work of what follows may come near wrapping round.
@@ -43,7 +42,6 @@ void Stretch::on_anchor(const wire::ChainAnchor& message, Instant now) {
     return;
   }
   tree_.emplace(chain_, anchor);
-  last_progress_ = now;
 }
 
 void Stretch::take_pages(Instant now, WallTime wall) {
@@ -56,9 +54,10 @@ void Stretch::take_pages(Instant now, WallTime wall) {
     if (!page) break;
     for (const ledger::Header& header : page->headers) {
       const ledger::Entry& best = *tree_->best();
-      if (best.height == end_ || header.parent != best.hash) continue;
-      if (tree_->add(header, wall) == ledger::HeaderVerdict::ok) last_progress_ = now;
+      if (best.height < end_ && header.parent == best.hash) tree_->add(header, wall);
     }
+    // Each page must lead to a greater height, or a liar could go on for ever.
+    if (page->next.skip != wire::kBestChain) break;
     if (tree_->best()->height < std::min(page->next.height - 1, end_)) break;
   }
   state_ = tree_->best()->height == end_ ? State::done : State::failed;
@@ -66,7 +65,7 @@ void Stretch::take_pages(Instant now, WallTime wall) {
 
 Instant Stretch::advance(HolderId id, Questions& questions, Instant now, WallTime wall) {
   if (state_ == State::running && tree_) take_pages(now, wall);
-  if (state_ == State::running && now >= last_progress_ + kSilenceLimit) state_ = State::failed;
+  if (state_ == State::running && reader_.timeouts() >= kMostTimeouts) state_ = State::failed;
   if (state_ != State::running) return kNever;
   return reader_.advance(questions.holders().at(id), now, [&](wire::Cursor cursor) {
     questions.ask(id, wire::GetChain{cursor.height, !tree_}, now);

@@ -13,19 +13,18 @@ class Stretch {
   enum class State : uint8_t { running, done, failed };
 
   // From an anchor that the holder claims: at height `from`, or higher if it has no older headers.
-  Stretch(const ledger::ChainParams& chain, ledger::Height from, ledger::Height end, Instant now);
+  Stretch(const ledger::ChainParams& chain, ledger::Height from, ledger::Height end);
   // From a known one. The tree keeps only the newest headers, `kept` at least, in fixed memory.
   Stretch(const ledger::ChainParams& chain, const ledger::Anchor& anchor, ledger::Height end,
-          ledger::Height kept, Instant now);
+          ledger::Height kept);
 
   // The first reply is on its way unasked.
   void expect_reply(Instant now) { reader_.expect_reply(now); }
-  void on_anchor(const wire::ChainAnchor& message, Instant now);
+  void on_anchor(const wire::ChainAnchor& message);
   void on_page(const wire::Headers& page) { reader_.on_page(page); }
-  // It fails if the headers stop below the end, or none has come for kSilenceLimit.
+  // It fails if the headers stop below the end, or the holder stays silent through the timeouts of
+  // about kSilenceLimit. Between calls it leaves the link to others.
   Instant advance(HolderId id, Questions& questions, Instant now, WallTime wall);
-  // Call this instead of advance() to leave the link to others.
-  void pause(Instant now) { last_progress_ = now; }
 
   ledger::Height from() const { return from_; }
   State state() const { return state_; }
@@ -41,7 +40,6 @@ class Stretch {
   std::optional<ledger::Height> kept_;
   HeaderReader reader_;
   std::optional<ledger::HeaderTree> tree_;
-  Instant last_progress_;
   State state_ = State::running;
 };
 

@@ -1,6 +1,7 @@
 #include "client/chain/anchoring.h"
 
 #include "transfer/tracking/header_pages.h"
+#include "transfer/tracking/turns.h"
 
 namespace tessera::client {
 namespace {
@@ -17,7 +18,8 @@ constexpr Height kFar = 2 * transfer::kHeadersPerReply;
 // A holder that has ignored so many questions, which takes 2 s, may be of release 0.2.0.
 constexpr uint32_t kMostIgnored = 3;
 // Of a long read. A holder that trickles, or has a long cheap chain, takes no more than its share.
-constexpr Duration kTurn = 5s;
+constexpr uint64_t kReviewsPerTurn = 6;
+constexpr uint64_t kReviewsPerRenewal = 12;
 
 }  // namespace
 
@@ -83,13 +85,13 @@ void Anchoring::on_certificate(HolderId id, const wire::Certificate& certificate
     claimant.failed = true;
     return tracker_.poke();
   }
-  claimant.window.emplace(tree_.params(), anchor, claimant.height, wire::kCheckpointDepth, now);
+  claimant.window.emplace(tree_.params(), anchor, claimant.height, wire::kCheckpointDepth);
   claimant.window->expect_reply(now);
 }
 
 void Anchoring::on_anchor(HolderId id, const wire::ChainAnchor& message, Instant now) {
   tracker_.questions().on_heard(id, now);
-  older_.on_anchor(id, message, now);
+  older_.on_anchor(id, message);
 }
 
 void Anchoring::on_page(HolderId id, const wire::Headers& page) {
@@ -116,7 +118,7 @@ Instant Anchoring::advance_stretch(HolderId id, std::optional<Stretch>& stretch,
   return now;
 }
 
-bool Anchoring::start_long_read(Claimant& claimant, Instant now) {
+bool Anchoring::start_long_read(Claimant& claimant) {
   std::vector<Anchor> starts{tree_.anchor_at(tree_.root()), Anchor::genesis(tree_.params())};
   if (roster_->snapshot) starts.push_back(roster_->snapshot->anchor);
   std::erase_if(starts, [&](const Anchor& start) {
@@ -125,39 +127,30 @@ bool Anchoring::start_long_read(Claimant& claimant, Instant now) {
   if (starts.empty()) return false;
   const Anchor& start = *std::ranges::max_element(starts, {}, &Anchor::height);
   claimant.read_below = start.height;
-  claimant.long_read.emplace(tree_.params(), start, claimant.height, wire::kCheckpointDepth, now);
+  claimant.long_read.emplace(tree_.params(), start, claimant.height, wire::kCheckpointDepth);
   return true;
 }
 
-// The turn is that of the reader that got it last, until kTurn has passed, and then goes to the
-// one that has waited longest.
-Instant Anchoring::advance_long_reads(Instant now, WallTime wall) {
-  std::optional<std::tuple<bool, Instant, HolderId>> first;
-  for (auto& [id, claimant] : claimants_) {
+// The one whose turn it is. Null if there is none, or the link is needed for something else.
+Anchoring::Claimant* Anchoring::long_reader(Instant now) {
+  if (older_.busy() || tracker_.fetching_tip(now)) return nullptr;
+  auto it = claimants_.lower_bound(reader_);
+  for (size_t tried = 0; tried < claimants_.size(); ++tried, ++it) {
+    if (it == claimants_.end()) it = claimants_.begin();
+    auto& [id, claimant] = *it;
     if (!claimant.stranded || awaits_checkpoint(id)) continue;
-    if (!claimant.long_read && !start_long_read(claimant, now)) continue;
-    const std::tuple rank(now >= claimant.last_turn + kTurn, claimant.last_turn, id);
-    first = std::min(first.value_or(rank), rank);
+    if (!claimant.long_read && !start_long_read(claimant)) continue;
+    reader_ = id;
+    return &claimant;
   }
-  if (!first) return kNever;
-  const auto [begins, since, reader] = *first;
-  const bool paused = older_.busy() || tracker_.fetching_tip(now);
-  for (auto& [id, claimant] : claimants_) {
-    if (claimant.long_read && (paused || id != reader)) claimant.long_read->pause(now);
-  }
-  if (paused) return now + transfer::kRetryLimit;
-  Claimant& claimant = claimants_.at(reader);
-  if (begins) {
-    claimant.last_turn = now;
-    claimant.long_read->pause(now);
-  }
-  return advance_stretch(reader, claimant.long_read, now, wall);
+  return nullptr;
 }
 
 Instant Anchoring::advance_older(Instant now, WallTime wall) {
   const Height root = tree_.root()->height;
   const Height wanted = wants_all_ ? 0 : progress_.wanted_root().value_or(root);
-  if (wanted >= root) return surveys_ ? older_.survey(now) : kNever;
+  if (wanted < root || surveys_) older_.survey(now);
+  if (wanted >= root) return kNever;
   OlderHeaders::Outcome outcome = older_.advance(wanted, now, wall);
   if (outcome.found) {
     replace(transfer::graft(std::move(*outcome.found), tree_), false, now);
@@ -169,24 +162,23 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
 }
 
 // The holders are asked in turn. One interval's grace lets the relays collect their votes first.
-Instant Anchoring::renew_certificate(Instant now) {
+void Anchoring::renew_certificate(Instant now) {
   const Entry& tip = progress_.tip();
-  if (!options_.serve || tip.height <= kFar) return kNever;
+  if (!options_.serve || tip.height <= kFar) return;
   if (progress_.owes_nothing() && !certificate_.is_on(tip)) certificate_ = {};
   const Height recent = wire::checkpoint_height(tip.height);
-  if (certificate_.anchor().height + wire::kCheckpointInterval >= recent) {
-    renewal_ = {};
-    return kNever;
-  }
-  if (now < renewal_.recheck_at()) return renewal_.recheck_at();
+  if (certificate_.anchor().height + wire::kCheckpointInterval >= recent) return;
   std::vector<HolderId> ids;
   for (const auto& [id, holder] : tracker_.holders()) {
     if (holder.tip != nullptr && holder.path(now) != nullptr) ids.push_back(id);
   }
-  if (ids.empty()) return kNever;
-  ask(ids[renewal_.times() % ids.size()], false, now);
-  renewal_.on_asked(now);
-  return renewal_.recheck_at();
+  if (!ids.empty()) ask(ids[renewals_++ % ids.size()], false, now);
+}
+
+void Anchoring::review(uint64_t turn, Instant now) {
+  if (transfer::takes_turn(turn, kReviewsPerRenewal)) renew_certificate(now);
+  older_.review(turn, now);
+  if (turn % kReviewsPerTurn == 0) ++reader_;
 }
 
 // At a quiet moment, since a new tree ends every request for headers.
@@ -238,14 +230,16 @@ Instant Anchoring::advance(Instant now, WallTime wall) {
   replaced_ = false;
   forget_old_headers(now);
   if (replaced_) return now;
-  Instant next = renew_certificate(now);
+  Instant next = kNever;
   for (auto& [id, claimant] : claimants_) {
     if (claimant.window) next = std::min(next, advance_stretch(id, claimant.window, now, wall));
     if (replaced_) return now;
   }
   next = std::min(next, advance_older(now, wall));
   if (replaced_) return now;
-  return std::min(next, advance_long_reads(now, wall));
+  Claimant* reader = long_reader(now);
+  if (reader == nullptr) return next;
+  return std::min(next, advance_stretch(reader_, reader->long_read, now, wall));
 }
 
 }  // namespace tessera::client

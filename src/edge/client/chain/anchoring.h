@@ -41,6 +41,8 @@ class Anchoring {
   void on_anchor(transfer::HolderId id, const wire::ChainAnchor& message, Instant now);
   void on_page(transfer::HolderId id, const wire::Headers& page);
   Instant advance(Instant now, WallTime wall);
+  // Repeats questions, and passes the long reads' turn on.
+  void review(uint64_t turn, Instant now);
 
   void reach_back() { wants_all_ = true; }
   std::optional<ledger::Height> lowest_block() {
@@ -61,17 +63,16 @@ class Anchoring {
     std::optional<transfer::Stretch> window;  // from its certificate
     std::optional<transfer::Stretch> long_read;
     ledger::Height read_below = UINT32_MAX;  // The next long read starts lower than this.
-    Instant last_turn = kLongAgo;
   };
 
   void ask(transfer::HolderId id, bool with_headers, Instant now);
   void on_certificate(transfer::HolderId id, const wire::Certificate& certificate, Instant now);
   Instant advance_stretch(transfer::HolderId id, std::optional<transfer::Stretch>& stretch,
                           Instant now, WallTime wall);
-  bool start_long_read(Claimant& claimant, Instant now);
-  Instant advance_long_reads(Instant now, WallTime wall);
+  bool start_long_read(Claimant& claimant);
+  Claimant* long_reader(Instant now);
   Instant advance_older(Instant now, WallTime wall);
-  Instant renew_certificate(Instant now);
+  void renew_certificate(Instant now);
   void forget_old_headers(Instant now);
   void adopt(ledger::HeaderTree window, Instant now);
   void replace(ledger::HeaderTree tree, bool false_start, Instant now);
@@ -86,7 +87,8 @@ class Anchoring {
   std::map<transfer::HolderId, wire::CheckpointAnswer> answers_;
   wire::RosterPtr roster_ = options_.roster;  // by which the signatures were checked
   wire::Certificate certificate_;
-  transfer::Retry renewal_;
+  uint64_t renewals_ = 0;
+  transfer::HolderId reader_ = 0;  // It has the long reads' turn, or else the next that wants it.
   // Until then, the blocks that a new client's first tree made it owe go with that tree.
   Instant disputed_until_ = kLongAgo;
   ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new

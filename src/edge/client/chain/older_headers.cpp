@@ -10,43 +10,44 @@ using transfer::Stretch;
 constexpr Height kSurveyPeriod = 20;
 // Each takes a lie or kSilenceLimit.
 constexpr uint32_t kMostFailures = 3;
+constexpr uint64_t kReviewsPerRecheck = 12;
 
 }  // namespace
 
-void OlderHeaders::on_anchor(transfer::HolderId id, const wire::ChainAnchor& message, Instant now) {
+void OlderHeaders::on_anchor(transfer::HolderId id, const wire::ChainAnchor& message) {
   if (!transfer::is_relay(id)) return;
   Relay& relay = relays_[id];
-  relay = {message.root_height, message.lowest_block, now, relay.failures};
-  if (stretch_ && id == reading_) stretch_->on_anchor(message, now);
+  relay = {message.root_height, message.lowest_block, relay.failures};
+  if (stretch_ && id == reading_) stretch_->on_anchor(message);
 }
 
 void OlderHeaders::on_page(transfer::HolderId id, const wire::Headers& page) {
   if (stretch_ && id == reading_) stretch_->on_page(page);
 }
 
-Instant OlderHeaders::survey(Instant now) {
-  // A burst of blocks must not start it again before a silent relay has had its time.
-  if (!surveyed_at_ || (tree_.best()->height >= *surveyed_at_ + kSurveyPeriod &&
-                        now >= survey_began_ + 2 * transfer::kSilenceLimit)) {
-    surveyed_at_ = tree_.best()->height;
-    survey_began_ = now;
-    survey_retry_ = {};
-    for (auto& [id, relay] : relays_) relay.failures = 0;
-  }
-  const auto due = [&] {
-    const bool young = relays_.empty() || now < survey_began_ + transfer::kSilenceLimit;
-    return young ? survey_retry_.retransmit_at() : survey_retry_.recheck_at();
-  };
-  const bool asks = now >= due();
-  if (asks) survey_retry_.on_asked(now);
-  bool all_answered = true;
+void OlderHeaders::ask_relays(Instant now) {
   for (const auto& [id, holder] : holders_) {
     if (!transfer::is_relay(id)) break;
-    if (relays_.contains(id) && relays_[id].answered >= survey_began_) continue;
-    all_answered = false;
-    if (asks) questions_.ask(id, wire::GetChain{UINT32_MAX, true}, now);
+    if (!relays_.contains(id) || !relays_[id].answered)
+      questions_.ask(id, wire::GetChain{UINT32_MAX, true}, now);
   }
-  return all_answered ? kNever : due();
+}
+
+void OlderHeaders::survey(Instant now) {
+  // A burst of blocks must not start it again before a silent relay has had its time.
+  if (surveyed_at_ && (tree_.best()->height < *surveyed_at_ + kSurveyPeriod ||
+                       now < survey_began_ + 2 * transfer::kSilenceLimit)) {
+    return;
+  }
+  surveyed_at_ = tree_.best()->height;
+  survey_began_ = now;
+  for (auto& [id, relay] : relays_) relay = {relay.root_height, relay.lowest_block, 0, false};
+  ask_relays(now);
+}
+
+void OlderHeaders::review(uint64_t turn, Instant now) {
+  const bool young = relays_.empty() || now < survey_began_ + transfer::kSilenceLimit;
+  if (surveyed_at_ && (young || turn % kReviewsPerRecheck == 0)) ask_relays(now);
 }
 
 std::optional<Height> OlderHeaders::lowest_block() const {
@@ -70,12 +71,11 @@ bool OlderHeaders::start(Height wanted, Instant now) {
   }
   if (!best) return false;
   reading_ = std::get<3>(*best);
-  stretch_.emplace(tree_.params(), std::get<1>(*best), root.height, now);
+  stretch_.emplace(tree_.params(), std::get<1>(*best), root.height);
   return true;
 }
 
 OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime wall) {
-  const Instant survey_due = survey(now);
   if (!holders_.contains(reading_)) stretch_.reset();
   if (!stretch_ && !start(wanted, now)) {
     const auto heard = [&](const auto& holder) {
@@ -89,9 +89,9 @@ OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime
     // If all have only failed, the fault is probably this side's.
     if (std::ranges::none_of(relays_, denies)) {
       for (auto& [id, relay] : relays_) relay.failures = 0;
-      return {.next = now + transfer::kRetryLimit};
+      return {};
     }
-    return {.exhausted = all_spoke, .next = survey_due};
+    return {.exhausted = all_spoke};
   }
   const Instant next = stretch_->advance(reading_, questions_, now, wall);
   if (stretch_->state() == Stretch::State::running) return {.next = next};

@@ -14,7 +14,7 @@ class OlderHeaders {
   OlderHeaders(const ledger::HeaderTree& tree, transfer::Questions& questions)
       : tree_(tree), questions_(questions) {}
 
-  void on_anchor(transfer::HolderId id, const wire::ChainAnchor& message, Instant now);
+  void on_anchor(transfer::HolderId id, const wire::ChainAnchor& message);
   void on_page(transfer::HolderId id, const wire::Headers& page);
 
   struct Outcome {
@@ -23,32 +23,33 @@ class OlderHeaders {
     bool exhausted = false;
     Instant next = kNever;
   };
-  // `wanted`: the height that the root should have.
+  // `wanted`: the height that the root should have. A survey must have begun.
   Outcome advance(ledger::Height wanted, Instant now, WallTime wall);
   bool busy() const { return stretch_.has_value(); }
   void on_tree_replaced() { stretch_.reset(); }
 
-  // Asks the relays for lowest_block(), and again as the chain grows. Returns when to call it
-  // again.
-  Instant survey(Instant now);
+  // Asks the relays for lowest_block(), and again as the chain grows.
+  void survey(Instant now);
+  // Asks again those that have not answered: in every review at first, and then in few.
+  void review(uint64_t turn, Instant now);
   std::optional<ledger::Height> lowest_block() const;
 
  private:
   struct Relay {
     ledger::Height root_height = 0;
     ledger::Height lowest_block = 0;
-    Instant answered = kLongAgo;
     uint32_t failures = 0;
+    bool answered = true;  // in this survey
   };
   bool start(ledger::Height wanted, Instant now);
+  void ask_relays(Instant now);
 
   const ledger::HeaderTree& tree_;
   transfer::Questions& questions_;
   const transfer::Holders& holders_ = questions_.holders();
   std::map<transfer::HolderId, Relay> relays_;  // those that have answered
+  std::optional<ledger::Height> surveyed_at_;   // the best height then
   Instant survey_began_ = kLongAgo;
-  std::optional<ledger::Height> surveyed_at_;  // the best height then
-  transfer::Retry survey_retry_;
   std::optional<transfer::Stretch> stretch_;
   transfer::HolderId reading_ = 0;
 };

@@ -78,9 +78,8 @@ void Contact::add_path(bool spare, const Memory::Relay& memory, Instant now) {
                       .one_way = spare ? nullptr : &both->second});
 }
 
-OneWay* Contact::one_way_of(const transfer::Source& path) const {
-  const auto found = std::ranges::find(sources_, &path, &transfer::SourcePtr::get);
-  return polling_[found - sources_.begin()].one_way;
+const Contact::Polling& Contact::polling_of(const transfer::Source& path) const {
+  return polling_[std::ranges::find(sources_, &path, &transfer::SourcePtr::get) - sources_.begin()];
 }
 
 std::optional<wire::Path> Contact::carrier_of(const transfer::Source& path) const {
@@ -158,7 +157,11 @@ bool Contact::covered_by(const Contact& near) const {
 
 bool Contact::failing(Instant now) const {
   const transfer::Source* source = best_source(now);
-  return source == nullptr || source->path.misses() > (terms_ ? 1U : 0U);
+  if (source == nullptr) return true;
+  // A miss is counted with the repeat, which may be waiting for the budget.
+  const Polling& polling = polling_of(*source);
+  const bool overdue = polling.unanswered > 0 && now > polling.polled + repeat_after(source->path);
+  return source->path.misses() + (overdue ? 1 : 0) > (terms_ ? 1U : 0U);
 }
 
 bool Contact::outlived(const Contact& other) const {
@@ -211,8 +214,7 @@ void Contact::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcom
   symptoms_.on_short_answer(now);
   due_ = kLongAgo;
   if (is_pool()) {  // The ticket is only there to compare with.
-    for (Polling& polling : polling_) polling.poll_at = std::min(polling.poll_at, now);
-    return;
+    return poll_by(now);
   }
   adopt_session();
   for (size_t path = 0; path < sources_.size(); ++path) {
@@ -287,8 +289,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   source.note_wait(sealed.envelope.pass * 1ms, arrived);
   polling.replied = *sent;
   if (reply.state == State::unproven || polling.unanswered >= kPollsOfACut) mended_ = arrived;
-  polling.unanswered = 0;
-  polling.poll_at = polling.phase;
+  if (std::exchange(polling.unanswered, 0) > 0) polling.poll_at = polling.phase;
   due_ = kLongAgo;
   if (reply.state == State::unproven) {
     symptoms_.on_short_answer(arrived);
@@ -311,7 +312,9 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
       (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
     overdue_replies_ = reply.overdue ? overdue_replies_ + 1 : 0;
     if (!reply.overdue) {
-      proof_.on_answer(*sent, arrived, heard_work_);
+      // A stamp rounds its time down a little.
+      if (proof_.on_answer(*sent, arrived, heard_work_) && !covered_)
+        poll_by(arrived + wire::kRefreshDue + 1ms);
       proved_half_ = announcement_->hears_half();
       const Duration rtt = source.path.rtt();
       answer_due_ = *sent + kPollPeriod + repeat_after(source.path) + rtt + source.path.margin();
@@ -380,16 +383,13 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
   return true;
 }
 
-void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now) {
+void Contact::subscribe(const std::optional<wire::Subscribe>& terms, bool renews, Instant now) {
   const bool pushes = terms_ && (terms_->sketch || terms_->body_datagrams > 0);
   const bool changed = terms ? !terms_ || changes_role(*terms_, *terms) : pushes;
   transfer::Source* source = best_source(now);
-  if (changed || source != subscribed_on_) {
-    subscribe_at_ = now;
-    renewals_ = 0;
-  }
+  const bool anew = changed || source != subscribed_on_;
   terms_ = terms;
-  if (source == nullptr || now < subscribe_at_ || (!terms && !changed)) return;
+  if (source == nullptr || !(anew || renews) || (!terms && !changed)) return;
   // A relay takes each address of a pool for another process, and would push to the old one too.
   transfer::Source* former = std::exchange(last_subscribed_on_, source);
   if (is_pool() && former != nullptr && former != source) {
@@ -397,10 +397,10 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, Instant now
   }
   wire::Subscribe message = terms.value_or(wire::Subscribe{.backup = true});
   message.heard_work = heard_work_;
-  // Nothing confirms it, so the first is soon repeated. Two later ones may be lost.
+  // Nothing confirms it, so a new one goes twice.
   source->channel.send(message);
+  if (anew && terms) source->channel.send(message);
   subscribed_on_ = source;
-  subscribe_at_ = now + (renewals_++ == 0 ? kLeastMargin : wire::kSubscriptionLife / 4);
 }
 
 Instant Contact::next_poll(size_t path) const {
@@ -412,9 +412,6 @@ Instant Contact::next_poll(size_t path) const {
   }
   if (submitting_ && polling.unanswered > 1)
     return std::min(polling.poll_at, polling.polled + kHurriedPeriod);
-  if (!covered_ && polling.polled < proof_.confirm_at()) {
-    return std::min(polling.poll_at, proof_.confirm_at());
-  }
   if (!covered_ || polling.unproven > 0 ||
       (polling.unanswered == 0 && polling.poll_at != polling.phase))
     return polling.poll_at;
@@ -477,7 +474,12 @@ Instant Contact::advance(const Company& company, Instant now) {
   const bool covered = near != nullptr && covered_by(*near);
   if (covered_ && !covered && near != nullptr && !near->steady_) {
     // The client may need another relay, and those that it seldom polls may be gone too.
-    for (Polling& polling : polling_) polling.poll_at = std::min(polling.poll_at, now);
+    poll_by(now);
+  }
+  // It is no longer the one whose answer needs confirming.
+  for (Polling& polling : polling_) {
+    if (covered && !covered_ && polling.unanswered == 0 && now < polling.poll_at)
+      polling.poll_at = polling.phase;
   }
   if (std::exchange(covered_, covered) == covered && now < due_) return due_;
   // A poll that this host sends late says nothing against the relay.
@@ -512,6 +514,10 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Instant hello_at = identity_.advance(context_.outbox, routes_, company.alone, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;
+}
+
+void Contact::poll_by(Instant latest) {
+  for (Polling& polling : polling_) polling.poll_at = std::min(polling.poll_at, latest);
 }
 
 void Contact::poll_unless_polled_since(Instant sent, Instant now) {

@@ -60,7 +60,7 @@ class Contact {
   // The neighbour by which this path of the contact's leads, if any.
   std::optional<wire::Path> carrier_of(const transfer::Source& path) const;
   // Null for a spare path.
-  OneWay* one_way_of(const transfer::Source& path) const;
+  OneWay* one_way_of(const transfer::Source& path) const { return polling_of(path).one_way; }
   // The serving ports that it may try as carriers. None while the client has a better way.
   void set_carriers(std::span<const wire::Path> carriers, Instant now);
   void on_voucher(const wire::Sealed& sealed, const wire::Voucher& voucher);
@@ -78,8 +78,9 @@ class Contact {
   // Data that no download took. Returns whether it suggests that a notice was lost.
   bool on_stray_data(const wire::Path& path, uint64_t token, Instant arrived);
 
-  // Nothing ends the subscription.
-  void subscribe(const std::optional<wire::Subscribe>& terms, Instant now);
+  // Nothing ends the subscription. Unless it `renews`, only a change is sent.
+  void subscribe(const std::optional<wire::Subscribe>& terms, bool renews, Instant now);
+  bool subscribed() const { return terms_.has_value(); }
   // What the rest of the client means for this contact.
   struct Company {
     bool alone = false;             // No relay serves the client.
@@ -100,8 +101,6 @@ class Contact {
   bool serves_directly() const { return serves_directly_; }
   // Something was lost then that only a poll can mend, such as the pass for a changed port.
   void poll_unless_polled_since(Instant sent, Instant now);
-  // When a new subscription is to be repeated.
-  Instant resubscribe_at() const { return renewals_ == 1 && terms_ ? subscribe_at_ : kNever; }
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
   ByteView signed_announcement() const { return highest_; }
@@ -146,6 +145,7 @@ class Contact {
   };
 
   void add_path(bool spare, const Memory::Relay& memory, Instant now);
+  const Polling& polling_of(const transfer::Source& path) const;
   bool answers(size_t path, Instant now) const;
   void update_steady();
   bool covered_by(const Contact& near) const;
@@ -158,6 +158,7 @@ class Contact {
   void move_to(size_t path, size_t address);
   void send_poll(size_t path, size_t address, Instant now);
   void poll(size_t path, Instant now);
+  void poll_by(Instant latest);
   void on_silence(const wire::Silence& silence, size_t path, Instant now);
   bool take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived);
 
@@ -192,8 +193,6 @@ class Contact {
   std::optional<wire::Subscribe> terms_;
   const transfer::Source* subscribed_on_ = nullptr;
   transfer::Source* last_subscribed_on_ = nullptr;  // even if the relay may have forgotten it
-  Instant subscribe_at_ = kNever;
-  uint32_t renewals_ = 0;
 };
 
 }  // namespace tessera::client

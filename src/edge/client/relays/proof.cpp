@@ -8,7 +8,7 @@ constexpr Duration kGap = 2s;
 
 }  // namespace
 
-void Proof::on_answer(Instant sent, Instant arrived, const ledger::Work& work) {
+bool Proof::on_answer(Instant sent, Instant arrived, const ledger::Work& work) {
   const bool ends_gap = std::exchange(cut_, false) || sent > std::max(answered_, confirmed_) + kGap;
   if (sent >= answered_) work_ = work;
   answered_ = std::max(answered_, sent);
@@ -18,8 +18,7 @@ void Proof::on_answer(Instant sent, Instant arrived, const ledger::Work& work) {
   }
   const Instant confirmable = arrived + wire::kRefreshDue;
   if (unconfirmed_.size() < unconfirmed_.capacity()) unconfirmed_.push_back({sent, confirmable});
-  // A stamp rounds its time down a little.
-  if (ends_gap) confirm_at_ = confirmable + 1ms;
+  return ends_gap;
 }
 
 void Proof::on_cut() {

@@ -20,13 +20,12 @@ class Proof {
   // A client that has just started has not been cut off for long, which is all that it must know.
   explicit Proof(Instant started) : confirmed_(started) {}
 
-  // For an answer that is not overdue. The relay's tip had no more than this work.
-  void on_answer(Instant sent, Instant arrived, const ledger::Work& work);
+  // For an answer that is not overdue. The relay's tip had no more than this work. Returns
+  // whether it ends a gap: its confirmation should then not wait for the regular polls.
+  bool on_answer(Instant sent, Instant arrived, const ledger::Work& work);
   // The path has been closed since the last answer, so no later one can confirm it.
   void on_cut();
 
-  // An answer that ended a gap should not wait for the regular polls. A poll could confirm it then.
-  Instant confirm_at() const { return confirm_at_; }
   // When the last poll that was answered was sent, and the work in that answer.
   Instant answered() const { return answered_; }
   const ledger::Work& work() const { return work_; }
@@ -43,7 +42,6 @@ class Proof {
   Instant answered_ = kLongAgo;        // when those polls were sent
   Instant confirmed_;
   ledger::Work work_;
-  Instant confirm_at_ = kLongAgo;
   bool cut_ = false;
 };
 

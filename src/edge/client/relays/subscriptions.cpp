@@ -23,6 +23,8 @@ constexpr double kMostDamagedPieces = 250;
 constexpr Duration kEvenWave = 100ms;
 constexpr Duration kWidestSpan = 60ms;
 constexpr Duration kLongestWaitForPush = 250ms;
+// More than the jitter between like paths.
+constexpr Duration kIncumbency = 5ms;
 
 }  // namespace
 
@@ -94,7 +96,7 @@ Duration Subscriptions::wait_for_push(Instant now) const {
   return wave != waves_.end() ? std::min(wave->second, kLongestWaitForPush) : 0s;
 }
 
-void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
+void Subscriptions::renew(std::deque<Contact>& contacts, Instant now, bool all) {
   if (!context_.options.pool_key) spare_small_ports(contacts, now);
   wire::List<std::pair<Duration, Contact*>, wire::kMaxRelays> ranked;
   const bool replacing = adrift(now);
@@ -106,15 +108,17 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
   for (Contact& contact : contacts) {
     const transfer::Source* source = contact.best_source(now);
     if (source == nullptr || !source->usable) {
-      contact.subscribe(std::nullopt, now);
+      contact.subscribe(std::nullopt, all, now);
       continue;
     }
     // What cut off the first relay, as a hijack does, may have cut off others.
     const bool doubtful = contact.failing(now) || (replacing && !contact.outlived(*nearest_));
-    const Duration distance = distance_to(contact, source->path.rtt(), least_rtt) +
-                              source->handicap + (doubtful ? 1s : 0s);
-    // The relay that is first stays first until another is clearly better.
-    ranked.emplace_back(&contact == nearest_ ? distance * 7 / 8 - 2ms : distance, &contact);
+    Duration distance = distance_to(contact, source->path.rtt(), least_rtt) + source->handicap +
+                        (doubtful ? 1s : 0s);
+    // A relay keeps its part until another is clearly better.
+    if (&contact == nearest_) distance = distance * 7 / 8 - 2ms;
+    if (contact.subscribed()) distance -= kIncumbency;
+    ranked.emplace_back(distance, &contact);
   }
   if (ranked.empty()) return;
   std::ranges::sort(ranked, {},
@@ -124,8 +128,9 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now) {
     const bool pool = ranked[rank].second->is_pool();
     std::optional<wire::Subscribe> terms;
     if (pool || rank < kNodeNotices) terms = {.backup = !pool};
-    if (rank < (pool ? kPoolPushes : kNodePushes)) terms = pushed_terms(ranked[rank].first, pool);
-    ranked[rank].second->subscribe(terms, now);
+    if (rank < (pool ? kPoolPushes : kNodePushes))
+      terms = pushed_terms(ranked[rank].first + kIncumbency, pool);
+    ranked[rank].second->subscribe(terms, all, now);
   }
 }
 

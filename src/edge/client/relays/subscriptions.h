@@ -17,7 +17,8 @@ class Subscriptions {
   void on_gaps(const transfer::RangeSet& unknown);
   // That relay would need this long to push a block to all who have it as first or second.
   void on_wave(wire::RelayId relay, Duration wave) { waves_[relay] = wave; }
-  void renew(std::deque<Contact>& contacts, Instant now);
+  // Tells the relays whose part changes, or `all`.
+  void renew(std::deque<Contact>& contacts, Instant now, bool all = false);
   // The relay that pushes first; null until there is one.
   Contact* nearest() const { return nearest_; }
   // That relay is failing, so renew() is due with each piece of news.

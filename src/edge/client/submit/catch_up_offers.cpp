@@ -3,15 +3,17 @@
 namespace tessera::client {
 namespace {
 
+using ledger::Entry;
+
 // The mesh has 2 s. Clients then start at random over the next seconds, as one of them is enough.
 constexpr Duration kLeastLag = 2s;
 constexpr Duration kScatter = 3s;
 
 }  // namespace
 
-void CatchUpOffers::look(std::deque<Contact>& contacts, const ledger::Entry& tip, Instant now) {
+void CatchUpOffers::look(std::deque<Contact>& contacts, const Entry& tip, Instant now) {
   for (Contact& contact : contacts) {
-    const ledger::Entry* theirs = tree_.find(contact.held_tip());
+    const Entry* theirs = tree_.find(contact.held_tip());
     if (theirs == nullptr || theirs->work >= tip.work || contact.best_source(now) == nullptr) {
       lags_.erase(contact.id());
       continue;
@@ -22,24 +24,23 @@ void CatchUpOffers::look(std::deque<Contact>& contacts, const ledger::Entry& tip
   }
 }
 
-void CatchUpOffers::on_received(Contact& contact, const ledger::Hash& block,
-                                const ledger::Entry& tip, Instant now) {
+void CatchUpOffers::on_received(Contact& contact, const ledger::Hash& block, const Entry& tip,
+                                Instant now) {
   const auto lag = lags_.find(contact.id());
-  const ledger::Entry* entry = tree_.find(block);
-  if (lag == lags_.end() || entry == nullptr || lag->second.received == entry) return;
-  lag->second.received = entry;
+  if (lag == lags_.end() || lag->second.offered != block) return;
+  lag->second.received = std::exchange(lag->second.offered, std::nullopt);
   offer_next(contact, lag->second, tip, now);
 }
 
-void CatchUpOffers::offer_next(Contact& contact, const Lag& lag, const ledger::Entry& tip,
-                               Instant now) {
+void CatchUpOffers::offer_next(Contact& contact, Lag& lag, const Entry& tip, Instant now) {
   using ledger::HeaderTree;
-  const ledger::Entry* theirs = lag.received != nullptr ? lag.received : tree_.find(lag.tip);
-  const ledger::Entry* next =
-      HeaderTree::ancestor(&tip, HeaderTree::fork_point(&tip, theirs)->height + 1);
+  const Entry* theirs = tree_.find(lag.received.value_or(lag.tip));
+  const Entry* next = HeaderTree::ancestor(&tip, HeaderTree::fork_point(&tip, theirs)->height + 1);
   const Uploads::Item* item = next != nullptr ? uploads_.find(next->hash) : nullptr;
   transfer::Source* source = contact.best_source(now);
-  if (item != nullptr && source != nullptr) source->channel.send(offer_of(item->info, *source));
+  if (item == nullptr || source == nullptr) return;
+  lag.offered = next->hash;
+  source->channel.send(offer_of(item->info, *source));
 }
 
 }  // namespace tessera::client

@@ -15,7 +15,8 @@ class CatchUpOffers {
 
   // Call about once a second.
   void look(std::deque<Contact>& contacts, const ledger::Entry& tip, Instant now);
-  // The relay has this block, so it may be offered the next.
+  // The relay has this block. If it is the one last offered here, the next follows: were any other
+  // answer to count, each would set off a run of offers of its own.
   void on_received(Contact& contact, const ledger::Hash& block, const ledger::Entry& tip,
                    Instant now);
   void forget() { lags_.clear(); }
@@ -24,9 +25,10 @@ class CatchUpOffers {
   struct Lag {
     ledger::Hash tip;
     Instant since;
-    const ledger::Entry* received = nullptr;
+    std::optional<ledger::Hash> offered{};  // and not yet received
+    std::optional<ledger::Hash> received{};
   };
-  void offer_next(Contact& contact, const Lag& lag, const ledger::Entry& tip, Instant now);
+  void offer_next(Contact& contact, Lag& lag, const ledger::Entry& tip, Instant now);
 
   Context& context_;
   const ledger::HeaderTree& tree_;

@@ -221,7 +221,7 @@ Instant Submission::advance_offers(const Company& company, Instant now) {
   for (Target& target : targets_) {
     // A path that comes back does so with a datagram, so advance() is called then.
     transfer::Source* best = target.taker->best_path(now);
-    if (best == nullptr) continue;
+    if (best == nullptr || (company.parent_deferred && !target.taker->relay())) continue;
     if (now >= next_offer(target, company, now)) {
       if (target.pushes == 0 || push_was_lost(target)) {
         target.retry = {};
@@ -264,6 +264,7 @@ void Submission::on_status(const Taker& taker, const wire::OfferStatus& status, 
   if (!taker.relay()) return;
   note_answer(now);
   if (status.state == State::deferred) deferred_because_ = printable(status.reason);
+  accepted_ |= status.state == State::received;
   if (status.state == State::received || status.state == State::deferred) note_delivered(now);
   if (status.state != State::rejected || !receipts_.empty()) return;
   follows_ = false;
@@ -284,6 +285,7 @@ void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
   if (!asked || result_) return;
   note_answer(now);
   note_delivered(now);
+  accepted_ = true;
   std::erase_if(receipts_, [&](const auto& other) { return other.second < now - kReceiptLife; });
   receipts_[receipt.relay] = *asked;
   if (receipts_.size() >= 2) end(SubmitResult::State::saved, "");

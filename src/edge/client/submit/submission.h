@@ -6,7 +6,8 @@
 // receipts. A push that met a cut or a bad pass is sent once more.
 //
 // A block whose parent is still on its way follows it to the holder of the lease alone, without
-// waiting for an answer. The others hear of it only if that fails.
+// waiting for an answer. The others hear of it only if that fails. A neighbour takes no block
+// whose parent no relay has signed for, so none is offered one whose parent the relays defer.
 //
 // A pool that hears nothing sends the whole block with repair data down every path to a relay,
 // again and again, more slowly each time. Before each path it tries the next of its neighbours as a
@@ -31,6 +32,7 @@ class Submission {
     // Of those before it that are on their way, the oldest aside.
     std::optional<size_t> bytes_ahead;
     const Submission* parent = nullptr;  // if that is being submitted, and no relay has it yet
+    bool parent_deferred = false;
   };
 
   // `follows`: its parent is being submitted, and no relay has that yet.
@@ -52,6 +54,9 @@ class Submission {
   const transfer::PreparedBlock& prepared() const { return *prepared_; }
   bool started() const { return receiver_ != nullptr; }
   bool delivered() const { return delivered_at_ != kNever; }
+  // Relays have answered, none has taken it to be judged, and word that one has would come by any
+  // way.
+  bool deferred() const { return delivered() && !accepted_ && !options_.only_first; }
   // The relays have had their head start, and the block is not getting through to any, or their
   // receipts are not getting back.
   bool stalled(Instant now) const;
@@ -106,6 +111,7 @@ class Submission {
   int patience_ = 1;                 // multiplies the time between repeats
   const Taker* receiver_ = nullptr;  // of the first push; only ever compared
   bool answered_ = false;
+  bool accepted_ = false;
   Instant blind_at_;
   uint32_t blind_rounds_ = 0;
   size_t blind_paths_ = 0;  // that this round has gone down

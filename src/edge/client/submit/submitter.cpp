@@ -15,9 +15,9 @@ void Submitter::remove(const Taker& taker) {
   uploads_.forget(taker);
 }
 
-const Submission* Submitter::undelivered(const ledger::Hash& hash) const {
-  const auto found = by_hash_.find(hash);
-  return found != by_hash_.end() && !found->second->delivered() ? found->second : nullptr;
+const Submission* Submitter::parent_of(const transfer::PreparedBlock& block) const {
+  const auto found = by_hash_.find(block.info().header.parent);
+  return found != by_hash_.end() ? found->second : nullptr;
 }
 
 void Submitter::submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed,
@@ -40,7 +40,8 @@ void Submitter::give_up(const ledger::Hash& block, bool carried) {
 Submission& Submitter::start(transfer::PreparedBlockPtr block,
                              const transfer::RangeSet& unconfirmed, SubmitOptions options,
                              Instant now) {
-  const bool follows = undelivered(block->info().header.parent) != nullptr;
+  const Submission* parent = parent_of(*block);
+  const bool follows = parent != nullptr && !parent->delivered();
   Submission& submission = submissions_.emplace_back(
       std::move(block), unconfirmed, std::move(options), follows, context_, uploads_, now);
   for (Taker* taker : takers_) submission.add(*taker);
@@ -85,7 +86,9 @@ Instant Submitter::advance(Instant now) {
   Instant next = kNever;
   Submission::Company company{.count = submissions_.size()};
   for (auto it = submissions_.begin(); it != submissions_.end();) {
-    company.parent = undelivered(it->prepared().info().header.parent);
+    const Submission* parent = parent_of(it->prepared());
+    company.parent = parent != nullptr && !parent->delivered() ? parent : nullptr;
+    company.parent_deferred = parent != nullptr && parent->deferred();
     next = std::min(next, it->advance(company, now));
     if (it->started() && !it->delivered()) {
       company.bytes_ahead =

@@ -39,7 +39,7 @@ class Submitter {
  private:
   Submission& start(transfer::PreparedBlockPtr block, const transfer::RangeSet& unconfirmed,
                     SubmitOptions options, Instant now);
-  const Submission* undelivered(const ledger::Hash& hash) const;
+  const Submission* parent_of(const transfer::PreparedBlock& block) const;
 
   Context& context_;
   Uploads& uploads_;
