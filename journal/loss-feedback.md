@@ -80,3 +80,6 @@ say so when asked, so a reply that was lost whole counts too. The figures are of
 A tally for every 16 datagrams cost that crowd 4 points of goodput and 9 of reach, since heartbeats
 alone then called for one. Counting bytes gave both back. The peers' reports as witnesses, and the
 archive's copy of that rule, are deleted.
+
+A review found two faults. The majority was taken of the peers still heard, so three bad paths of seven could cut the
+port once two of them fell silent. And a loss on most paths that began under load cut it again and again, to 1/64. Both are mended.

@@ -38,6 +38,7 @@ class Tallies : public testing::Test, wire::Outbox {
   // Its own rules are off, so only the meter can lower the rate.
   transfer::Port port{kCeiling, 1};
   std::array<Peer, 7> peers;
+  size_t heard = peers.size();
   double capacity = 1;
   double demand = 1;
   double lowest = 1;
@@ -49,7 +50,7 @@ class Tallies : public testing::Test, wire::Outbox {
     for (size_t i = 0; i < datagrams; ++i) channel.send(wire::Notice{.padding = {1100}});
     meter_.tally(id, channel);
     if (const auto sent = std::exchange(peers[id].tally, std::nullopt))
-      meter_.on_answer(id, {*sent, peers[id].received}, peers.size(), now_);
+      meter_.on_answer(id, {*sent, peers[id].received}, heard, now_);
   }
   void send_train(const wire::Path& path, ByteView train, size_t /*stride*/) override {
     Peer& peer = peers[path.remote.port];
@@ -73,7 +74,14 @@ TEST_F(Tallies, APortOfATenthIsFound) {
   EXPECT_LT(rate(), 0.14);
 }
 
-TEST_F(Tallies, SoIsOneThatIsAskedForAFifthOfItsCeiling) {
+TEST_F(Tallies, APortOfATwentyFifthStaysFound) {
+  capacity = 0.04;
+  run(30s);
+  EXPECT_GT(rate(), 0.015);
+  EXPECT_LT(rate(), 0.056);
+}
+
+TEST_F(Tallies, APortThatIsAskedForAFifthOfItsCeilingIsFound) {
   capacity = 0.1;
   demand = 0.2;
   run(5s);
@@ -84,7 +92,17 @@ TEST_F(Tallies, SoIsOneThatIsAskedForAFifthOfItsCeiling) {
 TEST_F(Tallies, ThreePeersOfSevenCutNothing) {
   for (Peer& peer : std::span(peers).first(3)) peer.path_loss = 0.7;
   run(30s);
+  heard = 4;
+  run(5s);
   EXPECT_EQ(lowest, 1);
+}
+
+TEST_F(Tallies, CutsThatDoNotLowerTheLossAreUndone) {
+  run(2s);
+  for (Peer& peer : peers) peer.path_loss = 0.5;
+  run(30s);
+  EXPECT_LT(lowest, 0.5);
+  EXPECT_EQ(rate(), 1);
 }
 
 TEST_F(Tallies, ABriefOutageCutsNothing) {

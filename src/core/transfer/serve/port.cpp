@@ -60,7 +60,7 @@ Instant Port::review(Instant now, double small_loss) {
 
 void Port::cut(double factor) {
   knee_ = rate() / std::max(factor / 2, 2.0);
-  set_rate(peak_ = std::max(rate() / factor, ceiling_ / kDeepestCut));
+  set_rate(peak_ = std::clamp(rate() / factor, ceiling_ / kDeepestCut, ceiling_));
   lost_ = 0;
   loss_ = loss_before_ = paths_loss_ = 0;
   before_cuts_ = {};

@@ -45,7 +45,7 @@ class Port : public Pacer {
   // New blocks had to wait long, or the port has overflowed.
   void on_strain(Instant now) { strained_at_ = now; }
   // The reviewer has its own proof of overflow. The rate is divided by so much, which no trial
-  // undoes.
+  // of the port's undoes.
   void cut(double factor);
   // `small_loss`: the share of peers' heartbeats that are missing. A port that counts packets drops
   // small ones first, and the reports with them. Returns when it is next due.

@@ -10,6 +10,11 @@ namespace {
 constexpr uint32_t kLeastSample = 16 * wire::kDataBytes;
 // The port's own rules remove a lighter loss.
 constexpr double kHeavyLoss = 0.25;
+// Had the port been at fault, cuts this deep would let at least so much more through.
+constexpr double kTrialDepth = 4;
+constexpr double kLeastGain = 1.25;
+// So the deepest cut is always deep enough.
+constexpr double kLeastLoad = 2 * kTrialDepth / transfer::Port::kDeepestCut;
 // By then the samples of a burst are in.
 constexpr Duration kSettling = 1s;
 constexpr Duration kSampleLife = 60s;
@@ -40,7 +45,7 @@ std::optional<double> LossMeter::loss_since(Instant since, size_t peers) const {
     const auto& [earlier, later] = line.samples;
     if (earlier.began >= since) losses.push_back(std::min(earlier.loss, later.loss));
   }
-  const size_t witnesses = std::max<size_t>(peers / 2 + 1, 2);
+  const size_t witnesses = std::max<size_t>(std::max(peers, losses.size()) / 2 + 1, 2);
   if (losses.size() < witnesses) return std::nullopt;
   std::ranges::sort(losses, std::greater());
   return losses[witnesses - 1];
@@ -62,9 +67,16 @@ void LossMeter::on_answer(wire::RelayId peer, const wire::TallyAnswer& answer, s
   const std::optional<double> loss =
       loss_since(std::max({cut_at_, now - kSampleLife, idle ? port_.used_at() : kLongAgo}), peers);
   if (!loss) return;
+  if (uncut_ && uncut_->sent > kTrialDepth * port_.rate() &&
+      1 - *loss < kLeastGain * (1 - uncut_->loss)) {
+    paths_loss_ = *loss;
+    return port_.cut(port_.rate() / std::exchange(uncut_, {})->rate);
+  }
   paths_loss_ = idle ? *loss : std::min(paths_loss_, *loss);
   const double arrived = (1 - *loss) / std::max(1 - paths_loss_, kLeastArrived);
-  if (idle || arrived > 1 - kHeavyLoss || port_.rate() * arrived > port_.least_rate()) return;
+  if (idle || arrived > 1 - kHeavyLoss) return uncut_.reset();
+  if (port_.rate() * arrived > port_.least_rate()) return;
+  if (!uncut_) uncut_ = {port_.rate(), port_.rate() * std::max(port_.load(), kLeastLoad), *loss};
   // A rate that was not used up did not bind. But a burst is no measure of a port either.
   port_.cut(1 / std::max(arrived * std::clamp(port_.load(), 0.5, 1.0), kLeastArrived));
   port_.on_strain(now);

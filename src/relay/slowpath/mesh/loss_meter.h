@@ -10,6 +10,7 @@
 // 3. What is lost while the port is idle is the paths' own.
 // 4. A heavy loss beyond that cuts the port to what came through, if its own rules cannot go so
 //    low. Only what has left since then can cut it again.
+// 5. Deep cuts that leave the loss as it was are undone, and it counts as the paths' own.
 //
 // journal/loss-feedback.md has the measurements.
 #pragma once
@@ -40,6 +41,11 @@ class LossMeter final : public wire::Outbox {
     Instant began = kLongAgo;
     double loss = 0;
   };
+  struct Level {
+    double rate = 0;
+    double sent = 0;  // of that rate
+    double loss = 0;
+  };
   struct Line {
     wire::Endpoint remote{};
     uint32_t sent = 0;
@@ -55,6 +61,7 @@ class LossMeter final : public wire::Outbox {
   transfer::Port& port_;
   std::map<wire::RelayId, Line> lines_;
   double paths_loss_ = 0;
+  std::optional<Level> uncut_;  // before the cuts for a loss that still lasts
   Instant cut_at_ = kLongAgo;
 };
 
