@@ -9,6 +9,10 @@ relay, block or request counts once. One that never wakes the client, and is onl
 too. Seven kinds of pacer, which only delay what something else has called for, are named and not counted. The earlier
 count of 49 left no list, so the two may not draw the line in the same place.
 
+A download had two more. A push that is awaited is now a flight like any other, with that deadline. The second side of a race
+waits only while the first's next deadline is soon enough, and so needs none. A download that is forgotten withdraws nothing,
+since its requests have run out by then.
+
 ## What went
 
 Reading the client found 34. Four went:

@@ -17,21 +17,20 @@
 //  8  uplink probe  UplinkProbe       two polls and filler    kProbePeriod; kProbeGap at first
 //  9  transactions  GossipSender      a list of ids           after 10 ms; 50 ms doubling to 1.6 s
 // 10  handover      Handover          a hidden line's offer   once for each line, after 3 s or more
-// 11  request       Download          request, withdrawal     the path's timeout, then Retry
+// 11  request       Download          request, withdrawal     the path's timeout, then Retry; or
+//                                                             when a push is overdue
 // 12  rest          Download          request                 20 ms doubling, or a third of the
 //                                                             wait, after a supplier's refusal
-// 13  hold          Fetcher           the first request       when a push or a rival is overdue
-// 14  idle          Fetcher           withdrawal              once, after kIdleLimit
-// 15  describe      BlockTable        describe                Retry, to ever more holders
-// 16  holdings      HeaderSync        describe, get_headers,  Retry, while a holder's holdings do
+// 13  describe      BlockTable        describe                Retry, to ever more holders
+// 14  holdings      HeaderSync        describe, get_headers,  Retry, while a holder's holdings do
 //                                     ask for a checkpoint    not connect
-// 17  headers       HeaderReader      get_headers, get_chain  Retry
-// 18  watch         Neighbour         watch, greet            21 s, or 3 s for the guide; the
+// 15  headers       HeaderReader      get_headers, get_chain  Retry
+// 16  watch         Neighbour         watch, greet            21 s, or 3 s for the guide; the
 //                                                             path's timeout if lost
-// 19  chase         Neighbours        watch, greet            0.4 s while blocks or offers stall
-// 20  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
+// 17  chase         Neighbours        watch, greet            0.4 s while blocks or offers stall
+// 18  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
 //
-// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 20 belong to libraries
+// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 18 belong to libraries
 // below this one, which keep their constants.
 //
 // Upkeep has no deadlines. Reviews are numbered, about one a second, and each duty is done in some:
