@@ -133,6 +133,67 @@ These three are mended now: see [upload-lease.md](upload-lease.md) and [sending-
 Also not mended: a client may fetch most of a block under a false size before it fetches it under the true
 one. With one such liar, 1.5 MB took 4.5 s at 6 Mbit/s, and missed P2 at 5.
 
+## Sweeps after standing requests
+
+A plain seed takes 0.06 s of CPU and one with neighbours 0.12 s, so 100,000 of each take under three minutes on 160 cores.
+Any change of timing makes a seed another run. So each kind of fault got a story, and the gain was measured on fresh seeds.
+The mends were swept together; what each gains by itself was not measured.
+
+| Seeds from | Code | Family | Seeds | Wrong answers | Missed deadlines | Too many sends |
+|---|---|---|---|---|---|---|
+| 110,000,000 | d5c88cc, with the first four mends below and the first try at turns | plain | 100,000 | 1 | 2 | 7 |
+| | | `--neighbours` | 100,000 | 1 | 69 | 30 |
+| | | `--pools` | 20,000 | 2 | 37 | 9 |
+| | | `--rogues` | 20,000 | 1 | 8 | 2 |
+| 130,000,000 | 2a1d4ce, and regular polls that are never dropped | plain | 100,000 | 0 | 6 | 9 |
+| | | `--neighbours` | 100,000 | 0 | 37 | 32 |
+| | | `--pools` | 20,000 | 0 | 42 | 6 |
+| | | `--rogues` | 10,000 | 0 | 0 | 5 |
+| 140,000,000 | 7aaf94f | plain | 100,000 | 0 | 4 | 12 |
+| | | `--neighbours` | 100,000 | 0 | 50 | 60 |
+| | | `--pools` | 20,000 | 0 | 23 | 8 |
+| | | `--rogues` | 10,000 | 0 | 1 | 8 |
+| 150,000,000 | 9bbc4c1, with fewer [timers](timers.md) | plain | 100,000 | 0 | 4 | 6 |
+| | | `--neighbours` | 100,000 | 0 | 42 | 22 |
+| | | `--pools` | 20,000 | 3 | 14 | 7 |
+| | | `--rogues` | 10,000 | 0 | 1 | 4 |
+
+A wrong answer is a `fresh` that was due to end, an announcement of less work, or an invalid block. A `stale` that comes too
+soon counts as a missed deadline. A seed counts once, by its first violation, so a later one of another kind can hide behind it.
+
+| Fault | Promise | Found by |
+|---|---|---|
+| A pool's public address began late, knew nothing of a gap below its first tip, and said `fresh` for all. | P8 | `--pools` 7716, 6575 |
+| A server passed on a signed tip that lacked its work. | P5 | `--neighbours` 82009068 |
+| Requests held for a withheld tip kept the link from the blocks below. | P2 | a story |
+| Each small block that got through put off the handover of a large one that was stuck. | P1 | a story |
+| The gap below the public address's first tip was forgotten in a restart. | P2, P8 | `--pools` 110014580 |
+| Only the public address heard of a tip, and only a hidden one had its parent. | P8 | `--pools` 110014734 |
+| A deep side block that no relay had was given up for good. When its branch won, the client reported a gap. | P8 | 110009726 |
+| Offers took a client's whole budget, and its polls were dropped while a relay listened for witnesses. | P4 | `--neighbours` 110063054, `--rogues` 110004947 |
+| A server described a side block and did not list the parents that it still lacked. The asker then rested for up to 10 s. | P2 | `--neighbours` 110002866, 110029505 |
+| The same for a tip that the server could not connect at first. | P2 | `--neighbours` 110028558 |
+| A poll left out the tip of a relay with less work, which may be a race's loser. | P2 | `--neighbours` 110051289 |
+| A guide that held a request for ever, or a neighbour that sent wrong bytes or next to none, kept a client from asking who else had the block. | P2 | `--neighbours` 110034315, 110004572, 110092873 |
+| Near paths that answered polls and carried no blocks were asked for ever. | P2 | 81000684 |
+| A second hidden address waited 7 s of its own. | P1 | `--pools` 110001636 |
+
+**Turns.** The first try let all that counts against a source wear off with time, which comes to asking all in turn. That found
+the far relay. But four relays have up to 16 paths, so a neighbour that had the block and had lost one request waited 3 to 4 s for
+its next turn (`--neighbours` 365, 110054166), and a relay left the queue of the one slow peer that had the block
+(`Crowds.ASlowEntry…`, P1 by 0.06 to 0.45 s). Cost alone starves the far source, and turns alone the likely one. They now alternate,
+and a new claim takes the next turn at once.
+
+Not mended at 9bbc4c1:
+
+| Seeds | What happens |
+|---|---|
+| `--pools` 150010486, 150012267, 150016714 | A pool with hidden addresses says `fresh` too long. The tips that it has heard of are held against the work of its tip, though that has passed over a gap. |
+| 8 to 13 in 100,000 with neighbours | A client says `stale` for a moment, mostly just after a hijack has begun. Its last proof lasts about 2.7 s more, and each hop of a long chain must first notice the loss and search. |
+| `--pools` 130019903 | No address fetched a block below a hidden address's first tip before its branch lost. |
+| 110056460 | A relay began to listen for witnesses a second time, and was silent 0.36 s too long. The cause is not traced. |
+| 11 to 26 in 100,000 with neighbours | A serving port exceeds its bound on sends. Not traced. |
+
 ## Where the checker asked too much
 
 These failures were the checker's. Each is now a condition in `docs/promises.md`.
@@ -151,3 +212,4 @@ These failures were the checker's. Each is now a condition in `docs/promises.md`
 - Delivering a recent datagram that had been dropped is a delay and no replay, so it may keep a
   client fresh.
 - A client that garbles its own upload is not owed that block's delivery.
+- A server may pass on a tip that a lying relay has garbled and signed, if its header has the work by chance.
