@@ -18,6 +18,8 @@ of which 2,036 get their blocks with no two-way chain. 46 are cut off, where the
 | Up to five clients missed blocks that the checker owed them | Those that I traced hear only relay 7, and no neighbour of theirs has a path to it. The checker counts a chain through any neighbour's neighbour. A carrier tries only its guide. | **Not mended** |
 | Up to 47 clients were late, by 4 s at most; most had no mempool | The block from the hidden address left 3 s late, together with the next one and just before a relay died. Many clients had only one relay. | Not traced further |
 
+With the lab mended, the same seed had 50 late deliveries, and a reach of 99.83 to 100% for all blocks but the one from the hidden address (94.4%).
+
 Options for the second, none built:
 
 - A random next hop, steered by the client. Few servers had that relay, so the search would take far more than 5 s.
@@ -27,12 +29,17 @@ Options for the second, none built:
 
 ## Runs that were set aside
 
-Two were void. Other programs took most of the cores in the first, and the lab's flood fell short. Both were run again with the same seed.
+Four were void, on a busy machine where the lab lagged or its flood fell short. Each was run again with the same seed, and held. The first two used the same protocol again; the other two a later build.
 
 | Aim, seed | The lab's lag | Reach | Broken |
 |---|---|---|---|
 | `nodes`, 2201 | 19.9 s | 2.6% | P1, P2, P3, P7, P8 |
 | `mining`, 2202 | 1.8 s | 99.7% | P2 and P7: 46 late deliveries |
+| `pool-networks`, 2204 | 1.4 s | 98.1% | P2 and P7: 32 |
+| `pool-networks`, 2205 | 1.2 s | 97.1% | P2 and P7: 259 |
+
+One that was not void broke P2 and P7 on 5df22c3: with `mining` and seed 2203, a client without a mempool had the first block of the hijack after 5.8 s. It heard only one relay, and so did its eight near neighbours.
+I did not trace it. A later build, which gives up owners that a hijack has taken, held with that seed, and took 2.2 s. One run cannot show that this was the cause.
 
 ## On separate machines
 
