@@ -13,7 +13,7 @@ could be read. Its figures below are of seed 1 and three blocks. Full-size figur
 
 | Case | What binds | Floor | Simulator | Full size |
 |---|---|---|---|---|
-| `world-herd` | The mesh, two hops, and 0.26 s of a home line | 0.52 s | 1.3 s | 1.86 s, 1.92 s |
+| `world-herd` | The mesh, two hops, and 0.26 s of a home line | 0.52 s | 1.3 s | 1.86, 1.92, 2.12 s |
 | The same, 1 Gbit/s ports | 1.7 GB from eight ports is 1.8 s: pools 0.6, servers' stripes 0.85. The mesh and the last hop add 0.8 s. | 2.6 s at these bytes | 2.9 s | 3.6 s, 4.6 s |
 | `world-attack` | Three hops to a home line with no transactions, 250 ms from its neighbours, and a round trip for each loss | Not computed | 1.5 s | 1.8 to 2.5 s |
 
@@ -28,7 +28,8 @@ could be read. Its figures below are of seed 1 and three blocks. Full-size figur
 | Requests keep eight of the tokens that they earn | Polls of dead neighbours took every token, so a stripe was asked for every 400 ms | Whole blocks: the 99th percentile of home lines fell from 2.74 to 1.78 s. |
 | A server's stripe guesses other relays' queues by lot | With 1 Gbit/s ports, four relays idled for half of the herd | 3.16 to 2.95 s. At full size seven ports are within a third of each other, and the median is 0.25 s sooner. |
 
-With the first three and the lab's new heap, mixed rogues took 3.08 s at full size, and every promise held.
+With the first three and the lab's new heap, mixed rogues took 3.08 s at full size, and every promise held. With all of them and another seed
+it took 6.1 s and broke P2 eight times, while the swarm lagged by 1.0 s. Whole blocks took 3.4 and 4.3 s.
 
 ## What failed
 
@@ -41,7 +42,10 @@ With the first three and the lab's new heap, mixed rogues took 3.08 s at full si
 
 Leaving silent owners had a fault of its own. An owner that was only late stayed silent in the books, so two of those sent all of the next
 block to the relays. A full-size herd then took 191 KB a client from them, where an earlier one took 123; I did not prove that this was why.
-A late reply now counts as an answer.
+A late reply now counts as an answer, and the next herd took 125 KB.
+
+A stalling guide could also keep a client from every block. Its trickle counted as progress, so the client never polled again the one
+honest neighbour that it had given up. A download whose claimers are all in doubt now counts as standing still.
 
 ## What remains
 
