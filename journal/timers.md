@@ -37,7 +37,16 @@ Then eleven more went:
 | A holder's turn to be read, and the question for its checkpoint | Rounds of the one `Retry` that its holdings had already |
 
 The long reads' turn and their silence were one line of the list. **The code did not shrink**: deadlines went, but the
-work that they called for is the same.
+work that they called for is the same. With the mends below, `src/` has 61 more lines, and the policy code 15.
+
+These figures are of the merges and the mends together:
+
+| | Before | After |
+|---|---|---|
+| Failures in 2,000 seeds from 41000000: relays alone, `--neighbours`, `--pools`, `--rogues` | 0, 3, 2, 3 | 0, 2, 1, 2 |
+| Of 29 seeds in which a node or pool had once passed its bound, those that still do | 22 | 12 |
+| `--crowd herd`, seeds 7001 to 7003: sends for each client and block | 24.8 to 25.4 | 24.0 to 24.2 |
+| `--crowd overload`, the same: sends; goodput | 25.7 to 28.0; 64 to 67% | 25.7 to 27.9; 63 to 65% |
 
 Tried and dropped:
 
