@@ -100,6 +100,14 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
   }
 }
 
+// The tip passed over a gap, while an address with a lower tip was fresh.
+TEST(Seed, ThatOnceFailedKeepsEveryPromiseWithHiddenAddresses) {
+  for (const uint64_t seed : {150010486, 150012267}) {
+    for (const Violation& violation : run_seed(seed, {}, Family::pools).violations)
+      ADD_FAILURE() << violation;
+  }
+}
+
 TEST(Replay, ASeedGivesTheSameRunAgainAndAnotherSeedDoesNot) {
   std::set<uint64_t> hashes;
   for (uint64_t seed = 0; seed < kSeedsPerBatch / 2; ++seed) {

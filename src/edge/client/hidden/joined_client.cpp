@@ -201,11 +201,12 @@ void JoinedClient::fill_gaps(Instant now) {
 // The best of the clients', but none is better than stale while the user lacks a block that is
 // overdue, or one below that client's tip, of which a client that began late knows nothing.
 Instant JoinedClient::review_status(Instant now) {
+  const std::vector<const Entry*> missing = chain_->missing();
   // The genesis block is never delivered, and is not lacked either.
-  heard_->update(std::max(chain_->work(), chain_->tip().work), now);
+  const ledger::Work top = std::max(chain_->work(), chain_->tip().work);
+  heard_->update(missing.empty() ? top : missing.back()->parent->work, now);
   const Instant heard = heard_->first_heard_of_more();
   const Instant overdue_at = heard == kNever ? kNever : heard + wire::kWordLife;
-  const std::vector<const Entry*> missing = chain_->missing();
   std::optional<Diagnosis> best;
   for (const auto& member : members_) {
     std::optional<Diagnosis> its = member->client->diagnosis();
