@@ -1,6 +1,8 @@
 // Blocks whose transactions were sent ahead as public, and forecasts that are wrong or abused.
 #include "wire/forecast.h"
 
+#include <ranges>
+
 #include "story.h"
 
 namespace tessera::sim {
@@ -104,6 +106,38 @@ TEST_F(Forecasts, SendNoNewsToAMempoolThatMustAskAnyway) {
   EXPECT_LT(deliver(block, node).bytes, kBytes / 15);
 }
 
+// The same when the block comes before any page.
+TEST_F(Forecasts, SendOnlyTheSketchToAMempoolThatMustAskAnyway) {
+  const Block& block = mine({.bytes = kBytes});
+  node.learn(most_of(block, 100));
+  world.run_for(1s);
+  make_public(most_of(block, 5));
+  world.run_for(150ms);
+  EXPECT_LT(deliver(block, node).bytes, kBytes / 15);
+}
+
+TEST_F(Forecasts, AreNotNeededForTheLatestTransactionsToCrossTheMeshWithTheirBlock) {
+  for (const HostId far : {0, 2}) world.network.link(1, far).delay = 100ms;
+  world.run_for(3s);
+  const Block& block = mine({.bytes = kBytes / 3});
+  pool.send_ahead(miner::loose_transactions(*block.block));
+  world.run_for(50ms);
+  pool.submit(block, {.first = {1}, .only_first = true});
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 130ms));
+}
+
+TEST_F(Forecasts, AreNotFetchedOnceTheyAreUsedUp) {
+  auto stalled = apply({block_bodies(relays(), only(node.host()))});
+  const Block& block = mine({.bytes = kBytes});
+  make_public(miner::loose_transactions(*block.block));
+  world.run_for(2s);
+  pool.submit(block);
+  world.run_for(300ms);
+  stalled.lift();
+  world.run_for(5s);
+  EXPECT_EQ(node.client().counters().forecast_bytes, 0U);
+}
+
 TEST_F(Forecasts, NeedNoRoundTripForAnyTwoLostDatagrams) {
   for (int first = 0; first < 14; ++first) {
     const Block& block = foretell();
@@ -137,6 +171,19 @@ TEST_F(Forecasts, OfAnotherRelayCostOnlyTheirSketches) {
   const auto away = separate(only(0), only(node.host()));
   world.run_for(kResyncTime + 1s);
   EXPECT_EQ(deliver(block, node).requests, 0U);
+}
+
+TEST_F(Forecasts, AreLeftOnlyForAGainThatLasts) {
+  world.run_for(5s);
+  const Recording seen = record(world, only(node.host()), only(1));
+  const auto follows = [&] {
+    return std::ranges::any_of(*seen, [](const Packet& packet) {
+      return sealed_message<wire::Follow>(packet).has_value();
+    });
+  };
+  world.network.link(node.host(), 1).delay = kOneWay / 2;
+  EXPECT_FALSE(world.run_until(follows, 9s));
+  EXPECT_TRUE(world.run_until(follows, 30s));
 }
 
 TEST_F(Forecasts, CanBeDeclined) {
@@ -272,31 +319,132 @@ TEST_F(Forecasts, OfALyingRelayOnlyDelayARival) {
 class ForecastsOnASmallPort : public Forecasts {
  protected:
   ForecastsOnASmallPort() : Forecasts({.block_bytes = kBytes, .relay_uplink_mbit = 20}) {}
+
+  using Nodes = std::vector<const ClientHost*>;
+  // With these delays to the relays.
+  Nodes add_nodes(size_t count, std::array<Duration, 3> delays = {1ms, 150ms, 150ms}) {
+    Nodes nodes;
+    while (nodes.size() < count) {
+      ClientHost& added = world.add_client();
+      for (HostId relay = 0; relay < delays.size(); ++relay)
+        world.network.link(added.host(), relay).delay = delays[relay];
+      added.start();
+      nodes.push_back(&added);
+    }
+    return nodes;
+  }
+  static uint64_t sum(const Nodes& nodes, uint64_t client::Counters::* counter) {
+    uint64_t total = 0;
+    for (const ClientHost* each : nodes) total += each->client().counters().*counter;
+    return total;
+  }
 };
 
+TEST_F(ForecastsOnASmallPort, ANoticeWithoutDataEndsTheWaitForAPush) {
+  add_nodes(20);
+  for (const HostId far : {1, 2}) world.network.link(node.host(), far).delay = 150ms;
+  world.run_for(5s);
+  const Block& block = mine();
+  Forger forger(world);
+  std::optional<Packet> held;
+  bool polled = false;
+  auto late = apply({{relays(), only(node.host()), Harm::impairs, [&](Packet& packet) {
+                        const auto notice = sealed_message<wire::Notice>(packet);
+                        const auto news = announcement_in(packet);
+                        polled |= packet.from == 0 && !notice && news &&
+                                  news->holdings.tip.header == block.header;
+                        if (notice && packet.from == 0) {
+                          const wire::Notice plain{.announcement = notice->announcement};
+                          forger.reseal(packet, wire::Type::notice, encoded(plain));
+                          held = packet;
+                        }
+                        return packet.from == 0 && !notice &&
+                               wire::type_of(packet.bytes) != wire::Type::data;
+                      }}});
+  const uint64_t before = node.client().counters().requests;
+  pool.submit(block);
+  ASSERT_TRUE(world.run_until([&] { return polled && held; }, 2s));
+  world.run_for(kOneWay + 10ms);
+  late.lift();
+  ASSERT_EQ(node.client().counters().requests, before);
+  world.network.inject(*held, 0s);
+  world.run_for(10ms);
+  EXPECT_GT(node.client().counters().requests, before);
+}
+
+// They have heard of the crowded relay's wave, and it is within the span of that.
+TEST_F(ForecastsOnASmallPort, NodesDoNotLeaveAQuietRelayForAFartherCrowdedOne) {
+  add_nodes(30, {1ms, 100ms, 150ms});
+  Hosts hosts;
+  for (const ClientHost* each : add_nodes(5, {25ms, 150ms, 5ms})) hosts.set(each->host());
+  auto away = separate(only(2), hosts);
+  world.run_for(5s);
+  away.lift();
+  world.run_for(20s);  // They change only for a gain that lasts.
+  const Recording seen = record(world, only(0), hosts);
+  foretell();
+  for (const Packet& packet : *seen) ASSERT_FALSE(sealed_message<wire::PageList>(packet));
+}
+
+TEST_F(ForecastsOnASmallPort, BothSidesOfARaceShareTheirGaps) {
+  const Nodes nodes = add_nodes(3);
+  const ledger::Hash parent = world.blocks.best().hash;
+  const Block& one = mine({.parent = parent, .bytes = kBytes});
+  const Block& other = mine({.parent = parent, .bytes = kBytes * 9 / 10});
+  make_public(most_of(one, 2));
+  world.run_for(5s);
+  pool.submit(one, {.first = {0}, .only_first = true});
+  second_pool.submit(other, {.first = {0}, .only_first = true});
+  EXPECT_TRUE(arrives(one, 5s) && arrives(other, 5s));
+  EXPECT_LT(sum(nodes, &client::Counters::data_bytes), nodes.size() * kBytes / 2 * 5 / 4);
+}
+
 TEST_F(ForecastsOnASmallPort, ABlockDoesNotCancelItsParentsRecipes) {
-  std::vector<const ClientHost*> nodes;
-  while (nodes.size() < 20) {
-    ClientHost& added = world.add_client();
-    for (const HostId far : {1, 2}) world.network.link(added.host(), far).delay = 150ms;
-    added.start();
-    nodes.push_back(&added);
-  }
+  const Nodes nodes = add_nodes(20);
   const Block& parent = mine({.bytes = kBytes / 3});
   const Block& child = mine({.bytes = 0});
   make_public(miner::loose_transactions(*parent.block));
   world.run_for(10s);
-  const auto requests = [&] {
-    uint64_t sum = 0;
-    for (const ClientHost* each : nodes) sum += each->client().counters().requests;
-    return sum;
-  };
+  const auto requests = [&] { return sum(nodes, &client::Counters::requests); };
   const uint64_t before = requests();
   pool.submit(parent);
   ASSERT_TRUE(world.run_until([&] { return world.relay(0).holds(parent); }, 1s));
   world.run_for(10ms);
   publish(child);
   EXPECT_LE(requests() - before, 2U) << "only one whose poll overtakes the wave asks";
+}
+
+// The rival has no pages, so its wave has no recipes.
+TEST_F(ForecastsOnASmallPort, ABlockBehindARaceDoesNotCancelItsParentsRecipes) {
+  const Nodes nodes = add_nodes(20);
+  const Block& rival = mine({.bytes = 0, .variant = 1});
+  const Block& parent = mine({.parent = rival.header.parent, .bytes = kBytes / 3});
+  const Block& child = mine({.parent = parent.hash, .bytes = 0});
+  make_public(most_of(parent));
+  world.run_for(10s);
+  const uint64_t before = sum(nodes, &client::Counters::data_bytes);
+  for (const Block* block : {&parent, &rival, &child}) {
+    pool.submit(*block, {.first = {0}, .only_first = true});
+    ASSERT_TRUE(world.run_until([&] { return world.relay(0).holds(*block); }, 1s));
+    world.run_for(5ms);
+  }
+  EXPECT_TRUE(arrives(parent, 5s));
+  EXPECT_LT(sum(nodes, &client::Counters::data_bytes) - before, nodes.size() * kBytes / 30);
+}
+
+// The node loses the push, and learns that the pages are used up before it learns of the block.
+TEST_F(Forecasts, StillFillTheBlockThatUsedThemUp) {
+  const Block& block = foretell();
+  make_public(miner::loose_transactions(*mine({.bytes = kBytes / 30}).block));
+  auto deaf = apply({{relays(), only(node.host()), Harm::impairs, [](const Packet& packet) {
+                        return wire::type_of(packet.bytes) == wire::Type::forecast;
+                      }}});
+  const uint64_t before = node.client().counters().data_bytes;
+  pool.submit(block);
+  world.run_for(600ms);
+  deaf.lift();
+  EXPECT_TRUE(arrives(block, 3s));
+  EXPECT_LT(node.client().counters().data_bytes - before, kBytes / 5);
 }
 
 // Each relay has a different side of the race first, and the node no mempool.
@@ -309,6 +457,50 @@ TEST_F(Forecasts, AreNotNeededForARivalToCostOnlyItsDifference) {
   second_pool.submit(other, {.first = {1}, .only_first = true});
   EXPECT_TRUE(arrives(one, 5s) && arrives(other, 5s));
   EXPECT_LT(node.client().counters().data_bytes, kBytes * 13 / 10);
+}
+
+// How long pools with mempools wait for a block, at a relay whose nodes have none. Its pages are
+// still filling the port when the block comes, `lead` after its transactions.
+Duration pools_wait(bool forecasts, Duration lead) {
+  constexpr size_t kBytes = 1'000'000;
+  constexpr double kPortMbit = 100;
+  World world(
+      traced({.relays = 1, .pool_keys = 6, .block_bytes = kBytes, .relay_uplink_mbit = kPortMbit}));
+  world.network.set_line(0, {0, kPortMbit});
+  for (size_t key = 0; key < world.pool_keys.size() + 12; ++key) {
+    const auto pool_key = key < world.pool_keys.size() ? std::optional(key) : std::nullopt;
+    const ClientHost& client = world.add_client({.pool_key = pool_key, .forecasts = forecasts});
+    world.network.link(client.host(), 0).delay = 10ms;
+  }
+  world.start_all();
+  const Block& block = world.blocks.mine({.bytes = kBytes});
+  Transactions seen = miner::loose_transactions(*block.block);
+  seen.resize(seen.size() * 49 / 50);
+  const auto waiting = std::views::take(std::views::drop(world.clients, 2), 4);
+  Transactions known;
+  for (size_t i = 0; i < seen.size(); ++i) {
+    if (i % 50 != 0) known.push_back(seen[i]);
+  }
+  for (ClientHost& pool : waiting) pool.learn(known);
+  world.run_for(kResyncTime + 2s);
+  for (const size_t sender : {0, 1}) {
+    world.clients[sender].learn(seen);
+    world.clients[sender].send_ahead(seen, Audience::everyone);
+  }
+  world.run_for(lead);
+  const Time submitted = world.now();
+  world.clients[0].submit(block);
+  const auto holds = [&](const ClientHost& pool) { return pool.holds(block); };
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(waiting, holds); }, 5s));
+  return world.now() - submitted;
+}
+
+TEST(ForecastsThatFillAPort, MakeNoPoolWaitLonger) {
+  for (const Duration lead : {100ms, 300ms, 600ms, 1200ms}) {
+    const Duration with = pools_wait(true, lead);
+    const Duration without = pools_wait(false, lead);
+    EXPECT_LE(with / 1ms, without / 1ms) << lead / 1ms << " ms after the transactions";
+  }
 }
 
 }  // namespace

@@ -27,8 +27,12 @@ class Stock {
 
   // It is taken to have used up as much of what was expected.
   void add_block(ledger::BlockPtr block);
-  // So much of the pages has not been mined yet. 0: the forecast is used up, wrong or out of date.
-  void expect(size_t bytes) { expected_bytes_ = std::min(bytes, page_bytes_); }
+  // So much of the pages has not been mined yet. Blocks that are still to come may have used more.
+  void expect_at_least(size_t bytes) {
+    expected_bytes_ = std::min(std::max(bytes, expected_bytes_), page_bytes_);
+  }
+  // The forecast is wrong or out of date.
+  void expect_nothing() { expected_bytes_ = 0; }
 
   // Whether it should give enough of the block to be worth a round trip for the sketch.
   bool promises(const wire::BlockInfo& info) const;

@@ -65,6 +65,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
                       Instant now);
   void on_announced(size_t index, const transfer::Tracker::Push& push, Instant now);
   void on_polled_news(size_t index, Instant now);
+  void await_no_push(const Contact& pusher);
   void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
                        Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
@@ -269,6 +270,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         if (changed || (notice.data_follows && contact.announcement())) {
           on_announced(index, {notice.data_follows ? source : nullptr, notice.tail_bytes}, now);
         }
+        if (&contact == subscriptions_.nearest()) await_no_push(contact);
       },
       [&](const wire::RecipeNotice& notice) {
         contact.on_notice({.announcement = notice.announcement}, now);
@@ -329,6 +331,15 @@ void Client::Impl::on_polled_news(size_t index, Instant now) {
   for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
     if (job.urgent && job.download->started() == now)
       job.download->await_push(now + subscriptions_.wait_for_push(now));
+  }
+}
+
+// What the relay that pushes had for its tip came with its notice.
+void Client::Impl::await_no_push(const Contact& pusher) {
+  for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
+    if (pusher.announcement() &&
+        job.download->info().header == pusher.announcement()->holdings.tip.header)
+      job.download->await_push(kLongAgo);
   }
 }
 

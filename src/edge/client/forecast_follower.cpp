@@ -81,11 +81,11 @@ void ForecastFollower::note_held(Instant now) {
     stock.drop_other_forecasts(held_.forecast);
   size_t lacking = 0;
   for (const auto& [number, page] : wanted_) lacking += page.info.body_bytes;
-  stock.expect(waiting_bytes_ - std::min<size_t>(waiting_bytes_, lacking));
+  stock.expect_at_least(waiting_bytes_ - std::min<size_t>(waiting_bytes_, lacking));
 }
 
 void ForecastFollower::on_plain_notice(const Contact& from) {
-  if (&from == relay_) context_.assembler.stock().expect(0);
+  if (&from == relay_) context_.assembler.stock().expect_nothing();
 }
 
 void ForecastFollower::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {

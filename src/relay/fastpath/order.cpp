@@ -132,7 +132,7 @@ Place Order::place_by(std::span<const Account> accounts, const Asker& asker, uin
 }
 
 Place Order::due_place(const Asker& asker) const {
-  if (asker.purpose == Purpose::forecast) return kForecasts;
+  if (asker.purpose == Purpose::forecast) return asker.is_pool() ? kPoolForecasts : kForecasts;
   if (asker.purpose == Purpose::late_block && !asker.is_pool()) return kLateBlocks;
   return place_by_age(asker.ticket) + (asker.purpose == Purpose::missed_block ? 1 : 0);
 }

@@ -53,7 +53,8 @@ class Order {
   // Not given by place(): for requests that wait for the other relays' reports.
   static constexpr Place kUnconfirmed = kLastNodes + 1;
   static constexpr Place kLateBlocks = kUnconfirmed + 1;
-  static constexpr Place kForecasts = kLateBlocks + 1;
+  static constexpr Place kPoolForecasts = kLateBlocks + 1;
+  static constexpr Place kForecasts = kPoolForecasts + 1;
   // From here on, the least debt first.
   static constexpr Place kBackground = kForecasts + 1;
   static constexpr Place kPlaces = kBackground + 8;

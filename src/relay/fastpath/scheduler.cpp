@@ -238,9 +238,12 @@ Scheduler::Turn Scheduler::start(Entry& entry, Instant now) {
     table_.remove(entry);
   } else {
     table_.shrink(entry, turn.more);
-    table_.move(entry, kBegun);
-    entry.arrived = now;
-    entry.expires = kNever;
+    // The rest of a page would keep a pool waiting for a block.
+    if (job.purpose != Purpose::forecast) {
+      table_.move(entry, kBegun);
+      entry.arrived = now;
+      entry.expires = kNever;
+    }
   }
 
   const uint32_t datagrams = transfer::count_datagrams(job.request.range_span());

@@ -85,6 +85,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Inventory inventory_;
   Floor floor_{context_};
   transfer::Mempool mempool_;
+  RecentTransactions recent_transactions_;
   const uint32_t witness_time_ = context_.has_validator ? context_.roster().chain.witness_time : 0;
   transfer::Assembler assembler_{&mempool_, witness_time_};
   transfer::Fetcher fetcher_{assembler_, *this, true};
@@ -98,14 +99,15 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Quarantine quarantine_{context_, inventory_, floor_, *this};
   Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, quarantine_, subscribers_};
   Receipts receipts_{context_, inventory_, mesh_};
-  Intake intake_{context_, inventory_, mesh_, quarantine_, receipts_, fetcher_, to_peers_};
+  Intake intake_{context_,  inventory_, mesh_,     quarantine_,
+                 receipts_, fetcher_,   to_peers_, recent_transactions_};
   EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
   HeaderService headers_{inventory_, context_.port,
                          std::bind_front(&Archive::charge_answers, &archive_),
                          [this] { return announcer_.advertising(); }};
   SmallBlocks small_blocks_{context_, inventory_, headers_};
-  TransactionIntake transactions_{context_, mesh_, mempool_, forecast_};
+  TransactionIntake transactions_{context_, mesh_, mempool_, recent_transactions_, forecast_};
 
   Listing listing_{context_};
   Attester attester_{context_};
@@ -139,7 +141,7 @@ void SlowPath::Impl::refetch_damaged() {
 void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant now) {
   archive_.keep(arrival.prepared);
   transactions_.on_accepted(arrival.prepared->block(), now);
-  intake_.on_accepted(arrival);
+  intake_.on_accepted(arrival, now);
   forecast_.on_accepted(arrival.prepared->block());
   receipts_.on_held(entry.hash);
   pools_.on_accepted(entry.hash);
@@ -326,9 +328,9 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   listing_.advance(now);
   next = std::min(next, attester_.advance(announcer_.current(), announcer_.awaited(), now));
   if (!context_.port.strained(now) && !subscribers_.pushing() && !quarantine_.validating()) {
-    const uint64_t edition = forecast_.edition();
+    const wire::PageRange before = forecast_.current();
     next = std::min(next, forecast_.advance(subscribers_.followers() > 0, now));
-    if (forecast_.edition() != edition) next = now;  // Its followers are to be told.
+    if (forecast_.current() != before) next = now;  // Its followers are to be told.
   }
   certifier_.advance(now);
   roster_watch_.advance(now);

@@ -49,11 +49,11 @@ TEST_F(Ordering, PoolsGoFirstThenNodesThenLateBlocksForecastsAndBackgroundWork) 
   const auto place = [&](const wire::Credential& whose, Purpose purpose, uint32_t blocks = 1) {
     return order.place({whose, from, purpose, tip}, blocks * kBlockDatagrams, now);
   };
-  const std::array places{
-      place(pool, Purpose::new_block),      place(ticket, Purpose::new_block),
-      place(ticket, Purpose::missed_block), place(junior, Purpose::new_block),
-      place(junior, Purpose::new_block, 4), place(ticket, Purpose::late_block),
-      place(ticket, Purpose::forecast),     place(ticket, Purpose::new_block, 5)};
+  const std::array places{place(pool, Purpose::new_block),      place(ticket, Purpose::new_block),
+                          place(ticket, Purpose::missed_block), place(junior, Purpose::new_block),
+                          place(junior, Purpose::new_block, 4), place(ticket, Purpose::late_block),
+                          place(pool, Purpose::forecast),       place(ticket, Purpose::forecast),
+                          place(ticket, Purpose::new_block, 5)};
   EXPECT_EQ(std::ranges::adjacent_find(places, std::greater_equal()), places.end())
       << testing::PrintToString(places);
 }

@@ -471,6 +471,20 @@ TEST_F(Serving, FetchingAForecastCostsNoPlaceInTheGate) {
   EXPECT_EQ(state.events[Event::requests_over_share], 0);
 }
 
+TEST_F(Serving, ABlockPassesAPageThatHasBegun) {
+  std::vector<Caller> callers = admit_many(2);
+  const transfer::PreparedBlock page(
+      transfer::make_page(miner::loose_transactions(*mint.next(size_t{2} * kBlockBytes).block())));
+  ASSERT_TRUE(cache.publish_page(page));
+  const ledger::Hash block = std::exchange(wanted, page.hash());
+  ask(callers[0]);
+  path->advance(now, *this);
+  wanted = block;
+  ask(callers[1]);
+  run(100ms);
+  EXPECT_LT(fates[1].served.value() - fates[1].asked, 5ms) << "the whole page takes 10";
+}
+
 TEST_F(Serving, ACrowdThatLayInWaitTakesLittleFromItsEldersThoughTheRelayForgetsAll) {
   std::vector<Caller> honest = admit_many(100);
   run(1s);

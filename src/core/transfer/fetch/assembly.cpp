@@ -21,6 +21,10 @@ Assembly::Assembly(const wire::BlockInfo& info, Assembler& assembler, bool check
 }
 
 bool Assembly::reconsider_sketch() {
+  if (followed_) {
+    recipe_ = std::exchange(followed_, std::nullopt);
+    changed_ = true;
+  }
   if (sketch_ || filled_ || failures_ > 0 || !assembler_.wants_sketch(info_)) return false;
   if (body_.missing().bytes() < info_.body_bytes / 2) return false;
   sketch_.emplace(assembler_, info_, Part::sketch);
@@ -121,6 +125,7 @@ Assembly::Failure Assembly::fail(Segments bad) {
   failures_ += failures_ < kMostSketches ? 1 : 0;
   sketch_.reset();
   recipe_.reset();
+  followed_.reset();
   if (std::exchange(filled_, false) && by_stranger && failures_ < kMostSketches &&
       info_.sketch_bytes > 0)
     sketch_.emplace(assembler_, info_, Part::sketch);
@@ -135,7 +140,7 @@ std::optional<Assembly::Failure> Assembly::advance() {
     recipe_->restore();
     if (recipe_->complete()) {
       auto unknown = assembler_.follow(info_, recipe_->buffer().bytes(), body_.buffer());
-      recipe_.reset();
+      followed_ = std::exchange(recipe_, std::nullopt);
       if (unknown) on_filled(std::move(*unknown));
     }
   }

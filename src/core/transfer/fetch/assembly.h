@@ -29,7 +29,8 @@ class Assembly {
   // `checks_all`: every segment is checked as soon as it is whole, so that it can be passed on.
   Assembly(const wire::BlockInfo& info, Assembler& assembler, bool checks_all);
 
-  // The assembler may know more transactions than it did. Returns whether a sketch is now wanted.
+  // The assembler may know more transactions than it did, so a recipe is followed again. Returns
+  // whether a sketch is now wanted.
   bool reconsider_sketch();
   void expect_recipe(uint32_t bytes);
   // Returns how many bytes were new.
@@ -46,6 +47,7 @@ class Assembly {
   // It grows whenever missing() changes other than by write().
   uint32_t revision() const { return revision_; }
   bool expects_recipe() const { return recipe_.has_value(); }
+  bool followed_recipe() const { return followed_ && filled_; }
   // Neither a sketch nor a recipe is of use to it.
   bool needs_whole_body() const { return !sketch_ && !recipe_ && !filled_; }
   // The part of the body that known transactions did not give.
@@ -72,8 +74,9 @@ class Assembly {
   wire::BlockInfo info_;
   Assembler& assembler_;
   bool checks_all_;
-  std::optional<PartialPart> sketch_;  // until it has been used
-  std::optional<PartialPart> recipe_;  // likewise
+  std::optional<PartialPart> sketch_;    // until it has been used
+  std::optional<PartialPart> recipe_;    // likewise
+  std::optional<PartialPart> followed_;  // the recipe after that
   PartialPart body_;
   RangeSet novel_;
   std::vector<Contribution> writers_;

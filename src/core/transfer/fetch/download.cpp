@@ -83,7 +83,9 @@ void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
   unasked_as_of_.reset();
 }
 
+// It replaces any earlier wait.
 void Download::await_push(Instant until) {
+  std::erase_if(flights_, [](const Flight& each) { return each.token == 0; });
   flights_.push_back({.pushed = true, .deadline = until});
 }
 

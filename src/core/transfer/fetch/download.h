@@ -93,6 +93,7 @@ class Download {
   bool in_doubt() const;
 
   bool needs_whole_body() const { return assembly_.needs_whole_body(); }
+  bool followed_recipe() const { return assembly_.followed_recipe(); }
   ByteView body() { return assembly_.body(); }
   const RangeSet& missing() const { return assembly_.missing(wire::Part::body); }
   Segments checked() const { return assembly_.checked(); }

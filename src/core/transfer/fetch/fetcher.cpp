@@ -11,6 +11,8 @@ constexpr ptrdiff_t kDescriptionsPerBlock = 3;
 // leaves it time of its own.
 constexpr Duration kRivalStalled = 1500ms;
 constexpr Duration kLongestWaitForRival = 3s;
+// Longer than a sound port needs for everyone's gaps.
+constexpr Duration kLongestWaitForGaps = 1s;
 
 }  // namespace
 
@@ -109,15 +111,18 @@ void Fetcher::demote_disputed() {
 }
 
 // The sides of a race share most of their transactions. So the second of two whole bodies waits for
-// the first, and then needs only a sketch and the difference. It has no deadline of its own, and so
-// waits only if the first's next is soon enough.
+// the first, and then needs only a sketch and the difference. The second of two recipes waits only
+// while the first stands in a queue: elsewhere their shared gaps cost less than a round trip.
+// Neither has a deadline of its own, and so waits only if the first's next is soon enough.
 bool Fetcher::waits_for_rival(size_t index) const {
   const Download& download = *jobs_[index].download;
-  if (suppliers_.first_in_line || !download.needs_whole_body() || download.info().sketch_bytes == 0)
-    return false;
+  if (suppliers_.first_in_line || download.info().sketch_bytes == 0) return false;
   return std::ranges::any_of(std::span(jobs_).first(index), [&](const Job& job) {
     const Download& rival = *job.download;
-    return are_rivals(rival.info().header, download.info().header) &&
+    if (!are_rivals(rival.info().header, download.info().header)) return false;
+    if (download.followed_recipe())
+      return now_ < rival.excused_until() && job.due <= download.started() + kLongestWaitForGaps;
+    return download.needs_whole_body() &&
            job.due <=
                std::min(std::max(rival.last_progress() + kRivalStalled, rival.excused_until()),
                         download.started() + kLongestWaitForRival);
@@ -161,6 +166,7 @@ Instant Fetcher::advance(Instant now) {
     for (const Job& job : ended) {
       if (!job.download->block() || done.insert(job.download->hash()).second) end(job, now);
     }
+    return advance(now);  // It may have filled a rival's gaps.
   }
   demote_disputed();
   Instant next = kNever;

@@ -22,6 +22,12 @@ constexpr double kMostDamagedPieces = 250;
 // A relay whose subscribers take longer than this to push to has more than its share.
 constexpr Duration kEvenWave = 100ms;
 constexpr Duration kWidestSpan = 60ms;
+// Relays of one region differ by less, so a node need not visit each to learn their wave.
+constexpr Duration kAsClose = 15ms;
+// A node finds its place within the first. After that, a round trip that a burst of pages has
+// stretched recovers within the second.
+constexpr Duration kSettling = 3s;
+constexpr Duration kLoyalty = 10s;
 constexpr Duration kLongestWaitForPush = 250ms;
 // More than the jitter between like paths.
 constexpr Duration kIncumbency = 5ms;
@@ -31,7 +37,8 @@ constexpr Duration kIncumbency = 5ms;
 void Subscriptions::on_gaps(const transfer::RangeSet& unknown) {
   const double damaged = static_cast<double>(unknown.ranges().size()) +
                          static_cast<double>(unknown.bytes()) / wire::kPieceBytes;
-  if (damaged > kMostDamagedPieces) return;
+  // What a forecast has filled says nothing of the mempool, on which the next block may depend.
+  if (damaged == 0 || damaged > kMostDamagedPieces) return;
   damaged_pieces_ = damaged_pieces_ == 0 ? damaged : (damaged_pieces_ + damaged) / 2;
 }
 
@@ -78,16 +85,39 @@ void Subscriptions::spare_small_ports(std::deque<Contact>& contacts, Instant now
 
 // Where many nodes are near the same relays, a few milliseconds of distance matter less than the
 // queue for the push. So all relays within a span count as equally near, and a lot of the node's
-// own decides. The span is the wider the longer the wave. A wave includes the backups, so it does
-// not change when nodes swap their first and second relay, and nothing oscillates.
-Duration Subscriptions::distance_to(const Contact& contact, Duration rtt,
-                                    Duration least_rtt) const {
-  if (context_.options.pool_key) return rtt;
+// own decides. The span is the wider the longer the wave of the closest relays. A wave includes the
+// backups, so it does not change when nodes swap their first and second relay, and nothing
+// oscillates.
+Subscriptions::Span Subscriptions::span_of(const std::deque<Contact>& contacts, Instant now) const {
+  const auto rtt_of = [&](const Contact& contact) -> Duration {
+    const transfer::Source* source = contact.best_source(now);
+    return source != nullptr ? source->path.rtt() : 1h;
+  };
+  Duration least_rtt = 1h;
+  for (const Contact& contact : contacts) least_rtt = std::min(least_rtt, rtt_of(contact));
   Duration longest{};
-  for (const auto& [relay, wave] : waves_) longest = std::max(longest, wave);
-  const Duration span = std::clamp<Duration>((longest - kEvenWave) / 2, 0s, kWidestSpan);
+  for (const Contact& contact : contacts) {
+    const auto wave = waves_.find(contact.id());
+    if (wave != waves_.end() && rtt_of(contact) <= least_rtt + kAsClose)
+      longest = std::max(longest, wave->second);
+  }
+  return {least_rtt, std::clamp<Duration>((longest - kEvenWave) / 2, 0s, kWidestSpan)};
+}
+
+Duration Subscriptions::distance_to(const Contact& contact, Duration rtt, const Span& span) const {
+  if (context_.options.pool_key) return rtt;
   const auto draw = static_cast<int64_t>(wire::siphash({lot_, 1}, bytes_of(contact.id())) % 1000);
-  return rtt > least_rtt + span ? rtt : least_rtt + span * draw / 1000;
+  return rtt > span.least_rtt + span.width ? rtt : span.least_rtt + span.width * draw / 1000;
+}
+
+// A block that comes just after a change of relay finds the node without that relay's pages, and
+// is fetched as if it had none. So a follower changes only for a gain that lasts.
+bool Subscriptions::stays(const Contact& best, Instant now) {
+  const bool challenged = nearest_ != nullptr && !adrift(now) && &best != nearest_ &&
+                          waves_.contains(nearest_->id()) && !context_.options.pool_key &&
+                          now >= changed_ + kSettling;
+  challenged_ = challenged ? std::min(challenged_, now) : kNever;
+  return challenged && now < challenged_ + kLoyalty;
 }
 
 Duration Subscriptions::wait_for_push(Instant now) const {
@@ -100,11 +130,7 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now, bool all) 
   if (!context_.options.pool_key) spare_small_ports(contacts, now);
   wire::List<std::pair<Duration, Contact*>, wire::kMaxRelays> ranked;
   const bool replacing = adrift(now);
-  Duration least_rtt = 1h;
-  for (const Contact& contact : contacts) {
-    if (const transfer::Source* source = contact.best_source(now))
-      least_rtt = std::min(least_rtt, source->path.rtt());
-  }
+  const Span span = span_of(contacts, now);
   for (Contact& contact : contacts) {
     const transfer::Source* source = contact.best_source(now);
     if (source == nullptr || !source->usable) {
@@ -113,8 +139,8 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now, bool all) 
     }
     // What cut off the first relay, as a hijack does, may have cut off others.
     const bool doubtful = contact.failing(now) || (replacing && !contact.outlived(*nearest_));
-    Duration distance = distance_to(contact, source->path.rtt(), least_rtt) + source->handicap +
-                        (doubtful ? 1s : 0s);
+    Duration distance =
+        distance_to(contact, source->path.rtt(), span) + source->handicap + (doubtful ? 1s : 0s);
     // A relay keeps its part until another is clearly better.
     if (&contact == nearest_) distance = distance * 7 / 8 - 2ms;
     if (contact.subscribed()) distance -= kIncumbency;
@@ -123,7 +149,12 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now, bool all) 
   if (ranked.empty()) return;
   std::ranges::sort(ranked, {},
                     [](const auto& entry) { return std::pair(entry.first, entry.second->id()); });
-  nearest_ = ranked.front().second;
+  if (stays(*ranked.front().second, now)) {
+    const auto first =
+        std::ranges::find(ranked, nearest_, [](const auto& entry) { return entry.second; });
+    if (first != ranked.end()) std::rotate(ranked.begin(), first, first + 1);
+  }
+  if (std::exchange(nearest_, ranked.front().second) != ranked.front().second) changed_ = now;
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const bool pool = ranked[rank].second->is_pool();
     std::optional<wire::Subscribe> terms;

@@ -27,8 +27,16 @@ class Subscriptions {
   Duration wait_for_push(Instant now) const;
 
  private:
+  // The round trips that count as equal.
+  struct Span {
+    Duration least_rtt;
+    Duration width;
+  };
+
   void spare_small_ports(std::deque<Contact>& contacts, Instant now) const;
-  Duration distance_to(const Contact& contact, Duration rtt, Duration least_rtt) const;
+  Span span_of(const std::deque<Contact>& contacts, Instant now) const;
+  Duration distance_to(const Contact& contact, Duration rtt, const Span& span) const;
+  bool stays(const Contact& best, Instant now);
   wire::Subscribe pushed_terms(Duration rtt, bool pool) const;
 
   Context& context_;
@@ -37,6 +45,8 @@ class Subscriptions {
   double damaged_pieces_ = 0;
   std::map<wire::RelayId, Duration> waves_;
   Contact* nearest_ = nullptr;
+  Instant changed_ = kLongAgo;   // to that one
+  Instant challenged_ = kNever;  // Since then another has seemed better.
 };
 
 }  // namespace tessera::client

@@ -18,6 +18,10 @@ constexpr size_t kMostRecipes = 128;
 constexpr uint32_t kPublicBytesToNode = 12'000;
 constexpr uint32_t kPublicBytesToPool = 100'000;
 
+// A mempool lacks some of so many, so it must ask in any case. What is news to the relay may be
+// just as late, and in that mempool too.
+constexpr bool must_ask(size_t late_bytes, uint32_t allowed) { return late_bytes / 2 > allowed; }
+
 // A client asks for a body from its start, so its end can be sent unasked without overlap.
 uint32_t tail_of(const wire::Subscribe& terms, const wire::BlockInfo& info) {
   if (terms.sketch && info.sketch_bytes > 0) return 0;
@@ -30,7 +34,10 @@ PushPlans::PushPlans(Arrival tip, const Forecast& forecast)
     : tip_(std::move(tip)), forecast_(forecast), used_{forecast.current().forecast, UINT32_MAX, 0} {
   for (const ledger::BlockTx& tx : std::span(tip_.prepared->block()->transactions()).subspan(1)) {
     const Forecast::Places* places = places_.emplace_back(forecast.places_of(tx.wtxid));
-    if (places == nullptr) continue;
+    if (places == nullptr) {
+      late_bytes_ += forecast.is_candidate(tx.wtxid) ? tx.size : 0;
+      continue;
+    }
     used_.begin = std::min({used_.begin, places->front().page, places->back().page});
     used_.end = std::max(used_.end, places->front().page + 1);
   }
@@ -92,10 +99,9 @@ std::optional<Bytes> PushPlans::write_recipe(const wire::PageRange& pages,
 
   const bool with_public =
       public_bytes <= allowance.public_bytes && news + public_bytes <= allowance.bytes;
-  // Its mempool will lack some of so many, so it must ask in any case. What is news to the relay
-  // may be just as late, and in that mempool too.
-  if (allowance.public_bytes < allowance.bytes && public_bytes / 2 > allowance.public_bytes)
+  if (allowance.public_bytes < allowance.bytes && must_ask(public_bytes, allowance.public_bytes))
     allowance.bytes = 0;
+  if (allowance.all_or_none && !with_public) return std::nullopt;
   transfer::RecipeWriter writer(block, pages);
   for (size_t i = 0; i < transactions.size(); ++i) {
     if (const auto number = number_of(i)) {
@@ -136,8 +142,12 @@ transfer::SendPlanPtr PushPlans::full(const wire::Subscribe& terms, const wire::
   const uint32_t public_bytes = !terms.sketch ? budget
                                 : pool        ? kPublicBytesToPool
                                               : kPublicBytesToNode;
-  transfer::SendPlanPtr plan = recipe(follow, {budget, public_bytes});
-  return plan ? plan : ordinary(terms);
+  // A pool that may have to ask is sent no less than if it had no pages.
+  transfer::SendPlanPtr plan = recipe(follow, {budget, public_bytes, pool && terms.sketch});
+  if (plan) return plan;
+  const bool sketch_only =
+      follow != nullptr && terms.sketch && !pool && must_ask(late_bytes_, public_bytes);
+  return ordinary(sketch_only ? wire::Subscribe{.sketch = true} : terms);
 }
 
 transfer::SendPlanPtr PushPlans::brief(const wire::Follow* follow) { return recipe(follow, {}); }

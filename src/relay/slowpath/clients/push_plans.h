@@ -41,6 +41,7 @@ class PushPlans {
   struct Allowance {
     uint32_t bytes = 0;
     uint32_t public_bytes = 0;  // Those that most mempools hold: all, if they are at most this.
+    bool all_or_none = false;   // There is no recipe unless it includes them all.
 
     auto operator<=>(const Allowance&) const = default;
   };
@@ -53,6 +54,7 @@ class PushPlans {
   const Forecast& forecast_;
   std::vector<const Forecast::Places*> places_;  // of each transaction after the coinbase
   wire::PageRange used_;                         // the pages that hold any
+  size_t late_bytes_ = 0;                        // of the public ones that are on no page
   std::map<std::tuple<bool, uint16_t, uint16_t>, transfer::SendPlanPtr> ordinary_;
   std::map<std::pair<wire::PageRange, Allowance>, transfer::SendPlanPtr> recipes_;
 };

@@ -14,8 +14,9 @@ constexpr uint16_t kMostNodeDatagrams = 324;
 constexpr uint16_t kMostPoolDatagrams = 1296;
 // Pushes to nodes leave this much of the port to pools' requests and to polls.
 constexpr double kNodeShare = 0.85;
-// Few requests follow a wave of recipes.
-constexpr double kRecipeShare = 0.96;
+// Few requests follow a wave of recipes, so this rate is enough for them: a pool's largest then
+// takes 5 ms.
+constexpr double kRateBesideRecipes = transfer::mbit_to_bytes_per_s(400);
 // Pushes run no further ahead of the port than this. It is more than the fast path's lead, so they
 // go first; and little enough that no answer waits long in the kernel's queue behind them.
 constexpr Duration kLead = 7ms;
@@ -132,9 +133,10 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
 
 void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
                        std::optional<Arrival> tip, Instant now) {
-  // A wave for a new tip replaces all before it, unless the last is of recipes: those are the
-  // cheapest way to a block that is still needed. Other waves wait their turn, within reason.
-  const bool replaces = tip && !tip->rival_at && !(news_ && news_->of_recipes);
+  // A wave for a new tip replaces all before it, unless there may be recipes among them: those are
+  // the cheapest way to a block that is still needed. Other waves wait their turn, within reason.
+  const bool recipes = recipes_wait_ || (news_ && news_->plans && followers() > 0);
+  const bool replaces = tip && !tip->rival_at && !recipes;
   if (replaces || to_nodes_.size() > 2 * nodes_.size() || to_pools_.size() > 2 * pools_.size()) {
     stop_telling();
   } else if (news_ && !news_->nodes_told) {
@@ -211,9 +213,9 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
   const auto has_recipe = [](const Turn& turn) {
     return turn.plan && turn.plan->recipe_bytes() > 0;
   };
-  news_->of_recipes |= std::ranges::any_of(turns, has_recipe);
+  recipes_wait_ |= std::ranges::any_of(turns, has_recipe);
   if (2 * std::ranges::count_if(turns, has_recipe) > std::ssize(turns))
-    to_nodes_.set_part(kRecipeShare);
+    to_nodes_.set_part(std::max(kNodeShare, 1 - kRateBesideRecipes / context_.port.rate()));
   for (Turn& turn : turns) tell_one(*turn.node, std::move(turn.plan), to_nodes_);
   news_->plans.reset();
   news_->nodes_told = true;
@@ -238,6 +240,7 @@ Instant Subscribers::advance(Instant now) {
   }
   const bool was_pushing = pushing();
   const Instant next = std::min(to_nodes_.advance(now), backups_at_);
+  recipes_wait_ &= !to_nodes_.idle();
   if (was_pushing) return pushing() ? next : now;
   const Duration wave = context_.port.time_for(nodes_.size() * kTypicalPushDatagrams *
                                                transfer::kWireBytesPerDatagram);

@@ -43,7 +43,6 @@ class Subscribers {
     ledger::Work work;
     std::optional<PushPlans> plans;  // for a new tip
     bool nodes_told = false;
-    bool of_recipes = false;
   };
 
   void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan, transfer::SendQueue& queue);
@@ -60,6 +59,7 @@ class Subscribers {
   transfer::SendQueue to_pools_;
   transfer::SendQueue to_nodes_;
   std::optional<News> news_;
+  bool recipes_wait_ = false;  // in `to_nodes_`
   Instant backups_at_ = kNever;
   Instant sweep_at_ = kLongAgo;
 };

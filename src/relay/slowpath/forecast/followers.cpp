@@ -34,16 +34,19 @@ wire::PageList Followers::list_from(uint32_t start) const {
   return list;
 }
 
+// One that is behind is also told of retired pages, or it would go on to fetch what has been mined.
 void Followers::tell(bool everyone, Instant now) {
   boost::unordered::erase_if(followers_,
                              [&](const auto& entry) { return entry.second.expires <= now; });
+  const wire::PageRange current = forecast_.current();
   for (auto& [key, follower] : followers_) {
-    const uint32_t start = forecast_.first_lacking(follower.said.held);
-    if (!everyone && start == forecast_.current().end) continue;
+    const wire::PageRange& held = follower.said.held;
+    if (!everyone && held.forecast == current.forecast && held.end >= current.end) continue;
+    const uint32_t start = forecast_.first_lacking(held);
     lists_.push({follower.channel, nullptr, 0,
                  [this, start](wire::Channel& channel) { channel.send(list_from(start)); }});
   }
-  reminders_left_ = everyone ? kReminders : reminders_left_ - 1;
+  reminders_left_ = everyone ? kReminders : std::max(reminders_left_, 1U) - 1;
   remind_at_ = reminders_left_ > 0 ? now + kReminderGap : kNever;
 }
 
@@ -52,8 +55,9 @@ Instant Followers::advance(Duration wave, Instant now) {
     const bool new_wave =
         abs(wave - wave_) > std::max(kWaveStep, wave_ / 8) && now >= wave_changed_ + kLeastWaveGap;
     if (new_wave) std::tie(wave_, wave_changed_) = std::pair(wave, now);
-    const bool news = std::exchange(told_edition_, forecast_.edition()) != forecast_.edition();
-    if (news || new_wave || now >= remind_at_) tell(news || new_wave, now);
+    const wire::PageRange told = std::exchange(told_, forecast_.current());
+    const bool everyone = new_wave || told.end != told_.end;
+    if (everyone || told.begin != told_.begin || now >= remind_at_) tell(everyone, now);
     if (lists_.idle()) return remind_at_;
   }
   const Instant next = lists_.advance(now);

@@ -35,7 +35,7 @@ class Followers {
   Forecast& forecast_;
   boost::unordered_flat_map<uint64_t, Follower> followers_;
   transfer::SendQueue lists_;
-  uint64_t told_edition_ = 0;
+  wire::PageRange told_;
   Duration wave_{};  // as it is told
   Instant wave_changed_ = kLongAgo;
   uint32_t reminders_left_ = 0;

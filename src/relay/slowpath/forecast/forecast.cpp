@@ -79,7 +79,6 @@ void Forecast::add_page(const ledger::BlockPtr& page, Instant now) {
   context_.cache.publish_page(*pages_.back().prepared);
   context_.count("forecast_pages");
   context_.events["forecast_bytes"] += bytes;
-  ++edition_;
 }
 
 void Forecast::add_pages(std::span<const ledger::TxPtr> transactions, Instant now) {

@@ -35,8 +35,6 @@ class Forecast {
   // pages.
   Instant advance(bool followed, Instant now);
 
-  // It changes with each new page.
-  uint64_t edition() const { return edition_; }
   wire::PageRange current() const { return {id_, first_, end()}; }
   // The first current page that a follower with these lacks.
   uint32_t first_lacking(const wire::PageRange& held) const;
@@ -76,7 +74,6 @@ class Forecast {
   size_t page_bytes_ = 0;
   size_t waiting_bytes_ = 0;
   boost::unordered_flat_map<uint64_t, Places> places_;
-  uint64_t edition_ = 0;
 
   std::vector<ledger::BlockPtr> accepted_;
   size_t fresh_bytes_ = 0;  // since the last choice

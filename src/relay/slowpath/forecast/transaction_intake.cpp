@@ -90,6 +90,7 @@ void TransactionIntake::on_data(const fastpath::Sender& sender, const wire::Mark
   if (from_pool) mark.pool = pool_of(sender);
   for (const ledger::TxPtr& transaction : receiver_.on_data(message, account_of(sender))) {
     if (!mempool_.add(transaction, account_of(sender), mark)) continue;
+    recent_.add(transaction->wtxid(), now);
     if (mark.is_public) {
       context_.count("public_transactions");
       forecast_.on_public(transaction, now);

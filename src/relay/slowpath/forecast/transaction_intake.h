@@ -8,16 +8,19 @@
 
 #include "slowpath/forecast/forecast.h"
 #include "slowpath/forecast/namings.h"
+#include "slowpath/forecast/recent_transactions.h"
 #include "slowpath/mesh/mesh.h"
 
 namespace tessera::slowpath {
 
 class TransactionIntake {
  public:
-  TransactionIntake(Context& context, Mesh& mesh, transfer::Mempool& mempool, Forecast& forecast)
+  TransactionIntake(Context& context, Mesh& mesh, transfer::Mempool& mempool,
+                    RecentTransactions& recent, Forecast& forecast)
       : context_(context),
         mesh_(mesh),
         mempool_(mempool),
+        recent_(recent),
         forecast_(forecast),
         receiver_(mempool),
         namings_(mempool) {}
@@ -47,6 +50,7 @@ class TransactionIntake {
   Context& context_;
   Mesh& mesh_;
   transfer::Mempool& mempool_;
+  RecentTransactions& recent_;
   Forecast& forecast_;
   transfer::GossipReceiver receiver_;
   Namings namings_;

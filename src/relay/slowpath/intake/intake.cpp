@@ -24,6 +24,9 @@ constexpr size_t kMostOfferers = 1024;
 // What repair data is sized for. Beyond the second, it would only add to the loss.
 constexpr double kLeastLoss = 0.005;
 constexpr double kMostLoss = 0.1;
+// Of the port, for transactions that may spare the peers a round trip. A port that carries a tenth
+// of what it believes then fills half of a 100 ms queue. At 10 Gbit/s it is 0.9 MB for each of 7.
+constexpr Duration kMostTimeForRecent = 5ms;
 
 transfer::Claim claim_of(bool data_follows, const fastpath::Sender& sender, const Hash& hash) {
   return {data_follows ? transfer::push_token(sender.session, hash) : 0};
@@ -229,9 +232,18 @@ void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wir
                             claim_of(offer.data_follows, sender, hash), true, now);
 }
 
-// The relay that a block enters by sends each peer what it lacked itself. The others only say that
-// they have it, so that a dead link costs one hop. Each does so once, so nothing loops.
-void Intake::forward(const Arrival& arrival, bool with_data) {
+// What this relay lacked itself, and if the port has time, what it has only just been sent.
+transfer::RangeSet Intake::likely_lacking(const Arrival& arrival, Instant now) const {
+  transfer::RangeSet ranges = recent_.in(*arrival.prepared->block(), now);
+  if (context_.port.time_for(ranges.bytes() * mesh_.peers().size()) > kMostTimeForRecent)
+    return arrival.novel;
+  for (const wire::Range& range : arrival.novel.ranges()) ranges.add(range);
+  return ranges;
+}
+
+// The relay that a block enters by sends each peer what that is likely to lack. The others only say
+// that they have it, so that a dead link costs one hop. Each does so once, so nothing loops.
+void Intake::forward(const Arrival& arrival, bool with_data, Instant now) {
   const transfer::PreparedBlock& prepared = *arrival.prepared;
   std::shared_ptr<transfer::SendPlan> plan;
   if (with_data) {
@@ -240,7 +252,7 @@ void Intake::forward(const Arrival& arrival, bool with_data) {
     if (const uint32_t sketch_bytes = prepared.info().sketch_bytes) {
       plan->add_protected(wire::Part::sketch, {{0, sketch_bytes}}, loss);
     }
-    plan->add_protected(wire::Part::body, arrival.novel.ranges(), loss);
+    plan->add_protected(wire::Part::body, likely_lacking(arrival, now).ranges(), loss);
   }
   std::vector<Peer*> peers;
   for (auto& [id, peer] : mesh_.peers()) {
@@ -292,7 +304,7 @@ void Intake::on_download_ended(const Job& job, Instant now) {
   receipts_.tell(hash, item->waits_because.empty() ? State::received : State::deferred,
                  item->waits_because);
   if (!job.urgent) return;
-  if (inventory_.tree().find(hash) != nullptr) return forward(arrival, offerer != nullptr);
+  if (inventory_.tree().find(hash) != nullptr) return forward(arrival, offerer != nullptr, now);
   unforwarded_.push_back({hash, offerer != nullptr});
 }
 
@@ -309,10 +321,10 @@ void Intake::on_small_block(uint32_t peer, const Hash& hash, const ledger::Parse
                   {SenderKind::peer, sender}, now);
 }
 
-void Intake::on_accepted(const Arrival& arrival) {
+void Intake::on_accepted(const Arrival& arrival, Instant now) {
   const auto found = std::ranges::find(unforwarded_, arrival.prepared->hash(), &Unforwarded::first);
   if (found == unforwarded_.end()) return;
-  forward(arrival, found->second);
+  forward(arrival, found->second, now);
   unforwarded_.erase(found);
 }
 

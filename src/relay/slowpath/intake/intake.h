@@ -5,6 +5,7 @@
 // hold up a pool's. A body that is not its header's counts against the offerer, never the hash.
 #pragma once
 
+#include "slowpath/forecast/recent_transactions.h"
 #include "slowpath/intake/deep_forks.h"
 #include "slowpath/intake/quarantine.h"
 #include "slowpath/intake/receipts.h"
@@ -14,14 +15,16 @@ namespace tessera::slowpath {
 class Intake {
  public:
   Intake(Context& context, Inventory& inventory, Mesh& mesh, Quarantine& quarantine,
-         Receipts& receipts, transfer::Fetcher& fetcher, transfer::SendQueue& to_peers)
+         Receipts& receipts, transfer::Fetcher& fetcher, transfer::SendQueue& to_peers,
+         const RecentTransactions& recent)
       : context_(context),
         inventory_(inventory),
         mesh_(mesh),
         quarantine_(quarantine),
         receipts_(receipts),
         fetcher_(fetcher),
-        to_peers_(to_peers) {}
+        to_peers_(to_peers),
+        recent_(recent) {}
 
   void on_client_offer(const fastpath::Sender& sender, wire::Channel& channel,
                        const wire::Offer& offer, Instant now);
@@ -31,7 +34,7 @@ class Intake {
   void on_small_block(uint32_t peer, const ledger::Hash& hash, const ledger::ParsedBlock& parsed,
                       Instant now);
   // One that came before its parent is passed on now.
-  void on_accepted(const Arrival& arrival);
+  void on_accepted(const Arrival& arrival, Instant now);
   // Whether its bytes come from a pool or from peers.
   bool is_from_member(const transfer::Fetcher::Job& job);
 
@@ -68,7 +71,8 @@ class Intake {
   Offerer* find_offerer(const transfer::SourcePtr& source);
   bool under_way(const Offerer& offerer, const wire::BlockInfo& info) const;
   bool find_place(const Offerer& offerer, const ledger::Hash& hash, Instant now);
-  void forward(const Arrival& arrival, bool with_data);
+  transfer::RangeSet likely_lacking(const Arrival& arrival, Instant now) const;
+  void forward(const Arrival& arrival, bool with_data, Instant now);
 
   Context& context_;
   Inventory& inventory_;
@@ -77,6 +81,7 @@ class Intake {
   Receipts& receipts_;
   transfer::Fetcher& fetcher_;
   transfer::SendQueue& to_peers_;
+  const RecentTransactions& recent_;
   std::map<OffererKey, Offerer> offerers_;
   boost::circular_buffer<std::pair<ledger::Hash, wire::RelayId>> peer_offers_{256};
   DeepForks deep_forks_{inventory_};
