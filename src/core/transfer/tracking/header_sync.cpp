@@ -260,6 +260,8 @@ Instant HeaderSync::advance(HolderId id, Task& task, Instant now) {
   const auto unsettled = [&] { return task.holdings && !task.reader && !task.orphan; };
   if (unsettled() && now >= task.retry.retransmit_at(holder.timeout(now))) {
     task.retry.on_asked(now);
+    // Holdings that take turns may have no orphan when a round comes. It must still end the rest.
+    task.resting &= task.stranded;
     connect(id, task, now);
     if (unsettled()) seek_sides(id, task, now);
   }
