@@ -68,3 +68,8 @@ The checker had demanded `saved` through any hidden way, which is this very expo
 all of its pool's hidden addresses; that the block reaches a relay is demanded as before. A first version demanded it once the block had left from any, and so
 asked pools with two addresses to give up the second (seeds 93, 1489 and 2340). In 4,000 seeds of `--pools`, 8,510 blocks left from a hidden address where 8,866 had,
 and 1,557 addresses were taken where 1,635 had been. The two builds also differed in how stripes are fetched.
+
+## A gap that a review found
+
+A block no longer leaves from a hidden address only to collect receipts. So a lying relay that alone got a pool's block can serve it back to the hidden
+address and withhold it from the mesh, and no unexposed address then sends it. This was found by reading, and is not mended.

@@ -430,7 +430,20 @@ machine, which is the likely cause but not a proven one. The manual had estimate
 
 ## With standing requests
 
-[Performance](../docs/performance.md#on-separate-machines) has the figures. A model that had not written the engine ran them, on eight relays and 15 swarm hosts of four cores.
+A model that had not written the engine ran builds from 81820db to 9dc3d96, on eight relays and 15 swarm hosts of four cores.
+[Performance](../docs/performance.md#on-separate-machines) has the figures after the mends.
+
+| Case | Reach, % | Time-to-all, s | Broken |
+|---|---|---|---|
+| `typical` | **99.68**, **99.26**, **99.59**, **99.88** | 12.4, 9.5, 12.2, 8.6 | **P2** |
+| The same, release 0.1.0; 0.2.0 | 100, 100; 99.86 | 2.9, 3.0; 18.4 | None; P2 |
+| Half of the clients 0.2.0; all of them 0.1.0 | 99.23; 98.24 | 15.8; 22.1 | **P2** |
+| A block every 2.4 s; the same, 0.1.0 | **93.49**; 99.36 | 22.2; 7.9 | **P2**; P2 |
+| A block every 4 s | 99.99, 99.99, 100 | 7.0, 7.0, 3.8 | **P2** for one client, **P2** for two, none |
+| A tenth of the clients; blocks enter by a relay whose port is a tenth of its `uplink_mbit` | **3.2**, **1.7**, **7.8** | 21, 31, 20 | **P1** (7 to 10 s), **P2**, **P3**, **P8** |
+
+These relays sent a client 291 to 335 KB for each block, where 0.1.0's send 244. Two runs with neighbours gave no figure, since some hosts' clients were not admitted in time,
+and one with both releases' clients was void.
 
 - Nothing collapsed, but neither did 0.2.0 on these links, so the runs say little about that.
 - 0.1.0 still reaches more clients in `typical`. With the same 0.1.0 clients, changing only the relays lost 1.8 points of reach, so the cause is in the relays.
@@ -438,3 +451,46 @@ machine, which is the likely cause but not a proven one. The manual had estimate
   sent 0.83 Gbit/s while the others sent 1.4. [The order of juniors](juniors.md) was the cause.
 - A relay whose port is a tenth of what it believes was not found. [Tallies](loss-feedback.md#a-port-far-slower-than-believed) mended that.
 - 0.1.0's lab mines other blocks from the same seed, so its clients cannot share a crowd with a newer lab's. That voided one run.
+
+Four runs of the slow entry were set aside, in which every promise held and the worst block took 0.7 to 1.6 s. I had not capped the port: `relay_port_mbit` acts only
+inside `tessera-lab run`.
+
+## The fault check on 6669cf5
+
+**P2 and P7 were missed in both runs, by up to 1.0 s, and P1 in one, by 0.14 s.** Each miss came with a block of wholly unseen transactions that entered by
+a port of a tenth of its `uplink_mbit`. P3 to P6 and P8 held, and every client ended on the best tip. No miss is mended.
+
+| Miss | Run | Late | Longest wait |
+|---|---|---|---|
+| P1: such a block, under flood, with one relay down | Mixed | 5 relays | 2.14 s |
+| P2 and P7: the same block | Mixed | 79 clients | 5.8 s |
+| P2 and P7: such a block, under flood, with one relay paused on its way | Slow entry | 106 clients | 5.6 s |
+| P2: three blocks that waited out a power cut of all eight relays, one of them such a block | Mixed | 28 deliveries; those examined had no mempool | 6.0 s |
+
+The first peer had such a block 1.9 and 1.6 s after the slow relay, whose port can send seven copies in 0.9 s. The cause was not traced. The clients
+then need 17 Gbit, which is over 2 s of all the other ports. Unseen blocks that entered elsewhere reached everyone in 4.0 to 4.8 s, so these ports leave little room.
+A trial run on an earlier build, with fewer cores, had the same miss: 57 clients and 5.8 s, with 1.92 s on the mesh.
+
+A model that wrote none of the product wrote the harness and a second checker. Eight relays (4 cores, gate loaded, `uplink_mbit` 1,000), seven swarm hosts (8 cores), the pools
+and the flood each had a virtual machine. They stood at three sites, 70 to 200 ms apart with 0.2% loss and an MTU of 1,500. Relay 0's port carried 100 Mbit/s each way.
+Of 1,400 nodes 420 served, and 70 could reach no relay but number 7. Five of the 35 pools could reach none but relay 0. A 1.5 MB block came every 3 s, and one in ten was wholly unseen.
+The flood was 70,000 datagrams a second in all, from one address: hellos, forged messages and garbage, at client and mesh ports. Fault times and clock offsets (30 ms at most) were measured, and the offsets taken out.
+
+| | Mixed, seed 9101 | Slow entry, seed 9102 |
+|---|---|---|
+| Blocks | 46 valid, of which 4 were rivals; 4 invalid. A third were mined by relay 0's pools. | 27 valid, of which 3 were rivals; 2 invalid. All 24 of the chain were mined by those pools. |
+| Faults | SIGKILL; two pauses; a power cut; an emptied disk at relay 7; a split of three against five, and a one-way split; a power cut of all eight for 7 s | SIGKILL; a pause of relay 7 for 12 s; a split of four against four; a power cut of relay 0; an emptied disk |
+| Flood | 84 s, at two relays and then all | 54 s, at three |
+| P1 (2 s) | **2.14 s**; 1.03 s for other blocks | 1.89 s |
+| P2, P7 (5 s) | **6.0 s** | **5.6 s** |
+| P3 | 46 of 46 saved, and on every disk; no crash lost a held block | 27 of 27, likewise |
+| P4 | Held in 19,978 announcements | Held in 13,839 |
+| P5 | Held | Held |
+| P6 | Held in 59,546 moves | Held in 34,440 |
+| P8: `stale` (5 s), `fresh` (6 s) | 3.4, 5.9 s | 3.1, 1.2 s |
+
+Waits and counts are those of `tessera-lab check`, but for `fresh`. The second checker found the same promises missed for the same blocks, with waits within 0.13 s. It was shown nine spoiled copies of the
+first record, covering P1 to P8, and reported each. One swarm host lagged by 0.7 s in the mixed run, so the lab puts the P1 miss within its own lag; but those times come from the relays' traces. Other hosts lagged by under 0.1 s.
+
+Not checked: lying relays, rogue neighbours, hijacks, one-way paths, hidden addresses, spoofed floods, crowds and newcomers, restarts of clients, stepped clocks, and full, old or damaged disks.
+The second checker does not judge `isolated`, and takes the clients' word that a block's bytes were right.

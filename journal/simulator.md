@@ -188,7 +188,7 @@ Not mended at 9bbc4c1:
 
 | Seeds | What happens |
 |---|---|
-| `--pools` 150010486, 150012267, 150016714 | A pool with hidden addresses says `fresh` too long. The tips that it has heard of are held against the work of its tip, though that has passed over a gap. |
+| `--pools` 150010486, 150012267, 150016714 | A pool with hidden addresses says `fresh` too long. The tips that it has heard of are held against the work of its tip, though that has passed over a gap. Since mended: they are held against the blocks that it has. |
 | 8 to 13 in 100,000 with neighbours | A client says `stale` for a moment, mostly just after a hijack has begun. Its last proof lasts about 2.7 s more, and each hop of a long chain must first notice the loss and search. |
 | `--pools` 130019903 | No address fetched a block below a hidden address's first tip before its branch lost. |
 | 110056460 | A relay began to listen for witnesses a second time, and was silent 0.36 s too long. The cause is not traced. |

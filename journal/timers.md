@@ -9,6 +9,9 @@ relay, block or request counts once. One that never wakes the client, and is onl
 too. Seven kinds of pacer, which only delay what something else has called for, are named and not counted. The earlier
 count of 49 left no list, so the two may not draw the line in the same place.
 
+The shared `Retry` had a fault, which a fixed seed showed only when built with Clang (`--pools` 18). A neighbour passed on several relays' holdings in turn. Each round fell
+on those that had no orphan, so the rest after a vain read never ended, and a fork went unread for 10 s. Any round now ends it.
+
 A download had two more. A push that is awaited is now a flight like any other, with that deadline. The second side of a race
 waits only while the first's next deadline is soon enough, and so needs none. A download that is forgotten withdraws nothing,
 since its requests have run out by then.
