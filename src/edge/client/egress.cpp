@@ -82,8 +82,9 @@ void Egress::on_replies(uint64_t count) {
 }
 
 Instant Egress::room_at(double left) const {
+  if (spent_ + 1 <= budget_.depth - left) return kLongAgo;  // It rounds as send_train() does.
   const double lacking = spent_ + 1 + left - budget_.depth;
-  return lacking <= 0 ? kLongAgo : now_ + from_seconds(lacking / budget_.per_s) + 1us;
+  return now_ + from_seconds(lacking / budget_.per_s) + 1us;
 }
 
 Instant Egress::probe_at() const { return room_at(kLeftByUpkeep); }
