@@ -1,0 +1,106 @@
+#!/usr/bin/python3
+"""Transactions sent ahead must not make a relay's memory grow far beyond its mempool's 64 MB (C22).
+
+Two real bridges. One pool's node announces 40,000 small transactions. The other's then announces
+1.2 GB of transactions of 390 KB, whose inputs the relay does not know. With `--control` the
+first pool's node announces nothing.
+"""
+import os
+import socket
+import time
+
+from kit import chain
+from kit.harness import CONTROL, ROSTER, known_bug, output, sha2, start, until, verdict
+from kit.meters import child, mb, submit_all
+from kit.peer_node import PeerNode, count, items
+from kit.sessions import metric, pool_key, start_network
+from kit.wire import u32, u64
+
+known_bug("relay-5")
+
+SMALL, LARGE = 40_000, 3000
+
+
+def transaction(size: int) -> tuple[bytes, bytes]:
+    raw = (
+        u32(2)
+        + b"\1"
+        + os.urandom(32)
+        + u32(0)
+        + b"\0"
+        + b"\xff" * 4
+        + b"\1"
+        + u64(0)
+        + chain.sized(b"\x6a" + bytes(size))
+        + u32(0)
+    )
+    return sha2(raw), raw
+
+
+class Announcer(PeerNode):
+    def __init__(self) -> None:
+        super().__init__(follows=False)
+        self.txs = dict[bytes, bytes]()
+
+    def announce(self, txs: list[tuple[bytes, bytes]]) -> None:
+        self.txs.update(txs)
+        self.send(
+            self.links[0], "inv", count(len(txs)) + b"".join(u32(1) + txid for txid, _ in txs)
+        )
+        end = time.time() + 3
+        while self.txs and time.time() < end:
+            time.sleep(0.002)
+        self.heard.clear()
+
+    def handle(self, link: socket.socket, command: str, payload: bytes) -> None:
+        super().handle(link, command, payload)
+        for item in items(payload, 36) if command == "getdata" else []:
+            if item[4:] in self.txs:
+                self.send(link, "tx", self.txs.pop(item[4:]))
+
+
+def pool(n: int) -> Announcer:
+    start(
+        f"pool-{n}",
+        "tessera-client",
+        "bridge",
+        "--roster",
+        ROSTER,
+        "--key",
+        pool_key(n),
+        "--listen",
+        8500 + n,
+        "--relays-only",
+    )
+    assert until(lambda: "fresh" in output(f"pool-{n}"), 10)
+    node = Announcer()
+    node.connect(8500 + n)
+    assert until(lambda: node.links, 5)
+    return node
+
+
+slow = [child(each, "tessera-slow") for each in start_network()]
+submit_all(chain.empty_chain(3))
+ordinary, other = pool(0), pool(1)
+time.sleep(1)
+for _ in range(0 if CONTROL else SMALL // 500):
+    ordinary.announce([transaction(150) for _ in range(500)])
+    time.sleep(0.05)
+time.sleep(1)
+before, sizes, end = [mb(pid) for pid in slow], [], time.time() + 90
+for batch in range(LARGE // 10):
+    other.announce([transaction(390_000) for _ in range(10)])
+    time.sleep(0.1)
+    if batch % 50 == 49:
+        sizes.append(max(mb(pid) - was for pid, was in zip(slow, before)))
+    if time.time() > end:
+        break
+time.sleep(5)
+grown = max(mb(pid) - was for pid, was in zip(slow, before))
+verdict(
+    grown < 400,
+    (
+        f"a slow path grew by {grown} MB, and has kept that for 5 s; after each 195 MB sent:"
+        f" {sizes}. {[metric(i, 'mempool|public_trans') for i in range(2)]}"
+    ),
+)

@@ -1,0 +1,74 @@
+#!/usr/bin/python3
+"""A valid branch with more work must be taken, however deep it forks (C1; ledger.md: "Pools and
+peers have no such limit").
+
+A pool runs `submit` with the 521 small blocks of a branch that forks 520 below the tip, in
+order. With `--bridge`, a node that has a branch of 221 blocks of 1.5 MB, forking 220 deep,
+connects to a bridge. With `--control` the depths are 500 and 160.
+"""
+import os
+import sys
+import time
+
+from kit import chain
+from kit.harness import CONTROL, DIR, ROSTER, known_bug, output, run, start, until, verdict
+from kit.meters import Follower, coinbase_block, submit_all
+from kit.peer_node import PeerNode
+from kit.sessions import NEVER, pool_key, start_network
+from kit.wire import u64
+
+known_bug("relay-7")
+
+BRIDGE = "--bridge" in sys.argv
+depth = (160 if CONTROL else 220) if BRIDGE else (500 if CONTROL else 520)
+start_network(chain_lines="max_block_weight = 0")
+made = chain.empty_chain(depth + 10)
+submit_all(made)
+watcher, branch = Follower(), [made[9]]
+assert until(lambda: watcher.seen, 8)
+for _ in range(depth + 1):
+    branch.append(
+        coinbase_block(
+            branch[-1],
+            u64(0) + chain.sized(b"\x6a" + os.urandom(1_500_000 if BRIDGE else 10)),
+            1,
+            tag=7,
+        )
+    )
+if BRIDGE:
+    node = PeerNode(follows=False)
+    for block in made[:9] + branch:
+        node.take(block.raw)
+    start(
+        "bridge",
+        "tessera-client",
+        "bridge",
+        "--roster",
+        ROSTER,
+        "--listen",
+        8403,
+        "--key",
+        pool_key(0),
+    )
+    assert until(lambda: "fresh" in output("bridge"), 10)
+    since = time.time()
+    node.connect()
+    took = watcher.wait(branch[-1], since, 100)
+    verdict(took < 40, f"a client had the better tip after {took:.1f} s (inf: not in 100 s)")
+files = [DIR / f"side-{i}" for i in range(depth + 1)]
+for file, block in zip(files, branch[1:]):
+    file.write_bytes(block.raw)
+since = time.time()
+done = run(
+    "tessera-client", "submit", "--roster", ROSTER, "--key", pool_key(0), "--timeout", 30, *files
+)
+ran = time.time() - since
+took = watcher.wait(branch[-1], since, 10)
+verdict(
+    done.returncode == 0 and took != NEVER,
+    (
+        f"submit: exit {done.returncode} after {ran:.1f} s, {done.stdout.count(': saved')} of"
+        f" {depth + 1} saved; a client had the better tip after {took:.1f} s (inf: never)."
+        f" {done.stderr.splitlines()[:1]}"
+    ),
+)

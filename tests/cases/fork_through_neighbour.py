@@ -1,0 +1,48 @@
+#!/usr/bin/python3
+"""A branch with more work must get to the relays through a neighbour, as it does directly.
+
+(a) It forks 8 deep, and has 5 s. (b) It forks 105 deep, and has 30 s. With --control the relays
+are in reach.
+"""
+import time
+
+from kit import chain
+from kit.harness import CONTROL, DIR, ROSTER, known_bug, run, state, until, verdict
+from kit.meters import submit_all
+from kit.neighbours import RELAYS, cut, relays
+from kit.wire import follow
+
+known_bug("neighbour-5")
+
+relays()
+best = chain.empty_chain(120)
+submit_all(best)
+follow("server", "--bind", "127.0.1.1", "--serve", "127.0.1.1:8405")
+assert until(lambda: state("server") == "fresh", 8)
+if not CONTROL:
+    cut("127.0.2.1", RELAYS)
+results = []
+for depth in 8, 105:
+    branch = chain.empty_chain(depth + 1, best[-depth - 1], tag=depth)
+    best = best[:-depth] + branch
+    began = time.time()
+    for block in branch:
+        (DIR / block.hash).write_bytes(block.raw)
+    done = run(
+        "tessera-client",
+        "submit",
+        "--roster",
+        ROSTER,
+        "--bind",
+        "127.0.2.1",
+        "--neighbour",
+        "127.0.1.1:8405",
+        "--timeout",
+        30,
+        *(DIR / b.hash for b in branch),
+    )
+    results.append((done.returncode, round(time.time() - began, 1), done.stdout.count("saved")))
+verdict(
+    results[0][0] == results[1][0] == 0 and results[0][1] < 5,
+    f"(exit, seconds, blocks saved): 8 deep {results[0]}, 105 deep {results[1]}",
+)

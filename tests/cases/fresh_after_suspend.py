@@ -1,0 +1,119 @@
+#!/usr/bin/python3
+"""A client whose host slept must not say `fresh` on the strength of what it heard before the sleep.
+
+Linux stops CLOCK_MONOTONIC while a host is suspended; CLOCK_BOOTTIME and the wall clock go on.
+The case does the same to one bridge: it stops the process for 15 s, and a preloaded library
+takes that time off its monotonic clock. Three blocks are saved meanwhile. On waking, its network
+is not back yet. `/ready` must not be 200 from half a second after waking.
+
+--control stops the process for as long, but lets its monotonic clock run on.
+"""
+import os
+import re
+import signal
+import struct
+import time
+import urllib.error
+import urllib.request
+
+from kit.harness import (
+    CONTROL,
+    DIR,
+    ROSTER,
+    blocks,
+    init,
+    known_bug,
+    output,
+    ready,
+    relay,
+    sh,
+    start,
+    submit,
+    until,
+    verdict,
+)
+
+known_bug("client-8")
+
+(DIR / "sleep.c").write_text(
+    r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <time.h>
+static volatile long *slept;
+static int (*real)(clockid_t, struct timespec *);
+__attribute__((constructor)) static void begin(void) {
+  real = dlsym(RTLD_NEXT, "clock_gettime");
+  slept = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("SLEPT"), O_RDONLY | O_CLOEXEC), 0);
+}
+int clock_gettime(clockid_t id, struct timespec *t) {
+  if (!real) begin();
+  int result = real(id, t);
+  if (id == CLOCK_MONOTONIC) t->tv_sec -= *slept;
+  return result;
+}
+"""
+)
+sh(f"gcc -shared -fPIC -o {DIR}/sleep.so {DIR}/sleep.c -ldl")
+(DIR / "slept").write_bytes(bytes(8))
+
+
+def page(name):
+    try:
+        return (
+            urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            .open(f"http://127.0.0.1:8406/{name}", timeout=3)
+            .read()
+            .decode()
+        )
+    except urllib.error.HTTPError:
+        return "not fresh"
+
+
+init()
+relay(0)
+relay(1)
+assert ready()
+client = start(
+    "bridge",
+    "tessera-client",
+    "bridge",
+    "--roster",
+    ROSTER,
+    "--metrics",
+    8406,
+    "--bind",
+    "127.0.0.5",
+    env={**os.environ, "LD_PRELOAD": str(DIR / "sleep.so"), "SLEPT": str(DIR / "slept")},
+)
+chain = blocks(1000)
+assert submit(next(chain)[1]).returncode == 0
+assert until(lambda: "at height 1" in output("bridge") and page("ready") == "fresh\n", 10)
+time.sleep(3)
+sh(
+    "nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c"
+    " ip daddr 127.0.0.5 drop'"
+)
+client.send_signal(signal.SIGSTOP)
+stopped = time.time()
+for _ in range(3):
+    assert submit(next(chain)[1]).returncode == 0
+time.sleep(stopped + 15 - time.time())
+if not CONTROL:
+    with open(DIR / "slept", "r+b") as file:
+        file.write(struct.pack("<q", 15))
+client.send_signal(signal.SIGCONT)
+woke = time.time()
+until(lambda: page("ready") != "fresh\n", 10)
+took = time.time() - woke
+height = re.search(r"^tessera_bridge_tip_height (\d+)", page("metrics"), re.M)[1]
+verdict(
+    took < 0.5,
+    (
+        f"/ready said fresh for {took:.1f} s after waking, {15 + took:.0f} s after the last answer,"
+        f" at height {height} of 4"
+    ),
+)

@@ -1,0 +1,60 @@
+#!/usr/bin/python3
+"""A bridge fetches no old blocks unasked, so with the tip and a chain at its hidden address it must
+be `fresh` in 8 s.
+
+It was stopped for 150 blocks, and starts again in a hijack: only the hidden address has a way,
+through a neighbour. With --control that way is the public address's.
+"""
+import re
+import time
+
+from kit import chain
+from kit.harness import CONTROL, DIR, ROSTER, known_bug, output, start, state, until, verdict
+from kit.meters import submit_all
+from kit.neighbours import RELAYS, cut, relays, stop, tip_of
+from kit.wire import follow
+
+known_bug("hidden-5")
+
+relays()
+old = chain.empty_chain(155)
+submit_all(old[:5])
+follow("server", "--bind", "127.0.1.1", "--serve", "127.0.1.1:8405")
+assert until(lambda: state("server") == "fresh", 8)
+time.sleep(2)
+
+
+def bridge_at(label):
+    return start(
+        label,
+        "tessera-client",
+        "bridge",
+        "--roster",
+        ROSTER,
+        "--key",
+        DIR / "net/pool.key",
+        "--state",
+        DIR / "state",
+        "--bind",
+        "127.0.2.1",
+        "--hidden-bind",
+        "127.0.3.1",
+    )
+
+
+first = bridge_at("first")
+assert until(lambda: "fresh" in output("first"), 10)
+time.sleep(6)
+stop(first)
+submit_all(old[5:])
+assert until(lambda: tip_of("server") == old[-1].hash, 10)
+cut("127.0.2.1", RELAYS)
+cut("127.0.3.1", RELAYS)
+cut("127.0.3.1" if CONTROL else "127.0.2.1", "127.0.1.1")
+bridge_at("second")
+until(lambda: "status: fresh" in output("second"), 30)
+states = re.findall("status: (.*)", output("second"))
+verdict(
+    states[-1:] == ["fresh"],
+    f"it has the tip: {f'tip {old[-1].hash}' in output('second')}; in 30 s it said {states}",
+)

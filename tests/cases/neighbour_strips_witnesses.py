@@ -1,0 +1,56 @@
+#!/usr/bin/python3
+"""A neighbour must not be able to give a wrong block: the bytes must match the digests that a relay
+signed.
+
+On the regtest preset, a rogue neighbour passes on the relay's signed announcement, but describes
+and serves the block without its witnesses. The client also has an honest neighbour, whose link
+is down for those seconds. With --control the rogue uses the true body.
+"""
+import time
+
+from kit import chain
+from kit.harness import CONTROL, DIR, known_bug, state, until, verdict
+from kit.meters import submit_all
+from kit.neighbours import RELAYS, Forger, cut, relays, stripped, tip_of, uncut
+from kit.wire import follow
+
+known_bug("neighbour-1")
+
+relays()
+old = chain.empty_chain(110)
+submit_all(old)
+rogue = Forger(("127.0.9.1", 8405))
+follow("server", "--bind", "127.0.1.1", "--serve", "127.0.1.1:8405")
+assert until(lambda: state("server") == "fresh", 8)
+cut("127.0.2.1", RELAYS)
+follow(
+    "client",
+    "--bind",
+    "127.0.2.1",
+    "--neighbour",
+    "127.0.1.1:8405",
+    "--neighbour",
+    "127.0.9.1:8405",
+    "--blocks",
+    DIR / "blocks",
+    "--history",
+    0,
+)
+assert until(lambda: state("client") == "fresh", 8)
+spend = chain.spend([old[0].coinbase.coin(0)], [chain.COIN])
+new = chain.mine(old[-1], [spend])
+rogue.height, rogue.body = new.height, new.raw if CONTROL else stripped(new, spend)
+cut("127.0.2.1", "127.0.1.1")
+submit_all([new])
+until(lambda: tip_of("client") == new.hash, 4)
+uncut("127.0.2.1", "127.0.1.1")
+assert until(lambda: tip_of("client") == new.hash, 10)
+time.sleep(5)
+got = (DIR / f"blocks/{new.hash}.raw").read_bytes()
+verdict(
+    got == new.raw,
+    (
+        f"the tip's file has {len(got)} bytes and the block {len(new.raw)}; the client is"
+        f" {state('client')}"
+    ),
+)

@@ -1,0 +1,46 @@
+#!/usr/bin/python3
+"""Relays with external validators must take a deep branch with more work about as fast as their
+nodes judge it (C1, C12).
+
+A branch of empty blocks that forks 200 below the tip overtakes it. bcoin needs about a second
+for all of them. `submit` must have them saved within 20 s. With --control it forks 95 below.
+"""
+import time
+
+from kit.bridges import call, give, node, relay_height, save, validate_by
+from kit.chain import empty_chain
+from kit.harness import CONTROL, DIR, ROSTER, init, known_bug, ready, relay, start, until, verdict
+
+known_bug("bridge-11")
+
+DEPTH = 95 if CONTROL else 200
+init()
+for i in range(2):
+    node(9000 + i)
+    validate_by(i, 9000 + i)
+    relay(i)
+assert ready()
+main = empty_chain(205)
+assert save(main).returncode == 0
+branch = empty_chain(DEPTH + 2, main[-DEPTH - 1], tag=1)
+node(9002)
+give(9002, main)
+began = time.time()
+give(9002, branch)
+alone = time.time() - began
+files = [DIR / f"branch-{block.height}.raw" for block in branch]
+for file, block in zip(files, branch):
+    file.write_bytes(block.raw)
+began = time.time()
+start("submit", "tessera-client", "submit", "--roster", ROSTER, *files)
+until(lambda: call(9000, "getblockcount") == 207, 50)
+judged = time.time() - began
+got = until(lambda: relay_height(0) == relay_height(1) == 207, 50)
+took = time.time() - began
+verdict(
+    got and took < 20,
+    (
+        f"bcoin alone takes {alone:.1f} s; the relay's node had the branch after {judged:.0f} s,"
+        f" and the relays {'after' if got else 'not within'} {took:.0f} s"
+    ),
+)
