@@ -196,6 +196,10 @@ struct RelayView {
   std::optional<ledger::Height> height;        // of its last announcement
   std::optional<ledger::Height> peers_height;  // if it says that it is behind
   std::vector<PathView> paths;
+  // The best block that it says it holds, also while it is silent, and that block's work if it has
+  // announced it.
+  ledger::Hash held_tip;
+  std::optional<ledger::Work> held_work;
 };
 
 struct NeighbourView {

@@ -553,7 +553,12 @@ RelayView Contact::view(Instant now) const {
                  .trouble = trouble(now),
                  .as_pool = is_pool(),
                  .peers_height = symptoms_.peers_height()};
-  if (announcement_) view.height = announcement_->holdings.height;
+  view.held_tip = view.advertising ? announcement_->holdings.tip.header.hash() : held_tip_;
+  if (announcement_) {
+    const wire::Holdings& holdings = announcement_->holdings;
+    view.height = holdings.height;
+    if (holdings.tip.header.hash() == view.held_tip) view.held_work = holdings.work;
+  }
   for (size_t path = 0; path < sources_.size(); ++path) {
     const transfer::Source& source = *sources_[path];
     const Instant answered = polling_[path].answered;
