@@ -8,9 +8,7 @@ Three lists of pools have `name`, `asn` and one more column. None of them holds 
 """
 import json
 
-from kit.harness import CONTROL, DIR, known_bug, run, verdict
-
-known_bug("operator-7")
+from kit.harness import CONTROL, DIR, run, verdict
 
 (DIR / "graph.txt").write_text(
     "1|2|-1\n1|3|-1\n2|101|-1\n3|102|-1\n2|103|-1\n2|10|-1\n3|11|-1\n10|11|0\n"

@@ -28,26 +28,27 @@ struct Columns {
   std::optional<size_t> length;
 };
 
-std::optional<size_t> default_weight(const Sheet& sheet, const Columns& columns, Weight preference,
-                                     const std::filesystem::path& path) {
+std::optional<size_t> default_weight(const Sheet& sheet, Weight preference) {
   auto first = sheet.find_column({"nodes"});
   auto second = sheet.find_column({"hash_percent", "hash_power", "hash_share", "hashrate", "hash"});
   if (preference == Weight::kHashPowerFirst) std::swap(first, second);
   if (first || second) return first ? first : second;
+  return sheet.find_column({"weight"});
+}
 
-  std::vector<size_t> others;
-  for (size_t i = 0; i < sheet.headings().size(); ++i) {
-    if (i != sheet.asn_column() && i != columns.name && i != columns.own_as &&
-        i != columns.own_prefix && i != columns.family && i != columns.length &&
-        !sheet.headings()[i].empty()) {
-      others.push_back(i);
-    }
+// Such a column may hold the weights, or ranks or years, and either guess gives wrong shares.
+void refuse_spare_numbers(const Sheet& sheet, const std::vector<size_t>& spare,
+                          const std::filesystem::path& path) {
+  for (const size_t column : spare) {
+    const auto is_number = [&](const Sheet::Row& row) {
+      return row.cells[column].find_first_of("0123456789.") == 0;
+    };
+    if (std::ranges::none_of(sheet.rows(), is_number)) continue;
+    throw InputError(
+        "{}: if the column {:?} holds the weights, name it with --weight; to count each row once, "
+        "delete it",
+        path.string(), sheet.headings()[column]);
   }
-  if (others.size() > 1) {
-    throw InputError("{}: name the column that holds the weights with --weight; the columns are {}",
-                     path.string(), fmt::join(sheet.headings(), ", "));
-  }
-  return others.empty() ? std::nullopt : std::optional(sheet.column(sheet.headings()[others[0]]));
 }
 
 }  // namespace
@@ -62,9 +63,9 @@ Clients read_clients(const std::filesystem::path& path, const routing::AsGraph& 
                      const std::optional<std::string>& column, Weight preference) {
   const Sheet sheet(path);
   const Columns columns(sheet);
-  const auto weights =
-      column ? sheet.column(*column) : default_weight(sheet, columns, preference, path);
-  sheet.name_unused_columns();
+  const auto weights = column ? sheet.column(*column) : default_weight(sheet, preference);
+  const std::vector<size_t> spare = sheet.name_unused_columns();
+  if (!weights) refuse_spare_numbers(sheet, spare, path);
   Clients clients{.weighted_by = weights ? sheet.headings()[*weights] : "rows"};
   for (const Sheet::Row& row : sheet.rows()) {
     // A spreadsheet adds up the AS numbers too, which gives what looks like one.

@@ -186,7 +186,8 @@ size_t Sheet::column(std::string_view name) const {
   fail(header_, fmt::format("there is no column {:?}, only {}", name, fmt::join(headings(), ", ")));
 }
 
-void Sheet::name_unused_columns() const {
+std::vector<size_t> Sheet::name_unused_columns() const {
+  std::vector<size_t> columns;
   std::vector<std::string> unused;
   for (size_t column = 0; column < headings().size(); ++column) {
     const std::string heading = headings()[column].substr(0, kShownBytes);
@@ -198,10 +199,12 @@ void Sheet::name_unused_columns() const {
       }
     }
     unused.push_back(heading);
+    columns.push_back(column);
   }
   if (!unused.empty()) {
     log_line("{}: these columns are not used: {}", path_.string(), fmt::join(unused, ", "));
   }
+  return columns;
 }
 
 Asn Sheet::asn(const Row& row) const {

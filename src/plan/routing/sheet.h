@@ -34,8 +34,9 @@ class Sheet {
   std::optional<size_t> find_column(std::initializer_list<std::string_view> names) const;
   size_t column(std::string_view name) const;
   // Call it once every column has been looked for. It refuses a column that looks like a
-  // misspelling of one that was missed, and names any other unused one on standard error.
-  void name_unused_columns() const;
+  // misspelling of one that was missed, and names any other unused one on standard error. It
+  // returns those.
+  std::vector<size_t> name_unused_columns() const;
   size_t asn_column() const { return asn_column_; }
 
   Asn asn(const Row& row) const;

@@ -91,6 +91,17 @@ TEST_F(Plan, WeighsByTheChosenColumn) {
   expect_refusal(score_ + " --weight size", "no column \"size\"");
 }
 
+TEST_F(Plan, GuessesNoWeights) {
+  folder_.write("clients.csv", "asn,rank\n20,9\n21,1\n");
+  expect_refusal(score_, "name it with --weight");
+  folder_.write("clients.csv", "asn,own24\n20,1\n21,0\n");
+  expect_refusal(score_, "is it meant");
+  folder_.write("clients.csv", "asn,country,note\n20,DE,\n21,FR,new\n");
+  EXPECT_EQ(json(score_)["direct_percent"], 50);
+  folder_.write("clients.csv", "asn,weight\n20,9\n21,1\n");
+  EXPECT_EQ(json(score_)["direct_percent"], 90);
+}
+
 TEST_F(Plan, RefusesAMisspeltColumnAndNamesOtherUnusedOnes) {
   for (const char* column : {"own_ass", "own24", "hash_precent"}) {
     folder_.write("clients.csv", fmt::format("asn,nodes,{}\n20,1,1\n", column));
