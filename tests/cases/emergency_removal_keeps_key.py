@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """With the signers out of reach, `roster remove` on each relay's own file and a reload must end a
-stolen key, or say that it has not.
+stolen key.
 
 The pool has changed its key earlier, by signed editions that were reloaded at one relay only, as
 the manual says. The other relays' files therefore still name its first key. --control leaves
@@ -8,10 +8,8 @@ that key change out.
 """
 import time
 
-from kit.harness import CONTROL, DIR, ROSTER, known_bug, ready, relay, start, verdict
+from kit.harness import CONTROL, DIR, ROSTER, ready, relay, start, verdict
 from kit.operators import command, edit, keygen, network, own, publish, said, status
-
-known_bug("operator-1")
 
 network(3, signed=True)
 for i in range(3):
@@ -40,15 +38,11 @@ def admits(i):
     return any(pool["name"] == "pool-0" and pool["ever_heard"] for pool in status(i)["pools"])
 
 
-silently = [
-    i
-    for i, answer in answers.items()
-    if answer.returncode == 0 and "warning" not in answer.stdout and admits(i)
-]
+failed = [i for i, answer in answers.items() if answer.returncode != 0 or admits(i)]
 verdict(
-    not silently,
+    not failed,
     (
-        f"relays that reloaded without a warning and still take the key as a pool's: {silently};"
+        f"relays that refused the reload or still take the key as a pool's: {failed};"
         f" relay 1 said: {said(answers[1])}"
     ),
 )

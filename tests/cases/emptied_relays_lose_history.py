@@ -10,10 +10,8 @@ import shutil
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, known_bug, ready, relay, verdict
+from kit.harness import CONTROL, DIR, ready, relay, verdict
 from kit.operators import command, home, network, own, reload, save, status, stop
-
-known_bug("operator-4")
 
 network(3)
 relays = [relay(i) for i in range(3)]

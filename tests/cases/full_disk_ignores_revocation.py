@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-"""A signed edition reaches all relays in 15 s, and a removed key is then refused; or the relay says
-that it is not ready.
+"""A signed edition reaches all relays in 15 s, and a removed key is then refused.
 
 Relay 1's disk is full when a pool's key is revoked at relay 0. --control leaves the disk its
 room.
@@ -10,10 +9,8 @@ import shutil
 import subprocess
 import time
 
-from kit.harness import CONTROL, DIR, ROSTER, known_bug, ready, relay, sh, start, verdict
-from kit.operators import edit, headline, home, is_ready, network, publish, serial, status
-
-known_bug("operator-3")
+from kit.harness import CONTROL, DIR, ROSTER, ready, relay, sh, start, verdict
+from kit.operators import edit, headline, home, network, publish, serial, status
 
 network(3, signed=True)
 sh(f"mount -t tmpfs -o size=8m none {home(1)}/data")
@@ -31,6 +28,6 @@ start("revoked", "tessera-client", "follow", "--roster", old, "--key", DIR / "ne
 time.sleep(4)
 heard = [pool["name"] for pool in status(1)["pools"] if pool["ever_heard"]]
 verdict(
-    not (heard and is_ready(1)),
+    serial(1) == 2 and not heard,
     f"relay 1 is at serial {serial(1)} of 2, hears the pools {heard}, and says: {headline(1)}",
 )

@@ -8,7 +8,7 @@ relay 2 as a file.
 import shutil
 
 from kit import chain
-from kit.harness import CONTROL, ROSTER, known_bug, output, ready, relay, verdict
+from kit.harness import CONTROL, ROSTER, output, ready, relay, verdict
 from kit.operators import (
     edit,
     height,
@@ -24,8 +24,6 @@ from kit.operators import (
     soon,
     stop,
 )
-
-known_bug("operator-3")
 
 network(3, signed=True)
 relays = [relay(i) for i in range(3)]

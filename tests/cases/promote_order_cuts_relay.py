@@ -8,7 +8,7 @@ import shutil
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, known_bug, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, ROSTER, ready, relay, until, verdict
 from kit.operators import (
     edit,
     headline,
@@ -23,8 +23,6 @@ from kit.operators import (
     set_keys,
     status,
 )
-
-known_bug("operator-5")
 
 network(3)
 for i in range(3):

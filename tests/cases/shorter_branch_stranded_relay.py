@@ -6,10 +6,8 @@ The `tessera` preset. While relay 2 is down at height 2,515, a shorter branch wi
 wins, and its peers prune. With --control relay 2 is down at 2,315, which is below where its
 peers end.
 """
-from kit.harness import CONTROL, known_bug, ready, relay, run, settings, until, verdict
+from kit.harness import CONTROL, ready, relay, run, settings, until, verdict
 from kit.preset_chain import give, grow, init_preset, relay_status, rivals, stop
-
-known_bug("operator-6")
 
 base, slow, quick = rivals()
 light = [slow] + grow(slow, 300 if CONTROL else 500)

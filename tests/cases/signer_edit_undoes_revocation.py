@@ -11,10 +11,10 @@ import shutil
 import sys
 import time
 
-from kit.harness import CONTROL, DIR, ROSTER, known_bug, ready, relay, start, verdict
+from kit.harness import CONTROL, DIR, ROSTER, ready, relay, start, verdict
 from kit.operators import command, edit, keygen, network, own, reload, said, serial, soon, status
 
-known_bug("operator-2")
+# Variant: --remove
 
 network(3)
 signers = {name: keygen(DIR / f"{name}.key") for name in ("alice", "bob", "carol")}

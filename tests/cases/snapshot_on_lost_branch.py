@@ -8,8 +8,9 @@ lets the first block win.
 import shutil
 
 from kit import chain
-from kit.harness import CONTROL, known_bug, ready, relay, verdict
+from kit.harness import CONTROL, ready, relay, verdict
 from kit.operators import (
+    add_setting,
     command,
     headline,
     height,
@@ -22,8 +23,6 @@ from kit.operators import (
     soon,
     stop,
 )
-
-known_bug("operator-6")
 
 network(3)
 relays = [relay(i) for i in range(3)]
@@ -38,18 +37,21 @@ save(later[:10])
 shutil.copy(own(0), own(2))
 stop(relays[2])
 shutil.rmtree(home(2) / "data")
+add_setting(2, "retain_blocks = 100")
 relay(2)
 command(2, "status", "--wait", 8)
 
 save(later[10:])
+says_why = CONTROL or soon(lambda: "a branch that has lost" in headline(2), 10)
 assert command(0, "snapshot", "--update-roster").returncode == 0
 shutil.copy(own(0), own(2))
 reload(2)
 back = soon(lambda: is_ready(2) and height(2) == later[-1].height, 30)
 verdict(
-    back,
+    says_why and back,
     (
-        f"the first snapshot exits {made.returncode}; relay 2 is at {height(2)} of"
+        f"it said why: {says_why};"
+        f" the first snapshot exits {made.returncode}; relay 2 is at {height(2)} of"
         f" {later[-1].height}, and says: {headline(2)}"
     ),
 )

@@ -13,10 +13,21 @@ import sys
 import time
 
 from kit import chain
-from kit.harness import CONTROL, ROSTER, events, known_bug, ready, relay, sh, start, verdict
-from kit.operators import command, headline, height, home, network, own, save, soon, stop
+from kit.harness import CONTROL, ROSTER, events, ready, relay, sh, start, verdict
+from kit.operators import (
+    add_setting,
+    command,
+    headline,
+    height,
+    home,
+    network,
+    own,
+    save,
+    soon,
+    stop,
+)
 
-known_bug("operator-6")
+# Variant: --all
 
 network(3)
 relays = [relay(i) for i in range(3)]
@@ -32,6 +43,7 @@ for i in (2, 1, 0) if "--all" in sys.argv else (2,):
         shutil.copy(own(0), own(i))
     stop(relays[i])
     shutil.rmtree(home(i) / "data")
+    add_setting(i, "retain_blocks = 100")
     relay(i)
     assert command(i, "status", "--wait", 30).returncode == 0
 save(blocks[1000:1005])

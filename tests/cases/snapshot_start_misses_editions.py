@@ -9,8 +9,9 @@ snapshot out.
 import shutil
 
 from kit import chain
-from kit.harness import CONTROL, ROSTER, known_bug, ready, relay, verdict
+from kit.harness import CONTROL, ROSTER, ready, relay, verdict
 from kit.operators import (
+    add_setting,
     command,
     edit,
     headline,
@@ -26,8 +27,6 @@ from kit.operators import (
     soon,
     stop,
 )
-
-known_bug("operator-3")
 
 network(3, signed=True)
 relays = [relay(i) for i in range(3)]
@@ -49,6 +48,7 @@ assert soon(lambda: is_ready(2) and height(2) == 130, 10)
 
 stop(relays[2])
 shutil.rmtree(home(2) / "data")
+add_setting(2, "retain_blocks = 100")
 relay(2)
 back = soon(lambda: is_ready(2) and height(2) == 130, 40)
 verdict(

@@ -25,6 +25,9 @@ TEST_F(Operator, BuildsARosterAndChecksItsSettings) {
   const std::string key = first_line(run({"tessera-relay", "keygen", key_file}).out);
   EXPECT_THAT(run({"tessera-relay", "keygen", key_file}), Exits(2, "never overwritten"));
   EXPECT_THAT(run({"tessera-relay", "pubkey", key_file}), Exits(0, key));
+  const std::string to_full_disk =
+      TESSERA_BIN_DIR "/tessera-relay pubkey " + key_file + " >/dev/full";
+  EXPECT_EQ(std::system(to_full_disk.c_str()), W_EXITCODE(2, 0));
 
   EXPECT_THAT(edit_roster("new", {"--chain", "regtest"}), Succeeds());
   EXPECT_THAT(edit_roster("new", {}), Exits(2, "exists already"));

@@ -292,6 +292,24 @@ TEST_F(SignedRoster, AClientRefusesAtSighupWhatWouldStopItsNextStart) {
   EXPECT_TRUE(prints(pool, "tip", {{"hash", extend().hash.hex()}}));
 }
 
+TEST_F(SignedRoster, ARelayWithAKeyThatNoEditionListsStaysSilentAndSaysWhy) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  keygen("unlisted");
+  replace_in(files_.relay_file(1), "relay.key", (scratch_ / "unlisted").string());
+  EXPECT_THAT(operate("reload", 1), Exits(2, "must include the secret"));
+  crash(1);
+  EXPECT_THAT(operate("run", 1), Exits(2, "must include the secret"));
+  fs::remove_all(files_.data_dir(1));
+  for (int starts = 0; starts < 2; ++starts) {
+    EXPECT_THAT(operate("check", 1), Exits(0, "must include the secret"));
+    start(1);
+    EXPECT_TRUE(eventually([&] {
+      return operate("status", 1).out.find("silent: `keys` must include") != std::string::npos;
+    }));
+    crash(1);
+  }
+}
+
 TEST_F(SignedRoster, AMoveToATakenAddressChangesNothing) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2));
   const fs::path before = copy_of_roster("before.toml");
@@ -299,6 +317,7 @@ TEST_F(SignedRoster, AMoveToATakenAddressChangesNothing) {
   const Process server(follow(before) + Command{"--serve", taken});
   ASSERT_TRUE(prints(server, "status", {{"state", "fresh"}}));
   edit("move", {"--relay", "0", "--address", taken});
+  EXPECT_THAT(operate("check", 0), Exits(2, "in use"));
   EXPECT_THAT(operate("reload", 0), Exits(2, "refused"));
   fs::copy_file(before, files_.roster_file(), fs::copy_options::overwrite_existing);
   EXPECT_TRUE(prints(server, "announce", {{"relay", 0}, {"hash", extend().hash.hex()}}));

@@ -17,8 +17,9 @@ class Snapshot : public Network {
     ASSERT_THAT(operate("snapshot", 0, {"--depth", "5", "--update-roster"}),
                 Exits(0, fmt::format("at height {};", tip.height - 5)));
   }
-  void join() {
+  void join(std::string_view settings = "retain_blocks = 100\n") {
     ASSERT_THAT(edit_roster("add-relay", prepare_relay(2)), Succeeds());
+    std::ofstream(files_.relay_file(2), std::ios::app) << settings;
     reload_all();
     start(2);
   }
@@ -46,7 +47,37 @@ TEST_F(Snapshot, ANewRelayStartsFromItAndValidatesOnTop) {
   EXPECT_TRUE(Follower(files_.roster_file()).reaches(block));
 }
 
+TEST_F(Snapshot, IsPassedOverByARelayThatKeepsEveryBlock) {
+  join("");
+  EXPECT_TRUE(advertises(2, miner_->tip()));
+  EXPECT_EQ(status(2)["store"]["lowest_block"], 1);
+}
+
 using Retention = Network;
+
+TEST_F(Retention, ARelayThatKeepsEveryBlockWaitsForThePeerThatMayHaveThem) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(3, "retain_blocks = 100\n"));
+  for (const size_t relay : {1, 2}) {
+    crash(relay);
+    replace_in(files_.relay_file(relay), "retain_blocks = 100", "");
+    start(relay);
+  }
+  extend(350, 1000);
+  ASSERT_NO_FATAL_FAILURE(extend_until_pruned({0}));
+  ASSERT_TRUE(advertises(1, miner_->tip()));
+  ASSERT_THAT(operate("snapshot", 0, {"--update-roster"}), Succeeds());
+  crash(1);
+  crash(2);
+  std::filesystem::remove_all(files_.data_dir(2));
+  start(2);
+  EXPECT_TRUE(eventually([&] {
+    return status(2).value("held_back_because", "").find("relay 1 is not heard") !=
+           std::string::npos;
+  }));
+  start(1);
+  EXPECT_TRUE(advertises(2, miner_->tip()));
+  EXPECT_EQ(status(2)["store"]["lowest_block"], 1);
+}
 
 TEST_F(Retention, ARelayThatLostItsDiskRejoinsPeersThatDroppedOldBlocks) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));

@@ -33,7 +33,9 @@ int run_program(std::string_view program, const std::function<int()>& body) noex
     // A write beyond `ulimit -f` then fails like one to a full disk. Unlike SIG_IGN, a handler is
     // not passed on to other programs.
     std::signal(SIGXFSZ, [](int) {});
-    code = body();
+    const int result = body();
+    if (std::fflush(stdout) != 0) throw_errno("cannot write to standard output");
+    code = result;
   } catch (const std::filesystem::filesystem_error& error) {
     log_line("{}: cannot use {}: {}", program, error.path1().string(), error.code().message());
   } catch (const std::exception& error) {

@@ -5,9 +5,35 @@
 #include "ledger/transaction.h"
 
 namespace tessera::config {
+namespace {
 
-// The last edition's pool list, which may be empty; the editions; and, after an empty item, any
-// other pool list. Each item is behind its size.
+// It is not signed, so it begins with its own hash.
+Bytes encode(const wire::Dismissal& dismissal) {
+  Bytes content;
+  append_plain(content, dismissal.file_edition);
+  append_plain(content, dismissal.keys.current);
+  append_plain(content, dismissal.keys.next.value_or(dismissal.keys.current));
+  append(content, bytes_of_text(dismissal.member));
+  Bytes out;
+  append_plain(out, ledger::sha256(content));
+  append(out, content);
+  return out;
+}
+
+std::optional<wire::Dismissal> decode_dismissal(ByteView bytes) {
+  Reader in(bytes);
+  const auto hash = in.get<ledger::Hash>();
+  if (hash != ledger::sha256(in.rest())) return std::nullopt;
+  wire::Dismissal dismissal{.file_edition = in.get<uint64_t>()};
+  dismissal.keys = {in.get<wire::PublicKey>(), in.get<wire::PublicKey>()};
+  dismissal.member.assign(in.rest().begin(), in.rest().end());
+  return dismissal;
+}
+
+}  // namespace
+
+// The last edition's pool list, which may be empty; the editions; after an empty item, any other
+// pool list; and after another, any dismissal. Each item is behind its size.
 Bytes keep_roster(const wire::Roster& roster) {
   Bytes out;
   const Bytes pools = wire::signed_pool_list(roster);
@@ -15,8 +41,10 @@ Bytes keep_roster(const wire::Roster& roster) {
   for (const Bytes& edition : roster.editions) ledger::append_sized(out, edition);
   ledger::append_sized(out, {});
   for (const Bytes& list : roster.pool_lists) {
-    if (list != pools) ledger::append_sized(out, list);
+    if (list != pools && !list.empty()) ledger::append_sized(out, list);
   }
+  if (!roster.dismissals.empty()) ledger::append_sized(out, {});
+  for (const wire::Dismissal& each : roster.dismissals) ledger::append_sized(out, encode(each));
   return out;
 }
 
@@ -36,6 +64,11 @@ wire::RosterChoice with_kept(const wire::Roster& own, ByteView kept,
   append(held.pool_lists.emplace_back(), ledger::read_sized(in));
   read_items(held.editions);
   read_items(held.pool_lists);
+  std::vector<Bytes> dismissals;
+  read_items(dismissals);
+  for (const Bytes& bytes : dismissals) {
+    if (const auto dismissal = decode_dismissal(bytes)) held.dismissals.push_back(*dismissal);
+  }
   try {
     return wire::choose_roster(own, held, needs_pools);
   } catch (const InputError& error) {

@@ -96,7 +96,7 @@ void RosterEditor::promote(const Member& member) {
   if (!keys.next) throw InputError("{} has no next key to promote", name_of(member));
   keys = {.current = *keys.next};
   replace(table.at("key"), to_text(keys.current));
-  erase(table.at("next_key").line(), table.at("next_key").last_line());
+  erase_but_comments(table.at("next_key").line(), table.at("next_key").last_line());
   save();
 }
 
@@ -138,12 +138,12 @@ void RosterEditor::remove_signer(const wire::PublicKey& key) {
   save_signing();
 }
 
-// Removing one of three signers must not let either of the others sign alone.
+// Two signers may have a quorum of one from an earlier release's default.
 void RosterEditor::follow_default_quorum(size_t former_signers) {
   auto& [keys, quorum] = roster_.signers;
-  if (quorum != default_quorum(former_signers)) return;
-  quorum = keys.size() == 2 ? std::min(signers_in_office(roster_).quorum, quorum)
-                            : default_quorum(keys.size());
+  if (former_signers <= 2 || quorum == default_quorum(former_signers)) {
+    quorum = default_quorum(keys.size());
+  }
 }
 
 void RosterEditor::set_quorum(uint32_t signers) {
@@ -219,8 +219,21 @@ void RosterEditor::rewrite(const Value& old, std::string_view key, std::string_v
   const std::string& first = lines_[old.line() - 1];
   std::string line = fmt::format("{}{} = {}{}", first.substr(0, first.find_first_not_of(" \t")),
                                  key, value, last.substr(comment));
-  erase(old.line() + 1, old.last_line());
-  lines_[old.line() - 1] = std::move(line);
+  lines_[old.last_line() - 1] = std::move(line);
+  erase_but_comments(old.line(), old.last_line() - 1);
+}
+
+// For the same kinds of value.
+void RosterEditor::erase_but_comments(uint32_t first_line, uint32_t last_line) {
+  for (uint32_t number = last_line; number >= first_line; --number) {
+    std::string& line = lines_[number - 1];
+    if (const size_t comment = line.find('#'); comment != std::string::npos) {
+      const size_t indent = line.find_first_not_of(" \t");
+      line.erase(indent, comment - indent);
+    } else {
+      erase(number, number);
+    }
+  }
 }
 
 void RosterEditor::erase(uint32_t first_line, uint32_t last_line) {

@@ -50,6 +50,7 @@ class RosterEditor {
   void follow_default_quorum(size_t former_signers);
   void save_signing();
   void erase_table(const Value& table);
+  void erase_but_comments(uint32_t first_line, uint32_t last_line);
   void erase(uint32_t first_line, uint32_t last_line);
   std::string text() const;
   void save() const;

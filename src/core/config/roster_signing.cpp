@@ -55,9 +55,7 @@ Edition edition_to_sign(const wire::Roster& roster) {
 
 }  // namespace
 
-uint32_t default_quorum(size_t signers) {
-  return signers < 3 ? 1 : static_cast<uint32_t>(signers / 2 + 1);
-}
+uint32_t default_quorum(size_t signers) { return static_cast<uint32_t>(signers / 2 + 1); }
 
 wire::Signers signers_in_office(const wire::Roster& roster) {
   return roster.editions.empty() ? wire::Signers{} : Edition::last_of(roster).signers();

@@ -80,18 +80,27 @@ bool RosterFetch::on_piece(HolderId holder, wire::Channel& channel, const Roster
     }
     return false;
   }
-  if (!accept(part, transfers_.extract(found).mapped())) return false;
+  if (!accept(holder, part, transfers_.extract(found).mapped())) return false;
   if (piece.then == Then::done && !lacks_pools_) return true;
   ask_for(piece.then == Then::done ? Part::pools : Part::edition, holder, channel);
   return false;
 }
 
-bool RosterFetch::accept(Part part, ByteView bytes) {
+// A relay's peers are its only backup, so it takes from half of them what nothing else links.
+bool RosterFetch::is_vouched_for(HolderId holder, ByteView edition) {
+  const std::optional<wire::Edition> parsed = wire::Edition::parse(edition);
+  if (!needs_pools_ || !parsed) return false;
+  const ledger::Hash hash = given_[holder] = ledger::sha256(parsed->content);
+  const size_t agree = std::ranges::count_if(given_, [&](auto& by) { return by.second == hash; });
+  return 2 * agree >= newest_->relays.size() - 1;
+}
+
+bool RosterFetch::accept(HolderId holder, Part part, ByteView bytes) {
   auto next = std::make_shared<wire::Roster>(*newest_);
   if (part == Part::pools) {
     if (!wire::is_signed_pool_list(*next, bytes)) return false;
     append(next->pool_lists.emplace_back(), bytes);
-  } else if (!wire::take_edition(*next, bytes)) {
+  } else if (!wire::take_edition(*next, bytes, is_vouched_for(holder, bytes))) {
     return false;
   }
   hold(std::move(next));

@@ -32,7 +32,8 @@ class RosterFetch {
 
   uint32_t serial_of(Part part) const;
   void ask_for(Part part, HolderId holder, wire::Channel& channel);
-  bool accept(Part part, ByteView bytes);
+  bool is_vouched_for(HolderId holder, ByteView edition);
+  bool accept(HolderId holder, Part part, ByteView bytes);
   void hold(wire::RosterPtr roster);
 
   wire::RosterPtr newest_;
@@ -42,6 +43,8 @@ class RosterFetch {
   bool lacks_pools_ = false;  // of newest_
   // What has come so far, from those who were asked.
   std::map<std::pair<HolderId, Part>, Bytes> transfers_;
+  // The hash of the last edition that each of a relay's peers has given whole.
+  std::map<HolderId, ledger::Hash> given_;
 };
 
 }  // namespace tessera::transfer

@@ -13,13 +13,14 @@
 
 namespace tessera::wire {
 
-// A relay signs only blocks of its best chain that lie this deep, so every side block that is
-// still owed to a client forks above the checkpoint.
+// A relay signs only blocks of its best chain that lie kForkWindow deep, so no side block that is
+// still owed to a client forks below the checkpoint. If its headers go back so far, it collects
+// signatures for one that lies this deep.
 inline constexpr ledger::Height kCheckpointDepth = kForkWindow + 25;
 // And only at multiples of this height. A new client then reads 9 to 12 datagrams of headers.
 inline constexpr ledger::Height kCheckpointInterval = 32;
 
-// The newest height that may be signed under such a tip; 0 if there is none.
+// The newest height to collect for under such a tip; 0 if there is none.
 constexpr ledger::Height checkpoint_height(ledger::Height tip) {
   return (tip - std::min(tip, kCheckpointDepth)) / kCheckpointInterval * kCheckpointInterval;
 }

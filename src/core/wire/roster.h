@@ -58,6 +58,14 @@ struct Signers {
   bool operator==(const Signers&) const = default;
 };
 
+// A member that was removed from a roster file without a signature, and the keys that the edition
+// in force gave it at that time.
+struct Dismissal {
+  std::string member;  // as "relay 3"
+  KeyPair keys;
+  uint64_t file_edition = 0;  // Edition::id() of the file's last
+};
+
 struct Roster {
   ledger::ChainParams chain;
   std::vector<RosterRelay> relays;
@@ -70,6 +78,7 @@ struct Roster {
   Bytes draft;
   // The pools of some editions, which hold only their hashes. Only a relay has them.
   std::vector<Bytes> pool_lists;
+  std::vector<Dismissal> dismissals;
 
   uint32_t serial() const { return static_cast<uint32_t>(editions.size()); }
   const RosterRelay* find(RelayId id) const {

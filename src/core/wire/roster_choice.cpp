@@ -22,18 +22,32 @@ std::set<PublicKey> keys_of(const std::vector<Member>& members) {
   return keys;
 }
 
-// `own` is an edited copy of `base`. Gives `later` without the keys that `own` has removed. A
-// member that loses one gets the keys that `own` has given it instead, or else may be left out.
+template <class Member>
+bool lists(const std::vector<Member>& members, const Member& member) {
+  return std::ranges::any_of(members, [&](auto& each) { return name_of(each) == name_of(member); });
+}
+
+const Dismissal* dismissal_of(const std::vector<Dismissal>& dismissals, const std::string& member) {
+  const auto found = std::ranges::find(dismissals, member, &Dismissal::member);
+  return found != dismissals.end() ? &*found : nullptr;
+}
+
+// `own` is an edited copy of `base`. Gives `later` without the members and keys that `own` has
+// removed. A member that loses a key gets those that `own` has given it instead, if any.
 template <class Member>
 std::vector<Member> carry_removals(const std::vector<Member>& base, const std::vector<Member>& own,
-                                   std::vector<Member> later) {
+                                   std::vector<Member> later,
+                                   const std::vector<Dismissal>& dismissals) {
   const std::set<PublicKey> before = keys_of(base);
   const std::set<PublicKey> after = keys_of(own);
   const auto removed = [&](const PublicKey& key) {
-    return before.contains(key) && !after.contains(key);
+    return (before.contains(key) && !after.contains(key)) ||
+           std::ranges::any_of(dismissals, [&](auto& each) { return each.keys.has(key); });
   };
   std::vector<Member> kept;
   for (Member& member : later) {
+    const bool dismissed = lists(base, member) && !lists(own, member);
+    if (dismissed && dismissal_of(dismissals, name_of(member)) == nullptr) continue;
     std::vector<PublicKey> keys = member.keys.all();
     if (std::erase_if(keys, removed) > 0) {
       for (const Member& edited : own) {
@@ -80,12 +94,23 @@ bool follows(const Edition& edition, const Roster& roster) {
   return edition.continues(roster) && edition.awaits(roster).empty();
 }
 
+// An unsigned change of the signers can take a voice away, but cannot ask for more of them.
+bool rests_on_removed_signers(const Edition& next, const Roster& roster) {
+  if (next.lacks(roster.chain, roster.signers) == 0) return false;
+  if (roster.editions.empty()) return true;
+  Signers left = Edition::last_of(roster).signers();
+  std::erase_if(left.keys, [&](const PublicKey& key) {
+    return std::ranges::count(roster.signers.keys, key) == 0;
+  });
+  return next.lacks(roster.chain, left) > 0;
+}
+
 bool move_on(Roster& roster, const Edition& next) {
-  if (!follows(next, roster) || next.lacks(roster.chain, roster.signers) > 0) return false;
+  if (!follows(next, roster)) return false;
   if (!roster.editions.empty()) {
     const Edition last = Edition::last_of(roster);
     roster.signers = carry_removals(last.signers(), roster.signers, next.signers());
-    roster.relays = carry_removals(last.relays(), roster.relays, next.relays());
+    roster.relays = carry_removals(last.relays(), roster.relays, next.relays(), roster.dismissals);
   }
   roster.pools = {};
   roster.editions.push_back(next.bytes());
@@ -144,7 +169,7 @@ void choose_pools(Roster& roster, const Roster& file, RosterChoice& choice) {
     base = file.pools;
     base.insert(base.end(), newest.begin(), newest.end());
   }
-  roster.pools = carry_removals(base, file.pools, newest);
+  roster.pools = carry_removals(base, file.pools, newest, roster.dismissals);
   add_lapsed(base, file.pools, roster.pools, choice.lapsed);
 }
 
@@ -169,11 +194,47 @@ void explain(const Roster& roster, const Roster& file, RosterChoice& choice) {
   }
 }
 
+// Those who are in the file's last edition, but not in the file.
+std::set<std::string> removed_members(const Roster& file) {
+  std::set<std::string> names;
+  if (file.editions.empty()) return names;
+  const auto add = [&](const auto& base, const auto& own) {
+    for (const auto& member : base) {
+      if (!lists(own, member)) names.insert(name_of(member));
+    }
+  };
+  const Roster base = as_signed(file);
+  add(base.relays, file.relays);
+  add(base.pools, file.pools);
+  return names;
+}
+
+// The file, with what was held for it. Its first draft may have got its last signatures elsewhere.
+Roster with_held(Roster file, const Roster& held, bool needs_pools) {
+  if (needs_pools) std::ranges::copy(held.pool_lists, std::back_inserter(file.pool_lists));
+  if (file.editions.empty() && !held.editions.empty()) {
+    const std::optional<Edition> draft = Edition::parse(file.draft);
+    const std::optional<Edition> first = Edition::parse(held.editions.front());
+    if (draft && first && draft->content == first->content && follows(*first, file)) {
+      file.editions = {held.editions.front()};
+      file.draft.clear();
+    }
+  }
+  const std::set<std::string> removed = removed_members(file);
+  for (const Dismissal& each : held.dismissals) {
+    if (removed.contains(each.member) && each.file_edition == Edition::last_of(file).id()) {
+      file.dismissals.push_back(each);
+    }
+  }
+  return file;
+}
+
 }  // namespace
 
-bool take_edition(Roster& roster, ByteView edition) {
+bool take_edition(Roster& roster, ByteView edition, bool vouched) {
   const std::optional<Edition> next = Edition::parse(edition);
-  if (!next || !next->has_link()) return false;
+  if (!next || !(next->has_link() || vouched) || rests_on_removed_signers(*next, roster))
+    return false;
   if (roster.editions.empty()) {
     const std::optional<Edition> draft = Edition::parse(roster.draft);
     if (!draft || draft->content != next->content) return false;
@@ -182,19 +243,16 @@ bool take_edition(Roster& roster, ByteView edition) {
 }
 
 RosterChoice choose_roster(const Roster& file, const Roster& held, bool needs_pools) {
-  Roster own = file;
-  if (needs_pools) {
-    std::ranges::copy(held.pool_lists, std::back_inserter(own.pool_lists));
-  }
+  const Roster own = with_held(file, held, needs_pools);
   const auto roster = std::make_shared<Roster>(own);
   RosterChoice choice{roster};
-  const size_t common = common_serial(file, held);
-  if (common == file.serial()) {
+  const size_t common = common_serial(own, held);
+  if (common == own.serial()) {
     take_held(*roster, held);
   } else if (common > 0 && common < held.serial()) {
-    refuse_branch(file, common, held);
+    refuse_branch(own, common, held);
   }
-  if (common < held.serial() && (common < file.serial() || roster->serial() < held.serial())) {
+  if (common < held.serial() && (common < own.serial() || roster->serial() < held.serial())) {
     choice.warnings.push_back(fmt::format(
         "the editions that were taken before, up to serial {}, do not all follow from the roster "
         "file. Serial {} replaces them, and with them whatever they revoked",
@@ -204,6 +262,22 @@ RosterChoice choose_roster(const Roster& file, const Roster& held, bool needs_po
   if (needs_pools) choose_pools(*roster, own, choice);
   explain(*roster, own, choice);
   return choice;
+}
+
+void note_dismissals(Roster& in_force, const Roster& file) {
+  const Roster own = with_held(file, in_force, true);
+  const std::set<std::string> removed = removed_members(own);
+  if (removed.empty() || signed_pool_list(in_force).empty()) return;
+  const auto note = [&](const auto& member) {
+    const std::string name = name_of(member);
+    if (!removed.contains(name) || dismissal_of(in_force.dismissals, name) != nullptr) return;
+    in_force.dismissals.push_back({name, member.keys, Edition::last_of(own).id()});
+  };
+  // The file's own keys stand in for those of a member whom the newest edition lacks too.
+  for (const Roster& edition : {as_signed(in_force), as_signed(own)}) {
+    std::ranges::for_each(edition.relays, note);
+    std::ranges::for_each(edition.pools, note);
+  }
 }
 
 std::map<PublicKey, std::string> owners_of(const Roster& roster) {

@@ -5,6 +5,8 @@
 // - A key that was removed from the file without a signature stays out, for as long as the later
 //   editions list it. The file's other unsigned changes end with the next edition, since an added
 //   key that outlived it could never be revoked.
+// - A member that was removed so stays out under any key, since the file may be older than the key
+//   that was stolen. Only a Dismissal, which says what keys were meant, lets in one signed later.
 // - A file with another first edition, or with none, has started again, and wins.
 // - A file that branches off the editions held is refused, since nobody else would follow it. It
 //   wins only if it has dismissed the signers of the other branch.
@@ -15,10 +17,11 @@
 
 namespace tessera::wire {
 
-// Moves the roster on to an edition from the network, if that follows its last and has a quorum of
-// its signers as they stand. It then lists no pools. A first edition links to nothing, so it is
-// taken only if it is the roster's own draft.
-bool take_edition(Roster& roster, ByteView edition);
+// Moves the roster on to an edition from the network, if that follows its last and does not rest on
+// signers who were removed unsigned. It then lists no pools. A first edition links to nothing, so
+// it is taken only if it is the roster's own draft. Nor does one of release 0.2.0, so that is taken
+// only if it is `vouched` for.
+bool take_edition(Roster& roster, ByteView edition, bool vouched = false);
 
 struct RosterChoice {
   RosterPtr roster;
@@ -28,9 +31,12 @@ struct RosterChoice {
   std::vector<std::string> warnings;
 };
 
-// Of `held`, only the editions and the pool lists count, and they may be damaged. Unless it
-// `needs_pools`, a roster newer than the file lists none. Throws InputError for a branch.
+// Of `held`, only the editions, pool lists and dismissals count, and the first two may be damaged.
+// Unless it `needs_pools`, a roster newer than the file lists none. Throws InputError for a branch.
 RosterChoice choose_roster(const Roster& file, const Roster& held, bool needs_pools);
+// Notes the keys of those whom its file has removed. Only for a roster that is known to be the
+// newest: one that is still catching up would note keys that are older than the stolen one.
+void note_dismissals(Roster& in_force, const Roster& file);
 
 // Each key of a roster's members and signers, with a name for its owner.
 std::map<PublicKey, std::string> owners_of(const Roster& roster);

@@ -12,7 +12,8 @@
 //   never become keys that nobody holds.
 //
 // Editions of release 0.2.0 have no link, and need only the first quorum. They count only where
-// they are read from this host's disk, and never after an edition that has a link.
+// they are read from this host's disk, or at a relay if half of its peers give them, and never
+// after an edition that has a link.
 #pragma once
 
 #include <map>

@@ -11,6 +11,8 @@ namespace tessera::wire {
 // How often a client asks one of its relays. With the wait for the next poll, that is four tries or
 // more within 15 s.
 inline constexpr Duration kRosterAskPeriod = 2500ms;
+// How often a relay asks each of its peers.
+inline constexpr Duration kPeerRosterAskPeriod = 1s;
 
 // Only a relay's peers are given the pools.
 enum class RosterPart : uint8_t { edition, pools };

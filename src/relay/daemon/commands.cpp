@@ -1,5 +1,6 @@
 #include "daemon/commands.h"
 
+#include <set>
 #include <thread>
 
 #include "base/log.h"
@@ -35,17 +36,22 @@ int ask_relay(const fs::path& config_file, const monitor::Request& request, Dura
   return use(response.body);
 }
 
-bool is_running(const fs::path& socket) try {
-  monitor::ask(socket, {.target = "/healthz"}, 2s);
-  return true;
+// A relay that is starting, or busy, or of an earlier release, does not say which it holds.
+MayHold addresses_held(const fs::path& socket) try {
+  const Status status =
+      Status::parse(monitor::ask(socket, {.target = "/status"}, 2s).body, {}, false);
+  if (!status.contains("addresses")) return [](const wire::Endpoint&) { return true; };
+  return [held = status["addresses"].get<std::set<std::string>>()](const wire::Endpoint& address) {
+    return held.contains(to_string(address));
+  };
 } catch (const std::system_error& error) {
-  return error.code() != std::errc::no_such_file_or_directory &&
-         error.code() != std::errc::connection_refused;
+  const bool runs = error.code() != std::errc::no_such_file_or_directory &&
+                    error.code() != std::errc::connection_refused;
+  return [runs](const wire::Endpoint&) { return runs; };
 }
 
 int print(const std::string& body) {
   fmt::print("{}", body);
-  if (std::fflush(stdout) != 0) throw_errno("cannot write the answer");
   return EXIT_SUCCESS;
 }
 
@@ -64,12 +70,15 @@ std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed
 
 int run_relay(const fs::path& config_file) {
   monitor::start_logging("supervisor");
-  return supervisor::supervise(config_file, check_host);
+  // At a reload, the supervisor goes on to bind whichever are new.
+  return supervisor::supervise(config_file, [](const settings::RelayConfig& config, bool running) {
+    check_host(config, [running](const wire::Endpoint&) { return running; });
+  });
 }
 
 int check(const fs::path& config_file) {
   const settings::RelayConfig config = settings::load_relay_config(config_file);
-  const auto [ports, prefixes, remarks] = check_host(config, is_running(config.control_socket));
+  const auto [ports, prefixes, remarks] = check_host(config, addresses_held(config.control_socket));
   check_stored_data(config);
 
   fmt::print("{} is sound.\nrelay {} of {} on chain {}; pools: {}\n", config_file.string(),

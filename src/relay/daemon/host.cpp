@@ -8,7 +8,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "config/kept_roster.h"
 #include "daemon/signed_roster.h"
+#include "settings/shared_file.h"
 
 namespace tessera::daemon {
 namespace {
@@ -17,9 +19,12 @@ constexpr size_t kBlocksTracedAtStart = 300;
 
 }  // namespace
 
-Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox)
-    : id_(config.id),
+Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
+           int editions_file)
+    : config_(config),
+      id_(config.id),
       data_dir_(config.data_dir),
+      editions_file_(editions_file),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}} {
@@ -57,10 +62,13 @@ void Host::on_refused(const slowpath::Refusal& refusal) {
   block_lines_.refused(refusal, monotonic_now());
 }
 
-// The supervisor checks it once more, and then has this process reload.
+// The supervisor checks it once more, and then has this process reload. That keeps it on disk too,
+// and tries until it can; it is kept here for a roster which the supervisor refuses.
 void Host::on_roster(const wire::RosterPtr& roster) {
-  const auto keep = [data_dir = data_dir_, roster] {
-    if (keep_roster(data_dir, *roster)) kill(getppid(), SIGUSR1);
+  const auto keep = [this, roster, awaits_key = config_.awaits_key()] {
+    if (!awaits_key) keep_roster(data_dir_, *roster);
+    settings::write_shared(editions_file_, config::keep_roster(*roster));
+    kill(getppid(), SIGUSR1);
   };
   spdlog::info("a peer has given the signed roster of serial {}", roster->serial());
   run(Worker::archive, keep, [](Instant) {});

@@ -15,7 +15,8 @@ class Host final : public slowpath::Host {
  public:
   // Traces the newest blocks of `chain` as held: the last run may have died between a block's
   // fsync and its line.
-  Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox);
+  Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
+       int editions_file);
 
   void run(Worker worker, std::function<void()> work, Callback done) override;
   // Call it before destroying anything that a job refers to.
@@ -39,8 +40,10 @@ class Host final : public slowpath::Host {
   void trace(std::string_view event, const ledger::Hash& block, const nlohmann::ordered_json& more,
              Duration ago = {});
 
+  const settings::RelayConfig& config_;  // A reload replaces it.
   wire::RelayId id_;
   std::filesystem::path data_dir_;
+  int editions_file_;
   Descriptor trace_;
   BlockLines block_lines_;
   StageTimes stage_times_;

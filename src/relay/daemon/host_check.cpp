@@ -34,12 +34,12 @@ int try_to_bind(const wire::Endpoint& address, int type) {
 
 class HostCheck {
  public:
-  HostCheck(const settings::RelayConfig& config, bool running)
-      : config_(config), running_(running) {}
+  HostCheck(const settings::RelayConfig& config, const MayHold& may_hold)
+      : config_(config), may_hold_(may_hold) {}
 
   void address(std::string_view key, const wire::Endpoint& address, int type) {
     const int error = try_to_bind(address, type);
-    if (error == 0 || (error == EADDRINUSE && running_)) return;
+    if (error == 0 || (error == EADDRINUSE && may_hold_(address))) return;
     if (error != EACCES) refuse(key, to_string(address), std::strerror(error));
     remarks.push_back(fmt::format("{} needs CAP_NET_BIND_SERVICE, which the systemd unit grants",
                                   to_string(address)));
@@ -96,17 +96,17 @@ class HostCheck {
   }
 
   const settings::RelayConfig& config_;
-  bool running_;
+  const MayHold& may_hold_;
 };
 
 }  // namespace
 
-Judgement check_host(const settings::RelayConfig& config, bool running) {
+Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hold) {
   if (config.validator) validator::RpcValidator{*config.validator};
   std::make_unique<fastpath::Keyring>(wire::Secret{})->load(*config.roster, config.id, config.keys);
   const size_t prefixes = directory::AsMap::read(config.prefix_to_as).prefixes();
   const settings::Ports ports = settings::choose_ports(config);
-  HostCheck check(config, running);
+  HostCheck check(config, may_hold);
   if (config.validator && !config.validator->credentials_file.empty()) {
     check.credentials(config.validator->credentials_file);
   }

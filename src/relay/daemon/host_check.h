@@ -2,6 +2,8 @@
 // what one of them accepts does not stop another.
 #pragma once
 
+#include <functional>
+
 #include "settings/ports.h"
 
 namespace tessera::daemon {
@@ -15,9 +17,10 @@ struct Judgement {
 };
 
 // Reads every file that the settings name, and tries their addresses and folders. Throws
-// InputError for what would keep the relay from working. A relay that is `running` holds its own
-// addresses, so one in use is then no fault.
-Judgement check_host(const settings::RelayConfig& config, bool running);
+// InputError for what would keep the relay from working. An address in use is no fault if the
+// running relay `may_hold` it.
+using MayHold = std::function<bool(const wire::Endpoint&)>;
+Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hold);
 
 // What the slow path would refuse as it opens the store: data of another version, chain or kind of
 // validator. No reload can change any of these.

@@ -8,7 +8,7 @@
 namespace tessera::daemon {
 
 bool keep_roster(const std::filesystem::path& data_dir, const wire::Roster& roster) {
-  if (roster.editions.empty()) return false;
+  if (roster.editions.empty()) return true;
   try {
     const std::filesystem::path file = data_dir / config::kKeptRoster;
     const Bytes kept = config::keep_roster(roster);
@@ -18,6 +18,10 @@ bool keep_roster(const std::filesystem::path& data_dir, const wire::Roster& rost
     spdlog::error("the roster of serial {} is not kept: {}", roster.serial(), error.what());
     return false;
   }
+}
+
+bool keep_roster(const settings::RelayConfig& config) {
+  return config.awaits_key() || keep_roster(config.data_dir, *config.roster);
 }
 
 }  // namespace tessera::daemon

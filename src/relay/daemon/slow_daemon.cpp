@@ -7,11 +7,13 @@
 
 #include <csignal>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "base/error.h"
 #include "config/roster_file.h"
 #include "daemon/change_log.h"
+#include "daemon/edition_search.h"
 #include "daemon/opening.h"
 #include "daemon/pages.h"
 #include "daemon/scrub.h"
@@ -65,7 +67,7 @@ class SlowDaemon {
       spdlog::warn("{} is damaged; what is missing will come from peers",
                    config_.data_dir.string());
     }
-    on_roster_kept(keep_roster(config_.data_dir, *config_.roster), monotonic_now());
+    on_roster_kept(keep_roster(config_), monotonic_now());
     watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
     add_inputs(resources_.mesh_sockets(), kMeshBatches, true);
     for (size_t i = 0; i < supervisor::kSlowQueues.size(); ++i) {
@@ -129,7 +131,9 @@ class SlowDaemon {
         logic_->receive_from_peer(path, datagram, arrived);
       } else if (logic_) {
         logic_->receive_from_client(path, datagram, arrived);
-      } else if (!input.mesh) {
+      } else if (input.mesh) {
+        editions_.receive(path, datagram, arrived);
+      } else {
         witnesses_.receive(path, datagram, arrived);
       }
     };
@@ -143,8 +147,11 @@ class SlowDaemon {
     if (snapshots_.replaced_chain() || monotonic_now() >= move_at_) {
       exit_code_ = supervisor::kExitToRestart;
     }
-    if (!logic_) witnesses_.advance(monotonic_now());
-    if (!logic_ && !snapshots_.starting()) start_logic();
+    if (!logic_) {
+      witnesses_.advance(monotonic_now());
+      editions_.advance(monotonic_now());
+      if (!snapshots_.starting() && !config_.awaits_key()) start_logic();
+    }
     const Instant now = monotonic_now();
     if (logic_) {
       const auto skew = std::chrono::floor<WallTime::duration>(config_.lab.clock_skew);
@@ -235,6 +242,7 @@ class SlowDaemon {
   }
 
   slowpath::Report report() const {
+    if (config_.awaits_key()) return {.silent_because = config_.awaits_key_because};
     std::string snapshot = snapshots_.progress();
     if (!logic_) return {.silent_because = std::move(snapshot)};
     slowpath::Report report = logic_->report(monotonic_now());
@@ -253,18 +261,14 @@ class SlowDaemon {
 
   // Until it is on disk, a restart could bring back an edition that it has replaced.
   void on_roster_kept(bool kept, Instant now) {
-    keep_roster_at_ = kept || config_.roster->editions.empty() ? kNever : now + kKeepRosterRetry;
+    keep_roster_at_ = kept ? kNever : now + kKeepRosterRetry;
   }
 
   void keep_roster_again() {
     keep_roster_at_ = kNever;
     const auto kept = std::make_shared<bool>();
     host_.run(
-        Host::Worker::archive,
-        [this, kept] {
-          const settings::RelayConfig newest = read_config();
-          *kept = keep_roster(newest.data_dir, *newest.roster);
-        },
+        Host::Worker::archive, [this, kept] { *kept = keep_roster(read_config()); },
         [this, kept](Instant now) { on_roster_kept(*kept, now); });
   }
 
@@ -282,12 +286,13 @@ class SlowDaemon {
         Host::Worker::archive,
         [this, fresh, kept] {
           *fresh = read_config();
-          *kept = keep_roster(fresh->data_dir, *fresh->roster);
+          *kept = keep_roster(*fresh);
         },
         [this, fresh, kept, applied](Instant now) {
           if (!fresh->listens_as(config_)) move_at_ = now + kLastWords;
           config_ = std::move(*fresh);
           on_roster_kept(*kept, now);
+          editions_.reload();
           if (logic_) logic_->reload(identity(), now);
           load_as_map();
           answer_refused_reloads();
@@ -319,17 +324,32 @@ class SlowDaemon {
   }
 
   void show(const monitor::Request& request, const Reply& reply) {
-    const Status status =
+    Status status =
         make_status(config_, report(), shared_, &chain_, mesh_.failures() + clients_.failures(),
                     host_.stage_times(), disk_use_);
+    status["addresses"] = addresses();
     reply(page(request.target, status, host_.stage_times()));
+  }
+
+  // All that the relay is bound to.
+  std::set<std::string> addresses() const {
+    std::set<std::string> bound;
+    for (const Input& input : inputs_)
+      bound.insert(to_string(net::local_address(watched_[input.watch].fd)));
+    if (config_.monitor) bound.insert(to_string(*config_.monitor));
+    return bound;
   }
 
   void control(const monitor::Request& request, const Reply& reply) {
     if (request.target == "/reload") return reload(reply);
-    if (request.target == "/roster") return reply({.body = config::to_text(*config_.roster)});
+    if (request.target == "/roster") return export_roster(reply);
     if (request.target == "/snapshot") return make_snapshot(request.body, reply);
     show(request, reply);
+  }
+
+  void export_roster(const Reply& reply) const {
+    if (config_.awaits_key()) return reply({400, config_.awaits_key_because});
+    reply({.body = config::to_text(*config_.roster)});
   }
 
   // The supervisor decides.
@@ -339,7 +359,7 @@ class SlowDaemon {
   }
 
   void make_snapshot(const std::string& order, const Reply& reply) {
-    if (!logic_) return reply({400, snapshots_.progress()});
+    if (!logic_) return reply({400, report().silent_because});
     const auto work = [&chain = chain_, order, reply] {
       refuse_on_error(reply, [&] {
         const Status asked = Status::parse(order);
@@ -380,9 +400,12 @@ class SlowDaemon {
   net::UdpOutbox clients_{resources_.client_sockets(supervisor::kSlowQueues.front())};
 
   Mailbox mailbox_;
-  Host host_{config_, chain_, mailbox_};
+  Host host_{config_, chain_, mailbox_, resources_.editions_file()};
+  PeerChannels peers_{config_, resources_.keyring(), mesh_};
+  EditionSearch editions_{config_, peers_, host_};
   Snapshots snapshots_{
-      {config_, chain_, resources_.keyring(), shared_.port, mesh_, host_, mailbox_}};
+      {config_, chain_, peers_, shared_.port, host_, mailbox_,
+       [this](const ledger::Hash& block) { return logic_ && logic_->is_on_best_chain(block); }}};
   Scrub scrub_{chain_};
   std::optional<slowpath::SlowPath> logic_;
 

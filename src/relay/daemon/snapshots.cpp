@@ -26,7 +26,8 @@ constexpr uint64_t kCopiesOfCoins = 3;
 Snapshots::Snapshots(const Setup& setup)
     : setup_(setup),
       history_(uint64_t{std::random_device()()} << 32),
-      starting_(usable_snapshot() != nullptr && setup.chain.below_best(0).height == 0),
+      starting_(usable_snapshot() != nullptr && !keeps_every_block() &&
+                setup.chain.below_best(0).height == 0),
       worker_("snapshots", store::kBackgroundNiceness, setup.mailbox) {}
 
 const wire::RosterSnapshot* Snapshots::usable_snapshot() const {
@@ -42,62 +43,33 @@ bool Snapshots::takes(ByteView mesh_datagram) {
          type == snapshot::AskHistory::kType || type == snapshot::History::kType;
 }
 
-std::optional<wire::Channel> Snapshots::channel_to(wire::RelayId peer,
-                                                   const wire::Endpoint& address) const {
-  const settings::RelayConfig& config = setup_.config;
-  const wire::RosterRelay* listed = config.roster->find(peer);
-  const auto local = std::ranges::find(config.mesh_sources, wire::is_ipv4(address), wire::is_ipv4);
-  if (listed == nullptr || local == config.mesh_sources.end()) return std::nullopt;
-  const wire::PublicKey& own = config.roster->find(config.id)->keys.current;
-  const wire::SecretKey& key = *std::ranges::find(config.keys, own, &wire::SecretKey::public_key);
-  return wire::Channel{
-      .outbox = &setup_.mesh,
-      .path = {address, static_cast<uint16_t>(local - config.mesh_sources.begin()),
-               host_of(*local)},
-      .session = wire::member_session(*key.agree(listed->keys.current), own, listed->keys.current),
-      .counter = std::random_device()()};
-}
-
-// Only ever to a roster address, so that a replayed question cannot aim data at a stranger.
-std::optional<wire::Channel> Snapshots::reply_channel(wire::RelayId peer,
-                                                      const wire::Path& path) const {
-  const wire::RosterRelay* asker = setup_.config.roster->find(peer);
-  if (asker == nullptr) return std::nullopt;
-  const std::vector<wire::Endpoint>& addresses = asker->mesh_addresses;
-  auto address = std::ranges::find(addresses, path.remote);
-  if (address == addresses.end()) {
-    address = std::ranges::find(addresses, wire::is_ipv4(path.remote), wire::is_ipv4);
-  }
-  return address != addresses.end() ? channel_to(peer, *address) : std::nullopt;
-}
-
 std::vector<SnapshotFetch::Source> Snapshots::sources() const {
   std::vector<SnapshotFetch::Source> sources;
   for (const wire::RosterRelay& peer : setup_.config.roster->relays) {
-    if (peer.id == setup_.config.id) continue;
-    for (const wire::Endpoint& address : peer.mesh_addresses) {
-      if (const auto channel = channel_to(peer.id, address)) sources.push_back({peer.id, *channel});
-    }
+    for (const wire::Channel& channel : setup_.peers.to(peer))
+      sources.push_back({peer.id, channel});
   }
   return sources;
 }
 
 void Snapshots::receive(const wire::Path& path, ByteView datagram, Instant now) {
-  const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
-  const auto sender = sealed ? setup_.keyring.open(*sealed, path.remote, now) : std::nullopt;
-  if (!sender || sender->kind != fastpath::Sender::Kind::peer) return;
-  const auto peer = static_cast<wire::RelayId>(sender->member);
+  const std::optional<PeerChannels::Received> received = setup_.peers.open(path, datagram, now);
+  if (!received) return;
   wire::dispatch(
-      *sealed, [&](const snapshot::Ask& ask) { serve(peer, path, ask, now); },
-      [&](const snapshot::Piece& piece) {
-        if (fetch_) fetch_->receive(peer, piece, now);
+      received->sealed,
+      [&](const snapshot::Ask& ask) {
+        if (const auto back = setup_.peers.back(*received)) serve(*back, ask, now);
       },
-      [&](const snapshot::AskHistory& ask) { answer(peer, path, ask); },
-      [&](const snapshot::History& history) { history_.receive(peer, history); });
+      [&](const snapshot::Piece& piece) {
+        if (fetch_) fetch_->receive(received->peer, piece, now);
+      },
+      [&](const snapshot::AskHistory& ask) {
+        if (auto back = setup_.peers.back(*received)) back->send(history_for(ask));
+      },
+      [&](const snapshot::History& history) { history_.receive(received->peer, history); });
 }
 
-void Snapshots::serve(wire::RelayId peer, const wire::Path& path, const snapshot::Ask& ask,
-                      Instant now) {
+void Snapshots::serve(const wire::Channel& back, const snapshot::Ask& ask, Instant now) {
   if (reads_waiting_ == kMaxReadsWaiting || setup_.port.free_at() > now + kBusyPort) return;
   struct Read {
     uint64_t total_bytes = 0;
@@ -118,26 +90,24 @@ void Snapshots::serve(wire::RelayId peer, const wire::Path& path, const snapshot
           read->failed = true;
         }
       },
-      [this, peer, path, ask, read](Instant done) {
+      [this, back, ask, read](Instant done) {
         --reads_waiting_;
         if (read->failed) return;  // An answer would deny the snapshot. The peer asks again.
-        std::optional<wire::Channel> channel = reply_channel(peer, path);
-        if (!channel) return;
-        snapshot::answer(*channel, ask, read->total_bytes, read->train);
+        wire::Channel channel = back;
+        snapshot::answer(channel, ask, read->total_bytes, read->train);
         setup_.port.charge(std::popcount(ask.wanted) * wire::kMaxDatagram, done);
       });
 }
 
-void Snapshots::answer(wire::RelayId peer, const wire::Path& path,
-                       const snapshot::AskHistory& ask) const {
+// A block of a branch that has lost leads nowhere, though it is held.
+snapshot::History Snapshots::history_for(const snapshot::AskHistory& ask) const {
   const ledger::Anchor base = setup_.chain.base();
   const auto continues = [&](const ledger::Hash& block) {
-    return setup_.chain.note(block) || block == base.header.hash();
+    return (setup_.chain.note(block) && setup_.is_on_best_chain(block)) ||
+           block == base.header.hash();
   };
-  if (std::optional<wire::Channel> channel = reply_channel(peer, path)) {
-    channel->send(snapshot::History{ask.nonce, std::ranges::any_of(ask.blocks, continues),
-                                    continues(ask.snapshot), base.height + 1});
-  }
+  return {ask.nonce, std::ranges::any_of(ask.blocks, continues), continues(ask.snapshot),
+          base.height + 1};
 }
 
 void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce) const {
@@ -146,16 +116,17 @@ void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce) const {
   for (uint32_t depth = 0; ask.blocks.size() < ask.blocks.capacity(); depth = 2 * depth + 1) {
     ask.blocks.push_back(setup_.chain.below_best(depth).header.hash());
   }
-  for (const wire::Endpoint& address : setup_.config.roster->find(peer)->mesh_addresses) {
-    if (std::optional<wire::Channel> channel = channel_to(peer, address)) channel->send(ask);
-  }
+  for (wire::Channel& channel : setup_.peers.to(*setup_.config.roster->find(peer)))
+    channel.send(ask);
 }
 
 void Snapshots::observe(const slowpath::Report& report, Instant now) {
   snapshot::HistoryCheck::Situation situation{.tip = report.tip};
   if (const auto* snapshot = usable_snapshot()) situation.snapshot = snapshot->digest;
+  awaited_peers_.clear();
   for (const slowpath::Report::Peer& peer : report.peers) {
-    if (peer.heard && peer.height > report.height) situation.peers_ahead.push_back(peer.id);
+    if (peer.heard && peer.work > report.work) situation.peers_ahead.push_back(peer.id);
+    if (!peer.heard && keeps_every_block()) awaited_peers_.push_back(peer.id);
   }
   history_.observe(std::move(situation), now, std::bind_front(&Snapshots::ask_history, this));
 }
@@ -178,7 +149,8 @@ void Snapshots::on_fetch_ended(Instant now) {
 Instant Snapshots::advance(Instant now) {
   if (!fetch_) {
     const auto stranded = history_.stranded();
-    if (!starting_ && !(stranded && stranded->snapshot_helps && now >= fetch_at_)) return kNever;
+    const bool needed = stranded && stranded->snapshot_helps && awaited_peers_.empty();
+    if (!starting_ && !(needed && now >= fetch_at_)) return kNever;
     const wire::RosterSnapshot* wanted = usable_snapshot();
     starting_ &= wanted != nullptr;
     if (wanted == nullptr) return kNever;
@@ -199,16 +171,29 @@ std::string Snapshots::progress() const {
   std::string fetching = fetch_ ? fetch_->progress() : "";
   const auto stranded = history_.stranded();
   if (!stranded) return fetching;
-  const char* remedy =
-      setup_.config.validator ? "copy the data directory of a relay with the same kind of validator"
-      : stranded->snapshot_helps
-          ? "no peer gives the roster's snapshot; make it on one that has its block"
-          : "name a recent snapshot in the roster (tessera-relay snapshot --update-roster on a "
-            "peer) and reload";
+  const std::string cause = stranded->lowest_block <= setup_.chain.base().height + 1
+                                ? "its oldest block is on a branch that has lost"
+                                : fmt::format(
+                                      "its peers have pruned the blocks that it needs, and keep "
+                                      "only those from height {}",
+                                      stranded->lowest_block);
+  return fmt::format("{}: {}", cause, fetch_ ? fetching : remedy(*stranded));
+}
+
+std::string Snapshots::remedy(const snapshot::HistoryCheck::Stranded& stranded) const {
+  if (setup_.config.validator) {
+    return "copy the data directory of a relay with the same kind of validator";
+  }
+  if (!stranded.snapshot_helps) {
+    return "name a recent snapshot in the roster (tessera-relay snapshot --update-roster on a "
+           "peer) and reload";
+  }
+  if (awaited_peers_.empty()) {
+    return "no peer gives the roster's snapshot; make it on one that has its block";
+  }
   return fmt::format(
-      "its peers have pruned the blocks that it needs, and keep only those from "
-      "height {}: {}",
-      stranded->lowest_block, fetch_ ? fetching : remedy);
+      "relay {} is not heard, and may have them; to go on from the snapshot, start or remove it",
+      awaited_peers_.front());
 }
 
 store::Snapshot write_snapshot(store::Chain& chain, const std::optional<ledger::Hash>& block,

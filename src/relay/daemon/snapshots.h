@@ -1,12 +1,16 @@
 // Coin snapshots in a running relay: making one, serving it to peers, and starting from one.
 //
-// A relay that holds no block, and whose roster names a snapshot, asks its peers for it before its
-// slow path starts. If some answer and none has the right bytes, it replays the chain instead.
-// While none answers it keeps asking. A running relay fetches the snapshot once it is stranded (see
-// history_check.h), and its slow path must then start again.
+// Nothing below a snapshot is ever fetched, so a relay that is to keep every block uses one only
+// when it is stranded (see history_check.h) and hears every peer. Its slow path must then start
+// again.
+//
+// A relay that prunes does the same with the peers that it hears. If it holds no block, it asks for
+// the snapshot before its slow path starts. If some answer and none has the right bytes, it replays
+// the chain instead. While none answers it keeps asking.
 #pragma once
 
 #include "daemon/host.h"
+#include "daemon/peer_channels.h"
 #include "daemon/snapshot_fetch.h"
 #include "snapshot/history_check.h"
 
@@ -18,11 +22,11 @@ class Snapshots {
   struct Setup {
     const settings::RelayConfig& config;
     store::Chain& chain;
-    const fastpath::Keyring& keyring;
+    const PeerChannels& peers;
     transfer::Pacer& port;
-    wire::Outbox& mesh;
     slowpath::Host& host;
     Mailbox& mailbox;
+    std::function<bool(const ledger::Hash&)> is_on_best_chain;
   };
   explicit Snapshots(const Setup& setup);
 
@@ -45,11 +49,11 @@ class Snapshots {
   }
 
  private:
-  std::optional<wire::Channel> channel_to(wire::RelayId peer, const wire::Endpoint& address) const;
-  std::optional<wire::Channel> reply_channel(wire::RelayId peer, const wire::Path& path) const;
+  bool keeps_every_block() const { return setup_.config.retain_blocks == 0; }
   std::vector<SnapshotFetch::Source> sources() const;
-  void serve(wire::RelayId peer, const wire::Path& path, const snapshot::Ask& ask, Instant now);
-  void answer(wire::RelayId peer, const wire::Path& path, const snapshot::AskHistory& ask) const;
+  void serve(const wire::Channel& back, const snapshot::Ask& ask, Instant now);
+  snapshot::History history_for(const snapshot::AskHistory& ask) const;
+  std::string remedy(const snapshot::HistoryCheck::Stranded& stranded) const;
   void ask_history(wire::RelayId peer, uint64_t nonce) const;
   const wire::RosterSnapshot* usable_snapshot() const;
   void on_fetch_ended(Instant now);
@@ -57,6 +61,7 @@ class Snapshots {
   Setup setup_;
   size_t reads_waiting_ = 0;
   snapshot::HistoryCheck history_;
+  std::vector<wire::RelayId> awaited_peers_;
   bool starting_ = false;
   bool replaced_chain_ = false;
   std::optional<SnapshotFetch> fetch_;

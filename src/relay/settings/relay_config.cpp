@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 #include <sched.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -13,6 +11,7 @@
 #include "config/key_file.h"
 #include "config/roster_file.h"
 #include "config/roster_signing.h"
+#include "settings/shared_file.h"
 
 namespace tessera::settings {
 
@@ -58,10 +57,8 @@ const std::string& source(RelayConfig& config, const fs::path& file,
   return config.sources.at(file);
 }
 
-std::vector<wire::SecretKey> read_keys(RelayConfig& config, const Value& list,
-                                       const wire::RosterRelay& self) {
+std::vector<wire::SecretKey> read_keys(RelayConfig& config, const Value& list) {
   std::vector<wire::SecretKey> keys;
-  bool holds_current = false;
   for (const Value& value : list.list()) {
     const auto file = value.as<fs::path>();
     const wire::SecretKey key = parse_key(source(config, file, read_private_text), file);
@@ -69,14 +66,33 @@ std::vector<wire::SecretKey> read_keys(RelayConfig& config, const Value& list,
       if (other.public_key().epoch() != key.public_key().epoch()) continue;
       value.fail("names one key twice, or two keys with the same ticket epoch");
     }
-    holds_current |= key.public_key() == self.keys.current;
     keys.push_back(key);
   }
-  if (!holds_current) {
-    list.fail(fmt::format("must include the secret of {}, the roster's key for relay {}",
-                          to_text(self.keys.current), self.id));
-  }
   return keys;
+}
+
+// A relay that has lost the editions by which it changed its key stands in the roster with a key
+// that it holds, until its peers have given them.
+void require_current_key(RelayConfig& config, const Value& list, bool may_await) {
+  const wire::PublicKey current = config.roster->find(config.id)->keys.current;
+  if (std::ranges::count(config.keys, current, &wire::SecretKey::public_key) > 0) return;
+  const std::string fault = fmt::format(
+      "must include the secret of {}, the roster's key for relay {}", to_text(current), config.id);
+  if (config.keys.empty() || config.roster->editions.empty() || config.roster->relays.size() < 2) {
+    list.fail(fault);
+  }
+  if (!may_await) {
+    list.fail(fault + ". If a later edition lists another, use a peer's `roster export`");
+  }
+  const auto roster = std::make_shared<wire::Roster>(*config.roster);
+  std::ranges::find(roster->relays, config.id, &wire::RosterRelay::id)->keys = {
+      config.keys.front().public_key()};
+  config.roster = roster;
+  config.awaits_key_because = fmt::format(
+      "`keys` {} in serial {}. It is silent until a peer gives it an edition with a key that it "
+      "holds",
+      fault, roster->serial());
+  config.warnings.push_back(config.awaits_key_because);
 }
 
 std::vector<wire::Endpoint> read_listen(const Table& top, std::string_view key,
@@ -113,12 +129,28 @@ void read_limits(const Table& top, RelayConfig& config) {
   }
 }
 
-void choose_roster(RelayConfig& config) {
+void set_kept(RelayConfig& config, const fs::path& data_dir, ByteView editions) {
+  config.sources[data_dir / kKeptRoster].assign(editions.begin(), editions.end());
+}
+
+struct Reading {
+  bool starts = false;
+  bool notes_dismissals = false;  // See wire::note_dismissals().
+  bool may_await_key = false;     // even with editions on disk
+};
+
+void choose_roster(RelayConfig& config, bool notes_dismissals) {
   const wire::Roster own = parse_roster(source(config, config.roster_file), config.roster_file);
   const fs::path kept = config.data_dir / kKeptRoster;
   const std::string& editions = source(config, kept, read_if_there);
   try {
     wire::RosterChoice choice = with_kept(own, bytes_of_text(editions), kept, true);
+    if (notes_dismissals && !choice.roster->editions.empty()) {
+      const auto noted = std::make_shared<wire::Roster>(*choice.roster);
+      wire::note_dismissals(*noted, own);
+      set_kept(config, config.data_dir, keep_roster(*noted));
+      choice.roster = noted;
+    }
     config.roster = std::move(choice.roster);
     config.lapsed = std::move(choice.lapsed);
     config.warnings = std::move(choice.warnings);
@@ -129,7 +161,7 @@ void choose_roster(RelayConfig& config) {
 }
 
 // Takes settings that have their file's name, and perhaps their sources.
-RelayConfig complete(RelayConfig config) {
+RelayConfig complete(RelayConfig config, Reading reading) {
   const fs::path file = config.file;
   const Table top =
       Table::parse(source(config, file), file,
@@ -157,7 +189,7 @@ RelayConfig complete(RelayConfig config) {
   }
 
   config.roster_file = top.get<fs::path>("roster");
-  choose_roster(config);
+  choose_roster(config, reading.notes_dismissals);
   const wire::RosterRelay* self = config.roster->find(config.id);
   if (self == nullptr) {
     const std::string roster =
@@ -166,29 +198,19 @@ RelayConfig complete(RelayConfig config) {
             : config.roster_file.string();
     top.at("id").fail(fmt::format("is {}, but {} lists no such relay", config.id, roster));
   }
-  config.keys = read_keys(config, top.at("keys"), *self);
   config.listen = read_listen(top, "listen", self->addresses);
   config.mesh_listen = read_listen(top, "mesh_listen", self->mesh_addresses);
+  config.keys = read_keys(config, top.at("keys"));
+  const bool keeps_none = config.sources.at(config.data_dir / kKeptRoster).empty();
+  require_current_key(config, top.at("keys"),
+                      reading.may_await_key || (reading.starts && keeps_none));
   return config;
 }
-
-// Excludes other processes from the whole file.
-class FileLock {
- public:
-  explicit FileLock(int file) : file_(file) {
-    checked(lockf(file_, F_LOCK, 0), "cannot lock the settings");
-  }
-  FileLock(const FileLock&) = delete;
-  ~FileLock() { [[maybe_unused]] const int ignored = lockf(file_, F_ULOCK, 0); }
-
- private:
-  int file_;
-};
 
 }  // namespace
 
 RelayConfig load_relay_config(const fs::path& file) {
-  return complete({.file = fs::absolute(file)});
+  return complete({.file = fs::absolute(file)}, {.starts = true});
 }
 
 void share_config(int memory_file, const RelayConfig& config) {
@@ -202,17 +224,11 @@ void share_config(int memory_file, const RelayConfig& config) {
     put(file.native());
     put(text);
   }
-  const FileLock lock(memory_file);
-  checked(ftruncate(memory_file, static_cast<off_t>(bytes.size())), "cannot pass the settings on");
-  checked(pwrite(memory_file, bytes.data(), bytes.size(), 0), "cannot pass the settings on");
+  write_shared(memory_file, bytes);
 }
 
 RelayConfig read_shared_config(int memory_file) {
-  const FileLock lock(memory_file);
-  struct stat status{};
-  checked(fstat(memory_file, &status), "cannot read the inherited settings");
-  Bytes bytes(static_cast<size_t>(status.st_size));
-  checked(pread(memory_file, bytes.data(), bytes.size(), 0), "cannot read the inherited settings");
+  const Bytes bytes = read_shared(memory_file);
   Reader in(bytes);
   const auto take = [&] {
     const ByteView text = in.take(in.compact_size());
@@ -223,16 +239,15 @@ RelayConfig read_shared_config(int memory_file) {
     const fs::path file = take();
     config.sources[file] = take();
   }
-  return complete(std::move(config));
+  return complete(std::move(config), {.may_await_key = true});
 }
 
 RelayConfig reload_relay_config(const RelayConfig& running) {
   RelayConfig fresh{.file = running.file};
   // The editions in force count, even if the disk could not keep them.
-  if (const Bytes held = keep_roster(*running.roster); running.roster->serial() > 0) {
-    fresh.sources[running.data_dir / kKeptRoster].assign(held.begin(), held.end());
-  }
-  fresh = complete(std::move(fresh));
+  if (running.roster->serial() > 0) set_kept(fresh, running.data_dir, keep_roster(*running.roster));
+  fresh = complete(std::move(fresh), {.notes_dismissals = !running.awaits_key(),
+                                      .may_await_key = running.awaits_key()});
   const auto keep = [&](std::string_view name, const auto& before, const auto& after) {
     if (before == after) return;
     throw InputError("{}: changing {} needs a restart", running.file.string(), name);
@@ -268,10 +283,13 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   return fresh;
 }
 
-RelayConfig reload_kept_roster(const RelayConfig& running) {
+RelayConfig with_editions(const RelayConfig& running, ByteView editions) {
   RelayConfig fresh{.file = running.file, .sources = running.sources};
-  fresh.sources.erase(running.data_dir / kKeptRoster);
-  return complete(std::move(fresh));
+  set_kept(fresh, running.data_dir, editions);
+  fresh = complete(std::move(fresh), {.may_await_key = running.awaits_key()});
+  // A reload may have come between the slow path's fetching them and now.
+  if (fresh.roster->serial() < running.roster->serial()) return running;
+  return fresh;
 }
 
 std::string describe_edition(const RelayConfig& config) {

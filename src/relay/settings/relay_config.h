@@ -37,6 +37,9 @@ struct RelayConfig {
   std::vector<std::string> warnings;
   // One of them is the roster's current key for this relay. Their epochs differ.
   std::vector<wire::SecretKey> keys;
+  // Set while the newest edition known lists another key. `roster` then has one of `keys` instead,
+  // and the relay may do nothing but ask its peers for editions.
+  std::string awaits_key_because;
   std::filesystem::path data_dir;
   std::filesystem::path control_socket;
 
@@ -61,6 +64,7 @@ struct RelayConfig {
   // The text of each file that all this was read from, secret keys included.
   std::map<std::filesystem::path, std::string> sources;
 
+  bool awaits_key() const { return !awaits_key_because.empty(); }
   bool listens_as(const RelayConfig& other) const {
     return listen == other.listen && mesh_listen == other.mesh_listen;
   }
@@ -73,8 +77,9 @@ RelayConfig load_relay_config(const std::filesystem::path& file);
 // restart: anything but the roster's members and snapshot, the addresses, the keys, and
 // lab.clock_skew_s; or if the roster file has new changes that a later edition would override.
 RelayConfig reload_relay_config(const RelayConfig& running);
-// Reads only the kept roster again, so that no edit of the other files is applied or in the way.
-RelayConfig reload_kept_roster(const RelayConfig& running);
+// Takes what config::keep_roster() gave. It reads no file, so that no edit is applied, and neither
+// an edit nor a full disk is in the way.
+RelayConfig with_editions(const RelayConfig& running, ByteView editions);
 
 // Hand accepted settings to a child process through a memory file. A child that is restarted thus
 // gets the settings in force, whatever has since been done to the files. Either may run at any

@@ -42,6 +42,11 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   void reload(Identity identity, Instant now);
   Report report(Instant now) const;
 
+  bool is_on_best_chain(const Hash& block) const {
+    const Entry* entry = inventory_.find_validated(block);
+    return entry != nullptr &&
+           ledger::HeaderTree::ancestor(&inventory_.tip(), entry->height) == entry;
+  }
   Listing& listing() { return listing_; }
   void count_drop(std::string_view reason) {
     if (!reason.empty()) ++drops_[reason];
@@ -267,7 +272,9 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
       from_anyone(*sealed, *sender, peer.channel(), now) ||
       wire::dispatch(
           *sealed,
-          [&](const wire::Heartbeat& heartbeat) { mesh_.on_heartbeat(peer, heartbeat, now); },
+          [&](const wire::Heartbeat& heartbeat) {
+            mesh_.on_heartbeat(peer, heartbeat, sealed->envelope.id, now);
+          },
           [&](const wire::Tally& tally) { mesh_.meter().on_tally(peer.id, peer.channel(), tally); },
           [&](const wire::TallyAnswer& answer) {
             mesh_.meter().on_answer(peer.id, answer, mesh_.peers_heard(), now);
@@ -370,8 +377,8 @@ Report SlowPath::Impl::report(Instant now) const {
     report.silent_because = "it is writing its work floor to disk " + floor_.trouble();
   }
   for (const auto& [id, peer] : mesh_.peers()) {
-    report.peers.push_back(
-        {id, peer.heard(), peer.source->path.rtt(), peer.holdings.height, peer.about});
+    report.peers.push_back({id, peer.heard(), peer.source->path.rtt(), peer.holdings.height,
+                            peer.holdings.work, peer.about});
   }
   report.pools = pools_.report(now);
   report.census = census_.counts();
@@ -399,5 +406,6 @@ void SlowPath::set_as_map(std::shared_ptr<const directory::AsMap> map) {
 }
 
 Report SlowPath::report(Instant now) const { return impl_->report(now); }
+bool SlowPath::is_on_best_chain(const Hash& block) const { return impl_->is_on_best_chain(block); }
 
 }  // namespace tessera::slowpath

@@ -101,6 +101,7 @@ struct Report {
     bool heard = false;
     Duration rtt{};
     uint32_t height = 0;
+    ledger::Work work;
     std::optional<wire::About> about;  // Release 0.1.0 sends none.
   };
   struct Pool {
@@ -151,6 +152,7 @@ class SlowPath {
   // Null: there is none.
   void set_as_map(std::shared_ptr<const directory::AsMap> map);
   Report report(Instant now) const;
+  bool is_on_best_chain(const ledger::Hash& block) const;
 
  private:
   class Impl;

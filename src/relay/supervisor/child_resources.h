@@ -72,6 +72,7 @@ struct Descriptors {
   int keyring = -1;
   int cache = -1;
   int config = -1;
+  int editions = -1;
   unsigned threads = 1;  // that serve blocks
   wire::List<std::array<int, gate::kQueues>, settings::kMaxAddresses> clients;
   wire::List<int, settings::kMaxAddresses> mesh;
@@ -97,6 +98,8 @@ class ChildResources {
   const fastpath::Order& order() const { return order_; }
   // For settings::read_shared_config: the settings in force, which may not be those on disk.
   int config_file() const { return descriptors_.config; }
+  // Where the slow path leaves the editions that peers have given, before it sends SIGUSR1.
+  int editions_file() const { return descriptors_.editions; }
   unsigned threads() const { return descriptors_.threads; }
 
   // One socket for each address, as Path::local counts them. The slow path's have arrival times

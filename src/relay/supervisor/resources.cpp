@@ -42,7 +42,8 @@ Resources::Resources(const settings::RelayConfig& config)
       shared_("tessera-state", sizeof(SharedState)),
       keyring_("tessera-keyring", sizeof(fastpath::Keyring)),
       cache_("tessera-cache", cache_bytes(config)),
-      config_(memory_file("tessera-config", 0)) {
+      config_(memory_file("tessera-config", 0)),
+      editions_(memory_file("tessera-editions", 0)) {
   std::construct_at(&shared());
   if (ports_.uplink_mbit > 0) {
     shared().port.set_ceiling(transfer::mbit_to_bytes_per_s(ports_.uplink_mbit) * kPortPart);
@@ -56,6 +57,7 @@ Resources::Resources(const settings::RelayConfig& config)
   descriptors.keyring = keyring_.file.get();
   descriptors.cache = cache_.file.get();
   descriptors.config = config_.get();
+  descriptors.editions = editions_.get();
   descriptors.threads = config.serving_threads;
   listening_ = listening_.moved(ports_, {}, spares_);
   spares_.fill();

@@ -24,6 +24,7 @@ class Resources {
   // Empty if the gate is loaded.
   const std::string& no_gate_because() const { return no_gate_because_; }
   SharedState& shared() const { return shared_.mapping.as<SharedState>(); }
+  int editions_file() const { return editions_.get(); }
   int descriptors_file() const { return descriptors_.file.get(); }
 
  private:
@@ -42,6 +43,7 @@ class Resources {
   Memory keyring_;
   Memory cache_;
   Descriptor config_;
+  Descriptor editions_;
   std::optional<gate::Gate> gate_;
   std::string no_gate_because_;
   SpareSockets spares_;

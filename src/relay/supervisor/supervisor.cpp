@@ -9,6 +9,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "settings/shared_file.h"
 #include "supervisor/child.h"
 #include "supervisor/resources.h"
 #include "wire/roster_choice.h"
@@ -60,7 +61,7 @@ std::string report(const settings::RelayConfig& former, const settings::RelayCon
   return words;
 }
 
-// SIGUSR1 comes from the slow path, which has kept a newer edition. No other file is read for it,
+// SIGUSR1 comes from the slow path, which has been given a newer edition. No file is read for it,
 // so that none can stand in the way of a revocation.
 bool reload(int signal, settings::RelayConfig& running, const Judge& judge, Resources& resources,
             Child& fast) {
@@ -69,7 +70,9 @@ bool reload(int signal, settings::RelayConfig& running, const Judge& judge, Reso
   const bool from_files = signal == SIGHUP;
   try {
     settings::RelayConfig next =
-        from_files ? settings::reload_relay_config(running) : settings::reload_kept_roster(running);
+        from_files
+            ? settings::reload_relay_config(running)
+            : settings::with_editions(running, settings::read_shared(resources.editions_file()));
     if (from_files) judge(next, true);
     const bool moves = !next.listens_as(running);
     resources.adopt(next, moves);

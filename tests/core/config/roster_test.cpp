@@ -97,6 +97,22 @@ TEST(RosterEditor, KeepsCommentsAndLineEnds) {
   EXPECT_EQ(std::filesystem::status(file).permissions(), std::filesystem::perms{0640});
 }
 
+TEST(RosterEditor, KeepsTheCommentsOfLinesThatGo) {
+  const Scratch scratch;
+  const auto file = scratch.write(
+      "roster.toml",
+      fmt::format("version = 1\n[chain]\npreset = 'regtest'\n[[relay]]\nid = 0\nkey = '{}'\n"
+                  "next_key = '{}'  # in the safe\naddresses = [  # public\n"
+                  "  '192.0.2.0:1',  # first line\n  '192.0.2.1:1',\n]  # end\nmesh_addresses = "
+                  "'192.0.2.0:2'\n",
+                  to_text(key(0)), to_text(key(1))));
+  RosterEditor editor(file);
+  editor.promote(wire::RelayId{0});
+  editor.move(0, {*wire::parse_endpoint("192.0.2.9:1")}, {});
+  EXPECT_THAT(read_text(file), HasSubstr("\n# in the safe\n# public\n  # first line\n"
+                                         "addresses = [\"192.0.2.9:1\"]  # end\n"));
+}
+
 TEST(RosterEditor, AWrongChangeLeavesTheFileAlone) {
   const Scratch scratch;
   const auto file = scratch.write("roster.toml", to_text(sample()));

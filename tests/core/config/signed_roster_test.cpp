@@ -135,7 +135,7 @@ TEST(SignedRoster, AFileThatLacksASignatureIsCompletedFromTheNetwork) {
   EXPECT_FALSE(takes_last(half, changed(with_signers({1, 2}, 2), {1, 2})));
 }
 
-TEST(SignedRoster, TheDefaultQuorumIsAMajorityFromThreeSignersOn) {
+TEST(SignedRoster, TheDefaultQuorumIsAMajority) {
   const Scratch scratch;
   const auto file = scratch.write("r.toml", to_text(sample()));
   RosterEditor editor(file);
@@ -154,7 +154,7 @@ TEST(SignedRoster, TheDefaultQuorumIsAMajorityFromThreeSignersOn) {
   editor.set_quorum(1);
   editor.add_signer(signer(4).public_key());
   note();
-  EXPECT_THAT(quorums, ElementsAre(1, 1, 2, 3, 3, 3, 2, 2, 1));
+  EXPECT_THAT(quorums, ElementsAre(1, 2, 2, 3, 3, 3, 2, 2, 1));
 
   std::string by_hand = to_text(with_signers({1, 2, 3}, 1));
   by_hand.erase(by_hand.find("quorum = 1"), 10);
@@ -257,6 +257,93 @@ TEST(RosterChoice, AnUnsignedChangeNeverBringsBackAKeyThatWasRevokedSince) {
     EXPECT_THAT(roster->relays, ElementsAre(first.relays[0]));
     EXPECT_THAT(roster->pools, IsEmpty());
   }
+}
+
+// As a relay's reload does.
+Roster reloaded(const Roster& file, const Roster& held) {
+  Roster in_force = *choose(file, held).roster;
+  wire::note_dismissals(in_force, file);
+  return in_force;
+}
+
+// The next edition, in which the first pool and the first relay have other keys.
+Roster with_new_keys(Roster roster, uint8_t number) {
+  roster.pools[0].keys = {key(number)};
+  roster.relays[0].keys = {key(number + 1)};
+  return signed_by(roster, 1);
+}
+
+class UnsignedRemoval : public testing::Test {
+ protected:
+  UnsignedRemoval() {
+    file_.pools.erase(file_.pools.begin());
+    file_.relays.erase(file_.relays.begin());
+  }
+  // What is in force once a relay that has `held` has been given the editions of `later`.
+  Roster given(Roster held, const Roster& later) const {
+    held.editions = later.editions;
+    held.pool_lists.push_back(wire::encode_pools(later.pools));
+    return *choose(file_, held).roster;
+  }
+  void expect_out(const Roster& in_force) const {
+    EXPECT_EQ(in_force.pools, file_.pools);
+    EXPECT_EQ(in_force.relays, file_.relays);
+  }
+
+  const Roster first_ = changed(with_signers({1}, 1), {1});
+  const Roster stolen_ = with_new_keys(with_new_keys(first_, 70), 72);
+  const Roster started_ = *choose(first_, {}).roster;
+  Roster file_ = first_;
+};
+
+TEST_F(UnsignedRemoval, EndsAKeyThatIsNewerThanTheFile) {
+  const Roster before = given(started_, stolen_);
+  expect_out(before);
+  expect_out(given(reloaded(file_, before), signed_by(with_signers({1, 2}, 1, stolen_), 1)));
+  EXPECT_EQ(wire::removed_unsigned(before).size(), 2);
+}
+
+TEST_F(UnsignedRemoval, GivesWayToAKeyThatIsSignedAfterIt) {
+  const Roster replaced = with_new_keys(stolen_, 74);
+  Roster removed = reloaded(file_, given(started_, stolen_));
+  removed = reloaded(file_, given(removed, replaced));
+  EXPECT_EQ(removed.pools, replaced.pools);
+  EXPECT_EQ(removed.relays, replaced.relays);
+}
+
+TEST_F(UnsignedRemoval, HoldsForAnyKeyOnceItsNoteIsLostOrDamaged) {
+  expect_out(given(*choose(file_, {}).roster, stolen_));
+  const Bytes kept = keep_roster(reloaded(file_, given(started_, stolen_)));
+  for (size_t i = 0; i < kept.size(); ++i) {
+    Bytes damaged = kept;
+    damaged[i] ^= 1;
+    const auto owners = wire::owners_of(*with_kept(file_, damaged, {}, true).roster);
+    EXPECT_FALSE(owners.contains(key(72)) || owners.contains(key(73))) << i;
+  }
+}
+
+TEST(RosterChoice, AnUnsignedChangeOfSignersTakesNobodyBackAndHoldsNoEditionUp) {
+  const Roster first = changed(with_signers({1, 2, 3}, 2), {1, 2});
+  const Roster second = changed(first, {1, 2});
+  const Roster more = with_signers({1, 2, 3, 4}, 3, first);
+  const Roster stricter = with_signers({1, 2, 3}, 3, first);
+  const Roster without_one = with_signers({2, 3}, 2, first);
+  for (const Roster& file : {more, stricter, without_one}) {
+    EXPECT_EQ(choose(file, second).roster->serial(), 2);
+    EXPECT_TRUE(takes_last(file, changed(first, {2, 3})));
+  }
+  EXPECT_THAT(choose(more, second).lapsed, ElementsAre("the signers"));
+  EXPECT_EQ(choose(without_one, second).roster->signers, without_one.signers);
+  EXPECT_FALSE(takes_last(without_one, second));
+}
+
+TEST(RosterChoice, AnEditOfAFileThatWasCompletedElsewhereTakesNobodyBack) {
+  Roster half = changed(with_signers({1, 2}, 2), {1});
+  const Roster second = changed(signed_by(half, 2), {1, 2});
+  half.relays.pop_back();
+  const wire::RosterPtr in_force = choose(half, second).roster;
+  EXPECT_EQ(in_force->serial(), 2);
+  EXPECT_EQ(in_force->relays, half.relays);
 }
 
 class RosterOfRelease020 : public testing::Test {

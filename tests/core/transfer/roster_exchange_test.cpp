@@ -84,5 +84,29 @@ TEST_F(RosterExchange, ARelayGetsThePoolsTooDespiteLossAndAHolderThatStalls) {
   EXPECT_EQ(wire::choose_roster(*first_, *taken, true).roster->pools, roster_.pools);
 }
 
+// Release 0.2.0 has a hash where the link's mark is.
+TEST_F(RosterExchange, AnEditionWithNoLinkIsTakenOnlyByARelayAndFromHalfOfItsPeers) {
+  roster_.relays.resize(8);
+  roster_.pool_lists = {wire::encode_pools(roster_.pools)};
+  roster_.editions.clear();
+  for (uint32_t serial = 1; serial <= 2; ++serial) {
+    wire::Edition edition = wire::Edition::next_of(roster_);
+    edition.content.at(sizeof serial + sizeof(ledger::Hash)) = 0;
+    edition.sign(roster_.chain, signer_);
+    roster_.editions.push_back(edition.bytes());
+    if (serial == 1) first_ = std::make_shared<wire::Roster>(roster_);
+  }
+  ASSERT_FALSE(wire::Edition::last_of(roster_).has_link());
+  for (const bool is_relay : {false, true}) {
+    RosterFetch fetch(first_, is_relay);
+    for (const HolderId peer : {1, 1, 1, 1, 2, 3, 4}) {
+      EXPECT_FALSE(fetch.take());
+      fetch.ask(peer, up_);
+      fetch.on_piece(peer, up_, {{2}, RosterPiece::Then::done, roster_.editions[1]});
+    }
+    EXPECT_EQ(fetch.take() != nullptr, is_relay);
+  }
+}
+
 }  // namespace
 }  // namespace tessera::transfer

@@ -27,11 +27,16 @@ void Certifier::reload() {
   last_vote_ = {};
 }
 
+// A relay that has started from a snapshot has no header below that.
+ledger::Height Certifier::wanted_height() const {
+  return std::max(wire::checkpoint_height(inventory_.tip().height),
+                  inventory_.tree().root()->height);
+}
+
 std::optional<ledger::Anchor> Certifier::signable(ledger::Height height) const {
   const ledger::Entry& tip = inventory_.tip();
   const ledger::Entry* entry = ledger::HeaderTree::ancestor(&tip, height);
-  if (entry == nullptr || height == 0 || height % wire::kCheckpointInterval != 0 ||
-      height > wire::checkpoint_height(tip.height)) {
+  if (entry == nullptr || height == 0 || height + wire::kForkWindow > tip.height) {
     return std::nullopt;
   }
   return inventory_.tree().anchor_at(entry);
@@ -61,6 +66,9 @@ void Certifier::on_votes(const Peer& peer, const wire::Votes& message) {
 }
 
 void Certifier::consider(const wire::Certificate& certificate) {
+  // One at another relay's snapshot is not as deep as this relay's own.
+  const ledger::Height height = certificate.anchor().height;
+  if (height % wire::kCheckpointInterval != 0 && height > wanted_height()) return;
   if (certificate.complete(context_.roster()) && certificate.is_on(inventory_.tip()) &&
       certificate.anchor().work >= held_.anchor().work) {
     held_ = certificate;
@@ -70,12 +78,11 @@ void Certifier::consider(const wire::Certificate& certificate) {
 
 void Certifier::advance(Instant now) {
   const ledger::Entry& tip = inventory_.tip();
-  const ledger::Height height = wire::checkpoint_height(tip.height);
+  const ledger::Height height = wanted_height();
   if (height == 0) return;
   if (!held_.is_on(tip)) held_ = {};
   const bool outdated = collecting_.anchor().height != height || !collecting_.is_on(tip);
   if (outdated && now >= collecting_since_ + kLeastCollectingTime) {
-    // A relay that has just started from a snapshot has no headers that deep.
     const std::optional<ledger::Anchor> anchor = signable(height);
     if (!anchor) return;
     collecting_since_ = now;

@@ -28,6 +28,7 @@ class Certifier {
   const wire::Certificate& certificate() const { return held_; }
 
  private:
+  ledger::Height wanted_height() const;
   std::optional<ledger::Anchor> signable(ledger::Height height) const;
   wire::Votes own_vote(const ledger::Anchor& anchor);
   void consider(const wire::Certificate& certificate);

@@ -1,5 +1,7 @@
 #include "slowpath/mesh/mesh.h"
 
+#include "slowpath/mesh/peer_session.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -51,9 +53,8 @@ void Mesh::reload() {
     if (!peer.paths.empty() && std::ranges::find(peer.paths, channel.path) == peer.paths.end()) {
       channel.path = peer.paths.front();
     }
-    // The keyring has refused any roster with an unsound key.
-    channel.session = wire::member_session(key.agree(relay.keys.current).value(), key.public_key(),
-                                           relay.keys.current);
+    channel.session = session_to(relay, key);
+    peer.session_heard = 0;
     sources[relay.id] = {peer.source};
   }
   tracker_.set_relays(sources);
@@ -108,13 +109,22 @@ double Mesh::overdue_share(Instant now) const {
   return overdue > 1 ? overdue / heard : 0;
 }
 
-void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant arrived) {
+void Mesh::answer_in(Peer& peer, uint64_t session) const {
+  if (std::exchange(peer.session_heard, session) == session) return;
+  peer.channel().session =
+      answering_session(*context_.roster().find(peer.id), context_.identity.keys, session)
+          .value_or(peer.channel().session);
+}
+
+void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t session,
+                        Instant arrived) {
   const std::optional<Instant> echoed = stamps_.made_within(heartbeat.echo, kHeardFor, arrived);
   // When a delay ends, the heartbeats that it held come among the new ones for as long again.
   const bool overtaken = wire::Stamps::precedes(heartbeat.stamp, peer.stamp);
   if (echoed || (!overtaken && (!peer.heard() || arrived - peer.stamp_arrived > kBeatPeriod))) {
     peer.stamp = heartbeat.stamp;
     peer.stamp_arrived = arrived;
+    answer_in(peer, session);
   }
   if (!echoed) {
     peer.about_due = kLongAgo;

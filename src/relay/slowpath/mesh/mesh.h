@@ -24,6 +24,7 @@ struct Peer {
   Instant heard_until = kLongAgo;
   uint64_t stamp = 0;  // its latest
   Instant stamp_arrived = kLongAgo;
+  uint64_t session_heard = 0;  // See peer_session.h.
   Instant beat_sent = kLongAgo;
   wire::Holdings holdings;
   Bytes announcement;  // its highest, kept in case it forgets
@@ -56,7 +57,9 @@ class Mesh {
 
   // Of the peers that are heard, those whose heartbeat is missing. One alone does not count.
   double overdue_share(Instant now) const;
-  void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, Instant arrived);
+  // `session` is the id of the one in which it was sealed.
+  void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t session,
+                    Instant arrived);
   static void on_notice(Peer& peer, const wire::Notice& notice);
   // This relay's own announcement, for the peers to remember.
   void on_announced(ByteView signed_announcement, uint64_t edition);
@@ -75,6 +78,7 @@ class Mesh {
 
  private:
   void beat(Peer& peer, Instant now);
+  void answer_in(Peer& peer, uint64_t session) const;
   void audit(Peer& peer, Instant now);
   // This relay, and the peers that have echoed a stamp of that instant or later.
   uint64_t heard_since(Instant sent) const;

@@ -1,10 +1,11 @@
 #include "slowpath/mesh/roster_watch.h"
 
+#include "slowpath/mesh/peer_session.h"
+
 namespace tessera::slowpath {
 namespace {
 
-constexpr Duration kAskPeriod = 1s;
-// If the host could not put a roster in force, as with a full disk.
+// If the host could not put a roster in force, as one without this relay.
 constexpr Duration kRetryAfter = 10s;
 
 }  // namespace
@@ -44,10 +45,9 @@ void RosterWatch::hand_over(Instant now) {
 // The newer roster may be why a peer is not heard: it may list only another of this relay's keys.
 void RosterWatch::ask(Peer& peer) {
   if (peer.heard()) return fetch_.ask(peer.id, peer.channel());
-  const wire::PublicKey& theirs = context_.roster().find(peer.id)->keys.current;
   for (const wire::SecretKey& key : context_.identity.keys) {
     wire::Channel channel = peer.channel();
-    channel.session = wire::member_session(key.agree(theirs).value(), key.public_key(), theirs);
+    channel.session = session_to(*context_.roster().find(peer.id), key);
     fetch_.ask(peer.id, channel);
     peer.channel().counter = channel.counter;
   }
@@ -55,7 +55,7 @@ void RosterWatch::ask(Peer& peer) {
 
 void RosterWatch::advance(Instant now) {
   if (now < ask_at_ || context_.roster().signers.keys.empty()) return;
-  ask_at_ = now + kAskPeriod;
+  ask_at_ = now + wire::kPeerRosterAskPeriod;
   if (now >= retry_at_) reload();
   hand_over(now);
   for (auto& [id, peer] : mesh_.peers()) {
