@@ -117,7 +117,8 @@ class FastServer {
 }  // namespace
 
 void run_fast_path(supervisor::ChildResources& resources) {
-  FastServer server(resources);
+  // If a thread cannot be started, those before it run on until the process ends.
+  FastServer& server = *new FastServer(resources);
   for (const QueueReader& reader : kReaders)
     std::thread(&FastServer::read, &server, reader).detach();
   for (unsigned i = 0; i < resources.threads(); ++i) {

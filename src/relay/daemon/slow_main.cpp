@@ -1,4 +1,6 @@
-#include "base/error.h"
 #include "daemon/slow_daemon.h"
+#include "supervisor/child_resources.h"
 
-int main() { return tessera::run_program("tessera-slow", tessera::daemon::run_slow_path); }
+int main() {
+  return tessera::supervisor::run_child("tessera-slow", tessera::daemon::run_slow_path);
+}

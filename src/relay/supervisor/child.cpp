@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <thread>
 
 #include "base/error.h"
@@ -72,9 +73,11 @@ void Child::start(Instant now) {
   for (std::string& word : command_) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   const pid_t supervisor = getpid();
-  pid_ = checked(fork(), "starting " + name_);
-  if (pid_ == 0) become(arguments.data(), supervisor);
+  const pid_t child = fork();
+  if (child == 0) become(arguments.data(), supervisor);
   started_ = now;
+  if (child < 0) return back_off(fmt::format("cannot be started: {}", std::strerror(errno)), now);
+  pid_ = child;
 }
 
 std::optional<int> Child::reap() {
@@ -84,14 +87,11 @@ std::optional<int> Child::reap() {
   return status;
 }
 
-void Child::back_off(int status, Instant now) {
+void Child::back_off(std::string_view what, Instant now) {
   ++restarts_;
   if (now - started_ >= kHealthyLife) backoff_ = {};
   start_at_ = now + backoff_;
-  const bool exited = WIFEXITED(status);
-  spdlog::warn("{} ended with {} {}; restarting it in {} ms", name_,
-               exited ? "exit code" : "signal", exited ? WEXITSTATUS(status) : WTERMSIG(status),
-               backoff_ / 1ms);
+  spdlog::warn("{} {}; restarting it in {} ms", name_, what, backoff_ / 1ms);
   backoff_ = std::clamp(2 * backoff_, kFirstBackoff, kLongestBackoff);
 }
 
@@ -102,7 +102,11 @@ bool Child::tend(Instant now) {
       spdlog::error("{} cannot run, for the reason given above; the relay ends", name_);
       return false;
     }
-    if (!std::exchange(told_to_end_, false) && code != kExitToRestart) back_off(*status, now);
+    if (!std::exchange(told_to_end_, false) && code != kExitToRestart) {
+      back_off(code >= 0 ? fmt::format("ended with exit code {}", code)
+                         : fmt::format("ended with signal {}", WTERMSIG(*status)),
+               now);
+    }
   }
   if (pid_ == 0 && now >= start_at_) start(now);
   return true;

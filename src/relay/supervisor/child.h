@@ -33,7 +33,7 @@ class Child {
  private:
   void start(Instant now);
   std::optional<int> reap();
-  void back_off(int status, Instant now);
+  void back_off(std::string_view what, Instant now);
 
   std::string name_;
   std::vector<std::string> command_;

@@ -3,9 +3,11 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace tessera::supervisor {
 namespace {
@@ -24,6 +26,21 @@ Descriptors read_descriptors() {
 }
 
 }  // namespace
+
+int run_child(std::string_view program, const std::function<int()>& body) {
+  return run_program(program, [&] {
+    try {
+      return body();
+    } catch (const std::system_error& error) {
+      constexpr std::array kPassing{EAGAIN, ENOMEM, ENFILE, EMFILE};
+      if (std::ranges::count(kPassing, error.code().value()) == 0) throw;
+      log_line("{}: {}", program, error.what());
+    } catch (const std::bad_alloc&) {
+      log_line("{}: there is no memory", program);
+    }
+    return EXIT_FAILURE;
+  });
+}
 
 Mapping::Mapping(int fd, Access access) {
   struct stat status{};

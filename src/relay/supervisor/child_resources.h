@@ -1,6 +1,8 @@
 // What the supervisor's children inherit: shared memory, sockets and counters.
 #pragma once
 
+#include <functional>
+
 #include "base/files.h"
 #include "fastpath/fast_path.h"
 #include "gate/queue.h"
@@ -84,6 +86,10 @@ inline constexpr const char* kDescriptorsVariable = "TESSERA_RELAY_DESCRIPTORS";
 // in turn, in bounded batches, and send through the first.
 inline constexpr std::array kSlowQueues{gate::Queue::slow_pools, gate::Queue::slow_nodes,
                                         gate::Queue::slow_crowd};
+
+// run_program() for a child. Exit code 2 ends the whole relay, so a want of tasks, memory or
+// descriptors, which passes, gives 1.
+int run_child(std::string_view program, const std::function<int()>& body);
 
 class ChildResources {
  public:

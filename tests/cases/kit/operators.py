@@ -103,6 +103,10 @@ def network(relays, signed=False, **more):
     if signed:
         edit(ROSTER, "add-signer", "--key", keygen(DIR / "signer.key"), **more)
         sign(ROSTER, **more)
+    give_own_rosters(relays)
+
+
+def give_own_rosters(relays):
     for i in range(relays):
         shutil.copy(ROSTER, own(i))
         settings(i).write_text(settings(i).read_text().replace("../roster.toml", "roster.toml"))

@@ -12,9 +12,9 @@ std::optional<wire::Session> answering_session(const wire::RosterRelay& peer,
                                                uint64_t heard) {
   for (const wire::SecretKey& key : own) {
     for (const wire::PublicKey& theirs : peer.keys.all()) {
-      const wire::Session from =
-          wire::member_session(key.agree(theirs).value(), theirs, key.public_key());
-      if (from.credential.id == heard) return session_to(peer, key);
+      const wire::Seed shared = key.agree(theirs).value();
+      if (wire::member_session(shared, theirs, key.public_key()).credential.id != heard) continue;
+      return wire::member_session(shared, key.public_key(), theirs);
     }
   }
   return std::nullopt;

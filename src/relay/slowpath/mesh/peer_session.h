@@ -1,7 +1,7 @@
 // The sessions in which a relay seals what it sends to a peer.
 //
 // While a relay changes its key, its peers' rosters differ on which one is its own. Each peer shows
-// which it accepts by the one that it seals to, so that is the key to answer with.
+// which it accepts and holds by the pair that it seals with, so that is the pair to answer with.
 #pragma once
 
 #include "wire/roster.h"

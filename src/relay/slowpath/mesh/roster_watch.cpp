@@ -8,6 +8,15 @@ namespace {
 // If the host could not put a roster in force, as one without this relay.
 constexpr Duration kRetryAfter = 10s;
 
+// `way` is for a peer that is not heard.
+void send_by(Peer& peer, const std::optional<wire::Path>& way,
+             const std::function<void(wire::Channel&)>& send) {
+  wire::Channel channel = peer.channel();
+  if (way && !peer.heard()) channel.path = *way;
+  send(channel);
+  peer.channel().counter = channel.counter;
+}
+
 }  // namespace
 
 void RosterWatch::reload() {
@@ -22,17 +31,16 @@ void RosterWatch::reload() {
 }
 
 void RosterWatch::on_ask(Peer& peer, const wire::Path& from, const wire::AskRoster& ask) {
-  wire::Channel& channel = peer.channel();
-  const wire::Path in_use = channel.path;
-  if (!peer.heard() && std::ranges::count(signed_addresses_[peer.id], from.remote) > 0) {
-    channel.path = from;
-  }
-  transfer::send_roster(channel, context_.roster(), ask);
-  channel.path = in_use;
+  const bool listed = std::ranges::count(signed_addresses_[peer.id], from.remote) > 0;
+  send_by(peer, listed ? std::optional(from) : std::nullopt,
+          [&](wire::Channel& channel) { transfer::send_roster(channel, context_.roster(), ask); });
+  if (ask.serial > context_.roster().serial() + 1) ahead_at_[peer.id] = from;
 }
 
 void RosterWatch::on_piece(Peer& peer, const wire::RosterPiece& piece, Instant now) {
-  if (fetch_.on_piece(peer.id, peer.channel(), piece)) hand_over(now);
+  send_by(peer, asked_at_[peer.id], [&](wire::Channel& channel) {
+    if (fetch_.on_piece(peer.id, channel, piece)) hand_over(now);
+  });
 }
 
 void RosterWatch::hand_over(Instant now) {
@@ -42,14 +50,20 @@ void RosterWatch::hand_over(Instant now) {
   context_.host.on_roster(roster);
 }
 
-// The newer roster may be why a peer is not heard: it may list only another of this relay's keys.
+// The newer roster may be why a peer is not heard: it may list only another of this relay's keys,
+// or have moved the peer.
 void RosterWatch::ask(Peer& peer) {
-  if (peer.heard()) return fetch_.ask(peer.id, peer.channel());
+  asked_at_[peer.id] = std::exchange(ahead_at_[peer.id], std::nullopt);
+  const auto ask_with = [&](const wire::Session& session, const std::optional<wire::Path>& way) {
+    send_by(peer, way, [&](wire::Channel& channel) {
+      channel.session = session;
+      fetch_.ask(peer.id, channel);
+    });
+  };
+  if (peer.heard() || asked_at_[peer.id]) ask_with(peer.channel().session, asked_at_[peer.id]);
+  if (peer.heard()) return;
   for (const wire::SecretKey& key : context_.identity.keys) {
-    wire::Channel channel = peer.channel();
-    channel.session = session_to(*context_.roster().find(peer.id), key);
-    fetch_.ask(peer.id, channel);
-    peer.channel().counter = channel.counter;
+    ask_with(session_to(*context_.roster().find(peer.id), key), std::nullopt);
   }
 }
 

@@ -1,5 +1,8 @@
 // Asks the peers for a newer signed roster, and gives it to the host. Gives a peer that asks the
 // newer editions, also at an address that only an older one lists: they may be what moves it.
+//
+// A peer whose own question shows that it has a newer edition is asked wherever that came from,
+// since the edition may have moved it. That is one question a second, for one of the same size.
 #pragma once
 
 #include "slowpath/mesh/mesh.h"
@@ -26,6 +29,8 @@ class RosterWatch {
   Mesh& mesh_;
   transfer::RosterFetch fetch_{context_.identity.roster, true};
   std::map<wire::RelayId, std::vector<wire::Endpoint>> signed_addresses_;
+  std::map<wire::RelayId, std::optional<wire::Path>> ahead_at_;  // since the last round
+  std::map<wire::RelayId, std::optional<wire::Path>> asked_at_;  // in that round
   Instant ask_at_ = kLongAgo;
   Instant retry_at_ = kNever;
 };
