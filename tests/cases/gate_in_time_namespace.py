@@ -13,7 +13,6 @@ from kit.harness import (
     ROSTER,
     blocks,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -26,7 +25,6 @@ from kit.harness import (
     verdict,
 )
 
-known_bug("relay-8")
 
 offset = "0" if CONTROL else "60"
 init()

@@ -13,12 +13,11 @@ import select
 import time
 
 from kit import chain
-from kit.harness import CONTROL, known_bug, until, verdict
+from kit.harness import CONTROL, until, verdict
 from kit.meters import Follower, coinbase_block, submit_all
 from kit.sessions import metric, start_network
 from kit.wire import Address, endpoint, relay_address, roster_with, thread, u64, udp
 
-known_bug("relay-3")
 
 CARRIED, DELAY, copying = 0x70, 0.01, False
 

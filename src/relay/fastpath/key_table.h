@@ -21,6 +21,13 @@ struct KeyTable {
   struct Master {
     wire::Secret secret;
     uint64_t epoch;  // 0: unused
+
+    // The port is left out, since a restart or a NAT changes it. The length keeps it apart from
+    // secrets.
+    constexpr uint64_t voucher_for(const wire::Endpoint& host, uint64_t id) const {
+      wire::SipHash hash(secret);
+      return hash.add(address_word(host, 0)).add(address_word(host, 1)).add(id).finish(24) | 1;
+    }
   };
   struct Member {
     uint64_t id;  // 0: unused
@@ -52,6 +59,13 @@ struct KeyTable {
       if (epoch != 0 && candidate.epoch == epoch) return &candidate;
     }
     return nullptr;
+  }
+
+  constexpr bool vouches(uint64_t voucher, const wire::Endpoint& host, uint64_t id) const {
+    bool found = false;
+    for (const Master& each : masters)
+      found |= each.epoch != 0 && each.voucher_for(host, id) == voucher;
+    return found;
   }
 };
 

@@ -11,13 +11,6 @@ using wire::SecretKey;
 
 uint64_t tick_of(Instant now) { return wire::tick_at(now.time_since_epoch().count()); }
 
-// The port is left out, since a restart or a NAT changes it. The length keeps it apart from
-// secrets.
-uint64_t make_voucher(const KeyTable::Master& master, const wire::Endpoint& host, uint64_t id) {
-  wire::SipHash hash(master.secret);
-  return hash.add(address_word(host, 0)).add(address_word(host, 1)).add(id).finish(24) | 1;
-}
-
 // The distinct keys, with the one that signs first.
 std::vector<SecretKey> order_keys(const wire::Roster& roster, wire::RelayId id,
                                   std::span<const SecretKey> keys) {
@@ -129,17 +122,14 @@ std::optional<Sender> Keyring::open_delivered(const wire::Sealed& sealed,
   std::optional<Sender> sender = open(sealed, delivery.path.remote, now);
   if (!sender || !delivery.voucher) return sender;
   sender->vouched = keys_.read([&](const Keys& keys) {
-    return std::ranges::any_of(keys.table.masters, [&](const KeyTable::Master& master) {
-      return master.epoch != 0 &&
-             make_voucher(master, delivery.path.remote, sealed.envelope.id) == delivery.voucher;
-    });
+    return keys.table.vouches(*delivery.voucher, delivery.path.remote, sealed.envelope.id);
   });
   sender->proven &= sender->vouched;
   return sender;
 }
 
 uint64_t Keyring::voucher_for(const wire::Endpoint& host, uint64_t id) const {
-  return make_voucher(keys_.read([](const Keys& keys) { return keys.table.masters[0]; }), host, id);
+  return keys_.read([](const Keys& keys) { return keys.table.masters[0]; }).voucher_for(host, id);
 }
 
 wire::Pass Keyring::pass_for(const wire::Endpoint& from, uint64_t id, Instant now) const {

@@ -22,6 +22,7 @@ __u64 packet_mac_body(void* buffer, __u64 k0, __u64 k1, __u32 start);
 __u64 frame_mac_body(void* buffer, __u64 k0, __u64 k1, __u32 start, __u32 size);
 int over_share_body(void* payer, void* tariff, __u64 now);
 int find_sender_body(void* envelope, void* secret);
+int is_vouched_body(void* payer, __u64 voucher);
 int steer_body(void* buffer);
 int guard_clients_body(void* buffer);
 int guard_mesh_body(void* buffer);
@@ -41,6 +42,9 @@ GLOBAL int over_share(struct four_words* payer, struct three_words* tariff, __u6
 }
 GLOBAL int find_sender(struct three_words* envelope, struct two_words* secret) {
   return envelope && secret ? find_sender_body(envelope, secret) : -1;
+}
+GLOBAL int is_vouched(struct four_words* payer, __u64 voucher) {
+  return payer ? is_vouched_body(payer, voucher) : 0;
 }
 
 PROGRAM int steer_in_full(struct __sk_buff* buffer) { return steer_body(buffer); }

@@ -6,8 +6,12 @@
 // that has not been seen is charged, so nobody can spend another's share. `guard_mesh` lets in
 // genuine datagrams of the roster's relays.
 //
-// What neighbours have carried is judged as if it had come from the address that it names, which
-// anyone could forge anyway. So it is charged to whoever sealed it, and never to a carrier.
+// What neighbours have carried is judged as if it had come from the address that it names, if it
+// has the voucher for that. So it is charged to whoever sealed it, and never to a carrier.
+//
+// A copy that arrives first must not make the original look repeated unless it does all that the
+// original would. So one that would be answered by another path is let in, uncharged, on the budget
+// of those who are over their share.
 //
 // `guard_interface` runs the same checks in a network card's driver (XDP), and changes nothing. It
 // only drops sooner what the other two would drop, so a datagram that it cannot parse loses
@@ -18,6 +22,16 @@
 [[gnu::used]] tessera::gate::State state;
 
 namespace tessera::gate {
+
+// entries.bpf.c defines these round their bodies below, and has the reason.
+extern "C" {
+int over_share(const fastpath::Payer* payer, const fastpath::Tariff* tariff, uint64_t now);
+int find_sender(const wire::Envelope* envelope, wire::Secret* secret);
+int is_vouched(const fastpath::Payer* payer, uint64_t voucher);
+}
+static_assert(sizeof(fastpath::Payer) == 32 && sizeof(fastpath::Tariff) == 24 &&
+              sizeof(wire::Envelope) == 24);
+
 namespace {
 
 using fastpath::SenderKind;
@@ -44,7 +58,12 @@ struct Claim {
 // Each kind of datagram has accounts of its own.
 enum Account : uint8_t { kJoins, kUnproven, kPolls, kRequests, kSlow, kBlind };
 
-uint64_t now_ns() { return call<uint64_t, BPF_FUNC_ktime_get_ns>(); }
+uint64_t now_ns() { return call<uint64_t, BPF_FUNC_ktime_get_ns>() + state.clock_offset_ns; }
+
+bool is_ipv4(const wire::Endpoint& endpoint) {
+  return (wire::address_word(endpoint, 0) |
+          ((wire::address_word(endpoint, 1) & UINT32_MAX) ^ 0xffff0000)) == 0;
+}
 
 template <class Datagram>
 Verdict read_envelope(const Datagram& packet, wire::Envelope& envelope) {
@@ -85,8 +104,16 @@ Verdict read_claim(Datagram& packet, uint64_t now, Claim& claim) {
   const wire::Envelope& envelope = claim.envelope;
   if (read_envelope(packet, claim.envelope) != Verdict::accepted) return Verdict::malformed;
   const bool carried = static_cast<Type>(envelope.type) == Type::carried;
+  uint64_t voucher = 0;
+  claim.payer.from = packet.source();
   if (carried) {
-    packet.read(offsetof(wire::CarriedHead, from), claim.payer.from);
+    wire::CarriedHead head{};
+    packet.read(0, head);
+    if (head.unused != 0 || head.way.carriers == 0 ||
+        is_ipv4(head.from) != is_ipv4(claim.payer.from))
+      return Verdict::misdirected;
+    claim.payer.from = head.from;
+    voucher = head.voucher;
     packet.skip(sizeof(wire::CarriedHead));
     if (read_envelope(packet, claim.envelope) != Verdict::accepted) return Verdict::malformed;
   }
@@ -97,10 +124,12 @@ Verdict read_claim(Datagram& packet, uint64_t now, Claim& claim) {
   const bool join = type == Type::join && !carried;
   if (!slow && !join && type != Type::poll && type != Type::request) return Verdict::misdirected;
 
-  if (!carried) claim.payer.from = packet.source();
   claim.payer.id = join ? envelope.pass : envelope.id;
-  claim.payer.proven = wire::pass_is_valid(envelope.pass, state.pass_key, claim.payer.from,
-                                           join ? 0 : envelope.id, wire::tick_at(now));
+  const bool vouched = !carried || is_vouched(&claim.payer, voucher) != 0;
+  if (!vouched && !slow) return Verdict::unproven;
+  claim.payer.proven =
+      vouched && wire::pass_is_valid(envelope.pass, state.pass_key, claim.payer.from,
+                                     join ? 0 : envelope.id, wire::tick_at(now));
   const bool pool = !join && envelope.epoch == 0;
   const bool senior = pool || (!join && envelope.admitted < state.senior_before);
   Account account = kUnproven;
@@ -117,13 +146,7 @@ Verdict read_claim(Datagram& packet, uint64_t now, Claim& claim) {
 
 }  // namespace
 
-// entries.bpf.c defines these round the bodies below, and has the reason.
 extern "C" {
-
-int over_share(const fastpath::Payer* payer, const fastpath::Tariff* tariff, uint64_t now);
-int find_sender(const wire::Envelope* envelope, wire::Secret* secret);
-static_assert(sizeof(fastpath::Payer) == 32 && sizeof(fastpath::Tariff) == 24 &&
-              sizeof(wire::Envelope) == 24);
 
 [[gnu::always_inline]] uint64_t packet_mac_body(__sk_buff* buffer, uint64_t k0, uint64_t k1,
                                                 uint32_t start) {
@@ -157,6 +180,10 @@ static_assert(sizeof(fastpath::Payer) == 32 && sizeof(fastpath::Tariff) == 24 &&
   return static_cast<int>(SenderKind::node);
 }
 
+[[gnu::always_inline]] int is_vouched_body(const fastpath::Payer* payer, uint64_t voucher) {
+  return state.keys[state.current_keys & 1].vouches(voucher, payer->from, payer->id) ? 1 : 0;
+}
+
 }  // extern "C"
 
 namespace {
@@ -178,17 +205,32 @@ Verdict authenticate(const Datagram& packet, const wire::Envelope& envelope, boo
 // for two that push each other out.
 class Sighting {
  public:
-  // A copy sent from another address is unproven, and must not make the original look repeated.
-  Sighting(uint64_t mac, bool proven)
-      : hash_(wire::SipHash(state.pass_key).add(mac).finish(9, proven)) {}
+  // `kind` keeps the sightings of one datagram apart. `path` is that of its answer.
+  Sighting(uint64_t mac, uint64_t kind, uint32_t path = 0)
+      : hash_(wire::SipHash(state.pass_key).add(mac).add(kind).finish(16)), path_(path) {}
 
-  bool is_repeat() const { return slot() == hash_ >> 32; }
-  void record() const { slot() = hash_ >> 32; }
+  bool is_repeat() const { return slot() == entry(); }
+  bool came_by_any_path() const { return slot() >> 32 == hash_ >> 32; }
+  void record() const { slot() = entry(); }
 
  private:
-  uint32_t& slot() const { return state.seen[hash_ & (State::kSeenSlots - 1)]; }
+  uint64_t entry() const { return hash_ >> 32 << 32 | path_; }
+  uint64_t& slot() const { return state.seen[hash_ & (State::kSeenSlots - 1)]; }
   uint64_t hash_;
+  uint32_t path_;
 };
+
+// By which a datagram would be answered. What comes blind gets no answer, so any copy will do.
+template <class Datagram>
+uint32_t path_of(const Datagram& packet, const Claim& claim) {
+  if (!claim.payer.proven && static_cast<Type>(claim.envelope.type) != Type::poll) return 0;
+  const wire::Endpoint& from = claim.payer.from;
+  const wire::Endpoint to = packet.destination();
+  wire::SipHash hash(state.pass_key);
+  hash.add(wire::address_word(from, 0)).add(wire::address_word(from, 1));
+  hash.add(wire::address_word(to, 0)).add(wire::address_word(to, 1));
+  return static_cast<uint32_t>(hash.finish(36, uint64_t{from.port} << 16 | to.port));
+}
 
 Queue charge(const Claim& claim, uint64_t now) {
   const State::Overdrawn& slot = state.overdrawn_slot(claim.payer.id);
@@ -249,9 +291,13 @@ Verdict judge_client(Datagram packet) {
   uint64_t mac = 0;
   const Verdict genuine = authenticate(packet, claim.envelope, false, mac);
   if (genuine != Verdict::accepted) return genuine;
-  const Sighting sighting(mac, claim.payer.proven);
+  const uint32_t path = path_of(packet, claim);
+  Sighting sighting(mac, claim.payer.proven, path);
   if (sighting.is_repeat()) return Verdict::repeated;
-  const Verdict verdict = budgeted(charge(claim, now));
+  const bool copied = sighting.came_by_any_path();
+  if (copied) sighting = Sighting(mac, uint64_t{path} << 2 | 2);
+  if (copied && sighting.is_repeat()) return Verdict::repeated;
+  const Verdict verdict = budgeted(copied ? Queue::over_share : charge(claim, now));
   // Only what is let in is recorded, or a flood with a real ticket could flush the table.
   if (Datagram::kLastCheck && verdict == Verdict::accepted) sighting.record();
   return verdict;

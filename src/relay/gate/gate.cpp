@@ -8,6 +8,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include <fstream>
 #include <system_error>
 
 #include "net/udp.h"
@@ -43,6 +44,17 @@ void list_address(int socket, State::Addresses& list) {
   *free = {{address_word(bound, 0), address_word(bound, 1)}, {high_mask, low_mask}, bound.port};
 }
 
+// In a time namespace, the monotonic clock of the processes that make the passes is ahead of the
+// kernel's by this much. A kernel that has no such namespaces has no such file.
+Duration clock_offset() {
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::string clock;
+  for (int64_t seconds = 0, nanoseconds = 0; offsets >> clock >> seconds >> nanoseconds;) {
+    if (clock == "monotonic") return seconds * 1s + nanoseconds * 1ns;
+  }
+  return 0s;
+}
+
 }  // namespace
 
 Gate::Gate(bool for_interfaces) : object_(open_object(), bpf_object__close) {
@@ -60,6 +72,7 @@ Gate::Gate(bool for_interfaces) : object_(open_object(), bpf_object__close) {
       mmap(nullptr, sizeof(State), PROT_READ | PROT_WRITE, MAP_SHARED, bpf_map__fd(memory), 0);
   if (start == MAP_FAILED) throw_errno("mapping the gate's memory");
   state_ = static_cast<State*>(start);
+  state_->clock_offset_ns = clock_offset() / 1ns;
 }
 
 Gate::~Gate() { munmap(state_, sizeof(State)); }

@@ -46,29 +46,32 @@ class Packet {
     return call<long, BPF_FUNC_skb_load_bytes>(buffer_, start_ + at, &out, sizeof out) == 0;
   }
 
-  wire::Endpoint source() const {
-    wire::Endpoint from{};
+  wire::Endpoint source() const { return end(0); }
+  wire::Endpoint destination() const { return end(1); }
+
+ private:
+  wire::Endpoint end(uint32_t which) const {
+    wire::Endpoint end{};
     uint8_t version_and_words = 0;
     read_ip(0, &version_and_words, 1);
     uint32_t ip_header_bytes = kIpv6HeaderBytes;
     if (version_and_words >> 4 == 4) {
-      from.address[10] = from.address[11] = 0xff;
-      read_ip(kIpv4AddressAt, from.address + 12, 4);
+      end.address[10] = end.address[11] = 0xff;
+      read_ip(kIpv4AddressAt + 4 * which, end.address + 12, 4);
       ip_header_bytes = (version_and_words & 15) * 4;
     } else {
-      read_ip(kIpv6AddressAt, from.address, 16);
+      read_ip(kIpv6AddressAt + 16 * which, end.address, 16);
     }
     // Behind IPv6 extension headers steering misreads the port, which only costs priority.
     if (start_ == 0) {
-      read_ip(ip_header_bytes, &from.port, 2);
+      read_ip(ip_header_bytes + 2 * which, &end.port, 2);
     } else {
-      Packet(buffer_, 0).read(0, from.port);
+      Packet(buffer_, 0).read(2 * which, end.port);
     }
-    from.port = __builtin_bswap16(from.port);
-    return from;
+    end.port = __builtin_bswap16(end.port);
+    return end;
   }
 
- private:
   void read_ip(uint32_t at, void* out, uint32_t bytes) const {
     call<long, BPF_FUNC_skb_load_bytes_relative>(buffer_, at, out, bytes, BPF_HDR_START_NET);
   }

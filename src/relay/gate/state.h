@@ -14,7 +14,7 @@ struct State {
   static constexpr uint32_t kCpus = 512;
   // 262,144 accounts, in 4 MB.
   static constexpr uint32_t kShareLines = 1 << 16;
-  // 8 MB. At 150,000 datagrams a second, one is remembered for 14 s on average, which is longer
+  // 16 MB. At 150,000 datagrams a second, one is remembered for 14 s on average, which is longer
   // than its pass lasts.
   static constexpr uint32_t kSeenSlots = 1 << 21;
 
@@ -28,6 +28,7 @@ struct State {
 
   // The supervisor writes these. It fills the spare key table, and then switches.
   wire::Secret pass_key;
+  int64_t clock_offset_ns;  // of the relay's monotonic clock from the kernel's
   Addresses clients;
   Addresses mesh;
   uint32_t senior_before;
@@ -48,7 +49,7 @@ struct State {
     uint64_t of[fastpath::kVerdicts];
   } counts[kCpus];
   fastpath::ShareLine shares[kShareLines];
-  uint32_t seen[kSeenSlots];
+  uint64_t seen[kSeenSlots];
 };
 
 }  // namespace tessera::gate

@@ -200,6 +200,14 @@ TEST_P(GateTest, AgreesWithXdpAndUserSpaceOnATableOfDatagrams) {
       {carried(without_pass(afar).seal(wire::Poll{1})), into(Queue::unproven)},
       {carried(senior.seal(wire::Request{.token = 1})), {Verdict::unproven}},
       {carried(without_secret(afar).seal(poll)), {Verdict::forged}},
+      {carried_from(afar.address, afar.seal(poll), 1), {Verdict::unproven}},
+      {carried_from(afar.address, afar.seal(request), 1), {Verdict::unproven}},
+      {carried_from(afar.address, afar.seal(subscribe), 1), {Verdict::unproven}},
+      {carried_from(afar.address, afar.seal(Upload{}), 1), into(Queue::slow_crowd)},
+      {with_byte(carried(afar.seal(poll)), offsetof(wire::Way, carriers), 0),
+       {Verdict::misdirected}},
+      {with_byte(carried(afar.seal(poll)), offsetof(wire::CarriedHead, unused), 1),
+       {Verdict::misdirected}},
       {carried(hello), {Verdict::misdirected}},
       {carried(join), {Verdict::misdirected}},
       {without_pass(senior).seal(Upload{}), into(Queue::slow_crowd)},
@@ -294,6 +302,38 @@ TEST_P(GateTest, AFloodInAClientsNameCostsItNothing) {
               Verdict::forged);
   }
   EXPECT_EQ(offer(senior.seal(wire::Poll{})), into(Queue::polls));
+}
+
+TEST_P(GateTest, NoCopyThatComesFirstShutsOutTheOriginal) {
+  const auto copy_from_elsewhere = [&](ByteView copy) {
+    Descriptor own = std::exchange(door.sender, net::bind_udp(*wire::parse_endpoint(GetParam())));
+    const Outcome outcome = offer(copy);
+    door.sender = std::move(own);
+    return outcome;
+  };
+  const Bytes poll = senior.seal(wire::Poll{});
+  EXPECT_EQ(copy_from_elsewhere(carried_from(here, poll, 1)).verdict, Verdict::unproven);
+  EXPECT_EQ(offer(poll), into(Queue::polls));
+
+  // Its pass has run out, so only the answer to this can bring it another.
+  const Bytes unproven = without_pass(senior).seal(wire::Poll{});
+  EXPECT_EQ(copy_from_elsewhere(unproven), into(Queue::unproven));
+  EXPECT_EQ(offer(unproven), into(Queue::unproven));
+  EXPECT_EQ(offer(unproven).verdict, Verdict::repeated);
+  // Far more copies than the client's share.
+  for (int i = 0; i < 200; ++i) copy_from_elsewhere(unproven);
+  EXPECT_EQ(offer(without_pass(senior).seal(wire::Poll{1})), into(Queue::unproven));
+}
+
+TEST_P(GateTest, ACarriedCopyOverTheOtherFamilyIsDropped) {
+  Caller afar = senior;
+  afar.address = *wire::parse_endpoint(is_ipv4(here) ? "[::1]:7" : "127.0.0.1:7");
+  const uint64_t id = afar.session.credential.id;
+  afar.pass = keyring->pass_for(afar.address, id, now);
+  const Bytes copy =
+      carried_from(afar.address, afar.seal(wire::Poll{}), keyring->voucher_for(afar.address, id));
+  EXPECT_EQ(offer(copy).verdict, Verdict::misdirected);
+  EXPECT_EQ(in_user_space(copy), Verdict::misdirected);
 }
 
 TEST_P(GateTest, WhatIsOverAShareGoesToALowerQueueAndHarmsNoNeighbour) {
