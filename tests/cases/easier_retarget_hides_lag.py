@@ -14,7 +14,6 @@ from kit.harness import (
     CONTROL,
     DIR,
     ROSTER,
-    known_bug,
     ready,
     relay,
     run,
@@ -26,7 +25,6 @@ from kit.harness import (
 )
 from kit.preset_chain import KNOWN, PLANNED, ROOT, give, grow, init_preset, mine, relay_status, tip
 
-known_bug("relay-6")
 
 chain = grow(ROOT, 4030)
 chain.append(mine(chain[-1], at=chain[-1].period_start + PLANNED * (3 if CONTROL else 4)))

@@ -14,10 +14,9 @@ import os
 import time
 
 from kit import chain
-from kit.harness import CONTROL, init, known_bug, ready, relay, run, settings, until, verdict
+from kit.harness import CONTROL, init, ready, relay, run, settings, until, verdict
 from kit.meters import coinbase_block, like_tessera, submit_all
 
-known_bug("relay-1")
 
 RACES = int(os.environ.get("RACES", 120))
 PADDING = chain.u64(0) + chain.sized(b"\x6a" + bytes(1_500_000))

@@ -17,7 +17,6 @@ from kit.harness import (
     DIR,
     ROSTER,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -31,7 +30,6 @@ from kit.harness import (
 from kit.meters import coinbase_block, like_tessera, submit_all
 from kit.stores import height, status, stop
 
-known_bug("relay-9")
 
 PLAIN, COINS = (chain.u64(1) + chain.sized(b"\x51\x20" + bytes(32))) * 34_800, chain.outputs(
     [1]

@@ -10,8 +10,9 @@ bool has_claimed_work(const Header& header, const Hash& hash, const ChainParams&
 }
 
 bool comparable_work(const Header& header, const Header& recent) {
-  const Work work = work_of(header.bits);
-  return work + work + work + work >= work_of(recent.bits);
+  // By targets, rounded as a retargeting rounds them. Amounts of work are rounded otherwise.
+  const std::optional<Work> target = target_of(header.bits);
+  return target && target <= target_of(scale_target(recent.bits, 4, 1, header.bits));
 }
 
 }  // namespace tessera::ledger

@@ -64,7 +64,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   }
   bool wants(const Entry& entry) const override {
     return (!inventory_.validated(entry) || inventory_.damaged(entry)) &&
-           quarantine_.verdict_on(entry.hash) == nullptr;
+           inventory_.can_build_on(*entry.parent) && quarantine_.verdict_on(entry.hash) == nullptr;
   }
   bool has_room_for(const Entry& entry) const override { return quarantine_.has_room_for(entry); }
   bool has_arrived(const Entry& entry) const override {

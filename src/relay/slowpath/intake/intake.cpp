@@ -69,6 +69,10 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
         fmt::format("it forks over {} blocks below the tip, and its branch shows less work",
                     wire::kForkWindow)};
   }
+  if (const Entry* parent = inventory_.tree().find(info.header.parent);
+      parent != nullptr && !inventory_.can_build_on(*parent)) {
+    return Answer{State::deferred, "it forks below the oldest block that this relay keeps"};
+  }
   const HeaderVerdict verdict = inventory_.tree().check(info.header, context_.wall);
   if (verdict == HeaderVerdict::too_early || verdict == HeaderVerdict::parent_unknown) {
     if (ledger::comparable_work(info.header, inventory_.tip().header)) return std::nullopt;

@@ -25,6 +25,11 @@ Inventory::Inventory(const store::Chain& chain, const store::Headers& headers)
     if (i + 1 == entries.size() || entries[i + 1]->parent != entries[i]) add_leaf(*entries[i]);
   }
   summarise();
+  find_base();
+}
+
+void Inventory::find_base() {
+  if (const Entry* base = tree_.find(chain_.base().header.hash())) base_ = base;
 }
 
 Bytes Inventory::note_for(const wire::BlockInfo& info) {
@@ -94,10 +99,12 @@ void Inventory::add(const Entry& entry) {
     add_leaf(entry);
   }
   summarise();
+  find_base();
 }
 
 std::vector<const Entry*> Inventory::find_damage() {
   std::vector<const Entry*> entries;
+  find_base();
   damaged_.clear();
   for (const ledger::Hash& hash : chain_.damaged()) {
     const Entry* entry = tree_.find(hash);

@@ -36,6 +36,12 @@ class Inventory {
   // From this height up, every block of the tip's chain is held or only damaged.
   ledger::Height lowest_block() const { return chain_.base().height + 1; }
 
+  // False if the block's branch leaves the chain below what the store has kept, so that no child of
+  // it can be validated. It may learn of a pruning only at the next add() or find_damage().
+  bool can_build_on(const ledger::Entry& entry) const {
+    return ledger::HeaderTree::ancestor(&entry, base_->height) == base_;
+  }
+
   void add(const ledger::Entry& entry);
   // Asks the store which blocks it has found damaged. They must be fetched again.
   std::vector<const ledger::Entry*> find_damage();
@@ -52,6 +58,7 @@ class Inventory {
   void add_leaf(const ledger::Entry& entry);
   void forget_leaf(const ledger::Entry& entry);
   void summarise();
+  void find_base();
 
   const store::Chain& chain_;
   ledger::HeaderTree tree_;
@@ -62,6 +69,7 @@ class Inventory {
   std::map<size_t, const ledger::Entry*> leaves_;
   std::set<std::pair<ledger::Height, size_t>> leaves_by_height_;
   const ledger::Entry* tip_;
+  const ledger::Entry* base_ = tree_.root();
   wire::Holdings holdings_;
 };
 

@@ -7,6 +7,7 @@ namespace {
 
 using ledger::Entry;
 using ledger::Hash;
+using ledger::HeaderTree;
 using ledger::HeaderVerdict;
 
 // A third of them is over a second of catching up at 1,600 blocks a second, which outlasts the
@@ -92,12 +93,19 @@ bool Quarantine::holds_better_tip() const {
 }
 
 void Quarantine::make_room() {
+  const Entry& tip = inventory_.tip();
+  const Entry* window =
+      HeaderTree::ancestor(&tip, tip.height - std::min(tip.height, wire::kForkWindow));
+  const auto descends = [](const Item& item, const Entry* from) {
+    return from != nullptr && HeaderTree::ancestor(item.entry, from->height) == from;
+  };
   // Of blocks that can be validated the newest goes, as the others are its ancestors or ahead.
-  const auto worth = [](const auto& entry) {
+  const auto worth = [&](const auto& entry) {
     const Item& item = entry.second;
     const Duration since = item.since.time_since_epoch();
-    return std::tuple(item.validating, item.rooted, item.from.kind != fastpath::SenderKind::node,
-                      item.rooted ? -since : since);
+    return std::tuple(item.validating, item.rooted && descends(item, &tip),
+                      item.rooted && descends(item, window), item.rooted,
+                      item.from.kind != fastpath::SenderKind::node, item.rooted ? -since : since);
   };
   while (items_.size() > kMostItems || bytes_ > kMostBytes) {
     const auto least = std::ranges::min_element(items_, {}, worth);
@@ -120,8 +128,12 @@ void Quarantine::add(Arrival arrival, Origin from, Instant now) {
   changed_.push_back(hash);
   review_changed(now);
   // A new copy of a damaged block takes no time, and may spare a side block a long search.
-  if (const Item* first = first_in_line(); first && (extends_tip(*first->entry) || first->repairs))
+  if (const Item* first = first_in_line();
+      first != nullptr && validating() &&
+      (extends_tip(*first->entry) || first->repairs ||
+       first->entry->work > validating_.front()->entry->work)) {
     side_validation_.request_stop();
+  }
   make_room();
 }
 
@@ -183,7 +195,8 @@ void Quarantine::review(Item& item, Instant now) {
   const bool ready = verdict_on(hash) == nullptr && is_ready(item, now);
   const bool outdated = ready && item.inconclusive &&
                         item.entry->height + wire::kForkWindow < inventory_.tip().height;
-  if (verdict_on(hash) != nullptr || outdated || now > item.since + kLongestWait)
+  const bool pruned = item.entry != nullptr && !inventory_.can_build_on(*item.entry->parent);
+  if (verdict_on(hash) != nullptr || outdated || pruned || now > item.since + kLongestWait)
     return erase(item);
   if (ready) {
     item.repairs = inventory_.damaged(*item.entry);
@@ -285,8 +298,9 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
         now + (outcome.inconclusive && entry.work <= inventory_.tip().work ? 5 * kRetry : kRetry);
     retries_.emplace(item.retry_at, entry.hash);
     review_children_of(entry.hash);
-    if (!outcome.inconclusive) held_back_because_ = outcome.reason;
     for (const Entry* damaged : inventory_.find_damage()) owner_.on_lost(damaged->hash);
+    if (!outcome.inconclusive && inventory_.can_build_on(*entry.parent))
+      held_back_because_ = outcome.reason;
     return;
   }
   held_back_because_.clear();

@@ -1,14 +1,15 @@
 // Whole blocks that match their headers and are not yet judged. Peers may fetch them; clients can
 // neither see nor fetch them.
 //
-// One block is validated at a time: a child of the tip first, which interrupts any other, and then
-// the one with most work. Far behind, a child of the tip takes a run of small descendants with it,
-// for one sync. A block whose parent is missing, that is early by the local clock, or that the
-// store cannot take now, waits and is tried again.
+// One block is validated at a time: a child of the tip first, and then the one with most work.
+// Either interrupts a side block. Far behind, a child of the tip takes a run of small descendants
+// with it, for one sync. A block whose parent is missing, that is early by the local clock, or that
+// the store cannot take now, waits and is tried again.
 //
 // A block is looked at when it or its parent changes, and all are five times a second, for the
 // clock and for headers that came by other ways. Memory is bounded: blocks that wait for a parent
-// or the clock give way first, oldest first.
+// or the clock give way first, oldest first; then deep forks, then recent ones, and the tip's
+// descendants last. A block that forks below what the store has kept is dropped.
 #pragma once
 
 #include <boost/circular_buffer.hpp>

@@ -11,6 +11,16 @@ constexpr size_t kMostDebts = 32;
 
 }  // namespace
 
+bool Lag::has_real_work(const ledger::Header& header, const ledger::Entry* parent) const {
+  const ledger::Header& own = inventory_.tip().header;
+  if (ledger::comparable_work(header, own)) return true;
+  if (parent != nullptr) return header.bits == inventory_.tree().next_bits(parent);
+  // Once a whole period has passed, the target may have been eased more than once.
+  const ledger::ChainParams& chain = context_.roster().chain;
+  const int64_t period_s = int64_t{chain.retarget_interval} * chain.block_interval_s;
+  return period_s > 0 && context_.wall > WallTime(std::chrono::seconds(own.time + period_s));
+}
+
 std::optional<Lag::Tip> Lag::proven_tip(const Peer& peer) const {
   const ledger::Header& header = peer.holdings.tip.header;
   const ledger::Hash hash = header.hash();
@@ -18,11 +28,10 @@ std::optional<Lag::Tip> Lag::proven_tip(const Peer& peer) const {
     return Tip{entry->work, entry->height, header, peer.id};
   }
   const ledger::ChainParams& chain = context_.roster().chain;
-  const ledger::Header& own = inventory_.tip().header;
-  if (!ledger::has_claimed_work(header, hash, chain) || !ledger::comparable_work(header, own)) {
+  const ledger::Entry* parent = inventory_.tree().find(header.parent);
+  if (!ledger::has_claimed_work(header, hash, chain) || !has_real_work(header, parent))
     return std::nullopt;
-  }
-  if (const ledger::Entry* parent = inventory_.tree().find(header.parent)) {
+  if (parent != nullptr) {
     return Tip{parent->work + ledger::work_of(header.bits), parent->height + 1, header, peer.id};
   }
   // The headers between may be just what does not get through. An old header proves nothing new.
@@ -77,6 +86,10 @@ std::string Lag::cause() const {
   }
   if (inventory_.tree().check(target_.header, context_.wall) == ledger::HeaderVerdict::too_early) {
     return "their blocks are too early by this server's clock";
+  }
+  if (const ledger::Entry* entry = inventory_.tree().find(hash);
+      entry != nullptr && !inventory_.can_build_on(*entry)) {
+    return "their chain forks below the oldest block that it keeps";
   }
   if (quarantine_.validating()) return "it is still validating or storing their blocks";
   const Quarantine::Item* item = quarantine_.find(hash);

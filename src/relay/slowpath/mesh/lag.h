@@ -48,6 +48,7 @@ class Lag {
     ledger::Work work;
     Instant due;
   };
+  bool has_real_work(const ledger::Header& header, const ledger::Entry* parent) const;
   std::optional<Tip> proven_tip(const Peer& peer) const;
   std::optional<Tip> find_target(const ledger::Work& own) const;
   std::string cause() const;
