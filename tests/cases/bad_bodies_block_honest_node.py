@@ -10,12 +10,11 @@ import os
 import time
 
 from kit import chain
-from kit.harness import CONTROL, known_bug, until, verdict
+from kit.harness import CONTROL, until, verdict
 from kit.meters import Follower, submit_all
 from kit.sessions import Port, metric, start_network, stray_header, time_to_get_out
 from kit.wire import Node, block_info
 
-known_bug("relay-2")
 
 start_network()
 made = chain.empty_chain(11)

@@ -9,12 +9,11 @@ import select
 import time
 
 from kit import chain
-from kit.harness import CONTROL, known_bug, verdict
+from kit.harness import CONTROL, verdict
 from kit.meters import submit_all
 from kit.sessions import pool_session, start_network, stray_header
 from kit.wire import OFFER, POLL, payload_of, relay_address, u16, u32, u64, udp
 
-known_bug("relay-9")
 
 start_network()
 submit_all(chain.empty_chain(3))

@@ -10,13 +10,12 @@ import socket
 import time
 
 from kit import chain
-from kit.harness import CONTROL, ROSTER, known_bug, output, sha2, start, until, verdict
+from kit.harness import CONTROL, ROSTER, output, sha2, start, until, verdict
 from kit.meters import child, mb, submit_all
 from kit.peer_node import PeerNode, count, items
 from kit.sessions import metric, pool_key, start_network
 from kit.wire import u32, u64
 
-known_bug("relay-5")
 
 SMALL, LARGE = 40_000, 3000
 

@@ -10,12 +10,11 @@ import sys
 import time
 
 from kit import chain
-from kit.harness import CONTROL, known_bug, verdict
+from kit.harness import CONTROL, verdict
 from kit.meters import child, mb, submit_all
 from kit.sessions import Port, pool_session, start_network, stray_header
 from kit.wire import Node, u32
 
-known_bug("relay-2")
 
 POOL = "--pool" in sys.argv
 slow = child(start_network()[0], "tessera-slow")

@@ -6,10 +6,14 @@ Both have an IPv4 and an IPv6 mesh address. The family by which relay 0 is sendi
 packets over 1,150 bytes, as a tunnel with a small MTU does; the other family stays sound. A pool
 reaches only relay 0, and gives it a 100 kB block.
 
+--policed or --shaped holds that family to 100 kB/s instead, and the block has 950 kB.
 --control drops all mesh packets of that family, and not only the large ones.
 """
+# Variant: --policed
+# Variant: --shaped
 import re
 import subprocess
+import sys
 import time
 
 from kit.harness import (
@@ -17,7 +21,6 @@ from kit.harness import (
     ROSTER,
     blocks,
     init,
-    known_bug,
     ready,
     relay,
     run,
@@ -28,7 +31,8 @@ from kit.harness import (
     verdict,
 )
 
-known_bug("relay-4")
+
+POLICED, SHAPED = "--policed" in sys.argv, "--shaped" in sys.argv
 
 init()
 relay(0)
@@ -53,13 +57,21 @@ sh(
 time.sleep(2)
 v4, v6 = map(int, re.findall(r"packets (\d+)", subprocess.getoutput("nft list ruleset")))
 family, least = "ipv4" if v4 > v6 else "ipv6", 0 if CONTROL else 1150
-sh(
-    f"nft 'add rule inet t c meta nfproto {family} udp dport {{ {mesh} }} meta length >"
-    f" {least} drop'"
-)
+if SHAPED:
+    sh("tc qdisc add dev lo root handle 1: htb")
+    sh("tc class add dev lo parent 1: classid 1:1 htb rate 800kbit")
+    sh(
+        f"""nft 'add chain inet t o {{ type filter hook output priority 0; }}
+    add rule inet t o meta nfproto {family} udp dport {{ {mesh} }} meta priority set 1:1'"""
+    )
+else:
+    harm = "limit rate over 100 kbytes/second" if POLICED else f"meta length > {least}"
+    sh(f"nft 'add rule inet t c meta nfproto {family} udp dport {{ {mesh} }} {harm} drop'")
 time.sleep(3)
-block, raw = next(blocks(100_000))
+block, raw = next(blocks(950_000 if POLICED or SHAPED else 100_000))
+began = time.time()
 result = submit(raw)
+took = time.time() - began
 
 
 def status(i):
@@ -68,9 +80,9 @@ def status(i):
 
 shared = until(lambda: block in status(1), 20)
 verdict(
-    result.returncode == 0 and shared,
+    result.returncode == 0 and shared and took < 2,
     (
-        f"with {family} impaired, submit exits"
+        f"with {family} impaired, after {took:.2f} s submit exits"
         f" {result.returncode} {result.stderr.split('raw:')[-1]}; {status(1).splitlines()[0]};"
         f" relay 1 {'has' if shared else 'still lacks'} the block"
     ),

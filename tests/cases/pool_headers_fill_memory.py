@@ -11,12 +11,11 @@ import socket
 import time
 
 from kit import chain
-from kit.harness import CONTROL, GENESIS, known_bug, sha2, until, verdict
+from kit.harness import CONTROL, GENESIS, sha2, until, verdict
 from kit.meters import Follower, child, cpu, mb, submit_all
 from kit.sessions import Port, pool_key, pool_session, start_network, time_to_get_out
 from kit.wire import Node, roster_with, thread, u32
 
-known_bug("relay-5")
 
 OFFERS = 1_000_000
 slow = child(start_network()[0], "tessera-slow")

@@ -81,6 +81,8 @@ enum class Type : uint8_t {
   detour = 0x46,
   usage = 0x48,
   ask_vote = 0x58,
+  path_probe = 0x5b,
+  path_echo = 0x5c,
   tally = 0x5d,
   tally_answer = 0x5e,
   // Sealed; between a client and a serving port only.

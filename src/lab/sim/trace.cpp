@@ -91,6 +91,10 @@ std::string describe_transfer(Type type, ByteView payload) {
       });
     case Type::ask_checkpoint:
       return "ask-checkpoint";
+    case Type::path_probe:
+      return "path-probe";
+    case Type::path_echo:
+      return "path-echo";
     case Type::tally:
       return "tally";
     case Type::tally_answer:

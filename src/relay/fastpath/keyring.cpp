@@ -113,7 +113,8 @@ std::optional<Sender> Keyring::open(const wire::Sealed& sealed, const wire::Endp
     return Sender{{{.id = credential.id}, member->secret}, member->kind, member->number};
   });
   if (!sender || !sealed.authentic(sender->session.secret)) return std::nullopt;
-  sender->proven = accepts(sealed.envelope.pass, from, credential.id, now);
+  sender->pass = sealed.envelope.pass;
+  sender->proven = accepts(sender->pass, from, credential.id, now);
   return sender;
 }
 

@@ -15,6 +15,7 @@ struct Sender {
   wire::Session session;
   Kind kind = Kind::node;
   uint16_t member = 0;  // pool index or relay id
+  wire::Pass pass = 0;
   bool proven = false;  // its pass is valid for the address that it sends from
   bool vouched = true;  // False if it was carried, and names a host that it has never proven.
 };

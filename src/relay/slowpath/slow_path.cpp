@@ -259,7 +259,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   const auto found = mesh_.peers().find(static_cast<wire::RelayId>(sender->member));
   if (found == mesh_.peers().end()) return "forged";
   Peer& peer = found->second;
-  if (!by_detour) mesh_.meter().on_received(peer.id, datagram.size());
+  if (!by_detour) mesh_.meter().on_received(peer.id, datagram);
   if (is_costly_repeat(*sealed)) return "repeated";
   sender->proven = true;  // Replies go to its address in the roster.
 
@@ -279,6 +279,8 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::TallyAnswer& answer) {
             mesh_.meter().on_answer(peer.id, answer, mesh_.peers_heard(), now);
           },
+          [&](const wire::PathProbe& probe) { peer.channel().send(wire::PathEcho{probe.stamp}); },
+          [&](const wire::PathEcho& echo) { mesh_.on_path_echo(peer, echo, now); },
           [&](const wire::Usage& usage) { usage_.on_usage(usage, now); },
           [&](const wire::AskRoster& ask) { roster_watch_.on_ask(peer, *path, ask); },
           [&](const wire::RosterPiece& piece) { roster_watch_.on_piece(peer, piece, now); },
@@ -291,7 +293,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::Description& answer) { tracker_.on_description(peer.id, answer, now); },
           [&](const wire::BlockSlice& slice) { tracker_.on_slice(peer.id, slice, now); },
           [&](const wire::AskReceipt& ask) {
-            receipts_.ask(peer.channel(), SenderKind::peer, ask.block, ask.nonce, now);
+            receipts_.ask(peer.channel(), Party::of(*sender, {}), ask.block, ask.nonce, now);
           },
           [&](const wire::SignedReceipt& message) { receipts_.on_peer_receipt(message.receipt); },
           [&](const wire::TxWant& want) { peer.gossip.on_want(want, now); },

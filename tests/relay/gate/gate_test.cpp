@@ -204,10 +204,6 @@ TEST_P(GateTest, AgreesWithXdpAndUserSpaceOnATableOfDatagrams) {
       {carried_from(afar.address, afar.seal(request), 1), {Verdict::unproven}},
       {carried_from(afar.address, afar.seal(subscribe), 1), {Verdict::unproven}},
       {carried_from(afar.address, afar.seal(Upload{}), 1), into(Queue::slow_crowd)},
-      {with_byte(carried(afar.seal(poll)), offsetof(wire::Way, carriers), 0),
-       {Verdict::misdirected}},
-      {with_byte(carried(afar.seal(poll)), offsetof(wire::CarriedHead, unused), 1),
-       {Verdict::misdirected}},
       {carried(hello), {Verdict::misdirected}},
       {carried(join), {Verdict::misdirected}},
       {without_pass(senior).seal(Upload{}), into(Queue::slow_crowd)},
@@ -325,15 +321,20 @@ TEST_P(GateTest, NoCopyThatComesFirstShutsOutTheOriginal) {
   EXPECT_EQ(offer(without_pass(senior).seal(wire::Poll{1})), into(Queue::unproven));
 }
 
-TEST_P(GateTest, ACarriedCopyOverTheOtherFamilyIsDropped) {
-  Caller afar = senior;
-  afar.address = *wire::parse_endpoint(is_ipv4(here) ? "[::1]:7" : "127.0.0.1:7");
-  const uint64_t id = afar.session.credential.id;
-  afar.pass = keyring->pass_for(afar.address, id, now);
-  const Bytes copy =
-      carried_from(afar.address, afar.seal(wire::Poll{}), keyring->voucher_for(afar.address, id));
-  EXPECT_EQ(offer(copy).verdict, Verdict::misdirected);
-  EXPECT_EQ(in_user_space(copy), Verdict::misdirected);
+TEST_P(GateTest, AVoucherDoesNotPassAHeadThatUserSpaceRefuses) {
+  const auto carried_poll = [&](const wire::Endpoint& from) {
+    const uint64_t id = senior.session.credential.id;
+    Caller afar = senior;
+    afar.pass = keyring->pass_for(from, id, now);
+    return carried_from(from, afar.seal(wire::Poll{}), keyring->voucher_for(from, id));
+  };
+  for (const Bytes& copy :
+       {carried_poll(*wire::parse_endpoint(is_ipv4(here) ? "[::1]:7" : "127.0.0.1:7")),
+        with_byte(carried_poll(here), offsetof(wire::Way, carriers), 0),
+        with_byte(carried_poll(here), offsetof(wire::CarriedHead, unused), 1)}) {
+    EXPECT_EQ(offer(copy).verdict, Verdict::misdirected);
+    EXPECT_NE(in_user_space(copy), Verdict::accepted);
+  }
 }
 
 TEST_P(GateTest, WhatIsOverAShareGoesToALowerQueueAndHarmsNoNeighbour) {

@@ -22,7 +22,7 @@ class Choice : public testing::Test {
       transaction = ledger::parse_transaction(
           ledger::encode({.inputs = {{.spends = {{}, made++}}}, .outputs = {{0, script}}}));
       mempool.add(transaction);
-      candidates.add(transaction, now);
+      candidates.add(*transaction, now);
       candidates.on_checked(*transaction, rate * std::ssize(transaction->bytes()));
       if (seconded) second(transaction);
     }
@@ -44,6 +44,17 @@ class Choice : public testing::Test {
   Instant now{};
   uint32_t made = 0;
 };
+
+TEST_F(Choice, KeepsNothingThatHasLeftTheMempool) {
+  const Transactions kept = arrive(0.2, 1);
+  const std::weak_ptr evicted = arrive(0.01, 5).front();
+  const ledger::Hash wtxid = evicted.lock()->wtxid();
+  mempool.remove(wtxid);
+  EXPECT_TRUE(evicted.expired());
+  EXPECT_THAT(candidates.choose(),
+              testing::AllOf(testing::IsSupersetOf(kept), testing::Each(testing::NotNull())));
+  EXPECT_FALSE(candidates.contains(wtxid));
+}
 
 TEST_F(Choice, TakesTheBestPayingAndTheRestWhenABlockMakesRoom) {
   const Transactions cheap = arrive(0.5, 1);
@@ -106,7 +117,7 @@ TEST_F(Choice, GoesByWeightWhereTheChainDoes) {
     Candidates choice(mempool, by_weight);
     for (ledger::Amount fee = 20'000; const ledger::TxPtr& transaction : both) {
       mempool.add(transaction);
-      choice.add(transaction, now);
+      choice.add(*transaction, now);
       choice.on_checked(*transaction, std::exchange(fee, fee / 2));
       choice.on_seconded(transfer::brief_id(transaction->wtxid()));
     }
@@ -118,7 +129,7 @@ TEST_F(Choice, TakesNothingUncheckedOrNeverAdded) {
   const Transactions first = arrive(0.01, 1);
   mine(first);
   EXPECT_EQ(candidates.on_checked(*first.front(), 1), 0U);
-  candidates.add(first.front(), now);
+  candidates.add(*first.front(), now);
   EXPECT_EQ(second(first.front()), 0U);
   EXPECT_THAT(candidates.choose(), IsEmpty());
 }

@@ -32,8 +32,11 @@ class DeepForksTest : public testing::Test {
     while (branch.size() < length) branch.push_back(child_of(branch.back()));
     return branch;
   }
-  bool defers(const Header& header, bool member = false) {
-    return forks.defers(header, header.hash(), member, WallTime::max());
+  bool defers(const Header& header, const Party& party = {}) {
+    return forks.defers(header, header.hash(), party, WallTime::max());
+  }
+  static Party pool(uint16_t number) {
+    return Party::of({.kind = fastpath::SenderKind::pool, .member = number}, {});
   }
 
   store::Rig rig{store::Options{}};
@@ -62,6 +65,19 @@ TEST_F(DeepForksTest, CheapHeadersNeitherGrowTheTreeNorShutOutAHeavierBranch) {
   EXPECT_EQ(inventory.tree().size(), known + branch.size());
   for (const Header& header : branch) EXPECT_FALSE(defers(header));
   EXPECT_TRUE(defers(child_of(at_height(5))));
+}
+
+TEST_F(DeepForksTest, OnePoolsCheapHeadersNeitherGrowTheTreeNorPushOutAnothers) {
+  const size_t known = inventory.tree().size();
+  const std::vector<Header> branch = branch_from(kHeight - 105, 106);
+  for (const Header& header : std::span(branch).first(105)) {
+    ASSERT_TRUE(defers(header, pool(1)));
+    ASSERT_TRUE(defers(header, {}));
+  }
+  for (size_t cheap = 0; cheap <= DeepForks::kLooseHeaders; ++cheap)
+    ASSERT_TRUE(defers(child_of(at_height(5)), pool(1)));
+  EXPECT_EQ(inventory.tree().size(), known);
+  EXPECT_FALSE(defers(branch.back(), {}));
 }
 
 TEST_F(DeepForksTest, ALooseHeaderObeysTheRules) {

@@ -48,9 +48,10 @@ void Candidates::remove_if(Predicate predicate) {
   });
 }
 
-void Candidates::add(ledger::TxPtr transaction, Instant now) {
-  const uint64_t id = transfer::brief_id(transaction->wtxid());
-  candidates_.try_emplace(id, Candidate{std::move(transaction), next_serial_++, now});
+void Candidates::add(const ledger::Transaction& transaction, Instant now) {
+  const uint64_t id = transfer::brief_id(transaction.wtxid());
+  candidates_.try_emplace(
+      id, Candidate{transaction.wtxid(), transaction.bytes().size(), next_serial_++, now});
   if (candidates_.size() > mempool_.size() + mempool_.size() / 8)
     remove_if([&](uint64_t each, const Candidate&) { return !mempool_.find(each); });
 }
@@ -58,13 +59,13 @@ void Candidates::add(ledger::TxPtr transaction, Instant now) {
 size_t Candidates::rank_if_ready(uint64_t id, const Candidate& candidate) {
   if (!candidate.rate || !candidate.seconded) return 0;
   ranked_.emplace(candidate.rank(), id);
-  return candidate.bytes();
+  return candidate.bytes;
 }
 
 size_t Candidates::on_checked(const ledger::Transaction& transaction, ledger::Amount fee) {
   const auto found = candidates_.find(transfer::brief_id(transaction.wtxid()));
   if (found == candidates_.end() || found->second.rate ||
-      found->second.transaction->wtxid() != transaction.wtxid()) {
+      found->second.wtxid != transaction.wtxid()) {
     return 0;
   }
   const size_t size = by_weight_ ? virtual_size(transaction) : transaction.bytes().size();
@@ -102,12 +103,20 @@ void Candidates::on_block(const ledger::Block& block) {
 }
 
 std::vector<ledger::TxPtr> Candidates::choose() {
+  const auto transaction_of = [&](const Candidate* candidate) {
+    ledger::TxPtr held = mempool_.find(transfer::brief_id(candidate->wtxid));
+    return held && held->wtxid() == candidate->wtxid ? held : nullptr;
+  };
   std::vector<Candidate*> chosen;
   size_t bytes = 0;
   for (auto next = ranked_.begin(); next != ranked_.end() && bytes < capacity();) {
     const auto place = next++;
     Candidate& candidate = candidates_.at(place->second);
-    bytes += candidate.bytes();
+    if (!candidate.chosen && !transaction_of(&candidate)) {
+      candidates_.erase(ranked_.extract(place).mapped());
+      continue;
+    }
+    bytes += candidate.bytes;
     if (!std::exchange(candidate.chosen, true)) chosen.push_back(&candidate);
     if (std::exchange(candidate.ever_chosen, true)) continue;
     auto node = ranked_.extract(place);
@@ -119,7 +128,7 @@ std::vector<ledger::TxPtr> Candidates::choose() {
     return std::pair(-candidate->rate.value_or(0), candidate->serial);
   });
   std::vector<ledger::TxPtr> transactions(chosen.size());
-  std::ranges::transform(chosen, transactions.begin(), &Candidate::transaction);
+  std::ranges::transform(chosen, transactions.begin(), transaction_of);
   return transactions;
 }
 

@@ -6,8 +6,8 @@
 // forecast once, and does not churn through it. A transaction is given up when a block passes it
 // over for later ones that pay no more.
 //
-// It holds what the mempool does. A choice costs steps for the expected transactions only, and a
-// block one pass over all.
+// The bytes stay in the mempool, and what has left that is not chosen. A choice costs steps for the
+// expected transactions only, and a block one pass over all.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -24,7 +24,7 @@ class Candidates {
       : mempool_(mempool), by_weight_(by_weight) {}
 
   // It is in the mempool, marked public.
-  void add(ledger::TxPtr transaction, Instant now);
+  void add(const ledger::Transaction& transaction, Instant now);
   // Each returns the transaction's size if it may be chosen from now on, and otherwise 0.
   size_t on_checked(const ledger::Transaction& transaction, ledger::Amount fee);
   size_t on_seconded(uint64_t id);
@@ -45,7 +45,8 @@ class Candidates {
  private:
   using Rank = std::tuple<int64_t, Instant, uint64_t>;
   struct Candidate {
-    ledger::TxPtr transaction;
+    ledger::Hash wtxid;
+    size_t bytes = 0;
     uint64_t serial = 0;
     Instant came;
     std::optional<int64_t> rate;  // once checked
@@ -53,7 +54,6 @@ class Candidates {
     bool chosen = false;
     bool ever_chosen = false;
 
-    size_t bytes() const { return transaction->bytes().size(); }
     Rank rank() const;
   };
 

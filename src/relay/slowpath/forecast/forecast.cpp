@@ -47,8 +47,8 @@ void Forecast::on_checked(const ledger::Transaction& transaction, ledger::Amount
   note_fresh(candidates_.on_checked(transaction, fee), now);
 }
 
-void Forecast::on_public(ledger::TxPtr transaction, Instant now) {
-  candidates_.add(std::move(transaction), now);
+void Forecast::on_public(const ledger::Transaction& transaction, Instant now) {
+  candidates_.add(transaction, now);
 }
 
 void Forecast::on_seconded(uint64_t id, Instant now) {

@@ -26,7 +26,7 @@ class Forecast {
   Forecast(Context& context, const transfer::Mempool& mempool);
 
   // A transaction enters when it has had all three calls, the first first.
-  void on_public(ledger::TxPtr transaction, Instant now);
+  void on_public(const ledger::Transaction& transaction, Instant now);
   void on_seconded(uint64_t id, Instant now);
   void on_checked(const ledger::Transaction& transaction, ledger::Amount fee, Instant now);
   // It is taken into account by the next advance().

@@ -6,7 +6,7 @@ namespace tessera::slowpath {
 namespace {
 
 constexpr size_t kBatch = 256;
-// These only point into the mempool, and let go of what has left it when their turn comes.
+constexpr size_t kBatchBytes = 4 << 20;
 constexpr size_t kMostUnchecked = 50'000;
 constexpr uint32_t kMostTries = 8;
 constexpr Duration kRetry = 150ms;
@@ -93,10 +93,10 @@ void TransactionIntake::on_data(const fastpath::Sender& sender, const wire::Mark
     recent_.add(transaction->wtxid(), now);
     if (mark.is_public) {
       context_.count("public_transactions");
-      forecast_.on_public(transaction, now);
+      forecast_.on_public(*transaction, now);
       name(transfer::brief_id(transaction->wtxid()), mark.pool, sender, now);
     }
-    unchecked_.push_back({transaction});
+    unchecked_.push_back({transfer::brief_id(transaction->wtxid())});
     if (unchecked_.size() > kMostUnchecked) unchecked_.pop_front();
     if (!from_pool) continue;
     for (auto& [id, peer] : mesh_.peers()) {
@@ -114,12 +114,14 @@ void TransactionIntake::on_accepted(ledger::BlockPtr block, Instant now) {
 
 void TransactionIntake::precheck() {
   auto batch = std::make_shared<std::vector<Unchecked>>();
-  std::vector<ledger::TxPtr> transactions;
-  for (; !unchecked_.empty() && batch->size() < kBatch; unchecked_.pop_front()) {
-    const Unchecked& next = unchecked_.front();
-    if (!mempool_.find(transfer::brief_id(next.transaction->wtxid()))) continue;
-    batch->push_back(next);
-    transactions.push_back(next.transaction);
+  auto transactions = std::make_shared<std::vector<ledger::TxPtr>>();
+  for (size_t bytes = 0; !unchecked_.empty() && batch->size() < kBatch && bytes < kBatchBytes;
+       unchecked_.pop_front()) {
+    ledger::TxPtr transaction = mempool_.find(unchecked_.front().id);
+    if (!transaction) continue;
+    bytes += transaction->bytes().size();
+    batch->push_back(unchecked_.front());
+    transactions->push_back(std::move(transaction));
   }
   if (batch->empty()) return;
   checking_ = true;
@@ -127,30 +129,33 @@ void TransactionIntake::precheck() {
   const auto fees = std::make_shared<std::vector<ledger::Amount>>(batch->size());
   context_.host.run(
       Host::Worker::precheck,
-      [&chain = context_.chain, transactions = std::move(transactions), results, fees] {
-        *results = chain.precheck(transactions, *fees);
+      [&chain = context_.chain, transactions, results, fees] {
+        *results = chain.precheck(*transactions, *fees);
       },
-      [this, batch, results, fees](Instant now) { on_prechecked(*batch, *results, *fees, now); });
+      [this, batch, transactions, results, fees](Instant now) {
+        on_prechecked(*batch, *transactions, *results, *fees, now);
+      });
 }
 
 void TransactionIntake::on_prechecked(const std::vector<Unchecked>& batch,
+                                      std::span<const ledger::TxPtr> transactions,
                                       const std::vector<store::Precheck>& results,
                                       std::span<const ledger::Amount> fees, Instant now) {
   checking_ = false;
   for (size_t i = 0; i < batch.size(); ++i) {
     if (results[i] == store::Precheck::valid) {
       context_.count("prechecked");
-      forecast_.on_checked(*batch[i].transaction, fees[i], now);
+      forecast_.on_checked(*transactions[i], fees[i], now);
     } else if (context_.has_validator) {
       // The relay has no coins. The pools' nodes have checked it, and all pay alike as far as is
       // known.
-      forecast_.on_checked(*batch[i].transaction, 0, now);
+      forecast_.on_checked(*transactions[i], 0, now);
     } else if (results[i] == store::Precheck::invalid) {
       context_.count("invalid_transactions");
-      mempool_.remove(batch[i].transaction->wtxid());
+      mempool_.remove(transactions[i]->wtxid());
     } else if (batch[i].tries < kMostTries && orphans_.size() < kMostUnchecked) {
       // Its parent may be on its way from another pool or peer.
-      orphans_.push_back({batch[i].transaction, batch[i].tries + 1});
+      orphans_.push_back({batch[i].id, batch[i].tries + 1});
       retry_at_ = std::min(retry_at_, now + kRetry * (batch[i].tries + 1));
     }
   }

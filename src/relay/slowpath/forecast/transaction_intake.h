@@ -33,7 +33,7 @@ class TransactionIntake {
 
  private:
   struct Unchecked {
-    ledger::TxPtr transaction;
+    uint64_t id = 0;  // in the mempool
     uint32_t tries = 0;
   };
   void on_data(const fastpath::Sender& sender, const wire::MarkedTxData& message, Instant now);
@@ -44,6 +44,7 @@ class TransactionIntake {
   void tell_namings(Instant now);
   void precheck();
   void on_prechecked(const std::vector<Unchecked>& batch,
+                     std::span<const ledger::TxPtr> transactions,
                      const std::vector<store::Precheck>& results,
                      std::span<const ledger::Amount> fees, Instant now);
 

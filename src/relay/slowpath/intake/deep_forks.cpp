@@ -14,9 +14,9 @@ using ledger::HeaderVerdict;
 std::optional<Anchor> DeepForks::extend(const Header& header, WallTime now) const {
   const HeaderTree& tree = inventory_.tree();
   const Entry* parent = tree.find(header.parent);
-  const auto* loose = loose_.find(header.parent);
+  const Anchor* loose = loose_.find(header.parent);
   if (parent == nullptr && loose == nullptr) return std::nullopt;
-  HeaderTree branch(tree.params(), parent != nullptr ? tree.anchor_at(parent) : loose->second);
+  HeaderTree branch(tree.params(), parent != nullptr ? tree.anchor_at(parent) : *loose);
   if (branch.add(header, now) != HeaderVerdict::ok) return std::nullopt;
   return branch.anchor_at(branch.best());
 }
@@ -26,9 +26,9 @@ std::optional<Anchor> DeepForks::extend(const Header& header, WallTime now) cons
 const Entry* DeepForks::adopt(const Header& end, WallTime now) {
   HeaderTree& tree = inventory_.tree();
   std::vector<Header> branch{end};
-  while (const auto* loose = loose_.find(branch.back().parent)) {
-    const ledger::Hash hash = loose->first;
-    branch.push_back(loose->second.header);
+  while (const Anchor* loose = loose_.find(branch.back().parent)) {
+    const ledger::Hash hash = branch.back().parent;
+    branch.push_back(loose->header);
     loose_.erase(hash);
   }
   for (const Header& header : std::views::reverse(branch)) tree.add(header, now);
@@ -45,7 +45,8 @@ bool DeepForks::leads_to_more_work(const Entry& entry) {
          HeaderTree::ancestor(promising_, entry.height) == &entry;
 }
 
-bool DeepForks::defers(const Header& header, const ledger::Hash& hash, bool member, WallTime now) {
+bool DeepForks::defers(const Header& header, const ledger::Hash& hash, const Party& party,
+                       WallTime now) {
   const Entry& tip = inventory_.tip();
   const Entry* parent = inventory_.tree().find(header.parent);
   const bool in_window = parent != nullptr && parent->height + wire::kForkWindow >= tip.height;
@@ -55,8 +56,10 @@ bool DeepForks::defers(const Header& header, const ledger::Hash& hash, bool memb
   if (entry == nullptr) {
     const std::optional<Anchor> place = extend(header, now);
     if (!place) return false;
-    if (!member && !in_window && place->work <= tip.work) {
-      loose_.add({hash, *place});
+    if (!in_window && place->work <= tip.work) {
+      // One IPv6 allocation has enough networks to leave each only three headers.
+      loose_.add(hash, *place,
+                 (party.network & wire::kIpv4Network) != 0 ? party.network : party.allocation);
       return true;
     }
     entry = adopt(header, now);

@@ -14,12 +14,17 @@ using Job = transfer::Fetcher::Job;
 
 // Bodies being collected at once. They are counted in 64 KB, with a charge for each, so that small
 // ones can be many.
-size_t units_of(const wire::BlockInfo& info) { return (info.body_bytes >> 16) + 4; }
+size_t units_of(const wire::BlockInfo& info) {
+  return ((info.body_bytes + info.sketch_bytes) >> 16) + 4;
+}
 constexpr size_t kOffererUnits = 128;
 constexpr size_t kNodeUnits = 1024;
 constexpr size_t kPoolUnits = 2048;
-// A download must have had this long before it is pushed out for being slow.
+// An offerer has this long to bring a block, before its equals may push it out for being slow. A
+// new description or header does not begin it again.
 constexpr Duration kTrial = 500ms;
+// After that, one from which nothing has come is asked for this many blocks at once.
+constexpr size_t kMostOfSilent = 4;
 constexpr size_t kMostOfferers = 1024;
 // What repair data is sized for. Beyond the second, it would only add to the loss.
 constexpr double kLeastLoss = 0.005;
@@ -28,14 +33,39 @@ constexpr double kMostLoss = 0.1;
 // of what it believes then fills half of a 100 ms queue. At 10 Gbit/s it is 0.9 MB for each of 7.
 constexpr Duration kMostTimeForRecent = 5ms;
 
+// Nodes may have 256 MB cleared each second, which takes 5% of a core, and members four times that.
+// The search for a place counts as 64 KB, and checking a body that is wrong as three clearings.
+constexpr uint32_t kSearchBytes = 1 << 16;
+constexpr uint32_t kBadBodyTimes = 3;
+Duration cost_of(const Party& party, double bytes) {
+  return from_seconds((bytes + kSearchBytes) / (party.is_node() ? 256e6 : 1024e6));
+}
+
 transfer::Claim claim_of(bool data_follows, const fastpath::Sender& sender, const Hash& hash) {
   return {data_follows ? transfer::push_token(sender.session, hash) : 0};
 }
 
 }  // namespace
 
+// Blocks that came before this one count toward the branch's work from now on.
+bool Intake::is_deferred_fork(const ledger::Header& header, const Hash& hash, const Party& party) {
+  const bool known = deep_forks_.knows(hash);
+  const bool deferred = deep_forks_.defers(header, hash, party, context_.wall);
+  if (known || !deep_forks_.knows(hash)) return deferred;
+  for (std::vector<Hash> parents{hash}; !parents.empty();) {
+    const Hash parent = parents.back();
+    parents.pop_back();
+    for (const Quarantine::Item* child : quarantine_.children_of(parent)) {
+      const transfer::PreparedBlock& block = *child->arrival.prepared;
+      deep_forks_.defers(block.info().header, block.hash(), party, context_.wall);
+      parents.push_back(block.hash());
+    }
+  }
+  return deep_forks_.defers(header, hash, party, context_.wall);
+}
+
 std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const Hash& hash,
-                                            bool member, std::string_view sender) {
+                                            const Party& party, std::string_view sender) {
   const ledger::ChainParams& chain = context_.roster().chain;
   if (!ledger::has_claimed_work(info.header, hash, chain)) {
     context_.count("offers_without_work");
@@ -53,8 +83,7 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
     return Answer{State::rejected, *reason};
   }
   if (const Quarantine::Item* item = quarantine_.find(hash)) {
-    // If it came before its parent, its header has not yet been counted toward a deep fork.
-    if (!item->waits_because.empty()) deep_forks_.defers(info.header, hash, member, context_.wall);
+    if (!item->waits_because.empty()) is_deferred_fork(info.header, hash, party);
     return Answer{item->waits_because.empty() ? State::received : State::deferred,
                   item->waits_because};
   }
@@ -63,7 +92,7 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
                   fmt::format("a block of {} bytes is outside the chain's limit of {}",
                               info.body_bytes, chain.max_block_bytes)};
   }
-  if (validated == nullptr && deep_forks_.defers(info.header, hash, member, context_.wall)) {
+  if (validated == nullptr && is_deferred_fork(info.header, hash, party)) {
     return Answer{
         State::deferred,
         fmt::format("it forks over {} blocks below the tip, and its branch shows less work",
@@ -111,7 +140,7 @@ Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire:
   if (offerers_.size() >= kMostOfferers && !offerers_.contains(key)) {
     const auto least = std::ranges::min_element(offerers_, {}, [](const auto& entry) {
       const Offerer& offerer = entry.second;
-      return std::tuple(offerer.source.use_count() > 1, offerer.kind == SenderKind::pool,
+      return std::tuple(offerer.source.use_count() > 1, !offerer.party.is_node(),
                         offerer.last_offer);
     });
     fetcher_.cancel_if([&](const Job& job) { return job.offerer == least->second.source; });
@@ -125,10 +154,14 @@ Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire:
   }
   offerer.source->channel.session = channel.session;
   // It answers to the address that asks, and may have lost its way to the one that it used first.
-  if (sender.proven) offerer.source->channel.path = channel.path;
-  // Requests are larger than offers, so they go only to a proven address.
-  offerer.source->usable |= sender.proven;
-  offerer.kind = sender.kind;
+  if (sender.proven) {
+    offerer.source->channel.path = channel.path;
+    offerer.pass = sender.pass;
+  }
+  // Requests are larger than offers, so they go only to an address whose pass still holds.
+  offerer.source->usable =
+      offerer.pass && context_.keyring.accepts(*offerer.pass, channel.path.remote, key.first, now);
+  offerer.party = Party::of(sender, channel.path.remote);
   offerer.last_offer = now;
   return offerer;
 }
@@ -142,44 +175,78 @@ Intake::Offerer* Intake::find_offerer(const transfer::SourcePtr& source) {
 
 bool Intake::is_from_member(const Job& job) {
   const Offerer* offerer = find_offerer(job.offerer);
-  return offerer != nullptr ? offerer->kind == SenderKind::pool : !job.offerer;
+  return offerer != nullptr ? !offerer->party.is_node() : !job.offerer;
 }
 
-bool Intake::under_way(const Offerer& offerer, const wire::BlockInfo& info) const {
+bool Intake::under_way(const transfer::SourcePtr& offerer, const wire::BlockInfo& info) const {
   return std::ranges::any_of(fetcher_.jobs(), [&](const Job& job) {
-    return job.offerer == offerer.source && job.download->info() == info;
+    return job.offerer == offerer && job.download->info() == info;
   });
 }
 
-bool Intake::find_place(const Offerer& offerer, const Hash& hash, Instant now) {
+bool Intake::is_stray(const wire::BlockInfo& info) const {
+  return inventory_.tree().find(info.header.parent) == nullptr;
+}
+
+// Strangers have any number of headers of other chains.
+Ration::Asker Intake::asker(const Party& party, const wire::BlockInfo& info,
+                            const Hash& hash) const {
+  return {party, hash, !party.is_node() || !is_stray(info)};
+}
+
+Place Intake::place_of(const Offerer& offerer, const wire::BlockInfo& info,
+                       const Hash& hash) const {
+  return {offerer.party, hash, units_of(info), is_stray(info), offerer.source->usable};
+}
+
+bool Intake::find_place(Offerer& offerer, const wire::BlockInfo& info, const Hash& hash,
+                        Instant now) {
+  std::vector<Place> places;
+  std::vector<const transfer::Download*> downloads;
+  const auto is_own = [&](const Job& job) { return job.offerer == offerer.source; };
   size_t own_units = 0;
-  size_t kind_units = 0;
-  const transfer::Download* slowest = nullptr;
-  const auto speed = [&](const transfer::Download& download) {
-    return download.bytes_received() / to_seconds(now - download.started());
-  };
+  size_t own_count = 0;
+  bool silent = now > offerer.trial_ends;
   for (const Job& job : fetcher_.jobs()) {
     const Offerer* other = find_offerer(job.offerer);
-    if (other == nullptr || other->kind != offerer.kind) continue;
+    if (other == nullptr || other->party.kind != offerer.party.kind) continue;
     const transfer::Download& download = *job.download;
-    if (other == &offerer && download.hash() == hash) return true;
-    kind_units += units_of(download.info());
-    own_units += other == &offerer ? units_of(download.info()) : 0;
-    if (now > download.started() + kTrial &&
-        (slowest == nullptr || speed(download) < speed(*slowest))) {
-      slowest = &download;
-    }
+    if (is_own(job) && download.hash() == hash) continue;  // The new description replaces it.
+    Place& place = places.emplace_back(place_of(*other, download.info(), download.hash()));
+    place.on_trial = now <= other->trial_ends;
+    place.speed =
+        download.bytes_received() / to_seconds(std::max<Duration>(now - download.started(), 1ms));
+    downloads.push_back(&download);
+    if (!is_own(job)) continue;
+    own_units += place.units;
+    ++own_count;
+    silent &= download.bytes_received() == 0;
   }
-  if (own_units >= kOffererUnits) {
+  if (own_units >= kOffererUnits || (silent && own_count >= kMostOfSilent)) {
+    const size_t before = fetcher_.jobs().size();
     fetcher_.cancel_if([&](const Job& job) {
-      return job.offerer == offerer.source && now > job.download->last_progress() + 2 * kTrial;
+      return is_own(job) && now > job.download->last_progress() + 2 * kTrial;
     });
-    return false;
+    return fetcher_.jobs().size() < before && find_place(offerer, info, hash, now);
   }
-  const size_t most = offerer.kind == SenderKind::pool ? kPoolUnits : kNodeUnits;
-  if (kind_units < most) return true;
-  fetcher_.cancel_if([&](const Job& job) { return job.download.get() == slowest; });
-  return slowest != nullptr && kind_units < most + kOffererUnits;
+  const auto gone = make_way(places, place_of(offerer, info, hash),
+                             offerer.party.is_node() ? kNodeUnits : kPoolUnits);
+  if (!gone) return false;
+  for (const size_t index : *gone)
+    fetcher_.cancel_if([&](const Job& job) { return job.download.get() == downloads[index]; });
+  return true;
+}
+
+bool Intake::may_start(Offerer& offerer, const wire::BlockInfo& info, const Hash& hash,
+                       Instant now) {
+  const Ration::Asker who = asker(offerer.party, info, hash);
+  if ((offerer.party.is_node() && now < offerer.rest_until) || !work_.allows(who, now))
+    return false;
+  const bool busy = std::ranges::count(fetcher_.jobs(), offerer.source, &Job::offerer) > 0;
+  const bool placed = find_place(offerer, info, hash, now);
+  if (placed && !busy) offerer.trial_ends = now + kTrial;
+  work_.spend(who, cost_of(offerer.party, placed ? info.body_bytes + info.sketch_bytes : 0), now);
+  return placed;
 }
 
 Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Channel& channel,
@@ -193,14 +260,15 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
     return {State::rejected, std::string(to_string(offerer.fault))};
   }
   if (sender.proven) fetcher_.follow_offerer(offer.info, offerer.source, now);
-  const bool rationed = sender.kind == SenderKind::node && !under_way(offerer, offer.info);
-  const Instant free_at =
-      std::max({offerer.rest_until, bad_bodies_.free_at() - 1s, started_bytes_.free_at() - 1s});
-  if ((rationed && now < free_at) || !find_place(offerer, hash, now)) {
+  if (!under_way(offerer.source, offer.info) && !may_start(offerer, offer.info, hash, now)) {
     context_.count("offers_put_off");
+    // Told that it is being fetched, a submitter would try each of its paths for each such block.
+    const Entry* parent = inventory_.tree().find(offer.info.header.parent);
+    if (parent != nullptr && !inventory_.validated(*parent) &&
+        quarantine_.find(parent->hash) == nullptr)
+      return {State::deferred, "its parent block is missing"};
     return {State::fetching};
   }
-  if (rationed) started_bytes_.charge(offer.info.body_bytes, now);
   fetcher_.fetch_from_offerer(offer.info, hash, offerer.source,
                               claim_of(offer.data_follows, sender, hash), now);
   return {State::fetching};
@@ -211,15 +279,16 @@ void Intake::on_client_offer(const fastpath::Sender& sender, wire::Channel& chan
   const Hash hash = offer.info.header.hash();
   const bool pool = sender.kind == SenderKind::pool;
   const std::string name = name_of(sender, channel);
-  std::optional<Answer> answer = judge(offer.info, hash, pool, name);
+  const Party party = Party::of(sender, channel.path.remote);
+  std::optional<Answer> answer = judge(offer.info, hash, party, name);
   if (answer && answer->state == State::rejected) {
     context_.host.on_refused({hash, name, answer->reason, !pool});
-    if (sender.proven) receipts_.reject(channel, sender.kind, offer, answer->reason, now);
+    if (sender.proven) receipts_.reject(channel, party, offer, answer->reason, now);
   }
   if (!answer) answer = collect(sender, channel, offer, hash, now);
   if (!sender.proven) return;
   send_status(channel, hash, answer->state, answer->reason);
-  if (answer->state != State::rejected) receipts_.ask(channel, sender.kind, hash, offer.nonce, now);
+  if (answer->state != State::rejected) receipts_.ask(channel, party, hash, offer.nonce, now);
 }
 
 void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
@@ -231,7 +300,12 @@ void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wir
   }
   size_t units = 0;
   for (const Job& job : fetcher_.jobs()) units += job.offerer ? 0 : units_of(job.download->info());
-  if (judge(offer.info, hash, true, name_of(sender, peer.channel())) || units > kPoolUnits) return;
+  const Party party = Party::of(sender, {});
+  if (judge(offer.info, hash, party, name_of(sender, peer.channel())) || units > kPoolUnits) return;
+  if (!under_way(nullptr, offer.info)) {
+    if (!work_.allows({party, hash}, now)) return context_.count("offers_put_off");
+    work_.spend({party, hash}, cost_of(party, offer.info.body_bytes), now);
+  }
   fetcher_.fetch_from_relay(offer.info, hash, peer.source,
                             claim_of(offer.data_follows, sender, hash), true, now);
 }
@@ -280,7 +354,7 @@ void Intake::forward(const Arrival& arrival, bool with_data, Instant now) {
 void Intake::on_download_ended(const Job& job, Instant now) {
   const transfer::Download& download = *job.download;
   Offerer* offerer = find_offerer(job.offerer);
-  const SenderKind kind = offerer != nullptr ? offerer->kind : SenderKind::peer;
+  const SenderKind kind = offerer != nullptr ? offerer->party.kind : SenderKind::peer;
   const std::string sender =
       offerer != nullptr ? offerer->name : peer_that_sent(download.info(), download.hash());
   if (!download.block()) {
@@ -291,7 +365,8 @@ void Intake::on_download_ended(const Job& job, Instant now) {
     offerer->bad_info = download.info();
     offerer->fault = download.fault();
     offerer->rest_until = now + 1s;
-    if (offerer->kind == SenderKind::node) bad_bodies_.charge(1, now);
+    work_.spend(asker(offerer->party, download.info(), download.hash()),
+                kBadBodyTimes * cost_of(offerer->party, download.info().body_bytes), now);
     if (job.offerer->usable) {
       send_status(job.offerer->channel, download.hash(), State::rejected,
                   to_string(download.fault()));
@@ -299,12 +374,15 @@ void Intake::on_download_ended(const Job& job, Instant now) {
     return;
   }
   const Hash& hash = download.hash();
+  if (offerer != nullptr) offerer->trial_ends = now + kTrial;
   context_.host.on_given(hash, download.last_progress());
   const Arrival arrival{std::make_shared<transfer::PreparedBlock>(download.block()),
                         download.novel()};
   quarantine_.add(arrival, {kind, sender, now - download.started()}, now);
   const Quarantine::Item* item = quarantine_.find(hash);
   if (item == nullptr || quarantine_.verdict_on(hash) != nullptr) return;
+  if (offerer != nullptr && item->entry == nullptr)
+    is_deferred_fork(download.info().header, hash, offerer->party);
   receipts_.tell(hash, item->waits_because.empty() ? State::received : State::deferred,
                  item->waits_because);
   if (!job.urgent) return;

@@ -3,11 +3,14 @@
 // Work is checked before any memory is spent. Each offerer's body is collected apart from every
 // other's, and nodes have a few places of their own, so neither a stalled nor an altered body can
 // hold up a pool's. A body that is not its header's counts against the offerer, never the hash.
+// places.h shares out the memory, and ration.h the work.
 #pragma once
 
 #include "slowpath/forecast/recent_transactions.h"
 #include "slowpath/intake/deep_forks.h"
+#include "slowpath/intake/places.h"
 #include "slowpath/intake/quarantine.h"
+#include "slowpath/intake/ration.h"
 #include "slowpath/intake/receipts.h"
 
 namespace tessera::slowpath {
@@ -45,9 +48,11 @@ class Intake {
   };
   struct Offerer {
     transfer::SourcePtr source;
-    fastpath::SenderKind kind = fastpath::SenderKind::node;
+    Party party;
+    std::optional<wire::Pass> pass;  // the last that was valid
     std::string name;
     Instant last_offer;
+    Instant trial_ends = kLongAgo;
     Instant rest_until = kLongAgo;  // after a bad body
     wire::BlockInfo bad_info;
     ledger::BodyFault fault = ledger::BodyFault::none;
@@ -60,17 +65,26 @@ class Intake {
   using Unforwarded = std::pair<ledger::Hash, bool>;  // and whether it entered by this relay
   using OffererKey = std::pair<uint64_t, uint64_t>;   // its credential, and a hash of its address
 
+  bool is_deferred_fork(const ledger::Header& header, const ledger::Hash& hash, const Party& party);
   // Nothing if the body should be fetched.
-  std::optional<Answer> judge(const wire::BlockInfo& info, const ledger::Hash& hash, bool member,
-                              std::string_view sender);
+  std::optional<Answer> judge(const wire::BlockInfo& info, const ledger::Hash& hash,
+                              const Party& party, std::string_view sender);
   std::string name_of(const fastpath::Sender& sender, const wire::Channel& channel) const;
   std::string peer_that_sent(const wire::BlockInfo& info, const ledger::Hash& hash) const;
   Answer collect(const fastpath::Sender& sender, const wire::Channel& channel,
                  const wire::Offer& offer, const ledger::Hash& hash, Instant now);
   Offerer& offerer_for(const fastpath::Sender& sender, const wire::Channel& channel, Instant now);
   Offerer* find_offerer(const transfer::SourcePtr& source);
-  bool under_way(const Offerer& offerer, const wire::BlockInfo& info) const;
-  bool find_place(const Offerer& offerer, const ledger::Hash& hash, Instant now);
+  bool under_way(const transfer::SourcePtr& offerer, const wire::BlockInfo& info) const;
+  bool is_stray(const wire::BlockInfo& info) const;
+  Ration::Asker asker(const Party& party, const wire::BlockInfo& info,
+                      const ledger::Hash& hash) const;
+  Place place_of(const Offerer& offerer, const wire::BlockInfo& info,
+                 const ledger::Hash& hash) const;
+  bool find_place(Offerer& offerer, const wire::BlockInfo& info, const ledger::Hash& hash,
+                  Instant now);
+  bool may_start(Offerer& offerer, const wire::BlockInfo& info, const ledger::Hash& hash,
+                 Instant now);
   transfer::RangeSet likely_lacking(const Arrival& arrival, Instant now) const;
   void forward(const Arrival& arrival, bool with_data, Instant now);
 
@@ -88,8 +102,7 @@ class Intake {
   // An older one that still waits is dropped. Its peer fetches the block when it hears of the tip.
   boost::circular_buffer<Forward> forwards_{1024};
   boost::circular_buffer<Unforwarded> unforwarded_{256};
-  transfer::Pacer bad_bodies_{20};        // a second, from nodes; each costs about 5 ms
-  transfer::Pacer started_bytes_{256e6};  // likewise; clearing that much memory takes 5% of a core
+  Ration work_{context_.keyring.pass_key()};
 };
 
 }  // namespace tessera::slowpath

@@ -60,6 +60,10 @@ class Quarantine {
 
   void add(Arrival arrival, Origin from, Instant now);
   const Item* find(const ledger::Hash& hash) const;
+  auto children_of(const ledger::Hash& hash) const {
+    const auto [begin, end] = children_.equal_range(hash);
+    return std::ranges::subrange(begin, end) | std::views::values;
+  }
   // A child of the block that is being validated, if one waits.
   const Item* next_in_line() const;
   // Why the block is invalid, if it is known to be.
@@ -83,10 +87,6 @@ class Quarantine {
     bool operator()(const Item* a, const Item* b) const;
   };
 
-  auto children_of(const ledger::Hash& hash) const {
-    const auto [begin, end] = children_.equal_range(hash);
-    return std::ranges::subrange(begin, end) | std::views::values;
-  }
   void erase(Item& item);
   void make_room();
   bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }

@@ -8,6 +8,9 @@ using fastpath::SenderKind;
 // Submitters repeat their offers, so a waiter that is forgotten only hears later.
 constexpr size_t kMostWaiters = 512;
 constexpr Duration kWaitLife = 1500ms;
+// 2,000 receipts a second take 4% of a core.
+constexpr Duration kNodesCost = 500us;
+constexpr Duration kPoolsCost = 100us;
 constexpr size_t kPeersAsked = 2;
 constexpr size_t kMostReasonBytes = 400;
 
@@ -22,7 +25,7 @@ void Receipts::answer(Waiter& waiter) {
   const wire::Receipt receipt{context_.identity.id, waiter.block, waiter.nonce};
   const Bytes bytes = wire::sign(receipt, context_.roster().chain, context_.signing_key());
   waiter.channel.send(wire::SignedReceipt{bytes});
-  if (waiter.kind == SenderKind::peer) return;
+  if (waiter.party.kind == SenderKind::peer) return;
   std::vector<Peer*> peers;
   for (auto& [id, peer] : mesh_.peers()) {
     if (peer.heard()) peers.push_back(&peer);
@@ -36,27 +39,43 @@ void Receipts::answer(Waiter& waiter) {
   for (Peer* peer : peers) peer->channel().send(wire::AskReceipt{waiter.block, waiter.nonce});
 }
 
-bool Receipts::may_sign_for(SenderKind kind, Instant now) {
-  if (kind != SenderKind::node) return true;
-  if (strangers_.free_at() > now + 250ms) return false;
-  strangers_.charge(1, now);
+bool Receipts::may_sign_for(const Party& party, Instant now) {
+  if (party.kind == SenderKind::peer) return true;  // It asks for those whom it has charged.
+  const Ration::Asker asker{party};
+  if (!signing_.allows(asker, now)) return false;
+  signing_.spend(asker, party.is_node() ? kNodesCost : kPoolsCost, now);
   return true;
 }
 
-void Receipts::reject(wire::Channel& channel, SenderKind kind, const wire::Offer& offer,
+// The oldest of the ticket that has most in the network or pool that has most. Among equals, a
+// node's.
+void Receipts::forget_one() {
+  boost::unordered_flat_map<uint64_t, size_t> networks;
+  boost::unordered_flat_map<uint64_t, size_t> tickets;
+  for (const Waiter& waiter : waiters_) {
+    ++networks[waiter.party.network];
+    ++tickets[waiter.party.ticket];
+  }
+  waiters_.erase(std::ranges::max_element(waiters_, {}, [&](const Waiter& waiter) {
+    return std::tuple(networks[waiter.party.network], tickets[waiter.party.ticket],
+                      waiter.party.is_node());
+  }));
+}
+
+void Receipts::reject(wire::Channel& channel, const Party& party, const wire::Offer& offer,
                       std::string_view reason, Instant now) {
   // Only a node passes offers on.
-  if (offer.nonce == 0 || kind != SenderKind::node || !may_sign_for(kind, now)) return;
+  if (offer.nonce == 0 || !party.is_node() || !may_sign_for(party, now)) return;
   const wire::Rejection rejection{context_.identity.id, offer.nonce, offer.info,
                                   bytes_of_text(reason.substr(0, kMostReasonBytes))};
   const Bytes bytes = wire::sign(rejection, context_.roster().chain, context_.signing_key());
   channel.send(wire::SignedReceipt{bytes});
 }
 
-void Receipts::ask(const wire::Channel& channel, SenderKind kind, const ledger::Hash& block,
+void Receipts::ask(const wire::Channel& channel, const Party& party, const ledger::Hash& block,
                    uint64_t nonce, Instant now) {
-  if (nonce == 0 || !may_sign_for(kind, now)) return;
-  Waiter waiter{block, channel, kind, nonce, now + kWaitLife};
+  if (nonce == 0 || !may_sign_for(party, now)) return;
+  Waiter waiter{block, channel, party, nonce, now + kWaitLife};
   waiter.channel.counter = static_cast<uint32_t>(context_.random());
   const auto earlier = std::ranges::find_if(waiters_, [&](const Waiter& other) {
     return other.block == block && other.channel.path == channel.path &&
@@ -69,12 +88,9 @@ void Receipts::ask(const wire::Channel& channel, SenderKind kind, const ledger::
   }
   const bool held = inventory_.describe(block).has_value();
   if (held) answer(waiter);
-  if (held && kind == SenderKind::peer) return;
+  if (held && party.kind == SenderKind::peer) return;
   std::erase_if(waiters_, [&](const Waiter& other) { return other.expires < now; });
-  if (waiters_.size() == kMostWaiters) {
-    const auto stranger = std::ranges::find(waiters_, SenderKind::node, &Waiter::kind);
-    waiters_.erase(stranger != waiters_.end() ? stranger : waiters_.begin());
-  }
+  if (waiters_.size() == kMostWaiters) forget_one();
   waiters_.push_back(waiter);
 }
 
@@ -94,7 +110,7 @@ void Receipts::on_peer_receipt(ByteView signed_receipt) {
 void Receipts::tell(const ledger::Hash& block, wire::OfferStatus::State state,
                     std::string_view reason) {
   for (Waiter& waiter : waiters_) {
-    if (waiter.kind != SenderKind::peer && waiter.block == block) {
+    if (waiter.party.kind != SenderKind::peer && waiter.block == block) {
       send_status(waiter.channel, block, state, reason);
     }
   }

@@ -4,6 +4,7 @@
 // offer. An offer therefore draws three receipts at most.
 #pragma once
 
+#include "slowpath/intake/ration.h"
 #include "slowpath/mesh/mesh.h"
 
 namespace tessera::slowpath {
@@ -17,10 +18,10 @@ class Receipts {
       : context_(context), inventory_(inventory), mesh_(mesh) {}
 
   // Answers now if the block is held, and otherwise if it soon is.
-  void ask(const wire::Channel& channel, fastpath::SenderKind kind, const ledger::Hash& block,
+  void ask(const wire::Channel& channel, const Party& party, const ledger::Hash& block,
            uint64_t nonce, Instant now);
   // Signs that the offer is of an invalid block, for a submitter behind neighbours.
-  void reject(wire::Channel& channel, fastpath::SenderKind kind, const wire::Offer& offer,
+  void reject(wire::Channel& channel, const Party& party, const wire::Offer& offer,
               std::string_view reason, Instant now);
   void on_peer_receipt(ByteView signed_receipt);
   void tell(const ledger::Hash& block, wire::OfferStatus::State state,
@@ -33,13 +34,14 @@ class Receipts {
   struct Waiter {
     ledger::Hash block;
     wire::Channel channel;
-    fastpath::SenderKind kind = fastpath::SenderKind::node;
+    Party party;
     uint64_t nonce = 0;
     Instant expires;
     uint32_t turn = 0;  // picks the second peer
     uint32_t owed = 0;  // receipts of peers
   };
-  bool may_sign_for(fastpath::SenderKind kind, Instant now);
+  bool may_sign_for(const Party& party, Instant now);
+  void forget_one();
   void answer(Waiter& waiter);
 
   Context& context_;
@@ -47,7 +49,7 @@ class Receipts {
   Mesh& mesh_;
   std::vector<Waiter> waiters_;
   std::vector<ledger::Hash> newly_held_;
-  transfer::Pacer strangers_{2000};  // receipts a second: 4% of a core
+  Ration signing_{context_.keyring.pass_key()};
 };
 
 }  // namespace tessera::slowpath

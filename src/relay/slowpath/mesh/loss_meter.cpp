@@ -8,6 +8,8 @@ namespace {
 // Heartbeats alone make up a sample in about 10 s. Tallies with each would cost a port that counts
 // packets as much again.
 constexpr uint32_t kLeastSample = 16 * wire::kDataBytes;
+// A path that drops so little drops some heartbeats too.
+constexpr size_t kSmallDatagram = 400;
 // The port's own rules remove a lighter loss.
 constexpr double kHeavyLoss = 0.25;
 // Had the port been at fault, cuts this deep would let at least so much more through.
@@ -23,9 +25,18 @@ constexpr double kLeastArrived = 1 / transfer::Port::kDeepestCut;
 }  // namespace
 
 void LossMeter::send_train(const wire::Path& path, ByteView train, size_t stride) {
-  for (auto& [id, line] : lines_) line.sent += line.remote == path.remote ? train.size() : 0;
+  const std::optional<wire::Type> type = wire::type_of(train);
+  for (auto& [id, line] : lines_) {
+    if (line.remote != path.remote || type == wire::Type::path_probe) continue;
+    line.sent += train.size();
+    line.sent_data |= stride > kSmallDatagram && type != wire::Type::heartbeat;
+  }
   port_.on_other(train.size());
   outbox_.send_train(path, train, stride);
+}
+
+void LossMeter::on_received(wire::RelayId peer, ByteView datagram) {
+  if (wire::type_of(datagram) != wire::Type::path_probe) lines_[peer].received += datagram.size();
 }
 
 void LossMeter::tally(wire::RelayId peer, wire::Channel& channel) {

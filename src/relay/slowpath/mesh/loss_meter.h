@@ -2,7 +2,8 @@
 //
 // Askers cannot tell this: they say nothing of a reply that was lost whole, and they may lie.
 //
-// 1. Every datagram to a peer passes through here and is counted. A tally goes with a heartbeat
+// 1. Every datagram to a peer passes through here, and all but probes are counted. A tally goes
+// with a heartbeat
 //    once enough bytes are unaccounted for, and the peer answers with its own count.
 // 2. A peer's loss is the lesser of its last two samples, so a brief outage shows none. The mesh's
 //    is what more than half of the peers have, and two at least, so a bad path or a few liars
@@ -29,7 +30,11 @@ class LossMeter final : public wire::Outbox {
   LossMeter(wire::Outbox& outbox, transfer::Port& port) : outbox_(outbox), port_(port) {}
 
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
-  void on_received(wire::RelayId peer, size_t bytes) { lines_[peer].received += bytes; }
+  void on_received(wire::RelayId peer, ByteView datagram);
+  // Whether a datagram that some path may be too narrow for has gone to the peer since
+  // forget_data().
+  bool has_sent_data(wire::RelayId peer) { return lines_[peer].sent_data; }
+  void forget_data(wire::RelayId peer) { lines_[peer].sent_data = false; }
   // Call it with each heartbeat. Only what takes the channel's path is counted from then on.
   void tally(wire::RelayId peer, wire::Channel& channel);
   void on_tally(wire::RelayId peer, wire::Channel& channel, const wire::Tally& tally);
@@ -50,6 +55,7 @@ class LossMeter final : public wire::Outbox {
     wire::Endpoint remote{};
     uint32_t sent = 0;
     uint32_t received = 0;
+    bool sent_data = false;
     std::optional<wire::TallyAnswer> answer;  // the latest
     Instant answered = kLongAgo;
     std::array<Sample, 2> samples;  // the earlier first

@@ -37,6 +37,7 @@ void Mesh::reload() {
     peer.id = relay.id;
     peer.about_due = kLongAgo;
     peer.paths.clear();
+    peer.race = {};
     for (size_t local = 0; local < locals.size(); ++local) {
       for (const wire::Endpoint& remote : relay.mesh_addresses) {
         if (is_ipv4(remote) == is_ipv4(locals[local])) {
@@ -99,6 +100,20 @@ void Mesh::beat(Peer& peer, Instant now) {
   if (peer.heard()) meter_.tally(peer.id, peer.channel());
 }
 
+Instant Mesh::choose_path(Peer& peer, bool beats, Instant now) {
+  wire::Channel& channel = peer.channel();
+  if (const std::optional<wire::Path> winner = peer.race.take_winner(now)) {
+    channel.path = *winner;
+    peer.path_won = now;
+    context_.count("mesh_path_changes");
+  }
+  if (beats && peer.heard() && peer.paths.size() > 1 && meter_.has_sent_data(peer.id) &&
+      peer.race.start(channel, peer.paths, stamps_, now)) {
+    meter_.forget_data(peer.id);
+  }
+  return peer.race.due();
+}
+
 double Mesh::overdue_share(Instant now) const {
   double heard = 0;
   double overdue = 0;
@@ -137,7 +152,8 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t s
   const bool was_heard = std::exchange(source.usable, true);
   source.path.on_answer(sample);
   peer.heard_until = std::max(peer.heard_until, *echoed + kHeardFor);
-  if (const size_t path = stamps_.tag_of(heartbeat.echo); path < peer.paths.size()) {
+  if (const size_t path = stamps_.tag_of(heartbeat.echo);
+      path < peer.paths.size() && *echoed > peer.path_won) {
     source.channel.path = peer.paths[path];
   }
   if (!was_heard) {
@@ -226,6 +242,7 @@ Instant Mesh::advance(Instant now) {
   gossip_.set_rate(context_.port.rate() * kGossipPart);
   for (auto& [id, peer] : peers_) {
     peer.source->usable = now < peer.heard_until;
+    next = std::min(next, choose_path(peer, beats, now));
     if (beats) beat(peer, now);
     if (peer.heard())
       next = std::min(next,

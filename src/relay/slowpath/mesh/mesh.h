@@ -9,6 +9,7 @@
 #include "slowpath/context.h"
 #include "slowpath/intake/inventory.h"
 #include "slowpath/mesh/loss_meter.h"
+#include "slowpath/mesh/path_race.h"
 #include "transfer/gossip.h"
 #include "transfer/tracking/tracker.h"
 #include "wire/stamps.h"
@@ -19,6 +20,8 @@ struct Peer {
   wire::RelayId id = 0;
   std::vector<wire::Path> paths;
   transfer::SourcePtr source;  // on the path that last worked; usable while it is heard
+  PathRace race;
+  Instant path_won = kLongAgo;
   transfer::GossipSender gossip{32};
 
   Instant heard_until = kLongAgo;
@@ -60,6 +63,9 @@ class Mesh {
   // `session` is the id of the one in which it was sealed.
   void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t session,
                     Instant arrived);
+  void on_path_echo(Peer& peer, const wire::PathEcho& echo, Instant arrived) const {
+    peer.race.on_echo(echo, stamps_, arrived);
+  }
   static void on_notice(Peer& peer, const wire::Notice& notice);
   // This relay's own announcement, for the peers to remember.
   void on_announced(ByteView signed_announcement, uint64_t edition);
@@ -79,6 +85,7 @@ class Mesh {
  private:
   void beat(Peer& peer, Instant now);
   void answer_in(Peer& peer, uint64_t session) const;
+  Instant choose_path(Peer& peer, bool beats, Instant now);
   void audit(Peer& peer, Instant now);
   // This relay, and the peers that have echoed a stamp of that instant or later.
   uint64_t heard_since(Instant sent) const;
