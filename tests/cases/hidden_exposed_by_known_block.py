@@ -16,7 +16,6 @@ from kit.harness import (
     ROSTER,
     blocks,
     init,
-    known_bug,
     move_relays_to,
     other_host,
     output,
@@ -29,8 +28,6 @@ from kit.harness import (
     until,
     verdict,
 )
-
-known_bug("hidden-3")
 
 init()
 move_relays_to("10.8.0.1", "10.8.0.2")

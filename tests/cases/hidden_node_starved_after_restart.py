@@ -8,12 +8,10 @@ connects at once. With --control the node connects only when the bridge has told
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, known_bug, output, run, start, until, verdict
+from kit.harness import CONTROL, DIR, ROSTER, output, run, start, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays, stop
 from kit.peer_node import PeerNode
-
-known_bug("hidden-2")
 
 relays()
 old = chain.empty_chain(10)

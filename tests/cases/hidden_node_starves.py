@@ -17,7 +17,6 @@ from kit.harness import (
     ROSTER,
     blocks,
     init,
-    known_bug,
     move_relays_to,
     output,
     ready,
@@ -29,8 +28,6 @@ from kit.harness import (
     verdict,
 )
 from kit.peer_node import PeerNode
-
-known_bug("hidden-2")
 
 init()
 move_relays_to("10.8.0.1", "10.8.0.2")

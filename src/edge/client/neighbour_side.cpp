@@ -24,12 +24,11 @@ std::vector<wire::Endpoint> own_locals(const Options& options) {
   return {options.locals.begin(), options.locals.end() - 1};
 }
 
-// Whether it uses neighbours that the relays list, or only those that it was given.
+}  // namespace
+
 bool finds_neighbours(const Options& options) {
   return !options.relays_only && (!options.pool_key || options.neighbours.empty());
 }
-
-}  // namespace
 
 class NeighbourSide::NeighbourTaker final : public Taker {
  public:

@@ -10,6 +10,9 @@
 
 namespace tessera::client {
 
+// Whether it uses neighbours that the relays list, or only those that it was given.
+bool finds_neighbours(const Options& options);
+
 class NeighbourSide final : neighbours::Host {
  public:
   // All of them must outlive it.

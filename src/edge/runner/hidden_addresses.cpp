@@ -1,16 +1,30 @@
 #include "runner/hidden_addresses.h"
 
 #include "base/error.h"
+#include "base/files.h"
+#include "base/log.h"
 #include "net/udp.h"
 
 namespace tessera::runner {
 namespace {
 
+// It holds the number of blocks that have left from the address.
+constexpr std::string_view kExposedFile = "exposed";
+
+std::filesystem::path directory_of(const Options& options, const wire::Endpoint& local) {
+  const std::string text = to_string(local);
+  return options.state / "hidden" / text.substr(0, text.rfind(':'));
+}
+
 std::unique_ptr<State> open_state(const Options& options, const wire::Endpoint& local) {
   if (options.state.empty()) return nullptr;
-  const std::string text = to_string(local);
-  return std::make_unique<State>(options.state / "hidden" / text.substr(0, text.rfind(':')),
-                                 *options.roster);
+  return std::make_unique<State>(directory_of(options, local), *options.roster);
+}
+
+// A file that cannot be understood still says that one has.
+uint64_t read_blocks_sent(const std::filesystem::path& file) {
+  if (!exists(file)) return 0;
+  return std::max<uint64_t>(1, std::strtoull(read_text(file).c_str(), nullptr, 10));
 }
 
 wire::Endpoint without_port(wire::Endpoint address) {
@@ -72,6 +86,8 @@ HiddenState::HiddenState(const Options& options, const wire::Endpoint& local,
                          Worker::Task on_failure)
     : local_(local),
       state_(open_state(options, local)),
+      exposed_file_(directory_of(options, local) / kExposedFile),
+      blocks_sent_(state_ ? read_blocks_sent(exposed_file_) : 0),
       roster_(state_ ? state_->roster() : options.roster),
       assembler_(nullptr, options.roster->chain.witness_time),
       writer_(state_.get(), {.on_state_error = options.on_state_error}, nobody_,
@@ -83,7 +99,20 @@ client::HiddenAddress HiddenState::address() {
           .keeper = &writer_,
           .roster = roster_,
           .headers = state_ ? state_->headers() : nullptr,
-          .memory = state_ ? state_->memory() : client::Memory{}};
+          .memory = state_ ? state_->memory() : client::Memory{},
+          .exposed = blocks_sent_ > 0};
+}
+
+void HiddenState::on_exposed() {
+  ++blocks_sent_;
+  if (!state_) return;
+  writer_.later([file = exposed_file_, text = fmt::format("{}\n", blocks_sent_)] {
+    try {
+      write_file(file, bytes_of_text(text), 0600);
+    } catch (const std::exception& error) {
+      log_line("warning: a restart will forget that the address is exposed: {}", error.what());
+    }
+  });
 }
 
 void HiddenState::keep_house() {

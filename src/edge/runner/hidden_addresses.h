@@ -19,6 +19,9 @@ class HiddenState {
   client::HiddenAddress address();
   // The client that was made with address(). It must last until finish() has returned.
   void attach(const client::Client& client) { writer_.client = &client; }
+  // Also in earlier runs with this state.
+  uint64_t blocks_sent() const { return blocks_sent_; }
+  void on_exposed();
   void keep_house();
   void flush(Instant now) { writer_.flush(now); }
   void finish() { writer_.finish(); }
@@ -32,6 +35,8 @@ class HiddenState {
 
   wire::Endpoint local_;
   std::unique_ptr<State> state_;
+  std::filesystem::path exposed_file_;
+  uint64_t blocks_sent_;
   wire::RosterPtr roster_;
   transfer::Assembler assembler_;
   client::Listener nobody_;

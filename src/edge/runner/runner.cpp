@@ -98,7 +98,7 @@ class Runner::Impl : public Reporter {
     for (const wire::Endpoint& local : std::span(locals).last(options_.hidden_bind.size())) {
       hidden_.push_back(std::make_unique<HiddenState>(options_, local, [this] { stop(); }));
       addresses.push_back(hidden_.back()->address());
-      hidden_views_.push_back({local});
+      hidden_views_.push_back({.address = local, .blocks_sent = hidden_.back()->blocks_sent()});
     }
     return addresses;
   }
@@ -280,7 +280,10 @@ class Runner::Impl : public Reporter {
   }
 
   void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override {
-    ++std::ranges::find(hidden_views_, address, &Snapshot::Hidden::address)->blocks_sent;
+    const auto view = std::ranges::find(hidden_views_, address, &Snapshot::Hidden::address);
+    HiddenState& hidden = *hidden_[view - hidden_views_.begin()];
+    hidden.on_exposed();
+    view->blocks_sent = hidden.blocks_sent();
     has_news_ = true;
     Reporter::on_exposed(address, block);
   }

@@ -10,10 +10,26 @@ bool has(const Range& range, const Value& value) {
   return std::ranges::find(range, value) != range.end();
 }
 
+// When the last poll that it has answered was sent.
+Instant last_answer(const RelayView& relay, Instant now) {
+  Instant last = kLongAgo;
+  for (const PathView& path : relay.paths) {
+    if (path.answered_ago) last = std::max(last, now - *path.answered_ago);
+  }
+  return last;
+}
+
+// Every relay keeps so many blocks below its tip.
+bool holds(const ledger::Entry* tip, const ledger::Entry* block) {
+  return tip != nullptr && block != nullptr && block->height + wire::kForkWindow > tip->height &&
+         ledger::HeaderTree::ancestor(tip, block->height) == block;
+}
+
 }  // namespace
 
-void Handover::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
+void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now) {
   open_.push_back({std::move(block), std::move(options), now, now});
+  open_.back().came = came;
 }
 
 void Handover::on_delivered(const ledger::Hash& block, Instant now) {
@@ -38,7 +54,7 @@ void Handover::on_submitted(size_t client, const SubmitResult& result) {
   const bool final = result.state != SubmitResult::State::timed_out || open->waiting.empty();
   if (final && !std::exchange(open->ended, true)) {
     SubmitResult told = result;
-    if (open->fetched && result.state == SubmitResult::State::timed_out)
+    if (open->is_out() && result.state == SubmitResult::State::timed_out)
       told.reason = "it has got out, and came back to a hidden address; no second relay is heard";
     listener_.on_submitted(told);
   }
@@ -51,17 +67,34 @@ void Handover::on_announcement(const wire::Announcement& announcement, Instant n
     const ledger::Hash& block = open.block->hash();
     const bool names_it = holdings.tip.header.hash() == block ||
                           holdings.tip.header.parent == block || has(holdings.sides, block);
-    if (open.ended || !names_it || has(open.announcers, announcement.relay)) continue;
-    open.announcers.push_back(announcement.relay);
+    if (open.ended || !names_it) continue;
+    open.announcers[announcement.relay] = holdings.tip.header.hash();
     on_delivered(block, now);
-    if (open.announcers.size() < 2) continue;
-    open.ended = true;
-    listener_.on_submitted({block, SubmitResult::State::saved, open.announcers});
   }
 }
 
 void Handover::on_block(size_t client, const ledger::Hash& block) {
-  for (Open& open : open_) open.fetched |= open.block->hash() == block && !has(open.tried, client);
+  for (Open& open : open_) open.came |= open.block->hash() == block && !has(open.tried, client);
+}
+
+void Handover::review(const Client& client, Instant now) {
+  for (const RelayView& relay : client.relays(now)) {
+    if (!relay.advertising) continue;
+    const Instant answered = last_answer(relay, now);
+    const ledger::Entry* tip = client.headers().find(relay.held_tip);
+    for (Open& open : open_) {
+      if (open.ended || answered < open.submitted || has(open.holders, relay.id)) continue;
+      const ledger::Hash& block = open.block->hash();
+      const auto announced = open.announcers.find(relay.id);
+      const bool names_it =
+          announced != open.announcers.end() && announced->second == relay.held_tip;
+      if (!names_it && !holds(tip, client.headers().find(block))) continue;
+      open.holders.push_back(relay.id);
+      on_delivered(block, now);
+      open.ended = open.holders.size() == 2;
+      if (open.ended) listener_.on_submitted({block, SubmitResult::State::saved, open.holders});
+    }
+  }
 }
 
 std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant now) {
@@ -72,7 +105,7 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
       if (!ways[client].works || has(open.tried, client)) continue;
       if (!best || (ways[client].exposed && !ways[*best].exposed)) best = client;
     }
-    if (open.ended || !best || left <= 0s || (open.fetched && !ways[*best].exposed)) continue;
+    if (open.ended || !best || left <= 0s || (open.is_out() && !ways[*best].exposed)) continue;
     const bool stranded =
         std::ranges::none_of(open.tried, [&](size_t client) { return ways[client].works; }) &&
         (ways[*best].exposed || (open.announcers.empty() && now >= open.handed + kPatience));

@@ -8,13 +8,17 @@
 //   lies about passing one on, cannot lose it.
 // An address that is exposed already is tried before others, and without the first wait.
 //
-// A block can get out one way, with no answer. So two relays' signed announcements of it, heard at
-// any address, count as their receipts. Neighbours pass on only one, so there may be no second:
+// A block can get out one way, with no answer, and asking for its receipts would show whose it is.
+// So it counts as saved once two relays hold it, each of which has answered a poll that was sent,
+// from any address, since it was submitted. Other announcements may be of any age, and prove no
+// more than that it has got out:
 // - after one announcement, only kLongPatience applies;
-// - once a hidden client has fetched the block, it exposes no address, even if it ends unsaved.
+// - after two, or once it has come from a relay, it exposes no address, even if it ends unsaved.
+//   Should that relay keep it from the others, each node that has it offers it to them.
 #pragma once
 
 #include <list>
+#include <map>
 #include <span>
 
 #include "client/client.h"
@@ -42,13 +46,15 @@ class Handover {
   // It tells the listener of each delivery and result, once.
   explicit Handover(Listener& listener) : listener_(listener) {}
 
-  // The caller gives it to client 0.
-  void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
+  // The caller gives it to client 0. `came` if a relay has given or announced it before.
+  void submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now);
   void on_delivered(const ledger::Hash& block, Instant now);
   void on_submitted(size_t client, const SubmitResult& result);
   void on_announcement(const wire::Announcement& announcement, Instant now);
   // A hidden client has it, on a relay's word.
   void on_block(size_t client, const ledger::Hash& block);
+  // Takes note of what the relays that answer this client hold.
+  void review(const Client& client, Instant now);
 
   bool idle() const { return open_.empty(); }
   // A block that the caller must now give to that client. `ways` is by client.
@@ -68,11 +74,14 @@ class Handover {
     Instant moved_up = kLongAgo;  // The public client delivered it, or an earlier one.
     std::vector<size_t> tried{0};
     std::vector<size_t> waiting{0};  // for their results, which come even after `ended`
-    std::vector<wire::RelayId> announcers;
+    std::map<wire::RelayId, ledger::Hash> announcers;  // each with the tip that it announced
+    std::vector<wire::RelayId> holders;
+    bool came = false;  // before it was submitted, or to a client that was not given it
     bool delivered = false;
-    bool fetched = false;  // by a hidden client that was not given it
     bool ended = false;
     bool withdrawn = false;
+
+    bool is_out() const { return announcers.size() >= 2 || came; }
   };
 
   static Instant stalls_at(const Open& open) {

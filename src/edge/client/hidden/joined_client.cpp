@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/freshness.h"
+#include "client/neighbour_side.h"
 #include "wire/entropy.h"
 #include "wire/nonce_tree.h"
 
@@ -48,7 +49,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     if (chain() != nullptr) chain()->on_tip_announced(*client, entry);
   }
   void on_block(const ledger::BlockPtr& block, const Entry& entry) override {
-    if (is_public()) joined_.asked_in_public_.erase(entry.hash);
+    joined_.errands_.on_ended(index_, entry.hash, joined_.now_);
     joined_.handover_.on_block(index_, entry.hash);
     joined_.hidden_source_ = is_public() ? std::nullopt : std::optional(index_ - 1);
     if (chain() != nullptr) chain()->on_block(*client, block, entry);
@@ -58,7 +59,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     if (chain() != nullptr) chain()->on_tip(*client, entry);
   }
   void on_unavailable(const Entry& entry) override {
-    if (is_public()) joined_.asked_in_public_.erase(entry.hash);
+    joined_.errands_.on_ended(index_, entry.hash, joined_.now_);
     if (chain() != nullptr) chain()->on_unavailable(entry);
   }
   void on_root(const Entry& root, const Entry& tip) override {
@@ -124,15 +125,17 @@ JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, w
     Member& member =
         *members_.emplace_back(std::make_unique<Member>(*this, outbox, *address.keeper, start));
     member.address = address.local;
+    member.exposed = address.exposed;
     member.client.emplace(Options{.roster = std::move(address.roster),
                                   .locals = {address.local},
                                   .randomness = secrets.key(),
                                   .headers = std::move(address.headers),
                                   .kept_heights = options.kept_heights,
                                   .memory = std::move(address.memory),
-                                  .relays_only = options.relays_only},
+                                  .relays_only = !finds_neighbours(options)},
                           member, *address.assembler, member, start);
   }
+  errands_ = Errands(members_.size(), secrets.below(kLatestStart));
   chain_.emplace(*first.client, options, listener);
   heard_ = std::make_unique<Freshness>(chain_->headers(), wire::kMaxRelays, now);
 }
@@ -164,13 +167,17 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
   advance_members();
   hand_over(now);
   fill_gaps(now);
+  run_errands(now);
   const Instant next = advance_members();
   const Instant review_at = review_status(now);
   review_route();
-  return std::min({next, review_at, handover_.deadline(now)});
+  return std::min({next, review_at, handover_.deadline(now), errands_.deadline()});
 }
 
 void JoinedClient::hand_over(Instant now) {
+  for (const auto& member : members_) {
+    if (!handover_.idle()) handover_.review(*member->client, now);
+  }
   while (const auto done = handover_.next_to_withdraw()) {
     for (const size_t member : done->second) members_[member]->wake().withdraw(done->first);
   }
@@ -237,37 +244,33 @@ void JoinedClient::review_route() {
 }
 
 void JoinedClient::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
-  if (chain_) handover_.submit(block, options, now);
+  if (chain_) handover_.submit(block, options, chain_->has_come(block->hash()), now);
   own().submit(std::move(block), std::move(options), now);
 }
 
-JoinedClient::Member& JoinedClient::fetcher() {
-  if (route_ != Route::hidden || !asked_in_public_.empty()) return *members_[0];
-  const auto found = std::ranges::find_if(
-      members_, [&](const auto& member) { return member->client->hops(now_).has_value(); });
-  return found != members_.end() ? **found : *members_[0];
+void JoinedClient::run_errands(Instant now) {
+  std::vector<const Client*> clients;
+  clients.reserve(members_.size());
+  for (const auto& member : members_) clients.push_back(&*member->client);
+  const Errands::Orders orders = errands_.advance(clients, now);
+  if (orders.reach_back) members_[errands_.runner()]->wake().reach_back();
+  for (const auto& [member, block] : orders.blocks) members_[member]->wake().fetch(block);
 }
 
 void JoinedClient::fetch(const ledger::Hash& block) {
   if (!chain_) return own().fetch(block);
+  const Entry* entry = chain_->headers().find(block);
+  if (entry == nullptr || entry->parent == nullptr) return;
   chain_->request(block);
-  const auto knows = [&](const Member& member) {
-    const Entry* entry = member.client->headers().find(block);
-    return entry != nullptr && entry->parent != nullptr;
-  };
-  Member* member = &fetcher();
-  // Only a hidden client may know the header yet, or only the public one still.
-  for (const auto& other : members_) {
-    if (!knows(*member)) member = other.get();
-  }
-  if (member == members_[0].get()) asked_in_public_.insert(block);
-  member->wake().fetch(block);
+  errands_.fetch(*entry);
 }
 
-void JoinedClient::reach_back() { fetcher().wake().reach_back(); }
+void JoinedClient::reach_back() {
+  chain_ ? errands_.reach_back(chain_->headers().root()->height) : own().reach_back();
+}
 
 std::optional<ledger::Height> JoinedClient::lowest_block() {
-  return fetcher().client->lowest_block();
+  return members_[errands_.runner()]->client->lowest_block();
 }
 
 void JoinedClient::share_roster(const wire::RosterPtr& roster, Instant now) {

@@ -8,8 +8,7 @@
 // - It has its own secrets, tickets, neighbours, headers and tip, and fetches every block itself.
 // - It starts a random time later, and runs only for its own datagrams and deadlines, so a datagram
 //   to one address hastens nothing at another.
-// - It fetches for the user only while nothing else works, and nothing that the public client was
-//   seen to ask for.
+// - It fetches for the user only while nothing else works: see Errands.
 // Only the user hears them all: see JointChain. The status is the best of theirs. Handover says
 // when a block leaves from a hidden address.
 //
@@ -17,6 +16,7 @@
 // its own.
 #pragma once
 
+#include "client/hidden/errands.h"
 #include "client/hidden/handover.h"
 #include "client/hidden/joint_chain.h"
 
@@ -34,6 +34,7 @@ struct HiddenAddress {
   wire::RosterPtr roster;
   std::shared_ptr<const ledger::HeaderTree> headers;
   Memory memory;
+  bool exposed = false;  // in an earlier run
 };
 
 class JoinedClient {
@@ -71,7 +72,7 @@ class JoinedClient {
  private:
   class Member;
 
-  Member& fetcher();
+  void run_errands(Instant now);
   Instant review_status(Instant now);
   void review_route();
   void hand_over(Instant now);
@@ -89,7 +90,7 @@ class JoinedClient {
   std::optional<Route> route_;
   std::optional<size_t> hidden_source_;
   uint32_t roster_serial_;
-  std::set<ledger::Hash> asked_in_public_;  // by fetch(), and not answered yet
+  Errands errands_;
 };
 
 }  // namespace tessera::client

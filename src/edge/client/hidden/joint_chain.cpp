@@ -115,6 +115,12 @@ void JointChain::on_tip(const Client& from, const Entry& entry) {
   listener_.on_tip(tip);
 }
 
+bool JointChain::has_come(const ledger::Hash& block) const {
+  const Entry* entry = tree_.find(block);
+  return entry != nullptr && (had_.contains({entry->height, block}) ||
+                              HeaderTree::ancestor(&tip(), entry->height) == entry);
+}
+
 void JointChain::on_unavailable(const Entry& entry) {
   const Entry* found = tree_.find(entry.hash);
   if (requested_.erase(entry.hash) > 0 && found != nullptr) listener_.on_unavailable(*found);

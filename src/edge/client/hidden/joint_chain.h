@@ -28,6 +28,8 @@ class JointChain {
   void on_root(const Client& from);
   // The user is to get this block again.
   void request(const ledger::Hash& block) { requested_.insert(block); }
+  // Whether a relay has given the block, or announced a chain with it.
+  bool has_come(const ledger::Hash& block) const;
 
   // The tip's recent ancestors that the user is owed and has not had, highest first. A client that
   // heard its first tip after them does not fetch them by itself.
