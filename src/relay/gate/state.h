@@ -24,7 +24,7 @@ struct State {
     uint64_t mask[2];
     uint64_t port;  // 0: the end of the list
   };
-  using Addresses = Address[8];
+  using Addresses = Address[16];  // eight, and as many from before a move
 
   // The supervisor writes these. It fills the spare key table, and then switches.
   wire::Secret pass_key;

@@ -65,6 +65,9 @@ class Mapping {
   ByteSpan bytes_;
 };
 
+// A relay that has moved keeps its former addresses too.
+inline constexpr size_t kMostPorts = 2 * settings::kMaxAddresses;
+
 // The numbers of the descriptors that a child finds open. It lies in a memory file itself.
 struct Descriptors {
   // An upgrade on disk can make a restarted child newer than its supervisor. Raise the first term
@@ -76,8 +79,8 @@ struct Descriptors {
   int config = -1;
   int editions = -1;
   unsigned threads = 1;  // that serve blocks
-  wire::List<std::array<int, gate::kQueues>, settings::kMaxAddresses> clients;
-  wire::List<int, settings::kMaxAddresses> mesh;
+  wire::List<std::array<int, gate::kQueues>, kMostPorts> clients;
+  wire::List<int, kMostPorts> mesh;
 };
 // The environment variable that holds the number of that memory file.
 inline constexpr const char* kDescriptorsVariable = "TESSERA_RELAY_DESCRIPTORS";

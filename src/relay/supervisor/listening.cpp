@@ -40,9 +40,7 @@ Port bind_for_mesh(const wire::Endpoint& address, SpareSockets& spares) {
 Listening::Ports arrange(const Listening::Ports& open, Addresses wanted, const Addresses& former,
                          Port (*bind)(const wire::Endpoint&, SpareSockets&), SpareSockets& spares) {
   for (const wire::Endpoint& address : former) {
-    if (wanted.size() < settings::kMaxAddresses && std::ranges::count(wanted, address) == 0) {
-      wanted.push_back(address);
-    }
+    if (std::ranges::count(wanted, address) == 0) wanted.push_back(address);
   }
   Listening::Ports ports;
   for (const wire::Endpoint& address : wanted) {
