@@ -52,9 +52,12 @@ class FastServer {
     net::Receiver receiver;
     net::UdpOutbox outbox(
         resources_.client_sockets(reader.queue == kDataQueue ? Queue::polls : reader.queue));
+    const bool pulses = reader.queue == Queue::polls;
+    const int patience_ms = pulses ? static_cast<int>(supervisor::kFastPulse / 1ms) : -1;
     for (uint64_t failures = 0;;) {
+      if (pulses) resources_.shared().fast_pulse = monotonic_now();
       epoll_event ready{};
-      if (epoll_wait(watcher.get(), &ready, 1, -1) != 1) continue;
+      if (epoll_wait(watcher.get(), &ready, 1, patience_ms) != 1) continue;
       const auto local = static_cast<uint16_t>(ready.data.u32);
       const size_t count = receiver.receive(
           sockets[local], local, [&](const wire::Path& path, ByteView datagram, Instant now) {

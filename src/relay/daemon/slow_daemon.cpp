@@ -38,6 +38,8 @@ constexpr std::array<size_t, supervisor::kSlowQueues.size()> kClientBatches{8, 2
 constexpr Duration kWatchPeriod = 100ms;
 // For the answer to a reload to leave, before the process ends to take up new addresses.
 constexpr Duration kLastWords = 100ms;
+// Its clients are stale soon after.
+constexpr Duration kFastPathHangs = 6 * supervisor::kFastPulse;
 constexpr Duration kKeepRosterRetry = 2s;
 // How often the thread that listens while the store opens looks whether that is over.
 constexpr int kOpeningPollMs = 10;
@@ -247,6 +249,11 @@ class SlowDaemon {
     if (!logic_) return {.silent_because = std::move(snapshot)};
     slowpath::Report report = logic_->report(monotonic_now());
     if (!snapshot.empty()) report.held_back_because = std::move(snapshot);
+    if (report.advertising && monotonic_now() > shared_.fast_pulse.load() + kFastPathHangs) {
+      report.advertising = false;
+      report.silent_because =
+          "tessera-fast answers no polls; if it runs, kill it to have it restarted";
+    }
     return report;
   }
 

@@ -31,12 +31,16 @@ struct Reloads {
 // A child's exit code when it ends in order to start afresh, which is no fault.
 inline constexpr int kExitToRestart = 75;
 
+inline constexpr Duration kFastPulse = 500ms;
+
 // Shared memory that every process may write.
 struct SharedState {
   transfer::Port port{fastpath::kUncappedBytesPerS};
   fastpath::State fast;
   std::array<fastpath::ShareLine, fastpath::Sizes{}.share_lines> accounts{};
   std::atomic<uint64_t> fast_send_failures{0};
+  // When the fast path last looked for polls. It does so at least every kFastPulse.
+  std::atomic<Instant> fast_pulse{monotonic_now()};
   Reloads reloads;
   // The supervisor keeps the rest up to date, ten times a second.
   std::atomic<bool> gate_loaded{false};
