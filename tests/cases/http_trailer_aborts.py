@@ -11,9 +11,7 @@ import re
 import socket
 import time
 
-from kit.harness import CONTROL, STARTED, bridge, known_bug, output, settings, verdict
-
-known_bug("bridge-6")
+from kit.harness import CONTROL, STARTED, bridge, output, settings, verdict
 
 SIZE = 60_000 if CONTROL else 66_000
 

@@ -20,7 +20,6 @@ from kit.harness import (
     DIR,
     blocks,
     bridge,
-    known_bug,
     output,
     sh,
     sha2,
@@ -28,8 +27,6 @@ from kit.harness import (
     until,
     verdict,
 )
-
-known_bug("bridge-9")
 
 first_is_down, got = False, {}
 

@@ -13,8 +13,9 @@ namespace tessera::monitor {
 // more rarely, and so notice late that the host is back.
 inline constexpr Duration kConnectTime = 2s;
 
-// Looks the name up anew, and tries its addresses in turn. Throws boost::system::system_error.
-boost::asio::awaitable<boost::asio::ip::tcp::socket> dial(HostPort where);
+// Looks the name up (names.h), and tries its addresses in turn. Throws boost::system::system_error.
+boost::asio::awaitable<boost::asio::ip::tcp::socket> dial(HostPort where,
+                                                          Instant deadline = kNever);
 
 // A body is sent as JSON. Throws boost::system::system_error unless a complete answer, of
 // `most_bytes` at most, comes in time.

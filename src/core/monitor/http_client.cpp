@@ -6,6 +6,7 @@
 #include <boost/beast/http.hpp>
 
 #include "monitor/dial.h"
+#include "monitor/names.h"
 #include "monitor/socket_address.h"
 
 // The analyser knows no coroutines, and takes their frames inside Asio for uninitialised.
@@ -20,7 +21,8 @@ using asio::ip::tcp;
 using Stream = boost::beast::basic_stream<asio::generic::stream_protocol>;
 
 constexpr unsigned kHttp11 = 11;
-constexpr size_t kReadBytes = 65'536;
+// Also the most of what is not body: the parser throws at a field of 64 KiB.
+constexpr size_t kReadBytes = 60'000;
 
 asio::awaitable<Response> exchange(Stream& stream, const std::string& host, Request& request,
                                    size_t most_bytes) {
@@ -32,10 +34,15 @@ asio::awaitable<Response> exchange(Stream& stream, const std::string& host, Requ
   }
   if (!message.body().empty()) message.set(http::field::content_type, "application/json");
   message.prepare_payload();
-  co_await http::async_write(stream, message, use_awaitable);
+  // A server may refuse a request by its head, and hang up. Its answer is still there to be read.
+  boost::system::error_code error;
+  co_await http::async_write(stream, message, asio::redirect_error(use_awaitable, error));
+  if (error && error != asio::error::broken_pipe && error != asio::error::connection_reset) {
+    throw boost::system::system_error(error);
+  }
   std::string().swap(message.body());
 
-  boost::beast::flat_buffer buffer;
+  boost::beast::flat_buffer buffer(kReadBytes);
   buffer.reserve(kReadBytes);  // Beast reads no more at a time than there is room for.
   http::response_parser<http::string_body> parser;
   parser.body_limit(most_bytes);
@@ -55,26 +62,14 @@ asio::awaitable<Response> ask_at(const SocketAddress& address, Request request, 
   co_return co_await exchange(stream, host, request, kMostBytes);
 }
 
-// An address does not go to the resolver, whose one thread may be stuck on a name.
-asio::awaitable<std::vector<tcp::endpoint>> look_up(const HostPort& where) {
-  boost::system::error_code is_name;
-  const auto address = asio::ip::make_address(where.host, is_name);
-  if (!is_name) co_return std::vector<tcp::endpoint>(1, {address, where.port});
-  tcp::resolver resolver(co_await asio::this_coro::executor);
-  const std::string port = std::to_string(where.port);
-  const auto found = co_await resolver.async_resolve(where.host, port,
-                                                     tcp::resolver::numeric_service, use_awaitable);
-  co_return std::vector<tcp::endpoint>(found.begin(), found.end());
-}
-
 }  // namespace
 
-asio::awaitable<tcp::socket> dial(HostPort where) {
-  const std::vector<tcp::endpoint> addresses = co_await look_up(where);
+asio::awaitable<tcp::socket> dial(HostPort where, Instant deadline) {
+  const std::vector<tcp::endpoint> addresses = co_await look_up(where, deadline);
   boost::system::error_code error = asio::error::host_not_found;
   for (const tcp::endpoint& address : addresses) {
     boost::beast::tcp_stream stream(co_await asio::this_coro::executor);
-    stream.expires_after(kConnectTime);
+    stream.expires_after(std::min(kConnectTime, deadline - monotonic_now()));
     co_await stream.async_connect(address, asio::redirect_error(use_awaitable, error));
     if (error) continue;
     stream.socket().set_option(tcp::no_delay(true));
@@ -85,9 +80,10 @@ asio::awaitable<tcp::socket> dial(HostPort where) {
 
 asio::awaitable<Response> ask_host(HostPort where, Request request, Duration timeout,
                                    size_t most_bytes) {
-  tcp::socket socket = co_await dial(where);
+  const Instant deadline = monotonic_now() + timeout;
+  tcp::socket socket = co_await dial(where, deadline);
   Stream stream(asio::generic::stream_protocol::socket(std::move(socket)));
-  stream.expires_after(timeout);
+  stream.expires_after(deadline - monotonic_now());
   const std::string host = where.text();
   co_return co_await exchange(stream, host, request, most_bytes);
 }

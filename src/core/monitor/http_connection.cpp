@@ -12,7 +12,7 @@ using Error = boost::system::error_code;
 
 constexpr Duration kTransferTime = 30s;
 constexpr size_t kReadBytes = 65'536;
-// Also for the line that starts a chunk.
+// Also for the line that starts a chunk, and for the fields behind the last.
 constexpr size_t kMostHeadBytes = 8192;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 constexpr unsigned kUnauthorized = 401;
@@ -85,9 +85,10 @@ void Connection::parse() {
   if (!parser_->is_header_done() && !parse_head()) return;
   Error error;
   while (!error && !parser_->is_done() && buffer_.size() > 0) {
-    buffer_.consume(parser_->put(buffer_.data(), error));
+    // The parser has no limit of its own on what is not body, and throws at a long field.
+    buffer_.consume(parser_->put(asio::buffer(buffer_.data(), kMostHeadBytes), error));
   }
-  if (error && (error != http::error::need_more || buffer_.size() > kMostHeadBytes)) {
+  if (error && (error != http::error::need_more || buffer_.size() >= kMostHeadBytes)) {
     return answer(turn_, refusal(error));
   }
   if (parser_->is_done()) return handle();

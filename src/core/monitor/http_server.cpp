@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "monitor/http_connection.h"
 #include "monitor/socket_address.h"
 
@@ -43,26 +44,37 @@ class Server::Impl {
     port_ =
         ntohs(reinterpret_cast<const sockaddr_in*>(acceptor_.local_endpoint().data())->sin_port);
     accept();
-    thread_ = std::jthread([this] { io_->run(); });
+    thread_ = std::jthread([this] { run(); });
   }
   ~Impl() { io_->stop(); }
 
   uint16_t port() const { return port_; }
 
  private:
+  // What one connection throws ends that connection, as nothing holds it any more.
+  void run() {
+    while (!io_->stopped()) {
+      try {
+        io_->run();
+      } catch (const std::exception& error) {
+        log_line("an HTTP connection is closed: {}", error.what());
+      }
+    }
+  }
+
   void accept() {
     acceptor_.async_accept([this](Error error, Protocol::socket socket) {
       if (error) {  // Most likely out of descriptors, which trying again at once does not mend.
         pause_.expires_after(kAcceptPause);
         return pause_.async_wait([this](Error) { accept(); });
       }
+      accept();
       const auto open = open_connections();
       if (open.size() >= kMaxConnections) open.back()->close();
       std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), error);  // TCP only
       const auto connection = std::make_shared<Connection>(std::move(socket), service_);
       connections_.push_back(connection);
       connection->await_request();
-      accept();
     });
   }
 

@@ -8,6 +8,7 @@
 #include <boost/asio/write.hpp>
 #include <deque>
 #include <future>
+#include <thread>
 
 #include "monitor/http.h"
 
@@ -109,6 +110,46 @@ TEST_F(HttpConnection, ARefusalReachesACallerThatFirstSendsEverything) {
     another.send(head + body);
     EXPECT_THAT(another.receive_until("\r\n"), StartsWith("HTTP/1.1 " + status)) << head;
   }
+}
+
+TEST_F(HttpConnection, ALongTrailerIsRefusedHoweverItIsSplit) {
+  for (const size_t size : {9'000, 66'000}) {
+    Caller another(server);
+    another.send(kPost + "Transfer-Encoding: chunked\r\n\r\n0\r\nNote: " + std::string(8000, 'a'));
+    std::this_thread::sleep_for(50ms);
+    another.send(std::string(size - 8000, 'a') + "\r\n\r\n");
+    EXPECT_THAT(another.receive_until("\r\n"), StartsWith("HTTP/1.1 400")) << size;
+  }
+}
+
+// What a server with its own ways answers to `request`.
+Response answer_of(const std::string& written, const Request& request) {
+  asio::io_context io;
+  asio::ip::tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+  wire::Endpoint address = *wire::parse_endpoint("127.0.0.1");
+  address.port = acceptor.local_endpoint().port();
+  const std::jthread other([&] {
+    asio::ip::tcp::socket socket = acceptor.accept();
+    std::string head;
+    boost::system::error_code ignored;
+    asio::read_until(socket, asio::dynamic_buffer(head), "\r\n\r\n", ignored);
+    asio::write(socket, asio::buffer(written), ignored);
+  });
+  return ask(address, request);
+}
+
+TEST(HttpClient, TakesALongTrailerForNoAnswer) {
+  EXPECT_THROW(answer_of("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nNote: " +
+                             std::string(66'000, 'a') + "\r\n\r\n",
+                         {.target = "/"}),
+               std::system_error);
+}
+
+TEST(HttpClient, HearsARefusalThatComesBeforeItsBodyHasLeft) {
+  EXPECT_EQ(answer_of("HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\n\r\n",
+                      {"POST", "/", std::string(4 * kBodyBytes, 'x')})
+                .status,
+            401);
 }
 
 TEST_F(HttpConnection, UnfinishedUploadsAreDroppedAndACallUnderWayIsNot) {
