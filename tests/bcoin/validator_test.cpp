@@ -27,7 +27,7 @@ class NodeAsValidator : public Rig {
 };
 
 TEST_F(NodeAsValidator, ALoserIsWithheldUntilTheNodeHasValidatedIt) {
-  validator::RpcValidator validator(node.settings());
+  validator::RpcValidator validator(node.settings(), ledger::kNoWitnessTime);
   const auto verdict = [&](const miner::Mined& mined) {
     return validator.verdict(*mined.block).kind;
   };

@@ -23,7 +23,6 @@ from kit.harness import (
     ROSTER,
     blocks,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -36,8 +35,6 @@ from kit.harness import (
     verdict,
 )
 from kit.peer_node import PeerNode
-
-known_bug("bridge-1")
 
 count, disks = 6 if CONTROL else 1 if "--restart" in sys.argv else 20, "--disks" in sys.argv
 init(3)

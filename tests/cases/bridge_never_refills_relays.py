@@ -22,9 +22,7 @@ from kit.bridges import (
     tail,
 )
 from kit.chain import empty_chain
-from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, until, verdict
-
-known_bug("bridge-1")
+from kit.harness import CONTROL, DIR, init, output, ready, relay, until, verdict
 
 MISSED = int(os.environ.get("MISSED", 17))
 init(3)

@@ -13,9 +13,7 @@ from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from kit.bridges import call, credentials, node, node_rpc, post, start_bridge
-from kit.harness import CONTROL, init, known_bug, ready, relay, sha2, verdict
-
-known_bug("bridge-4")
+from kit.harness import CONTROL, init, ready, relay, sha2, verdict
 
 seen = []
 

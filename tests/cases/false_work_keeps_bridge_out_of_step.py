@@ -10,13 +10,11 @@ import re
 import time
 
 from kit import chain
-from kit.harness import CONTROL, ROSTER, known_bug, output, start, state, until, verdict
+from kit.harness import CONTROL, ROSTER, output, start, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, tip_of
 from kit.peer_node import PeerNode
 from kit.wire import GENESIS_HEADER, StandInRelay, follow, two_of_three
-
-known_bug("bridge-2")
 
 two_of_three()
 old = chain.empty_chain(4)

@@ -12,9 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from kit.bridges import call, give, node, relay_height, save, validate_by
 from kit.chain import empty_chain, mine
-from kit.harness import CONTROL, init, known_bug, ready, relay, verdict
-
-known_bug("bridge-8")
+from kit.harness import CONTROL, init, ready, relay, verdict
 
 STALE = 10_000 if CONTROL else 11_200
 init()

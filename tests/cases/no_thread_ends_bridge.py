@@ -20,7 +20,6 @@ from kit.harness import (
     ROSTER,
     blocks,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -30,8 +29,6 @@ from kit.harness import (
     until,
     verdict,
 )
-
-known_bug("bridge-10")
 
 init()
 relay(0)

@@ -8,9 +8,7 @@ one. The pool then submits a block, which both relays save. The node must get th
 """
 from kit.bridges import FIRST, call, node, node_rpc, relay_height, save, start_bridge, stop, tail
 from kit.chain import mine
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, until, verdict
-
-known_bug("bridge-9")
+from kit.harness import CONTROL, DIR, init, ready, relay, until, verdict
 
 init()
 relay(0)

@@ -8,9 +8,7 @@ the node too. With --control the block has no commitment.
 """
 from kit.bridges import FIRST, call, node, node_rpc, relay_height, start_bridge, validate_by
 from kit.chain import COIN, mine, outputs, sized, u32, u64
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, sha2, until, verdict
-
-known_bug("bridge-4")
+from kit.harness import CONTROL, DIR, init, ready, relay, sha2, until, verdict
 
 init()
 for i in range(2):

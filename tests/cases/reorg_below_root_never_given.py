@@ -10,9 +10,7 @@ import time
 
 from kit.bridges import call, give, node, node_rpc, relay_height, save, start_bridge
 from kit.chain import empty_chain
-from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, run, until, verdict
-
-known_bug("bridge-3")
+from kit.harness import CONTROL, DIR, init, output, ready, relay, run, until, verdict
 
 init()
 relay(0)

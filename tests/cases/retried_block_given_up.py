@@ -10,9 +10,7 @@ import time
 
 from kit.bridges import FIRST, call, cut, mend, ports, relay_height, start_bridge, tail
 from kit.chain import mine
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, until, verdict
-
-known_bug("bridge-5")
+from kit.harness import CONTROL, DIR, init, ready, relay, until, verdict
 
 init()
 relay(0)

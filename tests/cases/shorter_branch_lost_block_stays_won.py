@@ -12,7 +12,6 @@ from kit.harness import (
     CONTROL,
     DIR,
     ROSTER,
-    known_bug,
     output,
     ready,
     relay,
@@ -23,8 +22,6 @@ from kit.harness import (
     verdict,
 )
 from kit.preset_chain import give, grow, init_preset, rivals
-
-known_bug("bridge-5")
 
 base, slow, quick = rivals()
 own = grow(slow, 3)

@@ -12,7 +12,6 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from kit.harness import (
     CONTROL,
     ROSTER,
-    known_bug,
     output,
     ready,
     relay,
@@ -22,8 +21,6 @@ from kit.harness import (
     verdict,
 )
 from kit.preset_chain import KNOWN, give, grow, init_preset, mine, rivals
-
-known_bug("bridge-9")
 
 base, slow, quick = rivals()
 loser = [slow] + grow(slow, 76 if CONTROL else 140)

@@ -14,7 +14,6 @@ from kit.harness import (
     DIR,
     ROSTER,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -23,8 +22,6 @@ from kit.harness import (
     until,
     verdict,
 )
-
-known_bug("bridge-7")
 
 init()
 for i in range(2):

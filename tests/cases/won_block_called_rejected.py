@@ -21,9 +21,7 @@ from kit.bridges import (
     tail,
 )
 from kit.chain import mine
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, until, verdict
-
-known_bug("bridge-5")
+from kit.harness import CONTROL, DIR, init, ready, relay, until, verdict
 
 init()
 relays = relay(0), relay(1)

@@ -38,6 +38,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
         append(request, in.take(number / 8));
         stage.say("getblocktxn", request);
       }
+      if (step == 30) stage.tips = {{0, block->hash()}};
+      if (step == 31 && !stage.refilled.empty()) {
+        const auto state = static_cast<client::SubmitResult::State>(number % 3);
+        stage.peer.on_refilled({stage.refilled.front().first->hash(), state});
+        stage.refilled.pop_front();
+      }
       if (step == 27 && !stage.submitted.empty()) {
         const auto state = static_cast<client::SubmitResult::State>(number % 3);
         stage.peer.on_submitted({stage.submitted.back().first->hash(), state}, stage.now);

@@ -109,13 +109,16 @@ BodyFault Block::read(std::span<const TxPtr> likely, uint32_t witness_time) {
     }
   }
 
-  // The two trees are independent, and take about as long as each other.
+  // The two trees are independent, and take about as long as each other. If no thread is to be
+  // had, this one does both.
   const TxFields first = fields_of(encodings[0].whole);
-  std::future<MerkleRoot> hashing = std::async(
-      unknown_bytes >= kBytesWorthAThread ? std::launch::async : std::launch::deferred, [&] {
-        for (const size_t index : unknown) txids[index] = encodings[index].txid();
-        return merkle_root(txids);
-      });
+  std::future<MerkleRoot> hashing =
+      std::async(unknown_bytes >= kBytesWorthAThread ? std::launch::async | std::launch::deferred
+                                                     : std::launch::deferred,
+                 [&] {
+                   for (const size_t index : unknown) txids[index] = encodings[index].txid();
+                   return merkle_root(txids);
+                 });
   for (const size_t index : unknown) transactions_[index].wtxid = sha256d(encodings[index].whole);
   const BodyFault witness_fault = check_witnesses(first, witness_time);
   const MerkleRoot merkle = hashing.get();

@@ -54,15 +54,15 @@ class Block {
   uint64_t weight() const { return 4 * uint64_t{bytes_.size()} - 3 * witness_bytes_; }
   // It has a commitment and no witnesses: valid before BIP141, and stripped of them afterwards.
   bool lacks_witnesses() const { return has_commitment_ && witness_bytes_ == 0; }
-  // The same, or it has only the nonce, which anyone could have added to such a block.
-  bool witnesses_in_doubt() const { return has_commitment_ && witness_bytes_ <= kNonceBytes; }
+  // Whether its hash has two bodies, with and without witnesses, of which either may be the valid
+  // one. `witness_time` is the chain's.
+  bool witnesses_in_doubt(uint32_t witness_time) const {
+    return has_commitment_ && header_.time < witness_time;
+  }
 
  private:
   friend ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely, uint32_t witness_time);
   explicit Block(Bytes bytes) : bytes_(std::move(bytes)) {}
-
-  // With its marker, flag, count and length.
-  static constexpr uint64_t kNonceBytes = 4 + sizeof(Hash);
 
   BodyFault read(std::span<const TxPtr> likely, uint32_t witness_time);
   BodyFault check_witnesses(const TxFields& first, uint32_t witness_time);

@@ -11,6 +11,11 @@ inline constexpr int kMostJsonDepth = 64;
 inline constexpr size_t kMostJsonValues = 100'000;
 
 // Nothing if the text is not JSON, or as soon as it passes either limit.
-std::optional<nlohmann::json> parse_json(std::string_view text);
+std::optional<nlohmann::json> parse_json(std::string_view text,
+                                         size_t most_values = kMostJsonValues);
+
+// The elements of an array, or an object's keys and values in turn, each as it is written. Parsing
+// and writing anew would round numbers and sort keys. `text` must be JSON.
+std::vector<std::string_view> parts_of(std::string_view text);
 
 }  // namespace tessera::rpc

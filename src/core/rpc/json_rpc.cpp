@@ -15,7 +15,9 @@ namespace {
 
 constexpr unsigned kUnauthorized = 401;
 constexpr unsigned kForbidden = 403;
-constexpr size_t kMostAnswerBytes = size_t{8} << 20;
+// For an answer. A node lists each race that it ever saw in `getchaintips`, with nine values, and
+// this is twenty years of them.
+constexpr size_t kMostAnswerValues = 2'000'000;
 
 monitor::Response post(const Url& url, monitor::Request request, Duration timeout) {
   boost::asio::io_context io;
@@ -33,7 +35,7 @@ monitor::Response post(const Url& url, monitor::Request request, Duration timeou
 }  // namespace
 
 std::optional<Answer> parse_answer(std::string_view body) {
-  auto json = parse_json(body).value_or(nullptr);
+  auto json = parse_json(body, kMostAnswerValues).value_or(nullptr);
   if (!json.is_object()) return std::nullopt;
   if (nlohmann::json& error = json["error"]; !error.is_null()) {
     if (!error.is_object() || !error["code"].is_number_integer() || !error["message"].is_string()) {
@@ -66,8 +68,9 @@ Answer JsonRpc::call(std::string_view method, nlohmann::json params) const {
   }
   // Errors come with statuses 404 and 500, so the body decides.
   if (auto answer = parse_answer(response.body)) return std::move(*answer);
-  throw NoAnswer(fmt::format("the validating node's answer to {} is not JSON-RPC (HTTP status {})",
-                             method, response.status));
+  throw NoAnswer(fmt::format(
+      "the validating node's answer to {} is not JSON-RPC, or too large (HTTP status {})", method,
+      response.status));
 }
 
 }  // namespace tessera::rpc

@@ -9,6 +9,9 @@
 
 namespace tessera::rpc {
 
+// The largest answer is a block with every transaction decoded, ten times the block's size.
+inline constexpr size_t kMostAnswerBytes = size_t{64} << 20;
+
 // The node gave no JSON-RPC answer. The message says why, in words for an operator.
 class NoAnswer : public std::runtime_error {
  public:

@@ -1,14 +1,12 @@
-// From one node to the relays: finds the blocks that the node has and they lack, and submits them
-// parents first, a bounded number at a time.
+// From one node to the relays: finds the blocks that the node has and the bridge has not heard of
+// from them, and submits them parents first. Refill takes those that it has heard of.
 //
 // The node's announcements are the quick way; comparing chains every few seconds is the guarantee,
 // and also the retry. While the bridge is not in step with the relays it cannot tell what they
 // lack, so it submits only what the node newly announces: a pool that hears nothing still sends.
 #pragma once
 
-#include <map>
-
-#include "bridge/ports.h"
+#include "bridge/block_queue.h"
 
 namespace tessera::bridge {
 
@@ -17,19 +15,17 @@ class BlockCollector {
   static constexpr Duration kComparePeriod = 5s;
   // A rejection is final, but a relay's rules may be mended, so it is not remembered for ever.
   static constexpr Duration kRetryRejectedAfter = 10min;
-  // A node may silently ignore a request, as for a block that it has pruned.
-  static constexpr Duration kNodePatience = 60s;
 
-  BlockCollector(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
+  BlockCollector(NodePort& node, RelayPort& relays)
+      : node_(node), relays_(relays), queue_(node, relays, Errand::news) {}
 
-  // The node would ignore a request for a block with its witnesses.
-  void do_without_witnesses() { block_type_ = Item::kBlock; }
+  void do_without_witnesses() { queue_.do_without_witnesses(); }
 
-  // From the node. All throw Hangup.
+  // From the node.
   void on_announced(const ledger::Hash& block);
   void on_headers(const std::vector<ledger::Header>& headers);
-  void on_block(Bytes bytes, Instant now);
-  void on_missing(const ledger::Hash& block);
+  void on_block(const ledger::BlockPtr& block, Instant now);
+  void on_missing(const ledger::Hash& block) { queue_.on_missing(block); }
 
   void on_submitted(const client::SubmitResult& result, Instant now);
 
@@ -37,42 +33,33 @@ class BlockCollector {
 
   // Of the best block that the node has listed or announced.
   const ledger::Work& node_work() const { return node_work_; }
-  // Work is counted anew from another root.
-  void forget_node_work() { node_work_ = {}; }
+  // The chains are compared anew from another root.
+  void on_root();
   void compare_soon() { compare_now_ = true; }
   // The next headers are an answer.
   bool awaits_headers() const { return awaits_headers_; }
+  bool awaits(const ledger::Hash& block) const { return queue_.work_at(block).has_value(); }
+  // The known block on which those under way build. Null if there are none.
+  const ledger::Entry* base_of_news() const;
 
  private:
-  enum class Stage : uint8_t { listed, requested, submitted };
-  struct Pending {
-    Stage stage = Stage::listed;
-    size_t bytes = 0;
-    ledger::Work work;  // Cumulative, or less if its ancestors are unknown.
-  };
   struct Listed {
     ledger::Hash hash;
     ledger::Work work;
   };
 
   bool is_new(const ledger::Hash& block) const;
-  bool has_room() const;
   // Nothing if the block is unknown.
   std::optional<ledger::Work> work_at(const ledger::Hash& block) const;
   void want(const ledger::Hash& block, const ledger::Work& work);
-  void forget(const ledger::Hash& block);
+  void on_unconnected(const std::vector<ledger::Header>& headers, const ledger::Header& first);
+  void start_over();
   void compare(Instant now);
-  void request_blocks(Instant now);
 
   NodePort& node_;
   RelayPort& relays_;
-  uint32_t block_type_ = Item::kBlock | Item::kWithWitnesses;
-
-  std::map<ledger::Hash, Pending> pending_;
-  std::deque<ledger::Hash> listed_;
-  std::deque<ledger::Hash> requested_;
-  size_t submitted_bytes_ = 0;
-  Instant progressed_{};
+  BlockQueue queue_;
+  ledger::Hash base_of_news_;
   ledger::Work node_work_;
 
   // The last header that the node listed. A comparison goes on from it while there is more.

@@ -15,7 +15,8 @@ bool ChainView::learn(const Entry& entry) {
 
 bool ChainView::add_block(ledger::BlockPtr block, const Entry& entry) {
   // Old blocks that pass through for a lagging node must not push out the newest.
-  if (entry.height + kKeptBlocks > tip_->height && !body(entry.hash)) {
+  const bool is_recent = entry.height + kKeptBlocks > tip_->height || entry.work > tip_->work;
+  if (is_recent && !body(entry.hash)) {
     bodies_.push_back(std::move(block));
     if (bodies_.size() > kKeptBlocks) bodies_.pop_front();
   }
@@ -43,12 +44,13 @@ ledger::BlockPtr ChainView::body(const ledger::Hash& hash) const {
   return found == bodies_.end() ? nullptr : *found;
 }
 
-std::vector<ledger::Hash> ChainView::locator(uint64_t depth) const {
+std::vector<ledger::Hash> ChainView::locator(uint64_t depth, const Entry* top) const {
+  if (top == nullptr) top = tip_;
   constexpr size_t kDense = 10;
   std::vector<ledger::Hash> hashes;
   uint64_t step = 1;
-  for (; depth < tip_->height - root_->height; depth += step) {
-    hashes.push_back(HeaderTree::ancestor(tip_, tip_->height - depth)->hash);
+  for (; depth < top->height - root_->height; depth += step) {
+    hashes.push_back(HeaderTree::ancestor(top, top->height - depth)->hash);
     if (hashes.size() >= kDense) step *= 2;
   }
   hashes.push_back(root_->hash);

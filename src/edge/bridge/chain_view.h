@@ -29,8 +29,9 @@ class ChainView {
   // Null if the body is not kept.
   ledger::BlockPtr body(const ledger::Hash& hash) const;
 
-  // Hashes of the tip's chain, from `depth` below the tip to the root, ever more thinly.
-  std::vector<ledger::Hash> locator(uint64_t depth) const;
+  // Hashes of the chain of `top`, by default the tip, from `depth` below it to the root, ever more
+  // thinly.
+  std::vector<ledger::Hash> locator(uint64_t depth, const ledger::Entry* top = nullptr) const;
   // The newest of the locator's blocks that is known. Null if its sender is on another chain, or
   // below the root.
   const ledger::Entry* shared(const Locator& locator) const;

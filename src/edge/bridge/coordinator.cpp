@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "bridge/message_stream.h"
+#include "wire/nonce_tree.h"
 
 namespace tessera::bridge {
 namespace {
@@ -47,7 +48,7 @@ runner::Options telling(std::function<void(const runner::Trouble&)> on_trouble,
 
 // Older blocks are only passing through, for a node that catches up.
 bool is_recent(const ledger::Entry& entry, const ChainView& chain) {
-  return entry.height + wire::kForkWindow >= chain.tip().height;
+  return entry.height + wire::kForkWindow >= chain.tip().height || entry.work > chain.tip().work;
 }
 
 std::string name_of(const Socket& socket) {
@@ -80,6 +81,7 @@ class Coordinator::Node : public RelayPort {
   const ledger::ChainParams& params() const override { return coordinator_.params(); }
   const Services& services() const override { return coordinator_.services_; }
   bool in_step() const override { return coordinator_.in_step_; }
+  const std::vector<RelayTip>& relay_tips() const override { return coordinator_.relay_tips_; }
   void fetch(const ledger::Hash& block) override { coordinator_.fetch(block); }
   void reach_back() override { coordinator_.reach_back(); }
   bool claim_transaction(const ledger::Hash& txid) override {
@@ -96,15 +98,33 @@ class Coordinator::Node : public RelayPort {
     coordinator_.arrivals_.on_other_peer(block, just_now, monotonic_now(), wall_now());
   }
 
-  bool has_room_to_submit() const override { return coordinator_.submitted_.has_room(); }
+  bool has_room_to_submit(Errand errand) const override {
+    return (errand == Errand::news ? coordinator_.submitted_ : coordinator_.refilled_).has_room();
+  }
 
   void submit(ledger::BlockPtr block, bool in_order) override {
     const Quota::Share share = coordinator_.submitted_.take(block->bytes().size());
     const auto done = [&coordinator = coordinator_, id = id_, share](const auto& result) {
       coordinator.drive(id, [&](Peer& each) { each.on_submitted(result, monotonic_now()); });
+      return true;
     };
-    coordinator_.submit_in(in_order ? id_ : ++coordinator_.last_id_, std::move(block), Way::node,
-                           name, done);
+    // One that builds on a known block has nothing to wait for, least of all a withheld rival.
+    if (!in_order || chain().find(block->header().parent) != nullptr)
+      lane_ = ++coordinator_.last_id_;
+    coordinator_.submit_in(lane_, std::move(block), Way::node, name, done);
+  }
+
+  void refill(ledger::BlockPtr block, client::SubmitOptions options) override {
+    const Quota::Share share = coordinator_.refilled_.take(block->bytes().size());
+    const auto done = [&coordinator = coordinator_, id = id_, share](const auto& result) {
+      asio::post(coordinator.io_, [&coordinator, id, result] {
+        if (result.state == State::saved) {
+          spdlog::info("block {}, which relays lacked, is saved again", result.block.hex());
+        }
+        coordinator.drive(id, [&](Peer& each) { each.on_refilled(result); });
+      });
+    };
+    coordinator_.runner_.submit(std::move(block), done, std::move(options), refill_lane_);
   }
 
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
@@ -142,6 +162,8 @@ class Coordinator::Node : public RelayPort {
 
   Coordinator& coordinator_;
   const uint64_t id_;
+  uint64_t lane_ = id_;
+  const uint64_t refill_lane_ = ++coordinator_.last_id_;
   asio::steady_timer batch_timer_;
   std::vector<ledger::TxPtr> received_;
   std::map<bool, std::vector<ledger::TxPtr>> ahead_;  // by whether they were announced
@@ -176,7 +198,9 @@ Coordinator::Coordinator(asio::io_context& io, runner::Options client, const Opt
   if (node_rpc_) {
     const auto fetch_recent = [this](const ledger::Hash& block) {
       const ledger::Entry* entry = chain_.find(block);
-      if (entry != nullptr && is_recent(*entry, chain_)) runner_.fetch(block);
+      if (entry == nullptr || !is_recent(*entry, chain_)) return false;
+      runner_.fetch(block);
+      return true;
     };
     const auto on_accepted = [this](const ledger::Hash& block) { arrivals_.on_taken(block, true); };
     node_feed_.emplace(io.get_executor(), *node_rpc_,
@@ -246,7 +270,10 @@ void Coordinator::drop(uint64_t node, const std::string& reason) {
 }
 
 void Coordinator::tick() {
-  update_services();
+  const runner::Snapshot client = runner_.snapshot();
+  update_services(client.lowest_block);
+  update_relay_tips(client.relays);
+  update_in_step();
   drive_all({});
   arrivals_.advance(monotonic_now());
   if (auto troubles = node_troubles(); troubles != node_troubles_) {
@@ -266,7 +293,7 @@ void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& e
       peer.on_block(block);
       if (is_side) peer.on_side_block(entry);
     });
-    if (node_feed_ && is_recent(entry, chain_)) node_feed_->on_block(block, entry);
+    if (node_feed_ && (is_new || is_recent(entry, chain_))) node_feed_->on_block(block, entry);
   });
   notifier_.on_block(block, entry);
 }
@@ -304,8 +331,10 @@ void Coordinator::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
   notifier_.on_root(root, tip);
   asio::post(io_, [this, &root, &tip] {
     chain_.set_root(root, tip);
+    reached_back_.reset();
     // A node's whole chain is not submitted merely because the bridge has no tip for the moment.
     in_step_ = false;
+    level_since_ = kNever;
     update_in_step();
     drive_all([](Peer& peer) { peer.on_root(monotonic_now()); });
   });
@@ -395,25 +424,41 @@ void Coordinator::on_roster(const wire::RosterPtr& roster) {
   spdlog::info("the signed roster of serial {} is in force", roster->serial());
 }
 
-// In step from the moment when the tip has reached some relay's, for as long as relays answer.
-void Coordinator::update_in_step() {
-  const auto reached = [&](const auto& relay) { return relay.second <= chain_.tip().work; };
-  in_step_ = status_ && *status_ != client::Status::stale &&
-             (in_step_ || std::ranges::any_of(announced_, reached));
+void Coordinator::update_relay_tips(const std::vector<client::RelayView>& relays) {
+  relay_tips_.clear();
+  for (const client::RelayView& relay : relays) {
+    if (!relay.reachable) continue;
+    relay_tips_.push_back({relay.id, relay.held_tip, relay.held_work.value_or(ledger::Work{})});
+  }
 }
 
-void Coordinator::submit(ledger::BlockPtr block, const runner::Runner::SubmitHandler& done) {
-  submit_in(++last_id_, std::move(block), Way::pool, "pool software", done);
+// The bridge is level with the relays while it is not stale, or knows the tip of each that answers.
+// At the start that may hold before the tip has come, so it is in step only once the tip has
+// reached an announced one, or a block that it lacked would have made it stale.
+void Coordinator::update_in_step() {
+  const auto is_known = [&](const RelayTip& each) { return chain_.find(each.tip) != nullptr; };
+  const auto reached = [&](const auto& relay) { return relay.second <= chain_.tip().work; };
+  const Instant now = monotonic_now();
+  const bool follows = status_ && *status_ != client::Status::stale;
+  const bool is_level =
+      follows || (!relay_tips_.empty() && std::ranges::all_of(relay_tips_, is_known));
+  level_since_ = is_level ? std::min(level_since_, now) : kNever;
+  in_step_ = is_level && (in_step_ || now - level_since_ > wire::kWordLife ||
+                          (follows && std::ranges::any_of(announced_, reached)));
+}
+
+void Coordinator::submit(ledger::BlockPtr block, Duration timeout, const Done& done) {
+  submit_in(++last_id_, std::move(block), Way::pool, "pool software", done, {.timeout = timeout});
 }
 
 void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std::string source,
-                            const runner::Runner::SubmitHandler& done) {
+                            const Done& done, client::SubmitOptions options) {
   if (chain_.find(block->hash()) == nullptr) arrivals_.on_local(block->hash(), way, wall_now());
   own_blocks_.on_submitting(*block, way, wall_now());
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
   auto record = [this, source = std::move(source), done,
                  since = monotonic_now()](const client::SubmitResult& result) {
-    done(result);
+    if (!done(result)) return;
     ++results_[result.state];
     if (result.state == State::saved) {
       const Duration took = monotonic_now() - since;
@@ -430,7 +475,7 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   runner_.submit(
       std::move(block),
       [this, record](const auto& result) { asio::post(io_, [record, result] { record(result); }); },
-      {}, lane);
+      std::move(options), lane);
 }
 
 void Coordinator::fetch(const ledger::Hash& block) {
@@ -438,8 +483,7 @@ void Coordinator::fetch(const ledger::Hash& block) {
     asio::post(io_, [this, block] {
       // Its header may lie below the root. The node's sender fetches it again.
       reach_back();
-      if (chain_.root().height > 0 && monotonic_now() - *reached_back_ < Peer::kReachBackTime)
-        return;
+      if (awaits_older_headers()) return;
       drive_all([&](Peer& peer) { peer.on_unavailable(block); });
     });
   });
@@ -450,8 +494,14 @@ void Coordinator::reach_back() {
   if (chain_.root().height > 0) runner_.reach_back();
 }
 
-void Coordinator::update_services() {
-  std::optional<ledger::Height> lowest = runner_.snapshot().lowest_block;
+// For as long as it takes, if relays that answer have older blocks.
+bool Coordinator::awaits_older_headers() const {
+  const ledger::Height root = chain_.root().height;
+  return root > 0 && (monotonic_now() - *reached_back_ < Peer::kReachBackTime ||
+                      (!relay_tips_.empty() && services_.lowest() < root));
+}
+
+void Coordinator::update_services(std::optional<ledger::Height> lowest) {
   // A node must be served although no relay answers.
   if (!lowest && !services_.truth() && monotonic_now() - started_ >= kRelaysTime) lowest = 1;
   if (lowest) services_.set_held(*lowest, chain_.tip().height);

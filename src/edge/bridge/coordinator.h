@@ -36,8 +36,10 @@ class Coordinator : private client::Listener {
 
   // `dialler` is null if the node made the connection.
   void adopt(Socket socket, Dialler* dialler);
+  // Returns whether the result is the block's last, which is then logged and counted.
+  using Done = std::function<bool(const client::SubmitResult&)>;
   // A block from pool software. It goes at once, behind no other.
-  void submit(ledger::BlockPtr block, const runner::Runner::SubmitHandler& done);
+  void submit(ledger::BlockPtr block, Duration timeout, const Done& done);
 
   Summary summary() const;
   void write_metrics(monitor::Metrics& metrics) const;
@@ -60,13 +62,15 @@ class Coordinator : private client::Listener {
   void on_roster(const wire::RosterPtr& roster) override;
 
   void submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std::string source,
-                 const runner::Runner::SubmitHandler& done);
+                 const Done& done, client::SubmitOptions options = {});
   Way way_of_last_block();
   std::vector<runner::Trouble> node_troubles() const;
   void write_block_metrics(monitor::Metrics& metrics) const;
   void fetch(const ledger::Hash& block);
   void reach_back();
-  void update_services();
+  bool awaits_older_headers() const;
+  void update_services(std::optional<ledger::Height> lowest);
+  void update_relay_tips(const std::vector<client::RelayView>& relays);
   bool make_room_for_node();
   bool claim_transaction(const ledger::Hash& txid);
   size_t count_nodes(bool (Peer::*is)() const) const;
@@ -98,6 +102,8 @@ class Coordinator : private client::Listener {
   std::optional<client::Status> status_;
   std::optional<client::Diagnosis> diagnosis_;
   std::map<wire::RelayId, ledger::Work> announced_;
+  std::vector<RelayTip> relay_tips_;
+  Instant level_since_ = kNever;  // See update_in_step().
   bool in_step_ = false;
 
   uint64_t last_id_ = 0;  // Of nodes and lanes.
@@ -106,6 +112,7 @@ class Coordinator : private client::Listener {
   std::vector<runner::Trouble> node_troubles_;
   // Twice one node's, so that one alone cannot keep the others out.
   Quota submitted_{2 * runner::kMaxLaneBytes, 16 * runner::kMaxLaneBlocks};
+  Quota refilled_{runner::kMaxLaneBytes, 8 * runner::kMaxLaneBlocks};
   // Two generations, so that forgetting the older bounds the memory.
   std::array<std::unordered_set<ledger::Hash>, 2> claimed_;
 

@@ -44,7 +44,8 @@ asio::awaitable<NodeVerdict> NodeFeed::submit_now(ledger::BlockPtr block, std::s
   const Instant now = monotonic_now();
   std::erase_if(out_of_turn_, [&](const auto& call) { return now >= call.second; });
   out_of_turn_.emplace(block->hash(), now + kTurnTime);
-  const NodeVerdict verdict = co_await node_.submit(block, more_params, kSubmitTime);
+  NodeVerdict verdict = co_await node_.submit(block, more_params, kSubmitTime);
+  doubt(verdict, *block);
   out_of_turn_.erase(block->hash());
   if (verdict.has_block()) {
     note_taken(block->hash(), verdict);
@@ -52,9 +53,9 @@ asio::awaitable<NodeVerdict> NodeFeed::submit_now(ledger::BlockPtr block, std::s
     spdlog::warn("the node at {} did not take the pool's block {}: {:?}", node_.name(),
                  block->hash().hex(), verdict.text);
   }
-  if (verdict.kind == Kind::no_answer || verdict.kind == Kind::orphan) {
-    add({ledger::Work{}, block->hash()}, {block, std::move(more_params)});
-  }
+  const Place place{{}, block->hash()};
+  if (!verdict.is_final()) add(place, {block, std::move(more_params)});
+  if (verdict.kind == Kind::orphan) note_orphan(place);
   start();
   co_return verdict;
 }
@@ -77,6 +78,15 @@ bool NodeFeed::has_accepted(const ledger::Hash& block) const {
       taken_, [&](const Taken& each) { return each.block == block && each.accepted; });
 }
 
+// bcoin calls a block a duplicate also while it keeps it as an orphan.
+void NodeFeed::doubt(NodeVerdict& verdict, const ledger::Block& block) {
+  const bool was_orphan = std::ranges::count(orphans_, block.hash()) > 0;
+  if (verdict.kind == Kind::orphan && !was_orphan) orphans_.push_back(block.hash());
+  if (verdict.kind == Kind::known && was_orphan && !is_taken(block.header().parent)) {
+    verdict.kind = Kind::orphan;
+  }
+}
+
 void NodeFeed::note_taken(const ledger::Hash& block, const NodeVerdict& verdict) {
   taken_.push_back({block, verdict.kind == Kind::accepted});
   for (auto [each, end] = awaited_.equal_range(block); each != end; ++each) {
@@ -89,7 +99,8 @@ void NodeFeed::note_orphan(const Place& place) {
   if (!waiting_.contains(place)) return;
   Waiting& orphan = waiting_.at(place);
   const ledger::Hash& parent = orphan.block->header().parent;
-  // A node that has crashed may have lost what it took.
+  // A node that has crashed may have lost what it took. Or it holds that as an orphan too.
+  if (is_taken(parent)) orphans_.push_back(parent);
   taken_.erase(std::ranges::remove(taken_, parent, &Taken::block).begin(), taken_.end());
   if (std::ranges::any_of(waiting_,
                           [&](const auto& each) { return each.first.second == parent; })) {
@@ -98,7 +109,7 @@ void NodeFeed::note_orphan(const Place& place) {
   }
   // A pool's block may have no parent anywhere.
   if (orphan.backoff == kLongestBackoff && place.first == ledger::Work{}) return drop(place);
-  if (orphan.backoff == 0s) handlers_.fetch(parent);
+  if (!orphan.parent_fetched) orphan.parent_fetched = handlers_.fetch(parent);
   orphan.backoff = std::clamp(2 * orphan.backoff, kRetryAfter, kLongestBackoff);
   orphan.not_before = monotonic_now() + orphan.backoff;
 }
@@ -139,8 +150,10 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
     drop(place);
     co_return true;
   }
-  const NodeVerdict verdict =
-      co_await node_.submit(found->second.block, found->second.more_params, kTurnTime);
+  const Waiting waiting = found->second;
+  NodeVerdict verdict = co_await node_.submit(waiting.block, waiting.more_params, kTurnTime);
+  // The node may have had the parent from another peer, and the bridge may not have it to give.
+  if (waiting.backoff < kLongestBackoff) doubt(verdict, *waiting.block);
   if (verdict.has_block()) {
     failure_.clear();
     if (verdict.kind == Kind::accepted) handlers_.on_accepted(hash);
@@ -148,13 +161,13 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
   } else {
     const std::string failure =
         fmt::format("did not take block {}: {:?}", hash.hex(), verdict.text);
-    if (failure_.empty() || verdict.kind == Kind::refused) {
+    if (failure_.empty() || verdict.is_final()) {
       spdlog::warn("the node at {} {}", node_.name(), failure);
     }
     failure_ = failure;
   }
   if (verdict.kind == Kind::orphan) note_orphan(place);
-  if (verdict.has_block() || verdict.kind == Kind::refused) drop(place);
+  if (verdict.is_final()) drop(place);
   co_return verdict.kind != Kind::no_answer;
 }
 

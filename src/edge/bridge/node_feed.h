@@ -33,7 +33,8 @@ class NodeFeed {
   static constexpr Duration kTurnTime = 10s;
 
   struct Handlers {
-    std::function<void(const ledger::Hash&)> fetch;  // It is to come through on_block().
+    // Returns whether it is to come through on_block().
+    std::function<bool(const ledger::Hash&)> fetch;
     std::function<void(const ledger::Hash&)> on_accepted;
   };
   NodeFeed(const boost::asio::any_io_executor& executor, NodeRpc& node, Handlers handlers)
@@ -61,6 +62,7 @@ class NodeFeed {
     std::string more_params;
     Instant not_before = kLongAgo;  // kNever while its parent waits too
     Duration backoff{};
+    bool parent_fetched = false;
   };
   struct Taken {
     ledger::Hash block;
@@ -76,6 +78,7 @@ class NodeFeed {
   boost::asio::awaitable<void> pause_until(Instant end);
   // Returns whether the node answered.
   boost::asio::awaitable<bool> give(Place place);
+  void doubt(NodeVerdict& verdict, const ledger::Block& block);
   void note_taken(const ledger::Hash& block, const NodeVerdict& verdict);
   void note_orphan(const Place& place);
   void release_children(const ledger::Hash& parent);
@@ -90,6 +93,7 @@ class NodeFeed {
   ledger::Work tip_work_;
   std::multimap<ledger::Hash, Instant> out_of_turn_;  // unanswered calls of submit_now()
   boost::circular_buffer<Taken> taken_{256};
+  boost::circular_buffer<ledger::Hash> orphans_{256};
   std::multimap<ledger::Hash, std::weak_ptr<boost::asio::steady_timer>> awaited_;
   bool feeding_ = false;
   std::string failure_;

@@ -14,17 +14,22 @@ constexpr unsigned kUnauthorized = 401;
 constexpr unsigned kTooLarge = 413;
 // Bitcoin Core's code while it starts.
 constexpr int64_t kWarmingUp = -28;
+// Bitcoin Core's codes for a block that cannot be decoded, or does not verify.
+constexpr std::array<int64_t, 3> kAboutTheBlock{-22, -25, -26};
 constexpr size_t kMostReasonBytes = 200;
 
 // Bitcoin Core gives BIP 22's words. bcoin and btcd put "rejected: " before theirs.
 NodeVerdict::Kind kind_of(std::string_view text) {
   constexpr std::string_view kPrefix = "rejected: ";
   if (text.starts_with(kPrefix)) text.remove_prefix(kPrefix.size());
+  if (text == "prev-blk-not-found" || text == "bad-prevblk" ||
+      text.starts_with("already have block (orphan)")) {
+    return NodeVerdict::Kind::orphan;
+  }
   if (text == "duplicate" || text == "inconclusive" || text == "duplicate-inconclusive" ||
       text.starts_with("already have block")) {
     return NodeVerdict::Kind::known;
   }
-  if (text == "prev-blk-not-found" || text == "bad-prevblk") return NodeVerdict::Kind::orphan;
   return NodeVerdict::Kind::refused;
 }
 
@@ -33,11 +38,13 @@ NodeVerdict::Kind kind_of(std::string_view text) {
 NodeVerdict NodeVerdict::of(const monitor::Response& response) {
   const auto answer = rpc::parse_answer(response.body);
   if (!answer) {
-    return {response.status == kTooLarge ? Kind::refused : Kind::no_answer,
+    return {response.status == kTooLarge ? Kind::failed : Kind::no_answer,
             fmt::format("HTTP status {}", response.status)};
   }
   if (const auto& error = answer->error) {
-    return {error->code == kWarmingUp ? Kind::no_answer : Kind::refused,
+    const Kind kind =
+        std::ranges::count(kAboutTheBlock, error->code) > 0 ? Kind::refused : Kind::failed;
+    return {error->code == kWarmingUp ? Kind::no_answer : kind,
             error->message.substr(0, kMostReasonBytes)};
   }
   if (answer->result.is_null()) return {Kind::accepted};
@@ -62,7 +69,7 @@ asio::awaitable<monitor::Response> NodeRpc::pass_on(monitor::Request request, Du
   if (request.target.empty()) request.target = url_.target;
   try {
     co_return co_await monitor::ask_host(url_.server, std::move(request), timeout,
-                                         kMostAnswerBytes);
+                                         rpc::kMostAnswerBytes);
   } catch (const boost::system::system_error& error) {
     if (error.code() == asio::error::operation_aborted) throw;  // The caller has given up.
     throw rpc::NoAnswer(error.code().message());

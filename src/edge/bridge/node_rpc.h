@@ -18,19 +18,18 @@ struct NodeVerdict {
     known,    // It had the block, or keeps it on a side branch. Neither proves the block valid.
     orphan,   // It lacks the parent.
     refused,  // for good
+    failed,   // With an error that says nothing of the block.
   };
   Kind kind = Kind::no_answer;
   std::string text;  // In the node's words, if it gave a result.
 
   static NodeVerdict of(const monitor::Response& response);
+  bool is_final() const { return kind != Kind::no_answer && kind != Kind::orphan; }
   bool has_block() const { return kind == Kind::accepted || kind == Kind::known; }
 };
 
 class NodeRpc {
  public:
-  // The largest answer is a block with every transaction decoded, ten times the block's size.
-  static constexpr size_t kMostAnswerBytes = size_t{64} << 20;
-
   // Throws InputError if the credentials' file is there and cannot be used.
   NodeRpc(rpc::Url url, std::filesystem::path credentials);
 

@@ -41,11 +41,18 @@ void OwnBlocks::review(const ChainView& chain) {
     if (!own.height) continue;
     heights[own.hash] = *own.height;
     const ledger::Entry* winner = ledger::HeaderTree::ancestor(&chain.tip(), *own.height);
-    if (winner == nullptr) continue;
-    const Outcome outcome = winner->hash == own.hash ? Outcome::won : Outcome::lost;
+    // Below the root nothing is known. Above the tip, a shorter branch may have replaced it.
+    if (winner == nullptr && *own.height <= chain.tip().height) continue;
+    Outcome outcome = Outcome::undecided;
+    if (winner != nullptr) outcome = winner->hash == own.hash ? Outcome::won : Outcome::lost;
     if (outcome == own.outcome) continue;
     if (own.outcome != Outcome::undecided) --counts_[{own.way, own.outcome}];
-    ++counts_[{own.way, own.outcome = outcome}];
+    own.outcome = outcome;
+    if (winner == nullptr) {
+      spdlog::warn("block {} is undecided again: the tip is now below its height", own.hash.hex());
+      continue;
+    }
+    ++counts_[{own.way, outcome}];
     if (outcome == Outcome::won) {
       spdlog::info("block {} has won height {}", own.hash.hex(), winner->height);
     } else {

@@ -1,8 +1,8 @@
 // What became of the blocks that a bridge gave the relays: when each was saved, and whether it won.
 //
 // A block has won while it is on the tip's chain, and lost while another has its height there. A
-// reorganisation can turn either into the other, which is then logged and counted anew, for as long
-// as the block is among the newest kKept. It does no I/O but log, and reads no clock.
+// reorganisation can turn either into the other or undo it, which is then logged and counted anew,
+// for as long as the block is among the newest kKept. It does no I/O but log, and reads no clock.
 #pragma once
 
 #include "bridge/arrivals.h"

@@ -24,6 +24,7 @@ Peer::Peer(NodePort& node, RelayPort& relays, const PeerOptions& options, Instan
       options_(options),
       sender_(node, relays, options.nonce),
       collector_(node, relays),
+      refill_(node, relays, options.nonce),
       transactions_(node, relays),
       lag_(relays),
       started_(now),
@@ -56,7 +57,7 @@ void Peer::on_message(std::string_view command, Bytes payload, Instant now) {
     return sender_.on_missing_transactions(or_hang_up(parse_missing_transactions(payload), command),
                                            now);
   }
-  if (command == "block") return collector_.on_block(std::move(payload), now);
+  if (command == "block") return on_body(std::move(payload), now);
   if (command == "headers") on_headers(or_hang_up(parse_headers(payload), command));
   // The protocol grows by messages that older peers ignore.
 }
@@ -95,7 +96,10 @@ void Peer::begin() {
   if (version_->protocol >= Version::kWithCompactBlocks && version_->has_witnesses()) {
     node_.send("sendcmpct", encode(CompactMode{}));
   }
-  if (!version_->has_witnesses()) collector_.do_without_witnesses();
+  if (!version_->has_witnesses()) {
+    collector_.do_without_witnesses();
+    refill_.do_without_witnesses();
+  }
   // A node that does not offer this hangs up on those who ask.
   if (options_.ask_mempool && (version_->services & Version::kAnswersMempool) != 0) {
     transactions_.ask_for_mempool();
@@ -113,7 +117,7 @@ void Peer::on_locator(Locator locator, bool wants_headers, Instant now) {
 }
 
 void Peer::on_root(Instant now) {
-  collector_.forget_node_work();
+  collector_.on_root();
   lag_.reset();
   sender_.refetch(now);
   if (stranded_) on_locator(stranded_->locator, stranded_->wants_headers, now);
@@ -148,6 +152,7 @@ void Peer::on_missing(const std::vector<Item>& items, Instant now) {
   for (const Item& item : items) {
     transactions_.on_missing(item.hash, now);
     collector_.on_missing(item.hash);
+    refill_.on_missing(item.hash);
   }
 }
 
@@ -160,8 +165,32 @@ void Peer::on_compact_block(ByteView payload) {
 }
 
 void Peer::on_headers(const std::vector<ledger::Header>& headers) {
-  if (!headers.empty()) note_held(headers.back().hash(), !collector_.awaits_headers());
+  for (const ledger::Header& header : headers) {
+    if (!ledger::has_claimed_work(header, header.hash(), relays_.params())) {
+      throw Hangup("its headers lack the work that the roster's chain demands");
+    }
+  }
+  const bool for_refill = refill_.on_headers(headers);
+  if (!headers.empty()) {
+    note_held(headers.back().hash(), !for_refill && !collector_.awaits_headers());
+    if (for_refill && relays_.chain().find(headers.front().parent) == nullptr) return;
+  }
   collector_.on_headers(headers);
+}
+
+void Peer::on_body(Bytes bytes, Instant now) {
+  const ledger::ParsedBlock parsed =
+      ledger::parse_block(std::move(bytes), {}, relays_.params().witness_time);
+  // It is all that such a node has of a block with witnesses, and of no use to the relays.
+  if (parsed.fault == ledger::BodyFault::wrong_witness_commitment && !version_->has_witnesses()) {
+    return on_missing({{Item::kBlock, Reader(parsed.refused).get<ledger::Header>().hash()}}, now);
+  }
+  if (!parsed.block) {
+    throw Hangup(fmt::format("it sent a bad block: {}", to_string(parsed.fault)));
+  }
+  if (!refill_.on_block(parsed.block, now) || collector_.awaits(parsed.block->hash())) {
+    collector_.on_block(parsed.block, now);
+  }
 }
 
 void Peer::note_held(const ledger::Hash& block, bool just_now) {
@@ -194,6 +223,7 @@ void Peer::advance(Instant now) {
   sender_.advance(now);
   if (lag_.advance(collector_.node_work(), now)) collector_.compare_soon();
   collector_.advance(now);
+  refill_.advance(collector_.base_of_news(), now);
   transactions_.advance(now);
 }
 

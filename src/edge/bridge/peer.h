@@ -4,6 +4,7 @@
 #include "bridge/block_collector.h"
 #include "bridge/block_sender.h"
 #include "bridge/lag_watch.h"
+#include "bridge/refill.h"
 #include "bridge/transaction_collector.h"
 
 namespace tessera::bridge {
@@ -38,6 +39,7 @@ class Peer {
   void on_submitted(const client::SubmitResult& result, Instant now) {
     collector_.on_submitted(result, now);
   }
+  void on_refilled(const client::SubmitResult& result) { refill_.on_submitted(result); }
 
   void advance(Instant now);
 
@@ -67,6 +69,7 @@ class Peer {
   void on_missing(const std::vector<Item>& items, Instant now);
   void on_compact_block(ByteView payload);
   void on_headers(const std::vector<ledger::Header>& headers);
+  void on_body(Bytes bytes, Instant now);
   void note_held(const ledger::Hash& block, bool just_now);
 
   NodePort& node_;
@@ -74,6 +77,7 @@ class Peer {
   const PeerOptions options_;
   BlockSender sender_;
   BlockCollector collector_;
+  Refill refill_;
   TransactionCollector transactions_;
   LagWatch lag_;
 

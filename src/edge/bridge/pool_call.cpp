@@ -1,6 +1,9 @@
 #include "bridge/pool_call.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "rpc/json.h"
 #include "runner/screen.h"
@@ -13,6 +16,7 @@ using ledger::HeaderVerdict;
 using nlohmann::json;
 
 constexpr std::string_view kPlaceholder = "the block";
+constexpr std::string_view kVersion2 = R"("jsonrpc":"2.0")";
 
 // A pool that builds on a block template may send the coinbase without its witness, which is then
 // one item of 32 zeroes. `block` must be well formed.
@@ -75,7 +79,8 @@ std::string_view find_long_text(std::string_view body) {
 // The JSON parser takes 13 ms over a 1.5 MB block, on its way to the relays. So it is first given
 // the body with kPlaceholder for what looks like the block. If that was right, `hex` is set.
 std::optional<json> parse_around_block(std::string_view body, std::string_view& hex) {
-  if (const std::string_view text = find_long_text(body); !text.empty()) {
+  if (const std::string_view text = find_long_text(body);
+      !text.empty() && text.find('\\') == std::string_view::npos) {
     const auto start = static_cast<size_t>(text.data() - body.data());
     auto request = rpc::parse_json(fmt::format("{}{}{}", body.substr(0, start), kPlaceholder,
                                                body.substr(start + text.size())));
@@ -90,13 +95,15 @@ std::optional<json> parse_around_block(std::string_view body, std::string_view& 
 
 // Returns whether a node might take what the bridge refuses: the roster may be the stricter.
 bool read_block(PoolCall& call, std::string_view hex, const ledger::ChainParams& chain) {
-  // Unless the roster says that BIP141 is still to come, a missing nonce is the pool's omission.
-  const uint32_t witness_time =
-      chain.witness_time == ledger::kNoWitnessTime ? 0 : chain.witness_time;
   ledger::ParsedBlock parsed =
-      ledger::parse_block(from_hex(hex).value_or(Bytes{}), {}, witness_time);
+      ledger::parse_block(from_hex(hex).value_or(Bytes{}), {}, chain.witness_time);
+  ledger::BlockPtr other_form;
   if (parsed.fault == BodyFault::wrong_witness_commitment) {
     parsed = ledger::parse_block(with_witness_nonce(parsed.refused));
+  } else if (parsed.block && parsed.block->lacks_witnesses()) {
+    other_form = ledger::parse_block(with_witness_nonce(parsed.block->bytes())).block;
+    // Unless the roster says that BIP141 is still to come, it is more likely the pool's omission.
+    if (other_form && chain.witness_time == ledger::kNoWitnessTime) other_form.swap(parsed.block);
   }
   if (parsed.fault == BodyFault::malformed) {
     call.refusal = call.error(RpcError::undecodable_block, "Block decode failed");
@@ -107,34 +114,54 @@ bool read_block(PoolCall& call, std::string_view hex, const ledger::ChainParams&
     return in_standard_words(*rejection) == *rejection;
   }
   call.block = std::move(parsed.block);
+  call.other_form = std::move(other_form);
   return false;
 }
 
-void read_submission(PoolCall& call, json fields, std::string_view hex,
-                     const ledger::ChainParams& chain) {
-  const bool ask_node = read_block(call, hex, chain);
-  json& params = fields["params"];
-  if (ask_node) {
-    (params.is_array() ? params[0] : params["hexdata"]) = hex;
-    call.for_node = text_of(fields);
+// A call's members as they are written. Where a key comes twice the last counts, as in the parser.
+struct Written {
+  explicit Written(std::string_view call) : parts(rpc::parts_of(call)) {
+    for (size_t i = 0; i < parts.size(); i += 2) keys.push_back(json::parse(parts[i]));
   }
-  for (size_t i = 1; params.is_array() && i < params.size(); ++i) {
-    call.more_params += "," + text_of(params[i]);
+  std::string_view value_of(std::string_view key) const {
+    const auto last = std::ranges::find(keys.rbegin(), keys.rend(), key);
+    return last == keys.rend() ? "null" : parts[2 * static_cast<size_t>(keys.rend() - last) - 1];
   }
-}
+  // Nodes differ in which of two methods they take, and some ignore the case of a key.
+  std::string with_only(const std::string& method) const {
+    std::vector<std::string> members;
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (boost::iequals(keys[i], "method")) continue;
+      members.push_back(fmt::format("{}:{}", parts[2 * i], parts[2 * i + 1]));
+    }
+    members.insert(members.begin(), R"("method":)" + text_of(method));
+    return fmt::format("{{{}}}", fmt::join(members, ","));
+  }
 
-PoolCall read_call(const json& fields, std::string_view lifted, const ledger::ChainParams& chain) {
+  std::vector<std::string_view> parts;
+  std::vector<std::string> keys;
+};
+
+// `text` is the call as it is written.
+PoolCall read_call(const json& fields, std::string_view text, std::string_view lifted,
+                   const ledger::ChainParams& chain) {
   PoolCall call;
-  call.id = member(fields, "id");
+  const Written written(fields.is_object() ? text : "");
+  call.id = written.value_of("id");
   call.version_2 = member(fields, "jsonrpc") == "2.0";
   const json& method = member(fields, "method");
   if (method.is_string()) call.method = method;
   if (const auto hex = block_text(fields)) {
-    read_submission(call, fields, hex == kPlaceholder ? lifted : *hex, chain);
+    if (read_block(call, hex == kPlaceholder ? lifted : *hex, chain)) {
+      call.for_node = written.with_only(call.method);
+    }
+    const auto params =
+        rpc::parts_of(fields["params"].is_array() ? written.value_of("params") : "");
+    for (size_t i = 1; i < params.size(); ++i) call.more_params.append(",").append(params[i]);
   } else if (call.method.empty()) {
     call.refusal = call.error(RpcError::not_a_call, "A call must be an object with a method");
   } else {
-    call.for_node = text_of(fields);
+    call.for_node = written.with_only(call.method);
     if (call.method == "submitblock") {
       call.refusal = call.error(RpcError::usage, "submitblock takes the block as hexadecimal text");
     }
@@ -151,29 +178,34 @@ monitor::Response to_response(unsigned status, std::string body) {
 }  // namespace
 
 monitor::Response PoolCall::answer(const BlockStanding& standing) const {
-  const auto& [relays, node, is_duplicate] = standing;
-  if (standing.is_saved() || node.kind == NodeVerdict::Kind::accepted) {
+  using Kind = NodeVerdict::Kind;
+  const auto& [relays, node, is_duplicate, is_validated] = standing;
+  if (standing.is_saved() || node.kind == Kind::accepted) {
     return result(is_duplicate ? json("duplicate") : json());
   }
-  if (relays && relays->state == client::SubmitResult::State::rejected) {
+  if (!is_validated && relays && relays->state == client::SubmitResult::State::rejected) {
     return result(in_standard_words(relays->reason));
   }
-  if (node.kind != NodeVerdict::Kind::no_answer) return result(node.text);
-  return result(is_duplicate ? "duplicate-inconclusive" : "inconclusive");
+  if (!is_validated && node.kind == Kind::refused) return result(node.text);
+  // Only in BIP 22's own words does this say that the block is valid.
+  if (node.kind == Kind::known && node.text == "duplicate") return result(node.text);
+  const bool was_known = node.kind == Kind::known && node.text != "inconclusive";
+  return result(is_duplicate || was_known ? "duplicate-inconclusive" : "inconclusive");
 }
 
-monitor::Response PoolCall::result(json value) const {
-  json body{{"result", std::move(value)}, {"id", id}};
-  version_2 ? body["jsonrpc"] = "2.0" : body["error"] = nullptr;
-  return to_response(200, text_of(body));
+monitor::Response PoolCall::result(const json& value) const {
+  return to_response(
+      200, fmt::format(R"({{{},"id":{},"result":{}}})", version_2 ? kVersion2 : R"("error":null)",
+                       id, text_of(value)));
 }
 
 monitor::Response PoolCall::error(RpcError code, std::string_view message) const {
-  json body{{"error", {{"code", code}, {"message", message}}}, {"id", id}};
-  version_2 ? body["jsonrpc"] = "2.0" : body["result"] = nullptr;
+  std::string body =
+      fmt::format(R"({{"error":{},"id":{},{}}})", text_of({{"code", code}, {"message", message}}),
+                  id, version_2 ? kVersion2 : R"("result":null)");
   const bool is_unreadable = code == RpcError::not_json || code == RpcError::not_a_call;
   const unsigned status = is_unreadable ? 400 : code == RpcError::no_such_method ? 404 : 500;
-  return to_response(version_2 ? 200 : status, text_of(body));
+  return to_response(version_2 ? 200 : status, std::move(body));
 }
 
 PoolRequest::PoolRequest(std::string_view body, const ledger::ChainParams& chain) {
@@ -188,12 +220,14 @@ PoolRequest::PoolRequest(std::string_view body, const ledger::ChainParams& chain
            fmt::format("The request must be JSON, with at most {} levels and {} values",
                        rpc::kMostJsonDepth, rpc::kMostJsonValues));
   } else if (!request->is_array()) {
-    calls.push_back(read_call(*request, lifted, chain));
+    calls.push_back(read_call(*request, body, lifted, chain));
   } else if (request->empty() || request->size() > kMostCalls) {
     refuse(RpcError::not_a_call, fmt::format("A batch must have 1 to {} calls", kMostCalls));
   } else {
     is_batch = true;
-    for (const json& call : *request) calls.push_back(read_call(call, lifted, chain));
+    for (const std::string_view text : rpc::parts_of(body)) {
+      calls.push_back(read_call(request->at(calls.size()), text, lifted, chain));
+    }
   }
 }
 

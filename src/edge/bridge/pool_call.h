@@ -23,6 +23,7 @@ struct BlockStanding {
   std::optional<client::SubmitResult> relays;
   NodeVerdict node;
   bool is_duplicate = false;  // The relays or an earlier call had it.
+  bool is_validated = false;  // by a relay, at any time
 
   bool is_saved() const { return relays && relays->state == client::SubmitResult::State::saved; }
 };
@@ -30,18 +31,21 @@ struct BlockStanding {
 // Either `block` is set, or one or both of `for_node` and `refusal`. With both, the node's answer
 // counts, if there is one.
 struct PoolCall {
-  nlohmann::json id;
+  std::string id = "null";  // as it is written
   bool version_2 = false;
   std::string method;
   // To be submitted. Like a node, the bridge adds the coinbase's witness nonce if it was left out.
   ledger::BlockPtr block;
+  // Set if BIP 141 may not be in force yet, so that either form may be the valid one. The relays
+  // get this one if they reject `block`.
+  ledger::BlockPtr other_form;
   std::string more_params;  // As NodeRpc::submit() takes them. BIP 22 has a work id there.
-  // Any other call. It is written anew, so the node cannot read it differently.
+  // Any other call, as it is written, but with one method, so the node cannot read another.
   std::string for_node;
   std::optional<monitor::Response> refusal;
 
   monitor::Response answer(const BlockStanding& standing) const;
-  monitor::Response result(nlohmann::json value) const;
+  monitor::Response result(const nlohmann::json& value) const;
   monitor::Response error(RpcError code, std::string_view message) const;
 };
 

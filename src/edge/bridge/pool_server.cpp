@@ -99,7 +99,7 @@ void PoolServer::receive(monitor::Request request, monitor::Reply reply) {
 
 void PoolServer::start(const ExchangePtr& exchange) {
   for (const PoolCall& call : exchange->request.calls) {
-    if (call.block) submit(call.block, exchange->blocks[exchange->answers.size()]);
+    if (call.block) submit(call, exchange->blocks[exchange->answers.size()]);
     exchange->answers.push_back(call.refusal.value_or(
         node_ != nullptr ? call.error(RpcError::internal, "The bridge has too many calls under way")
                          : call.error(RpcError::no_such_method,
@@ -130,21 +130,43 @@ void PoolServer::make_room(std::list<ExchangePtr>& waiting, size_t bytes) {
   }
 }
 
-void PoolServer::submit(const ledger::BlockPtr& block, BlockStanding& standing) {
-  standing.is_duplicate = coordinator_.chain().find(block->hash()) != nullptr ||
-                          std::ranges::count(succeeded_, block->hash()) > 0;
-  if (under_way_.contains(block->hash())) return;
-  if (!submitted_.has_room()) {
+void PoolServer::submit(const PoolCall& call, BlockStanding& standing) {
+  const ledger::Hash& hash = call.block->hash();
+  standing.is_duplicate =
+      coordinator_.chain().find(hash) != nullptr || std::ranges::count(succeeded_, hash) > 0;
+  const Instant until = monotonic_now() + kOfferTime;
+  if (const auto earlier = under_way_.find(hash); earlier != under_way_.end()) {
+    earlier->second.until = until;
+  } else if (submitted_.has_room()) {
+    const size_t bytes = call.block->bytes().size() * (call.other_form ? 2 : 1);
+    offer(under_way_[hash] = {call.block, call.other_form, submitted_.take(bytes), until});
+  } else {
     standing.relays.emplace();
-    return;
   }
-  under_way_.insert(block->hash());
-  coordinator_.submit(block, [this, share = submitted_.take(block->bytes().size())](
-                                 const client::SubmitResult& result) { on_submitted(result); });
 }
 
-void PoolServer::on_submitted(const client::SubmitResult& result) {
-  if (result.state == client::SubmitResult::State::saved) succeeded_.push_back(result.block);
+void PoolServer::offer(const Offer& offer) {
+  coordinator_.submit(offer.block, offer.until - monotonic_now(),
+                      [this](const client::SubmitResult& result) { return on_submitted(result); });
+}
+
+// The submission that has ended may have begun before the last call, or with a node's copy.
+bool PoolServer::on_submitted(client::SubmitResult result) {
+  using State = client::SubmitResult::State;
+  Offer& ended = under_way_.at(result.block);
+  const bool has_other_form = result.state == State::rejected && ended.other_form;
+  if (has_other_form) {
+    ended.block = std::exchange(ended.other_form, nullptr);
+    ended.rejected_because = result.reason;
+  }
+  if (has_other_form || (result.state == State::timed_out && monotonic_now() < ended.until)) {
+    offer(ended);
+    return false;
+  }
+  if (result.state == State::saved) succeeded_.push_back(result.block);
+  if (result.state == State::rejected && !ended.rejected_because.empty()) {
+    result.reason = ended.rejected_because;
+  }
   under_way_.erase(result.block);
   for (const ExchangePtr& exchange : with_block_) {
     for (auto& [call, standing] : exchange->blocks) {
@@ -153,6 +175,7 @@ void PoolServer::on_submitted(const client::SubmitResult& result) {
     exchange->news.cancel();
     exchange->answer_if_only_the_node_is_late();
   }
+  return true;
 }
 
 // The analyser knows no coroutines.
@@ -164,7 +187,7 @@ asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
     if (call.block) co_await settle_block(exchange, i);
     if (call.for_node.empty() || node_ == nullptr) continue;
     Response& answer = exchange.answers[i];
-    if (answer_bytes > NodeRpc::kMostAnswerBytes) {
+    if (answer_bytes > rpc::kMostAnswerBytes) {
       answer = call.error(RpcError::internal, "The answers to this batch are too large");
       continue;
     }
@@ -184,13 +207,24 @@ asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) 
   const ledger::Hash& hash = asked.block->hash();
   BlockStanding& standing = exchange.blocks.at(call);
   NodeFeed* feed = coordinator_.node_feed();
-  if (feed != nullptr) standing.node = co_await feed->submit_now(asked.block, asked.more_params);
+  if (feed != nullptr) {
+    // The node knows whether a nonce is due, and most add it themselves.
+    ledger::BlockPtr own = asked.block;
+    ledger::BlockPtr with_nonce = asked.other_form;
+    if (with_nonce && with_nonce->lacks_witnesses()) own.swap(with_nonce);
+    standing.node = co_await feed->submit_now(own, asked.more_params);
+    if (with_nonce && standing.node.kind == Kind::refused &&
+        standing.node.text.find("witness") != std::string::npos) {
+      standing.node = co_await feed->submit_now(with_nonce, asked.more_params);
+    }
+  }
   if (standing.node.kind == Kind::orphan) co_await feed->await_taken(hash, exchange.due);
   const auto accepted = [&] { return feed != nullptr && feed->has_accepted(hash); };
   while (!accepted() && !standing.relays && monotonic_now() < exchange.due) {
     exchange.news.expires_after(exchange.due - monotonic_now());
     co_await exchange.news.async_wait(asio::as_tuple(asio::use_awaitable));
   }
+  standing.is_validated = coordinator_.chain().find(hash) != nullptr;
   if (!accepted()) co_return;
   standing.node.kind = Kind::accepted;
   succeeded_.push_back(hash);

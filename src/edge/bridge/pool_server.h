@@ -22,6 +22,8 @@ class PoolServer {
   // How long an answer waits for the relays, and for the node once the relays have saved the block.
   // ckpool waited 5 s in its older versions. The block is offered for longer.
   static constexpr Duration kPatience = 4s;
+  // From the last call with that block.
+  static constexpr Duration kOfferTime = 60s;
   // A long poll for a template ends with the next block.
   static constexpr Duration kLongestCall = 30min;
   // Of requests with a block, and apart from them of the others.
@@ -37,12 +39,22 @@ class PoolServer {
  private:
   struct Exchange;
   using ExchangePtr = std::shared_ptr<Exchange>;
+  // A block on its way to the relays.
+  struct Offer {
+    ledger::BlockPtr block;
+    ledger::BlockPtr other_form;
+    Quota::Share share;
+    Instant until;
+    std::string rejected_because;  // of the first form
+  };
 
   void receive(monitor::Request request, monitor::Reply reply);
   void start(const ExchangePtr& exchange);
   void make_room(std::list<ExchangePtr>& waiting, size_t bytes);
-  void submit(const ledger::BlockPtr& block, BlockStanding& standing);
-  void on_submitted(const client::SubmitResult& result);
+  void submit(const PoolCall& call, BlockStanding& standing);
+  void offer(const Offer& offer);
+  // Returns whether that is the end of it.
+  bool on_submitted(client::SubmitResult result);
   boost::asio::awaitable<void> serve(Exchange& exchange);
   boost::asio::awaitable<void> settle_block(Exchange& exchange, size_t call);
   boost::asio::awaitable<monitor::Response> pass_on(const Exchange& exchange, const PoolCall& call);
@@ -56,7 +68,7 @@ class PoolServer {
   std::list<ExchangePtr> with_block_;
   std::list<ExchangePtr> others_;
   Quota submitted_{runner::kMaxLaneBytes, 4096};
-  std::set<ledger::Hash> under_way_;
+  std::map<ledger::Hash, Offer> under_way_;
   boost::circular_buffer<ledger::Hash> succeeded_{256};
   monitor::Server server_;
 };

@@ -16,6 +16,16 @@ class Hangup : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// What a relay that answers says that it holds.
+struct RelayTip {
+  wire::RelayId relay = 0;
+  ledger::Hash tip;
+  ledger::Work work;  // Zero unless it announces that tip.
+};
+
+// Why a node's block goes to the relays. Each has its own allowance.
+enum class Errand : uint8_t { news, refill };
+
 class NodePort {
  public:
   virtual ~NodePort() = default;
@@ -32,15 +42,19 @@ class RelayPort {
   virtual const Services& services() const = 0;
   // Whether chain() is up to date, so that what it lacks, the relays lack too.
   virtual bool in_step() const = 0;
+  // What chain() has, they may lack all the same.
+  virtual const std::vector<RelayTip>& relay_tips() const = 0;
 
   // The body comes through Peer::on_block, or else Peer::on_unavailable is called.
   virtual void fetch(const ledger::Hash& block) = 0;
   // Asks for the headers below the root of chain(). If there are any, Peer::on_root follows.
   virtual void reach_back() = 0;
   // All nodes together, gone ones too, may have only so much on its way to the relays.
-  virtual bool has_room_to_submit() const = 0;
+  virtual bool has_room_to_submit(Errand errand) const = 0;
   // The result comes through Peer::on_submitted. `in_order`: after this node's earlier blocks.
   virtual void submit(ledger::BlockPtr block, bool in_order) = 0;
+  // For a block that is nobody's news. The result comes through Peer::on_refilled.
+  virtual void refill(ledger::BlockPtr block, client::SubmitOptions options) = 0;
   // Whether to ask the node for a transaction. Only one node is asked for each.
   virtual bool claim_transaction(const ledger::Hash& txid) = 0;
   // `announced`: the node offered it, as it does to any peer, so it is no secret.

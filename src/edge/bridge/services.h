@@ -14,6 +14,7 @@ class Services {
 
   // From `lowest` up to `tip`, some relay holds every block.
   void set_held(ledger::Height lowest, ledger::Height tip);
+  ledger::Height lowest() const { return lowest_; }
   // The bits of a version message. Nothing before set_held().
   std::optional<uint64_t> truth() const { return truth_; }
 

@@ -102,7 +102,8 @@ class HostCheck {
 }  // namespace
 
 Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hold) {
-  if (config.validator) validator::RpcValidator{*config.validator};
+  if (config.validator)
+    validator::RpcValidator{*config.validator, config.roster->chain.witness_time};
   std::make_unique<fastpath::Keyring>(wire::Secret{})->load(*config.roster, config.id, config.keys);
   const size_t prefixes = directory::AsMap::read(config.prefix_to_as).prefixes();
   const settings::Ports ports = settings::choose_ports(config);

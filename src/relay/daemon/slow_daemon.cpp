@@ -57,7 +57,8 @@ store::Options chain_options(const settings::RelayConfig& config) {
   store::Options options{.threads = config.validation_threads,
                          .retain_blocks = config.retain_blocks};
   if (config.validator) {
-    options.validator = std::make_shared<validator::RpcValidator>(*config.validator);
+    options.validator = std::make_shared<validator::RpcValidator>(
+        *config.validator, config.roster->chain.witness_time);
   }
   return options;
 }

@@ -58,7 +58,7 @@ class Chain::Impl {
   Outcome accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
                  const std::stop_token& interrupt) {
     if (const Entry* entry = held.find(block->hash())) {
-      if (options.validator && block->witnesses_in_doubt()) {
+      if (options.validator && block->witnesses_in_doubt(held.params().witness_time)) {
         if (auto refusal = refusal_of(options.validator->verdict(*block))) return *refusal;
       }
       // The hash fixes every byte, so a new copy of a damaged block is as valid as the old was.

@@ -23,7 +23,16 @@ constexpr Phrase kPhrases[] = {
     {"unexpected-witness", Meaning::witness_fault},
     {"bad-no-segwit", Meaning::witness_fault},
 
-    {"bad-", Meaning::fault},
+    {"bad-encoding", Meaning::fault_in_bytes},
+    {"bad-blk-length", Meaning::fault_in_bytes},
+    {"bad-blk-weight", Meaning::fault_in_bytes},
+
+    {"bad-blk-sigops", Meaning::fault},
+    {"bad-cb-", Meaning::fault},
+    {"bad-diffbits", Meaning::fault},
+    {"bad-txnmrklroot", Meaning::fault},
+    {"bad-txns-", Meaning::fault},
+    {"bad-version", Meaning::fault},
     {"mandatory-script-verify-flag-failed", Meaning::fault},
     {"non-mandatory-script-verify-flag", Meaning::fault},
     {"block-script-verify-flag-failed", Meaning::fault},

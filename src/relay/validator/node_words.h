@@ -13,6 +13,7 @@ enum class Meaning : uint8_t {
   too_early,       // by the node's clock
   fault,           // in Bitcoin Core's or bcoin's words
   fault_in_prose,  // in btcd's, which may be about a descendant that it had kept as an orphan
+  fault_in_bytes,  // of size or encoding, which the witnesses may be the cause of
   witness_fault,   // Another body with the same hash may be valid.
   unknown,
 };

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "validator/node_words.h"
-
 namespace tessera::validator {
 namespace {
 
@@ -31,11 +29,6 @@ std::string printable(std::string_view text) {
   return result;
 }
 
-Verdict rejected(const ledger::Block& block, std::string_view reason, bool for_witnesses = false) {
-  return {for_witnesses || block.lacks_witnesses() ? Kind::wrong_body : Kind::invalid,
-          "the validating node rejects it: " + printable(reason)};
-}
-
 // Nothing for the errors that mean "there is no such thing".
 std::optional<json> result_of(rpc::Answer answer, std::string_view method) {
   if (!answer.error) return std::move(answer.result);
@@ -49,22 +42,26 @@ std::optional<json> look_up(const rpc::JsonRpc& node, std::string_view method, j
   return result_of(node.call(method, std::move(params)), method);
 }
 
-// Empty if no branch ends there.
-std::string status_as_tip(const rpc::JsonRpc& node, const std::string& hash) {
+// Empty if no branch ends there, or the node cannot say: the list grows with every race, and
+// nothing that is needed to follow the best chain may hang on it.
+std::string status_as_tip(const rpc::JsonRpc& node, const std::string& hash) try {
   for (const json& tip : look_up(node, "getchaintips", json::array()).value_or(json::array())) {
     if (tip.at("hash") == hash) return tip.at("status");
   }
+  return "";
+} catch (const rpc::NoAnswer&) {
   return "";
 }
 
 }  // namespace
 
-RpcValidator::RpcValidator(const settings::ValidatorSettings& settings, Duration timeout)
-    : node_(settings.url, settings.credentials_file, timeout) {}
+RpcValidator::RpcValidator(const settings::ValidatorSettings& settings, uint32_t witness_time,
+                           Duration timeout)
+    : node_(settings.url, settings.credentials_file, timeout), witness_time_(witness_time) {}
 
 Verdict RpcValidator::verdict(const ledger::Block& block) try {
   Place place = on_side_branches_.contains(block.hash()) ? place_of(block.hash()) : Place::unknown;
-  std::string words;
+  std::string words = "duplicate";
   if (place == Place::unknown) {
     words = submit(block);
     place = place_of(block.hash());
@@ -118,9 +115,15 @@ Verdict RpcValidator::judge(const ledger::Block& block, std::string_view words, 
   const bool prefixed = words.starts_with(kRejected);
   if (prefixed) words.remove_prefix(kRejected.size());
   const Meaning meaning = meaning_of(words);
-  if (meaning == Meaning::witness_fault) return rejected(block, words, true);
-  if (place == Place::validated) return compare_bytes(block);
-  if (meaning == Meaning::fault) return rejected(block, words);
+  if (meaning == Meaning::witness_fault) return rejected(block, words, meaning);
+  if (place == Place::validated) {
+    // A node may add a missing nonce to what it is sent, or may have had another body first.
+    const bool took_these = words.empty() && !prefixed && !block.lacks_witnesses();
+    return took_these || !block.witnesses_in_doubt(witness_time_) ? Verdict{Kind::valid}
+                                                                  : compare_bytes(block);
+  }
+  if (meaning == Meaning::fault || meaning == Meaning::fault_in_bytes)
+    return rejected(block, words, meaning);
   if (place == Place::invalid) {
     return rejected(block, meaning == Meaning::taken ? "its branch is invalid" : words);
   }
@@ -150,9 +153,16 @@ Verdict RpcValidator::judge(const ledger::Block& block, std::string_view words, 
           "the validating node has not accepted it: " + printable(words)};
 }
 
-// A node may add a missing nonce to what it is sent, or may have had another body first.
+Verdict RpcValidator::rejected(const ledger::Block& block, std::string_view reason,
+                               Meaning meaning) const {
+  const bool only_these =
+      meaning == Meaning::witness_fault || block.lacks_witnesses() ||
+      (meaning == Meaning::fault_in_bytes && block.witnesses_in_doubt(witness_time_));
+  return {only_these ? Kind::wrong_body : Kind::invalid,
+          "the validating node rejects it: " + printable(reason)};
+}
+
 Verdict RpcValidator::compare_bytes(const ledger::Block& block) const {
-  if (!block.witnesses_in_doubt()) return {Kind::valid};
   const auto copy = look_up(node_, "getblock", json::array({block.hash().hex(), 0}));
   if (!copy) return {Kind::unavailable, "the validating node cannot show its copy of the block"};
   if (copy->get<std::string>() == to_hex(block.bytes())) return {Kind::valid};

@@ -7,8 +7,9 @@
 //
 // Invalid: the node names a fault in known words (node_words.h), or marks the block's branch so.
 //
-// A node speaks of hashes. Where a hash leaves the witnesses in doubt, the node's copy is read back
-// before these bytes count as valid, and a fault counts only against the bytes.
+// A node speaks of hashes. Where a hash leaves the witnesses in doubt, these bytes count as valid
+// only if the node has just accepted them, or its copy is read back and is the same. A fault that
+// the other body may not have counts only against the bytes.
 #pragma once
 
 #include <unordered_set>
@@ -16,6 +17,7 @@
 #include "rpc/json_rpc.h"
 #include "settings/relay_config.h"
 #include "store/validator.h"
+#include "validator/node_words.h"
 
 namespace tessera::validator {
 
@@ -25,9 +27,10 @@ class RpcValidator : public store::Validator {
   // node that needs longer goes on, and a later call collects its verdict.
   static constexpr Duration kDefaultTimeout = 10s;
 
-  // Throws InputError for a malformed URL. The node need not be running.
-  explicit RpcValidator(const settings::ValidatorSettings& settings,
-                        Duration timeout = kDefaultTimeout);
+  // `witness_time` is the chain's. Throws InputError for a malformed URL. The node need not be
+  // running.
+  RpcValidator(const settings::ValidatorSettings& settings, uint32_t witness_time,
+               Duration timeout = kDefaultTimeout);
 
   // May also be called for the descendants of an inconclusive block, parents first: the node
   // validates a branch only once it has more work than its own.
@@ -43,10 +46,13 @@ class RpcValidator : public store::Validator {
   // Nothing unless the block is on the node's active chain.
   std::optional<bool> is_tip(const ledger::Hash& block) const;
   store::Verdict judge(const ledger::Block& block, std::string_view words, Place place) const;
+  store::Verdict rejected(const ledger::Block& block, std::string_view reason,
+                          Meaning meaning = Meaning::fault) const;
   store::Verdict compare_bytes(const ledger::Block& block) const;
   bool was_discarded(const ledger::Block& block) const;
 
   rpc::JsonRpc node_;
+  uint32_t witness_time_;
   // The node has these, so they are not sent again.
   std::unordered_set<ledger::Hash> on_side_branches_;
 };

@@ -358,6 +358,118 @@ TEST_F(PeerTest, ABlockThatTimedOutIsTriedAgainAndARejectedOneIsNot) {
   EXPECT_EQ(submitted.size(), 2);
 }
 
+TEST_F(PeerTest, ANodeThatForksBelowTheRootMakesTheBridgeReachBack) {
+  relays_have(all.first(200));
+  const ledger::HeaderTree short_tree(kRegtest, tree.anchor_at(&view.tip()));
+  view.set_root(*short_tree.root(), *short_tree.root());
+  say("headers", headers_of(all.subspan(300, 1)));
+  EXPECT_FALSE(reached_back);
+  say("headers", headers_of(all.first(150)));
+  EXPECT_TRUE(reached_back);
+}
+
+class RefillTest : public PeerTest {
+ protected:
+  // The node has all blocks, and so has the bridge. The relays have the first `held_count`.
+  // Returns how many of the blocks given they had already.
+  size_t play(Duration time) {
+    size_t needless = 0;
+    for (const Instant end = now + time; now < end; wait(250ms)) {
+      for (const Bytes& request : take("getheaders")) {
+        const auto hashes = parse_locator(request)->hashes;
+        const auto shared = std::ranges::find_first_of(hashes, all, {}, {}, &ledger::Block::hash);
+        const Blocks rest(shared == hashes.end()
+                              ? all.begin()
+                              : std::ranges::find(all, *shared, &ledger::Block::hash) + 1,
+                          all.end());
+        say("headers", headers_of(rest.first(std::min(rest.size(), kMaxHeaders))));
+      }
+      serve_blocks();
+      EXPECT_LE(refilled.size(), runner::kMaxLaneBlocks);
+      for (const auto& [block, options] : std::exchange(refilled, {})) {
+        const size_t index = tree.find(block->hash())->height - 1;
+        needless += index < held_count;
+        held_count += index == held_count;
+        peer.on_refilled({block->hash(), index < held_count ? State::saved : State::timed_out});
+      }
+      if (held_count == all.size()) relays_are_at(all.back()->hash());
+    }
+    return needless;
+  }
+  void relays_are_at(const ledger::Hash& tip) { tips = {{0, tip}, {1, tip}}; }
+  void SetUp() override { relays_have(all); }
+
+  size_t held_count = 10;
+};
+
+TEST_F(RefillTest, RelaysThatStayBehindGetAllThatTheyLack) {
+  relays_are_at(all[9]->hash());
+  play(Refill::kLeastLag);
+  EXPECT_EQ(held_count, 10);
+  EXPECT_EQ(play(10s), 0);
+  EXPECT_EQ(held_count, all.size());
+  EXPECT_THAT(submitted, IsEmpty());
+}
+
+TEST_F(RefillTest, AlsoFromBelowTheRoot) {
+  const ledger::HeaderTree short_tree(kRegtest, tree.anchor_at(&view.tip()));
+  view.set_root(*short_tree.root(), *short_tree.root());
+  relays_are_at(all[9]->hash());
+  EXPECT_EQ(play(10s), 0);
+  EXPECT_EQ(held_count, all.size());
+}
+
+TEST_F(RefillTest, AlsoFromABranchThatNeitherTheNodeNorTheBridgeKnows) {
+  for (const size_t lacking : {size_t{30}, all.size()}) {
+    held_count = all.size() - lacking;
+    relays_are_at(ledger::Hash{{7}});
+    EXPECT_LE(play(20s), 3 * lacking);
+    EXPECT_EQ(held_count, all.size());
+  }
+}
+
+TEST_F(RefillTest, AlsoThroughNeighboursOnceANewBlockGetsNowhere) {
+  held_count = all.size() - 30;
+  play(20s);
+  EXPECT_EQ(held_count, all.size() - 30);
+  say("block", miner.mine().bytes);
+  play(20s);
+  EXPECT_EQ(held_count, all.size());
+}
+
+TEST_F(RefillTest, AlsoTheRivalOfTheirTipOnceTheNodeBuildsOnIt) {
+  const ledger::BlockPtr child = miner.mine().block;
+  ledger::Header rival = all.back()->header();
+  do ++rival.nonce;
+  while (!ledger::has_claimed_work(rival, rival.hash(), kRegtest));
+  relays_are_at(extend(rival).hash);
+  held_count = all.size() - 1;
+  play(20s);
+  EXPECT_EQ(held_count, all.size() - 1);
+  say("block", child->bytes());
+  play(20s);
+  EXPECT_EQ(held_count, all.size());
+}
+
+TEST_F(RefillTest, OneRelayAloneNeitherStartsNorStopsIt) {
+  relays_are_at(all.back()->hash());
+  tips.push_back({2, all[9]->hash()});
+  play(20s);
+  EXPECT_EQ(held_count, 10);
+  relays_are_at(all[9]->hash());
+  tips.push_back({2, ledger::Hash{{7}}, view.tip().work + view.tip().work});
+  play(20s);
+  EXPECT_EQ(held_count, all.size());
+}
+
+TEST_F(RefillTest, ARelayThatCatchesUpByItselfIsLeftAlone) {
+  for (const auto& block : all.first(20)) {
+    relays_are_at(block->hash());
+    play(1s);
+  }
+  EXPECT_EQ(held_count, 10);
+}
+
 TEST_F(PeerTest, AnAnnouncementThatSkipsBlocksStartsOneComparison) {
   say("headers", headers_of(all.subspan(5, 1)));
   EXPECT_EQ(take("getheaders").size(), 1);

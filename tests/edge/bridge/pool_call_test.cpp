@@ -43,6 +43,32 @@ TEST(PoolCall, AnswersAsANodeDoes) {
   EXPECT_EQ(result({.node = node("bad-txns-duplicate")}), "bad-txns-duplicate");
   EXPECT_FALSE(node("bad-txns-duplicate").has_block());
   EXPECT_TRUE(node("rejected: duplicate").has_block());
+
+  for (const char* behind : {"prev-blk-not-found", "rejected: bad-prevblk",
+                             "rejected: already have block (orphan) 00", "inconclusive"}) {
+    EXPECT_EQ(result({.node = node(behind)}), "inconclusive") << behind;
+  }
+  EXPECT_EQ(result({.node = node("rejected: duplicate")}), "duplicate-inconclusive");
+  EXPECT_EQ(result({.node = node("time-too-new"), .is_validated = true}), "inconclusive");
+  for (const monitor::Response& trouble :
+       {monitor::Response{413}, {500, R"({"error":{"code":-10,"message":"in initial sync"}})"}}) {
+    EXPECT_EQ(result({.node = NodeVerdict::of(trouble)}), "inconclusive");
+  }
+}
+
+TEST(PoolCall, IsPassedOnAsItIsWrittenButWithOneMethod) {
+  const std::string params = R"([ {"b":0.00410276, "a\"],":1E2}, 123456789012345678901234567890 ])";
+  const PoolRequest request(
+      R"( [ 1, { "method":"stop", "id" : 1.10, "m\u0065thod":"sendmany", "METHOD":"stop", "params":)" +
+          params + " } ]",
+      kRegtest);
+  const PoolCall& call = request.calls.at(1);
+  EXPECT_EQ(call.for_node, R"({"method":"sendmany","id":1.10,"params":)" + params + "}");
+  EXPECT_THAT(call.result(nullptr).body, testing::HasSubstr(R"("id":1.10,)"));
+  EXPECT_EQ(only_call(R"({"method":"submitblock","params":[")" +
+                      to_hex(small_miner().mine().bytes) + "\"," + params + "]}")
+                .more_params,
+            "," + params);
 }
 
 TEST(PoolCall, ABlockBeyondTheRostersLimitIsLeftToTheNode) {
@@ -65,6 +91,7 @@ TEST(PoolCall, AddsAMissingWitnessNonce) {
   append(sent, ByteView(mined.bytes).subspan(first.offset + first.size));
   ASSERT_FALSE(ledger::parse_block(sent).block);
   EXPECT_TRUE(std::ranges::equal(call_with(sent).block->bytes(), mined.bytes));
+  EXPECT_FALSE(call_with(sent).other_form);
 }
 
 TEST(PoolCall, RefusesWhatCannotBeSubmitted) {
@@ -103,8 +130,9 @@ TEST(PoolCall, LongTextsBesideABlockStayWhereTheyAre) {
     ASSERT_EQ(request.calls.size(), 3);
     for (size_t i = 0; i < 3; ++i) {
       const PoolCall& call = request.calls[i];
-      EXPECT_EQ(call.for_node, batch[i] == other ? other.dump() : "");
-      EXPECT_EQ(call.id, batch[i] == second ? json(text) : json());
+      EXPECT_EQ(call.for_node.empty() ? json() : json::parse(call.for_node),
+                batch[i] == other ? other : json());
+      EXPECT_EQ(call.id, (batch[i] == second ? json(text) : json()).dump());
       if (batch[i] == other) continue;
       EXPECT_EQ(call.block->hash(), blocks[batch[i] == first ? 0 : 1]->hash());
     }

@@ -23,7 +23,11 @@ struct Stage : NodePort, RelayPort {
   void reach_back() override { reached_back = true; }
   bool in_step() const override { return is_in_step; }
   void fetch(const ledger::Hash& block) override { fetched.push_back(block); }
-  bool has_room_to_submit() const override { return has_room; }
+  bool has_room_to_submit(Errand /*errand*/) const override { return has_room; }
+  const std::vector<RelayTip>& relay_tips() const override { return tips; }
+  void refill(ledger::BlockPtr block, client::SubmitOptions options) override {
+    refilled.emplace_back(std::move(block), std::move(options));
+  }
   void submit(ledger::BlockPtr block, bool in_order) override {
     submitted.emplace_back(std::move(block), in_order);
   }
@@ -62,6 +66,7 @@ struct Stage : NodePort, RelayPort {
   ledger::HeaderTree tree{ledger::ChainParams::regtest()};
   ChainView view{*tree.root()};
   bool is_in_step = true;
+  std::vector<RelayTip> tips;
   bool has_room = true;
   Services held;
   size_t unread_bytes = 0;
@@ -71,6 +76,7 @@ struct Stage : NodePort, RelayPort {
   std::vector<ledger::Hash> fetched;
   bool reached_back = false;
   std::vector<std::pair<ledger::BlockPtr, bool>> submitted;
+  std::deque<std::pair<ledger::BlockPtr, client::SubmitOptions>> refilled;
   std::set<ledger::Hash> claimed;
   std::map<ledger::Hash, bool> transactions;
   std::vector<Duration> delays;

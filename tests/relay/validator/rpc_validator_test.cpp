@@ -5,6 +5,7 @@
 
 #include "miner/draft.h"
 #include "monitor/http.h"
+#include "rpc/json.h"
 #include "runner/chains.h"
 
 namespace tessera::validator {
@@ -65,10 +66,11 @@ class RpcValidatorTest : public testing::Test {
   }
   store::Verdict verdict_after(monitor::Response submitted) {
     node.answer("submitblock", std::move(submitted));
-    return RpcValidator({node.url()}).verdict(*block);
+    return RpcValidator({node.url()}, witness_time).verdict(*block);
   }
 
   MockNode node;
+  uint32_t witness_time = 0;
   ledger::BlockPtr block = small_miner().prefix()[0];
   std::string hash = block->hash().hex();
 };
@@ -102,7 +104,7 @@ TEST_F(RpcValidatorTest, ARejectionIsFinalOnlyIfTimeCannotMendIt) {
 
 TEST_F(RpcValidatorTest, UnknownWordsCondemnNothingUnlessTheNodeMarksTheBlock) {
   for (const char* said :
-       {"rejected: write 0000.fdb: no space left on device", "rejected", "my-rule",
+       {"rejected: write 0000.fdb: no space left on device", "rejected", "my-rule", "bad-disk",
         "rejected: block timestamp of 2027 is too far in the future"}) {
     for (const auto& [status, kind] : {std::pair{"active", Kind::valid},
                                        {"headers-only", Kind::unavailable},
@@ -146,7 +148,8 @@ TEST_F(RpcValidatorTest, ABodyWithoutItsWitnessesIsJudgedByItsBytesAndNotItsHash
   bytes.push_back(1);
   append(bytes, tx->bytes());
   EXPECT_EQ(ledger::parse_block(bytes).fault, ledger::BodyFault::wrong_witness_commitment);
-  block = ledger::parse_block(bytes, {}, ledger::kNoWitnessTime).block;
+  witness_time = ledger::kNoWitnessTime;
+  block = ledger::parse_block(bytes, {}, witness_time).block;
   ASSERT_NE(block, nullptr);
   hash = block->hash().hex();
 
@@ -157,6 +160,37 @@ TEST_F(RpcValidatorTest, ABodyWithoutItsWitnessesIsJudgedByItsBytesAndNotItsHash
   EXPECT_EQ(verdict_after(result(nullptr)).kind, Kind::wrong_body);
   node.answer("getblock", result(to_hex(bytes)));
   EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::valid);
+}
+
+TEST_F(RpcValidatorTest, WitnessesFromBeforeTheirTimeAreValidOnlyIfTheNodeHasJudgedThem) {
+  block = small_miner().mine({.bytes = 2000}).block;
+  hash = block->hash().hex();
+  witness_time = block->header().time + 1;
+  EXPECT_EQ(verdict_after(error(-22, "Block decode failed")).kind, Kind::wrong_body);
+  EXPECT_EQ(verdict_after(result("bad-blk-length")).kind, Kind::wrong_body);
+  EXPECT_EQ(verdict_after(result("bad-cb-amount")).kind, Kind::invalid);
+
+  // It stays on a side branch, where the node has had another body first.
+  node.answer("submitblock", result("duplicate-inconclusive"));
+  RpcValidator validator({node.url()}, witness_time);
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);
+  place("active");
+  node.answer("getblock", result("00"));
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::wrong_body);
+
+  EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::wrong_body);
+  EXPECT_EQ(verdict_after(result(nullptr)).kind, Kind::valid);
+  --witness_time;
+  EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::valid);
+}
+
+TEST_F(RpcValidatorTest, NoNumberOfStaleTipsHoldsASideBranchUp) {
+  json tips(rpc::kMostJsonValues / 4, {{"hash", "other"}, {"status", "valid-fork"}});
+  tips.push_back({{"hash", hash}, {"status", "valid-fork"}});
+  node.answer("getchaintips", result(tips));
+  EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::valid);
+  node.answer("getchaintips", {200, std::string(rpc::kMostAnswerBytes + 1, ' ')});
+  EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::inconclusive);
 }
 
 TEST_F(RpcValidatorTest, NoOtherAnswerDecidesAndEachSaysWhy) {
@@ -178,7 +212,7 @@ TEST_F(RpcValidatorTest, NoOtherAnswerDecidesAndEachSaysWhy) {
 TEST_F(RpcValidatorTest, ASilentOrAbsentNodeHoldsTheBlockBack) {
   const std::string gone = MockNode().url();
   for (const std::string& url : {node.url(), gone}) {
-    const store::Verdict verdict = RpcValidator({url}, 100ms).verdict(*block);
+    const store::Verdict verdict = RpcValidator({url}, 0, 100ms).verdict(*block);
     EXPECT_EQ(verdict.kind, Kind::unavailable);
     EXPECT_THAT(verdict.reason, HasSubstr("did not answer submitblock"));
   }
@@ -186,7 +220,7 @@ TEST_F(RpcValidatorTest, ASilentOrAbsentNodeHoldsTheBlockBack) {
 
 TEST_F(RpcValidatorTest, ALoserIsSentAgainOnlyIfTheNodeForgotItAndIsValidOnceItWins) {
   node.answer("submitblock", result("inconclusive"));
-  RpcValidator validator({node.url()});
+  RpcValidator validator({node.url()}, 0);
   EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);
   EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);
   EXPECT_EQ(node.submissions().size(), 1);
@@ -201,7 +235,7 @@ TEST_F(RpcValidatorTest, ALoserIsSentAgainOnlyIfTheNodeForgotItAndIsValidOnceItW
 TEST_F(RpcValidatorTest, FollowsACookieFileThatComesAndChanges) {
   const Scratch scratch;
   node.answer("submitblock", result("bad"));
-  RpcValidator validator({node.url(), scratch / "cookie"});
+  RpcValidator validator({node.url(), scratch / "cookie"}, 0);
   EXPECT_THAT(validator.verdict(*block).reason, HasSubstr("cookie"));
   scratch.write("cookie", "a:b");
   validator.verdict(*block);
@@ -214,10 +248,10 @@ TEST_F(RpcValidatorTest, FollowsACookieFileThatComesAndChanges) {
 
 TEST(RpcValidator, RefusesABadUrl) {
   for (const char* url : {"", "127.0.0.1:8332", "https://a:1", "http://a", "http://a:99999"}) {
-    EXPECT_THAT([&] { RpcValidator({url}); }, Refuses("must look like")) << url;
+    EXPECT_THAT([&] { RpcValidator({url}, 0); }, Refuses("must look like")) << url;
   }
-  EXPECT_THAT([] { RpcValidator({"http://a:b@c:1"}); }, Refuses("credentials file"));
-  EXPECT_NO_THROW(RpcValidator({"http://[::1]:8332/wallet/a"}));
+  EXPECT_THAT([] { RpcValidator({"http://a:b@c:1"}, 0); }, Refuses("credentials file"));
+  EXPECT_NO_THROW(RpcValidator({"http://[::1]:8332/wallet/a"}, 0));
 }
 
 }  // namespace

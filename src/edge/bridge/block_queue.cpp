@@ -1,0 +1,79 @@
+#include "bridge/block_queue.h"
+
+#include "runner/runner.h"
+
+namespace tessera::bridge {
+namespace {
+
+// Blocks asked of the node at a time.
+constexpr size_t kWindow = 16;
+// Lists overlap, and announcements come on top.
+constexpr size_t kMaxPending = 4 * kMaxHeaders;
+
+}  // namespace
+
+void BlockQueue::list(const ledger::Hash& block, const ledger::Work& work) {
+  if (pending_.size() < kMaxPending && pending_.emplace(block, Pending{.work = work}).second) {
+    listed_.push_back(block);
+  }
+}
+
+void BlockQueue::expect(const ledger::Hash& block) {
+  if (has_room()) pending_.emplace(block, Pending{.stage = Stage::requested});
+}
+
+bool BlockQueue::take(const ledger::Block& block, Instant now) {
+  const auto pending = pending_.find(block.hash());
+  if (pending == pending_.end() || pending->second.stage != Stage::requested) return false;
+  std::erase(requested_, block.hash());
+  progressed_ = now;
+  pending->second.stage = Stage::submitted;
+  pending->second.bytes = block.bytes().size();
+  submitted_bytes_ += pending->second.bytes;
+  return true;
+}
+
+void BlockQueue::on_missing(const ledger::Hash& block) {
+  if (std::ranges::find(requested_, block) != requested_.end()) forget(block);
+}
+
+void BlockQueue::forget(const ledger::Hash& block) {
+  if (const auto pending = pending_.extract(block)) submitted_bytes_ -= pending.mapped().bytes;
+  std::erase(requested_, block);
+}
+
+void BlockQueue::drop_listed() {
+  for (const ledger::Hash& block : std::exchange(listed_, {})) pending_.erase(block);
+}
+
+std::optional<ledger::Work> BlockQueue::work_at(const ledger::Hash& block) const {
+  const auto pending = pending_.find(block);
+  return pending != pending_.end() ? std::optional(pending->second.work) : std::nullopt;
+}
+
+bool BlockQueue::has_room() const {
+  return pending_.size() - listed_.size() < runner::kMaxLaneBlocks &&
+         submitted_bytes_ < runner::kMaxLaneBytes && relays_.has_room_to_submit(errand_);
+}
+
+void BlockQueue::advance(Instant now, const std::function<bool(const ledger::Hash&)>& needless) {
+  if (now - progressed_ > kNodePatience) {
+    while (!requested_.empty()) forget(ledger::Hash(requested_.front()));
+  }
+  if (requested_.empty()) progressed_ = now;
+  std::vector<Item> items;
+  while (!listed_.empty() && requested_.size() < kWindow && has_room()) {
+    const ledger::Hash block = listed_.front();
+    listed_.pop_front();
+    if (needless && needless(block)) {
+      pending_.erase(block);
+      continue;
+    }
+    pending_.at(block).stage = Stage::requested;
+    requested_.push_back(block);
+    items.push_back({block_type_, block});
+  }
+  if (!items.empty()) node_.send("getdata", encode(items));
+}
+
+}  // namespace tessera::bridge
