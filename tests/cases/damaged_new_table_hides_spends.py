@@ -18,7 +18,7 @@ from kit.harness import (
     ROSTER,
     events,
     init,
-    known_bug,
+   
     ready,
     relay,
     sha2,
@@ -29,8 +29,6 @@ from kit.harness import (
 )
 from kit.meters import coinbase_block, like_tessera, submit_all
 from kit.stores import flip, height, scrub, status
-
-known_bug("store-2")
 
 COINS, INCOMING, flipped = (
     chain.outputs([1000]) * 48_000,

@@ -10,11 +10,9 @@ import os
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, sh, verdict
+from kit.harness import CONTROL, DIR, init, output, ready, relay, sh, verdict
 from kit.meters import coinbase_block, like_tessera, submit_all
 from kit.stores import status
-
-known_bug("store-2")
 
 (DIR / "fail.c").write_text(
     r"""

@@ -19,7 +19,7 @@ from kit.harness import (
     ROSTER,
     events,
     init,
-    known_bug,
+   
     ready,
     relay,
     settings,
@@ -33,8 +33,6 @@ from kit.harness import (
 )
 from kit.meters import coinbase_block, like_tessera, submit_all
 from kit.stores import data, height
-
-known_bug("store-3")
 
 (DIR / "stall.c").write_text(
     r"""

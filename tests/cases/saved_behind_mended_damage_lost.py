@@ -12,11 +12,9 @@ back at height 20.
 import shutil
 
 from kit import chain
-from kit.harness import CONTROL, init, known_bug, ready, relay, until, verdict
+from kit.harness import CONTROL, init, ready, relay, until, verdict
 from kit.meters import submit_all
 from kit.stores import data, flip, height, logs, padded, place_of, scrub, status, stop
-
-known_bug("store-1")
 
 init()
 relays = [relay(0), relay(1)]

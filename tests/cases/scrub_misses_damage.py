@@ -12,16 +12,16 @@ removes relay 0's `base`.
 
 --control: nothing is damaged.
 """
+# Variant: PLACE=undo
+# Variant: PLACE=base
 import os
 import shutil
 import time
 
 from kit import chain
-from kit.harness import CONTROL, init, known_bug, ready, relay, settings, until, verdict
+from kit.harness import CONTROL, init, ready, relay, settings, until, verdict
 from kit.meters import submit_all
 from kit.stores import FRAME, data, flip, height, place_of, records, scrub, status, stop
-
-known_bug("store-4")
 
 PLACE = os.environ.get("PLACE", "commit")
 init()

@@ -9,11 +9,9 @@ another script than P2WPKH. Needs 3.5 GB of disk.
 import time
 
 from kit import chain
-from kit.harness import CONTROL, ROSTER, init, known_bug, output, ready, relay, settings, verdict
+from kit.harness import CONTROL, ROSTER, init, output, ready, relay, settings, verdict
 from kit.meters import coinbase_block, like_tessera, submit_all
 from kit.stores import height, stop
-
-known_bug("store-7")
 
 OTHER = chain.u64(1) + chain.sized(b"\x51\x20" + bytes(32))  # A taproot output.
 PLAIN, COINS = OTHER * 34_800, chain.outputs([1]) * 48_000

@@ -78,7 +78,7 @@ TEST_F(Restart, DataOfAnUnknownVersionIsRefusedAndLeftAlone) {
     write_file(file, bytes);
   }
   const auto before = contents_of(files_.data_dir(0));
-  EXPECT_THAT(operate("run", 0), Exits(2, "has format version 2"));
+  EXPECT_THAT(operate("run", 0), Exits(2, "has format version 3"));
   EXPECT_TRUE(contents_of(files_.data_dir(0)) == before);
 }
 

@@ -3,7 +3,6 @@
 namespace tessera::store {
 namespace {
 
-constexpr uint64_t kPageBytes = 4096;
 constexpr size_t kMostPlaces = 4096;
 
 }  // namespace

@@ -14,6 +14,8 @@
 
 namespace tessera::store {
 
+inline constexpr uint64_t kPageBytes = 4096;
+
 // Safe to use from several threads.
 class BadPlaces {
  public:

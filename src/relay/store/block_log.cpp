@@ -8,11 +8,6 @@
 namespace tessera::store {
 namespace {
 
-using ledger::append_sized;
-using ledger::read_sized;
-
-constexpr uint64_t kMarkBytes = sizeof(Frame) + sizeof(uint64_t);
-constexpr unsigned kMarks = 2;
 // Opening reads the newest segment record by record, so small blocks must end it too.
 constexpr uint64_t kMaxEntriesPerSegment = 4096;
 constexpr uint32_t kSegmentsAtOnce = 32;
@@ -31,25 +26,12 @@ std::set<uint32_t> segments_on(const Disk& disk) {
   return segments;
 }
 
-Bytes encode(const Commit& commit) {
-  Bytes bytes;
-  append_plain(bytes, commit.header);
-  append_plain(bytes, commit.location);
-  append_sized(bytes, commit.note);
-  return bytes;
-}
-
-Commit read_commit(Reader& reader) {
-  Commit commit{.header = reader.get<ledger::Header>(), .location = reader.get<Location>()};
-  commit.hash = commit.header.hash();
-  append(commit.note, read_sized(reader));
-  return commit;
-}
-
-std::vector<Commit> read_all(ByteView encoded) {
-  std::vector<Commit> commits;
-  for (Reader reader(encoded); !reader.rest().empty();) commits.push_back(read_commit(reader));
-  return commits;
+// In the order of the log, each once.
+void merge_into(std::vector<Commit>& commits, std::vector<Commit> more) {
+  std::ranges::move(more, std::back_inserter(commits));
+  std::ranges::stable_sort(commits, {}, &Commit::location);
+  const auto repeats = std::ranges::unique(commits, {}, &Commit::location);
+  commits.erase(repeats.begin(), repeats.end());
 }
 
 Bytes encode_status(uint32_t first_segment, const StoredState& state) {
@@ -78,89 +60,58 @@ BlockLog::BlockLog(const Records& records, uint64_t segment_bytes)
   first_ = *segments.begin();
 
   // The newest segment says where the log starts, and its state is the one that counts.
-  Scan newest = scan(active_);
+  LogFile::Scan newest = file(active_).scan();
   if (!newest.status.empty()) read_status(newest.status);
   next_mark_ = newest.next_mark;
   // An index is written only once the next segment exists.
   const bool damaged = newest.damaged || records_.disk().size(index_name(active_)) > 0;
   unindexed_[active_] = std::move(newest.commits);
-  end_ = position_ = newest.end;
+  set_end(newest.end);
   entries_ = newest.entries;
   has_tail_ = records_.disk().size(log_name(active_)) > end_;
-  needs_new_segment_ = false;
+  // Older programs look at the newest segment's first frame, and must refuse what is written now.
+  needs_new_segment_ = newest.outdated;
   if (damaged) report_damage();
 }
 
-// An index is the size of its segment, then the commits.
-std::optional<Bytes> BlockLog::read_index(uint32_t segment) const {
-  std::optional<Bytes> index = records_.read(index_name(segment), 0, RecordKind::index);
-  if (!index || Reader(*index).get<uint64_t>() != records_.disk().size(log_name(segment))) {
-    return std::nullopt;
-  }
-  return index;
+LogFile BlockLog::file(uint32_t segment) const { return {records_, log_name(segment)}; }
+
+void BlockLog::set_end(uint64_t end) {
+  end_ = position_ = end;
+  newest_ = {active_, static_cast<uint32_t>(end)};
 }
 
-void BlockLog::write_index(uint32_t segment, ByteView commits) const {
+// An index is the size of its segment, then the commits.
+std::optional<BlockLog::Index> BlockLog::read_index(uint32_t segment) const {
+  const std::optional<Frame> frame = records_.read_frame(index_name(segment), 0);
+  const std::optional<Bytes> bytes = records_.read(index_name(segment), 0, RecordKind::index);
+  if (!frame || !bytes) return std::nullopt;
+  Reader reader(*bytes);
+  if (reader.get<uint64_t>() != records_.disk().size(log_name(segment))) return std::nullopt;
+  return Index{store::read_commits(reader.rest()), frame->version != kFormatVersion};
+}
+
+void BlockLog::write_index(uint32_t segment, std::span<const Commit> commits) const {
   Bytes index;
   append_plain(index, records_.disk().size(log_name(segment)));
-  append(index, commits);
+  append(index, encode(commits));
   records_.replace(index_name(segment), {{RecordKind::index, index}});
 }
 
-size_t BlockLog::mend_indexes(const Pace& pace) const {
+size_t BlockLog::mend_indexes(const Known& known, const Pace& pace) const {
   size_t mended = 0;
   for (uint32_t segment = first_; segment < first_unindexed_; ++segment) {
     pace(records_.disk().size(index_name(segment)));
-    if (read_index(segment)) continue;
-    const Scan scanned = scan(segment);
-    pace(scanned.end);
-    if (scanned.damaged) continue;
-    write_index(segment, scanned.commits);
-    ++mended;
+    const std::optional<Index> index = read_index(segment);
+    if (index && !index->outdated) continue;
+    Listing listing = list(segment);
+    if (!listing.indexed) pace(records_.disk().size(log_name(segment)));
+    if (listing.damaged) merge_into(listing.commits, known(segment));
+    if (segment < first_) continue;  // It has been pruned meanwhile.
+    write_index(segment, listing.commits);
+    if (!index) ++mended;
   }
   return mended;
-}
-
-BlockLog::Scan BlockLog::scan(uint32_t segment) const {
-  Scan result;
-  const std::string name = log_name(segment);
-  std::optional<uint64_t> marked;
-  for (unsigned slot = 0; slot < kMarks; ++slot) {
-    const std::optional<Bytes> mark = records_.read(name, slot * kMarkBytes, RecordKind::mark);
-    if (!mark || Reader(*mark).get<uint64_t>() < marked) continue;
-    marked = Reader(*mark).get<uint64_t>();
-    result.next_mark = (slot + 1) % kMarks;
-  }
-
-  // A bad frame ends the scan: searching on for the next could find one forged inside a block.
-  uint64_t offset = kMarks * kMarkBytes;
-  uint64_t group_start = offset;
-  bool group_sound = true;
-  Bytes run;
-  while (const std::optional<Frame> frame = records_.read_frame(name, offset)) {
-    const std::optional<Bytes> payload = records_.read(name, offset, frame->kind);
-    offset += sizeof(Frame) + frame->size;
-    group_sound &= payload.has_value();
-    if (frame->kind == RecordKind::run_commit && group_sound) {
-      append(run, *payload);
-      ++result.entries;
-    }
-    if (frame->kind != RecordKind::status && frame->kind != RecordKind::commit) continue;
-    if (group_sound) {
-      append(result.commits, run);
-      Reader reader(*payload);
-      if (frame->kind == RecordKind::commit) append(result.commits, encode(read_commit(reader)));
-      if (!reader.rest().empty()) result.status.assign(reader.rest().begin(), reader.rest().end());
-      result.damaged |= group_start != std::max(result.end, kMarks * kMarkBytes);
-      result.end = offset;
-    }
-    ++result.entries;
-    group_start = offset;
-    group_sound = true;
-    run.clear();
-  }
-  result.damaged |= !marked || result.end < *marked;
-  return result;
 }
 
 void BlockLog::read_status(ByteView payload) {
@@ -171,12 +122,13 @@ void BlockLog::read_status(ByteView payload) {
 }
 
 BlockLog::Listing BlockLog::list(uint32_t segment) const {
-  Listing listing;
-  const std::optional<Bytes> index = read_index(segment);
-  if (!index) listing.scan = scan(segment);
-  listing.commits =
-      read_all(index ? ByteView(*index).subspan(sizeof(uint64_t)) : listing.scan->commits);
-  return listing;
+  std::optional<Index> index = read_index(segment);
+  if (index && !(index->outdated && file(segment).may_have_more_than(index->commits)))
+    return {.commits = std::move(index->commits), .indexed = true};
+  LogFile::Scan scan = file(segment).scan();
+  if (index) merge_into(scan.commits, std::move(index->commits));
+  // Damage behind a sound index was reported before that was written.
+  return {.commits = std::move(scan.commits), .damaged = scan.damaged && !index};
 }
 
 size_t BlockLog::estimate_commits() const {
@@ -185,8 +137,9 @@ size_t BlockLog::estimate_commits() const {
     bytes += records_.disk().size(index_name(segment));
   }
   if (bytes == 0) return entries_;
-  const std::vector<Commit> sample = list(active_ - 1).commits;
-  return bytes / encode(sample.empty() ? Commit{} : sample.back()).size() + entries_;
+  std::vector<Commit> sample = read_index(active_ - 1).value_or(Index{}).commits;
+  sample.resize(1);
+  return bytes / encode(sample).size() + entries_;
 }
 
 // Each batch of segments is read while the one before it is visited.
@@ -202,24 +155,49 @@ void BlockLog::read_commits(Workers& readers, const std::function<void(Commit&)>
         },
         [&] { readers.in_parallel(next.size(), [&](size_t i) { next[i] = list(from + i); }); });
     for (uint32_t segment = from; Listing & listing : next) {
-      if (listing.scan && listing.scan->damaged) report_damage();
-      if (listing.scan) unindexed_[segment] = std::move(listing.scan->commits);
+      if (listing.damaged) report_damage();
+      if (!listing.indexed) unindexed_[segment] = listing.commits;
       ++segment;
     }
     visited.swap(next);
   }
-  std::ranges::for_each(read_all(unindexed_[active_]), visit);
+  for (Commit commit : unindexed_[active_]) visit(commit);
   first_unindexed_ = unindexed_.begin()->first;
   // A process that was killed may have left a whole group that is not yet durable.
-  if (records_.disk().size(log_name(active_)) > 0) records_.disk().sync(log_name(active_));
+  try {
+    if (records_.disk().size(log_name(active_)) > 0) records_.disk().sync(log_name(active_));
+  } catch (const DiskError&) {
+    // Linux keeps the pages that it could not write as clean, and the next sync would pass.
+    records_.disk().drop_cached(log_name(active_));
+    throw;
+  }
+}
+
+bool BlockLog::note_soundness(uint32_t segment, bool sound) const {
+  if (!sound && segment == newest_.load().segment) broken_ = segment;
+  return sound;
 }
 
 std::optional<Bytes> BlockLog::read_body(Location location) const {
-  return records_.read(log_name(location.segment), location.body, RecordKind::body);
+  auto body = records_.read(log_name(location.segment), location.body, RecordKind::body);
+  note_soundness(location.segment, body.has_value());
+  return body;
 }
 
 std::optional<Bytes> BlockLog::read_undo(Location location) const {
-  return records_.read(log_name(location.segment), location.undo, RecordKind::undo);
+  if (location.undo == 0) return std::nullopt;
+  auto undo = records_.read(log_name(location.segment), location.undo, RecordKind::undo);
+  note_soundness(location.segment, undo.has_value());
+  return undo;
+}
+
+bool BlockLog::has_commit(Location location) const {
+  return note_soundness(location.segment, file(location.segment).has_commit(location));
+}
+
+bool BlockLog::check_newest() const {
+  const auto [segment, end] = newest_.load();
+  return note_soundness(segment, file(segment).is_framed_up_to(end));
 }
 
 void BlockLog::report_damage() {
@@ -228,6 +206,11 @@ void BlockLog::report_damage() {
 }
 
 void BlockLog::prepare_to_write() {
+  if (end_ > 0 && records_.disk().size(log_name(active_)) < end_) {
+    suspects_ = unindexed_[active_];
+    broken_ = active_;
+  }
+  needs_new_segment_ |= is_broken();
   if (!needs_new_segment_) drop_tail();
   if (needs_new_segment_ || end_ >= segment_bytes_ || entries_ >= kMaxEntriesPerSegment)
     start_segment();
@@ -246,7 +229,7 @@ void BlockLog::start_segment() {
   const RecordView mark{RecordKind::mark, bytes_of(end)};
   records_.replace(log_name(active_ + 1), {mark, mark, {RecordKind::status, status}});
   unindexed_[++active_] = {};
-  end_ = position_ = end;
+  set_end(end);
   entries_ = 1;
   has_tail_ = needs_new_segment_ = false;
 }
@@ -276,7 +259,7 @@ void BlockLog::finish_group(RecordView last) {
   add_record(last);
   records_.disk().sync(log_name(active_));
   ++entries_;
-  end_ = position_;
+  set_end(position_);
   has_tail_ = false;
   try {
     records_.write(log_name(active_), next_mark_ * kMarkBytes, {RecordKind::mark, bytes_of(end_)});
@@ -297,11 +280,10 @@ Commit BlockLog::commit_block(const ledger::Block& block, ByteView note,
                           undo ? static_cast<uint32_t>(position_) : 0};
   if (undo) add_record({RecordKind::undo, *undo});
   Commit commit{block.header(), block.hash(), location, {note.begin(), note.end()}};
-  const Bytes encoded = encode(commit);
-  Bytes payload = encoded;
+  Bytes payload = encode({&commit, 1});
   if (state) append(payload, encode_status(first_, intact(*state)));
   finish_group({RecordKind::commit, payload});
-  append(unindexed_[active_], encoded);
+  unindexed_[active_].push_back(commit);
   if (state) state_ = intact(*state);
   return commit;
 }
@@ -309,20 +291,18 @@ Commit BlockLog::commit_block(const ledger::Block& block, ByteView note,
 std::vector<Commit> BlockLog::commit_run(std::span<const Validated> run) {
   prepare_to_write();
   std::vector<Commit> commits;
-  Bytes all;
   for (const auto& [block, note, undo] : run) {
     Location location{active_, static_cast<uint32_t>(position_)};
     add_record({RecordKind::body, block->bytes()});
     location.undo = static_cast<uint32_t>(position_);
     add_record({RecordKind::undo, undo});
     commits.push_back({block->header(), block->hash(), location, {note.begin(), note.end()}});
-    const Bytes encoded = encode(commits.back());
-    append(all, encoded);
+    const Bytes encoded = encode({&commits.back(), 1});
     commits.size() < run.size() ? add_record({RecordKind::run_commit, encoded})
                                 : finish_group({RecordKind::commit, encoded});
   }
   entries_ += run.size() - 1;
-  append(unindexed_[active_], all);
+  std::ranges::copy(commits, std::back_inserter(unindexed_[active_]));
   return commits;
 }
 

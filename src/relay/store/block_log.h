@@ -1,46 +1,29 @@
 // The append-only log of blocks and of the caller's state record, in numbered segments.
 //
-//   blocks-N.log    mark, mark, status, then any number of:  status  |  body [undo] commit
-//                   or a run of blocks:  body undo run_commit ... body undo commit
+//   blocks-N.log    see log_file.h
 //   blocks-N.index  the commits of a segment that is no longer written to
 //
-// A `status` or `commit` ends a group of records, and each group is synced before the next starts.
-// After that sync, the group's end is written to one of the two marks, in turn. So a bad record
-// before the mark is damage, and one after it is a write that a crash interrupted. A mark becomes
-// durable with the next group or when the system flushes it, so damage to the very last group
-// together with a power cut just after it looks like a disk that was rolled back by one group.
+// Nothing is written behind known damage. A segment that a read finds damaged, or that has become
+// shorter, is ended by the next write, and its index comes from memory and so lists every block.
 //
-// Opening changes no content. The first write after damage starts a segment whose status says
-// `damaged`, and only then writes the indexes that hide the damaged records from later openings.
+// Opening changes no content. If it finds damage, the first write starts a segment whose status
+// says `damaged`, and only then writes the indexes that hide the damaged records from later
+// openings.
 #pragma once
 
 #include <atomic>
 #include <functional>
 #include <map>
+#include <utility>
 
 #include "store/chain.h"
-#include "store/records.h"
+#include "store/log_file.h"
 #include "store/workers.h"
 
 namespace tessera::store {
 
-struct Location {
-  uint32_t segment = 0;
-  uint32_t body = 0;
-  uint32_t undo = 0;  // 0: there is none.
-
-  friend auto operator<=>(const Location&, const Location&) = default;
-};
-
-struct Commit {
-  ledger::Header header;
-  ledger::Hash hash;
-  Location location;
-  Bytes note;
-};
-
-// read_body, read_undo and mend_indexes are safe from any thread. Members that write throw
-// DiskError, and the log is then as it was before the group began.
+// The const members, but for state(), are safe from any thread once it is open. Members that write
+// throw DiskError, and the log is then as it was before the group began.
 class BlockLog {
  public:
   BlockLog(const Records& records, uint64_t segment_bytes);
@@ -51,8 +34,15 @@ class BlockLog {
   size_t estimate_commits() const;
   std::optional<Bytes> read_body(Location location) const;
   std::optional<Bytes> read_undo(Location location) const;
-  // Writes damaged indexes again where their segment is sound. Returns how many.
-  size_t mend_indexes(const Pace& pace) const;
+  bool has_commit(Location location) const;
+  // Whether the newest segment is sound in all that is no block's body or undo record.
+  bool check_newest() const;
+  // Whether the newest segment is known to be damaged. prepare_to_write() then ends it.
+  bool is_broken() const { return broken_ != 0 && broken_ == newest_.load().segment; }
+  // Writes damaged indexes again, from their segments and from what `known` has of those. Returns
+  // how many.
+  using Known = std::function<std::vector<Commit>(uint32_t segment)>;
+  size_t mend_indexes(const Known& known, const Pace& pace) const;
 
   // Writing a block takes two steps, so that the device can work while the block is validated.
   void begin_block(ByteView body);
@@ -74,28 +64,33 @@ class BlockLog {
   void report_damage();
   // Makes any damage found durable as the status `damaged`.
   void prepare_to_write();
+  // The blocks of segments that a write has found cut short, each once.
+  std::vector<Commit> take_suspects() { return std::exchange(suspects_, {}); }
 
   // Gives up the segments before this one. Returns the files that the caller may now remove.
   std::vector<std::string> release_before(uint32_t segment);
 
  private:
-  struct Scan {
-    Bytes commits;
-    uint64_t end = 0;
-    uint64_t entries = 0;
-    bool damaged = false;
-    Bytes status;  // The last one.
-    unsigned next_mark = 0;
-  };
   struct Listing {
     std::vector<Commit> commits;
-    std::optional<Scan> scan;  // If the index is not sound.
+    bool indexed = false;  // The index is sound and has them all.
+    bool damaged = false;  // Some may be missing.
+  };
+  struct Index {
+    std::vector<Commit> commits;
+    bool outdated = false;
+  };
+  struct alignas(8) Extent {
+    uint32_t segment = 0;
+    uint32_t end = 0;
   };
 
-  std::optional<Bytes> read_index(uint32_t segment) const;
-  void write_index(uint32_t segment, ByteView commits) const;
+  LogFile file(uint32_t segment) const;
+  std::optional<Index> read_index(uint32_t segment) const;
+  void write_index(uint32_t segment, std::span<const Commit> commits) const;
   Listing list(uint32_t segment) const;
-  Scan scan(uint32_t segment) const;
+  bool note_soundness(uint32_t segment, bool sound) const;
+  void set_end(uint64_t end);
   void read_status(ByteView payload);
   void start_segment();
   void drop_tail();
@@ -108,7 +103,10 @@ class BlockLog {
   std::atomic<uint32_t> first_unindexed_ = 0;
   uint32_t active_ = 0;  // 0: there is no segment yet.
   // The commits of the active segment, and of older ones whose index is still to be written.
-  std::map<uint32_t, Bytes> unindexed_;
+  std::map<uint32_t, std::vector<Commit>> unindexed_;
+  std::atomic<Extent> newest_;                // active_ and end_, for other threads.
+  mutable std::atomic<uint32_t> broken_ = 0;  // The last segment found damaged while it was active.
+  std::vector<Commit> suspects_;
   StoredState state_;
   bool needs_new_segment_ = true;
   uint64_t end_ = 0;       // Of the last finished group.

@@ -52,8 +52,28 @@ class Chain::Impl {
         opened(recover()),
         housekeeper(records, log, held, images, coins, options),
         scrubber({records, log, held, images, options.validator ? nullptr : &coins, housekeeper,
-                  [this](const ledger::Hash& block) { write_snapshot(block); }}) {}
+                  [this](const ledger::Hash& block) { write_snapshot(block); },
+                  std::bind_front(&Impl::store_again, this),
+                  [this] { write([&] { log.prepare_to_write(); }); }}) {}
   ~Impl() { coins.stop(); }
+
+  // Whatever writes to the log goes through this, since the scrub does so too.
+  void write(const std::function<void()>& action) {
+    const std::lock_guard lock(writing);
+    try {
+      remove_damaged_base();
+      action();
+    } catch (const DiskError&) {
+      log.abandon();
+      throw;
+    }
+    try {
+      for (const Commit& commit : log.take_suspects()) {
+        if (const Entry* entry = held.find(commit.hash)) held.read_body(entry);
+      }
+    } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the scrub finds the others.
+    }
+  }
 
   Outcome accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
                  const std::stop_token& interrupt) {
@@ -63,10 +83,11 @@ class Chain::Impl {
       }
       // The hash fixes every byte, so a new copy of a damaged block is as valid as the old was.
       if (held.is_damaged(entry->hash)) {
+        const std::optional<Bytes> undo = undo_if_readable(entry);
         log.begin_block(block->bytes());
-        commit(*block, note, state);
+        commit(*block, note, undo, state);
       } else if (state) {
-        write_state(*state);
+        log.write_state(*state);
       }
       return accepted(block, entry);
     }
@@ -77,7 +98,7 @@ class Chain::Impl {
 
     if (auto refusal = refusal_of(options.validator->verdict(*block))) return *refusal;
     log.begin_block(block->bytes());
-    return accepted(block, commit(*block, note, state));
+    return accepted(block, commit(*block, note, std::nullopt, state));
   }
 
   // No block of the run is held until all are synced, so each sees those before it by their layers.
@@ -89,7 +110,7 @@ class Chain::Impl {
     std::vector<LayerPtr> layers;
     for (const Entry* parent = root; const auto& [block, note] : run) {
       if (block->header().parent != parent->hash || held.find(block->hash())) break;
-      if (check_header_and_size(*block)) break;
+      if (held.is_awaited(block->hash()) || check_header_and_size(*block)) break;
       CoinState::Search search{.at = root, .wanted = ledger::earlier_inputs(*block)};
       for (const LayerPtr& layer : std::views::reverse(layers))
         search.look_in(*layer, true, root->height);
@@ -101,7 +122,8 @@ class Chain::Impl {
         break;
       parent = held.add_header(*block);
       valid.push_back({block.get(), note, checked.change.undo_record()});
-      layers.push_back(std::make_shared<CoinLayer>(checked.change, parent->height));
+      layers.push_back(
+          std::make_shared<CoinLayer>(checked.change, parent->height, block->bytes().size()));
     }
     std::vector<ValidBlock> taken;
     if (valid.empty()) return taken;
@@ -111,11 +133,6 @@ class Chain::Impl {
       taken.push_back({run[taken.size()].block, *entry});
     }
     return taken;
-  }
-
-  void write_state(ByteView state) {
-    remove_damaged_base();
-    log.write_state(state);
   }
 
   // Its damage must be on record before the evidence goes.
@@ -144,7 +161,7 @@ class Chain::Impl {
   }
 
   bool start_from_snapshot(const ledger::Hash& digest) {
-    const std::lock_guard lock(snapshot_mutex);
+    const std::scoped_lock lock(snapshot_mutex, writing);
     const auto draft = std::move(received);
     const std::optional<Snapshot> snapshot = draft ? draft->finish() : std::nullopt;
     if (!snapshot || snapshot->digest != digest || snapshot->anchor.work <= held.best()->work) {
@@ -179,6 +196,7 @@ class Chain::Impl {
   Workers background;
   SignatureChecker signatures;
   Busy accepting;
+  std::mutex writing;
   Opened opened;
   std::mutex snapshot_mutex;
   std::unique_ptr<Images::SnapshotDraft> received;
@@ -277,19 +295,43 @@ class Chain::Impl {
     LayerPtr layer;
     // The layer first, and so on this thread: spread over malloc's arenas, each would keep some.
     workers.both(
-        [&] { layer = std::make_shared<CoinLayer>(checked->change, parent->height + 1); },
+        [&] {
+          layer = std::make_shared<CoinLayer>(checked->change, parent->height + 1,
+                                              block->bytes().size());
+        },
         [&] { stored = log.commit_block(*block, note, checked->change.undo_record(), state); });
     const Entry* entry = held.add(std::move(stored));
     coins.add(entry, std::move(layer));
     return accepted(block, entry);
   }
 
-  const Entry* commit(const ledger::Block& block, ByteView note, std::optional<ByteView> state) {
-    return held.add(log.commit_block(block, note, std::nullopt, state));
+  const Entry* commit(const ledger::Block& block, ByteView note, std::optional<ByteView> undo,
+                      std::optional<ByteView> state) {
+    return held.add(log.commit_block(block, note, undo, state));
   }
 
-  static Outcome accepted(const ledger::BlockPtr& block, const Entry* entry) {
-    return {.kind = Outcome::Kind::accepted, .block = ValidBlock(block, *entry)};
+  // A repair does not wait for it: the scrub can work it out again.
+  std::optional<Bytes> undo_if_readable(const Entry* entry) const {
+    try {
+      return held.read_undo(entry);
+    } catch (const DiskError&) {
+      return std::nullopt;
+    }
+  }
+
+  void store_again(const ledger::Block& block, std::optional<ByteView> undo) {
+    write([&] {
+      const std::optional<Bytes> note = held.note(block.hash());
+      if (!note) return;
+      log.begin_block(block.bytes());
+      commit(block, *note, undo, std::nullopt);
+    });
+  }
+
+  Outcome accepted(const ledger::BlockPtr& block, const Entry* entry) {
+    Outcome outcome{.kind = Outcome::Kind::accepted, .block = ValidBlock(block, *entry)};
+    for (const Entry* each : held.regain_after(entry)) outcome.regained.push_back(each->header);
+    return outcome;
   }
 
   // The inputs of the block that was validated last, kept in case that was interrupted.
@@ -338,12 +380,13 @@ Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optiona
   std::optional<Busy::Spell> accepting;
   if (!interrupt.stop_possible()) accepting.emplace(impl_->accepting);
   try {
-    impl_->remove_damaged_base();
-    Outcome outcome = impl_->accept(block, note, state, interrupt);
-    if (outcome.block) impl_->housekeeper.after_block();
+    Outcome outcome;
+    impl_->write([&] {
+      outcome = impl_->accept(block, note, state, interrupt);
+      if (outcome.block) impl_->housekeeper.after_block();
+    });
     return outcome;
   } catch (const DiskError& error) {
-    impl_->log.abandon();
     return unavailable(error.what());
   }
 }
@@ -352,12 +395,13 @@ std::vector<ValidBlock> Chain::accept_run(std::span<const NewBlock> run) {
   if (run.empty() || impl_->options.validator) return {};
   const Busy::Spell accepting(impl_->accepting);
   try {
-    impl_->remove_damaged_base();
-    std::vector<ValidBlock> taken = impl_->accept_run(run);
-    if (!taken.empty()) impl_->housekeeper.after_block();
+    std::vector<ValidBlock> taken;
+    impl_->write([&] {
+      taken = impl_->accept_run(run);
+      if (!taken.empty()) impl_->housekeeper.after_block();
+    });
     return taken;
   } catch (const DiskError&) {
-    impl_->log.abandon();
     return {};
   }
 }
@@ -385,12 +429,7 @@ void Chain::check_early(ByteView pieces) {
 }
 
 void Chain::write_state(ByteView state) {
-  try {
-    impl_->write_state(state);
-  } catch (const DiskError&) {
-    impl_->log.abandon();
-    throw;
-  }
+  impl_->write([&] { impl_->log.write_state(state); });
 }
 
 Snapshot Chain::write_snapshot(const ledger::Hash& block) { return impl_->write_snapshot(block); }

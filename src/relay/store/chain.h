@@ -98,8 +98,10 @@ struct Outcome {
   Kind kind = Kind::unavailable;
   std::optional<ValidBlock> block;  // If accepted.
   std::string reason;               // If not.
-  bool inconclusive = false;        // Unavailable because the external validator said this.
-  bool interrupted = false;         // Unavailable because the caller asked for that.
+  // If accepted: descendants that were on the disk, and are held again by this. Parents first.
+  std::vector<ledger::Header> regained;
+  bool inconclusive = false;  // Unavailable because the external validator said this.
+  bool interrupted = false;   // Unavailable because the caller asked for that.
 };
 
 enum class Precheck : uint8_t {
@@ -136,8 +138,8 @@ class Chain {
   Chain(Disk& disk, const ledger::ChainParams& params, Options options = {});
   ~Chain();
 
-  // Damaged blocks and their descendants are not held. `damaged` is reported by every opening
-  // until a state record has been written after it, so a crash cannot hide it.
+  // Damaged blocks are not held, nor their descendants until they come back. `damaged` is reported
+  // by every opening until a state record has been written after it, so a crash cannot hide it.
   Opened opened() const;
   // Any thread. Where the held blocks start: the genesis, a snapshot, or the oldest retained
   // block's parent.

@@ -17,7 +17,7 @@ using ledger::OutPoint;
 using rocksdb::Slice;
 
 const std::string kDirectory = "/coindb";
-const std::string kNewTable = "incoming";
+const std::string kNewTable = DiskFileSystem::kStagedFile;
 // It sorts before every coin.
 const Slice kBlockKey = "";
 constexpr size_t kMostUnmergedTables = 4;
@@ -103,8 +103,7 @@ struct CoinDb::Instance {
     files->throw_if_a_read_failed();
     check(status);
   }
-  // For calls in which RocksDB 7.8 acts on reads that it does not check. Ingesting a table takes
-  // its bounds from an iterator whose status it ignores, and wrong bounds hide coins for good.
+  // For calls in which RocksDB 7.8 acts on reads that it does not check.
   rocksdb::Status carefully(const std::function<rocksdb::Status()>& call) const {
     files->read_twice(true);
     rocksdb::Status status = call();
@@ -238,6 +237,9 @@ void CoinDb::ingest(std::span<const Change> changes,
                           : table.Delete(slice_of(bytes_of(key))));
   }
   instance.check(table.Finish());
+  // RocksDB takes the table's bounds from an iterator whose status it ignores. Wrong bounds would
+  // hide coins for good, so it reads the copy in memory. Later damage fails a lookup's checksum.
+  instance.files->verify_staged();
   rocksdb::IngestExternalFileOptions how;
   how.move_files = true;
   how.write_global_seqno = false;
@@ -246,6 +248,7 @@ void CoinDb::ingest(std::span<const Change> changes,
   const rocksdb::ManagedSnapshot alive(instance.db.get());
   instance.check_change(
       instance.carefully([&] { return instance.db->IngestExternalFile({kNewTable}, how); }));
+  instance.files->forget_staged();
 }
 
 // After a failure the database is opened anew. DB::Resume() leaves RocksDB 7.8 unable to ingest.
@@ -257,6 +260,7 @@ CoinDb::VersionPtr CoinDb::write(std::span<const Change> changes,
     ingest(changes, block);
   } catch (const DiskError&) {
     instance_->files->freeze();
+    instance_->files->forget_staged();
     rocksdb::CancelAllBackgroundWork(instance_->db.get(), true);
     instance_->writable = false;
     disk_.remove(prefix_ + kNewTable);

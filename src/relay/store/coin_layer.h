@@ -8,8 +8,9 @@ namespace tessera::store {
 class CoinLayer {
  public:
   // Without `reversible`, the spent coins have only their outpoints.
-  CoinLayer(const ledger::CoinChange& change, ledger::Height height, bool reversible = true)
-      : height_(height), reversible_(reversible) {
+  CoinLayer(const ledger::CoinChange& change, ledger::Height height, size_t block_bytes,
+            bool reversible = true)
+      : height_(height), block_bytes_(block_bytes), reversible_(reversible) {
     coins_.reserve(change.created.size() + change.spent.size());
     coins_.insert(change.created.begin(), change.created.end());
     for (const ledger::Coin& coin : change.spent) {
@@ -26,12 +27,16 @@ class CoinLayer {
     return forward ? creates(coin) : coin.height <= fork;
   }
   bool reversible() const { return reversible_; }
-  // Its memory, and as much again as it takes to read a block however small.
-  size_t weight() const { return coins_.bucket_count() * sizeof(ledger::Coin) + (16 << 10); }
+  // Its memory, or a quarter of its block if that is more, since opening reads the blocks of a
+  // batch at about 250 MB/s. And as much again as it takes to read a block however small.
+  size_t weight() const {
+    return std::max(coins_.bucket_count() * sizeof(ledger::Coin), block_bytes_ / 4) + (16 << 10);
+  }
 
  private:
   ledger::CoinSet coins_;
   ledger::Height height_;
+  size_t block_bytes_;
   bool reversible_;
 };
 

@@ -1,5 +1,7 @@
 #include "store/coin_state.h"
 
+#include "ledger/rules.h"
+
 namespace tessera::store {
 namespace {
 
@@ -84,18 +86,21 @@ LayerPtr CoinState::layer_of(const Entry* block, bool forward) const {
     const std::optional<Bytes> undo = held_.read_undo(block);
     layer = std::make_shared<CoinLayer>(
         ledger::CoinChange::restore(*body, context, undo.value_or(Bytes{})), block->height,
-        undo.has_value());
+        body->bytes().size(), undo.has_value());
   }
   if (forward || layer->reversible()) return layer;
   throw CoinDamage("the coins that block " + block->hash.hex() + " spent are damaged");
 }
 
-void CoinState::search_layer(Search& search, const Entry* block, const Entry* fork, bool forward) {
-  if (search.read.contains(block)) return;
+// Returns the weight of what it looked at.
+size_t CoinState::search_layer(Search& search, const Entry* block, const Entry* fork,
+                               bool forward) {
+  if (search.read.contains(block)) return 0;
   const bool in_memory = layer_in_memory(block) != nullptr;
   const LayerPtr layer = layer_of(block, forward);
   if (!in_memory) search.read.insert(block);
   search.look_in(*layer, forward, fork->height);
+  return layer->weight();
 }
 
 void CoinState::Search::look_in(const CoinLayer& layer, bool forward, ledger::Height fork) {
@@ -125,8 +130,24 @@ void CoinState::search_below(Search& search, const Entry* fork, const std::stop_
     }
     if (stop.stop_requested()) return;
     if (block == held_.base()) throw BaseLost();
-    search_layer(search, block, fork, true);
+    search.pace(search_layer(search, block, fork, true));
   }
+}
+
+std::optional<Bytes> CoinState::restore_undo(const Entry* entry, const ledger::Block& block,
+                                             const Pace& pace) {
+  Search search{.at = entry->parent, .wanted = ledger::earlier_inputs(block), .pace = pace};
+  try {
+    search_below(search, entry->parent, {});
+  } catch (const UnreadableBlock&) {
+    return std::nullopt;
+  } catch (const BaseLost&) {
+    return std::nullopt;
+  }
+  const ledger::CheckedBlock checked = ledger::check_spending(
+      block, held_.context_after(entry->parent), held_.params(), search.found);
+  if (checked.violation != ledger::Violation::none) return std::nullopt;
+  return checked.change.undo_record();
 }
 
 // False if the image is damaged or has been replaced, or if the search was stopped.
@@ -136,17 +157,16 @@ bool CoinState::search_image(Search& search, const std::string& name, const Entr
   const auto take = [&](std::span<const Coin> coins) {
     throw_if_stopped(stop);
     throw_if_stopped(stopping_.get_token());
+    search.pace(coins.size_bytes());
     std::ranges::copy_if(coins, std::back_inserter(found),
                          [&](const Coin& coin) { return search.wanted.contains(coin.at); });
   };
   try {
-    if (!images_.read(name, Images::kImportCoins, take)) return false;
+    if (!images_.read_at(name, at->header, Images::kImportCoins, take)) return false;
   } catch (const DiskError&) {
     if (stop.stop_requested()) return false;
     throw;
   }
-  const std::optional<ledger::Anchor> anchor = images_.anchor(name);
-  if (!anchor || anchor->header != at->header) return false;
   search.found.insert(found.begin(), found.end());
   return true;
 }
@@ -381,7 +401,7 @@ void CoinState::settle() {
   }
 }
 
-void CoinState::start_below(const Entry* target) {
+bool CoinState::start_from_image(const Entry* target) {
   std::multimap<ledger::Height, std::pair<std::string, const Entry*>, std::greater<>> choices;
   for (const auto& [name, anchor] : images_.list()) {
     const Entry* at = held_.find_or_base(anchor.header.hash());
@@ -393,7 +413,16 @@ void CoinState::start_below(const Entry* target) {
     const auto import = [&] {
       return stored_.start_from(images_, image.first, image.second, stopping_.get_token());
     };
-    if (believing_damage_twice(import)) return;
+    if (believing_damage_twice(import)) return true;
+  }
+  return false;
+}
+
+void CoinState::start_below(const Entry* target) {
+  // An image that was renamed or replaced meanwhile is not lost.
+  for (std::optional<uint64_t> listed; listed != images_.replacements();) {
+    listed = images_.replacements();
+    if (start_from_image(target)) return;
   }
   if (held_.base()->height != 0) throw BaseLost();
   stored_.start_empty(held_.base());

@@ -46,6 +46,7 @@ class CoinState {
     ledger::OutPointSet wanted;
     ledger::CoinSet found;
     std::set<const Entry*> read;  // Blocks that were read from the log for it.
+    Pace pace = [](uint64_t) {};  // Told of what is read without the database.
 
     // Settles the wanted coins that the layer has. See CoinLayer::leaves().
     void look_in(const CoinLayer& layer, bool forward, ledger::Height fork);
@@ -60,6 +61,10 @@ class CoinState {
   ledger::CoinSet warm(ledger::OutPointSet outpoints);
   // In order of their outpoints.
   void for_each(const Entry* at, const Visit& visit);
+  // Works a held block's undo record out again, from the blocks below it and an image. That is
+  // slow, but needs no view and so keeps nothing waiting. Nothing if those are damaged too.
+  std::optional<Bytes> restore_undo(const Entry* entry, const ledger::Block& block,
+                                    const Pace& pace);
   // Reads about so many coins of the database, to see that they can be. Returns where to go on.
   std::optional<ledger::OutPoint> check(const ledger::OutPoint& from, size_t count);
 
@@ -102,7 +107,7 @@ class CoinState {
   LayerPtr layer_in_memory(const Entry* block) const;
   LayerPtr layer_of(const Entry* block, bool forward) const;
   Way way(const Entry* from, const Entry* to, size_t most_weight) const;
-  void search_layer(Search& search, const Entry* block, const Entry* fork, bool forward);
+  size_t search_layer(Search& search, const Entry* block, const Entry* fork, bool forward);
   const Entry* merge(MergedLayers& merged, const Entry* fork, const Entry* end, bool forward,
                      const std::stop_token& stop);
   void search_layers(Search& search, const Entry* fork, const Entry* end, bool forward,
@@ -114,6 +119,7 @@ class CoinState {
   std::optional<ledger::OutPoint> visit_some(const Position& stored, const Entry* at,
                                              const ledger::OutPoint& from, const Visit& visit);
   void move_towards(const Entry* target, bool by_less);
+  bool start_from_image(const Entry* target);
   void start_below(const Entry* target);
   void open();
   void rebuild(const Entry* target);

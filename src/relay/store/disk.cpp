@@ -49,7 +49,7 @@ class Directory final : public Disk {
   }
 
   uint64_t size(const std::string& name) const override {
-    struct stat status{};
+    struct stat status {};
     require(::fstatat(fd_.get(), name.c_str(), &status, 0) == 0 || errno == ENOENT, "read", name);
     return status.st_size;
   }
@@ -135,7 +135,8 @@ class Directory final : public Disk {
     if (!bad_places_.on_failed(name, offset, monotonic_now())) return false;
     // It throws if the whole device is out.
     open_for_writing(kProbeFile);
-    require(::unlinkat(fd_.get(), kProbeFile, 0) == 0, "remove", kProbeFile);
+    require(::unlinkat(fd_.get(), kProbeFile, 0) == 0 || errno == ENOENT, "remove", kProbeFile);
+    sync_directory();
     return true;
   }
 

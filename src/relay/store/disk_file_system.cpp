@@ -56,6 +56,7 @@ class WritableFile final : public rocksdb::FSWritableFile {
   IOStatus Append(const Slice& data, const IOOptions& /*options*/, Debug* /*debug*/) override {
     return files_.change(name_, [&](Disk& disk) {
       disk.write(name_, size_, bytes_of_text(data.ToStringView()));
+      files_.on_appended(name_, bytes_of_text(data.ToStringView()));
       size_ += data.size();
       if (size_ / kBulkSyncBytes != (size_ - data.size()) / kBulkSyncBytes) disk.sync(name_);
     });
@@ -103,10 +104,28 @@ IOStatus DiskFileSystem::read(const std::function<void(const Disk&)>& action) {
 }
 
 Bytes DiskFileSystem::read_file(const std::string& name, uint64_t offset, size_t size) const {
+  if (name == staged_name_) {
+    const ByteView rest = ByteView(staged_).subspan(std::min<uint64_t>(offset, staged_.size()));
+    const ByteView part = rest.first(std::min(size, rest.size()));
+    return {part.begin(), part.end()};
+  }
   Bytes bytes = disk_.read(name, offset, size);
   if (twice_ && disk_.read(name, offset, size) != bytes)
     throw DiskError("two reads of " + name + " differ");
   return bytes;
+}
+
+void DiskFileSystem::on_appended(const std::string& name, ByteView bytes) {
+  if (name == staged_name_) append(staged_, bytes);
+}
+
+void DiskFileSystem::verify_staged() const {
+  constexpr size_t kPieceBytes = 1 << 20;
+  for (uint64_t offset = 0; offset < staged_.size(); offset += kPieceBytes) {
+    const Bytes written = read_file(staged_name_, offset, kPieceBytes);
+    if (disk_.read(staged_name_, offset, written.size()) != written)
+      throw DiskError(staged_name_ + " does not hold what was written to it");
+  }
 }
 
 void DiskFileSystem::throw_if_a_read_failed() const {
@@ -191,7 +210,9 @@ IOStatus DiskFileSystem::GetChildren(const Path& /*path*/, const IOOptions& /*op
 
 IOStatus DiskFileSystem::GetFileSize(const Path& path, const IOOptions& /*options*/, uint64_t* size,
                                      Debug* /*debug*/) {
-  return read([&](const Disk& disk) { *size = disk.size(name_of(path)); });
+  return read([&](const Disk& disk) {
+    *size = name_of(path) == staged_name_ ? staged_.size() : disk.size(name_of(path));
+  });
 }
 
 IOStatus DiskFileSystem::DeleteFile(const Path& path, const IOOptions& /*options*/,

@@ -33,6 +33,13 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   // While set, each read of a file is repeated, and fails unless both agree.
   void read_twice(bool on) { twice_ = on; }
   Bytes read_file(const std::string& name, uint64_t offset, size_t size) const;
+  // The file of this name is also kept in memory as it is written, and RocksDB reads that copy, so
+  // that no read of it can fail or be wrong. One thread at a time may use the file.
+  static constexpr const char* kStagedFile = "incoming";
+  void on_appended(const std::string& name, ByteView bytes);
+  // Throws DiskError unless the disk has the same bytes.
+  void verify_staged() const;
+  void forget_staged() { staged_ = Bytes(); }
   // From now on every change fails, as if the process had been killed.
   void freeze() { frozen_ = true; }
 
@@ -81,6 +88,8 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
 
   Disk& disk_;
   std::string prefix_;
+  std::string staged_name_ = prefix_ + kStagedFile;
+  Bytes staged_;
   std::atomic<bool> frozen_ = false;
   std::atomic<bool> twice_ = false;
   mutable std::mutex mutex_;

@@ -1,7 +1,5 @@
 #include "store/held_blocks.h"
 
-#include <unordered_map>
-
 namespace tessera::store {
 
 using ledger::Entry;
@@ -19,23 +17,83 @@ HeldBlocks::HeldBlocks(BlockLog& log, const ledger::ChainParams& params, const O
   best_ = base_.load();
 
   // A block that was lost and fetched again comes after its children.
-  std::unordered_multimap<Hash, Commit> orphans;
-  std::vector<Commit> ready;
   log.read_commits(readers, [&](Commit& commit) {
     tried_any_ = true;
-    if (orphans.empty() && insert(commit)) return;
-    for (ready.push_back(std::move(commit)); !ready.empty();) {
-      Commit next = std::move(ready.back());
-      ready.pop_back();
-      if (!insert(next)) {
-        orphans.emplace(next.header.parent, std::move(next));
-        continue;
-      }
-      const size_t before = ready.size();
-      while (auto child = orphans.extract(next.hash)) ready.push_back(std::move(child.mapped()));
-      std::ranges::sort(std::span(ready).subspan(before), std::greater(), &Commit::location);
+    if (!insert(commit)) {
+      waiting_.emplace(commit.header.parent, std::move(commit));
+    } else if (!waiting_.empty()) {
+      insert_waiting(commit.hash);
     }
   });
+  forget_waiting_below_base();
+}
+
+// In the order of the log, as far as parents come first.
+std::vector<const Entry*> HeldBlocks::insert_waiting(const Hash& parent) {
+  std::vector<const Entry*> regained;
+  std::multimap<Location, Commit> ready;
+  const auto take_children = [&](const Hash& hash) {
+    while (auto child = waiting_.extract(hash))
+      ready.emplace(child.mapped().location, std::move(child.mapped()));
+  };
+  for (take_children(parent); !ready.empty();) {
+    Commit next = std::move(ready.extract(ready.begin()).mapped());
+    const bool is_copy = held(next.hash) != nullptr;
+    const Entry* entry = insert(next);
+    if (!is_copy) regained.push_back(entry);
+    take_children(next.hash);
+  }
+  return regained;
+}
+
+// What was pruned, or left behind for a snapshot, can never be held again.
+void HeldBlocks::forget_waiting_below_base() {
+  if (base()->height == 0) return;
+  std::vector<Hash> gone{params_.genesis.hash()};
+  for (const auto& [parent, commit] : waiting_) {
+    const Entry* entry = tree_.find(parent);
+    if (entry && entry->height < base()->height) gone.push_back(parent);
+  }
+  while (!gone.empty()) {
+    const Hash parent = gone.back();
+    gone.pop_back();
+    while (auto child = waiting_.extract(parent)) gone.push_back(child.mapped().hash);
+  }
+  waiting_.rehash(0);
+}
+
+bool HeldBlocks::is_awaited(const Hash& hash) const {
+  const std::lock_guard lock(mutex_);
+  return waiting_.contains(hash);
+}
+
+std::vector<const Entry*> HeldBlocks::regain_after(const Entry* parent) {
+  const std::lock_guard lock(mutex_);
+  return insert_waiting(parent->hash);
+}
+
+std::vector<Commit> HeldBlocks::commits_of(const Entry* entry, const Place& place) {
+  std::vector<Commit> commits{{entry->header, entry->hash, place.first, place.note}};
+  if (place.newest != place.first)
+    commits.push_back({entry->header, entry->hash, place.newest, place.note});
+  return commits;
+}
+
+std::vector<Commit> HeldBlocks::commits_in(uint32_t segment) const {
+  std::vector<Commit> commits;
+  const auto take = [&](const Commit& commit) {
+    if (commit.location.segment == segment) commits.push_back(commit);
+  };
+  std::unique_lock lock(mutex_);
+  for (const auto& [parent, commit] : waiting_) take(commit);
+  lock.unlock();
+  for (size_t number = 0; number < numbers_given(); ++number) {
+    const Entry* entry = numbered(number);
+    const std::lock_guard briefly(mutex_);
+    if (const Place* place = entry ? places_.find(entry) : nullptr)
+      std::ranges::for_each(commits_of(entry, *place), take);
+  }
+  return commits;
 }
 
 const Entry* HeldBlocks::held(const Hash& hash) const {
@@ -179,11 +237,17 @@ const Entry* HeldBlocks::add(Commit commit) {
   return insert(commit);
 }
 
+void HeldBlocks::set_aside(const Entry* entry) {
+  for (Commit& commit : commits_of(entry, *places_.find(entry)))
+    waiting_.emplace(entry->header.parent, std::move(commit));
+}
+
 // Goes up for as long as a height has blocks whose parent is gone.
-void HeldBlocks::drop_orphans_from(ledger::Height height) {
+void HeldBlocks::drop_orphans_from(ledger::Height height, bool may_return) {
   for (bool dropped = true; std::exchange(dropped, false); ++height) {
     for (size_t number = 0; const Entry* entry = tree_.at_height(height, number); ++number) {
       if (!places_.find(entry) || entry->parent == base_ || places_.find(entry->parent)) continue;
+      if (may_return) set_aside(entry);
       places_.erase(entry);
       dropped = true;
     }
@@ -194,7 +258,7 @@ void HeldBlocks::drop_orphans_from(ledger::Height height) {
 void HeldBlocks::drop_branch(const Entry* first) {
   const std::lock_guard lock(mutex_);
   places_.erase(first);
-  drop_orphans_from(first->height + 1);
+  drop_orphans_from(first->height + 1, true);
   const auto dropped = std::ranges::remove_if(order_, [&](auto* e) { return !places_.find(e); });
   order_.erase(dropped.begin(), dropped.end());
   const auto best = std::ranges::max_element(order_, {}, &Entry::work);
@@ -206,11 +270,15 @@ void HeldBlocks::move_base(const Entry* base) {
   base_ = base;
   pruned_ = true;
   places_.erase_below(base->height + 1);
-  drop_orphans_from(base->height + 1);
+  drop_orphans_from(base->height + 1, false);
 }
 
 void HeldBlocks::restart(const ledger::Anchor& base) {
   const std::lock_guard lock(mutex_);
+  // From the genesis they may all be reached again.
+  for (const Entry* entry : order_) {
+    if (base.height == 0 && places_.find(entry)) set_aside(entry);
+  }
   earlier_trees_.push_back(std::exchange(tree_, HeaderTree(params_, base)));
   base_ = best_ = tree_.root();
   places_ = {};

@@ -2,10 +2,13 @@
 //
 // A block costs about 220 bytes here, with the relay's note, beside its entry in the header tree.
 // Entries stay valid for as long as this does.
+//
+// A block whose ancestor is lost is not held. It waits, and is held again as soon as its parent is.
 #pragma once
 
 #include <mutex>
 #include <set>
+#include <unordered_map>
 
 #include "ledger/coin.h"
 #include "store/block_log.h"
@@ -31,7 +34,13 @@ class HeldBlocks {
   bool empty() const { return best_ == base_; }
   // Whether the log has blocks, but none builds on the base.
   bool is_detached() const { return empty() && tried_any_; }
+  // Whether blocks wait for this one.
+  bool is_awaited(const ledger::Hash& hash) const;
   std::optional<uint32_t> oldest_segment() const;
+  // The copy that is read.
+  std::optional<Location> location_of(const Entry* entry) const;
+  // Takes time for every block held.
+  std::vector<Commit> commits_in(uint32_t segment) const;
   std::optional<Bytes> note(const ledger::Hash& hash) const;
 
   // Blocks are numbered from 0 in order of first acceptance. Null if that one is no longer held.
@@ -56,7 +65,9 @@ class HeldBlocks {
   const Entry* add_header(const ledger::Block& block);
   // A new block whose parent is held, or a new copy of a held one.
   const Entry* add(Commit commit);
-  // Forgets a block and its descendants. Takes time for every block held.
+  // Holds the blocks that waited for this one, and returns them, parents first.
+  std::vector<const Entry*> regain_after(const Entry* parent);
+  // Forgets a block, and its descendants wait for it. Takes time for every block held.
   void drop_branch(const Entry* first);
   // Forgets all but the descendants of an ancestor of the best block, which becomes the base.
   void move_base(const Entry* base);
@@ -72,9 +83,12 @@ class HeldBlocks {
 
   const Entry* insert(Commit& commit);
   const Entry* held(const ledger::Hash& hash) const;
-  void drop_orphans_from(ledger::Height height);
+  std::vector<const Entry*> insert_waiting(const ledger::Hash& parent);
+  void set_aside(const Entry* entry);
+  void forget_waiting_below_base();
+  static std::vector<Commit> commits_of(const Entry* entry, const Place& place);
+  void drop_orphans_from(ledger::Height height, bool may_return);
   void report_damage(const Entry* entry, Location location) const;
-  std::optional<Location> location_of(const Entry* entry) const;
 
   const BlockLog& log_;
   ledger::ChainParams params_;
@@ -86,6 +100,7 @@ class HeldBlocks {
   bool tried_any_ = false;
   bool pruned_ = false;  // Since opening, so that order_ has blocks that are not held.
   EntryTable<Place> places_;
+  std::unordered_multimap<ledger::Hash, Commit> waiting_;  // By their parents.
   boost::container::deque<const Entry*> order_;
   mutable std::set<ledger::Hash> damaged_;
 };

@@ -85,8 +85,13 @@ void Housekeeper::read_images() {
     if (name == kNextBaseFile) next_base_ = at;
     checkpoint_at_ = std::max(checkpoint_at_, at->height + options_.checkpoint_blocks);
   }
-  // A snapshot has become the base.
-  if (!descends(held_.base(), stored_base_)) stored_base_ = held_.base();
+  stored_base_ = stored_base();
+}
+
+const Entry* Housekeeper::stored_base() const {
+  const Entry* stored = stored_base_;
+  const Entry* base = held_.base();
+  return descends(base, stored) ? stored : base;  // Otherwise a snapshot has become the base.
 }
 
 void Housekeeper::write_image(const std::string& name) {

@@ -22,6 +22,8 @@ class Housekeeper {
   void wait();
   // Any thread. An image was lost, or the base replaced.
   void review_images() { images_known_ = false; }
+  // Any thread. The block that the file `base` names, or would.
+  const ledger::Entry* stored_base() const;
 
  private:
   // Runs one job at a time.
@@ -56,7 +58,8 @@ class Housekeeper {
   // While the image lane is busy, these are its job's.
   std::atomic<bool> images_known_ = false;
   const ledger::Entry* next_base_ = nullptr;
-  const ledger::Entry* stored_base_;  // Below the held blocks' base while a pruning is under way.
+  // Below the held blocks' base while a pruning is under way.
+  std::atomic<const ledger::Entry*> stored_base_;
   bool log_follows_base_ = true;
   ledger::Height checkpoint_at_ = 0;
   ledger::Height next_try_ = 0;

@@ -8,8 +8,11 @@ namespace {
 using ledger::Anchor;
 using ledger::Coin;
 
+// It is under a snapshot's digest, and so does not follow the frames' version.
+constexpr uint64_t kImageVersion = 1;
+
 struct Preamble {
-  uint64_t version = kFormatVersion;
+  uint64_t version = kImageVersion;
   Anchor anchor;
 };
 static_assert(sizeof(Preamble) % alignof(Coin) == 0);
@@ -55,7 +58,7 @@ std::optional<Snapshot> Images::SnapshotDraft::finish() {
     return std::nullopt;
   }
   const auto preamble = Reader(preamble_).get<Preamble>();
-  if (preamble.version != kFormatVersion) return std::nullopt;
+  if (preamble.version != kImageVersion) return std::nullopt;
   Snapshot snapshot{.anchor = preamble.anchor, .size = size_};
   EVP_DigestFinal(digest_.get(), snapshot.digest.bytes.data(), nullptr);
   record_.finish();
@@ -128,44 +131,54 @@ std::optional<Anchor> Images::read(const std::string& name, size_t coins_at_once
   return std::nullopt;
 }
 
+bool Images::read_at(const std::string& name, const ledger::Header& block, size_t coins_at_once,
+                     const std::function<void(Coins)>& visit) const {
+  const std::optional<Anchor> at = read(name, coins_at_once, visit);
+  return at && at->header == block;
+}
+
+// It is counted on both sides, since a reader does not wait for its sync.
+void Images::replace(const std::function<void()>& renaming) {
+  const std::lock_guard lock(mutex_);
+  ++replacements_;
+  renaming();
+  ++replacements_;
+}
+
 void Images::write(const std::string& name, const Anchor& anchor, const Source& source) {
   Draft draft(records_, name);
   LongRecord record(draft, 0, RecordKind::coins);
   serialise(anchor, source, [&](ByteView piece) { record.append(piece); });
   draft.write(record.finish(), {RecordKind::anchor, bytes_of(anchor)});
-  const std::lock_guard lock(mutex_);
-  ++replacements_;
-  draft.keep_as(name);
+  replace([&] { draft.keep_as(name); });
 }
 
 void Images::copy(const std::string& from, const std::string& to) {
   const std::optional<Anchor> at = anchor(from);
   write(to, at.value_or(Anchor{}), [&](const auto& visit) {
-    if (!at ||
-        !read(from, kPieceCoins, [&](Coins coins) { std::ranges::for_each(coins, visit); })) {
+    if (!at || !read_at(from, at->header, kPieceCoins,
+                        [&](Coins coins) { std::ranges::for_each(coins, visit); })) {
       throw DiskError(from + " in the data directory is damaged");
     }
   });
 }
 
 void Images::rename(const std::string& from, const std::string& to) {
-  const std::lock_guard lock(mutex_);
-  ++replacements_;
-  disk().rename(from, to);
+  replace([&] { disk().rename(from, to); });
 }
 
 bool Images::discard_if_damaged(const std::string& name, const std::function<Anchor()>& base,
                                 const Pace& pace) {
-  std::unique_lock lock(mutex_);
-  const uint64_t replacements = replacements_;
-  lock.unlock();
-  if (disk().size(name) == 0 || records_.read(name, 0, RecordKind::anchor)) return false;
+  const uint64_t before = replacements();
+  const bool expected =
+      (name == kBaseFile && base().height > 0) || std::ranges::binary_search(disk().list(), name);
+  if (!expected || records_.read(name, 0, RecordKind::anchor)) return false;
   const std::optional<Anchor> at = anchor(name);
   const auto paced = [&](Coins coins) { pace(coins.size_bytes()); };
   if (at && believing_damage_twice([&] { return read(name, kPieceCoins, paced); })) return false;
 
-  lock.lock();
-  if (replacements != replacements_) return false;  // It may have been two files that were read.
+  const std::lock_guard lock(mutex_);
+  if (before != replacements_) return false;  // It may have been two files that were read.
   if (name == kBaseFile) {
     records_.replace(name, {{RecordKind::anchor, bytes_of(at ? *at : base())}});
   } else {
@@ -183,9 +196,7 @@ Snapshot Images::write_snapshot(const Anchor& anchor, const Source& source) {
 }
 
 void Images::keep(SnapshotDraft& finished) {
-  const std::lock_guard lock(mutex_);
-  ++replacements_;
-  finished.draft_.keep_as(kSnapshotFile);
+  replace([&] { finished.draft_.keep_as(kSnapshotFile); });
 }
 
 std::optional<Snapshot> Images::snapshot() const {

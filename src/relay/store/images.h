@@ -10,6 +10,7 @@
 // Images are read and written in pieces, so their size is limited only by the disk.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -61,15 +62,19 @@ class Images {
   std::optional<ledger::Anchor> anchor(const std::string& name) const;
   // The files that have coins.
   std::map<std::string, ledger::Anchor> list() const;
-  // Returns its Anchor. Nothing if the image is missing or looks damaged, which may show only after
-  // all of it was visited. Read it again before giving it up.
-  std::optional<ledger::Anchor> read(const std::string& name, size_t coins_at_once,
-                                     const std::function<void(Coins)>& visit) const;
+  // False if the image is missing, looks damaged or is not at this block, which may show only after
+  // all of it was visited: a name can pass to another image at any time. Read it again before
+  // giving it up.
+  bool read_at(const std::string& name, const ledger::Header& block, size_t coins_at_once,
+               const std::function<void(Coins)>& visit) const;
+  // It grows whenever a name passes to another image.
+  uint64_t replacements() const { return replacements_; }
 
   void write(const std::string& name, const ledger::Anchor& anchor, const Source& source);
   void copy(const std::string& from, const std::string& to);
   void rename(const std::string& from, const std::string& to);
-  // Reads it all, and gives up its coins if they are damaged. The base keeps `base`.
+  // Reads it all, and gives up its coins if they are damaged. The base keeps `base`, and gets it
+  // back if the file is gone.
   bool discard_if_damaged(const std::string& name, const std::function<ledger::Anchor()>& base,
                           const Pace& pace);
 
@@ -80,13 +85,16 @@ class Images {
   Bytes read_snapshot(uint64_t offset, size_t size) const;
 
  private:
+  std::optional<ledger::Anchor> read(const std::string& name, size_t coins_at_once,
+                                     const std::function<void(Coins)>& visit) const;
   std::optional<uint64_t> coins_offset(const std::string& name) const;
+  void replace(const std::function<void()>& renaming);
   void add_missing_anchor(const std::string& name);
 
   const Records& records_;
   std::map<std::string, ledger::Anchor> unwritten_anchors_;  // The disk had no room for them.
   mutable std::mutex mutex_;
-  uint64_t replacements_ = 0;
+  std::atomic<uint64_t> replacements_ = 0;
 };
 
 }  // namespace tessera::store

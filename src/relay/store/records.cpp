@@ -13,6 +13,14 @@ uint64_t checksum_of(ByteView bytes, uint64_t before = 0) {
   return crc64_ecma_refl(before, bytes.data(), bytes.size());
 }
 
+bool is_sound(const Frame& frame) {
+  return frame.magic == Frame{}.magic && frame.checksum == frame.own_checksum();
+}
+
+bool is_known(uint16_t version) {
+  return version >= kOldestFormatVersion && version <= kFormatVersion;
+}
+
 }  // namespace
 
 uint64_t Frame::own_checksum() const {
@@ -31,13 +39,13 @@ std::optional<Frame> Records::read_frame_once(const std::string& name, uint64_t 
   const Bytes bytes = disk_->read(name, offset, sizeof(Frame));
   if (bytes.size() < sizeof(Frame)) return std::nullopt;
   const auto frame = Reader(bytes).get<Frame>();
-  if (frame.magic != Frame{}.magic || frame.checksum != frame.own_checksum()) {
+  if (!is_sound(frame)) {
     disk_->drop_cached(name);
     return std::nullopt;
   }
-  if (frame.version != kFormatVersion) {
+  if (!is_known(frame.version)) {
     throw InputError(
-        "{} in the data directory has format version {}, but this program reads only version {}; "
+        "{} in the data directory has format version {}, but this program reads only up to {}; "
         "run the release that wrote it, or use an empty data directory",
         name, frame.version, kFormatVersion);
   }
@@ -50,6 +58,10 @@ std::optional<Frame> Records::read_frame_once(const std::string& name, uint64_t 
   const uint64_t file_size = disk_->size(name);
   if (frame.size > file_size - std::min(file_size, offset + sizeof(Frame))) return std::nullopt;
   return frame;
+}
+
+bool Records::is_ours(const Frame& frame) const {
+  return is_sound(frame) && is_known(frame.version) && frame.chain == chain_;
 }
 
 std::optional<Bytes> Records::read(const std::string& name, uint64_t offset,

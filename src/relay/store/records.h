@@ -8,7 +8,10 @@
 
 namespace tessera::store {
 
-inline constexpr uint16_t kFormatVersion = 1;
+// Version 2 has the layouts of version 1. But not every reader of version 1 knows `run_commit`, and
+// an index of version 1 may leave out sound blocks.
+inline constexpr uint16_t kFormatVersion = 2;
+inline constexpr uint16_t kOldestFormatVersion = 1;
 
 // Of a record that is read whole. It has room for the headers of 13 million blocks.
 inline constexpr uint64_t kMostRecordBytes = 1 << 30;
@@ -55,6 +58,8 @@ class Records {
   // Nothing if the frame is damaged or its record is cut off. Throws InputError for a sound frame
   // of another version or chain.
   std::optional<Frame> read_frame(const std::string& name, uint64_t offset) const;
+  // Whether it is sound, of this chain and of a known version.
+  bool is_ours(const Frame& frame) const;
   // The payload, if a sound record of this kind is there.
   std::optional<Bytes> read(const std::string& name, uint64_t offset, RecordKind kind) const;
 

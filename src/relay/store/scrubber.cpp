@@ -19,6 +19,42 @@ ScrubProgress Scrubber::progress() const {
   return {passes_, blocks_checked_, blocks_in_pass_, bytes_read_, faults_found_};
 }
 
+// On a full disk the pass goes on, and the next one tries again.
+void Scrubber::count_fault(const std::function<void()>& mend) {
+  ++faults_found_;
+  try {
+    mend();
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
+// Returns how many bytes it read.
+uint64_t Scrubber::check_block(const Entry* block, const Pace& pace) {
+  const HeldBlocks& held = setup_.held;
+  const auto end_broken_log = [&] {
+    if (setup_.log.is_broken()) setup_.end_broken_log();
+  };
+  const std::optional<Bytes> body = held.read_body(block);
+  if (!body) {
+    if (held.is_damaged(block->hash)) count_fault(end_broken_log);
+    return 0;
+  }
+  std::optional<Bytes> undo = held.read_undo(block);
+  const uint64_t bytes = body->size() + (undo ? undo->size() : 0);
+  const std::optional<Location> location = held.location_of(block);
+  const bool committed = location && setup_.log.has_commit(*location);
+  const bool lacks_undo = setup_.coins && !undo;
+  if ((committed && !lacks_undo) || !held.location_of(block)) return bytes;  // It may be pruned.
+  count_fault([&] {
+    end_broken_log();
+    const ledger::BlockPtr whole = held.read_block(block);
+    if (!whole) return;
+    if (lacks_undo) undo = setup_.coins->restore_undo(block, *whole, pace);
+    if (undo || !committed) setup_.store_again(*whole, undo);
+  });
+  return bytes;
+}
+
 void Scrubber::check_blocks(const Pace& pace) {
   const HeldBlocks& held = setup_.held;
   const Records& records = setup_.records;
@@ -31,9 +67,7 @@ void Scrubber::check_blocks(const Pace& pace) {
     const Entry* block = held.numbered(blocks_checked_);
     resumed |= block && block->height >= resume_at;
     if (!block || !resumed || held.is_damaged(block->hash)) continue;
-    const std::optional<Bytes> body = held.read_body(block);
-    if (held.is_damaged(block->hash)) ++faults_found_;
-    const uint64_t bytes = std::max<uint64_t>(body ? body->size() : 0, kLeastBlockBytes);
+    const uint64_t bytes = std::max(check_block(block, pace), kLeastBlockBytes);
     pace(bytes);
     unsaved += bytes;
     if (unsaved < kBytesBetweenPlaces) continue;
@@ -53,12 +87,11 @@ void Scrubber::check_database(const Pace& pace) {
 
 void Scrubber::check_images(const Pace& pace) {
   const HeldBlocks& held = setup_.held;
-  const auto base = [&] { return held.anchor_at(held.base()); };
+  const auto base = [&] { return held.anchor_at(setup_.housekeeper.stored_base()); };
   for (const std::string& name :
        {kBaseFile, kNextBaseFile, kCheckpointFile, kOlderCheckpointFile}) {
-    if (!setup_.images.discard_if_damaged(name, base, pace)) continue;
-    ++faults_found_;
-    setup_.housekeeper.review_images();
+    if (setup_.images.discard_if_damaged(name, base, pace)) ++faults_found_;
+    setup_.housekeeper.review_images();  // It may also have gone missing.
   }
   const std::optional<Snapshot> snapshot = setup_.images.snapshot();
   if (!setup_.images.discard_if_damaged(kSnapshotFile, base, pace)) return;
@@ -74,7 +107,9 @@ void Scrubber::run(const Pace& pace) {
   };
   const HeldBlocks& held = setup_.held;
   check_blocks(counted);
-  faults_found_ += setup_.log.mend_indexes(counted);
+  if (!setup_.log.check_newest()) count_fault(setup_.end_broken_log);
+  faults_found_ +=
+      setup_.log.mend_indexes(std::bind_front(&HeldBlocks::commits_in, &held), counted);
   if (const std::optional<ledger::Anchor> base = setup_.images.anchor(kBaseFile)) {
     faults_found_ += mend_old_headers(
         setup_.records, ledger::HeaderTree::ancestor(held.base(), base->height),

@@ -1,13 +1,14 @@
 // Reads everything that is stored, so that damage is found while peers can still make it good.
 //
-//   a block           counts as damaged, and the relay fetches it again
-//   the database      is built again
-//   an index, or old headers   are written again from the log, or from memory
-//   an image          is given up, and the housekeeper writes a newer one
-//   the snapshot      is made again if its block is recent, and else removed
+//   a block's body            counts as damaged, and the relay fetches it again
+//   its commit or undo record the block is stored again, and its spent coins are worked out anew
+//   the newest log            is ended at once, and gets an index from memory
+//   the database              is built again
+//   an index, or old headers  are written again from the log and from memory
+//   an image                  is given up, and the housekeeper writes a newer one
+//   the snapshot              is made again if its block is recent, and else removed
 //
-// A disk error ends the pass, and proves no damage.
-// Undo records are not read: no peer has them, and the loss of one costs only a rebuilding.
+// A disk error ends the pass, and proves no damage. What has been replaced is not read again.
 // The file `scrub` has the height reached, so that restarts do not keep a pass from ending.
 #pragma once
 
@@ -26,6 +27,8 @@ class Scrubber {
     CoinState* coins;  // Null with an external validator.
     Housekeeper& housekeeper;
     std::function<void(const ledger::Hash&)> write_snapshot;
+    std::function<void(const ledger::Block&, std::optional<ByteView> undo)> store_again;
+    std::function<void()> end_broken_log;
   };
   explicit Scrubber(Setup setup) : setup_(std::move(setup)) {}
 
@@ -35,6 +38,8 @@ class Scrubber {
   ScrubProgress progress() const;
 
  private:
+  uint64_t check_block(const ledger::Entry* block, const Pace& pace);
+  void count_fault(const std::function<void()>& mend);
   void check_blocks(const Pace& pace);
   void check_database(const Pace& pace);
   void check_images(const Pace& pace);

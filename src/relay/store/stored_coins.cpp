@@ -12,7 +12,8 @@ constexpr size_t kBatchBytesPerCachedCoin = 80;
 
 // One change for each outpoint, in order. A coin that comes and goes again needs none.
 std::vector<Change> net_changes(std::vector<Change> all) {
-  std::ranges::stable_sort(all, {}, [](const Change& change) -> auto& { return change.coin->at; });
+  std::ranges::stable_sort(
+      all, {}, [](const Change& change) -> auto& { return change.coin->at; });
   std::vector<Change> net;
   for (size_t first = 0, last = 0; first < all.size(); first = ++last) {
     while (last + 1 < all.size() && all[last + 1].coin->at == all[first].coin->at) ++last;
@@ -125,14 +126,15 @@ void StoredCoins::start_empty(const ledger::Entry* at) {
 bool StoredCoins::start_from(const Images& images, const std::string& name, const ledger::Entry* at,
                              const std::stop_token& stop) {
   clear();
-  const auto sound = images.read(name, Images::kImportCoins, [&](std::span<const Coin> coins) {
-    throw_if_stopped(stop);
-    std::vector<Change> all;
-    for (const Coin& coin : coins) all.push_back({&coin, true});
-    db_.write(net_changes(std::move(all)), std::nullopt);
-  });
+  const bool sound =
+      images.read_at(name, at->header, Images::kImportCoins, [&](std::span<const Coin> coins) {
+        throw_if_stopped(stop);
+        std::vector<Change> all;
+        for (const Coin& coin : coins) all.push_back({&coin, true});
+        db_.write(net_changes(std::move(all)), std::nullopt);
+      });
   if (sound) publish({at, db_.write({}, at->hash)}, {});
-  return sound.has_value();
+  return sound;
 }
 
 }  // namespace tessera::store

@@ -44,7 +44,7 @@ class StoredCoins {
   void close();
   void clear();
   void start_empty(const ledger::Entry* at);
-  // False if the image is damaged.
+  // False if the image is damaged, or is no longer that block's.
   bool start_from(const Images& images, const std::string& name, const ledger::Entry* at,
                   const std::stop_token& stop);
 

@@ -289,10 +289,10 @@ TEST(Faults, DataOfAnotherVersionOrChainIsLeftAlone) {
 
   const std::string name = rig.disk.list().front();
   auto frame = Reader(rig.disk.read(name, 0, sizeof(Frame))).get<Frame>();
-  frame.version = 2;
+  frame.version = 3;
   frame.checksum = frame.own_checksum();
   rig.disk.write(name, 0, bytes_of(frame));
-  EXPECT_THAT([&] { rig.reopen(); }, ThrowsMessage<InputError>(HasSubstr("format version 2")));
+  EXPECT_THAT([&] { rig.reopen(); }, ThrowsMessage<InputError>(HasSubstr("format version 3")));
   EXPECT_EQ(rig.disk.changes(), changes + 1);
 }
 
