@@ -8,11 +8,9 @@ block 9 on relay 1's. Once started they must both advertise height 20 again.
 --control: only relay 0's block is damaged.
 """
 from kit import chain
-from kit.harness import CONTROL, init, known_bug, ready, relay, until, verdict
+from kit.harness import CONTROL, init, ready, relay, until, verdict
 from kit.meters import submit_all
 from kit.stores import flip, height, padded, place_of, status, stop
-
-known_bug("store-5")
 
 init()
 relays = [relay(0), relay(1)]

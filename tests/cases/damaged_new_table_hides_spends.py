@@ -18,7 +18,6 @@ from kit.harness import (
     ROSTER,
     events,
     init,
-   
     ready,
     relay,
     sha2,

@@ -19,7 +19,6 @@ from kit.harness import (
     ROSTER,
     events,
     init,
-   
     ready,
     relay,
     settings,

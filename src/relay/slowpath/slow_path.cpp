@@ -79,6 +79,11 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
 
   bool announces() const override { return resync_.done(); }
   void on_accepted(const Entry& entry, Arrival arrival, Instant now) override;
+  void on_held(const Entry& entry, Instant now) override;
+  void on_tip_regained(Instant now) override {
+    tip_moved_ = now;
+    archive_.warm_cache();
+  }
   void on_invalid(const Hash& hash, std::string_view reason) override;
   void on_lost(const Hash& hash) override {
     if (const Entry* entry = inventory_.find_validated(hash)) tracker_.want(*entry);
@@ -143,17 +148,21 @@ void SlowPath::Impl::refetch_damaged() {
   for (const Entry* entry : inventory_.find_damage()) tracker_.want(*entry);
 }
 
-void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant now) {
-  archive_.keep(arrival.prepared);
-  transactions_.on_accepted(arrival.prepared->block(), now);
-  intake_.on_accepted(arrival, now);
-  forecast_.on_accepted(arrival.prepared->block());
+void SlowPath::Impl::on_held(const Entry& entry, Instant now) {
   receipts_.on_held(entry.hash);
   pools_.on_accepted(entry.hash);
   resync_.on_progress(now);
   fetcher_.cancel_if(
       [&](const transfer::Fetcher::Job& job) { return job.download->hash() == entry.hash; });
   tracker_.poke();
+}
+
+void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant now) {
+  archive_.keep(arrival.prepared);
+  transactions_.on_accepted(arrival.prepared->block(), now);
+  intake_.on_accepted(arrival, now);
+  forecast_.on_accepted(arrival.prepared->block());
+  on_held(entry, now);
   if (&entry == &inventory_.tip()) {
     tip_moved_ = now;
     announcer_.on_new_tip(std::move(arrival));

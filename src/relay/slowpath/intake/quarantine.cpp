@@ -329,6 +329,20 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
   context_.host.on_held(entry);
   context_.host.on_timed(stages);
   owner_.on_accepted(entry, std::move(arrival), now);
+  if (!outcome.regained.empty()) regain(outcome.regained, now);
+}
+
+void Quarantine::regain(std::span<const ledger::Header> headers, Instant now) {
+  const Entry* tip_before = &inventory_.tip();
+  for (const ledger::Header& header : headers) {
+    const Entry& entry = *inventory_.tree().add_checked(header, header.hash());
+    inventory_.add(entry);
+    review_children_of(entry.hash);
+    context_.count("regained");
+    context_.host.on_held(entry);
+    owner_.on_held(entry, now);
+  }
+  if (&inventory_.tip() != tip_before) owner_.on_tip_regained(now);
 }
 
 Instant Quarantine::advance(Instant now) {

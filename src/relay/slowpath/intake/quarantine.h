@@ -31,6 +31,9 @@ class Quarantine {
     virtual bool announces() const = 0;
     // The block is in the inventory and the cache.
     virtual void on_accepted(const ledger::Entry& entry, Arrival arrival, Instant now) = 0;
+    // It is in the inventory. Called from here for blocks that come back with a lost ancestor.
+    virtual void on_held(const ledger::Entry& entry, Instant now) = 0;
+    virtual void on_tip_regained(Instant now) = 0;
     virtual void on_invalid(const ledger::Hash& hash, std::string_view reason) = 0;
     // The store has found damage, or a block was pushed out. It may have to be fetched again.
     virtual void on_lost(const ledger::Hash& hash) = 0;
@@ -98,6 +101,7 @@ class Quarantine {
   void add_run();
   void validate(Item& item, Instant started);
   void on_outcomes(const std::vector<store::Outcome>& outcomes, Instant now);
+  void regain(std::span<const ledger::Header> headers, Instant now);
   void on_outcome(Item& item, const store::Outcome& outcome, Instant now);
 
   Context& context_;
