@@ -235,10 +235,9 @@ TEST_F(Restart, ItWaitsForATipThatItWroteJustBeforeItDied) {
   pool.submit(block);
   ASSERT_TRUE(world.run_until([&] { return relay.holds(block); }, 1s));
   pool.stop(false);
-  for (int harms = 0; harms < 20 && relay.holds(block); ++harms) {
-    relay.harm_disk(DiskFault::flipped_byte);
-    relay.start();
-  }
+  relay.harm_disk(DiskFault::flipped_byte, &block);
+  relay.start();
+  ASSERT_FALSE(relay.holds(block));
   no_bodies.lift();
   EXPECT_FALSE(advertises_within(10s));
 

@@ -197,14 +197,15 @@ void RelayHost::for_part(Part part, std::string_view verb, void (Process::*chang
   world_.observer.review();
 }
 
-void RelayHost::harm_disk(DiskFault fault) {
+void RelayHost::harm_disk(DiskFault fault, const Block* victim) {
   constexpr std::array kFaults{"emptied", "rolled back", "damaged", "cut short"};
   kill(Part::slow);
   world_.trace.event("r{}'s disk is {}", id_, kFaults.at(static_cast<size_t>(fault)));
   const ledger::Work written = most_work_on_disk();
   if (fault == DiskFault::empty) disk_ = {};
   if (fault == DiskFault::old) disk_ = backup_;
-  if (fault == DiskFault::flipped_byte) disk_.flip_byte(world_.random.roll());
+  if (fault == DiskFault::flipped_byte)
+    victim ? disk_.flip_byte_of(victim->block->bytes()) : disk_.flip_byte(world_.random.roll());
   if (fault == DiskFault::cut_file) disk_.cut_file(world_.random.roll());
   // The harm may spare the floor of a tip that was written, but not reported before the relay died.
   world_.observer.disk_harmed(*this, fault == DiskFault::empty, std::min(written, floor_on_disk()));

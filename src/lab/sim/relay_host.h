@@ -42,7 +42,8 @@ class RelayHost final : slowpath::Host {
   // DiskFault::old returns to the last backup: at first, the prefix alone.
   void back_up_disk() { backup_ = disk_; }
   // Kills the slow path first.
-  void harm_disk(DiskFault fault);
+  // With `victim`, a flipped byte is one of that block.
+  void harm_disk(DiskFault fault, const Block* victim = nullptr);
   // Leaves `spare_bytes` free, or with nothing lifts the limit.
   void fill_disk(std::optional<uint64_t> spare_bytes);
   void set_skew(Duration skew);

@@ -72,6 +72,8 @@ BlockLog::BlockLog(const Records& records, uint64_t segment_bytes)
   // Older programs look at the newest segment's first frame, and must refuse what is written now.
   needs_new_segment_ = newest.outdated;
   if (damaged) report_damage();
+
+  marked_ = newest.marked;
 }
 
 LogFile BlockLog::file(uint32_t segment) const { return {records_, log_name(segment)}; }
@@ -164,13 +166,8 @@ void BlockLog::read_commits(Workers& readers, const std::function<void(Commit&)>
   for (Commit commit : unindexed_[active_]) visit(commit);
   first_unindexed_ = unindexed_.begin()->first;
   // A process that was killed may have left a whole group that is not yet durable.
-  try {
-    if (records_.disk().size(log_name(active_)) > 0) records_.disk().sync(log_name(active_));
-  } catch (const DiskError&) {
-    // Linux keeps the pages that it could not write as clean, and the next sync would pass.
-    records_.disk().drop_cached(log_name(active_));
-    throw;
-  }
+  file(active_).write_again(marked_, end_);
+  if (records_.disk().size(log_name(active_)) > 0) records_.disk().sync(log_name(active_));
 }
 
 bool BlockLog::note_soundness(uint32_t segment, bool sound) const {

@@ -110,6 +110,7 @@ class BlockLog {
   StoredState state_;
   bool needs_new_segment_ = true;
   uint64_t end_ = 0;       // Of the last finished group.
+  uint64_t marked_ = 0;    // As of the opening.
   uint64_t position_ = 0;  // Of the next record.
   bool has_tail_ = false;  // The file may hold something after end_.
   uint64_t entries_ = 0;   // Blocks and statuses.

@@ -152,8 +152,20 @@ LogFile::Scan LogFile::scan() const {
     group_sound = true;
     group.clear();
   }
+  result.marked = marked.value_or(result.end);
   result.damaged |= !marked || result.end < *marked;
   return result;
+}
+
+void LogFile::write_again(uint64_t from, uint64_t to) const {
+  std::vector<Placed> found;
+  walk(from, to, found);
+  for (const auto& [offset, frame] : found) {
+    const std::optional<Bytes> payload = records_.read(name_, offset, frame.kind);
+    if (!payload) continue;
+    records_.write_frame(name_, offset, frame);
+    records_.disk().write(name_, offset + sizeof(Frame), *payload);
+  }
 }
 
 bool LogFile::has_commit(Location location) const {

@@ -46,6 +46,7 @@ class LogFile {
   struct Scan {
     std::vector<Commit> commits;
     uint64_t end = 0;
+    uint64_t marked = 0;  // Up to here a sync has succeeded.
     uint64_t entries = 0;
     bool damaged = false;
     bool outdated = false;  // It has frames of an earlier format version.
@@ -57,6 +58,9 @@ class LogFile {
 
   // Reads all of it.
   Scan scan() const;
+  // Writes the sound records between these offsets again, as they are. Linux keeps pages that it
+  // could not write as clean, and tells only one caller. So a sync alone proves nothing about them.
+  void write_again(uint64_t from, uint64_t to) const;
   // Whether the record that follows this block's body and undo record is sound.
   bool has_commit(Location location) const;
   // Whether all up to `end` is sound, apart from the payloads of bodies and undo records.

@@ -65,6 +65,18 @@ void MemoryDisk::flip_byte(uint64_t seed) {
   damage(seed, [](Bytes& content, size_t place) { content[place] ^= 0xff; });
 }
 
+void MemoryDisk::flip_byte_of(ByteView bytes) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [name, file] : state_.files) {
+    const auto found = std::ranges::search(file.content, bytes);
+    if (found.empty()) continue;
+    found.back() ^= 1;
+    file.synced = file.content;
+    file.unsynced.clear();
+    return;
+  }
+}
+
 void MemoryDisk::cut_file(uint64_t seed) {
   damage(seed, [](Bytes& content, size_t place) { content.resize(place); });
 }

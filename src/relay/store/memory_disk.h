@@ -32,6 +32,8 @@ class MemoryDisk final : public Disk {
   // Damage, also to synced data, in a file and at a place that the seed decides.
   void flip_byte(uint64_t seed);
   void cut_file(uint64_t seed);
+  // The last byte of the first place that has these.
+  void flip_byte_of(ByteView bytes);
 
   uint64_t used() const;
   uint64_t changes() const;
