@@ -49,7 +49,7 @@ class Directory final : public Disk {
   }
 
   uint64_t size(const std::string& name) const override {
-    struct stat status {};
+    struct stat status{};
     require(::fstatat(fd_.get(), name.c_str(), &status, 0) == 0 || errno == ENOENT, "read", name);
     return status.st_size;
   }

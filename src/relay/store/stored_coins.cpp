@@ -12,8 +12,7 @@ constexpr size_t kBatchBytesPerCachedCoin = 80;
 
 // One change for each outpoint, in order. A coin that comes and goes again needs none.
 std::vector<Change> net_changes(std::vector<Change> all) {
-  std::ranges::stable_sort(
-      all, {}, [](const Change& change) -> auto& { return change.coin->at; });
+  std::ranges::stable_sort(all, {}, [](const Change& change) -> auto& { return change.coin->at; });
   std::vector<Change> net;
   for (size_t first = 0, last = 0; first < all.size(); first = ++last) {
     while (last + 1 < all.size() && all[last + 1].coin->at == all[first].coin->at) ++last;
