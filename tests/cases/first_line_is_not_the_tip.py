@@ -12,7 +12,6 @@ from kit.harness import (
     ROSTER,
     blocks,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -22,8 +21,6 @@ from kit.harness import (
     until,
     verdict,
 )
-
-known_bug("client-4")
 
 init()
 relays = [relay(0), relay(1)]

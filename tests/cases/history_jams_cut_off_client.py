@@ -9,12 +9,10 @@ neighbour does not keep. Its link is down for a second, in which three blocks co
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, events, known_bug, output, state, until, verdict
+from kit.harness import CONTROL, DIR, events, output, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays, tip_of, uncut
 from kit.wire import follow
-
-known_bug("client-5")
 
 relays()
 old = chain.empty_chain(200)

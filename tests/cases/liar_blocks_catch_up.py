@@ -14,10 +14,8 @@ import time
 
 from kit import wire
 from kit.followers import Run, padded_chain, spans, untold
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, settings, sha2, until, verdict
+from kit.harness import CONTROL, DIR, init, ready, relay, settings, sha2, until, verdict
 from kit.meters import submit_all
-
-known_bug("client-1")
 
 DESCRIBE, DESCRIPTION, ASK_BLOCKS = 0x24, 0x25, 0x3E
 

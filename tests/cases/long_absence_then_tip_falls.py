@@ -12,10 +12,8 @@ import time
 
 from kit import chain
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts, side_by_side
-from kit.harness import CONTROL, DIR, known_bug, until, verdict
+from kit.harness import CONTROL, DIR, until, verdict
 from kit.meters import submit_all
-
-known_bug("client-2")
 
 relays_for_other_hosts()
 hosts = [host_on_line(n, mbit) for n, mbit in enumerate([6, 8, 10, 10])]

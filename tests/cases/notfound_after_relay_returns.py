@@ -19,7 +19,6 @@ from kit.harness import (
     DIR,
     ROSTER,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -29,8 +28,6 @@ from kit.harness import (
     verdict,
 )
 from kit.peer_node import PeerNode
-
-known_bug("client-1")
 
 
 def ask(block):

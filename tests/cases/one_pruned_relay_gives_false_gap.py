@@ -9,15 +9,15 @@ was away catches up on a line of 20 Mbit/s, which goes down for 12 s. It must ge
 
 --control: relay 0 keeps all too.
 """
+# Variant: --pause
+# Variant: --shaper
 import signal
 import sys
 import time
 
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts, untold
-from kit.harness import CONTROL, DIR, known_bug, sh, until, verdict
+from kit.harness import CONTROL, DIR, sh, until, verdict
 from kit.meters import submit_all
-
-known_bug("client-1")
 
 SHAPER, PAUSE = "--shaper" in sys.argv, "--pause" in sys.argv
 OUTAGE = not SHAPER and not PAUSE

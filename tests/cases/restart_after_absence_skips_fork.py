@@ -9,16 +9,15 @@ K9).
 
 --control: it is killed 2.5 s after that line.
 """
+# Variant: --deep
 import signal
 import sys
 import time
 
 from kit import chain, wire
 from kit.followers import Run, spans, untold
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, init, ready, relay, until, verdict
 from kit.meters import submit_all
-
-known_bug("client-3")
 
 DEEP = "--deep" in sys.argv
 init()

@@ -14,11 +14,9 @@ import time
 
 from kit import chain
 from kit.followers import Run
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, init, ready, relay, until, verdict
 from kit.meters import submit_all
 from kit.wire import Subscriber
-
-known_bug("client-4")
 
 init()
 relay(0)

@@ -11,10 +11,8 @@ import time
 
 from kit import chain
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts, spans
-from kit.harness import CONTROL, DIR, known_bug, run, until, verdict
+from kit.harness import CONTROL, DIR, run, until, verdict
 from kit.meters import submit_all
-
-known_bug("client-4")
 
 relays_for_other_hosts()
 there = host_on_line(0, 4, "3kb")

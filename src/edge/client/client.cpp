@@ -86,9 +86,13 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
   bool wants(const Entry& entry) const override {
-    return progress_.lacks(entry) || requested_.contains(entry.hash) || neighbours_.wants(entry);
+    return progress_.lacks(entry) || progress_.seeks(entry) || requested_.contains(entry.hash) ||
+           neighbours_.wants(entry);
   }
   bool is_optional(const Entry& entry) const override { return !progress_.lacks(entry); }
+  bool is_backlog(const Entry& entry) const override {
+    return is_optional(entry) || progress_.is_backlog(entry);
+  }
   void on_header(const Entry& entry) override;
   void on_tip_heard(const Entry& entry, Instant now) override {
     if (entry.work > std::max({announced_work_, progress_.tip().work, progress_.most_work()})) {
@@ -122,6 +126,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     anchoring_.on_page(id, page);
   }
   void on_tree_replaced(ledger::HeaderTree old, Instant now);
+  void want_anew(Instant now);
   void request(const ledger::Hash& block);
   void adopt_own_block(const Entry& entry, Instant now);
 
@@ -356,13 +361,17 @@ void Client::Impl::on_header(const Entry& entry) {
   contacts_due_ = kLongAgo;  // It may prove an overdue tip.
 }
 
-void Client::Impl::on_tree_replaced(ledger::HeaderTree old, Instant now) {
+void Client::Impl::want_anew(Instant now) {
   tracker_.on_tree_replaced();
-  catch_up_offers_.forget();
   for (const ledger::Hash& block : std::exchange(requested_, {})) request(block);
   for (size_t i = 0; i < contacts_.size(); ++i) {
     if (contacts_[i].announcement()) on_announced(i, {}, now);
   }
+}
+
+void Client::Impl::on_tree_replaced(ledger::HeaderTree old, Instant now) {
+  catch_up_offers_.forget();
+  want_anew(now);
   if (options_.kept_heights == 0) return old_trees_.push_back(std::move(old));
   context_.listener.on_forgotten(std::make_shared<const ledger::HeaderTree>(std::move(old)));
 }
@@ -385,7 +394,8 @@ void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
 void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now) {
   if (!wants(entry)) return;
   neighbours_.on_block(block, entry, now);
-  if (requested_.erase(entry.hash) == 0 && !progress_.lacks(entry)) return;
+  if (requested_.erase(entry.hash) == 0 && !progress_.lacks(entry) && !progress_.seeks(entry))
+    return;
   context_.listener.on_block(block, entry);
   if (entry.work >= progress_.tip().work) context_.assembler.stock().add_block(block);
   progress_.on_held(entry, now);
@@ -561,6 +571,16 @@ std::vector<std::string> Client::set_roster(const wire::RosterPtr& roster, Insta
 }
 
 void Client::fetch(const ledger::Hash& block) { impl_->request(block); }
+
+void Client::owe_from(ledger::Height height, Instant now) {
+  const Entry& best = impl_->tracker_.best_tip();
+  impl_->progress_.owe_from(height);
+  impl_->want_anew(now);
+  // What only neighbours have told of is not told again until it changes.
+  if (best.parent != nullptr) impl_->tracker_.on_tip_known(best, now);
+  impl_->contacts_due_ = kLongAgo;
+}
+
 void Client::reach_back() { impl_->anchoring_.reach_back(); }
 std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.lowest_block(); }
 

@@ -70,8 +70,14 @@ class Listener {
   virtual void on_roster(const wire::RosterPtr& /*roster*/) {}
   // No relay has a block that fetch() asked for.
   virtual void on_unavailable(const ledger::Entry& /*entry*/) {}
-  // The blocks of these heights, both included, were due to be delivered, and no relay has them.
+  // The blocks of these heights, both included, were due to be delivered, and no relay in reach has
+  // them. Nothing waits for them. If a relay has them within a week, they are delivered then.
   virtual void on_gap(ledger::Height /*first*/, ledger::Height /*last*/) {}
+  // A client that owed nothing has heard its first tip, and has delivered nothing yet. A host that
+  // keeps Memory must have memory(), which it may call from here, on disk before any tip.
+  virtual void on_first_debt() {}
+  // Only from a runner with a state, before all else: the most work that it has had as its tip.
+  virtual void on_resumed(const ledger::Work& /*work*/) {}
   // The header tree was replaced by one with another root: one near the tip, or an older one.
   // Earlier entries stay valid, but are not linked to later ones. `tip` is the present tip's new
   // entry, or `root` if that is not in the new tree. on_header is not called for what the tree
@@ -85,7 +91,11 @@ class Listener {
 };
 
 // What a client keeps across a restart, apart from its headers.
+//
+// The members from `complete` to `held` are the record of what it owes. That is good with any later
+// headers, so a host may store it late, once its user has had the blocks. But see on_first_debt.
 struct Memory {
+  using Lineage = std::vector<std::pair<ledger::Height, ledger::Hash>>;  // the lowest first
   struct Relay {
     wire::RelayId id = 0;
     std::optional<wire::Session> ticket;
@@ -105,6 +115,12 @@ struct Memory {
   std::optional<ledger::Hash> complete;
   // Or from this height, if that is lower or `complete` is not among the headers.
   std::optional<ledger::Height> owed_from;
+  // Some blocks of the chain that was delivered below `owed_from`. All is owed above the highest
+  // that is still on the best chain.
+  Lineage lineage;
+  // The first and last heights of what was told as a gap. It is sought until the tip is so high.
+  std::vector<std::pair<ledger::Height, ledger::Height>> gaps;
+  ledger::Height gaps_until = 0;
   // Delivered blocks that `complete` does not stand for, the newest first. Any others may come
   // again.
   static constexpr size_t kMostHeld = 1024;
@@ -119,6 +135,12 @@ struct Memory {
   // What has left the serving port on one day.
   std::chrono::sys_days served_day{};
   uint64_t served_bytes = 0;
+
+  bool has_record() const { return complete || owed_from; }
+  void take_record_of(const Memory& other) {
+    std::tie(complete, owed_from, lineage, gaps, gaps_until, held) = std::tie(
+        other.complete, other.owed_from, other.lineage, other.gaps, other.gaps_until, other.held);
+  }
 };
 
 // Serving other clients. The relays are asked to list the port.
@@ -261,6 +283,9 @@ class Client {
   // Fetches a block whose header is known, whether or not it was delivered before, and calls
   // on_block for it. The tip goes first.
   void fetch(const ledger::Hash& block);
+  // It owes the best chain from this height up, besides what it owed, and is not fresh without it.
+  // Blocks that it has delivered may come again.
+  void owe_from(ledger::Height height, Instant now);
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.
   void reach_back();
   // The lowest height from which a relay says that it has every block. The first call starts

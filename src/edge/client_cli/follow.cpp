@@ -42,7 +42,7 @@ class Printer : public client::Listener {
   }
 
   void on_tip(const ledger::Entry& entry) override {
-    tip_ = &entry;
+    tip_ = entry.hash;
     print({{"event", "tip"},
            {"hash", entry.hash.hex()},
            {"height", entry.height},
@@ -55,10 +55,7 @@ class Printer : public client::Listener {
     log_line("no relay has the blocks of heights {} to {}; they are skipped", first, last);
   }
 
-  void on_root(const ledger::Entry& root, const ledger::Entry& tip) override {
-    tip_ = &tip != &root ? &tip : nullptr;
-    notifier_.on_root(root, tip);
-  }
+  void on_resumed(const ledger::Work& work) override { notifier_.on_resumed(work); }
 
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
     nlohmann::ordered_json line{{"event", "status"}};
@@ -109,14 +106,14 @@ class Printer : public client::Listener {
  private:
   // Released readers may take it that each line but `status` has a hash.
   nlohmann::ordered_json tip_hash() const {
-    return tip_ != nullptr ? nlohmann::ordered_json(tip_->hash.hex()) : nullptr;
+    return tip_ ? nlohmann::ordered_json(tip_->hex()) : nullptr;
   }
   void print(const nlohmann::ordered_json& line) { output_->print(line.dump()); }
 
   const FollowOptions& options_;
   notify::Notifier notifier_;
   Output* output_ = nullptr;
-  const ledger::Entry* tip_ = nullptr;
+  std::optional<ledger::Hash> tip_;
 };
 
 }  // namespace

@@ -52,10 +52,8 @@ void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
 }
 
 void Notifier::on_tip(const ledger::Entry& entry) {
-  tip_ = &entry;
-  // The last run's tip comes without its block, and is no news.
-  header_work_ = std::max(header_work_, entry.work);
-  block_work_ = std::max(block_work_, entry.work);
+  tip_ = entry;
+  on_resumed(entry.work);  // The last run's tip comes without its block, and is no news.
   const Hook::Variables variables = tip_variables();
   on_newest_tip_.trigger(variables);
   on_tip_.trigger(variables);
@@ -81,12 +79,13 @@ void Notifier::on_trouble(const runner::Trouble& trouble) {
                        {"TESSERA_ENDED", trouble.ended ? "1" : "0"}});
 }
 
-void Notifier::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
-  tip_ = &tip != &root ? &tip : nullptr;
+void Notifier::on_resumed(const ledger::Work& work) {
+  header_work_ = std::max(header_work_, work);
+  block_work_ = std::max(block_work_, work);
 }
 
 Hook::Variables Notifier::tip_variables() const {
-  if (tip_ == nullptr) return {};
+  if (!tip_) return {};
   Hook::Variables variables = variables_of(*tip_);
   if (!blocks_.empty()) {
     variables["TESSERA_BLOCK"] = absolute(runner::block_file(blocks_, tip_->hash)).string();

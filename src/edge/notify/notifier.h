@@ -35,7 +35,7 @@ class Notifier : public client::Listener {
   void on_status(client::Status status) override;
   void on_route(client::Route route) override;
   void on_trouble(const runner::Trouble& trouble);
-  void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
+  void on_resumed(const ledger::Work& work) override;
 
  private:
   Hook::Variables tip_variables() const;
@@ -48,7 +48,7 @@ class Notifier : public client::Listener {
   Hook on_route_;
   Hook on_trouble_;
   std::unique_ptr<Publisher> publisher_;
-  const ledger::Entry* tip_ = nullptr;
+  std::optional<ledger::Entry> tip_;  // A copy, since a new header tree may lack it.
   client::Reason reason_ = client::Reason::none;
   // The most work that has been told of, as a header and as a whole block.
   ledger::Work header_work_;

@@ -23,7 +23,7 @@ constexpr ledger::Height kSideHeights = 1000;
 }  // namespace
 
 HeaderLog::Excerpt::Excerpt(const ledger::HeaderTree& tree, const ledger::Entry& its_tip)
-    : tip(&its_tip != tree.root() ? &its_tip : nullptr) {
+    : source(&tree), tip(&its_tip != tree.root() ? &its_tip : nullptr) {
   using ledger::HeaderTree;
   const ledger::Height lowest = its_tip.height - std::min(its_tip.height, kKeptHeights);
   const ledger::Entry* base = HeaderTree::ancestor(&its_tip, std::max(lowest, tree.root()->height));
@@ -33,11 +33,13 @@ HeaderLog::Excerpt::Excerpt(const ledger::HeaderTree& tree, const ledger::Entry&
   size_t sides = 0;
   boost::unordered_flat_set<const ledger::Entry*> kept{base};
   std::erase_if(entries, [&](const ledger::Entry* entry) {
-    const bool side = HeaderTree::ancestor(&its_tip, entry->height) != entry;
+    const bool side = HeaderTree::ancestor(&its_tip, entry->height) != entry &&
+                      HeaderTree::ancestor(tree.best(), entry->height) != entry;
     const bool keep =
         kept.contains(entry->parent) &&
         (!side || (entry->height + kSideHeights > its_tip.height && ++sides < kKeptHeights / 2));
     if (keep) kept.insert(entry);
+    if (!keep && kept.contains(entry->parent)) stumps.push_back(entry);
     return !keep;
   });
 }

@@ -22,12 +22,16 @@ class HeaderLog {
     const ledger::Entry* tip = nullptr;  // Never null: the root at first.
     bool provisional = false;  // Release 0.2.0 left the root as one relay's unchecked claim.
   };
-  // The newest part of a tree. It refers to the tree's entries.
+  // The newest part of a tree: the chains of its tip and of its best header, and recent side
+  // branches. It refers to the tree's entries.
   struct Excerpt {
     Excerpt(const ledger::HeaderTree& tree, const ledger::Entry& tip);
+    const ledger::HeaderTree* source;
     ledger::Anchor root;
     std::vector<const ledger::Entry*> entries;
     const ledger::Entry* tip;  // null if it has none
+    // Those that were left out, whose parents are in.
+    std::vector<const ledger::Entry*> stumps;
   };
 
   // Opens the file, or makes it with `root` as its first header. Throws InputError, and changes

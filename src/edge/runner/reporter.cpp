@@ -41,6 +41,7 @@ void Reporter::Batch::append(Batch more) {
   std::ranges::move(more.records, std::back_inserter(records));
   std::ranges::move(more.calls, std::back_inserter(calls));
   has_tip |= more.has_tip;
+  flushes |= more.flushes;
   if (more.memory) memory = std::move(more.memory);
   bytes += more.bytes;
 }
@@ -71,10 +72,35 @@ void Reporter::on_tip_announced(const ledger::Entry& entry) {
   soon([this, &entry] { listener_.on_tip_announced(entry); });
 }
 
+bool Reporter::is_stored(const ledger::Entry& tip) const {
+  const auto leads_to_it = [&](const ledger::Entry* entry) {
+    return ledger::HeaderTree::ancestor(&tip, entry->height) == entry;
+  };
+  return stored_.tree == nullptr ||
+         (leads_to_it(stored_.base) && std::ranges::none_of(stored_.stumps, leads_to_it));
+}
+
 void Reporter::on_tip(const ledger::Entry& entry) {
-  batch_.has_tip = true;
+  batch_.has_tip = batch_.flushes = true;
+  if (!is_stored(entry)) replace_headers({*stored_.tree, entry});
   record([&entry](HeaderLog& log) { log.set_tip(entry.header); });
   later([this, &entry] { listener_.on_tip(entry); });
+  if (!awaits_tip_) return;
+  for (Worker::Task& call : std::exchange(prompt_.calls, {})) later(std::move(call));
+}
+
+void Reporter::on_resumed(const ledger::Work& work) {
+  soon([this, work] { listener_.on_resumed(work); });
+  hand_over();
+}
+
+void Reporter::repeat_tip(const ledger::Entry& entry) {
+  soon([this, &entry] { listener_.on_tip(entry); });
+}
+
+void Reporter::begin_record(client::Memory memory) {
+  batch_.flushes = true;
+  record([this, memory = std::move(memory)](HeaderLog& /*log*/) { state_->begin_record(memory); });
 }
 
 void Reporter::on_route(client::Route route) {
@@ -109,6 +135,7 @@ void Reporter::on_neighbours(const std::vector<wire::Endpoint>& known) {
 }
 
 void Reporter::on_roster(const wire::RosterPtr& roster) {
+  batch_.flushes = true;
   record([this, roster](HeaderLog& /*log*/) { state_->keep(roster); });
   later([this, roster] { listener_.on_roster(roster); });
 }
@@ -132,6 +159,8 @@ void Reporter::on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old
 }
 
 void Reporter::replace_headers(HeaderLog::Excerpt excerpt) {
+  stored_ = {excerpt.source, excerpt.source->find(excerpt.root.header.hash()),
+             std::move(excerpt.stumps)};
   record([excerpt = std::move(excerpt)](HeaderLog& log) { log.replace(excerpt); });
 }
 
@@ -148,7 +177,9 @@ void Reporter::flush(Instant now) {
     untold_tips_.push_back(now);
     later([this] { ++tips_told_; });
   }
-  untold_tips_.erase(untold_tips_.begin(), untold_tips_.begin() + tips_told_.exchange(0));
+  const ptrdiff_t told = tips_told_.exchange(0);
+  untold_tips_.erase(untold_tips_.begin(), untold_tips_.begin() + told);
+  awaits_tip_ &= told == 0;
   const Instant since = untold_tips_.empty() ? now : untold_tips_.front();
   review_status(now - since >= kOverdueAfter);
   hand_over();
@@ -171,6 +202,7 @@ void Reporter::review_status(bool overdue) {
   if (!latest || posted_diagnosis_ == latest) return;
   posted_diagnosis_ = latest;
   const bool fresh = latest->status == client::Status::fresh;
+  awaits_tip_ &= fresh;
   const auto call = [this, diagnosis = *latest, fresh, change = ++status_changes_] {
     if (fresh && change != status_changes_) return;
     const auto before = std::exchange(told_diagnosis_, diagnosis);
@@ -184,13 +216,14 @@ void Reporter::hand_over() {
   if (at_once()) {
     for (const auto& call : std::exchange(batch_.calls, {})) call();
   }
-  if (batch_.empty() && prompt_.empty()) return;
+  Batch prompt = awaits_tip_ ? Batch{} : std::exchange(prompt_, {});
+  if (batch_.empty() && prompt.empty()) return;
   const std::scoped_lock lock(mutex_);
-  for (Batch* batch : {&batch_, &prompt_}) {
+  for (Batch* batch : {&batch_, &prompt}) {
     batch->bytes += batch->calls.size() * kCallBytes;
     backlog_bytes_ += batch->bytes;
   }
-  if (!prompt_.empty()) teller_.post([this, batch = std::exchange(prompt_, {})] { tell(batch); });
+  if (!prompt.empty()) teller_.post([this, batch = std::move(prompt)] { tell(batch); });
   if (batch_.empty()) return;
   if (unwritten_.empty()) writer_.post([this] { write(); });
   unwritten_.append(std::exchange(batch_, {}));
@@ -209,7 +242,7 @@ void Reporter::write() {
   write_blocks(blocks_, std::exchange(batch.blocks, {}));
   write_state([&] {
     for (const auto& write : std::exchange(batch.records, {})) write(state_->log());
-    if (batch.has_tip) state_->log().flush();
+    if (batch.flushes) state_->flush();
   });
   teller_.post([this, batch = std::move(batch)] { tell(batch); });
 }
@@ -251,6 +284,7 @@ void Reporter::fail() {
 
 void Reporter::finish() {
   const std::shared_ptr<void> closer(nullptr, [this](void*) { close(); });
+  awaits_tip_ = false;
   flush(monotonic_now());
   writer_.drain();
   teller_.drain();

@@ -4,7 +4,8 @@
 // Blocks, headers and tips reach the listener once they are on disk. All else overtakes them, but
 // for `fresh`: a listener never hears that before the tip that makes it true, and hears `stale`
 // while a tip is stuck on its way. The client's memory says which blocks need not be fetched again,
-// so it is saved only when the listener has had those.
+// so it is saved only when the listener has had those. Its first record of what is owed says that
+// nothing was delivered yet, and goes to the disk ahead of the first tip.
 #pragma once
 
 #include <atomic>
@@ -41,8 +42,15 @@ class Reporter : public client::Listener {
   void on_gap(ledger::Height first, ledger::Height last) override;
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
-  // The state is to hold this instead of all earlier headers.
+  void on_resumed(const ledger::Work& work) override;
+  // The state is to hold this instead of all earlier headers. Later tips must be of the same tree,
+  // until the next call.
   void replace_headers(HeaderLog::Excerpt excerpt);
+  void begin_record(client::Memory memory);
+  // The last run's tip, which is on disk.
+  void repeat_tip(const ledger::Entry& entry);
+  // Nothing overtakes the next tip, until there is a status to tell.
+  void await_tip() { awaits_tip_ = true; }
 
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
   void later(Worker::Task call) { batch_.calls.push_back(std::move(call)); }
@@ -62,6 +70,7 @@ class Reporter : public client::Listener {
     std::vector<ledger::BlockPtr> blocks;  // to be written
     std::vector<std::function<void(HeaderLog&)>> records;
     bool has_tip = false;
+    bool flushes = false;  // Its calls wait until its records are on disk.
     std::vector<Worker::Task> calls;
     std::optional<client::Memory> memory;
     size_t bytes = 0;
@@ -72,6 +81,7 @@ class Reporter : public client::Listener {
 
   bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
   void record(std::function<void(HeaderLog&)> write);
+  bool is_stored(const ledger::Entry& tip) const;
   void fail();
   void close();
   // On the receiving thread.
@@ -95,6 +105,13 @@ class Reporter : public client::Listener {
 
   Batch batch_;
   Batch prompt_;
+  bool awaits_tip_ = false;
+  // What the state lacks of the tree: all that is not above `base`, or descends from a stump.
+  struct {
+    const ledger::HeaderTree* tree = nullptr;  // null: nothing
+    const ledger::Entry* base = nullptr;
+    std::vector<const ledger::Entry*> stumps;
+  } stored_;
   std::deque<Instant> untold_tips_;  // when each was flushed
   std::optional<client::Diagnosis> client_diagnosis_;
   std::optional<client::Diagnosis> posted_diagnosis_;

@@ -23,6 +23,20 @@ std::unique_ptr<State> open_state(const Options& options) {
   return std::make_unique<State>(options.state, *options.roster);
 }
 
+// Null if there is none to repeat: a claim that 0.2.0 had not confirmed, or one below a later tip
+// whose headers an earlier release failed to keep.
+const ledger::Entry* last_tip_of(const State* state) {
+  if (state == nullptr || state->memory().provisional || !state->memory().tip) return nullptr;
+  const ledger::Entry* tip = state->headers()->find(*state->memory().tip);
+  return tip->work >= state->memory().confirmed_work ? tip : nullptr;
+}
+
+void owe_again(client::Memory& memory, const ledger::Entry& tip) {
+  memory.tip.reset();
+  memory.owed_from = std::min(memory.owed_from.value_or(tip.height), tip.height);
+  std::erase(memory.held, tip.hash);
+}
+
 }  // namespace
 
 class Runner::Impl : public Reporter {
@@ -106,10 +120,10 @@ class Runner::Impl : public Reporter {
   client::Options client_options() const {
     client::Memory memory = state_ ? state_->memory() : client::Memory{};
     if (!options_.catch_up) {
-      memory.tip = memory.complete = std::nullopt;
-      memory.owed_from.reset();
-      memory.held.clear();
+      memory.tip.reset();
+      memory.take_record_of({});
     }
+    if (refetches_tip_) owe_again(memory, *last_tip_);
     std::vector<wire::Endpoint> locals = sockets_.locals();
     locals.resize(locals.size() - options_.hidden_bind.size());
     const auto last_local = static_cast<uint16_t>(locals.size() - 1);
@@ -133,12 +147,14 @@ class Runner::Impl : public Reporter {
 
   void report_remembered_tip() {
     if (!state_ || !options_.follow) return;
-    // A claim that 0.2.0 had not confirmed is not repeated. The client has begun another tree.
-    if (state_->memory().provisional) return replace_headers({client_.headers(), root_});
-    if (!state_->memory().tip) return;
-    const ledger::Entry& tip = *state_->headers()->find(*state_->memory().tip);
-    if (options_.blocks.empty() || exists(block_file(options_.blocks, tip.hash))) on_tip(tip);
-    tip_work_ = tip.work;
+    on_resumed(resumed_work_);
+    // The client has begun another tree.
+    if (state_->memory().provisional) replace_headers({client_.headers(), root_});
+    if (last_tip_ == nullptr) return;
+    if (refetches_tip_) return await_tip();
+    tip_work_ = last_tip_->work;
+    has_news_ = true;
+    repeat_tip(*std::exchange(last_tip_, nullptr));
   }
 
   void read_roster() {
@@ -190,11 +206,7 @@ class Runner::Impl : public Reporter {
     housekeeping_due_ = monotonic_now() + kHousekeepingPeriod;
     if (state_) {
       client::Memory memory = client_.memory();
-      if (!options_.follow) {
-        memory.complete = state_->memory().complete;
-        memory.owed_from = state_->memory().owed_from;
-        memory.held = state_->memory().held;
-      }
+      if (!options_.follow) memory.take_record_of(state_->memory());
       remember(std::move(memory));
       for (const auto& hidden : hidden_) hidden->keep_house();
     }
@@ -223,8 +235,8 @@ class Runner::Impl : public Reporter {
     snapshot_.hidden = hidden_views_;
     snapshot_.route = client_.route();
     snapshot_.roster_serial = roster_serial_;
-    snapshot_.tip = client_.tip().hash;
-    snapshot_.height = client_.tip().height;
+    snapshot_.tip = tip_.hash;
+    snapshot_.height = tip_.height;
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
     snapshot_.traffic = sockets_.traffic();
     for (const Trouble& trouble :
@@ -238,19 +250,28 @@ class Runner::Impl : public Reporter {
     if (!mempool_.empty()) recent_blocks_.push_back(block);
     if (const auto hidden = client_.hidden_source()) ++hidden_views_[*hidden].blocks_brought;
     has_news_ = true;
+    if (last_tip_ != nullptr && entry.hash == last_tip_->hash) on_tip(entry);
     Reporter::on_block(block, entry);
   }
 
   // These two filter, since a client that does not catch up has not been told its last tip.
   void on_tip(const ledger::Entry& entry) override {
-    if (entry.work <= tip_work_) return;
+    const bool is_last = last_tip_ == nullptr || entry.hash == last_tip_->hash;
+    if (entry.work <= tip_work_ || entry.work < resumed_work_) return;
+    if (entry.work == resumed_work_ && !is_last) return;
+    last_tip_ = nullptr;
+    tip_ = entry;
     tip_work_ = entry.work;
     has_news_ = true;
     Reporter::on_tip(entry);
   }
 
   void on_tip_announced(const ledger::Entry& entry) override {
-    if (entry.work > tip_work_) Reporter::on_tip_announced(entry);
+    if (entry.work > std::max(tip_work_, resumed_work_)) Reporter::on_tip_announced(entry);
+  }
+
+  void on_first_debt() override {
+    if (state_) begin_record(client_.memory());
   }
 
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
@@ -302,6 +323,12 @@ class Runner::Impl : public Reporter {
 
   const Options options_;
   const std::unique_ptr<State> state_;
+  // Of earlier runs. The tip is kept until this one has told of a tip.
+  const ledger::Work resumed_work_ = state_ ? state_->memory().confirmed_work : ledger::Work{};
+  const ledger::Entry* last_tip_ = last_tip_of(state_.get());
+  // Its user has moved its file away, or has named another folder.
+  const bool refetches_tip_ = last_tip_ != nullptr && options_.follow && !options_.blocks.empty() &&
+                              !exists(block_file(options_.blocks, last_tip_->hash));
   Sockets sockets_;
   transfer::Mempool mempool_;
   transfer::Assembler assembler_{&mempool_, options_.roster->chain.witness_time};
@@ -311,7 +338,10 @@ class Runner::Impl : public Reporter {
   std::vector<Snapshot::Hidden> hidden_views_;
   client::JoinedClient client_;
   const ledger::Entry& root_;
-  ledger::Work tip_work_;
+  // For the snapshot. The client's own may be the root of a new tree, whose block it never had.
+  ledger::Entry tip_ =
+      last_tip_ != nullptr ? *last_tip_ : ledger::Entry{options_.roster->chain.genesis.hash()};
+  ledger::Work tip_work_;  // as told in this run
   uint32_t roster_serial_ = (state_ ? state_->roster() : options_.roster)->serial();
   TroubleWatch troubles_;
   std::vector<Trouble> hosts_troubles_;

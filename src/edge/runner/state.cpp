@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "base/log.h"
+#include "client/chain/lineage.h"
 #include "config/kept_roster.h"
 #include "ledger/transaction.h"
 #include "runner/neighbour_file.h"
@@ -13,6 +14,9 @@ namespace tessera::runner {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Version 2 added the lineage and the gaps.
+constexpr uint32_t kMemoryVersion = 2;
 
 Descriptor lock_directory(const fs::path& directory) {
   make_directory(directory);
@@ -43,11 +47,26 @@ std::optional<T> read_optional(Reader& in) {
   return in.get<uint8_t>() != 0 ? std::optional(in.get<T>()) : std::nullopt;
 }
 
+template <Plain A, Plain B>
+void append_pairs(Bytes& out, const std::vector<std::pair<A, B>>& pairs) {
+  append_plain(out, static_cast<uint16_t>(pairs.size()));
+  for (const auto& [first, second] : pairs) {
+    append_plain(out, first);
+    append_plain(out, second);
+  }
+}
+
+template <Plain A, Plain B>
+void read_pairs(Reader& in, std::vector<std::pair<A, B>>& pairs) {
+  pairs.resize(in.get<uint16_t>());
+  for (auto& pair : pairs) pair = {in.get<A>(), in.get<B>()};
+}
+
 }  // namespace
 
 Bytes encode_memory(const client::Memory& memory) {
   Bytes out;
-  append_plain(out, FormatTag{});
+  append_plain(out, FormatTag{.version = kMemoryVersion});
   append_optional(out, memory.complete);
   append_plain(out, std::bit_cast<uint64_t>(memory.downlink_bytes_per_s));
   out.push_back(static_cast<uint8_t>(memory.relays.size()));
@@ -64,17 +83,18 @@ Bytes encode_memory(const client::Memory& memory) {
     append_plain(out, static_cast<uint16_t>(relay.vouchers.size()));
     for (const uint64_t voucher : relay.vouchers) append_plain(out, voucher);
   }
-  if (memory.served_bytes > 0) {
-    append_plain(out, static_cast<int32_t>(memory.served_day.time_since_epoch().count()));
-    append_plain(out, memory.served_bytes);
-  }
+  append_plain(out, static_cast<int32_t>(memory.served_day.time_since_epoch().count()));
+  append_plain(out, memory.served_bytes);
+  append_pairs(out, memory.lineage);
+  append_pairs(out, memory.gaps);
+  append_plain(out, memory.gaps_until);
   append_plain(out, checksum(out));
   return out;
 }
 
 client::Memory decode_memory(ByteView bytes, const fs::path& path) {
   Reader in(bytes);
-  read_format_tag(in, path);
+  const uint32_t version = read_format_tag(in, path, kMemoryVersion);
   client::Memory memory;
   memory.complete = read_optional<ledger::Hash>(in);
   memory.downlink_bytes_per_s = std::bit_cast<double>(in.get<uint64_t>());
@@ -84,20 +104,25 @@ client::Memory decode_memory(ByteView bytes, const fs::path& path) {
     relay.ticket = read_optional<wire::Session>(in);
     append(relay.announcement, ledger::read_sized(in));
   }
-  if (in.rest().size() > sizeof(Checksum)) {  // Version 0.1.0 ended here.
+  if (in.rest().size() > sizeof(Checksum)) {  // Release 0.1.0 ended here.
     memory.owed_from = read_optional<ledger::Height>(in);
     memory.confirmed_work = in.get<ledger::Work>();
     memory.held.resize(in.get<uint16_t>());
     for (ledger::Hash& block : memory.held) block = in.get<ledger::Hash>();
   }
   for (auto& relay : memory.relays) {
-    if (in.rest().size() <= sizeof(Checksum)) break;  // Version 0.2.0 ended here.
+    if (in.rest().size() <= sizeof(Checksum)) break;  // Release 0.2.0 ended here.
     relay.vouchers.resize(in.get<uint16_t>());
     for (uint64_t& voucher : relay.vouchers) voucher = in.get<uint64_t>();
   }
-  if (in.rest().size() > sizeof(Checksum)) {  // Only for a client that has served.
+  if (in.rest().size() > sizeof(Checksum)) {  // Version 1 has it only if the client has served.
     memory.served_day += std::chrono::days(in.get<int32_t>());
     memory.served_bytes = in.get<uint64_t>();
+  }
+  if (version >= 2) {
+    read_pairs(in, memory.lineage);
+    read_pairs(in, memory.gaps);
+    memory.gaps_until = in.get<ledger::Height>();
   }
   in.get<Checksum>();
   if (!in.finished() || !intact(bytes)) throw damaged(path);
@@ -114,12 +139,15 @@ State::State(const fs::path& directory, const wire::Roster& roster)
       log_(directory / "headers", roster.chain,
            roster.snapshot ? roster.snapshot->anchor : ledger::Anchor::genesis(roster.chain)) {
   memory_.neighbours = saved_neighbours_ = read_neighbours(directory / "neighbours");
-  // Without its height, as 0.1.0 saved it, the complete block must be found before it is cut off.
+  // A record of version 1 needs these headers, which may soon be cut off or replaced.
   const ledger::Entry* complete =
       memory_.complete ? log_.content().headers->find(*memory_.complete) : nullptr;
-  if (complete != nullptr && !memory_.owed_from && log_.overgrown()) {
+  if (complete != nullptr && memory_.lineage.empty() && !log_.content().provisional &&
+      memory_.owed_from.value_or(UINT32_MAX) > complete->height) {
     memory_.owed_from = complete->height + 1;
-    save(memory_);
+    memory_.lineage = client::lineage_of(*complete);
+    // Unless they are cut off now, a disk that is full need not stop the start.
+    log_.overgrown() ? write_memory(memory_) : begin_record(memory_);
   }
   if (log_.overgrown()) log_.shorten(roster.chain);
   const auto& [headers, tip, provisional] = log_.content();
@@ -134,28 +162,30 @@ wire::RosterPtr roster_in_force(const wire::Roster& own, const fs::path& directo
   return newest(own, directory / config::kKeptRoster);
 }
 
-void State::keep(wire::RosterPtr roster) {
-  unkept_ = std::move(roster);
-  write_roster();
+void State::write_memory(client::Memory memory) {
+  if (!memory.has_record()) memory.take_record_of(decode_memory(saved_, memory_path_));
+  Bytes bytes = encode_memory(memory);
+  if (bytes == saved_) return;
+  write_file(memory_path_, bytes, 0600);
+  saved_ = std::move(bytes);
 }
 
-void State::write_roster() {
+void State::flush() {
+  if (first_record_) write_memory(*first_record_);
+  first_record_.reset();
+  log_.flush();
   if (!unkept_) return;
   write_file(memory_path_.parent_path() / config::kKeptRoster, config::keep_roster(*unkept_));
   unkept_ = nullptr;
 }
 
 void State::save(const client::Memory& memory) {
-  log_.flush();
-  write_roster();
+  flush();
   if (memory.neighbours != saved_neighbours_) {
     write_neighbours(memory_path_.parent_path() / "neighbours", memory.neighbours);
     saved_neighbours_ = memory.neighbours;
   }
-  Bytes bytes = encode_memory(memory);
-  if (bytes == saved_) return;
-  write_file(memory_path_, bytes, 0600);
-  saved_ = std::move(bytes);
+  write_memory(memory);
 }
 
 }  // namespace tessera::runner

@@ -28,20 +28,25 @@ class State {
 
   // The roster that it was opened with, or a later edition of it that was kept here.
   const wire::RosterPtr& roster() const { return roster_; }
-  // If that fails, save() tries again.
-  void keep(wire::RosterPtr roster);
 
+  // These three take effect with the next flush() that succeeds.
+  void keep(wire::RosterPtr roster) { unkept_ = std::move(roster); }
+  // What a client began to owe. It reaches the disk ahead of the log, and so of any tip.
+  void begin_record(const client::Memory& memory) { first_record_ = memory; }
   HeaderLog& log() { return log_; }
-  // Flushes the log, and writes `memory` if it changed. The tip is the log's business.
+  void flush();
+  // Flushes, and writes `memory` if it changed. The tip is the log's business. If it has no record
+  // of what is owed, the stored one stays.
   void save(const client::Memory& memory);
 
  private:
-  void write_roster();
+  void write_memory(client::Memory memory);
 
   std::filesystem::path memory_path_;
   Descriptor lock_;
   wire::RosterPtr roster_;
   wire::RosterPtr unkept_;
+  std::optional<client::Memory> first_record_;
   Bytes saved_;
   std::vector<client::Memory::Neighbour> saved_neighbours_;
   client::Memory memory_;

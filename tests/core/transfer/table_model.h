@@ -34,6 +34,9 @@ class TableModel final : BlockTable::Owner {
   size_t given_up = 0;
 
  private:
+  using Lane = BlockTable::Lane;
+  using Motion = BlockTable::Motion;
+  using Standing = BlockTable::Standing;
   using State = BlockTable::State;
   static constexpr size_t kBlocks = 6;
   static constexpr size_t kRelays = 3;
@@ -48,7 +51,9 @@ class TableModel final : BlockTable::Owner {
     std::set<size_t> awaited;
     std::set<size_t> sponsors;
     std::vector<Instant> rounds;  // since it last began to wait afresh
-    std::optional<Instant> first_question;
+    std::array<Duration, kRelays> futile{};
+    std::optional<Duration> timed;
+    Lane lane = Lane::news;
     size_t most_asked = 0;
     Duration timeout{};
     bool fetching = false;
@@ -58,21 +63,24 @@ class TableModel final : BlockTable::Owner {
   struct Block {
     ledger::Entry entry;
     State state = State::lacking;
+    Motion motion = Motion::none;
     std::optional<Memory> wanted;
   };
 
   bool step(uint8_t command, uint8_t argument, Block& block, size_t holder) {
+    const Lane lane = command / 16 < 3 ? static_cast<Lane>(command / 16) : Lane::news;
     switch (command % 16) {
       case 0:
       case 1:
-        if (!block.wanted) block.wanted = Memory{};
-        return table_.want(block.entry, kIds[holder]) ==
+        if (!block.wanted) block.wanted = Memory{.lane = lane};
+        return table_.want(block.entry, kIds[holder], lane) ==
                block.wanted->sponsors.insert(holder).second;
       case 2:
         block.state = command / 16 < 5 ? static_cast<State>(command / 16) : State::lacking;
+        block.motion = static_cast<Motion>(holder % 3);
         return true;
       case 3:
-        usable_ ^= 1U << holder;
+        (command < 64 ? discredited_ : usable_) ^= 1U << holder;
         return true;
       case 4:
         table_.on_listed(block.entry, kIds[holder]);
@@ -112,25 +120,49 @@ class TableModel final : BlockTable::Owner {
     if (table_.asked(block.entry, kIds[holder]) != awaited) return false;
     table_.on_answer(block.entry, kIds[holder], held);
     if (holder < kRelays) silent_since_[holder].reset();
+    heard_ |= holder < kRelays;
     if (!block.wanted) return true;
     Memory& memory = *block.wanted;
     const bool first = memory.said[holder] != Said::yes && memory.said[holder] != Said::no;
+    if (first && holder < kRelays) memory.futile[holder] = {};
     memory.said[holder] = held ? Said::yes : Said::no;
     memory.awaited.erase(holder);
     if (first && !held && !memory.fetching && memory.awaited.empty()) memory.rounds.clear();
     return true;
   }
 
-  bool nobody_has(const Memory& memory) const {
-    const auto long_ago = [&](std::optional<Instant> then) {
-      return then && now_ - *then >= kSilenceLimit;
-    };
-    for (size_t relay = 0; relay < kRelays; ++relay) {
+  void time_relays(Block& block) {
+    Memory& memory = *block.wanted;
+    const Duration step =
+        std::min(listened_ - memory.timed.value_or(listened_), BlockTable::kLongestStep);
+    memory.timed = listened_;
+    for (size_t relay = 0; relay < kRelays && step > 0s; ++relay) {
+      Duration& futile = memory.futile[relay];
       if (memory.said[relay] == Said::no) continue;
-      if (memory.said[relay] == Said::yes) return false;
-      if (!long_ago(silent_since_[relay]) && !long_ago(memory.first_question)) return false;
+      if (memory.said[relay] != Said::yes) {
+        if (memory.awaited.contains(relay) && usable(relay)) futile += step;
+      } else if (block.motion == Motion::some) {
+        futile = {};
+      } else {
+        futile += block.motion == Motion::promised ? step / BlockTable::kPatience : step;
+      }
     }
-    return memory.denied();
+  }
+
+  bool nobody_has(const Block& block) const {
+    const Memory& memory = *block.wanted;
+    if (block.state != State::lacking && block.motion == Motion::some) return false;
+    for (HolderId relay = 0; relay < kRelays; ++relay) {
+      if (memory.said[relay] == Said::no || memory.futile[relay] >= kSilenceLimit) continue;
+      if (memory.said[relay] == Said::yes) {
+        if (standing_of(relay, now_) != Standing::discredited || block.motion == Motion::some)
+          return false;
+      } else if (!silent_since_[relay] || listened_ - *silent_since_[relay] < kSilenceLimit ||
+                 (usable(relay) && memory.futile[relay] < BlockTable::kLongestStep)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static Instant next_round(const Block& block) {
@@ -158,13 +190,12 @@ class TableModel final : BlockTable::Owner {
     memory.most_asked = std::max(memory.most_asked, chosen.size());
     for (const size_t holder : chosen) {
       memory.awaited.insert(holder);
-      memory.first_question = memory.first_question.value_or(now_);
       decisions.questions[kIds[holder]].push_back(block.entry.hash);
       ++questions;
     }
     for (size_t relay = 0; relay < kRelays && !chosen.empty() && memory.denied(); ++relay) {
       const bool spoke = memory.said[relay] == Said::yes || memory.said[relay] == Said::no;
-      if (!spoke && !silent_since_[relay]) silent_since_[relay] = now_;
+      if (!spoke && !silent_since_[relay]) silent_since_[relay] = listened_;
     }
   }
 
@@ -194,14 +225,16 @@ class TableModel final : BlockTable::Owner {
     return state;
   }
 
-  bool advance(const BlockTable::Window& window) {
-    BlockTable::Decisions expected;
+  void advance(Lane lane, const BlockTable::Window& window, BlockTable::Decisions& expected) {
     std::vector<const Block*> under_way;
     for (Block& block : blocks_) {
-      const auto state = block.wanted ? state_in_pass(block, window, under_way) : std::nullopt;
+      if (!block.wanted || block.wanted->lane != lane) continue;
+      const auto state = state_in_pass(block, window, under_way);
       if (!state) continue;
       Memory& memory = *block.wanted;
-      if (state == State::lacking && nobody_has(memory) && may_give_up(block.entry)) {
+      const bool judged = state == block.state && state != State::unwanted && memory.denied();
+      if (judged) time_relays(block);
+      if (judged && nobody_has(block) && may_give_up(block.entry)) {
         expected.unavailable.push_back(&block.entry);
         block.wanted.reset();
         ++given_up;
@@ -218,6 +251,17 @@ class TableModel final : BlockTable::Owner {
         expected.next = std::min(expected.next, next_round(block));
       }
     }
+  }
+
+  bool advance(const BlockTable::Window& window) {
+    if (std::exchange(heard_, false)) {
+      const Duration pause = last_heard_ ? now_ - *last_heard_ : 1h;
+      listened_ += std::min(pause, BlockTable::kLongestStep);
+      last_heard_ = now_;
+    }
+    BlockTable::Decisions expected;
+    for (const Lane lane : {Lane::news, Lane::missed, Lane::backlog})
+      advance(lane, window, expected);
     const BlockTable::Decisions actual = table_.advance(*this, window, now_);
     return actual.questions == expected.questions && actual.unavailable == expected.unavailable &&
            actual.next == expected.next && actual.next > now_;
@@ -234,6 +278,13 @@ class TableModel final : BlockTable::Owner {
   size_t bytes_under_way(const ledger::Entry& entry) const override {
     return state_of(entry) == State::fetching ? 2 : 0;
   }
+  Standing standing_of(HolderId relay, Instant /*now*/) const override {
+    if (!usable(relay)) return Standing::out_of_reach;
+    return (discredited_ >> relay & 1) != 0 ? Standing::discredited : Standing::in_reach;
+  }
+  Motion motion_of(const ledger::Entry& entry) const override {
+    return blocks_[entry.hash.bytes[0]].motion;
+  }
   bool may_give_up(const ledger::Entry& entry) const override { return entry.height < 2; }
   std::vector<BlockTable::Candidate> candidates(const ledger::Entry& /*entry*/,
                                                 Instant /*now*/) const override {
@@ -246,7 +297,11 @@ class TableModel final : BlockTable::Owner {
 
   BlockTable table_;
   std::array<Block, kBlocks> blocks_;
-  std::array<std::optional<Instant>, kRelays> silent_since_;
+  std::array<std::optional<Duration>, kRelays> silent_since_;
+  Duration listened_{};
+  std::optional<Instant> last_heard_;
+  bool heard_ = false;
+  uint32_t discredited_ = 0;
   uint32_t usable_ = UINT32_MAX;
   Instant now_;
 };

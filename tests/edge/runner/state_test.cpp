@@ -92,9 +92,9 @@ TEST_F(StateTest, RefusesAnotherVersionOfEitherFile) {
   for (const auto& file : {headers, directory / "memory"}) {
     const Bytes good = read_file(file);
     Bytes bytes = good;
-    bytes[offsetof(FormatTag, version)] = 2;
+    bytes[offsetof(FormatTag, version)] = 3;
     write_file(file, bytes);
-    EXPECT_THAT([&] { open(); }, Refuses("has format version 2"));
+    EXPECT_THAT([&] { open(); }, Refuses("has format version 3"));
     EXPECT_EQ(read_file(file), bytes);
     write_file(file, good);
   }

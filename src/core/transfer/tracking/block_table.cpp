@@ -9,6 +9,9 @@ constexpr size_t kMostPassed = 512;
 // with this limit on the blocks whose windows are full: eight holders' rations of side headers.
 constexpr size_t kMostSkipped = 16'384;
 
+constexpr std::array kLanes{BlockTable::Lane::news, BlockTable::Lane::missed,
+                            BlockTable::Lane::backlog};
+
 }  // namespace
 
 // How full each window is, as a pass goes up the table.
@@ -21,10 +24,17 @@ class BlockTable::Loads {
     for (const auto& [id, rows] : sponsored) loads_[id].rows_left = rows;
   }
 
+  void begin_lane() {
+    for (auto& [id, load] : loads_) load = {.rows_left = load.rows_left};
+    best_chain_ = {};
+    skipped_ = 0;
+  }
   bool all_full() const {
-    return !is_open(best_chain_) && std::ranges::none_of(loads_, [&](const auto& load) {
+    const auto has_room = [&](const auto& load) {
       return load.second.rows_left > 0 && is_open(load.second);
-    });
+    };
+    return skipped_ >= kMostSkipped ||
+           (!is_open(best_chain_) && std::ranges::none_of(loads_, has_room));
   }
   // To be called once for each row, in order.
   Room reach(const Row& row, bool on_best_chain) {
@@ -34,6 +44,7 @@ class BlockTable::Loads {
       if (!is_open(load) || (!on_best_chain && load.side_blocks >= window_.side_blocks)) return;
       room = std::max(room, load.bytes < window_.bytes ? Room::enough : Room::no_bytes);
     });
+    skipped_ += room == Room::none ? 1 : 0;
     return room;
   }
   void charge(const Row& row, bool on_best_chain, bool under_way, size_t bytes) {
@@ -64,6 +75,7 @@ class BlockTable::Loads {
   Window window_;
   boost::container::flat_map<HolderId, Load> loads_;
   Load best_chain_;
+  size_t skipped_ = 0;
 };
 
 BlockTable::Word BlockTable::Row::word_of(HolderId id) const {
@@ -78,7 +90,7 @@ bool BlockTable::Row::denied_by_a_relay() const {
 }
 
 void BlockTable::set_relays(const std::vector<HolderId>& relays) {
-  for (const HolderId id : relays) silent_since_.try_emplace(id, kNever);
+  for (const HolderId id : relays) silent_since_.try_emplace(id);
 }
 
 void BlockTable::on_removed(HolderId id) {
@@ -92,29 +104,48 @@ void BlockTable::on_removed(HolderId id) {
   }
 }
 
-bool BlockTable::want(const ledger::Entry& entry, HolderId sponsor) {
-  Row& row = rows_.try_emplace({entry.height, entry.hash}, Row{.entry = &entry}).first->second;
-  if (std::ranges::count(row.sponsors, sponsor) > 0) return false;
-  row.sponsors.push_back(sponsor);
+bool BlockTable::want(const ledger::Entry& entry, HolderId sponsor, Lane lane) {
+  Row* row = find(entry);
+  if (row == nullptr) row = &(rows_[{lane, entry.height, entry.hash}] = {&entry, lane});
+  if (std::ranges::count(row->sponsors, sponsor) > 0) return false;
+  row->sponsors.push_back(sponsor);
   ++sponsored_[sponsor];
   return true;
 }
 
-BlockTable::Row* BlockTable::find(const ledger::Entry& entry) {
-  const auto row = rows_.find({entry.height, entry.hash});
-  return row != rows_.end() ? &row->second : nullptr;
+const BlockTable::Row* BlockTable::find(const ledger::Entry& entry) const {
+  for (const Lane lane : kLanes) {
+    const auto row = rows_.find({lane, entry.height, entry.hash});
+    if (row != rows_.end()) return &row->second;
+  }
+  return nullptr;
+}
+
+std::optional<BlockTable::Lane> BlockTable::lane_of(const ledger::Entry& entry) const {
+  const Row* row = find(entry);
+  return row != nullptr ? std::optional(row->lane) : std::nullopt;
+}
+
+const ledger::Entry* BlockTable::lowest() const {
+  const ledger::Entry* lowest = nullptr;
+  for (const Lane lane : kLanes) {
+    const auto row = rows_.lower_bound({lane, 0, {}});
+    if (row != rows_.end() && (lowest == nullptr || row->second.entry->height < lowest->height))
+      lowest = row->second.entry;
+  }
+  return lowest;
 }
 
 bool BlockTable::asked(const ledger::Entry& entry, HolderId id) const {
-  const auto row = rows_.find({entry.height, entry.hash});
-  if (row == rows_.end()) return false;
-  const auto cell = row->second.cells.find(id);
-  return cell != row->second.cells.end() && cell->second.awaited;
+  const Row* row = find(entry);
+  if (row == nullptr) return false;
+  const auto cell = row->cells.find(id);
+  return cell != row->cells.end() && cell->second.awaited;
 }
 
 bool BlockTable::said(const ledger::Entry& entry, HolderId id, Word word) const {
-  const auto row = rows_.find({entry.height, entry.hash});
-  return row != rows_.end() && row->second.word_of(id) == word;
+  const Row* row = find(entry);
+  return row != nullptr && row->word_of(id) == word;
 }
 
 void BlockTable::on_listed(const ledger::Entry& entry, HolderId id) {
@@ -124,23 +155,53 @@ void BlockTable::on_listed(const ledger::Entry& entry, HolderId id) {
 
 void BlockTable::on_answer(const ledger::Entry& entry, HolderId id, bool held) {
   if (const auto relay = silent_since_.find(id); relay != silent_since_.end()) {
-    relay->second = kNever;
+    relay->second.reset();
+    heard_ = true;
   }
   Row* row = find(entry);
   if (row == nullptr) return;
   const Word word = held ? Word::described : Word::denied;
-  const bool news = std::exchange(row->cells[id], {word}).word < Word::denied;
+  Cell& cell = row->cells[id];
+  const bool news = cell.word < Word::denied;
+  // Describing a block again wins no time, nor does denying it in between.
+  cell = {word, false, news ? Duration{} : cell.futile};
   // A round that all have denied is over.
-  const auto awaited = [](const auto& cell) { return cell.second.awaited; };
+  const auto awaited = [](const auto& each) { return each.second.awaited; };
   if (news && !held && !row->fetching && std::ranges::none_of(row->cells, awaited)) row->retry = {};
 }
 
-bool BlockTable::denied_by_all(const Row& row, Instant now) const {
-  return row.denied_by_a_relay() && std::ranges::all_of(silent_since_, [&](const auto& relay) {
-           const Word word = row.word_of(relay.first);
-           const bool gone = now - kSilenceLimit >= std::min(relay.second, row.first_asked);
-           return word == Word::denied || (word != Word::described && gone);
-         });
+void BlockTable::time_cells(Row& row, const Owner& owner, Instant now) const {
+  const Duration before = std::exchange(row.timed, listened_).value_or(listened_);
+  const Duration step = std::min(listened_ - before, kLongestStep);
+  if (step == Duration{}) return;
+  for (auto& [id, cell] : row.cells) {
+    if (!is_relay(id)) break;
+    if (cell.word == Word::described) {
+      const Motion motion = owner.motion_of(*row.entry);
+      if (motion == Motion::some) cell.futile = {};
+      if (motion != Motion::some) cell.futile += motion == Motion::none ? step : step / kPatience;
+    } else if (cell.word != Word::denied && cell.awaited &&
+               owner.standing_of(id, now) != Standing::out_of_reach) {
+      cell.futile += step;
+    }
+  }
+}
+
+bool BlockTable::has_failed(HolderId relay, const Row& row, const Owner& owner, Instant now) const {
+  const auto found = row.cells.find(relay);
+  const Cell cell = found != row.cells.end() ? found->second : Cell{};
+  if (cell.word == Word::denied || cell.futile >= kSilenceLimit) return true;
+  const Standing standing = owner.standing_of(relay, now);
+  if (cell.word == Word::described)
+    return standing == Standing::discredited && owner.motion_of(*row.entry) != Motion::some;
+  const std::optional<Duration> since = silent_since_.at(relay);
+  return since && listened_ - *since >= kSilenceLimit &&
+         (standing == Standing::out_of_reach || cell.futile >= kLongestStep);
+}
+
+bool BlockTable::denied_by_all(const Row& row, const Owner& owner, Instant now) const {
+  return std::ranges::all_of(
+      silent_since_, [&](const auto& relay) { return has_failed(relay.first, row, owner, now); });
 }
 
 void BlockTable::ask(Row& row, const Owner& owner, Decisions& decisions, Instant now) {
@@ -159,11 +220,10 @@ void BlockTable::ask(Row& row, const Owner& owner, Decisions& decisions, Instant
   row.timeout = candidates.empty() ? kRetryLimit : candidates.front().timeout;
   if (candidates.empty()) return;
   ++decisions.asked;
-  row.first_asked = std::min(row.first_asked, now);
   row.width = std::max(row.width, kWidening * static_cast<uint32_t>(candidates.size()));
   if (!row.denied_by_a_relay()) return;
   for (auto& [id, since] : silent_since_) {
-    if (row.word_of(id) < Word::denied) since = std::min(since, now);
+    if (row.word_of(id) < Word::denied && !since) since = listened_;
   }
 }
 
@@ -182,41 +242,62 @@ Instant BlockTable::advance(Row& row, State state, const Owner& owner, Decisions
   return due();
 }
 
+// Returns the next row.
+BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, const Owner& owner,
+                                             Decisions& decisions, Instant now) {
+  Row& row = it->second;
+  const bool on_best_chain = owner.on_best_chain(*row.entry);
+  const Loads::Room room = loads.reach(row, on_best_chain);
+  if (room == Loads::Room::none) return ++it;
+  State state = owner.state_of(*row.entry);
+  const bool refused = state != State::unwanted && row.denied_by_a_relay();
+  // Without room nothing is asked, so nobody can be to blame.
+  const bool crowded = state == State::lacking && room == Loads::Room::no_bytes;
+  if (crowded) state = State::waiting;
+  if (refused && !crowded) time_cells(row, owner, now);
+  const bool denied = refused && !crowded &&
+                      (state == State::lacking || owner.motion_of(*row.entry) != Motion::some) &&
+                      denied_by_all(row, owner, now);
+  const bool gone = denied && owner.may_give_up(*row.entry);
+  if (gone) {
+    decisions.unavailable.push_back(row.entry);
+    for (const auto& [id, cell] : row.cells) {
+      if (cell.word == Word::described && cell.futile >= kSilenceLimit)
+        decisions.defaulters.push_back(id);
+    }
+  }
+  const bool in_the_way =
+      denied && state == State::lacking && rows_.size() > kMostPassed && owner.is_rival(*row.entry);
+  if (gone || in_the_way || state == State::unwanted) {
+    for (const HolderId sponsor : row.sponsors) --sponsored_[sponsor];
+    return rows_.erase(it);
+  }
+  const bool waiting = state == State::waiting;
+  const bool passed = waiting || (state == State::lacking && refused);
+  loads.charge(row, on_best_chain, !passed, owner.bytes_under_way(*row.entry));
+  const Instant next = waiting ? now + kRetryLimit : advance(row, state, owner, decisions, now);
+  decisions.next = std::min(decisions.next, next);
+  return ++it;
+}
+
 BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& window, Instant now,
                                           size_t batch) {
+  if (std::exchange(heard_, false)) {
+    listened_ += now - std::max(last_heard_, now - kLongestStep);
+    last_heard_ = now;
+  }
   Decisions decisions;
   Loads loads(window, sponsored_);
-  size_t skipped = 0;
-  for (auto it = rows_.begin(); it != rows_.end() && !loads.all_full() && skipped < kMostSkipped;) {
-    if (decisions.asked == batch) {
-      decisions.next = now;
-      break;
+  for (const Lane lane : kLanes) {
+    loads.begin_lane();
+    auto it = rows_.lower_bound({lane, 0, {}});
+    while (it != rows_.end() && it->second.lane == lane && !loads.all_full()) {
+      if (decisions.asked == batch) {
+        decisions.next = now;
+        return decisions;
+      }
+      it = visit(it, loads, owner, decisions, now);
     }
-    Row& row = it->second;
-    const bool on_best_chain = owner.on_best_chain(*row.entry);
-    const Loads::Room room = loads.reach(row, on_best_chain);
-    if (room == Loads::Room::none) {
-      ++it;
-      ++skipped;
-      continue;
-    }
-    State state = owner.state_of(*row.entry);
-    if (state == State::lacking && room == Loads::Room::no_bytes) state = State::waiting;
-    const bool denied = state == State::lacking && denied_by_all(row, now);
-    const bool gone = denied && owner.may_give_up(*row.entry);
-    if (gone) decisions.unavailable.push_back(row.entry);
-    const bool in_the_way = denied && rows_.size() > kMostPassed && owner.is_rival(*row.entry);
-    if (gone || in_the_way || state == State::unwanted) {
-      for (const HolderId sponsor : row.sponsors) --sponsored_[sponsor];
-      it = rows_.erase(it);
-      continue;
-    }
-    ++it;
-    const bool waiting = state == State::waiting;
-    const bool passed = waiting || (state == State::lacking && row.denied_by_a_relay());
-    loads.charge(row, on_best_chain, !passed, owner.bytes_under_way(*row.entry));
-    const Instant next = waiting ? now + kRetryLimit : advance(row, state, owner, decisions, now);
-    decisions.next = std::min(decisions.next, next);
   }
   return decisions;
 }

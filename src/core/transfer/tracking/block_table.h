@@ -11,8 +11,14 @@
 // block is taken if it fits into one of its windows, and then counts in all of them. So honest
 // holders fill one window together, and blocks that never come fill only their sponsors'.
 //
-// A block is unavailable once a relay has denied it and every other relay has too, or has been
-// silent for kSilenceLimit. Neighbours have no say.
+// Each block is in a *lane*, and each lane has such windows of its own, so that old blocks, however
+// many and slow, hold up no new one.
+//
+// A block is unavailable once a relay has denied it and every other relay has too, or has failed to
+// supply it. Neighbours have no say. A relay has failed if, for kSilenceLimit, it has
+// - been asked about this block and not answered, or described it and sent nothing; or
+// - said nothing of any block, and is out of reach or has just ignored this question too.
+// Only time in which some relay answers counts, so never this side's own outage or pause.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -41,6 +47,21 @@ class BlockTable {
     fetching,
     doubted,  // It is being fetched, but its sources contradict the description, or are silent.
   };
+  enum class Lane : uint8_t { news, missed, backlog };
+  enum class Standing : uint8_t {
+    in_reach,
+    out_of_reach,
+    discredited,  // Its descriptions have brought nothing, and count as denials.
+  };
+  // Of a block's downloads.
+  enum class Motion : uint8_t {
+    some,      // They get on, or wait for the link, or are not needed.
+    promised,  // They stand in a queue, which is believed for kPatience times as long.
+    none,
+  };
+  static constexpr int kPatience = 6;
+  // A longer time between two answers counts as this much.
+  static constexpr Duration kLongestStep = 2 * kRetryLimit;
   struct Candidate {
     HolderId id = 0;
     Duration timeout{};
@@ -56,14 +77,17 @@ class BlockTable {
     virtual bool on_best_chain(const ledger::Entry& entry) const = 0;
     // Of its download, while that gets on.
     virtual size_t bytes_under_way(const ledger::Entry& entry) const = 0;
+    virtual Standing standing_of(HolderId relay, Instant now) const = 0;
+    virtual Motion motion_of(const ledger::Entry& entry) const = 0;
     // If so it may still leave a crowded table, until it is wanted again.
     virtual bool is_rival(const ledger::Entry& /*entry*/) const { return false; }
   };
   struct Decisions {
     std::map<HolderId, std::vector<ledger::Hash>> questions;
     std::vector<const ledger::Entry*> unavailable;  // They have left the table.
-    size_t asked = 0;                               // blocks
-    size_t unanswered = 0;                          // blocks whose question to one holder timed out
+    std::vector<HolderId> defaulters;  // Such a block has lapsed, which they had described.
+    size_t asked = 0;                  // blocks
+    size_t unanswered = 0;             // blocks whose question to one holder timed out
     Instant next = kNever;
   };
 
@@ -74,15 +98,12 @@ class BlockTable {
     sponsored_.clear();
   }
 
-  // Returns false if this sponsor had it wanted already.
-  bool want(const ledger::Entry& entry, HolderId sponsor);
-  bool contains(const ledger::Entry& entry) const {
-    return rows_.contains({entry.height, entry.hash});
-  }
+  // Returns false if this sponsor had it wanted already. It stays in its first lane.
+  bool want(const ledger::Entry& entry, HolderId sponsor, Lane lane = Lane::news);
+  bool contains(const ledger::Entry& entry) const { return find(entry) != nullptr; }
+  std::optional<Lane> lane_of(const ledger::Entry& entry) const;
   bool asked(const ledger::Entry& entry, HolderId id) const;
-  uint32_t rounds(const ledger::Entry& entry) const {
-    return rows_.at({entry.height, entry.hash}).retry.times();
-  }
+  uint32_t rounds(const ledger::Entry& entry) const { return find(entry)->retry.times(); }
   bool denied(const ledger::Entry& entry, HolderId id) const {
     return said(entry, id, Word::denied);
   }
@@ -96,9 +117,7 @@ class BlockTable {
   Decisions advance(const Owner& owner, const Window& window, Instant now, size_t batch = SIZE_MAX);
 
   size_t size() const { return rows_.size(); }
-  const ledger::Entry* lowest() const {
-    return rows_.empty() ? nullptr : rows_.begin()->second.entry;
-  }
+  const ledger::Entry* lowest() const;
 
  private:
   // In the order in which they are asked.
@@ -106,13 +125,15 @@ class BlockTable {
   struct Cell {
     Word word = Word::none;
     bool awaited = false;  // It has been asked since it last answered.
+    Duration futile{};     // For so long that question, or its description, has brought nothing.
   };
   struct Row {
     const ledger::Entry* entry = nullptr;
+    Lane lane = Lane::news;
     boost::container::flat_map<HolderId, Cell> cells;
     boost::container::small_vector<HolderId, 8> sponsors;
     Retry retry;
-    Instant first_asked = kNever;
+    std::optional<Duration> timed;  // `listened_`, when its cells were last timed
     Duration timeout{};
     uint32_t width = 1;  // of the next round
     bool fetching = false;
@@ -120,19 +141,31 @@ class BlockTable {
     Word word_of(HolderId id) const;
     bool denied_by_a_relay() const;
   };
-  using Place = std::pair<ledger::Height, ledger::Hash>;
+  using Place = std::tuple<Lane, ledger::Height, ledger::Hash>;
+  using Rows = std::map<Place, Row>;
   class Loads;
 
-  Row* find(const ledger::Entry& entry);
+  const Row* find(const ledger::Entry& entry) const;
+  Row* find(const ledger::Entry& entry) {
+    return const_cast<Row*>(std::as_const(*this).find(entry));
+  }
   bool said(const ledger::Entry& entry, HolderId id, Word word) const;
-  bool denied_by_all(const Row& row, Instant now) const;
+  void time_cells(Row& row, const Owner& owner, Instant now) const;
+  bool has_failed(HolderId relay, const Row& row, const Owner& owner, Instant now) const;
+  bool denied_by_all(const Row& row, const Owner& owner, Instant now) const;
+  Rows::iterator visit(Rows::iterator it, Loads& loads, const Owner& owner, Decisions& decisions,
+                       Instant now);
   Instant advance(Row& row, State state, const Owner& owner, Decisions& decisions, Instant now);
   void ask(Row& row, const Owner& owner, Decisions& decisions, Instant now);
 
-  std::map<Place, Row> rows_;
+  Rows rows_;
   boost::container::flat_map<HolderId, size_t> sponsored_;  // rows
+  // The clock by which relays are timed. It runs only while some relay answers.
+  Duration listened_{};
+  Instant last_heard_ = kLongAgo;
+  bool heard_ = false;  // since the last pass
   // For each relay, since when its word has been needed and it has said nothing about any block.
-  boost::container::flat_map<HolderId, Instant> silent_since_;
+  boost::container::flat_map<HolderId, std::optional<Duration>> silent_since_;
 };
 
 }  // namespace tessera::transfer

@@ -7,4 +7,10 @@ Duration Holder::timeout(Instant now) const {
   return best != nullptr ? best->path.timeout() + best->path.margin() : kRetryLimit;
 }
 
+Instant Holder::last_delivery() const {
+  Instant last = sliced;
+  for (const SourcePtr& each : paths) last = std::max(last, each->delivered);
+  return last;
+}
+
 }  // namespace tessera::transfer

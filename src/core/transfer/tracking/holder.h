@@ -19,10 +19,13 @@ struct Holder {
   const ledger::Entry* tip = nullptr;  // the last of its tips that connected
   bool announced = false;              // It has passed on holdings, so it may know something.
   SliceReader slices;
+  Instant sliced = kLongAgo;       // When it last sent a block whole.
+  Instant discredited = kLongAgo;  // When a description of its own last lapsed.
 
   Source* path(Instant now) const { return best_path(paths, now); }
   // With a second margin, as the slow path answers after it has seen to new blocks.
   Duration timeout(Instant now) const;
+  Instant last_delivery() const;
 };
 using Holders = std::map<HolderId, Holder>;
 

@@ -8,6 +8,9 @@ namespace tessera::transfer {
 namespace {
 
 using ledger::Entry;
+using Lane = BlockTable::Lane;
+using Motion = BlockTable::Motion;
+using Standing = BlockTable::Standing;
 using State = BlockTable::State;
 
 // Of the downloads in one window.
@@ -45,8 +48,16 @@ void Tracker::remove(HolderId id) {
   table_.on_removed(id);
 }
 
+// A relay needs every block, and takes them lowest first.
+Lane Tracker::lane_for(const Entry& entry) const {
+  if (all_sides_) return Lane::news;
+  if (owner_.is_backlog(entry)) return Lane::backlog;
+  return is_old(entry) && on_best_chain(entry) ? Lane::missed : Lane::news;
+}
+
 void Tracker::want(const Entry& entry, HolderId sponsor) {
-  for (const Entry* at = &entry; at != nullptr && owner_.wants(*at) && table_.want(*at, sponsor);
+  for (const Entry* at = &entry;
+       at != nullptr && owner_.wants(*at) && table_.want(*at, sponsor, lane_for(*at));
        at = at->parent) {
     poke();
   }
@@ -141,12 +152,18 @@ void Tracker::on_holdings(HolderId id, const wire::Holdings& holdings, const Pus
   }
 }
 
-void Tracker::on_tip(HolderId id, const Entry& entry, const wire::BlockInfo& info, Instant now) {
-  holders_.at(id).tip = &entry;
+void Tracker::on_tip_known(const Entry& entry, Instant now, HolderId sponsor) {
   if (entry.work > best_tip_->work) best_tip_ = &entry;
   owner_.on_tip_heard(entry, now);
-  on_side(id, entry);
-  if (is_relay(id)) fetch(id, entry, info, {}, now);
+  want(entry, sponsor);
+}
+
+void Tracker::on_tip(HolderId id, const Entry& entry, const wire::BlockInfo& info, Instant now) {
+  holders_.at(id).tip = &entry;
+  on_tip_known(entry, now, id);
+  if (!is_relay(id)) return;
+  table_.on_listed(entry, id);
+  fetch(id, entry, info, {}, now);
 }
 
 void Tracker::on_side(HolderId id, const Entry& entry) {
@@ -197,7 +214,8 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
     window_.on_described(held ? description.info.body_bytes : 0, *path, now);
   }
   table_.on_answer(*entry, id, held);
-  if (held) fetch(id, *entry, description.info, push, now);
+  const bool believed = standing_of(id, now) != Standing::discredited || !may_give_up(*entry);
+  if (held && believed) fetch(id, *entry, description.info, push, now);
 }
 
 void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now) {
@@ -214,6 +232,7 @@ void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Insta
       window_.note(sizeof(wire::BlockSlice::Start) + body.bytes.size(), *path);
     table_.on_answer(*entry, relay, true);
     if (owner_.wants(*entry)) owner_.on_small_block(relay, *entry, std::move(bytes), now);
+    if (!owner_.wants(*entry)) holder.sliced = now;
     poke();
   }
 }
@@ -236,6 +255,20 @@ State Tracker::state_of(const Entry& entry) const {
     return found->second.state;
   }
   return owner_.has_room_for(entry) ? State::lacking : State::waiting;
+}
+
+Standing Tracker::standing_of(HolderId relay, Instant now) const {
+  const Holder& holder = holders_.at(relay);
+  if (!holder.announced || holder.path(now) == nullptr) return Standing::out_of_reach;
+  const bool discredited = now < holder.discredited + kSilenceLimit &&
+                           holder.last_delivery() + kSilenceLimit < holder.discredited;
+  return discredited ? Standing::discredited : Standing::in_reach;
+}
+
+Motion Tracker::motion_of(const Entry& entry) const {
+  if (owner_.has_arrived(entry) || !owner_.has_room_for(entry)) return Motion::some;
+  const auto found = downloads_.find(entry.hash);
+  return found != downloads_.end() ? found->second.motion : Motion::none;
 }
 
 size_t Tracker::bytes_under_way(const Entry& entry) const {
@@ -293,13 +326,15 @@ void Tracker::order_downloads() {
   fetcher_.sort_by([&](const Fetcher::Job& job) {
     const Download& download = *job.download;
     if (starting && download.hash() == best_tip_->hash) return 0;
-    if (download.unanswered()) return download.contradicted() ? 6 : 5;
+    if (download.unanswered()) return download.contradicted() ? 8 : 7;
     if (rival(job)) return 3;
     // Under overload each new tip would otherwise leave another block half done.
     if (!download.contradicted() && download.bytes_received() > download.info().body_bytes / 4)
       return 0;
     if (job.urgent) return 1;
-    return is_old(*tree_.find(download.hash())) ? 4 : 2;
+    const Entry& entry = *tree_.find(download.hash());
+    if (table_.lane_of(entry) == Lane::backlog) return is_old(entry) ? 6 : 5;
+    return is_old(entry) ? 4 : 2;
   });
 }
 
@@ -307,6 +342,11 @@ void Tracker::order_downloads() {
 Instant Tracker::survey_downloads(Instant now) {
   Instant next = kNever;
   downloads_.clear();
+  const auto gets_on = [&](const Fetcher::Job& job) {
+    return job.download->bytes_received() > 0 &&
+           now < job.download->last_progress() + BlockTable::kLongestStep;
+  };
+  const bool link_busy = std::ranges::any_of(fetcher_.jobs(), gets_on);
   for (const Fetcher::Job& job : fetcher_.jobs()) {
     if (job.offerer) continue;
     const Download& download = *job.download;
@@ -315,6 +355,9 @@ Instant Tracker::survey_downloads(Instant now) {
       survey.state = State::waiting;
       next = std::min(next, now + kRetryLimit);
     }
+    const bool excused = now < download.excused_until();
+    if (gets_on(job) || (excused && link_busy)) survey.motion = Motion::some;
+    if (excused) survey.motion = std::min(survey.motion, Motion::promised);
     if (download.in_doubt()) survey.state = State::doubted;
     survey.suspect |= download.contradicted() || download.fault() != ledger::BodyFault::none;
     // One that stands still may be of a false description, and must not keep others from starting.
@@ -345,7 +388,13 @@ Instant Tracker::decide(Instant now) {
   window_.on_lost(decisions.unanswered);
   due_ = std::min({sync_due, idle_at, decisions.next});
   for (const auto& [id, blocks] : decisions.questions) ask(id, blocks, now);
-  for (const Entry* entry : decisions.unavailable) owner_.on_unavailable(*entry, now);
+  for (const HolderId id : decisions.defaulters) holders_.at(id).discredited = now;
+  for (const Entry* entry : decisions.unavailable) {
+    fetcher_.cancel_if([&](const Fetcher::Job& job) {
+      return !job.offerer && job.download->hash() == entry->hash;
+    });
+    owner_.on_unavailable(*entry, now);
+  }
   return due_;
 }
 

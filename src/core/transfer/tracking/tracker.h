@@ -7,8 +7,12 @@
 // one. A neighbour becomes a source of a block only by describing it when asked.
 //
 // A client's link goes first to new tips, in the order heard (but the newest first while it has no
-// tip), then to their recent ancestors, to their rivals, and to old blocks. Of those, as many are
-// under way as fill it. Rivals that nobody seems to have come last.
+// tip), then to their recent ancestors, to their rivals, to older blocks that it has missed, and to
+// its backlog. Of those, as many are under way as fill it. Blocks that nobody seems to have come
+// last.
+//
+// A relay that has described an old block, and then sent nothing at all for kSilenceLimit, is not
+// believed about old blocks for as long again, or until it sends something.
 #pragma once
 
 #include "transfer/fetch/fetcher.h"
@@ -31,6 +35,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
     virtual bool has_arrived(const ledger::Entry& /*entry*/) const { return false; }
     // It is to be given up as soon as the relays deny it, even if it is recent.
     virtual bool is_optional(const ledger::Entry& /*entry*/) const { return false; }
+    // It was not new while the owner ran, and goes behind all that was.
+    virtual bool is_backlog(const ledger::Entry& /*entry*/) const { return false; }
     virtual void on_header(const ledger::Entry& /*entry*/) {}
     // A signed tip, before wants() is asked about it.
     virtual void on_tip_heard(const ledger::Entry& /*entry*/, Instant /*now*/) {}
@@ -84,6 +90,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
 
   // Fetches the block and the ancestors that the owner wants.
   void want(const ledger::Entry& entry, HolderId sponsor = BlockTable::kOwner);
+  // A signed tip that has connected, now or before.
+  void on_tip_known(const ledger::Entry& entry, Instant now, HolderId sponsor = BlockTable::kOwner);
   // The block's entry, if a download of it as described may start now.
   const ledger::Entry* fetchable(const wire::BlockInfo& info) const;
   // Whether its download goes before those of other blocks.
@@ -109,6 +117,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
     BlockTable::State state = BlockTable::State::fetching;
     bool suspect = false;  // A description may be false.
     bool moving = false;
+    BlockTable::Motion motion = BlockTable::Motion::none;
     size_t bytes = 0;  // of those that get on
   };
 
@@ -132,9 +141,12 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   bool on_best_chain(const ledger::Entry& entry) const override;
   size_t bytes_under_way(const ledger::Entry& entry) const override;
   bool is_rival(const ledger::Entry& entry) const override;
+  BlockTable::Standing standing_of(HolderId relay, Instant now) const override;
+  BlockTable::Motion motion_of(const ledger::Entry& entry) const override;
 
   void remove(HolderId id);
   bool is_old(const ledger::Entry& entry) const;
+  BlockTable::Lane lane_for(const ledger::Entry& entry) const;
   void ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now);
   bool may_start(const ledger::Entry& entry, const wire::BlockInfo& info) const;
   bool has_place_for(const ledger::Entry& entry, std::optional<HolderId> holder) const;

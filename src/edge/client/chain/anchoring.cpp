@@ -91,7 +91,8 @@ void Anchoring::on_certificate(HolderId id, const wire::Certificate& certificate
 
 void Anchoring::on_anchor(HolderId id, const wire::ChainAnchor& message, Instant now) {
   tracker_.questions().on_heard(id, now);
-  older_.on_anchor(id, message);
+  if (!older_.on_anchor(id, message)) return;
+  for (const Entry* end : progress_.seek_gaps(message.lowest_block)) tracker_.want(*end);
 }
 
 void Anchoring::on_page(HolderId id, const wire::Headers& page) {
@@ -149,7 +150,7 @@ Anchoring::Claimant* Anchoring::long_reader(Instant now) {
 Instant Anchoring::advance_older(Instant now, WallTime wall) {
   const Height root = tree_.root()->height;
   const Height wanted = wants_all_ ? 0 : progress_.wanted_root().value_or(root);
-  if (wanted < root || surveys_) older_.survey(now);
+  if (wanted < root || surveys_ || progress_.has_gaps()) older_.survey(now);
   if (wanted >= root) return kNever;
   OlderHeaders::Outcome outcome = older_.advance(wanted, now, wall);
   if (outcome.found) {

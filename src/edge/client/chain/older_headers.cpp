@@ -1,5 +1,7 @@
 #include "client/chain/older_headers.h"
 
+#include "client/timers.h"
+
 namespace tessera::client {
 namespace {
 
@@ -11,14 +13,18 @@ constexpr Height kSurveyPeriod = 20;
 // Each takes a lie or kSilenceLimit.
 constexpr uint32_t kMostFailures = 3;
 constexpr uint64_t kReviewsPerRecheck = 12;
+// For a silent relay. Reviews are counted, since the clock also runs while the client is paused.
+constexpr uint64_t kMostReviews = transfer::kSilenceLimit / kReviewPeriod + 1;
 
 }  // namespace
 
-void OlderHeaders::on_anchor(transfer::HolderId id, const wire::ChainAnchor& message) {
-  if (!transfer::is_relay(id)) return;
+bool OlderHeaders::on_anchor(transfer::HolderId id, const wire::ChainAnchor& message) {
+  if (!transfer::is_relay(id)) return false;
+  const bool first = !relays_.contains(id) || !relays_[id].answered;
   Relay& relay = relays_[id];
   relay = {message.root_height, message.lowest_block, relay.failures};
   if (stretch_ && id == reading_) stretch_->on_anchor(message);
+  return first;
 }
 
 void OlderHeaders::on_page(transfer::HolderId id, const wire::Headers& page) {
@@ -33,6 +39,12 @@ void OlderHeaders::ask_relays(Instant now) {
   }
 }
 
+bool OlderHeaders::any_in_reach(Instant now) const {
+  return std::ranges::any_of(holders_, [&](const auto& holder) {
+    return transfer::is_relay(holder.first) && holder.second.path(now) != nullptr;
+  });
+}
+
 void OlderHeaders::survey(Instant now) {
   // A burst of blocks must not start it again before a silent relay has had its time.
   if (surveyed_at_ && (tree_.best()->height < *surveyed_at_ + kSurveyPeriod ||
@@ -41,12 +53,17 @@ void OlderHeaders::survey(Instant now) {
   }
   surveyed_at_ = tree_.best()->height;
   survey_began_ = now;
+  reviews_waited_ = 0;
   for (auto& [id, relay] : relays_) relay = {relay.root_height, relay.lowest_block, 0, false};
   ask_relays(now);
 }
 
 void OlderHeaders::review(uint64_t turn, Instant now) {
-  const bool young = relays_.empty() || now < survey_began_ + transfer::kSilenceLimit;
+  reviews_waited_ = any_in_reach(now) ? reviews_waited_ + 1 : 0;
+  for (auto& [id, relay] : relays_) {
+    if (!holders_.contains(id) || holders_.at(id).path(now) == nullptr) relay.answered = false;
+  }
+  const bool young = relays_.empty() || reviews_waited_ < kMostReviews;
   if (surveyed_at_ && (young || turn % kReviewsPerRecheck == 0)) ask_relays(now);
 }
 
@@ -77,15 +94,20 @@ bool OlderHeaders::start(Height wanted, Instant now) {
 
 OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime wall) {
   if (!holders_.contains(reading_)) stretch_.reset();
+  if (!any_in_reach(now)) {
+    stretch_.reset();
+    return {};
+  }
   if (!stretch_ && !start(wanted, now)) {
     const auto heard = [&](const auto& holder) {
-      return !transfer::is_relay(holder.first) || relays_.contains(holder.first);
+      const auto relay = relays_.find(holder.first);
+      return !transfer::is_relay(holder.first) ||
+             (relay != relays_.end() && relay->second.answered);
     };
     const auto denies = [&](const auto& relay) {
       return relay.second.root_height >= tree_.root()->height;
     };
-    const bool all_spoke =
-        std::ranges::all_of(holders_, heard) || now >= survey_began_ + transfer::kSilenceLimit;
+    const bool all_spoke = std::ranges::all_of(holders_, heard) || reviews_waited_ >= kMostReviews;
     // If all have only failed, the fault is probably this side's.
     if (std::ranges::none_of(relays_, denies)) {
       for (auto& [id, relay] : relays_) relay.failures = 0;

@@ -3,6 +3,7 @@
 //
 // Every relay is asked where its headers begin, and the one that goes back furthest is read. Nobody
 // has older ones once a relay has said so and all others have too, or have failed to bring any.
+// Time in which no relay is in reach counts against none.
 #pragma once
 
 #include "transfer/tracking/stretch.h"
@@ -14,7 +15,8 @@ class OlderHeaders {
   OlderHeaders(const ledger::HeaderTree& tree, transfer::Questions& questions)
       : tree_(tree), questions_(questions) {}
 
-  void on_anchor(transfer::HolderId id, const wire::ChainAnchor& message);
+  // Returns whether it is the relay's first answer in this survey, or since it was out of reach.
+  bool on_anchor(transfer::HolderId id, const wire::ChainAnchor& message);
   void on_page(transfer::HolderId id, const wire::Headers& page);
 
   struct Outcome {
@@ -43,6 +45,7 @@ class OlderHeaders {
   };
   bool start(ledger::Height wanted, Instant now);
   void ask_relays(Instant now);
+  bool any_in_reach(Instant now) const;
 
   const ledger::HeaderTree& tree_;
   transfer::Questions& questions_;
@@ -50,6 +53,7 @@ class OlderHeaders {
   std::map<transfer::HolderId, Relay> relays_;  // those that have answered
   std::optional<ledger::Height> surveyed_at_;   // the best height then
   Instant survey_began_ = kLongAgo;
+  uint64_t reviews_waited_ = 0;  // since then, or since no relay was in reach
   std::optional<transfer::Stretch> stretch_;
   transfer::HolderId reading_ = 0;
 };

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "client/chain/lineage.h"
+
 namespace tessera::client {
 namespace {
 
@@ -22,7 +24,8 @@ Progress::Progress(const HeaderTree& tree, const Options& options, Listener& lis
     : tree_(tree),
       listener_(listener),
       history_(options.history),
-      most_work_(options.memory.confirmed_work) {
+      most_work_(options.memory.confirmed_work),
+      gaps_(options.memory) {
   Memory memory = options.memory;
   // The tree is not that of the stored headers, whose heights and work are one relay's claim. What
   // was delivered from them counts if its hashes turn up in the true chain.
@@ -36,6 +39,9 @@ Progress::Progress(const HeaderTree& tree, const Options& options, Listener& lis
     memory.tip = memory.complete = std::nullopt;
   }
   load(memory);
+  if (!owed_from_ || !former_.empty()) return;
+  std::ranges::copy_if(memory.lineage, std::back_inserter(former_),
+                       [&](const Place& place) { return place.first < owed_from_; });
 }
 
 void Progress::remember_chain(const Entry* complete) {
@@ -57,7 +63,10 @@ void Progress::find_fork(const Entry& tip) {
       former_ = {};
       return;
     }
-    if (height < tree_.root()->height) return;
+    if (height < tree_.root()->height) {
+      owed_from_ = height + 1;
+      return;
+    }
     owed_from_ = height;
   }
 }
@@ -80,6 +89,8 @@ void Progress::load(const Memory& memory) {
   if (complete_ != nullptr && owed_from_ > complete_->height) owed_from_.reset();
   if (owed_from_) complete_ = nullptr;
 
+  first_tip_ = find(tree_, first_hash_);
+  current_work_ = {};
   marks_.clear();
   held_below_root_ = memory.held;
   find_held();
@@ -109,14 +120,21 @@ void Progress::write(Memory& memory, size_t most_held) const {
 }
 
 void Progress::save(Memory& memory) const {
-  // The former chain is not stored. Its newest blocks are owed again instead, and count as held.
-  for (const auto& [height, hash] :
-       former_ | std::views::reverse | std::views::take(wire::kForkWindow)) {
-    memory.held.push_back(hash);
-  }
-  const auto doubted = static_cast<Height>(memory.held.size());
   write(memory, Memory::kMostHeld);
-  if (memory.owed_from) *memory.owed_from -= std::min(*memory.owed_from, doubted);
+  gaps_.save(memory);
+  if (owed_from_) {
+    memory.lineage = thinned(former_);
+  } else if (const Entry* complete = find(tree_, memory.complete)) {
+    memory.lineage = lineage_of(*complete);
+  }
+}
+
+// What was delivered is not delivered again.
+void Progress::reload(Memory memory) {
+  for (const auto& [place, mark] : marks_) {
+    if (mark.held) memory.held.push_back(place.second);
+  }
+  load(memory);
 }
 
 void Progress::restart(bool false_start) {
@@ -124,21 +142,27 @@ void Progress::restart(bool false_start) {
   write(memory, SIZE_MAX);
   if (false_start) {
     former_ = {};
+    gaps_ = Gaps({});
     memory.complete.reset();
     memory.owed_from.reset();
   } else if (complete_ != nullptr && !owed_from_ && find(tree_, memory.complete) == nullptr) {
     remember_chain(gap_ != nullptr ? gap_->parent : complete_);
   }
-  // What was delivered from the old tree is not delivered again from the new.
-  for (const auto& [place, mark] : marks_) {
-    if (mark.held) memory.held.push_back(place.second);
-  }
   if (false_start || find(tree_, memory.tip) == nullptr) {
     tip_dropped_ |= has_tip();
     memory.tip.reset();
   }
-  load(memory);
+  reload(std::move(memory));
   listener_.on_root(*tree_.root(), *tip_);
+}
+
+void Progress::owe_from(Height height) {
+  Memory memory;
+  write(memory, SIZE_MAX);
+  memory.owed_from = std::min(memory.owed_from.value_or(height), height);
+  std::erase_if(former_, [&](const Place& place) { return place.first >= height; });
+  has_history_ = false;
+  reload(std::move(memory));
 }
 
 bool Progress::below_complete(const Entry& entry) const {
@@ -151,14 +175,31 @@ bool Progress::lacks(const Entry& entry) const {
          (!below_complete(entry) || (entry.work > tip_->work && lesser_tips_.contains(&entry)));
 }
 
+bool Progress::seeks(const Entry& entry) const {
+  return gaps_.is_sought(entry.height) && complete_ != nullptr && entry.parent != nullptr &&
+         below_complete(entry);
+}
+
+bool Progress::is_backlog(const Entry& entry) const {
+  return first_tip_ != nullptr && entry.height < first_tip_->height &&
+         HeaderTree::ancestor(first_tip_, entry.height) == &entry;
+}
+
 ledger::Work Progress::complete_work() const {
-  if (complete_ == nullptr || complete_->height + 1 < history_below_) return tip_->work;
-  return owed_from_ ? ledger::Work{} : std::min(complete_->work, tip_->work);
+  ledger::Work work;
+  if (!owed_from_) work = complete_ != nullptr ? complete_->work : tip_->work;
+  if (has_history_ && first_tip_ != nullptr) work = std::max(work, current_work_);
+  return std::min(work, tip_->work);
 }
 
 bool Progress::rooted(const Entry& entry) const {
   const auto found = marks_.find({entry.height, entry.hash});
   return (found != marks_.end() && found->second.rooted) || below_complete(entry);
+}
+
+bool Progress::current(const Entry& entry) const {
+  const auto found = marks_.find({entry.height, entry.hash});
+  return (found != marks_.end() && found->second.current) || is_history(entry);
 }
 
 // A side block that no relay had may be there now that its branch wins.
@@ -172,26 +213,38 @@ std::vector<const Entry*> Progress::owe_again(const Entry& tip) {
     const Entry& entry = *mark.entry;
     if (!mark.held && leads_to(entry, &tip) && !leads_to(entry, best_) && !below_complete(entry))
       owed.push_back(&entry);
-    if (!owed.empty() && leads_to(*owed.front(), &entry)) mark.rooted = false;
+    if (!owed.empty() && leads_to(*owed.front(), &entry)) mark.rooted = mark.current = false;
   }
   for (const Entry* entry : owed) marks_.erase({entry->height, entry->hash});
   return owed;
 }
 
+// At the first tip of each tree.
+void Progress::begin(const Entry& tip) {
+  const bool was_new = is_new();
+  if (was_new) {
+    has_history_ = history_ > 0;
+    first_hash_.reset();
+  }
+  find_held();
+  find_fork(tip);
+  // The genesis block is never owed, and the tip always is.
+  const Height from = std::max<Height>(
+      std::min(owed_from_.value_or(tip.height - std::min(tip.height, history_)), tip.height), 1);
+  const Height root = tree_.root()->height;
+  complete_ = HeaderTree::ancestor(&tip, std::max(from - 1, root));
+  owed_from_ = from <= root ? std::optional(from) : std::nullopt;
+  if (was_new) listener_.on_first_debt();
+}
+
 std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
-  if (complete_ == nullptr) {
-    if (is_new() && history_ > 0) history_below_ = entry.height;
-    find_held();
-    find_fork(entry);
-    // The genesis block is never owed, and the tip always is.
-    const Height from = std::max<Height>(
-        std::min(owed_from_.value_or(entry.height - std::min(entry.height, history_)),
-                 entry.height),
-        1);
-    const Height root = tree_.root()->height;
-    complete_ = HeaderTree::ancestor(&entry, std::max(from - 1, root));
-    owed_from_ = from <= root ? std::optional(from) : std::nullopt;
-  } else if (entry.work > tip_->work && below_complete(entry) && entry.parent != nullptr) {
+  const bool begins = complete_ == nullptr;
+  if (begins) begin(entry);
+  if (!first_hash_) {
+    first_hash_ = entry.hash;
+    first_tip_ = &entry;
+  }
+  if (!begins && entry.work > tip_->work && below_complete(entry) && entry.parent != nullptr) {
     lesser_tips_.insert(&entry);
   }
   std::vector<const Entry*> hidden = owe_again(entry);
@@ -202,21 +255,47 @@ std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
     if (!mark.rooted) hidden.push_back(mark.entry->parent);
   }
   if (best_ != tip_) jump_at_ = kLongAgo;
+  std::ranges::copy(seek_gaps(UINT32_MAX), std::back_inserter(hidden));
   return hidden;
+}
+
+std::vector<const Entry*> Progress::seek_gaps(Height lowest_block) {
+  gaps_.seek_from(lowest_block);
+  std::vector<const Entry*> ends;
+  if (complete_ == nullptr) return ends;
+  // A shorter branch has won since, and what comes at those heights is owed anyway.
+  if (!owed_from_) gaps_.give_up(complete_->height + 1, UINT32_MAX - 1);
+  for (const wire::Range& range : gaps_.sought()) {
+    if (const Entry* end = HeaderTree::ancestor(complete_, range.end - 1)) ends.push_back(end);
+  }
+  return ends;
 }
 
 // While the fork is sought, that is lower than what is known to be owed, and ever more so.
 std::optional<Height> Progress::wanted_root() const {
-  if (!tip_heard_ || !owed_from_) return std::nullopt;
-  const size_t search = former_.empty() ? 0 : wire::kForkWindow + size_t{8} * replaced_;
-  return *owed_from_ - 1 -
-         static_cast<Height>(std::min({search, former_.size(), size_t{*owed_from_ - 1}}));
+  if (!tip_heard_) return std::nullopt;
+  if (!owed_from_) {
+    const std::vector<wire::Range>& sought = gaps_.sought();
+    if (sought.empty() || sought.front().begin > tree_.root()->height) return std::nullopt;
+    return sought.front().begin - 1;
+  }
+  if (former_.empty()) return *owed_from_ - 1;
+  const size_t search = wire::kForkWindow + size_t{8} * replaced_;
+  const Height known = *owed_from_ - std::min(*owed_from_, former_.front().first);
+  return *owed_from_ - 1 - std::min<size_t>({search, known, *owed_from_ - 1});
+}
+
+void Progress::report_gap(Height first, Height last) {
+  gaps_.add(first, last, tree_.best()->height);
+  listener_.on_gap(first, last);
 }
 
 void Progress::on_no_older_headers() {
   if (!wanted_root()) return;
+  gaps_.give_up(0, tree_.root()->height);
+  if (!owed_from_) return;
   former_ = {};
-  listener_.on_gap(*std::exchange(owed_from_, std::nullopt), tree_.root()->height);
+  report_gap(*std::exchange(owed_from_, std::nullopt), tree_.root()->height);
   held_below_root_.clear();
 }
 
@@ -225,6 +304,7 @@ void Progress::move_tip(const Entry& entry) {
   if (entry.work < most_work_ || (entry.work == most_work_ && tip_dropped_)) return;
   tip_ = &entry;
   most_work_ = entry.work;
+  gaps_.on_tip(entry.height);
   listener_.on_tip(entry);
 }
 
@@ -236,9 +316,11 @@ void Progress::complete_to(const Entry& entry) {
     const auto found = marks_.find({at->height, at->hash});
     if (found != marks_.end() && !found->second.held) {
       if (gap_ == nullptr || at->height < gap_->height) gap_ = at;
-    } else if (gap_ != nullptr && gap_->height < at->height) {
-      listener_.on_gap(std::exchange(gap_, nullptr)->height, at->height - 1);
+      continue;
     }
+    gaps_.on_held(at->height);
+    if (gap_ != nullptr && gap_->height < at->height)
+      report_gap(std::exchange(gap_, nullptr)->height, at->height - 1);
   }
   // A new client never fetches the block that it started from, so the chain must be able to return
   // to that branch without it.
@@ -251,6 +333,11 @@ void Progress::settle(Marks::iterator from) {
   for (; from != marks_.end(); ++from) {
     Mark& next = from->second;
     if (next.rooted) continue;
+    if (has_history_ && !next.current) {
+      const Entry* parent = next.entry->parent;
+      next.current = parent == nullptr || current(*parent) || (!owed_from_ && rooted(*parent));
+      if (next.current) current_work_ = std::max(current_work_, next.entry->work);
+    }
     next.rooted = next.entry->parent == nullptr || rooted(*next.entry->parent);
     if (next.rooted && next.entry->work > complete_->work) complete_to(*next.entry);
     if (next.held && (next.rooted || next.entry->parent == tip_)) move_tip(*next.entry);
@@ -259,6 +346,11 @@ void Progress::settle(Marks::iterator from) {
 }
 
 void Progress::mark(const Entry& entry, bool held, Instant now) {
+  if (seeks(entry)) {
+    held ? gaps_.on_held(entry.height) : gaps_.give_up(entry.height, entry.height);
+    if (const auto old = marks_.find({entry.height, entry.hash}); old != marks_.end())
+      old->second.held |= held;
+  }
   if (!lacks(entry)) return;
 
   if (held && entry.work > best_->work) {

@@ -3,12 +3,14 @@
 // The tip moves only to a held block with strictly more work, so among equals the first stays.
 // Blocks arrive in any order; the tip follows them in chain order, unless ancestors keep it
 // waiting. Every block that is owed is delivered once, or reported as part of a gap.
+//
+// This is the one record of what is owed: freshness, gaps and the next start all follow from it.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "client/client.h"
+#include "client/chain/gaps.h"
 
 namespace tessera::client {
 
@@ -18,6 +20,10 @@ class Progress {
 
   // Whether it is neither held nor older than what is wanted.
   bool lacks(const ledger::Entry& entry) const;
+  // It is part of a gap, and a relay may have it now.
+  bool seeks(const ledger::Entry& entry) const;
+  // It lies below the first tip of this run, so nobody waits for it as for a new block.
+  bool is_backlog(const ledger::Entry& entry) const;
   // The first tip that a new client hears of decides how far back it fetches. Returns lacking
   // blocks that no tip leads to, since a held block stands in between.
   std::vector<const ledger::Entry*> on_tip_heard(const ledger::Entry& entry);
@@ -26,11 +32,19 @@ class Progress {
   void on_unavailable(const ledger::Entry& entry, Instant now);
   Instant advance(Instant now);
 
+  bool has_gaps() const { return !gaps_.empty(); }
+  // A relay has the blocks from this height up. Returns the last block of each run that is sought.
+  std::vector<const ledger::Entry*> seek_gaps(ledger::Height lowest_block);
+  // A tip must then be heard again.
+  void owe_from(ledger::Height height);
+
   // The height at which the tree should begin, if blocks are owed that are not above its root.
   std::optional<ledger::Height> wanted_root() const;
   void on_no_older_headers();
   // Every block up to the tip has been delivered, or reported as part of a gap.
-  bool owes_nothing() const { return complete_ == tip_ && !owed_from_ && gap_ == nullptr; }
+  bool owes_nothing() const {
+    return complete_ == tip_ && !owed_from_ && gap_ == nullptr && gaps_.sought().empty();
+  }
 
   // It has heard of no tip, in this run or an earlier one.
   bool is_new() const { return complete_ == nullptr && !owed_from_; }
@@ -52,12 +66,18 @@ class Progress {
   struct Mark {
     const ledger::Entry* entry = nullptr;
     bool held = false;
-    bool rooted = false;  // No ancestor is lacking.
+    bool rooted = false;   // No ancestor is lacking.
+    bool current = false;  // None but a new client's history.
   };
   using Place = std::pair<ledger::Height, ledger::Hash>;
   using Marks = std::map<Place, Mark>;
 
   void load(const Memory& memory);
+  void reload(Memory memory);
+  void begin(const ledger::Entry& tip);
+  bool is_history(const ledger::Entry& entry) const { return has_history_ && is_backlog(entry); }
+  bool current(const ledger::Entry& entry) const;
+  void report_gap(ledger::Height first, ledger::Height last);
   void remember_chain(const ledger::Entry* complete);
   void find_fork(const ledger::Entry& tip);
   void find_held();
@@ -73,7 +93,11 @@ class Progress {
   const ledger::HeaderTree& tree_;
   Listener& listener_;
   uint32_t history_;
-  ledger::Height history_below_ = 0;  // the first tip that a new client heard of
+  // The first tip heard of in this run, and its entry if the tree has one.
+  std::optional<ledger::Hash> first_hash_;
+  const ledger::Entry* first_tip_ = nullptr;
+  bool has_history_ = false;   // It was new then, so its freshness waits for nothing below that.
+  ledger::Work current_work_;  // the most of any mark that is current
   ledger::Work most_work_;
   const ledger::Entry* tip_ = nullptr;
   const ledger::Entry* best_ = nullptr;  // the held block with most work
@@ -82,9 +106,10 @@ class Progress {
   std::optional<ledger::Height> owed_from_;
   // The chain that ended in `complete_` in an earlier tree, lowest first, until it is known where
   // the present chain leaves it. All above that is owed.
-  std::vector<Place> former_;
+  Memory::Lineage former_;
   ledger::Height replaced_ = 0;  // So many blocks above it have proved to be of another branch.
   const ledger::Entry* gap_ = nullptr;  // the first block of one that has not ended yet
+  Gaps gaps_;
   Marks marks_;
   std::vector<ledger::Hash> held_below_root_;
   // Other relays' tips below the first that was heard of, whose block may never come.
