@@ -15,7 +15,6 @@ from kit.harness import (
     blocks,
     events,
     init,
-    known_bug,
     ready,
     relay,
     sh,
@@ -27,7 +26,6 @@ from kit.harness import (
     verdict,
 )
 
-known_bug("neighbour-4")
 
 count = 8 if CONTROL else 12
 init()

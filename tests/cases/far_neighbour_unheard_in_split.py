@@ -14,7 +14,6 @@ from kit.harness import (
     DIR,
     events,
     init,
-    known_bug,
     move_relays_to,
     ready,
     relay,
@@ -26,7 +25,6 @@ from kit.meters import submit_all
 from kit.neighbours import cut, status, tip_of
 from kit.wire import follow, forward
 
-known_bug("neighbour-2")
 init(4)
 RA = [f"127.0.0.{11+i}" for i in range(4)]
 move_relays_to(*RA)

@@ -7,12 +7,11 @@ are in reach.
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, known_bug, run, state, until, verdict
+from kit.harness import CONTROL, DIR, ROSTER, run, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays
 from kit.wire import follow
 
-known_bug("neighbour-5")
 
 relays()
 best = chain.empty_chain(120)

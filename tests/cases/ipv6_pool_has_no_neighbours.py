@@ -13,7 +13,6 @@ from kit.harness import (
     ROSTER,
     events,
     init,
-    known_bug,
     other_host,
     output,
     ready,
@@ -28,7 +27,6 @@ from kit.meters import submit_all
 from kit.neighbours import status, tip_of
 from kit.wire import follow
 
-known_bug("neighbour-5")
 
 init()
 ROSTER.write_text(ROSTER.read_text().replace("[::1]", "[fd00:8::1]"))

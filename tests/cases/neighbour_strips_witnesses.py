@@ -9,12 +9,11 @@ is down for those seconds. With --control the rogue uses the true body.
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, known_bug, state, until, verdict
+from kit.harness import CONTROL, DIR, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, Forger, cut, relays, stripped, tip_of, uncut
 from kit.wire import follow
 
-known_bug("neighbour-1")
 
 relays()
 old = chain.empty_chain(110)

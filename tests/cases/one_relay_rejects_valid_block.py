@@ -9,7 +9,7 @@ a neighbour only, as in a hijack, and (b) by `submit` directly, but 40 ms furthe
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, known_bug, output, run, sha2, start, state, until, verdict
+from kit.harness import CONTROL, DIR, output, run, sha2, start, state, until, verdict
 from kit.meters import rpc, submit_all
 from kit.neighbours import tip_of
 from kit.wire import (
@@ -24,8 +24,6 @@ from kit.wire import (
     roster_with,
     two_of_three,
 )
-
-known_bug("client-6")
 
 
 class Liar(StandInRelay):

@@ -11,7 +11,7 @@ import os
 import time
 
 from kit import chain
-from kit.harness import CONTROL, events, known_bug, state, until, verdict
+from kit.harness import CONTROL, events, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, tip_of
 from kit.wire import (
@@ -34,8 +34,6 @@ from kit.wire import (
     u64,
     work,
 )
-
-known_bug("neighbour-3")
 
 
 class Liar(StandInRelay):

@@ -15,7 +15,6 @@ from kit.harness import (
     DIR,
     ROSTER,
     init,
-    known_bug,
     ready,
     relay,
     run,
@@ -27,7 +26,6 @@ from kit.harness import (
     verdict,
 )
 
-known_bug("neighbour-1")
 
 init()
 relay(0)

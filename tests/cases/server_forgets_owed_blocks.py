@@ -18,7 +18,6 @@ from kit.harness import (
     blocks,
     events,
     init,
-    known_bug,
     ready,
     relay,
     sha2,
@@ -29,7 +28,6 @@ from kit.harness import (
     verdict,
 )
 
-known_bug("neighbour-4")
 
 count = 40 if CONTROL else 70
 init()

@@ -11,12 +11,11 @@ import struct
 import time
 
 from kit import chain
-from kit.harness import CONTROL, known_bug, sha2, state, until, verdict
+from kit.harness import CONTROL, sha2, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, Forger, cut, padded, relays, tip_of
 from kit.wire import DATA, REQUEST, Asker, follow, u16, u32
 
-known_bug("neighbour-1")
 
 relays()
 old = chain.empty_chain(3)

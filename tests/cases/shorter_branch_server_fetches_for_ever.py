@@ -10,7 +10,7 @@ same work per block as the loser, so it is the longer one.
 import sys
 import time
 
-from kit.harness import CONTROL, DIR, known_bug, ready, relay, start, state, until, verdict
+from kit.harness import CONTROL, DIR, ready, relay, start, state, until, verdict
 from kit.preset_chain import (
     KNOWN,
     PLANNED,
@@ -26,7 +26,8 @@ from kit.preset_chain import (
     without_relays,
 )
 
-known_bug("neighbour-4")
+
+# Variant: --small
 
 control, small = CONTROL, "--small" in sys.argv
 size = None if small else 1_500_000

@@ -9,7 +9,7 @@ import select
 import time
 
 from kit import chain
-from kit.harness import CONTROL, known_bug, state, submit, until, verdict
+from kit.harness import CONTROL, state, submit, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays, send_ranges, stripped, tip_of
 from kit.wire import (
@@ -26,7 +26,6 @@ from kit.wire import (
     u64,
 )
 
-known_bug("neighbour-1")
 
 relays()
 old = chain.empty_chain(110)

@@ -9,12 +9,11 @@ with a relay that is 30 ms away, and a quick one that passes attestations but no
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, events, known_bug, sh, state, until, verdict
+from kit.harness import CONTROL, DIR, events, sh, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import HAVE, RELAYS, cut, relays, status, tip_of
 from kit.wire import TO_CLIENT, follow, forward
 
-known_bug("neighbour-2")
 
 relays(3)
 best = chain.empty_chain(3)

@@ -107,8 +107,12 @@ struct Watch {
 };
 inline constexpr Duration kWatchLife = 65s;
 
+// It covers all of them, so that no relay can give false holdings the mark of another's true ones.
 inline uint64_t mark_of(const Holdings& holdings) {
-  return holdings.inventory + holdings.tip.digests.front() + holdings.tip.digests.back();
+  DatagramBuffer buffer;
+  Writer out(buffer);
+  encode(out, holdings);
+  return siphash({}, out.written());
 }
 
 struct Watching {

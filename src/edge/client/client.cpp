@@ -385,7 +385,8 @@ void Client::Impl::request(const ledger::Hash& block) {
 
 void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
   if (!progress_.lacks(entry)) return;
-  if (const Uploads::Item* own = uploads_.find(entry.hash)) {
+  const Uploads::Item* own = uploads_.find(entry.hash);
+  if (own != nullptr && neighbours_.all().bodies().proven(*own->block)) {
     tracker_.want(entry);  // and with it any ancestors
     take_block(ledger::BlockPtr(own->block), entry, now);
   }

@@ -72,6 +72,11 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
     throw InputError("{} neighbours are named, and {} is the most", options.neighbours.size(),
                      neighbours::kMostNamed);
   }
+  if (!options.neighbours.empty()) {
+    neighbours_.choose_family(options.neighbours.front());
+  } else if (!options.memory.neighbours.empty()) {
+    neighbours_.choose_family(options.memory.neighbours.front().address);
+  }
   neighbours::Neighbourhood& neighbourhood = neighbours_.neighbourhood();
   for (const wire::Endpoint& address : options.neighbours) {
     neighbourhood.add(address, {}, now);
@@ -160,6 +165,7 @@ bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) 
              [&](const wire::SignedReceipt& message) {
                if (!neighbour->may_have_checked(arrived)) return;
                parts_.submitter.on_receipt(message.receipt, arrived);
+               neighbours_.on_receipt(*neighbour, message.receipt);
                on_receipt(message.receipt, arrived);
              });
 }
@@ -185,7 +191,7 @@ void NeighbourSide::on_block(const ledger::BlockPtr& block, const ledger::Entry&
 
 bool NeighbourSide::wants(const ledger::Entry& entry) const {
   const neighbours::Server* server = neighbours_.server();
-  return server != nullptr && server->stock.wants(entry);
+  return server != nullptr && (server->stock.wants(entry) || server->backorders.wants(entry));
 }
 
 std::vector<neighbours::RelayPath> NeighbourSide::relay_paths(Instant /*now*/) const {
@@ -246,10 +252,24 @@ Instant NeighbourSide::direct_until() const {
   return one_way() ? kLongAgo : parts_.freshness.direct_until();
 }
 
+// Until a tip is heard nothing is lacking.
+bool NeighbourSide::is_done_with(const ledger::Entry& entry) const {
+  return parts_.tracker.best_tip().parent != nullptr && !lacks(entry);
+}
+
+bool NeighbourSide::reaches_all_relays() const {
+  return std::ranges::all_of(parts_.contacts, [](const Contact& contact) {
+    const auto& said = contact.announcement();
+    return !contact.listed() ||
+           (contact.serves_directly() && said && std::popcount(said->heard) >= said->roster_size);
+  });
+}
+
 void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant now) {
   const wire::Holdings& holdings = announcement.holdings;
-  if (holdings.work < std::max(forwarded_work_, tip().work)) return;
-  forwarded_work_ = holdings.work;
+  ledger::Work& forwarded = forwarded_work_[announcement.relay];
+  if (holdings.work < std::max(forwarded, tip().work)) return;
+  forwarded = holdings.work;
   parts_.context.listener.on_announcement(announcement);
   parts_.freshness.on_announced(index_of(announcement.relay), holdings.tip.header, holdings.work,
                                 now);

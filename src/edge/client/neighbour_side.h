@@ -76,10 +76,15 @@ class NeighbourSide final : neighbours::Host {
   const ledger::Entry& tip() const override { return parts_.progress.tip(); }
   const wire::Certificate& certificate() const override { return parts_.anchoring.certificate(); }
   bool lacks(const ledger::Entry& entry) const override { return parts_.progress.lacks(entry); }
+  bool is_done_with(const ledger::Entry& entry) const override;
+  bool reaches_all_relays() const override;
   void on_forwarded(const wire::Announcement& announcement, Instant now) override;
   void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) override;
   void carry(const transfer::PreparedBlockPtr& block, Instant now) override;
   void stop_carrying(const ledger::Hash& block) override { parts_.submitter.stop_carrying(block); }
+  bool has_handed_on(const ledger::Hash& block) const override {
+    return parts_.submitter.has_handed_on(block);
+  }
 
   size_t index_of(wire::RelayId relay) const;
 
@@ -87,7 +92,7 @@ class NeighbourSide final : neighbours::Host {
   std::vector<wire::Endpoint> locals_;  // without the serving port
   neighbours::Neighbours neighbours_;
   std::vector<std::shared_ptr<NeighbourTaker>> takers_;
-  ledger::Work forwarded_work_;
+  std::map<wire::RelayId, ledger::Work> forwarded_work_;
   uint64_t changes_reported_ = 0;
 };
 

@@ -29,8 +29,10 @@
 //                                                             path's timeout if lost
 // 17  chase         Neighbours        watch, greet            0.4 s while blocks or offers stall
 // 18  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
+// 19  side blocks   UnnamedSides      get_headers, offer      0.6 s doubling to 30 s, while some
+//                                                             relay has more than it can name
 //
-// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 18 belong to libraries
+// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 19 belong to libraries
 // below this one, which keep their constants.
 //
 // Upkeep has no deadlines. Reviews are numbered, about one a second, and each duty is done in some:

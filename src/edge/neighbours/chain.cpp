@@ -16,6 +16,7 @@ constexpr Duration kSearchGap = 450ms;
 constexpr Duration kSweep = 4s;
 // A client that has its relays gives up a request after this.
 constexpr Duration kGivingUp = 3s;
+constexpr Duration kLagMemory = 30s;
 // A neighbour whose session has ended is found within a deadline of 5 s.
 constexpr Duration kRegreeting = 2s;
 // A hop adds a hash for each doubling of its askers. This many leave 34 for the hops below, which
@@ -69,6 +70,7 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
       setup_.assembler.verify_attestation(attested.attestation, *setup_.roster);
   if (!attestation) return std::nullopt;
   setup_.host.on_attested(*attestation, request->sent, arrived);
+  if (attestation->work < request->work) lagged_[attestation->relay] = arrived;
   if (from != nullptr) from->attested = std::max(from->attested, credit);
   if (!best) return attestation;
 
@@ -133,12 +135,11 @@ Instant Chain::send_at(bool direct, Instant now) const {
 }
 
 // All but the guide: those with a new session first, and then those that have waited longest.
-std::vector<Neighbour*> Chain::by_turns(bool only_watched) {
+std::vector<Neighbour*> Chain::by_turns(bool only_close) {
   std::vector<Neighbour*> order;
   for (const auto& member : neighbourhood_.members()) {
     asked_.try_emplace(member.get(), kLongAgo);
-    if (member.get() != guide_ && (!only_watched || member->interest() != Interest::none))
-      order.push_back(member.get());
+    if (member.get() != guide_ && (!only_close || member->close)) order.push_back(member.get());
   }
   std::ranges::stable_sort(order, {}, [&](const Neighbour* each) {
     return std::pair(each->renewed() <= asked_.at(each), asked_.at(each));
@@ -155,31 +156,44 @@ void Chain::ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Ins
   neighbourhood_.poll_within(neighbour, &neighbour == guide_ ? kRoundPeriod : kRegreeting);
 }
 
+// The nearest, unless it has lately attested an old tip. That would keep askers fresh without the
+// new one.
+const RelayPath& Chain::choose_relay(const std::vector<RelayPath>& relays, Instant now) const {
+  return *std::ranges::min_element(relays, {}, [&](const RelayPath& path) {
+    const auto lagged = lagged_.find(path.relay);
+    return std::max(lagged != lagged_.end() ? lagged->second : kLongAgo, now - kLagMemory);
+  });
+}
+
 void Chain::send(bool direct, Instant now) {
   const bool overdue = now >= overdue_at();
   const bool searches = overdue || (!direct && guide_ == nullptr);
   // If all who lose their relays at once asked all that they know, they would swamp each other.
-  const bool only_watched = searches && (!overdue || now < overdue_at() + kSearchGap);
+  const bool only_close = searches && (!overdue || now < overdue_at() + kSearchGap);
   requests_.remove_if([&](const Request& each) { return now >= each.sent + wire::kWordLife; });
   // Those whose request met a dead end need not ask again.
   for (const Request& earlier : requests_ | std::views::reverse) {
     if ((searches || settled_ < carried_) && earlier.sent >= unanswered_)
       waiting().adopt(earlier.batch, now);
   }
-  const wire::Nonce root = requests_.emplace_back(Request{std::move(waiting()), now}).batch.close();
+  const wire::Nonce root =
+      requests_.emplace_back(Request{std::move(waiting()), now, setup_.host.tip().work})
+          .batch.close();
   waiting_.reset();
   sent_ = now;
   unanswered_ = std::min(unanswered_, now);
 
   // Even a relay that is cut off from the mesh is better than none.
-  if (const std::vector<RelayPath> relays = setup_.host.relay_paths(now); !relays.empty())
-    relays[overdue ? turn_++ % relays.size() : 0].source->channel.send(wire::AskAttestation{root});
+  if (const std::vector<RelayPath> relays = setup_.host.relay_paths(now); !relays.empty()) {
+    const RelayPath& relay = overdue ? relays[turn_++ % relays.size()] : choose_relay(relays, now);
+    relay.source->channel.send(wire::AskAttestation{root});
+  }
   if (direct && !overdue) return;
 
   if (guide_ != nullptr) ask(*guide_, root, overdue, now);
   if (!searches && now < explored_ + kRoundPeriod) return;
   explored_ = now;
-  for (Neighbour* neighbour : by_turns(only_watched)) {
+  for (Neighbour* neighbour : by_turns(only_close)) {
     if (questions_.free_at() >= now + kSweep) return;
     questions_.charge(1, now);
     ask(*neighbour, root, overdue, now);

@@ -4,7 +4,7 @@
 // Up. Each request is the root over a fresh nonce of this client's and those that have come from
 // neighbours since the last. A client with no relay asks its *guide* once a second, and one other
 // neighbour by turns, which becomes the guide if it is quicker and no further from the relays. When
-// an answer is overdue it *searches*: it asks those that it watches, and then all by turns.
+// an answer is overdue it *searches*: it asks those that are close, and then all by turns.
 //
 // Down. An answer counts for nothing until its branch and signature are checked. Even then it ends
 // the wait only if it is *sound*: its tip proves its work, its relay hears half of the roster, and
@@ -58,6 +58,7 @@ class Chain {
   struct Request {
     transfer::AttestationBatch batch;
     Instant sent;
+    ledger::Work work;  // of the client's tip at that time
     std::optional<Merit> best{};
   };
 
@@ -67,8 +68,9 @@ class Chain {
   bool has_askers() const { return waiting_ && waiting_->size() > 0; }
   Instant overdue_at() const;
   Instant send_at(bool direct, Instant now) const;
-  std::vector<Neighbour*> by_turns(bool only_watched);
+  std::vector<Neighbour*> by_turns(bool only_close);
   void ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Instant now);
+  const RelayPath& choose_relay(const std::vector<RelayPath>& relays, Instant now) const;
   void send(bool direct, Instant now);
 
   const Setup& setup_;
@@ -83,8 +85,9 @@ class Chain {
   Instant sent_ = kLongAgo;
   Instant explored_ = kLongAgo;
   std::map<const Neighbour*, Instant>
-      asked_;                     // It is only looked up, so its order is of no account.
-  transfer::Pacer questions_{8};  // a second: a full neighbourhood in 4 s
+      asked_;                                // It is only looked up, so its order is of no account.
+  transfer::Pacer questions_{8};             // a second: a full neighbourhood in 4 s
+  std::map<wire::RelayId, Instant> lagged_;  // when each last attested less than the client had
   Duration latency_{};
   Neighbour* guide_ = nullptr;
   Merit guides_merit_;  // of its last answer

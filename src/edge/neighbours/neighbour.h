@@ -59,6 +59,7 @@ class Neighbour {
   void poll_within(Duration gap) { poll_at_ = std::min(poll_at_, polled_ + gap); }
   // The next poll greets it too.
   void doubt_session() { doubted_ = true; }
+  Instant polled() const { return polled_; }
   Instant poll_at() const { return poll_at_; }
   // `watch` has its work and marks set.
   void poll(wire::Watch watch, Instant now);
@@ -69,6 +70,8 @@ class Neighbour {
   const Instant joined;
   Instant attested = kLongAgo;  // when it last passed on an attestation
   ledger::Work told_work{};     // the most in the announcements that it has passed on
+  bool told_of_unnamed_sides = false;
+  bool close = false;  // It is among the few that are watched in any case.
 
  private:
   static constexpr uint32_t kQuickPolls = 3;

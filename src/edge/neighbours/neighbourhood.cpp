@@ -133,10 +133,10 @@ void Neighbourhood::choose_watched() {
   ranked.reserve(members_.size());
   for (const auto& member : members_) ranked.push_back(member.get());
   std::ranges::stable_sort(ranked, {}, [](const Neighbour* neighbour) {
-    // One that is watched stays so until another is clearly better.
+    // One that is close stays so until another is clearly better.
     const Duration time = neighbour->source->path.expected_time();
     return std::tuple(!neighbour->answers(), neighbour->discredited(),
-                      neighbour->interest() == Interest::none ? time : time * 3 / 4);
+                      neighbour->close ? time * 3 / 4 : time);
   });
   answering_ = std::ranges::count_if(ranked, &Neighbour::answers);
   const auto is_near = [](const Neighbour* each) {
@@ -147,9 +147,9 @@ void Neighbourhood::choose_watched() {
   size_t others_left = (needs_.serves && !needs_.direct ? kWatchedByAServer : most) - near_left;
   for (Neighbour* neighbour : ranked) {
     size_t& left = is_near(neighbour) && near_left > 0 ? near_left : others_left;
-    const bool watched =
-        neighbour->answers() && (left > 0 || neighbour->origin.kind == Kind::named);
-    if (watched && left > 0) --left;
+    neighbour->close = neighbour->answers() && (left > 0 || neighbour->origin.kind == Kind::named);
+    if (neighbour->close && left > 0) --left;
+    const bool watched = neighbour->close || (needs_.watches_all && neighbour->answers());
     transfer::Source& source = *neighbour->source;
     source.guide = neighbour == needs_.guide;
     source.handicap = needs_.direct ? kHandicapBesideRelays : 0s;

@@ -6,8 +6,9 @@
 //    has brought nothing for four tips. So places rotate, and to be listed first gains nothing.
 // 3. One that has not been of use yet also yields to even out the stripes.
 // 4. No relay's list takes places from one that has fewer.
-// 5. While a relay is in reach it watches the four that answer soonest, and otherwise eight, or
-//    twelve if it serves. Half of the first eight are from its own AS.
+// 5. It always watches those that are *close*: the four that answer soonest while a relay is in
+//    reach, and otherwise eight, or twelve if it serves. Half of the first eight are from its own
+//    AS. While any other may have a block that those lack, it watches all.
 // 6. With no relay in reach, only one that has since shown a way to them is asked as an owner.
 #pragma once
 
@@ -25,6 +26,7 @@ class Neighbourhood {
   struct Needs {
     bool direct = true;  // A relay is in reach.
     bool serves = false;
+    bool watches_all = false;
     const Neighbour* guide = nullptr;  // the way to the relays, if none is in reach
     uint64_t bad_bodies = 0;           // One more may have shown up a liar.
 

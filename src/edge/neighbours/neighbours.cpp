@@ -7,23 +7,26 @@ namespace {
 
 // With fewer, waiting for them in a herd is a gamble.
 constexpr size_t kEnoughForAHerd = 3;
-// Attestations tell of a tip. If nothing of that has come for this long, all that are watched are
-// polled.
+// Attestations tell of a tip. If nothing of that has come for this long, neighbours are polled.
 constexpr Duration kChasePeriod = 400ms;
 // In a herd a block may be a second late in starting, with nothing wrong.
 constexpr Duration kRelaysGrace = 1200ms;
 // Relays that have failed a client may answer now and then, and fail it again. It keeps its chain
 // for this long, so that it need not search each time.
 constexpr Duration kWariness = 5s;
+// After the first relay has answered, those of the other family have had their chance.
+constexpr uint64_t kReviewsForAFamily = 4;
 
 }  // namespace
 
 Neighbours::Neighbours(Setup setup, bool follows, bool finds)
-    : setup_(std::move(setup)), follows_(follows), finds_(finds) {}
+    : setup_(std::move(setup)), follows_(follows), finds_(finds) {
+  setup_.fetcher.suppliers().admits = std::bind_front(&Bodies::admit, &bodies_);
+}
 
 void Neighbours::serve(const wire::Endpoint& address, double mbit, DailyBudget budget) {
   server_ = std::make_unique<Server>(
-      setup_, chain_, address, mbit, std::move(budget),
+      setup_, chain_, bodies_, address, mbit, std::move(budget),
       [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
   setup_.fetcher.suppliers().serves = true;
 }
@@ -43,7 +46,9 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
       sealed,
       [&](const wire::Have& have) {
         const auto news = follows_ ? news_.on_have(neighbour, have, now) : std::nullopt;
-        if (news) on_announcement(*news, have.announcement);
+        if (!news) return;
+        on_announcement(*news, have.announcement);
+        unnamed_sides_.on_announcement(*news);
       },
       [&](const wire::Watching& watching) { neighbourhood_.on_watching(neighbour, watching, now); },
       [&](const wire::Attested& attested) { on_attested(&neighbour, attested, now); });
@@ -60,6 +65,7 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
 void Neighbours::on_announcement(const wire::Announcement& announcement,
                                  ByteView signed_announcement) {
   heard_work_ = std::max(heard_work_, announcement.holdings.work);
+  bodies_.on_announcement(announcement);
   if (!neighbourhood_.members().empty()) news_.on_signed(announcement.holdings);
   if (server_) server_->watchers.on_announcement(announcement, signed_announcement);
 }
@@ -95,11 +101,21 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
 }
 
 // One that was given up may be back, and be the only way.
-void Neighbours::poll_watched() {
+void Neighbours::poll_close() {
   for (const auto& member : neighbourhood_.members()) {
-    if (member->interest() != Interest::none || member->given_up())
+    if (member->close || member.get() == chain_.guide() || member->given_up())
       neighbourhood_.poll_within(*member, kGuidePeriod / 2);
   }
+}
+
+// One of the others: first those that have lately shown a way to the relays.
+void Neighbours::poll_by_turns(Instant now) {
+  const auto turn = [&](const std::shared_ptr<Neighbour>& each) {
+    const bool rests = each->close || !each->answers() || now < each->polled() + kGuidePeriod / 2;
+    return std::tuple(rests, now >= each->attested + kWariness, each->polled());
+  };
+  const auto& next = *std::ranges::min_element(neighbourhood_.members(), {}, turn);
+  if (!std::get<0>(turn(next))) neighbourhood_.poll_within(*next, 0s);
 }
 
 // A push may be lost, and nothing else would tell who has a block that no relay delivers.
@@ -122,12 +138,32 @@ Instant Neighbours::chase(bool direct, Instant now) {
   if (now >= behind_since_ + (direct ? kRelaysGrace : kChasePeriod) &&
       std::ranges::none_of(setup_.fetcher.jobs(), moving)) {
     if (Neighbour* guide = chain_.guide()) neighbourhood_.poll_within(*guide, kChasePeriod);
-    poll_watched();
+    poll_close();
+    poll_by_turns(now);
+    chased_ = now;
   }
   return behind ? chase_at_ : kNever;
 }
 
+void Neighbours::choose_family(const wire::Endpoint& remote) {
+  const auto local = std::ranges::find(setup_.locals, is_ipv4(remote), wire::is_ipv4);
+  if (!family_chosen_ && local != setup_.locals.end() &&
+      std::ranges::all_of(setup_.locals, wire::is_wildcard))
+    setup_.pools_local = static_cast<uint16_t>(local - setup_.locals.begin());
+}
+
+// It stays with a family by which anyone has answered, or a hijack of that would reveal the other.
+void Neighbours::review_family(uint64_t turn, Instant now) {
+  const std::vector<RelayPath> paths = setup_.host.relay_paths(now);
+  family_chosen_ = neighbourhood_.answering() > 0 || std::ranges::any_of(paths, [&](auto& path) {
+                     return path.source->channel.path.local == setup_.pools_local;
+                   });
+  if (!paths.empty() && turn >= kReviewsForAFamily)
+    choose_family(paths.front().source->channel.path.remote);
+}
+
 void Neighbours::review(uint64_t turn, Instant now) {
+  if (setup_.pool && finds_ && !family_chosen_) review_family(turn, now);
   if (finds_) finder_.review(turn, now);
   if (server_) server_->enlister.review(turn, now);
   neighbourhood_.review(turn);
@@ -143,8 +179,12 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   setup_.fetcher.suppliers().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
 
   const auto set_needs = [&] {
-    neighbourhood_.set_needs(
-        {direct, server_ != nullptr, chain_.guide(), setup_.fetcher.counters().failed_checks}, now);
+    // A neighbour can have a block that the client's relays lack only by way of another relay.
+    const bool watches_all =
+        follows_ && (!direct || !setup_.host.reaches_all_relays() || now < chased_ + kWariness);
+    neighbourhood_.set_needs({direct, server_ != nullptr, watches_all, chain_.guide(),
+                              setup_.fetcher.counters().failed_checks},
+                             now);
   };
   set_needs();  // A search begins with those that are watched.
   Instant next = server_ ? server_->advance(now, wall) : kNever;
@@ -152,9 +192,9 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   next = std::min(next, chain_.advance(direct && !passes_up(now), now));
   if (neighbourhood_.members().empty()) return next;
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
-  if (stalled) poll_watched();
+  if (stalled) poll_close();
   if (in_reach) next = std::min(next, direct_until);
-  if (follows_) next = std::min(next, chase(direct, now));
+  if (follows_) next = std::min({next, chase(direct, now), unnamed_sides_.advance(now)});
   set_needs();
   return std::min(next, neighbourhood_.advance([this] { return news_.terms(); }, now));
 }

@@ -8,6 +8,7 @@
 #include "neighbours/finder.h"
 #include "neighbours/news.h"
 #include "neighbours/server.h"
+#include "neighbours/unnamed_sides.h"
 
 namespace tessera::neighbours {
 
@@ -18,11 +19,15 @@ class Neighbours {
   Neighbours(const Neighbours&) = delete;
 
   void serve(const wire::Endpoint& address, double mbit, DailyBudget budget);
+  // A pool that is bound to wildcards has named no address for its neighbours. This makes that the
+  // one of the family of `remote`, unless the choice has been made.
+  void choose_family(const wire::Endpoint& remote);
   // Null unless it serves.
   Server* server() const { return server_.get(); }
   Neighbourhood& neighbourhood() { return neighbourhood_; }
   const Neighbourhood& neighbourhood() const { return neighbourhood_; }
   const Chain& chain() const { return chain_; }
+  const Bodies& bodies() const { return bodies_; }
   std::optional<uint16_t> local_for(const wire::Endpoint& remote) const {
     return setup_.local_for(remote);
   }
@@ -32,6 +37,9 @@ class Neighbours {
   bool from_relay(wire::RelayId relay, const wire::Endpoint& from, const wire::Sealed& sealed,
                   Instant now);
   bool from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed, Instant now);
+  void on_receipt(const Neighbour& from, ByteView signed_receipt) {
+    unnamed_sides_.on_receipt(from, signed_receipt);
+  }
   // It is validly signed.
   void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
 
@@ -50,20 +58,26 @@ class Neighbours {
   // Whether the relays alone give the client all that it needs.
   bool direct(Instant now) const { return now < setup_.host.direct_until() && now >= wary_until_; }
   Instant chase(bool direct, Instant now);
-  void poll_watched();
+  void review_family(uint64_t turn, Instant now);
+  void poll_close();
+  void poll_by_turns(Instant now);
 
   Setup setup_;
   bool follows_;
   bool finds_;
+  bool family_chosen_ = false;
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
   Chain chain_{setup_, neighbourhood_};
   Finder finder_{setup_, neighbourhood_};
-  News news_{setup_};
+  Bodies bodies_{setup_};
+  News news_{setup_, bodies_};
+  UnnamedSides unnamed_sides_{setup_, neighbourhood_};
   std::unique_ptr<Server> server_;
   ledger::Work heard_work_;  // the most that has been signed for
   Instant wary_until_ = kLongAgo;
   Instant behind_since_ = kLongAgo;
   Instant chase_at_ = kLongAgo;
+  Instant chased_ = kLongAgo;
 };
 
 }  // namespace tessera::neighbours

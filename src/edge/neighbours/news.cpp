@@ -44,11 +44,13 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
     news = setup_.assembler.verify_announcement(have.announcement, *setup_.roster);
     if (!news) return std::nullopt;
     on_signed(holdings);
+    bodies_.on_announcement(*news);
     setup_.host.on_forwarded(*news, now);
   }
 
   const transfer::SourcePtr& source = neighbour.source;
   source->note_wait(have.wait_ms * 1ms, now);
+  neighbour.told_of_unnamed_sides |= holdings.side_count > holdings.sides.size();
   if (holdings.work > neighbour.told_work && holdings.work >= setup_.host.tip().work)
     source->delivered = now;
   // It passes on each relay's word. One that is behind must not end the search for another's tip.

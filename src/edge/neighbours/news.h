@@ -4,14 +4,15 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "neighbours/bodies.h"
 #include "neighbours/neighbour.h"
 
 namespace tessera::neighbours {
 
 class News {
  public:
-  explicit News(const Setup& setup)
-      : setup_(setup), secret_{setup.entropy.word(), setup.entropy.word()} {}
+  News(const Setup& setup, Bodies& bodies)
+      : setup_(setup), bodies_(bodies), secret_{setup.entropy.word(), setup.entropy.word()} {}
 
   // A relay has validly signed these.
   void on_signed(const wire::Holdings& holdings);
@@ -32,6 +33,7 @@ class News {
   bool settled(const std::vector<ledger::Hash>& blocks) const;
 
   const Setup& setup_;
+  Bodies& bodies_;
   wire::Secret secret_;
   // A dozen neighbours tell of the same holdings, under different relays' signatures. One is
   // checked.

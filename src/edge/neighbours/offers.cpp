@@ -16,6 +16,9 @@ constexpr ptrdiff_t kPlacesOfANetwork = 3;
 constexpr Duration kSafeFor = 700ms;
 // By then the block has been saved, or its offerer tries others.
 constexpr Duration kKeptFor = 10s;
+// A block that the next hop has is not fetched again for this long, and one that it does not take
+// holds up the rest of its branch no longer.
+constexpr Duration kHandingOn = 3s;
 // An offer is repeated sooner, until its block is saved.
 constexpr Duration kBusyFor = 2s;
 // A first upload that brings this much in each kSafeFor, or 2.3 Mbit/s, never has to yield.
@@ -23,30 +26,58 @@ constexpr double kBytesOfASafeSpell = 200'000;
 // By each of the two rations. An offerer needs two. Each brings up to four receipts, and a client
 // checks a hundred signatures a second from one neighbour.
 constexpr double kPassedPerSecond = 10;
+// Of one of two bodies. A block's place is gone before its fifth.
+constexpr Duration kFirstTurn = 1s;
 // As for the submitter.
 constexpr size_t kRejectionsNeeded = 2;
 
 }  // namespace
 
-bool Offers::has_work(const ledger::Header& header) const {
-  const ledger::Entry* parent = setup_.tree.find(header.parent);
-  if (parent == nullptr || parent->height + wire::kForkWindow < setup_.host.tip().height)
-    return false;
-  const ledger::HeaderVerdict verdict = setup_.tree.check(header, wall_);
-  return verdict == ledger::HeaderVerdict::ok || verdict == ledger::HeaderVerdict::known;
+bool Offers::is_whole(const wire::BlockInfo& offered) const {
+  return stock_.holds(offered.header.hash()) ||
+         std::ranges::any_of(places_, [&](const Place& each) {
+           return each.info && each.info->header == offered.header &&
+                  (each.info->body_bytes == offered.body_bytes ||
+                   !bodies_.has_two_forms(*each.block->block()));
+         });
 }
 
+// The body that whoever is offered the block will get.
 std::optional<wire::BlockInfo> Offers::in_hand(const ledger::Hash& hash) const {
+  const Place* latest = nullptr;
   for (const Place& place : places_) {
-    if (place.hash == hash && place.info) return place.info;
+    if (place.hash == hash && place.info && (latest == nullptr || place.carried)) latest = &place;
   }
-  return stock_.describe(hash);
+  return latest != nullptr && !stock_.holds(hash) ? latest->info : stock_.describe(hash);
+}
+
+Instant Offers::carry_by_turns(Instant now) {
+  Instant next = kNever;
+  for (Place& place : places_) {
+    // It may have come down meanwhile, and then nothing would end the carrying.
+    if (!place.info || place.carried || place.rejections.size() >= kRejectionsNeeded ||
+        stock_.holds(place.hash)) {
+      continue;
+    }
+    const auto other = std::ranges::find_if(
+        places_, [&](const Place& each) { return each.hash == place.hash && each.carried; });
+    if (other != places_.end() && place.turns > 0 && now < other->turn_ends) {
+      next = std::min(next, other->turn_ends);
+      continue;
+    }
+    if (other != places_.end()) other->carried = false;
+    place.carried = true;
+    place.turn_ends = now + kFirstTurn * (1 << place.turns++);
+    setup_.host.carry(place.block, now);
+    next = now;
+  }
+  return next;
 }
 
 void Offers::release(const Place& place) {
   fetcher_.cancel_if(
       [&](const transfer::Fetcher::Job& job) { return job.offerer == place.source; });
-  if (place.info) setup_.host.stop_carrying(place.hash);
+  if (place.carried) setup_.host.stop_carrying(place.hash);
 }
 
 void Offers::charge_places(Instant now) {
@@ -65,10 +96,12 @@ double Offers::debt_of(const Place& place, Instant now) const {
   return held_seconds_.of(place.network, now) / (1 + place.received_bytes / kBytesOfASafeSpell);
 }
 
-bool Offers::yields(const Place& place, wire::Network network, const ledger::Hash& hash,
+bool Offers::yields(const Place& place, wire::Network network, const ledger::Header& header,
                     Instant now) const {
   if (stock_.holds(place.hash)) return true;
-  if (is_signed(place.hash) != is_signed(hash)) return is_signed(place.hash);
+  if (is_signed(place.hash) != is_signed(header.hash())) return is_signed(place.hash);
+  if (place.network == network && !is_signed(header.parent))
+    return is_handed_on(place) || now >= place.active + kHandingOn;
   const double held = held_seconds_.of(network, now);
   const double safe = to_seconds(kSafeFor);
   return debt_of(place, now) > 2 * held + safe ||
@@ -82,7 +115,7 @@ Offers::Place* Offers::find_place(const wire::Channel& channel, const wire::Bloc
   const wire::Network network = wire::network_of(channel.path.remote);
   const auto own = [&](const Place& each) { return each.network == network; };
   auto place = std::ranges::find_if(places_, [&](const Place& each) {
-    return own(each) && each.offered.header == offered.header;
+    return own(each) && each.offered.header == offered.header && !each.info;
   });
   if (place != places_.end() && place->offered == offered &&
       place->source->channel.path == channel.path) {
@@ -94,11 +127,13 @@ Offers::Place* Offers::find_place(const wire::Channel& channel, const wire::Bloc
   } else {
     if (place == places_.end()) {
       place = std::ranges::min_element(places_, {}, [&](const Place& each) {
-        return std::tuple(has_its_share && !own(each), !yields(each, network, hash, now),
+        return std::tuple(has_its_share && !own(each), !yields(each, network, offered.header, now),
                           !is_signed(each.hash), -debt_of(each, now), each.active);
       });
     }
-    if (!yields(*place, network, hash, now)) return nullptr;
+    if (!yields(*place, network, offered.header, now)) return nullptr;
+    OfferedBranches::Offered* former = branches_.find(place->hash);
+    if (former != nullptr && is_handed_on(*place)) former->handed_on = now;
     release(*place);
   }
   *place = {network, hash, offered,
@@ -118,17 +153,44 @@ void Offers::fetch(Place& place, const wire::Channel& channel, const wire::Offer
   fetcher_.fetch_from_offerer(offer.info, place.hash, place.source, {token}, now);
 }
 
+// False if it has no place. It then waits for one, until its offer is no longer repeated.
+bool Offers::take(OfferedBranches::Offered& offered, const wire::Channel& channel,
+                  const wire::Offer& offer, Instant now) {
+  Place* place = branches_.has_turn(offered) ? find_place(channel, offer.info, now) : nullptr;
+  offered.waits_until = place != nullptr || is_signed(offered.hash) ? kLongAgo : now + kBusyFor;
+  if (place == nullptr) return false;
+  offered.placed = true;
+  fetch(*place, channel, offer, now);
+  return true;
+}
+
+// Each place that is spare goes to a child of a block in hand, which need not be offered again.
+void Offers::take_waiting(Instant now) {
+  if (std::ranges::none_of(places_, [&](const Place& each) { return is_handed_on(each); })) return;
+  for (OfferedBranches::Offered& each : branches_) {
+    const auto is_parent = [&](const Place& place) {
+      return place.hash == each.anchor.header.parent;
+    };
+    if (now >= each.waits_until || std::ranges::none_of(places_, is_parent)) continue;
+    each.offer.data_follows = false;
+    const Instant until = each.waits_until;
+    if (!take(each, each.channel, each.offer, now)) each.waits_until = until;
+  }
+}
+
 void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant now) {
   const ledger::Hash hash = offer.info.header.hash();
   const auto answer = [&](State state) { channel.send(wire::OfferStatus{hash, state}); };
-  const bool whole = in_hand(hash).has_value();
+  const bool whole = is_whole(offer.info);
+  bool went_ahead = false;
   if (!whole) {
-    const bool sound =
-        transfer::plausible(offer.info, setup_.roster->chain) && has_work(offer.info.header);
-    Place* place = sound ? find_place(channel, offer.info, now) : nullptr;
-    if (place != nullptr) {
-      fetch(*place, channel, offer, now);
-    } else if (!sound || !is_signed(hash)) {
+    OfferedBranches::Offered* offered = transfer::plausible(offer.info, setup_.roster->chain)
+                                            ? branches_.on_offer(channel, offer, now, wall_)
+                                            : nullptr;
+    if (offered == nullptr) return answer(State::deferred);
+    went_ahead = now < offered->handed_on + kHandingOn && offered->offer.info == offer.info;
+    if (!went_ahead && !take(*offered, channel, offer, now) &&
+        !(offered->worth_fetching && is_signed(hash))) {
       return answer(State::deferred);
     }
   }
@@ -150,7 +212,7 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   waiters_.add(waiter);
   if (whole) return pass_up(hash, now);
   // A relay has stood for every header in the tree, so receipts need not wait for the body.
-  if (is_signed(hash)) pass_up(waiter, offer.info, now);
+  if (went_ahead || is_signed(hash)) pass_up(waiter, offer.info, now);
 }
 
 void Offers::pass_up(const Waiter& waiter, const wire::BlockInfo& info, Instant now) {
@@ -183,11 +245,11 @@ void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
   const transfer::PreparedBlockPtr block = setup_.assembler.prepare(job.download->block());
   Place& place = *std::ranges::find(places_, job.offerer, &Place::source);
   place.info = block->info();
+  place.block = block;
   place.active = now;
   ++carried_;
   place.source->channel.send(wire::OfferStatus{place.hash, State::received});
-  // It may have come down meanwhile, and then nothing would end the carrying.
-  if (!stock_.holds(place.hash)) setup_.host.carry(block, now);
+  carry_by_turns(now);
   pass_up(place.hash, now);
 }
 
@@ -226,20 +288,22 @@ void Offers::on_receipt(ByteView signed_receipt) {
   for (Place& place : places_) {
     if (!learns(place)) continue;
     append(place.rejections[rejection->relay], signed_receipt);
-    if (place.rejections.size() == kRejectionsNeeded) setup_.host.stop_carrying(place.hash);
+    if (place.rejections.size() == kRejectionsNeeded && std::exchange(place.carried, false))
+      setup_.host.stop_carrying(place.hash);
   }
 }
 
 Instant Offers::advance(Instant now, WallTime wall) {
   wall_ = wall;
   charge_places(now);
-  const Instant next = fetcher_.advance(now);
+  take_waiting(now);
+  const Instant next = std::min(fetcher_.advance(now), branches_.advance(pass_up_, now));
   std::erase_if(places_, [&](const Place& place) {
     if (now < place.active + kKeptFor) return false;
     release(place);
     return true;
   });
-  return next;
+  return std::min(next, carry_by_turns(now));
 }
 
 }  // namespace tessera::neighbours

@@ -16,9 +16,14 @@
 // 6. Those who wait for receipts have Places. A receipt is checked before it is passed down.
 // 7. Two relays' rejections of a block in hand end its carrying, whoever's nonce they bear. They
 //    are shown to each carrier that offers it, which would otherwise try all its neighbours.
+// 8. A hash may have two bodies (see Bodies), and only the relays can tell which is valid. Each
+// gets
+//    a place, and they are carried by turns that double, until one is rejected.
+// 9. A branch's blocks get their places in its order (see OfferedBranches). One whose parent no
+//    relay has announced yet does not take the place of a block that is still being handed on.
 #pragma once
 
-#include "neighbours/places.h"
+#include "neighbours/offered_branches.h"
 #include "neighbours/stock.h"
 #include "neighbours/usage.h"
 
@@ -26,11 +31,8 @@ namespace tessera::neighbours {
 
 class Offers final : transfer::Fetcher::Owner {
  public:
-  // Repeats an offer toward the relays.
-  using PassUp = std::function<void(const wire::Offer&, Instant now)>;
-
-  Offers(const Setup& setup, const Stock& stock, PassUp pass_up)
-      : setup_(setup), stock_(stock), pass_up_(std::move(pass_up)) {}
+  Offers(const Setup& setup, const Stock& stock, const Bodies& bodies, PassUp pass_up)
+      : setup_(setup), stock_(stock), bodies_(bodies), pass_up_(std::move(pass_up)) {}
 
   void on_offer(wire::Channel& channel, const wire::Offer& offer, Instant now);
   bool on_upload(ByteView payload, Instant arrived) { return fetcher_.on_data(payload, arrived); }
@@ -54,6 +56,10 @@ class Offers final : transfer::Fetcher::Owner {
     Instant active;  // when it began, or last brought something
     // Once the block is whole. The offerer's own description may be false.
     std::optional<wire::BlockInfo> info;
+    transfer::PreparedBlockPtr block;
+    bool carried = false;
+    uint32_t turns = 0;
+    Instant turn_ends = kLongAgo;
     uint32_t received_bytes = 0;
     std::map<wire::RelayId, Bytes> rejections;  // of `info`, signed
   };
@@ -68,12 +74,19 @@ class Offers final : transfer::Fetcher::Owner {
   };
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
-  bool has_work(const ledger::Header& header) const;
+  bool take(OfferedBranches::Offered& offered, const wire::Channel& channel,
+            const wire::Offer& offer, Instant now);
+  void take_waiting(Instant now);
+  bool is_whole(const wire::BlockInfo& offered) const;
   std::optional<wire::BlockInfo> in_hand(const ledger::Hash& hash) const;
+  Instant carry_by_turns(Instant now);
   bool is_signed(const ledger::Hash& hash) const { return setup_.tree.find(hash) != nullptr; }
+  bool is_handed_on(const Place& place) const {
+    return place.carried && setup_.host.has_handed_on(place.hash);
+  }
   void charge_places(Instant now);
   double debt_of(const Place& place, Instant now) const;
-  bool yields(const Place& place, wire::Network network, const ledger::Hash& hash,
+  bool yields(const Place& place, wire::Network network, const ledger::Header& header,
               Instant now) const;
   Place* find_place(const wire::Channel& channel, const wire::BlockInfo& offered, Instant now);
   void release(const Place& place);
@@ -84,9 +97,11 @@ class Offers final : transfer::Fetcher::Owner {
 
   const Setup& setup_;
   const Stock& stock_;
+  const Bodies& bodies_;
   PassUp pass_up_;
   transfer::Fetcher fetcher_{setup_.assembler, *this, true};
   std::vector<Place> places_;
+  OfferedBranches branches_{setup_};
   Usage held_seconds_{60s};
   Instant charged_ = kLongAgo;
   Places<Waiter> waiters_{128};

@@ -7,9 +7,6 @@
 namespace tessera::neighbours {
 namespace {
 
-// By then the question has been repeated.
-constexpr Duration kDenialLife = 10s;
-
 Ration ration_for(wire::Type question) {
   using enum wire::Type;
   const bool brief = question == request || question == request_status || question == watch ||
@@ -19,13 +16,14 @@ Ration ration_for(wire::Type question) {
 
 }  // namespace
 
-Server::Server(const Setup& setup, Chain& chain, const wire::Endpoint& address, double mbit,
-               DailyBudget budget, Offers::PassUp pass_up)
+Server::Server(const Setup& setup, Chain& chain, const Bodies& bodies,
+               const wire::Endpoint& address, double mbit, DailyBudget budget, PassUp pass_up)
     : port(setup.outbox, mbit, std::move(budget), {setup.entropy.word(), setup.entropy.word()}),
-      stock(setup),
+      stock(setup, bodies),
+      backorders(setup, stock, port.budget().limit()),
       requests(setup, port, stock),
       watchers(setup, port, stock, requests),
-      offers(setup, stock, std::move(pass_up)),
+      offers(setup, stock, bodies, std::move(pass_up)),
       enlister(setup, address, mbit),
       setup_(setup),
       chain_(chain) {}
@@ -69,10 +67,14 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
       return ledger::HeaderTree::ancestor(&tip, entry.height) == &entry;
     };
     return leads_to(setup_.host.tip()) || leads_to(setup_.tracker.best_tip()) ||
-           stock.holds_at_or_above(entry);
+           setup_.host.is_done_with(entry) || stock.holds_at_or_above(entry);
   };
   return wire::dispatch(
-      sealed, [&](const wire::Request& request) { requests.on_request(channel, request, now); },
+      sealed,
+      [&](const wire::Request& request) {
+        backorders.on_requested(request.block);
+        requests.on_request(channel, request, now);
+      },
       [&](const wire::Watch& watch) { watchers.on_watch(channel, watch, now); },
       [&](const wire::GetHeaders& request) {
         transfer::send_headers(channel, setup_.tree, request, listed);
@@ -86,11 +88,10 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
                                   setup_.host.tip(), ask);
       },
       [&](const wire::Describe& request) {
-        denied_.remove_if([&](const Denial& each) { return now >= each.expires; });
         for (const ledger::Hash& hash : request.blocks) {
           if (stock.holds(hash)) continue;
           stock.on_asked(hash);
-          denied_.add({channel, hash, now + kDenialLife});
+          backorders.on_asked(channel, hash, now);
         }
         describe(channel, request);
       },
@@ -105,21 +106,17 @@ void Server::describe(wire::Channel& channel, const wire::Describe& request) {
 }
 
 void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {
-  stock.add(block, entry);
+  stock.add(block, entry, backorders.wants(entry));
   port.set_time(now);
-  denied_.remove_if([&](Denial& asker) {
-    if (asker.block != entry.hash) return false;
-    port.ration(Ration::brief, asker.channel.path, now,
-                [&] { describe(asker.channel, {.blocks = {entry.hash}}); });
-    return true;
-  });
+  for (wire::Channel& asker : backorders.on_block(*block, now))
+    port.ration(Ration::brief, asker.path, now, [&] { describe(asker, {.blocks = {entry.hash}}); });
 }
 
 Instant Server::advance(Instant now, WallTime wall) {
   port.set_time(now);
   port.budget().set_time(wall);
   Instant next = offers.advance(now, wall);
-  next = std::min(next, watchers.advance(now));
+  next = std::min({next, watchers.advance(now), backorders.advance(now, wall)});
   return std::min(next, requests.advance(now));
 }
 

@@ -2,6 +2,7 @@
 // hands each message to the part that deals with it.
 #pragma once
 
+#include "neighbours/backorders.h"
 #include "neighbours/carrier.h"
 #include "neighbours/chain.h"
 #include "neighbours/enlister.h"
@@ -12,8 +13,8 @@ namespace tessera::neighbours {
 
 class Server {
  public:
-  Server(const Setup& setup, Chain& chain, const wire::Endpoint& address, double mbit,
-         DailyBudget budget, Offers::PassUp pass_up);
+  Server(const Setup& setup, Chain& chain, const Bodies& bodies, const wire::Endpoint& address,
+         double mbit, DailyBudget budget, PassUp pass_up);
 
   // False if it is dropped.
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
@@ -25,27 +26,19 @@ class Server {
 
   ServingPort port;
   Stock stock;
+  Backorders backorders;
   Requests requests;
   Watchers watchers;
   Offers offers;
   Enlister enlister;
 
  private:
-  struct Denial {
-    wire::Channel channel;
-    ledger::Hash block;
-    Instant expires;
-  };
-
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
   void describe(wire::Channel& channel, const wire::Describe& request);
 
   const Setup& setup_;
   Chain& chain_;
   Carrier carrier_{setup_, port};
-  // Who was told that a block is not here. They are told when it comes, or a side block would wait
-  // at each hop for the question to be repeated.
-  Places<Denial> denied_{256};
 };
 
 }  // namespace tessera::neighbours

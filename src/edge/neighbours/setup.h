@@ -34,6 +34,10 @@ class Host {
   virtual const ledger::Entry& tip() const = 0;
   virtual const wire::Certificate& certificate() const = 0;
   virtual bool lacks(const ledger::Entry& entry) const = 0;
+  // A relay has stood for it, and the client has had it or is not owed it.
+  virtual bool is_done_with(const ledger::Entry& entry) const = 0;
+  // Each relay of the roster answers directly, and hears all the others.
+  virtual bool reaches_all_relays() const = 0;
 
   // Both are validly signed. The first came by way of a neighbour; the second was signed after
   // `asked`.
@@ -43,13 +47,15 @@ class Host {
   // A neighbour's block, whose work and bytes are checked, is to go on toward the relays.
   virtual void carry(const transfer::PreparedBlockPtr& block, Instant now) = 0;
   virtual void stop_carrying(const ledger::Hash& block) = 0;
+  // A relay or the next neighbour has said that it has it, or its carrying has ended.
+  virtual bool has_handed_on(const ledger::Hash& block) const = 0;
 };
 
 // Everything referred to must outlive what is set up with it.
 struct Setup {
   const wire::RosterPtr& roster;
   // The bound addresses. Neighbours hear only from the first of their family, and from a pool only
-  // from its very first, so that they cannot learn an unlisted one.
+  // from one, so that they cannot learn an unlisted one.
   const std::vector<wire::Endpoint>& locals;
   bool pool = false;
   wire::Outbox& outbox;
@@ -60,9 +66,11 @@ struct Setup {
   transfer::Fetcher& fetcher;
   transfer::Tracker& tracker;
   Host& host;
+  uint16_t pools_local = 0;
 
   std::optional<uint16_t> local_for(const wire::Endpoint& remote) const {
-    for (size_t local = 0; local < (pool ? 1 : locals.size()); ++local) {
+    for (size_t local = 0; local < locals.size(); ++local) {
+      if (pool && local != pools_local) continue;
       if (is_ipv4(locals[local]) == is_ipv4(remote)) return static_cast<uint16_t>(local);
     }
     return std::nullopt;

@@ -4,14 +4,39 @@
 
 namespace tessera::neighbours {
 
-void Stock::add(const ledger::BlockPtr& block, const ledger::Entry& entry) {
-  if (!held_.try_emplace(entry.hash, Held{block, entry.height}).second) return;
-  bytes_ += block->bytes().size();
-  while (held_.size() > kMostBlocks || bytes_ > kMostBytes) {
-    const auto lowest =
-        std::ranges::min_element(held_, {}, [](const auto& each) { return each.second.height; });
-    bytes_ -= lowest->second.block->bytes().size();
-    held_.erase(lowest);
+void Stock::add(const ledger::BlockPtr& block, const ledger::Entry& entry, bool ordered) {
+  const auto [held, is_new] =
+      held_.try_emplace(entry.hash, Held{block, entry.height, entry.work, ordered, ++added_});
+  if (is_new) make_room(held->second);
+}
+
+// Whatever wants() may ask for, or it would be fetched without end.
+bool Stock::must_stay(const ledger::Hash& hash) const {
+  const ledger::Entry* entry = setup_.tree.find(hash);
+  return entry != nullptr && (entry == &setup_.host.tip() || just_below_tip(*entry));
+}
+
+void Stock::make_room(const Held& added) {
+  std::vector<const Held*> alike;
+  size_t bytes = 0;
+  for (const auto& [hash, held] : held_) {
+    if (held.ordered != added.ordered) continue;
+    alike.push_back(&held);
+    bytes += held.block->bytes().size();
+  }
+  std::ranges::sort(alike, {}, [](const Held* held) {
+    return std::pair(held->ordered ? ledger::Work{} : held->work, held->serial);
+  });
+  for (size_t count = alike.size(); const Held* held : alike) {
+    if (count <= (added.ordered ? kMostOrderedBlocks : kMostBlocks) &&
+        bytes <= (added.ordered ? kMostOrderedBytes : kMostBytes)) {
+      return;
+    }
+    const ledger::Hash hash = held->block->hash();
+    if (held == &added || must_stay(hash)) continue;
+    --count;
+    bytes -= held->block->bytes().size();
+    held_.erase(hash);
   }
 }
 
@@ -51,13 +76,21 @@ std::optional<wire::BlockInfo> Stock::describe(const ledger::Hash& hash) const {
   return held != held_.end() ? std::optional(prepared(held->second).info()) : std::nullopt;
 }
 
+// While relays disagree about a block, a request does not show whose bytes its sender expects.
+transfer::Download* Stock::vouched_download(const ledger::Hash& hash) const {
+  transfer::Download* found = nullptr;
+  for (const transfer::Fetcher::Job& job : setup_.fetcher.jobs()) {
+    transfer::Download& download = *job.download;
+    if (download.hash() != hash || download.checked() == 0 || !bodies_.vouched(download)) continue;
+    if (std::exchange(found, &download) != nullptr) return nullptr;
+  }
+  return found;
+}
+
 transfer::Segments Stock::segments(const ledger::Hash& hash, const wire::BlockInfo& info) const {
   if (holds(hash)) return transfer::kAllSegments;
-  for (const transfer::Fetcher::Job& job : setup_.fetcher.jobs()) {
-    if (job.download->hash() == hash && job.download->info() == info)
-      return job.download->checked();
-  }
-  return 0;
+  const transfer::Download* download = vouched_download(hash);
+  return download != nullptr && download->info() == info ? download->checked() : 0;
 }
 
 std::optional<ByteView> Stock::bytes(const ledger::Hash& hash, wire::Part part,
@@ -69,17 +102,15 @@ std::optional<ByteView> Stock::bytes(const ledger::Hash& hash, wire::Part part,
         part == wire::Part::body ? held.block->bytes() : prepared(held).bytes(part);
     return transfer::ranges_fit(ranges, whole.size()) ? std::optional(whole) : std::nullopt;
   }
-  if (part != wire::Part::body) return std::nullopt;
-  for (const transfer::Fetcher::Job& job : setup_.fetcher.jobs()) {
-    transfer::Download& download = *job.download;
-    const uint32_t size = download.info().body_bytes;
-    if (download.hash() != hash || !transfer::ranges_fit(ranges, size)) continue;
-    const auto checked = [&](const wire::Range& range) {
-      return (transfer::segments_of(size, range) & ~download.checked()) == 0;
-    };
-    if (std::ranges::all_of(ranges, checked)) return download.body();
-  }
-  return std::nullopt;
+  transfer::Download* download = part == wire::Part::body ? vouched_download(hash) : nullptr;
+  if (download == nullptr) return std::nullopt;
+  const uint32_t size = download->info().body_bytes;
+  const auto checked = [&](const wire::Range& range) {
+    return (transfer::segments_of(size, range) & ~download->checked()) == 0;
+  };
+  if (!transfer::ranges_fit(ranges, size) || !std::ranges::all_of(ranges, checked))
+    return std::nullopt;
+  return download->body();
 }
 
 }  // namespace tessera::neighbours

@@ -1,8 +1,11 @@
-// What a serving client can pass down: the highest blocks that it has taken for its own, and the
-// segments of a running download that match the digests which a relay signed. Nothing else.
+// What a serving client can pass down: blocks that it has taken on a relay's word, and the segments
+// of a running download whose digests a relay stands for. Nothing else.
+//
+// Of the blocks that it took for its own, those with least work leave first, but never the tip and
+// the 15 below it. Those that it has fetched for others have room of their own, and leave in turn.
 #pragma once
 
-#include "neighbours/setup.h"
+#include "neighbours/bodies.h"
 
 namespace tessera::neighbours {
 
@@ -11,10 +14,13 @@ class Stock {
   // Enough for the deepest fork that is taken unasked, if its blocks are small.
   static constexpr size_t kMostBlocks = 128;
   static constexpr size_t kMostBytes = size_t{64} << 20;
+  static constexpr size_t kMostOrderedBlocks = kMostBlocks / 2;
+  static constexpr size_t kMostOrderedBytes = kMostBytes / 2;
 
-  explicit Stock(const Setup& setup) : setup_(setup) {}
+  Stock(const Setup& setup, const Bodies& bodies) : setup_(setup), bodies_(bodies) {}
 
-  void add(const ledger::BlockPtr& block, const ledger::Entry& entry);
+  // `ordered`: it was fetched only because a neighbour had asked for it.
+  void add(const ledger::BlockPtr& block, const ledger::Entry& entry, bool ordered);
   bool holds(const ledger::Hash& hash) const { return held_.contains(hash); }
   // That block, or one that descends from it.
   bool holds_at_or_above(const ledger::Entry& entry) const;
@@ -32,21 +38,28 @@ class Stock {
                                 std::span<const wire::Range> ranges);
 
  private:
-  // So many of the largest blocks fit, so no asker can have one fetched twice.
+  // So many of the largest blocks fit.
   static constexpr ledger::Height kFetchedDepth = 16;
 
   struct Held {
     ledger::BlockPtr block;
     ledger::Height height = 0;
+    ledger::Work work;
+    bool ordered = false;
+    uint64_t serial = 0;
     mutable transfer::PreparedBlockPtr prepared;  // once its sketch or description is asked for
   };
 
   const transfer::PreparedBlock& prepared(const Held& held) const;
   bool just_below_tip(const ledger::Entry& entry) const;
+  bool must_stay(const ledger::Hash& hash) const;
+  void make_room(const Held& added);
+  transfer::Download* vouched_download(const ledger::Hash& hash) const;
 
   const Setup& setup_;
+  const Bodies& bodies_;
   std::map<ledger::Hash, Held> held_;
-  size_t bytes_ = 0;
+  uint64_t added_ = 0;
   ledger::Height lowest_asked_ = std::numeric_limits<ledger::Height>::max();
 };
 

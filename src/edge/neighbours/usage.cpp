@@ -10,9 +10,18 @@ double Usage::faded(const Account& account, Instant now) const {
          std::exp(-to_seconds(std::max(now - account.at, Duration{})) / to_seconds(memory_));
 }
 
-double Usage::of(wire::Network network, Instant now) const {
-  const auto found = accounts_.find(network);
+double Usage::account_of(wire::Network key, Instant now) const {
+  const auto found = accounts_.find(key);
   return found != accounts_.end() ? faded(found->second, now) : 0;
+}
+
+double Usage::of(wire::Network network, Instant now) const {
+  return std::max(account_of(network, now),
+                  account_of(allocation_of(network), now) / kSharesOfAnAllocation);
+}
+
+void Usage::add(Account& account, double amount, Instant now) const {
+  account = {faded(account, now) + amount, std::max(now, account.at)};
 }
 
 void Usage::charge(wire::Network network, double amount, Instant now) {
@@ -25,8 +34,9 @@ void Usage::charge(wire::Network network, double amount, Instant now) {
     boost::unordered::erase_if(
         accounts_, [&](const auto& entry) { return faded(entry.second, now) <= *median; });
   }
-  for (Account* account : {&accounts_[network], &total_})
-    *account = {faded(*account, now) + amount, std::max(now, account->at)};
+  add(accounts_[network], amount, now);
+  if (allocation_of(network) != network) add(accounts_[allocation_of(network)], amount, now);
+  add(total_, amount, now);
 }
 
 }  // namespace tessera::neighbours

@@ -3,6 +3,9 @@
 // Usage fades by a factor of e in the time given, so it measures a rate. At most 1,024 networks are
 // kept, and when that is reached the lighter half is forgiven. Whoever is served by least usage is
 // delayed by no number of greedy networks that take more than it does.
+//
+// One IPv6 allocation has 65,536 networks. Each counts as having had at least a quarter of what its
+// allocation has had, so together they get the shares of four, and one alone shuts out no other.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -11,6 +14,12 @@
 #include "wire/networks.h"
 
 namespace tessera::neighbours {
+
+// Its IPv6 /32, which is no network. An IPv4 network stands for itself.
+inline wire::Network allocation_of(wire::Network network) {
+  return (network & wire::kIpv4Network) != 0 ? network
+                                             : (network & ~0xffffULL) | wire::kIpv4Network << 2;
+}
 
 class Usage {
  public:
@@ -28,11 +37,14 @@ class Usage {
 
  private:
   static constexpr size_t kMostNetworks = 1024;
+  static constexpr double kSharesOfAnAllocation = 4;
   struct Account {
     double amount = 0;
     Instant at = kLongAgo;
   };
 
+  double account_of(wire::Network key, Instant now) const;
+  void add(Account& account, double amount, Instant now) const;
   double faded(const Account& account, Instant now) const;
 
   Duration memory_;

@@ -8,14 +8,30 @@ namespace {
 // Blocks that come on each other's heels.
 constexpr ptrdiff_t kMostSuperseded = 8;
 constexpr ptrdiff_t kLatestPolls = 64;
+// For each relay. A watcher checks a hundred signatures a second from one neighbour, and what seven
+// liars sign must leave room for the eighth's.
+constexpr double kWavesPerSecond = 12;
+constexpr Duration kWavesAhead = 1500ms;
 
 }  // namespace
+
+bool Watchers::is_false(const wire::Holdings& holdings) const {
+  const ledger::Header& tip = holdings.tip.header;
+  if (!ledger::has_claimed_work(tip, tip.hash(), setup_.tree.params())) return true;
+  const ledger::Entry* parent = setup_.tree.find(tip.parent);
+  return parent != nullptr && (holdings.height != parent->height + 1 ||
+                               holdings.work != parent->work + ledger::work_of(tip.bits));
+}
+
+bool Watchers::misdescribes(const Item& item) const {
+  const std::optional<wire::BlockInfo> own = stock_.describe(item.tip);
+  return own && (own->body_bytes != item.info.body_bytes || own->digests != item.info.digests);
+}
 
 void Watchers::on_announcement(const wire::Announcement& announcement,
                                ByteView signed_announcement) {
   const wire::Holdings& holdings = announcement.holdings;
-  const ledger::Header& tip = holdings.tip.header;
-  if (!ledger::has_claimed_work(tip, tip.hash(), setup_.tree.params())) return;
+  if (is_false(holdings)) return;
   auto& latest = latest_[announcement.relay];
   // One that was overtaken on its way here may still be all that there is to tell of the next tip.
   const bool overtaken = std::pair(holdings.work, announcement.seq) < latest;
@@ -24,16 +40,15 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
 
   const uint64_t relay = uint64_t{!overtaken} << announcement.relay;
   for (Item& item : items_) item.relays &= ~relay;
-  const auto same = std::ranges::find_if(items_, [&](const Item& item) {
-    return item.mark == mark_of(holdings) && item.info == holdings.tip;
-  });
-  if (same != items_.end()) {
-    same->relays |= relay;
-  } else {
-    items_.push_back({relay, mark_of(holdings), holdings.tip.header.hash(), holdings.tip,
-                      holdings.work,
-                      Bytes(signed_announcement.begin(), signed_announcement.end())});
-  }
+  const uint64_t mark = mark_of(holdings);
+  auto same = std::ranges::find(items_, mark, &Item::mark);
+  if (same == items_.end())
+    same = items_.insert(same, {0, mark, holdings.tip.header.hash(), holdings.tip, holdings.work});
+  same->relays |= relay;
+  std::erase_if(same->announcements,
+                [&](const auto& each) { return each.first == announcement.relay; });
+  same->announcements.emplace_back(announcement.relay,
+                                   Bytes(signed_announcement.begin(), signed_announcement.end()));
   // One that no relay stands by any more is kept until its watchers have been told of all of it,
   // and of one as good. What follows it may never come.
   ledger::Work told;
@@ -74,10 +89,10 @@ std::vector<wire::Endpoint> Watchers::dependents(Instant now) const {
   return addresses;
 }
 
-wire::Have Watchers::have_of(const Item& item) const {
+wire::Have Watchers::have_of(const Item& item, uint64_t lot) const {
   return {.segments = stock_.segments(item.tip, item.info),
           .wait_ms = wire::to_wire_ms(requests_.wait()),
-          .announcement = item.announcement};
+          .announcement = item.announcements[lot % item.announcements.size()].second};
 }
 
 void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now) {
@@ -89,27 +104,37 @@ void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, Instan
     const bool lost =
         tip != nullptr && ledger::HeaderTree::ancestor(&setup_.host.tip(), tip->height) != tip;
     if (wants(watch.interest, item) && (item.work >= watch.work || lost) &&
-        std::ranges::count(watch.settled, item.mark) == 0) {
-      channel.send(have_of(item));
+        std::ranges::count(watch.settled, item.mark) == 0 && !misdescribes(item)) {
+      channel.send(have_of(item, watch.nonce));
     }
   }
 }
 
 Instant Watchers::advance(Instant now) {
+  Instant next = kNever;
   for (Item& item : items_) {
     if (item.told == Told::whole) continue;
     const Told due = stock_.holds(item.tip) ? Told::whole : Told::news;
     if (item.told == due) continue;
-    if (waves_.free_at() > now + 200ms) return waves_.free_at();
-    waves_.charge(1, now);
+    const auto waves = [&](const auto& signer) -> transfer::Pacer& {
+      return waves_.try_emplace(signer.first, kWavesPerSecond).first->second;
+    };
+    const auto signer = std::ranges::min_element(
+        item.announcements, {}, [&](const auto& each) { return waves(each).free_at(); });
+    if (waves(*signer).free_at() > now + kWavesAhead) {
+      next = std::min(next, waves(*signer).free_at() - kWavesAhead);
+      continue;
+    }
+    waves(*signer).charge(1, now);
     item.told = due;
-    const wire::Have have = have_of(item);
+    if (misdescribes(item)) continue;
+    const wire::Have have = have_of(item, signer - item.announcements.begin());
     for (Watcher& watcher : watchers_) {
       if (now >= watcher.expires || !wants(watcher.interest, item)) continue;
       port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
     }
   }
-  return kNever;
+  return next;
 }
 
 }  // namespace tessera::neighbours

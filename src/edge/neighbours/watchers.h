@@ -17,7 +17,7 @@ class Watchers {
   Watchers(const Setup& setup, ServingPort& port, const Stock& stock, const Requests& requests)
       : setup_(setup), port_(port), stock_(stock), requests_(requests) {}
 
-  // It is validly signed. One whose tip lacks its work is a lie, and is not passed on.
+  // It is validly signed. One that this client can see to be a lie is not passed on.
   void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
   void on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now);
   Instant advance(Instant now);
@@ -45,12 +45,16 @@ class Watchers {
     ledger::Hash tip;
     wire::BlockInfo info;
     ledger::Work work;
-    Bytes announcement;
+    // Of all who have said so. A watcher may not know one's key, or may have revoked it.
+    std::vector<std::pair<wire::RelayId, Bytes>> announcements{};
     Told told = Told::nothing;
   };
 
   void subscribe(const wire::Channel& channel, const wire::Watch& watch, Instant now);
-  wire::Have have_of(const Item& item) const;
+  bool is_false(const wire::Holdings& holdings) const;
+  bool misdescribes(const Item& item) const;
+  // `lot` chooses among its signers.
+  wire::Have have_of(const Item& item, uint64_t lot) const;
   static bool wants(Interest interest, const Item& item) {
     return interest >= (item.told == Told::whole ? Interest::blocks : Interest::news);
   }
@@ -62,7 +66,7 @@ class Watchers {
   Places<Watcher> watchers_{kMostWatchers};
   std::vector<Item> items_;
   std::map<wire::RelayId, std::pair<ledger::Work, uint64_t>> latest_;  // its work and seq
-  transfer::Pacer waves_{100};  // a second, whatever a relay signs
+  std::map<wire::RelayId, transfer::Pacer> waves_;                     // of what each has signed
 };
 
 }  // namespace tessera::neighbours

@@ -51,7 +51,13 @@ bool Download::in_doubt() const {
   const auto is_sound = [&](const Feed& feed) {
     return feed.claimed && !feed.lied && feed.doubts < 2 && !is_stuck_at(feed);
   };
-  return contradicted() || unanswered() || std::ranges::none_of(feeds_, is_sound);
+  return contradicted() || unanswered() || std::ranges::none_of(feeds_, is_sound) ||
+         assembly_.block() != block_;
+}
+
+bool Download::described_by_relay() const {
+  return std::ranges::any_of(
+      feeds_, [](const Feed& feed) { return feed.claimed && !feed.source->neighbour; });
 }
 
 void Download::add_claim(const SourcePtr& source, Claim claim, Instant now) {
@@ -153,6 +159,7 @@ void Download::on_failure(const Assembly::Failure& failure, Instant now) {
 // Only now is it known that the digests, by which a neighbour was found out, were true ones.
 void Download::on_done() {
   state_ = State::done;
+  block_ = assembly_.block();
   for (const Feed& feed : feeds_) {
     if (feed.source->neighbour && feed.token != 0) feed.source->lied = feed.lied;
   }
@@ -161,7 +168,8 @@ void Download::on_done() {
 void Download::assemble(Instant now) {
   const bool expected_recipe = assembly_.expects_recipe();
   if (const auto failure = assembly_.advance()) on_failure(*failure, now);
-  if (assembly_.block()) on_done();
+  if (const ledger::BlockPtr& whole = assembly_.block())
+    if (!suppliers_.admits || suppliers_.admits(*this, *whole)) on_done();
   // The rest of a recipe's push is repair data, which need not be waited for.
   for (Flight& flight : flights_) {
     if (expected_recipe && !assembly_.expects_recipe() && flight.ranges.empty())

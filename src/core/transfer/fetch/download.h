@@ -89,15 +89,19 @@ class Download {
   bool contradicted() const { return contradicted_; }
   // Its last requests have brought nothing, not even word of a queue.
   bool unanswered() const { return futile_requests_ > 1; }
-  // Or all who have claimed it have lied, sent next to nothing, or let a hold run out.
+  // Or all who have claimed it have lied, sent next to nothing, or let a hold run out. Or its block
+  // is not admitted.
   bool in_doubt() const;
+  // A relay has itself claimed the block as described.
+  bool described_by_relay() const;
 
   bool needs_whole_body() const { return assembly_.needs_whole_body(); }
   bool followed_recipe() const { return assembly_.followed_recipe(); }
   ByteView body() { return assembly_.body(); }
   const RangeSet& missing() const { return assembly_.missing(wire::Part::body); }
   Segments checked() const { return assembly_.checked(); }
-  const ledger::BlockPtr& block() const { return assembly_.block(); }
+  // Null until it is done.
+  const ledger::BlockPtr& block() const { return block_; }
   const RangeSet& novel() const { return assembly_.novel(); }
   ledger::BodyFault fault() const { return assembly_.fault(); }
 
@@ -220,6 +224,7 @@ class Download {
   const Suppliers& suppliers_;
   Assembly assembly_;
   State state_ = State::running;
+  ledger::BlockPtr block_;
   Instant started_;
   Instant last_progress_;
   Instant excused_until_ = kLongAgo;

@@ -2,9 +2,14 @@
 // blocks, so that nothing is negotiated when one comes.
 #pragma once
 
+#include <functional>
+
+#include "ledger/block.h"
 #include "transfer/fetch/source.h"
 
 namespace tessera::transfer {
+
+class Download;
 
 struct Suppliers {
   std::vector<SourcePtr> relays;
@@ -16,6 +21,8 @@ struct Suppliers {
   Segments stripe = 0;
   // Above 0, neighbours can carry a herd, for which the relays need this long for each byte.
   double herd_seconds_per_byte = 0;
+  // If set, a download is done only once this agrees to its block. Until then it stands still.
+  std::function<bool(const Download&, const ledger::Block&)> admits;
 
   // By way of an owner, a block is about 150 ms later than from an idle relay.
   bool is_herd(size_t lacking_bytes) const {

@@ -2,6 +2,7 @@
 
 #include "transfer/tracking/header_pages.h"
 #include "transfer/tracking/turns.h"
+#include "wire/neighbour_messages.h"
 
 namespace tessera::transfer {
 
@@ -58,7 +59,7 @@ HeaderVerdict HeaderSync::add(HolderId id, const ledger::Header& header, const l
 }
 
 bool HeaderSync::on_holdings(HolderId id, const wire::Holdings& holdings, Instant now) {
-  const uint64_t digest = wire::siphash({holdings.inventory, 0}, bytes_of(holdings.tip));
+  const uint64_t digest = wire::mark_of(holdings);
   if (std::exchange(account(id).holdings, digest) == digest) return false;
   Task& task = tasks_[id];
   task.holdings = holdings;

@@ -63,8 +63,8 @@ void Tracker::want(const Entry& entry, HolderId sponsor) {
   }
 }
 
-void Tracker::scan(wire::RelayId relay, ledger::Height from) {
-  sync_.read(relay, from);
+void Tracker::scan(HolderId id, ledger::Height from) {
+  sync_.read(id, from);
   poke();
 }
 

@@ -96,9 +96,10 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   const ledger::Entry* fetchable(const wire::BlockInfo& info) const;
   // Whether its download goes before those of other blocks.
   bool urgent(const ledger::Entry& entry) const;
-  // Reads the relay's headers from this height, unless it is reading them already.
-  void scan(wire::RelayId relay, ledger::Height from);
-  bool scanning(wire::RelayId relay) const { return sync_.reading(relay); }
+  // Reads the holder's headers from this height, unless it is reading them already.
+  void scan(HolderId id, ledger::Height from);
+  bool scanning(HolderId id) const { return sync_.reading(id); }
+  bool seeks(const ledger::Entry& entry) const { return table_.contains(entry); }
   // Takes the headers that lead to `tip`, which is of another tree, whatever any holder's ration.
   void add_branch(const ledger::Entry& tip);
   // Forgets what was wanted. Holdings must be passed in again.

@@ -19,6 +19,8 @@ constexpr Duration kLongestPush = 200ms;
 constexpr double kMostAhead = 5e6;
 // Two receipts count together only if both are this recent, or the first disk may be gone.
 constexpr Duration kReceiptLife = 1500ms;
+// A submitter with a path gets its block to a relay within this time.
+constexpr Duration kWaitForOthers = 2s;
 // Those behind this many repeat themselves less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
@@ -54,6 +56,9 @@ Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::Rang
       began_(now),
       deadline_(now + options_.timeout),
       blind_at_(follows ? now + kHeadStart : now) {
+  const Uploads::Item* earlier = uploads.find(prepared_->hash());
+  second_body_ =
+      earlier != nullptr && earlier->block->bytes().size() != prepared_->info().body_bytes;
   uploads.hold(prepared_);
   // With nothing sent ahead, the relay may have no use for a sketch, and needs every byte.
   if (unconfirmed_.ranges().size() == 1 &&
@@ -83,6 +88,15 @@ bool Submission::is_first(const Taker& taker) const {
           std::ranges::find(options_.first, *taker.relay()) != options_.first.end());
 }
 
+bool Submission::handed_on() const {
+  return accepted_ || std::ranges::count(targets_, State::received, &Target::state) > 0;
+}
+
+bool Submission::was_answered_by(const Taker& taker) const {
+  const auto target = std::ranges::find(targets_, &taker, &Target::taker);
+  return target != targets_.end() && target->state;
+}
+
 // When this taker may first be offered the block, as things stand.
 Instant Submission::starts(const Target& target, const Company& company, Instant now) const {
   if (!is_first(*target.taker)) {
@@ -99,6 +113,10 @@ Instant Submission::starts(const Target& target, const Company& company, Instant
   }
   if (!follows_) return now;
   if (delivered()) return delivered_at_ + kHeadStart * patience_;
+  // Word that a relay has the parent may never come by this way.
+  if (!target.taker->relay() && company.parent != nullptr &&
+      company.parent->was_answered_by(*target.taker))
+    return now;
   const std::optional<Route> holder = uploads_.holder(now);
   if (!holder) {
     const Submission* parent = company.parent;
@@ -173,7 +191,8 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
     if (delivered()) {
       // It should have the block from the mesh.
     } else if (follows_) {
-      const bool whole = route.taker == receiver_ && unconfirmed_.bytes() <= longest_push();
+      const bool whole = route.taker == receiver_ && route.taker->relay() &&
+                         unconfirmed_.bytes() <= longest_push();
       plan = whole ? first_plan(UINT32_MAX) : std::make_shared<transfer::SendPlan>(prepared_);
     } else if (route.taker == receiver_) {
       // On any but a wide uplink, the taker's own pacing is the faster.
@@ -268,16 +287,7 @@ void Submission::on_status(const Taker& taker, const wire::OfferStatus& status, 
   if (status.state == State::received || status.state == State::deferred) note_delivered(now);
   if (status.state != State::rejected || !receipts_.empty()) return;
   follows_ = false;
-  // One relay's word is not enough while another can be asked.
-  int askable = 0;
-  int rejecting = 0;
-  for (const Target& other : targets_) {
-    if (!other.taker->relay() || (options_.only_first && !is_first(*other.taker))) continue;
-    askable += other.taker->best_path(now) != nullptr;
-    rejecting += other.state == State::rejected;
-  }
-  if (rejecting >= std::min(askable, 2))
-    end(SubmitResult::State::rejected, printable(status.reason));
+  rejected_because_[*taker.relay()] = printable(status.reason);
 }
 
 void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
@@ -291,16 +301,40 @@ void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
   if (receipts_.size() >= 2) end(SubmitResult::State::saved, "");
 }
 
-// Behind neighbours it cannot be known whether a second relay can be asked, so one is not enough.
 void Submission::on_rejection(const wire::Rejection& rejection, Instant now) {
-  if (result_ || !receipts_.empty() || rejection.offered != prepared_->info() ||
+  if (result_ || rejection.offered != prepared_->info() ||
       !context_.stamps.made_within(rejection.nonce, options_.timeout, now)) {
     return;
   }
-  rejecters_.insert(rejection.relay);
-  rejected_because_ = printable(rejection.reason);
-  if (rejecters_.size() >= std::min<size_t>(context_.options.roster->relays.size(), 2))
-    end(SubmitResult::State::rejected, rejected_because_);
+  signed_rejecters_.insert(rejection.relay);
+  rejected_because_[rejection.relay] = printable(rejection.reason);
+}
+
+// A status names only the hash, and may have been meant for another body. So the latest counts.
+std::set<wire::RelayId> Submission::rejecters() const {
+  std::set<wire::RelayId> relays = signed_rejecters_;
+  for (const Target& target : targets_) {
+    if (target.taker->relay() && target.state == State::rejected)
+      relays.insert(*target.taker->relay());
+  }
+  return relays;
+}
+
+// A relay that has no path at present may be about to answer, or be reached by a neighbour.
+Instant Submission::review_rejections(Instant now) {
+  if (rejected_because_.empty() || !receipts_.empty()) return kNever;
+  const auto askable = static_cast<size_t>(
+      std::ranges::count_if(context_.options.roster->relays, [&](const wire::RosterRelay& relay) {
+        return !options_.only_first || options_.first.empty() ||
+               std::ranges::count(options_.first, relay.id) > 0;
+      }));
+  const std::set<wire::RelayId> relays = rejecters();
+  if (relays.empty() || relays.size() < std::min<size_t>(askable, 2)) return rejected_at_ = kNever;
+  rejected_at_ = std::min(rejected_at_, now);
+  if ((relays.size() >= askable && !second_body_) ||
+      now >= std::min(rejected_at_ + kWaitForOthers, deadline_))
+    end(SubmitResult::State::rejected, rejected_because_.at(*relays.begin()));
+  return rejected_at_ + kWaitForOthers;
 }
 
 void Submission::end(SubmitResult::State state, std::string reason) {
@@ -313,9 +347,9 @@ std::string Submission::progress_so_far() const {
     return fmt::format("only relay {} holds it; a block is saved once two relays do",
                        receipts_.begin()->first);
   }
-  if (!rejecters_.empty()) {
-    return fmt::format("relay {} rejected it, and no other answered: {}", *rejecters_.begin(),
-                       rejected_because_);
+  if (const std::set<wire::RelayId> relays = rejecters(); !relays.empty()) {
+    return fmt::format("relay {} rejected it, and no other answered: {}", *relays.begin(),
+                       rejected_because_.at(*relays.begin()));
   }
   if (!deferred_because_.empty()) return deferred_because_;
   if (!answered_) return "no relay answered";
@@ -371,10 +405,11 @@ Instant Submission::advance(const Company& company, Instant now) {
       (company.parent->answered_ || company.parent->blind_rounds_ == 0)) {
     blind_at_ = now + kHeadStart;
   }
+  const Instant verdict_at = result_ ? kNever : review_rejections(now);
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
   if (result_) return kNever;
   const Instant next = advance_offers(company, now);
-  return std::min({next, deadline_, advance_blind(now)});
+  return std::min({next, deadline_, verdict_at, advance_blind(now)});
 }
 
 }  // namespace tessera::client

@@ -6,8 +6,11 @@
 // receipts. A push that met a cut or a bad pass is sent once more.
 //
 // A block whose parent is still on its way follows it to the holder of the lease alone, without
-// waiting for an answer. The others hear of it only if that fails. A neighbour takes no block
-// whose parent no relay has signed for, so none is offered one whose parent the relays defer.
+// waiting for an answer. The others hear of it only if that fails. A neighbour is offered it
+// once that has answered the parent's offer, unless the relays defer the parent.
+//
+// A block is rejected on two relays' word, or on that of the only one that may be asked. Unless all
+// agree, the others first have 2 s to save it, so that liars gain nothing by being near.
 //
 // A pool that hears nothing sends the whole block with repair data down every path to a relay,
 // again and again, more slowly each time. Before each path it tries the next of its neighbours as a
@@ -54,6 +57,8 @@ class Submission {
   const transfer::PreparedBlock& prepared() const { return *prepared_; }
   bool started() const { return receiver_ != nullptr; }
   bool delivered() const { return delivered_at_ != kNever; }
+  // A relay has taken it to be judged, or a neighbour has all of it.
+  bool handed_on() const;
   // Relays have answered, none has taken it to be judged, and word that one has would come by any
   // way.
   bool deferred() const { return delivered() && !accepted_ && !options_.only_first; }
@@ -82,6 +87,7 @@ class Submission {
   bool large() const;
   Duration head_start() const;  // of the relays over the neighbours
   bool is_first(const Taker& taker) const;
+  bool was_answered_by(const Taker& taker) const;
   Instant starts(const Target& target, const Company& company, Instant now) const;
   transfer::SendPlanPtr first_plan(uint32_t most_body_bytes) const;
   uint32_t longest_push() const;
@@ -96,6 +102,8 @@ class Submission {
   Instant advance_blind(Instant now);
   void note_answer(Instant now);
   void note_delivered(Instant now);
+  std::set<wire::RelayId> rejecters() const;
+  Instant review_rejections(Instant now);
   void end(SubmitResult::State state, std::string reason);
   std::string progress_so_far() const;
 
@@ -112,14 +120,16 @@ class Submission {
   const Taker* receiver_ = nullptr;  // of the first push; only ever compared
   bool answered_ = false;
   bool accepted_ = false;
+  bool second_body_ = false;  // Answers about another body of this hash may still be on their way.
   Instant blind_at_;
   uint32_t blind_rounds_ = 0;
   size_t blind_paths_ = 0;  // that this round has gone down
   Instant delivered_at_ = kNever;
   std::string deferred_because_;
   std::map<wire::RelayId, Instant> receipts_;  // when each was asked for
-  std::set<wire::RelayId> rejecters_;          // by their signatures
-  std::string rejected_because_;
+  std::set<wire::RelayId> signed_rejecters_;
+  std::map<wire::RelayId, std::string> rejected_because_;
+  Instant rejected_at_ = kNever;  // by enough relays
   std::optional<SubmitResult> result_;
 };
 

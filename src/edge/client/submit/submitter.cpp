@@ -22,31 +22,46 @@ const Submission* Submitter::parent_of(const transfer::PreparedBlock& block) con
 
 void Submitter::submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed,
                        SubmitOptions options, Instant now) {
-  start(std::make_shared<transfer::PreparedBlock>(std::move(block)), unconfirmed,
-        std::move(options), now);
+  Pending pending{std::make_shared<transfer::PreparedBlock>(std::move(block)), unconfirmed,
+                  std::move(options)};
+  if (!start(pending, now)) waiting_.push_back(std::move(pending));
 }
 
 void Submitter::carry(transfer::PreparedBlockPtr block, Instant now) {
+  stop_carrying(block->hash());
   const transfer::RangeSet all({0, block->info().body_bytes});
-  start(std::move(block), all, {}, now).carried = true;
+  Pending pending{std::move(block), all, {}, true};
+  if (!start(pending, now)) waiting_.push_back(std::move(pending));
 }
 
 void Submitter::give_up(const ledger::Hash& block, bool carried) {
   for (const auto& entry : boost::make_iterator_range(by_hash_.equal_range(block))) {
     if (entry.second->carried == carried) entry.second->give_up();
   }
+  for (Pending& pending : waiting_) {
+    if (pending.block->hash() == block && pending.carried == carried) pending.options.timeout = 0s;
+  }
+  std::erase_if(waiting_,
+                [](const Pending& each) { return each.carried && each.options.timeout == 0s; });
 }
 
-Submission& Submitter::start(transfer::PreparedBlockPtr block,
-                             const transfer::RangeSet& unconfirmed, SubmitOptions options,
-                             Instant now) {
-  const Submission* parent = parent_of(*block);
+bool Submitter::start(const Pending& pending, Instant now) {
+  bool waits = false;
+  for (const auto& entry :
+       boost::make_iterator_range(by_hash_.equal_range(pending.block->hash()))) {
+    if (entry.second->prepared().info() == pending.block->info()) continue;
+    if (entry.second->carried) entry.second->give_up();
+    waits = true;
+  }
+  if (waits) return false;
+  const Submission* parent = parent_of(*pending.block);
   const bool follows = parent != nullptr && !parent->delivered();
   Submission& submission = submissions_.emplace_back(
-      std::move(block), unconfirmed, std::move(options), follows, context_, uploads_, now);
+      pending.block, pending.unconfirmed, pending.options, follows, context_, uploads_, now);
+  submission.carried = pending.carried;
   for (Taker* taker : takers_) submission.add(*taker);
   by_hash_.emplace(submission.prepared().hash(), &submission);
-  return submission;
+  return true;
 }
 
 void Submitter::on_status(const Route& route, const wire::OfferStatus& status, Instant now) {
@@ -77,6 +92,11 @@ void Submitter::on_receipt(ByteView signed_receipt, Instant now) {
   }
 }
 
+bool Submitter::has_handed_on(const ledger::Hash& block) const {
+  const auto [first, last] = by_hash_.equal_range(block);
+  return std::all_of(first, last, [](const auto& entry) { return entry.second->handed_on(); });
+}
+
 bool Submitter::needs_rate() const {
   return (!uploads_.uplink().rate() || submissions_.size() > 1) &&
          std::ranges::any_of(submissions_, &Submission::needs_rate);
@@ -105,7 +125,10 @@ Instant Submitter::advance(Instant now) {
     by_hash_.erase(entry);
     it = submissions_.erase(it);
   }
-  return next;
+  std::ranges::stable_partition(waiting_, [](const Pending& each) { return !each.carried; });
+  const size_t started =
+      std::erase_if(waiting_, [&](const auto& each) { return start(each, now); });
+  return started > 0 ? now : next;
 }
 
 }  // namespace tessera::client

@@ -1,5 +1,8 @@
 // All of a client's submissions, and the takers to whom they go. Takers may come and go at any
 // time.
+//
+// Takers ask for a block by its hash, so of two bodies of one hash only one is under way at a time.
+// One that is carried for a neighbour yields to the other at once, and the client's own does not.
 #pragma once
 
 #include "client/submit/submission.h"
@@ -29,6 +32,8 @@ class Submitter {
   // Call it before the uploads'.
   Instant advance(Instant now);
 
+  // Some taker has all of it, or it is not under way.
+  bool has_handed_on(const ledger::Hash& block) const;
   bool idle() const { return submissions_.empty(); }
   bool stalled(Instant now) const {
     return std::ranges::any_of(submissions_, [&](const auto& each) { return each.stalled(now); });
@@ -37,13 +42,21 @@ class Submitter {
   bool needs_rate() const;
 
  private:
-  Submission& start(transfer::PreparedBlockPtr block, const transfer::RangeSet& unconfirmed,
-                    SubmitOptions options, Instant now);
+  struct Pending {
+    transfer::PreparedBlockPtr block;
+    transfer::RangeSet unconfirmed;
+    SubmitOptions options;
+    bool carried = false;
+  };
+
+  // False if it must wait.
+  bool start(const Pending& pending, Instant now);
   const Submission* parent_of(const transfer::PreparedBlock& block) const;
 
   Context& context_;
   Uploads& uploads_;
   std::vector<Taker*> takers_;
+  std::vector<Pending> waiting_;       // for another body of the same hash
   std::list<Submission> submissions_;  // the oldest first
   std::multimap<ledger::Hash, Submission*> by_hash_;
 };

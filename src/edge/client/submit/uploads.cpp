@@ -73,6 +73,7 @@ Uploads::Item* Uploads::find(const ledger::Hash& hash) {
 Uploads::Item& Uploads::keep(const ledger::BlockPtr& block, const wire::BlockInfo& info) {
   Item& item = items_.try_emplace(block->hash(), Item{block, info}).first->second;
   if (item.submissions > 0) return item;
+  if (item.block->bytes().size() != block->bytes().size()) item = {block, info};
   kept_.remove(block->hash());
   kept_.push_back(block->hash());
   for (; kept_.size() > kKeptBlocks; kept_.pop_front()) items_.erase(kept_.front());
@@ -80,14 +81,11 @@ Uploads::Item& Uploads::keep(const ledger::BlockPtr& block, const wire::BlockInf
 }
 
 void Uploads::hold(const transfer::PreparedBlockPtr& prepared) {
-  Item& item =
-      items_.try_emplace(prepared->hash(), Item{prepared->block(), prepared->info()}).first->second;
+  Item& item = items_[prepared->hash()];
   kept_.remove(prepared->hash());
-  item.prepared = prepared;
-  if (item.submissions++ == 0) {
-    item.delivered = false;
-    item.accounts.clear();
-  }
+  if (item.submissions == 0) item = {prepared->block(), prepared->info(), prepared};
+  assert(item.info == prepared->info());
+  ++item.submissions;
 }
 
 void Uploads::release(const ledger::Hash& hash) {

@@ -78,7 +78,7 @@ class Uploads {
   Item* find(const ledger::Hash& hash);
   // Keeps it as one of the last few.
   Item& keep(const ledger::BlockPtr& block, const wire::BlockInfo& info);
-  // Keeps it until it is released as often.
+  // Keeps it until it is released as often. No other body of that hash may be held meanwhile.
   void hold(const transfer::PreparedBlockPtr& prepared);
   void release(const ledger::Hash& hash);
   // Nothing refers to the taker or its paths afterwards.

@@ -1,0 +1,61 @@
+// The headers that a serving port has been offered. No relay need have announced a block's parent:
+// a branch comes faster than that, a relay may withhold a race's loser until it sees a child, and
+// it takes a deep fork only once the headers show more work.
+//
+// 1. A header is kept if it obeys the rules after a parent in the client's tree, or here.
+// 2. Its body is worth fetching if its branch leaves the chain within the fork window, or has more
+//    work than the tip.
+// 3. The relays must be shown a deeper one of these before they take any of it. So its offers are
+//    passed up ahead of the bodies, 200 a second. It has cost more work than the chain itself.
+//
+// The headers have Places, so a branch of up to 2,048 blocks can be shown. They stay outside the
+// tree, in which a header means that a relay has stood for it.
+#pragma once
+
+#include "neighbours/places.h"
+#include "neighbours/setup.h"
+#include "transfer/serve/pacer.h"
+
+namespace tessera::neighbours {
+
+// Repeats an offer toward the relays.
+using PassUp = std::function<void(const wire::Offer&, Instant now)>;
+
+class OfferedBranches {
+ public:
+  struct Offered {
+    wire::Channel channel;
+    ledger::Hash hash;
+    wire::Offer offer;
+    ledger::Anchor anchor;
+    bool deep = false;               // Its branch leaves the chain below the fork window.
+    bool worth_fetching = false;     // by rule 2
+    bool placed = false;             // It has had a place, so its children may follow.
+    Instant waits_until = kLongAgo;  // for a place
+    Instant handed_on = kLongAgo;    // when it gave up its place, since the next hop had it
+  };
+
+  explicit OfferedBranches(const Setup& setup) : setup_(setup) {}
+
+  // Null if it breaks rule 1. The result lasts until the next offer.
+  Offered* on_offer(const wire::Channel& channel, const wire::Offer& offer, Instant now,
+                    WallTime wall);
+  Offered* find(const ledger::Hash& hash);
+  // It is worth fetching, and its parent is known or on its way.
+  bool has_turn(const Offered& offered);
+  Instant advance(const PassUp& pass_up, Instant now);
+
+  // The oldest first.
+  auto begin() { return offered_.begin(); }
+  auto end() { return offered_.end(); }
+
+ private:
+  void show_branch(Offered& end, Instant now);
+
+  const Setup& setup_;
+  Places<Offered> offered_{2048};
+  std::vector<wire::BlockInfo> unshown_;  // by rule 3, the highest first
+  transfer::Pacer shown_{200};
+};
+
+}  // namespace tessera::neighbours

@@ -1,0 +1,85 @@
+#include "neighbours/unnamed_sides.h"
+
+namespace tessera::neighbours {
+namespace {
+
+// A server passes on ten offers a second for one network.
+constexpr size_t kOffersOfARound = 8;
+constexpr Duration kLeastGap = 600ms;
+constexpr Duration kLongestGap = 30s;
+
+}  // namespace
+
+void UnnamedSides::on_announcement(const wire::Announcement& announcement) {
+  const wire::Holdings& holdings = announcement.holdings;
+  if (holdings.side_count <= holdings.sides.size()) return;
+  crowded_[announcement.relay] = holdings.height;
+  rounds_ = {};
+}
+
+ledger::Height UnnamedSides::lowest_height() const {
+  const ledger::Height tip = setup_.host.tip().height;
+  return std::max(tip - std::min(tip, wire::kForkWindow), setup_.tree.root()->height + 1);
+}
+
+bool UnnamedSides::is_unproven(const ledger::Entry& entry) const {
+  return setup_.host.lacks(entry) && !setup_.tracker.seeks(entry);
+}
+
+void UnnamedSides::on_receipt(const Neighbour& from, ByteView signed_receipt) {
+  const auto claimed = wire::peek<wire::Receipt>(signed_receipt);
+  if (!claimed || std::ranges::count(asked_, claimed->block) == 0) return;
+  const ledger::Entry* entry = setup_.tree.find(claimed->block);
+  if (entry == nullptr || !is_unproven(*entry) ||
+      !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
+    return;
+  }
+  setup_.tracker.want(*entry, from.holder());
+  rounds_ = {};
+}
+
+void UnnamedSides::begin_round(Instant now) {
+  rounds_.on_asked(now);
+  last_round_ = now;
+  std::erase_if(crowded_, [&](const auto& relay) { return relay.second < lowest_height(); });
+  Neighbourhood::Members informed;
+  std::ranges::copy_if(neighbourhood_.members(), std::back_inserter(informed),
+                       [&](auto& each) { return each->answers() && each->told_of_unnamed_sides; });
+  if (crowded_.empty() || informed.empty()) return;
+  const std::shared_ptr<Neighbour>& neighbour = informed[turn_++ % informed.size()];
+  reading_ = neighbour;
+  setup_.tracker.scan(neighbour->holder(), lowest_height());
+}
+
+// They are drawn by lot, since a neighbour may have listed headers that no relay knows.
+void UnnamedSides::ask_for_receipts(Neighbour& neighbour) {
+  std::vector<const ledger::Entry*> unproven;
+  for (ledger::Height height = lowest_height(); height <= setup_.tree.best()->height; ++height) {
+    for (uint32_t i = 0; const ledger::Entry* entry = setup_.tree.at_height(height, i); ++i) {
+      if (is_unproven(*entry)) unproven.push_back(entry);
+    }
+  }
+  asked_.clear();
+  for (; !unproven.empty() && asked_.size() < kOffersOfARound; unproven.pop_back()) {
+    std::swap(unproven[setup_.entropy.word() % unproven.size()], unproven.back());
+    asked_.push_back(unproven.back()->hash);
+    // Whoever holds a block looks at no more of its offer than the header.
+    neighbour.source->channel.send(
+        wire::Offer{.info = {unproven.back()->header, sizeof(ledger::Header) + 1},
+                    .nonce = setup_.entropy.word() | 1});
+  }
+}
+
+Instant UnnamedSides::advance(Instant now) {
+  if (crowded_.empty()) return kNever;
+  if (const auto read = reading_.lock(); read && !setup_.tracker.scanning(read->holder())) {
+    reading_.reset();
+    ask_for_receipts(*read);
+  }
+  const Instant due = std::max(rounds_.due(kLeastGap, kLongestGap), last_round_ + kLeastGap);
+  if (now < due) return due;
+  begin_round(now);
+  return now;
+}
+
+}  // namespace tessera::neighbours
