@@ -66,5 +66,31 @@ TEST_F(Replays, DrawNoMoreThanOneDatagramEach) {
   }
 }
 
+TEST_F(Replays, OfARelaysOldQuestionDrawNothingFromAPeerThatHasForgottenIt) {
+  publish(mine());
+  const Recording recording = record(world, only(2), only(0));
+  world.relay(1).kill();
+  world.relay(2).kill();
+  for (int missed = 0; missed < 3; ++missed) pool.submit(mine());
+  world.run_for(2s);
+  world.relay(2).start();
+  world.run_for(5s);
+  world.relay(0).kill();
+  world.relay(0).start();
+  world.run_for(5s);
+
+  size_t questions = 0;
+  size_t answers = 0;
+  const auto count = apply({counting(only(0), only(2), wire::Type::headers, answers)});
+  for (const Packet& packet : std::vector(recording->begin(), recording->end())) {
+    if (wire::type_of(packet.bytes) != wire::Type::get_headers) continue;
+    world.network.inject(packet, 0s);
+    ++questions;
+  }
+  world.run_for(1s);
+  EXPECT_GT(questions, 0U);
+  EXPECT_EQ(answers, 0U);
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -66,6 +66,8 @@ enum class Type : uint8_t {
   block_slice = 0x4c,  // only ever from a relay
   rival_notice = 0x67,
   ask_next_roster = 0x64,
+  branch_page = 0x6c,
+  branch_taken = 0x6d,
   ask_voucher = 0x72,
   voucher = 0x73,
   // A sealed datagram on its way through neighbours. The second never reaches a relay.
@@ -143,7 +145,9 @@ struct Envelope {
   uint8_t version;
   uint8_t type;
   uint16_t epoch;
-  Pass pass;  // From a fast path: for how many ms a request would queue.
+  // From a fast path: for how many ms a request would queue. Between relays: the receiver's latest
+  // stamp, shortened, or 0.
+  Pass pass;
   uint64_t id;
   uint32_t admitted;
   uint32_t counter;  // makes each datagram differ, so that the gate can drop repeats

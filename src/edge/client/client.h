@@ -185,10 +185,15 @@ struct Options {
   bool forecasts = true;
 };
 
+// Headers, parents first.
+using BranchPtr = std::shared_ptr<const std::vector<ledger::Header>>;
+
 struct SubmitOptions {
   std::vector<wire::RelayId> first;  // relays to try before the others
   bool only_first = false;
   Duration timeout = 60s;
+  // Of the block and those that will follow it, for relays that defer it as a deep fork.
+  BranchPtr branch;
 };
 
 // Who may be shown a transaction before it is mined.

@@ -20,7 +20,7 @@ using State = client::SubmitResult::State;
 struct Job {
   std::filesystem::path path;
   ledger::Hash hash;
-  ledger::Hash parent;
+  ledger::Header header;
   size_t bytes = 0;
   ledger::BlockPtr block;  // Null if it is to be read again, and once it is submitted.
   std::optional<client::SubmitResult> result;
@@ -40,8 +40,8 @@ std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::p
     const size_t bytes = file.block->bytes().size();
     total_bytes += bytes;
     const bool keep = total_bytes <= runner::kMaxLaneBytes || !is_regular_file(path);
-    jobs.push_back({path, file.block->hash(), file.block->header().parent, bytes,
-                    keep ? file.block : nullptr});
+    jobs.push_back(
+        {path, file.block->hash(), file.block->header(), bytes, keep ? file.block : nullptr});
   }
   if (jobs.size() == files.size()) return jobs;
   if (!jobs.empty()) log_line("nothing was submitted");
@@ -69,7 +69,11 @@ class Batch : public client::Listener {
       : roster_(options.roster),
         submit_(std::move(submit)),
         jobs_(std::move(jobs)),
-        runner_(std::move(options), *this) {}
+        runner_(std::move(options), *this) {
+    std::vector<ledger::Header> branch(jobs_.size());
+    std::ranges::transform(jobs_, branch.begin(), &Job::header);
+    submit_.branch = std::make_shared<const decltype(branch)>(std::move(branch));
+  }
 
   int run() {
     start_more();
@@ -104,12 +108,12 @@ class Batch : public client::Listener {
   // Relays that saved a block have saved its ancestors. Those with a retention may since have
   // dropped them, and would then never give their receipts.
   void save_ancestors(const Job& saved) {
-    ledger::Hash parent = saved.parent;
+    ledger::Hash parent = saved.header.parent;
     for (auto index = static_cast<size_t>(&saved - jobs_.data()); index-- > reported_;) {
       Job& job = jobs_[index];
       if (job.hash != parent) continue;
       if (!job.result) job.result = saved.result;
-      parent = job.parent;
+      parent = job.header.parent;
     }
   }
 

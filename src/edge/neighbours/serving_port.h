@@ -89,7 +89,8 @@ class ServingPort final : public wire::Outbox {
   std::array<Shares, 5> shares_;  // by Ration
   Instant now_ = kLongAgo;
   uint64_t sent_bytes_ = 0;
-  wire::RecentSeals recent_;
+  // A secret lasts 13 s at most, in which a port of 200 Mbit/s serves 5,000 requests.
+  wire::RecentSeals recent_{1 << 14, secret_};
 };
 
 }  // namespace tessera::neighbours

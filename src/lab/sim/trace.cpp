@@ -91,6 +91,10 @@ std::string describe_transfer(Type type, ByteView payload) {
       });
     case Type::ask_checkpoint:
       return "ask-checkpoint";
+    case Type::branch_page:
+      return "branch-page";
+    case Type::branch_taken:
+      return "branch-taken";
     case Type::path_probe:
       return "path-probe";
     case Type::path_echo:

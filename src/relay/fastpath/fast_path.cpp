@@ -202,7 +202,7 @@ class FastPath::Impl {
 
   Verdict on_request(const wire::Sealed& sealed, const Sender& sender, const Visit& visit) {
     if (!sender.proven) return Verdict::unproven;
-    if (recent_.repeats(sealed)) return Verdict::repeated;
+    if (recent_.repeats(sealed, visit.path)) return Verdict::repeated;
     Job job{.path = visit.path, .session = sender.session};
     Reader in(sealed.payload);
     wire::decode(in, job.request);
@@ -275,7 +275,8 @@ class FastPath::Impl {
   State& state_;
   Budget cookies_;
   Budget juniors_;
-  wire::RecentSeals recent_;
+  // 4 MB: a pass lasts 13 s at most, in which a herd of 14,000 makes half a million requests.
+  wire::RecentSeals recent_{1 << 20, keyring_.pass_key()};
   Seniority seniority_;
   // Guards the scheduler. Nothing is sent while it is held.
   std::mutex mutex_;

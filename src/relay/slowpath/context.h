@@ -18,7 +18,8 @@ struct Context : Setup {
   void count(std::string_view event) { ++events[event]; }
 
   std::mt19937_64 random;
-  WallTime wall{};  // as of the last advance()
+  WallTime wall{};         // as of the last advance()
+  WallTime block_clock{};  // likewise; by this a block is too early
   std::map<std::string_view, uint64_t> events;
 };
 

@@ -28,6 +28,14 @@ using wire::Type;
 // For what the scrub finds, and for damaged blocks that no peer could give before.
 constexpr Duration kDamageCheckPeriod = 2s;
 
+// A copy of such a question must not be answered again.
+bool draws_many(Type type) {
+  constexpr std::array kDrawMany{Type::request,       Type::archive_request, Type::get_headers,
+                                 Type::get_chain,     Type::describe,        Type::ask_blocks,
+                                 Type::ask_checkpoint};
+  return std::ranges::count(kDrawMany, type) > 0;
+}
+
 }  // namespace
 
 class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner, Quarantine::Owner {
@@ -53,7 +61,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   }
 
  private:
-  bool is_costly_repeat(const wire::Sealed& sealed);
+  bool is_costly_repeat(const wire::Sealed& sealed, const wire::Path& path);
   bool from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                    wire::Channel& channel, Instant now);
   void refetch_damaged();
@@ -91,7 +99,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   }
 
   Context context_;
-  wire::RecentSeals recent_;
+  wire::RecentSeals recent_{1 << 19, context_.keyring.pass_key()};
   Inventory inventory_;
   Floor floor_{context_};
   transfer::Mempool mempool_;
@@ -176,11 +184,8 @@ void SlowPath::Impl::on_invalid(const Hash& hash, std::string_view reason) {
   tracker_.poke();
 }
 
-// A copy of a question must not draw many datagrams again.
-bool SlowPath::Impl::is_costly_repeat(const wire::Sealed& sealed) {
-  constexpr std::array kDrawMany{Type::request,  Type::get_headers, Type::get_chain,
-                                 Type::describe, Type::ask_blocks,  Type::ask_checkpoint};
-  return std::ranges::count(kDrawMany, sealed.type()) > 0 && recent_.repeats(sealed);
+bool SlowPath::Impl::is_costly_repeat(const wire::Sealed& sealed, const wire::Path& path) {
+  return draws_many(sealed.type()) && recent_.repeats(sealed, path);
 }
 
 // The messages that peers and clients have in common.
@@ -210,7 +215,7 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
   if (!sender || sender->kind == SenderKind::peer) return "forged";
   const bool pool = sender->kind == SenderKind::pool;
   if (!sender->proven && !wire::may_be_blind(sealed->type(), pool)) return "unproven";
-  if (is_costly_repeat(*sealed)) return "repeated";
+  if (is_costly_repeat(*sealed, path)) return "repeated";
   if (pool && sender->proven) pools_.on_heard(sender->member, now);
 
   wire::Channel channel{.outbox = &context_.clients,
@@ -226,6 +231,7 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
             if (pool) pools_.on_offer(sender->member, offer.info.header.hash());
             intake_.on_client_offer(*sender, channel, offer, now);
           },
+          [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
           [&](const wire::Subscribe& terms) {
             subscribers_.on_subscribe(channel, pool, terms, now);
             census_.on_subscribe(channel, now);
@@ -269,7 +275,9 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   if (found == mesh_.peers().end()) return "forged";
   Peer& peer = found->second;
   if (!by_detour) mesh_.meter().on_received(peer.id, datagram);
-  if (is_costly_repeat(*sealed)) return "repeated";
+  if (is_costly_repeat(*sealed, {}) ||
+      (draws_many(sealed->type()) && mesh_.is_old(sealed->envelope.pass, now)))
+    return "repeated";
   sender->proven = true;  // Replies go to its address in the roster.
 
   const bool restarting = wire::dispatch(
@@ -296,7 +304,10 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::AskVote& ask) { certifier_.on_ask(peer, ask); },
           [&](const wire::Votes& votes) { certifier_.on_votes(peer, votes); },
           [&](const wire::About& about) { peer.about = about; },
-          [&](const wire::Notice& notice) { Mesh::on_notice(peer, notice); },
+          [&](const wire::Notice& notice) {
+            Mesh::read_clock(peer, notice, now);
+            Mesh::on_notice(peer, notice);
+          },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
           [&](const wire::Description& answer) { tracker_.on_description(peer.id, answer, now); },
@@ -315,6 +326,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
 
 Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   context_.wall = wall;
+  context_.block_clock = mesh_.block_clock(now);
   // A resync must not give up on its peers for time in which it did not run itself.
   const Duration longest = resync_.done() ? kLongPause : kLongPause / 3;
   if (now - std::exchange(last_advance_, now) > longest) resync_.start_again(now);
@@ -325,7 +337,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   }
 
   // In the order of a block's way through the relay, so that each step follows in the same call.
-  tracker_.advance(now, wall);
+  tracker_.advance(now, context_.block_clock);
   early_checks_.advance();
   Instant next = fetcher_.advance(now);
   next = std::min(next, quarantine_.advance(now));
@@ -353,8 +365,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   certifier_.advance(now);
   roster_watch_.advance(now);
   census_.advance(now);
-  return std::min(
-      {next, tracker_.advance(now, wall), archive_.advance(now), transactions_.advance(now)});
+  return std::min({next, tracker_.advance(now, context_.block_clock), archive_.advance(now),
+                   transactions_.advance(now)});
 }
 
 void SlowPath::Impl::reload(Identity identity, Instant now) {

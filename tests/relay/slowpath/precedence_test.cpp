@@ -133,6 +133,28 @@ TEST_P(Precedence, RequestsThatEldersKeepWaitingAreDropped) {
   EXPECT_EQ(served, 0U);
 }
 
+TEST_P(Precedence, PoolsThatOutbidThemselvesForEverCostFollowersABoundedTraffic) {
+  Context context(setup());
+  Forecast forecast(context, mempool);
+  const size_t capacity = Candidates(mempool).capacity();
+  const Bytes script(100'000);
+  // 60 MB in one block interval.
+  for (uint32_t bid = 1; bid <= 600; ++bid, now += 50ms) {
+    const ledger::TxPtr transaction = ledger::parse_transaction(
+        ledger::encode({.inputs = {{.spends = {{}, bid}}}, .outputs = {{0, script}}}));
+    mempool.add(transaction);
+    forecast.on_public(*transaction, now);
+    forecast.on_seconded(transfer::brief_id(transaction->wtxid()), now);
+    forecast.on_checked(*transaction, bid * std::ssize(script), now);
+    forecast.advance(true, now);
+  }
+  const uint64_t churned = context.events["forecast_bytes"];
+  EXPECT_THAT(churned, AllOf(Gt(3 * capacity), Lt(5 * capacity + script.size())));
+  forecast.on_accepted(block);
+  forecast.advance(true, now + 1s);
+  EXPECT_GT(context.events["forecast_bytes"], churned);
+}
+
 TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
   Context context(setup());
   Forecast forecast(context, mempool);

@@ -24,6 +24,9 @@ constexpr size_t kMostCurrentBytes = wire::kMostForecastBytes * 5 / 9;
 constexpr size_t kBulkBytes = wire::kPageBytes / 2;
 // Blocks that come without a pause teach nothing that the last few do not.
 constexpr size_t kMostAccepted = 8;
+// In capacities.
+constexpr double kEarnedByBlock = 2;
+constexpr double kMostCredit = 3;
 
 std::span<const ledger::BlockTx> contents(const ledger::Block& page) {
   return std::span(page.transactions()).subspan(1);
@@ -55,7 +58,13 @@ void Forecast::on_seconded(uint64_t id, Instant now) {
   note_fresh(candidates_.on_seconded(id), now);
 }
 
+void Forecast::earn(double capacities) {
+  const auto capacity = static_cast<double>(candidates_.capacity());
+  credit_ = std::min(credit_ + capacities * capacity, kMostCredit * capacity);
+}
+
 void Forecast::on_accepted(ledger::BlockPtr block) {
+  earn(kEarnedByBlock);
   accepted_.push_back(std::move(block));
   if (accepted_.size() <= kMostAccepted) return;
   candidates_.on_block(*accepted_.front());
@@ -75,6 +84,7 @@ void Forecast::add_page(const ledger::BlockPtr& page, Instant now) {
   const size_t bytes = page->bytes().size();
   pages_.push_back({std::make_shared<transfer::PreparedBlock>(page), bytes});
   page_bytes_ += bytes;
+  credit_ -= static_cast<double>(bytes);
   waiting_bytes_ += bytes;
   context_.cache.publish_page(*pages_.back().prepared);
   context_.count("forecast_pages");
@@ -159,6 +169,9 @@ Instant Forecast::advance(bool followed, Instant now) {
                                page_rate_.free_at() - kPageBurst);
   const bool bulk = fresh_bytes_ >= kBulkBytes;
   if (now < due && !bulk) return due;
+  earn(to_seconds(now - std::exchange(earned_until_, now)) /
+       context_.roster().chain.block_interval_s);
+  if (credit_ <= 0) return now + kLongestWait;
   fresh_bytes_ = 0;
   fresh_since_ = kNever;
   make_room(now);

@@ -5,6 +5,9 @@
 // when there are too many. What is still expected of those goes on a new page, which costs a
 // follower 8 bytes a transaction: it fills that from the retired pages, which are kept for some
 // seconds more. All pages together stay within the limits of wire/forecast.h.
+//
+// New pages hold at most twice the candidates' capacity for each block, and once for each block
+// interval, with three times in hand. So pools that churn it cost followers a bounded traffic.
 #pragma once
 
 #include <deque>
@@ -58,6 +61,7 @@ class Forecast {
   uint32_t end() const { return oldest_ + static_cast<uint32_t>(pages_.size()); }
   const Page& at(uint32_t number) const { return pages_[number - oldest_]; }
   void note_fresh(size_t bytes, Instant now);
+  void earn(double capacities);
   void add_pages(std::span<const ledger::TxPtr> transactions, Instant now);
   void add_page(const ledger::BlockPtr& page, Instant now);
   void retire_used_pages(Instant now);
@@ -79,6 +83,8 @@ class Forecast {
   size_t fresh_bytes_ = 0;  // since the last choice
   Instant fresh_since_ = kNever;
   transfer::Pacer page_rate_;
+  double credit_ = HUGE_VAL;  // bytes
+  Instant earned_until_ = kLongAgo;
 };
 
 }  // namespace tessera::slowpath

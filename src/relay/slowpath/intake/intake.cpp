@@ -34,8 +34,10 @@ constexpr double kMostLoss = 0.1;
 constexpr Duration kMostTimeForRecent = 5ms;
 
 // Nodes may have 256 MB cleared each second, which takes 5% of a core, and members four times that.
-// The search for a place counts as 64 KB, and checking a body that is wrong as three clearings.
+// The search for a place counts as 64 KB, a page of headers as four searches, and checking a body
+// that is wrong as three clearings.
 constexpr uint32_t kSearchBytes = 1 << 16;
+constexpr uint32_t kPageTimes = 4;
 constexpr uint32_t kBadBodyTimes = 3;
 Duration cost_of(const Party& party, double bytes) {
   return from_seconds((bytes + kSearchBytes) / (party.is_node() ? 256e6 : 1024e6));
@@ -50,18 +52,18 @@ transfer::Claim claim_of(bool data_follows, const fastpath::Sender& sender, cons
 // Blocks that came before this one count toward the branch's work from now on.
 bool Intake::is_deferred_fork(const ledger::Header& header, const Hash& hash, const Party& party) {
   const bool known = deep_forks_.knows(hash);
-  const bool deferred = deep_forks_.defers(header, hash, party, context_.wall);
+  const bool deferred = deep_forks_.defers(header, hash, party, context_.block_clock);
   if (known || !deep_forks_.knows(hash)) return deferred;
   for (std::vector<Hash> parents{hash}; !parents.empty();) {
     const Hash parent = parents.back();
     parents.pop_back();
     for (const Quarantine::Item* child : quarantine_.children_of(parent)) {
       const transfer::PreparedBlock& block = *child->arrival.prepared;
-      deep_forks_.defers(block.info().header, block.hash(), party, context_.wall);
+      deep_forks_.defers(block.info().header, block.hash(), party, context_.block_clock);
       parents.push_back(block.hash());
     }
   }
-  return deep_forks_.defers(header, hash, party, context_.wall);
+  return deep_forks_.defers(header, hash, party, context_.block_clock);
 }
 
 std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const Hash& hash,
@@ -93,16 +95,13 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
                               info.body_bytes, chain.max_block_bytes)};
   }
   if (validated == nullptr && is_deferred_fork(info.header, hash, party)) {
-    return Answer{
-        State::deferred,
-        fmt::format("it forks over {} blocks below the tip, and its branch shows less work",
-                    wire::kForkWindow)};
+    return Answer{State::deferred, std::string(wire::kDeepForkReason)};
   }
   if (const Entry* parent = inventory_.tree().find(info.header.parent);
       parent != nullptr && !inventory_.can_build_on(*parent)) {
     return Answer{State::deferred, "it forks below the oldest block that this relay keeps"};
   }
-  const HeaderVerdict verdict = inventory_.tree().check(info.header, context_.wall);
+  const HeaderVerdict verdict = inventory_.tree().check(info.header, context_.block_clock);
   if (verdict == HeaderVerdict::too_early || verdict == HeaderVerdict::parent_unknown) {
     if (ledger::comparable_work(info.header, inventory_.tip().header)) return std::nullopt;
     return Answer{State::deferred, std::string(to_string(verdict))};
@@ -289,6 +288,21 @@ void Intake::on_client_offer(const fastpath::Sender& sender, wire::Channel& chan
   if (!sender.proven) return;
   send_status(channel, hash, answer->state, answer->reason);
   if (answer->state != State::rejected) receipts_.ask(channel, party, hash, offer.nonce, now);
+}
+
+void Intake::on_branch(const fastpath::Sender& sender, wire::Channel& channel,
+                       const wire::BranchPage& page, Instant now) {
+  const Ration::Asker who{Party::of(sender, channel.path.remote)};
+  if (!work_.allows(who, now)) return context_.count("offers_put_off");
+  work_.spend(who, kPageTimes * cost_of(who.party, 0), now);
+  wire::BranchTaken taken{page.branch, page.start};
+  for (const ledger::Header& header : page.headers) {
+    const Hash hash = header.hash();
+    is_deferred_fork(header, hash, who.party);
+    if (!deep_forks_.knows(hash)) break;
+    ++taken.count;
+  }
+  channel.send(taken);
 }
 
 void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,

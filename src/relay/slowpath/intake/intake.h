@@ -12,6 +12,7 @@
 #include "slowpath/intake/quarantine.h"
 #include "slowpath/intake/ration.h"
 #include "slowpath/intake/receipts.h"
+#include "wire/branch.h"
 
 namespace tessera::slowpath {
 
@@ -31,6 +32,8 @@ class Intake {
 
   void on_client_offer(const fastpath::Sender& sender, wire::Channel& channel,
                        const wire::Offer& offer, Instant now);
+  void on_branch(const fastpath::Sender& sender, wire::Channel& channel,
+                 const wire::BranchPage& page, Instant now);
   void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
                      Instant now);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now);

@@ -163,7 +163,7 @@ bool Quarantine::is_ready(Item& item, Instant now) {
   if (item.entry == nullptr) {
     ledger::HeaderTree& tree = inventory_.tree();
     const HeaderVerdict verdict =
-        tree.find(hash) != nullptr ? HeaderVerdict::ok : tree.add(header, context_.wall);
+        tree.find(hash) != nullptr ? HeaderVerdict::ok : tree.add(header, context_.block_clock);
     if (verdict == HeaderVerdict::too_early || verdict == HeaderVerdict::parent_unknown) {
       item.waits_because = to_string(verdict);
       return false;

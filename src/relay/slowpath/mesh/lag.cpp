@@ -84,7 +84,8 @@ std::string Lag::cause() const {
       return fmt::format("it rejects their block {}: {}", block.hex(), *verdict);
     }
   }
-  if (inventory_.tree().check(target_.header, context_.wall) == ledger::HeaderVerdict::too_early) {
+  if (inventory_.tree().check(target_.header, context_.block_clock) ==
+      ledger::HeaderVerdict::too_early) {
     return "their blocks are too early by this server's clock";
   }
   if (const ledger::Entry* entry = inventory_.tree().find(hash);

@@ -15,6 +15,12 @@ constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1000);
 constexpr Duration kAuditAfter = 600ms;
 // Transactions come in bursts, which must not fill the port's queue before a block.
 constexpr double kGossipPart = 0.5;
+constexpr Duration kPassLife = 10s;
+constexpr std::chrono::hours kMostClockLag = 2h;
+
+// A stamp in units of 17 ms.
+constexpr int kPassShift = 24;
+wire::Pass pass_of(uint64_t stamp) { return static_cast<wire::Pass>(stamp >> kPassShift); }
 
 }  // namespace
 
@@ -151,6 +157,7 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t s
   const Duration sample = std::max<Duration>(arrived - *echoed - heartbeat.held_us * 1us, 50us);
   const bool was_heard = std::exchange(source.usable, true);
   source.path.on_answer(sample);
+  source.channel.pass = pass_of(heartbeat.stamp);
   peer.heard_until = std::max(peer.heard_until, *echoed + kHeardFor);
   if (const size_t path = stamps_.tag_of(heartbeat.echo);
       path < peer.paths.size() && *echoed > peer.path_won) {
@@ -190,6 +197,33 @@ void Mesh::audit(Peer& peer, Instant now) {
   if (all) peer.audited_difference = difference;
   peer.audit_at = now + kAuditAfter;
   context_.count("audits");
+}
+
+// Earlier releases send no pass.
+bool Mesh::is_old(wire::Pass pass, Instant now) const {
+  const auto age = static_cast<int32_t>(pass_of(stamps_.make(now)) - pass);
+  return pass != 0 && (age < -1 || age > kPassLife / 1ns >> kPassShift);
+}
+
+void Mesh::read_clock(Peer& peer, const wire::Notice& notice, Instant arrived) {
+  const auto announcement = wire::peek<wire::Announcement>(notice.announcement);
+  if (!announcement || announcement->relay != peer.id || announcement->seq <= peer.clock.seq)
+    return;
+  // Beyond any header's time.
+  const int64_t time_ms = std::clamp<int64_t>(announcement->time_ms, 0, int64_t{1} << 42);
+  peer.clock = {announcement->seq, WallTime(time_ms * 1ms), arrived};
+}
+
+WallTime Mesh::block_clock(Instant now) const {
+  wire::List<WallTime, wire::kMaxRelays> clocks{context_.wall};
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.heard()) continue;
+    clocks.push_back(peer.clock.seq == 0 ? context_.wall
+                                         : peer.clock.time + (now - peer.clock.read) / 1ms * 1ms);
+  }
+  std::ranges::sort(clocks);
+  const WallTime median = clocks[clocks.size() / 2];
+  return median < context_.wall + kMostClockLag ? std::max(median, context_.wall) : context_.wall;
 }
 
 void Mesh::on_notice(Peer& peer, const wire::Notice& notice) {

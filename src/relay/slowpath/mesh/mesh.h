@@ -32,6 +32,11 @@ struct Peer {
   wire::Holdings holdings;
   Bytes announcement;  // its highest, kept in case it forgets
   uint64_t edition = 0;
+  struct Clock {
+    uint64_t seq = 0;
+    WallTime time{};
+    Instant read;
+  } clock;  // as of its latest announcement
   std::optional<wire::About> about;
   Instant about_due = kLongAgo;
 
@@ -66,6 +71,12 @@ class Mesh {
   void on_path_echo(Peer& peer, const wire::PathEcho& echo, Instant arrived) const {
     peer.race.on_echo(echo, stamps_, arrived);
   }
+  // Whether a datagram with this pass was sealed so long ago that its seal may be forgotten.
+  bool is_old(wire::Pass pass, Instant now) const;
+  static void read_clock(Peer& peer, const wire::Notice& notice, Instant arrived);
+  // The median of the relays' clocks, if that is ahead of this one's by less than two hours. A
+  // relay whose clock is slow so takes each block that the others do, and no minority can move it.
+  WallTime block_clock(Instant now) const;
   static void on_notice(Peer& peer, const wire::Notice& notice);
   // This relay's own announcement, for the peers to remember.
   void on_announced(ByteView signed_announcement, uint64_t edition);
