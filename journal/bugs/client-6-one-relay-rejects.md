@@ -13,4 +13,4 @@ Two near liars would have had the same effect, so unless all have rejected the b
 **Cost.** While a relay is out of reach, an invalid block is called rejected 2 s later. If only one relay of several answers, its
 rejection is told at the timeout, as not saved. Behind neighbours, two signed rejections still end the carrying.
 
-**Tests.** `tests/cases/one_relay_rejects_valid_block.py`.
+**Tests.** `tests/cases/one_relay_rejects_valid_block.py`, `two_near_relays_reject_valid_block.py`.

@@ -13,4 +13,4 @@ attested less than it had itself. The work that `NeighbourSide` has forwarded is
 
 **Cost.** Marks differ from those of earlier releases, so between an old and a new client each poll draws the current `Have` again.
 
-**Tests.** `tests/cases/one_relay_shadows_honest_announcements.py`.
+**Tests.** `tests/cases/one_relay_shadows_honest_announcements.py`, `Strangers.HoldingsThatDifferOnlyInTheirSideBlocksAreBothPassedOn`.

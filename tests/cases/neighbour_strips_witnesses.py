@@ -4,8 +4,10 @@ signed.
 
 On the regtest preset, a rogue neighbour passes on the relay's signed announcement, but describes
 and serves the block without its witnesses. The client also has an honest neighbour, whose link
-is down for those seconds. With --control the rogue uses the true body.
+is down for those seconds. With --control the rogue uses the true body. With --rival the block
+loses a race, so that no relay signs its size.
 """
+import sys
 import time
 
 from kit import chain
@@ -14,6 +16,8 @@ from kit.meters import submit_all
 from kit.neighbours import RELAYS, Forger, cut, relays, stripped, tip_of, uncut
 from kit.wire import follow
 
+
+# Variant: --rival
 
 relays()
 old = chain.empty_chain(110)
@@ -38,18 +42,22 @@ follow(
 assert until(lambda: state("client") == "fresh", 8)
 spend = chain.spend([old[0].coinbase.coin(0)], [chain.COIN])
 new = chain.mine(old[-1], [spend])
+if "--rival" in sys.argv:
+    submit_all([winner := chain.mine(old[-1], tag=1)])
+    assert until(lambda: tip_of("client") == winner.hash, 5)
+file = DIR / f"blocks/{new.hash}.raw"
 rogue.height, rogue.body = new.height, new.raw if CONTROL else stripped(new, spend)
 cut("127.0.2.1", "127.0.1.1")
 submit_all([new])
-until(lambda: tip_of("client") == new.hash, 4)
+until(file.exists, 4)
 uncut("127.0.2.1", "127.0.1.1")
-assert until(lambda: tip_of("client") == new.hash, 10)
+assert until(file.exists, 10)
 time.sleep(5)
-got = (DIR / f"blocks/{new.hash}.raw").read_bytes()
+got = file.read_bytes()
 verdict(
     got == new.raw,
     (
-        f"the tip's file has {len(got)} bytes and the block {len(new.raw)}; the client is"
+        f"its file has {len(got)} bytes and the block {len(new.raw)}; the client is"
         f" {state('client')}"
     ),
 )

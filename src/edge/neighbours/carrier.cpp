@@ -31,7 +31,10 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
   if (way.carriers >= wire::kMostCarriers) return false;
   const wire::Network network = wire::network_of(path.remote) | (way.carriers > 0 ? kPassedOn : 0);
   const bool upload = carried.is_upload();
-  const Ration ration = upload ? Ration::carried_upload : Ration::carried_question;
+  const bool known = port_.knows(wire::network_of(path.remote), now);
+  const Ration ration = upload  ? Ration::carried_upload
+                        : known ? Ration::known_question
+                                : Ration::carried_question;
   if (!port_.has_share(ration, network, now)) return false;
   if (upload && offers_.of(network, now) < kLeastOffered) return false;
   if (!upload) {

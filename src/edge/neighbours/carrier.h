@@ -7,7 +7,8 @@
 //    charged to what it sends for itself.
 // 3. Uploads are taken only from a network that has just offered a new block with real work.
 //
-// A flood from forged addresses can use up the questions' allowance, and nothing else.
+// A flood from forged addresses can use up the allowance for the questions of networks that the
+// port does not know, and those networks' shares that it names.
 #pragma once
 
 #include "neighbours/places.h"

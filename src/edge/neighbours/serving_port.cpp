@@ -8,13 +8,16 @@ namespace {
 // A secret is good in its own tick and the two after it.
 constexpr Duration kTick = wire::kGreetingLife / 2;
 // Of the cap, by Ration. At the default, 7,000 polls a second can be carried.
-constexpr std::array kParts{0.02, 0.2, 0.1, 0.05, 0.5};
+constexpr std::array kParts{0.02, 0.02, 0.2, 0.1, 0.05, 0.05, 0.5};
 // Of the day's bytes, for each kind that is carried. At the default, one network can have 50 full
 // blocks carried at once.
 constexpr double kCarriedPartOfADay = 0.125;
-// Greetings, which a forged source can cause, take no more than would spend the day's rest in this
-// time, which leaves 13% after a whole day of them. A hundred a second are always answered.
-constexpr Duration kGreetingsSpendIn = 12h;
+// One proof fades to this in seven hours.
+constexpr double kLeastProofs = 0.001;
+// Each ration of greetings, which a forged source can cause, takes no more than would spend the
+// day's rest in this time. Both leave 13% after a whole day of them. A hundred a second are always
+// answered.
+constexpr Duration kGreetingsSpendIn = 24h;
 constexpr double kLeastGreetingRate = 10'000;
 // Far more than a queue holds. Only a cap too low for the watchers' news gets there.
 constexpr Duration kMostBacklog = 1s;
@@ -33,9 +36,13 @@ ServingPort::ServingPort(wire::Outbox& outbox, double mbit, DailyBudget budget,
 
 double ServingPort::rate_of(Ration kind) const {
   const double part = cap_.rate() * kParts[static_cast<size_t>(kind)];
-  if (kind != Ration::greeting) return part;
+  if (kind > Ration::known_greeting) return part;
   const double affordable = static_cast<double>(budget_.left()) / to_seconds(kGreetingsSpendIn);
   return std::min(part, std::max(affordable, kLeastGreetingRate));
+}
+
+bool ServingPort::knows(wire::Network network, Instant now) const {
+  return proofs_.of(network, now) >= kLeastProofs;
 }
 
 bool ServingPort::has_share(Ration kind, wire::Network network, Instant now) const {
@@ -61,16 +68,22 @@ wire::Secret ServingPort::secret_for(const wire::Endpoint& address, uint64_t tic
 bool ServingPort::on_greet(const wire::Path& path, const wire::Greet& greet, bool proven,
                            Instant now) {
   const uint64_t before = sent_bytes_;
-  ration(proven ? Ration::brief : Ration::greeting, path, now, [&] {
-    const uint64_t tick = tick_at(now);
-    const auto kbit = static_cast<uint32_t>(cap_.rate() / transfer::mbit_to_bytes_per_s(0.001));
-    wire::DatagramBuffer buffer;
-    const ByteView reply =
-        wire::frame(buffer, wire::Greeting{greet.nonce, secret_for(path.remote, tick),
-                                           static_cast<uint16_t>(tick), kbit});
-    assert(wire::unsealed_payload(reply).size() <= sizeof(greet.nonce) + greet.padding.size());
-    emit(proven ? DailyBudget::Use::other : DailyBudget::Use::unproven, path, reply, reply.size());
-  });
+  const bool known = knows(wire::network_of(path.remote), now);
+  ration(
+      proven  ? Ration::brief
+      : known ? Ration::known_greeting
+              : Ration::greeting,
+      path, now, [&] {
+        const uint64_t tick = tick_at(now);
+        const auto kbit = static_cast<uint32_t>(cap_.rate() / transfer::mbit_to_bytes_per_s(0.001));
+        wire::DatagramBuffer buffer;
+        const ByteView reply =
+            wire::frame(buffer, wire::Greeting{greet.nonce, secret_for(path.remote, tick),
+                                               static_cast<uint16_t>(tick), kbit});
+        assert(wire::unsealed_payload(reply).size() <= sizeof(greet.nonce) + greet.padding.size());
+        emit(proven ? DailyBudget::Use::other : DailyBudget::Use::unproven, path, reply,
+             reply.size());
+      });
   return sent_bytes_ > before;
 }
 
@@ -81,6 +94,7 @@ std::optional<wire::Channel> ServingPort::open(const wire::Path& path, const wir
   const wire::Secret secret = secret_for(path.remote, tick_at(now) - age);
   if (!sealed.authentic(secret)) return std::nullopt;
   if (recent_.repeats(sealed)) return std::nullopt;
+  if (sealed.type() == wire::Type::watch) proofs_.charge(wire::network_of(path.remote), 1, now);
   return wire::Channel{.outbox = this,
                        .path = path,
                        .session = {sealed.credential(), secret},

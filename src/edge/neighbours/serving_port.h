@@ -7,6 +7,9 @@
 // All but block data is rationed by network, each kind within its own part of the cap.
 // So long answers cannot crowd out short ones, nor forged greetings either. All that leaves is
 // charged to the DailyBudget.
+//
+// A greeting and a carried question prove no address. Those from a network that has proven one in
+// the last hours have rations of their own, which forged sources elsewhere cannot spend.
 #pragma once
 
 #include "neighbours/daily_budget.h"
@@ -17,7 +20,15 @@
 
 namespace tessera::neighbours {
 
-enum class Ration : uint8_t { greeting, brief, listing, carried_question, carried_upload };
+enum class Ration : uint8_t {
+  greeting,
+  known_greeting,
+  brief,
+  listing,
+  carried_question,
+  known_question,
+  carried_upload
+};
 
 class ServingPort final : public wire::Outbox {
  public:
@@ -31,6 +42,7 @@ class ServingPort final : public wire::Outbox {
   std::optional<wire::Channel> open(const wire::Path& path, const wire::Sealed& sealed,
                                     Instant now);
 
+  bool knows(wire::Network network, Instant now) const;
   bool has_share(Ration kind, wire::Network network, Instant now) const;
   void charge(Ration kind, wire::Network network, size_t bytes, Instant now);
   // Runs `answer` unless the sender's network has had its share of such replies.
@@ -40,7 +52,7 @@ class ServingPort final : public wire::Outbox {
     if (!has_share(kind, network, now)) return;
     const uint64_t before = sent_bytes_;
     answer();
-    const size_t reading = kind == Ration::greeting ? 0 : kBytesOfAQuestion;
+    const size_t reading = kind <= Ration::known_greeting ? 0 : kBytesOfAQuestion;
     charge(kind, network, sent_bytes_ - before + reading, now);
   }
 
@@ -86,7 +98,8 @@ class ServingPort final : public wire::Outbox {
   transfer::Port cap_;
   DailyBudget budget_;
   DataOutbox data_outbox_{*this};
-  std::array<Shares, 5> shares_;  // by Ration
+  std::array<Shares, 7> shares_;  // by Ration
+  Usage proofs_{1h};
   Instant now_ = kLongAgo;
   uint64_t sent_bytes_ = 0;
   // A secret lasts 13 s at most, in which a port of 200 Mbit/s serves 5,000 requests.

@@ -87,7 +87,9 @@ class Forger(Server):
         Node(0, address[0], self.on_relay)
 
     def on_relay(self, kind, payload):
-        if kind != POLL_REPLY or payload[12] != 2 or not self.body or self.body[:80] not in payload:
+        if kind != POLL_REPLY or payload[12] != 2 or not self.body:
+            return
+        if self.body[:80] not in payload and sha2(self.body[:80]) not in payload:
             return
         for watcher in list(self.sessions):
             self.send(watcher, HAVE, u16(0) + u16(0) + b"\0" + payload[14:])

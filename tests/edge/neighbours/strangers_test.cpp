@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "neighbours/serving.h"
+#include "wire/carried.h"
 
 namespace tessera::neighbours {
 namespace {
@@ -125,6 +126,54 @@ TEST_F(Strangers, ForgedGreetingsDoNotEndAWatchersSession) {
   EXPECT_EQ(greetings(77), 1);
 }
 
+TEST_F(Strangers, ForgedSourcesLeaveGreetingsAndCarryingToNetworksThatHaveWatched) {
+  honest.send(wire::Watch{.interest = Interest::blocks});
+  run_for(1ms);
+  wire::DatagramBuffer greeting;
+  wire::DatagramBuffer carried;
+  Bytes question(1000, 1);
+  question[1] = static_cast<uint8_t>(wire::Type::request);
+  for (const ByteView datagram : {wire::frame(greeting, wire::Greet{}),
+                                  wire::Carried::of(question, 0, 1).for_carrier(carried)}) {
+    for (int i = 0; i < 5000; ++i)
+      node->receive({at(fmt::format("100.{}.{}.1:5", 4 + i / 256, i % 256)), kServing}, datagram,
+                    now);
+    out.take();
+    node->receive({at("100.2.1.1:5"), kServing}, datagram, now);
+    ASSERT_THAT(out.take(), testing::IsEmpty());
+    node->receive({asker, kServing}, datagram, now);
+    EXPECT_EQ(out.take().size(), 1);
+  }
+}
+
+TEST_F(Strangers, OneIpv6AllocationDoesNotTakeAWatchersPlace) {
+  honest.send(wire::Watch{.interest = Interest::news});
+  for (int i = 0; i < 1100; ++i) {
+    greet(at(fmt::format("[2001:db8:{:x}::1]:5", i))).send(wire::Watch{.interest = Interest::news});
+    run_for(10ms);
+  }
+  ASSERT_EQ(node->serving(now)->watchers, 1024);
+  EXPECT_THAT(node->serving(now)->dependents, testing::Contains(asker));
+}
+
+TEST_F(Strangers, HoldingsThatDifferOnlyInTheirSideBlocksAreBothPassedOn) {
+  hold_block();
+  wire::Announcement fuller = wire::peek<wire::Announcement>(announcement).value();
+  const uint64_t settled = mark_of(fuller.holdings);
+  ++fuller.seq;
+  fuller.holdings.side_count = 1;
+  fuller.holdings.sides.push_back(unknown(1));
+  const Bytes bytes = wire::sign(fuller, roster->chain, relay_key);
+  upstream.send(wire::Have{.segments = transfer::kAllSegments, .announcement = bytes});
+  EXPECT_THAT(messages_to<wire::Describe>(upstream_address, run_for(1s)),
+              testing::Not(testing::IsEmpty()));
+  honest.send(wire::Watch{.interest = Interest::news, .settled = {settled}});
+  const Sent sent = run_for(1ms);
+  const auto haves = messages_to<wire::Have>(asker, sent);
+  ASSERT_EQ(haves.size(), 1);
+  EXPECT_THAT(haves.front().announcement, testing::ElementsAreArray(bytes));
+}
+
 TEST_F(Strangers, FeignedLossSlowsOnlyThoseWhoFeignIt) {
   hold_block();
   size_t last_round = 0;
@@ -171,6 +220,12 @@ TEST_F(Budget, HerdsGetHalfAndNoNetworkGetsAllOfTheRest) {
   EXPECT_THAT(node->serving(now)->dependents, testing::ElementsAre(spent.path.remote));
   EXPECT_LT(node->serving(now)->sent_bytes, kBudget);
   EXPECT_GE(node->memory().served_bytes, node->serving(now)->sent_bytes);
+}
+
+TEST_F(Budget, OneIpv6AllocationLeavesSomeToOthers) {
+  hold_block();
+  for (int i = 0; i < 30; ++i) drain(at(fmt::format("[2001:db8:{:x}::1]:5", i)), true);
+  EXPECT_GT(drain(at("[2001:db9::1]:5"), true), kBudget / 20);
 }
 
 class SpentBeforeARestart : public Budget {
