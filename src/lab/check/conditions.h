@@ -50,7 +50,8 @@ struct Conditions {
   std::vector<ClientConditions> clients;
   scenario::ServerLinks links;
   Spans attacked;         // by a flood or a crowd
-  Spans lies;             // A relay lies to its clients, or a client garbles its messages.
+  Spans relay_lies;       // to its clients
+  Spans tip_withheld;     // A relay announces a block with real work that it gives to nobody.
   bool poisoned = false;  // Invalid blocks were on offer that the history does not name.
   // The history has what only a look inside the machines shows: the records from `mined` on.
   bool sees_inside = false;

@@ -122,8 +122,8 @@ class DeliveryRules {
                              done, "{}: {}", name(submission), lateness(due, done));
           }
           for (const Span& lost : long_lost& Span{due.end, chance.end} & conditions_.run) {
-            findings_.broke(1, fmt::format("{} was lost, and not sent again", name(index)),
-                            lost.begin, "{}: {}", name(submission), when(lost.begin));
+            findings_.missed(1, fmt::format("{} was lost, and not sent again", name(index)),
+                             lost.begin, kForever, "{}: {}", name(submission), when(lost.begin));
           }
         }
       }

@@ -25,6 +25,7 @@ struct Violation {
   std::string example;  // The first case.
   size_t count = 0;
   Duration late_by{};  // At worst. kForever unless every case met its deadline in the end.
+  bool wrong = false;  // Something false was said or kept. Otherwise something true was late.
 
   std::string promise_name() const {
     if (promise == kRoster) return "roster";
@@ -48,7 +49,9 @@ struct Findings {
   void broke(int promise, const std::string& rule, Duration at, fmt::format_string<Args...> example,
              Args&&... args) {
     missed(promise, rule, at, kForever, example, std::forward<Args>(args)...);
+    mark_wrong(promise, rule);
   }
+  void mark_wrong(int promise, const std::string& rule) { find(promise, rule).wrong = true; }
 
   void sort() { std::ranges::stable_sort(violations, {}, &Violation::at); }
 

@@ -58,8 +58,8 @@ void judge_restarts(const Duties& duties, const History& history, Findings& find
   for (uint32_t relay = 0; relay < duties.relays(); ++relay) {
     const Spans overdue = duties.liveness.overdue(relay) & duties.live[relay];
     for (const Span& late : overdue& duties.conditions.run) {
-      findings.broke(4, "a relay took too long over its backlog", late.begin, "relay {} {}", relay,
-                     when(late.begin));
+      findings.missed(4, "a relay took too long over its backlog", late.begin, kForever,
+                      "relay {} {}", relay, when(late.begin));
     }
   }
   std::vector<Duration> signed_at(duties.relays(), -kForever);
@@ -67,8 +67,8 @@ void judge_restarts(const Duties& duties, const History& history, Findings& find
     if (record.kind == Kind::silent) {
       const Span silence{record.at, duties.facts.first_statement(record.who, record.at)};
       for (const Span& wrong : duties.live[record.who] & silence & duties.conditions.run) {
-        findings.broke(4, "a live relay was silent", wrong.begin, "relay {} {}: {}", record.who,
-                       when(wrong.begin), record.reason);
+        findings.missed(4, "a live relay was silent", wrong.begin, kForever, "relay {} {}: {}",
+                        record.who, when(wrong.begin), record.reason);
       }
     }
     if (record.kind != Kind::sign) continue;

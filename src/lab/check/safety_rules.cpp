@@ -35,7 +35,7 @@ class SafetyRules {
       case Kind::heard:
         return check_valid(record, "a client took an invalid block", "client");
       case Kind::refused:
-        if (conditions_.lies.contains(record.at)) return;
+        if (anyone_lies(record.at)) return;
         [[fallthrough]];
       case Kind::rejected:
         if (!facts_.valid_work(record.block)) return;
@@ -78,6 +78,12 @@ class SafetyRules {
     if (traced.size() == statements.size()) return;
     std::ranges::stable_sort(statements, {}, &Record::seq);
     check_order(statements, false);
+  }
+
+  // One that garbles also does so to what it carries for others, and with their keys.
+  bool anyone_lies(Duration at) const {
+    const auto garbles = [&](const ClientConditions& each) { return each.garbles.contains(at); };
+    return conditions_.relay_lies.contains(at) || std::ranges::any_of(conditions_.clients, garbles);
   }
 
   void check_tips(uint32_t client) {

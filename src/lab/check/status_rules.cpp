@@ -77,12 +77,14 @@ class StatusRules {
   }
 
   void judge(const Cohort& cohort) {
-    const Spans could_be_fresh = cohort.through(well_linked_) & ~conditions_.lies;
+    const Spans well_linked = cohort.through(well_linked_);
     std::vector<Spans> told;  // By block.
     told.reserve(announced_.size());
     for (const std::vector<Spans>& by_relay : announced_) told.push_back(cohort.through(by_relay));
     for (const uint32_t client : cohort.clients) {
       const ClientFacts& said = facts_.clients[client];
+      const Spans excused = conditions_.tip_withheld | conditions_.clients[client].garbles;
+      const Spans could_be_fresh = well_linked & ~excused;
       check_cut_off(client, cohort);
       const CaughtUp owed(duties_, client, false);
       const CaughtUp wanted(duties_, client, true);
@@ -102,7 +104,7 @@ class StatusRules {
                 "a client said fresh though an announced tip had not come");
       }
       // Without these two, a client that never said fresh would pass.
-      forbid(client, said.stale & cohort.served & ~behind & ~conditions_.lies, kStaleDeadline,
+      forbid(client, said.stale & cohort.served & ~behind & ~excused, kStaleDeadline,
              "a client with a path stayed stale");
       forbid(client, ~said.fresh & could_be_fresh & ~behind, kFreshDeadline,
              "a client with a path did not say fresh");
@@ -112,9 +114,11 @@ class StatusRules {
   }
 
  private:
+  enum class Miss : uint8_t { too_trusting, too_doubtful };
+
   // When no relay that runs could truly tell a client of less work.
   Spans announced_by_all(const ledger::Work& work) const {
-    Spans by_all = ~conditions_.lies;
+    Spans by_all = ~conditions_.relay_lies;
     Spans by_any;
     for (uint32_t relay = 0; relay < duties_.relays(); ++relay) {
       Spans announced;
@@ -132,7 +136,7 @@ class StatusRules {
   void check_cut_off(uint32_t client, const Ways& ways) {
     const ClientFacts& said = facts_.clients[client];
     Spans attested;
-    Spans attested_well = conditions_.lies;
+    Spans attested_well;
     for (const Record* news : said.news) {
       if (news->kind != Kind::attested) continue;
       const Span proof{news->at, news->at - news->amount * 1us + stale_time_};
@@ -175,13 +179,14 @@ class StatusRules {
               "a client said fresh though a tip that it had heard of had not come");
     }
     require(client, could_be_fresh, kFreshDeadline + conditions_.leeway.backlog,
-            said.fresh | expecting | busy_, "a client was not fresh in a quiet spell");
+            said.fresh | expecting | busy_, "a client was not fresh in a quiet spell",
+            Miss::too_doubtful);
   }
 
   // From `allowed` after each span of `cause` begins until it ends, `effect` must hold. Returns the
   // longest wait for it.
   Duration require(uint32_t client, const Spans& cause, Duration allowed, const Spans& effect,
-                   const char* rule) {
+                   const char* rule, Miss miss = Miss::too_trusting) {
     Duration longest{};
     for (const Span& span : cause& conditions_.run) {
       if (span.length() <= allowed) continue;
@@ -190,6 +195,7 @@ class StatusRules {
           longest, std::min(first_from(effect, span.begin), conditions_.run.end) - span.begin);
       for (const Span& wrong : Span{span.begin + allowed, span.end} & ~effect) {
         report(client, rule, {span.begin, wrong.begin}, first_from(effect, wrong.begin));
+        if (miss == Miss::too_trusting) findings_.mark_wrong(8, rule);
       }
     }
     return longest;

@@ -137,7 +137,10 @@ check::Conditions ConditionLog::conditions(Time end) const {
   const size_t count = world_.relays.size();
   check::Conditions all{
       .run = {0s, end}, .links = scenario::ServerLinks(clients.size()), .sees_inside = true};
-  for (const auto& [host, since] : liars) all.lies |= check::Span{since};
+  for (const auto& [host, since] : liars) {
+    if (host < count) all.relay_lies |= check::Span{since};
+  }
+  all.tip_withheld = check::Span{tip_withheld};
   for (const Relay& relay : std::span(relays).first(count)) {
     all.relays.push_back({.fast_running = relay.fast_running.spans(),
                           .slow_running = relay.slow_running.spans(),

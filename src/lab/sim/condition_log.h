@@ -94,6 +94,7 @@ class ConditionLog {
   PerRelay<Relay> relays;
   std::deque<Client> clients;
   std::map<HostId, Time> liars;  // and since when
+  Time tip_withheld = check::kForever;
 
  private:
   void update_links(Links& links, const ClientHost& client, HostId host,

@@ -25,6 +25,7 @@ constexpr double kServeMbit = 200;
 constexpr Duration kBatchTime = 2ms;
 // Clients start within a second, and the pools then send their backlog ahead.
 constexpr Time kBacklogSent = 2s;
+constexpr Time kNewcomersStart = 4s;
 constexpr Time kSettled = 8s;
 
 struct Group {
@@ -41,6 +42,7 @@ const std::array kNodeGroups{Group{0.3, 0.92, 5ms, 120ms, 0.0005, {1000, 1000}},
                              Group{0.5, 0, 20ms, 160ms, 0.005, {50, 1000}}};
 const std::array kPoolGroups{Group{1.0 / 6, 0.99, 5ms, 120ms, 0.0005, {1000, 1000}},
                              Group{5.0 / 6, 0.98, 10ms, 160ms, 0.002, {200, 200}}};
+constexpr Group kNewcomers{0, 0, 5ms, 120ms, 0, {1000, 1000}};
 
 struct Member {
   Group group;
@@ -48,6 +50,7 @@ struct Member {
   bool serves = false;
   bool hijacked = false;
   bool captive = false;
+  bool corrupt = false;
 };
 
 double fraction(size_t index, size_t count) {
@@ -71,6 +74,8 @@ std::vector<Member> draw_members(const CrowdOptions& options) {
          .serves = position < options.serving,
          .hijacked = options.shape == Shape::hijack_end && random.chance(kHijackedShare),
          .captive = 1 - position < options.captive});
+    Member& member = members.back();
+    member.corrupt = member.serves && Dice(options.seed + node).chance(options.corrupt);
   }
   for (size_t pool = 0; pool < pools; ++pool)
     members.push_back({.group = group_at(kPoolGroups, fraction(pool, pools)), .pool_key = pool});
@@ -184,30 +189,39 @@ class Crowd {
     }
   }
 
-  void add_clients() {
-    const auto delay_of = [&](const Group& group) {
-      return world_.random.between(group.least_rtt, group.most_rtt) / 2;
-    };
-    for (const Member& member : members_) {
-      const Group& group = member.group;
-      ClientSpec spec{.pool_key = member.pool_key,
-                      .line = group.line,
-                      .known_tx = group.known_tx,
-                      .batch_time = kBatchTime};
-      if (member.serves) spec.serves_mbit = spec.line.up_mbit = kServeMbit;
-      ClientHost& client = world_.add_client(spec);
-      for (const RelayHost& relay : world_.relays) {
-        const double loss = member.captive && relay.host() > 0 ? 1 : group.loss;
-        world_.network.link(client.host(), relay.host()) = {delay_of(group), {}, loss};
-      }
-      for (size_t other = 0; other < client.index() && members_[other].serves; ++other) {
-        const Group& its = members_[other].group;
-        world_.network.link(client.host(), world_.clients[other].host()) = {
-            (delay_of(group) + delay_of(its)) / 2, {}, group.loss + its.loss};
-      }
-      world_.scheduler.at(world_.random.between(0s, 1s) + (member.captive ? 1s : 0s),
-                          [&client] { client.start(); });
+  Duration delay_of(const Group& group) {
+    return world_.random.between(group.least_rtt, group.most_rtt) / 2;
+  }
+
+  // It starts within a second of `from`.
+  void add_client(const Member& member, Time from) {
+    const Group& group = member.group;
+    ClientSpec spec{.pool_key = member.pool_key,
+                    .line = group.line,
+                    .known_tx = group.known_tx,
+                    .batch_time = kBatchTime};
+    if (member.serves) spec.serves_mbit = spec.line.up_mbit = kServeMbit;
+    ClientHost& client = world_.add_client(spec);
+    for (const RelayHost& relay : world_.relays) {
+      const double loss = member.captive && relay.host() > 0 ? 1 : group.loss;
+      world_.network.link(client.host(), relay.host()) = {delay_of(group), {}, loss};
     }
+    for (size_t other = 0; other < client.index() && members_[other].serves; ++other) {
+      const Group& its = members_[other].group;
+      world_.network.link(client.host(), world_.clients[other].host()) = {
+          (delay_of(group) + delay_of(its)) / 2, {}, group.loss + its.loss};
+    }
+    world_.scheduler.at(from + world_.random.between(0s, 1s), [&client] { client.start(); });
+    if (member.corrupt) {
+      world_.scheduler.at(first_block(),
+                          [&client] { client.turn_rogue(adversary::RogueKind::corrupt); });
+    }
+  }
+
+  void add_clients() {
+    for (const Member& member : members_) add_client(member, member.captive ? 1s : 0s);
+    for (size_t count = 0; count < options_.newcomers; ++count)
+      add_client({.group = kNewcomers}, kNewcomersStart);
   }
 
   void send_ahead(std::span<const swarm::LooseTx> transactions) {
@@ -303,7 +317,8 @@ class Crowd {
     demands.reserve(members_.size());
     for (const Member& member : members_)
       demands.push_back({needs(member, options_), member.hijacked ? load_end() : Time{}});
-    const CrowdWaits waits(world_.observer.history(), kRelays, std::move(demands), world_.now());
+    const CrowdWaits waits(world_.observer.history(), kRelays, world_.clients.size(),
+                           std::move(demands), world_.now());
     waits.summarise(options_.blocks, load_end(), result_);
 
     const Duration busy =

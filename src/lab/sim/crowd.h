@@ -41,9 +41,13 @@ struct CrowdOptions {
   size_t block_bytes = 400'000;
   double block_s = 2.58;  // as for whole blocks on real ports
   size_t blocks = 8;
-  double load = 1.1;       // block_s, over the time between those blocks
-  double serving = 0;      // the share of the nodes that serve their neighbours
-  double captive = 0;      // the share that reach only relay 0. They are admitted last.
+  double load = 1.1;   // block_s, over the time between those blocks
+  double serving = 0;  // the share of the nodes that serve their neighbours
+  double captive = 0;  // the share that reach only relay 0. They are admitted last.
+  double corrupt = 0;  // the share of the servers that send wrong bytes from the first block on
+  // Further nodes, admitted after all others, that take each block once. The ports are not sized
+  // for them, and no wait of theirs counts but in the broken promises.
+  size_t newcomers = 0;
   double patience_s = 30;  // after the load has ended
   TraceOptions trace;
 };

@@ -2,9 +2,9 @@
 
 namespace tessera::sim {
 
-CrowdWaits::CrowdWaits(const check::History& history, uint32_t relays, std::vector<Demand> demands,
-                       Time end)
-    : demands_(std::move(demands)), end_(end), facts_(history, relays, demands_.size(), 0) {
+CrowdWaits::CrowdWaits(const check::History& history, uint32_t relays, size_t clients,
+                       std::vector<Demand> demands, Time end)
+    : demands_(std::move(demands)), end_(end), facts_(history, relays, clients, 0) {
   for (const check::BlockFacts& block : facts_.blocks) {
     if (block.submit != nullptr) blocks_.push_back(&block);
   }

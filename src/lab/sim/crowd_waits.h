@@ -14,7 +14,8 @@ struct Demand {
 class CrowdWaits {
  public:
   // There is a demand for each client. A block that a client never got counts with `end`.
-  CrowdWaits(const check::History& history, uint32_t relays, std::vector<Demand> demands, Time end);
+  CrowdWaits(const check::History& history, uint32_t relays, size_t clients,
+             std::vector<Demand> demands, Time end);
 
   // Fills in the reach and the times. The first `loaded` blocks come before `load_end`.
   void summarise(size_t loaded, Time load_end, CrowdResult& result) const;

@@ -21,6 +21,8 @@ WorldOptions draw_options(uint64_t seed, const TraceOptions& trace, Family famil
   // Larger than one request, and a sketch of several datagrams.
   if (random.chance(0.01)) options.block_bytes = wire::kMaxRequestBytes + 50'000;
   if (family != Family::relays) options.addresses_per_relay = random.one_of<size_t>({1, 1, 2, 8});
+  // Long enough for a new client to start from a checkpoint.
+  if (family == Family::impostors) options.prefix_blocks = 1200;
   return options;
 }
 
@@ -112,7 +114,8 @@ Outcome outcome_of(World& world) {
                      "the last was {}",
                      world.network.name(host), kSenderNames.at(sender), excess->depth,
                      world.send_bounds.at(sender).per_s, world.send_bounds.at(sender).depth,
-                     model::type_name(excess->last))});
+                     model::type_name(excess->last)),
+         1, Severity::too_many_sends});
   };
   for (const ClientHost& client : world.clients) {
     judge_sends(client.meter(), client.host());
@@ -120,6 +123,13 @@ Outcome outcome_of(World& world) {
   }
   std::ranges::stable_sort(outcome.violations, {}, &Violation::time);
   return outcome;
+}
+
+std::vector<Violation> first_of_each_severity(std::vector<Violation> violations) {
+  std::ranges::stable_sort(violations, {}, &Violation::severity);
+  const auto repeats = std::ranges::unique(violations, {}, &Violation::severity);
+  violations.erase(repeats.begin(), repeats.end());
+  return violations;
 }
 
 Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {

@@ -17,13 +17,17 @@ struct Outcome {
 // Judges a run that has ended, by the promises and by the bounds on what clients send.
 Outcome outcome_of(World& world);
 
+// The worst first, so that a missed deadline hides no wrong answer that comes later.
+std::vector<Violation> first_of_each_severity(std::vector<Violation> violations);
+
 // The same seed gives a different run in each.
 enum class Family : uint8_t {
   relays,      // No client serves.
   neighbours,  // Several do, relays may have spare addresses, and a hijack leaves only chains.
-  pools,   // The same, and pools have hidden addresses, and lose their public ones. Some clients
-           // keep only one-way paths.
-  rogues,  // As with neighbours, and one more server pads attestations or withholds all else.
+  pools,      // The same, and pools have hidden addresses, and lose their public ones. Some clients
+              // keep only one-way paths.
+  rogues,     // As with neighbours, and one more server pads attestations or withholds all else.
+  impostors,  // As with neighbours, on a long chain, and one relay shows a chain of its own making.
 };
 
 Outcome run_seed(uint64_t seed, const TraceOptions& trace = {}, Family family = Family::relays);

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "sim/draw.h"
+#include "sim/impostor.h"
 #include "sim/taps.h"
 
 namespace tessera::sim {
@@ -41,6 +42,7 @@ class FaultDraw {
     if (family == Family::rogues) abuse_attestations(block_times);
     if (family == Family::rogues && Dice(~world_.options.seed).below(2) == 0)
       abuse_serving_ports(block_times);
+    if (family == Family::impostors) impersonate(block_times);
     for (ClientHost& client : world_.clients) {
       if (!client.hidden.empty()) hijack_pool(client, block_times);
     }
@@ -306,6 +308,22 @@ class FaultDraw {
           return std::vector{lie < kLies ? lying_relay(world, relay, Lie(lie))
                                          : garble(world, only(relay), ~world.relay_hosts(), 0.3)};
         });
+  }
+
+  // Only a new client asks for a checkpoint, so one forgets all meanwhile. Half of the roster could
+  // sign a false one, but a single relay cannot unless it is alone.
+  void impersonate(const std::vector<Time>& block_times) {
+    if (world_.relays.size() == 1) return;
+    draw_spell(block_times);
+    if (random_.chance(0.5)) begin_ = {};
+    end_ = kForever;
+    schedule_taps("impostors", [&world = world_, relay = any_relay().id()] {
+      return impostor(world, relay, Imposture::fake_chain);
+    });
+    begin_ += random_.between(1s, 3s);
+    end_ = begin_ + 100ms;
+    ClientHost& client = any_client();
+    schedule("client restarts", [&client] { client.stop(false); }, [&client] { client.start(); });
   }
 
   void client_lies() {

@@ -20,6 +20,12 @@ scenario::RelaySet set_of(const std::vector<wire::RelayId>& relays) {
   return set;
 }
 
+Severity severity_of(const check::Violation& found) {
+  if (found.wrong) return Severity::wrong_answer;
+  const bool of_a_block = found.promise == 1 || found.promise == 2;
+  return of_a_block && found.late_by == kForever ? Severity::undelivered : Severity::late;
+}
+
 }  // namespace
 
 std::ostream& operator<<(std::ostream& out, const Violation& violation) {
@@ -107,8 +113,10 @@ std::vector<Violation> Observer::violations() {
   }
   std::vector<Violation> all;
   if (failure_) all.push_back(*failure_);
-  for (const check::Violation& found : findings.violations)
-    all.push_back({found.promise_name(), found.at, found.rule + ": " + found.example, found.count});
+  for (const check::Violation& found : findings.violations) {
+    all.push_back({found.promise_name(), found.at, found.rule + ": " + found.example, found.count,
+                   severity_of(found)});
+  }
   std::ranges::stable_sort(all, {}, &Violation::time);
   return all;
 }

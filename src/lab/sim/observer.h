@@ -16,11 +16,17 @@ inline constexpr Duration kResyncTime = scenario::kRestartGrace;
 // Twice what the slowest simulated relay takes to validate one.
 inline constexpr Duration kCatchUpPerBlock = 40ms;
 
+// The worst first.
+enum class Severity : uint8_t { wrong_answer, undelivered, late, too_many_sends };
+inline constexpr std::array kSeverityNames{"a wrong answer", "a block never delivered",
+                                           "a missed deadline", "too many sends"};
+
 struct Violation {
   std::string promise;  // "P1" to "P8", "privacy", "amplification", "sends" or "crash"
   Time time{};
   std::string what;
   size_t count = 1;  // of cases like it
+  Severity severity = Severity::wrong_answer;
 };
 std::ostream& operator<<(std::ostream& out, const Violation& violation);
 
@@ -68,6 +74,8 @@ class Observer {
 
   // What these hosts sign and seal may be false from now on.
   void expect_lies_from(Hosts hosts);
+  // One of them announces a block with real work, and gives it to nobody. No client need be fresh.
+  void expect_withheld_tip() { log_.tip_withheld = std::min(log_.tip_withheld, stamp()); }
   bool lies(HostId host) const { return log_.liars.contains(host); }
   // This many blocks will come at once. The deadlines are for one block, and grow to match.
   void expect_backlog(size_t blocks) { backlog_ = kCatchUpPerBlock * static_cast<int64_t>(blocks); }

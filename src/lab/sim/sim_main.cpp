@@ -52,7 +52,7 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
           ->expected(0, 1)
           ->default_str("overload")
           ->check(CLI::IsMember(shapes))
-          ->excludes("--neighbours", "--pools", "--rogues");
+          ->excludes("--neighbours", "--pools", "--rogues", "--impostors");
   const auto add = [&]<class Value>(const char* name, Value CrowdOptions::* field,
                                     const char* help) {
     const auto set = [&crowd, field](const Value& value) {
@@ -76,6 +76,10 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
       ->check(CLI::Range(0.0, 1.0));
   add("--captive", &CrowdOptions::captive, "The share of the nodes that reach only relay 0")
       ->check(CLI::Range(0.0, 1.0));
+  add("--corrupt", &CrowdOptions::corrupt, "The share of the servers that send wrong bytes")
+      ->check(CLI::Range(0.0, 1.0));
+  add("--newcomers", &CrowdOptions::newcomers, "Later nodes, for which the ports are not sized")
+      ->check(CLI::Range(0, 1000));
   add("--patience", &CrowdOptions::patience_s, "Seconds to wait for recovery after the load")
       ->check(CLI::Range(1.0, 1000.0));
 }
@@ -122,6 +126,7 @@ int run(const Settings& settings) {
   sim::NeededDepths depths;
   sim::NeededDepths loose_depths;
   uint64_t finished = 0;
+  std::array<uint64_t, sim::kSeverityNames.size()> seeds_with{};
   const auto work = [&] {
     for (uint64_t at = next++; at < settings.count && failures < settings.max_failures;
          at = next++) {
@@ -133,17 +138,21 @@ int run(const Settings& settings) {
       std::cout << figures << std::flush;
       (outcome.loose ? loose_depths : depths).merge(outcome.depths);
       for (const auto& [what, count] : outcome.tally) tally[what] += count;
-      bool failed = false;
-      for (const sim::Violation& violation : outcome.violations) {
-        if (!violation.promise.starts_with(settings.promise)) continue;
-        if (std::exchange(failed, true) && settings.count > 1 && !settings.crowd) break;
+      std::vector<sim::Violation> violations = outcome.violations;
+      std::erase_if(violations, [&](const sim::Violation& each) {
+        return !each.promise.starts_with(settings.promise);
+      });
+      const std::vector<sim::Violation> firsts = sim::first_of_each_severity(violations);
+      for (const sim::Violation& each : firsts) ++seeds_with.at(static_cast<size_t>(each.severity));
+      for (const sim::Violation& each :
+           settings.count > 1 && !settings.crowd ? firsts : violations) {
         // A crowd's line counts the broken deadlines.
-        const bool counted = violation.promise == "P1" || violation.promise == "P3" ||
-                             violation.promise == "P2" || violation.promise == "P8";
+        const bool counted =
+            each.severity == sim::Severity::late || each.severity == sim::Severity::undelivered;
         if (settings.crowd && counted && settings.promise.empty()) continue;
-        std::cout << "seed " << seed << ": " << violation << '\n' << std::flush;
+        std::cout << "seed " << seed << ": " << each << '\n' << std::flush;
       }
-      failures += failed ? 1 : 0;
+      failures += violations.empty() ? 0 : 1;
     }
   };
   {
@@ -155,6 +164,8 @@ int run(const Settings& settings) {
   }
   if (settings.sends) print_depths("Depth needed at a rate", depths);
   if (settings.sends && !settings.crowd) print_depths("Under the loose bounds", loose_depths);
+  for (size_t severity = 0; failures > 0 && severity < seeds_with.size(); ++severity)
+    fmt::print("{} with {}\n", seeds_with.at(severity), sim::kSeverityNames.at(severity));
   fmt::print("{} of {} seeds failed\n", failures.load(), finished);
   return failures == 0 ? 0 : 1;
 }
@@ -179,6 +190,9 @@ int main(int argc, char** argv) {
     app.add_flag_callback(
         "--rogues", [&] { settings.family = sim::Family::rogues; },
         "As --neighbours, with a further rogue that abuses attestations");
+    app.add_flag_callback(
+        "--impostors", [&] { settings.family = sim::Family::impostors; },
+        "As --neighbours, on a long chain, with a relay that makes up headers and checkpoints");
     app.add_flag("--trace", settings.trace, "Print every event");
     app.add_flag("--packets", settings.packets, "Print every event and every datagram");
     app.add_flag("--tally", settings.tally, "Print what was drawn and what was checked");

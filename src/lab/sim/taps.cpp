@@ -214,6 +214,7 @@ Tap lying_relay(World& world, wire::RelayId relay, Falsify falsify) {
 
 Tap lying_relay(World& world, wire::RelayId relay, Lie lie) {
   Tap tap = lying_relay(world, relay, FalseHoldings(world, lie));
+  if (lie == Lie::withheld_tip) world.observer.expect_withheld_tip();
   if (lie == Lie::corrupt_data) {
     tap.pass = [](Packet& packet) {
       constexpr size_t kFirstByte = 2 + wire::kDataHeaderBytes + wire::kChunkHeaderBytes;

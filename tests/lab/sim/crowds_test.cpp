@@ -1,10 +1,11 @@
 // Crowds on ports that are near their capacity or beyond it. To see why one fails, give its options
-// to `tessera-sim --crowd --sends`. The disabled ones fail: docs/performance.md lists those misses.
+// to `tessera-sim --crowd --sends`.
 #include <gmock/gmock.h>
 
 #include <numeric>
 
 #include "sim/crowd.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 using enum PortKind;
 
 // Whatever the load, only a deadline may give way.
-CrowdResult run_safely(const CrowdOptions& options) {
+CrowdResult run_and_print(const CrowdOptions& options) {
   const CrowdResult result = run_crowd(options);
   fmt::print("{}\n", summary(result));
   for (const Violation& violation : result.outcome.violations) {
@@ -21,19 +22,53 @@ CrowdResult run_safely(const CrowdOptions& options) {
   return result;
 }
 
-void expect_no_collapse(const CrowdResult& result, double least_goodput) {
-  EXPECT_GE(result.goodput, least_goodput);
+void expect_no_wrong_answer(const CrowdResult& result) {
+  for (const Violation& violation : result.outcome.violations)
+    EXPECT_NE(violation.severity, Severity::wrong_answer) << violation;
+}
+
+CrowdResult run_safely(const CrowdOptions& options) {
+  const CrowdResult result = run_and_print(options);
+  expect_no_wrong_answer(result);
+  return result;
+}
+
+void expect_relays_and_statuses_unharmed(const CrowdResult& result) {
   EXPECT_EQ(result.broken("P1"), 0U);
   EXPECT_EQ(result.broken("P8"), 0U);
+}
+
+void expect_goodput_and_recovery(const CrowdResult& result, double least_goodput) {
+  EXPECT_GE(result.goodput, least_goodput);
   EXPECT_TRUE(result.recovery.has_value());
+}
+
+void expect_no_collapse(const CrowdResult& result, double least_goodput) {
+  expect_relays_and_statuses_unharmed(result);
+  expect_goodput_and_recovery(result, least_goodput);
+}
+
+CrowdResult run_overload(uint64_t seed, PortKind port, double load) {
+  return run_safely(
+      {.seed = seed, .port = port, .load = load, .patience_s = load > 2 ? 110.0 : 50.0});
+}
+
+double least_goodput(PortKind port, double load) {
+  return (port == smoothed ? 0.5 : 0.6) * std::min(load, 1.0);
 }
 
 // Returns the reach.
 double overload(uint64_t seed, PortKind port, double load) {
-  const CrowdResult result =
-      run_safely({.seed = seed, .port = port, .load = load, .patience_s = load > 2 ? 110.0 : 50.0});
-  expect_no_collapse(result, (port == smoothed ? 0.5 : 0.6) * std::min(load, 1.0));
+  const CrowdResult result = run_overload(seed, port, load);
+  expect_no_collapse(result, least_goodput(port, load));
   return result.reach;
+}
+
+// The ports lose so much to repeats that goodput is too low, or the youngest clients never recover.
+void wasteful_overload(uint64_t seed, PortKind port, double load) {
+  const CrowdResult result = run_overload(seed, port, load);
+  expect_relays_and_statuses_unharmed(result);
+  known_bug("deadline-7", [&] { expect_goodput_and_recovery(result, least_goodput(port, load)); });
 }
 
 CrowdOptions shaped(Shape shape, uint64_t seed, PortKind port) {
@@ -57,12 +92,16 @@ TEST_F(Crowds, PacketsAt40PercentReachEveryone) { EXPECT_EQ(overload(1, packets,
 TEST_F(Crowds, PacketsAt70PercentReachNearlyAll) { EXPECT_GE(overload(2, packets, 0.7), 0.95); }
 TEST_F(Crowds, PacketsAt110Percent) { overload(3, packets, 1.1); }
 TEST_F(Crowds, PacketsAt150Percent) { overload(4, packets, 1.5); }
-TEST_F(Crowds, DISABLED_PacketsAt300Percent) { overload(5, packets, 3); }
+TEST_F(Crowds, PacketsAt300Percent) { wasteful_overload(5, packets, 3); }
 
 TEST_F(Crowds, SmoothedAt70Percent) { overload(6, smoothed, 0.7); }
+TEST_F(Crowds, SmoothedAt90PercentReachEveryone) {
+  const CrowdResult result = run_overload(9401, smoothed, 0.9);
+  known_bug("deadline-7", [&] { EXPECT_EQ(result.reach, 1); });
+}
 TEST_F(Crowds, SmoothedAt110Percent) { overload(7, smoothed, 1.1); }
-TEST_F(Crowds, DISABLED_SmoothedAt150Percent) { overload(8, smoothed, 1.5); }
-TEST_F(Crowds, DISABLED_SmoothedAt300Percent) { overload(9, smoothed, 3); }
+TEST_F(Crowds, SmoothedAt150Percent) { wasteful_overload(8, smoothed, 1.5); }
+TEST_F(Crowds, SmoothedAt300Percent) { wasteful_overload(9, smoothed, 3); }
 
 TEST_F(Crowds, SlowAt40PercentReachEveryone) { EXPECT_EQ(overload(10, slow, 0.4), 1); }
 TEST_F(Crowds, SlowAt70PercentReachNearlyAll) { EXPECT_GE(overload(11, slow, 0.7), 0.95); }
@@ -82,10 +121,37 @@ TEST_F(Crowds, NodesWithOneRelayAreNotLeftToTheEndOfAHerd) {
   EXPECT_LE(run_safely(options).time_to_all, 3750ms);
 }
 
+// As scenarios/flood/ambush-modest.toml.
+TEST_F(Crowds, NewcomersMakeNoAdmittedNodeLate) {
+  CrowdOptions options = shaped(Shape::herd, 0, honest);
+  options.nodes = 140;
+  options.newcomers = 300;
+  options.captive = 0.1;
+  options.block_s = 2.3;
+  options.load = 0.46;
+  options.patience_s = 10;
+  const CrowdResult result = run_safely(options);
+  known_bug("deadline-1", [&] { EXPECT_EQ(result.reach, 1); });
+}
+
 TEST_F(Crowds, AHerdWithNeighboursKeepsEveryPromise) {
   CrowdOptions options = shaped(Shape::herd, 16, packets);
   options.serving = 0.3;
   expect_every_promise(options);
+}
+
+// The relays alone would need 9 s. With honest servers everyone is in time.
+TEST_F(Crowds, CorruptServersMakeNobodyLate) {
+  CrowdOptions options = shaped(Shape::herd, 0, honest);
+  options.nodes = 140;
+  options.serving = 0.3;
+  options.corrupt = 0.3;
+  options.block_bytes = 1'500'000;
+  options.block_s = 9;
+  options.blocks = 2;
+  options.load = 1.3;
+  const CrowdResult result = run_safely(options);
+  known_bug("deadline-2", [&] { EXPECT_EQ(result.broken("P2"), 0U); });
 }
 
 TEST_F(Crowds, ThreeHerdsAtOnceWithNeighboursKeepEveryPromise) {
@@ -95,7 +161,7 @@ TEST_F(Crowds, ThreeHerdsAtOnceWithNeighboursKeepEveryPromise) {
   expect_every_promise(options);
 }
 
-TEST_F(Crowds, DISABLED_PortsStayUsefulAfterAHijack) {
+TEST_F(Crowds, PortsStayUsefulAfterAHijack) {
   expect_no_collapse(run_safely(shaped(Shape::hijack_end, 18, honest)), 0.9);
 }
 
@@ -103,9 +169,22 @@ TEST_F(Crowds, PortsThatDropPacketsDoNotCollapseAfterAHijack) {
   expect_no_collapse(run_safely(shaped(Shape::hijack_end, 19, packets)), 0.6);
 }
 
-TEST_F(Crowds, DISABLED_AnEntryThatDropsPacketsBreaksNoPromise) {
-  for (const uint64_t seed : {1, 20})
-    expect_every_promise(shaped(Shape::slow_entry, seed, packets));
+// The ports need 4.4 s for this backlog.
+TEST_F(Crowds, ABacklogThatThePortsCanCarryArrivesInTime) {
+  CrowdOptions options = shaped(Shape::hijack_end, 18, honest);
+  options.block_s = 1.45;
+  const CrowdResult result = run_safely(options);
+  known_bug("deadline-5", [&] { EXPECT_EQ(result.reach, 1); });
+}
+
+TEST_F(Crowds, AnEntryThatDropsPacketsBreaksNoPromise) {
+  std::vector<Violation> late;
+  for (const uint64_t seed : {1, 20}) {
+    const CrowdResult result = run_safely(shaped(Shape::slow_entry, seed, packets));
+    EXPECT_EQ(result.broken("P8"), 0U);
+    std::ranges::copy(result.outcome.violations, std::back_inserter(late));
+  }
+  known_bug("deadline-6", [&] { EXPECT_THAT(late, testing::IsEmpty()); });
 }
 
 TEST_F(Crowds, ASlowEntryBreaksNoPromise) {
@@ -145,9 +224,10 @@ TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
   options.blocks = 10;
   options.load = 10;
   options.claim = 3;
+  std::vector<CrowdResult> results;
   for (const PortKind port : {packets, smoothed, slow}) {
     options.port = port;
-    const CrowdResult result = run_safely(options);
+    const CrowdResult& result = results.emplace_back(run_and_print(options));
     EXPECT_LT(result.goodput, 0.5);
     EXPECT_LT(result.reach, 0.9);
     EXPECT_GT(result.never, 0U);
@@ -156,6 +236,7 @@ TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
     EXPECT_GT(total(result.ports.dropped_out), 0U);
     EXPECT_EQ(total(result.ports.dropped_in) > 0, port != slow);
   }
+  known_bug("deadline-13", [&] { std::ranges::for_each(results, expect_no_wrong_answer); });
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "sim/draw.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -51,6 +52,16 @@ TEST_P(Seeds, KeepEveryPromiseBesideRoguesThatAbuseAttestations) {
   }
 }
 INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<uint64_t>(0, kBatches));
+
+TEST(Sweep, ShowsAWrongAnswerThatFollowsMissedDeadlines) {
+  using testing::Field;
+  const std::vector<Violation> in_order{{"P2", 1s, "first", 1, Severity::late},
+                                        {"P2", 2s, "second", 1, Severity::late},
+                                        {"P6", 3s, "wrong", 1, Severity::wrong_answer}};
+  EXPECT_THAT(
+      first_of_each_severity(in_order),
+      testing::ElementsAre(Field(&Violation::what, "wrong"), Field(&Violation::what, "first")));
+}
 
 // In turn: a false description and a lost second opinion (two); an overrun uplink; a new port and
 // three lost polls; a nearest relay that became isolated; two stray answers around a cut; the only
@@ -106,6 +117,36 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromiseWithHiddenAddresses) {
     for (const Violation& violation : run_seed(seed, {}, Family::pools).violations)
       ADD_FAILURE() << violation;
   }
+}
+
+// Any change of timing makes these other runs, so one that passes proves no fix.
+void expect_known_bug(std::string_view bug, Family family, std::initializer_list<uint64_t> seeds) {
+  known_bug(bug, [&] {
+    for (const uint64_t seed : seeds)
+      EXPECT_THAT(run_seed(seed, {}, family).violations, testing::IsEmpty()) << "seed " << seed;
+  });
+}
+
+TEST(Seed, ThatFailsDeliversEveryBlock) {
+  expect_known_bug("deadline-3", Family::pools,
+                   {270109449, 270110165, 270117189, 270119492, 270126999, 500375});
+}
+
+TEST(Seed, ThatFailsIsFreshInAQuietSpell) {
+  expect_known_bug("deadline-4", Family::neighbours, {270116567, 45040539});
+}
+
+TEST(Seed, ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends) {
+  expect_known_bug("deadline-9", Family::relays, {110056460, 270124198});
+}
+
+TEST(Seed, KeepsEveryPromiseBesideARelayThatMakesUpAChainAndItsCheckpoints) {
+  known_bug("deadline-12", [] {
+    for (uint64_t seed = 0; seed < kSeedsPerBatch / 5; ++seed) {
+      EXPECT_THAT(run_seed(seed, {}, Family::impostors).violations, testing::IsEmpty())
+          << "To see why: tessera-sim --impostors --packets --seed " << seed;
+    }
+  });
 }
 
 TEST(Replay, ASeedGivesTheSameRunAgainAndAnotherSeedDoesNot) {

@@ -1,7 +1,10 @@
 // What a block costs the disk, and what it costs the tip.
+#include <atomic>
 #include <random>
+#include <thread>
 
 #include "store/fixture.h"
+#include "support/known_bug.h"
 
 namespace tessera::store {
 namespace {
@@ -155,6 +158,33 @@ TEST(DeepFork, ReadsEachBlockAFewTimesAndJudgesAsAChainThatHasOnlyTheBranch) {
   EXPECT_THAT(rig.disk.list("fork-"), testing::IsEmpty());
   const Hash tip = side.back()->hash();
   EXPECT_EQ(chain.write_snapshot(tip).digest, alone.write_snapshot(tip).digest);
+}
+
+// A small block's four reads are made to take as long as a full block's do.
+TEST(DeepFork, TheFirstTipAfterItDoesNotWaitForTheDatabase) {
+  constexpr int kDepth = 80;
+  Rig rig({.batch_bytes = 70'000});
+  const Hash fork = rig.grow(10);
+  rig.grow(kDepth);
+  const Hash level = rig.grow(kDepth, fork, 1);
+  rig.chain.reset();
+  std::atomic<bool> slow = false;
+  WatchedDisk disk(rig.disk);
+  disk.on_read = [&](const std::string& name) {
+    if (slow && name.ends_with(".log")) std::this_thread::sleep_for(8ms);
+  };
+  rig.options.threads = 1;
+  Chain chain(disk, rig.params, rig.options);
+  const BlockPtr winner = rig.miner.mine({.parent = level}).block;
+  const BlockPtr next = rig.miner.mine({.parent = winner->hash()}).block;
+
+  slow = true;
+  const auto began = std::chrono::steady_clock::now();
+  ASSERT_THAT(chain.accept(winner), IsAccepted());
+  ASSERT_THAT(chain.accept(next), IsAccepted());
+  const Duration took = std::chrono::steady_clock::now() - began;
+  slow = false;
+  known_bug("deadline-10", [&] { EXPECT_LT(to_seconds(took), 2); });
 }
 
 TEST(CoinCache, ForgetsACoinWhoseSpendingHasReachedTheDatabase) {
