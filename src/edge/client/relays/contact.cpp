@@ -142,7 +142,7 @@ void Contact::update_steady() {
   const auto answering = [](const Polling& polling) {
     return !polling.spare && polling.unanswered <= 1 && polling.unproven == 0;
   };
-  steady_ = announcement_ && silent_since_ == kNever && overdue_replies_ <= 1 &&
+  steady_ = announcement_ && silent_since_ == kNever && proofless_replies_ <= 1 &&
             std::ranges::any_of(polling_, answering);
 }
 
@@ -310,7 +310,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
       reply.state == State::changed && take_announcement(reply.rest, sent, arrived);
   if (announcement_ &&
       (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
-    overdue_replies_ = reply.overdue ? overdue_replies_ + 1 : 0;
+    proofless_replies_ = reply.overdue ? proofless_replies_ + 1 : 0;
     if (!reply.overdue) {
       // A stamp rounds its time down a little.
       if (proof_.on_answer(*sent, arrived, heard_work_) && !covered_)
@@ -321,6 +321,8 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
     }
     silent_since_ = kNever;
     source.usable = true;
+  } else {
+    ++proofless_replies_;  // What it announces is older than what it did, or is not validly signed.
   }
   return changed;
 }

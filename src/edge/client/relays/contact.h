@@ -186,7 +186,7 @@ class Contact {
   ledger::Work heard_work_{};
   Proof proof_;
   bool proved_half_ = false;
-  uint32_t overdue_replies_ = 0;  // in a row
+  uint32_t proofless_replies_ = 0;  // in a row
   Instant silent_since_ = kNever;
   ledger::Hash held_tip_;
 
