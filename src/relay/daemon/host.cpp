@@ -17,6 +17,12 @@ namespace {
 
 constexpr size_t kBlocksTracedAtStart = 300;
 
+// A key may serve on another chain later, and several relays may share its folder.
+std::string floor_name(const settings::RelayConfig& config) {
+  return fmt::format("floor-{}-{}", config.id,
+                     config.roster->chain.genesis.hash().hex().substr(56));
+}
+
 }  // namespace
 
 Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
@@ -25,9 +31,13 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
       id_(config.id),
       data_dir_(config.data_dir),
       editions_file_(editions_file),
+      floor_(config.floor_dir / floor_name(config), config.roster->chain,
+             "the floor's copy in floor_dir"),
+      testimony_(data_dir_ / "witnessed", config.roster->chain, "what the peers have announced"),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
-                {"precheck", store::kBackgroundNiceness, mailbox}}} {
+                {"precheck", store::kBackgroundNiceness, mailbox}}},
+      witness_("witness", store::kBackgroundNiceness, mailbox) {
   if (config.lab.trace.empty()) return;
   trace_ = Descriptor(
       checked(open(config.lab.trace.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
@@ -43,6 +53,11 @@ void Host::run(Worker worker, std::function<void()> work, Callback done) {
 
 void Host::stop_workers() {
   for (daemon::Worker& worker : workers_) worker.stop();
+  witness_.stop();
+}
+
+void Host::keep_testimony(const Bytes& announcements, const Callback& done) {
+  witness_.run([this, announcements] { testimony_.write(announcements); }, done);
 }
 
 void Host::on_given(const ledger::Hash& block, Instant last_byte) {

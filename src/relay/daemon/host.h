@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "daemon/block_lines.h"
+#include "daemon/kept_record.h"
 #include "daemon/stage_times.h"
 #include "daemon/workers.h"
 #include "settings/relay_config.h"
@@ -30,6 +31,10 @@ class Host final : public slowpath::Host {
   void on_announced(const wire::Announcement& announcement) override;
   void on_roster(const wire::RosterPtr& roster) override;
   void on_certified(const Bytes& certificate) override;
+  ByteView floor_copy() const override { return floor_.found(); }
+  void copy_floor(ByteView record) override { floor_.write(record); }
+  ByteView kept_testimony() const override { return testimony_.found(); }
+  void keep_testimony(const Bytes& announcements, const Callback& done) override;
   // Empty if there is none, or it cannot be read: the peers then give another.
   Bytes stored_certificate() const;
 
@@ -47,7 +52,10 @@ class Host final : public slowpath::Host {
   Descriptor trace_;
   BlockLines block_lines_;
   StageTimes stage_times_;
+  KeptRecord floor_;
+  KeptRecord testimony_;
   std::array<daemon::Worker, 3> workers_;
+  daemon::Worker witness_;
 };
 
 }  // namespace tessera::daemon

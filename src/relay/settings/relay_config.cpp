@@ -163,11 +163,11 @@ void choose_roster(RelayConfig& config, bool notes_dismissals) {
 // Takes settings that have their file's name, and perhaps their sources.
 RelayConfig complete(RelayConfig config, Reading reading) {
   const fs::path file = config.file;
-  const Table top =
-      Table::parse(source(config, file), file,
-                   {"id", "roster", "keys", "data_dir", "control_socket", "listen", "mesh_listen",
-                    "monitor", "uplink_mbit", "serving_threads", "validation_threads",
-                    "retain_blocks", "xdp_interfaces", "prefix_to_as", "validator", "lab"});
+  const Table top = Table::parse(
+      source(config, file), file,
+      {"id", "roster", "keys", "data_dir", "floor_dir", "control_socket", "listen", "mesh_listen",
+       "monitor", "uplink_mbit", "serving_threads", "validation_threads", "retain_blocks",
+       "xdp_interfaces", "prefix_to_as", "validator", "lab"});
   config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
   config.data_dir = read_data_dir(top, file);
   config.control_socket = read_control_socket(top, file);
@@ -204,6 +204,8 @@ RelayConfig complete(RelayConfig config, Reading reading) {
   const bool keeps_none = config.sources.at(config.data_dir / kKeptRoster).empty();
   require_current_key(config, top.at("keys"),
                       reading.may_await_key || (reading.starts && keeps_none));
+  config.floor_dir =
+      top.get("floor_dir", top.at("keys").list().front().as<fs::path>().parent_path());
   return config;
 }
 

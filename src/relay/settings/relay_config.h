@@ -41,6 +41,7 @@ struct RelayConfig {
   // and the relay may do nothing but ask its peers for editions.
   std::string awaits_key_because;
   std::filesystem::path data_dir;
+  std::filesystem::path floor_dir;  // For a copy of the floor that outlives `data_dir`.
   std::filesystem::path control_socket;
 
   // Never empty: the roster's addresses unless the file names others. See settings/ports.h.

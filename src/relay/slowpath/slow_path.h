@@ -54,6 +54,15 @@ class Host {
   // Each new edition, before anyone can see it.
   virtual void on_announced(const wire::Announcement& /*announcement*/) {}
 
+  // The floor's record is also kept on another disk, and given back at the next start. It is copied
+  // on the validation worker, which waits for that.
+  virtual ByteView floor_copy() const { return {}; }
+  virtual void copy_floor(ByteView /*record*/) {}
+  // Likewise the peers' announcements, but nothing waits. `done` is called as run()'s is.
+  virtual ByteView kept_testimony() const { return {}; }
+  virtual void keep_testimony(const Bytes& /*announcements*/,
+                              const std::function<void(Instant)>& /*done*/) {}
+
   // A better certificate, to be given back as Setup::certificate at the next start.
   virtual void on_certified(const Bytes& /*certificate*/) {}
   // A peer has given a newer signed roster. It is in force only after a reload() with it.

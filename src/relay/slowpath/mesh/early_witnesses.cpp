@@ -5,11 +5,12 @@
 
 namespace tessera::slowpath {
 
-bool is_signed_by(const Identity& identity, ByteView announcement) {
-  return std::ranges::any_of(identity.keys, [&](const wire::SecretKey& key) {
-    return wire::signed_by<wire::Announcement>(announcement, identity.roster->chain,
-                                               key.public_key());
-  });
+std::optional<wire::PublicKey> signer_among(const Identity& identity, ByteView announcement) {
+  for (const wire::SecretKey& key : identity.keys) {
+    if (wire::signed_by<wire::Announcement>(announcement, identity.roster->chain, key.public_key()))
+      return key.public_key();
+  }
+  return std::nullopt;
 }
 
 EarlyWitnesses::EarlyWitnesses(Identity identity, fastpath::Cache& cache,
@@ -35,7 +36,7 @@ void EarlyWitnesses::receive(const wire::Path& path, ByteView datagram, Instant 
     const auto shown = wire::peek<wire::Announcement>(witness.announcement);
     if (!shown || shown->relay != identity_.id) return;
     const std::pair rank(shown->holdings.work, shown->seq);
-    if (rank <= highest_ || !is_signed_by(identity_, witness.announcement)) return;
+    if (rank <= highest_ || !signer_among(identity_, witness.announcement)) return;
     highest_ = rank;
     witnessed_.highest.assign(witness.announcement.begin(), witness.announcement.end());
   });

@@ -14,7 +14,8 @@ namespace tessera::slowpath {
 // it back in time, as a restored machine image does.
 inline constexpr Duration kLongPause = 3s;
 
-bool is_signed_by(const Identity& identity, ByteView announcement);
+// Nothing unless one of its keys has signed it.
+std::optional<wire::PublicKey> signer_among(const Identity& identity, ByteView announcement);
 
 class EarlyWitnesses {
  public:

@@ -5,51 +5,74 @@ namespace {
 
 // A record on disk covers this many signatures after its seq: three days of refreshes.
 constexpr uint64_t kSeqMargin = 1 << 20;
+// Far above any clock's microseconds. A thief's seq must leave room for the relay's own.
+constexpr uint64_t kMostShownSeq = uint64_t{1} << 62;
 
 }  // namespace
 
+// Earlier releases wrote only the first three fields.
+Floor::Record Floor::Record::read(ByteView bytes) {
+  Reader reader(bytes);
+  Record record{reader.get<ledger::Work>(), reader.get<uint64_t>(), reader.get<uint64_t>()};
+  record.own = reader.rest().empty() ? record.work : reader.get<ledger::Work>();
+  record.signer = reader.get<wire::PublicKey>();
+  return record;
+}
+
 Floor::Floor(Context& context) : context_(context) {
   const store::StoredState state = context.chain.read_state();
-  stored_ = Reader(state.bytes).get<Record>();
+  stored_ = Record::read(state.bytes);
   wanted_ = stored_;
   if (state.status != store::StoredState::Status::intact ||
       context.chain.opened() == store::Opened::damaged) {
     wanted_.trusted = 0;
   }
-  seq_ = stored_.seq + kSeqMargin;
+  const Record copy = Record::read(context.host.floor_copy());
+  if (copy.own > wanted_.own) wanted_.trusted = 0;
+  wanted_.raise(copy.own);
+  seq_ = std::max(stored_.seq, copy.seq) + kSeqMargin;
+  context.chain.copy_state_to(std::bind_front(&Host::copy_floor, &context.host));
 }
 
 bool Floor::covers(const ledger::Work& work) const {
-  return trusted() && stored_.trusted != 0 && work <= stored_.work &&
+  return trusted() && stored_.trusted != 0 && work <= stored_.own &&
          seq_ < stored_.seq + kSeqMargin;
 }
 
-bool Floor::witness(const wire::Announcement& announcement) {
-  seq_ = std::max(seq_, announcement.seq + kSeqMargin);
+bool Floor::witness(const wire::Announcement& announcement, const wire::PublicKey& signer) {
+  seq_ = std::max(seq_, std::min(announcement.seq, kMostShownSeq) + kSeqMargin);
   if (announcement.holdings.work <= wanted_.work) return false;
   wanted_.work = announcement.holdings.work;
+  wanted_.signer = signer;
   wanted_.trusted = 0;
   return true;
 }
 
 Bytes Floor::record_with(const ledger::Work& work) const {
+  Record next = wanted_;
+  next.seq = seq_;
+  next.raise(work);
   Bytes record;
-  append_plain(record, Record{std::max(wanted_.work, work), seq_, wanted_.trusted});
+  append_plain(record, next);
   return record;
 }
 
 void Floor::on_stored(ByteView record) {
-  stored_ = Reader(record).get<Record>();
-  raise(stored_.work);
+  stored_ = Record::read(record);
+  raise(stored_.own);
 }
 
 Instant Floor::advance(Instant now) {
+  if (wanted_.work > wanted_.own &&
+      std::ranges::count(context_.identity.keys, wanted_.signer, &wire::SecretKey::public_key) == 0)
+    wanted_.work = wanted_.own;
   // With an empty disk and no witness, the clock is all that keeps seq growing.
-  if (stored_.trusted == 0 || seq_ == stored_.seq + kSeqMargin) {
+  if (stored_.trusted == 0 || seq_ >= stored_.seq + kSeqMargin) {
     const int64_t wall_ms = std::max<int64_t>(context_.wall.time_since_epoch().count(), 0);
     seq_ = std::max(seq_, static_cast<uint64_t>(wall_ms) * 1000);
   }
-  const bool changed = wanted_.work != stored_.work || wanted_.trusted != stored_.trusted ||
+  const bool changed = wanted_.work != stored_.work || wanted_.own != stored_.own ||
+                       wanted_.trusted != stored_.trusted ||
                        (trusted() && seq_ >= stored_.seq + kSeqMargin / 2);
   if (writing_ || !changed) return kNever;
   if (now < retry_at_) return retry_at_;

@@ -1,6 +1,10 @@
 // The most work that this relay may ever have announced, and whether its disk can be believed
 // about that. Both are written before they matter, on the validation worker, so in order with
-// the blocks.
+// the blocks. The host keeps a copy on another disk, which exposes a data directory that is lost or
+// rolled back when no witness is in reach.
+//
+// What the relay knows only from a witness stands for as long as it holds the key that signed it.
+// So a thief's announcement of false work ends with the key.
 #pragma once
 
 #include "slowpath/context.h"
@@ -19,9 +23,9 @@ class Floor {
 
   // Someone showed an announcement of this relay's. True if it is above the floor: the disk is then
   // distrusted until restore_trust().
-  bool witness(const wire::Announcement& announcement);
+  bool witness(const wire::Announcement& announcement, const wire::PublicKey& signer);
   void restore_trust() { wanted_.trusted = 1; }
-  void raise(const ledger::Work& work) { wanted_.work = std::max(wanted_.work, work); }
+  void raise(const ledger::Work& work) { wanted_.raise(work); }
   uint64_t next_seq() { return ++seq_; }
 
   // A record that the store may write together with a block, and what to call once it has.
@@ -37,6 +41,14 @@ class Floor {
     ledger::Work work{};
     uint64_t seq = 0;
     uint64_t trusted = 0;
+    ledger::Work own{};      // As much of `work` as is no witness's word.
+    wire::PublicKey signer;  // Of the rest.
+
+    static Record read(ByteView bytes);
+    void raise(const ledger::Work& to) {
+      work = std::max(work, to);
+      own = std::max(own, to);
+    }
   };
 
   Context& context_;

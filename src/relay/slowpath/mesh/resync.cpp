@@ -18,7 +18,11 @@ constexpr Duration kNoProgress = 2s;
 }  // namespace
 
 Resync::Resync(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor, Instant now)
-    : context_(context), inventory_(inventory), mesh_(mesh), floor_(floor) {
+    : context_(context),
+      inventory_(inventory),
+      mesh_(mesh),
+      floor_(floor),
+      testimonies_(context, mesh) {
   start_again(now);
   listens_until_ = std::min(context.witnessed.since, now) + kListen;
   on_witness(context.witnessed.highest, now);
@@ -40,8 +44,9 @@ void Resync::on_witness(ByteView signed_announcement, Instant now) {
       (announcement->holdings.work == floor_.work() && done())) {
     return;  // Nothing to learn, so no signature to check.
   }
-  if (!is_signed_by(context_.identity, signed_announcement) || !floor_.witness(*announcement))
-    return;
+  const std::optional<wire::PublicKey> signer =
+      signer_among(context_.identity, signed_announcement);
+  if (!signer || !floor_.witness(*announcement, *signer)) return;
   context_.count("contradicted");
   if (done()) start_again(now);
 }
@@ -127,6 +132,7 @@ bool Resync::may_get_more() const {
 }
 
 Instant Resync::advance(bool validating, Instant now) {
+  testimonies_.advance();
   if (done()) return kNever;
   validating_ = validating;
   if (now >= inquire_at_) inquire(now);

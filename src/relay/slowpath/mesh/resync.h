@@ -10,7 +10,7 @@
 #pragma once
 
 #include "slowpath/mesh/floor.h"
-#include "slowpath/mesh/mesh.h"
+#include "slowpath/mesh/testimonies.h"
 
 namespace tessera::slowpath {
 
@@ -44,6 +44,7 @@ class Resync {
   const Inventory& inventory_;
   Mesh& mesh_;
   Floor& floor_;
+  Testimonies testimonies_;
   uint64_t nonce_ = 0;
   Instant started_;
   Instant listens_until_;

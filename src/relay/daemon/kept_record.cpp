@@ -1,0 +1,39 @@
+#include "daemon/kept_record.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+
+namespace tessera::daemon {
+
+KeptRecord::KeptRecord(const std::filesystem::path& file, const ledger::ChainParams& params,
+                       std::string what)
+    : what_(std::move(what)) {
+  try {
+    disk_ = store::inspect_directory(file.parent_path());
+  } catch (const InputError& error) {
+    warn(error);
+    return;
+  }
+  try {
+    found_ = file_.emplace(*disk_, params, file.filename()).read();
+  } catch (const store::AccessDenied& error) {
+    throw InputError("{}", error.what());
+  }
+}
+
+void KeptRecord::warn(const std::exception& error) {
+  if (!std::exchange(failing_, true)) spdlog::warn("{} is not kept: {}", what_, error.what());
+}
+
+void KeptRecord::write(ByteView record) {
+  if (!file_) return;
+  try {
+    file_->write(record);
+    failing_ = false;
+  } catch (const store::DiskError& error) {
+    warn(error);
+  }
+}
+
+}  // namespace tessera::daemon

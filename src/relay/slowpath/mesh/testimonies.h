@@ -1,0 +1,29 @@
+// Keeps each peer's highest announcement across this relay's restarts, so that it stays a witness.
+//
+// The peer's signature is the only check on what is kept. One that the roster's keys no longer bear
+// out is forgotten, since a thief's false work would hide all that its peer announces later.
+#pragma once
+
+#include "slowpath/mesh/mesh.h"
+
+namespace tessera::slowpath {
+
+class Testimonies {
+ public:
+  // Gives the peers what the host has kept.
+  Testimonies(Context& context, Mesh& mesh);
+
+  // Has what is new written, one write at a time.
+  void advance();
+
+ private:
+  void forget_revoked();
+
+  Context& context_;
+  Mesh& mesh_;
+  wire::RosterPtr checked_by_;
+  uint64_t kept_editions_ = 0;  // Their sum.
+  bool writing_ = false;
+};
+
+}  // namespace tessera::slowpath

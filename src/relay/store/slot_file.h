@@ -1,0 +1,30 @@
+// One small record that is replaced often, for one sync each time.
+//
+// The file has two slots, which are written in turn. A power cut leaves the old record or the new.
+#pragma once
+
+#include "store/records.h"
+
+namespace tessera::store {
+
+// One thread at a time may use it. Both calls throw DiskError.
+class SlotFile {
+ public:
+  static constexpr size_t kMostBytes = 96 << 10;  // A datagram for each of 64 relays.
+
+  // `disk` must outlive it.
+  SlotFile(Disk& disk, const ledger::ChainParams& params, std::string name)
+      : records_(disk, params, false), name_(std::move(name)) {}
+
+  // Empty if no slot is sound. Throws InputError for a file of another chain or version.
+  Bytes read();
+  // After read().
+  void write(ByteView record);
+
+ private:
+  Records records_;
+  std::string name_;
+  uint64_t writes_ = 0;
+};
+
+}  // namespace tessera::store
