@@ -47,8 +47,10 @@ class HostCheck {
 
   void folder(std::string_view key, const fs::path& folder) const {
     std::error_code error;
-    if (fs::is_directory(folder, error) && access(folder.c_str(), W_OK | X_OK) == 0) return;
-    const int cause = error ? error.value() : fs::is_directory(folder) ? errno : ENOTDIR;
+    const bool is_folder = fs::is_directory(folder, error);
+    if (is_folder && access(folder.c_str(), W_OK | X_OK) == 0) return;
+    const int cause = error ? error.value() : is_folder ? errno : ENOTDIR;
+    if (key == "data_dir" && store::may_pass(cause)) return;  // The slow path tries again.
     refuse(key, folder.string(),
            fmt::format("{}{}", std::strerror(cause),
                        cause == EROFS ? " (under systemd, add it to ReadWritePaths=)" : ""));

@@ -432,8 +432,9 @@ int run_slow_path() {
   std::optional<SlowDaemon> daemon;
   try {
     daemon.emplace(take_signals());
-  } catch (const store::DiskError&) {
-    return EXIT_FAILURE;  // It was told to end, and the error is in the log.
+  } catch (const store::DiskError& error) {
+    spdlog::error("{}", error.what());
+    return EXIT_FAILURE;  // Unless it was told to end, the supervisor starts it again.
   }
   try {
     return daemon->run();

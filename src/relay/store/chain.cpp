@@ -389,6 +389,8 @@ Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optiona
     });
     return outcome;
   } catch (const DiskError& error) {
+    const std::lock_guard lock(impl_->writing);
+    impl_->housekeeper.after_disk_error();
     return unavailable(error.what());
   }
 }
@@ -429,6 +431,8 @@ void Chain::check_early(ByteView pieces) {
   if (impl_->options.validator) return;
   impl_->signatures.check_early(ledger::find_transactions(pieces), impl_->coins);
 }
+
+void Chain::limit_base(ledger::Height highest) { impl_->housekeeper.limit_base(highest); }
 
 void Chain::write_state(ByteView state) {
   impl_->write([&] { impl_->log.write_state(state); });

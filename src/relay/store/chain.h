@@ -190,6 +190,9 @@ class Chain {
   // to be accepted. It stops when accept() next checks signatures itself.
   void check_early(ByteView pieces);
 
+  // Any thread. Pruning waits, rather than move the base above this height.
+  void limit_base(ledger::Height highest);
+
   // One small record of the caller's.
   StoredState read_state() const;
   // Durable on return. Throws DiskError and then keeps the old record.

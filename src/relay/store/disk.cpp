@@ -16,24 +16,23 @@ namespace {
 
 constexpr const char* kProbeFile = "probe";
 
-std::string errno_text() { return std::generic_category().message(errno); }
-
 class Directory final : public Disk {
  public:
   Directory(const std::filesystem::path& path, Syncs syncs) : path_(path), syncs_(syncs) {
     std::error_code error;
     std::filesystem::create_directories(path, error);
     fd_ = Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (fd_.get() < 0 || ::access(path.c_str(), W_OK) != 0) {
-      throw InputError("cannot use the data directory {}: {}", path.string(),
-                       error ? error.message() : errno_text());
-    }
+    if (fd_.get() >= 0 && ::access(path.c_str(), W_OK) == 0) return;
+    const int cause = fd_.get() < 0 && error ? error.value() : errno;
+    if (may_pass(cause)) fail(cause, "open", ".");
+    throw InputError("cannot use the data directory {}: {}", path.string(),
+                     std::generic_category().message(cause));
   }
 
   void claim() {
-    if (::flock(fd_.get(), LOCK_EX | LOCK_NB) != 0) {
-      throw InputError("the data directory {} is in use by another process", path_.string());
-    }
+    if (::flock(fd_.get(), LOCK_EX | LOCK_NB) == 0) return;
+    require(errno == EWOULDBLOCK, "lock", ".");
+    throw InputError("the data directory {} is in use by another process", path_.string());
   }
 
   std::vector<std::string> list() const override {
@@ -170,6 +169,10 @@ class Directory final : public Disk {
 };
 
 }  // namespace
+
+bool may_pass(int error) {
+  return std::ranges::count(std::array{EIO, ENOMEM, EMFILE, ENFILE, ENOSPC, ESTALE}, error) > 0;
+}
 
 std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory, Syncs syncs) {
   auto disk = std::make_unique<Directory>(directory, syncs);

@@ -80,8 +80,11 @@ class Disk {
 // Skipping them is for filling a directory with test data, which a power cut may then spoil.
 enum class Syncs : uint8_t { real, skipped };
 
+// Whether this errno says nothing about the settings, so that another try may succeed.
+bool may_pass(int error);
+
 // The real thing. Creates the directory if needed and locks it until destroyed. Throws InputError
-// if it cannot be used, or if it is locked already.
+// if it cannot be used, or if it is locked already, and DiskError for an error that may pass.
 std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory,
                                      Syncs syncs = Syncs::real);
 // Without the lock, so only for reading a directory that exists.

@@ -37,10 +37,13 @@ void Housekeeper::Lane::wait() {
 
 void Housekeeper::Lane::run(std::function<void()> job) {
   if (!threads_) return try_to(job);
-  job_ = std::async(std::launch::async, [niceness = niceness_, job = std::move(job)] {
-    [[maybe_unused]] const int now_at = nice(niceness);  // Of this thread alone.
-    try_to(job);
-  });
+  try {
+    job_ = std::async(std::launch::async, [niceness = niceness_, job = std::move(job)] {
+      [[maybe_unused]] const int now_at = nice(niceness);  // Of this thread alone.
+      try_to(job);
+    });
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): no thread is to be had now.
+  }
 }
 
 Housekeeper::Housekeeper(const Records& records, BlockLog& log, HeldBlocks& held, Images& images,
@@ -69,6 +72,10 @@ void Housekeeper::after_block() {
   try_to([&] { tend_images(); });
 }
 
+void Housekeeper::after_disk_error() {
+  if (options_.retain_blocks != 0) try_to([&] { tend_images(); });
+}
+
 void Housekeeper::read_images() {
   std::map<std::string, ledger::Anchor> images;
   try {
@@ -94,10 +101,9 @@ const Entry* Housekeeper::stored_base() const {
   return descends(base, stored) ? stored : base;  // Otherwise a snapshot has become the base.
 }
 
-void Housekeeper::write_image(const std::string& name) {
-  const Entry* at = held_.best();
-  if (at->height < next_try_) return;
-  next_try_ = at->height + kRetryBlocks;
+void Housekeeper::write_image(const std::string& name, const Entry* at) {
+  if (held_.best()->height < next_try_) return;
+  next_try_ = held_.best()->height + kRetryBlocks;
   image_lane_.run([this, name, at] {
     review_images();
     if (name == kCheckpointFile && records_.disk().size(name) > 0) {
@@ -110,8 +116,29 @@ void Housekeeper::write_image(const std::string& name) {
   });
 }
 
+void Housekeeper::choose_next_base() {
+  const Entry* best = held_.best();
+  const ledger::Height retained = options_.retain_blocks;
+  if (best->height - held_.base()->height <= uint64_t{retained} * 3)
+    return write_image(kNextBaseFile, best);
+  const Entry* highest = ledger::HeaderTree::ancestor(best, best->height - retained);
+  // An image that exists needs no room.
+  for (const std::string& name : {kCheckpointFile, kOlderCheckpointFile}) {
+    const std::optional<ledger::Anchor> anchor = images_.anchor(name);
+    const Entry* at = anchor ? held_.find(anchor->header.hash()) : nullptr;
+    if (!at || !descends(highest, at)) continue;
+    return image_lane_.run([this, name] {
+      review_images();
+      images_.rename(name, kNextBaseFile);
+      records_.disk().remove(kOlderCheckpointFile);
+    });
+  }
+  write_image(kNextBaseFile, highest);
+}
+
 // The database must be past the new base, since it could not cross pruned blocks.
 bool Housekeeper::move_base() {
+  if (next_base_->height > highest_base_) return false;
   if (!options_.validator) {
     if (!database_lane_.idle()) return false;
     if (!descends(coins_.stored_at(), next_base_)) settle();
@@ -151,13 +178,13 @@ void Housekeeper::tend_images() {
   const ledger::Height height = held_.best()->height;
   const ledger::Height retained = options_.retain_blocks;
   if (retained != 0 && (!next_base_ || !descends(held_.best(), next_base_))) {
-    write_image(kNextBaseFile);
+    choose_next_base();
   } else if (retained != 0 && (next_base_ == held_.base() ||
                                (height >= next_base_->height + retained && move_base()))) {
     store_base();
     remove_pruned_files();
   } else if (!options_.validator && height >= checkpoint_at_) {
-    write_image(kCheckpointFile);
+    write_image(kCheckpointFile, held_.best());
   }
 }
 

@@ -3,7 +3,9 @@
 //
 // To prune, it saves an image at the tip, waits until `retain_blocks` are on top of it, and makes
 // it the base. Blocks are removed only after that, so the base and the held blocks always suffice
-// to rebuild everything. Nothing here is needed for safety: what fails is tried again later.
+// to rebuild everything. A store that holds far too many, as when its retention is new, takes an
+// image that is deep enough at once. Nothing here is needed for safety: what fails is tried again
+// later.
 #pragma once
 
 #include <future>
@@ -19,7 +21,11 @@ class Housekeeper {
 
   // Slow work goes to other threads, unless the options allow none.
   void after_block();
+  // The disk may be full, and then no block comes until something is pruned.
+  void after_disk_error();
   void wait();
+  // Any thread.
+  void limit_base(ledger::Height highest) { highest_base_ = highest; }
   // Any thread. An image was lost, or the base replaced.
   void review_images() { images_known_ = false; }
   // Any thread. The block that the file `base` names, or would.
@@ -42,7 +48,8 @@ class Housekeeper {
 
   void settle();
   void read_images();
-  void write_image(const std::string& name);
+  void write_image(const std::string& name, const ledger::Entry* at);
+  void choose_next_base();
   void tend_images();
   bool move_base();
   void store_base();
@@ -54,6 +61,7 @@ class Housekeeper {
   Images& images_;
   CoinState& coins_;
   const Options& options_;
+  std::atomic<ledger::Height> highest_base_ = std::numeric_limits<ledger::Height>::max();
 
   // While the image lane is busy, these are its job's.
   std::atomic<bool> images_known_ = false;

@@ -62,6 +62,44 @@ TEST(Scrub, ALostLogCostsOnlyItsOwnBlocks) {
   EXPECT_EQ(held_by(rig.reopen()), hashes_of(rig.blocks));
 }
 
+TEST(Scrub, PutsBackABaseThatIsGoneOrEmpty) {
+  for (const bool removed : {false, true}) {
+    Rig rig(pruning());
+    rig.grow(45);
+    const std::vector<Hash> held = held_by(*rig.chain);
+    removed ? rig.disk.remove("base") : rig.disk.truncate("base", 0);
+    scrub(*rig.chain);
+    EXPECT_EQ(rig.chain->scrub_progress().faults_found, 1);
+    EXPECT_EQ(held_by(rig.reopen()), held);
+  }
+}
+
+TEST(Retention, ThatIsNewPrunesAtOnceButNotAboveItsLimit) {
+  for (const ledger::Height checkpoint_blocks : {6, 1000}) {  // With an image at hand, and without.
+    Options options = small_files();
+    options.checkpoint_blocks = checkpoint_blocks;
+    Rig rig(options);
+    rig.grow(40);
+    rig.options.retain_blocks = 5;
+    rig.reopen().limit_base(20);
+    rig.grow(1);
+    rig.grow(1);
+    EXPECT_EQ(rig.chain->base().height, 0);
+    rig.chain->limit_base(100);
+    const Hash tip = rig.grow(1);
+    EXPECT_GT(rig.chain->base().height, 30);
+    EXPECT_GE(rig.chain->held().size(), 5);
+
+    const Hash digest = rig.chain->write_snapshot(tip).digest;
+    rig.chain.reset();
+    for (const std::string& name : rig.disk.list()) {
+      if (name.starts_with("coin") || name == "snapshot" || name == "base-next")
+        rig.disk.remove(name);
+    }
+    EXPECT_EQ(rig.reopen().write_snapshot(tip).digest, digest);
+  }
+}
+
 TEST(Scrub, MendsEveryOtherKindOfFile) {
   std::set<std::string> kinds;
   for (size_t file = 0;; ++file) {

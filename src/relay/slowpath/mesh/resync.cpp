@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "slowpath/mesh/early_witnesses.h"
+#include "slowpath/mesh/pruning_limit.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -133,6 +134,7 @@ bool Resync::may_get_more() const {
 
 Instant Resync::advance(bool validating, Instant now) {
   testimonies_.advance();
+  context_.chain.limit_base(highest_safe_base(inventory_, mesh_, !done()));
   if (done()) return kNever;
   validating_ = validating;
   if (now >= inquire_at_) inquire(now);
