@@ -36,7 +36,8 @@ it announces less about twice as often, and never finds out. Witnesses need no s
 new key after a lost machine, and cost 4 points of prompt restarts here. They stay.
 
 The two do not exclude each other. A copy of the floor beside the key, used as one more witness,
-should remove those of the 29 cases in which the key's volume survives. It is not built or measured.
+removes those cases in which the key's volume survives. It has since been built: see
+`bugs/store-8-lost-disk-announces-less.md`.
 
 Without the listening period, the distrust of an empty disk or the witnesses, the simulator reports
 P4 (`scripts/mutation-check P4-listen P4-distrust P4-witness`).

@@ -23,7 +23,10 @@ LOST, SEEN, SIZE = (
 
 
 def grow(parent, count, tag):
-    return [parent := padded(parent, SIZE, tag) for _ in range(count)]
+    made = [parent]
+    for _ in range(count):
+        made.append(padded(made[-1], SIZE, tag))
+    return made[1:]
 
 
 init(3)

@@ -1,0 +1,17 @@
+# store-11: a new `retain_blocks` freed nothing on a full disk
+
+**Found by** a model tester.
+
+**How it showed.** The first byte was freed only after N more blocks, and so never on a full disk.
+
+**Cause.** The next base was always an image of the tip, and housekeeping ran only after a stored block.
+
+**Fix.** A store with over 3N blocks takes an image that is N deep at once: `coins` or `coins-older` by a
+rename, or else a new one. Housekeeping also runs after a block that the disk refused.
+
+**What is left.** A pruning still writes the old headers, 80 bytes a block, and that image if none is deep
+enough. It removes `coins-older` to make room. A disk without even that much needs room from the operator.
+
+**Cost.** None.
+
+**Tests.** `Cases.retention_frees_nothing`, `Retention.ThatIsNewPrunesAtOnceButNotAboveItsLimit`.
