@@ -7,12 +7,11 @@ With --control that client is stopped first, and `submit` uses the same director
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, events, known_bug, sh, state, submit, until, verdict
+from kit.harness import CONTROL, DIR, events, sh, state, submit, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, padded, relays, stop, tip_of
 from kit.wire import follow
 
-known_bug("neighbour-5")
 
 relays()
 old = chain.empty_chain(3)

@@ -53,6 +53,7 @@ std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::p
 void share_with_running_client(runner::Options& options) {
   auto theirs = running_clients_neighbours(options.state);
   if (!theirs) return;
+  options.tickets = runner::tickets_in(options.state);
   options.roster = runner::roster_in_force(*options.roster, std::exchange(options.state, {}));
   if (options.relays_only || !options.neighbours.empty()) return;
   std::erase_if(*theirs, [&](const wire::Endpoint& address) {

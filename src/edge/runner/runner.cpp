@@ -118,7 +118,7 @@ class Runner::Impl : public Reporter {
   }
 
   client::Options client_options() const {
-    client::Memory memory = state_ ? state_->memory() : client::Memory{};
+    client::Memory memory = state_ ? state_->memory() : client::Memory{.relays = options_.tickets};
     if (!options_.catch_up) {
       memory.tip.reset();
       memory.take_record_of({});

@@ -30,6 +30,8 @@ struct Options {
   std::vector<wire::Endpoint> bind;
   // Where headers, the tip and tickets are kept across restarts. Empty: nowhere.
   std::filesystem::path state;
+  // For a client with no `state`: those of another on the same host, for its one-way paths.
+  std::vector<client::Memory::Relay> tickets;
   // Where each block is written, as HASH.raw. Empty: nowhere.
   std::filesystem::path blocks;
   // False: it only submits.

@@ -162,6 +162,14 @@ wire::RosterPtr roster_in_force(const wire::Roster& own, const fs::path& directo
   return newest(own, directory / config::kKeptRoster);
 }
 
+std::vector<client::Memory::Relay> tickets_in(const fs::path& directory) {
+  try {
+    return decode_memory(read_file(directory / "memory"), directory / "memory").relays;
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
 void State::write_memory(client::Memory memory) {
   if (!memory.has_record()) memory.take_record_of(decode_memory(saved_, memory_path_));
   Bytes bytes = encode_memory(memory);

@@ -14,6 +14,8 @@ client::Memory decode_memory(ByteView bytes, const std::filesystem::path& path);
 
 // `own`, or a later edition of it that is kept in `directory`, which another process may be using.
 wire::RosterPtr roster_in_force(const wire::Roster& own, const std::filesystem::path& directory);
+// Likewise its tickets and vouchers. None if they cannot be read: they are private to its user.
+std::vector<client::Memory::Relay> tickets_in(const std::filesystem::path& directory);
 
 class State {
  public:

@@ -224,7 +224,10 @@ TEST_F(Budget, HerdsGetHalfAndNoNetworkGetsAllOfTheRest) {
 
 TEST_F(Budget, OneIpv6AllocationLeavesSomeToOthers) {
   hold_block();
-  for (int i = 0; i < 30; ++i) drain(at(fmt::format("[2001:db8:{:x}::1]:5", i)), true);
+  for (int i = 0; i < 30; ++i) {
+    drain(at(fmt::format("[2001:db8:{:x}::1]:5", i)), true);
+    ASSERT_LT(node->serving(now)->sent_bytes, kBudget * 0.93);
+  }
   EXPECT_GT(drain(at("[2001:db9::1]:5"), true), kBudget / 20);
 }
 
