@@ -64,6 +64,23 @@ TEST_F(Submitting, ASideBlockThatCameBeforeItsParentIsPushedToThePeers) {
   EXPECT_GT(pushed, 0U);
 }
 
+TEST_F(Submitting, WhatRelaysSaidOfAnEarlierSubmissionCountsForNothing) {
+  const Block& orphan = mine_on(mine({.bytes = 1000}));
+  const Recording said = record(world, relays(), only(pool.host()));
+  pool.submit(orphan, {.timeout = 1s});
+  world.run_for(2s);
+  ASSERT_THAT(pool.result(orphan)->reason, testing::HasSubstr("parent"));
+
+  const auto mute = apply({cut(only(pool.host()), relays())});
+  pool.submit(orphan, {.timeout = 1s});
+  for (const Packet& packet : std::vector(said->begin(), said->end())) {
+    if (wire::type_of(packet.bytes) == wire::Type::offer_status)
+      world.network.inject(packet, 100ms);
+  }
+  world.run_for(2s);
+  EXPECT_EQ(pool.result(orphan)->reason, "no relay answered");
+}
+
 class DyingHolder : public Submitting, public testing::WithParamInterface<int> {};
 
 // Seed 28054907 of release 0.1.0: a far relay is tried first, loses some, and dies near the end.

@@ -59,7 +59,8 @@ v4, v6 = map(int, re.findall(r"packets (\d+)", subprocess.getoutput("nft list ru
 family, least = "ipv4" if v4 > v6 else "ipv6", 0 if CONTROL else 1150
 if SHAPED:
     sh("tc qdisc add dev lo root handle 1: htb")
-    sh("tc class add dev lo parent 1: classid 1:1 htb rate 800kbit")
+    sh("tc class add dev lo parent 1: classid 1:1 htb rate 10gbit")
+    sh("tc qdisc add dev lo parent 1:1 tbf rate 800kbit burst 5kb latency 300ms")
     sh(
         f"""nft 'add chain inet t o {{ type filter hook output priority 0; }}
     add rule inet t o meta nfproto {family} udp dport {{ {mesh} }} meta priority set 1:1'"""

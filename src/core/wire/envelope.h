@@ -146,7 +146,7 @@ struct Envelope {
   uint8_t type;
   uint16_t epoch;
   // From a fast path: for how many ms a request would queue. Between relays: the receiver's latest
-  // stamp, shortened, or 0.
+  // stamp, shortened, or 0. On a relay's OfferStatus: likewise the offer's nonce.
   Pass pass;
   uint64_t id;
   uint32_t admitted;

@@ -25,6 +25,12 @@ class Stamps {
     if (made < now - most || made > now + 10ms) return std::nullopt;
     return std::min(made, now);
   }
+  // A nonce in 32 bits, which tell its time to 17 ms.
+  static uint32_t shorten(uint64_t nonce) { return static_cast<uint32_t>(nonce >> kShortShift); }
+  bool made_since(uint32_t shortened, Instant since, Instant now) const {
+    const uint32_t first = shorten(make(since));
+    return shortened - first <= shorten(make(now)) + 1 - first;
+  }
   // Whether one run made both, `earlier` at least a millisecond and at most an hour before `later`.
   static bool precedes(uint64_t earlier, uint64_t later) {
     const Duration gap(static_cast<int64_t>(later - earlier));
@@ -33,6 +39,7 @@ class Stamps {
 
  private:
   static constexpr uint64_t kTagMask = 0xff;
+  static constexpr int kShortShift = 24;
   uint64_t offset_;
 };
 

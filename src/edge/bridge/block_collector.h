@@ -53,12 +53,15 @@ class BlockCollector {
   std::optional<ledger::Work> work_at(const ledger::Hash& block) const;
   void want(const ledger::Hash& block, const ledger::Work& work);
   void on_unconnected(const std::vector<ledger::Header>& headers, const ledger::Header& first);
+  void note_branch(const std::vector<ledger::Header>& headers);
+  bool lists_ahead() const;
   void start_over();
   void compare(Instant now);
 
   NodePort& node_;
   RelayPort& relays_;
   BlockQueue queue_;
+  client::BranchPtr branch_;  // of the blocks that were listed last
   ledger::Hash base_of_news_;
   ledger::Work node_work_;
 

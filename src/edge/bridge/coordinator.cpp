@@ -102,7 +102,7 @@ class Coordinator::Node : public RelayPort {
     return (errand == Errand::news ? coordinator_.submitted_ : coordinator_.refilled_).has_room();
   }
 
-  void submit(ledger::BlockPtr block, bool in_order) override {
+  void submit(ledger::BlockPtr block, bool in_order, client::BranchPtr branch) override {
     const Quota::Share share = coordinator_.submitted_.take(block->bytes().size());
     const auto done = [&coordinator = coordinator_, id = id_, share](const auto& result) {
       coordinator.drive(id, [&](Peer& each) { each.on_submitted(result, monotonic_now()); });
@@ -111,7 +111,8 @@ class Coordinator::Node : public RelayPort {
     // One that builds on a known block has nothing to wait for, least of all a withheld rival.
     if (!in_order || chain().find(block->header().parent) != nullptr)
       lane_ = ++coordinator_.last_id_;
-    coordinator_.submit_in(lane_, std::move(block), Way::node, name, done);
+    coordinator_.submit_in(lane_, std::move(block), Way::node, name, done,
+                           {.branch = std::move(branch)});
   }
 
   void refill(ledger::BlockPtr block, client::SubmitOptions options) override {

@@ -312,7 +312,13 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       [&](const wire::UploadRequest& request) {
         uploads_.on_request({&relay_takers_[index], source.get()}, request, now);
       },
-      [&](const wire::OfferStatus& status) { on_offer_status(index, *source, status, now); },
+      [&](const wire::OfferStatus& status) {
+        if (!submitter_.is_outdated(status, sealed.envelope.pass, now))
+          on_offer_status(index, *source, status, now);
+      },
+      [&](const wire::BranchTaken& taken) {
+        submitter_.on_branch_taken({&relay_takers_[index], source.get()}, taken, now);
+      },
       [&](const wire::SignedReceipt& message) {
         submitter_.on_receipt(message.receipt, now);
         neighbours_.on_receipt(message.receipt, now);

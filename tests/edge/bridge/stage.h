@@ -28,7 +28,7 @@ struct Stage : NodePort, RelayPort {
   void refill(ledger::BlockPtr block, client::SubmitOptions options) override {
     refilled.emplace_back(std::move(block), std::move(options));
   }
-  void submit(ledger::BlockPtr block, bool in_order) override {
+  void submit(ledger::BlockPtr block, bool in_order, client::BranchPtr /*branch*/) override {
     submitted.emplace_back(std::move(block), in_order);
   }
   bool claim_transaction(const ledger::Hash& txid) override { return claimed.insert(txid).second; }

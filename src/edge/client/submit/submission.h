@@ -55,6 +55,8 @@ class Submission {
   Instant advance(const Company& company, Instant now);
 
   const transfer::PreparedBlock& prepared() const { return *prepared_; }
+  const BranchPtr& branch() const { return options_.branch; }
+  Instant began() const { return began_; }
   bool started() const { return receiver_ != nullptr; }
   bool delivered() const { return delivered_at_ != kNever; }
   // A relay has taken it to be judged, or a neighbour has all of it.

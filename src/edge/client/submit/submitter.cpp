@@ -64,11 +64,22 @@ bool Submitter::start(const Pending& pending, Instant now) {
   return true;
 }
 
+bool Submitter::is_outdated(const wire::OfferStatus& status, wire::Pass pass, Instant now) const {
+  const auto oldest = by_hash_.lower_bound(status.block);
+  return pass != 0 && oldest != by_hash_.end() && oldest->first == status.block &&
+         !context_.stamps.made_since(pass, oldest->second->began(), now);
+}
+
 void Submitter::on_status(const Route& route, const wire::OfferStatus& status, Instant now) {
   if (status.state != wire::OfferStatus::State::fetching)
     uploads_.on_received(route, status.block, now);
   for (const auto& entry : boost::make_iterator_range(by_hash_.equal_range(status.block))) {
-    entry.second->on_status(*route.taker, status, now);
+    Submission& submission = *entry.second;
+    submission.on_status(*route.taker, status, now);
+    if (route.taker->relay() && submission.branch() &&
+        std::ranges::equal(status.reason, bytes_of_text(wire::kDeepForkReason))) {
+      branches_.on_deferred(route, submission.branch(), submission.prepared().info().header, now);
+    }
   }
 }
 

@@ -5,6 +5,7 @@
 // One that is carried for a neighbour yields to the other at once, and the client's own does not.
 #pragma once
 
+#include "client/submit/branches.h"
 #include "client/submit/submission.h"
 
 namespace tessera::client {
@@ -26,6 +27,12 @@ class Submitter {
   void carry(transfer::PreparedBlockPtr block, Instant now);
   void stop_carrying(const ledger::Hash& block) { give_up(block, true); }
   void give_up(const ledger::Hash& block, bool carried);
+  // Whether a relay's status with this pass answers an offer from before the block's submission,
+  // which may have been of another body.
+  bool is_outdated(const wire::OfferStatus& status, wire::Pass pass, Instant now) const;
+  void on_branch_taken(const Route& route, const wire::BranchTaken& taken, Instant now) {
+    branches_.on_taken(route, taken, now);
+  }
   void on_status(const Route& route, const wire::OfferStatus& status, Instant now);
   // From anyone: it is verified here.
   void on_receipt(ByteView signed_receipt, Instant now);
@@ -55,6 +62,7 @@ class Submitter {
 
   Context& context_;
   Uploads& uploads_;
+  Branches branches_;
   std::vector<Taker*> takers_;
   std::vector<Pending> waiting_;       // for another body of the same hash
   std::list<Submission> submissions_;  // the oldest first

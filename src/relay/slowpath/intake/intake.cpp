@@ -251,6 +251,7 @@ bool Intake::may_start(Offerer& offerer, const wire::BlockInfo& info, const Hash
 Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Channel& channel,
                                const wire::Offer& offer, const Hash& hash, Instant now) {
   Offerer& offerer = offerer_for(sender, channel, now);
+  offerer.nonce = offer.nonce;
   // Otherwise a far submitter would be asked for everything twice.
   if (transfer::PathEstimator& path = offerer.source->path; !path.measured()) {
     path = transfer::PathEstimator(std::clamp<Duration>(offer.rtt_ms * 1ms, path.rtt(), 1s));
@@ -286,7 +287,7 @@ void Intake::on_client_offer(const fastpath::Sender& sender, wire::Channel& chan
   }
   if (!answer) answer = collect(sender, channel, offer, hash, now);
   if (!sender.proven) return;
-  send_status(channel, hash, answer->state, answer->reason);
+  send_status(channel, offer.nonce, hash, answer->state, answer->reason);
   if (answer->state != State::rejected) receipts_.ask(channel, party, hash, offer.nonce, now);
 }
 
@@ -382,7 +383,7 @@ void Intake::on_download_ended(const Job& job, Instant now) {
     work_.spend(asker(offerer->party, download.info(), download.hash()),
                 kBadBodyTimes * cost_of(offerer->party, download.info().body_bytes), now);
     if (job.offerer->usable) {
-      send_status(job.offerer->channel, download.hash(), State::rejected,
+      send_status(job.offerer->channel, offerer->nonce, download.hash(), State::rejected,
                   to_string(download.fault()));
     }
     return;

@@ -55,6 +55,7 @@ class Intake {
     std::optional<wire::Pass> pass;  // the last that was valid
     std::string name;
     Instant last_offer;
+    uint64_t nonce = 0;  // of that
     Instant trial_ends = kLongAgo;
     Instant rest_until = kLongAgo;  // after a bad body
     wire::BlockInfo bad_info;

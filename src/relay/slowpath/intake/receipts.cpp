@@ -16,9 +16,11 @@ constexpr size_t kMostReasonBytes = 400;
 
 }  // namespace
 
-void send_status(wire::Channel& channel, const ledger::Hash& block, wire::OfferStatus::State state,
-                 std::string_view reason) {
+void send_status(wire::Channel& channel, uint64_t nonce, const ledger::Hash& block,
+                 wire::OfferStatus::State state, std::string_view reason) {
+  channel.pass = wire::Stamps::shorten(nonce);
   channel.send(wire::OfferStatus{block, state, bytes_of_text(reason.substr(0, kMostReasonBytes))});
+  channel.pass = 0;
 }
 
 void Receipts::answer(Waiter& waiter) {
@@ -111,7 +113,7 @@ void Receipts::tell(const ledger::Hash& block, wire::OfferStatus::State state,
                     std::string_view reason) {
   for (Waiter& waiter : waiters_) {
     if (waiter.party.kind != SenderKind::peer && waiter.block == block) {
-      send_status(waiter.channel, block, state, reason);
+      send_status(waiter.channel, waiter.nonce, block, state, reason);
     }
   }
 }

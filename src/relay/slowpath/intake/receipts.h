@@ -9,8 +9,9 @@
 
 namespace tessera::slowpath {
 
-void send_status(wire::Channel& channel, const ledger::Hash& block, wire::OfferStatus::State state,
-                 std::string_view reason = {});
+// `nonce`: of the offer that it answers.
+void send_status(wire::Channel& channel, uint64_t nonce, const ledger::Hash& block,
+                 wire::OfferStatus::State state, std::string_view reason = {});
 
 class Receipts {
  public:

@@ -18,10 +18,6 @@ constexpr double kGossipPart = 0.5;
 constexpr Duration kPassLife = 10s;
 constexpr std::chrono::hours kMostClockLag = 2h;
 
-// A stamp in units of 17 ms.
-constexpr int kPassShift = 24;
-wire::Pass pass_of(uint64_t stamp) { return static_cast<wire::Pass>(stamp >> kPassShift); }
-
 }  // namespace
 
 Mesh::Mesh(Context& context, const Inventory& inventory, transfer::Tracker& tracker)
@@ -157,7 +153,7 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t s
   const Duration sample = std::max<Duration>(arrived - *echoed - heartbeat.held_us * 1us, 50us);
   const bool was_heard = std::exchange(source.usable, true);
   source.path.on_answer(sample);
-  source.channel.pass = pass_of(heartbeat.stamp);
+  source.channel.pass = wire::Stamps::shorten(heartbeat.stamp);
   peer.heard_until = std::max(peer.heard_until, *echoed + kHeardFor);
   if (const size_t path = stamps_.tag_of(heartbeat.echo);
       path < peer.paths.size() && *echoed > peer.path_won) {
@@ -201,8 +197,7 @@ void Mesh::audit(Peer& peer, Instant now) {
 
 // Earlier releases send no pass.
 bool Mesh::is_old(wire::Pass pass, Instant now) const {
-  const auto age = static_cast<int32_t>(pass_of(stamps_.make(now)) - pass);
-  return pass != 0 && (age < -1 || age > kPassLife / 1ns >> kPassShift);
+  return pass != 0 && !stamps_.made_since(pass, now - kPassLife, now);
 }
 
 void Mesh::read_clock(Peer& peer, const wire::Notice& notice, Instant arrived) {

@@ -1,0 +1,21 @@
+# relay-7: a better branch over 512 blocks or 256 MB deep was not delivered
+
+**Found by** a model tester.
+
+**How it showed.** `submit` with 521 blocks that fork 520 deep saved none. A bridge took 68.5 s for 221 blocks
+of 1.5 MB.
+
+**Cause.** A relay defers a deep fork until its headers show more work. Headers travelled only in offers, and
+a deferred block kept its place among the 512 blocks or 256 MB that a submitter has under way.
+
+**Fix.** A submission can carry the headers of its whole branch. When a relay defers it as a deep fork, the
+client sends them in `BranchPage`s, eight for each round trip, clocked by the relay's answers
+(`submit/branches.h`). The bridge goes on listing its node's headers while they show less work than the
+relays' tip. In one run each, the 521 blocks took 1.9 s, the bridge's 221 took 7.1 s, and 2,101 small ones 6.9
+s by `submit` and 9.2 s by the bridge.
+
+**Cost.** Two new message types; relays of earlier releases ignore them, and behave as before. The bridge
+lists 8,000 headers ahead at most. Beyond that depth it still moves on only as submissions time out, which no
+test shows. Neighbours do not carry pages.
+
+**Tests.** `Cases.deep_fork_not_delivered`, also `--bridge` and `--deeper`.
