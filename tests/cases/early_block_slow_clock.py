@@ -9,11 +9,9 @@ import os
 import time
 
 from kit import chain
-from kit.harness import CONTROL, ROSTER, events, known_bug, output, start, state, until, verdict
+from kit.harness import CONTROL, ROSTER, events, output, start, state, until, verdict
 from kit.meters import submit_all
 from kit.sessions import start_network
-
-known_bug("client-11")
 
 start_network()
 made = chain.empty_chain(12)

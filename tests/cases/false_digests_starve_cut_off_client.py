@@ -10,7 +10,7 @@ import os
 import time
 
 from kit import chain
-from kit.harness import CONTROL, events, known_bug, state, until, verdict
+from kit.harness import CONTROL, events, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, padded, tip_of
 from kit.wire import (
@@ -28,8 +28,6 @@ from kit.wire import (
     u32,
     u64,
 )
-
-known_bug("client-7")
 
 
 class Liar(StandInRelay):

@@ -6,10 +6,8 @@ The `tessera` preset. The tip goes from 3,415 to 2,365. With --control it goes f
 """
 import time
 
-from kit.harness import CONTROL, known_bug, output, ready, relay, state, until, verdict
+from kit.harness import CONTROL, output, ready, relay, state, until, verdict
 from kit.preset_chain import follow, give, grow, init_preset, mine, rivals, tip
-
-known_bug("client-11")
 
 base, slow, quick = rivals()
 loser = [slow] + grow(slow, 400 if CONTROL else 1400)

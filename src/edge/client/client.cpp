@@ -26,6 +26,8 @@ namespace {
 using ledger::Entry;
 using wire::Type;
 
+constexpr std::chrono::hours kMostClockLag{2};
+
 ledger::HeaderTree starting_tree(const Options& options) {
   if (options.headers && !options.memory.provisional) return ledger::HeaderTree(options.headers);
   const wire::Roster& roster = *options.roster;
@@ -516,12 +518,14 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   if (wire::RosterPtr newer = roster_watch_.take()) set_roster(std::move(newer), now);
   Instant next = advance_uplink(now);
   if (!submitter_.idle()) contacts_due_ = kLongAgo;  // It may have called for a poll.
-  tracker_.advance(now, wall);
-  next = std::min(next, anchoring_.advance(now, wall));
+  // The relays have judged a header's time by their clocks, and this host's may be slow.
+  const WallTime latest = wall + kMostClockLag;
+  tracker_.advance(now, latest);
+  next = std::min(next, anchoring_.advance(now, latest));
   if (fetches_blocks(now)) forecast_.pause(now);
   next = std::min(next, fetcher_.advance(now));
   // Once more, for what a finished download has made room for.
-  next = std::min(next, tracker_.advance(now, wall));
+  next = std::min(next, tracker_.advance(now, latest));
   next = std::min({next, progress_.advance(now), advance_contacts(now)});
   if (now >= review_at_) review(now);
   diagnoser_.advance(now, wall);

@@ -52,6 +52,7 @@ class Reporter : public client::Listener {
   // Nothing overtakes the next tip, until there is a status to tell.
   void await_tip() { awaits_tip_ = true; }
 
+  bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
   void later(Worker::Task call) { batch_.calls.push_back(std::move(call)); }
   void soon(Worker::Task call);
@@ -79,7 +80,6 @@ class Reporter : public client::Listener {
     void append(Batch more);
   };
 
-  bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
   void record(std::function<void(HeaderLog&)> write);
   bool is_stored(const ledger::Entry& tip) const;
   void fail();

@@ -152,6 +152,9 @@ class Runner::Impl : public Reporter {
     if (state_->memory().provisional) replace_headers({client_.headers(), root_});
     if (last_tip_ == nullptr) return;
     if (refetches_tip_) return await_tip();
+    // It has told of tips ahead of the disk, so the stored one may be lower than the last. It
+    // fetches the tip again anyway.
+    if (at_once() && !options_.catch_up) return;
     tip_work_ = last_tip_->work;
     has_news_ = true;
     repeat_tip(*std::exchange(last_tip_, nullptr));

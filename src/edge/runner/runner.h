@@ -117,8 +117,9 @@ class Runner {
   using SubmitHandler = std::function<void(const client::SubmitResult&)>;
 
   // Opens the sockets and the directories, or throws with the cause. The listener's first on_tip is
-  // the tip of the last run, if there is one. Entries stay valid, with their ancestors, as long as
-  // the runner, unless Options::kept_heights is set.
+  // the tip of the last run, if there is one; but not with `at_once` and without Options::catch_up.
+  // Entries stay valid, with their ancestors, as long as the runner, unless Options::kept_heights
+  // is set.
   Runner(Options options, client::Listener& listener, Delivery delivery = Delivery::after_disk);
   ~Runner();
 

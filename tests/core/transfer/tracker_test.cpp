@@ -270,6 +270,22 @@ TEST_F(Following, DescriptionsThatWereNotAskedForStartNoDownloads) {
   EXPECT_EQ(fetcher.jobs().size(), downloads);
 }
 
+TEST_F(Following, ARelaysChangingDescriptionsEndNoOthersDownload) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 1);
+  for (const HolderId id : {0, 1}) add(id, truth);
+  run(5ms);
+  announce(0, tip);
+  const Download* first = fetcher.jobs().front().download.get();
+  wire::Holdings lie = holdings_at(*tip);
+  for (int i = 0; i < 10; ++i) {
+    ++lie.tip.body_bytes;
+    tracker.on_holdings(1, lie, {}, now += 1ms);
+  }
+  ASSERT_EQ(fetcher.jobs().size(), 2);
+  EXPECT_EQ(fetcher.jobs().front().download.get(), first);
+  EXPECT_EQ(first->info(), info_of(*tip));
+}
+
 TEST_F(Following, ANeighbourThatComesAgainGetsNoNewAllowance) {
   const ledger::Entry* tip = grow(truth, truth.root(), 3);
   for (uint32_t tag = 1; tag < 20'000; ++tag) grow(lies, lies.root(), 1, tag);

@@ -36,7 +36,7 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
     while (!fetcher.jobs().empty()) {
       const Entry& entry = *tree.find(fetcher.jobs().front().download->hash());
       fetcher.cancel_if([&](const auto& job) { return job.download->hash() == entry.hash; });
-      if (progress.lacks(entry)) delivered.push_back(entry.hash);
+      if (wants(entry)) delivered.push_back(entry.hash);
       progress.on_held(entry, now);
       tracker.poke();
     }
@@ -44,7 +44,9 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
   }
 
   void on_download_ended(const transfer::Fetcher::Job& /*job*/, Instant /*now*/) override {}
-  bool wants(const Entry& entry) const override { return progress.lacks(entry); }
+  bool wants(const Entry& entry) const override {
+    return progress.lacks(entry) || progress.seeks(entry);
+  }
   void on_header(const Entry& /*entry*/) override {}
   void on_tip_heard(const Entry& entry, Instant /*now*/) override {
     for (const Entry* hidden : progress.on_tip_heard(entry)) tracker.want(*hidden);
@@ -407,6 +409,54 @@ TEST_F(Anchors, ARestartBeforeTheForkIsFoundSkipsAndRepeatsNothing) {
   client->delivered = std::move(delivered);
   join(0, truth);
   expect_delivered(kLength - 1002, kLength);
+}
+
+TEST_F(Anchors, ARecordThatIsOlderThanTheHeadersStillFindsAForkOfAnyDepth) {
+  for (const Height depth : {3, 101, 900}) {
+    HeaderTree& lost = copy(kLength - 4000, kLength - 1000 - depth);
+    const ledger::Hash tip = grow(lost, lost.best(), depth, 1, kSpacing)->hash;
+    holders.clear();
+    start({.headers = std::make_shared<HeaderTree>(std::move(lost)), .memory = {.tip = tip}});
+    Options options{.headers =
+                        std::make_shared<HeaderTree>(std::move(copy(kLength - 150, kLength)))};
+    client->progress.save(options.memory);
+    start(std::move(options));
+    join(0, truth);
+    ASSERT_TRUE(run_until([&] { return client->progress.owes_nothing(); }, 60s));
+    for (Height height = kLength - 999 - depth; height <= kLength; ++height)
+      ASSERT_THAT(client->delivered, testing::Contains(at(height)->hash)) << height;
+    EXPECT_LE(client->delivered.size(), 1000 + depth + depth / 4);
+  }
+}
+
+TEST_F(Anchors, AGapIsFilledWhenARelayHasItsBlocksAfterARestartToo) {
+  start({.history = 1000});
+  join(0, copy(kLength - 700, kLength)).lowest_block = kLength - 300;
+  expect_delivered(kLength - 300, kLength);
+  ASSERT_EQ(client->gaps.size(), 2);
+  Options options{.headers = std::make_shared<HeaderTree>(std::move(copy(kLength - 200, kLength))),
+                  .memory = {.tip = truth.best()->hash}};
+  client->progress.save(options.memory);
+  holders.clear();
+  start(std::move(options));
+  join(0, truth);
+  expect_delivered(kLength - 1000, kLength - 301);
+  EXPECT_FALSE(client->progress.has_gaps());
+}
+
+TEST_F(Anchors, ItsOwnOutageMakesNoGapOfHeadersThatARelayHas) {
+  start({.history = 2000});
+  join(0, copy(kLength - 200, kLength));
+  transfer::FakeHolder& archive = join(1, truth);
+  archive.silent = true;
+  run_for(1s);
+  for (const bool up : {false, true}) {
+    for (auto& [id, holder] : holders) holder.source->usable = up;
+    archive.silent = !up;
+    run_for(1min);
+  }
+  expect_delivered(kLength - 2000, kLength);
+  EXPECT_TRUE(client->gaps.empty());
 }
 
 TEST_F(Anchors, AStoredClaimIsNotRepeatedAndFetchingResumesWhereItEnded) {

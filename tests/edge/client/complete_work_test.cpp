@@ -37,6 +37,18 @@ TEST_F(CompleteWork, DoesNotWaitForANewClientsHistory) {
   EXPECT_EQ(progress.complete_work(), tip.work);
 }
 
+TEST_F(CompleteWork, WaitsForEachBlockAboveTheFirstTipWhileTheHistoryIsOpen) {
+  const Entry& first = mine_on(mine_on(mine_on(*base)));
+  const Entry& tip = mine_on(mine_on(first));
+  Progress progress(tree, {.history = 2}, listener);
+  progress.on_tip_heard(first);
+  for (const Entry* entry : {&first, &tip}) progress.on_held(*entry, now);
+  progress.advance(now + 5s);
+  EXPECT_EQ(progress.complete_work(), first.work);
+  progress.on_held(*tip.parent, now + 5s);
+  EXPECT_EQ(progress.complete_work(), tip.work);
+}
+
 TEST_F(CompleteWork, FollowsAChainBackToTheBranchOnWhichANewClientStarted) {
   const Entry& first = mine_on(mine_on(*base));
   const Entry& rival = mine_on(mine_on(*base));

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "runner/chains.h"
+#include "transfer/header_chains.h"
 
 namespace tessera::runner {
 namespace {
@@ -75,6 +76,18 @@ TEST_F(ReporterTest, TheBlockAndTheTipAreOnDiskBeforeTheListenerHearsAndItDelays
   all_reported.set_value();
   reporter.finish();
   EXPECT_EQ(tips, 5);
+}
+
+TEST_F(ReporterTest, ATipOnABranchThatTheStateHadLeftOutIsStoredWithIt) {
+  const ledger::Entry* side = transfer::grow(tree, tree.root(), 5, 1);
+  const ledger::Entry* first = transfer::grow(tree, tree.root(), 1200);
+  Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
+  reporter.replace_headers({tree, *first});
+  for (int i = 0; i < 1200; ++i) reporter.on_header(*(side = transfer::grow(tree, side, 1, 1)));
+  reporter.on_tip(*side);
+  reporter.finish();
+  const HeaderLog log(scratch / "state/headers", kRegtest, ledger::Anchor::genesis(kRegtest));
+  EXPECT_EQ(log.content().tip->hash, side->hash);
 }
 
 TEST_F(ReporterTest, AFailedWriteEndsTheRunAndItsTipIsNeverReported) {

@@ -39,6 +39,7 @@ struct Claim {
   Segments segments = kAllSegments;
   bool archive = false;       // The block is too old for a relay's cache.
   uint32_t recipe_bytes = 0;  // If not 0, what it sends unasked is a recipe of this size.
+  std::optional<wire::RelayId> describer;  // The relay that sent or signed the description.
 };
 
 class Download {

@@ -5,7 +5,7 @@
 namespace tessera::transfer {
 namespace {
 
-// Each relay could describe a block in its own way. Beyond this many, the idlest gives way.
+// Of those for which no relay is known to stand. Beyond this many, the idlest gives way.
 constexpr ptrdiff_t kDescriptionsPerBlock = 3;
 // A download waits for its rival's while that has brought something this lately, and no longer than
 // leaves it time of its own.
@@ -30,20 +30,22 @@ void Fetcher::set_relays(std::vector<SourcePtr> relays) {
 }
 
 Fetcher::Job& Fetcher::job_for(const wire::BlockInfo& info, const ledger::Hash& hash,
-                               const SourcePtr& offerer, bool urgent, Instant now) {
+                               const SourcePtr& offerer, std::optional<wire::RelayId> describer,
+                               bool urgent, Instant now) {
   const auto rival = [&](const Job& job) {
-    return job.offerer == offerer && job.download->hash() == hash;
+    return job.offerer == offerer && job.download->hash() == hash && job.describers.none();
   };
   auto idlest = jobs_.end();
   for (auto job = jobs_.begin(); job != jobs_.end(); ++job) {
+    if (job->offerer == offerer && job->download->hash() == hash && job->download->info() == info)
+      return *job;
     if (!rival(*job)) continue;
-    if (job->download->info() == info) return *job;
     if (idlest == jobs_.end() ||
         job->download->last_progress() < idlest->download->last_progress()) {
       idlest = job;
     }
   }
-  if (std::ranges::count_if(jobs_, rival) >= (offerer ? 1 : kDescriptionsPerBlock)) {
+  if (!describer && std::ranges::count_if(jobs_, rival) >= (offerer ? 1 : kDescriptionsPerBlock)) {
     idlest->download->withdraw_all(now);
     jobs_.erase(idlest);
   }
@@ -57,12 +59,19 @@ Fetcher::Job& Fetcher::job_for(const wire::BlockInfo& info, const ledger::Hash& 
 
 void Fetcher::fetch_from_relay(const wire::BlockInfo& info, const ledger::Hash& hash,
                                const SourcePtr& relay, Claim claim, bool urgent, Instant now) {
-  job_for(info, hash, nullptr, urgent, now).download->add_claim(relay, claim, now);
+  const auto said_otherwise = [&](const Job& job) {
+    return job.describers[*claim.describer] && job.download->hash() == hash &&
+           job.download->info() != info;
+  };
+  if (claim.describer && std::ranges::any_of(jobs_, said_otherwise)) return;
+  Job& job = job_for(info, hash, nullptr, claim.describer, urgent, now);
+  if (claim.describer) job.describers.set(*claim.describer);
+  job.download->add_claim(relay, claim, now);
 }
 
 void Fetcher::fetch_from_offerer(const wire::BlockInfo& info, const ledger::Hash& hash,
                                  const SourcePtr& offerer, Claim claim, Instant now) {
-  job_for(info, hash, offerer, true, now).download->add_claim(offerer, claim, now);
+  job_for(info, hash, offerer, std::nullopt, true, now).download->add_claim(offerer, claim, now);
 }
 
 void Fetcher::follow_offerer(const wire::BlockInfo& info, const SourcePtr& offerer, Instant now) {

@@ -1,9 +1,12 @@
 // All the downloads of one client or relay. Every hop uses it.
 //
 // Relays that describe a block alike share one download, and any relay may be asked for its bytes.
-// Each other offerer has a download of its own, so no one's body can spoil or hold up another's.
-// The first download of a block to finish ends the rest.
+// Each relay stands for one description of a block while that download lasts, and nobody else can
+// end it. Each other offerer has a download of its own, so no one's body can spoil or hold up
+// another's. The first download of a block to finish ends the rest.
 #pragma once
+
+#include <bitset>
 
 #include "transfer/fetch/download.h"
 
@@ -19,6 +22,7 @@ class Fetcher {
     SourcePtr offerer;  // null: shared among the relays
     bool urgent = false;
     Instant due = kNever;  // the download's next deadline
+    std::bitset<wire::kMaxRelays> describers;
   };
   class Owner {
    public:
@@ -81,7 +85,7 @@ class Fetcher {
 
  private:
   Job& job_for(const wire::BlockInfo& info, const ledger::Hash& hash, const SourcePtr& offerer,
-               bool urgent, Instant now);
+               std::optional<wire::RelayId> describer, bool urgent, Instant now);
   void demote_disputed();
   bool waits_for_rival(size_t index) const;
   void end(const Job& job, Instant now);

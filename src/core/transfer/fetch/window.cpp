@@ -26,10 +26,14 @@ constexpr Duration kWindowMargin = 70ms;
 constexpr double kCongestedLoss = 0.35;
 // The slowest link spaces datagrams 40 ms apart. Separate pushes share a token, but not a train.
 constexpr Duration kLongestTrainGap = 100ms;
+// Long enough that a shaper's credit is a small part of what comes in it.
+constexpr Duration kPeriod = 250ms;
+constexpr Duration kCeilingDoubles = 3s;
 
 }  // namespace
 
-Link::Link(double bytes_per_s) : pacer_(kAssumedRate), measured_(kAssumedRate) {
+Link::Link(double bytes_per_s)
+    : pacer_(kAssumedRate), measured_(kAssumedRate), ceiling_(kMostRate) {
   if (bytes_per_s > 0) {
     measured_ = std::clamp(bytes_per_s, kLeastRate, kMostRate);
     samples_[samples_taken_++] = static_cast<float>(measured_);
@@ -38,7 +42,7 @@ Link::Link(double bytes_per_s) : pacer_(kAssumedRate), measured_(kAssumedRate) {
 }
 
 void Link::update_rate() {
-  pacer_.set_rate(std::max(measured_ * backoff_, kLeastRate) * kPayloadShare);
+  pacer_.set_rate(std::max(std::min(measured_ * backoff_, ceiling_), kLeastRate) * kPayloadShare);
   double pieces = pacer_.rate() * kRequestSeconds / wire::kPieceBytes;
   // On a slow link, smaller requests keep its queue more even.
   pieces = pieces > wire::kTrainPieces
@@ -69,7 +73,26 @@ bool Link::has_room(uint32_t bytes, Duration rtt, Duration wait) const {
   return in_flight_ == 0 || in_flight_ + bytes <= most;
 }
 
+void Link::review_period(Instant now) {
+  if (now < period_.began + kPeriod) return;
+  const Period past = std::exchange(period_, {now, datagrams_});
+  const Duration span = now - std::max(past.began, now - 1min);
+  const auto arrived = static_cast<double>((datagrams_ - past.datagrams) * kWireBytesPerDatagram);
+  // After a pause it is not known over what time they came.
+  if (past.cut_replies > 1 && 2 * arrived < static_cast<double>(past.asked_bytes) &&
+      span < 3 * kPeriod) {
+    ceiling_ = std::clamp(arrived / to_seconds(span), kLeastRate, kMostRate);
+    backoff_ = 1;
+  } else {
+    ceiling_ =
+        std::min(ceiling_ * std::exp2(to_seconds(span) / to_seconds(kCeilingDoubles)), kMostRate);
+  }
+  update_rate();
+}
+
 void Link::on_request(uint32_t bytes, Instant now) {
+  review_period(now);
+  period_.asked_bytes += bytes;
   in_flight_ += bytes;
   pacer_.charge(static_cast<size_t>(bytes / kPacingGain), now);
 }
@@ -133,6 +156,7 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
     take_sample(train);
   }
   if (expected >= least_train_ && train.received < (1 - kCongestedLoss) * expected) {
+    ++period_.cut_replies;
     // The loss of an oversize reply says nothing against the rate that has since been measured.
     if (now - backed_off_ > 50ms && expected * wire::kPieceBytes <= oversize_bytes()) {
       backoff_ = std::max(backoff_ * 0.7, 1.0 / 256);

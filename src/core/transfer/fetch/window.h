@@ -3,6 +3,10 @@
 // There is no slow start. A reply leaves its sender as one burst, so the spacing at which it
 // arrives is the link's rate. Requests are then spaced to that rate, each small enough for a short
 // queue, with little more outstanding than the round trip needs. Heavy loss lowers the rate.
+//
+// A shaper that saves up credit lets a whole reply pass far faster than its rate. So when replies
+// are cut short and little comes of all that is asked, what does come is a ceiling. That rises with
+// time.
 #pragma once
 
 #include <array>
@@ -69,6 +73,7 @@ class Link {
   double window(Duration rtt) const;
   void take_sample(const Train& train);
   void update_rate();
+  void review_period(Instant now);
 
   Pacer pacer_;
   double measured_;
@@ -82,6 +87,13 @@ class Link {
   uint32_t request_bytes_ = 0;
   uint32_t least_train_ = 0;
   Instant backed_off_ = kLongAgo;
+  double ceiling_;
+  struct Period {
+    Instant began = kLongAgo;
+    uint64_t datagrams = 0;  // before it
+    uint64_t asked_bytes = 0;
+    uint32_t cut_replies = 0;
+  } period_;
 };
 
 }  // namespace tessera::transfer

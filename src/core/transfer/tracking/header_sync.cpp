@@ -18,8 +18,8 @@ constexpr uint32_t kMostRoundsPerRecheck = kSilenceLimit / kRetryLimit;
 
 // Two side headers for each block of the best chain; one block in a hundred is a side block. Held
 // blocks count apart, or headers whose bodies never come would keep the real chain out.
-uint64_t HeaderSync::earned() const {
-  return uint64_t{tree_.best()->height} + owner_.held_height();
+uint64_t HeaderSync::earned() {
+  return earned_ = std::max(earned_, uint64_t{tree_.best()->height} + owner_.held_height());
 }
 
 HeaderSync::Account& HeaderSync::account(HolderId id) {

@@ -89,7 +89,7 @@ class HeaderSync {
     std::vector<ledger::Hash> sought;
   };
 
-  uint64_t earned() const;
+  uint64_t earned();
   Account& account(HolderId id);
   ledger::HeaderVerdict add(HolderId id, const ledger::Header& header, const ledger::Hash& hash);
   void connect(HolderId id, Task& task, Instant now);
@@ -108,6 +108,7 @@ class HeaderSync {
   bool rationed_;
   std::map<HolderId, Task> tasks_;
   std::map<HolderId, Account> accounts_;
+  uint64_t earned_ = 0;             // It does not fall when a shorter branch wins.
   uint64_t spent_by_departed_ = 0;  // Newcomers inherit it, or a liar would just come again.
   HolderId leader_ = 0;             // It last extended the best chain by a whole reply.
   Instant leads_until_ = kLongAgo;

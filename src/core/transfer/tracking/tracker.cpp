@@ -131,12 +131,14 @@ void Tracker::fetch(HolderId id, const Entry& entry, const wire::BlockInfo& info
   table_.on_answer(entry, id, true);
   for (const SourcePtr& path : holders_.at(id).paths) {
     const uint64_t token = path == push.path ? push_token(path->channel.session, entry.hash) : 0;
-    fetcher_.fetch_from_relay(info, entry.hash, path,
-                              {.push_token = token,
-                               .tail_bytes = push.tail_bytes,
-                               .archive = is_relay(id) && is_old(entry),
-                               .recipe_bytes = push.recipe_bytes},
-                              urgent(entry), now);
+    fetcher_.fetch_from_relay(
+        info, entry.hash, path,
+        {.push_token = token,
+         .tail_bytes = push.tail_bytes,
+         .archive = is_relay(id) && is_old(entry),
+         .recipe_bytes = push.recipe_bytes,
+         .describer = is_relay(id) ? std::optional<wire::RelayId>(id) : std::nullopt},
+        urgent(entry), now);
   }
 }
 
@@ -326,7 +328,9 @@ void Tracker::order_downloads() {
   fetcher_.sort_by([&](const Fetcher::Job& job) {
     const Download& download = *job.download;
     if (starting && download.hash() == best_tip_->hash) return 0;
-    if (download.unanswered()) return download.contradicted() ? 8 : 7;
+    if (download.unanswered() && download.contradicted()) return 8;
+    // On a full link a new tip's requests are lost with all others, and it must not go behind them.
+    if (download.unanswered() && !job.urgent) return 7;
     if (rival(job)) return 3;
     // Under overload each new tip would otherwise leave another block half done.
     if (!download.contradicted() && download.bytes_received() > download.info().body_bytes / 4)

@@ -1,0 +1,18 @@
+# client-9: behind a token bucket, a client flooded its own line
+
+**Found by** a model tester.
+
+**How it showed.** While it fetched old blocks behind a shaper of 8 Mbit/s with a bucket of 64 kB, new tips
+took 6 to 29 s.
+
+**Cause.** A reply fits into the bucket, so its spacing showed the rate of the wire before the shaper. The
+backoff had a floor relative to that rate. The tip's download lost two requests, and went behind all old
+blocks.
+
+**Fix.** If replies are cut short and under half of what was asked in 250 ms comes, what came is a ceiling on
+the rate. It doubles every 3 s. A new tip that no relay has denied keeps its place.
+
+**Cost.** After a moment of such loss, a fast line takes some seconds to regain its rate. That was not
+measured.
+
+**Tests.** `Cases.catching_up_starves_new_tips`.
