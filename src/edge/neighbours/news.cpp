@@ -61,7 +61,10 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
   its.inventory += have.segments == transfer::kAllSegments ? 0 : 1;
   setup_.tracker.on_holdings(neighbour.holder(), its, {}, now);
   if (const ledger::Entry* entry = setup_.tracker.fetchable(holdings.tip)) {
-    setup_.fetcher.fetch_from_relay(holdings.tip, entry->hash, source, {.segments = have.segments},
+    // Otherwise the signature has not been checked, and may name any relay.
+    const auto signer = news ? std::optional(news->relay) : std::nullopt;
+    setup_.fetcher.fetch_from_relay(holdings.tip, entry->hash, source,
+                                    {.segments = have.segments, .describer = signer},
                                     setup_.tracker.urgent(*entry), now);
   }
   return news;

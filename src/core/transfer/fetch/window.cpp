@@ -78,10 +78,12 @@ void Link::review_period(Instant now) {
   const Period past = std::exchange(period_, {now, datagrams_});
   const Duration span = now - std::max(past.began, now - 1min);
   const auto arrived = static_cast<double>((datagrams_ - past.datagrams) * kWireBytesPerDatagram);
-  // After a pause it is not known over what time they came.
-  if (past.cut_replies > 1 && 2 * arrived < static_cast<double>(past.asked_bytes) &&
-      span < 3 * kPeriod) {
-    ceiling_ = std::clamp(arrived / to_seconds(span), kLeastRate, kMostRate);
+  const double rate = arrived / to_seconds(span);
+  const bool flooded = past.cut_replies > 1 && 2 * arrived < static_cast<double>(past.asked_bytes);
+  // After a pause it is not known over what time they came. And the first requests flood any slow
+  // link, which their spacing then shows.
+  if (flooded && span < 3 * kPeriod && measured_ > 4 * rate) {
+    ceiling_ = std::clamp(rate, kLeastRate, kMostRate);
     backoff_ = 1;
   } else {
     ceiling_ =

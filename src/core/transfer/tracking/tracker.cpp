@@ -351,6 +351,14 @@ Instant Tracker::survey_downloads(Instant now) {
            now < job.download->last_progress() + BlockTable::kLongestStep;
   };
   const bool link_busy = std::ranges::any_of(fetcher_.jobs(), gets_on);
+  // On a link that loses much, one download may starve while its relay supplies the others.
+  std::bitset<wire::kMaxRelays> supplying;
+  for (const Fetcher::Job& job : fetcher_.jobs()) {
+    if (gets_on(job)) supplying |= job.describers;
+  }
+  for (const auto& [id, holder] : holders_) {
+    if (is_relay(id) && now < holder.last_delivery() + BlockTable::kLongestStep) supplying.set(id);
+  }
   for (const Fetcher::Job& job : fetcher_.jobs()) {
     if (job.offerer) continue;
     const Download& download = *job.download;
@@ -360,7 +368,8 @@ Instant Tracker::survey_downloads(Instant now) {
       next = std::min(next, now + kRetryLimit);
     }
     const bool excused = now < download.excused_until();
-    if (gets_on(job) || (excused && link_busy)) survey.motion = Motion::some;
+    if (gets_on(job) || (job.describers & supplying).any() || (excused && link_busy))
+      survey.motion = Motion::some;
     if (excused) survey.motion = std::min(survey.motion, Motion::promised);
     if (download.in_doubt()) survey.state = State::doubted;
     survey.suspect |= download.contradicted() || download.fault() != ledger::BodyFault::none;
