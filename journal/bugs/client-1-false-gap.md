@@ -17,6 +17,9 @@ record of what is owed, and are sought again for a week, whenever a relay says t
 them: at a start, every 20 blocks, and when it comes back. `OlderHeaders` counts reviews in which a relay was
 in reach.
 
+**A wrong guess.** Timing each download alone gave false gaps behind a shaper, where one starves while its relay
+supplies others. A description now lapses only while its relay supplies nothing.
+
 **Cost.** A client with a gap asks each relay one question every 20 blocks. A relay that is out of reach for
 over 10 s still causes a `gap` line, and its blocks then come after it. Not mended: a lying relay that
 trickles bytes of an old block that no other relay has keeps the client waiting.

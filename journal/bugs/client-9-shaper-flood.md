@@ -11,6 +11,8 @@ blocks.
 
 **Fix.** If replies are cut short and under half of what was asked in 250 ms comes, what came is a ceiling on
 the rate. It doubles every 3 s. A new tip that no relay has denied keeps its place.
+With that alone the first tip still took up to 6.2 s, 2 s of it waiting for its ancestors. It no longer waits
+for a history of over 1,000 blocks.
 
 **Cost.** After a moment of such loss, a fast line takes some seconds to regain its rate. That was not
 measured.

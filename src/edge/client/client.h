@@ -300,6 +300,8 @@ class Client {
   // Its entries never change, and last as long as the client, unless Options::kept_heights is set.
   const ledger::HeaderTree& headers() const;
   const ledger::Entry& tip() const;
+  // It lacks no block of a chain with this much work, but for gaps and a first start's history.
+  ledger::Work complete_work() const;
   // Nothing in the first seconds, until it is known.
   std::optional<Status> status() const;
   std::optional<Diagnosis> diagnosis() const;

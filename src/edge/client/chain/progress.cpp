@@ -13,6 +13,8 @@ using ledger::Height;
 
 // Long enough for a short gap to fill, and well within the 5 s in which the tip is owed.
 constexpr Duration kWaitForAncestors = 2s;
+// A new client's first tip does not wait for more history than this.
+constexpr Height kShortHistory = 1000;
 
 const Entry* find(const HeaderTree& tree, const std::optional<ledger::Hash>& hash) {
   return hash ? tree.find(*hash) : nullptr;
@@ -355,7 +357,9 @@ void Progress::mark(const Entry& entry, bool held, Instant now) {
 
   if (held && entry.work > best_->work) {
     best_ = &entry;
-    jump_at_ = std::min(jump_at_, now + kWaitForAncestors);
+    const bool waits =
+        !has_history_ || &entry != first_tip_ || std::min(history_, entry.height) <= kShortHistory;
+    jump_at_ = std::min(jump_at_, waits ? now + kWaitForAncestors : now);
   }
   settle(marks_.try_emplace({entry.height, entry.hash}, Mark{&entry, held}).first);
   if (owed_from_) return;
