@@ -22,7 +22,6 @@ from kit.harness import (
     ROSTER,
     blocks,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -32,8 +31,6 @@ from kit.harness import (
     until,
     verdict,
 )
-
-known_bug("client-8")
 
 (DIR / "sleep.c").write_text(
     r"""

@@ -28,7 +28,10 @@ from kit.harness import (
 
 offset = "0" if CONTROL else "60"
 init()
-relays = [relay(i, before=["unshare", "--time", "--fork", "--monotonic", offset]) for i in (0, 1)]
+relays = [
+    relay(i, before=["unshare", "--time", "--fork", "--monotonic", offset, "--boottime", offset])
+    for i in (0, 1)
+]
 if not ready():
     verdict(
         all(r.poll() == 2 for r in relays), f"the relays are not ready: {output('relay-0')[-300:]}"

@@ -94,7 +94,7 @@ struct Record {
     exposed,            // client, reason
   };
   Kind kind = Kind::have;
-  Instant at;  // CLOCK_MONOTONIC, read when it happened
+  Instant at;  // read when it happened
   ClientId client = 0;
   ledger::Hash block;
   ledger::Work work;

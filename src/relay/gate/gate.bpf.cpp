@@ -58,7 +58,7 @@ struct Claim {
 // Each kind of datagram has accounts of its own.
 enum Account : uint8_t { kJoins, kUnproven, kPolls, kRequests, kSlow, kBlind };
 
-uint64_t now_ns() { return call<uint64_t, BPF_FUNC_ktime_get_ns>() + state.clock_offset_ns; }
+uint64_t now_ns() { return call<uint64_t, BPF_FUNC_ktime_get_boot_ns>() + state.clock_offset_ns; }
 
 bool is_ipv4(const wire::Endpoint& endpoint) {
   return (wire::address_word(endpoint, 0) |

@@ -50,7 +50,7 @@ Duration clock_offset() {
   std::ifstream offsets("/proc/self/timens_offsets");
   std::string clock;
   for (int64_t seconds = 0, nanoseconds = 0; offsets >> clock >> seconds >> nanoseconds;) {
-    if (clock == "monotonic") return seconds * 1s + nanoseconds * 1ns;
+    if (clock == "boottime") return seconds * 1s + nanoseconds * 1ns;
   }
   return 0s;
 }

@@ -1,0 +1,82 @@
+#!/usr/bin/python3
+"""After a pause of over 3 s a relay must be silent until it has resynced (C7), also if the pause
+was a suspend of its host.
+
+Linux stops CLOCK_MONOTONIC in a suspend. As in `fresh_after_suspend`, relay 2's processes are
+stopped for 15 s, and a preloaded library takes that time off their monotonic clock. Three blocks
+are saved meanwhile. On waking, its mesh is not back yet.
+
+--control stops it for as long, but lets its monotonic clock run on.
+"""
+import os
+import signal
+import struct
+import time
+
+import tomllib
+
+from kit import chain
+from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, sh, until, verdict
+from kit.meters import submit_all
+from kit.stores import height, status
+
+(DIR / "sleep.c").write_text(
+    r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <time.h>
+static volatile long *slept;
+static int (*real)(clockid_t, struct timespec *);
+__attribute__((constructor)) static void begin(void) {
+  real = dlsym(RTLD_NEXT, "clock_gettime");
+  slept = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("SLEPT"), O_RDONLY | O_CLOEXEC), 0);
+}
+int clock_gettime(clockid_t id, struct timespec *t) {
+  if (!real) begin();
+  int result = real(id, t);
+  if (id == CLOCK_MONOTONIC) t->tv_sec -= *slept;
+  return result;
+}
+"""
+)
+sh(f"gcc -shared -fPIC -o {DIR}/sleep.so {DIR}/sleep.c -ldl")
+(DIR / "slept").write_bytes(bytes(8))
+
+init(3)
+relay(0)
+relay(1)
+sleeper = relay(
+    2, env={**os.environ, "LD_PRELOAD": str(DIR / "sleep.so"), "SLEPT": str(DIR / "slept")}
+)
+assert ready(relays=3)
+main = chain.empty_chain(4)
+submit_all(main[:1])
+assert until(lambda: height(2) == 1, 5)
+port = tomllib.loads(ROSTER.read_text())["relay"][2]["mesh_addresses"][0].rsplit(":")[-1]
+os.killpg(sleeper.pid, signal.SIGSTOP)
+stopped = time.time()
+sh(
+    "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; }; add rule"
+    f" inet t c udp dport {port} drop'"
+)
+submit_all(main[1:])
+time.sleep(stopped + 15 - time.time())
+if not CONTROL:
+    with open(DIR / "slept", "r+b") as file:
+        file.write(struct.pack("<q", 15))
+os.killpg(sleeper.pid, signal.SIGCONT)
+time.sleep(0.5)
+first = status(2)
+time.sleep(5)
+later = status(2)
+verdict(
+    not first["advertising"] and not later["advertising"],
+    (
+        f"0.5 s after waking at height {first['tip']['height']} of 4: advertising"
+        f" {first['advertising']}, ready {first['ready']}. 5 s later, with no peer's answer:"
+        f" advertising {later['advertising']}, ready {later['ready']}"
+    ),
+)
