@@ -149,14 +149,16 @@ class FastPath::Impl {
     if (!keyring_.accepts(join->cookie, visit.path.remote, 0, visit.now)) return Verdict::unproven;
     const std::optional<wire::Session> carrier = keyring_.join(join->epoch, join->one_time_public);
     if (!carrier) return Verdict::forged;
-    welcome(*carrier, seniority_.admission_time(visit.now), visit);
-    state_.events.add(Event::joins);
+    const std::optional<wire::Credential> former = keyring_.former_ticket(*join);
+    const wire::Credential newcomer{carrier->credential.id, seniority_.admission_time(visit.now)};
+    welcome(*carrier, former.value_or(newcomer), visit);
+    state_.events.add(former ? Event::renewals : Event::joins);
     return Verdict::accepted;
   }
 
-  // The ticket takes its id from the session that carries it.
-  void welcome(const wire::Session& carrier, uint32_t admitted, const Visit& visit) {
-    const auto [ticket, secret] = keyring_.issue(carrier.credential.id, admitted);
+  // The ticket has the id and the age of `like`.
+  void welcome(const wire::Session& carrier, const wire::Credential& like, const Visit& visit) {
+    const auto [ticket, secret] = keyring_.issue(like.id, like.admitted);
     send(visit, carrier,
          wire::Welcome{ticket, wire::toggle_hidden(secret, carrier.secret, ticket),
                        keyring_.pass_for(visit.path.remote, ticket.id, visit.now)});
@@ -194,7 +196,7 @@ class FastPath::Impl {
     state_.events.add(Event::polls);
 
     if (sender.kind == Sender::Kind::node && credential.epoch != keyring_.signing_epoch()) {
-      welcome(sender.session, credential.admitted, visit);
+      welcome(sender.session, credential, visit);
       state_.events.add(Event::renewals);
     }
     return Verdict::accepted;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "wire/former_ticket.h"
 
 namespace tessera::fastpath {
 namespace {
@@ -162,6 +163,19 @@ std::optional<wire::Session> Keyring::join(uint16_t epoch,
   const std::optional<wire::Seed> shared = key ? key->agree_once(one_time_public) : std::nullopt;
   if (!shared) return std::nullopt;
   return wire::join_session(*shared, one_time_public);
+}
+
+std::optional<wire::Credential> Keyring::former_ticket(const wire::Join& join) const {
+  const wire::FormerTicket shown = wire::FormerTicket::in(join);
+  return keys_.read([&](const Keys& keys) -> std::optional<wire::Credential> {
+    const KeyTable::Master* master = keys.table.master(shown.credential.epoch);
+    if (master == nullptr || master == keys.table.masters) return std::nullopt;
+    const wire::Session ticket{shown.credential,
+                               wire::derive_secret(master->secret, shown.credential)};
+    if (wire::FormerTicket::of(ticket, join.one_time_public).proof != shown.proof)
+      return std::nullopt;
+    return shown.credential;
+  });
 }
 
 void Keyring::copy_table(KeyTable& out) const {

@@ -7,6 +7,7 @@
 #include "fastpath/key_table.h"
 #include "fastpath/published.h"
 #include "wire/carried.h"
+#include "wire/messages.h"
 
 namespace tessera::fastpath {
 
@@ -49,6 +50,8 @@ class Keyring {
   // The relay's side of a join, about 50 us of work. Nothing for an unknown epoch or an unsound
   // key.
   std::optional<wire::Session> join(uint16_t epoch, const wire::Seed& one_time_public) const;
+  // The ticket that a join shows, if it is genuine and from a held key that signs no more.
+  std::optional<wire::Credential> former_ticket(const wire::Join& join) const;
 
   const wire::Secret& pass_key() const { return pass_key_; }
   void copy_table(KeyTable& out) const;

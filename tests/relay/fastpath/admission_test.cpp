@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "fastpath/rig.h"
+#include "wire/former_ticket.h"
 
 namespace tessera::fastpath {
 namespace {
@@ -84,6 +85,38 @@ TEST_F(Admission, ANewKeyRenewsTicketsAndKeepsTheirAge) {
   EXPECT_EQ(poll(client), Reply::silent);
   EXPECT_EQ(answers.size(), 1);
   EXPECT_EQ(judge(kHome, sleeper.seal(wire::Poll{})), Verdict::forged);
+}
+
+TEST_F(Admission, AJoinKeepsTheAgeOfAGenuineTicketFromAFormerKeyOnly) {
+  const wire::Session old = admit(kHome).session;
+  const wire::SecretKey next = key_number(9);
+  roster.relays[0].keys.current = next.public_key();
+  keyring->load(roster, 0, std::array{relay_key, next});
+  now += 2s;
+  const auto secret = wire::start_join(wire::Seed{1, 2, 3}, next.public_key()).value();
+  const auto join_with = [&](const wire::Session& ticket, const wire::Seed& made_for) {
+    wire::Join join{next.public_key().epoch(), keyring->pass_for(kHome, 0, now),
+                    secret.one_time_public};
+    wire::FormerTicket::of(ticket, made_for).put_into(join);
+    Caller caller{kHome, secret.session};
+    caller.take_ticket(tell(kHome, framed(join)).at(0).bytes);
+    return caller.session;
+  };
+
+  const wire::Session renewed = join_with(old, secret.one_time_public);
+  EXPECT_EQ(renewed.credential.epoch, next.public_key().epoch());
+  EXPECT_EQ(renewed.credential.id, old.credential.id);
+  EXPECT_EQ(renewed.credential.admitted, old.credential.admitted);
+
+  const auto is_new = [&](const wire::Session& ticket) {
+    return ticket.credential.id != old.credential.id &&
+           ticket.credential.admitted > old.credential.admitted;
+  };
+  EXPECT_TRUE(is_new(join_with(old, wire::Seed{4}))) << "copied from another's join";
+  EXPECT_TRUE(is_new(join_with({old.credential, {}}, secret.one_time_public)));
+  EXPECT_TRUE(is_new(join_with(renewed, secret.one_time_public)));
+  keyring->load(roster, 0, std::array{next});
+  EXPECT_TRUE(is_new(join_with(old, secret.one_time_public)));
 }
 
 TEST_F(Admission, ARefusedLoadKeepsTheOldKeys) {

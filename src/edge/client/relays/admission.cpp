@@ -1,6 +1,7 @@
 #include "client/relays/admission.h"
 
 #include "client/timers.h"
+#include "wire/former_ticket.h"
 
 namespace tessera::client {
 namespace {
@@ -39,7 +40,7 @@ Admission::Admission(const wire::RosterRelay& relay, const std::optional<wire::S
       session_(pool_key ? pool_session(*pool_key, relay.keys.current) : ticket),
       hello_nonce_(entropy.word() & ~kPathMask) {
   if (pool_key && relay.keys.next) other_ = pool_session(*pool_key, *relay.keys.next);
-  if (!pool_key && ticket && !issuer_of(*ticket, keys_)) session_.reset();
+  if (!pool_key && ticket && !issuer_of(*ticket, keys_)) session_.swap(former_);
 }
 
 bool Admission::set_keys(const wire::KeyPair& keys,
@@ -60,7 +61,7 @@ bool Admission::set_keys(const wire::KeyPair& keys,
   other_.reset();
   const std::optional<wire::PublicKey> issuer =
       session_ ? issuer_of(*session_, former) : std::nullopt;
-  if (!issuer || !keys.has(*issuer)) session_.reset();
+  if (session_ && (!issuer || !keys.has(*issuer))) former_ = std::exchange(session_, std::nullopt);
   return session_.has_value();
 }
 
@@ -92,7 +93,8 @@ bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
     if (key.epoch() != cookie.epoch) continue;
     const std::optional<wire::JoinSecret> secret = wire::start_join(entropy_.key(), key);
     if (!secret) continue;
-    const wire::Join join{cookie.epoch, cookie.cookie, secret->one_time_public};
+    wire::Join join{cookie.epoch, cookie.cookie, secret->one_time_public};
+    if (former_) wire::FormerTicket::of(*former_, join.one_time_public).put_into(join);
     joining_ = std::make_unique<Joining>(Joining{*secret, join, cookie.nonce & kPathMask});
     send_at_ = now;
   }
@@ -108,6 +110,7 @@ bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welc
       session_, wire::Session{welcome.ticket,
                               wire::toggle_hidden(welcome.hidden_secret, carrier, welcome.ticket)});
   joining_.reset();
+  former_.reset();
   doubts_ = 0;
   return true;
 }

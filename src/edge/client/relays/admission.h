@@ -2,7 +2,8 @@
 //
 // A pool's session follows from its key. Anyone else says hello, joins with the cookie, and is
 // given a ticket. A ticket carries its holder's seniority, so it is given up only when the relay is
-// there, has changed its key, and still does not answer to it.
+// there, has changed its key, and still does not answer to it. One whose key has left the roster
+// is trusted no more, but the next join shows it, for its age.
 #pragma once
 
 #include "wire/entropy.h"
@@ -16,6 +17,10 @@ class Admission {
             const std::optional<wire::Session>& ticket, wire::Entropy& entropy);
 
   const std::optional<wire::Session>& session() const { return session_; }
+  // The session, or else a ticket from a former key.
+  const std::optional<wire::Session>& worth_keeping() const {
+    return session_ ? session_ : former_;
+  }
   // A pool's session with the relay's other key, which the relay may have moved to.
   const std::optional<wire::Session>& other_session() const { return other_; }
 
@@ -51,6 +56,7 @@ class Admission {
   bool is_pool_;
   std::optional<wire::Session> session_;
   std::optional<wire::Session> other_;
+  std::optional<wire::Session> former_;
   std::unique_ptr<Joining> joining_;
   uint64_t hello_nonce_;
   uint32_t hellos_ = 0;

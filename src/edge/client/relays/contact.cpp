@@ -103,7 +103,7 @@ void Contact::set_carriers(std::span<const wire::Path> carriers, Instant now) {
 
 void Contact::on_voucher(const wire::Sealed& sealed, const wire::Voucher& voucher) {
   if (voucher.path < polling_.size() && polling_[voucher.path].one_way != nullptr)
-    polling_[voucher.path].one_way->on_voucher(voucher.voucher, sealed.envelope.id);
+    polling_[voucher.path].one_way->on_voucher(voucher.voucher, sealed.credential());
 }
 
 std::span<const wire::Path> Contact::remotes_of(size_t path) const {
@@ -117,11 +117,14 @@ void Contact::move_to(size_t path, size_t address) {
   sources_[path]->channel.path = remotes[polling_[path].address];
 }
 
-bool Contact::follow(const wire::RosterRelay& relay) {
+void Contact::doubt_vouchers() {
   for (const Polling& polling : polling_) {
-    if (polling.one_way != nullptr && relay.keys.current != relay_.keys.current)
-      polling.one_way->doubt_voucher();
+    if (polling.one_way != nullptr) polling.one_way->doubt_voucher();
   }
+}
+
+bool Contact::follow(const wire::RosterRelay& relay) {
+  if (relay.keys.current != relay_.keys.current) doubt_vouchers();
   const bool same_paths = std::exchange(relay_, relay).addresses == relay.addresses;
   return identity_.set_keys(relay.keys, context_.options.pool_key) && same_paths &&
          (highest_.empty() ||
@@ -377,6 +380,8 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
   if (!newer || work < heard_work_) return false;
   if (std::exchange(heard_work_, work) < work) provoked_ = kLongAgo;
   highest_.assign(bytes.begin(), bytes.end());
+  // A client may have a new roster before the relay, which until then vouches under the old key.
+  if (!announcement_) doubt_vouchers();
   announcement_ = verified;
   for (const transfer::SourcePtr& source : sources_)
     source->path.on_rate(transfer::mbit_to_bytes_per_s(std::max(verified->port_mbit, 1U)));
@@ -576,7 +581,7 @@ RelayView Contact::view(Instant now) const {
 }
 
 Memory::Relay Contact::memory() const {
-  Memory::Relay memory{id(), identity_.ticket(), highest_};
+  Memory::Relay memory{id(), identity_.ticket_to_keep(), highest_};
   memory.vouchers.resize(context_.options.locals.size());
   for (const transfer::SourcePtr& source : sources_) {
     if (const OneWay* one_way = one_way_of(*source))

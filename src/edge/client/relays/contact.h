@@ -66,6 +66,7 @@ class Contact {
   void on_voucher(const wire::Sealed& sealed, const wire::Voucher& voucher);
 
   bool has_session() const { return identity_.session().has_value(); }
+  std::optional<wire::Session> other_session() const { return identity_.other_session(); }
   bool is_pool() const { return identity_.is_pool(); }
   bool key_refused() const { return identity_.key_refused(); }
   bool authenticates(const wire::Sealed& sealed) const { return identity_.authenticates(sealed); }
@@ -150,6 +151,7 @@ class Contact {
   void update_steady();
   bool covered_by(const Contact& near) const;
   void adopt_session();
+  void doubt_vouchers();
   bool is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, Instant now);
   void follow_answer(size_t path, size_t address, const wire::PollReply& reply);
   bool knows_key(uint16_t epoch) const;

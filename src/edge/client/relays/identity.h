@@ -28,6 +28,11 @@ class Identity {
   bool key_in_doubt() const { return refusals_ > 0; }
   const std::optional<wire::Session>& session() const { return in_use().session(); }
   const std::optional<wire::Session>& ticket() const { return node_.session(); }
+  const std::optional<wire::Session>& ticket_to_keep() const { return node_.worth_keeping(); }
+  // A pool's session with the relay's other key, while the roster has two.
+  std::optional<wire::Session> other_session() const {
+    return is_pool() ? pool_->other_session() : std::nullopt;
+  }
   // The sessions in which a poll is to be sent as well, with no pass, so that all get an answer of
   // one size. `missed`: two polls have been lost. `ignored`: so have all quick repeats.
   wire::List<wire::Session, 3> trials(bool missed, bool ignored) const;

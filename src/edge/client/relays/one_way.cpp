@@ -29,9 +29,9 @@ OneWay::OneWay(wire::Outbox& outbox, wire::RelayId relay, uint64_t voucher, uint
   detour_.voucher = voucher;
 }
 
-void OneWay::on_voucher(uint64_t voucher, uint64_t session_id) {
+void OneWay::on_voucher(uint64_t voucher, const wire::Credential& sealed_in) {
   detour_.voucher = voucher;
-  vouched_id_ = session_id;
+  vouched_ = sealed_in;
 }
 
 bool OneWay::set_candidates(std::vector<wire::Path> candidates) {

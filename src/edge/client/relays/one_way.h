@@ -38,12 +38,13 @@ class OneWay {
   wire::Outbox& outbox() { return detour_; }
   const std::optional<wire::Path>& carrier() const { return detour_.carrier; }
   uint64_t voucher() const { return detour_.voucher; }
-  // Whether the voucher may not be for the session and the address that are in use.
+  // Whether the voucher may not be for the session and the address that are in use. It is void
+  // once the relay has given up the key of that time, which a renewed ticket foretells.
   bool needs_voucher(const wire::Session& session) const {
-    return vouched_id_ != session.credential.id;
+    return vouched_.id != session.credential.id || vouched_.epoch != session.credential.epoch;
   }
-  void on_voucher(uint64_t voucher, uint64_t session_id);
-  void doubt_voucher() { vouched_id_ = 0; }
+  void on_voucher(uint64_t voucher, const wire::Credential& sealed_in);
+  void doubt_voucher() { vouched_ = {}; }
 
   // The neighbours that can be tried. True if that begins a search, which should not wait.
   bool set_candidates(std::vector<wire::Path> candidates);
@@ -66,7 +67,7 @@ class OneWay {
 
   Detour detour_;
   Detour blind_;
-  uint64_t vouched_id_ = 0;
+  wire::Credential vouched_{};
   std::vector<wire::Path> candidates_;
   uint64_t turn_;
   uint64_t blind_turn_;

@@ -23,6 +23,7 @@ class RelayTaker final : public Taker {
     return just_admitted ? paths().front().get() : contact_.best_source(now);
   }
   OneWay* one_way(const transfer::Source& path) const override { return contact_.one_way_of(path); }
+  std::optional<wire::Session> other_session() const override { return contact_.other_session(); }
   void mend(Instant sent, Instant now) override { contact_.poll_unless_polled_since(sent, now); }
   Instant mended() const override { return contact_.mended(); }
 

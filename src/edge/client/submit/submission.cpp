@@ -360,7 +360,12 @@ std::string Submission::progress_so_far() const {
 Instant Submission::advance_blind(Instant now) {
   if (!context_.options.pool_key || uploads_.pushes_blindly(prepared_->hash())) return kNever;
   if (const Instant at = std::max(blind_at_, uploads_.lease_ends()); now < at) return at;
-  std::vector<std::pair<Route, OneWay*>> routes;
+  struct Way {
+    Route route;
+    OneWay* one_way = nullptr;
+    wire::Session session;
+  };
+  std::vector<Way> routes;
   for (const Target& target : targets_) {
     const bool open =
         is_first(*target.taker) || (!options_.only_first && now >= began_ + kHeadStart);
@@ -368,9 +373,16 @@ Instant Submission::advance_blind(Instant now) {
     for (const transfer::SourcePtr& path : target.taker->paths()) {
       const Route route{target.taker, path.get()};
       OneWay* one_way = target.taker->one_way(*path);
-      if (one_way != nullptr && one_way->has_candidates()) routes.emplace_back(route, one_way);
-      routes.emplace_back(route, nullptr);
+      const wire::Session& session = path->channel.session;
+      if (one_way != nullptr && one_way->has_candidates())
+        routes.push_back({route, one_way, session});
+      routes.push_back({route, nullptr, session});
     }
+  }
+  // A pool that hears nothing cannot know whether a relay has moved on to its other key.
+  for (size_t i = 0, usual = routes.size(); i < usual; ++i) {
+    if (const auto other = routes[i].route.taker->other_session())
+      routes.push_back({routes[i].route, routes[i].one_way, *other});
   }
   if (blind_paths_ >= routes.size()) {
     blind_paths_ = 0;
@@ -384,13 +396,15 @@ Instant Submission::advance_blind(Instant now) {
     whole->add_protected(Part::body, {{0, prepared_->info().body_bytes}}, kBlindLoss);
     plan = whole;
   }
-  const auto [route, one_way] = routes[blind_paths_++];
+  auto [route, one_way, session] = routes[blind_paths_++];
   // The push keeps a copy of the channel.
   wire::Outbox*& outbox = route.path->channel.outbox;
   wire::Outbox* const usual =
       std::exchange(outbox, one_way != nullptr ? &one_way->next_blind_way() : outbox);
+  std::swap(route.path->channel.session, session);
   push(route, std::move(plan), Priority::blind, now,
        kBlindRate / (1 << ((std::max(blind_rounds_, 1U) - 1) % kBlindRates)));
+  route.path->channel.session = session;
   outbox = usual;
   return now;
 }

@@ -22,6 +22,8 @@ class Taker {
   virtual transfer::Source* best_path(Instant now) const = 0;
   // Of a relay's path: its ways through neighbours. Null if there are none.
   virtual OneWay* one_way(const transfer::Source& /*path*/) const { return nullptr; }
+  // A session in which a relay may be listening instead, having changed its key.
+  virtual std::optional<wire::Session> other_session() const { return std::nullopt; }
   // What was sent since then got no answer, perhaps for want of a new pass. Poll, unless a poll
   // has gone out since.
   virtual void mend(Instant sent, Instant now) = 0;
