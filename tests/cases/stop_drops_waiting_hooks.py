@@ -2,7 +2,7 @@
 """`--on-tip` runs for each tip, up to 4,096 waiting (K11). With `--state`, a clean restart must not
 lose runs that were waiting: they
 
-run before the end or after the next start, or the client says that it skips them.
+run before the end.
 
 --control: the restart comes when no run waits.
 """
@@ -10,10 +10,8 @@ import time
 
 from kit import chain
 from kit.followers import Run, spans
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, init, ready, relay, until, verdict
 from kit.meters import submit_all
-
-known_bug("client-10")
 
 init()
 relay(0)
@@ -37,7 +35,7 @@ second.end()
 lost = {t["height"] for t in first.of("tip")} - set(map(int, (DIR / "hook").read_text().split()))
 said = (DIR / "follow.log").read_text()
 verdict(
-    not lost or "--on-tip" in said,
+    not lost,
     (
         f"exit code {first.process.returncode}; tips printed whose hook never ran: {spans(lost)};"
         f" standard error: {said!r}"

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstring>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -20,7 +21,8 @@ namespace tessera::notify {
 namespace {
 
 // Returns what went wrong, or nothing.
-std::string run_shell(const std::string& command, const Hook::Variables& variables) {
+std::string run_shell(const std::string& command, const Hook::Variables& variables,
+                      const std::function<void()>& on_spawned) {
   std::vector<std::string> settings;
   for (const auto& [key, value] : variables) settings.push_back(fmt::format("{}={}", key, value));
   std::vector<char*> environment;
@@ -50,6 +52,7 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
                                 const_cast<char**>(arguments), environment.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
+  on_spawned();
   if (error != 0) return fmt::format("cannot start: {}", std::strerror(error));
 
   int status = 0;
@@ -66,6 +69,7 @@ struct Hook::Shared {
   std::mutex mutex;
   std::condition_variable changed;
   std::deque<Variables> waiting;
+  bool starting = false;  // a run that has left `waiting`
   bool closed = false;
 
   void warn(std::string_view problem) const {
@@ -79,9 +83,14 @@ struct Hook::Shared {
       if (closed) return;
       const Variables variables = std::move(waiting.front());
       waiting.pop_front();
+      starting = true;
       lock.unlock();
-      if (const std::string problem = run_shell(command, variables); !problem.empty())
-        warn(problem);
+      const std::string problem = run_shell(command, variables, [&] {
+        const std::scoped_lock relock(mutex);
+        starting = false;
+        changed.notify_all();
+      });
+      if (!problem.empty()) warn(problem);
       lock.lock();
     }
   }
@@ -97,8 +106,18 @@ Hook::Hook(std::string name, std::string command, Runs runs)
 
 Hook::~Hook() {
   const std::scoped_lock lock(shared_->mutex);
+  if (!shared_->waiting.empty()) {
+    shared_->warn(fmt::format("is too slow, and its last {} run(s) are skipped at this stop",
+                              shared_->waiting.size()));
+  }
   shared_->closed = true;
-  shared_->changed.notify_one();
+  shared_->changed.notify_all();
+}
+
+void Hook::drain(Instant deadline) {
+  std::unique_lock lock(shared_->mutex);
+  shared_->changed.wait_until(lock, deadline,
+                              [&] { return shared_->waiting.empty() && !shared_->starting; });
 }
 
 void Hook::trigger(Variables variables) {
@@ -110,7 +129,7 @@ void Hook::trigger(Variables variables) {
     shared_->warn("is too slow, and one run of it is skipped");
   }
   shared_->waiting.push_back(std::move(variables));
-  shared_->changed.notify_one();
+  shared_->changed.notify_all();
 }
 
 }  // namespace tessera::notify

@@ -9,6 +9,8 @@
 #include <memory>
 #include <string>
 
+#include "base/time.h"
+
 namespace tessera::notify {
 
 class Hook {
@@ -23,11 +25,13 @@ class Hook {
 
   // `name` is for messages. An empty command is never run.
   Hook(std::string name, std::string command, Runs runs);
-  // Starts no further run, and leaves a running command to end by itself.
+  // Says how many runs still wait, and starts none of them. A running command ends by itself.
   ~Hook();
 
   // Never waits.
   void trigger(Variables variables);
+  // Returns once every waiting run has begun, or at `deadline`.
+  void drain(Instant deadline);
 
  private:
   struct Shared;

@@ -6,6 +6,9 @@
 namespace tessera::notify {
 namespace {
 
+// Within the 10 s that Docker gives a program to stop.
+constexpr Duration kTimeToFinish = 8s;
+
 Hook::Variables variables_of(const ledger::Entry& entry) {
   return {{"TESSERA_HASH", entry.hash.hex()},
           {"TESSERA_HEIGHT", std::to_string(entry.height)},
@@ -27,7 +30,12 @@ Notifier::Notifier(const Options& options, std::filesystem::path blocks)
   if (!options.zmq.empty()) publisher_ = std::make_unique<Publisher>(options.zmq);
 }
 
-Notifier::~Notifier() = default;
+Notifier::~Notifier() {
+  publisher_.reset();  // A successor may want its port meanwhile.
+  const Instant deadline = monotonic_now() + kTimeToFinish;
+  for (Hook* hook : {&on_header_, &on_tip_, &on_newest_tip_, &on_stale_, &on_route_, &on_trouble_})
+    hook->drain(deadline);
+}
 
 void Notifier::on_tip_announced(const ledger::Entry& entry) {
   if (entry.work <= header_work_) return;

@@ -26,6 +26,7 @@ class Notifier : public client::Listener {
  public:
   // `blocks` is runner::Options::blocks. Throws InputError if ZeroMQ cannot listen.
   Notifier(const Options& options, std::filesystem::path blocks);
+  // Waits, for 8 s at most, until the hooks have begun every run that is due.
   ~Notifier() override;
 
   void on_tip_announced(const ledger::Entry& entry) override;

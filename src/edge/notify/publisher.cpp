@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <csignal>
+
 #include "base/error.h"
 
 namespace tessera::notify {
@@ -12,12 +14,18 @@ constexpr int kMostWaitingMessages = 128;
 constexpr long kMostSubscribers = 2048;
 // A subscriber sends nothing but the names of topics.
 constexpr int64_t kMostReceivedBytes = 1024;
+// The library keeps some 30 bytes for each byte of a topic. Ours and Bitcoin Core's do not count.
+constexpr size_t kMostTopics = 256;
+constexpr std::array<std::string_view, 6> kUsualTopics{"hashblock", "tipheader", "rawblock",
+                                                       "hashtx",    "rawtx",     "sequence"};
+constexpr const char* kThreadAddress = "inproc://messages";
 
 }  // namespace
 
 Publisher::Publisher(const std::string& address)
     : limit_(context_, socket_, std::min(kMostSubscribers, sysconf(_SC_OPEN_MAX) / 4)) {
   socket_.set(zmq::sockopt::sndhwm, kMostWaitingMessages);
+  socket_.set(zmq::sockopt::rcvhwm, 1);
   socket_.set(zmq::sockopt::maxmsgsize, kMostReceivedBytes);
   socket_.set(zmq::sockopt::linger, 0);
   socket_.set(zmq::sockopt::tcp_keepalive, 1);
@@ -27,13 +35,53 @@ Publisher::Publisher(const std::string& address)
   } catch (const zmq::error_t& error) {
     throw InputError("--zmq: cannot listen on {}: {}", address, error.what());
   }
+  to_thread_.set(zmq::sockopt::sndhwm, 0);
+  to_thread_.set(zmq::sockopt::linger, 0);
+  from_caller_.bind(kThreadAddress);
+  to_thread_.connect(kThreadAddress);
+  thread_ = std::jthread([this] { serve(); });
+}
+
+// An empty message of one part ends the thread.
+Publisher::~Publisher() { TEMP_FAILURE_RETRY(zmq_send(to_thread_.handle(), nullptr, 0, 0)); }
+
+void Publisher::serve() {
+  sigset_t all;  // So no call is interrupted.
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, nullptr);
+  std::array<zmq::pollitem_t, 2> items{
+      {{from_caller_.handle(), 0, ZMQ_POLLIN, 0}, {socket_.handle(), 0, ZMQ_POLLIN, 0}}};
+  while (true) {
+    zmq::poll(items);
+    zmq::message_t message;
+    while (from_caller_.recv(message, zmq::recv_flags::dontwait)) {
+      if (message.empty()) return;
+      socket_.send(message, message.more() ? zmq::send_flags::sndmore : zmq::send_flags::none);
+    }
+    if (socket_.recv(message, zmq::recv_flags::dontwait)) on_subscription(message);
+  }
+}
+
+// The library tells of a topic when its first subscriber comes, and when its last one goes.
+void Publisher::on_subscription(zmq::message_t& message) {
+  const std::string_view text = message.to_string_view();
+  if (text.empty()) return;
+  const std::string topic(text.substr(1));
+  if (text[0] == 0) topics_.erase(topic);
+  if (text[0] != 1 || std::ranges::any_of(kUsualTopics, [&](std::string_view usual) {
+        return usual.starts_with(topic);
+      })) {
+    return;
+  }
+  if (topics_.size() < kMostTopics) return static_cast<void>(topics_.insert(topic));
+  limit_.hang_up(zmq_msg_get(message.handle(), ZMQ_SRCFD));
 }
 
 void Publisher::publish(const std::string& topic, ByteView body) {
   const uint32_t count = counts_[topic]++;
   // A reload's signal can interrupt even a send that does not wait.
   const auto send = [&](ByteView part, int flags) {
-    TEMP_FAILURE_RETRY(zmq_send(socket_.handle(), part.data(), part.size(), flags));
+    TEMP_FAILURE_RETRY(zmq_send(to_thread_.handle(), part.data(), part.size(), flags));
   };
   send(bytes_of_text(topic), ZMQ_SNDMORE);
   send(body, ZMQ_SNDMORE);

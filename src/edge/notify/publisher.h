@@ -1,9 +1,14 @@
 // A ZeroMQ PUB socket whose messages have Bitcoin Core's three parts: the topic, the body, and a
 // 32-bit count for each topic. It never waits: a subscriber that falls behind misses messages.
-// Subscribers may take a quarter of the process's descriptors.
+// Subscribers may take a quarter of the process's descriptors, and name 256 topics in all.
+//
+// The library deals with subscribers only inside calls on the socket, and queues what they say
+// meanwhile. So the socket has a thread, which also keeps that work off the caller's.
 #pragma once
 
 #include <map>
+#include <set>
+#include <thread>
 #include <zmq.hpp>
 
 #include "base/bytes.h"
@@ -15,14 +20,23 @@ class Publisher {
  public:
   // `address` is such as tcp://127.0.0.1:28332. Throws InputError if it cannot listen.
   explicit Publisher(const std::string& address);
+  ~Publisher();
 
   void publish(const std::string& topic, ByteView body);
 
  private:
+  void serve();
+  void on_subscription(zmq::message_t& message);
+
   zmq::context_t context_;
-  zmq::socket_t socket_{context_, zmq::socket_type::pub};
-  SubscriberLimit limit_;
+  zmq::socket_t to_thread_{context_, zmq::socket_type::pair};
   std::map<std::string, uint32_t> counts_;
+  // Used by the thread alone.
+  zmq::socket_t from_caller_{context_, zmq::socket_type::pair};
+  zmq::socket_t socket_{context_, zmq::socket_type::xpub};
+  SubscriberLimit limit_;
+  std::set<std::string> topics_;  // that any subscriber has named
+  std::jthread thread_;
 };
 
 }  // namespace tessera::notify

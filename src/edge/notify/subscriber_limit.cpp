@@ -44,6 +44,7 @@ void SubscriberLimit::watch() {
     const auto event = in.get<uint16_t>();
     const auto descriptor = in.get<int>();
     if (event == ZMQ_EVENT_LISTENING) {
+      const std::scoped_lock lock(mutex_);
       listening_on_ = local_name(descriptor);
     } else if (event == ZMQ_EVENT_DISCONNECTED) {
       std::erase(connections_, descriptor);
@@ -66,6 +67,7 @@ void SubscriberLimit::hang_up(int descriptor) const {
   sockaddr_storage peer{};
   socklen_t size = sizeof peer;
   const bool is_connection = getpeername(held, reinterpret_cast<sockaddr*>(&peer), &size) == 0;
+  const std::scoped_lock lock(mutex_);
   if (is_connection && local_name(held) == listening_on_) shutdown(held, SHUT_RDWR);
 }
 

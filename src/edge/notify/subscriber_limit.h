@@ -7,6 +7,7 @@
 
 #include <sys/socket.h>
 
+#include <mutex>
 #include <thread>
 #include <vector>
 #include <zmq.hpp>
@@ -19,15 +20,18 @@ class SubscriberLimit {
   SubscriberLimit(zmq::context_t& context, zmq::socket_t& socket, size_t most);
   ~SubscriberLimit();
 
+  // From any thread. It does nothing unless that is a connection of the socket's.
+  void hang_up(int descriptor) const;
+
  private:
   void watch();
-  void hang_up(int descriptor) const;
 
   zmq::socket_t& socket_;
   const size_t most_;
+  mutable std::mutex mutex_;
+  std::string listening_on_;
   // Used by the thread alone.
   zmq::socket_t events_;
-  std::string listening_on_;
   std::vector<int> connections_;  // the oldest first
   std::jthread thread_;
 };

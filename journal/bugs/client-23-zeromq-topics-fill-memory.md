@@ -1,0 +1,13 @@
+# client-23: one ZeroMQ subscriber can fill the memory
+
+**Found by** a model tester: 20 MB of topics grew the bridge by some 600 MB, and a tip waited 1.3 s.
+
+**Cause.** libzmq keeps a trie node for each byte of each topic, and built them inside the client's own send.
+
+**Fix.** The socket is an XPUB on a thread of its own, which takes subscriptions as they come. Once 256 unusual topics are
+held, whoever names another is disconnected. The same load then grew the bridge by 13 MB.
+
+**Cost.** A thread, and one hand-over for each message. What libzmq has already read from a connection is still taken in
+before it is freed, so very many connections at once cost more for a moment.
+
+**Test.** `Cases.zmq_subscriptions_fill_memory`, also with `--many`.
