@@ -11,9 +11,7 @@ import socket
 import time
 
 from kit.bridges import cut, ports, start_bridge
-from kit.harness import CONTROL, init, known_bug, ready, relay, verdict
-
-known_bug("client-8")
+from kit.harness import CONTROL, init, ready, relay, verdict
 
 init()
 relay(0)

@@ -15,7 +15,6 @@ from kit.harness import (
     CONTROL,
     ROSTER,
     events,
-    known_bug,
     output,
     ready,
     relay,
@@ -25,8 +24,6 @@ from kit.harness import (
     verdict,
 )
 from kit.operators import command, edit, network, own, reload, save, soon, stop
-
-known_bug("client-10")
 
 network(2)
 

@@ -12,10 +12,8 @@ import time
 
 from kit import chain
 from kit.followers import Run
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, start, until, verdict
+from kit.harness import CONTROL, DIR, init, ready, relay, start, until, verdict
 from kit.meters import submit_all
-
-known_bug("client-8")
 
 init()
 relays = [relay(0), relay(1)]

@@ -83,9 +83,9 @@ class Bridge::Impl {
 
   monitor::Response page(std::string_view target) const {
     if (target == "/ready") {
-      return coordinator_.fresh()
-                 ? monitor::Response{200, "fresh\n"}
-                 : monitor::Response{503, "not fresh\n" + coordinator_.status_text() + "\n"};
+      const std::optional<client::Diagnosis> found = coordinator_.diagnosis();
+      if (found && found->status == client::Status::fresh) return {200, "fresh\n"};
+      return {503, "not fresh\n" + (found ? to_string(*found) : "starting") + "\n"};
     }
     if (target != "/metrics") return {404, "There are /metrics and /ready.\n"};
     monitor::Metrics metrics;

@@ -32,7 +32,8 @@ class Coordinator : private client::Listener {
   NodeRpc* node_rpc() { return node_rpc_.get(); }
   NodeFeed* node_feed() { return node_feed_ ? &*node_feed_ : nullptr; }
   std::string status_text() const { return diagnosis_ ? to_string(*diagnosis_) : "starting"; }
-  bool fresh() const { return status_ == client::Status::fresh; }
+  // As it stands now. What the client's thread last posted may be from before a pause.
+  std::optional<client::Diagnosis> diagnosis() const { return runner_.snapshot().diagnosis; }
 
   // `dialler` is null if the node made the connection.
   void adopt(Socket socket, Dialler* dialler);

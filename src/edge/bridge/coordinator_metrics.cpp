@@ -81,13 +81,13 @@ void Coordinator::write_block_metrics(monitor::Metrics& metrics) const {
 void Coordinator::write_metrics(monitor::Metrics& metrics) const {
   const runner::Snapshot client = runner_.snapshot();
   for (const auto each : {client::Status::fresh, client::Status::isolated, client::Status::stale}) {
-    metrics.gauge("tessera_bridge_status", "1 for the client's present state", status_ == each,
-                  {{"state", std::string(to_string(each))}});
+    metrics.gauge("tessera_bridge_status", "1 for the client's present state",
+                  client.status == each, {{"state", std::string(to_string(each))}});
   }
   for (size_t i = 1; i < client::kReasons; ++i) {
     const auto each = static_cast<client::Reason>(i);
     metrics.gauge("tessera_bridge_status_reason", "1 for what is wrong with the client now",
-                  diagnosis_ && diagnosis_->reason == each,
+                  client.diagnosis && client.diagnosis->reason == each,
                   {{"reason", std::string(to_string(each))}});
   }
   metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", chain_.tip().height);

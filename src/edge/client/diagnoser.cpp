@@ -27,9 +27,11 @@ void Diagnoser::advance(Instant now, WallTime wall) {
   const std::optional<Status> status = freshness_.status();
   if (!status) return;
   const bool new_status = !told_ || told_->status != *status;
+  if (told_) told_->proven_until = freshness_.proven_until();
   if (!new_status && now < review_at_) return;
   review_at_ = now + kReviewPeriod;
   Diagnosis found = diagnose(*status, now, wall);
+  found.proven_until = freshness_.proven_until();
   // Relays refuse a key one after another, and whoever mends it needs them all.
   const bool differs = new_status || found.reason != told_->reason ||
                        (found.reason == Reason::unknown_pool_key && found != told_);
@@ -78,7 +80,10 @@ Diagnosis Diagnoser::of_relays(Status status, Instant now) const {
 Reason Diagnoser::why_overdue(const ledger::Header& tip, Instant now, WallTime wall) const {
   using enum ledger::HeaderVerdict;
   const ledger::HeaderVerdict verdict = tree_.check(tip, wall);
-  if (verdict == too_early) return Reason::clock_behind;
+  // An early tip's parent is often unknown because it was early too.
+  const WallTime dated{std::chrono::seconds(tip.time)};
+  const bool early = dated > wall + std::chrono::seconds(tree_.params().max_future_s);
+  if (verdict == too_early || (verdict == parent_unknown && early)) return Reason::clock_behind;
   if (verdict != ok && verdict != known && verdict != parent_unknown) return Reason::other_chain;
   const bool asking = verdict == parent_unknown || now < timed_out_ + kStillAsking;
   return asking && now > supplied_ + kDrought ? Reason::small_datagrams_only

@@ -123,13 +123,13 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
 
   if (now < until.any) {
     status_ = now < until.well ? Status::fresh : Status::isolated;
-    return now < until.well ? until.well : until.any;
+    return proven_until_ = now < until.well ? until.well : until.any;
   }
   // A client that has just started is given the time to fetch what it lacks.
   const Instant known_at = started_ + (answered ? kWordLife : kProofLife);
   if (!status_ && now < known_at) return known_at;
   status_ = Status::stale;
-  return kNever;
+  return proven_until_ = kNever;
 }
 
 }  // namespace tessera::client

@@ -43,6 +43,8 @@ class Freshness {
   // if nothing else changes.
   Instant update(const ledger::Work& held, Instant now);
   std::optional<Status> status() const { return status_; }
+  // When that status needs a new proof. kNever if it is `stale`.
+  Instant proven_until() const { return proven_until_; }
   // A relay has announced a tip with more work than this, whose header does not connect.
   bool doubts_a_tip(const ledger::Work& work) const;
   // Of a header that proves more work than the client holds. kNever if there is none.
@@ -91,6 +93,7 @@ class Freshness {
   Instant answer_due_ = kLongAgo;
   bool behind_ = false;  // by rule 2 or 3
   std::optional<Status> status_;
+  Instant proven_until_ = kNever;
 };
 
 }  // namespace tessera::client

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/time.h"
+
 namespace tessera::client {
 
 enum class Status : uint8_t {
@@ -40,8 +42,12 @@ struct Diagnosis {
   Status status = Status::stale;
   Reason reason = Reason::none;  // never `none` unless the status is fresh
   std::string detail;            // a sentence, which names the relays
+  // From then on the client is stale, unless it has heard more. It is no part of a comparison.
+  Instant proven_until = kNever;
 
-  bool operator==(const Diagnosis&) const = default;
+  bool operator==(const Diagnosis& other) const {
+    return status == other.status && reason == other.reason && detail == other.detail;
+  }
 };
 // "stale (no_answer): relays 0, 1: no answer"
 std::string to_string(const Diagnosis& diagnosis);

@@ -26,7 +26,7 @@ int show(const Json& report, bool json) {
 bool all_is_well(const runner::Snapshot& snapshot) {
   return snapshot.status == client::Status::fresh &&
          std::ranges::all_of(snapshot.relays, [&](const client::RelayView& relay) {
-           return relay.trouble == client::Reason::none && relay.height <= snapshot.height;
+           return relay.trouble == client::Reason::none && relay.held_work <= snapshot.work;
          });
 }
 

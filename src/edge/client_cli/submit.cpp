@@ -24,7 +24,26 @@ struct Job {
   size_t bytes = 0;
   ledger::BlockPtr block;  // Null if it is to be read again, and once it is submitted.
   std::optional<client::SubmitResult> result;
+  bool ends_branch = false;
+
+  bool holds_up_next() const { return result ? result->state == State::rejected : ends_branch; }
 };
+
+// The next file waits for the verdict on a branch's last block. It cannot wait for any other, since
+// a relay may need a block's descendants, and needs its ancestors, to judge it.
+void mark_ends_of_branches(std::vector<Job>& jobs) {
+  std::set<ledger::Hash> parents;
+  std::set<ledger::Hash> unrooted;  // It comes later, or an ancestor does.
+  for (const Job& job : jobs) {
+    parents.insert(job.header.parent);
+    unrooted.insert(job.hash);
+  }
+  for (Job& job : jobs) {
+    if (unrooted.contains(job.header.parent)) continue;
+    unrooted.erase(job.hash);
+    job.ends_branch = !parents.contains(job.hash);
+  }
+}
 
 // Nothing if a block is rejected; each reason has then been printed.
 std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::path>& files,
@@ -81,8 +100,10 @@ class Batch : public client::Listener {
     runner_.run();
     output_.is_written(24h);
     if (reported_ < jobs_.size()) {
-      log_line("stopped before {} later file(s) were confirmed", jobs_.size() - reported_);
+      log_line("stopped before {} later file(s) were confirmed; {} of them may have been sent",
+               jobs_.size() - reported_, started_ - reported_);
     }
+    if (exit_code_ == 0) output_.throw_if_failed();
     return exit_code_;
   }
 
@@ -95,6 +116,7 @@ class Batch : public client::Listener {
   void start_more() {
     while (started_ < jobs_.size() && started_ - reported_ < runner::kMaxLaneBlocks &&
            bytes_under_way_ < runner::kMaxLaneBytes) {
+      if (started_ > 0 && jobs_[started_ - 1].holds_up_next()) return;
       Job& job = jobs_[started_++];
       if (!job.block) job.block = read_block(job.path, roster_->chain).block;
       if (!job.block || job.block->hash() != job.hash) {
@@ -175,6 +197,7 @@ int submit(runner::Options options, const client::SubmitOptions& submit,
            const std::vector<std::filesystem::path>& files) {
   auto jobs = check_files(files, options.roster->chain);
   if (!jobs) return kExitRejected;
+  mark_ends_of_branches(*jobs);
   options.follow = false;
   if (!options.state.empty()) share_with_running_client(options);
   options.on_state_error = [](std::string_view cause) {

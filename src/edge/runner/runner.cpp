@@ -45,7 +45,7 @@ class Runner::Impl : public Reporter {
       : Reporter(state.get(), options, listener, delivery, [this] { stop(); }),
         options_(std::move(options)),
         state_(std::move(state)),
-        sockets_(addresses_to_bind(options_), *options_.roster, options_.serve),
+        sockets_(addresses_to_bind(options_), options_.serve),
         mempool_(options_.mempool_bytes),
         client_(client_options(), open_hidden(), sockets_, assembler_, *this, monotonic_now()),
         root_(*client_.headers().root()) {
@@ -85,7 +85,11 @@ class Runner::Impl : public Reporter {
   Snapshot snapshot() const {
     const std::scoped_lock lock(mutex_);
     Snapshot snapshot = snapshot_;
-    if (auto own = own_diagnosis()) {
+    std::optional<client::Diagnosis> own = own_diagnosis();
+    // The receiving thread would say so too, but it may not have run since a pause.
+    if (!own && snapshot.diagnosis && monotonic_now() >= snapshot.diagnosis->proven_until)
+      own = {client::Status::stale, client::Reason::no_answer, "no relay has been heard lately"};
+    if (own) {
       snapshot.status = own->status;
       snapshot.diagnosis = std::move(own);
     }
@@ -182,7 +186,7 @@ class Runner::Impl : public Reporter {
     } while (start_submissions());
     sockets_.flush();
     if (monotonic_now() >= housekeeping_due_) keep_house();
-    if (has_news_) take_snapshot();  // Before the listener hears of it.
+    has_news_ ? take_snapshot() : renew_diagnosis();  // Before the listener hears of it.
     flush(monotonic_now());
     for (const auto& hidden : hidden_) hidden->flush(monotonic_now());
     for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front()) {
@@ -216,6 +220,11 @@ class Runner::Impl : public Reporter {
     take_snapshot();
   }
 
+  void renew_diagnosis() {
+    const std::scoped_lock lock(mutex_);
+    snapshot_.diagnosis = client_.diagnosis();
+  }
+
   void take_snapshot() {
     has_news_ = false;
     const Instant now = monotonic_now();
@@ -240,6 +249,7 @@ class Runner::Impl : public Reporter {
     snapshot_.roster_serial = roster_serial_;
     snapshot_.tip = tip_.hash;
     snapshot_.height = tip_.height;
+    snapshot_.work = tip_.work;
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
     snapshot_.traffic = sockets_.traffic();
     for (const Trouble& trouble :

@@ -25,7 +25,7 @@ struct Options {
   // Gives it anew, for reread_roster(). If it throws, that is logged, and the roster stays.
   std::function<wire::RosterPtr()> read_roster;
   std::optional<wire::SecretKey> pool_key;
-  // Local addresses. Default: a wildcard of each family that the roster uses and the host has.
+  // Local addresses. Default: a wildcard of each family that the host has.
   // The host must have one of them at the start. The others are used when it gets them.
   std::vector<wire::Endpoint> bind;
   // Where headers, the tip and tickets are kept across restarts. Empty: nowhere.
@@ -101,6 +101,7 @@ struct Snapshot {
     size_t neighbours = 0;
   };
   std::vector<Hidden> hidden;
+  ledger::Work work;  // of the tip
 };
 
 // Every member but run() may be called from any thread, from the listener too, and before run().
@@ -151,7 +152,7 @@ class Runner {
   void set_troubles(std::vector<Trouble> troubles);
 
   // At most a second old, and never older than a block, tip, status, route or roster that the
-  // listener has heard.
+  // listener has heard. Its status is `stale` once the proof has run out, also after a pause.
   Snapshot snapshot() const;
   // Where the headers begin at the start. The listener's on_root tells of any change.
   const ledger::Entry& root() const;

@@ -14,19 +14,12 @@ constexpr size_t kMaxMessagesPerDrain = 16'384;
 // Of IP and UDP.
 size_t header_bytes(const wire::Path& path) { return is_ipv4(path.remote) ? 28 : 48; }
 
-std::vector<Descriptor> bind_wildcards(const wire::Roster& roster) {
+std::vector<Descriptor> bind_wildcards() {
   std::vector<Descriptor> sockets;
   std::exception_ptr failure;
   for (const std::string_view text : {"0.0.0.0:0", "[::]:0"}) {
-    const wire::Endpoint wildcard = *wire::parse_endpoint(text);
-    const auto uses_family = [&](const wire::RosterRelay& relay) {
-      return std::ranges::count(relay.addresses, is_ipv4(wildcard), wire::is_ipv4) > 0;
-    };
     try {
-      // A later edition may bring a relay of the other family.
-      if (!roster.signers.keys.empty() || std::ranges::any_of(roster.relays, uses_family)) {
-        sockets.push_back(net::bind_udp(wildcard, kSocketOptions));
-      }
+      sockets.push_back(net::bind_udp(*wire::parse_endpoint(text), kSocketOptions));
     } catch (const InputError&) {
       failure = std::current_exception();
     }
@@ -82,10 +75,9 @@ std::vector<int> numbers_of(const std::vector<Descriptor>& sockets) {
 
 }  // namespace
 
-Sockets::Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster,
+Sockets::Sockets(const std::vector<wire::Endpoint>& addresses,
                  const std::optional<wire::Endpoint>& serving)
-    : sockets_(
-          with_serving(addresses.empty() ? bind_wildcards(roster) : bind_all(addresses), serving)),
+    : sockets_(with_serving(addresses.empty() ? bind_wildcards() : bind_all(addresses), serving)),
       serves_(serving.has_value()),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       outbox_(numbers_of(sockets_)) {

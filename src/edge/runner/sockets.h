@@ -11,11 +11,11 @@ namespace tessera::runner {
 
 class Sockets final : public wire::Outbox {
  public:
-  // Without addresses: a wildcard of each family that the roster uses and the host has. Otherwise
+  // Without addresses: a wildcard of each family that the host has, for any later roster. Otherwise
   // the host must have one of them, and the log names those that it lacks as yet. The serving port
   // comes last.
-  Sockets(const std::vector<wire::Endpoint>& addresses, const wire::Roster& roster,
-          const std::optional<wire::Endpoint>& serving = std::nullopt);
+  explicit Sockets(const std::vector<wire::Endpoint>& addresses,
+                   const std::optional<wire::Endpoint>& serving = std::nullopt);
 
   std::vector<wire::Endpoint> locals() const;
   const Traffic& traffic() const { return traffic_; }

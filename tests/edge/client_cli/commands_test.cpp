@@ -149,6 +149,25 @@ TEST_F(Commands, SubmitChecksEveryFileBeforeItSendsAny) {
   EXPECT_TRUE(reaches(Process(client("follow")), tip.hex()));
 }
 
+TEST_F(Commands, SubmitSendsNoRivalAfterARejectedBlock) {
+  start_with_prefix();
+  const ledger::Hash tip = miner.tip();
+  const miner::Mined bad =
+      miner.mine({.parent = tip, .bytes = 2000, .flaw = miner::Flaw::bad_signature});
+  const miner::Mined good = miner.mine({.parent = tip});
+  EXPECT_THAT(run(client("submit", {block_file(bad.bytes), block_file(good.bytes)})),
+              Exits(1, "0 of them may have been sent"));
+  EXPECT_TRUE(reaches(Process(client("follow")), tip.hex()));
+}
+
+TEST_F(Commands, SubmitFailsIfItsOutputIsLost) {
+  start_with_prefix();
+  Command command = client("submit", {block_file(miner.mine().bytes)});
+  command[0] = TESSERA_BIN_DIR "/tessera-client";
+  EXPECT_THAT(run(Command{foreign("/bin/sh"), "-c", R"(exec "$@" >/dev/full)", "sh"} + command),
+              Exits(2, "standard output"));
+}
+
 TEST_F(Commands, OneRelayAloneTakesEveryBlockButSavesNone) {
   start_with_prefix();
   // Until then its disk is new, and it would rightly wait for its peer.

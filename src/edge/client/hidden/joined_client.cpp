@@ -224,6 +224,7 @@ Instant JoinedClient::review_status(Instant now) {
     if (best ? its->status < best->status : member == members_[0] || its->status == Status::fresh)
       best = std::move(its);
   }
+  if (best && best == diagnosis_) diagnosis_->proven_until = best->proven_until;
   if (best && best != diagnosis_) {
     const std::optional<Diagnosis> before = std::exchange(diagnosis_, best);
     listener_.on_diagnosis(*best);
