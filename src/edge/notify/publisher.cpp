@@ -25,7 +25,9 @@ constexpr const char* kThreadAddress = "inproc://messages";
 Publisher::Publisher(const std::string& address)
     : limit_(context_, socket_, std::min(kMostSubscribers, sysconf(_SC_OPEN_MAX) / 4)) {
   socket_.set(zmq::sockopt::sndhwm, kMostWaitingMessages);
+  // What waits here or in the kernel is still taken in after a hang-up.
   socket_.set(zmq::sockopt::rcvhwm, 1);
+  socket_.set(zmq::sockopt::rcvbuf, int{kMostReceivedBytes});
   socket_.set(zmq::sockopt::maxmsgsize, kMostReceivedBytes);
   socket_.set(zmq::sockopt::linger, 0);
   socket_.set(zmq::sockopt::tcp_keepalive, 1);
