@@ -5,7 +5,7 @@
 **Cause.** libzmq keeps a trie node for each byte of each topic, and built them inside the client's own send.
 
 **Fix.** The socket is an XPUB on a thread of its own, which takes subscriptions as they come. Once 256 unusual topics are
-held, whoever names another is disconnected. The same load then grew the bridge by 13 MB.
+held, whoever names another is disconnected. The same load then grew the bridge by 13 MB. Spread over 100 connections it still cost 541 MB, since what waits in the kernel is read after a hang-up. With a small receive buffer it cost 74 MB.
 
 **Cost.** A thread, and one hand-over for each message. What libzmq has already read from a connection is still taken in
 before it is freed, so very many connections at once cost more for a moment.
