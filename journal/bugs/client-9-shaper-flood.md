@@ -9,10 +9,13 @@ took 6 to 29 s.
 backoff had a floor relative to that rate. The tip's download lost two requests, and went behind all old
 blocks.
 
-**Fix.** If replies are cut short and under half of what was asked in 250 ms comes, what came is a ceiling on
+**Fix.** If replies are cut short and under a third of what was asked in 250 ms comes, what came is a ceiling on
 the rate. It doubles every 3 s. A new tip that no relay has denied keeps its place.
 With that alone the first tip still took up to 6.2 s, 2 s of it waiting for its ancestors. It no longer waits
 for a history of over 1,000 blocks.
+
+**A wrong guess.** A ceiling after any heavy loss also slowed clients at a relay's full port, and three `Crowds`
+tests failed. It now needs four cut replies, and over 2 Mbit/s that is under a sixteenth of the measured rate.
 
 **Cost.** After a moment of such loss, a fast line takes some seconds to regain its rate. That was not
 measured.

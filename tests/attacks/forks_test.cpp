@@ -9,8 +9,8 @@ using Forks = Story;
 TEST_F(Forks, ABlockThatWasEarlyByTheLocalClockIsTakenOnceTheClockIsRight) {
   const Block& parent = publish(mine());
   world.relay(0).set_skew(-3h);
-  node.set_skew(-3h);
-  world.run_for(1s);  // A client reads its clock when it wakes, which is once a second at least.
+  node.set_skew(-5h);  // A client allows for two hours more.
+  world.run_for(1s);   // A client reads its clock when it wakes, which is once a second at least.
   const Block& block = mine_on(parent);
   pool.submit(block);
   world.run_for(10s);

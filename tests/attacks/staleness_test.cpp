@@ -196,7 +196,7 @@ TEST_F(Staleness, ABlockThatIsSlowButInTimeLeavesAClientFresh) {
 }
 
 TEST_F(Staleness, AClockThatMakesEveryNewBlockEarlyIsStale) {
-  node.set_skew(-3h);
+  node.set_skew(-5h);
   world.run_for(1s);
   pool.submit(mine());
   EXPECT_TRUE(becomes(node, Status::stale, kStaleDeadline));

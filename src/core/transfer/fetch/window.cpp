@@ -29,6 +29,9 @@ constexpr Duration kLongestTrainGap = 100ms;
 // Long enough that a shaper's credit is a small part of what comes in it.
 constexpr Duration kPeriod = 250ms;
 constexpr Duration kCeilingDoubles = 3s;
+constexpr uint32_t kLeastCutReplies = 4;
+// Below the 3 Mbit/s that a client needs.
+constexpr double kLeastShapedRate = mbit_to_bytes_per_s(2);
 
 }  // namespace
 
@@ -79,10 +82,12 @@ void Link::review_period(Instant now) {
   const Duration span = now - std::max(past.began, now - 1min);
   const auto arrived = static_cast<double>((datagrams_ - past.datagrams) * kWireBytesPerDatagram);
   const double rate = arrived / to_seconds(span);
-  const bool flooded = past.cut_replies > 1 && 2 * arrived < static_cast<double>(past.asked_bytes);
-  // After a pause it is not known over what time they came. And the first requests flood any slow
-  // link, which their spacing then shows.
-  if (flooded && span < 3 * kPeriod && measured_ > 4 * rate) {
+  // A relay's full port loses replies too, but leaves each client only a few. After a pause it is
+  // not known over what time they came. And the first requests flood any slow link, which their
+  // spacing then shows.
+  const bool flooded =
+      past.cut_replies >= kLeastCutReplies && 3 * arrived < static_cast<double>(past.asked_bytes);
+  if (flooded && span < 3 * kPeriod && rate > kLeastShapedRate && measured_ > 16 * rate) {
     ceiling_ = std::clamp(rate, kLeastRate, kMostRate);
     backoff_ = 1;
   } else {
