@@ -14,6 +14,10 @@ again whenever that changes. A client with no way is given nothing, so after a s
 address shows no request. It also counts a client as failed if its blocks are overdue and none has come for
 7 s, and has the new one read older headers if it lacks the block's.
 
+**Wrong guess.** At first a client with any way counted as working. A model tester gave the public address one
+neighbour, which had new blocks but not old ones. So the 7 s hold for a client with only neighbours too
+(`Cases.hidden_idle_while_neighbour_lacks_blocks`).
+
 **Cost.** A request that left the public address just as it was cut is repeated from the hidden one, after a
 secret delay of up to 2 s. Someone who reads both may take them for one pool's. The other choice is a
 pool that mines on an old tip.

@@ -7,8 +7,11 @@ and 3 s later it was offered from that address. A restart forgot that an address
 
 **Cause.** A submission counted only what arrived after it had begun. The exposure was kept in memory.
 
-**Fix.** A submission starts from what the user has had: a block that has come, or is on the tip's chain, is
+**Fix.** A submission starts from what the hidden clients have: a block that has come to one, or is on its tip's chain, is
 out. The number of blocks that have left from an address is kept in `hidden/ADDRESS/exposed` below `--state`,
 so the trouble is told again after a restart, and that address is used before one that is still hidden.
+
+**Wrong guess.** The first fix counted what the public address had had, too. A model tester showed that this loses a block
+whose only relay then dies, since no hidden client has it to offer (`Cases.hidden_keeps_block_that_came_to_public`).
 
 **Tests.** `Cases.hidden_exposed_by_known_block`, `Cases.hidden_exposure_outlasts_restart`.

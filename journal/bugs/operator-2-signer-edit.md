@@ -16,6 +16,9 @@ further signer holds nothing up.
 from the network, counted as a new start after any unsigned edit, which dropped all its editions. It
 now counts as that edition.
 
+A model tester then showed that a relay with such a file and a lost disk stayed on serial 1, since serial 2 needed
+the removed signer. It now takes an edition that half of its peers have (`Cases.signer_removal_then_lost_disk`).
+
 **Cost.** None.
 
 **Tests.** `Cases.signer_edit_undoes_revocation` (also `--remove`);

@@ -14,6 +14,9 @@ its own size, at most once a second, and only while the peer lacks the edition.
 **The same elsewhere.** A relay that was down while its only peer finished a key change sealed to a key
 that had been deleted. It now answers with both keys of the pair that it hears.
 
+A model tester then moved every relay by one edition: the first asked only at its peers' new addresses. A peer
+that is not heard is now asked at its earlier ones too (`Cases.all_relays_move_by_restart`).
+
 **Rejected.** Pushing editions to peers that are not heard: the sender does not know their serial, and
 the list of pools is large.
 

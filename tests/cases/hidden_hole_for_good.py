@@ -15,7 +15,6 @@ from kit.harness import (
     blocks,
     events,
     init,
-    known_bug,
     move_relays_to,
     other_host,
     ready,
@@ -27,8 +26,6 @@ from kit.harness import (
     until,
     verdict,
 )
-
-known_bug("hidden-1")
 
 count = 90 if CONTROL else 150
 init()

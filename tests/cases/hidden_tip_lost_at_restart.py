@@ -12,12 +12,10 @@ import re
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, known_bug, output, sh, state, until, verdict
+from kit.harness import CONTROL, DIR, output, sh, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, padded, relays, tip_of
 from kit.wire import follow
-
-known_bug("hidden-1")
 
 relays()
 old = chain.empty_chain(3)

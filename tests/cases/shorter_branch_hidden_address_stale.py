@@ -8,10 +8,8 @@ longer one.
 """
 import time
 
-from kit.harness import CONTROL, DIR, events, known_bug, ready, relay, state, until, verdict
+from kit.harness import CONTROL, DIR, events, ready, relay, state, until, verdict
 from kit.preset_chain import PLANNED, T0, follow, give, grow, init_preset, mine, rivals, tip
-
-known_bug("hidden-5")
 
 base, slow, quick = rivals()
 loser = [slow] + grow(slow, 200)

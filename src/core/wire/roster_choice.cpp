@@ -233,7 +233,7 @@ Roster with_held(Roster file, const Roster& held, bool needs_pools) {
 
 bool take_edition(Roster& roster, ByteView edition, bool vouched) {
   const std::optional<Edition> next = Edition::parse(edition);
-  if (!next || !(next->has_link() || vouched) || rests_on_removed_signers(*next, roster))
+  if (!next || (!vouched && (!next->has_link() || rests_on_removed_signers(*next, roster))))
     return false;
   if (roster.editions.empty()) {
     const std::optional<Edition> draft = Edition::parse(roster.draft);

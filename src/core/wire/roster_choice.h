@@ -17,10 +17,9 @@
 
 namespace tessera::wire {
 
-// Moves the roster on to an edition from the network, if that follows its last and does not rest on
-// signers who were removed unsigned. It then lists no pools. A first edition links to nothing, so
-// it is taken only if it is the roster's own draft. Nor does one of release 0.2.0, so that is taken
-// only if it is `vouched` for.
+// Moves the roster on to an edition from the network, if that follows its last. It then lists no
+// pools. A first edition links to nothing, so it is taken only if it is the roster's own draft. One
+// of release 0.2.0, or one that rests on signers who were removed unsigned, must be `vouched` for.
 bool take_edition(Roster& roster, ByteView edition, bool vouched = false);
 
 struct RosterChoice {

@@ -42,7 +42,12 @@ MayHold addresses_held(const fs::path& socket) try {
       Status::parse(monitor::ask(socket, {.target = "/status"}, 2s).body, {}, false);
   if (!status.contains("addresses")) return [](const wire::Endpoint&) { return true; };
   return [held = status["addresses"].get<std::set<std::string>>()](const wire::Endpoint& address) {
-    return held.contains(to_string(address));
+    // A wildcard collides with each address of its port.
+    return std::ranges::any_of(held, [&](const std::string& text) {
+      const wire::Endpoint own = wire::parse_endpoint(text).value_or(wire::Endpoint{});
+      return own == address ||
+             (own.port == address.port && (is_wildcard(own) || is_wildcard(address)));
+    });
   };
 } catch (const std::system_error& error) {
   const bool runs = error.code() != std::errc::no_such_file_or_directory &&

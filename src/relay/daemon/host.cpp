@@ -77,15 +77,19 @@ void Host::on_refused(const slowpath::Refusal& refusal) {
   block_lines_.refused(refusal, monotonic_now());
 }
 
+void Host::on_roster(const wire::RosterPtr& roster) {
+  spdlog::info("a peer has given the signed roster of serial {}", roster->serial());
+  propose(roster);
+}
+
 // The supervisor checks it once more, and then has this process reload. That keeps it on disk too,
 // and tries until it can; it is kept here for a roster which the supervisor refuses.
-void Host::on_roster(const wire::RosterPtr& roster) {
+void Host::propose(const wire::RosterPtr& roster) {
   const auto keep = [this, roster, awaits_key = config_.awaits_key()] {
     if (!awaits_key) keep_roster(data_dir_, *roster);
     settings::write_shared(editions_file_, config::keep_roster(*roster));
     kill(getppid(), SIGUSR1);
   };
-  spdlog::info("a peer has given the signed roster of serial {}", roster->serial());
   run(Worker::archive, keep, [](Instant) {});
 }
 

@@ -30,6 +30,8 @@ class Host final : public slowpath::Host {
   void on_timed(const slowpath::Stages& stages) override { stage_times_.add(stages); }
   void on_announced(const wire::Announcement& announcement) override;
   void on_roster(const wire::RosterPtr& roster) override;
+  // Has the supervisor put its editions and dismissals in force.
+  void propose(const wire::RosterPtr& roster);
   void on_certified(const Bytes& certificate) override;
   ByteView floor_copy() const override { return floor_.found(); }
   void copy_floor(ByteView record) override { floor_.write(record); }

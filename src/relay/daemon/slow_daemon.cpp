@@ -40,6 +40,9 @@ constexpr Duration kWatchPeriod = 100ms;
 constexpr Duration kLastWords = 100ms;
 // Its clients are stale soon after.
 constexpr Duration kFastPathHangs = 6 * supervisor::kFastPulse;
+// A relay that hears every peer for so long has all editions from before: a peer that is cut off
+// counts as heard for 2 s, and each is asked once a second.
+constexpr Duration kTimeToLearnEditions = 3500ms;
 constexpr Duration kKeepRosterRetry = 2s;
 // How often the thread that listens while the store opens looks whether that is over.
 constexpr int kOpeningPollMs = 10;
@@ -264,7 +267,17 @@ class SlowDaemon {
     snapshots_.observe(now, monotonic_now());
     host_.block_lines().advance(monotonic_now());
     answer_refused_reloads();
+    note_dismissals(now, monotonic_now());
     if (monotonic_now() >= keep_roster_at_) keep_roster_again();
+  }
+
+  void note_dismissals(const slowpath::Report& report, Instant now) {
+    const bool hears_all =
+        logic_ && std::ranges::all_of(report.peers, &slowpath::Report::Peer::heard);
+    up_to_date_at_ = hears_all ? std::min(up_to_date_at_, now + kTimeToLearnEditions) : kNever;
+    if (config_.with_dismissals && now >= up_to_date_at_) {
+      host_.propose(std::exchange(config_.with_dismissals, nullptr));
+    }
   }
 
   // Until it is on disk, a restart could bring back an edition that it has replaced.
@@ -301,6 +314,7 @@ class SlowDaemon {
           config_ = std::move(*fresh);
           on_roster_kept(*kept, now);
           editions_.reload();
+          up_to_date_at_ = kNever;
           if (logic_) logic_->reload(identity(), now);
           load_as_map();
           answer_refused_reloads();
@@ -421,6 +435,7 @@ class SlowDaemon {
   Status disk_use_;  // for the request at hand
   Instant next_watch_ = kLongAgo;
   Instant move_at_ = kNever;
+  Instant up_to_date_at_ = kNever;
   Instant keep_roster_at_ = kNever;
   std::map<uint64_t, Reply> awaiting_reload_;  // by their numbers in supervisor::Reloads
   std::optional<int> exit_code_;

@@ -135,22 +135,18 @@ void set_kept(RelayConfig& config, const fs::path& data_dir, ByteView editions) 
 
 struct Reading {
   bool starts = false;
-  bool notes_dismissals = false;  // See wire::note_dismissals().
-  bool may_await_key = false;     // even with editions on disk
+  bool may_await_key = false;  // even with editions on disk
 };
 
-void choose_roster(RelayConfig& config, bool notes_dismissals) {
+void choose_roster(RelayConfig& config) {
   const wire::Roster own = parse_roster(source(config, config.roster_file), config.roster_file);
   const fs::path kept = config.data_dir / kKeptRoster;
   const std::string& editions = source(config, kept, read_if_there);
   try {
     wire::RosterChoice choice = with_kept(own, bytes_of_text(editions), kept, true);
-    if (notes_dismissals && !choice.roster->editions.empty()) {
-      const auto noted = std::make_shared<wire::Roster>(*choice.roster);
-      wire::note_dismissals(*noted, own);
-      set_kept(config, config.data_dir, keep_roster(*noted));
-      choice.roster = noted;
-    }
+    const auto noted = std::make_shared<wire::Roster>(*choice.roster);
+    wire::note_dismissals(*noted, own);
+    if (noted->dismissals.size() > choice.roster->dismissals.size()) config.with_dismissals = noted;
     config.roster = std::move(choice.roster);
     config.lapsed = std::move(choice.lapsed);
     config.warnings = std::move(choice.warnings);
@@ -189,7 +185,7 @@ RelayConfig complete(RelayConfig config, Reading reading) {
   }
 
   config.roster_file = top.get<fs::path>("roster");
-  choose_roster(config, reading.notes_dismissals);
+  choose_roster(config);
   const wire::RosterRelay* self = config.roster->find(config.id);
   if (self == nullptr) {
     const std::string roster =
@@ -248,8 +244,7 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   RelayConfig fresh{.file = running.file};
   // The editions in force count, even if the disk could not keep them.
   if (running.roster->serial() > 0) set_kept(fresh, running.data_dir, keep_roster(*running.roster));
-  fresh = complete(std::move(fresh), {.notes_dismissals = !running.awaits_key(),
-                                      .may_await_key = running.awaits_key()});
+  fresh = complete(std::move(fresh), {.may_await_key = running.awaits_key()});
   const auto keep = [&](std::string_view name, const auto& before, const auto& after) {
     if (before == after) return;
     throw InputError("{}: changing {} needs a restart", running.file.string(), name);

@@ -32,6 +32,8 @@ struct RelayConfig {
   wire::RelayId id = 0;  // On the roster.
   std::filesystem::path roster_file;
   wire::RosterPtr roster;  // The file's, or a later edition that the data directory keeps.
+  // The same with wire::note_dismissals(), if that adds any. For when it is known to be the newest.
+  wire::RosterPtr with_dismissals;
   uint32_t file_serial = 0;
   std::vector<std::string> lapsed;  // These two are wire::RosterChoice's.
   std::vector<std::string> warnings;

@@ -20,8 +20,12 @@ void Errands::on_ended(size_t client, const ledger::Hash& block, Instant now) {
 
 bool Errands::works(size_t index, const Client& client, Instant now) {
   const std::optional<Diagnosis> diagnosis = client.diagnosis();
-  if (!diagnosis || diagnosis->reason != Reason::block_overdue) moved_[index] = now;
-  return client.hops(now) && now - kPatience < moved_[index];
+  const std::optional<uint32_t> hops = client.hops(now);
+  const bool overdue = diagnosis && diagnosis->reason == Reason::block_overdue;
+  // One that has failed gets no new turn for a pause between two errands.
+  const bool untried = index > runner_ || (index == runner_ && open_.empty() && !wants_below_);
+  if (!hops || (!overdue && (hops == 0 || untried))) moved_[index] = now;
+  return hops && now - kPatience < moved_[index];
 }
 
 void Errands::change_runner(size_t runner, Instant now) {
@@ -38,14 +42,15 @@ Errands::Orders Errands::advance(std::span<const Client* const> clients, Instant
   for (size_t index = 0; index < clients.size(); ++index) {
     if (works(index, *clients[index], now)) working.push_back(index);
   }
+  if (working.empty()) std::ranges::fill(moved_, now);  // Each has another turn.
   if (!working.empty() && working.front() != runner_) change_runner(working.front(), now);
   if (now >= begins_at_) begins_at_ = kNever;
   if (working.empty() || begins_at_ != kNever) return {};
 
   Orders orders;
   const ledger::Height root = clients[runner_]->headers().root()->height;
-  if (wants_below_ > root) wants_below_.reset();
-  bool lacks_headers = wants_below_ && root > 0;
+  if (root == 0 || wants_below_ > root) wants_below_.reset();
+  bool lacks_headers = wants_below_.has_value();
   std::erase_if(ungiven_, [&](const ledger::Hash& block) {
     if (!open_.contains(block)) return true;
     for (const size_t index : working) {

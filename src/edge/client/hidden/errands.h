@@ -1,8 +1,9 @@
 // Which of a pool's clients fetches the old blocks and headers that the user asks for.
 //
 // The first client that works runs all errands, so the public one whenever it can. A client works
-// if it has a way to a relay, unless its blocks are overdue and none has come for kPatience. When
-// the runner changes, the next gets all that is still open, so no errand waits on a dead address.
+// if it has a way to a relay, unless no errand has ended for kPatience while its blocks are overdue
+// or it has only neighbours, which keep few old blocks. When the runner changes, the next gets all
+// that is still open, so no errand waits on a dead address.
 //
 // The same request from two addresses may link them. So a client with no way is given nothing, and
 // a hidden one begins a secret time after the other has failed.
@@ -45,7 +46,7 @@ class Errands {
   void change_runner(size_t runner, Instant now);
   bool works(size_t index, const Client& client, Instant now);
 
-  std::vector<Instant> moved_;  // by client: when it was last not overdue, or ended an errand
+  std::vector<Instant> moved_;  // by client: when it was last above doubt, or ended an errand
   Duration secret_delay_;
   size_t runner_ = 0;
   Instant begins_at_ = kNever;

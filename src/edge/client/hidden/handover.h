@@ -13,7 +13,7 @@
 // from any address, since it was submitted. Other announcements may be of any age, and prove no
 // more than that it has got out:
 // - after one announcement, only kLongPatience applies;
-// - after two, or once it has come from a relay, it exposes no address, even if it ends unsaved.
+// - after two, or once a hidden client has it, it exposes no address, even if it ends unsaved.
 //   Should that relay keep it from the others, each node that has it offers it to them.
 #pragma once
 
@@ -46,7 +46,7 @@ class Handover {
   // It tells the listener of each delivery and result, once.
   explicit Handover(Listener& listener) : listener_(listener) {}
 
-  // The caller gives it to client 0. `came` if a relay has given or announced it before.
+  // The caller gives it to client 0. `came` if a hidden client has it already.
   void submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now);
   void on_delivered(const ledger::Hash& block, Instant now);
   void on_submitted(size_t client, const SubmitResult& result);

@@ -1,6 +1,7 @@
 #include "client/hidden/joined_client.h"
 
 #include <algorithm>
+#include <boost/circular_buffer.hpp>
 
 #include "client/freshness.h"
 #include "client/neighbour_side.h"
@@ -22,12 +23,18 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     return *client;
   }
   bool started(Instant now) const { return now >= start_; }
+  // Whether the block has come to it lately, or is on its tip's chain.
+  bool has(const ledger::Hash& block) const {
+    const Entry* entry = client->headers().find(block);
+    return std::ranges::count(recent_, block) > 0 ||
+           (entry != nullptr &&
+            ledger::HeaderTree::ancestor(&client->tip(), entry->height) == entry);
+  }
 
   std::optional<Client> client;
   Instant due;
   wire::Endpoint address{};
   bool exposed = false;
-  ledger::Work filled_work;  // of the tip below which it was last asked to fill gaps
 
  private:
   bool is_public() const { return index_ == 0; }
@@ -50,7 +57,11 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   }
   void on_block(const ledger::BlockPtr& block, const Entry& entry) override {
     joined_.errands_.on_ended(index_, entry.hash, joined_.now_);
+    recent_.push_back(entry.hash);
     joined_.handover_.on_block(index_, entry.hash);
+    if (ledger::HeaderTree::ancestor(client->headers().best(), entry.height) == &entry) {
+      joined_.debt_.on_block(entry.height);
+    }
     joined_.hidden_source_ = is_public() ? std::nullopt : std::optional(index_ - 1);
     if (chain() != nullptr) chain()->on_block(*client, block, entry);
   }
@@ -71,7 +82,11 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     keeper_.on_forgotten(old);
   }
   void on_gap(ledger::Height first, ledger::Height last) override {
-    if (is_public()) joined_.listener_.on_gap(first, last);
+    joined_.debt_.on_gap(index_, chain()->lacking(first, last));
+  }
+  void on_first_debt() override {
+    const ledger::Height from = client->memory().owed_from.value();
+    if (joined_.debt_.on_first_debt(index_, from, joined_.now_)) joined_.listener_.on_first_debt();
   }
   void on_neighbours(const std::vector<wire::Endpoint>& known) override {
     (is_public() ? joined_.listener_ : keeper_).on_neighbours(known);
@@ -103,6 +118,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   size_t index_ = joined_.members_.size();
   wire::Outbox& outbox_;
   Listener& keeper_;
+  boost::circular_buffer<ledger::Hash> recent_{size_t{2} * wire::kForkWindow};
 };
 
 JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, wire::Outbox& outbox,
@@ -120,7 +136,12 @@ JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, w
   wire::Entropy secrets(options.randomness);
   options.randomness = secrets.key();
   first.client.emplace(options, outbox, assembler, first, now);
+  const Memory users = first.client->memory();
+  debt_ = SharedDebt(hidden.size() + 1, users.has_record());
   for (HiddenAddress& address : hidden) {
+    address.memory.take_record_of(users);
+    address.memory.tip = users.tip;
+    address.memory.confirmed_work = users.confirmed_work;
     const Instant start = now + secrets.below(kLatestStart);
     Member& member =
         *members_.emplace_back(std::make_unique<Member>(*this, outbox, *address.keeper, start));
@@ -129,6 +150,7 @@ JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, w
     member.client.emplace(Options{.roster = std::move(address.roster),
                                   .locals = {address.local},
                                   .randomness = secrets.key(),
+                                  .history = options.history,
                                   .headers = std::move(address.headers),
                                   .kept_heights = options.kept_heights,
                                   .memory = std::move(address.memory),
@@ -166,12 +188,13 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
   };
   advance_members();
   hand_over(now);
-  fill_gaps(now);
+  share_debt(now);
   run_errands(now);
   const Instant next = advance_members();
   const Instant review_at = review_status(now);
   review_route();
-  return std::min({next, review_at, handover_.deadline(now), errands_.deadline()});
+  return std::min(
+      {next, review_at, handover_.deadline(now), errands_.deadline(), debt_.deadline()});
 }
 
 void JoinedClient::hand_over(Instant now) {
@@ -195,33 +218,54 @@ void JoinedClient::hand_over(Instant now) {
   }
 }
 
-// The first client that has a way does it, so a hidden one only while the public one has none.
-void JoinedClient::fill_gaps(Instant now) {
-  const auto member = std::ranges::find_if(
-      members_, [&](const auto& each) { return each->client->hops(now).has_value(); });
-  if (member == members_.end() || (*member)->client->tip().work != chain_->work() ||
-      std::exchange((*member)->filled_work, chain_->work()) == chain_->work())
-    return;
-  for (const Entry* block : chain_->missing()) (*member)->wake().fetch(block->hash);
+void JoinedClient::share_debt(Instant now) {
+  while (const auto told = debt_.next_to_tell(now))
+    members_[told->first]->wake().owe_from(told->second, now);
+  std::vector<bool> has_way;
+  has_way.reserve(members_.size());
+  for (const auto& member : members_) has_way.push_back(member->client->hops(now).has_value());
+  for (const wire::Range& gap : debt_.take_gaps(has_way)) listener_.on_gap(gap.begin, gap.end - 1);
 }
 
-// The best of the clients', but none is better than stale while the user lacks a block that is
-// overdue, or one below that client's tip, of which a client that began late knows nothing.
+// Any record that covers the debt is safe, and the one that is furthest on brings the fewest blocks
+// again.
+Memory JoinedClient::memory() const {
+  if (!chain_) return own().memory();
+  Memory record;
+  ledger::Work most;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    const Client& client = *members_[index]->client;
+    Memory its = client.memory();
+    if (!its.has_record()) continue;
+    debt_.cover(index, its);
+    const ledger::Work work = debt_.covers(index) ? client.complete_work() : ledger::Work{};
+    if (record.has_record() && std::tie(work, its.owed_from) <= std::tie(most, record.owed_from))
+      continue;
+    record = std::move(its);
+    most = work;
+  }
+  return chain_->memory(record);
+}
+
+// The best of the clients', but none is better than stale unless it covers the user's debt, nor
+// while the user lacks a block that another has heard of and that is overdue.
 Instant JoinedClient::review_status(Instant now) {
-  const std::vector<const Entry*> missing = chain_->missing();
-  // The genesis block is never delivered, and is not lacked either.
-  const ledger::Work top = std::max(chain_->work(), chain_->tip().work);
-  heard_->update(missing.empty() ? top : missing.back()->parent->work, now);
+  ledger::Work complete;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (debt_.covers(index))
+      complete = std::max(complete, members_[index]->client->complete_work());
+  }
+  heard_->update(complete, now);
   const Instant heard = heard_->first_heard_of_more();
   const Instant overdue_at = heard == kNever ? kNever : heard + wire::kWordLife;
   std::optional<Diagnosis> best;
-  for (const auto& member : members_) {
+  for (size_t index = 0; index < members_.size(); ++index) {
+    const auto& member = members_[index];
     std::optional<Diagnosis> its = member->client->diagnosis();
     if (!its) continue;
-    const bool above_a_gap = !missing.empty() && member->client->tip().work > missing.back()->work;
-    if (its->status != Status::stale && (above_a_gap || now >= overdue_at))
+    if (its->status != Status::stale && (!debt_.covers(index) || now >= overdue_at))
       its = {Status::stale, Reason::block_overdue, std::string(explain(Reason::block_overdue))};
-    if (best ? its->status < best->status : member == members_[0] || its->status == Status::fresh)
+    if (best ? its->status < best->status : index == 0 || its->status == Status::fresh)
       best = std::move(its);
   }
   if (best && best == diagnosis_) diagnosis_->proven_until = best->proven_until;
@@ -245,7 +289,11 @@ void JoinedClient::review_route() {
 }
 
 void JoinedClient::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
-  if (chain_) handover_.submit(block, options, chain_->has_come(block->hash()), now);
+  if (chain_) {
+    const auto has_it = [&](const auto& member) { return member->has(block->hash()); };
+    handover_.submit(block, options, std::ranges::any_of(std::span(members_).subspan(1), has_it),
+                     now);
+  }
   own().submit(std::move(block), std::move(options), now);
 }
 

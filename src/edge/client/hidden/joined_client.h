@@ -6,6 +6,7 @@
 // - A hidden client has no key, no named neighbours and none of the pool's transactions. What it
 //   skipped fetching would show whose blocks it had seen unmined.
 // - It has its own secrets, tickets, neighbours, headers and tip, and fetches every block itself.
+//   Only where it resumes is the user's: see SharedDebt.
 // - It starts a random time later, and runs only for its own datagrams and deadlines, so a datagram
 //   to one address hastens nothing at another.
 // - It fetches for the user only while nothing else works: see Errands.
@@ -19,6 +20,7 @@
 #include "client/hidden/errands.h"
 #include "client/hidden/handover.h"
 #include "client/hidden/joint_chain.h"
+#include "client/hidden/shared_debt.h"
 
 namespace tessera::client {
 
@@ -30,7 +32,8 @@ struct HiddenAddress {
   transfer::Assembler* assembler = nullptr;
   // Hears this address's own headers, tips, roots, rosters, neighbours and announcements, to store.
   Listener* keeper = nullptr;
-  // As in Options. They were stored for this address alone.
+  // As in Options. They were stored for this address alone. Its memory's tip and record
+  // of what is owed do not count.
   wire::RosterPtr roster;
   std::shared_ptr<const ledger::HeaderTree> headers;
   Memory memory;
@@ -63,7 +66,7 @@ class JoinedClient {
   std::optional<Status> status() const { return diagnosis_ ? diagnosis_->status : own().status(); }
   std::optional<Diagnosis> diagnosis() const { return chain_ ? diagnosis_ : own().diagnosis(); }
   std::optional<Route> route() const { return chain_ ? route_ : own().route(); }
-  Memory memory() const { return chain_ ? chain_->memory() : own().memory(); }
+  Memory memory() const;
   // During on_block: the hidden address at which the block came, if it did.
   std::optional<size_t> hidden_source() const { return hidden_source_; }
   // Gives the hidden clients the roster that own() has just taken.
@@ -76,7 +79,7 @@ class JoinedClient {
   Instant review_status(Instant now);
   void review_route();
   void hand_over(Instant now);
-  void fill_gaps(Instant now);
+  void share_debt(Instant now);
 
   Listener& listener_;
   size_t public_locals_;
@@ -91,6 +94,7 @@ class JoinedClient {
   std::optional<size_t> hidden_source_;
   uint32_t roster_serial_;
   Errands errands_;
+  SharedDebt debt_{1, true};
 };
 
 }  // namespace tessera::client

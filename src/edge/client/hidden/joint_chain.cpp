@@ -32,10 +32,9 @@ JointChain::JointChain(const Client& own, const Options& options, Listener& list
                 ? HeaderTree(options.headers)
                 : copy_of(own.headers())),
       tip_(own.tip().hash),
-      tip_work_(own.memory().confirmed_work) {
+      tip_work_(own.memory().confirmed_work),
+      has_tip_(own.tip().parent != nullptr) {
   const Memory memory = own.memory();
-  if (const Entry* complete = memory.complete ? tree_.find(*memory.complete) : nullptr)
-    floor_ = {complete->height, complete->hash};
   for (const ledger::Hash& block : memory.held) {
     if (const Entry* entry = tree_.find(block)) had_.emplace(entry->height, block);
   }
@@ -91,34 +90,19 @@ void JointChain::on_tip_announced(const Client& from, const Entry& entry) {
   listener_.on_tip_announced(joined(from, entry));
 }
 
-// Or it is older than what the user wants. The public client knows better what is owed.
-bool JointChain::had_before(const Entry& entry) const {
-  if (!floor_ || entry.height > floor_->first) return false;
-  const Entry* floor = tree_.find(floor_->second);
-  const Entry* at = floor != nullptr ? HeaderTree::ancestor(floor, entry.height) : nullptr;
-  return entry.work <= tip_work_ && (at == nullptr || at->hash == entry.hash);
-}
-
 void JointChain::on_block(const Client& from, const ledger::BlockPtr& block, const Entry& entry) {
-  const bool is_new =
-      (&from == &own_ || !had_before(entry)) && had_.emplace(entry.height, entry.hash).second;
+  const bool is_new = had_.emplace(entry.height, entry.hash).second;
   if (had_.size() > kWeekOfHeights) had_.erase(had_.begin());
-  if (!floor_) floor_ = {entry.height - 1, entry.header.parent};
   if (requested_.erase(entry.hash) > 0 || is_new) listener_.on_block(block, joined(from, entry));
 }
 
 void JointChain::on_tip(const Client& from, const Entry& entry) {
-  if (entry.work <= tip_work_) return;
+  if (entry.work < tip_work_ || (entry.work == tip_work_ && has_tip_)) return;
+  has_tip_ = true;
   const Entry& tip = joined(from, entry);
   tip_ = tip.hash;
   tip_work_ = tip.work;
   listener_.on_tip(tip);
-}
-
-bool JointChain::has_come(const ledger::Hash& block) const {
-  const Entry* entry = tree_.find(block);
-  return entry != nullptr && (had_.contains({entry->height, block}) ||
-                              HeaderTree::ancestor(&tip(), entry->height) == entry);
 }
 
 void JointChain::on_unavailable(const Entry& entry) {
@@ -126,27 +110,21 @@ void JointChain::on_unavailable(const Entry& entry) {
   if (requested_.erase(entry.hash) > 0 && found != nullptr) listener_.on_unavailable(*found);
 }
 
-std::vector<const Entry*> JointChain::missing_up_to(const Entry& top) const {
-  std::vector<const Entry*> blocks;
-  for (const Entry* at = &top; floor_ && at->parent != nullptr && !had_before(*at) &&
-                               at->height + wire::kForkWindow > top.height;
-       at = at->parent) {
-    if (!had_.contains({at->height, at->hash})) blocks.push_back(at);
+transfer::RangeSet JointChain::lacking(ledger::Height first, ledger::Height last) const {
+  transfer::RangeSet heights({first, last + 1});
+  for (auto had = had_.lower_bound({first, {}}); had != had_.end() && had->first <= last; ++had) {
+    const Entry* on_chain = HeaderTree::ancestor(&tip(), had->first);
+    if (on_chain == nullptr || on_chain->hash == had->second)
+      heights.remove({had->first, had->first + 1});
   }
-  return blocks;
+  return heights;
 }
 
-Memory JointChain::memory() const {
+Memory JointChain::memory(const Memory& record) const {
   Memory memory = own_.memory();
+  memory.take_record_of(record);
   if (tip().parent != nullptr) memory.tip = tip_;
   memory.confirmed_work = std::max(memory.confirmed_work, tip_work_);
-  // The public client takes all below its first tip for old, though the user may be owed some.
-  const Entry* complete = memory.complete ? tree_.find(*memory.complete) : &tip();
-  if (const auto gaps = missing_up_to(complete != nullptr ? *complete : *tree_.root());
-      !gaps.empty()) {
-    memory.complete = gaps.back()->header.parent;
-    memory.owed_from = std::min(memory.owed_from.value_or(UINT32_MAX), gaps.back()->height);
-  }
   const std::set<ledger::Hash> listed(memory.held.begin(), memory.held.end());
   for (const auto& [height, hash] : std::views::reverse(had_)) {
     if (memory.held.size() >= Memory::kMostHeld) break;

@@ -2,7 +2,8 @@
 //
 // Each client has a header tree of its own, and none learns from another. The user's entries are
 // all of one further tree, which this keeps, so that they compare and link as a single client's do.
-// - A header or block that any client reports reaches the user once.
+// - A header or block that any client reports reaches the user once, unless the client lags
+//   by over a week.
 // - The tip moves only to more work.
 // - The tree takes a client's root when that client reports a block or tip that does not join it.
 #pragma once
@@ -10,6 +11,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "transfer/coding/range_set.h"
 
 namespace tessera::client {
 
@@ -28,26 +30,22 @@ class JointChain {
   void on_root(const Client& from);
   // The user is to get this block again.
   void request(const ledger::Hash& block) { requested_.insert(block); }
-  // Whether a relay has given the block, or announced a chain with it.
-  bool has_come(const ledger::Hash& block) const;
 
-  // The tip's recent ancestors that the user is owed and has not had, highest first. A client that
-  // heard its first tip after them does not fetch them by itself.
-  std::vector<const ledger::Entry*> missing() const { return missing_up_to(tip()); }
+  // Those of these heights, both included, at which the user has had no block of the tip's chain.
+  transfer::RangeSet lacking(ledger::Height first, ledger::Height last) const;
 
   const ledger::HeaderTree& headers() const { return tree_; }
   // The root, if the tip is not in the tree.
   const ledger::Entry& tip() const;
   const ledger::Work& work() const { return tip_work_; }
-  // The public client's, and what the user has had besides.
-  Memory memory() const;
+  // The public client's, with the user's tip, another's record of what is owed, and what the user
+  // has had besides.
+  Memory memory(const Memory& record) const;
 
  private:
   const ledger::Entry* add(const ledger::Entry& entry);
   const ledger::Entry& joined(const Client& from, const ledger::Entry& entry);
   void take_root_of(const ledger::HeaderTree& tree);
-  std::vector<const ledger::Entry*> missing_up_to(const ledger::Entry& top) const;
-  bool had_before(const ledger::Entry& entry) const;
 
   const Client& own_;
   Listener& listener_;
@@ -56,10 +54,9 @@ class JointChain {
   std::vector<ledger::HeaderTree> old_trees_;  // so that their entries last
   ledger::Hash tip_;
   ledger::Work tip_work_;
+  bool has_tip_;  // Otherwise it may be told of one with `tip_work_`.
   ledger::Work announced_work_;
-  // As Memory::complete at the start; without that, the parent of the first block.
-  std::optional<std::pair<ledger::Height, ledger::Hash>> floor_;
-  std::set<std::pair<ledger::Height, ledger::Hash>> had_;  // Besides that. A week's at most.
+  std::set<std::pair<ledger::Height, ledger::Hash>> had_;  // A week's at most.
   std::set<ledger::Hash> requested_;
 };
 

@@ -25,7 +25,10 @@ void RosterWatch::reload() {
   signed_addresses_.clear();
   for (const Bytes& edition : context_.roster().editions) {
     for (const wire::RosterRelay& relay : wire::Edition::parse(edition).value().relays()) {
-      std::ranges::copy(relay.mesh_addresses, std::back_inserter(signed_addresses_[relay.id]));
+      std::vector<wire::Endpoint>& known = signed_addresses_[relay.id];
+      for (const wire::Endpoint& address : relay.mesh_addresses) {
+        if (std::ranges::count(known, address) == 0) known.push_back(address);
+      }
     }
   }
 }
@@ -64,6 +67,17 @@ void RosterWatch::ask(Peer& peer) {
   if (peer.heard()) return;
   for (const wire::SecretKey& key : context_.identity.keys) {
     ask_with(session_to(*context_.roster().find(peer.id), key), std::nullopt);
+  }
+  // It may not have the edition that has moved it.
+  for (const wire::Endpoint& former : signed_addresses_[peer.id]) {
+    const auto alike = std::ranges::find(
+        peer.paths, is_ipv4(former), [](const wire::Path& path) { return is_ipv4(path.remote); });
+    if (alike == peer.paths.end() ||
+        std::ranges::count(peer.paths, former, &wire::Path::remote) > 0)
+      continue;
+    wire::Path way = *alike;
+    way.remote = former;
+    ask_with(peer.channel().session, way);
   }
 }
 
