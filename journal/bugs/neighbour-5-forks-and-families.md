@@ -17,3 +17,6 @@ A pool that is bound to wildcards moves to the other family if nobody has answer
 neighbours the IPv6 address instead.
 
 **Tests.** `tests/cases/`: `fork_through_neighbour`, `validator_fork_through_neighbour`, `ipv6_pool_has_no_neighbours`, `submit_ignores_one_way_paths`.
+
+**Found on the way,** by `--neighbours --seed 741310`: a carrier whose relays swallow bodies let its neighbour's requests wait behind those relays' samples. A neighbour that has
+acknowledged data now goes first. In that run the block reached a relay at 13.0 s instead of 15.3 s. The seed depends on timing, and no other test shows this.

@@ -199,6 +199,17 @@ void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Insta
   });
 }
 
+// Neighbours are offered a block when the relays take none. One that data has reached must not wait
+// behind those relays' samples, as it would whenever its request crosses a reply.
+bool Uploads::is_doubtful(const Route& route, const Account& account) const {
+  const auto has_reached = [&](const auto& entry) {
+    const auto its = entry.second.accounts.find(route.path);
+    return entry.second.urgent() && its != entry.second.accounts.end() &&
+           its->second.acknowledged > 0;
+  };
+  return account.awaited && (route.taker->relay() || std::ranges::none_of(items_, has_reached));
+}
+
 void Uploads::on_request(const Route& route, const wire::UploadRequest& message, Instant now) {
   const wire::Request& request = message.request;
   transfer::Source& path = *route.path;
@@ -246,9 +257,10 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   const bool crowded = uplink_.thin() && queue_.free_at() > now + kUplinkQueue * 3 / 4;
   if (at_once) {
     send(crowded ? Priority::push : Priority::burst, std::move(reply), now);
-  } else if (!queue_.on_request(path.channel, granted,
-                                lane_of(account.awaited ? Priority::doubtful : Priority::spare),
-                                std::move(reply), now)) {
+  } else if (!queue_.on_request(
+                 path.channel, granted,
+                 lane_of(is_doubtful(route, account) ? Priority::doubtful : Priority::spare),
+                 std::move(reply), now)) {
     return;
   }
   account.note_sent(route, datagrams);
