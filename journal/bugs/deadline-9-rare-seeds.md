@@ -8,8 +8,10 @@
 | `--pools` 270121533; `--neighbours` 6025 | A node sends up to 27,434 datagrams beyond its rate, the last a `request_status`. |
 | 270124198 | The same with 5,766, the last a `subscribe`. |
 | 110056460 | A live relay is silent while it listens for its earlier announcements. |
+| `--impostors` 41, 80, 90 (3 of 140) | The same, on a chain of 1,200 blocks. |
+| `--neighbours` 741310, in some builds | A carrier uploads to relays whose paths drop blocks, and tells its next hop `busy` for 4 s. |
 | `--pools` 270118342 | A client has a block 7 s late. |
 
 **Cause.** Not traced.
 
-**Test.** `Seed.ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends`, expected to fail.
+**Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.

@@ -1,5 +1,6 @@
 // Ways that are hard to find, and on which a block is owed all the same.
 #include "attacks/chain_story.h"
+#include "sim/impostor.h"
 #include "support/known_bug.h"
 
 namespace tessera::sim {
@@ -38,6 +39,132 @@ TEST_F(Carriers, PassOnToTheNeighbourThatReachesTheRelay) {
   world.run_for(5s);
   pool.submit(mine());
   world.run_for(10s);
+}
+
+class RogueGuide : public ChainStory {
+ protected:
+  RogueGuide() : ChainStory(2) {}
+
+  // The node hears the relays, and can send to both servers. Only the rogue can answer.
+  Interference hijack_one_way() {
+    world.run_for(5s);
+    servers[0]->turn_rogue(adversary::RogueKind::corrupt);
+    const Hosts victim = only(node.host());
+    return apply({cut(victim, relays()), cut(only(servers[1]->host()), victim)});
+  }
+};
+
+TEST_F(RogueGuide, WhoseAttestationsAreTrueKeepsNoBlockFromAOneWayPath) {
+  const auto attack = hijack_one_way();
+  world.run_for(40s);  // No relay pushes to it any more.
+  publish(mine());
+}
+
+TEST_F(RogueGuide, NorOneOfTheNodesOwn) {
+  const auto attack = hijack_one_way();
+  world.run_for(40s);
+  const Block& block = mine();
+  node.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
+}
+
+// A client has a second path to each relay, which it polls only every 7 s. Each story is told at
+// several moments of that period.
+class SparePath : public ChainStory, public testing::WithParamInterface<int> {
+ protected:
+  SparePath() : ChainStory(1, {.addresses_per_relay = 2, .block_bytes = kBlockBytes}) {}
+  void SetUp() override {
+    // One address of each relay is the slower, so the other is used.
+    world.network.add_tap({world.client_hosts(), relays(), Harm::none, [this](Packet& packet) {
+                             if (packet.destination !=
+                                     world.roster->relays[packet.to].addresses[GetParam() % 2] ||
+                                 world.network.harm(packet.from, packet.to) != Harm::none) {
+                               return true;
+                             }
+                             world.network.inject(packet, 100ms);
+                             return false;
+                           }});
+    ChainStory::SetUp();
+    world.run_for(5s + GetParam() * 1s);
+  }
+};
+
+TEST_P(SparePath, TakesNoOfferWithAPassFromBeforeARestart) {
+  RelayHost& relay = world.relay(0);
+  const auto alone = separate(only(0), ~only(node.host()) & ~only(0));
+  relay.job_time = 1h;
+  const Block& block = mine();
+  node.submit(block, {.first = {0}, .only_first = true});
+  world.run_for(500ms);
+  ASSERT_FALSE(relay.holds(block));
+  relay.cut_power();
+  relay.job_time = 2ms;
+  relay.start();
+  EXPECT_TRUE(world.run_until([&] { return relay.holds(block); }, 2s));
+}
+
+// The carrier chooses the relay's address, and so the one from which the relay asks for the block.
+TEST_P(SparePath, TakesNoUploadWhileTheOtherIsCarried) {
+  const Hosts victim = only(node.host());
+  const auto attack = apply({cut(victim, relays()), cut(~only(0), victim)});
+  world.run_for(20s);
+  const auto remote = [&](size_t path) {
+    return node.client().relays(node.clock.now())[0].paths[path].remote;
+  };
+  // The spare goes round the addresses, and has just left the other's.
+  world.run_until([&] { return remote(0) == remote(1); }, 15s);
+  ASSERT_TRUE(world.run_until([&] { return remote(0) != remote(1); }, 15s));
+  const auto from_the_spare = [&](Packet& packet) {
+    packet.source = remote(1);
+    return true;
+  };
+  const auto choice = apply({{only(0), victim, Harm::none, from_the_spare}});
+  // The pushes are lost, so the relay has to ask.
+  auto loss = apply({block_bodies(victim, ~Hosts{})});
+  const Block& block = mine();
+  node.submit(block);
+  world.run_for(1s);
+  loss.lift();
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 2s));
+}
+INSTANTIATE_TEST_SUITE_P(AtAnyMoment, SparePath, testing::Range(0, 7));
+
+class LastRelay : public HardWays {
+ protected:
+  LastRelay() : HardWays(0) {}
+};
+
+TEST_F(LastRelay, GetsABlockFromAHiddenAddressThoughItHearsNoPeer) {
+  bug = "deadline-3";
+  ClientHost& hider = world.add_client({.pool_key = 1, .hidden_addresses = 1});
+  hider.start();
+  world.run_for(5s);
+  const auto hijack = separate(only(hider.host()), relays());
+  for (const size_t relay : {1, 2}) world.relay(relay).kill();
+  world.run_for(10s);
+  const Block& block = mine();
+  hider.submit(block);
+  world.run_for(15s);
+}
+
+class Impostor : public ChainStory {
+ protected:
+  Impostor() : ChainStory(1, {.block_bytes = kBlockBytes, .prefix_blocks = 1200}) {}
+};
+
+// The server has none of that chain, and tells of it by turns with the true tip.
+TEST_F(Impostor, WhoseTipAServerPassesOnHasNobodyReadItsHeadersForEver) {
+  const auto attack = hijack();
+  const auto lies = apply(impostor(world, 0, Imposture::fake_chain));
+  world.run_for(3s);
+  size_t pages = 0;
+  const auto count =
+      apply({counting(only(servers[0]->host()), only(node.host()), wire::Type::headers, pages)});
+  for (int round = 0; round < 3; ++round) {
+    publish(mine());
+    world.run_for(2s);
+  }
+  EXPECT_LT(pages, 10U);
 }
 
 using NearestRelay = Story;

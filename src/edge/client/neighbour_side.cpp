@@ -10,6 +10,8 @@ using neighbours::Neighbour;
 using Kind = neighbours::Origin::Kind;
 
 constexpr double kMostGbPerDay = 1e9;
+// For a block, before carriers are tried too. That leaves them most of a deadline of 5 s.
+constexpr Duration kChainsTime = 1500ms;
 
 std::vector<wire::Endpoint> own_locals(const Options& options) {
   if (!options.serve) return options.locals;
@@ -241,7 +243,11 @@ bool NeighbourSide::one_way() const {
 
 std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
   std::vector<wire::Path> carriers;
-  if (!one_way() && (now < direct_until() || !neighbours_.chain().fails(now))) return carriers;
+  // A chain that brings attestations may still bring no block, or take none.
+  const bool chain_fails = neighbours_.chain().fails(now) ||
+                           parts_.freshness.first_heard_of_more() <= now - kChainsTime ||
+                           parts_.submitter.stalled(now - kChainsTime);
+  if (!one_way() && (now < direct_until() || !chain_fails)) return carriers;
   for (const auto& member : neighbours_.neighbourhood().members())
     carriers.push_back(member->source->channel.path);
   return carriers;

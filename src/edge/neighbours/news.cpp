@@ -50,6 +50,8 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
 
   const transfer::SourcePtr& source = neighbour.source;
   source->note_wait(have.wait_ms * 1ms, now);
+  // It has only heard of this tip, which may be made up. Its headers would explain nothing.
+  if (have.segments == 0 && setup_.tree.find(holdings.tip.header.parent) == nullptr) return news;
   neighbour.told_of_unnamed_sides |= holdings.side_count > holdings.sides.size();
   if (holdings.work > neighbour.told_work && holdings.work >= setup_.host.tip().work)
     source->delivered = now;

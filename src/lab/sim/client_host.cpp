@@ -121,6 +121,7 @@ const adversary::Forgery* ClientHost::forgery() {
 
 void ClientHost::forget() {
   memory_ = {};
+  root_ = ledger::Anchor::genesis(world_.blocks.params());
   headers_.clear();
   held_.clear();
   tip_ = nullptr;
@@ -132,7 +133,7 @@ void ClientHost::forget() {
 void ClientHost::start() {
   if (process_.alive()) return;
   world_.trace.event("{} starts", name());
-  auto headers = std::make_shared<ledger::HeaderTree>(world_.blocks.params());
+  auto headers = std::make_shared<ledger::HeaderTree>(world_.blocks.params(), root_);
   for (const ledger::Header& header : headers_) headers->add(header, WallTime::max());
   client::Options options{.roster = world_.roster,
                           .locals = port_.locals,
@@ -257,6 +258,15 @@ const client::SubmitResult* ClientHost::result(const Block& block) const {
 void ClientHost::learn_header(const ledger::Header& header) {
   headers_.push_back(header);
   world_.observer.add({.kind = check::Record::Kind::header, .block = header.hash()}, *this);
+}
+
+// Earlier headers stay, and are taken at a start if they connect.
+void ClientHost::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
+  const ledger::HeaderTree& tree = joined().headers();
+  root_ = tree.anchor_at(&root);
+  for (const ledger::Entry* end : {&tip, tree.best()}) {
+    for (; end != &root; end = end->parent) headers_.insert(headers_.begin(), end->header);
+  }
 }
 
 void ClientHost::on_header(const ledger::Entry& entry) { learn_header(entry.header); }

@@ -96,6 +96,7 @@ class ClientHost final : client::Listener, wire::Outbox {
   void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override;
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
   void on_header(const ledger::Entry& entry) override;
+  void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_neighbours(const std::vector<wire::Endpoint>& known) override;
 
   std::unique_ptr<transfer::Assembler> make_assembler(bool has_mempool);
@@ -127,6 +128,7 @@ class ClientHost final : client::Listener, wire::Outbox {
 
   // What survives a restart.
   client::Memory memory_;
+  ledger::Anchor root_;
   std::vector<ledger::Header> headers_;
   std::set<ledger::Hash> held_;
   const Block* tip_ = nullptr;

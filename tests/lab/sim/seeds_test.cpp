@@ -140,13 +140,17 @@ TEST(Seed, ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends) {
   expect_known_bug("deadline-9", Family::relays, {110056460, 270124198});
 }
 
-TEST(Seed, KeepsEveryPromiseBesideARelayThatMakesUpAChainAndItsCheckpoints) {
-  known_bug("deadline-12", [] {
-    for (uint64_t seed = 0; seed < kSeedsPerBatch / 5; ++seed) {
-      EXPECT_THAT(run_seed(seed, {}, Family::impostors).violations, testing::IsEmpty())
-          << "To see why: tessera-sim --impostors --packets --seed " << seed;
+TEST(Seed, GivesNoWrongAnswerBesideARelayThatMakesUpAChainAndItsCheckpoints) {
+  for (uint64_t seed = 0; seed < kSeedsPerBatch / 5; ++seed) {
+    for (const Violation& violation : run_seed(seed, {}, Family::impostors).violations) {
+      EXPECT_NE(violation.severity, Severity::wrong_answer)
+          << violation << "\nTo see why: tessera-sim --impostors --packets --seed " << seed;
     }
-  });
+  }
+}
+
+TEST(Seed, ThatFailsKeepsItsDeadlinesOnALongChain) {
+  expect_known_bug("deadline-9", Family::impostors, {41});
 }
 
 TEST(Replay, ASeedGivesTheSameRunAgainAndAnotherSeedDoesNot) {

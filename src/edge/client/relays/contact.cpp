@@ -190,7 +190,9 @@ const transfer::SourcePtr& Contact::source_for(const wire::Path& path) const {
     found = std::ranges::find(sources_, path.local,
                               [&](const auto& source) { return path_of(source).local; });
   }
-  return found != sources_.end() ? *found : sources_.front();
+  if (found == sources_.end()) return sources_.front();
+  // A carrier chooses the relay's address, which may be the spare's. No carrier leads there.
+  return polling_of(**found).spare && carrier_of(*found[-1]) ? found[-1] : *found;
 }
 
 bool Contact::knows_key(uint16_t epoch) const {
@@ -298,6 +300,9 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
     symptoms_.on_short_answer(arrived);
     if (++polling.unproven <= kQuickRepeats) polling.poll_at = arrived;
     subscribed_on_ = nullptr;  // The port changed, or the relay restarted.
+    // So the spare's pass is as bad, and it would draw offers until its next poll.
+    if (path + 1 < polling_.size() && polling_[path + 1].spare)
+      polling_[path + 1].answered = kLongAgo;
     return false;
   }
   polling.unproven = 0;
