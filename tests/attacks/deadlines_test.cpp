@@ -129,13 +129,9 @@ TEST_P(SparePath, TakesNoUploadWhileTheOtherIsCarried) {
 }
 INSTANTIATE_TEST_SUITE_P(AtAnyMoment, SparePath, testing::Range(0, 7));
 
-class LastRelay : public HardWays {
- protected:
-  LastRelay() : HardWays(0) {}
-};
+using LastRelay = Story;
 
 TEST_F(LastRelay, GetsABlockFromAHiddenAddressThoughItHearsNoPeer) {
-  bug = "deadline-3";
   ClientHost& hider = world.add_client({.pool_key = 1, .hidden_addresses = 1});
   hider.start();
   world.run_for(5s);
@@ -144,7 +140,7 @@ TEST_F(LastRelay, GetsABlockFromAHiddenAddressThoughItHearsNoPeer) {
   world.run_for(10s);
   const Block& block = mine();
   hider.submit(block);
-  world.run_for(15s);
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 9s));
 }
 
 class Impostor : public ChainStory {

@@ -209,6 +209,11 @@ void JoinedClient::hand_over(Instant now) {
     ways.reserve(members_.size());
     for (const auto& member : members_)
       ways.push_back({member->client->hops(now).has_value(), member->exposed});
+    // Even a relay that is cut off from the mesh is better than none.
+    if (std::ranges::none_of(ways, &Handover::Way::works)) {
+      for (size_t index = 0; index < ways.size(); ++index)
+        ways[index].works = members_[index]->client->status() == Status::isolated;
+    }
     std::optional<Handover::Step> step = handover_.next(ways, now);
     if (!step) return;
     Member& member = *members_[step->client];
