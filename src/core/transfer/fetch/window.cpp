@@ -87,7 +87,11 @@ void Link::review_period(Instant now) {
   // spacing then shows.
   const bool flooded =
       past.cut_replies >= kLeastCutReplies && 3 * arrived < static_cast<double>(past.asked_bytes);
-  if (flooded && span < 3 * kPeriod && rate > kLeastShapedRate && measured_ > 16 * rate) {
+  const bool shaped = flooded && rate > kLeastShapedRate && measured_ > 16 * rate;
+  // Once a shaper is known, less shows that the ceiling has risen too far.
+  const bool too_high = ceiling_ < kMostRate && past.cut_replies > 1 &&
+                        2 * arrived < static_cast<double>(past.asked_bytes) && measured_ > 4 * rate;
+  if ((shaped || too_high) && span < 3 * kPeriod) {
     ceiling_ = std::clamp(rate, kLeastRate, kMostRate);
     backoff_ = 1;
   } else {
