@@ -62,6 +62,16 @@ void HeldBlocks::forget_waiting_below_base() {
   waiting_.rehash(0);
 }
 
+// A later copy goes too, since only the first may have the coins that the block spent.
+void HeldBlocks::forget_waiting_before(uint32_t segment) {
+  const std::lock_guard lock(mutex_);
+  std::set<Hash> gone;
+  for (const auto& [parent, commit] : waiting_) {
+    if (commit.location.segment < segment) gone.insert(commit.hash);
+  }
+  std::erase_if(waiting_, [&](const auto& each) { return gone.contains(each.second.hash); });
+}
+
 bool HeldBlocks::is_awaited(const Hash& hash) const {
   const std::lock_guard lock(mutex_);
   return waiting_.contains(hash);

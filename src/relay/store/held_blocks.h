@@ -71,6 +71,8 @@ class HeldBlocks {
   void drop_branch(const Entry* first);
   // Forgets all but the descendants of an ancestor of the best block, which becomes the base.
   void move_base(const Entry* base);
+  // The log's segments before this one are about to go, so no block that waits there can return.
+  void forget_waiting_before(uint32_t segment);
   // Forgets everything, and starts again elsewhere.
   void restart(const ledger::Anchor& base);
 

@@ -160,7 +160,9 @@ void Housekeeper::store_base() {
 
 void Housekeeper::remove_pruned_files() {
   if (!image_lane_.idle() || log_follows_base_ || held_.empty()) return;
-  std::vector<std::string> files = log_.release_before(held_.oldest_segment().value());
+  const uint32_t oldest = held_.oldest_segment().value();
+  held_.forget_waiting_before(oldest);
+  std::vector<std::string> files = log_.release_before(oldest);
   log_follows_base_ = true;
   for (const std::string& name : {kCheckpointFile, kOlderCheckpointFile}) {
     const std::optional<ledger::Anchor> at = images_.anchor(name);
