@@ -137,17 +137,15 @@ TEST_F(Scrub, MendsABlockThatNobodyReads) {
   const miner::Mined victim = extend(1, 20'000);
   ASSERT_TRUE(advertises(0, extend(10).hash));
   const std::filesystem::path log = files_.data_dir(0) / "blocks-00000001.log";
-  const auto first_copy = [&] {
-    const Bytes content = read_file(log);
-    return std::ranges::search(content, victim.bytes).begin() - content.begin();
-  };
-  const auto place = first_copy();
+  const Bytes before = read_file(log);
+  const auto place = std::ranges::search(before, victim.bytes).begin() - before.begin();
   std::fstream(log).seekp(place + 10'000) << "rot";
 
   EXPECT_TRUE(eventually([&] { return status(0)["store"]["scrub"]["faults_found"] == 1; }));
   EXPECT_TRUE(eventually([&] { return status(0)["store"]["damaged_blocks"] == 0; }));
-  EXPECT_THAT(first_copy(),
-              testing::AllOf(testing::Gt(place), testing::Lt(std::filesystem::file_size(log))));
+  // Nothing is written behind damage, so the sound copy begins the next log.
+  const Bytes next_log = read_file(files_.data_dir(0) / "blocks-00000002.log");
+  EXPECT_FALSE(std::ranges::search(next_log, victim.bytes).empty());
   EXPECT_THAT(operate("status", 0), Exits(0, "faults 1, blocks still damaged 0"));
 }
 
