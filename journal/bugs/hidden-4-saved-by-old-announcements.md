@@ -10,14 +10,18 @@ relay running.
 named the block stood in for them.
 
 **Fix.** A relay counts only if it has answered a poll that was sent after the submission began, and its word
-since is that it holds the block. The polls are those that any node sends. Other announcements still keep the
+since is that it holds the block. The polls are those that any node sends. An announcement counts too if it was
+signed after the submission began, by the host's clock, and comes to a client that is `fresh`. Other announcements still keep the
 address from being exposed.
 
 **Wrong guess.** Counting announcements from relays that were "reachable" was not enough: the held datagrams
 included answers to polls, recent enough for that.
 
-**Cost.** Where the public address hears nothing, `saved` comes with the next poll of a second relay, and never
-through neighbours alone. The block's way is as fast as before.
+Polls alone were too strict: behind a neighbour there are none, and a saved block was `inconclusive`
+(`Cases.hidden_saved_through_neighbour`).
+
+**Cost.** Where the public address hears nothing and the host's clock is fast, `saved` comes with the next poll of a second relay,
+and not through neighbours alone. With a slow clock, an announcement may be as old as `fresh` allows.
 
 ## One relay that serves a block back
 

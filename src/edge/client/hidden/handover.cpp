@@ -27,8 +27,9 @@ bool holds(const ledger::Entry* tip, const ledger::Entry* block) {
 
 }  // namespace
 
-void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now) {
-  open_.push_back({std::move(block), std::move(options), now, now});
+void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now,
+                      WallTime wall) {
+  open_.push_back({std::move(block), std::move(options), now, now, wall});
   open_.back().came = came;
 }
 
@@ -61,7 +62,7 @@ void Handover::on_submitted(size_t client, const SubmitResult& result) {
   if (open->waiting.empty()) open_.erase(open);
 }
 
-void Handover::on_announcement(const wire::Announcement& announcement, Instant now) {
+void Handover::on_announcement(const wire::Announcement& announcement, bool fresh, Instant now) {
   const wire::Holdings& holdings = announcement.holdings;
   for (Open& open : open_) {
     const ledger::Hash& block = open.block->hash();
@@ -70,7 +71,19 @@ void Handover::on_announcement(const wire::Announcement& announcement, Instant n
     if (open.ended || !names_it) continue;
     open.announcers[announcement.relay] = holdings.tip.header.hash();
     on_delivered(block, now);
+    if (fresh && announcement.time_ms * 1ms >= open.submitted_wall.time_since_epoch()) {
+      add_holder(open, announcement.relay, now);
+    }
   }
+}
+
+void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
+  if (has(open.holders, relay)) return;
+  open.holders.push_back(relay);
+  const ledger::Hash& block = open.block->hash();
+  on_delivered(block, now);
+  open.ended = open.holders.size() == 2;
+  if (open.ended) listener_.on_submitted({block, SubmitResult::State::saved, open.holders});
 }
 
 void Handover::on_block(size_t client, const ledger::Hash& block) {
@@ -83,16 +96,12 @@ void Handover::review(const Client& client, Instant now) {
     const Instant answered = last_answer(relay, now);
     const ledger::Entry* tip = client.headers().find(relay.held_tip);
     for (Open& open : open_) {
-      if (open.ended || answered < open.submitted || has(open.holders, relay.id)) continue;
+      if (open.ended || answered < open.submitted) continue;
       const ledger::Hash& block = open.block->hash();
       const auto announced = open.announcers.find(relay.id);
       const bool names_it =
           announced != open.announcers.end() && announced->second == relay.held_tip;
-      if (!names_it && !holds(tip, client.headers().find(block))) continue;
-      open.holders.push_back(relay.id);
-      on_delivered(block, now);
-      open.ended = open.holders.size() == 2;
-      if (open.ended) listener_.on_submitted({block, SubmitResult::State::saved, open.holders});
+      if (names_it || holds(tip, client.headers().find(block))) add_holder(open, relay.id, now);
     }
   }
 }

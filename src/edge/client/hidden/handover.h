@@ -9,9 +9,11 @@
 // An address that is exposed already is tried before others, and without the first wait.
 //
 // A block can get out one way, with no answer, and asking for its receipts would show whose it is.
-// So it counts as saved once two relays hold it, each of which has answered a poll that was sent,
-// from any address, since it was submitted. Other announcements may be of any age, and prove no
-// more than that it has got out:
+// So it counts as saved once two relays are known to have held it since it was submitted:
+// - the relay holds it, and has answered a poll that was sent since, from any address; or
+// - its announcement of it was signed since, by this host's clock, and came to a client that is
+//   fresh. If that clock is slow, freshness still bounds how long the way has held it up.
+// Other announcements may be of any age, and prove no more than that it has got out:
 // - after one announcement, only kLongPatience applies;
 // - after two, or once a hidden client has it, it exposes no address, even if it ends unsaved.
 //   Should that relay keep it from the others, each node that has it offers it to them.
@@ -47,10 +49,10 @@ class Handover {
   explicit Handover(Listener& listener) : listener_(listener) {}
 
   // The caller gives it to client 0. `came` if a hidden client has it already.
-  void submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now);
+  void submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now, WallTime wall);
   void on_delivered(const ledger::Hash& block, Instant now);
   void on_submitted(size_t client, const SubmitResult& result);
-  void on_announcement(const wire::Announcement& announcement, Instant now);
+  void on_announcement(const wire::Announcement& announcement, bool fresh, Instant now);
   // A hidden client has it, on a relay's word.
   void on_block(size_t client, const ledger::Hash& block);
   // Takes note of what the relays that answer this client hold.
@@ -71,6 +73,7 @@ class Handover {
     SubmitOptions options;
     Instant submitted;
     Instant handed;
+    WallTime submitted_wall;
     Instant moved_up = kLongAgo;  // The public client delivered it, or an earlier one.
     std::vector<size_t> tried{0};
     std::vector<size_t> waiting{0};  // for their results, which come even after `ended`
@@ -84,6 +87,7 @@ class Handover {
     bool is_out() const { return announcers.size() >= 2 || came; }
   };
 
+  void add_holder(Open& open, wire::RelayId relay, Instant now);
   static Instant stalls_at(const Open& open) {
     return std::max(open.handed + kPatience,
                     std::max(open.submitted, open.moved_up) + kLongPatience);

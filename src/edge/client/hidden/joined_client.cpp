@@ -104,7 +104,8 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
       joined_.heard_->on_announced(announcement.relay, holdings.tip.header, holdings.work,
                                    joined_.now_);
     }
-    joined_.handover_.on_announcement(announcement, joined_.now_);
+    joined_.handover_.on_announcement(announcement, client && client->status() == Status::fresh,
+                                      joined_.now_);
   }
   void on_delivered(const ledger::Hash& block) override {
     joined_.handover_.on_delivered(block, joined_.now_);
@@ -177,7 +178,8 @@ void JoinedClient::receive(const wire::Path& path, ByteView datagram, Instant ar
 
 Instant JoinedClient::advance(Instant now, WallTime wall) {
   if (!chain_) return own().advance(now, wall);
-  now_ = now;
+  now_ = wall_at_ = now;
+  wall_ = wall;
   const auto advance_members = [&] {
     Instant next = kNever;
     for (const auto& member : members_) {
@@ -297,7 +299,7 @@ void JoinedClient::submit(ledger::BlockPtr block, SubmitOptions options, Instant
   if (chain_) {
     const auto has_it = [&](const auto& member) { return member->has(block->hash()); };
     handover_.submit(block, options, std::ranges::any_of(std::span(members_).subspan(1), has_it),
-                     now);
+                     now, wall_ + std::chrono::floor<WallTime::duration>(now - wall_at_));
   }
   own().submit(std::move(block), std::move(options), now);
 }

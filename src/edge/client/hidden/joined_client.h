@@ -89,6 +89,9 @@ class JoinedClient {
   std::unique_ptr<Freshness> heard_;
   Handover handover_{listener_};
   Instant now_;
+  // As of the last advance(). Before the first, no announcement counts as signed since.
+  WallTime wall_ = WallTime::max() - 24h;
+  Instant wall_at_ = now_;
   std::optional<Diagnosis> diagnosis_;
   std::optional<Route> route_;
   std::optional<size_t> hidden_source_;
