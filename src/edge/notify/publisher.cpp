@@ -60,7 +60,12 @@ void Publisher::serve() {
       if (message.empty()) return;
       socket_.send(message, message.more() ? zmq::send_flags::sndmore : zmq::send_flags::none);
     }
-    if (socket_.recv(message, zmq::recv_flags::dontwait)) on_subscription(message);
+    // Each poll takes in more from every subscriber, so what has come must be judged before the
+    // next.
+    for (long left = kMostSubscribers; left > 0 && socket_.recv(message, zmq::recv_flags::dontwait);
+         --left) {
+      on_subscription(message);
+    }
   }
 }
 
