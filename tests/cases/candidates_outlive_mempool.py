@@ -10,6 +10,7 @@ import socket
 import time
 
 from kit import chain
+from kit.bridges import node_with_peers
 from kit.harness import CONTROL, ROSTER, output, sha2, start, until, verdict
 from kit.meters import child, mb, submit_all
 from kit.peer_node import PeerNode, count, items
@@ -70,6 +71,7 @@ def pool(n: int) -> Announcer:
         "--listen",
         8500 + n,
         "--relays-only",
+        *node_with_peers(9000 + n),
     )
     assert until(lambda: "fresh" in output(f"pool-{n}"), 10)
     node = Announcer()

@@ -9,13 +9,11 @@ import re
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, known_bug, output, start, state, until, verdict
+from kit.harness import CONTROL, DIR, ROSTER, output, start, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays, stop, tip_of
 from kit.peer_node import PeerNode
 from kit.wire import follow, forward
-
-known_bug("bridge-2")
 
 relays()
 old = chain.empty_chain(155)

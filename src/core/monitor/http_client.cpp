@@ -10,7 +10,7 @@
 #include "monitor/socket_address.h"
 
 // The analyser knows no coroutines, and takes their frames inside Asio for uninitialised.
-// NOLINTBEGIN(clang-analyzer-core.NullDereference)
+// NOLINTBEGIN(clang-analyzer-core.CallAndMessage,clang-analyzer-core.NullDereference)
 namespace tessera::monitor {
 namespace {
 
@@ -101,4 +101,4 @@ Response ask(const Address& address, const Request& request, Duration timeout) {
 }
 
 }  // namespace tessera::monitor
-// NOLINTEND(clang-analyzer-core.NullDereference)
+// NOLINTEND(clang-analyzer-core.CallAndMessage,clang-analyzer-core.NullDereference)

@@ -113,14 +113,18 @@ bool Connection::parse_head() {
   const std::string& expected = service_.limits.authorization;
   authorized_ =
       expected.empty() || same_authorization(request[http::field::authorization], expected);
-  if (error || !authorized_) {
-    answer(turn_, error ? refusal(error) : Response{kUnauthorized, "The credentials are wrong.\n"});
-    return false;
-  }
-  stream_.expires_after(kTransferTime);
   // HTTP 1.0 has no interim answers, so its callers would take this one for the last.
   const bool waits = request.version() > kHttp10 &&
                      boost::beast::iequals(request[http::field::expect], "100-continue");
+  if (error || !authorized_) {
+    Response response =
+        error ? refusal(error) : Response{kUnauthorized, "The credentials are wrong.\n"};
+    // Java 17 hangs on a body that comes in place of the interim answer.
+    if (waits) response.body.clear();
+    answer(turn_, std::move(response));
+    return false;
+  }
+  stream_.expires_after(kTransferTime);
   if (parser_->is_done() || !waits) return true;
   asio::async_write(stream_, asio::buffer(kContinue),
                     [self = shared_from_this()](Error failure, size_t) {

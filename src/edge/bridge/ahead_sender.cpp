@@ -5,6 +5,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 
+#include "bridge/protocol.h"
 #include "rpc/json_rpc.h"
 
 // The analyser knows no coroutines.
@@ -28,13 +29,19 @@ void AheadSender::send(std::vector<ledger::TxPtr> transactions, bool announced) 
   co_spawn(executor_, count_peers(), boost::asio::detached);
 }
 
+// A node may have several connections to this bridge, and other bridges.
 boost::asio::awaitable<void> AheadSender::count_peers() {
+  const auto is_other = [](const nlohmann::json& peer) {
+    const auto agent = peer.find("subver");
+    return agent != peer.end() && agent->is_string() && *agent != "" && *agent != kAgent;
+  };
   monitor::Request request;
-  request.body = R"({"id":1,"method":"getconnectioncount","params":[]})";
+  request.body = R"({"id":1,"method":"getpeerinfo","params":[]})";
+  has_peers_ = false;
   try {
     const monitor::Response response = co_await node_->call(std::move(request), kCountTime);
-    const auto answer = rpc::parse_answer(response.body);
-    if (answer && !answer->error) has_peers_ = !answer->result.is_number() || answer->result > 1;
+    const nlohmann::json peers = rpc::parse_answer(response.body).value_or(rpc::Answer{}).result;
+    has_peers_ = peers.is_array() && std::ranges::any_of(peers, is_other);
   } catch (const rpc::NoAnswer& error) {
     spdlog::debug("the node's peers were not counted: {}", error.what());
   }

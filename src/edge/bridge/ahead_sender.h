@@ -1,9 +1,8 @@
 // Sends a pool's transactions ahead to the relays, and decides which of them count as public.
 //
-// A node announces to the bridge what it announces to every peer, so that is public, unless the
-// bridge is its only peer. Only the node's RPC can say so: while it reports no other peer, or has
-// never answered, all is private. Without it the relays' own rule remains, by which one pool's word
-// puts nothing in a forecast. Everything happens on the executor's thread.
+// A node announces to the bridge what it announces to every peer, so that is public, unless
+// bridges are its only peers. Only the node's RPC can say so: while it lists no other peer, or does
+// not answer, or is not known, all is private. Everything happens on the executor's thread.
 #pragma once
 
 #include "bridge/node_rpc.h"
@@ -17,10 +16,7 @@ class AheadSender {
 
   // `node` may be null.
   AheadSender(boost::asio::any_io_executor executor, NodeRpc* node, Sink sink)
-      : executor_(std::move(executor)),
-        node_(node),
-        sink_(std::move(sink)),
-        has_peers_(node == nullptr) {}
+      : executor_(std::move(executor)), node_(node), sink_(std::move(sink)) {}
 
   void send(std::vector<ledger::TxPtr> transactions, bool announced);
   uint64_t sent() const { return sent_; }
@@ -33,7 +29,7 @@ class AheadSender {
   NodeRpc* const node_;
   const Sink sink_;
   std::vector<ledger::TxPtr> announced_;  // They wait while the node is asked.
-  bool has_peers_;
+  bool has_peers_ = false;
   Instant counted_ = kLongAgo;  // kNever while it is asked
   uint64_t sent_ = 0;
 };

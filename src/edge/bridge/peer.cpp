@@ -5,8 +5,6 @@
 namespace tessera::bridge {
 namespace {
 
-constexpr std::string_view kAgent = "/tessera-bridge/";
-
 bool serves_all(uint64_t services) { return (services & Version::kServesBlocks) != 0; }
 
 template <class T>

@@ -7,6 +7,8 @@
 
 namespace tessera::bridge {
 
+inline constexpr std::string_view kAgent = "/tessera-bridge/";
+
 // The four bytes that start each message and name the network.
 using Magic = std::array<uint8_t, 4>;
 inline constexpr Magic kRegtestMagic{0xfa, 0xbf, 0xb5, 0xda};

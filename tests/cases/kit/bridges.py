@@ -3,11 +3,13 @@ say.
 """
 import base64
 import http.client
+import http.server
 import json
 import os
 import re
 import shutil
 import signal
+import threading
 
 from kit import chain as _chain
 from kit.harness import BUILD, DIR, ROSTER, output, run, settings, sh, start, until
@@ -154,3 +156,24 @@ def mend():
 
 def ports(name):
     return [int(p) for p in re.findall(rf'^{name} = \[?"127.0.0.1:(\d+)', ROSTER.read_text(), re.M)]
+
+
+def node_with_peers(port):
+    """The flags for a stand-in's RPC, which takes any block and has a peer that is no bridge."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def log_message(self, *_):
+            pass
+
+        def do_POST(self):
+            asked = json.loads(self.rfile.read(int(self.headers["content-length"])))
+            result = [{"subver": "/other/"}] if asked["method"] == "getpeerinfo" else None
+            body = json.dumps({"result": result, "error": None}).encode()
+            self.send_response(200)
+            self.send_header("content-length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", port), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return "--node-rpc", f"http://127.0.0.1:{port}"

@@ -94,6 +94,7 @@ TEST_F(HttpConnection, AsksForThePasswordBeforeTheBody) {
   const std::string answer = caller.receive_until("\r\n\r\n");
   EXPECT_THAT(answer, StartsWith("HTTP/1.1 401"));
   EXPECT_THAT(answer, HasSubstr("WWW-Authenticate: Basic realm="));
+  EXPECT_THAT(answer, HasSubstr("Content-Length: 0\r\n"));
 }
 
 TEST_F(HttpConnection, ARefusalReachesACallerThatFirstSendsEverything) {

@@ -79,23 +79,31 @@ TEST_F(Gains, AReorganisationTurnsAWinIntoALoss) {
 
 TEST(AheadSender, WhatANodeAnnouncesIsPublicOnlyIfItHasAnotherPeer) {
   using client::Audience;
-  const auto audiences = [](const monitor::Response& count) {
+  const auto audiences = [](const monitor::Response& peers, bool has_rpc = true) {
     const monitor::Server server(*wire::parse_endpoint("127.0.0.1"),
-                                 [&](const auto& /*request*/, const auto& reply) { reply(count); });
+                                 [&](const auto& /*request*/, const auto& reply) { reply(peers); });
     boost::asio::io_context io;
     NodeRpc node({{"127.0.0.1", server.port()}, "/"}, {});
     std::vector<Audience> given;
-    AheadSender sender(io.get_executor(), &node,
+    AheadSender sender(io.get_executor(), has_rpc ? &node : nullptr,
                        [&](const auto& /*transactions*/, Audience to) { given.push_back(to); });
     sender.send({nullptr}, false);
     sender.send({nullptr}, true);
     io.run();
     return given;
   };
-  EXPECT_THAT(audiences({200, R"({"result":9})"}),
-              ElementsAre(Audience::relays, Audience::everyone));
-  EXPECT_THAT(audiences({200, R"({"result":1})"}), ElementsAre(Audience::relays, Audience::relays));
-  EXPECT_THAT(audiences({503}), ElementsAre(Audience::relays, Audience::relays));
+  const monitor::Response other{200,
+                                R"({"result":[{"subver":"/tessera-bridge/"},{"subver":"/a/"}]})"};
+  EXPECT_THAT(audiences(other), ElementsAre(Audience::relays, Audience::everyone));
+  EXPECT_THAT(audiences(other, false), ElementsAre(Audience::relays, Audience::relays));
+  for (
+      const monitor::Response& none :
+      {monitor::Response{503},
+       {200, R"({"result":9})"},
+       {200,
+        R"({"result":[{"subver":"/tessera-bridge/"},{"subver":"/tessera-bridge/"},{"subver":""}]})"}}) {
+    EXPECT_THAT(audiences(none), ElementsAre(Audience::relays, Audience::relays)) << none.body;
+  }
 }
 
 }  // namespace
