@@ -33,7 +33,9 @@ void AheadSender::send(std::vector<ledger::TxPtr> transactions, bool announced) 
 boost::asio::awaitable<void> AheadSender::count_peers() {
   const auto is_other = [](const nlohmann::json& peer) {
     const auto agent = peer.find("subver");
-    return agent != peer.end() && agent->is_string() && *agent != "" && *agent != kAgent;
+    if (agent == peer.end() || !agent->is_string()) return false;
+    const auto name = agent->get<std::string_view>();
+    return !name.empty() && name != kAgent;
   };
   monitor::Request request;
   request.body = R"({"id":1,"method":"getpeerinfo","params":[]})";
