@@ -20,3 +20,6 @@ seen none takes an ancestor with an added nonce. Ending that takes a signed desc
 
 **Tests.** `tests/cases/`: `server_passes_down_unsigned_bytes`, `neighbour_strips_witnesses`, `server_adopts_stripped_block`,
 `stripped_offer_blocks_server`.
+
+**Still open.** `neighbour_adds_nonce_to_ancestor` is expected to fail: the client stores 252 bytes for a block of 216.
+In its control the true body is not taken within 20 s, which is the wait named above.

@@ -15,3 +15,6 @@ those that have passed on an attestation.
 If such a `Have` is lost and nothing else tells of the block, it comes with that poll.
 
 **Tests.** `tests/cases/`: `withholding_guide_hides_honest_chain`, `far_neighbour_unheard_in_split`.
+
+**Still open.** `SplitMesh.ALostHaveOfTheFarServerIsSoonMadeUpFor` is expected to fail: after one lost `Have` the block
+came in 15 s, and the client said `fresh` meanwhile. That breaks P2 and P8. No fix was tried.

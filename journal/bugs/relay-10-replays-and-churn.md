@@ -18,7 +18,8 @@ carries its offer's nonce there, and a client ignores one from before the submis
 twice the capacity for each block and once for each block interval.
 
 **Still open:** a replayed carried poll draws two datagrams, one from the carrier and one from a relay that
-has no gate. It was not tried. A relay with its gate drops the repeat, and the carrier's is charged to its
+has no gate. No fix was tried. `OneServer.AndItsRelaySendOneDatagramAtMostForAReplayedCarriedPoll`, expected to
+fail, shows it: 50 copies draw 99 datagrams. A relay with its gate drops the repeat, and the carrier's is charged to its
 sender's ration.
 
 **Cost.** 6 MB at a relay, and 64 KB at a serving port. Earlier releases send 0 in the pass, which is

@@ -15,7 +15,10 @@ relays' tip. In one run each, the 521 blocks took 1.9 s, the bridge's 221 took 7
 s by `submit` and 9.2 s by the bridge.
 
 **Cost.** Two new message types; relays of earlier releases ignore them, and behave as before. The bridge
-lists 8,000 headers ahead at most. Beyond that depth it still moves on only as submissions time out, which no
-test shows. Neighbours do not carry pages.
+lists 8,000 headers ahead at most. Beyond that depth it still moves on only as submissions time out. Neighbours
+do not carry pages, which no test shows.
 
 **Tests.** `Cases.deep_fork_not_delivered`, also `--bridge` and `--deeper`.
+
+**Still open.** With `--deeper --bridge --deepest` the case is expected to fail: a fork 9,000 deep had not arrived
+after 100 s, where one 7,900 deep took 33 s. No fix was tried.

@@ -15,3 +15,6 @@ enough. It removes `coins-older` to make room. A disk without even that much nee
 **Cost.** None.
 
 **Tests.** `Cases.retention_frees_nothing`, `Retention.ThatIsNewPrunesAtOnceButNotAboveItsLimit`.
+
+**Still open.** With `--brim` the case is expected to fail: on a disk without one free byte the relay starts, prunes
+nothing, and goes on holding blocks back. No fix was tried.

@@ -4,8 +4,10 @@
 Two relays keep every block, until their disks are full at some 1,000 blocks. The operator sets
 retain_blocks = 100 and restarts them, one at a time. New blocks must be saved again.
 
---early acts with room for 50 more blocks. --control acts with room for 300 more.
+--early acts with room for 50 more blocks. --control acts with room for 300 more. With --brim
+another file takes the last free byte of each disk before the restart.
 """
+# Variant: --brim
 # Variant: --early
 import atexit
 import subprocess
@@ -13,10 +15,13 @@ import sys
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, blocks, ready, relay, sh, verdict
+from kit.harness import CONTROL, DIR, blocks, known_bug, ready, relay, sh, verdict
 from kit.operators import add_setting, command, headline, height, home, network, send, status, stop
 
 ROOM = 300 if CONTROL else 50 if "--early" in sys.argv else 0
+BRIM = "--brim" in sys.argv and not CONTROL
+if BRIM:
+    known_bug("store-11")
 SIZE, HAD = 400_000, 1000
 network(2)
 for i in range(2):
@@ -44,6 +49,8 @@ before = height(0)
 for i in range(2):
     stop(running[i])
     add_setting(i, "retain_blocks = 100")
+    if BRIM:
+        subprocess.run(["cp", "/dev/zero", home(i) / "data/filler"], capture_output=True)
     relay(i)
     command(i, "status", "--wait", 10)
 time.sleep(5)

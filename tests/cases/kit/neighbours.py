@@ -95,18 +95,21 @@ class Forger(Server):
             self.send(watcher, HAVE, u16(0) + u16(0) + b"\0" + payload[14:])
 
     def on_message(self, sender, kind, payload):
-        if not self.body or sha2(self.body[:80]) not in payload:
+        self.serve(self.body, self.height, sender, kind, payload)
+
+    def serve(self, body, height, sender, kind, payload):
+        if not body or sha2(body[:80]) not in payload:
             return
         if kind == DESCRIBE:
             self.send(
                 sender,
                 DESCRIPTION,
-                sha2(self.body[:80]) + b"\1" + u32(self.height) + block_info(self.body),
+                sha2(body[:80]) + b"\1" + u32(height) + block_info(body),
             )
         if kind == REQUEST:
             send_ranges(
                 payload,
-                self.body,
+                body,
                 lambda data: self.socket.sendto(bytes([1, DATA]) + data, sender),
                 self.below,
             )

@@ -400,7 +400,7 @@ class StandInRelay:
     def read(self) -> None:
         while True:
             datagram, sender = self.socket.recvfrom(2000)
-            kind, payload = datagram[1], payload_of(datagram)
+            kind, payload, self.asker = datagram[1], payload_of(datagram), sender
             if kind == HELLO:
                 self.socket.sendto(
                     bytes([1, COOKIE]) + datagram[2:10] + u32(7) + self.public[:2], sender

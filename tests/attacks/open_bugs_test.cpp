@@ -1,0 +1,143 @@
+// Stories of bugs that are still open. Each names its file in journal/bugs/.
+#include "attacks/chain_story.h"
+#include "support/known_bug.h"
+#include "wire/carried.h"
+
+namespace tessera::sim {
+namespace {
+
+class Proofs : public Story {
+ protected:
+  Hosts victim() const { return only(node.host()); }
+  bool wavers(Duration limit) {
+    return world.run_until([&] { return node.status() != Status::fresh; }, limit);
+  }
+};
+
+// The checker's verdict is part of the known bug.
+class StrayAnswers : public Proofs {
+ protected:
+  void TearDown() override {
+    known_bug("client-12", [this] { Proofs::TearDown(); });
+  }
+
+  // The way to the node is open only while no slow path runs, so never to anything new.
+  void cut_then_stall() {
+    {
+      const auto attack = apply({cut(relays(), victim())});
+      for (RelayHost& relay : world.relays) relay.resume(Part::slow);
+      world.run_for(900ms);
+      for (RelayHost& relay : world.relays) relay.pause(Part::slow);
+      world.run_for(10ms);
+    }
+    world.run_for(400ms);
+  }
+};
+
+TEST_F(StrayAnswers, DoNotConfirmEachOther) {
+  for (int spell = 0; spell < 6; ++spell) cut_then_stall();
+  world.run_for(kStaleDeadline);
+  EXPECT_EQ(node.status(), Status::stale);
+}
+
+TEST_F(Proofs, ComeInTimeOverARoundTripOfTwoSeconds) {
+  const auto queue = apply({delay(world, relays(), victim(), 2s)});
+  world.run_for(30s);
+  known_bug("client-12", [&] { EXPECT_FALSE(wavers(30s)); });
+}
+
+// At several phases of the polls. Each block is there before P8 asks for `stale`.
+TEST_F(Proofs, OutlastABlockThatTakesFourSeconds) {
+  int false_alarms = 0;
+  for (int round = 0; round < 8; ++round) {
+    auto attack = apply({block_bodies(relays(), victim())});
+    const Block& block = mine();
+    pool.submit(block);
+    false_alarms += wavers(4s) ? 1 : 0;
+    attack.lift();
+    world.run_for(8s + 130ms);
+    ASSERT_EQ(node.tip(), &block);
+    ASSERT_EQ(node.status(), Status::fresh);
+  }
+  known_bug("client-12", [&] { EXPECT_EQ(false_alarms, 0); });
+}
+
+class OneServer : public ChainStory {
+ protected:
+  OneServer() : ChainStory(1) {}
+  Hosts server() const { return only(servers.front()->host()); }
+};
+
+// Whoever has taken an address gets what is sent to it.
+TEST_F(OneServer, IsNotShownToTheHijackerOfAPool) {
+  size_t replies = 0;
+  const Hosts victim = only(pool.host());
+  const auto attack =
+      apply({counting(server(), victim, wire::Type::watching, replies), cut(~victim, victim)});
+  world.run_for(10s);
+  known_bug("hidden-6", [&] { EXPECT_EQ(replies, 0U); });
+}
+
+TEST_F(OneServer, AndItsRelaySendOneDatagramAtMostForAReplayedCarriedPoll) {
+  constexpr size_t kCopies = 50;
+  const Hosts victim = only(node.host());
+  const auto attack = apply({cut(victim, relays()), cut(server(), victim)});
+  world.run_for(20s);
+  const Recording recording = record(world, victim, server());
+  world.run_for(3s);
+  const auto is_poll = [](const Packet& packet) {
+    const auto carried = wire::Carried::split(packet.bytes);
+    return carried && wire::type_of(carried->rest) == wire::Type::poll;
+  };
+  std::vector<Packet> polls;
+  std::ranges::copy_if(*recording, std::back_inserter(polls), is_poll);
+  ASSERT_FALSE(polls.empty());
+
+  size_t drawn = 0;
+  const auto count = apply({counting(server(), relays(), wire::Type::carried, drawn),
+                            counting(relays(), victim, wire::Type::poll_reply, drawn)});
+  world.run_for(3s);
+  const size_t quiet = std::exchange(drawn, 0);
+  for (size_t copy = 0; copy < kCopies; ++copy) world.network.inject(polls.back(), 40ms * copy);
+  world.run_for(3s);
+  known_bug("relay-10", [&] { EXPECT_LE(drawn, quiet + kCopies + kCopies / 2); });
+}
+
+// The node and five near servers reach relays 0 and 1. The pool and a far server reach 2 and 3.
+// The checker's verdict is the known bug.
+class SplitMesh : public ChainStory {
+ protected:
+  SplitMesh() : ChainStory(6, {.relays = 4, .block_bytes = kBlockBytes}) {}
+  void TearDown() override {
+    known_bug("neighbour-2", [this] { ChainStory::TearDown(); });
+  }
+};
+
+TEST_F(SplitMesh, ALostHaveOfTheFarServerIsSoonMadeUpFor) {
+  const HostId far = servers.back()->host();
+  world.network.link(node.host(), far).delay = 100ms;
+  const Hosts other_half = only(2) | only(3) | only(pool.host()) | only(far);
+  const auto split = separate(other_half, ~other_half & ~only(node.host()));
+  const auto reach = separate(other_half & ~only(far), only(node.host()));
+  world.run_for(20s);
+  const auto comes = [&](const Block& block, Duration limit) {
+    return world.run_until([&] { return node.holds(block); }, limit);
+  };
+  const Block& first = mine();
+  pool.submit(first);
+  ASSERT_TRUE(comes(first, 5s));
+  world.run_for(30s);
+  ASSERT_THAT(world.observer.violations(), testing::IsEmpty());
+
+  size_t lost = 0;
+  const auto loss = apply({{only(far), only(node.host()), Harm::none, [&](Packet& packet) {
+                              return wire::type_of(packet.bytes) != wire::Type::have || ++lost > 1;
+                            }}});
+  const Block& second = mine();
+  pool.submit(second);
+  EXPECT_TRUE(comes(second, 30s));
+  EXPECT_GT(lost, 0U);
+}
+
+}  // namespace
+}  // namespace tessera::sim
