@@ -11,3 +11,6 @@ held, whoever names another is disconnected. The same load then grew the bridge 
 before it is freed, so very many connections at once cost more for a moment.
 
 **Test.** `Cases.zmq_subscriptions_fill_memory`, also with `--many`.
+
+**A second cause.** `Cases.zmq_subscriptions_fill_memory/--many` failed once on a busy machine, with 582 MB. Each poll took in a topic
+from every subscriber, and only one was judged for each poll. All that wait are now judged first; six runs on two cores took 12 to 15 MB.

@@ -6,22 +6,17 @@ is stopped, its `base` is lost, so it starts again from the genesis, as the manu
 is ready, relay 0 stops and a new client reads the last 100 blocks from relay 1 alone; then relay
 1 is restarted cleanly, and must still have its tip.
 
---control: its whole data directory is emptied instead. --sound: nothing is damaged. TESSERA_BIN
-names other programs.
+--control: its whole data directory is emptied instead. --sound: nothing is damaged.
 """
 import os
-import pathlib
 import shutil
 import sys
 import time
 
-from kit import chain, harness
+from kit import chain
 from kit.harness import CONTROL, init, output, ready, relay, settings, submit, until, verdict
 from kit.meters import submit_all
 from kit.stores import data, height, logs, status, stop
-
-if "TESSERA_BIN" in os.environ:
-    harness.BIN = pathlib.Path(os.environ["TESSERA_BIN"])
 
 TOP, KEEP = int(os.environ.get("TOP", 6000)), int(os.environ.get("KEEP", 100))
 chain.START -= 20000

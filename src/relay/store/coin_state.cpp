@@ -1,5 +1,7 @@
 #include "store/coin_state.h"
 
+#include <ranges>
+
 #include "ledger/rules.h"
 
 namespace tessera::store {
@@ -134,20 +136,31 @@ void CoinState::search_below(Search& search, const Entry* fork, const std::stop_
   }
 }
 
-std::optional<Bytes> CoinState::restore_undo(const Entry* entry, const ledger::Block& block,
-                                             const Pace& pace) {
-  Search search{.at = entry->parent, .wanted = ledger::earlier_inputs(block), .pace = pace};
+void CoinState::restore_undo(std::span<const Entry* const> run,
+                             const std::function<void(const ledger::Block&, ByteView undo)>& take,
+                             const Pace& pace) {
+  Search search{.at = run.back(), .pace = pace};
   try {
-    search_below(search, entry->parent, {});
+    // A block's inputs are sought only below it, where they are still unspent.
+    for (const Entry* entry : std::views::reverse(run)) {
+      if (!search.wanted.empty()) pace(search_layer(search, entry, run.back(), true));
+      const ledger::BlockPtr block = held_.read_block(entry);
+      if (!block) return;
+      for (const OutPoint& input : ledger::earlier_inputs(*block)) search.wanted.insert(input);
+    }
+    search_below(search, run.front()->parent, {});
   } catch (const UnreadableBlock&) {
-    return std::nullopt;
+    return;
   } catch (const BaseLost&) {
-    return std::nullopt;
+    return;
   }
-  const ledger::CheckedBlock checked = ledger::check_spending(
-      block, held_.context_after(entry->parent), held_.params(), search.found);
-  if (checked.violation != ledger::Violation::none) return std::nullopt;
-  return checked.change.undo_record();
+  for (const Entry* entry : run) {
+    const ledger::BlockPtr block = held_.read_block(entry);
+    if (!block) continue;
+    const ledger::CheckedBlock checked = ledger::check_spending(
+        *block, held_.context_after(entry->parent), held_.params(), search.found);
+    if (checked.violation == ledger::Violation::none) take(*block, checked.change.undo_record());
+  }
 }
 
 // False if the image is damaged or has been replaced, or if the search was stopped.

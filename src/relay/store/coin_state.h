@@ -61,10 +61,11 @@ class CoinState {
   ledger::CoinSet warm(ledger::OutPointSet outpoints);
   // In order of their outpoints.
   void for_each(const Entry* at, const Visit& visit);
-  // Works a held block's undo record out again, from the blocks below it and an image. That is
-  // slow, but needs no view and so keeps nothing waiting. Nothing if those are damaged too.
-  std::optional<Bytes> restore_undo(const Entry* entry, const ledger::Block& block,
-                                    const Pace& pace);
+  // Works out again the undo records of held blocks that each build on the one before, in one walk
+  // down to an image. That is slow. `take` gets each that can be.
+  void restore_undo(std::span<const Entry* const> run,
+                    const std::function<void(const ledger::Block&, ByteView undo)>& take,
+                    const Pace& pace);
   // Reads about so many coins of the database, to see that they can be. Returns where to go on.
   std::optional<ledger::OutPoint> check(const ledger::OutPoint& from, size_t count);
 

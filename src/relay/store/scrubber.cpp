@@ -9,6 +9,8 @@ const std::string kPlaceFile = "scrub";
 constexpr uint64_t kBytesBetweenPlaces = 1 << 30;
 // Reading a block costs the disk about this much, however small it is.
 constexpr uint64_t kLeastBlockBytes = 4 << 10;
+// Over one log of full blocks. The coins that a run spends are in memory together.
+constexpr ptrdiff_t kLongestRun = 200;
 constexpr size_t kCoinsAtOnce = 1 << 14;
 // Making a snapshot reads all blocks above it, perhaps several times.
 constexpr ledger::Height kDeepestSnapshot = 10'000;
@@ -29,7 +31,7 @@ void Scrubber::count_fault(const std::function<void()>& mend) {
 }
 
 // Returns how many bytes it read.
-uint64_t Scrubber::check_block(const Entry* block, const Pace& pace) {
+uint64_t Scrubber::check_block(const Entry* block) {
   const HeldBlocks& held = setup_.held;
   const auto end_broken_log = [&] {
     if (setup_.log.is_broken()) setup_.end_broken_log();
@@ -39,7 +41,7 @@ uint64_t Scrubber::check_block(const Entry* block, const Pace& pace) {
     if (held.is_damaged(block->hash)) count_fault(end_broken_log);
     return 0;
   }
-  std::optional<Bytes> undo = held.read_undo(block);
+  const std::optional<Bytes> undo = held.read_undo(block);
   const uint64_t bytes = body->size() + (undo ? undo->size() : 0);
   const std::optional<Location> location = held.location_of(block);
   const bool committed = location && setup_.log.has_commit(*location);
@@ -47,12 +49,24 @@ uint64_t Scrubber::check_block(const Entry* block, const Pace& pace) {
   if ((committed && !lacks_undo) || !held.location_of(block)) return bytes;  // It may be pruned.
   count_fault([&] {
     end_broken_log();
-    const ledger::BlockPtr whole = held.read_block(block);
-    if (!whole) return;
-    if (lacks_undo) undo = setup_.coins->restore_undo(block, *whole, pace);
-    if (undo || !committed) setup_.store_again(*whole, undo);
+    const ledger::BlockPtr whole = committed ? nullptr : held.read_block(block);
+    if (whole) setup_.store_again(*whole, undo);
   });
+  if (lacks_undo) without_undo_.push_back(block);
   return bytes;
+}
+
+// After the blocks are read, and a run at a time, since each walk may go far down.
+void Scrubber::restore_undo(const Pace& pace) {
+  const std::vector<const Entry*> blocks = std::exchange(without_undo_, {});
+  for (auto first = blocks.begin(); first != blocks.end();) {
+    auto end = first + 1;
+    while (end != blocks.end() && end - first < kLongestRun && (*end)->parent == end[-1]) ++end;
+    try {
+      setup_.coins->restore_undo({std::exchange(first, end), end}, setup_.store_again, pace);
+    } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the next pass tries again.
+    }
+  }
 }
 
 void Scrubber::check_blocks(const Pace& pace) {
@@ -61,13 +75,14 @@ void Scrubber::check_blocks(const Pace& pace) {
   const auto resume_at =
       Reader(records.read(kPlaceFile, 0, RecordKind::mark).value_or(Bytes{})).get<ledger::Height>();
   blocks_checked_ = 0;
+  without_undo_.clear();
   blocks_in_pass_ = held.numbers_given();
   uint64_t unsaved = 0;
   for (bool resumed = false; blocks_checked_ < blocks_in_pass_; ++blocks_checked_) {
     const Entry* block = held.numbered(blocks_checked_);
     resumed |= block && block->height >= resume_at;
     if (!block || !resumed || held.is_damaged(block->hash)) continue;
-    const uint64_t bytes = std::max(check_block(block, pace), kLeastBlockBytes);
+    const uint64_t bytes = std::max(check_block(block), kLeastBlockBytes);
     pace(bytes);
     unsaved += bytes;
     if (unsaved < kBytesBetweenPlaces) continue;
@@ -107,6 +122,7 @@ void Scrubber::run(const Pace& pace) {
   };
   const HeldBlocks& held = setup_.held;
   check_blocks(counted);
+  restore_undo(counted);
   if (!setup_.log.check_newest()) count_fault(setup_.end_broken_log);
   faults_found_ +=
       setup_.log.mend_indexes(std::bind_front(&HeldBlocks::commits_in, &held), counted);

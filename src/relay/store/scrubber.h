@@ -38,13 +38,15 @@ class Scrubber {
   ScrubProgress progress() const;
 
  private:
-  uint64_t check_block(const ledger::Entry* block, const Pace& pace);
+  uint64_t check_block(const ledger::Entry* block);
+  void restore_undo(const Pace& pace);
   void count_fault(const std::function<void()>& mend);
   void check_blocks(const Pace& pace);
   void check_database(const Pace& pace);
   void check_images(const Pace& pace);
 
   Setup setup_;
+  std::vector<const ledger::Entry*> without_undo_;  // in this pass
   std::atomic<uint64_t> passes_ = 0;
   std::atomic<uint64_t> blocks_checked_ = 0;
   std::atomic<uint64_t> blocks_in_pass_ = 0;

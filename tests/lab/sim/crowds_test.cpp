@@ -228,6 +228,10 @@ TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
   for (const PortKind port : {packets, smoothed, slow}) {
     options.port = port;
     const CrowdResult& result = results.emplace_back(run_and_print(options));
+    for (const Violation& violation : result.outcome.violations) {
+      EXPECT_TRUE(violation.severity != Severity::wrong_answer || violation.promise == "P8")
+          << violation;
+    }
     EXPECT_LT(result.goodput, 0.5);
     EXPECT_LT(result.reach, 0.9);
     EXPECT_GT(result.never, 0U);

@@ -113,7 +113,8 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
 
 // The tip passed over a gap, while an address with a lower tip was fresh.
 TEST(Seed, ThatOnceFailedKeepsEveryPromiseWithHiddenAddresses) {
-  for (const uint64_t seed : {150010486, 150012267}) {
+  for (const uint64_t seed :
+       {150010486, 150012267, 130019903, 270109449, 270110165, 270117189, 270126999, 500375}) {
     for (const Violation& violation : run_seed(seed, {}, Family::pools).violations)
       ADD_FAILURE() << violation;
   }
@@ -121,15 +122,18 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromiseWithHiddenAddresses) {
 
 // Any change of timing makes these other runs, so one that passes proves no fix.
 void expect_known_bug(std::string_view bug, Family family, std::initializer_list<uint64_t> seeds) {
-  known_bug(bug, [&] {
-    for (const uint64_t seed : seeds)
-      EXPECT_THAT(run_seed(seed, {}, family).violations, testing::IsEmpty()) << "seed " << seed;
-  });
+  std::vector<Violation> violations;
+  for (const uint64_t seed : seeds) {
+    for (const Violation& violation : run_seed(seed, {}, family).violations) {
+      EXPECT_NE(violation.severity, Severity::wrong_answer) << "seed " << seed << ": " << violation;
+      violations.push_back(violation);
+    }
+  }
+  known_bug(bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
 TEST(Seed, ThatFailsDeliversEveryBlock) {
-  expect_known_bug("deadline-3", Family::pools,
-                   {270109449, 270110165, 270117189, 270119492, 270126999, 500375});
+  expect_known_bug("deadline-3", Family::pools, {270119492});
 }
 
 TEST(Seed, ThatFailsIsFreshInAQuietSpell) {

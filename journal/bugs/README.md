@@ -1,0 +1,113 @@
+# Bugs
+
+One file for each: who found it, how it showed, its cause, the fix, wrong guesses, and its test. "Open" marks those of which all or a part is
+among the README's [known issues](../../README.md#known-issues).
+
+| Bug | What happened | Open |
+|---|---|---|
+| [store-1](store-1-saved-behind-damage.md) | Blocks saved behind mended damage were lost at the next restart |  |
+| [store-2](store-2-damaged-coin-table.md) | A damaged new coin table hid spends, and a read error aborted the relay |  |
+| [store-3](store-3-replaced-image.md) | A coin database rebuilt during a snapshot was wrong |  |
+| [store-4](store-4-scrub-missed-damage.md) | The scrub missed damage that a restart then tripped over |  |
+| [store-5](store-5-crossed-damage.md) | Relays with different damaged blocks did not mend each other |  |
+| [store-6](store-6-older-release.md) | Release 0.2.0 ran on a newer log and hid its blocks |  |
+| [store-7](store-7-slow-or-ended-start.md) | A start was slow after large blocks, or ended at one passing error |  |
+| [store-8](store-8-lost-disk-announces-less.md) | A relay that lost its disk announced less work |  |
+| [store-9](store-9-failed-sync-believed.md) | A sync that had failed was believed after a restart |  |
+| [store-10](store-10-false-witness.md) | A stolen key silenced its relay for good |  |
+| [store-11](store-11-retention-frees-nothing.md) | A new `retain_blocks` freed nothing on a full disk | yes |
+| [store-12](store-12-pruned-into-dead-branch.md) | A relay that caught up pruned the winning branch's fork |  |
+| [store-13](store-13-regained-blocks-were-pruned.md) | A relay held blocks again whose logs it had deleted |  |
+| [store-14](store-14-scrub-stalls-on-undo.md) | After a log was lost, the scrub stalled on undo records |  |
+| [store-15](store-15-look-alike-spoils-salvage.md) | One look-alike in a block makes the search behind damage drop sound blocks | yes |
+| [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
+| [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
+| [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
+| [relay-4](relay-4-mesh-keeps-bad-path.md) | The mesh stayed on a path that dropped or throttled data |  |
+| [relay-5](relay-5-memory-without-bound.md) | A pool's headers and departed transactions filled the memory |  |
+| [relay-6](relay-6-retarget-hides-lag.md) | After a fourfold retargeting a relay that was behind said that it was ready |  |
+| [relay-7](relay-7-deep-fork-not-delivered.md) | A better branch over 512 blocks or 256 MB deep was not delivered | yes |
+| [relay-8](relay-8-time-namespace.md) | In a time namespace a relay served nobody |  |
+| [relay-9](relay-9-race-waits-and-blind-offer.md) | A race's winner waited for an old side block, and an offer with no pass drew requests |  |
+| [relay-10](relay-10-replays-and-churn.md) | Long recordings, old statuses and two pools' churn | yes |
+| [relay-11](relay-11-deep-fork-out-of-order.md) | A deep branch was not taken unless its blocks came parents first |  |
+| [relay-12](relay-12-slow-clock-holds-block.md) | A relay whose clock was a minute slow held back a block that the others had saved |  |
+| [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
+| [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
+| [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
+| [bridge-4](bridge-4-calls-altered.md) | Calls and blocks were altered on their way |  |
+| [bridge-5](bridge-5-wrong-answers-to-pools.md) | `submitblock` and `status` misreported a pool's block |  |
+| [bridge-6](bridge-6-http-trailer.md) | One HTTP request aborted the bridge or a relay's slow path |  |
+| [bridge-7](bridge-7-unjudged-witnesses.md) | A relay served witnesses that its node had never judged |  |
+| [bridge-8](bridge-8-many-chain-tips.md) | Relays stayed on a losing branch once their node knew 11,100 stale tips |  |
+| [bridge-9](bridge-9-node-rpc-starves.md) | `--node-rpc` left its node without blocks |  |
+| [bridge-10](bridge-10-no-thread.md) | A passing limit on tasks ended the bridge | yes |
+| [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stops recovery, and a deep fork crawls (open) | yes |
+| [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung | yes |
+| [bridge-13](bridge-13-loser-holds-lane.md) | A withheld race loser held its node's next block back |  |
+| [bridge-14](bridge-14-false-notfound.md) | A false `notfound` from the second time that the bridge reached back |  |
+| [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
+| [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
+| [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
+| [client-4](client-4-wrong-tip-after-restart.md) | A restart gave a lower block as the tip |  |
+| [client-5](client-5-new-blocks-behind-history.md) | `fresh` without new blocks, which waited behind the history |  |
+| [client-6](client-6-one-relay-rejects.md) | One lying relay has a valid block rejected |  |
+| [client-7](client-7-changing-digests.md) | One relay's changing digests starved any client |  |
+| [client-8](client-8-fresh-after-a-pause.md) | `fresh` from an old snapshot, after a pause or a suspend |  |
+| [client-9](client-9-shaper-flood.md) | Behind a token bucket, a client flooded its own line |  |
+| [client-10](client-10-stops-and-reloads.md) | A stop drops hooks, SIGHUP lacks an address family, and `submit` says what it did not do |  |
+| [client-11](client-11-slow-clock-and-side-ration.md) | A slow clock held a block up, and a shorter branch spent the side ration |  |
+| [client-12](client-12-stray-answers-and-false-stale.md) | Stray answers pass as proof, and slow ones give a false `stale` | yes |
+| [client-13](client-13-bridge-tip-falls.md) | A bridge's tip fell across a restart after a full disk |  |
+| [client-14](client-14-saved-though-pruned.md) | `submit` says `saved` of blocks that the relays have pruned | yes |
+| [client-20](client-20-deaf-pool-after-key-change.md) | After a relay's key change, a pool that hears nothing cannot get its block out |  |
+| [client-21](client-21-key-change-drops-tickets.md) | With a signed roster, a key change makes newcomers of most clients |  |
+| [client-22](client-22-key-change-ends-one-way-paths.md) | A key change takes a running node's one-way paths |  |
+| [client-23](client-23-zeromq-topics-fill-memory.md) | One ZeroMQ subscriber can fill the memory |  |
+| [client-24](client-24-slow-clock-wrong-reason.md) | A slow clock is reported as `small_datagrams_only` |  |
+| [client-25](client-25-trickled-old-block.md) | A relay that trickles old blocks keeps a returning client `stale` | yes |
+| [client-26](client-26-zeromq-endless-message.md) | A ZeroMQ subscriber can fill the memory with one endless message | yes |
+| [client-27](client-27-last-hook-at-a-stop.md) | A stop can still lose `--on-tip` runs in silence | yes |
+| [client-28](client-28-other-shapers.md) | History still delays new tips behind slow or bursty shapers | yes |
+| [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
+| [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
+| [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
+| [hidden-4](hidden-4-saved-by-old-announcements.md) | `saved` was said on two announcements of any age |  |
+| [hidden-5](hidden-5-stale-on-the-right-tip.md) | A pool was `stale` on the right tip |  |
+| [hidden-6](hidden-6-foreign-blocks-and-visible-neighbours.md) | Another's block exposes the hidden address, and a hijacker sees a pool's neighbours | yes |
+| [hidden-7](hidden-7-named-neighbours-ignored.md) | A pool that named a neighbour still spoke to strangers |  |
+| [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposes the hidden address | yes |
+| [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried | yes |
+| [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched | yes |
+| [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
+| [neighbour-4](neighbour-4-forgotten-blocks.md) | A server did not pass on blocks that it had evicted, or that no announcement named |  |
+| [neighbour-5](neighbour-5-forks-and-families.md) | Forks crawled through a neighbour, an IPv6-only pool had none, and `submit --state` ignored one-way paths |  |
+| [neighbour-6](neighbour-6-strangers-allowances.md) | Strangers could use up a volunteer's budget, greetings and carrying |  |
+| [neighbour-7](neighbour-7-activation-behind-neighbours.md) | Behind neighbours, the blocks around the activation of witnesses never come | yes |
+| [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
+| [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
+| [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
+| [operator-4](operator-4-emptied-relays.md) | Emptying one relay at a time lost all blocks below the snapshot |  |
+| [operator-5](operator-5-promote-order.md) | Step 3 of a key change cut the relay off the mesh |  |
+| [operator-6](operator-6-snapshot-relays.md) | A relay from a snapshot gave no tip, or never recovered |  |
+| [operator-7](operator-7-small-tools.md) | Wrong weights, lost output, a port in use, dropped comments |  |
+| [operator-8](operator-8-quorum-and-presets.md) | Two signers had a quorum of one, and the presets' work is cheap |  |
+| [operator-9](operator-9-mover-keeps-edition.md) | A signed move that was given to the moving relay never left it |  |
+| [operator-10](operator-10-no-task-ends-relay.md) | A passing limit on tasks ended the whole relay |  |
+| [operator-11](operator-11-former-addresses-dropped.md) | A move closed former addresses without a word |  |
+| [operator-12](operator-12-hung-fast-path.md) | A relay whose fast path hung said that it was ready |  |
+| [operator-13](operator-13-all-keys-changed.md) | A relay with a lost disk cannot rejoin peers whose keys have all changed | yes |
+| [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
+| [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
+| [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive | yes |
+| [deadline-4](deadline-4-stale-as-a-hijack-begins.md) | A client says `stale` as a hijack begins | yes |
+| [deadline-5](deadline-5-backlog.md) | The backlog after a long hijack is late | yes |
+| [deadline-6](deadline-6-slow-entry.md) | A block that enters by a slow port is late | yes |
+| [deadline-7](deadline-7-load-below-capacity.md) | Honest load below the ports' capacity makes clients late | yes |
+| [deadline-8](deadline-8-carrier-tries-its-guide.md) | A carrier tries only its own guide | yes |
+| [deadline-9](deadline-9-rare-seeds.md) | Some fresh seeds miss a deadline or send too much | yes |
+| [deadline-10](deadline-10-tip-after-deep-fork.md) | The first tip after a deep fork waits for the coin database | yes |
+| [deadline-11](deadline-11-old-tip-at-nearest-relay.md) | One relay that announces an old tip makes a node `stale` |  |
+| [deadline-12](deadline-12-made-up-chain-through-a-neighbour.md) | A relay's made-up chain, passed on by a neighbour, starves a client |  |
+| [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` up to 2 s too long | yes |
+| [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
