@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <condition_variable>
+#include <mutex>
 #include <set>
 
 #include "base/error.h"
@@ -11,11 +13,15 @@
 #include "client_cli/status.h"
 #include "neighbours/neighbourhood.h"
 #include "runner/state.h"
+#include "runner/worker.h"
 
 namespace tessera::client_cli {
 namespace {
 
 using State = client::SubmitResult::State;
+
+// From when a relay has the block. A race's loser may be withheld, and never get a verdict.
+constexpr Duration kWaitForVerdict = 2s;
 
 struct Job {
   std::filesystem::path path;
@@ -25,8 +31,6 @@ struct Job {
   ledger::BlockPtr block;  // Null if it is to be read again, and once it is submitted.
   std::optional<client::SubmitResult> result;
   bool ends_branch = false;
-
-  bool holds_up_next() const { return result ? result->state == State::rejected : ends_branch; }
 };
 
 // The next file waits for the verdict on a branch's last block. It cannot wait for any other, since
@@ -98,6 +102,7 @@ class Batch : public client::Listener {
   int run() {
     start_more();
     runner_.run();
+    finish();
     output_.is_written(24h);
     if (reported_ < jobs_.size()) {
       log_line("stopped before {} later file(s) were confirmed; {} of them may have been sent",
@@ -107,16 +112,43 @@ class Batch : public client::Listener {
     return exit_code_;
   }
 
-  void on_delivered(const ledger::Hash& block) override { delivered_.insert(block); }
+  void on_delivered(const ledger::Hash& block) override {
+    const std::scoped_lock lock(mutex_);
+    delivered_.insert(block);
+    const Job& last = jobs_[started_ - 1];
+    if (last.hash == block && holds_up_next(last))
+      timer_.post([this, &last] { await_verdict(last); });
+  }
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
     if (diagnosis.reason != client::Reason::none) log_line("tessera-client: {}", diagnosis.detail);
   }
 
  private:
+  bool holds_up_next(const Job& job) const {
+    if (job.result) return job.result->state == State::rejected;
+    return job.ends_branch && !overdue_.contains(job.hash);
+  }
+
+  void await_verdict(const Job& job) {
+    std::unique_lock lock(mutex_);
+    if (changed_.wait_for(lock, kWaitForVerdict, [&] { return finished_ || job.result; })) return;
+    overdue_.insert(job.hash);
+    start_more();
+  }
+
+  void finish() {
+    {
+      const std::scoped_lock lock(mutex_);
+      finished_ = true;
+    }
+    changed_.notify_all();
+    timer_.drain();
+  }
+
   void start_more() {
     while (started_ < jobs_.size() && started_ - reported_ < runner::kMaxLaneBlocks &&
            bytes_under_way_ < runner::kMaxLaneBytes) {
-      if (started_ > 0 && jobs_[started_ - 1].holds_up_next()) return;
+      if (started_ > 0 && holds_up_next(jobs_[started_ - 1])) return;
       Job& job = jobs_[started_++];
       if (!job.block) job.block = read_block(job.path, roster_->chain).block;
       if (!job.block || job.block->hash() != job.hash) {
@@ -141,8 +173,10 @@ class Batch : public client::Listener {
   }
 
   void ended(Job& job, const client::SubmitResult& result) {
+    const std::scoped_lock lock(mutex_);
     if (job.result) return;
     job.result = result;
+    changed_.notify_all();
     if (result.state == State::saved) save_ancestors(job);
     while (!finished_ && jobs_[reported_].result) {
       const Job& next = jobs_[reported_++];
@@ -180,15 +214,19 @@ class Batch : public client::Listener {
 
   wire::RosterPtr roster_;
   client::SubmitOptions submit_;
+  std::mutex mutex_;  // The listener's thread and the timer's both start jobs.
+  std::condition_variable changed_;
   std::vector<Job> jobs_;
   size_t started_ = 0;
   size_t reported_ = 0;
   size_t bytes_under_way_ = 0;
   std::set<ledger::Hash> delivered_;
+  std::set<ledger::Hash> overdue_;  // Their verdicts are waited for no longer.
   bool finished_ = false;
   int exit_code_ = 0;
   Output output_;
   runner::Runner runner_;
+  runner::Worker timer_{[this] { runner_.stop(); }};
 };
 
 }  // namespace

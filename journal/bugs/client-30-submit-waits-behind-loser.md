@@ -1,0 +1,16 @@
+# client-30: `submit LOSER NEXT` holds the new tip for 60 s
+
+**Found by** a model tester. The fix of client-10 brought it; no release has it.
+
+**How it showed.** With relays that ask validators, a race's loser is withheld and gets no verdict. The next
+file, a valid new tip, was sent only after the timeout of 60 s.
+
+**Cause.** The file after a branch's last block waited for that block's result without a bound of its own.
+
+**Fix.** It waits for 2 s at most, from when a relay has the block or has deferred it. To go on at that moment
+would undo client-10, since a relay also says that it has a block before it rejects it.
+
+**Cost.** Each loser in a list delays the next file by 2 s (measured: 2.0 s). After a rejection that takes longer,
+the next file has been sent, and the closing message counts it.
+
+**Test.** `Cases.submit_waits_behind_loser`.
