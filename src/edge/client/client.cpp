@@ -17,6 +17,7 @@
 #include "client/submit/submitter.h"
 #include "client/submit/transaction_sender.h"
 #include "client/timers.h"
+#include "neighbours/clock_lag.h"
 #include "transfer/tracking/tracker.h"
 #include "wire/dispatch.h"
 
@@ -25,8 +26,6 @@ namespace {
 
 using ledger::Entry;
 using wire::Type;
-
-constexpr std::chrono::hours kMostClockLag{2};
 
 ledger::HeaderTree starting_tree(const Options& options) {
   if (options.headers && !options.memory.provisional) return ledger::HeaderTree(options.headers);
@@ -518,8 +517,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   if (wire::RosterPtr newer = roster_watch_.take()) set_roster(std::move(newer), now);
   Instant next = advance_uplink(now);
   if (!submitter_.idle()) contacts_due_ = kLongAgo;  // It may have called for a poll.
-  // The relays have judged a header's time by their clocks, and this host's may be slow.
-  const WallTime latest = wall + kMostClockLag;
+  const WallTime latest = wall + neighbours::kMostClockLag;
   tracker_.advance(now, latest);
   next = std::min(next, anchoring_.advance(now, latest));
   if (fetches_blocks(now)) forecast_.pause(now);

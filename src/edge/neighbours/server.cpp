@@ -1,5 +1,6 @@
 #include "neighbours/server.h"
 
+#include "neighbours/clock_lag.h"
 #include "transfer/roster_exchange.h"
 #include "transfer/tracking/header_pages.h"
 #include "wire/dispatch.h"
@@ -115,7 +116,7 @@ void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
 Instant Server::advance(Instant now, WallTime wall) {
   port.set_time(now);
   port.budget().set_time(wall);
-  Instant next = offers.advance(now, wall);
+  Instant next = offers.advance(now, wall + kMostClockLag);
   next = std::min({next, watchers.advance(now), backorders.advance(now, wall)});
   return std::min(next, requests.advance(now));
 }
