@@ -69,6 +69,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-26](client-26-zeromq-endless-message.md) | A ZeroMQ subscriber can fill the memory with one endless message | yes |
 | [client-27](client-27-last-hook-at-a-stop.md) | A stop can still lose `--on-tip` runs in silence | yes |
 | [client-28](client-28-other-shapers.md) | History still delays new tips behind slow or bursty shapers | yes |
+| [client-32](client-32-old-headers-behind-neighbours.md) | A cut-off client that owes blocks below a checkpoint stays `stale` | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -84,6 +85,8 @@ among the README's [known issues](../../README.md#known-issues).
 | [neighbour-5](neighbour-5-forks-and-families.md) | Forks crawled through a neighbour, an IPv6-only pool had none, and `submit --state` ignored one-way paths |  |
 | [neighbour-6](neighbour-6-strangers-allowances.md) | Strangers could use up a volunteer's budget, greetings and carrying |  |
 | [neighbour-7](neighbour-7-activation-behind-neighbours.md) | Behind neighbours, the blocks around the activation of witnesses never come | yes |
+| [neighbour-8](neighbour-8-refill-through-a-neighbour.md) | Through a neighbour, a bridge's refill of over 16 blocks never arrives | yes |
+| [neighbour-9](neighbour-9-new-blocks-behind-history.md) | Behind a server, new blocks waited 10 to 35 s behind the history |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |

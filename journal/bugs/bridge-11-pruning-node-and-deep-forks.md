@@ -10,3 +10,7 @@
   node has the hash on its chain, and keep an inconclusive block while it is young or leads to the best header.
 - **Cost:** None so far.
 - **Tests:** `validator_pruned_node` and `validator_deep_reorg_crawls`, both expected to fail.
+
+**Widened by the fix of bridge-7,** as a model tester showed. With a roster whose `witness_time` is far off, as on `regtest`, a relay that was
+merely stopped for more blocks than its node keeps cannot catch up either: the node cannot show its copy of any of them. That fix stays, since
+serving unjudged witnesses is worse. `Cases.validator_pruned_after_short_stop`, expected to fail.

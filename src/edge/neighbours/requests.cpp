@@ -3,7 +3,11 @@
 namespace tessera::neighbours {
 namespace {
 
-constexpr size_t kLanes = 9;
+// So many for new blocks, and as many behind those for old ones.
+constexpr size_t kSteps = 9;
+constexpr size_t kLanes = 2 * kSteps;
+// A block that lies this far below the tip is old.
+constexpr ledger::Height kOldDepth = 16;
 // The first lane is for a network that has lately asked for under two stripes of the usual block.
 constexpr double kFirstLaneBytes = 400'000;
 constexpr Duration kMemory = 10s;
@@ -23,7 +27,8 @@ Requests::Requests(const Setup& setup, ServingPort& port, Stock& stock)
                     .lanes = kLanes,
                     .capacity = kMostRequests,
                     .most_burst = kMostBurst}),
-      asked_bytes_(kMemory) {}
+      asked_bytes_(kMemory),
+      asked_old_bytes_(kMemory) {}
 
 // An asker may hear of a block before this client does.
 bool Requests::may_come(const wire::Request& request) const {
@@ -40,10 +45,13 @@ void Requests::on_request(wire::Channel& asker, wire::Request request, Instant n
     return queue_.withdraw(asker, request.token);
   }
   const wire::Network network = wire::network_of(asker.path.remote);
-  const auto steps = static_cast<uint64_t>(asked_bytes_.of(network, now) / kFirstLaneBytes);
+  const ledger::Entry* entry = setup_.tree.find(request.block);
+  const bool old = entry != nullptr && entry->height + kOldDepth <= setup_.host.tip().height;
+  Usage& asked_bytes = old ? asked_old_bytes_ : asked_bytes_;
+  const auto steps = static_cast<uint64_t>(asked_bytes.of(network, now) / kFirstLaneBytes);
   const size_t first = uplink_.is_repair(asker, request, now) ? 0 : kFirstLane;
-  const auto lane =
-      static_cast<transfer::Lane>(std::min<size_t>(std::bit_width(steps) + first, kLanes - 1));
+  const auto lane = static_cast<transfer::Lane>(
+      (old ? kSteps : 0) + std::min<size_t>(std::bit_width(steps) + first, kSteps - 1));
 
   const bool held = !stock_.bytes(request.block, request.part, request.range_span());
   if (held && !may_come(request))
@@ -71,12 +79,12 @@ void Requests::on_request(wire::Channel& asker, wire::Request request, Instant n
   reply.bytes_per_s = uplink_.rate_for(network, now);
   const bool entered = queue_.on_request(asker, request, lane, std::move(reply), now);
   const double bytes = transfer::count_datagrams(request.range_span()) * wire::kPieceBytes;
-  if (setup_.tree.find(request.block) == nullptr) {
+  if (entry == nullptr) {
     const Duration hold =
         std::clamp<Duration>(request.patience_ms * 1ms, kUsualHold, wire::kRequestLife);
-    asked_bytes_.charge(network, bytes * to_seconds(hold) / to_seconds(kUsualHold), now);
+    asked_bytes.charge(network, bytes * to_seconds(hold) / to_seconds(kUsualHold), now);
   } else if (entered) {
-    asked_bytes_.charge(network, bytes, now);
+    asked_bytes.charge(network, bytes, now);
   }
   if (!entered) return;
   uplink_.on_request(asker, standing, now);

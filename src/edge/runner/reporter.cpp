@@ -21,9 +21,9 @@ void write_blocks(const std::filesystem::path& directory,
       write_file(block_file(directory, blocks[i]->hash()), blocks[i]->bytes());
     }
   };
-  std::vector<std::future<void>> helpers;
+  std::vector<std::future<void>> helpers;  // One that gets no thread runs in get().
   for (size_t first = 1; first < std::min(blocks.size(), kFileWriters); ++first) {
-    helpers.push_back(std::async(std::launch::async, write_share, first));
+    helpers.push_back(std::async(std::launch::async | std::launch::deferred, write_share, first));
   }
   write_share(0);
   for (auto& helper : helpers) helper.get();
