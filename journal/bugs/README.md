@@ -46,6 +46,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung | yes |
 | [bridge-13](bridge-13-loser-holds-lane.md) | A withheld race loser held its node's next block back |  |
 | [bridge-14](bridge-14-false-notfound.md) | A false `notfound` from the second time that the bridge reached back |  |
+| [bridge-20](bridge-20-refill-of-a-deep-fork.md) | A refill of a fork over 512 blocks deep takes two minutes | yes |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -69,6 +70,8 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-26](client-26-zeromq-endless-message.md) | A ZeroMQ subscriber can fill the memory with one endless message | yes |
 | [client-27](client-27-last-hook-at-a-stop.md) | A stop can still lose `--on-tip` runs in silence | yes |
 | [client-28](client-28-other-shapers.md) | History still delays new tips behind slow or bursty shapers | yes |
+| [client-30](client-30-submit-waits-behind-loser.md) | `submit LOSER NEXT` holds the new tip for 60 s |  |
+| [client-31](client-31-serving-clock-holds-block.md) | A serving client's slow clock holds a cut-off client's block |  |
 | [client-32](client-32-old-headers-behind-neighbours.md) | A cut-off client that owes blocks below a checkpoint stays `stale` | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
@@ -78,6 +81,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [hidden-6](hidden-6-foreign-blocks-and-visible-neighbours.md) | Another's block exposes the hidden address, and a hijacker sees a pool's neighbours | yes |
 | [hidden-7](hidden-7-named-neighbours-ignored.md) | A pool that named a neighbour still spoke to strangers |  |
 | [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposes the hidden address | yes |
+| [hidden-9](hidden-9-stale-while-it-refetches.md) | A pool that lacks nothing is `stale` while its hidden address catches up | yes |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried | yes |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched | yes |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |

@@ -11,3 +11,4 @@
 **Not tried yet.** Carrying a stocked block whose offer gets no receipt.
 
 **Test.** `Cases.refill_through_neighbour`, expected to fail.
+It failed in three runs of three for its finder, and passed in one later run.
