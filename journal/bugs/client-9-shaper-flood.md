@@ -1,6 +1,6 @@
 # client-9: behind a token bucket, a client flooded its own line
 
-**Found by** a model tester.
+**Open,** though much smaller. **Found by** a model tester.
 
 **How it showed.** While it fetched old blocks behind a shaper of 8 Mbit/s with a bucket of 64 kB, new tips
 took 6 to 29 s.
@@ -17,7 +17,6 @@ for a history of over 1,000 blocks.
 **A wrong guess.** A ceiling after any heavy loss also slowed clients at a relay's full port, and three `Crowds`
 tests failed. It now needs four cut replies, and over 2 Mbit/s that is under a sixteenth of the measured rate.
 
-**Cost.** After a moment of such loss, a fast line takes some seconds to regain its rate. That was not
-measured.
+**Cost.** A moment of heavy loss can set a ceiling too: [client-29](client-29-moment-of-loss.md).
 
-**Tests.** `Cases.catching_up_starves_new_tips`.
+**Test.** `Cases.catching_up_starves_new_tips`. It has passed with only 0.3 s to spare, so it is marked as a known bug.
