@@ -32,6 +32,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [relay-10](relay-10-replays-and-churn.md) | Long recordings, old statuses and two pools' churn | yes |
 | [relay-11](relay-11-deep-fork-out-of-order.md) | A deep branch was not taken unless its blocks came parents first |  |
 | [relay-12](relay-12-slow-clock-holds-block.md) | A relay whose clock was a minute slow held back a block that the others had saved |  |
+| [relay-13](relay-13-mesh-stays-on-policed-path.md) | The mesh stays on a path that is policed by packets a second | yes |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -55,7 +56,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-6](client-6-one-relay-rejects.md) | One lying relay has a valid block rejected |  |
 | [client-7](client-7-changing-digests.md) | One relay's changing digests starved any client |  |
 | [client-8](client-8-fresh-after-a-pause.md) | `fresh` from an old snapshot, after a pause or a suspend |  |
-| [client-9](client-9-shaper-flood.md) | Behind a token bucket, a client flooded its own line |  |
+| [client-9](client-9-shaper-flood.md) | Behind a token bucket, a client flooded its own line | yes |
 | [client-10](client-10-stops-and-reloads.md) | A stop drops hooks, SIGHUP lacks an address family, and `submit` says what it did not do |  |
 | [client-11](client-11-slow-clock-and-side-ration.md) | A slow clock held a block up, and a shorter branch spent the side ration |  |
 | [client-12](client-12-stray-answers-and-false-stale.md) | Stray answers pass as proof, and slow ones give a false `stale` | yes |
@@ -70,6 +71,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-26](client-26-zeromq-endless-message.md) | A ZeroMQ subscriber can fill the memory with one endless message | yes |
 | [client-27](client-27-last-hook-at-a-stop.md) | A stop can still lose `--on-tip` runs in silence | yes |
 | [client-28](client-28-other-shapers.md) | History still delays new tips behind slow or bursty shapers | yes |
+| [client-29](client-29-moment-of-loss.md) | Half a second of heavy loss can make a tip seconds late | yes |
 | [client-30](client-30-submit-waits-behind-loser.md) | `submit LOSER NEXT` holds the new tip for 60 s |  |
 | [client-31](client-31-serving-clock-holds-block.md) | A serving client's slow clock holds a cut-off client's block |  |
 | [client-32](client-32-old-headers-behind-neighbours.md) | A cut-off client that owes blocks below a checkpoint stays `stale` | yes |
