@@ -20,6 +20,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [store-13](store-13-regained-blocks-were-pruned.md) | A relay held blocks again whose logs it had deleted |  |
 | [store-14](store-14-scrub-stalls-on-undo.md) | After a log was lost, the scrub stalled on undo records |  |
 | [store-15](store-15-look-alike-spoils-salvage.md) | One look-alike in a block makes the search behind damage drop sound blocks | yes |
+| [store-16](store-16-stall-while-coins-grow.md) | A block took 4 s while the coin set grew | yes |
 | [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
 | [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
 | [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
