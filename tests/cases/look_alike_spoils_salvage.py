@@ -11,11 +11,9 @@ again.
 import os
 
 from kit import chain
-from kit.harness import CONTROL, init, known_bug, ready, relay, until, verdict
+from kit.harness import CONTROL, init, ready, relay, until, verdict
 from kit.meters import coinbase_block, submit_all
 from kit.stores import FRAME, flip, height, logs, place_of, records, status, stop
-
-known_bug("store-15")
 
 init()
 relays = [relay(0), relay(1)]

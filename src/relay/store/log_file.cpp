@@ -1,5 +1,7 @@
 #include "store/log_file.h"
 
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include "store/bad_places.h"
@@ -84,8 +86,55 @@ std::vector<LogFile::Placed> LogFile::search(uint64_t from, uint64_t to) const {
   return found;
 }
 
+// Where the block or the status begins that this record ends, if it is a sound end of one.
+std::optional<uint64_t> LogFile::start_of(const Placed& last) const {
+  if (is_bulk(last.frame.kind) || last.frame.size > kMostCommitBytes) return std::nullopt;
+  const std::optional<Bytes> payload = records_.read(name_, last.offset, last.frame.kind);
+  if (!payload) return std::nullopt;
+  Reader reader(*payload);
+  return is_commit(last.frame.kind) ? read_commit(reader).location.body : last.offset;
+}
+
+// From the end of a real record down, from commit to commit. Those are real, whatever else claims
+// them. Returns where that ended.
+uint64_t LogFile::walk_back(std::span<const Placed> frames, uint64_t to,
+                            std::vector<Placed>& found) const {
+  std::set<uint64_t> ends;
+  for (const Placed& record : frames) ends.insert(record.end());
+  for (const Placed& last : std::views::reverse(frames)) {
+    // A look-alike at the end of a body could count on zeros in place of the real commit.
+    if (last.end() != to || *ends.upper_bound(last.offset) != to) continue;
+    const std::optional<uint64_t> start = start_of(last);
+    if (!start) continue;
+    walk(to = *start, last.offset, found);
+    found.push_back(last);
+  }
+  return to;
+}
+
+// What lies inside a sound body is a miner's. It could be a megabyte of look-alikes of bodies, so
+// only one that nothing before it claims is read.
+void LogFile::drop_contents(std::vector<Placed>& frames) const {
+  uint64_t claimed_to = 0;
+  uint64_t sound_to = 0;
+  std::vector<Placed> outer;
+  for (const Placed& record : frames) {
+    if (record.offset < sound_to) continue;
+    if (record.offset >= claimed_to && records_.read(name_, record.offset, record.frame.kind))
+      sound_to = record.end();
+    claimed_to = std::max(claimed_to, record.end());
+    outer.push_back(record);
+  }
+  frames = std::move(outer);
+}
+
 std::vector<LogFile::Placed> LogFile::salvage(uint64_t from, uint64_t to) const {
   std::vector<Placed> found = search(from, to);
+  drop_contents(found);
+  std::vector<Placed> kept;
+  to = walk_back(found, to, kept);
+  std::erase_if(found, [&](const Placed& record) { return record.offset >= to; });
+
   std::vector<bool> enclosed(found.size());
   for (uint64_t i = 0, claimed_to = 0; i < found.size(); ++i) {
     enclosed[i] = found[i].offset < claimed_to;
@@ -93,18 +142,13 @@ std::vector<LogFile::Placed> LogFile::salvage(uint64_t from, uint64_t to) const 
   }
   for (uint64_t i = found.size(), claimed_from = to; i-- > 0;) {
     const auto& [offset, frame] = found[i];
-    if (is_bulk(frame.kind)) continue;
-    if (offset >= claimed_from || frame.size > kMostCommitBytes) enclosed[i] = true;
-    if (!is_commit(frame.kind) || frame.size > kMostCommitBytes) continue;
-    if (const std::optional<Bytes> payload = records_.read(name_, offset, frame.kind)) {
-      Reader reader(*payload);
-      claimed_from = std::min<uint64_t>(claimed_from, read_commit(reader).location.body);
-    }
+    const bool fits =
+        is_bulk(frame.kind) || (offset < claimed_from && frame.size <= kMostCommitBytes);
+    if (fits && !enclosed[i]) kept.push_back(found[i]);
+    claimed_from = std::min(claimed_from, start_of(found[i]).value_or(claimed_from));
   }
-  std::vector<Placed> kept;
-  for (size_t i = 0; i < found.size(); ++i) {
-    if (!enclosed[i]) kept.push_back(found[i]);
-  }
+  std::erase_if(kept, [&](const Placed& record) { return record.offset < from; });
+  std::ranges::sort(kept, {}, &Placed::offset);
   return kept;
 }
 

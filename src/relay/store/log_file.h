@@ -9,10 +9,12 @@
 // durable with the next group or when the system flushes it, so damage to the very last group
 // together with a power cut just after it looks like a disk that was rolled back by one group.
 //
-// Damage costs only the blocks whose body or commit it hits. Behind a bad frame the next records
-// are searched for. A miner can put look-alikes into a block, so nothing counts that lies inside
-// what another frame or commit claims. They pass only if both that block's frame and its commit are
-// lost, and the bytes between them are not.
+// Damage costs only the blocks whose body or commit it hits. Behind a bad frame the log is read
+// backwards from the mark, since each commit says where its block begins. Between the first damage
+// and the last, records are searched for. A miner can put look-alikes into a block, so nothing
+// counts there that lies inside what another frame or commit claims, and nothing inside a sound
+// record makes a claim. They pass only if both that block's frame and its commit are lost, and the
+// bytes between them are not.
 #pragma once
 
 #include "ledger/block.h"
@@ -79,6 +81,9 @@ class LogFile {
   std::optional<uint64_t> read_marks(Scan& scan) const;
   uint64_t walk(uint64_t from, uint64_t to, std::vector<Placed>& found) const;
   std::vector<Placed> search(uint64_t from, uint64_t to) const;
+  std::optional<uint64_t> start_of(const Placed& last) const;
+  uint64_t walk_back(std::span<const Placed> frames, uint64_t to, std::vector<Placed>& found) const;
+  void drop_contents(std::vector<Placed>& frames) const;
   std::vector<Placed> salvage(uint64_t from, uint64_t to) const;
   std::vector<Placed> find_records(std::optional<uint64_t> marked) const;
 

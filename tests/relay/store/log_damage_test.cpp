@@ -240,6 +240,37 @@ TEST_F(LogDamage, RecordsForgedInsideABlockAreNeverTaken) {
   }
 }
 
+TEST_F(LogDamage, LookAlikesInsideABlockCostNoOtherBlock) {
+  const Records all = records();
+  rig_.chain.reset();
+  const Commit first = commits().front();
+  all.replace("decoys", {{RecordKind::commit, encode({&first, 1})}});
+  const uint64_t second = rig_.disk.size("decoys");
+  all.write_frame("decoys", second, {.kind = RecordKind::body, .size = 1 << 20});
+  const Bytes decoys = rig_.disk.read("decoys", 0, second + sizeof(Frame));
+
+  uint64_t end = rig_.disk.size(kLog);
+  for (const Bytes& body : {decoys, text("one"), text("two"), text("three")}) {
+    const Commit commit{{}, {}, {1, static_cast<uint32_t>(end)}};
+    end = all.write(kLog, all.write(kLog, end, {RecordKind::body, body}),
+                    {RecordKind::commit, encode({&commit, 1})});
+  }
+  all.write(kLog, 0, {RecordKind::mark, bytes_of(end)});
+  const std::vector<Commit> sound = commits();
+  const auto body_of = [&](int from_end) { return sound.end()[-from_end].location.body; };
+
+  const MemoryDisk whole = rig_.disk;
+  const std::vector<std::vector<uint64_t>> harms{{sound[2].location.body},
+                                                 {body_of(4)},
+                                                 {sound[2].location.body, body_of(4) + 90},
+                                                 {sound[2].location.body, body_of(1) - 1}};
+  for (const std::vector<uint64_t>& places : harms) {
+    rig_.disk = whole;
+    for (const uint64_t place : places) flip(rig_.disk, kLog, place);
+    EXPECT_EQ(commits().size(), sound.size() - places.size()) << places.back();
+  }
+}
+
 TEST_F(LogDamage, AnOldIndexThatLeavesBlocksOutIsNotBelieved) {
   const MemoryDisk sound = rig_.disk;
   const std::vector<Commit> all = commits();
