@@ -1,5 +1,6 @@
 #include "store/coin_state.h"
 
+#include <boost/scope_exit.hpp>
 #include <ranges>
 
 #include "ledger/rules.h"
@@ -22,6 +23,8 @@ constexpr size_t kBatchBytesPerDifference = 32;
 constexpr ledger::Height kLongBranch = 4;
 // By default a typical block at a time, so that a child of the tip waits for no more.
 constexpr size_t kMergesPerBatch = 32;
+// More blocks than these during a change-over are a backlog, which must not outrun the database.
+constexpr ledger::Height kChangeOverBlocks = 100;
 
 }  // namespace
 
@@ -59,7 +62,7 @@ CoinState::View CoinState::view_of(const Entry* at) const {
 
 void CoinState::add(const Entry* block, LayerPtr layer) {
   std::vector<LayerPtr> dropped;  // Freed after the lock.
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   recent_weight_ += layer->weight();
   recent_.emplace(block, std::move(layer));
   recent_order_.push_back(block);
@@ -68,6 +71,36 @@ void CoinState::add(const Entry* block, LayerPtr layer) {
     dropped.push_back(std::move(recent_.extract(recent_order_.front()).mapped()));
     recent_weight_ -= dropped.back()->weight();
   }
+  const bool follows = change_over_.from || (near_.to && descends(held_.best(), near_.to));
+  lock.unlock();
+  if (!follows) begin_change_over();
+}
+
+// Whether the way leads over a fork, and through blocks that are not in memory.
+bool CoinState::is_far(const Entry* stored, const Entry* best) const {
+  const Entry* fork = HeaderTree::fork_point(stored, best);
+  if (fork == stored) return false;
+  for (const Entry* block : {stored, best}) {
+    for (; block != fork; block = block->parent) {
+      if (!layer_in_memory(block)) return true;
+    }
+  }
+  return false;
+}
+
+void CoinState::begin_change_over() {
+  const std::shared_lock open(rebuilding_, std::try_to_lock);
+  const StoredCoins::PositionPtr position = open ? stored_.position() : nullptr;
+  const Entry* best = held_.best();
+  if (!position || !is_far(position->at, best)) return;
+  const std::lock_guard lock(mutex_);
+  change_over_ = {position, best->height + kChangeOverBlocks};
+  near_.to = nullptr;
+}
+
+void CoinState::end_change_over() {
+  const std::lock_guard lock(mutex_);
+  change_over_ = {};
 }
 
 LayerPtr CoinState::layer_in_memory(const Entry* block) const {
@@ -239,7 +272,8 @@ void CoinState::search_layers(Search& search, const Entry* fork, const Entry* en
 
 bool CoinState::search(Search& search, bool keep, const std::stop_token& stop) {
   if (search.wanted.empty()) return true;
-  const View view = view_of(search.at);
+  View view = view_of(search.at);
+  if (const std::lock_guard lock(mutex_); change_over_.from) view.position = change_over_.from;
   const Entry* fork = HeaderTree::fork_point(view.position->at, search.at);
   const bool may_merge = !keep && search.at->height >= fork->height + kLongBranch;
   search.found.reserve(search.found.size() + search.wanted.size());
@@ -359,6 +393,8 @@ CoinState::Way CoinState::way(const Entry* from, const Entry* to, size_t most_we
 
 void CoinState::keep_up() {
   const Entry* best = held_.best();
+  if (const std::lock_guard lock(mutex_); best->height < change_over_.until) return;
+  end_change_over();
   while (true) {
     const Entry* stored = view().position->at;
     std::unique_lock lock(mutex_);
@@ -380,16 +416,14 @@ void CoinState::keep_up() {
     lock.unlock();
     if (arrived) return;
 
-    const View view = this->view();
-    const std::lock_guard writing(writing_);
-    if (stored_at() == stored) move_towards(best, true);
+    move_on_from(stored, true);
   }
 }
 
 bool CoinState::has_batch() const {
   const Entry* stored = stored_at();
   const std::lock_guard lock(mutex_);
-  return near_.from == stored && near_.weight >= batch_weight_;
+  return change_over_.from || (near_.from == stored && near_.weight >= batch_weight_);
 }
 
 // By one batch, or `by_less` if there is no more.
@@ -398,20 +432,49 @@ void CoinState::move_towards(const Entry* target, bool by_less) {
   if (batch.weight >= (by_less ? 1 : batch_weight_)) stored_.move(batch.steps);
 }
 
+// Another thread's batch serves as well. A plain lock would wait for all of that thread's batches,
+// since it takes the lock again at once.
+void CoinState::move_on_from(const Entry* stored, bool by_less) {
+  View view = this->view();
+  view.position.reset();
+  std::unique_lock lock(mutex_);
+  written_.wait(lock, [&] { return !writing_ || stored_at() != stored; });
+  if (stored_at() != stored) return;
+  writing_ = true;
+  lock.unlock();
+  BOOST_SCOPE_EXIT_ALL(&) {
+    lock.lock();
+    writing_ = false;
+    written_.notify_all();
+  };
+  move_towards(held_.best(), by_less);
+}
+
+void CoinState::move_to_best() {
+  for (bool first = true;; first = false) {
+    throw_if_stopped(stopping_.get_token());
+    const Entry* before = stored_at();
+    move_on_from(before, first);
+    if (stored_at() == before) return;
+  }
+}
+
 void CoinState::settle() {
-  if (const std::unique_lock lock(merging_, std::try_to_lock); lock) {
+  std::unique_lock lock(mutex_);
+  const bool needs_merged = change_over_.from != nullptr;
+  lock.unlock();
+  if (const std::unique_lock merging(merging_, std::try_to_lock); merging && !needs_merged) {
     merged_side_.clear_if_idle();
     merged_main_.clear_if_idle();
   }
-  for (bool first = true;; first = false) {
-    throw_if_stopped(stopping_.get_token());
-    View view = this->view();
-    view.position.reset();
-    const std::lock_guard writing(writing_);
-    const Entry* before = stored_at();
-    move_towards(held_.best(), first);
-    if (stored_at() == before) return;
+  try {
+    move_to_best();
+  } catch (const DiskError&) {
+    end_change_over();
+    throw;
   }
+  const Entry* stored = stored_at();
+  if (stored && descends(held_.best(), stored)) end_change_over();
 }
 
 bool CoinState::start_from_image(const Entry* target) {
@@ -446,6 +509,7 @@ std::unique_lock<std::shared_mutex> CoinState::close() {
   {
     const std::lock_guard lock(mutex_);
     near_ = {};
+    change_over_ = {};
   }
   stored_.close();
   return rebuilding;

@@ -6,9 +6,12 @@
 // A long side branch reads each of those once (see merged_layers.h).
 //
 // The layers up to the best block stay in memory, so the tip never waits for the log. They weigh at
-// most kMostBatches batches; beyond that a block waits for the database to catch up.
+// most kMostBatches batches; beyond that a block waits for the database to catch up. When a deep
+// fork wins, the database changes over in the background. Searches start meanwhile from where it
+// stood, as they did while that branch was a side branch.
 #pragma once
 
+#include <condition_variable>
 #include <deque>
 #include <shared_mutex>
 
@@ -107,6 +110,10 @@ class CoinState {
   View view_of(const Entry* at) const;
   LayerPtr layer_in_memory(const Entry* block) const;
   LayerPtr layer_of(const Entry* block, bool forward) const;
+  bool is_far(const Entry* stored, const Entry* best) const;
+  void begin_change_over();
+  void end_change_over();
+  void move_to_best();
   Way way(const Entry* from, const Entry* to, size_t most_weight) const;
   size_t search_layer(Search& search, const Entry* block, const Entry* fork, bool forward);
   const Entry* merge(MergedLayers& merged, const Entry* fork, const Entry* end, bool forward,
@@ -120,6 +127,7 @@ class CoinState {
   std::optional<ledger::OutPoint> visit_some(const Position& stored, const Entry* at,
                                              const ledger::OutPoint& from, const Visit& visit);
   void move_towards(const Entry* target, bool by_less);
+  void move_on_from(const Entry* stored, bool by_less);
   bool start_from_image(const Entry* target);
   void start_below(const Entry* target);
   void open();
@@ -132,14 +140,15 @@ class CoinState {
   std::function<void(std::string_view)> on_step_;
   StoredCoins stored_;
   std::stop_source stopping_;
-  mutable std::shared_mutex rebuilding_;  // Locked before writing_.
-  std::mutex writing_;
+  mutable std::shared_mutex rebuilding_;
 
   std::mutex merging_;
   MergedLayers merged_side_;
   MergedLayers merged_main_;  // The branch that the database is on.
 
   mutable std::mutex mutex_;
+  bool writing_ = false;
+  std::condition_variable written_;
   // The way from the database to the best block, as of the last keep_up().
   struct Near {
     const Entry* from = nullptr;
@@ -147,6 +156,10 @@ class CoinState {
     size_t weight = 0;
     boost::unordered_flat_map<const Entry*, LayerPtr> layers;
   } near_;
+  struct ChangeOver {
+    StoredCoins::PositionPtr from;  // Null unless one is under way.
+    ledger::Height until = 0;       // Higher blocks wait for the database.
+  } change_over_;
   // The blocks stored last, on any branch, so that a race reads nothing from the log.
   std::map<const Entry*, LayerPtr> recent_;
   std::deque<const Entry*> recent_order_;

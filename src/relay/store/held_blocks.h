@@ -17,6 +17,10 @@
 
 namespace tessera::store {
 
+inline bool descends(const ledger::Entry* entry, const ledger::Entry* from) {
+  return ledger::HeaderTree::ancestor(entry, from->height) == from;
+}
+
 // One thread may change it, while any thread calls the const members.
 class HeldBlocks {
  public:

@@ -19,10 +19,6 @@ void try_to(const std::function<void()>& job) {
   }
 }
 
-bool descends(const Entry* entry, const Entry* from) {
-  return ledger::HeaderTree::ancestor(entry, from->height) == from;
-}
-
 }  // namespace
 
 bool Housekeeper::Lane::idle() {

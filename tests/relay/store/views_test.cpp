@@ -1,17 +1,18 @@
 // What a block costs the disk, and what it costs the tip.
 #include <atomic>
+#include <future>
 #include <random>
 #include <thread>
 
+#include "store/disk_file_system.h"
 #include "store/fixture.h"
-#include "support/known_bug.h"
 
 namespace tessera::store {
 namespace {
 
 using testing::Each;
 
-// Tells of each read.
+// Tells of each read, and of each batch that the coin database begins to write.
 struct WatchedDisk : Disk {
   explicit WatchedDisk(Disk& watched) : disk(watched) {}
   std::vector<std::string> list() const override { return disk.list(); }
@@ -21,6 +22,9 @@ struct WatchedDisk : Disk {
     return disk.read(name, offset, size);
   }
   void write(const std::string& name, uint64_t offset, ByteView bytes) override {
+    if (on_table && offset == 0 && name.ends_with(DiskFileSystem::kStagedFile) &&
+        name.starts_with("coindb-"))
+      on_table();
     disk.write(name, offset, bytes);
   }
   void truncate(const std::string& name, uint64_t size) override { disk.truncate(name, size); }
@@ -30,6 +34,7 @@ struct WatchedDisk : Disk {
 
   Disk& disk;
   std::function<void(const std::string&)> on_read;
+  std::function<void()> on_table;
 };
 
 // A chain of 60 blocks, all of whose coins are in the database, just after a restart.
@@ -160,31 +165,79 @@ TEST(DeepFork, ReadsEachBlockAFewTimesAndJudgesAsAChainThatHasOnlyTheBranch) {
   EXPECT_EQ(chain.write_snapshot(tip).digest, alone.write_snapshot(tip).digest);
 }
 
-// A small block's four reads are made to take as long as a full block's do.
-TEST(DeepFork, TheFirstTipAfterItDoesNotWaitForTheDatabase) {
+// The database's writer stands still for the first tips, and runs beside the later ones.
+TEST(DeepFork, TheTipsAfterItDoNotWaitForTheDatabaseAndAreJudgedAlike) {
   constexpr int kDepth = 80;
   Rig rig({.batch_bytes = 70'000});
   const Hash fork = rig.grow(10);
   rig.grow(kDepth);
-  const Hash level = rig.grow(kDepth, fork, 1);
+  const BlockPtr loser = rig.blocks.back();
+  Hash tip = rig.grow(kDepth, fork, 1);
   rig.chain.reset();
-  std::atomic<bool> slow = false;
+
+  std::promise<void> go_on;
+  std::atomic<bool> holding = false;
+  std::atomic<bool> waited = false;
   WatchedDisk disk(rig.disk);
-  disk.on_read = [&](const std::string& name) {
-    if (slow && name.ends_with(".log")) std::this_thread::sleep_for(8ms);
+  disk.on_table = [&, released = go_on.get_future().share()] {
+    if (!holding || waited) return;
+    waited = released.wait_for(60s) == std::future_status::timeout;
   };
   rig.options.threads = 1;
   Chain chain(disk, rig.params, rig.options);
-  const BlockPtr winner = rig.miner.mine({.parent = level}).block;
-  const BlockPtr next = rig.miner.mine({.parent = winner->hash()}).block;
+  const auto extend = [&](int blocks) {
+    for (int i = 0; i < blocks; ++i) {
+      const auto empty = [&] { return rig.miner.mine({.parent = tip}); };
+      const BlockPtr earlier = rig.blocks.end()[-1 - i];
+      EXPECT_THAT(chain.accept(transplant(*earlier, empty())), IsInvalid("already spent"));
+      EXPECT_THAT(chain.accept(transplant(*loser, empty())), IsInvalid("already spent"));
+      rig.blocks.push_back(rig.miner.mine({.parent = tip, .bytes = Rig::kBlockBytes}).block);
+      ASSERT_THAT(chain.accept(rig.blocks.back()), IsAccepted());
+      tip = rig.blocks.back()->hash();
+    }
+  };
+  holding = true;
+  extend(5);
+  go_on.set_value();
+  EXPECT_FALSE(waited);
+  extend(40);
 
-  slow = true;
-  const auto began = std::chrono::steady_clock::now();
-  ASSERT_THAT(chain.accept(winner), IsAccepted());
-  ASSERT_THAT(chain.accept(next), IsAccepted());
-  const Duration took = std::chrono::steady_clock::now() - began;
-  slow = false;
-  known_bug("deadline-10", [&] { EXPECT_LT(to_seconds(took), 2); });
+  MemoryDisk other_disk;
+  Chain alone(other_disk, rig.params);
+  for (const BlockPtr& block : rig.blocks) ASSERT_THAT(alone.accept(block), IsAccepted());
+  EXPECT_EQ(chain.write_snapshot(tip).digest, alone.write_snapshot(tip).digest);
+}
+
+// The first batch is held until the blocks stop for it, and the second until they go on.
+TEST(SlowDatabase, ABlockWaitsForOneBatchAndNotForAll) {
+  constexpr int kBlocks = 300;
+  Rig rig({.batch_bytes = 70'000});
+  rig.grow(10);
+  rig.chain.reset();
+  std::vector<BlockPtr> blocks;
+  while (blocks.size() < kBlocks)
+    blocks.push_back(rig.miner.mine({.bytes = Rig::kBlockBytes}).block);
+
+  std::atomic<int> accepted = 0;
+  std::atomic<int> stopped_at = -1;
+  std::atomic<int> batches = 0;
+  std::atomic<bool> went_on = false;
+  WatchedDisk disk(rig.disk);
+  rig.options.threads = 1;
+  disk.on_table = [&] {
+    const int batch = accepted > 0 ? ++batches : 0;
+    while (batch == 1 && stopped_at.exchange(accepted) != accepted) std::this_thread::sleep_for(1s);
+    for (int turn = 0; batch == 2 && turn < 3000 && !(went_on = accepted > stopped_at); ++turn)
+      std::this_thread::sleep_for(10ms);
+  };
+  {
+    Chain chain(disk, rig.params, rig.options);
+    for (const BlockPtr& block : blocks) {
+      ASSERT_THAT(chain.accept(block), IsAccepted());
+      ++accepted;
+    }
+  }
+  EXPECT_TRUE(went_on) << "the blocks stopped at " << stopped_at;
 }
 
 TEST(CoinCache, ForgetsACoinWhoseSpendingHasReachedTheDatabase) {
