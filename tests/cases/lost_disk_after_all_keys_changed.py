@@ -7,12 +7,14 @@ only. Relay 2 then loses its data directory. --control leaves relay 1's key alon
 the peers change theirs. --damaged: only relay 2 changes its key, and then its `signed-roster` is
 cut short instead of lost.
 """
+# Variant: --damaged
+# Variant: --peers
 import os
 import shutil
 import sys
 
 from kit import chain
-from kit.harness import CONTROL, ROSTER, known_bug, output, ready, relay, verdict
+from kit.harness import CONTROL, ROSTER, output, ready, relay, verdict
 from kit.operators import (
     edit,
     headline,
@@ -30,7 +32,6 @@ from kit.operators import (
     stop,
 )
 
-known_bug("operator-13")
 network(3, signed=True)
 relays = [relay(i) for i in range(3)]
 assert ready(relays=3)

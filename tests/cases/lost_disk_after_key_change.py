@@ -15,6 +15,7 @@ from kit.operators import (
     home,
     is_ready,
     keygen,
+    lose_editions,
     network,
     own,
     publish,
@@ -43,7 +44,7 @@ reload(2)
 (home(2) / "relay.key").unlink()
 
 stop(relays[2])
-shutil.rmtree(home(2) / "data")
+lose_editions(2)
 known = len(output("relay-2"))
 again = relay(2)
 soon(lambda: again.poll() is not None or (is_ready(2) and height(2) == 5), 20)

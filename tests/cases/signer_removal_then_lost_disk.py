@@ -13,9 +13,9 @@ from kit.harness import CONTROL, DIR, ROSTER, ready, relay, start, verdict
 from kit.operators import (
     command,
     edit,
-    home,
     is_ready,
     keygen,
+    lose_editions,
     network,
     own,
     reload,
@@ -58,7 +58,7 @@ edit(ROSTER, "remove-signer", "--key", keys["alice"])
 signed("bob", "carol")
 hand_on(3)
 stop(relays[1])
-shutil.rmtree(home(1) / "data")
+lose_editions(1)
 relay(1)
 soon(lambda: serial(1) == 3, 20)
 start("revoked", "tessera-client", "follow", "--roster", old, "--key", DIR / "net/pool.key")

@@ -16,8 +16,8 @@ from kit.operators import (
     edit,
     headline,
     height,
-    home,
     is_ready,
+    lose_editions,
     network,
     own,
     publish,
@@ -47,7 +47,7 @@ save(blocks[120:])
 assert soon(lambda: is_ready(2) and height(2) == 130, 10)
 
 stop(relays[2])
-shutil.rmtree(home(2) / "data")
+lose_editions(2)
 add_setting(2, "retain_blocks = 100")
 relay(2)
 back = soon(lambda: is_ready(2) and height(2) == 130, 40)

@@ -17,12 +17,6 @@ namespace {
 
 constexpr size_t kBlocksTracedAtStart = 300;
 
-// A key may serve on another chain later, and several relays may share its folder.
-std::string floor_name(const settings::RelayConfig& config) {
-  return fmt::format("floor-{}-{}", config.id,
-                     config.roster->chain.genesis.hash().hex().substr(56));
-}
-
 }  // namespace
 
 Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
@@ -31,7 +25,7 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
       id_(config.id),
       data_dir_(config.data_dir),
       editions_file_(editions_file),
-      floor_(config.floor_dir / floor_name(config), config.roster->chain,
+      floor_(config.copy_of("floor", config.roster->chain), config.roster->chain,
              "the floor's copy in floor_dir"),
       testimony_(data_dir_ / "witnessed", config.roster->chain, "what the peers have announced"),
       workers_{{{"validation", 0, mailbox},
@@ -85,8 +79,8 @@ void Host::on_roster(const wire::RosterPtr& roster) {
 // The supervisor checks it once more, and then has this process reload. That keeps it on disk too,
 // and tries until it can; it is kept here for a roster which the supervisor refuses.
 void Host::propose(const wire::RosterPtr& roster) {
-  const auto keep = [this, roster, awaits_key = config_.awaits_key()] {
-    if (!awaits_key) keep_roster(data_dir_, *roster);
+  const auto keep = [this, roster, config = config_] {
+    keep_roster(config, *roster);
     settings::write_shared(editions_file_, config::keep_roster(*roster));
     kill(getppid(), SIGUSR1);
   };

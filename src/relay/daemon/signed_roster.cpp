@@ -7,21 +7,25 @@
 
 namespace tessera::daemon {
 
-bool keep_roster(const std::filesystem::path& data_dir, const wire::Roster& roster) {
-  if (roster.editions.empty()) return true;
-  try {
-    const std::filesystem::path file = data_dir / config::kKeptRoster;
-    const Bytes kept = config::keep_roster(roster);
-    if (config::read_kept(file) != kept) write_file(file, kept);
-    return true;
-  } catch (const std::exception& error) {
-    spdlog::error("the roster of serial {} is not kept: {}", roster.serial(), error.what());
-    return false;
-  }
+bool keep_roster(const settings::RelayConfig& config, const wire::Roster& roster) {
+  if (config.awaits_key() || roster.editions.empty()) return true;
+  const Bytes kept = config::keep_roster(roster);
+  const auto keep_as = [&](const std::filesystem::path& file, spdlog::level::level_enum failure) {
+    try {
+      if (config::read_kept(file) != kept) write_file(file, kept);
+      return true;
+    } catch (const std::exception& error) {
+      spdlog::log(failure, "the roster of serial {} is not kept: {}", roster.serial(),
+                  error.what());
+      return false;
+    }
+  };
+  keep_as(config.copy_of(config::kKeptRoster, roster.chain), spdlog::level::warn);
+  return keep_as(config.data_dir / config::kKeptRoster, spdlog::level::err);
 }
 
 bool keep_roster(const settings::RelayConfig& config) {
-  return config.awaits_key() || keep_roster(config.data_dir, *config.roster);
+  return keep_roster(config, *config.roster);
 }
 
 }  // namespace tessera::daemon

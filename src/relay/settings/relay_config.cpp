@@ -39,6 +39,11 @@ fs::path read_data_dir(const Table& top, const fs::path& file) {
   return top.get("data_dir", fs::absolute(file).parent_path() / "data");
 }
 
+fs::path read_floor_dir(const Table& top) {
+  const std::vector<Value> keys = top.at("keys").list();
+  return top.get("floor_dir", keys.empty() ? "" : keys.front().as<fs::path>().parent_path());
+}
+
 fs::path read_control_socket(const Table& top, const fs::path& file) {
   return top.get("control_socket", read_data_dir(top, file) / "control.sock");
 }
@@ -138,8 +143,25 @@ struct Reading {
   bool may_await_key = false;  // even with editions on disk
 };
 
-void choose_roster(RelayConfig& config) {
-  const wire::Roster own = parse_roster(source(config, config.roster_file), config.roster_file);
+// Whether the copy outside the data directory knows more. One that the roster file branches off
+// does not count, so that deleting `signed-roster` is enough to give up a branch.
+bool take_copy(RelayConfig& config, const wire::Roster& own) {
+  const auto knowledge = [&](ByteView editions) {
+    const wire::RosterPtr roster = with_kept(own, editions, {}, true).roster;
+    return std::tuple(roster->serial(), roster->dismissals.size(), roster->pools.size());
+  };
+  const Bytes copy = read_kept(config.copy_of(kKeptRoster, own.chain));
+  const std::string& kept = source(config, config.data_dir / kKeptRoster, read_if_there);
+  try {
+    if (knowledge(copy) <= knowledge(bytes_of_text(kept))) return false;
+  } catch (const InputError&) {
+    return false;
+  }
+  set_kept(config, config.data_dir, copy);
+  return true;
+}
+
+void choose_roster(RelayConfig& config, const wire::Roster& own) {
   const fs::path kept = config.data_dir / kKeptRoster;
   const std::string& editions = source(config, kept, read_if_there);
   try {
@@ -185,7 +207,11 @@ RelayConfig complete(RelayConfig config, Reading reading) {
   }
 
   config.roster_file = top.get<fs::path>("roster");
-  choose_roster(config);
+  const wire::Roster own = parse_roster(source(config, config.roster_file), config.roster_file);
+  config.keys = read_keys(config, top.at("keys"));
+  config.floor_dir = read_floor_dir(top);
+  const bool from_copy = reading.starts && take_copy(config, own);
+  choose_roster(config, own);
   const wire::RosterRelay* self = config.roster->find(config.id);
   if (self == nullptr) {
     const std::string roster =
@@ -196,16 +222,18 @@ RelayConfig complete(RelayConfig config, Reading reading) {
   }
   config.listen = read_listen(top, "listen", self->addresses);
   config.mesh_listen = read_listen(top, "mesh_listen", self->mesh_addresses);
-  config.keys = read_keys(config, top.at("keys"));
-  const bool keeps_none = config.sources.at(config.data_dir / kKeptRoster).empty();
+  const bool keeps_none = from_copy || config.sources.at(config.data_dir / kKeptRoster).empty();
   require_current_key(config, top.at("keys"),
                       reading.may_await_key || (reading.starts && keeps_none));
-  config.floor_dir =
-      top.get("floor_dir", top.at("keys").list().front().as<fs::path>().parent_path());
   return config;
 }
 
 }  // namespace
+
+// A key may serve on another chain later, and several relays may share its folder.
+fs::path RelayConfig::copy_of(std::string_view name, const ledger::ChainParams& chain) const {
+  return floor_dir / fmt::format("{}-{}-{}", name, id, chain.genesis.hash().hex().substr(56));
+}
 
 RelayConfig load_relay_config(const fs::path& file) {
   return complete({.file = fs::absolute(file)}, {.starts = true});

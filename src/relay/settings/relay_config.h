@@ -43,7 +43,7 @@ struct RelayConfig {
   // and the relay may do nothing but ask its peers for editions.
   std::string awaits_key_because;
   std::filesystem::path data_dir;
-  std::filesystem::path floor_dir;  // For a copy of the floor that outlives `data_dir`.
+  std::filesystem::path floor_dir;  // For the copies that outlive `data_dir`.
   std::filesystem::path control_socket;
 
   // Never empty: the roster's addresses unless the file names others. See settings/ports.h.
@@ -67,6 +67,7 @@ struct RelayConfig {
   // The text of each file that all this was read from, secret keys included.
   std::map<std::filesystem::path, std::string> sources;
 
+  std::filesystem::path copy_of(std::string_view name, const ledger::ChainParams& chain) const;
   bool awaits_key() const { return !awaits_key_because.empty(); }
   bool listens_as(const RelayConfig& other) const {
     return listen == other.listen && mesh_listen == other.mesh_listen;

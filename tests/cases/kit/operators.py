@@ -135,3 +135,10 @@ def send(some, *flags, roster=None, timeout=10, program="tessera-client"):
 def save(some, *flags, **more):
     result = send(some, *flags, **more)
     assert result.returncode == 0, said(result)[-600:]
+
+
+def lose_editions(i):
+    """Takes the data directory, and the editions' copy beside the key, so that peers must help."""
+    shutil.rmtree(home(i) / "data")
+    for copy in home(i).glob("signed-roster-*"):
+        copy.unlink()
