@@ -1,16 +1,18 @@
-# bridge-11: with a validator, a pruning node stops recovery, and a deep fork crawls (open)
+# bridge-11: with a validator, a pruning node stopped recovery, and a deep fork crawled
 
 - **Found by:** Model testers.
-- **How it showed:** An emptied relay stays silent at a block that its node has pruned. A fork 200 deep took 54 s,
-  and over 100 s in one later run on a busy machine.
-- **Cause:** The node cannot show the bytes of a block from before `witness_time`. The quarantine drops an
-  inconclusive block over 100 below the tip, even on a branch that overtakes.
-- **Fix:** Blocks from `witness_time` on are no longer read back, so only earlier ones are affected: on the regtest
-  preset, all with a commitment. The rest has not been tried. Planned: take such bytes from a peer relay if the
-  node has the hash on its chain, and keep an inconclusive block while it is young or leads to the best header.
-- **Cost:** None so far.
-- **Tests:** `validator_pruned_node` and `validator_deep_reorg_crawls`, both expected to fail.
-
-**Widened by the fix of bridge-7,** as a model tester showed. With a roster whose `witness_time` is far off, as on `regtest`, a relay that was
-merely stopped for more blocks than its node keeps cannot catch up either: the node cannot show its copy of any of them. That fix stays, since
-serving unjudged witnesses is worse. `Cases.validator_pruned_after_short_stop`, expected to fail.
+- **How it showed:** An emptied relay stayed silent at a block that its node had pruned. After the fix of bridge-7,
+  so did one that was merely stopped for more blocks than its node keeps. A fork 200 deep took 54 s, and over 100 s
+  on a busy machine.
+- **Cause:** A hash from before `witness_time` has two bodies, and a node that has pruned the block cannot show
+  which it judged. The quarantine dropped an inconclusive block over 100 below the tip, even on a branch that overtakes.
+- **Fix:** If the node has the hash on its chain and no copy, the body counts that a relay has validated: a peer that
+  describes or sends it as held, or this relay before its copy was damaged. A submitter's body, or one that a peer
+  only forwards, waits, and the peer's takes its place. An inconclusive block is kept for two minutes, and for as long
+  as it leads to the best header. Showing a block to the node again goes behind all other work, since the ends of
+  a long branch would otherwise keep its first block from being asked about. The fork took 9 s in one run on a busy machine.
+- **Cost:** For a pruned block from before `witness_time`, one peer's word decides whether it had witnesses. If no relay
+  has it and every node has pruned it, nobody is left to say, and it is withheld.
+- **Tests:** `validator_pruned_node`, `validator_pruned_after_short_stop` and `validator_deep_reorg_crawls`, which were
+  expected to fail before. The second with `--stripped` gives the relay the wrong body first.
+  `Chain.ARelaysWordSettlesOnlyWhichBodyIsTheValidOne`.

@@ -5,7 +5,7 @@
 - **Cause:** Only a block with a bare nonce counted as having two bodies.
 - **Fix:** Every block with a commitment from before `witness_time` does. Its bytes are valid only if the node has
   just accepted them, or shows the same. A fault of size or encoding counts only against the bytes.
-- **Cost:** One `getblock` for such a block that the node had first. A node that has pruned it cannot vouch for it:
+- **Cost:** One `getblock` for such a block that the node had first. For a node that has pruned it,
   see bridge-11.
 - **Tests:** `validator_passes_unjudged_witnesses`,
   `RpcValidatorTest.WitnessesFromBeforeTheirTimeAreValidOnlyIfTheNodeHasJudgedThem`.

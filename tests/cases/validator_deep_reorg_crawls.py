@@ -5,22 +5,21 @@ nodes judge it (C1, C12).
 A branch of empty blocks that forks 200 below the tip overtakes it. bcoin needs about a second
 for all of them. `submit` must have them saved within 20 s. With --control it forks 95 below.
 """
+import os
 import time
 
 from kit.bridges import call, give, node, relay_height, save, validate_by
 from kit.chain import empty_chain
-from kit.harness import CONTROL, DIR, ROSTER, init, known_bug, ready, relay, start, until, verdict
+from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, start, until, verdict
 
-known_bug("bridge-11")
-
-DEPTH = 95 if CONTROL else 200
+DEPTH = 95 if CONTROL else int(os.environ.get("DEPTH", 200))
 init()
 for i in range(2):
     node(9000 + i)
     validate_by(i, 9000 + i)
     relay(i)
 assert ready()
-main = empty_chain(205)
+main = empty_chain(DEPTH + 5)
 assert save(main).returncode == 0
 branch = empty_chain(DEPTH + 2, main[-DEPTH - 1], tag=1)
 node(9002)
@@ -33,9 +32,9 @@ for file, block in zip(files, branch):
     file.write_bytes(block.raw)
 began = time.time()
 start("submit", "tessera-client", "submit", "--roster", ROSTER, *files)
-until(lambda: call(9000, "getblockcount") == 207, 50)
+until(lambda: call(9000, "getblockcount") == DEPTH + 7, 50)
 judged = time.time() - began
-got = until(lambda: relay_height(0) == relay_height(1) == 207, 50)
+got = until(lambda: relay_height(0) == relay_height(1) == DEPTH + 7, 50)
 took = time.time() - began
 verdict(
     got and took < 20,

@@ -18,7 +18,6 @@ from kit.harness import (
     ROSTER,
     bcoin,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -28,8 +27,6 @@ from kit.harness import (
     until,
     verdict,
 )
-
-known_bug("bridge-11")
 
 bcoin(
     """Object.assign(bcoin.networks.regtest.block, {keepBlocks: 20, pruneAfterHeight: 100});

@@ -76,7 +76,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   }
   bool has_room_for(const Entry& entry) const override { return quarantine_.has_room_for(entry); }
   bool has_arrived(const Entry& entry) const override {
-    return quarantine_.find(entry.hash) != nullptr;
+    return quarantine_.has_body_of(entry.hash);
   }
   void on_small_block(transfer::HolderId id, const Entry& entry, Bytes&& bytes,
                       Instant now) override {

@@ -23,14 +23,16 @@ Outcome unavailable(std::string reason) {
   return {.kind = Outcome::Kind::unavailable, .reason = std::move(reason)};
 }
 
-std::optional<Outcome> refusal_of(const Verdict& verdict) {
-  if (verdict.kind == Verdict::Kind::valid) return std::nullopt;
+std::optional<Outcome> refusal_of(const Verdict& verdict, bool vouched) {
+  const bool body_unknown = verdict.kind == Verdict::Kind::body_unknown;
+  if (verdict.kind == Verdict::Kind::valid || (body_unknown && vouched)) return std::nullopt;
   if (verdict.kind == Verdict::Kind::invalid) return invalid(verdict.reason);
   if (verdict.kind == Verdict::Kind::wrong_body) {
     return Outcome{.kind = Outcome::Kind::wrong_body, .reason = verdict.reason};
   }
   Outcome outcome = unavailable(verdict.reason);
   outcome.inconclusive = verdict.kind == Verdict::Kind::inconclusive;
+  outcome.body_unknown = body_unknown;
   return outcome;
 }
 
@@ -76,10 +78,10 @@ class Chain::Impl {
   }
 
   Outcome accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
-                 const std::stop_token& interrupt) {
+                 const std::stop_token& interrupt, bool vouched) {
     if (const Entry* entry = held.find(block->hash())) {
       if (options.validator && block->witnesses_in_doubt(held.params().witness_time)) {
-        if (auto refusal = refusal_of(options.validator->verdict(*block))) return *refusal;
+        if (auto refusal = refusal_of(options.validator->verdict(*block), vouched)) return *refusal;
       }
       // The hash fixes every byte, so a new copy of a damaged block is as valid as the old was.
       if (held.is_damaged(entry->hash)) {
@@ -96,7 +98,7 @@ class Chain::Impl {
     if (auto refusal = check_header_and_size(*block)) return *refusal;
     if (!options.validator) return validate_and_store(block, parent, note, state, interrupt);
 
-    if (auto refusal = refusal_of(options.validator->verdict(*block))) return *refusal;
+    if (auto refusal = refusal_of(options.validator->verdict(*block), vouched)) return *refusal;
     log.begin_block(block->bytes());
     return accepted(block, commit(*block, note, std::nullopt, state));
   }
@@ -377,13 +379,13 @@ bool Chain::holds(const ledger::Hash& hash) const {
 }
 
 Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
-                      const std::stop_token& interrupt) {
+                      const std::stop_token& interrupt, bool vouched) {
   std::optional<Busy::Spell> accepting;
   if (!interrupt.stop_possible()) accepting.emplace(impl_->accepting);
   try {
     Outcome outcome;
     impl_->write([&] {
-      outcome = impl_->accept(block, note, state, interrupt);
+      outcome = impl_->accept(block, note, state, interrupt, vouched);
       if (outcome.block && state) impl_->copy_state(*state);
       if (outcome.block) impl_->housekeeper.after_block();
     });

@@ -101,6 +101,7 @@ struct Outcome {
   // If accepted: descendants that were on the disk, and are held again by this. Parents first.
   std::vector<ledger::Header> regained;
   bool inconclusive = false;  // Unavailable because the external validator said this.
+  bool body_unknown = false;  // Likewise.
   bool interrupted = false;   // Unavailable because the caller asked for that.
 };
 
@@ -165,9 +166,12 @@ class Chain {
   //
   // With `interrupt` it gives way: prechecks go on meanwhile, and it returns within the time of
   // one block's reading when asked to. Accepting the same block next goes on from there.
+  //
+  // `vouched`: a relay has validated these very bytes. That settles a verdict of `body_unknown`,
+  // and no other.
   Outcome accept(const ledger::BlockPtr& block, ByteView note = {},
                  std::optional<ByteView> state = std::nullopt,
-                 const std::stop_token& interrupt = {});
+                 const std::stop_token& interrupt = {}, bool vouched = false);
 
   // For catching up: validates new blocks that each build on the one before, and makes them durable
   // with one fsync. It stops short of the first that it cannot take, for which accept() gives the

@@ -12,6 +12,7 @@ struct Verdict {
     wrong_body,    // These bytes are invalid, but others with the same hash may not be.
     unavailable,   // No answer; ask again later.
     inconclusive,  // Answered without validating in full, as for the loser of a race.
+    body_unknown,  // One of the hash's two bodies is valid, and the validator cannot tell which.
   };
   Kind kind = Kind::unavailable;
   std::string reason;

@@ -9,7 +9,8 @@
 //
 // A node speaks of hashes. Where a hash leaves the witnesses in doubt, these bytes count as valid
 // only if the node has just accepted them, or its copy is read back and is the same. A fault that
-// the other body may not have counts only against the bytes.
+// the other body may not have counts only against the bytes. A node that has pruned its copy leaves
+// the choice between the two bodies to the caller.
 #pragma once
 
 #include <unordered_set>

@@ -222,6 +222,21 @@ struct ScriptedValidator : Validator {
   Verdict next{Verdict::Kind::valid};
 };
 
+TEST(Chain, ARelaysWordSettlesOnlyWhichBodyIsTheValidOne) {
+  using enum Verdict::Kind;
+  const auto validator = std::make_shared<ScriptedValidator>();
+  Rig rig({.validator = validator});
+  const BlockPtr block = rig.miner.mine({}).block;
+  for (const auto kind : {invalid, wrong_body, unavailable, inconclusive}) {
+    validator->next = {kind};
+    EXPECT_FALSE(rig.chain->accept(block, {}, std::nullopt, {}, true).block);
+  }
+  validator->next = {body_unknown};
+  EXPECT_TRUE(rig.chain->accept(block).body_unknown);
+  EXPECT_FALSE(rig.chain->holds(block->hash()));
+  EXPECT_THAT(rig.chain->accept(block, {}, std::nullopt, {}, true), IsAccepted());
+}
+
 TEST(Chain, HoldsOnlyWhatAnExternalValidatorCallsValid) {
   const auto validator = std::make_shared<ScriptedValidator>();
   Rig rig({.validator = validator});

@@ -180,6 +180,8 @@ TEST_F(RpcValidatorTest, WitnessesFromBeforeTheirTimeAreValidOnlyIfTheNodeHasJud
 
   EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::wrong_body);
   EXPECT_EQ(verdict_after(result(nullptr)).kind, Kind::valid);
+  node.answer("getblock", error(-1, "Block not available (pruned data)"));
+  EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::body_unknown);
   --witness_time;
   EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::valid);
 }

@@ -393,7 +393,7 @@ void Intake::on_download_ended(const Job& job, Instant now) {
   context_.host.on_given(hash, download.last_progress());
   const Arrival arrival{std::make_shared<transfer::PreparedBlock>(download.block()),
                         download.novel()};
-  quarantine_.add(arrival, {kind, sender, now - download.started()}, now);
+  quarantine_.add(arrival, {kind, sender, now - download.started(), job.describers.any()}, now);
   const Quarantine::Item* item = quarantine_.find(hash);
   if (item == nullptr || quarantine_.verdict_on(hash) != nullptr) return;
   if (offerer != nullptr && item->entry == nullptr)
@@ -415,7 +415,7 @@ void Intake::on_small_block(uint32_t peer, const Hash& hash, const ledger::Parse
   context_.host.on_given(hash, now);
   const auto prepared = std::make_shared<transfer::PreparedBlock>(parsed.block);
   quarantine_.add({prepared, transfer::RangeSet({0, prepared->info().body_bytes})},
-                  {SenderKind::peer, sender}, now);
+                  {.kind = SenderKind::peer, .name = sender, .vouched = true}, now);
 }
 
 void Intake::on_accepted(const Arrival& arrival, Instant now) {

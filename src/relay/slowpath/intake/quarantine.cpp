@@ -25,6 +25,8 @@ constexpr size_t kMostVerdicts = 1 << 14;
 constexpr Duration kRetry = 200ms;
 // A block that has waited this long is forgotten. If it matters, someone still has it.
 constexpr Duration kLongestWait = 3h;
+// A deep fork has this long to overtake in an external validator, unless it has the best header.
+constexpr Duration kDeepForkWait = 2min;
 
 size_t size_of(const Quarantine::Item& item) { return item.arrival.prepared->info().body_bytes; }
 const Hash& hash_of(const Quarantine::Item& item) { return item.arrival.prepared->hash(); }
@@ -37,6 +39,11 @@ const Hash& parent_of(const Quarantine::Item& item) {
 const Quarantine::Item* Quarantine::find(const Hash& hash) const {
   const auto found = items_.find(hash);
   return found != items_.end() ? &found->second : nullptr;
+}
+
+bool Quarantine::has_body_of(const Hash& hash) const {
+  const Item* item = find(hash);
+  return item != nullptr && (item->from.vouched || !item->body_unknown);
 }
 
 const Quarantine::Item* Quarantine::next_in_line() const {
@@ -118,6 +125,15 @@ void Quarantine::make_room() {
 
 void Quarantine::add(Arrival arrival, Origin from, Instant now) {
   const Hash hash = arrival.prepared->hash();
+  if (const auto other = items_.find(hash); other != items_.end() && from.vouched) {
+    Item& waiting = other->second;
+    // The two bodies of a hash differ in size.
+    if (size_of(waiting) == arrival.prepared->info().body_bytes) {
+      waiting.from.vouched = true;
+    } else if (waiting.body_unknown && !waiting.validating) {
+      erase(waiting);
+    }
+  }
   const auto [place, added] =
       items_.try_emplace(hash, Item{std::move(arrival), std::move(from), now});
   if (!added) return;
@@ -188,18 +204,27 @@ bool Quarantine::is_ready(Item& item, Instant now) {
   return parent_done && now >= item.retry_at;
 }
 
+bool Quarantine::is_outdated(const Item& item, Instant now) const {
+  const Entry& tip = inventory_.tip();
+  const Entry* best = inventory_.tree().best();
+  return item.inconclusive && item.entry->height + wire::kForkWindow < tip.height &&
+         now > item.since + kDeepForkWait &&
+         (best->work <= tip.work || HeaderTree::ancestor(best, item.entry->height) != item.entry);
+}
+
 void Quarantine::review(Item& item, Instant now) {
   const Hash& hash = hash_of(item);
   const std::tuple before(item.entry, item.rooted, item.waits_because);
   if (item.entry != nullptr) line_.erase(&item);
   const bool ready = verdict_on(hash) == nullptr && is_ready(item, now);
-  const bool outdated = ready && item.inconclusive &&
-                        item.entry->height + wire::kForkWindow < inventory_.tip().height;
+  const bool outdated = ready && is_outdated(item, now);
   const bool pruned = item.entry != nullptr && !inventory_.can_build_on(*item.entry->parent);
   if (verdict_on(hash) != nullptr || outdated || pruned || now > item.since + kLongestWait)
     return erase(item);
   if (ready) {
     item.repairs = inventory_.damaged(*item.entry);
+    const bool only_shown = item.inconclusive && !inventory_.validated(*item.entry->parent);
+    item.turn = only_shown ? item.retry_at : kLongAgo;
     line_.insert(&item);
   }
   if (before != std::tie(item.entry, item.rooted, item.waits_because)) review_children_of(hash);
@@ -219,8 +244,8 @@ void Quarantine::review_changed(Instant now) {
 }
 
 bool Quarantine::GoesBefore::operator()(const Item* a, const Item* b) const {
-  return std::tie(b->repairs, b->entry->work, a->since, a->entry->hash) <
-         std::tie(a->repairs, a->entry->work, b->since, b->entry->hash);
+  return std::tie(b->repairs, a->turn, b->entry->work, a->since, a->entry->hash) <
+         std::tie(a->repairs, b->turn, a->entry->work, b->since, b->entry->hash);
 }
 
 const Quarantine::Item* Quarantine::first_in_line() const {
@@ -259,17 +284,20 @@ void Quarantine::validate(Item& item, Instant started) {
   if (blocks.size() == 1 && owner_.announces() && entry.work > floor_.work())
     record = floor_.record_with(entry.work);
   side_validation_ = extends_tip(entry) ? std::stop_source(std::nostopstate) : std::stop_source();
+  const bool vouched =
+      item.from.vouched || (item.repairs && context_.chain.note(entry.hash) == blocks[0].note);
   const auto outcomes = std::make_shared<std::vector<store::Outcome>>();
   context_.host.run(
       Host::Worker::validation,
-      [&chain = context_.chain, blocks = std::move(blocks), record,
+      [&chain = context_.chain, blocks = std::move(blocks), record, vouched,
        interrupt = side_validation_.get_token(), outcomes] {
         if (blocks.size() > 1) {
           for (store::ValidBlock& block : chain.accept_run(blocks))
             outcomes->push_back({store::Outcome::Kind::accepted, std::move(block)});
         }
         if (outcomes->empty())
-          outcomes->push_back(chain.accept(blocks[0].block, blocks[0].note, record, interrupt));
+          outcomes->push_back(
+              chain.accept(blocks[0].block, blocks[0].note, record, interrupt, vouched));
       },
       [this, record, outcomes](Instant now) {
         if (record && outcomes->front().block) floor_.on_stored(*record);
@@ -294,6 +322,8 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
   if (outcome.kind == store::Outcome::Kind::unavailable) {
     item.waits_because = outcome.reason;
     item.inconclusive = outcome.inconclusive;
+    item.body_unknown = outcome.body_unknown;
+    if (!has_body_of(entry.hash)) owner_.on_lost(entry.hash);
     item.retry_at =
         now + (outcome.inconclusive && entry.work <= inventory_.tip().work ? 5 * kRetry : kRetry);
     retries_.emplace(item.retry_at, entry.hash);

@@ -6,6 +6,10 @@
 // with it, for one sync. A block whose parent is missing, that is early by the local clock, or that
 // the store cannot take now, waits and is tried again.
 //
+// An external validator is shown each block of a side branch once, and judges them when the branch
+// overtakes. Showing one again goes behind all else. If it has pruned a block whose hash has two
+// bodies, the body counts that a relay has validated, and takes the place of any other.
+//
 // A block is looked at when it or its parent changes, and all are five times a second, for the
 // clock and for headers that came by other ways. Memory is bounded: blocks that wait for a parent
 // or the clock give way first, oldest first; then deep forks, then recent ones, and the tip's
@@ -42,6 +46,7 @@ class Quarantine {
     fastpath::SenderKind kind = fastpath::SenderKind::node;
     std::string name;  // for the log
     Duration receiving{};
+    bool vouched = false;  // A peer has validated these bytes.
   };
   struct Item {
     Arrival arrival;
@@ -50,10 +55,12 @@ class Quarantine {
     Instant retry_at = kLongAgo;
     std::string waits_because;             // empty while only its turn is missing
     bool inconclusive = false;             // An external validator would not judge it.
+    bool body_unknown = false;             // It cannot tell whether these are the valid bytes.
     const ledger::Entry* entry = nullptr;  // once its header is in the tree
     // It and its waiting ancestors lead down to a validated block, and none is early.
     bool rooted = false;
-    bool repairs = false;  // a damaged block, as of its place in the line
+    bool repairs = false;     // a damaged block, as of its place in the line
+    Instant turn = kLongAgo;  // in the line; later only for a block that is merely shown again
     bool validating = false;
     std::multimap<ledger::Hash, Item*>::iterator among_children;
   };
@@ -63,6 +70,8 @@ class Quarantine {
 
   void add(Arrival arrival, Origin from, Instant now);
   const Item* find(const ledger::Hash& hash) const;
+  // Whether it has the block, and no use for a peer's copy.
+  bool has_body_of(const ledger::Hash& hash) const;
   auto children_of(const ledger::Hash& hash) const {
     const auto [begin, end] = children_.equal_range(hash);
     return std::ranges::subrange(begin, end) | std::views::values;
@@ -94,6 +103,7 @@ class Quarantine {
   void make_room();
   bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
   bool is_ready(Item& item, Instant now);
+  bool is_outdated(const Item& item, Instant now) const;
   void review(Item& item, Instant now);
   void review_children_of(const ledger::Hash& hash);
   void review_changed(Instant now);
