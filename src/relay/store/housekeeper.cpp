@@ -69,7 +69,9 @@ void Housekeeper::after_block() {
 }
 
 void Housekeeper::after_disk_error() {
-  if (options_.retain_blocks != 0) try_to([&] { tend_images(); });
+  if (options_.retain_blocks == 0) return;
+  if (image_lane_.idle()) next_try_ = 0;  // It counts blocks, and none comes.
+  try_to([&] { tend_images(); });
 }
 
 void Housekeeper::read_images() {

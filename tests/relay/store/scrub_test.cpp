@@ -100,6 +100,21 @@ TEST(Retention, ThatIsNewPrunesAtOnceButNotAboveItsLimit) {
   }
 }
 
+TEST(Retention, OnAFullDiskIsTriedAgainThoughNoBlockFits) {
+  Options options = small_files();
+  options.checkpoint_blocks = 1000;  // So that pruning must write an image.
+  Rig rig(options);
+  rig.grow(40);
+  rig.options.retain_blocks = 5;
+  rig.reopen();
+  const BlockPtr large = rig.miner.mine({.bytes = 30'000}).block;
+  rig.disk.set_capacity(rig.disk.used());
+  ASSERT_FALSE(rig.chain->accept(large).block);
+  rig.disk.set_capacity(rig.disk.used() + large->bytes().size() - 1);
+  for (int refusals = 0; !rig.chain->accept(large).block; ++refusals) ASSERT_LT(refusals, 5);
+  EXPECT_GT(rig.chain->base().height, 30);
+}
+
 TEST(Scrub, MendsEveryOtherKindOfFile) {
   std::set<std::string> kinds;
   for (size_t file = 0;; ++file) {
