@@ -6,6 +6,7 @@ The family by which relay 0 is sending is policed to RATE (100) packets a second
 of BURST (50); the other stays sound. A pool reaches only relay 0, and gives it a 1.5 MB block.
 --control drops all mesh packets of that family. TESSERA_BIN names other programs.
 """
+# Variant: RATE=500 BURST=100
 import os
 import pathlib
 import re
@@ -13,11 +14,10 @@ import subprocess
 import time
 
 from kit import chain, harness
-from kit.harness import CONTROL, ROSTER, init, known_bug, ready, relay, sh, submit, until, verdict
+from kit.harness import CONTROL, ROSTER, init, ready, relay, sh, submit, until, verdict
 from kit.meters import like_tessera
 from kit.stores import height, padded, status
 
-known_bug("relay-13")
 if "TESSERA_BIN" in os.environ:
     harness.BIN = pathlib.Path(os.environ["TESSERA_BIN"])
 

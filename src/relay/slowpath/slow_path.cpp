@@ -293,10 +293,8 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
             mesh_.on_heartbeat(peer, heartbeat, sealed->envelope.id, now);
           },
           [&](const wire::Tally& tally) { mesh_.meter().on_tally(peer.id, peer.channel(), tally); },
-          [&](const wire::TallyAnswer& answer) {
-            mesh_.meter().on_answer(peer.id, answer, mesh_.peers_heard(), now);
-          },
-          [&](const wire::PathProbe& probe) { peer.channel().send(wire::PathEcho{probe.stamp}); },
+          [&](const wire::TallyAnswer& answer) { mesh_.on_tally_answer(peer, answer, now); },
+          [&](const wire::PathProbe& probe) { Mesh::on_path_probe(peer, probe, *path); },
           [&](const wire::PathEcho& echo) { mesh_.on_path_echo(peer, echo, now); },
           [&](const wire::Usage& usage) { usage_.on_usage(usage, now); },
           [&](const wire::AskRoster& ask) { roster_watch_.on_ask(peer, *path, ask); },

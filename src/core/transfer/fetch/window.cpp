@@ -35,12 +35,16 @@ constexpr double kLeastShapedRate = mbit_to_bytes_per_s(2);
 
 }  // namespace
 
-Link::Link(double bytes_per_s)
-    : pacer_(kAssumedRate), measured_(kAssumedRate), ceiling_(kMostRate) {
-  if (bytes_per_s > 0) {
-    measured_ = std::clamp(bytes_per_s, kLeastRate, kMostRate);
-    samples_[samples_taken_++] = static_cast<float>(measured_);
-  }
+Link::Link(double bytes_per_s) : pacer_(kAssumedRate) { start_over(bytes_per_s); }
+
+void Link::start_over(double bytes_per_s) {
+  measured_ = bytes_per_s > 0 ? std::clamp(bytes_per_s, kLeastRate, kMostRate) : kAssumedRate;
+  samples_ = {};
+  samples_taken_ = 0;
+  if (bytes_per_s > 0) samples_[samples_taken_++] = static_cast<float>(measured_);
+  backoff_ = 1;
+  ceiling_ = kMostRate;
+  period_ = {.datagrams = datagrams_};
   update_rate();
 }
 

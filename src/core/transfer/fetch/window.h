@@ -24,6 +24,9 @@ class Link {
   // 0: not known yet.
   explicit Link(double bytes_per_s = 0);
 
+  // What was measured is of another path. What is in flight still counts.
+  void start_over(double bytes_per_s);
+
   double measured_rate() const { return samples_taken_ > 0 ? measured_ : 0; }
   Duration time_for(size_t bytes) const { return pacer_.time_for(bytes); }
 
@@ -76,7 +79,7 @@ class Link {
   void review_period(Instant now);
 
   Pacer pacer_;
-  double measured_;
+  double measured_ = 0;
   double backoff_ = 1;
   uint64_t late_token_ = 0;
   Train late_;
@@ -87,7 +90,7 @@ class Link {
   uint32_t request_bytes_ = 0;
   uint32_t least_train_ = 0;
   Instant backed_off_ = kLongAgo;
-  double ceiling_;
+  double ceiling_ = 0;
   struct Period {
     Instant began = kLongAgo;
     uint64_t datagrams = 0;  // before it

@@ -27,7 +27,7 @@ constexpr double kLeastArrived = 1 / transfer::Port::kDeepestCut;
 void LossMeter::send_train(const wire::Path& path, ByteView train, size_t stride) {
   const std::optional<wire::Type> type = wire::type_of(train);
   for (auto& [id, line] : lines_) {
-    if (line.remote != path.remote || type == wire::Type::path_probe) continue;
+    if (line.path.remote != path.remote || type == wire::Type::path_probe) continue;
     line.sent += train.size();
     line.sent_data |= stride > kSmallDatagram && type != wire::Type::heartbeat;
   }
@@ -39,11 +39,14 @@ void LossMeter::on_received(wire::RelayId peer, ByteView datagram) {
   if (wire::type_of(datagram) != wire::Type::path_probe) lines_[peer].received += datagram.size();
 }
 
-void LossMeter::tally(wire::RelayId peer, wire::Channel& channel) {
+void LossMeter::tally(wire::RelayId peer, wire::Channel& channel, bool judged) {
   Line& line = lines_[peer];
-  if (std::exchange(line.remote, channel.path.remote) != line.remote) line.answer.reset();
-  if (line.sent - (line.answer ? line.answer->sent : 0) >= kLeastSample)
-    channel.send(wire::Tally{line.sent});
+  if (std::exchange(line.path, channel.path) != line.path) {
+    line.sent_before = line.sent;
+    line.answer.reset();
+  }
+  const uint32_t untold = line.sent - (line.answer ? line.answer->sent : line.sent_before);
+  if (untold >= kLeastSample || (judged && !line.answer)) channel.send(wire::Tally{line.sent});
 }
 
 void LossMeter::on_tally(wire::RelayId peer, wire::Channel& channel, const wire::Tally& tally) {
@@ -62,18 +65,23 @@ std::optional<double> LossMeter::loss_since(Instant since, size_t peers) const {
   return losses[witnesses - 1];
 }
 
-void LossMeter::on_answer(wire::RelayId peer, const wire::TallyAnswer& answer, size_t peers,
-                          Instant now) {
+std::optional<LossMeter::PathLoss> LossMeter::on_answer(wire::RelayId peer,
+                                                        const wire::TallyAnswer& answer,
+                                                        size_t peers, Instant now) {
   Line& line = lines_[peer];
-  const uint32_t base = line.answer ? line.answer->sent : 0;
+  const uint32_t base = line.answer ? line.answer->sent : line.sent_before;
   const uint32_t sent = answer.sent - base;
-  if (sent < kLeastSample || sent > line.sent - base) return;
-  if (const auto before = std::exchange(line.answer, answer)) {
-    const uint32_t lost = sent - std::min(answer.received - before->received, sent);
-    line.samples = {line.samples.back(), {line.answered, static_cast<double>(lost) / sent}};
-  }
-  line.answered = now;
+  if ((line.answer && sent < kLeastSample) || sent > line.sent - base) return std::nullopt;
+  const auto before = std::exchange(line.answer, answer);
+  const Instant began = std::exchange(line.answered, now);
+  if (!before) return std::nullopt;
+  const uint32_t lost = sent - std::min(answer.received - before->received, sent);
+  line.samples = {line.samples.back(), {began, static_cast<double>(lost) / sent}};
+  review_port(peers, now);
+  return PathLoss{line.path, line.samples.back().loss};
+}
 
+void LossMeter::review_port(size_t peers, Instant now) {
   const bool idle = now > port_.used_at() + kSettling;
   const std::optional<double> loss =
       loss_since(std::max({cut_at_, now - kSampleLife, idle ? port_.used_at() : kLongAgo}), peers);

@@ -3,8 +3,8 @@
 // Askers cannot tell this: they say nothing of a reply that was lost whole, and they may lie.
 //
 // 1. Every datagram to a peer passes through here, and all but probes are counted. A tally goes
-// with a heartbeat
-//    once enough bytes are unaccounted for, and the peer answers with its own count.
+//    with a heartbeat once enough bytes are unaccounted for, and the peer answers with its own
+//    count.
 // 2. A peer's loss is the lesser of its last two samples, so a brief outage shows none. The mesh's
 //    is what more than half of the peers have, and two at least, so a bad path or a few liars
 //    show none either.
@@ -36,10 +36,16 @@ class LossMeter final : public wire::Outbox {
   bool has_sent_data(wire::RelayId peer) { return lines_[peer].sent_data; }
   void forget_data(wire::RelayId peer) { lines_[peer].sent_data = false; }
   // Call it with each heartbeat. Only what takes the channel's path is counted from then on.
-  void tally(wire::RelayId peer, wire::Channel& channel);
+  // `judged`: the path's first data must make a sample, so the count is asked for ahead of it.
+  void tally(wire::RelayId peer, wire::Channel& channel, bool judged = false);
   void on_tally(wire::RelayId peer, wire::Channel& channel, const wire::Tally& tally);
-  // `peers`: how many are heard.
-  void on_answer(wire::RelayId peer, const wire::TallyAnswer& answer, size_t peers, Instant now);
+  struct PathLoss {
+    wire::Path path;
+    double share = 0;
+  };
+  // `peers`: how many are heard. Returns the sample that the answer ends, if any.
+  std::optional<PathLoss> on_answer(wire::RelayId peer, const wire::TallyAnswer& answer,
+                                    size_t peers, Instant now);
 
  private:
   struct Sample {
@@ -52,16 +58,18 @@ class LossMeter final : public wire::Outbox {
     double loss = 0;
   };
   struct Line {
-    wire::Endpoint remote{};
+    wire::Path path{};
+    uint32_t sent_before = 0;  // that path was taken
     uint32_t sent = 0;
     uint32_t received = 0;
     bool sent_data = false;
-    std::optional<wire::TallyAnswer> answer;  // the latest
+    std::optional<wire::TallyAnswer> answer;  // the latest on that path
     Instant answered = kLongAgo;
     std::array<Sample, 2> samples;  // the earlier first
   };
 
   std::optional<double> loss_since(Instant since, size_t peers) const;
+  void review_port(size_t peers, Instant now);
 
   wire::Outbox& outbox_;
   transfer::Port& port_;

@@ -18,6 +18,13 @@ constexpr double kGossipPart = 0.5;
 constexpr Duration kPassLife = 10s;
 constexpr std::chrono::hours kMostClockLag = 2h;
 
+// The rate learnt on a path that the peer has left would hold back its new one for seconds. A peer
+// that only tries all its paths does not use one twice running.
+void follow_path(Peer& peer, uint8_t tag) {
+  if (std::exchange(peer.last_tag, tag) == tag && std::exchange(peer.steady_tag, tag) != tag)
+    peer.source->link->start_over(kAssumedRate);
+}
+
 }  // namespace
 
 Mesh::Mesh(Context& context, const Inventory& inventory, transfer::Tracker& tracker)
@@ -99,7 +106,7 @@ void Mesh::beat(Peer& peer, Instant now) {
   }
   peer.channel().path = in_use;
   peer.beat_sent = now;
-  if (peer.heard()) meter_.tally(peer.id, peer.channel());
+  if (peer.heard()) meter_.tally(peer.id, peer.channel(), peer.paths.size() > 1);
 }
 
 Instant Mesh::choose_path(Peer& peer, bool beats, Instant now) {
@@ -108,12 +115,34 @@ Instant Mesh::choose_path(Peer& peer, bool beats, Instant now) {
     channel.path = *winner;
     peer.path_won = now;
     context_.count("mesh_path_changes");
+    beat(peer, now);
   }
   if (beats && peer.heard() && peer.paths.size() > 1 && meter_.has_sent_data(peer.id) &&
       peer.race.start(channel, peer.paths, stamps_, now)) {
     meter_.forget_data(peer.id);
   }
-  return peer.race.due();
+  return peer.race.due(now);
+}
+
+// This relay's own path may be as full as the one that the peer wants to leave, and the way back of
+// the probe's may be dead.
+void Mesh::on_path_probe(Peer& peer, const wire::PathProbe& probe, const wire::Path& from) {
+  wire::Channel& channel = peer.channel();
+  const wire::Path in_use = channel.path;
+  const auto likeness = [&](const wire::Path& path) {
+    return std::tuple(path.remote == from.remote, path.local == from.local, path == in_use);
+  };
+  const wire::Path back = std::ranges::max(peer.paths, {}, likeness);
+  channel.send(wire::PathEcho{probe.stamp});
+  if (back == in_use) return;
+  channel.path = back;
+  channel.send(wire::PathEcho{probe.stamp});
+  channel.path = in_use;
+}
+
+void Mesh::on_tally_answer(Peer& peer, const wire::TallyAnswer& answer, Instant arrived) {
+  if (const auto loss = meter_.on_answer(peer.id, answer, peers_heard(), arrived))
+    peer.race.on_loss(loss->path, loss->share, arrived);
 }
 
 double Mesh::overdue_share(Instant now) const {
@@ -138,6 +167,8 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t s
   const std::optional<Instant> echoed = stamps_.made_within(heartbeat.echo, kHeardFor, arrived);
   // When a delay ends, the heartbeats that it held come among the new ones for as long again.
   const bool overtaken = wire::Stamps::precedes(heartbeat.stamp, peer.stamp);
+  if (echoed && !overtaken && heartbeat.stamp != peer.stamp)
+    follow_path(peer, static_cast<uint8_t>(heartbeat.stamp));
   if (echoed || (!overtaken && (!peer.heard() || arrived - peer.stamp_arrived > kBeatPeriod))) {
     peer.stamp = heartbeat.stamp;
     peer.stamp_arrived = arrived;

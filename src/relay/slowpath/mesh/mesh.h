@@ -27,6 +27,8 @@ struct Peer {
   Instant heard_until = kLongAgo;
   uint64_t stamp = 0;  // its latest
   Instant stamp_arrived = kLongAgo;
+  uint8_t last_tag = 0;        // of its heartbeats, which tells its paths apart
+  uint8_t steady_tag = 0;      // the last that came twice running
   uint64_t session_heard = 0;  // See peer_session.h.
   Instant beat_sent = kLongAgo;
   wire::Holdings holdings;
@@ -68,6 +70,8 @@ class Mesh {
   // `session` is the id of the one in which it was sealed.
   void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t session,
                     Instant arrived);
+  static void on_path_probe(Peer& peer, const wire::PathProbe& probe, const wire::Path& from);
+  void on_tally_answer(Peer& peer, const wire::TallyAnswer& answer, Instant arrived);
   void on_path_echo(Peer& peer, const wire::PathEcho& echo, Instant arrived) const {
     peer.race.on_echo(echo, stamps_, arrived);
   }

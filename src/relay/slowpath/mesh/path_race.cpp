@@ -3,7 +3,7 @@
 namespace tessera::slowpath {
 namespace {
 
-// A policer that is dropping data seldom has room for so many at once.
+// A policer of bytes that is dropping data seldom has room for so many at once.
 constexpr uint8_t kProbes = 4;
 constexpr uint8_t kAllProbes = (1 << kProbes) - 1;
 // A stamp's tag numbers the probe.
@@ -12,12 +12,22 @@ constexpr size_t kMostRunners = 256 / kProbes;
 constexpr Duration kMargin = 30ms;
 // Over the longest round trip on earth.
 constexpr Duration kLongestRace = 500ms;
+// Repair data and a second round make good a lighter loss.
+constexpr double kHeavyLoss = 0.25;
+// Longer than a block's transfer. Beyond it, an outage of one path would hold the mesh on another.
+constexpr Duration kLossLife = 5s;
+// Some ten blocks. A nearer path that is still policed after that costs one block a race.
+constexpr Duration kProbation = 5min;
 
 }  // namespace
 
 bool PathRace::start(wire::Channel& channel, std::span<const wire::Path> paths,
                      const wire::Stamps& stamps, Instant now) {
-  if (due_ != kNever || (!runners_.empty() && now < began_ + kLongestRace)) return false;
+  const auto may_win = [&](const Runner& runner) {
+    return runners_.front().finished == kNever || is_sounder(runner, runners_.front(), now);
+  };
+  if (due(now) != kNever || (now < began_ + kLongestRace && std::ranges::any_of(runners_, may_win)))
+    return false;
   began_ = now;
   runners_ = {{channel.path}};
   for (const wire::Path& path : paths) {
@@ -38,21 +48,54 @@ void PathRace::on_echo(const wire::PathEcho& echo, const wire::Stamps& stamps, I
   const uint8_t number = stamps.tag_of(echo.stamp);
   const size_t index = number / kProbes;
   if (echo.stamp != stamps.make(began_, number) || index >= runners_.size()) return;
-  runners_[index].echoed |= 1 << number % kProbes;
-  if (runners_[index].echoed != kAllProbes) return;
-  if (index == 0) {
-    runners_.clear();
-    due_ = kNever;
-  } else if (due_ == kNever) {
-    winner_ = index;
-    due_ = arrived + (arrived - began_) + kMargin;
-  }
+  Runner& runner = runners_[index];
+  runner.echoed |= 1 << number % kProbes;
+  if (runner.echoed == kAllProbes) runner.finished = std::min(runner.finished, arrived);
+}
+
+void PathRace::on_loss(const wire::Path& path, double share, Instant now) {
+  Loss loss = loss_of(path, now);
+  // A loss that goes on, within a quarter, is not forgotten.
+  if (4 * share > 3 * loss.worst) std::tie(loss.worst, loss.worst_at) = std::pair(share, now);
+  if (share > kHeavyLoss) loss.heavy_at = now;
+  std::erase_if(losses_, [&](const Loss& kept) { return kept.path == path; });
+  losses_.push_back(loss);
+}
+
+PathRace::Loss PathRace::loss_of(const wire::Path& path, Instant now) const {
+  const auto found = std::ranges::find(losses_, path, &Loss::path);
+  Loss loss = found != losses_.end() ? *found : Loss{path};
+  if (now > loss.worst_at + kLossLife) loss.worst = 0;
+  return loss;
+}
+
+bool PathRace::is_sounder(const Runner& one, const Runner& other, Instant now) const {
+  return loss_of(one.path, now).worst + kHeavyLoss < loss_of(other.path, now).worst;
+}
+
+Instant PathRace::wins_at(const Runner& runner, Instant now) const {
+  const Runner& in_use = runners_.front();
+  // An old race says nothing of whether the path works now.
+  if (runner.finished == kNever || now > runner.finished + 2 * kLongestRace) return kNever;
+  if (is_sounder(runner, in_use, now)) return runner.finished;
+  Instant limit = runner.finished + (runner.finished - began_) + kMargin;
+  if (now < loss_of(runner.path, now).heavy_at + kProbation)
+    limit = std::max(limit, began_ + kLongestRace);
+  return in_use.finished > limit ? limit : kNever;
+}
+
+Instant PathRace::due(Instant now) const {
+  Instant first = kNever;
+  for (const Runner& runner : runners_) first = std::min(first, wins_at(runner, now));
+  return first;
 }
 
 std::optional<wire::Path> PathRace::take_winner(Instant now) {
-  if (now < due_) return std::nullopt;
-  due_ = kNever;
-  return std::exchange(runners_, {})[winner_].path;
+  if (now < due(now)) return std::nullopt;
+  const wire::Path winner =
+      std::ranges::min(runners_, {}, [&](const Runner& each) { return wins_at(each, now); }).path;
+  runners_.clear();
+  return winner;
 }
 
 }  // namespace tessera::slowpath
