@@ -6,41 +6,21 @@ start.
 
 --control: no read fails.
 """
-import os
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, init, output, ready, relay, sh, verdict
+from kit.harness import CONTROL, DIR, init, output, ready, relay, verdict
 from kit.meters import coinbase_block, like_tessera, submit_all
-from kit.stores import status
+from kit.stores import failing_reads, status
 
-(DIR / "fail.c").write_text(
-    r"""
-#include <errno.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t pread(int fd, void* to, size_t size, off_t at) {
-  static int saw_start;
-  char link[64], path[4096] = "";
-  sprintf(link, "/proc/self/fd/%d", fd);
-  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/coindb-incoming")) {
-    if (at == 0) saw_start = 1;
-    else if (saw_start && unlink(getenv("FAIL_ONCE")) == 0) { errno = EIO; return -1; }
-  }
-  return syscall(SYS_pread64, fd, to, size, at);
-}"""
-)
-sh(f"cc -shared -fPIC -o {DIR}/fail.so {DIR}/fail.c")
 ONCE, COINS = DIR / "once", chain.outputs([1000]) * 48_000
 if not CONTROL:
     ONCE.touch()
 
 init()
 like_tessera()
-relay(0, env={**os.environ, "LD_PRELOAD": str(DIR / "fail.so"), "FAIL_ONCE": str(ONCE)})
+FAILS = f'strstr(path, "/coindb-incoming") && (at == 0 ? !++noted : noted && !unlink("{ONCE}"))'
+relay(0, env=failing_reads(FAILS))
 relay(1)
 assert ready()
 tip = chain.GENESIS

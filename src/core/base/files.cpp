@@ -71,6 +71,14 @@ std::string read_text(const std::filesystem::path& path, size_t most_bytes) {
   return text;
 }
 
+std::optional<Bytes> try_read_file(const std::filesystem::path& path) {
+  try {
+    return read_file(path);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 void write_file(const std::filesystem::path& path, ByteView content, mode_t mode) {
   const std::string doing = "cannot write " + path.string();
   const std::filesystem::path folder = std::filesystem::absolute(path).parent_path();

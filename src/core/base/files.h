@@ -1,7 +1,8 @@
-// Whole files and file descriptors. Every failure throws and names the file.
+// Whole files and file descriptors. A failure that is thrown names the file.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <utility>
 
 #include "base/bytes.h"
@@ -32,6 +33,8 @@ inline constexpr size_t kMostFileBytes = size_t{16} << 20;
 // Throws InputError for more than `most_bytes`, and for a device. A pipe is read, but refused if it
 // has no writer within 1 s, or then gives nothing for 10 s.
 Bytes read_file(const std::filesystem::path& path, size_t most_bytes = kMostFileBytes);
+// Nothing where read_file() would throw, as for a file that is missing.
+std::optional<Bytes> try_read_file(const std::filesystem::path& path);
 // The file's text without a UTF-8 byte-order mark.
 std::string read_text(const std::filesystem::path& path, size_t most_bytes = kMostFileBytes);
 

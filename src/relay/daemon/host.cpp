@@ -20,14 +20,15 @@ constexpr size_t kBlocksTracedAtStart = 300;
 }  // namespace
 
 Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
-           int editions_file)
+           int editions_file, Opening& opening)
     : config_(config),
       id_(config.id),
       data_dir_(config.data_dir),
       editions_file_(editions_file),
       floor_(config.copy_of("floor", config.roster->chain), config.roster->chain,
-             "the floor's copy in floor_dir"),
-      testimony_(data_dir_ / "witnessed", config.roster->chain, "what the peers have announced"),
+             "the floor's copy in floor_dir", opening),
+      testimony_(data_dir_ / "witnessed", config.roster->chain, "what the peers have announced",
+                 opening),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}},
@@ -99,11 +100,7 @@ void Host::on_certified(const Bytes& certificate) {
 }
 
 Bytes Host::stored_certificate() const {
-  try {
-    return read_file(data_dir_ / "certificate");
-  } catch (const std::exception&) {
-    return {};
-  }
+  return try_read_file(data_dir_ / "certificate").value_or(Bytes{});
 }
 
 void Host::on_announced(const wire::Announcement& announcement) {

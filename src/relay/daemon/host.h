@@ -17,7 +17,7 @@ class Host final : public slowpath::Host {
   // Traces the newest blocks of `chain` as held: the last run may have died between a block's
   // fsync and its line.
   Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
-       int editions_file);
+       int editions_file, Opening& opening);
 
   void run(Worker worker, std::function<void()> work, Callback done) override;
   // Call it before destroying anything that a job refers to.

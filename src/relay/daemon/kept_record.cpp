@@ -7,19 +7,16 @@
 namespace tessera::daemon {
 
 KeptRecord::KeptRecord(const std::filesystem::path& file, const ledger::ChainParams& params,
-                       std::string what)
+                       std::string what, Opening& opening)
     : what_(std::move(what)) {
-  try {
-    disk_ = store::inspect_directory(file.parent_path());
-  } catch (const InputError& error) {
-    warn(error);
-    return;
-  }
-  try {
+  opening.read(what_, [&] {
+    try {
+      if (!disk_) disk_ = store::inspect_directory(file.parent_path());
+    } catch (const InputError& error) {
+      return warn(error);
+    }
     found_ = file_.emplace(*disk_, params, file.filename()).read();
-  } catch (const store::AccessDenied& error) {
-    throw InputError("{}", error.what());
-  }
+  });
 }
 
 void KeptRecord::warn(const std::exception& error) {

@@ -3,16 +3,17 @@
 // it says so and goes on.
 #pragma once
 
+#include "daemon/opening.h"
 #include "store/slot_file.h"
 
 namespace tessera::daemon {
 
 class KeptRecord {
  public:
-  // `what` is for the log. Throws DiskError if the file cannot be read now, and InputError if it is
+  // `what` is for the log. It waits and throws as `opening` does, and throws InputError for a file
   // of another chain or version.
-  KeptRecord(const std::filesystem::path& file, const ledger::ChainParams& params,
-             std::string what);
+  KeptRecord(const std::filesystem::path& file, const ledger::ChainParams& params, std::string what,
+             Opening& opening);
 
   // As it was at the start.
   const Bytes& found() const { return found_; }

@@ -26,11 +26,10 @@ void Opening::set(std::string& text, std::string_view to) {
   text = to;
 }
 
-store::Chain Opening::open(const ledger::ChainParams& params, store::Options options) {
-  options.on_step = [this](std::string_view step) { set(step_, step); };
+auto Opening::until_done(const auto& action) {
   for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
     try {
-      return {disk_, params, options};
+      return action();
     } catch (const store::AccessDenied& error) {
       throw InputError("{}", error.what());
     } catch (const store::DiskError& error) {
@@ -40,6 +39,16 @@ store::Chain Opening::open(const ledger::ChainParams& params, store::Options opt
     }
     std::this_thread::sleep_for(backoff);
   }
+}
+
+store::Chain Opening::open(const ledger::ChainParams& params, store::Options options) {
+  options.on_step = [this](std::string_view step) { set(step_, step); };
+  return until_done([&] { return store::Chain(disk_, params, options); });
+}
+
+void Opening::read(std::string_view what, const std::function<void()>& action) {
+  set(step_, fmt::format("reading {}", what));
+  until_done(action);
 }
 
 std::string Opening::doing() const {

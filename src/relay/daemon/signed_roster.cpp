@@ -12,7 +12,7 @@ bool keep_roster(const settings::RelayConfig& config, const wire::Roster& roster
   const Bytes kept = config::keep_roster(roster);
   const auto keep_as = [&](const std::filesystem::path& file, spdlog::level::level_enum failure) {
     try {
-      if (config::read_kept(file) != kept) write_file(file, kept);
+      if (try_read_file(file) != kept) write_file(file, kept);
       return true;
     } catch (const std::exception& error) {
       spdlog::log(failure, "the roster of serial {} is not kept: {}", roster.serial(),

@@ -422,7 +422,7 @@ class SlowDaemon {
   net::UdpOutbox clients_{resources_.client_sockets(supervisor::kSlowQueues.front())};
 
   Mailbox mailbox_;
-  Host host_{config_, chain_, mailbox_, resources_.editions_file()};
+  Host host_{config_, chain_, mailbox_, resources_.editions_file(), opening_};
   PeerChannels peers_{config_, resources_.keyring(), mesh_};
   EditionSearch editions_{config_, peers_, host_};
   Snapshots snapshots_{

@@ -143,17 +143,19 @@ struct Reading {
   bool may_await_key = false;  // even with editions on disk
 };
 
-// Whether the copy outside the data directory knows more. One that the roster file branches off
-// does not count, so that deleting `signed-roster` is enough to give up a branch.
+// Whether the copy outside the data directory knows more, or is all that can be read. One that the
+// roster file branches off does not count, so that deleting `signed-roster` gives up a branch.
 bool take_copy(RelayConfig& config, const wire::Roster& own) {
   const auto knowledge = [&](ByteView editions) {
     const wire::RosterPtr roster = with_kept(own, editions, {}, true).roster;
     return std::tuple(roster->serial(), roster->dismissals.size(), roster->pools.size());
   };
-  const Bytes copy = read_kept(config.copy_of(kKeptRoster, own.chain));
-  const std::string& kept = source(config, config.data_dir / kKeptRoster, read_if_there);
+  const Bytes copy = try_read_file(config.copy_of(kKeptRoster, own.chain)).value_or(Bytes{});
+  const std::optional<Bytes> kept = try_read_file(config.data_dir / kKeptRoster);
   try {
-    if (knowledge(copy) <= knowledge(bytes_of_text(kept))) return false;
+    const auto in_copy = knowledge(copy);
+    const bool unreadable = !kept && fs::exists(config.data_dir / kKeptRoster);
+    if (copy.empty() || (!unreadable && in_copy <= knowledge(kept.value_or(Bytes{})))) return false;
   } catch (const InputError&) {
     return false;
   }

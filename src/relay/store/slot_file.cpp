@@ -23,11 +23,21 @@ Bytes SlotFile::read() {
 
 void SlotFile::write(ByteView record) {
   assert(record.size() <= kMostBytes);
-  Bytes slot;
-  append_plain(slot, writes_);
-  append(slot, record);
-  records_.write(name_, writes_ % 2 * kSlotBytes, {RecordKind::status, slot});
-  records_.disk().sync(name_);
+  const auto numbered = [&](uint64_t number) {
+    Bytes slot;
+    append_plain(slot, number);
+    append(slot, record);
+    return slot;
+  };
+  try {
+    records_.write(name_, writes_ % 2 * kSlotBytes, {RecordKind::status, numbered(writes_)});
+    records_.disk().sync(name_);
+  } catch (const DiskError&) {
+    // A part of a page that cannot be read cannot be written either. A new file has other sectors.
+    const uint64_t even = writes_ + writes_ % 2;
+    records_.replace(name_, {{RecordKind::status, numbered(even)}});
+    writes_ = even;
+  }
   ++writes_;
 }
 

@@ -5,6 +5,8 @@
 #include "store/bad_places.h"
 #include "store/disk_file_system.h"
 #include "store/fixture.h"
+#include "store/flaky_disk.h"
+#include "store/slot_file.h"
 
 namespace tessera::store {
 namespace {
@@ -143,6 +145,22 @@ TEST(MemoryDisk, ACrashKeepsSyncedBytesAndDrawsTheFateOfOthers) {
   }
   EXPECT_THAT(outcomes,
               testing::IsSupersetOf({text("a"), text("ab"), text("abcd"), Bytes{'a', 0, 0, 'd'}}));
+}
+
+TEST(SlotFile, IsReplacedIfItCannotBeWrittenInPlace) {
+  const ledger::ChainParams params = Rig().params;
+  for (uint64_t call = 0; call < 12; ++call) {
+    MemoryDisk disk;
+    FlakyDisk flaky(disk, {.first_call = call});
+    SlotFile file(flaky, params, "slots");
+    for (const std::string_view record : {"one", "two", "three", "four"}) {
+      file.write(bytes_of_text(record));
+      MemoryDisk crashed = disk;
+      crashed.crash(call);
+      EXPECT_EQ(SlotFile(crashed, params, "slots").read(), text(record)) << call;
+    }
+    EXPECT_TRUE(flaky.struck());
+  }
 }
 
 }  // namespace
