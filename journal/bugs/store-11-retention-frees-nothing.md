@@ -10,6 +10,9 @@
 rename, or else a new one. Housekeeping also runs after a block that the disk refused. A failed image was
 tried again only 100 blocks later, and so never while the disk was full; a refused block now ends that wait.
 
+Another model tester found that an image chosen for a former, larger N still had to become N deep. Such an image is now replaced, and on a
+full disk from 2N blocks on (`Retention.ThatIsLoweredDoesNotWaitForTheImageOfTheFormerOne`, which fails without that).
+
 **What is left.** A pruning still writes the old headers, 80 bytes a block, and that image if none is deep
 enough. It removes `coins-older` to make room. A disk without even that much needs room from the operator.
 

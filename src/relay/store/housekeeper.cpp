@@ -11,6 +11,9 @@ using ledger::Entry;
 
 // An image that failed has probably filled the disk, and would do so again.
 constexpr ledger::Height kRetryBlocks = 100;
+// In retentions. The next base is chosen a little after each pruning, so two are often passed.
+constexpr uint64_t kMostHeld = 3;
+constexpr uint64_t kMostHeldOnAFullDisk = 2;
 
 void try_to(const std::function<void()>& job) {
   try {
@@ -65,13 +68,13 @@ void Housekeeper::settle() {
 
 void Housekeeper::after_block() {
   if (database_lane_.idle() && coins_.has_batch()) settle();
-  try_to([&] { tend_images(); });
+  try_to([&] { tend_images(kMostHeld); });
 }
 
 void Housekeeper::after_disk_error() {
   if (options_.retain_blocks == 0) return;
   if (image_lane_.idle()) next_try_ = 0;  // It counts blocks, and none comes.
-  try_to([&] { tend_images(); });
+  try_to([&] { tend_images(kMostHeldOnAFullDisk); });
 }
 
 void Housekeeper::read_images() {
@@ -114,12 +117,9 @@ void Housekeeper::write_image(const std::string& name, const Entry* at) {
   });
 }
 
-void Housekeeper::choose_next_base() {
+void Housekeeper::choose_deep_base() {
   const Entry* best = held_.best();
-  const ledger::Height retained = options_.retain_blocks;
-  if (best->height - held_.base()->height <= uint64_t{retained} * 3)
-    return write_image(kNextBaseFile, best);
-  const Entry* highest = ledger::HeaderTree::ancestor(best, best->height - retained);
+  const Entry* highest = ledger::HeaderTree::ancestor(best, best->height - options_.retain_blocks);
   // An image that exists needs no room.
   for (const std::string& name : {kCheckpointFile, kOlderCheckpointFile}) {
     const std::optional<ledger::Anchor> anchor = images_.anchor(name);
@@ -171,16 +171,20 @@ void Housekeeper::remove_pruned_files() {
   });
 }
 
-void Housekeeper::tend_images() {
+void Housekeeper::tend_images(uint64_t most_retentions) {
   remove_pruned_files();
   if (!image_lane_.idle()) return;
   if (!images_known_.exchange(true)) read_images();
   const ledger::Height height = held_.best()->height;
   const ledger::Height retained = options_.retain_blocks;
-  if (retained != 0 && (!next_base_ || !descends(held_.best(), next_base_))) {
-    choose_next_base();
-  } else if (retained != 0 && (next_base_ == held_.base() ||
-                               (height >= next_base_->height + retained && move_base()))) {
+  const bool chosen = next_base_ && descends(held_.best(), next_base_);
+  const bool ripe =
+      chosen && (next_base_ == held_.base() || height >= next_base_->height + retained);
+  if (retained != 0 && !ripe && height - held_.base()->height > most_retentions * retained) {
+    choose_deep_base();
+  } else if (retained != 0 && !chosen) {
+    write_image(kNextBaseFile, held_.best());
+  } else if (retained != 0 && ripe && (next_base_ == held_.base() || move_base())) {
     store_base();
     remove_pruned_files();
   } else if (!options_.validator && height >= checkpoint_at_) {

@@ -49,8 +49,8 @@ class Housekeeper {
   void settle();
   void read_images();
   void write_image(const std::string& name, const ledger::Entry* at);
-  void choose_next_base();
-  void tend_images();
+  void choose_deep_base();
+  void tend_images(uint64_t most_retentions);
   bool move_base();
   void store_base();
   void remove_pruned_files();

@@ -115,6 +115,25 @@ TEST(Retention, OnAFullDiskIsTriedAgainThoughNoBlockFits) {
   EXPECT_GT(rig.chain->base().height, 30);
 }
 
+TEST(Retention, ThatIsLoweredDoesNotWaitForTheImageOfTheFormerOne) {
+  for (const bool full : {false, true}) {
+    Rig rig(small_files());
+    rig.grow(40);
+    rig.options.retain_blocks = 30;
+    rig.reopen();
+    rig.grow(1);
+    ASSERT_GT(rig.disk.size("base-next"), 0);
+    const ledger::Height retained = rig.options.retain_blocks = full ? 18 : 10;
+    rig.reopen();
+    const BlockPtr large = rig.miner.mine({.bytes = 30'000}).block;
+    if (full) rig.disk.set_capacity(rig.disk.used() + large->bytes().size() - 1);
+    for (int turn = 0; turn < 3; ++turn) rig.chain->accept(large);
+    EXPECT_TRUE(rig.chain->holds(large->hash()));
+    EXPECT_GE(rig.chain->held().size(), retained);
+    EXPECT_LE(rig.chain->held().size(), 2 * retained);
+  }
+}
+
 TEST(Scrub, MendsEveryOtherKindOfFile) {
   std::set<std::string> kinds;
   for (size_t file = 0;; ++file) {
