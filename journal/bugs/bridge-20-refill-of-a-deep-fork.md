@@ -1,10 +1,12 @@
-# bridge-20: a refill of a fork over 512 blocks deep takes two minutes
+# bridge-20: a refill of a fork over 512 blocks deep took two minutes
 
-**Open.** Rank 3. **Found by** a model tester, trying to break the fix of bridge-1.
+**Found by** a model tester, trying to break the fix of bridge-1.
 
-**How it shows.** The relay that showed the bridge its branch is gone, and the others hold a lighter one that forks 600 or 900 deep. They get the
-better one after 127 to 132 s. A restarted bridge takes 3 s.
+**How it showed.** The relay that showed the bridge its branch was gone, and the others held a lighter one that forked 600 or 900 deep. They got the
+better one after 127 to 132 s.
 
-**Cause,** by reading. A refill does not show the branch's headers ahead, as the node's own blocks do, so the first 512 must time out before the rest is sent.
+**Cause.** A refill did not show the branch's headers ahead, as the node's own blocks do, so the first 512 had to time out before the rest was sent.
 
-**Test.** `Cases.refill_of_deep_fork`, expected to fail.
+**Fix.** Both read the branch ahead with one `BranchScout`. The fork 900 deep then took 15 s on a busy machine.
+
+**Tests.** `Cases.refill_of_deep_fork`, which was expected to fail before, and `RefillTest.ItsFirstBlockGoesWithTheHeadersThatOvertakeTheRelays`.

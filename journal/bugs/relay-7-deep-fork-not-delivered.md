@@ -14,11 +14,12 @@ client sends them in `BranchPage`s, eight for each round trip, clocked by the re
 relays' tip. In one run each, the 521 blocks took 1.9 s, the bridge's 221 took 7.1 s, and 2,101 small ones 6.9
 s by `submit` and 9.2 s by the bridge.
 
-**Cost.** Two new message types; relays of earlier releases ignore them, and behave as before. The bridge
-lists 8,000 headers ahead at most. Beyond that depth it still moves on only as submissions time out. Neighbours
-do not carry pages, which no test shows.
+At first the bridge listed only the 8,000 headers that its queue of blocks holds, and a fork 9,000 deep had not arrived after
+100 s. It now reads the branch apart from that queue, before it submits the first block (`bridge/branch_scout.h`).
+That fork then took 26 s on a busy machine.
 
-**Tests.** `Cases.deep_fork_not_delivered`, also `--bridge` and `--deeper`.
+**Cost.** Two new message types; relays of earlier releases ignore them, and behave as before. Up to 16 MB of headers for each
+node of a bridge. Neighbours do not carry pages, which no test shows.
 
-**Still open.** With `--deeper --bridge --deepest` the case is expected to fail: a fork 9,000 deep had not arrived
-after 100 s, where one 7,900 deep took 33 s. No fix was tried.
+**Tests.** `Cases.deep_fork_not_delivered`, also `--bridge`, `--deeper` and `--deepest`, which was expected to fail before.
+`PeerTest.TheFirstBlockOfADeepForkGoesWithTheHeadersThatOvertake`.

@@ -5,7 +5,7 @@ A pool runs `submit` with the 521 small blocks of a branch that forks 520 below 
 order. With `--bridge`, a node that has a branch of 221 blocks of 1.5 MB, forking 220 deep,
 connects to a bridge. With `--control` the depths are 500 and 160. With `--deeper` the blocks
 are small and the depth is 2,100, more than a node lists at once, and there is no pool key. With
-`--deepest` it is 9,000, more than a bridge lists ahead, or 7,900 with `--control`.
+`--deepest` it is 9,000, more than a bridge queues, or 7,900 with `--control`.
 """
 # Variant: --bridge
 # Variant: --deeper
@@ -16,7 +16,7 @@ import sys
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, known_bug, output, run, start, until, verdict
+from kit.harness import CONTROL, DIR, ROSTER, output, run, start, until, verdict
 from kit.meters import Follower, coinbase_block, submit_all
 from kit.peer_node import PeerNode
 from kit.sessions import NEVER, pool_key, start_network
@@ -27,7 +27,6 @@ DEEPEST = "--deepest" in sys.argv
 KEY = [] if DEEPER else ["--key", pool_key(0)]
 depth = 2100 if DEEPER else (160 if CONTROL else 220) if BRIDGE else (500 if CONTROL else 520)
 if DEEPEST:
-    known_bug("relay-7")
     depth = 7900 if CONTROL else 9000
 start_network(chain_lines="max_block_weight = 0")
 made = chain.empty_chain(depth + 10)

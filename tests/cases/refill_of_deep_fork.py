@@ -24,11 +24,9 @@ from kit.bridges import (
     tail,
 )
 from kit.chain import empty_chain
-from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, init, output, ready, relay, until, verdict
 
-known_bug("bridge-20")
-
-DEPTH, CONTROL = int(os.environ.get("DEPTH", 900)), CONTROL
+DEPTH = int(os.environ.get("DEPTH", 900))
 init(3)
 relays = [relay(i) for i in range(3)]
 assert ready(10, 3)

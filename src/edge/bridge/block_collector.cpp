@@ -45,23 +45,8 @@ void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
     want(hash, last_listed_->work);
   }
   more_to_list_ |= headers.size() == kMaxHeaders;
-  note_branch(headers);
-}
-
-void BlockCollector::note_branch(const std::vector<ledger::Header>& headers) {
   const auto queued = [&](const ledger::Header& header) { return awaits(header.hash()); };
-  if (std::ranges::none_of(headers, queued)) return;
-  std::vector<ledger::Header> branch;
-  if (branch_ && branch_->back().hash() == headers.front().parent)
-    std::ranges::copy_if(*branch_, std::back_inserter(branch), queued);
-  std::ranges::copy_if(headers, std::back_inserter(branch), queued);
-  branch_ = std::make_shared<const decltype(branch)>(std::move(branch));
-}
-
-// The relays take no block of a deep fork until its headers have shown them more work.
-bool BlockCollector::lists_ahead() const {
-  return more_to_list_ && last_listed_ && last_listed_->work <= relays_.chain().tip().work &&
-         queue_.has_room_for_list();
+  if (std::ranges::any_of(headers, queued)) scout_.on_listed(headers, last_listed_->work);
 }
 
 // Either an announcement has skipped blocks, or the node shares no block with the bridge's headers,
@@ -81,7 +66,7 @@ void BlockCollector::on_block(const ledger::BlockPtr& block, Instant now) {
   const ledger::Hash& parent = block->header().parent;
   if (relays_.chain().find(parent) != nullptr) base_of_news_ = parent;
   // Out of step, no relay may ever confirm the block before, so waiting for that would be for ever.
-  relays_.submit(block, relays_.in_step(), branch_);
+  relays_.submit(block, relays_.in_step(), scout_.branch());
 }
 
 const ledger::Entry* BlockCollector::base_of_news() const {
@@ -96,6 +81,7 @@ void BlockCollector::on_root() {
 
 void BlockCollector::start_over() {
   queue_.drop_listed();
+  scout_.clear();
   last_listed_.reset();
   more_to_list_ = false;
 }
@@ -117,11 +103,13 @@ void BlockCollector::on_submitted(const client::SubmitResult& result, Instant no
 void BlockCollector::advance(Instant now) {
   std::erase_if(rejected_,
                 [&](const auto& each) { return now - each.second > kRetryRejectedAfter; });
+  if (queue_.empty() && !more_to_list_ && !awaits_headers_) scout_.clear();
+  if (!scout_.advance(relays_.chain().tip().work, now)) return;
   queue_.advance(now,
                  [&](const ledger::Hash& block) { return relays_.chain().find(block) != nullptr; });
   if (!relays_.in_step()) {
     compare_now_ = true;
-  } else if ((!queue_.has_listed() || lists_ahead()) &&
+  } else if (!queue_.has_listed() &&
              (compare_now_ || more_to_list_ || now - compared_ >= kComparePeriod)) {
     compare(now);
   }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "bridge/block_queue.h"
+#include "bridge/branch_scout.h"
 
 namespace tessera::bridge {
 
@@ -24,6 +25,8 @@ class BlockCollector {
   // From the node.
   void on_announced(const ledger::Hash& block);
   void on_headers(const std::vector<ledger::Header>& headers);
+  // Returns whether they were only read ahead.
+  bool on_scouted(const std::vector<ledger::Header>& headers) { return scout_.on_headers(headers); }
   void on_block(const ledger::BlockPtr& block, Instant now);
   void on_missing(const ledger::Hash& block) { queue_.on_missing(block); }
 
@@ -53,15 +56,13 @@ class BlockCollector {
   std::optional<ledger::Work> work_at(const ledger::Hash& block) const;
   void want(const ledger::Hash& block, const ledger::Work& work);
   void on_unconnected(const std::vector<ledger::Header>& headers, const ledger::Header& first);
-  void note_branch(const std::vector<ledger::Header>& headers);
-  bool lists_ahead() const;
   void start_over();
   void compare(Instant now);
 
   NodePort& node_;
   RelayPort& relays_;
   BlockQueue queue_;
-  client::BranchPtr branch_;  // of the blocks that were listed last
+  BranchScout scout_{node_};
   ledger::Hash base_of_news_;
   ledger::Work node_work_;
 

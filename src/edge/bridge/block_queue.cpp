@@ -18,8 +18,6 @@ void BlockQueue::list(const ledger::Hash& block, const ledger::Work& work) {
   }
 }
 
-bool BlockQueue::has_room_for_list() const { return pending_.size() + kMaxHeaders <= kMaxPending; }
-
 void BlockQueue::expect(const ledger::Hash& block) {
   if (has_room()) pending_.emplace(block, Pending{.stage = Stage::requested});
 }

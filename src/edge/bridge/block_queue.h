@@ -36,7 +36,6 @@ class BlockQueue {
   // Nothing unless the block is in the queue.
   std::optional<ledger::Work> work_at(const ledger::Hash& block) const;
   bool empty() const { return pending_.empty(); }
-  bool has_room_for_list() const;
   bool has_listed() const { return !listed_.empty(); }
 
  private:

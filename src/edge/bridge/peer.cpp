@@ -168,6 +168,7 @@ void Peer::on_headers(const std::vector<ledger::Header>& headers) {
       throw Hangup("its headers lack the work that the roster's chain demands");
     }
   }
+  if (refill_.on_scouted(headers) || collector_.on_scouted(headers)) return;
   const bool for_refill = refill_.on_headers(headers);
   if (!headers.empty()) {
     note_held(headers.back().hash(), !for_refill && !collector_.awaits_headers());

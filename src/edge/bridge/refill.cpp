@@ -15,9 +15,8 @@ void Refill::note_lags(const Entry* base_of_news, Instant now) {
     const bool lacks_base =
         entry != nullptr && base_of_news != nullptr &&
         ledger::HeaderTree::ancestor(entry, base_of_news->height) != base_of_news;
-    if (lacks_base || (entry != nullptr ? entry->work : each.work) < chain.tip().work) {
-      lags[each.relay] = {each.tip, now};
-    }
+    const ledger::Work work = entry != nullptr ? entry->work : each.work;
+    if (lacks_base || work < chain.tip().work) lags[each.relay] = {each.tip, now, work};
   }
   if (tips.size() >= lags.size() + 2) lags.clear();
   if (tips.empty() && relays_.in_step() && base_of_news != nullptr && base_of_news->height > 0) {
@@ -25,7 +24,7 @@ void Refill::note_lags(const Entry* base_of_news, Instant now) {
   }
   for (auto& [whom, lag] : lags) {
     const auto before = lags_.find(whom);
-    if (before != lags_.end() && before->second.tip == lag.tip) lag = before->second;
+    if (before != lags_.end() && before->second.tip == lag.tip) lag.since = before->second.since;
   }
   lags_ = std::move(lags);
 }
@@ -44,6 +43,7 @@ void Refill::advance(const Entry* base_of_news, Instant now) {
         *std::ranges::min_element(lags_, {}, [](const auto& each) { return each.second.since; });
     if (now - lag.since >= patience_) round_ = {.whom = whom, .tip = whom ? lag.tip : Hash{}};
   }
+  if (round_ && !scout_.advance(lags_.at(round_->whom).work, now)) return;
   queue_.advance(now);
   if (round_ && round_->must_ask && !queue_.has_listed()) ask(now);
 }
@@ -51,6 +51,7 @@ void Refill::advance(const Entry* base_of_news, Instant now) {
 void Refill::end_round() {
   round_.reset();
   queue_.drop_listed();
+  scout_.clear();
 }
 
 // Then only the genesis block is left to begin from.
@@ -101,6 +102,10 @@ bool Refill::on_headers(const std::vector<ledger::Header>& headers) {
 
 void Refill::list(const std::vector<ledger::Header>& headers) {
   const ChainView& chain = relays_.chain();
+  const Entry* parent = chain.find(headers.front().parent);
+  ledger::Work work = parent != nullptr ? parent->work : ledger::Work{};
+  for (const ledger::Header& header : headers) work = work + ledger::work_of(header.bits);
+  scout_.on_listed(headers, work);
   for (const ledger::Header& header : headers) {
     const Hash hash = header.hash();
     const Entry* entry = chain.find(hash);
@@ -117,7 +122,7 @@ bool Refill::on_block(const ledger::BlockPtr& block, Instant now) {
     queue_.forget(block->hash());
     return true;
   }
-  client::SubmitOptions options;
+  client::SubmitOptions options{.branch = scout_.branch()};
   if (round_->whom) options.first = {*round_->whom};
   if (round_->probe == block->hash()) options.timeout = kProbeTime;
   relays_.refill(block, std::move(options));

@@ -9,10 +9,12 @@
 // - If neither it nor the bridge knows the tip, single blocks are offered from ever further down,
 //   until one gets a receipt. The same goes for a new block that gets nowhere while no relay
 //   answers directly.
-// - From there the node's blocks go parents first, up to the first that is new to the bridge.
+// - From there the node's blocks go parents first, up to the first that is new to the bridge. They
+//   take along the headers that overtake that tip.
 #pragma once
 
 #include "bridge/block_queue.h"
+#include "bridge/branch_scout.h"
 
 namespace tessera::bridge {
 
@@ -36,6 +38,8 @@ class Refill {
 
   // From the node. Returns whether the headers are the answer that it waited for.
   bool on_headers(const std::vector<ledger::Header>& headers);
+  // Returns whether they were only read ahead.
+  bool on_scouted(const std::vector<ledger::Header>& headers) { return scout_.on_headers(headers); }
   // Returns whether it had asked for the block.
   bool on_block(const ledger::BlockPtr& block, Instant now);
   void on_missing(const ledger::Hash& block) { queue_.on_missing(block); }
@@ -52,6 +56,7 @@ class Refill {
   struct Lag {
     ledger::Hash tip;
     Instant since;
+    ledger::Work work;  // Zero if it is not known.
   };
   struct Round {
     Whom whom;
@@ -74,6 +79,7 @@ class Refill {
   NodePort& node_;
   RelayPort& relays_;
   BlockQueue queue_;
+  BranchScout scout_{node_};
   const Duration patience_;
   std::map<Whom, Lag> lags_;
   std::optional<Round> round_;

@@ -338,6 +338,31 @@ TEST_F(PeerTest, ADeepForkGoesOnPastTimeoutsUntilItOvertakesAndThenStartsOver) {
   EXPECT_EQ(take("getheaders").size(), 1);
 }
 
+TEST_F(PeerTest, TheFirstBlockOfADeepForkGoesWithTheHeadersThatOvertake) {
+  relays_have(small_miner(2, kMaxHeaders + 1).prefix());
+  say("headers", headers_of(all.first(kMaxHeaders)));
+  EXPECT_THAT(take("getheaders"), ElementsAre(encode(Locator{{all[kMaxHeaders - 1]->hash()}})));
+  EXPECT_THAT(take("getdata"), IsEmpty());
+  say("headers", headers_of(all.subspan(kMaxHeaders)));
+  serve_blocks();
+  EXPECT_EQ(branches.at(0)->size(), all.size());
+
+  for (size_t i = 0; i < kMaxHeaders; ++i) {
+    end_submission(submitted.at(i).first, State::saved);
+    serve_blocks();
+  }
+  EXPECT_EQ(parse_locator(take("getheaders").at(0))->hashes.at(0), all[kMaxHeaders - 1]->hash());
+}
+
+TEST_F(PeerTest, ANodeThatListsNoFurtherHoldsItsForkUpOnlyForAWhile) {
+  relays_have(small_miner(2, kMaxHeaders + 1).prefix());
+  say("headers", headers_of(all.first(kMaxHeaders)));
+  wait(BranchScout::kAnswerTime - 1ms);
+  EXPECT_THAT(take("getdata"), IsEmpty());
+  wait(1ms);
+  EXPECT_EQ(take("getdata").size(), 1);
+}
+
 TEST_F(PeerTest, ABlockThatTimedOutIsTriedAgainAndARejectedOneIsNot) {
   const auto offer = [&] {
     wait(BlockCollector::kComparePeriod);
@@ -388,6 +413,7 @@ class RefillTest : public PeerTest {
       EXPECT_LE(refilled.size(), runner::kMaxLaneBlocks);
       for (const auto& [block, options] : std::exchange(refilled, {})) {
         const size_t index = tree.find(block->hash())->height - 1;
+        last_branch = options.branch;
         needless += index < held_count;
         held_count += index == held_count;
         peer.on_refilled({block->hash(), index < held_count ? State::saved : State::timed_out});
@@ -400,6 +426,7 @@ class RefillTest : public PeerTest {
   void SetUp() override { relays_have(all); }
 
   size_t held_count = 10;
+  client::BranchPtr last_branch;
 };
 
 TEST_F(RefillTest, RelaysThatStayBehindGetAllThatTheyLack) {
@@ -409,6 +436,14 @@ TEST_F(RefillTest, RelaysThatStayBehindGetAllThatTheyLack) {
   EXPECT_EQ(play(10s), 0);
   EXPECT_EQ(held_count, all.size());
   EXPECT_THAT(submitted, IsEmpty());
+}
+
+TEST_F(RefillTest, ItsFirstBlockGoesWithTheHeadersThatOvertakeTheRelays) {
+  const ledger::Work work = tree.find(all[kMaxHeaders]->hash())->work;
+  tips = {{0, ledger::Hash{{7}}, work}};
+  for (const Instant end = now + 1min; now < end && held_count == 10;) play(250ms);
+  ASSERT_NE(last_branch, nullptr);
+  EXPECT_EQ(last_branch->back(), all.back()->header());
 }
 
 TEST_F(RefillTest, AlsoFromBelowTheRoot) {

@@ -28,7 +28,8 @@ struct Stage : NodePort, RelayPort {
   void refill(ledger::BlockPtr block, client::SubmitOptions options) override {
     refilled.emplace_back(std::move(block), std::move(options));
   }
-  void submit(ledger::BlockPtr block, bool in_order, client::BranchPtr /*branch*/) override {
+  void submit(ledger::BlockPtr block, bool in_order, client::BranchPtr branch) override {
+    branches.push_back(std::move(branch));
     submitted.emplace_back(std::move(block), in_order);
   }
   bool claim_transaction(const ledger::Hash& txid) override { return claimed.insert(txid).second; }
@@ -76,6 +77,7 @@ struct Stage : NodePort, RelayPort {
   std::vector<ledger::Hash> fetched;
   bool reached_back = false;
   std::vector<std::pair<ledger::BlockPtr, bool>> submitted;
+  std::vector<client::BranchPtr> branches;  // of those
   std::deque<std::pair<ledger::BlockPtr, client::SubmitOptions>> refilled;
   std::set<ledger::Hash> claimed;
   std::map<ledger::Hash, bool> transactions;
