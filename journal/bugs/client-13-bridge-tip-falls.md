@@ -9,7 +9,10 @@
 **Fix.** It fetches the tip at each start anyway, and now tells of none before that. The stored work remains a
 floor.
 
-**Cost.** A bridge that starts with no way to a relay has no tip until it has one. If the disk was full and
-only a lagging relay answers, a lower tip is still possible: nothing remembers the higher one.
+That still gave heights 110 and 60 if the disk was full and only lagging relays answered. So the state has a file `floor`,
+whose room is taken beforehand. When the headers cannot be written, the tip's work is written over it in place.
 
-**Tests.** `Cases.bridge_tip_falls_after_full_disk`.
+**Cost.** A bridge that starts with no way to a relay has no tip until it has one. After a full disk it is
+`stale` until the relays have as much work as it had. A file system that copies on write may refuse the floor too.
+
+**Tests.** `Cases.bridge_tip_falls_after_full_disk`, also with `--lagging`, which failed before the floor.

@@ -1,17 +1,18 @@
 # client-14: `submit` says `saved` of blocks that the relays have pruned
 
-**Open.**
-
 **Found by** a model tester.
 
-**How it shows.** Relays with `retain_blocks = 100` hold blocks from 213 up. `submit` of files 1 to 400 calls all
-of them saved, and exits 0.
+**How it showed.** Relays with `retain_blocks = 100` held blocks from 220 up. `submit` of files 1 to 400 called all
+of them saved, and exited 0.
 
-**Cause.** `save_ancestors` in `client_cli/submit.cpp` gives a saved block's result to its ancestors, since a relay
-gives no receipt for a block that it has dropped.
+**Cause.** `submit` gave a saved block's result to its ancestors, since in a long run a relay may drop a block before its
+receipt has been heard.
 
-**What was considered.** No fix was built. Other words for an inherited result would also be printed whenever a
-child's receipts merely overtake its parent's. A fix needs the relays' lowest block, which a client that only
-submits does not ask for, or a short wait for the ancestor's own receipts.
+**Fix.** A block without receipts of its own is saved only if the same two relays gave receipts for an ancestor and for
+a descendant in this run. A relay keeps every block above its oldest, so they have held it. Any other waits for its own,
+and ends in code 3 with the likely reason.
 
-**Test.** `Cases.submit_says_saved_for_dropped_blocks`, expected to fail.
+**Cost.** A run with blocks that are too old waits for `--timeout`, and no longer exits 0.
+
+**Tests.** `Cases.submit_says_saved_for_dropped_blocks`, which failed before. `Retention.ALongRunIsSavedButNotOnceItsOldestBlocksAreDropped`
+replaces a test that required the false answer.

@@ -13,4 +13,8 @@ would undo client-10, since a relay also says that it has a block before it reje
 **Cost.** Each loser in a list delays the next file by 2 s (measured: 2.0 s). After a rejection that takes longer,
 the next file has been sent, and the closing message counts it.
 
-**Test.** `Cases.submit_waits_behind_loser`.
+**Through a neighbour** the new tip was still never sent, as another model tester found: no relay's word of a withheld block comes
+that way. The 2 s now also start, and the queue lets the next block go, when a neighbour says that it has all of the block
+(measured: 2.5 s). A lie only makes the next block go sooner.
+
+**Tests.** `Cases.submit_waits_behind_loser`; `Cases.submit_loser_through_neighbour`, which failed before.

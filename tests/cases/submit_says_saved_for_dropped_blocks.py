@@ -9,9 +9,7 @@ import time
 from kit import chain
 from kit.bridges import relay_status, save
 from kit.followers import spans
-from kit.harness import CONTROL, init, known_bug, ready, relay, settings, verdict
-
-known_bug("client-14")
+from kit.harness import CONTROL, init, ready, relay, settings, verdict
 
 init()
 if not CONTROL:

@@ -149,7 +149,7 @@ TEST_F(Scrub, MendsABlockThatNobodyReads) {
   EXPECT_THAT(operate("status", 0), Exits(0, "faults 1, blocks still damaged 0"));
 }
 
-TEST_F(Retention, BlocksThatWereDroppedCountAsSavedOnceADescendantIs) {
+TEST_F(Retention, ALongRunIsSavedButNotOnceItsOldestBlocksAreDropped) {
   ASSERT_NO_FATAL_FAILURE(bring_up(2, "retain_blocks = 100\n"));
   Command submit_all{"tessera-client", "submit", "--roster", files_.roster_file()};
   for (int i = 0; i < 350; ++i)
@@ -157,7 +157,8 @@ TEST_F(Retention, BlocksThatWereDroppedCountAsSavedOnceADescendantIs) {
   ASSERT_THAT(run(submit_all), Succeeds());
   ASSERT_NO_FATAL_FAILURE(restart_pruned({0, 1}));
   ASSERT_THAT(operate("snapshot", 0, {"--depth", "340"}), Exits(2, "no block is held"));
-  EXPECT_THAT(run(submit_all), Succeeds());
+  submit_all.insert(submit_all.end(), {"--timeout", "5"});
+  EXPECT_THAT(run(submit_all), Exits(3, "keep none so old"));
 }
 
 TEST_F(Retention, FollowersThatAreNewOrWereAwayForLongerStillReachTheTip) {

@@ -61,6 +61,9 @@ class Listener {
   virtual void on_exposed(const wire::Endpoint& /*address*/, const ledger::Hash& /*block*/) {}
   // A relay has the submitted block or cannot judge it yet, so the next one may be submitted.
   virtual void on_delivered(const ledger::Hash& /*block*/) {}
+  // A neighbour says that it has all of the submitted block. The relays may never say that they
+  // have, so the next one should not wait for that. It may be repeated, and may be a lie.
+  virtual void on_carried(const ledger::Hash& /*block*/) {}
   // A header joined the tree. Parents come first. A host that keeps Memory stores these.
   virtual void on_header(const ledger::Entry& /*entry*/) {}
   // The serving ports that the client knows have changed.

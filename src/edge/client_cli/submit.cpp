@@ -2,8 +2,11 @@
 
 #include <fmt/ranges.h>
 
+#include <bitset>
 #include <condition_variable>
+#include <map>
 #include <mutex>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -20,8 +23,11 @@ namespace {
 
 using State = client::SubmitResult::State;
 
-// From when a relay has the block. A race's loser may be withheld, and never get a verdict.
+// From when a relay or a neighbour has the block. A race's loser may be withheld, and never get a
+// verdict.
 constexpr Duration kWaitForVerdict = 2s;
+
+using Relays = std::bitset<wire::kMaxRelays>;
 
 struct Job {
   std::filesystem::path path;
@@ -31,7 +37,20 @@ struct Job {
   ledger::BlockPtr block;  // Null if it is to be read again, and once it is submitted.
   std::optional<client::SubmitResult> result;
   bool ends_branch = false;
+  Job* parent = nullptr;  // if that is an earlier file
+  // Those that have given a receipt for it or an ancestor, and for it or a descendant.
+  Relays hold_below;
+  Relays hold_above;
 };
+
+void link_to_parents(std::vector<Job>& jobs) {
+  std::map<ledger::Hash, Job*> earlier;
+  for (Job& job : jobs) {
+    if (const auto parent = earlier.find(job.header.parent); parent != earlier.end())
+      job.parent = parent->second;
+    earlier.emplace(job.hash, &job);
+  }
+}
 
 // The next file waits for the verdict on a branch's last block. It cannot wait for any other, since
 // a relay may need a block's descendants, and needs its ancestors, to judge it.
@@ -114,11 +133,12 @@ class Batch : public client::Listener {
 
   void on_delivered(const ledger::Hash& block) override {
     const std::scoped_lock lock(mutex_);
-    delivered_.insert(block);
+    if (!delivered_.insert(block).second) return;
     const Job& last = jobs_[started_ - 1];
     if (last.hash == block && holds_up_next(last))
       timer_.post([this, &last] { await_verdict(last); });
   }
+  void on_carried(const ledger::Hash& block) override { on_delivered(block); }
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
     if (diagnosis.reason != client::Reason::none) log_line("tessera-client: {}", diagnosis.detail);
   }
@@ -160,15 +180,22 @@ class Batch : public client::Listener {
     }
   }
 
-  // Relays that saved a block have saved its ancestors. Those with a retention may since have
-  // dropped them, and would then never give their receipts.
-  void save_ancestors(const Job& saved) {
-    ledger::Hash parent = saved.header.parent;
-    for (auto index = static_cast<size_t>(&saved - jobs_.data()); index-- > reported_;) {
-      Job& job = jobs_[index];
-      if (job.hash != parent) continue;
-      if (!job.result) job.result = saved.result;
-      parent = job.header.parent;
+  // In a long run a relay may drop a block before its receipt has been heard. A relay keeps every
+  // block above its oldest, so one that gave receipts for an ancestor and for a descendant has held
+  // all between them during this run. A descendant's alone says nothing.
+  void save_blocks_between_receipts() {
+    const std::span open = std::span(jobs_).first(started_).subspan(reported_);
+    for (Job& job : open) {
+      if (job.parent != nullptr) job.hold_below |= job.parent->hold_below;
+    }
+    for (Job& job : std::views::reverse(open)) {
+      if (job.parent != nullptr) job.parent->hold_above |= job.hold_above;
+      const Relays holders = job.hold_below & job.hold_above;
+      if (job.result || holders.count() < 2) continue;
+      job.result = {.block = job.hash, .state = State::saved};
+      for (wire::RelayId relay = 0; relay < wire::kMaxRelays; ++relay) {
+        if (holders[relay]) job.result->receipts.push_back(relay);
+      }
     }
   }
 
@@ -177,7 +204,9 @@ class Batch : public client::Listener {
     if (job.result) return;
     job.result = result;
     changed_.notify_all();
-    if (result.state == State::saved) save_ancestors(job);
+    for (const wire::RelayId relay : result.receipts)
+      job.hold_below[relay] = job.hold_above[relay] = true;
+    if (result.state == State::saved) save_blocks_between_receipts();
     while (!finished_ && jobs_[reported_].result) {
       const Job& next = jobs_[reported_++];
       bytes_under_way_ -= next.bytes;
@@ -205,7 +234,9 @@ class Batch : public client::Listener {
         return false;
       case State::timed_out:
         log_line("{}: not confirmed as saved in {:g} s: {}", name, to_seconds(submit_.timeout),
-                 result.reason);
+                 result.receipts.empty() && job.hold_above.count() >= 2
+                     ? "the relays hold later blocks, and seem to keep none so old"
+                     : result.reason);
         exit_code_ = kExitNotSaved;
         return delivered_.contains(job.hash);
     }
@@ -236,6 +267,7 @@ int submit(runner::Options options, const client::SubmitOptions& submit,
   auto jobs = check_files(files, options.roster->chain);
   if (!jobs) return kExitRejected;
   mark_ends_of_branches(*jobs);
+  link_to_parents(*jobs);
   options.follow = false;
   if (!options.state.empty()) share_with_running_client(options);
   options.on_state_error = [](std::string_view cause) {

@@ -83,7 +83,7 @@ bool Reporter::is_stored(const ledger::Entry& tip) const {
 void Reporter::on_tip(const ledger::Entry& entry) {
   batch_.has_tip = batch_.flushes = true;
   if (!is_stored(entry)) replace_headers({*stored_.tree, entry});
-  record([&entry](HeaderLog& log) { log.set_tip(entry.header); });
+  record([this, &entry](HeaderLog& /*log*/) { state_->set_tip(entry); });
   later([this, &entry] { listener_.on_tip(entry); });
   if (!awaits_tip_) return;
   for (Worker::Task& call : std::exchange(prompt_.calls, {})) later(std::move(call));
@@ -123,6 +123,10 @@ void Reporter::on_exposed(const wire::Endpoint& address, const ledger::Hash& blo
 
 void Reporter::on_delivered(const ledger::Hash& block) {
   soon([this, block] { listener_.on_delivered(block); });
+}
+
+void Reporter::on_carried(const ledger::Hash& block) {
+  soon([this, block] { listener_.on_carried(block); });
 }
 
 void Reporter::on_header(const ledger::Entry& entry) {

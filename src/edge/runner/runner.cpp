@@ -327,6 +327,11 @@ class Runner::Impl : public Reporter {
     Reporter::on_delivered(block);
   }
 
+  void on_carried(const ledger::Hash& block) override {
+    submissions_.delivered(block);
+    Reporter::on_carried(block);
+  }
+
   void on_submitted(const client::SubmitResult& result) override {
     Reporter::on_submitted(result);
     for (auto& done : submissions_.ended(result.block)) {

@@ -137,7 +137,8 @@ State::State(const fs::path& directory, const wire::Roster& roster)
       saved_(fs::exists(memory_path_) ? read_file(memory_path_) : encode_memory({})),
       memory_(decode_memory(saved_, memory_path_)),
       log_(directory / "headers", roster.chain,
-           roster.snapshot ? roster.snapshot->anchor : ledger::Anchor::genesis(roster.chain)) {
+           roster.snapshot ? roster.snapshot->anchor : ledger::Anchor::genesis(roster.chain)),
+      floor_(directory / "floor", roster.chain.genesis.hash()) {
   memory_.neighbours = saved_neighbours_ = read_neighbours(directory / "neighbours");
   // A record of version 1 needs these headers, which may soon be cut off or replaced.
   const ledger::Entry* complete =
@@ -155,6 +156,8 @@ State::State(const fs::path& directory, const wire::Roster& roster)
   memory_.provisional = provisional;
   if (memory_.tip && !provisional)
     memory_.confirmed_work = std::max(memory_.confirmed_work, tip->work);
+  memory_.confirmed_work = std::max(memory_.confirmed_work, floor_.work());
+  floor_.reserve();
   std::erase_if(memory_.relays, [&](const auto& relay) { return !roster_->find(relay.id); });
 }
 
@@ -178,10 +181,21 @@ void State::write_memory(client::Memory memory) {
   saved_ = std::move(bytes);
 }
 
+void State::set_tip(const ledger::Entry& tip) {
+  log_.set_tip(tip.header);
+  tip_work_ = tip.work;
+}
+
 void State::flush() {
-  if (first_record_) write_memory(*first_record_);
-  first_record_.reset();
-  log_.flush();
+  try {
+    if (first_record_) write_memory(*first_record_);
+    first_record_.reset();
+    log_.flush();
+  } catch (const std::runtime_error&) {
+    floor_.raise(tip_work_);
+    throw;
+  }
+  floor_.reserve();
   if (!unkept_) return;
   write_file(memory_path_.parent_path() / config::kKeptRoster, config::keep_roster(*unkept_));
   unkept_ = nullptr;

@@ -1,10 +1,11 @@
-// A client's state directory: `headers` (see HeaderLog), `signed-roster`, and `memory`, which holds
-// the tickets and is therefore private. A power cut at any moment leaves all usable. One process
-// uses it at a time.
+// A client's state directory: `headers` (see HeaderLog), `floor` (see WorkFloor), `signed-roster`,
+// and `memory`, which holds the tickets and is therefore private. A power cut at any moment leaves
+// all usable. One process uses it at a time.
 #pragma once
 
 #include "client/client.h"
 #include "runner/header_log.h"
+#include "runner/work_floor.h"
 
 namespace tessera::runner {
 
@@ -36,6 +37,8 @@ class State {
   // What a client began to owe. It reaches the disk ahead of the log, and so of any tip.
   void begin_record(const client::Memory& memory) { first_record_ = memory; }
   HeaderLog& log() { return log_; }
+  // As log().set_tip(). If a flush() fails, the next start still knows its work.
+  void set_tip(const ledger::Entry& tip);
   void flush();
   // Flushes, and writes `memory` if it changed. The tip is the log's business. If it has no record
   // of what is owed, the stored one stays.
@@ -53,6 +56,8 @@ class State {
   std::vector<client::Memory::Neighbour> saved_neighbours_;
   client::Memory memory_;
   HeaderLog log_;
+  WorkFloor floor_;
+  ledger::Work tip_work_;
 };
 
 }  // namespace tessera::runner

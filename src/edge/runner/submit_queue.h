@@ -1,7 +1,7 @@
 // Keeps submitted blocks in order. Within a lane, a block starts once the one before it has been
-// delivered or has ended, so a relay meets rivals in the order given. A child starts right behind
-// its parent, since the client keeps those two in order.
-// A block that is under way is not started twice: the second submitter shares the result.
+// delivered, carried or has ended, so a relay meets rivals in the order given. A child starts right
+// behind its parent, since the client keeps those two in order. A block that is under way is not
+// started twice: the second submitter shares the result.
 #pragma once
 
 #include <deque>

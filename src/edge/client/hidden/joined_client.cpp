@@ -110,6 +110,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   void on_delivered(const ledger::Hash& block) override {
     joined_.handover_.on_delivered(block, joined_.now_);
   }
+  void on_carried(const ledger::Hash& block) override { joined_.listener_.on_carried(block); }
   void on_submitted(const SubmitResult& result) override {
     joined_.handover_.on_submitted(index_, result);
   }

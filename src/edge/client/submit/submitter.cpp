@@ -76,6 +76,9 @@ void Submitter::on_status(const Route& route, const wire::OfferStatus& status, I
   for (const auto& entry : boost::make_iterator_range(by_hash_.equal_range(status.block))) {
     Submission& submission = *entry.second;
     submission.on_status(*route.taker, status, now);
+    if (!route.taker->relay() && !submission.carried &&
+        status.state == wire::OfferStatus::State::received)
+      context_.listener.on_carried(status.block);
     if (route.taker->relay() && submission.branch() &&
         std::ranges::equal(status.reason, bytes_of_text(wire::kDeepForkReason))) {
       branches_.on_deferred(route, submission.branch(), submission.prepared().info().header, now);

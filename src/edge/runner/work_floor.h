@@ -1,0 +1,30 @@
+// The work of the best tip that was told while the header log could not be written. The file's room
+// is taken beforehand, and it is overwritten in place, so it can be written on a full disk.
+#pragma once
+
+#include <filesystem>
+
+#include "ledger/header_tree.h"
+
+namespace tessera::runner {
+
+class WorkFloor {
+ public:
+  // A file that is missing, torn or of another chain holds no work.
+  WorkFloor(std::filesystem::path path, const ledger::Hash& genesis);
+
+  const ledger::Work& work() const { return work_; }
+  // A failure is not reported, since the log's own has been. Less work changes nothing.
+  void raise(const ledger::Work& work);
+  void reserve();
+
+ private:
+  bool write(const ledger::Work& work) const;
+
+  std::filesystem::path path_;
+  ledger::Hash genesis_;
+  ledger::Work work_;
+  bool reserved_ = false;
+};
+
+}  // namespace tessera::runner
