@@ -4,6 +4,7 @@
 Four tips wait for a hook of 0.5 s at a SIGTERM. The client is process 1 of its namespace, as in
 Docker. --twice: it is not, and gets a second SIGTERM after 0.3 s. --control: neither.
 """
+# Variant: --twice
 import os
 import signal
 import subprocess
@@ -12,10 +13,9 @@ import time
 
 from kit import chain
 from kit.followers import Run, spans
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, init, ready, relay, until, verdict
 from kit.meters import submit_all
 
-known_bug("client-27")
 init()
 relay(0)
 relay(1)
@@ -43,7 +43,7 @@ time.sleep(3)
 lost = {t["height"] for t in it.of("tip")} - set(map(int, (DIR / "hook").read_text().split()))
 said = (DIR / "follow.log").read_text()
 verdict(
-    not lost or "--on-tip" in said,
+    not lost or ("--twice" in sys.argv and "--on-tip" in said),
     (
         f"exit code {it.process.returncode}; tips whose hook never finished: {spans(lost)};"
         f" standard error: {said!r}"

@@ -8,21 +8,8 @@ import socket
 import struct
 import time
 
-from kit.harness import (
-    CONTROL,
-    ROSTER,
-    init,
-    known_bug,
-    output,
-    ready,
-    relay,
-    start,
-    until,
-    verdict,
-)
+from kit.harness import CONTROL, ROSTER, init, output, ready, relay, start, until, verdict
 from kit.meters import mb
-
-known_bug("client-26")
 
 init()
 relay(0)

@@ -10,7 +10,6 @@
 #include <csignal>
 #include <cstring>
 #include <deque>
-#include <functional>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -21,8 +20,7 @@ namespace tessera::notify {
 namespace {
 
 // Returns what went wrong, or nothing.
-std::string run_shell(const std::string& command, const Hook::Variables& variables,
-                      const std::function<void()>& on_spawned) {
+std::string run_shell(const std::string& command, const Hook::Variables& variables) {
   std::vector<std::string> settings;
   for (const auto& [key, value] : variables) settings.push_back(fmt::format("{}={}", key, value));
   std::vector<char*> environment;
@@ -52,7 +50,6 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
                                 const_cast<char**>(arguments), environment.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
-  on_spawned();
   if (error != 0) return fmt::format("cannot start: {}", std::strerror(error));
 
   int status = 0;
@@ -69,9 +66,10 @@ struct Hook::Shared {
   std::mutex mutex;
   std::condition_variable changed;
   std::deque<Variables> waiting;
-  bool starting = false;  // a run that has left `waiting`
+  bool running = false;  // a run that has left `waiting`
   bool closed = false;
 
+  size_t unfinished() const { return waiting.size() + (running ? 1 : 0); }
   void warn(std::string_view problem) const {
     log_line("tessera-client: the {} command {}", name, problem);
   }
@@ -83,15 +81,13 @@ struct Hook::Shared {
       if (closed) return;
       const Variables variables = std::move(waiting.front());
       waiting.pop_front();
-      starting = true;
+      running = true;
       lock.unlock();
-      const std::string problem = run_shell(command, variables, [&] {
-        const std::scoped_lock relock(mutex);
-        starting = false;
-        changed.notify_all();
-      });
+      const std::string problem = run_shell(command, variables);
       if (!problem.empty()) warn(problem);
       lock.lock();
+      running = false;
+      changed.notify_all();
     }
   }
 };
@@ -110,14 +106,20 @@ Hook::~Hook() {
     shared_->warn(fmt::format("is too slow, and its last {} run(s) are skipped at this stop",
                               shared_->waiting.size()));
   }
+  if (shared_->running) shared_->warn("is still running at this stop");
   shared_->closed = true;
   shared_->changed.notify_all();
 }
 
+void Hook::announce_stop() const {
+  const std::scoped_lock lock(shared_->mutex);
+  if (const size_t runs = shared_->unfinished(); runs > 0)
+    shared_->warn(fmt::format("has {} run(s) to finish, which a second signal would skip", runs));
+}
+
 void Hook::drain(Instant deadline) {
   std::unique_lock lock(shared_->mutex);
-  shared_->changed.wait_until(lock, deadline,
-                              [&] { return shared_->waiting.empty() && !shared_->starting; });
+  shared_->changed.wait_until(lock, deadline, [&] { return shared_->unfinished() == 0; });
 }
 
 void Hook::trigger(Variables variables) {

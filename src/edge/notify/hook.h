@@ -25,12 +25,15 @@ class Hook {
 
   // `name` is for messages. An empty command is never run.
   Hook(std::string name, std::string command, Runs runs);
-  // Says how many runs still wait, and starts none of them. A running command ends by itself.
+  // Says how many runs are unfinished, and starts no more. A running command is left to itself.
   ~Hook();
 
   // Never waits.
   void trigger(Variables variables);
-  // Returns once every waiting run has begun, or at `deadline`.
+  // Says how many runs a stop waits for, if any, since the wait may be cut short.
+  void announce_stop() const;
+  // Returns once every run has ended, or at `deadline`. In a container or a unit, a command that
+  // outlives the program is killed.
   void drain(Instant deadline);
 
  private:

@@ -33,8 +33,9 @@ Notifier::Notifier(const Options& options, std::filesystem::path blocks)
 Notifier::~Notifier() {
   publisher_.reset();  // A successor may want its port meanwhile.
   const Instant deadline = monotonic_now() + kTimeToFinish;
-  for (Hook* hook : {&on_header_, &on_tip_, &on_newest_tip_, &on_stale_, &on_route_, &on_trouble_})
-    hook->drain(deadline);
+  const auto hooks = {&on_header_, &on_tip_, &on_newest_tip_, &on_stale_, &on_route_, &on_trouble_};
+  for (const Hook* hook : hooks) hook->announce_stop();
+  for (Hook* hook : hooks) hook->drain(deadline);
 }
 
 void Notifier::on_tip_announced(const ledger::Entry& entry) {

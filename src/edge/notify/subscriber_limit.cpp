@@ -1,15 +1,30 @@
 #include "notify/subscriber_limit.h"
 
 #include <fcntl.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/un.h>
 
+#include <algorithm>
+
 #include "base/files.h"
+#include "base/time.h"
 
 namespace tessera::notify {
 namespace {
 
 constexpr const char* kEventsAddress = "inproc://subscribers";
+// A greeting with every topic takes 200 bytes, and a heartbeat 9. The library keeps 64 bytes for an
+// empty part of 2, so this may hold 64 MiB.
+constexpr uint64_t kMostBytes = 2 << 20;
+constexpr auto kCountPeriod = 50ms;
+
+uint64_t bytes_received(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_bytes_received;
+}
 
 // The port or the path, which a listening socket shares with its connections.
 std::string local_name(int descriptor) {
@@ -28,6 +43,7 @@ SubscriberLimit::SubscriberLimit(zmq::context_t& context, zmq::socket_t& socket,
   constexpr int kEvents =
       ZMQ_EVENT_LISTENING | ZMQ_EVENT_ACCEPTED | ZMQ_EVENT_DISCONNECTED | ZMQ_EVENT_MONITOR_STOPPED;
   if (zmq_socket_monitor(socket_.handle(), kEventsAddress, kEvents) != 0) throw zmq::error_t();
+  events_.set(zmq::sockopt::rcvtimeo, static_cast<int>(kCountPeriod.count()));
   events_.connect(kEventsAddress);
   thread_ = std::jthread([this] { watch(); });
 }
@@ -35,28 +51,52 @@ SubscriberLimit::SubscriberLimit(zmq::context_t& context, zmq::socket_t& socket,
 SubscriberLimit::~SubscriberLimit() { zmq_socket_monitor(socket_.handle(), nullptr, 0); }
 
 void SubscriberLimit::watch() {
+  Instant counted = kLongAgo;
   while (true) {
     // Each event has a second part, which names the address.
     std::array<uint8_t, sizeof(uint16_t) + sizeof(int)> part{};
-    TEMP_FAILURE_RETRY(zmq_recv(events_.handle(), part.data(), part.size(), 0));
-    TEMP_FAILURE_RETRY(zmq_recv(events_.handle(), nullptr, 0, 0));
-    Reader in(part);
-    const auto event = in.get<uint16_t>();
-    const auto descriptor = in.get<int>();
-    if (event == ZMQ_EVENT_LISTENING) {
-      const std::scoped_lock lock(mutex_);
-      listening_on_ = local_name(descriptor);
-    } else if (event == ZMQ_EVENT_DISCONNECTED) {
-      std::erase(connections_, descriptor);
-    } else if (event == ZMQ_EVENT_ACCEPTED) {
-      connections_.push_back(descriptor);
-    } else {
-      return;
+    if (zmq_recv(events_.handle(), part.data(), part.size(), 0) >= 0) {
+      TEMP_FAILURE_RETRY(zmq_recv(events_.handle(), nullptr, 0, 0));
+      if (!on_event(part)) return;
     }
-    if (connections_.size() <= most_) continue;
+    if (const Instant now = monotonic_now(); now >= counted + kCountPeriod) {
+      counted = now;
+      limit_bytes();
+    }
+  }
+}
+
+// False for the last.
+bool SubscriberLimit::on_event(ByteView part) {
+  Reader in(part);
+  const auto event = in.get<uint16_t>();
+  const auto descriptor = in.get<int>();
+  if (event == ZMQ_EVENT_LISTENING) {
+    const std::scoped_lock lock(mutex_);
+    listening_on_ = local_name(descriptor);
+  } else if (event == ZMQ_EVENT_DISCONNECTED) {
+    std::erase(connections_, descriptor);
+  } else if (event == ZMQ_EVENT_ACCEPTED) {
+    connections_.push_back(descriptor);
+  }
+  if (connections_.size() > most_) {
     const auto middle = connections_.begin() + static_cast<ptrdiff_t>(most_ / 2);
     hang_up(*middle);
     connections_.erase(middle);
+  }
+  return event != ZMQ_EVENT_MONITOR_STOPPED;
+}
+
+void SubscriberLimit::limit_bytes() {
+  std::vector<std::pair<uint64_t, int>> senders;
+  senders.reserve(connections_.size());
+  for (const int descriptor : connections_)
+    senders.emplace_back(bytes_received(descriptor), descriptor);
+  std::ranges::sort(senders);
+  uint64_t total = 0;
+  for (const auto& [bytes, descriptor] : senders) {
+    total += bytes;
+    if (total > kMostBytes) hang_up(descriptor);
   }
 }
 

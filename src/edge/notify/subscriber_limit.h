@@ -3,6 +3,9 @@
 //
 // At the limit it hangs up on the oldest of the newer half. So a subscriber of long standing keeps
 // its place, and a new one gets in, however many connections another program leaks.
+//
+// The library also keeps an unfinished message without limit, and shows nothing of it. So all that
+// the present TCP connections have ever sent is bounded, and whoever has sent most gives way.
 #pragma once
 
 #include <sys/socket.h>
@@ -11,6 +14,8 @@
 #include <thread>
 #include <vector>
 #include <zmq.hpp>
+
+#include "base/bytes.h"
 
 namespace tessera::notify {
 
@@ -25,6 +30,8 @@ class SubscriberLimit {
 
  private:
   void watch();
+  bool on_event(ByteView part);
+  void limit_bytes();
 
   zmq::socket_t& socket_;
   const size_t most_;
