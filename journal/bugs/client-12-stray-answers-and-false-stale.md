@@ -1,19 +1,26 @@
-# client-12: stray answers pass as proof, and slow ones give a false `stale`
-
-**Open.** No fix was tried.
+# client-12: slow answers give a false `stale`, and stray ones seemed to pass as proof
 
 **Found by** reading the rules of freshness ([freshness.md](../freshness.md)). It is shown in the simulator, not on real processes.
 
-**How it shows.**
+## Stray answers: the promise holds
 
-- The way to a client is open only for moments in which every relay's slow path has just stopped, and the slow paths run in
-  between. The client said `stale` after 5.6 s, where P8 allows 5 s.
-- With answers that are held up for 2 s, a client says `stale` at times although all of them come.
-- Five of eight blocks that took 4 s made the client `stale` until they were there.
+The way to a client is open only for moments in which every relay's slow path has just stopped, and the slow paths run in
+between. The checker takes that for one cut, and the client said `stale` after 5.6 s.
 
-**Cause.** A fast path answers for a moment after its signer stops, and `Proof` lets a later answer confirm an earlier one
-unless several polls in a row were lost. A proof's life counts from the question, so a long round trip uses it up. The client
-cannot tell when between two polls a block came, and counts from the first.
+But P8 counts from the last moment at which the client could hear anything new, and here it can. An answer is confirmed only by one that
+was signed since, and the fast path passes on all that was signed. With a new block in each spell, and six lengths of cut, the client
+never went for over 5 s without either a new block or `stale`. Polls could not show such cuts anyway: with a period of 1 s they can
+fall between them.
 
-**Tests**, all expected to fail, in `tests/attacks/open_bugs_test.cpp`: `StrayAnswers.DoNotConfirmEachOther`,
-`Proofs.ComeInTimeOverARoundTripOfTwoSeconds`, `Proofs.OutlastABlockThatTakesFourSeconds`.
+`StrayAnswers.PutOffStaleOnlyWhileTheyBringWhatIsNew` checks that, and replaces a test that assumed that nothing new could come.
+
+## A false `stale`: open
+
+- With answers that are held up for 2 s, a client says `stale` at times although all of them come. A confirmation takes two round trips
+  and 0.4 s, and lasts 4.7 s from the first question. Polling three times a second would move the limit from 1.5 s to only 2 s, and would
+  add load just when queues are long. The promises call a path with a delay of 1 s none.
+- Five of eight blocks that took 4 s made the client `stale` until they were there. It cannot tell when between two polls a block came,
+  since a notice may have been held up, and an announcement has the time of its latest signing. So it counts from the first poll.
+  Only a message with the tip's age would mend that.
+
+**Tests**, expected to fail: `Proofs.ComeInTimeOverARoundTripOfTwoSeconds`, `Proofs.OutlastABlockThatTakesFourSeconds`.

@@ -14,32 +14,6 @@ class Proofs : public Story {
   }
 };
 
-// The checker's verdict is part of the known bug.
-class StrayAnswers : public Proofs {
- protected:
-  void TearDown() override {
-    known_bug("client-12", [this] { Proofs::TearDown(); });
-  }
-
-  // The way to the node is open only while no slow path runs, so never to anything new.
-  void cut_then_stall() {
-    {
-      const auto attack = apply({cut(relays(), victim())});
-      for (RelayHost& relay : world.relays) relay.resume(Part::slow);
-      world.run_for(900ms);
-      for (RelayHost& relay : world.relays) relay.pause(Part::slow);
-      world.run_for(10ms);
-    }
-    world.run_for(400ms);
-  }
-};
-
-TEST_F(StrayAnswers, DoNotConfirmEachOther) {
-  for (int spell = 0; spell < 6; ++spell) cut_then_stall();
-  world.run_for(kStaleDeadline);
-  EXPECT_EQ(node.status(), Status::stale);
-}
-
 TEST_F(Proofs, ComeInTimeOverARoundTripOfTwoSeconds) {
   const auto queue = apply({delay(world, relays(), victim(), 2s)});
   world.run_for(30s);

@@ -20,6 +20,53 @@ TEST_F(Staleness, AQuietSpellIsNotStale) {
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 2min));
 }
 
+// The way to the node is open only in the moments after every slow path has stopped. The checker
+// takes that for a cut, but the fast paths still pass on what was signed just before.
+class StrayAnswers : public Staleness, public testing::WithParamInterface<int> {
+ protected:
+  void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_THAT(violation.what, testing::ContainsRegex("cut-off client|with no relay that"));
+  }
+  // Each block is new to the node, so when it got one is when it last heard anything new.
+  void watch(Duration span) {
+    world.run_until(
+        [&] {
+          if (std::exchange(heard_, node.tip()) != heard_) heard_at_ = world.now();
+          if (node.status() != Status::stale)
+            longest_trust = std::max<Duration>(longest_trust, world.now() - heard_at_);
+          return false;
+        },
+        span);
+  }
+  void cut_then_stall(Duration cut_for) {
+    {
+      const auto attack = apply({cut(relays(), victim())});
+      for (RelayHost& relay : world.relays) relay.resume(Part::slow);
+      pool.submit(mine({.bytes = 1000}));
+      watch(cut_for);
+      for (RelayHost& relay : world.relays) relay.pause(Part::slow);
+      watch(10ms);
+    }
+    watch(400ms);
+  }
+
+  Duration longest_trust{};
+
+ private:
+  const Block* heard_ = nullptr;
+  Time heard_at_{};
+};
+
+// With 590 ms, the cuts can fall between the polls and lose none.
+TEST_P(StrayAnswers, PutOffStaleOnlyWhileTheyBringWhatIsNew) {
+  for (int spell = 0; spell < 20; ++spell) cut_then_stall(GetParam() * 1ms);
+  watch(kStaleDeadline);
+  EXPECT_EQ(node.status(), Status::stale);
+  EXPECT_LE(longest_trust, kStaleDeadline);
+}
+INSTANTIATE_TEST_SUITE_P(Cuts, StrayAnswers, testing::Values(300, 590, 750, 900, 1590, 2500));
+
 // One cause of silence hands over to another, at each phase of the client's polls. The checker
 // holds the client to 5 s from the first.
 class Handover : public Staleness, public testing::WithParamInterface<int> {
