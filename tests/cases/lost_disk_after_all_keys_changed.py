@@ -14,20 +14,16 @@ import shutil
 import sys
 
 from kit import chain
-from kit.harness import CONTROL, ROSTER, output, ready, relay, verdict
+from kit.harness import CONTROL, output, ready, relay, verdict
 from kit.operators import (
-    edit,
+    change_key,
     headline,
     height,
     home,
     is_ready,
-    keygen,
     network,
-    publish,
-    reload,
     save,
     serial,
-    set_keys,
     soon,
     stop,
 )
@@ -40,15 +36,7 @@ who = [2] if "--damaged" in sys.argv else [0, 1] if "--peers" in sys.argv else [
 if CONTROL:
     who = [i for i in who if i != 1]
 for i in who:
-    public = keygen(home(i) / "new.key")
-    set_keys(i, "relay.key", "new.key")
-    reload(i)
-    for step in (("next-key", "--key", public), ("promote",)):
-        edit(ROSTER, *step, "--relay", i)
-        publish(0, range(3))
-    set_keys(i, "new.key")
-    reload(i)
-    (home(i) / "relay.key").unlink()
+    change_key(i, 0, range(3))
 assert ready(relays=3)
 stop(relays[2])
 if "--damaged" in sys.argv and not CONTROL:

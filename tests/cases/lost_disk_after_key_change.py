@@ -10,18 +10,14 @@ import shutil
 from kit import chain
 from kit.harness import CONTROL, ROSTER, output, ready, relay, verdict
 from kit.operators import (
-    edit,
+    change_key,
     height,
-    home,
     is_ready,
-    keygen,
     lose_editions,
     network,
     own,
-    publish,
     reload,
     save,
-    set_keys,
     soon,
     stop,
 )
@@ -30,18 +26,10 @@ network(3, signed=True)
 relays = [relay(i) for i in range(3)]
 assert ready(relays=3)
 save(chain.empty_chain(5))
-public = keygen(home(2) / "new.key")
-set_keys(2, "relay.key", "new.key")
-reload(2)
-for step in (("next-key", "--key", public), ("promote",)):
-    edit(ROSTER, *step, "--relay", 2)
-    publish(0, range(3))
-    if CONTROL:
-        shutil.copy(ROSTER, own(2))
-        reload(2)
-set_keys(2, "new.key")
-reload(2)
-(home(2) / "relay.key").unlink()
+change_key(2, 0, range(3))
+if CONTROL:
+    shutil.copy(ROSTER, own(2))
+    reload(2)
 
 stop(relays[2])
 lose_editions(2)

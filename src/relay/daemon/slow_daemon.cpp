@@ -40,8 +40,8 @@ constexpr Duration kWatchPeriod = 100ms;
 constexpr Duration kLastWords = 100ms;
 // Its clients are stale soon after.
 constexpr Duration kFastPathHangs = 6 * supervisor::kFastPulse;
-// A relay that hears every peer for so long has all editions from before: a peer that is cut off
-// counts as heard for 2 s, and each is asked once a second.
+// A relay that hears every peer for so long has been shown each one's serial afresh: a peer that
+// is cut off counts as heard for 2 s, and each asks for the next edition once a second.
 constexpr Duration kTimeToLearnEditions = 3500ms;
 constexpr Duration kKeepRosterRetry = 2s;
 // How often the thread that listens while the store opens looks whether that is over.
@@ -131,6 +131,7 @@ class SlowDaemon {
 
   void drain(const Input& input) {
     const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
+      if (input.mesh) editions_.overhear(path, datagram, arrived);
       if (input.mesh && Snapshots::takes(datagram)) {
         snapshots_.receive(path, datagram, arrived);
       } else if (logic_ && input.mesh) {
@@ -275,7 +276,7 @@ class SlowDaemon {
     const bool hears_all =
         logic_ && std::ranges::all_of(report.peers, &slowpath::Report::Peer::heard);
     up_to_date_at_ = hears_all ? std::min(up_to_date_at_, now + kTimeToLearnEditions) : kNever;
-    if (config_.with_dismissals && now >= up_to_date_at_) {
+    if (config_.with_dismissals && now >= up_to_date_at_ && editions_.knows_of_no_newer()) {
       host_.propose(std::exchange(config_.with_dismissals, nullptr));
     }
   }

@@ -122,6 +122,19 @@ def publish(at, relays):
         assert soon(lambda: serial(i) == wanted, 15)
 
 
+def change_key(i, at, relays):
+    """The manual's four steps for relay `i`, with each edition reloaded at relay `at` alone."""
+    public = keygen(home(i) / "new.key")
+    set_keys(i, "relay.key", "new.key")
+    reload(i)
+    for step in ("next-key", "--key", public), ("promote",):
+        edit(ROSTER, *step, "--relay", i)
+        publish(at, relays)
+    set_keys(i, "new.key")
+    reload(i)
+    (home(i) / "relay.key").unlink()
+
+
 def send(some, *flags, roster=None, timeout=10, program="tessera-client"):
     """Submits blocks in order. Exit 0 means that all are saved."""
     files = [DIR / f"{block.hash}.raw" for block in some]
