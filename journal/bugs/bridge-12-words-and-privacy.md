@@ -6,9 +6,24 @@
 - **Cause:** Any `bad-` was a fault. Any second connection, or no `--node-rpc`, counted as a public node. Java
   hangs on a body in place of `100 Continue`: against a stand-in server it hung with one, and returned without.
 - **Fix:** Only known words are faults. Transactions are public only while `getpeerinfo` lists a peer that is no
-  bridge. Such a refusal has no body. Still open: a race's loser is withheld, since the node does not validate it
-  and relays serve nothing unvalidated.
+  bridge. Such a refusal has no body.
 - **Cost:** A pool without `--node-rpc` no longer adds to forecasts.
 - **Tests:** `private_node_counted_twice`, `AheadSender.*`,
   `RpcValidatorTest.UnknownWordsCondemnNothingUnlessTheNodeMarksTheBlock`,
   `HttpConnection.AsksForThePasswordBeforeTheBody`.
+
+## A race's loser
+
+A relay serves nothing that its node has not validated, and a node validates only what becomes its tip. So a loser was withheld.
+
+**Fix, for Bitcoin Core.** If the loser's branch has as much work as the node's tip, the relay calls `preciousblock` for it and then for that
+tip. Core has then validated the branch, and lists it as a `valid-fork`, or as `invalid`. This is tested against a mock only (`RaceInCore.*`).
+It costs the node two reorganisations for each race.
+
+**Still open** for bcoin and btcd, and for a branch with less work. These ways were weighed:
+
+| Way | Why not |
+|---|---|
+| `getblocktemplate` in `proposal` mode, and bcoin's `verifyblock` | They judge only a child of the tip. |
+| `invalidateblock` on the winner, then `reconsiderblock` | If the relay dies in between, the operator's node holds the best chain for invalid. |
+| The word of a peer whose node saw the loser first | One stolen key could then make every relay serve an invalid block. |

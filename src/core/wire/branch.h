@@ -9,6 +9,10 @@ namespace tessera::wire {
 inline constexpr std::string_view kDeepForkReason =
     "it forks over 100 blocks below the tip, and its branch shows less work";
 static_assert(kForkWindow == 100);
+// The reason of a relay that has the whole block, and whose external validator judges it only if
+// its branch overtakes.
+inline constexpr std::string_view kSideBranchReason =
+    "the validating node holds it on a side branch and has not validated it in full";
 
 struct BranchPage {
   static constexpr Type kType = Type::branch_page;

@@ -255,8 +255,9 @@ class Chain::Impl {
   // So it is shown those too, but nothing is held before its parent.
   Outcome refuse_orphan(const ledger::Block& block) const {
     Outcome outcome = unavailable("the parent block is not held");
-    outcome.inconclusive =
-        options.validator && options.validator->verdict(block).kind != Verdict::Kind::unavailable;
+    const Verdict verdict = options.validator ? options.validator->verdict(block) : Verdict{};
+    outcome.inconclusive = verdict.kind != Verdict::Kind::unavailable;
+    if (verdict.kind == Verdict::Kind::inconclusive) outcome.reason = verdict.reason;
     return outcome;
   }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "wire/branch.h"
+
 namespace tessera::validator {
 namespace {
 
@@ -60,17 +62,20 @@ RpcValidator::RpcValidator(const settings::ValidatorSettings& settings, uint32_t
     : node_(settings.url, settings.credentials_file, timeout), witness_time_(witness_time) {}
 
 Verdict RpcValidator::verdict(const ledger::Block& block) try {
-  Place place = on_side_branches_.contains(block.hash()) ? place_of(block.hash()) : Place::unknown;
+  const auto side = on_side_branches_.find(block.hash());
+  Place place = side != on_side_branches_.end() ? place_of(block.hash()) : Place::unknown;
+  if (place == Place::side_branch && side->second.validated) place = Place::validated;
   std::string words = "duplicate";
   if (place == Place::unknown) {
     words = submit(block);
     place = place_of(block.hash());
+    if (place == Place::side_branch) place = try_as_tip(block);
   }
   Verdict verdict = judge(block, words, place);
   on_side_branches_.erase(block.hash());
   if (verdict.kind == Kind::inconclusive && place == Place::side_branch) {
     if (on_side_branches_.size() == kMaxRemembered) on_side_branches_.clear();
-    on_side_branches_.insert(block.hash());
+    on_side_branches_[block.hash()] = {block.header().parent};
   }
   return verdict;
 } catch (const rpc::NoAnswer& error) {
@@ -106,6 +111,31 @@ RpcValidator::Place RpcValidator::place_of(const ledger::Hash& block) const {
   return status == "valid-fork" && reports_validation ? Place::validated : Place::side_branch;
 }
 
+// Any failure leaves it on its side branch, where it holds nothing up.
+RpcValidator::Place RpcValidator::try_as_tip(const ledger::Block& block) try {
+  const auto header_of = [&](const json& hash) {
+    return look_up(node_, "getblockheader", json::array({hash})).value_or(json::object());
+  };
+  const json header = header_of(block.hash().hex());
+  if (header.value("confirmations", 0) != -1 || !header.contains("chainwork"))
+    return Place::side_branch;
+  const json tip = look_up(node_, "getbestblockhash", json::array()).value_or(json());
+  if (header_of(tip).value("chainwork", json()) != header.at("chainwork"))
+    return Place::side_branch;
+
+  look_up(node_, "preciousblock", json::array({block.hash().hex()}));
+  look_up(node_, "preciousblock", json::array({tip}));
+  const Place place = place_of(block.hash());
+  for (auto side = on_side_branches_.find(block.header().parent);
+       place == Place::validated && side != on_side_branches_.end();
+       side = on_side_branches_.find(side->second.parent)) {
+    side->second.validated = true;
+  }
+  return place == Place::unknown ? Place::side_branch : place;
+} catch (const rpc::NoAnswer&) {
+  return Place::side_branch;
+}
+
 std::optional<bool> RpcValidator::is_tip(const ledger::Hash& block) const {
   if (status_as_tip(node_, block.hex()) == "active") return true;
   return place_of(block) == Place::validated ? std::optional(false) : std::nullopt;
@@ -134,10 +164,8 @@ Verdict RpcValidator::judge(const ledger::Block& block, std::string_view words, 
     case Meaning::too_early:
       return {Kind::unavailable, "the block is too early by the validating node's clock"};
     case Meaning::taken:
-      if (place == Place::side_branch) {
-        return {Kind::inconclusive,
-                "the validating node holds it on a side branch and has not validated it in full"};
-      }
+      if (place == Place::side_branch)
+        return {Kind::inconclusive, std::string(wire::kSideBranchReason)};
       if (prefixed && words == "duplicate" && was_discarded(block)) {
         return rejected(block, "it has judged it before, and discarded it");
       }

@@ -5,6 +5,10 @@
 // Core's sense. What it says to `submitblock` never proves that: on a side branch one node answers
 // "inconclusive" and another null, with no signature checked.
 //
+// The loser of a race: Bitcoin Core validates it when told to prefer it (`preciousblock`), and is
+// then told to prefer its tip again. Other nodes have no such call, and none judges a branch with
+// less work than its own.
+//
 // Invalid: the node names a fault in known words (node_words.h), or marks the block's branch so.
 //
 // A node speaks of hashes. Where a hash leaves the witnesses in doubt, these bytes count as valid
@@ -13,7 +17,7 @@
 // the choice between the two bodies to the caller.
 #pragma once
 
-#include <unordered_set>
+#include <unordered_map>
 
 #include "rpc/json_rpc.h"
 #include "settings/relay_config.h"
@@ -40,10 +44,15 @@ class RpcValidator : public store::Validator {
  private:
   // Where a block stands in the node.
   enum class Place : uint8_t { unknown, validated, side_branch, invalid };
+  struct SideBlock {
+    ledger::Hash parent;
+    bool validated = false;  // with a descendant, so that no list of tips shows it
+  };
 
   // Returns the node's words, which are empty for null.
   std::string submit(const ledger::Block& block) const;
   Place place_of(const ledger::Hash& block) const;
+  Place try_as_tip(const ledger::Block& block);
   // Nothing unless the block is on the node's active chain.
   std::optional<bool> is_tip(const ledger::Hash& block) const;
   store::Verdict judge(const ledger::Block& block, std::string_view words, Place place) const;
@@ -55,7 +64,7 @@ class RpcValidator : public store::Validator {
   rpc::JsonRpc node_;
   uint32_t witness_time_;
   // The node has these, so they are not sent again.
-  std::unordered_set<ledger::Hash> on_side_branches_;
+  std::unordered_map<ledger::Hash, SideBlock> on_side_branches_;
 };
 
 }  // namespace tessera::validator

@@ -25,9 +25,13 @@ monitor::Response error(int code, std::string_view message) {
 class MockNode {
  public:
   // A method without an answer never gets one.
-  void answer(const std::string& method, monitor::Response response) {
+  void answer(const std::string& method, const monitor::Response& response) {
+    answer_by(method, [response](const json& /*params*/) { return response; });
+  }
+  using Answerer = std::function<monitor::Response(const json& params)>;
+  void answer_by(const std::string& method, Answerer answerer) {
     const std::scoped_lock lock(mutex_);
-    answers_[method] = std::move(response);
+    answers_[method] = std::move(answerer);
   }
   std::vector<monitor::Request> submissions() {
     const std::scoped_lock lock(mutex_);
@@ -38,13 +42,14 @@ class MockNode {
  private:
   void serve(const monitor::Request& request, const monitor::Reply& reply) {
     const std::scoped_lock lock(mutex_);
-    const std::string method = json::parse(request.body).at("method");
+    const json call = json::parse(request.body);
+    const std::string method = call.at("method");
     if (method == "submitblock") submissions_.push_back(request);
-    if (answers_.contains(method)) reply(answers_[method]);
+    if (answers_.contains(method)) reply(answers_[method](call.at("params")));
   }
 
   std::mutex mutex_;
-  std::map<std::string, monitor::Response> answers_;
+  std::map<std::string, Answerer> answers_;
   std::vector<monitor::Request> submissions_;
   monitor::Server server_{*wire::parse_endpoint("127.0.0.1"),
                           std::bind_front(&MockNode::serve, this),
@@ -64,8 +69,8 @@ class RpcValidatorTest : public testing::Test {
                         {{"hash", block->header().parent.hex()}, {"status", parent_status}},
                         {{"hash", hash}, {"status", status}}}));
   }
-  store::Verdict verdict_after(monitor::Response submitted) {
-    node.answer("submitblock", std::move(submitted));
+  store::Verdict verdict_after(const monitor::Response& submitted) {
+    node.answer("submitblock", submitted);
     return RpcValidator({node.url()}, witness_time).verdict(*block);
   }
 
@@ -232,6 +237,58 @@ TEST_F(RpcValidatorTest, ALoserIsSentAgainOnlyIfTheNodeForgotItAndIsValidOnceItW
   node.answer("getblockheader", result({{"height", 1}}));
   place("active");
   EXPECT_EQ(validator.verdict(*block).kind, Kind::valid);
+}
+
+// Bitcoin Core, whose tip has as much work as `rival`, and more than any other block.
+class RaceInCore : public RpcValidatorTest {
+ protected:
+  RaceInCore() {
+    node.answer("submitblock", result("inconclusive"));
+    node.answer("getbestblockhash", result("tip"));
+    node.answer_by("getblockheader", [this](const json& params) {
+      const bool level = params[0] == "tip" || params[0] == rival->hash().hex();
+      return result({{"height", 1}, {"confirmations", -1}, {"chainwork", level ? "04" : "02"}});
+    });
+    node.answer_by("preciousblock", [this](const json& params) {
+      ++preferences;
+      judged = judged || params[0] == rival->hash().hex();
+      on_own_tip = params[0] == "tip";
+      return result(nullptr);
+    });
+    node.answer_by("getchaintips", [this](const json& /*params*/) {
+      const char* status = !judged ? "valid-headers" : is_valid ? "valid-fork" : "invalid";
+      return result(json::array({{{"hash", rival->hash().hex()}, {"status", status}}}));
+    });
+  }
+
+  const ledger::BlockPtr rival = small_miner().prefix()[1];  // a child of `block`
+  std::atomic<bool> is_valid = true;
+  std::atomic<bool> judged = false;
+  std::atomic<bool> on_own_tip = true;
+  std::atomic<int> preferences = 0;
+  RpcValidator validator{{node.url()}, 0};
+};
+
+TEST_F(RaceInCore, TheLosingBranchIsValidatedOnceItIsLevelAndTheNodeKeepsItsTip) {
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);
+  EXPECT_EQ(preferences, 0);
+  EXPECT_EQ(validator.verdict(*rival).kind, Kind::valid);
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::valid);
+  EXPECT_TRUE(on_own_tip);
+}
+
+TEST_F(RaceInCore, AnInvalidLoserIsRejectedAndVouchesForNoAncestor) {
+  is_valid = false;
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);
+  EXPECT_EQ(validator.verdict(*rival).kind, Kind::invalid);
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);
+}
+
+TEST_F(RaceInCore, ANodeThatRefusesTheCallHoldsNoBranchUp) {
+  for (const monitor::Response& refusal : {error(-32601, "Method not found"), {403, ""}}) {
+    node.answer("preciousblock", refusal);
+    EXPECT_EQ(RpcValidator({node.url()}, 0).verdict(*rival).kind, Kind::inconclusive);
+  }
 }
 
 TEST_F(RpcValidatorTest, FollowsACookieFileThatComesAndChanges) {
