@@ -72,6 +72,13 @@ asio::awaitable<tcp::socket> dial(HostPort where, Instant deadline) {
     stream.expires_after(std::min(kConnectTime, deadline - monotonic_now()));
     co_await stream.async_connect(address, asio::redirect_error(use_awaitable, error));
     if (error) continue;
+    // With nobody listening, the kernel may have given it the very port that it dials. A reset
+    // leaves that free at once.
+    if (stream.socket().local_endpoint() == address) {
+      stream.socket().set_option(tcp::socket::linger(true, 0));
+      error = asio::error::connection_refused;
+      continue;
+    }
     stream.socket().set_option(tcp::no_delay(true));
     co_return stream.release_socket();
   }
