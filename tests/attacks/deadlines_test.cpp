@@ -1,34 +1,20 @@
 // Ways that are hard to find, and on which a block is owed all the same.
 #include "attacks/chain_story.h"
 #include "sim/impostor.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
 
-// The checker's verdict is part of the known bug.
-class HardWays : public ChainStory {
+class Carriers : public ChainStory {
  protected:
-  using ChainStory::ChainStory;
-  void TearDown() override {
-    if (bug.empty()) return ChainStory::TearDown();
-    known_bug(bug, [this] { ChainStory::TearDown(); });
-  }
+  Carriers() : ChainStory(3) {}
 
   Hosts server(size_t index) const { return only(servers[index]->host()); }
-
-  std::string_view bug;
-};
-
-class Carriers : public HardWays {
- protected:
-  Carriers() : HardWays(3) {}
 };
 
 // The node reaches only the first server, and hears only relay 2. That server reaches no relay. Its
 // guide is the second, which reaches all but relay 2, and no way to it.
 TEST_F(Carriers, PassOnToTheNeighbourThatReachesTheRelay) {
-  bug = "deadline-8";
   world.network.link(servers[0]->host(), servers[1]->host()).delay = 1ms;
   world.network.link(servers[0]->host(), servers[2]->host()).delay = 80ms;
   world.run_for(10s);
@@ -39,6 +25,77 @@ TEST_F(Carriers, PassOnToTheNeighbourThatReachesTheRelay) {
   world.run_for(5s);
   pool.submit(mine());
   world.run_for(10s);
+}
+
+// The first server's own paths answer polls, and its guide is no better. Only the third can help.
+TEST_F(Carriers, WhoseOwnPathsDropBlocksPassThemToANeighbour) {
+  world.run_for(10s);
+  const Hosts victim = only(node.host());
+  const auto hijack = apply({cut(victim, ~server(0)), cut(~relays(), victim),
+                             block_bodies(server(0) | server(1), relays())});
+  world.run_for(20s);
+  const Block& block = mine();
+  node.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
+}
+
+class OnlyNeighbour : public ChainStory {
+ protected:
+  OnlyNeighbour() : ChainStory(1) {}
+
+  Hosts server() const { return only(servers[0]->host()); }
+};
+
+// Its attestations come all along, so the node has no reason to search.
+TEST_F(OnlyNeighbour, WhoseAnswersToPollsWereLostIsAskedForARacesLoser) {
+  const auto attack = hijack();
+  const Block& parent = publish(mine());
+  publish(mine_on(parent));
+  const auto no_poll = [](Packet& packet) {
+    const auto type = wire::type_of(packet.bytes);
+    return type != wire::Type::watch && type != wire::Type::greet;
+  };
+  auto loss = apply({{only(node.host()), server(), Harm::none, no_poll}});
+  ASSERT_TRUE(world.run_until([&] { return !node.client().neighbours()[0].answers; }, 10s));
+  loss.lift();
+  world.run_for(1s);
+  const Block& loser = mine_on(parent);
+  servers[0]->submit(loser);
+  EXPECT_TRUE(arrives(loser, 5s));
+}
+
+// The polls of a relay that has died take seconds to show that.
+TEST_F(OnlyNeighbour, DoesNotGoBackToARelayThatGaveNoAttestation) {
+  world.network.link(servers[0]->host(), 0).delay = 1ms;
+  for (const HostId relay : {1, 2}) world.network.link(servers[0]->host(), relay).delay = 60ms;
+  world.run_for(20s);
+  const auto attack = hijack();
+  world.run_for(40s);
+  const auto no_attestation = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::attested;
+  };
+  const auto loss = apply({{only(0), server(), Harm::none, no_attestation}});
+  world.run_for(2s);
+  size_t asked = 0;
+  const auto count = apply({counting(server(), only(0), wire::Type::ask_attestation, asked)});
+  EXPECT_FALSE(becomes(node, Status::stale, 10s));
+  EXPECT_EQ(asked, 0U);
+}
+
+// Each download would find out for itself that the relays bring nothing, and spend the budget.
+TEST_F(OnlyNeighbour, BringsALongBranchPastNearRelaysThatSendNoBlocks) {
+  for (const HostId relay : {0, 1, 2}) world.network.link(node.host(), relay).delay = 5ms;
+  world.network.link(node.host(), servers[0]->host()).delay = 55ms;
+  world.run_for(20s);
+  const auto attack = apply({block_bodies(relays(), only(node.host()))});
+  world.observer.expect_backlog(105);
+  const Block* tip = nullptr;
+  for (int count = 0; count < 105; ++count) {
+    tip = &mine({.bytes = 200});
+    pool.submit(*tip);
+  }
+  world.run_for(10s);
+  EXPECT_EQ(node.client().complete_work(), pool.client().complete_work());
 }
 
 class RogueGuide : public ChainStory {

@@ -1,6 +1,12 @@
 #include "wire/carried.h"
 
 namespace tessera::wire {
+namespace {
+
+// A sidestep takes the place of the count of carriers, and a whole head repeats it.
+constexpr uint8_t kAsksSidestep = kSidesteps + 1;
+
+}  // namespace
 
 std::optional<Carried> Carried::split(ByteView datagram) {
   const std::optional<Type> type = type_of(datagram);
@@ -10,10 +16,15 @@ std::optional<Carried> Carried::split(ByteView datagram) {
     return std::nullopt;
   }
   Reader in(datagram);
-  const CarriedHead head =
+  CarriedHead head =
       type == Type::carried ? in.get<CarriedHead>() : CarriedHead{.way = in.get<Way>()};
-  if (head.unused != 0 || (head.way.carriers == 0 && head.from != Endpoint{})) return std::nullopt;
-  return Carried{head, in.rest()};
+  const uint8_t sidestep =
+      head.way.carriers > kAsksSidestep ? std::exchange(head.way.carriers, 0) & kSidesteps : 0;
+  if ((type == Type::carried && std::exchange(head.unused, 0) != sidestep) ||
+      (head.way.carriers == 0 && head.from != Endpoint{})) {
+    return std::nullopt;
+  }
+  return Carried{head, in.rest(), sidestep};
 }
 
 Carried Carried::of(ByteView sealed, RelayId relay, uint64_t voucher) {
@@ -24,7 +35,12 @@ Carried Carried::of(ByteView sealed, RelayId relay, uint64_t voucher) {
 }
 
 ByteView Carried::for_carrier(DatagramBuffer& buffer) const {
-  const ByteView front = is_upload() ? bytes_of(head.way) : bytes_of(head);
+  CarriedHead sent = head;
+  if (sidestep != 0) {
+    sent.way.carriers = kAsksSidestep | sidestep;
+    sent.unused = sidestep;
+  }
+  const ByteView front = is_upload() ? bytes_of(sent.way) : bytes_of(sent);
   if (front.size() + rest.size() > buffer.size()) return {};
   Writer out(buffer);
   out.write(front);

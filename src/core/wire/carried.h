@@ -4,6 +4,10 @@
 // come from the address in that head. It does so only with its own voucher that this session has
 // proven that host before. An upload has no room for the head and draws no reply, so it travels
 // behind a Way alone, and reaches the relay bare.
+//
+// A carrier cannot tell whether its next hop leads anywhere, since the answers do not come by it.
+// The client can. So it may ask its first carrier for a *sidestep*: a number that stands for one of
+// that carrier's neighbours, to be taken in place of the usual hop.
 #pragma once
 
 #include "wire/channel.h"
@@ -12,6 +16,7 @@ namespace tessera::wire {
 
 // Enough for any chain that meets the deadlines. It also ends a loop.
 inline constexpr uint8_t kMostCarriers = 8;
+inline constexpr uint8_t kSidesteps = 127;
 
 // These two are sealed, between a client and a relay.
 struct AskVoucher {
@@ -45,8 +50,9 @@ struct Rejection {
 
 // A carried datagram taken apart. Nothing in it is checked.
 struct Carried {
-  CarriedHead head{};  // Of an upload, only the way.
-  ByteView rest;       // A sealed datagram, or all but the version and the type of an upload.
+  CarriedHead head{};    // Of an upload, only the way.
+  ByteView rest;         // A sealed datagram, or all but the version and the type of an upload.
+  uint8_t sidestep = 0;  // 0 for none, as after the first carrier
 
   static std::optional<Carried> split(ByteView datagram);
   static Carried of(ByteView sealed, RelayId relay, uint64_t voucher);

@@ -66,7 +66,7 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   const double chain =
       neighbours > 0 ? kChainPerS + (duties.served ? 0 : kPerNeighbourPerS * neighbours) : 0;
   return {factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain +
-              carried(kCarriersTried) / to_seconds(kPollPeriod),
+              carried(kCarriersTried + 1) / to_seconds(kPollPeriod),
           factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + carried(kFirstCarriersTried)};
 }
 

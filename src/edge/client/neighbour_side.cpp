@@ -222,13 +222,22 @@ std::optional<neighbours::Hop> NeighbourSide::hop_toward(wire::RelayId relay, bo
   };
   const auto best = std::ranges::min_element(contact.sources(), {}, cost);
   const bool has_address = best != contact.sources().end() && !std::get<0>(cost(*best));
-  if (has_address && (*best)->usable && !contact.carrier_of(**best))
-    return neighbours::Hop{(*best)->channel.path, true};
-  if (has_address && (*best)->usable) return neighbours::Hop{*contact.carrier_of(**best)};
-  if (const Neighbour* guide = neighbours_.chain().guide())
-    return neighbours::Hop{guide->source->channel.path};
+  const Neighbour* guide = neighbours_.chain().guide();
+  if (has_address && (*best)->usable && (guide == nullptr || !(*best)->path.seems_dead())) {
+    const std::optional<wire::Path> carrier = contact.carrier_of(**best);
+    return neighbours::Hop{carrier.value_or((*best)->channel.path), !carrier};
+  }
+  if (guide != nullptr) return neighbours::Hop{guide->source->channel.path};
   if (!has_address) return std::nullopt;
   return neighbours::Hop{(*best)->channel.path, true};
+}
+
+std::vector<wire::Path> NeighbourSide::neighbour_paths() const {
+  std::vector<wire::Path> paths;
+  for (const auto& member : neighbours_.neighbourhood().members()) {
+    if (member->answers()) paths.push_back(member->source->channel.path);
+  }
+  return paths;
 }
 
 bool NeighbourSide::one_way() const {

@@ -71,6 +71,7 @@ class NeighbourSide final : neighbours::Host {
   std::vector<neighbours::RelayPath> relay_paths(Instant now) const override;
   std::optional<neighbours::Hop> hop_toward(wire::RelayId relay, bool ipv4,
                                             Instant now) const override;
+  std::vector<wire::Path> neighbour_paths() const override;
   Instant direct_until() const override;
   bool upload_stalled(Instant now) const override { return parts_.submitter.stalled(now); }
   const ledger::Entry& tip() const override { return parts_.progress.tip(); }

@@ -89,12 +89,14 @@ inline constexpr int kCoveredPeriods = 3;
 inline constexpr int kCrowdedPeriods = 7;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.
 inline constexpr Duration kHurriedPeriod = 250ms;
+// Polls are also that frequent while carriers are sought, and the last proof has only this left.
+inline constexpr Duration kLastChance = 2s;
 // An unanswered poll is repeated at once this many times. After that, once a period.
 inline constexpr uint32_t kQuickRepeats = 5;
 // A silent relay's addresses are each tried within this many periods.
 inline constexpr size_t kPeriodsPerSweep = 3;
-// With no other way, an unanswered poll also goes by so many neighbours. The first to eight relays
-// try as many as a client knows.
+// With no other way, an unanswered poll also goes by so many neighbours, and by one with a
+// sidestep. The first to eight relays try as many as a client knows.
 inline constexpr size_t kCarriersTried = 2;
 inline constexpr size_t kFirstCarriersTried = 4;
 inline constexpr Duration kHelloRetry = 400ms;

@@ -26,6 +26,29 @@ bool Carrier::offers_new_work(const wire::Sealed& sealed) const {
   return sound;
 }
 
+std::optional<Hop> Carrier::next_hop(const wire::Path& from, const wire::Carried& carried,
+                                     Instant now) const {
+  // Split horizon: two servers that have chosen each other would pass it back and forth. The first
+  // sends from another port than it serves at.
+  const auto leads_back = [&](const wire::Path& path) {
+    return std::ranges::equal(path.remote.address, from.remote.address);
+  };
+  const std::optional<Hop> usual =
+      setup_.host.hop_toward(carried.head.way.relay, is_ipv4(carried.head.from), now);
+  if (!usual) return std::nullopt;
+  if (carried.sidestep == 0)
+    return usual->is_relay || !leads_back(usual->path) ? usual : std::nullopt;
+
+  std::vector<wire::Path> others = setup_.host.neighbour_paths();
+  std::erase_if(others,
+                [&](const wire::Path& each) { return leads_back(each) || each == usual->path; });
+  if (others.empty()) return std::nullopt;
+  // By lot, so that one that comes or goes changes no other's numbers.
+  return Hop{std::ranges::min(others, {}, [&](const wire::Path& each) {
+    return wire::siphash({carried.sidestep, wire::network_of(from.remote)}, bytes_of(each.remote));
+  })};
+}
+
 bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now) {
   wire::Way& way = carried.head.way;
   if (way.carriers >= wire::kMostCarriers) return false;
@@ -43,11 +66,9 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
     if (offers_new_work(*sealed)) offers_.charge(network, 1, now);
   }
   if (way.carriers++ == 0 || upload) carried.head.from = path.remote;
-  const std::optional<Hop> hop = setup_.host.hop_toward(way.relay, is_ipv4(carried.head.from), now);
-  // Split horizon: two servers that have chosen each other would pass it back and forth. The first
-  // sends from another port than it serves at.
-  if (!hop || (!hop->is_relay && std::ranges::equal(hop->path.remote.address, path.remote.address)))
-    return false;
+  const std::optional<Hop> hop = next_hop(path, carried, now);
+  if (!hop) return false;
+  carried.sidestep = 0;
 
   wire::DatagramBuffer buffer;
   const ByteView datagram = hop->is_relay ? carried.for_relay(buffer) : carried.for_carrier(buffer);

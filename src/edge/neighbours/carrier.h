@@ -6,6 +6,7 @@
 // 2. Questions and uploads each have a ration of the port's. What a neighbour only passes on is not
 //    charged to what it sends for itself.
 // 3. Uploads are taken only from a network that has just offered a new block with real work.
+// 4. A sender's sidestep stands for the same neighbour for as long as that answers.
 //
 // A flood from forged addresses can use up the allowance for the questions of networks that the
 // port does not know, and those networks' shares that it names.
@@ -39,6 +40,8 @@ class Carrier {
   };
 
   bool offers_new_work(const wire::Sealed& sealed) const;
+  std::optional<Hop> next_hop(const wire::Path& from, const wire::Carried& carried,
+                              Instant now) const;
   void note_sender(const wire::Path& path, Instant now);
 
   const Setup& setup_;

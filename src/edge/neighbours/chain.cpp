@@ -156,8 +156,8 @@ void Chain::ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Ins
   neighbourhood_.poll_within(neighbour, &neighbour == guide_ ? kRoundPeriod : kRegreeting);
 }
 
-// The nearest, unless it has lately attested an old tip. That would keep askers fresh without the
-// new one.
+// The nearest, unless it has lately failed to answer, or attested an old tip. That would keep
+// askers fresh without the new one.
 const RelayPath& Chain::choose_relay(const std::vector<RelayPath>& relays, Instant now) const {
   return *std::ranges::min_element(relays, {}, [&](const RelayPath& path) {
     const auto lagged = lagged_.find(path.relay);
@@ -185,7 +185,9 @@ void Chain::send(bool direct, Instant now) {
 
   // Even a relay that is cut off from the mesh is better than none.
   if (const std::vector<RelayPath> relays = setup_.host.relay_paths(now); !relays.empty()) {
-    const RelayPath& relay = overdue ? relays[turn_++ % relays.size()] : choose_relay(relays, now);
+    if (overdue && relay_asked_) lagged_[*relay_asked_] = now;
+    const RelayPath& relay = choose_relay(relays, now);
+    relay_asked_ = relay.relay;
     relay.source->channel.send(wire::AskAttestation{root});
   }
   if (direct && !overdue) return;
@@ -205,6 +207,8 @@ Instant Chain::advance(bool direct, Instant now) {
   if (direct) guide_ = nullptr;
   // It has given up that request, and a later search must not start out as a long one.
   if (direct && !has_askers() && now - kGivingUp >= unanswered_) unanswered_ = kNever;
+  // Nor wait as long as an earlier one's answers took.
+  if (direct && now - kGivingUp >= sent_) latency_ = {};
   if (neighbourhood_.members().empty() && !has_askers()) return kNever;
   if (now >= send_at(direct, now)) send(direct, now);
   return send_at(direct, now);

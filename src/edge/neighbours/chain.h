@@ -85,14 +85,15 @@ class Chain {
   Instant sent_ = kLongAgo;
   Instant explored_ = kLongAgo;
   std::map<const Neighbour*, Instant>
-      asked_;                                // It is only looked up, so its order is of no account.
-  transfer::Pacer questions_{8};             // a second: a full neighbourhood in 4 s
-  std::map<wire::RelayId, Instant> lagged_;  // when each last attested less than the client had
+      asked_;                     // It is only looked up, so its order is of no account.
+  transfer::Pacer questions_{8};  // a second: a full neighbourhood in 4 s
+  // When each last let an answer become overdue, or attested less than the client had.
+  std::map<wire::RelayId, Instant> lagged_;
+  std::optional<wire::RelayId> relay_asked_;  // in the last round
   Duration latency_{};
   Neighbour* guide_ = nullptr;
   Merit guides_merit_;  // of its last answer
   uint8_t hops_ = 0;
-  size_t turn_ = 0;
 };
 
 }  // namespace tessera::neighbours

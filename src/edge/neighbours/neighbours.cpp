@@ -42,6 +42,8 @@ bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
 }
 
 bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed, Instant now) {
+  // It is back, or only the polls were lost. Nothing is asked of it until one is answered.
+  if (neighbour.given_up()) neighbourhood_.poll_within(neighbour, kChasePeriod);
   return wire::dispatch(
       sealed,
       [&](const wire::Have& have) {

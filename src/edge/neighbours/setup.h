@@ -27,6 +27,8 @@ class Host {
   virtual std::vector<RelayPath> relay_paths(Instant now) const = 0;
   // Toward that relay's addresses of this family. Nothing if the roster has none.
   virtual std::optional<Hop> hop_toward(wire::RelayId relay, bool ipv4, Instant now) const = 0;
+  // The neighbours that answer.
+  virtual std::vector<wire::Path> neighbour_paths() const = 0;
   // From then on, unless it answers again, no relay that hears half of the roster is in reach.
   virtual Instant direct_until() const = 0;
   // Whether or not the relays answer, a block is not getting saved by way of them.

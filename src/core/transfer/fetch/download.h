@@ -20,6 +20,7 @@
 // 7. A request whose hold has run out takes none of the link's window, since the block may be a
 //    lie. Its neighbour is asked for no more until that has the bytes.
 // 8. While nothing comes, every other request goes to the sources by turns, whatever they cost.
+//    One that has ignored many requests in a row, for any blocks, costs a second more.
 //
 // Invariants: no byte is in two flights; a feed's and a link's bytes in flight are the sums
 // over the flights. requests.cpp has rules 2 to 4, and replies.cpp the others.

@@ -65,6 +65,7 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
     }
     fresh += assembly_.write(id_of(feed), source.neighbour, part, offset, bytes);
   });
+  source.ignored = 0;
   counters_.data_bytes += all;
   counters_.duplicate_bytes += all - fresh;
   if (fresh == 0) return;
@@ -154,6 +155,7 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
 
 void Download::on_promise(Flight& flight, Duration wait, Instant arrived) {
   flight.acknowledged = arrived;
+  feeds_[flight.feed].source->ignored = 0;
   on_answer(flight, wait, arrived);
   flight.promised = arrived + wait;
   const Source& source = *feeds_[flight.feed].source;
@@ -323,6 +325,8 @@ void Download::on_deadline(size_t index, Instant now) {
   if (!flight.answered &&
       (flight.retry.times() > 1 || feed.source->reported < flight.sent + path.rtt() / 2)) {
     ++futile_requests_;
+    ++feed.source->ignored;
+    feed.source->ignored_at = now;
     // Or two near sources that bring nothing would take turns, and a far one never be asked.
     if (unanswered()) feed.doubt();
     path.on_timeout(flight.sent, now);

@@ -43,6 +43,11 @@ constexpr Duration kMostOwnersWait = 60ms;
 constexpr Duration kLongestSpare = 12ms;
 // Fewer in a row are bad luck, or a full port.
 constexpr uint32_t kFutileBeforeTurns = 3;
+// With more from one source, whatever their blocks, its path is taken to carry none for this long.
+// Otherwise each of a hundred downloads would spend the budget on finding that out for itself.
+constexpr uint32_t kMostIgnored = 8;
+constexpr Duration kBarrenFor = 5s;
+constexpr Duration kCostOfBarren = 1s;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
 // Less than one train is not worth eight requests.
 constexpr uint32_t kLeastStriped = wire::kTrainPieces * wire::kPieceBytes;
@@ -91,8 +96,9 @@ Duration Download::cost_of(const Feed& feed, Duration guess, Instant since, Inst
   const Duration rested = feed.claimed && unanswered() ? now - std::max(feed.asked, started_) : 0s;
   const Duration record = (feed.lied ? kCostOfALie : 0s) + source.strikes * kCostOfAStrike;
   const Duration distrust = std::max(vain + record - rested, Duration{});
+  const bool barren = source.ignored > kMostIgnored && now < source.ignored_at + kBarrenFor;
   return source.cost(now) - spared + std::max(guess - source.expected_wait(now), Duration{}) +
-         distrust + source.time_for(feed.bytes_due);
+         distrust + (barren ? kCostOfBarren : 0s) + source.time_for(feed.bytes_due);
 }
 
 Instant Download::ready_at(const Feed& feed) const {

@@ -23,6 +23,10 @@ struct Source {
   Duration wait{};      // of its queue, as it last told
   Instant reported = kLongAgo;
   Instant delivered = kLongAgo;  // most of a reply
+  // Requests for any block that it has left unanswered since its last data, and when the latest.
+  // Answers to polls mend `path`, and say nothing of this.
+  uint32_t ignored = 0;
+  Instant ignored_at = kLongAgo;
 
   // Another client. It holds only what it claims, and its uplink may be the bottleneck.
   bool neighbour = false;

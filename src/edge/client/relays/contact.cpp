@@ -87,7 +87,7 @@ std::optional<wire::Path> Contact::carrier_of(const transfer::Source& path) cons
   return one_way != nullptr ? one_way->carrier() : std::nullopt;
 }
 
-void Contact::set_carriers(std::span<const wire::Path> carriers, Instant now) {
+void Contact::set_carriers(std::span<const wire::Path> carriers, bool stalled, Instant now) {
   for (size_t path = 0; path < sources_.size(); ++path) {
     Polling& polling = polling_[path];
     if (polling.one_way == nullptr) continue;
@@ -95,7 +95,7 @@ void Contact::set_carriers(std::span<const wire::Path> carriers, Instant now) {
     std::ranges::copy_if(carriers, std::back_inserter(own), [&](const wire::Path& carrier) {
       return carrier.local == sources_[path]->channel.path.local;
     });
-    if (!polling.one_way->set_candidates(std::move(own))) continue;
+    if (!polling.one_way->set_candidates(std::move(own), stalled)) continue;
     polling.poll_at = std::min(polling.poll_at, now);
     due_ = kLongAgo;
   }
@@ -422,7 +422,7 @@ Instant Contact::next_poll(size_t path) const {
            : polling.unanswered == 1 ? polling.poll_at
                                      : polling.polled + kCrowdedPeriods * kPollPeriod;
   }
-  if (submitting_ && polling.unanswered > 1)
+  if (hurried_ && polling.unanswered > 1)
     return std::min(polling.poll_at, polling.polled + kHurriedPeriod);
   if (!covered_ || polling.unproven > 0 ||
       (polling.unanswered == 0 && polling.poll_at != polling.phase))
@@ -481,7 +481,7 @@ void Contact::poll(size_t path, Instant now) {
 
 Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
-  if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
+  if (std::exchange(hurried_, company.hurried) != hurried_) due_ = kLongAgo;
   if (now >= due_) update_steady();
   const bool covered = near != nullptr && covered_by(*near);
   if (covered_ && !covered && near != nullptr && !near->steady_) {

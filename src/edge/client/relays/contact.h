@@ -62,7 +62,7 @@ class Contact {
   // Null for a spare path.
   OneWay* one_way_of(const transfer::Source& path) const { return polling_of(path).one_way; }
   // The serving ports that it may try as carriers. None while the client has a better way.
-  void set_carriers(std::span<const wire::Path> carriers, Instant now);
+  void set_carriers(std::span<const wire::Path> carriers, bool stalled, Instant now);
   void on_voucher(const wire::Sealed& sealed, const wire::Voucher& voucher);
 
   bool has_session() const { return identity_.session().has_value(); }
@@ -84,8 +84,8 @@ class Contact {
   bool subscribed() const { return terms_.has_value(); }
   // What the rest of the client means for this contact.
   struct Company {
-    bool alone = false;             // No relay serves the client.
-    bool submitting = false;        // A block waits for a path.
+    bool alone = false;    // No relay serves the client.
+    bool hurried = false;  // A block waits for a path, or a proof runs out for lack of one.
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
   };
@@ -179,7 +179,7 @@ class Contact {
   bool covered_ = false;
   bool serves_ = false;
   bool serves_directly_ = false;
-  bool submitting_ = false;
+  bool hurried_ = false;
 
   std::optional<wire::Announcement> announcement_;
   Instant announcement_arrived_ = kLongAgo;

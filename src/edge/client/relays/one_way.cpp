@@ -19,13 +19,19 @@ void Detour::send_train(const wire::Path& path, ByteView train, size_t stride) {
   for (size_t at = 0; at < train.size(); at += stride) {
     const ByteView sealed = train.subspan(at, std::min(stride, train.size() - at));
     wire::DatagramBuffer buffer;
-    const ByteView carried = wire::Carried::of(sealed, relay, voucher).for_carrier(buffer);
-    if (!carried.empty()) joiner.send(*carrier, carried);
+    wire::Carried carried = wire::Carried::of(sealed, relay, voucher);
+    carried.sidestep = sidestep;
+    if (const ByteView datagram = carried.for_carrier(buffer); !datagram.empty())
+      joiner.send(*carrier, datagram);
   }
 }
 
 OneWay::OneWay(wire::Outbox& outbox, wire::RelayId relay, uint64_t voucher, uint64_t draw)
-    : detour_(outbox, relay), blind_(outbox, relay), turn_(draw), blind_turn_(draw) {
+    : detour_(outbox, relay),
+      blind_(outbox, relay),
+      turn_(draw),
+      blind_turn_(draw),
+      sidestep_turn_(draw) {
   detour_.voucher = voucher;
 }
 
@@ -34,32 +40,49 @@ void OneWay::on_voucher(uint64_t voucher, const wire::Credential& sealed_in) {
   vouched_ = sealed_in;
 }
 
-bool OneWay::set_candidates(std::vector<wire::Path> candidates) {
+bool OneWay::set_candidates(std::vector<wire::Path> candidates, bool stalled) {
+  stalled_ = stalled;
   const bool begins = candidates_.empty() && !candidates.empty() && voucher() != 0;
   search_begins_ |= begins;
   candidates_ = std::move(candidates);
   return begins;
 }
 
+// Of those that are answered the first in this list wins. A sidestep is longer than the usual way,
+// and goes before that only at every other poll of a stall.
+std::vector<OneWay::Lead> OneWay::next_leads(bool missed) {
+  const bool begins = std::exchange(search_begins_, false);
+  const size_t wanted = begins ? kFirstCarriersTried : missed ? kCarriersTried : 1;
+  const std::optional<Lead> own =
+      carrier() ? std::optional(Lead{*carrier(), detour_.sidestep}) : std::nullopt;
+  std::vector<Lead> leads;
+  for (size_t i = 0; i < candidates_.size() && leads.size() < wanted; ++i) {
+    const Lead lead{candidates_[turn_++ % candidates_.size()]};
+    if (lead != own) leads.push_back(lead);
+  }
+  if (has_candidates() && !begins && (missed || stalled_)) {
+    const uint64_t turn = sidestep_turn_++;
+    sidestep_first_ = stalled_ && !sidestep_first_;
+    leads.insert(sidestep_first_ ? leads.begin() : leads.end(),
+                 {candidates_[turn % candidates_.size()],
+                  static_cast<uint8_t>(1 + turn % wire::kSidesteps)});
+  }
+  if (own) leads.push_back(*own);
+  return leads;
+}
+
 void OneWay::poll(wire::Channel& channel, bool missed,
                   const std::function<wire::Poll(Instant)>& poll_made_at, Instant now) {
   std::erase_if(tries_, [&](const Try& each) { return each.sent < now - kTryLife; });
   if (voucher() == 0) return;
-  const size_t wanted = std::exchange(search_begins_, false) ? kFirstCarriersTried
-                        : missed                             ? kCarriersTried
-                                                             : 1;
-  // The latest stamp wins: the straight poll's, then the candidates', and last the carrier's.
-  wire::List<wire::Path, kFirstCarriersTried + 1> ways;
-  for (size_t i = 0; i < candidates_.size() && ways.size() < wanted; ++i) {
-    const wire::Path& candidate = candidates_[turn_++ % candidates_.size()];
-    if (candidate != carrier()) ways.push_back(candidate);
-  }
-  if (carrier()) ways.push_back(*carrier());
-  for (size_t i = ways.size(); i-- > 0;) {
+  // The latest stamp wins, and the straight poll has that.
+  const std::vector<Lead> leads = next_leads(missed);
+  for (size_t i = leads.size(); i-- > 0;) {
     const wire::Poll message = poll_made_at(now - static_cast<int>(i + 1) * kStampStep);
-    tries_.push_back({message.nonce, ways[i], now});
+    tries_.push_back({message.nonce, leads[i], now});
     Detour detour = detour_;
-    detour.carrier = ways[i];
+    detour.carrier = leads[i].carrier;
+    detour.sidestep = leads[i].sidestep;
     wire::DatagramBuffer buffer;
     detour.send(channel.path, channel.seal(buffer, message));
   }
@@ -67,8 +90,13 @@ void OneWay::poll(wire::Channel& channel, bool missed,
 
 bool OneWay::on_answer(uint64_t nonce) {
   const auto found = std::ranges::find(tries_, nonce, &Try::nonce);
-  detour_.carrier = found != tries_.end() ? std::optional(found->carrier) : std::nullopt;
-  return carrier().has_value();
+  if (found == tries_.end()) {
+    detour_.carrier.reset();
+    return false;
+  }
+  detour_.carrier = found->lead.carrier;
+  detour_.sidestep = found->lead.sidestep;
+  return true;
 }
 
 wire::Outbox& OneWay::next_blind_way() {

@@ -8,6 +8,8 @@
 // 3. Each poll also goes straight to the relay, and an answer to that ends the carrying.
 // 4. Nothing is tried without the relay's voucher, except a pool's blind pushes, which draw no
 //    reply.
+// 5. A carrier's usual next hop may lead nowhere, or take polls and no blocks. So while polls go
+//    unanswered or an upload stands still, one more goes with a sidestep (see wire/carried.h).
 #pragma once
 
 #include <functional>
@@ -27,6 +29,7 @@ struct Detour final : wire::Outbox {
   wire::Outbox& next;
   wire::RelayId relay;
   std::optional<wire::Path> carrier;
+  uint8_t sidestep = 0;
   uint64_t voucher = 0;
 };
 
@@ -47,7 +50,8 @@ class OneWay {
   void doubt_voucher() { vouched_ = {}; }
 
   // The neighbours that can be tried. True if that begins a search, which should not wait.
-  bool set_candidates(std::vector<wire::Path> candidates);
+  // `stalled`: a block is not getting out.
+  bool set_candidates(std::vector<wire::Path> candidates, bool stalled);
   // Sends a poll by the carrier and by the next candidates, each with a nonce from before `now`.
   // `missed`: the last was not answered.
   void poll(wire::Channel& channel, bool missed,
@@ -59,11 +63,19 @@ class OneWay {
   bool has_candidates() const { return !candidates_.empty(); }
 
  private:
+  struct Lead {
+    wire::Path carrier;
+    uint8_t sidestep = 0;
+
+    bool operator==(const Lead&) const = default;
+  };
   struct Try {
     uint64_t nonce = 0;
-    wire::Path carrier;
+    Lead lead;
     Instant sent;
   };
+
+  std::vector<Lead> next_leads(bool missed);
 
   Detour detour_;
   Detour blind_;
@@ -71,7 +83,10 @@ class OneWay {
   std::vector<wire::Path> candidates_;
   uint64_t turn_;
   uint64_t blind_turn_;
+  uint64_t sidestep_turn_;
   bool search_begins_ = false;
+  bool stalled_ = false;
+  bool sidestep_first_ = false;  // in the last poll
   std::vector<Try> tries_;
 };
 
