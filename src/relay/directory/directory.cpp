@@ -15,6 +15,23 @@ double weight_of(Duration listed_for) {
   return 1 + (listed_for >= 10min) + (listed_for >= 4h) + (listed_for >= 96h);
 }
 
+// An IPv6 host is a /64.
+uint64_t host_word(const wire::Endpoint& port) { return address_word(port, is_ipv4(port) ? 1 : 0); }
+
+size_t count_at_host(const auto& servers, const wire::Endpoint& port) {
+  return std::ranges::count(servers, host_word(port),
+                            [](const auto& each) { return host_word(each.port); });
+}
+
+// The place of a server, drawn by host and then among that host's.
+size_t draw_from(const auto& servers, uint64_t lot) {
+  std::map<uint64_t, std::vector<size_t>> hosts;
+  for (size_t i = 0; i < servers.size(); ++i) hosts[host_word(servers[i].port)].push_back(i);
+  const std::vector<size_t>& own =
+      std::next(hosts.begin(), static_cast<ptrdiff_t>(lot % hosts.size()))->second;
+  return own[lot / hosts.size() % own.size()];
+}
+
 // Visits up to `count` entries from `place` on, round the end.
 template <class Ring, class Visit>
 void walk(const Ring& ring, uint64_t place, size_t count, Visit visit) {
@@ -47,9 +64,8 @@ class Directory::Draw {
       for (const auto& [score, network, servers] : candidates_) {
         if (list.size() == list.capacity()) return;
         if (round >= servers->size()) continue;
-        const Server& server =
-            (*servers)[(directory_.hash(asker_, network) % servers->size() + round) %
-                       servers->size()];
+        const size_t first = draw_from(*servers, directory_.hash(asker_, network));
+        const Server& server = (*servers)[(first + round) % servers->size()];
         if (server.owner != id_ && std::ranges::count(taken.near, server.port) == 0 &&
             std::ranges::count(taken.far, server.port) == 0) {
           list.push_back(server.port);
@@ -97,9 +113,17 @@ bool Directory::add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, I
   std::vector<Server>& servers = networks_[network];
   auto server = std::ranges::find(servers, port, &Server::port);
   if (server == servers.end()) {
-    if (size_ == kMostServers || servers.size() == kMostInNetwork) return false;
+    if (size_ == kMostServers || servers.size() == kMostInNetwork) {
+      // The host with most gives up its newest.
+      const auto held = [&](const Server& each) { return count_at_host(servers, each.port); };
+      const auto newest = std::ranges::max_element(servers.rbegin(), servers.rend(), {}, held);
+      if (held(*newest) < count_at_host(servers, port) + 2) return false;
+      total_mbit_ -= newest->mbit;
+      servers.erase(std::prev(newest.base()));
+      --size_;
+    }
     if (servers.empty()) enter(network);
-    server = servers.insert(server, {.port = port, .listed = now});
+    server = servers.insert(servers.end(), {.port = port, .listed = now});
     ++size_;
   }
   mbit = std::min(mbit, kMostMbit);

@@ -105,6 +105,20 @@ TEST_F(DirectoryTest, ThousandsOfServersInAFewNetworksCountAsAFewNetworks) {
   EXPECT_LT(share(&wire::NeighbourList::far, 8, rented), 0.01);
 }
 
+TEST_F(DirectoryTest, OneHostTakesNeitherAllPlacesOfItsNetworkNorMostOfItsDraws) {
+  Endpoint greedy = host(1, 1, 1);
+  for (size_t i = 0; i < Directory::kMostInNetwork; ++i, ++greedy.port) ASSERT_TRUE(add(greedy));
+  const Endpoint honest = host(1, 1, 2);
+  EXPECT_TRUE(add(honest));
+  EXPECT_FALSE(add(greedy));
+  EXPECT_EQ(directory.size(), Directory::kMostInNetwork);
+  EXPECT_EQ(directory.total_mbit(), 200 * Directory::kMostInNetwork);
+
+  for (int network = 2; network < 5; ++network) add(host(1, network));
+  // One in four is of that network, and half of those are the honest host's.
+  EXPECT_GT(share(&wire::NeighbourList::near, 1, [&](auto& port) { return port == honest; }), 0.08);
+}
+
 TEST_F(DirectoryTest, LongListedServersAreLikelier) {
   for (int network = 0; network < 100; ++network) add(host(7, network));
   now += 100h;
