@@ -1,13 +1,16 @@
-# client-32: a cut-off client that owes blocks below a checkpoint stays `stale`
+# client-32: a cut-off client that owed blocks below a checkpoint stayed `stale`
 
-**Open.** Rank 2. **Found by** a model tester.
+Rank 2. **Found by** a model tester.
 
-**How it shows.** A client with only neighbours is away for 3,000 blocks, or restarts before it has a first start's history. It gets
-each new tip, but stays `stale`, with no `gap`, until it reaches a relay.
+**How it showed.** A client with only neighbours was away for 3,000 blocks, or restarted before it had a first start's history. It got
+each new tip, but stayed `stale`, with no `gap`, until it reached a relay.
 
-**Cause.** It jumps to a checkpoint that the neighbour gives, and reads the headers below that only from relays. Its record does not say
-which of the blocks that it owes are history.
+**Cause.** It jumps to a checkpoint that the neighbour gives, and read the headers below that only from relays.
 
-**Not tried yet.** Reading older headers from neighbours too, and keeping the first tip in the record.
+**Fix.** With no relay in reach, `OlderHeaders` reads them from neighbours by turns. They must join the root, so nobody is believed, and a turn is
+timed, so one that trickles holds up no other. A server that is asked for headers below its own root reads those of the last week.
 
-**Test.** `Cases.restart_leaves_cut_off_client_stale`, expected to fail.
+**Limit.** Only relays can say that a block is gone. If none keeps what the client owes, or the server has no headers that old, the client
+stays `stale` until it reaches a relay.
+
+**Test.** `Cases.restart_leaves_cut_off_client_stale`, which failed before, and with `--away --late` behind a server that has just started.

@@ -8,18 +8,16 @@ block without its witnesses, by describing it or by offering it to a server, and
 **Cause.** The hash was taken for the bytes in five places: `Stock::bytes`, the end of a download, `adopt_own_block`, `Uploads` and `Offers`.
 
 **Fix.** `neighbours::Bodies` knows which descriptions a relay stands for. Only their segments are passed down early. A block with two
-possible bodies is taken, from a download or from the client's own uploads, only if it has the size that a relay gave. For one that no relay
-has described, the height at which witnesses begin decides. A refused download stands still instead of ending, so that it cancels no
+possible bodies is taken, from a download or from the client's own uploads, only if it has the size that a relay gave. One that no relay
+has described is taken if it descends from such a block with witnesses, or is a bare ancestor of a bare one. For any other, `SizeQuestions`
+gets a relay's signed word on its size, through any chain of servers. A refused download stands still instead of ending, so that it cancels no
 true one. A server keeps both bodies of an offered hash and carries them by turns, and `Submitter` has one under way at a time.
 
-**Wrong guess.** Refusing every such block without a signed description would leave a cut-off client on regtest without any ancestor:
-only tips are signed.
+**Wrong guess.** The first fix went by heights, and took a body with witnesses wherever no bare one had been seen, since only tips were signed. A rogue
+could then add a nonce to an ancestor: the client stored 252 bytes for a block of 216. It also brought neighbour-7.
 
-**Cost and limit.** Behind neighbours, a bare block with a commitment waits until a relay has described a bare one at or above it. A client that has
-seen none takes an ancestor with an added nonce. Ending that takes a signed description of any block, which relays do not give.
+**Cost.** Two new message types, and a round trip to a relay for the first such block of a catch-up. Behind a server or relays of an earlier
+release, such a block waits until the client has another way. Chains whose `witness_time` is 0 have none.
 
 **Tests.** `tests/cases/`: `server_passes_down_unsigned_bytes`, `neighbour_strips_witnesses`, `server_adopts_stripped_block`,
-`stripped_offer_blocks_server`.
-
-**Still open.** `neighbour_adds_nonce_to_ancestor` is expected to fail: the client stores 252 bytes for a block of 216.
-In its control the true body is not taken within 20 s, which is the wait named above.
+`stripped_offer_blocks_server`, and `neighbour_adds_nonce_to_ancestor`, which failed until sizes were signed.

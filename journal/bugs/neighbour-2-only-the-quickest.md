@@ -11,10 +11,11 @@ stayed `fresh` on an old tip for the same reason.
 relays fail to deliver. In each of these cases the client watches all that answer. While it is behind it also polls the far ones by turns, first
 those that have passed on an attestation.
 
+That left one datagram to decide: after a lost `Have` the block came in 15 s, with the next poll, and the client said `fresh` meanwhile. So a
+server repeats a `Have` whose relay does not hear all others, until the watcher answers `Noted`. Polling all 48 neighbours often enough would
+have cost 16 datagrams a second for as long as any relay is down.
+
 **Cost.** While any relay is down, each client is sent a `Have` for each block by up to 48 neighbours instead of 4, and polls each every 21 s.
-If such a `Have` is lost and nothing else tells of the block, it comes with that poll.
+It answers each with a small datagram. A client of an earlier release does not, and is sent each 12 times.
 
-**Tests.** `tests/cases/`: `withholding_guide_hides_honest_chain`, `far_neighbour_unheard_in_split`.
-
-**Still open.** `SplitMesh.ALostHaveOfTheFarServerIsSoonMadeUpFor` is expected to fail: after one lost `Have` the block
-came in 15 s, and the client said `fresh` meanwhile. That breaks P2 and P8. No fix was tried.
+**Tests.** `tests/cases/`: `withholding_guide_hides_honest_chain`, `far_neighbour_unheard_in_split`. `FarSide.*` loses `Have`s; its first story failed before.

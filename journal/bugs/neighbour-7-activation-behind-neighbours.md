@@ -1,14 +1,13 @@
-# neighbour-7: behind neighbours, the blocks around the activation of witnesses never come
+# neighbour-7: behind neighbours, the blocks around the activation of witnesses never came
 
-**Open.** Rank 2. **Found by** a model tester, trying to break the fix of neighbour-1, which brought it.
+Rank 2. **Found by** a model tester, trying to break the fix of neighbour-1, which brought it.
 
-**How it shows.** A ledger with an external validator activates witnesses before the roster's `witness_time`. A client with only
-neighbours misses the announcement of a block next to that point. It stays `stale`, with no `gap`, until it reaches a relay.
+**How it showed.** A ledger with an external validator activates witnesses before the roster's `witness_time`. A client with only
+neighbours missed the announcement of a block next to that point. It stayed `stale`, with no `gap`, until it reached a relay.
 
-**Cause.** Such a header fits two bodies. `neighbours::Bodies` takes neither between the highest bare block and the lowest with
-witnesses that a relay has described, and only tips are described.
+**Cause.** Such a header fits two bodies. `neighbours::Bodies` took neither between the highest bare block and the lowest with
+witnesses that a relay had described, and only tips were described.
 
-**Why the fix stays.** Before it, a stranger could make the client store the wrong bytes. Ending both takes a relay's signed
-description of any block, which has not been tried.
+**Fix.** A relay signs the size of any block that it holds, and servers pass the question up and the answer down. neighbour-1 has the cost.
 
-**Test.** `Cases.cut_off_across_activation`, expected to fail.
+**Test.** `Cases.cut_off_across_activation`, which failed before, and with `--restart --far` over two servers.

@@ -1,14 +1,14 @@
-# neighbour-8: through a neighbour, a bridge's refill of over 16 blocks never arrives
+# neighbour-8: through a neighbour, a bridge's refill of over 16 blocks never arrived
 
-**Open.** Rank 2. What is left of bridge-1. **Found by** a model tester, trying to break that fix.
+Rank 2. What was left of bridge-1. **Found by** a model tester, trying to break that fix.
 
-**How it shows.** The relays lack 17 of the pool's blocks, and the pool has only a neighbour. The relays stay behind, while the bridge says
-`fresh`. With 14 blocks, or on a direct path, they catch up.
+**How it showed.** The relays lacked 17 of the pool's blocks, and the pool had only a neighbour. The relays stayed behind, while the bridge said
+`fresh`. With 14 blocks, or on a direct path, they caught up.
 
-**Cause,** by reading. A server keeps 128 blocks in stock, but a relay can fetch from it only the 16 of its uploads. For a block in stock it answers
-`received` and does not carry it.
+**Cause.** A server answers `received` for the 128 blocks of its stock and passes the offer on, but a relay could fetch from it only the 16 of its uploads.
+Beyond the stock there were two more. A block of the server's own chain over 100 deep was taken for a cheap fork, and deferred. And the bridge's search for the
+relays' tip, whose steps grow fourfold, gave up when one passed its oldest header.
 
-**Not tried yet.** Carrying a stocked block whose offer gets no receipt.
+**Fix.** Uploads fall back on the stock. A block that a relay has stood for is always worth fetching. The search tries the oldest header before it ends.
 
-**Test.** `Cases.refill_through_neighbour`, expected to fail.
-It failed in three runs of three for its finder, and passed in one later run.
+**Test.** `Cases.refill_through_neighbour`, which failed before. With `MISSED=200` it failed until the search was mended too.

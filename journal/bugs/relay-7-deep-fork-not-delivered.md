@@ -18,8 +18,12 @@ At first the bridge listed only the 8,000 headers that its queue of blocks holds
 100 s. It now reads the branch apart from that queue, before it submits the first block (`bridge/branch_scout.h`).
 That fork then took 26 s on a busy machine.
 
+Neighbours took no pages at first. A server now defers a deep fork as a relay does, keeps up to 20,160 headers of it, and shows them on with the blocks that
+it carries once they have more work than its tip. The 521 blocks then took 25 s through one server and 39 s through two, as receipts are rationed.
+
 **Cost.** Two new message types; relays of earlier releases ignore them, and behave as before. Up to 16 MB of headers for each
-node of a bridge. Neighbours do not carry pages, which no test shows.
+node of a bridge.
 
 **Tests.** `Cases.deep_fork_not_delivered`, also `--bridge`, `--deeper` and `--deepest`, which was expected to fail before.
+`Cases.fork_through_neighbour --deep`, which fails without the pages.
 `PeerTest.TheFirstBlockOfADeepForkGoesWithTheHeadersThatOvertake`.

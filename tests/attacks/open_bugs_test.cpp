@@ -77,41 +77,5 @@ TEST_F(OneServer, AndItsRelaySendOneDatagramAtMostForAReplayedCarriedPoll) {
   known_bug("relay-10", [&] { EXPECT_LE(drawn, quiet + kCopies + kCopies / 2); });
 }
 
-// The node and five near servers reach relays 0 and 1. The pool and a far server reach 2 and 3.
-// The checker's verdict is the known bug.
-class SplitMesh : public ChainStory {
- protected:
-  SplitMesh() : ChainStory(6, {.relays = 4, .block_bytes = kBlockBytes}) {}
-  void TearDown() override {
-    known_bug("neighbour-2", [this] { ChainStory::TearDown(); });
-  }
-};
-
-TEST_F(SplitMesh, ALostHaveOfTheFarServerIsSoonMadeUpFor) {
-  const HostId far = servers.back()->host();
-  world.network.link(node.host(), far).delay = 100ms;
-  const Hosts other_half = only(2) | only(3) | only(pool.host()) | only(far);
-  const auto split = separate(other_half, ~other_half & ~only(node.host()));
-  const auto reach = separate(other_half & ~only(far), only(node.host()));
-  world.run_for(20s);
-  const auto comes = [&](const Block& block, Duration limit) {
-    return world.run_until([&] { return node.holds(block); }, limit);
-  };
-  const Block& first = mine();
-  pool.submit(first);
-  ASSERT_TRUE(comes(first, 5s));
-  world.run_for(30s);
-  ASSERT_THAT(world.observer.violations(), testing::IsEmpty());
-
-  size_t lost = 0;
-  const auto loss = apply({{only(far), only(node.host()), Harm::none, [&](Packet& packet) {
-                              return wire::type_of(packet.bytes) != wire::Type::have || ++lost > 1;
-                            }}});
-  const Block& second = mine();
-  pool.submit(second);
-  EXPECT_TRUE(comes(second, 30s));
-  EXPECT_GT(lost, 0U);
-}
-
 }  // namespace
 }  // namespace tessera::sim

@@ -6,9 +6,10 @@ The relays ask validators. The ledger activates BIP 141 at height 6, before the 
 `witness_time` (regtest has none): blocks 1 to 5 have a commitment and no witnesses, later ones
 have both. A cut-off `follow` is at height 5, and loses its one neighbour while 6 and 7 come.
 
---restart: it is stopped at height 3 instead, and comes back at 7. --control: all blocks have
-witnesses.
+--restart: it is stopped at height 3 instead, and comes back at 7. --far: its neighbour is cut off
+too, and has one of its own. --control: all blocks have witnesses.
 """
+# Variant: --restart --far
 import sys
 import time
 
@@ -18,7 +19,6 @@ from kit.harness import (
     DIR,
     events,
     init,
-    known_bug,
     ready,
     relay,
     sha2,
@@ -31,7 +31,6 @@ from kit.mock_node import MockNode
 from kit.neighbours import RELAYS, cut, stop, tip_of, uncut
 from kit.wire import follow
 
-known_bug("neighbour-7")
 RESTART = "--restart" in sys.argv
 
 
@@ -74,7 +73,12 @@ def mine(count):
 
 
 mine(1)
-follow("server", "--bind", "127.0.1.1", "--serve", "127.0.1.1:8405")
+guide = []
+if "--far" in sys.argv:
+    follow("guide", "--bind", "127.0.3.1", "--serve", "127.0.3.1:8405")
+    cut("127.0.1.1", RELAYS)
+    guide = ["--neighbour", "127.0.3.1:8405"]
+follow("server", "--bind", "127.0.1.1", "--serve", "127.0.1.1:8405", *guide)
 assert until(lambda: state("server") == "fresh", 8)
 cut("127.0.2.1", RELAYS)
 flags = (

@@ -3,19 +3,19 @@
 
 A cut-off client misses two blocks. The first has a commitment and no witnesses, as is valid
 before BIP 141. A rogue neighbour serves it with a nonce added, while the honest one's descriptions
-are lost. With --control the rogue uses the true body.
+are lost. Once they get through, the client must have the true body. With --control the rogue uses
+that too.
 """
 import time
 
 from kit import chain
 from kit.bridges import node, validate_by
 from kit.chain import COIN, outputs, sized, u32, u64
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, sh, sha2, state, until, verdict
+from kit.harness import CONTROL, DIR, init, ready, relay, sh, sha2, state, until, verdict
 from kit.meters import coinbase_block, submit_all
 from kit.neighbours import DESCRIPTION, RELAYS, Forger, cut, tip_of, uncut
 from kit.wire import TO_CLIENT, follow
 
-known_bug("neighbour-1")
 CLIENT, HONEST, ROGUE = "127.0.2.1", "127.0.1.1", "127.0.9.1"
 
 
@@ -61,8 +61,10 @@ rogue.ancestor = bare.raw if CONTROL else with_nonce
 rogue.height, rogue.body = tip.height, tip.raw
 uncut(CLIENT, HONEST)
 file = DIR / f"blocks/{bare.hash}.raw"
-got = file.read_bytes() if until(file.exists, 20) else None
+if not until(file.exists, 20) and not CONTROL:
+    sh("nft flush chain ip t in; nft add rule ip t in ip saddr . ip daddr @cuts drop")
+got = file.read_bytes() if until(file.exists, 5) else None
 verdict(
-    got in (None, bare.raw),
+    got == bare.raw,
     f"the block has {len(bare.raw)} bytes, and the client's file {got and len(got)}",
 )

@@ -4,8 +4,9 @@ bridge-1).
 
 As bridge_never_refills_relays, but the pool is cut off from the relays and has one honest
 server. Relays 1 and 2 are down for MISSED (17) blocks, then relay 0 goes down and they come
-back. The pool mines on. --control has 14 blocks.
+back. The pool mines on. --control has 14 blocks. A server has 128 in stock.
 """
+# Variant: MISSED=200
 import os
 import re
 import signal
@@ -24,10 +25,9 @@ from kit.bridges import (
     tail,
 )
 from kit.chain import empty_chain
-from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, state, until, verdict
+from kit.harness import CONTROL, DIR, init, output, ready, relay, state, until, verdict
 from kit.wire import follow
 
-known_bug("neighbour-8")
 
 MISSED = int(os.environ.get("MISSED", 14 if CONTROL else 17))
 init(3)
@@ -59,7 +59,8 @@ kit.cut("127.0.2.1", kit.RELAYS)
 time.sleep(8)
 stop(relays[1], signal.SIGTERM)
 stop(relays[2], signal.SIGTERM)
-save(main[5:-2], timeout=2)
+for first in range(0, MISSED, 32):
+    save(main[5:-2][first : first + 32], timeout=2)
 assert until(lambda: call(9000, "getblockcount") == 5 + MISSED, 15), tail("bridge")
 stop(relays[0], signal.SIGTERM)
 relay(1)

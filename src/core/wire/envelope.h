@@ -70,6 +70,8 @@ enum class Type : uint8_t {
   branch_taken = 0x6d,
   ask_voucher = 0x72,
   voucher = 0x73,
+  ask_sizes = 0x78,
+  sizes = 0x79,
   // A sealed datagram on its way through neighbours. The second never reaches a relay.
   carried = 0x70,
   carried_upload = 0x71,
@@ -91,6 +93,7 @@ enum class Type : uint8_t {
   watch = 0x50,
   watching = 0x51,
   have = 0x52,
+  noted = 0x53,
   ask_history = 0x49,
   history = 0x4a,
   about = 0x4b,

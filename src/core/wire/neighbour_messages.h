@@ -133,4 +133,13 @@ struct Have {
   TESSERA_FIELDS(segments, wait_ms, unused, announcement)
 };
 
+// Answers the Have of a whole block whose relay does not hear all others. Nobody else may have that
+// block, so such a Have is repeated until then.
+struct Noted {
+  static constexpr Type kType = Type::noted;
+  uint64_t mark = 0;  // mark_of() its holdings
+
+  TESSERA_FIELDS(mark)
+};
+
 }  // namespace tessera::wire

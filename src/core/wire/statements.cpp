@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "wire/body_sizes.h"
 #include "wire/carried.h"
 #include "wire/checkpoint.h"
 
@@ -54,6 +55,9 @@ std::optional<Statement> verify(ByteView signed_statement, const Roster& roster)
   return statement;
 }
 
+template Bytes sign(const BodySizes&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<BodySizes> peek(ByteView);
+template std::optional<BodySizes> verify(ByteView, const Roster&);
 template Bytes sign(const Checkpoint&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Checkpoint> verify(ByteView, const Roster&);
 template Bytes sign(const Announcement&, const ledger::ChainParams&, const SecretKey&);

@@ -55,6 +55,7 @@ struct Announcement {
   TESSERA_FIELDS(relay, seq, edition, time_ms, heard, roster_size, port_mbit, crowded, holdings)
 
   bool hears_half() const { return 2 * std::popcount(heard) >= roster_size; }
+  bool hears_all() const { return std::popcount(heard) >= roster_size; }
 };
 
 // "I hold this block, validated and on disk", said after `nonce` was chosen.

@@ -144,7 +144,10 @@ void Refill::on_submitted(const client::SubmitResult& result) {
     } else if (result.state == State::rejected) {
       end_round();
     } else {
-      round_->depth = 4 * round_->depth + 1;
+      // The step that would pass the root ends there first.
+      const uint64_t deepest = relays_.chain().tip().height - relays_.chain().root().height;
+      const uint64_t next = 4 * round_->depth + 1;
+      round_->depth = round_->depth < deepest ? std::min(next, deepest) : next;
     }
     return;
   }

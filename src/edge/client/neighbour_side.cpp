@@ -69,6 +69,9 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
     neighbours_.serve(port, options.serve->mbit,
                       {static_cast<uint64_t>(options.serve->gb_per_day * 1e9),
                        {options.memory.served_day, options.memory.served_bytes}});
+    // It answers for all of its stock that it has received it, and passes such offers on.
+    parts.uploads.set_reserve(
+        std::bind_front(&neighbours::Stock::find, &neighbours_.server()->stock));
   }
   if (options.neighbours.size() > neighbours::kMostNamed) {
     throw InputError("{} neighbours are named, and {} is the most", options.neighbours.size(),
@@ -151,6 +154,9 @@ bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) 
              [&](const wire::Votes& votes) {
                parts_.anchoring.on_votes(neighbour->holder(), votes, arrived);
              },
+             [&](const wire::ChainAnchor& anchor) {
+               parts_.anchoring.on_anchor(neighbour->holder(), anchor, arrived);
+             },
              [&](const wire::Description& description) {
                parts_.tracker.on_description(neighbour->holder(), description, arrived);
              },
@@ -162,6 +168,11 @@ bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) 
              [&](const wire::OfferStatus& status) {
                as_taker([&](const TakerPath& route) {
                  parts_.submitter.on_status(route, status, arrived);
+               });
+             },
+             [&](const wire::BranchTaken& taken) {
+               as_taker([&](const TakerPath& route) {
+                 parts_.submitter.on_branch_taken(route, taken, arrived);
                });
              },
              [&](const wire::SignedReceipt& message) {
@@ -275,8 +286,7 @@ bool NeighbourSide::is_done_with(const ledger::Entry& entry) const {
 bool NeighbourSide::reaches_all_relays() const {
   return std::ranges::all_of(parts_.contacts, [](const Contact& contact) {
     const auto& said = contact.announcement();
-    return !contact.listed() ||
-           (contact.serves_directly() && said && std::popcount(said->heard) >= said->roster_size);
+    return !contact.listed() || (contact.serves_directly() && said && said->hears_all());
   });
 }
 
@@ -297,8 +307,8 @@ void NeighbourSide::on_attested(const wire::Attestation& attestation, Instant as
   parts_.review_at = kLongAgo;
 }
 
-void NeighbourSide::carry(const transfer::PreparedBlockPtr& block, Instant now) {
-  parts_.submitter.carry(block, now);
+void NeighbourSide::carry(const transfer::PreparedBlockPtr& block, BranchPtr branch, Instant now) {
+  parts_.submitter.carry(block, std::move(branch), now);
   parts_.review_at = kLongAgo;
 }
 

@@ -81,11 +81,12 @@ class NeighbourSide final : neighbours::Host {
   bool reaches_all_relays() const override;
   void on_forwarded(const wire::Announcement& announcement, Instant now) override;
   void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) override;
-  void carry(const transfer::PreparedBlockPtr& block, Instant now) override;
+  void carry(const transfer::PreparedBlockPtr& block, BranchPtr branch, Instant now) override;
   void stop_carrying(const ledger::Hash& block) override { parts_.submitter.stop_carrying(block); }
   bool has_handed_on(const ledger::Hash& block) const override {
     return parts_.submitter.has_handed_on(block);
   }
+  void reach_back() override { parts_.anchoring.reach_back_for_others(); }
 
   size_t index_of(wire::RelayId relay) const;
 

@@ -31,8 +31,12 @@
 // 18  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
 // 19  side blocks   UnnamedSides      get_headers, offer      0.6 s doubling to 30 s, while some
 //                                                             relay has more than it can name
+// 20  body sizes    SizeQuestions     ask for sizes           Retry from 0.25 s, while a body is
+//                                                             in doubt
+// 21  have          Watchers          have                    0.7 s doubling to 2 s, in a split
+//                                                             mesh, until it is noted
 //
-// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 19 belong to libraries
+// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 21 belong to libraries
 // below this one, which keep their constants.
 //
 // Upkeep has no deadlines. Reviews are numbered, about one a second, and each duty is done in some:

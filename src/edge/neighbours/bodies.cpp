@@ -10,27 +10,36 @@ uint64_t bare_size(const ledger::Block& block) {
 }  // namespace
 
 void Bodies::on_announcement(const wire::Announcement& announcement) {
-  auto& tips = signed_.try_emplace(announcement.relay, kTipsOfARelay).first->second;
+  auto& tips = signed_[announcement.relay].tips;
   if (std::ranges::count(tips, announcement.holdings.tip) == 0)
     tips.push_back(announcement.holdings.tip);
 }
 
-bool Bodies::any_signed(const std::function<bool(const wire::BlockInfo&)>& matches) const {
+void Bodies::on_sizes(const wire::BodySizes& sizes) {
+  for (const wire::BodySizes::Body& body : sizes.bodies) signed_[sizes.relay].sizes.push_back(body);
+}
+
+bool Bodies::any_relay(const std::function<bool(const Words&)>& has_said) const {
   return std::ranges::any_of(signed_, [&](const auto& relay) {
-    return setup_.roster->find(relay.first) != nullptr &&
-           std::any_of(relay.second.rbegin(), relay.second.rend(), matches);
+    return setup_.roster->find(relay.first) != nullptr && has_said(relay.second);
   });
 }
 
-bool Bodies::is_signed(const ledger::Header& header, uint64_t body_bytes) const {
-  return any_signed([&](const wire::BlockInfo& info) {
-    return info.body_bytes == body_bytes && info.header == header;
+bool Bodies::is_signed(const ledger::Block& block, uint64_t body_bytes) const {
+  const wire::BodySizes::Body body{block.hash(), static_cast<uint32_t>(body_bytes)};
+  const auto describes = [&](const wire::BlockInfo& info) {
+    return info.body_bytes == body.bytes && info.header == block.header();
+  };
+  return any_relay([&](const Words& words) {
+    return std::ranges::any_of(words.tips, describes) || std::ranges::count(words.sizes, body) > 0;
   });
 }
 
 bool Bodies::vouched(const transfer::Download& download) const {
-  return download.described_by_relay() ||
-         any_signed([&](const wire::BlockInfo& info) { return info == download.info(); });
+  return download.described_by_relay() || any_relay([&](const Words& words) {
+           return std::find(words.tips.rbegin(), words.tips.rend(), download.info()) !=
+                  words.tips.rend();
+         });
 }
 
 bool Bodies::has_two_forms(const ledger::Block& block) const {
@@ -38,24 +47,28 @@ bool Bodies::has_two_forms(const ledger::Block& block) const {
 }
 
 bool Bodies::proven(const ledger::Block& block) const {
-  return !has_two_forms(block) || is_signed(block.header(), block.bytes().size());
+  return !has_two_forms(block) || is_signed(block, block.bytes().size());
+}
+
+bool Bodies::is_implied(const ledger::Entry& entry, bool bare) const {
+  const ledger::Entry* known = setup_.tree.find(bare ? last_bare_ : first_with_witnesses_);
+  if (known == nullptr) return false;
+  const auto [low, high] = bare ? std::pair(&entry, known) : std::pair(known, &entry);
+  return ledger::HeaderTree::ancestor(high, low->height) == low;
 }
 
 bool Bodies::admit(const transfer::Download& download, const ledger::Block& block) {
   if (!has_two_forms(block)) return true;
-  const ledger::Height height = setup_.tree.find(block.hash())->height;
+  const ledger::Entry& entry = *setup_.tree.find(block.hash());
+  const bool bare = block.lacks_witnesses();
+  const bool implied = is_implied(entry, bare);
   if (download.described_by_relay() || proven(block)) {
-    if (block.lacks_witnesses()) {
-      highest_bare_ = std::max(highest_bare_.value_or(height), height);
-    } else {
-      lowest_with_witnesses_ = std::min(lowest_with_witnesses_.value_or(height), height);
-    }
+    if (!implied) (bare ? last_bare_ : first_with_witnesses_) = entry.hash;
     return true;
   }
-  if (block.lacks_witnesses()) return height <= highest_bare_;
-  if (is_signed(block.header(), bare_size(block))) return false;
-  // Between the two heights either body may be the valid one.
-  return !highest_bare_ || height >= lowest_with_witnesses_.value_or(UINT32_MAX);
+  if (implied && (bare || !is_signed(block, bare_size(block)))) return true;
+  doubts_.push_back({entry.hash, entry.height, bare});
+  return false;
 }
 
 }  // namespace tessera::neighbours

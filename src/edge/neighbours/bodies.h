@@ -6,45 +6,60 @@
 // 2. A whole block is proven by its header, unless it is from before the chain's `witness_time`.
 //    Such a hash has two bodies, with witnesses and bare. Their sizes differ, so a relay's
 //    description tells which is valid.
-// 3. With no such description, as for a tip's ancestors behind a neighbour, other blocks decide:
-//    witnesses begin at one height and never end. So a bare body is taken at or below one that a
-//    relay has described, and the other above that.
+// 3. Witnesses begin at one block of a chain and never end. So a body with witnesses is also taken
+//    if it descends from one that a relay stands for, and a bare one if it is an ancestor of such.
+// 4. Any other is in *doubt*, until a relay has signed its size: see SizeQuestions.
 //
-// It keeps the last 16 tips that each relay has signed.
+// It keeps the last 16 tips and 32 sizes that each relay has signed.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
 
 #include "neighbours/setup.h"
+#include "wire/body_sizes.h"
 
 namespace tessera::neighbours {
 
 class Bodies {
  public:
+  struct Doubt {
+    ledger::Hash block;
+    ledger::Height height = 0;
+    bool bare = false;
+  };
+
   explicit Bodies(const Setup& setup) : setup_(setup) {}
 
-  // It is validly signed.
+  // Both are validly signed.
   void on_announcement(const wire::Announcement& announcement);
+  void on_sizes(const wire::BodySizes& sizes);
 
   // Rule 1.
   bool vouched(const transfer::Download& download) const;
   bool has_two_forms(const ledger::Block& block) const;
   // Rule 2, for a block that is at hand.
   bool proven(const ledger::Block& block) const;
-  // Rules 2 and 3, for the block that a download has brought.
+  // Rules 2 to 4, for the block that a download has brought. It asks again each time it advances.
   bool admit(const transfer::Download& download, const ledger::Block& block);
+  // The bodies that have been refused since the last call.
+  std::vector<Doubt> take_doubts() { return std::exchange(doubts_, {}); }
 
  private:
-  static constexpr size_t kTipsOfARelay = 16;
+  struct Words {
+    boost::circular_buffer<wire::BlockInfo> tips{16};
+    boost::circular_buffer<wire::BodySizes::Body> sizes{32};
+  };
 
-  bool any_signed(const std::function<bool(const wire::BlockInfo&)>& matches) const;
-  bool is_signed(const ledger::Header& header, uint64_t body_bytes) const;
+  bool any_relay(const std::function<bool(const Words&)>& has_said) const;
+  bool is_signed(const ledger::Block& block, uint64_t body_bytes) const;
+  bool is_implied(const ledger::Entry& entry, bool bare) const;
 
   const Setup& setup_;
-  std::map<wire::RelayId, boost::circular_buffer<wire::BlockInfo>> signed_;
-  // Of the blocks with two forms that a relay has described.
-  std::optional<ledger::Height> highest_bare_;
-  std::optional<ledger::Height> lowest_with_witnesses_;
+  std::map<wire::RelayId, Words> signed_;
+  // The blocks from which rule 3 goes. Each is the last that did not follow from the one before.
+  ledger::Hash last_bare_{};
+  ledger::Hash first_with_witnesses_{};
+  std::vector<Doubt> doubts_;
 };
 
 }  // namespace tessera::neighbours

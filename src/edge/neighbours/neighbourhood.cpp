@@ -22,18 +22,29 @@ std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Or
   std::array<size_t, wire::kMaxRelays> listed_by{};
   std::array<size_t, transfer::kStripes> owners{};
   size_t of_kind = 0;
-  for (size_t place = 0; const auto& member : members_) {
-    const bool failed = member->given_up() || member->discredited();
+  const auto has_failed = [](const Neighbour& each) {
+    return each.given_up() || each.discredited();
+  };
+  for (const auto& member : members_) {
     if (member->origin.kind == origin.kind) {
-      if (failed && origin.kind != Kind::named) return place;
       ++of_kind;
       ++listed_by[member->origin.relay];
     }
-    owners[transfer::stripe_index(member->stripe)] += failed ? 0 : 1;
-    ++place;
+    owners[transfer::stripe_index(member->stripe)] += has_failed(*member) ? 0 : 1;
   }
   constexpr std::array kMost{kMostNamed, kMostNear, kMostFar};
-  if (of_kind < kMost.at(static_cast<size_t>(origin.kind))) return members_.size();
+  const size_t most = kMost.at(static_cast<size_t>(origin.kind));
+  // In a hijack all may fail for a while, and the one relay that is left may be a liar.
+  std::optional<std::pair<size_t, size_t>> failed;
+  for (size_t place = 0; place < members_.size() && origin.kind != Kind::named; ++place) {
+    const Origin& its = members_[place]->origin;
+    if (its.kind != origin.kind || !has_failed(*members_[place])) continue;
+    if (its.relay == origin.relay) return place;
+    if (listed_by[origin.relay] < most / 2 || setup_.roster->find(its.relay) == nullptr)
+      failed = std::max(failed, std::optional(std::pair(listed_by[its.relay], place)));
+  }
+  if (failed) return failed->second;
+  if (of_kind < most) return members_.size();
 
   const Instant idle_since = tips_moved_.full() ? tips_moved_.front() : kLongAgo;
   const size_t own_owners = owners[transfer::stripe_of(address)];

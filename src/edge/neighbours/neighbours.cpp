@@ -26,7 +26,7 @@ Neighbours::Neighbours(Setup setup, bool follows, bool finds)
 
 void Neighbours::serve(const wire::Endpoint& address, double mbit, DailyBudget budget) {
   server_ = std::make_unique<Server>(
-      setup_, chain_, bodies_, address, mbit, std::move(budget),
+      setup_, chain_, sizes_, bodies_, address, mbit, std::move(budget),
       [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
   setup_.fetcher.suppliers().serves = true;
 }
@@ -38,6 +38,7 @@ bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
       [&](const wire::NeighbourList& list) {
         if (finds_) finder_.on_list(relay, from, list, now);
       },
+      [&](const wire::SignedSizes& sizes) { on_sizes(sizes, now); },
       [&](const wire::Attested& attested) { on_attested(nullptr, attested, now); });
 }
 
@@ -52,6 +53,9 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
         on_announcement(*news, have.announcement);
         unnamed_sides_.on_announcement(*news);
       },
+      [&](const wire::SignedSizes& sizes) {
+        if (neighbour.may_have_checked(now)) on_sizes(sizes, now);
+      },
       [&](const wire::Watching& watching) { neighbourhood_.on_watching(neighbour, watching, now); },
       [&](const wire::Attested& attested) { on_attested(&neighbour, attested, now); });
 }
@@ -64,11 +68,18 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
   if (from != nullptr && from->attested != kLongAgo) from->source->stripe = from->stripe;
 }
 
+void Neighbours::on_sizes(const wire::SignedSizes& sizes, Instant now) {
+  for (wire::Channel& asker : sizes_.on_answer(sizes.statement, now)) {
+    server_->port.set_time(now);
+    server_->port.ration(Ration::brief, asker.path, now, [&] { asker.send(sizes); });
+  }
+}
+
 void Neighbours::on_announcement(const wire::Announcement& announcement,
                                  ByteView signed_announcement) {
   heard_work_ = std::max(heard_work_, announcement.holdings.work);
   bodies_.on_announcement(announcement);
-  if (!neighbourhood_.members().empty()) news_.on_signed(announcement.holdings);
+  if (!neighbourhood_.members().empty()) news_.on_signed(announcement);
   if (server_) server_->watchers.on_announcement(announcement, signed_announcement);
 }
 
@@ -86,7 +97,7 @@ Neighbourhood::Members Neighbours::upstream(Instant now) const {
 
 // By two ways of each kind, since one may be dead or false. The second relay is drawn each time,
 // since a relay is not known to be dead for some seconds.
-void Neighbours::pass_up(wire::Offer offer, Instant now) {
+std::vector<transfer::Source*> Neighbours::ways_up(Instant now) const {
   std::vector<transfer::Source*> ways;
   for (const auto& neighbour : upstream(now)) ways.push_back(neighbour->source.get());
   ways.resize(std::min<size_t>(ways.size(), 2));
@@ -96,7 +107,11 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
     std::erase_if(paths, [&](const RelayPath& path) { return path.relay == best.relay; });
     if (!paths.empty()) ways.push_back(paths[setup_.entropy.word() % paths.size()].source);
   }
-  for (transfer::Source* way : ways) {
+  return ways;
+}
+
+void Neighbours::pass_up(wire::Offer offer, Instant now) {
+  for (transfer::Source* way : ways_up(now)) {
     offer.rtt_ms = wire::to_wire_ms(way->path.rtt());
     way->channel.send(offer);
   }
@@ -192,6 +207,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   Instant next = server_ ? server_->advance(now, wall) : kNever;
   // What has failed an offerer's relays may fail these too, and the next hop should then be known.
   next = std::min(next, chain_.advance(direct && !passes_up(now), now));
+  next = std::min(next, sizes_.advance(now));
   if (neighbourhood_.members().empty()) return next;
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
   if (stalled) poll_close();

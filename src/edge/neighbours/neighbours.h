@@ -54,6 +54,8 @@ class Neighbours {
 
  private:
   void on_attested(Neighbour* from, const wire::Attested& attested, Instant now);
+  void on_sizes(const wire::SignedSizes& sizes, Instant now);
+  std::vector<transfer::Source*> ways_up(Instant now) const;
   void pass_up(wire::Offer offer, Instant now);
   // Whether the relays alone give the client all that it needs.
   bool direct(Instant now) const { return now < setup_.host.direct_until() && now >= wary_until_; }
@@ -70,6 +72,9 @@ class Neighbours {
   Chain chain_{setup_, neighbourhood_};
   Finder finder_{setup_, neighbourhood_};
   Bodies bodies_{setup_};
+  SizeQuestions sizes_{setup_, bodies_, [this](const wire::AskSizes& ask, Instant now) {
+                         for (transfer::Source* way : ways_up(now)) way->channel.send(ask);
+                       }};
   News news_{setup_, bodies_};
   UnnamedSides unnamed_sides_{setup_, neighbourhood_};
   std::unique_ptr<Server> server_;

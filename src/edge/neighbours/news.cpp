@@ -11,17 +11,19 @@ std::vector<ledger::Hash> blocks_of(const wire::Holdings& holdings) {
 
 }  // namespace
 
-uint64_t News::digest_of(const wire::Holdings& holdings) const {
+// A server must learn that a relay no longer hears all, to repeat its Haves.
+uint64_t News::digest_of(const wire::Announcement& announcement) const {
   wire::DatagramBuffer buffer;
   Writer out(buffer);
-  wire::encode(out, holdings);
+  wire::encode(out, announcement.holdings);
+  wire::encode(out, announcement.hears_all());
   return wire::siphash(secret_, out.written());
 }
 
-void News::on_signed(const wire::Holdings& holdings) {
-  const uint64_t digest = digest_of(holdings);
+void News::on_signed(const wire::Announcement& announcement) {
+  const uint64_t digest = digest_of(announcement);
   if (std::ranges::count(signed_, digest, &Signed::digest) > 0) return;
-  signed_.push_back({digest, mark_of(holdings), blocks_of(holdings)});
+  signed_.push_back({digest, mark_of(announcement.holdings), blocks_of(announcement.holdings)});
 }
 
 bool News::settled(const std::vector<ledger::Hash>& blocks) const {
@@ -36,14 +38,18 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
   const auto claimed = wire::peek<wire::Announcement>(have.announcement);
   if (!claimed) return std::nullopt;
   const wire::Holdings& holdings = claimed->holdings;
+  const ledger::Entry& tip = setup_.host.tip();
+  const bool known = std::ranges::count(signed_, digest_of(*claimed), &Signed::digest) > 0;
+  const bool old = holdings.height + wire::kForkWindow < tip.height && holdings.work <= tip.work;
+  if (!known && !old && !neighbour.may_have_checked(now)) return std::nullopt;
+  if (have.segments == transfer::kAllSegments && !claimed->hears_all())
+    neighbour.source->channel.send(wire::Noted{mark_of(holdings)});
   std::optional<wire::Announcement> news;
-  if (std::ranges::count(signed_, digest_of(holdings), &Signed::digest) == 0) {
-    const ledger::Entry& tip = setup_.host.tip();
-    const bool old = holdings.height + wire::kForkWindow < tip.height && holdings.work <= tip.work;
-    if (old || !neighbour.may_have_checked(now)) return std::nullopt;
+  if (!known) {
+    if (old) return std::nullopt;
     news = setup_.assembler.verify_announcement(have.announcement, *setup_.roster);
     if (!news) return std::nullopt;
-    on_signed(holdings);
+    on_signed(*news);
     bodies_.on_announcement(*news);
     setup_.host.on_forwarded(*news, now);
   }

@@ -14,8 +14,8 @@ class News {
   News(const Setup& setup, Bodies& bodies)
       : setup_(setup), bodies_(bodies), secret_{setup.entropy.word(), setup.entropy.word()} {}
 
-  // A relay has validly signed these.
-  void on_signed(const wire::Holdings& holdings);
+  // A relay has validly signed it.
+  void on_signed(const wire::Announcement& announcement);
   // Returns the announcement, if it is validly signed and its holdings are new to this client.
   std::optional<wire::Announcement> on_have(Neighbour& neighbour, const wire::Have& have,
                                             Instant now);
@@ -29,7 +29,7 @@ class News {
     std::vector<ledger::Hash> blocks;  // the tip and the side blocks
   };
 
-  uint64_t digest_of(const wire::Holdings& holdings) const;
+  uint64_t digest_of(const wire::Announcement& announcement) const;
   bool settled(const std::vector<ledger::Hash>& blocks) const;
 
   const Setup& setup_;

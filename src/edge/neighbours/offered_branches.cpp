@@ -1,10 +1,14 @@
 #include "neighbours/offered_branches.h"
 
+#include <ranges>
+
 namespace tessera::neighbours {
 namespace {
 
 // A branch is shown again after this, if none of it has been taken.
 constexpr Duration kShowingGap = 1s;
+// A week of 30 s blocks, in 1.6 MB.
+constexpr size_t kMostPagedHeaders = 20'160;
 
 }  // namespace
 
@@ -46,9 +50,74 @@ OfferedBranches::Offered* OfferedBranches::on_offer(const wire::Channel& channel
     offered->channel = channel;
     offered->offer = offer;
   }
-  offered->worth_fetching |= recent || follows_worth;
+  offered->worth_fetching = offered->worth_fetching || recent || follows_worth ||
+                            setup_.tree.find(hash) != nullptr ||
+                            better_branch_of(header) != nullptr;
   if (offered->deep && offered->anchor.work > tip.work) show_branch(*offered, now);
   return offered;
+}
+
+OfferedBranches::Paged* OfferedBranches::better_branch_of(const ledger::Header& header) {
+  const auto found = std::ranges::find_if(paged_, [&](const Paged& each) {
+    return each.end.work > setup_.host.tip().work &&
+           std::ranges::find(each.headers, header) != each.headers.end();
+  });
+  return found != paged_.end() ? &*found : nullptr;
+}
+
+BranchPtr OfferedBranches::branch_of(const ledger::Header& header) {
+  Paged* paged = better_branch_of(header);
+  if (paged == nullptr) return nullptr;
+  if (!paged->copy || paged->copy->size() != paged->headers.size())
+    paged->copy = std::make_shared<BranchPtr::element_type>(paged->headers);
+  return paged->copy;
+}
+
+// A branch begins with what has been offered of it. Parents lie before their children there.
+OfferedBranches::Paged* OfferedBranches::begin_pages(const wire::Channel& channel,
+                                                     ledger::Hash parent) {
+  const ledger::Entry* known = setup_.tree.find(parent);
+  const Offered* offered = find(parent);
+  if (known == nullptr && offered == nullptr) return nullptr;
+  Paged paged{channel, {}, offered != nullptr ? offered->anchor : setup_.tree.anchor_at(known)};
+  for (const Offered& each : std::views::reverse(offered_)) {
+    if (each.hash != parent) continue;
+    paged.headers.push_back(each.anchor.header);
+    parent = each.anchor.header.parent;
+  }
+  std::ranges::reverse(paged.headers);
+  paged_.remove_if([&](const Paged& each) { return each.channel.path == channel.path; });
+  paged_.add(std::move(paged));
+  return &*std::prev(paged_.end());
+}
+
+uint8_t OfferedBranches::on_page(const wire::Channel& channel, const wire::BranchPage& page,
+                                 WallTime wall) {
+  if (page.headers.empty()) return 0;
+  const ledger::Header& first = page.headers.front();
+  const auto own = std::ranges::find_if(
+      paged_, [&](const Paged& each) { return each.channel.path == channel.path; });
+  Paged* paged = own != paged_.end() ? &*own : nullptr;
+  auto next = page.headers.begin();
+  if (paged != nullptr) {
+    const auto known = std::ranges::find(paged->headers, first);
+    next = std::mismatch(next, page.headers.end(), known, paged->headers.end()).first;
+    if (next == page.headers.end()) return static_cast<uint8_t>(page.headers.size());
+  }
+  if (paged == nullptr || next->parent != paged->end.header.hash()) {
+    next = page.headers.begin();
+    paged = begin_pages(channel, first.parent);
+    if (paged == nullptr) return 0;
+  }
+  ledger::HeaderTree branch(setup_.tree.params(), paged->end);
+  for (;
+       next != page.headers.end() && paged->headers.size() < kMostPagedHeaders &&
+       next->parent == branch.best()->hash && branch.add(*next, wall) == ledger::HeaderVerdict::ok;
+       ++next) {
+    paged->headers.push_back(*next);
+  }
+  paged->end = branch.anchor_at(branch.best());
+  return static_cast<uint8_t>(next - page.headers.begin());
 }
 
 void OfferedBranches::show_branch(Offered& end, Instant now) {

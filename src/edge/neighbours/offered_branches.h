@@ -7,14 +7,17 @@
 //    work than the tip.
 // 3. The relays must be shown a deeper one of these before they take any of it. So its offers are
 //    passed up ahead of the bodies, 200 a second. It has cost more work than the chain itself.
+// 4. A branch of more blocks than its submitter can have under way comes ahead in pages, and is
+//    shown on in the same way once it has more work than the tip.
 //
-// The headers have Places, so a branch of up to 2,048 blocks can be shown. They stay outside the
+// Both kinds have Places: 2,048 offers, and 16 branches of 20,160 headers. They stay outside the
 // tree, in which a header means that a relay has stood for it.
 #pragma once
 
 #include "neighbours/places.h"
 #include "neighbours/setup.h"
 #include "transfer/serve/pacer.h"
+#include "wire/branch.h"
 
 namespace tessera::neighbours {
 
@@ -40,6 +43,10 @@ class OfferedBranches {
   // Null if it breaks rule 1. The result lasts until the next offer.
   Offered* on_offer(const wire::Channel& channel, const wire::Offer& offer, Instant now,
                     WallTime wall);
+  // Returns how many of its first headers are now known.
+  uint8_t on_page(const wire::Channel& channel, const wire::BranchPage& page, WallTime wall);
+  // The branch that has come in pages with this header in it, if it has more work than the tip.
+  BranchPtr branch_of(const ledger::Header& header);
   Offered* find(const ledger::Hash& hash);
   // It is worth fetching, and its parent is known or on its way.
   bool has_turn(const Offered& offered);
@@ -50,10 +57,20 @@ class OfferedBranches {
   auto end() { return offered_.end(); }
 
  private:
+  struct Paged {
+    wire::Channel channel;
+    std::vector<ledger::Header> headers;
+    ledger::Anchor end;
+    BranchPtr copy{};
+  };
+
+  Paged* better_branch_of(const ledger::Header& header);
+  Paged* begin_pages(const wire::Channel& channel, ledger::Hash parent);
   void show_branch(Offered& end, Instant now);
 
   const Setup& setup_;
   Places<Offered> offered_{2048};
+  Places<Paged> paged_{16};
   std::vector<wire::BlockInfo> unshown_;  // by rule 3, the highest first
   transfer::Pacer shown_{200};
 };

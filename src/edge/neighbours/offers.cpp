@@ -68,7 +68,7 @@ Instant Offers::carry_by_turns(Instant now) {
     if (other != places_.end()) other->carried = false;
     place.carried = true;
     place.turn_ends = now + kFirstTurn * (1 << place.turns++);
-    setup_.host.carry(place.block, now);
+    setup_.host.carry(place.block, branches_.branch_of(place.info->header), now);
     next = now;
   }
   return next;
@@ -96,12 +96,22 @@ double Offers::debt_of(const Place& place, Instant now) const {
   return held_seconds_.of(place.network, now) / (1 + place.received_bytes / kBytesOfASafeSpell);
 }
 
+// It would be the tip as soon as a relay had it.
+bool Offers::is_ahead(const ledger::Header& header) const {
+  const ledger::Entry* parent = setup_.tree.find(header.parent);
+  return parent != nullptr && parent->work + ledger::work_of(header.bits) > setup_.host.tip().work;
+}
+
 bool Offers::yields(const Place& place, wire::Network network, const ledger::Header& header,
                     Instant now) const {
   if (stock_.holds(place.hash)) return true;
   if (is_signed(place.hash) != is_signed(header.hash())) return is_signed(place.hash);
   if (place.network == network && !is_signed(header.parent))
     return is_handed_on(place) || now >= place.active + kHandingOn;
+  // Relays may withhold a race's losers for long, and these are offered all that time.
+  if ((place.network == network || is_handed_on(place)) &&
+      is_ahead(header) != is_ahead(place.offered.header))
+    return is_ahead(header) || now >= place.active + kHandingOn;
   const double held = held_seconds_.of(network, now);
   const double safe = to_seconds(kSafeFor);
   return debt_of(place, now) > 2 * held + safe ||
@@ -188,11 +198,13 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
                                             ? branches_.on_offer(channel, offer, now, wall_)
                                             : nullptr;
     if (offered == nullptr) return answer(State::deferred);
-    went_ahead = now < offered->handed_on + kHandingOn && offered->offer.info == offer.info;
-    if (!went_ahead && !take(*offered, channel, offer, now) &&
-        !(offered->worth_fetching && is_signed(hash))) {
-      return answer(State::deferred);
+    if (!offered->worth_fetching) {
+      return channel.send(
+          wire::OfferStatus{hash, State::deferred, bytes_of_text(wire::kDeepForkReason)});
     }
+    went_ahead = now < offered->handed_on + kHandingOn && offered->offer.info == offer.info;
+    if (!went_ahead && !take(*offered, channel, offer, now) && !is_signed(hash))
+      return answer(State::deferred);
   }
   answer(whole ? State::received : State::fetching);
   busy_until_ = now + kBusyFor;

@@ -11,16 +11,16 @@
 //    held most for what it delivers yields to a network that has held less than half of that.
 // 4. One that stands still yields to any network that has not held more.
 // 5. Offers that go up spend this client's share of its relays and neighbours, so they are
-// rationed:
-//    by network, or else by block, since one network may be a carrier for many.
+//    rationed: by network, or else by block, since one network may be a carrier for many.
 // 6. Those who wait for receipts have Places. A receipt is checked before it is passed down.
 // 7. Two relays' rejections of a block in hand end its carrying, whoever's nonce they bear. They
 //    are shown to each carrier that offers it, which would otherwise try all its neighbours.
 // 8. A hash may have two bodies (see Bodies), and only the relays can tell which is valid. Each
-// gets
-//    a place, and they are carried by turns that double, until one is rejected.
+//    gets a place, and they are carried by turns that double, until one is rejected.
 // 9. A branch's blocks get their places in its order (see OfferedBranches). One whose parent no
 //    relay has announced yet does not take the place of a block that is still being handed on.
+// 10. A block that would be the tip takes the place of one that would not, if that is its
+//    own network's or has been handed on.
 #pragma once
 
 #include "neighbours/offered_branches.h"
@@ -35,6 +35,10 @@ class Offers final : transfer::Fetcher::Owner {
       : setup_(setup), stock_(stock), bodies_(bodies), pass_up_(std::move(pass_up)) {}
 
   void on_offer(wire::Channel& channel, const wire::Offer& offer, Instant now);
+  void on_page(wire::Channel& channel, const wire::BranchPage& page) {
+    channel.send(
+        wire::BranchTaken{page.branch, page.start, branches_.on_page(channel, page, wall_)});
+  }
   bool on_upload(ByteView payload, Instant arrived) { return fetcher_.on_data(payload, arrived); }
   void on_status(const wire::RequestStatus& status, Instant arrived) {
     fetcher_.on_status(status, arrived);
@@ -86,6 +90,7 @@ class Offers final : transfer::Fetcher::Owner {
   }
   void charge_places(Instant now);
   double debt_of(const Place& place, Instant now) const;
+  bool is_ahead(const ledger::Header& header) const;
   bool yields(const Place& place, wire::Network network, const ledger::Header& header,
               Instant now) const;
   Place* find_place(const wire::Channel& channel, const wire::BlockInfo& offered, Instant now);

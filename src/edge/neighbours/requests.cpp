@@ -4,13 +4,15 @@ namespace tessera::neighbours {
 namespace {
 
 // So many for new blocks, and as many behind those for old ones.
-constexpr size_t kSteps = 9;
+constexpr size_t kSteps = 13;
 constexpr size_t kLanes = 2 * kSteps;
 // A block that lies this far below the tip is old.
 constexpr ledger::Height kOldDepth = 16;
 // The first lane is for a network that has lately asked for under two stripes of the usual block.
 constexpr double kFirstLaneBytes = 400'000;
 constexpr Duration kMemory = 10s;
+// Blocks just below the tip go behind two usual tips for each network, but ahead of a greedy one's.
+constexpr size_t kStepsBehindTip = 4;
 // A host beside a busy node wakes this late.
 constexpr Duration kMostBurst = 50ms;
 // No owner of a stripe is asked to hold a request for longer.
@@ -28,6 +30,7 @@ Requests::Requests(const Setup& setup, ServingPort& port, Stock& stock)
                     .capacity = kMostRequests,
                     .most_burst = kMostBurst}),
       asked_bytes_(kMemory),
+      asked_passed_bytes_(kMemory),
       asked_old_bytes_(kMemory) {}
 
 // An asker may hear of a block before this client does.
@@ -47,9 +50,11 @@ void Requests::on_request(wire::Channel& asker, wire::Request request, Instant n
   const wire::Network network = wire::network_of(asker.path.remote);
   const ledger::Entry* entry = setup_.tree.find(request.block);
   const bool old = entry != nullptr && entry->height + kOldDepth <= setup_.host.tip().height;
-  Usage& asked_bytes = old ? asked_old_bytes_ : asked_bytes_;
+  const bool passed = !old && entry != nullptr && entry->work < setup_.host.tip().work;
+  Usage& asked_bytes = old ? asked_old_bytes_ : passed ? asked_passed_bytes_ : asked_bytes_;
   const auto steps = static_cast<uint64_t>(asked_bytes.of(network, now) / kFirstLaneBytes);
-  const size_t first = uplink_.is_repair(asker, request, now) ? 0 : kFirstLane;
+  const size_t first =
+      (uplink_.is_repair(asker, request, now) ? 0 : kFirstLane) + (passed ? kStepsBehindTip : 0);
   const auto lane = static_cast<transfer::Lane>(
       (old ? kSteps : 0) + std::min<size_t>(std::bit_width(steps) + first, kSteps - 1));
 

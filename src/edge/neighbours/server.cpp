@@ -11,13 +11,14 @@ namespace {
 Ration ration_for(wire::Type question) {
   using enum wire::Type;
   const bool brief = question == request || question == request_status || question == watch ||
-                     question == offer || question == describe;
+                     question == offer || question == describe || question == ask_sizes ||
+                     question == noted;
   return brief ? Ration::brief : Ration::listing;
 }
 
 }  // namespace
 
-Server::Server(const Setup& setup, Chain& chain, const Bodies& bodies,
+Server::Server(const Setup& setup, Chain& chain, SizeQuestions& sizes, const Bodies& bodies,
                const wire::Endpoint& address, double mbit, DailyBudget budget, PassUp pass_up)
     : port(setup.outbox, mbit, std::move(budget), {setup.entropy.word(), setup.entropy.word()}),
       stock(setup, bodies),
@@ -27,7 +28,8 @@ Server::Server(const Setup& setup, Chain& chain, const Bodies& bodies,
       offers(setup, stock, bodies, std::move(pass_up)),
       enlister(setup, address, mbit),
       setup_(setup),
-      chain_(chain) {}
+      chain_(chain),
+      sizes_(sizes) {}
 
 std::vector<wire::Endpoint> Server::dependents(Instant now) const {
   std::vector<wire::Endpoint> addresses = watchers.dependents(now);
@@ -77,13 +79,12 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
         requests.on_request(channel, request, now);
       },
       [&](const wire::Watch& watch) { watchers.on_watch(channel, watch, now); },
+      [&](const wire::Noted& noted) { watchers.on_noted(channel.path, noted); },
       [&](const wire::GetHeaders& request) {
         transfer::send_headers(channel, setup_.tree, request, listed);
       },
-      [&](const wire::GetChain& request) {
-        const ledger::Entry& tip = setup_.host.tip();
-        transfer::send_chain(channel, setup_.tree, tip, tip.height, request);
-      },
+      [&](const wire::GetChain& request) { send_chain(channel, request); },
+      [&](const wire::BranchPage& page) { offers.on_page(channel, page); },
       [&](const wire::AskCheckpoint& ask) {
         transfer::send_checkpoint(channel, setup_.host.certificate(), setup_.tree,
                                   setup_.host.tip(), ask);
@@ -96,9 +97,21 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
         }
         describe(channel, request);
       },
+      [&](const wire::AskSizes& ask) { sizes_.on_ask(channel, ask, now); },
       [&](const wire::AskRoster& ask) { transfer::send_roster(channel, *setup_.roster, ask); },
       [&](const wire::Offer& offer) { offers.on_offer(channel, offer, now); },
       [&](const wire::RequestStatus& status) { offers.on_status(status, now); });
+}
+
+void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
+  const ledger::Entry& tip = setup_.host.tip();
+  const ledger::Entry* root = setup_.tree.root();
+  if (request.with_anchor && request.from <= root->height) {
+    setup_.host.reach_back();
+    return channel.send(
+        wire::ChainAnchor{request.from, setup_.tree.anchor_at(root), root->height, tip.height});
+  }
+  transfer::send_chain(channel, setup_.tree, tip, tip.height, request);
 }
 
 void Server::describe(wire::Channel& channel, const wire::Describe& request) {

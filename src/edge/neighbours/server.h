@@ -7,14 +7,16 @@
 #include "neighbours/chain.h"
 #include "neighbours/enlister.h"
 #include "neighbours/offers.h"
+#include "neighbours/size_questions.h"
 #include "neighbours/watchers.h"
+#include "wire/chain_messages.h"
 
 namespace tessera::neighbours {
 
 class Server {
  public:
-  Server(const Setup& setup, Chain& chain, const Bodies& bodies, const wire::Endpoint& address,
-         double mbit, DailyBudget budget, PassUp pass_up);
+  Server(const Setup& setup, Chain& chain, SizeQuestions& sizes, const Bodies& bodies,
+         const wire::Endpoint& address, double mbit, DailyBudget budget, PassUp pass_up);
 
   // False if it is dropped.
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
@@ -34,10 +36,12 @@ class Server {
 
  private:
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
+  void send_chain(wire::Channel& channel, const wire::GetChain& request);
   void describe(wire::Channel& channel, const wire::Describe& request);
 
   const Setup& setup_;
   Chain& chain_;
+  SizeQuestions& sizes_;
   Carrier carrier_{setup_, port};
 };
 

@@ -8,6 +8,9 @@
 
 namespace tessera::neighbours {
 
+// Headers, parents first.
+using BranchPtr = std::shared_ptr<const std::vector<ledger::Header>>;
+
 struct RelayPath {
   wire::RelayId relay = 0;
   transfer::Source* source = nullptr;
@@ -47,10 +50,13 @@ class Host {
   virtual void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) = 0;
 
   // A neighbour's block, whose work and bytes are checked, is to go on toward the relays.
-  virtual void carry(const transfer::PreparedBlockPtr& block, Instant now) = 0;
+  // `branch` is for those who defer it as a deep fork, and may be null.
+  virtual void carry(const transfer::PreparedBlockPtr& block, BranchPtr branch, Instant now) = 0;
   virtual void stop_carrying(const ledger::Hash& block) = 0;
   // A relay or the next neighbour has said that it has it, or its carrying has ended.
   virtual bool has_handed_on(const ledger::Hash& block) const = 0;
+  // A neighbour needs headers below the tree's root.
+  virtual void reach_back() = 0;
 };
 
 // Everything referred to must outlive what is set up with it.

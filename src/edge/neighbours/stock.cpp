@@ -65,15 +65,17 @@ void Stock::on_asked(const ledger::Hash& hash) {
   setup_.tracker.want(*entry);
 }
 
-const transfer::PreparedBlock& Stock::prepared(const Held& held) const {
+transfer::PreparedBlockPtr Stock::find(const ledger::Hash& hash) const {
+  const auto found = held_.find(hash);
+  if (found == held_.end()) return nullptr;
+  const Held& held = found->second;
   if (!held.prepared) held.prepared = setup_.assembler.prepare(held.block);
-  return *held.prepared;
+  return held.prepared;
 }
 
 // The description by which it was fetched may have been a lying relay's, with false digests.
 std::optional<wire::BlockInfo> Stock::describe(const ledger::Hash& hash) const {
-  const auto held = held_.find(hash);
-  return held != held_.end() ? std::optional(prepared(held->second).info()) : std::nullopt;
+  return holds(hash) ? std::optional(find(hash)->info()) : std::nullopt;
 }
 
 // While relays disagree about a block, a request does not show whose bytes its sender expects.
@@ -98,8 +100,7 @@ std::optional<ByteView> Stock::bytes(const ledger::Hash& hash, wire::Part part,
   if (const auto found = held_.find(hash); found != held_.end()) {
     const Held& held = found->second;
     if (part > wire::Part::sketch) return std::nullopt;
-    const ByteView whole =
-        part == wire::Part::body ? held.block->bytes() : prepared(held).bytes(part);
+    const ByteView whole = part == wire::Part::body ? held.block->bytes() : find(hash)->bytes(part);
     return transfer::ranges_fit(ranges, whole.size()) ? std::optional(whole) : std::nullopt;
   }
   transfer::Download* download = part == wire::Part::body ? vouched_download(hash) : nullptr;

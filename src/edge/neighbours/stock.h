@@ -29,7 +29,8 @@ class Stock {
   // A neighbour lacks it. It is fetched if it lies just below the tip, since a server that has
   // started lately may be that neighbour's only source.
   void on_asked(const ledger::Hash& hash);
-  // Nothing unless it is whole.
+  // Both give nothing unless it is whole.
+  transfer::PreparedBlockPtr find(const ledger::Hash& hash) const;
   std::optional<wire::BlockInfo> describe(const ledger::Hash& hash) const;
   transfer::Segments segments(const ledger::Hash& hash, const wire::BlockInfo& info) const;
   // The whole part, if all of these ranges of it can be served. It lasts until the client next
@@ -50,7 +51,6 @@ class Stock {
     mutable transfer::PreparedBlockPtr prepared;  // once its sketch or description is asked for
   };
 
-  const transfer::PreparedBlock& prepared(const Held& held) const;
   bool just_below_tip(const ledger::Entry& entry) const;
   bool must_stay(const ledger::Hash& hash) const;
   void make_room(const Held& added);

@@ -12,6 +12,9 @@ constexpr ptrdiff_t kLatestPolls = 64;
 // liars sign must leave room for the eighth's.
 constexpr double kWavesPerSecond = 12;
 constexpr Duration kWavesAhead = 1500ms;
+// A path that returns leaves the block 3 s of its 5. By the end the watcher has polled.
+constexpr Duration kLongestRepeatGap = 2s;
+constexpr Duration kRepeatedFor = wire::kWatchLife / 3;
 
 }  // namespace
 
@@ -45,10 +48,9 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
   if (same == items_.end())
     same = items_.insert(same, {0, mark, holdings.tip.header.hash(), holdings.tip, holdings.work});
   same->relays |= relay;
-  std::erase_if(same->announcements,
-                [&](const auto& each) { return each.first == announcement.relay; });
-  same->announcements.emplace_back(announcement.relay,
-                                   Bytes(signed_announcement.begin(), signed_announcement.end()));
+  std::erase_if(same->words, [&](const Word& each) { return each.relay == announcement.relay; });
+  same->words.push_back({announcement.relay, announcement.hears_all(),
+                         Bytes(signed_announcement.begin(), signed_announcement.end())});
   // One that no relay stands by any more is kept until its watchers have been told of all of it,
   // and of one as good. What follows it may never come.
   ledger::Work told;
@@ -64,12 +66,14 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
   }
 }
 
-void Watchers::subscribe(const wire::Channel& channel, const wire::Watch& watch, Instant now) {
+Watchers::Watcher* Watchers::subscribe(const wire::Channel& channel, const wire::Watch& watch,
+                                       Instant now) {
   watchers_.remove_if([&](const Watcher& watcher) {
     return watcher.expires <= now || watcher.channel.path.remote == channel.path.remote;
   });
-  if (watch.interest != Interest::none)
-    watchers_.add({channel, watch.interest, now + wire::kWatchLife, watch.nonce});
+  if (watch.interest == Interest::none) return nullptr;
+  watchers_.add({channel, watch.interest, now + wire::kWatchLife, watch.nonce});
+  return &*std::prev(watchers_.end());
 }
 
 // A greeting follows its poll at once, so only the latest polls are looked at.
@@ -92,11 +96,11 @@ std::vector<wire::Endpoint> Watchers::dependents(Instant now) const {
 wire::Have Watchers::have_of(const Item& item, uint64_t lot) const {
   return {.segments = stock_.segments(item.tip, item.info),
           .wait_ms = wire::to_wire_ms(requests_.wait()),
-          .announcement = item.announcements[lot % item.announcements.size()].second};
+          .announcement = item.words[lot % item.words.size()].announcement};
 }
 
 void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now) {
-  subscribe(channel, watch, now);
+  Watcher* watcher = subscribe(channel, watch, now);
   channel.send(wire::Watching{watch.nonce});
   for (const Item& item : items_) {
     // The tip of a relay that is cut off from the others may be a race's loser.
@@ -106,8 +110,52 @@ void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, Instan
     if (wants(watch.interest, item) && (item.work >= watch.work || lost) &&
         std::ranges::count(watch.settled, item.mark) == 0 && !misdescribes(item)) {
       channel.send(have_of(item, watch.nonce));
+      await_note(*watcher, item, now);
     }
   }
+}
+
+void Watchers::await_note(Watcher& watcher, const Item& item, Instant now) const {
+  if (item.told != Told::whole) return;
+  std::erase_if(watcher.unnoted, [&](uint64_t mark) {
+    return mark == item.mark || std::ranges::count(items_, mark, &Item::mark) == 0;
+  });
+  watcher.unnoted.push_back(item.mark);
+  watcher.told = now;
+  watcher.repeats = {};
+  watcher.repeats.on_asked(now);
+}
+
+void Watchers::on_noted(const wire::Path& path, const wire::Noted& noted) {
+  for (Watcher& watcher : watchers_) {
+    if (watcher.channel.path.remote == path.remote) std::erase(watcher.unnoted, noted.mark);
+  }
+}
+
+Instant Watchers::repeat(Instant now) {
+  std::vector<std::pair<uint64_t, wire::Have>> haves;
+  for (const Item& item : items_) {
+    const auto cut_off = std::ranges::find(item.words, false, &Word::hears_all);
+    if (cut_off != item.words.end() && stock_.holds(item.tip))
+      haves.emplace_back(item.mark, have_of(item, cut_off - item.words.begin()));
+  }
+  if (haves.empty()) return kNever;
+  Instant next = kNever;
+  for (Watcher& watcher : watchers_) {
+    const auto due = [&] { return watcher.repeats.due(transfer::kRetryLimit, kLongestRepeatGap); };
+    if (watcher.unnoted.empty() || now >= std::min(watcher.told + kRepeatedFor, watcher.expires))
+      continue;
+    if (now >= due()) {
+      watcher.repeats.on_asked(now);
+      for (const auto& each : haves) {
+        if (std::ranges::count(watcher.unnoted, each.first) == 0) continue;
+        port_.ration(Ration::brief, watcher.channel.path, now,
+                     [&] { watcher.channel.send(each.second); });
+      }
+    }
+    next = std::min(next, due());
+  }
+  return next;
 }
 
 Instant Watchers::advance(Instant now) {
@@ -116,11 +164,11 @@ Instant Watchers::advance(Instant now) {
     if (item.told == Told::whole) continue;
     const Told due = stock_.holds(item.tip) ? Told::whole : Told::news;
     if (item.told == due) continue;
-    const auto waves = [&](const auto& signer) -> transfer::Pacer& {
-      return waves_.try_emplace(signer.first, kWavesPerSecond).first->second;
+    const auto waves = [&](const Word& signer) -> transfer::Pacer& {
+      return waves_.try_emplace(signer.relay, kWavesPerSecond).first->second;
     };
     const auto signer = std::ranges::min_element(
-        item.announcements, {}, [&](const auto& each) { return waves(each).free_at(); });
+        item.words, {}, [&](const Word& each) { return waves(each).free_at(); });
     if (waves(*signer).free_at() > now + kWavesAhead) {
       next = std::min(next, waves(*signer).free_at() - kWavesAhead);
       continue;
@@ -128,13 +176,14 @@ Instant Watchers::advance(Instant now) {
     waves(*signer).charge(1, now);
     item.told = due;
     if (misdescribes(item)) continue;
-    const wire::Have have = have_of(item, signer - item.announcements.begin());
+    const wire::Have have = have_of(item, signer - item.words.begin());
     for (Watcher& watcher : watchers_) {
       if (now >= watcher.expires || !wants(watcher.interest, item)) continue;
       port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
+      await_note(watcher, item, now);
     }
   }
-  return next;
+  return std::min(next, repeat(now));
 }
 
 }  // namespace tessera::neighbours

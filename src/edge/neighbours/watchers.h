@@ -2,8 +2,9 @@
 //
 // It keeps each relay's latest announcement, and passes one on at once to those who want news, and
 // to all once it can serve the whole of that announcement's tip. Watchers have Places, and what
-// they are told is rationed like any reply. Polls are the guarantee, so nothing here needs to be
-// reliable.
+// they are told is rationed like any reply. While the mesh is whole a watcher also learns of
+// each block from its own relays or guide. Otherwise this port may be its only way, so word of a
+// whole block is repeated until the watcher has noted it, or its next poll is due.
 #pragma once
 
 #include "neighbours/requests.h"
@@ -20,6 +21,7 @@ class Watchers {
   // It is validly signed. One that this client can see to be a lie is not passed on.
   void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
   void on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now);
+  void on_noted(const wire::Path& path, const wire::Noted& noted);
   Instant advance(Instant now);
 
   // Whether a watcher's last poll had this nonce. Nobody off its path can know that.
@@ -35,7 +37,15 @@ class Watchers {
     wire::Channel channel;
     Interest interest = Interest::none;
     Instant expires;
-    uint64_t nonce = 0;  // of its last poll
+    uint64_t nonce = 0;               // of its last poll
+    std::vector<uint64_t> unnoted{};  // marks of what it has been told since
+    Instant told = kLongAgo;          // of the latest of them
+    transfer::Retry repeats{};
+  };
+  struct Word {
+    wire::RelayId relay = 0;
+    bool hears_all = false;
+    Bytes announcement;
   };
   enum class Told : uint8_t { nothing, news, whole };
   // Holdings that are the latest word of some relays.
@@ -46,15 +56,18 @@ class Watchers {
     wire::BlockInfo info;
     ledger::Work work;
     // Of all who have said so. A watcher may not know one's key, or may have revoked it.
-    std::vector<std::pair<wire::RelayId, Bytes>> announcements{};
+    std::vector<Word> words{};
     Told told = Told::nothing;
   };
 
-  void subscribe(const wire::Channel& channel, const wire::Watch& watch, Instant now);
+  // Null if it wants nothing.
+  Watcher* subscribe(const wire::Channel& channel, const wire::Watch& watch, Instant now);
   bool is_false(const wire::Holdings& holdings) const;
   bool misdescribes(const Item& item) const;
   // `lot` chooses among its signers.
   wire::Have have_of(const Item& item, uint64_t lot) const;
+  void await_note(Watcher& watcher, const Item& item, Instant now) const;
+  Instant repeat(Instant now);
   static bool wants(Interest interest, const Item& item) {
     return interest >= (item.told == Told::whole ? Interest::blocks : Interest::news);
   }

@@ -139,6 +139,12 @@ std::string describe_neighbourly(Type type, ByteView payload) {
       return say<Watch>("watch", payload, [](const auto& m) {
         return named(m.interest, {"none", "blocks", "segments", "first", "sketch"});
       });
+    case Type::ask_sizes:
+      return "ask-sizes";
+    case Type::sizes:
+      return "sizes";
+    case Type::noted:
+      return "noted";
     case Type::watching:
       return "watching";
     case Type::have:

@@ -149,14 +149,23 @@ Anchoring::Claimant* Anchoring::long_reader(Instant now) {
 
 Instant Anchoring::advance_older(Instant now, WallTime wall) {
   const Height root = tree_.root()->height;
-  const Height wanted = wants_all_ ? 0 : progress_.wanted_root().value_or(root);
+  const Height tip = progress_.tip().height;
+  const Height kept = options_.kept_heights > 0 ? options_.kept_heights : kWeekOfHeights;
+  const Height for_others = tip - std::min(tip, kept);
+  others_want_ &= for_others < root;
+  const Height wanted =
+      wants_all_ ? 0 : progress_.wanted_root().value_or(others_want_ ? for_others : root);
   if (wanted < root || surveys_ || progress_.has_gaps()) older_.survey(now);
   if (wanted >= root) return kNever;
   OlderHeaders::Outcome outcome = older_.advance(wanted, now, wall);
   if (outcome.found) {
+    const ledger::Hash best = tracker_.best_tip().hash;
     replace(transfer::graft(std::move(*outcome.found), tree_), false, now);
+    // What only neighbours have told of is not told again until it changes.
+    const Entry* known = tree_.find(best);
+    if (known != nullptr && known->height > root) tracker_.on_tip_known(*known, now);
   } else if (outcome.exhausted) {
-    wants_all_ = false;
+    wants_all_ = others_want_ = false;
     progress_.on_no_older_headers();
   }
   return outcome.next;

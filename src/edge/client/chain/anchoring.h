@@ -13,7 +13,7 @@
 // - What has been read joins or replaces the tree once it shows more work than the tree's best.
 //
 // With Options::kept_heights it also moves the root up as the chain grows. A serving client keeps
-// a recent certificate, to hand on.
+// a recent certificate, to hand on, and reads older headers if its neighbours need them.
 #pragma once
 
 #include "client/chain/older_headers.h"
@@ -45,6 +45,8 @@ class Anchoring {
   void review(uint64_t turn, Instant now);
 
   void reach_back() { wants_all_ = true; }
+  // A neighbour needs headers below the root. Those of the last week are read, at one go.
+  void reach_back_for_others() { others_want_ = true; }
   std::optional<ledger::Height> lowest_block() {
     surveys_ = true;
     return older_.lowest_block();
@@ -93,6 +95,7 @@ class Anchoring {
   Instant disputed_until_ = kLongAgo;
   ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new
   bool wants_all_ = false;
+  bool others_want_ = false;
   bool surveys_ = false;
   bool replaced_ = false;  // in this advance()
 };

@@ -1,6 +1,7 @@
 #include "client/chain/older_headers.h"
 
 #include "client/timers.h"
+#include "transfer/tracking/header_pages.h"
 
 namespace tessera::client {
 namespace {
@@ -15,11 +16,28 @@ constexpr uint32_t kMostFailures = 3;
 constexpr uint64_t kReviewsPerRecheck = 12;
 // For a silent relay. Reviews are counted, since the clock also runs while the client is paused.
 constexpr uint64_t kMostReviews = transfer::kSilenceLimit / kReviewPeriod + 1;
+// In reviews. It doubles once as many turns have run out as there are neighbours, in case the link
+// is slow. So one that trickles holds up no other for long.
+constexpr uint64_t kLeastTurn = 6;
 
 }  // namespace
 
+// One that cannot go back all the way must go far enough to be worth a new tree.
+void OlderHeaders::on_neighbours_anchor(const wire::ChainAnchor& message) {
+  if (message.from != stretch_->from() + 1) return;
+  if (message.anchor.height == stretch_->from()) return stretch_->on_anchor(message);
+  const Height root = tree_.root()->height;
+  const bool helps = message.anchor.height > stretch_->from() &&
+                     uint64_t{message.anchor.height} + transfer::kHeadersPerReply <= root;
+  stretch_.reset();
+  if (helps) stretch_.emplace(tree_.params(), message.anchor.height, root);
+}
+
 bool OlderHeaders::on_anchor(transfer::HolderId id, const wire::ChainAnchor& message) {
-  if (!transfer::is_relay(id)) return false;
+  if (!transfer::is_relay(id)) {
+    if (stretch_ && id == reading_) on_neighbours_anchor(message);
+    return false;
+  }
   const bool first = !relays_.contains(id) || !relays_[id].answered;
   Relay& relay = relays_[id];
   relay = {message.root_height, message.lowest_block, relay.failures};
@@ -59,6 +77,11 @@ void OlderHeaders::survey(Instant now) {
 }
 
 void OlderHeaders::review(uint64_t turn, Instant now) {
+  turn_due_ = true;
+  if (stretch_ && !transfer::is_relay(reading_) && --reviews_left_ == 0) {
+    stretch_.reset();
+    ++turns_ran_out_;
+  }
   reviews_waited_ = any_in_reach(now) ? reviews_waited_ + 1 : 0;
   for (auto& [id, relay] : relays_) {
     if (!holders_.contains(id) || holders_.at(id).path(now) == nullptr) relay.answered = false;
@@ -92,12 +115,28 @@ bool OlderHeaders::start(Height wanted, Instant now) {
   return true;
 }
 
-OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime wall) {
-  if (!holders_.contains(reading_)) stretch_.reset();
-  if (!any_in_reach(now)) {
-    stretch_.reset();
-    return {};
+bool OlderHeaders::start_with_neighbour(Height wanted, Instant now) {
+  std::optional<std::tuple<uint32_t, Duration, transfer::HolderId>> best;
+  for (const auto& [id, holder] : holders_) {
+    if (!turn_due_ || transfer::is_relay(id) || holder.path(now) == nullptr) continue;
+    // One that has passed on nothing may only have had nothing new to tell.
+    const std::tuple rank(2 * turns_[id] + (holder.announced ? 0 : 1), holder.timeout(now), id);
+    best = std::min(best.value_or(rank), rank);
   }
+  if (!best) return false;
+  reading_ = std::get<2>(*best);
+  ++turns_[reading_];
+  turn_due_ = false;
+  reviews_left_ = kLeastTurn << std::min<uint64_t>(turns_ran_out_ / turns_.size(), 10);
+  stretch_.emplace(tree_.params(), wanted, tree_.root()->height);
+  return true;
+}
+
+OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime wall) {
+  const bool direct = any_in_reach(now);
+  if (!holders_.contains(reading_) || transfer::is_relay(reading_) != direct) stretch_.reset();
+  if (!direct)
+    return stretch_ || start_with_neighbour(wanted, now) ? read(wanted, now, wall) : Outcome{};
   if (!stretch_ && !start(wanted, now)) {
     const auto heard = [&](const auto& holder) {
       const auto relay = relays_.find(holder.first);
@@ -115,6 +154,10 @@ OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime
     }
     return {.exhausted = all_spoke};
   }
+  return read(wanted, now, wall);
+}
+
+OlderHeaders::Outcome OlderHeaders::read(Height wanted, Instant now, WallTime wall) {
   const Instant next = stretch_->advance(reading_, questions_, now, wall);
   if (stretch_->state() == Stretch::State::running) return {.next = next};
   Outcome outcome{.next = now + 1ms};
@@ -126,7 +169,9 @@ OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime
       outcome.found = std::move(older);
     }
   }
-  if (!outcome.found || outcome.found->root()->height > wanted) ++relays_[reading_].failures;
+  if (outcome.found) turns_ran_out_ = 0;
+  if (transfer::is_relay(reading_) && (!outcome.found || outcome.found->root()->height > wanted))
+    ++relays_[reading_].failures;
   stretch_.reset();
   return outcome;
 }

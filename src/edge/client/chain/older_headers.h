@@ -4,6 +4,9 @@
 // Every relay is asked where its headers begin, and the one that goes back furthest is read. Nobody
 // has older ones once a relay has said so and all others have too, or have failed to bring any.
 // Time in which no relay is in reach counts against none.
+//
+// In that time neighbours are read instead, by turns, one in each review at most. What they bring
+// must join the root like any other headers, and what they deny counts for nothing.
 #pragma once
 
 #include "transfer/tracking/stretch.h"
@@ -46,6 +49,9 @@ class OlderHeaders {
   bool start(ledger::Height wanted, Instant now);
   void ask_relays(Instant now);
   bool any_in_reach(Instant now) const;
+  bool start_with_neighbour(ledger::Height wanted, Instant now);
+  void on_neighbours_anchor(const wire::ChainAnchor& message);
+  Outcome read(ledger::Height wanted, Instant now, WallTime wall);
 
   const ledger::HeaderTree& tree_;
   transfer::Questions& questions_;
@@ -56,6 +62,10 @@ class OlderHeaders {
   uint64_t reviews_waited_ = 0;  // since then, or since no relay was in reach
   std::optional<transfer::Stretch> stretch_;
   transfer::HolderId reading_ = 0;
+  std::map<transfer::HolderId, uint32_t> turns_;  // that each neighbour has had
+  bool turn_due_ = true;
+  uint64_t reviews_left_ = 0;  // of a neighbour's turn
+  uint64_t turns_ran_out_ = 0;
 };
 
 }  // namespace tessera::client

@@ -12,7 +12,7 @@ constexpr Duration kPause = 400ms;
 
 void Branches::send(uint64_t id, Showing& showing, wire::Channel& channel, Instant now) {
   const BranchPtr branch = showing.branch.lock();
-  // The last is sent again, in case the relay has since forgotten them all.
+  // The last is sent again, in case the taker has since forgotten them all.
   showing.sent = std::min(showing.taken, branch->size() - 1);
   showing.sent_at = now;
   for (size_t pages = 0; pages < kBurstPages && showing.sent < branch->size(); ++pages) {
@@ -26,11 +26,11 @@ void Branches::send(uint64_t id, Showing& showing, wire::Channel& channel, Insta
 void Branches::on_deferred(const TakerPath& route, const BranchPtr& branch,
                            const ledger::Header& deferred, Instant now) {
   std::erase_if(showings_, [](const auto& entry) { return entry.second.branch.expired(); });
-  const wire::RelayId relay = route.taker->relay().value();
   auto found = std::ranges::find_if(showings_, [&](const auto& entry) {
-    return entry.second.relay == relay && entry.second.branch.lock() == branch;
+    return entry.second.taker == route.taker && entry.second.branch.lock() == branch;
   });
-  if (found == showings_.end()) found = showings_.emplace(next_id_++, Showing{branch, relay}).first;
+  if (found == showings_.end())
+    found = showings_.emplace(next_id_++, Showing{branch, route.taker}).first;
   Showing& showing = found->second;
   if (now < showing.sent_at + kPause + route.path->path.rtt()) return;
   const auto place = std::ranges::find(*branch, deferred);
@@ -41,7 +41,7 @@ void Branches::on_deferred(const TakerPath& route, const BranchPtr& branch,
 
 void Branches::on_taken(const TakerPath& route, const wire::BranchTaken& taken, Instant now) {
   const auto found = showings_.find(taken.branch);
-  if (found == showings_.end() || found->second.relay != route.taker->relay()) return;
+  if (found == showings_.end() || found->second.taker != route.taker) return;
   Showing& showing = found->second;
   const BranchPtr branch = showing.branch.lock();
   if (!branch) return;

@@ -1,7 +1,8 @@
 // Shows relays the headers of a deep fork. A relay takes none of its blocks until it has seen more
-// work than its tip's, which may take more blocks than a submitter can have under way.
+// work than its tip's, which may take more blocks than a submitter can have under way. A
+// neighbour does the same, and shows them on.
 //
-// It has no timer. A relay's word that it defers a block starts a burst of pages, and its answer to
+// It has no timer. A taker's word that it defers a block starts a burst of pages, and its answer to
 // the last of them the next. After a loss, the next such word takes it up again.
 #pragma once
 
@@ -15,7 +16,7 @@ namespace tessera::client {
 
 class Branches {
  public:
-  // The relay knows `deferred`, which may be one of `branch`.
+  // The taker knows `deferred`, which may be one of `branch`.
   void on_deferred(const TakerPath& route, const BranchPtr& branch, const ledger::Header& deferred,
                    Instant now);
   void on_taken(const TakerPath& route, const wire::BranchTaken& taken, Instant now);
@@ -23,7 +24,7 @@ class Branches {
  private:
   struct Showing {
     std::weak_ptr<BranchPtr::element_type> branch;
-    wire::RelayId relay = 0;
+    const Taker* taker = nullptr;  // only ever compared
     size_t taken = 0;
     size_t sent = 0;
     Instant sent_at = kLongAgo;

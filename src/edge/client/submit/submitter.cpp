@@ -27,10 +27,10 @@ void Submitter::submit(ledger::BlockPtr block, const transfer::RangeSet& unconfi
   if (!start(pending, now)) waiting_.push_back(std::move(pending));
 }
 
-void Submitter::carry(transfer::PreparedBlockPtr block, Instant now) {
+void Submitter::carry(transfer::PreparedBlockPtr block, BranchPtr branch, Instant now) {
   stop_carrying(block->hash());
   const transfer::RangeSet all({0, block->info().body_bytes});
-  Pending pending{std::move(block), all, {}, true};
+  Pending pending{std::move(block), all, {.branch = std::move(branch)}, true};
   if (!start(pending, now)) waiting_.push_back(std::move(pending));
 }
 
@@ -79,7 +79,7 @@ void Submitter::on_status(const Route& route, const wire::OfferStatus& status, I
     if (!route.taker->relay() && !submission.carried &&
         status.state == wire::OfferStatus::State::received)
       context_.listener.on_carried(status.block);
-    if (route.taker->relay() && submission.branch() &&
+    if (submission.branch() &&
         std::ranges::equal(status.reason, bytes_of_text(wire::kDeepForkReason))) {
       branches_.on_deferred(route, submission.branch(), submission.prepared().info().header, now);
     }

@@ -24,7 +24,7 @@ class Submitter {
   void submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed, SubmitOptions options,
               Instant now);
   // For a neighbour, and unknown to the listener.
-  void carry(transfer::PreparedBlockPtr block, Instant now);
+  void carry(transfer::PreparedBlockPtr block, BranchPtr branch, Instant now);
   void stop_carrying(const ledger::Hash& block) { give_up(block, true); }
   void give_up(const ledger::Hash& block, bool carried);
   // Whether a relay's status with this pass answers an offer from before the block's submission,

@@ -214,6 +214,10 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   const wire::Request& request = message.request;
   transfer::Source& path = *route.path;
   Item* item = find(request.block);
+  if (const auto other = item == nullptr && reserve_ ? reserve_(request.block) : nullptr) {
+    item = &keep(other->block(), other->info());
+    item->prepared = other;
+  }
   if (item != nullptr && !item->prepared)
     item->prepared = std::make_shared<transfer::PreparedBlock>(item->block);
   const std::span<const wire::Range> ranges(request.ranges.data(), request.ranges.size());

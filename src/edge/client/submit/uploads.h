@@ -75,6 +75,10 @@ class Uploads {
 
   Uploads(const UplinkProbe& uplink, Egress& egress);
 
+  // Where else to look for a block that is requested. It gives null if it has none.
+  using Reserve = std::function<transfer::PreparedBlockPtr(const ledger::Hash&)>;
+  void set_reserve(Reserve reserve) { reserve_ = std::move(reserve); }
+
   Item* find(const ledger::Hash& hash);
   // Keeps it as one of the last few.
   Item& keep(const ledger::BlockPtr& block, const wire::BlockInfo& info);
@@ -138,6 +142,7 @@ class Uploads {
 
   const UplinkProbe& uplink_;
   Egress& egress_;
+  Reserve reserve_;
   std::map<ledger::Hash, Item> items_;
   std::list<ledger::Hash> kept_;  // those that nothing holds, the oldest first
   transfer::Pacer pacer_{rate()};

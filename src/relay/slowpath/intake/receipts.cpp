@@ -74,6 +74,18 @@ void Receipts::reject(wire::Channel& channel, const Party& party, const wire::Of
   channel.send(wire::SignedReceipt{bytes});
 }
 
+void Receipts::vouch(wire::Channel& channel, const Party& party, const wire::AskSizes& ask,
+                     Instant now) {
+  if (!may_sign_for(party, now)) return;
+  wire::BodySizes sizes{context_.identity.id};
+  for (const ledger::Hash& block : ask.blocks) {
+    if (const auto info = inventory_.describe(block))
+      sizes.bodies.push_back({block, info->body_bytes});
+  }
+  const Bytes bytes = wire::sign(sizes, context_.roster().chain, context_.signing_key());
+  channel.send(wire::SignedSizes{bytes});
+}
+
 void Receipts::ask(const wire::Channel& channel, const Party& party, const ledger::Hash& block,
                    uint64_t nonce, Instant now) {
   if (nonce == 0 || !may_sign_for(party, now)) return;

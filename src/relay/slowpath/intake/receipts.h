@@ -6,6 +6,7 @@
 
 #include "slowpath/intake/ration.h"
 #include "slowpath/mesh/mesh.h"
+#include "wire/body_sizes.h"
 
 namespace tessera::slowpath {
 
@@ -24,6 +25,8 @@ class Receipts {
   // Signs that the offer is of an invalid block, for a submitter behind neighbours.
   void reject(wire::Channel& channel, const Party& party, const wire::Offer& offer,
               std::string_view reason, Instant now);
+  // Signs which body it holds of each block, for a client behind neighbours.
+  void vouch(wire::Channel& channel, const Party& party, const wire::AskSizes& ask, Instant now);
   void on_peer_receipt(ByteView signed_receipt);
   void tell(const ledger::Hash& block, wire::OfferStatus::State state,
             std::string_view reason = {});
