@@ -32,6 +32,12 @@ int try_to_bind(const wire::Endpoint& address, int type) {
   return bind(socket.get(), &local.any, local.size()) == 0 ? 0 : errno;
 }
 
+// The relay makes a folder that is missing.
+fs::path nearest_existing(fs::path folder) {
+  while (access(folder.c_str(), F_OK) != 0 && errno == ENOENT) folder = folder.parent_path();
+  return folder;
+}
+
 class HostCheck {
  public:
   HostCheck(const settings::RelayConfig& config, const MayHold& may_hold)
@@ -56,11 +62,18 @@ class HostCheck {
                        cause == EROFS ? " (under systemd, add it to ReadWritePaths=)" : ""));
   }
 
-  // The relay makes it if it is missing.
-  void data_dir() const {
-    fs::path nearest = config_.data_dir;
-    while (access(nearest.c_str(), F_OK) != 0 && errno == ENOENT) nearest = nearest.parent_path();
-    folder("data_dir", nearest);
+  void data_dir() const { folder("data_dir", nearest_existing(config_.data_dir)); }
+
+  void floor_dir() {
+    const fs::path copy = config_.copy_of("floor", config_.roster->chain);
+    if (access(copy.c_str(), R_OK) != 0 && errno == EACCES) {
+      refuse("floor_dir", copy.string(), std::strerror(errno));
+    }
+    if (access(nearest_existing(config_.floor_dir).c_str(), W_OK | X_OK) == 0) return;
+    remarks.push_back(fmt::format(
+        "cannot write to {}: {}. Until floor_dir can be written, a lost data directory also costs "
+        "the floor and the roster's editions",
+        config_.floor_dir.string(), std::strerror(errno)));
   }
 
   void xdp_interface(const std::string& name) const {
@@ -114,6 +127,7 @@ Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hol
     check.credentials(config.validator->credentials_file);
   }
   check.data_dir();
+  check.floor_dir();
   check.control_socket();
   for (const std::string& name : config.xdp_interfaces) check.xdp_interface(name);
   if (!config.lab.trace.empty()) check.new_file("lab.trace", config.lab.trace);

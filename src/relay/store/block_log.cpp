@@ -207,7 +207,8 @@ void BlockLog::prepare_to_write() {
     suspects_ = unindexed_[active_];
     broken_ = active_;
   }
-  needs_new_segment_ |= is_broken();
+  // One that has nothing yet is kept, or an error that lasts would make segments without end.
+  needs_new_segment_ |= is_broken() || (refuses_writes_ && entries_ > 1);
   if (!needs_new_segment_) drop_tail();
   if (needs_new_segment_ || end_ >= segment_bytes_ || entries_ >= kMaxEntriesPerSegment)
     start_segment();
@@ -228,15 +229,28 @@ void BlockLog::start_segment() {
   unindexed_[++active_] = {};
   set_end(end);
   entries_ = 1;
-  has_tail_ = needs_new_segment_ = false;
+  has_tail_ = needs_new_segment_ = refuses_writes_ = false;
+}
+
+void BlockLog::change(const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const DiskFull&) {
+    throw;
+  } catch (const DiskError&) {
+    refuses_writes_ = true;
+    throw;
+  }
 }
 
 // Synced, because old bytes that outlived a crash behind newer ones would be read as frames.
 void BlockLog::drop_tail() {
   position_ = end_;
   if (!has_tail_) return;
-  records_.disk().truncate(log_name(active_), end_);
-  records_.disk().sync(log_name(active_));
+  change([&] {
+    records_.disk().truncate(log_name(active_), end_);
+    records_.disk().sync(log_name(active_));
+  });
   has_tail_ = false;
 }
 
@@ -249,12 +263,13 @@ void BlockLog::abandon() {
 
 void BlockLog::add_record(RecordView record) {
   has_tail_ = true;
-  position_ = records_.write(log_name(active_), position_, record);
+  change([&] { position_ = records_.write(log_name(active_), position_, record); });
 }
 
 void BlockLog::finish_group(RecordView last) {
   add_record(last);
-  records_.disk().sync(log_name(active_));
+  change([&] { records_.disk().sync(log_name(active_)); });
+  refuses_writes_ = false;
   ++entries_;
   set_end(position_);
   has_tail_ = false;

@@ -5,6 +5,7 @@
 //
 // Nothing is written behind known damage. A segment that a read finds damaged, or that has become
 // shorter, is ended by the next write, and its index comes from memory and so lists every block.
+// So is one that has refused a write: its last page may lie on a bad sector.
 //
 // Opening changes no content. If it finds damage, the first write starts a segment whose status
 // says `damaged`, and only then writes the indexes that hide the damaged records from later
@@ -93,6 +94,7 @@ class BlockLog {
   void set_end(uint64_t end);
   void read_status(ByteView payload);
   void start_segment();
+  void change(const std::function<void()>& action);
   void drop_tail();
   void add_record(RecordView record);
   void finish_group(RecordView last);
@@ -109,6 +111,7 @@ class BlockLog {
   std::vector<Commit> suspects_;
   StoredState state_;
   bool needs_new_segment_ = true;
+  bool refuses_writes_ = false;
   uint64_t end_ = 0;       // Of the last finished group.
   uint64_t marked_ = 0;    // As of the opening.
   uint64_t position_ = 0;  // Of the next record.

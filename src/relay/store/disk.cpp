@@ -22,14 +22,11 @@ class Directory final : public Disk {
     std::error_code error;
     std::filesystem::create_directories(path, error);
     fd_ = Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (fd_.get() >= 0 && ::access(path.c_str(), W_OK) == 0) return;
-    const int cause = fd_.get() < 0 && error ? error.value() : errno;
-    if (may_pass(cause)) fail(cause, "open", ".");
-    throw InputError("cannot use the data directory {}: {}", path.string(),
-                     std::generic_category().message(cause));
+    if (fd_.get() < 0) refuse(error ? error.value() : errno);
   }
 
   void claim() {
+    if (::access(path_.c_str(), W_OK) != 0) refuse(errno);
     if (::flock(fd_.get(), LOCK_EX | LOCK_NB) == 0) return;
     require(errno == EWOULDBLOCK, "lock", ".");
     throw InputError("the data directory {} is in use by another process", path_.string());
@@ -121,7 +118,14 @@ class Directory final : public Disk {
     const std::string text = fmt::format("cannot {} {}: {}", verb, (path_ / name).string(),
                                          std::generic_category().message(error));
     if (error == EACCES || error == EPERM) throw AccessDenied(text);
+    if (error == ENOSPC || error == EDQUOT) throw DiskFull(text);
     throw DiskError(text);
+  }
+
+  [[noreturn]] void refuse(int error) const {
+    if (may_pass(error)) fail(error, "open", ".");
+    throw InputError("cannot use the directory {}: {}", path_.string(),
+                     std::generic_category().message(error));
   }
 
   void require(bool done, std::string_view verb, const std::string& name) const {

@@ -24,6 +24,12 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Other files would get no room either.
+class DiskFull : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
 // The file's owner or mode forbids it, which only the operator can mend.
 class AccessDenied : public DiskError {
  public:
@@ -87,7 +93,7 @@ bool may_pass(int error);
 // if it cannot be used, or if it is locked already, and DiskError for an error that may pass.
 std::unique_ptr<Disk> open_directory(const std::filesystem::path& directory,
                                      Syncs syncs = Syncs::real);
-// Without the lock, so only for reading a directory that exists.
+// Without the lock, and whether or not it may be written to.
 std::unique_ptr<Disk> inspect_directory(const std::filesystem::path& directory);
 
 }  // namespace tessera::store

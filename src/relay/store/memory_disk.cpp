@@ -140,7 +140,7 @@ void MemoryDisk::write(const std::string& name, uint64_t offset, ByteView bytes)
   const ByteView fits =
       bytes.first(std::min(bytes.size(), overwritten + std::min(room, bytes.size())));
   record(name, {offset, Bytes(fits.begin(), fits.end())});
-  if (fits.size() < bytes.size()) throw DiskError("cannot write " + name + ": the disk is full");
+  if (fits.size() < bytes.size()) throw DiskFull("cannot write " + name + ": the disk is full");
 }
 
 void MemoryDisk::truncate(const std::string& name, uint64_t size) {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "store/fixture.h"
+#include "store/forwarding_disk.h"
 #include "store/log_file.h"
 
 namespace tessera::store {
@@ -152,6 +153,28 @@ TEST_F(LogDamage, ALogThatIsCutOrRemovedGetsNoMoreAndItsBlocksAreMissedAtOnce) {
     EXPECT_EQ(rig_.reopen().opened(), Opened::intact);
     expect_all();
   }
+}
+
+// As with a bad sector under its last page, which must be read before it can be filled.
+TEST_F(LogDamage, ALogThatTakesNoWritesIsEndedAtOnce) {
+  struct Stuck final : ForwardingDisk {
+    using ForwardingDisk::ForwardingDisk;
+    void write(const std::string& name, uint64_t offset, ByteView bytes) override {
+      if (name == bad) throw DiskError("Input/output error");
+      ForwardingDisk::write(name, offset, bytes);
+    }
+    std::string bad;
+  } disk(rig_.disk);
+  rig_.chain.reset();
+  {
+    Chain chain(disk, rig_.params, rig_.options);
+    disk.bad = kLog;
+    rig_.blocks.push_back(rig_.miner.mine({.bytes = Rig::kBlockBytes}).block);
+    EXPECT_FALSE(chain.accept(rig_.blocks.back()).block);
+    EXPECT_THAT(chain.accept(rig_.blocks.back()), IsAccepted());
+  }
+  EXPECT_EQ(rig_.reopen().opened(), Opened::intact);
+  expect_all();
 }
 
 TEST_F(LogDamage, AnIndexIsMendedThoughItsLogIsDamagedToo) {

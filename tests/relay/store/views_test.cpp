@@ -6,6 +6,7 @@
 
 #include "store/disk_file_system.h"
 #include "store/fixture.h"
+#include "store/forwarding_disk.h"
 
 namespace tessera::store {
 namespace {
@@ -13,26 +14,18 @@ namespace {
 using testing::Each;
 
 // Tells of each read, and of each batch that the coin database begins to write.
-struct WatchedDisk : Disk {
-  explicit WatchedDisk(Disk& watched) : disk(watched) {}
-  std::vector<std::string> list() const override { return disk.list(); }
-  uint64_t size(const std::string& name) const override { return disk.size(name); }
+struct WatchedDisk : ForwardingDisk {
+  explicit WatchedDisk(Disk& watched) : ForwardingDisk(watched) {}
   Bytes read(const std::string& name, uint64_t offset, size_t size) const override {
     if (on_read) on_read(name);
-    return disk.read(name, offset, size);
+    return ForwardingDisk::read(name, offset, size);
   }
   void write(const std::string& name, uint64_t offset, ByteView bytes) override {
-    if (on_table && offset == 0 && name.ends_with(DiskFileSystem::kStagedFile) &&
-        name.starts_with("coindb-"))
+    if (on_table && offset == 0 && name == std::string("coindb-") + DiskFileSystem::kStagedFile)
       on_table();
-    disk.write(name, offset, bytes);
+    ForwardingDisk::write(name, offset, bytes);
   }
-  void truncate(const std::string& name, uint64_t size) override { disk.truncate(name, size); }
-  void sync(const std::string& name) override { disk.sync(name); }
-  void rename(const std::string& from, const std::string& to) override { disk.rename(from, to); }
-  void remove(const std::string& name) override { disk.remove(name); }
 
-  Disk& disk;
   std::function<void(const std::string&)> on_read;
   std::function<void()> on_table;
 };
