@@ -68,7 +68,7 @@ class Housekeeper {
   const ledger::Entry* next_base_ = nullptr;
   // Below the held blocks' base while a pruning is under way.
   std::atomic<const ledger::Entry*> stored_base_;
-  bool log_follows_base_ = true;
+  bool log_follows_base_;
   ledger::Height checkpoint_at_ = 0;
   ledger::Height next_try_ = 0;
 

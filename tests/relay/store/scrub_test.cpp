@@ -134,6 +134,25 @@ TEST(Retention, ThatIsLoweredDoesNotWaitForTheImageOfTheFormerOne) {
   }
 }
 
+TEST(Retention, RemovesTheLogsThatAStopHasLeft) {
+  Rig rig(small_files());
+  rig.grow(40);
+  rig.chain.reset();
+  const MemoryDisk whole = rig.disk;
+  rig.options.retain_blocks = 10;
+  rig.reopen();
+  rig.grow(1);
+  rig.grow(1);
+  const std::string oldest = whole.list("blocks-").at(1);
+  ASSERT_EQ(rig.disk.size(oldest), 0);
+  rig.chain.reset();
+  rig.disk.write(oldest, 0, whole.read(oldest, 0, whole.size(oldest)));
+  const ledger::Height base = rig.reopen().base().height;
+  rig.grow(1);
+  ASSERT_EQ(rig.chain->base().height, base);
+  EXPECT_EQ(rig.disk.size(oldest), 0);
+}
+
 TEST(Scrub, MendsEveryOtherKindOfFile) {
   std::set<std::string> kinds;
   for (size_t file = 0;; ++file) {
