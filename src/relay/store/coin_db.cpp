@@ -170,6 +170,9 @@ void CoinDb::Version::for_each(const OutPoint& from,
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_;
   options.readahead_size = kReadAheadBytes / 8;
+  // There are none. RocksDB 7.8 would stop between tables to look for them, and then passes over a
+  // table whose first block it cannot read, with no error.
+  options.ignore_range_deletions = true;
   const std::unique_ptr<rocksdb::Iterator> cursor(instance_->db->NewIterator(options));
   for (cursor->Seek(slice_of(bytes_of(swap_index(from)))); cursor->Valid(); cursor->Next()) {
     const auto key = Reader(bytes_of_text(cursor->key().ToStringView())).get<OutPoint>();

@@ -22,6 +22,8 @@ class RandomFile final : public rocksdb::FSRandomAccessFile {
       *result = Slice(scratch, bytes.size());
     });
   }
+  // With any other, reading ahead in a table that has been cut fails an assertion.
+  size_t GetRequiredBufferAlignment() const override { return 1; }
 
  private:
   DiskFileSystem& files_;
