@@ -17,13 +17,13 @@ stamp in the envelope's unused pass, and its questions are dropped when that is 
 carries its offer's nonce there, and a client ignores one from before the submission. New pages are limited to
 twice the capacity for each block and once for each block interval.
 
-**Still open:** a replayed carried poll draws two datagrams, one from the carrier and one from a relay that
-has no gate. No fix was tried. `OneServer.AndItsRelaySendOneDatagramAtMostForAReplayedCarriedPoll`, expected to
-fail, shows it: 50 copies draw 99 datagrams. A relay with its gate drops the repeat, and the carrier's is charged to its
-sender's ration.
+A replayed carried poll drew two datagrams, one from the carrier and one from a relay that has no gate: 50 copies drew
+99. The fast path now keeps the seals of carried polls too, each with the address that it names, so that a copy for another
+address shuts nothing out. The carrier's datagram is no larger than the copy, and is charged to its sender's ration.
 
 **Cost.** 6 MB at a relay, and 64 KB at a serving port. Earlier releases send 0 in the pass, which is
 accepted, so their questions and statuses can still be replayed.
 
 **Tests.** `RecentSeals.*`, `Replays.OfARelaysOldQuestion*`,
-`Submitting.WhatRelaysSaidOfAnEarlierSubmission*`, `Precedence.PoolsThatOutbidThemselves*`.
+`Submitting.WhatRelaysSaidOfAnEarlierSubmission*`, `Precedence.PoolsThatOutbidThemselves*`,
+`OneServer.AndItsRelaySendOneDatagramAtMostForAReplayedCarriedPoll`, which failed before.

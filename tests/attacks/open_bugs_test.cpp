@@ -74,7 +74,7 @@ TEST_F(OneServer, AndItsRelaySendOneDatagramAtMostForAReplayedCarriedPoll) {
   const size_t quiet = std::exchange(drawn, 0);
   for (size_t copy = 0; copy < kCopies; ++copy) world.network.inject(polls.back(), 40ms * copy);
   world.run_for(3s);
-  known_bug("relay-10", [&] { EXPECT_LE(drawn, quiet + kCopies + kCopies / 2); });
+  EXPECT_LE(drawn, quiet + kCopies + kCopies / 2);
 }
 
 }  // namespace

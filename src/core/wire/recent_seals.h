@@ -20,9 +20,9 @@ class RecentSeals {
   RecentSeals(size_t capacity, const Secret& key) : lines_(capacity / kWays), key_(key) {}
 
   // The datagram must be authentic. A copy that is answered from another local address, which a NAT
-  // would not let in, does not make the original a repeat.
-  bool repeats(const Sealed& sealed, const Path& path = {}) {
-    const auto mac = Reader(sealed.whole.last(kMacBytes)).get<uint64_t>();
+  // would not let in, does not make the original a repeat. Nor does one with another `salt`.
+  bool repeats(const Sealed& sealed, const Path& path = {}, uint64_t salt = 0) {
+    const auto mac = Reader(sealed.whole.last(kMacBytes)).get<uint64_t>() ^ salt;
     const uint64_t hash = siphash({key_.k0 ^ mac, key_.k1 ^ path.local}, bytes_of(path.source));
     const uint32_t tag = static_cast<uint32_t>(hash >> 32) | 1;
     Line& line = lines_[static_cast<uint32_t>(hash) % lines_.size()];

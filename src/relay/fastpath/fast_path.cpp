@@ -125,6 +125,11 @@ class FastPath::Impl {
     if (!sender) return Verdict::forged;
     if (sender->kind == Sender::Kind::peer) return Verdict::misdirected;
     if (!sender->vouched) return Verdict::unproven;
+    // A carrier has sent a datagram for it already. A copy that names another of the client's
+    // addresses must not shut the original out.
+    if (delivery.voucher && type == Type::poll &&
+        recent_.repeats(*sealed, visit.path, Order::socket_name(visit.path.remote)))
+      return Verdict::repeated;
     if (sender->kind == Sender::Kind::node)
       seniority_.witness(sender->session.credential, visit.now);
     return type == Type::poll ? on_poll(sealed->payload, *sender, visit)
