@@ -99,18 +99,25 @@ bool Quarantine::holds_better_tip() const {
   });
 }
 
-void Quarantine::make_room() {
+void Quarantine::make_room(const Item* added) {
   const Entry& tip = inventory_.tip();
   const Entry* window =
       HeaderTree::ancestor(&tip, tip.height - std::min(tip.height, wire::kForkWindow));
   const auto descends = [](const Item& item, const Entry* from) {
     return from != nullptr && HeaderTree::ancestor(item.entry, from->height) == from;
   };
-  // Of blocks that can be validated the newest goes, as the others are its ancestors or ahead.
+  // Peers and their clients need a new tip, however long this relay's own store has been stuck.
+  const Entry* best = inventory_.tree().best();
+  const auto is_news = [&](const Item& item) {
+    return item.entry == best ||
+           (&item == added && item.entry != nullptr && item.entry->work == best->work);
+  };
+  // Of other blocks that can be validated the newest goes, as the others are its ancestors or
+  // ahead.
   const auto worth = [&](const auto& entry) {
     const Item& item = entry.second;
     const Duration since = item.since.time_since_epoch();
-    return std::tuple(item.validating, item.rooted && descends(item, &tip),
+    return std::tuple(item.validating, is_news(item), item.rooted && descends(item, &tip),
                       item.rooted && descends(item, window), item.rooted,
                       item.from.kind != fastpath::SenderKind::node, item.rooted ? -since : since);
   };
@@ -150,7 +157,7 @@ void Quarantine::add(Arrival arrival, Origin from, Instant now) {
        first->entry->work > validating_.front()->entry->work)) {
     side_validation_.request_stop();
   }
-  make_room();
+  make_room(find(hash));
 }
 
 void Quarantine::condemn(const Hash& hash, const std::string& reason, std::string_view sender) {

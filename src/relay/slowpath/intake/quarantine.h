@@ -13,7 +13,8 @@
 // A block is looked at when it or its parent changes, and all are five times a second, for the
 // clock and for headers that came by other ways. Memory is bounded: blocks that wait for a parent
 // or the clock give way first, oldest first; then deep forks, then recent ones, and the tip's
-// descendants last. A block that forks below what the store has kept is dropped.
+// descendants last. The best header's block stays, to be forwarded, and so does a rival of it until
+// the next comes. A block that forks below what the store has kept is dropped.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -100,7 +101,7 @@ class Quarantine {
   };
 
   void erase(Item& item);
-  void make_room();
+  void make_room(const Item* added);
   bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
   bool is_ready(Item& item, Instant now);
   bool is_outdated(const Item& item, Instant now) const;
