@@ -159,6 +159,26 @@ TEST_F(Restart, ATrustedDiskDoesNotWaitForADeadPeer) {
   EXPECT_TRUE(advertises_within(kResyncTime));
 }
 
+// Relay 2 denies the old blocks, and relay 1 describes them but sends nothing, as if it could not
+// read them.
+TEST_F(Restart, NoBlockIsGivenUpThatAPeerHasDescribed) {
+  node.stop(false);
+  relay.kill();
+  world.relay(2).kill();
+  for (ledger::Height count = 0; count < wire::kForkWindow + 10; ++count) {
+    const Block& block = mine();
+    pool.submit(block);
+    ASSERT_TRUE(world.run_until([&] { return world.relay(1).holds(block); }, 5s));
+  }
+  pool.stop(false);
+  auto no_bodies = apply({block_bodies(only(1), relays())});
+  relay.start();
+  world.relay(2).start();
+  world.run_for(40s);
+  no_bodies.lift();
+  EXPECT_TRUE(world.run_until([&] { return relay.holds(world.blocks.best()); }, 5s));
+}
+
 TEST_F(Restart, EvenATrustedDiskWaitsForOnePeer) {
   for (RelayHost& each : world.relays) each.kill();
   relay.start();

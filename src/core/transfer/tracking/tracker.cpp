@@ -307,7 +307,11 @@ std::vector<BlockTable::Candidate> Tracker::candidates(const Entry& entry, Insta
   return candidates;
 }
 
+// A relay would never ask again, and a peer that has described a block may only be unable to read
+// it.
 bool Tracker::may_give_up(const Entry& entry) const {
+  const auto has_it = [&](HolderId id) { return table_.described(entry, id); };
+  if (all_sides_ && std::ranges::any_of(holders_ | std::views::keys, has_it)) return false;
   return entry.height + wire::kForkWindow < best_tip_->height || owner_.is_optional(entry);
 }
 
