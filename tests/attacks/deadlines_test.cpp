@@ -46,6 +46,17 @@ class OnlyNeighbour : public ChainStory {
   Hosts server() const { return only(servers[0]->host()); }
 };
 
+// The node's own paths answer polls, so it seems to need no carrier.
+TEST_F(OnlyNeighbour, ThatIsNotHeardCarriesABlockThatTheNodesOwnPathsDrop) {
+  world.run_for(10s);
+  const Hosts victim = only(node.host());
+  const auto attack = apply({block_bodies(victim, relays()), cut(server(), victim)});
+  world.run_for(20s);
+  const Block& block = mine();
+  node.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
+}
+
 // Its attestations come all along, so the node has no reason to search.
 TEST_F(OnlyNeighbour, WhoseAnswersToPollsWereLostIsAskedForARacesLoser) {
   const auto attack = hijack();
@@ -80,6 +91,20 @@ TEST_F(OnlyNeighbour, DoesNotGoBackToARelayThatGaveNoAttestation) {
   const auto count = apply({counting(server(), only(0), wire::Type::ask_attestation, asked)});
   EXPECT_FALSE(becomes(node, Status::stale, 10s));
   EXPECT_EQ(asked, 0U);
+}
+
+// Its blind pushes go on until the receipts have come down, and each begins with an offer.
+TEST_F(OnlyNeighbour, TellsOfBlocksToAPoolThatPushesManyBlindly) {
+  const Block& parent = publish(mine());
+  publish(mine_on(parent));
+  const auto attack = hijack();
+  world.run_for(20s);
+  const Block& loser = mine_on(parent);
+  const Block& withheld = mine_on(mine_on(loser));
+  for (int count = 0; count < 105; ++count) pool.submit(mine_on(withheld));
+  world.run_for(3s);
+  servers[0]->submit(loser);
+  EXPECT_TRUE(arrives(loser, 1s));
 }
 
 // Each download would find out for itself that the relays bring nothing, and spend the budget.
@@ -230,6 +255,25 @@ TEST_F(NearestRelay, ThatGoesBackToAnOldTipMakesNobodyStale) {
   world.run_for(15s);
   const auto lies = apply({lying_relay(world, 0, Lie::old_tip)});
   EXPECT_FALSE(becomes(node, Status::stale, 20s));
+}
+
+class TwoAddresses : public Story {
+ protected:
+  TwoAddresses() : Story({.addresses_per_relay = 2, .block_bytes = kBlockBytes}) {}
+};
+
+// When both of its paths have lied the download ends, and the next knows nothing of that.
+TEST_F(TwoAddresses, OfARelayThatSendsOnlyWrongBytesAreNotAskedAsFastAsItAnswers) {
+  world.network.link(node.host(), 0).delay = 1ms;
+  const auto alone = separate(only(node.host()), only(1) | only(2));
+  world.run_for(15s);
+  const auto lies = apply({lying_relay(world, 0, Lie::corrupt_data)});
+  for (int count = 0; count < 3; ++count) pool.submit(mine({.bytes = 0}));
+  size_t sent = 0;
+  const auto count =
+      apply({{only(node.host()), only(0), Harm::none, [&](Packet&) { return ++sent > 0; }}});
+  world.run_for(5s);
+  EXPECT_LT(sent, 200U);
 }
 
 }  // namespace

@@ -438,13 +438,14 @@ void Client::Impl::update_budget(Instant now) {
 Instant Client::Impl::advance_contacts(Instant now) {
   const std::vector<wire::Path> former = std::exchange(carriers_, neighbours_.carriers(now));
   if (now < contacts_due_ && carriers_ == former) return contacts_due_;
-  for (Contact& contact : contacts_) contact.set_carriers(carriers_, submitter_.stalled(now), now);
+  for (Contact& contact : contacts_) contact.set_carriers(carriers_, submitter_.stuck(now), now);
   update_budget(now);
-  const bool last_chance = !carriers_.empty() && freshness_.proven_until() < now + kLastChance;
+  const bool last_chance = !carriers_.empty() && now < freshness_.direct_until() + kLastChance;
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
   const Contact::Company company{.alone = std::ranges::none_of(contacts_, &Contact::serves),
-                                 .hurried = !submitter_.idle() || last_chance,
+                                 .submitting = !submitter_.idle(),
+                                 .last_chance = last_chance,
                                  .near = subscriptions_.nearest(),
                                  .needs_all = options_.pool_key || !submitter_.idle() ||
                                               freshness_.doubts_a_tip(progress_.tip().work)};

@@ -65,9 +65,10 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   };
   const double chain =
       neighbours > 0 ? kChainPerS + (duties.served ? 0 : kPerNeighbourPerS * neighbours) : 0;
+  const double for_carriers = carried(kFirstCarriersTried) + carried(kCarriersTried + 1);
   return {factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain +
               carried(kCarriersTried + 1) / to_seconds(kPollPeriod),
-          factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + carried(kFirstCarriersTried)};
+          factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + for_carriers, for_carriers};
 }
 
 void Egress::set_duties(const Duties& duties) {
@@ -116,7 +117,8 @@ void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
   if (const ByteView own = own_datagram(train, stride); is_question(own)) {
     const size_t count = transfer::datagrams_in(train, stride);
     const Type type = *wire::type_of(own);
-    const double most = budget_.depth - left_by(type);
+    const bool straight_poll = type == Type::poll && wire::type_of(train) == Type::poll;
+    const double most = budget_.depth - left_by(type) - (straight_poll ? budget_.for_carriers : 0);
     const bool asks = count == 1 && (type == Type::request || type == Type::archive_request);
     const bool insisted = std::exchange(insists_, false);
     if (asks && earned_ > 0) {

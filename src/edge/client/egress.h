@@ -41,6 +41,7 @@ class Egress final : public wire::Outbox {
   struct Budget {
     double per_s = 0;
     double depth = 0;
+    double for_carriers = 0;  // of that depth, which polls that go straight leave alone
   };
   static Budget budget_for(const Duties& duties);
   static bool is_question(ByteView datagram);
@@ -59,6 +60,7 @@ class Egress final : public wire::Outbox {
   void insist() { insists_ = true; }
   // When a relay that the client does not rely on may be probed.
   Instant probe_at() const;
+  bool has_spare_tokens() const { return probe_at() <= now_; }
   Instant takes_request_at() const override;
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
 

@@ -267,7 +267,8 @@ std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
   const bool chain_fails = neighbours_.chain().fails(now) ||
                            parts_.freshness.first_heard_of_more() <= now - kChainsTime ||
                            parts_.submitter.stalled(now - kChainsTime);
-  if (!one_way() && (now < direct_until() || !chain_fails)) return carriers;
+  const bool relays_fail = now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
+  if (!one_way() && !(relays_fail && chain_fails)) return carriers;
   for (const auto& member : neighbours_.neighbourhood().members())
     carriers.push_back(member->source->channel.path);
   return carriers;

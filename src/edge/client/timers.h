@@ -93,8 +93,8 @@ inline constexpr int kCoveredPeriods = 3;
 inline constexpr int kCrowdedPeriods = 7;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.
 inline constexpr Duration kHurriedPeriod = 250ms;
-// Polls are also that frequent while carriers are sought, and the last proof has only this left.
-inline constexpr Duration kLastChance = 2s;
+// So are polls by carriers, for this long after the last relay is lost. Its proof runs out then.
+inline constexpr Duration kLastChance = 2300ms;
 // An unanswered poll is repeated at once this many times. After that, once a period.
 inline constexpr uint32_t kQuickRepeats = 5;
 // A silent relay's addresses are each tried within this many periods.

@@ -98,6 +98,19 @@ void draw_servers(World& world) {
   }
 }
 
+// A slow relay that has lost a long prefix is late, and the run shows whether it ever catches up.
+void await_replays(World& world) {
+  const auto has_prefix = [&](const RelayHost& relay) {
+    return !relay.slow_running() || relay.holds(world.blocks.prefix_tip());
+  };
+  const auto all_have_it = [&] { return std::ranges::all_of(world.relays, has_prefix); };
+  if (world.options.prefix_blocks == 0 || all_have_it()) return;
+  const Duration slowest =
+      std::ranges::max_element(world.relays, {}, &RelayHost::job_time)->job_time;
+  world.run_until(all_have_it, 2 * slowest * world.options.prefix_blocks);
+  world.run_for(kSettleTime);
+}
+
 }  // namespace
 
 Outcome outcome_of(World& world) {
@@ -145,6 +158,7 @@ Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {
                   kSettleTime +
                   (family == Family::pools ? scenario::kHiddenWait + kClientDeadline : 0s) +
                   2 * world.observer.backlog());
+    await_replays(world);
   } catch (const std::exception& error) {
     world.observer.fail("crash", "{}", error.what());
   }

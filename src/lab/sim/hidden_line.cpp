@@ -45,8 +45,11 @@ void HiddenLine::report(std::string what) {
 void HiddenLine::send(const wire::Endpoint& to, ByteView train, size_t stride) {
   const ByteView datagram = train.first(std::min(stride, train.size()));
   const Packet first{.bytes = {datagram.begin(), datagram.end()}};
-  if (world_.network.host_at(to) < world_.relays.size() && model::shows_a_pool(first.bytes))
-    report(model::kShownWhenHidden);
+  // Toward a serving port an epoch of 0 is only a reading of its clock.
+  const bool to_relay = std::ranges::any_of(world_.roster->relays, [&](const auto& relay) {
+    return std::ranges::count(relay.addresses, to) > 0;
+  });
+  if (to_relay && model::shows_a_pool(first.bytes)) report(model::kShownWhenHidden);
   if (const auto offer = sealed_message<wire::Offer>(first)) {
     const ledger::Header& header = offer->info.header;
     if (!sent_.contains(header.hash()) && std::ranges::count(headers_, header) == 0)

@@ -136,6 +136,9 @@ void Download::on_failure(const Assembly::Failure& failure, Instant now) {
     Feed& feed = feeds_[id];
     feed.doubts += 2;
     if (!feed.source->neighbour) continue;
+    // A proven lie says nothing of the stripe's other owners, and the relays cannot serve a herd.
+    if (feed.lied && owners_have_time(now) && std::exchange(feed.failed, feed.source->stripe) == 0)
+      feed.source->strike(Source::kStrikesOfAFailure);
     leave({.feed = id, .segments = failure.bad, .of_owner = true}, Source::kStrikesOfAFailure);
     if (feed.lied) feed.bound = 0;
   }

@@ -12,7 +12,8 @@
 //    owner, who holds the request until it has the bytes. After two failures the stripe goes
 //    upstream. So do a server's own, and any that it is asked for. An owner's long queue moves
 //    the stripe to another, twice at most, and counts as half a failure. Once two more owners
-//    have failed in silence than have been heard, all stripes go upstream.
+//    have failed in silence than have been heard, all stripes go upstream. Wrong bytes count as a
+//    failure of the stripe only once they have cost as much time.
 // 5. A segment that failed its check has one supplier at a time, so that a second failure names
 //    the liar. A liar is asked again only when all others would take a second longer.
 // 6. What a supplier has lost of a reply is asked of it again, and reported as lost. The last
@@ -208,6 +209,8 @@ class Download {
   const Feed* next_in_turn(Segments segments, Instant now) const;
   bool should_move(const Flight& flight, Instant now) const;
   Duration hold_time() const;
+  // As long as two of them may take to fail.
+  bool owners_have_time(Instant now) const { return now < started_ + 2 * hold_time(); }
   const SourcePtr* owner_of(Segments stripe, Instant now, const Source* but = nullptr) const;
   bool has_quicker_owner(const Flight& flight, Instant now) const;
   Duration owners_wait() const;

@@ -9,6 +9,10 @@ constexpr size_t kMostPassed = 512;
 // with this limit on the blocks whose windows are full: eight holders' rations of side headers.
 constexpr size_t kMostSkipped = 16'384;
 
+// After more failed downloads a block's backoff goes on across them. Otherwise a near liar would be
+// asked again as fast as it answers.
+constexpr uint32_t kQuickRestarts = 3;
+
 constexpr std::array kLanes{BlockTable::Lane::news, BlockTable::Lane::missed,
                             BlockTable::Lane::backlog};
 
@@ -231,7 +235,8 @@ Instant BlockTable::advance(Row& row, State state, const Owner& owner, Decisions
                             Instant now) {
   const bool fetching = state != State::lacking;
   if (std::exchange(row.fetching, fetching) != fetching) {
-    row.retry = {};
+    row.failures += fetching ? 0 : 1;
+    if (row.failures <= kQuickRestarts) row.retry = {};
     if (fetching) row.retry.on_asked(now);
   }
   const auto due = [&] {

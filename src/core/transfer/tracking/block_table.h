@@ -135,7 +135,8 @@ class BlockTable {
     Retry retry;
     std::optional<Duration> timed;  // `listened_`, when its cells were last timed
     Duration timeout{};
-    uint32_t width = 1;  // of the next round
+    uint32_t width = 1;     // of the next round
+    uint32_t failures = 0;  // downloads that have ended without it
     bool fetching = false;
 
     Word word_of(HolderId id) const;

@@ -422,7 +422,7 @@ Instant Contact::next_poll(size_t path) const {
            : polling.unanswered == 1 ? polling.poll_at
                                      : polling.polled + kCrowdedPeriods * kPollPeriod;
   }
-  if (hurried_ && polling.unanswered > 1)
+  if (submitting_ && polling.unanswered > 1)
     return std::min(polling.poll_at, polling.polled + kHurriedPeriod);
   if (!covered_ || polling.unproven > 0 ||
       (polling.unanswered == 0 && polling.poll_at != polling.phase))
@@ -431,18 +431,34 @@ Instant Contact::next_poll(size_t path) const {
          ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
 }
 
-void Contact::send_poll(size_t path, size_t address, Instant now) {
+void Contact::send_poll(size_t path, size_t address, Instant stamped) {
   const uint32_t unanswered = polling_[path].unanswered;
   wire::Channel& channel = sources_[path]->channel;
   const wire::Path& remote = remotes_of(path)[address];
   const wire::Poll message =
-      poll_with(context_.stamps.make(now, static_cast<uint8_t>(address * kMostPaths + path)));
+      poll_with(context_.stamps.make(stamped, static_cast<uint8_t>(address * kMostPaths + path)));
   wire::DatagramBuffer buffer;
   context_.outbox.send(remote, channel.seal(buffer, message));
   for (const wire::Session& session :
        identity_.trials(unanswered >= 2, unanswered > kQuickRepeats)) {
     wire::Channel{&context_.outbox, remote, session, false, 0, channel.counter}.send(message);
   }
+}
+
+void Contact::poll_by_carriers(size_t path, Instant now) {
+  const auto poll_made_at = [&](Instant at) {
+    return poll_with(context_.stamps.make(at, static_cast<uint8_t>(path)));
+  };
+  const Polling& polling = polling_[path];
+  polling.one_way->poll(sources_[path]->channel, polling.unanswered > 0, poll_made_at, now);
+}
+
+// The carriers were cut off at the same moment, and find their own ways one by one.
+Instant Contact::hurry_carriers(size_t path, Instant now) {
+  const OneWay* one_way = polling_[path].one_way;
+  if (one_way == nullptr || polling_[path].unanswered <= 1) return kNever;
+  if (now >= one_way->polled() + kHurriedPeriod) poll_by_carriers(path, now);
+  return one_way->polled() + kHurriedPeriod;
 }
 
 void Contact::poll(size_t path, Instant now) {
@@ -460,13 +476,9 @@ void Contact::poll(size_t path, Instant now) {
   const size_t first =
       carrier_of(source) && polling.unanswered == 0 ? polling.swept++ : polling.address;
   if (now >= polling.phase || polling.has_new_pass()) context_.outbox.insist();
-  for (size_t i = 0; i < count; ++i) send_poll(path, (first + i) % remotes, now);
-  if (polling.one_way != nullptr) {
-    const auto poll_made_at = [&](Instant at) {
-      return poll_with(context_.stamps.make(at, static_cast<uint8_t>(path)));
-    };
-    polling.one_way->poll(source.channel, polling.unanswered > 0, poll_made_at, now);
-  }
+  const Instant stamped = polling.one_way != nullptr ? polling.one_way->straight_stamp(now) : now;
+  for (size_t i = 0; i < count; ++i) send_poll(path, (first + i) % remotes, stamped);
+  if (polling.one_way != nullptr) poll_by_carriers(path, now);
 
   if (polling.unanswered++ > 0 && source.path.measured())
     source.path.on_timeout(polling.polled, now);
@@ -481,7 +493,8 @@ void Contact::poll(size_t path, Instant now) {
 
 Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
-  if (std::exchange(hurried_, company.hurried) != hurried_) due_ = kLongAgo;
+  if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
+  if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
   if (now >= due_) update_steady();
   const bool covered = near != nullptr && covered_by(*near);
   if (covered_ && !covered && near != nullptr && !near->steady_) {
@@ -510,7 +523,7 @@ Instant Contact::advance(const Company& company, Instant now) {
                          polling_[path].polled + (covered_ ? kCoveredPeriods : 1) * kPollPeriod));
     };
     if (now >= poll_at()) poll(path, now);
-    due_ = std::min(due_, poll_at());
+    due_ = std::min({due_, poll_at(), last_chance_ ? hurry_carriers(path, now) : kNever});
     ignored &= polling_[path].unanswered > kQuickRepeats || polling_[path].spare;
     if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
     serves_ |= sources_[path]->usable;

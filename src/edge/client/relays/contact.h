@@ -84,8 +84,9 @@ class Contact {
   bool subscribed() const { return terms_.has_value(); }
   // What the rest of the client means for this contact.
   struct Company {
-    bool alone = false;    // No relay serves the client.
-    bool hurried = false;  // A block waits for a path, or a proof runs out for lack of one.
+    bool alone = false;             // No relay serves the client.
+    bool submitting = false;        // A block waits for a path.
+    bool last_chance = false;       // The last proof runs out, and carriers are sought.
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
   };
@@ -158,7 +159,9 @@ class Contact {
   Instant next_poll(size_t path) const;
   std::span<const wire::Path> remotes_of(size_t path) const;
   void move_to(size_t path, size_t address);
-  void send_poll(size_t path, size_t address, Instant now);
+  void send_poll(size_t path, size_t address, Instant stamped);
+  void poll_by_carriers(size_t path, Instant now);
+  Instant hurry_carriers(size_t path, Instant now);
   void poll(size_t path, Instant now);
   void poll_by(Instant latest);
   void on_silence(const wire::Silence& silence, size_t path, Instant now);
@@ -179,7 +182,8 @@ class Contact {
   bool covered_ = false;
   bool serves_ = false;
   bool serves_directly_ = false;
-  bool hurried_ = false;
+  bool submitting_ = false;
+  bool last_chance_ = false;
 
   std::optional<wire::Announcement> announcement_;
   Instant announcement_arrived_ = kLongAgo;

@@ -41,15 +41,21 @@ void OneWay::on_voucher(uint64_t voucher, const wire::Credential& sealed_in) {
 }
 
 bool OneWay::set_candidates(std::vector<wire::Path> candidates, bool stalled) {
-  stalled_ = stalled;
+  stalled_ = stalled && !candidates.empty();
+  if (!stalled_) favourite_ = Favourite::straight;
+  if (stalled_ && candidates_.empty()) favourite_ = Favourite::carrier;
   const bool begins = candidates_.empty() && !candidates.empty() && voucher() != 0;
   search_begins_ |= begins;
   candidates_ = std::move(candidates);
   return begins;
 }
 
-// Of those that are answered the first in this list wins. A sidestep is longer than the usual way,
-// and goes before that only at every other poll of a stall.
+Instant OneWay::straight_stamp(Instant now) const {
+  constexpr int kMostLeads = kFirstCarriersTried + 2;
+  return favourite_ == Favourite::straight ? now : now - (kMostLeads + 1) * kStampStep;
+}
+
+// Of those that are answered the first in this list wins.
 std::vector<OneWay::Lead> OneWay::next_leads(bool missed) {
   const bool begins = std::exchange(search_begins_, false);
   const size_t wanted = begins ? kFirstCarriersTried : missed ? kCarriersTried : 1;
@@ -62,8 +68,7 @@ std::vector<OneWay::Lead> OneWay::next_leads(bool missed) {
   }
   if (has_candidates() && !begins && (missed || stalled_)) {
     const uint64_t turn = sidestep_turn_++;
-    sidestep_first_ = stalled_ && !sidestep_first_;
-    leads.insert(sidestep_first_ ? leads.begin() : leads.end(),
+    leads.insert(favourite_ == Favourite::sidestep ? leads.begin() : leads.end(),
                  {candidates_[turn % candidates_.size()],
                   static_cast<uint8_t>(1 + turn % wire::kSidesteps)});
   }
@@ -74,9 +79,10 @@ std::vector<OneWay::Lead> OneWay::next_leads(bool missed) {
 void OneWay::poll(wire::Channel& channel, bool missed,
                   const std::function<wire::Poll(Instant)>& poll_made_at, Instant now) {
   std::erase_if(tries_, [&](const Try& each) { return each.sent < now - kTryLife; });
+  polled_ = now;
   if (voucher() == 0) return;
-  // The latest stamp wins, and the straight poll has that.
   const std::vector<Lead> leads = next_leads(missed);
+  if (stalled_) favourite_ = static_cast<Favourite>((static_cast<int>(favourite_) + 1) % 3);
   for (size_t i = leads.size(); i-- > 0;) {
     const wire::Poll message = poll_made_at(now - static_cast<int>(i + 1) * kStampStep);
     tries_.push_back({message.nonce, leads[i], now});

@@ -5,7 +5,9 @@
 // 2. It has no timer. While the client has no other way, each poll also goes by the next of its
 //    neighbours. The last of those to be answered becomes the carrier, so one that passes polls and
 //    nothing else is soon left.
-// 3. Each poll also goes straight to the relay, and an answer to that ends the carrying.
+// 3. Each poll also goes straight to the relay, and an answer to that ends the carrying. But the
+//    straight path may take polls and no blocks, so while an upload stands still, a carrier wins
+//    two polls in three.
 // 4. Nothing is tried without the relay's voucher, except a pool's blind pushes, which draw no
 //    reply.
 // 5. A carrier's usual next hop may lead nowhere, or take polls and no blocks. So while polls go
@@ -56,6 +58,9 @@ class OneWay {
   // `missed`: the last was not answered.
   void poll(wire::Channel& channel, bool missed,
             const std::function<wire::Poll(Instant)>& poll_made_at, Instant now);
+  Instant polled() const { return polled_; }
+  // When the poll that goes straight, just before those, is to seem made. The latest stamp wins.
+  Instant straight_stamp(Instant now) const;
   // The latest poll to be answered had this nonce. False if it went straight to the relay.
   bool on_answer(uint64_t nonce);
   // An outbox that leads through the next candidate, until the next call. There must be one.
@@ -63,6 +68,7 @@ class OneWay {
   bool has_candidates() const { return !candidates_.empty(); }
 
  private:
+  enum class Favourite : uint8_t { straight, carrier, sidestep };
   struct Lead {
     wire::Path carrier;
     uint8_t sidestep = 0;
@@ -86,7 +92,8 @@ class OneWay {
   uint64_t sidestep_turn_;
   bool search_begins_ = false;
   bool stalled_ = false;
-  bool sidestep_first_ = false;  // in the last poll
+  Favourite favourite_ = Favourite::straight;  // of the next poll
+  Instant polled_ = kLongAgo;
   std::vector<Try> tries_;
 };
 

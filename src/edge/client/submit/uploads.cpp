@@ -134,9 +134,14 @@ void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr 
   items_.at(hash).accounts[route.path].note_sent(route, plan->datagrams());
   // The loss of the offer would waste the data. In a run of small blocks that is less than a spare.
   const bool once = plan->datagrams() < transfer::Link::kLeastTrain && lease_ && queue_.size() > 0;
-  Transmission transmission(
-      route.path->channel, std::move(plan), transfer::push_token(route.path->channel.session, hash),
-      [=](wire::Channel& channel) { once ? channel.send(offer) : channel.send_twice(offer); });
+  Transmission transmission(route.path->channel, std::move(plan),
+                            transfer::push_token(route.path->channel.session, hash),
+                            [this, once, offer, priority](wire::Channel& channel) {
+                              // The blind pushes of many blocks could take every token.
+                              if (priority == Priority::blind && !egress_.has_spare_tokens())
+                                return;
+                              once ? channel.send(offer) : channel.send_twice(offer);
+                            });
   transmission.owner = route.taker;
   if (priority == Priority::blind)
     transmission.bytes_per_s = std::min(most_bytes_per_s, uplink_.rate() ? rate() : HUGE_VAL);
