@@ -45,7 +45,7 @@ asio::awaitable<NodeVerdict> NodeFeed::submit_now(ledger::BlockPtr block, std::s
   std::erase_if(out_of_turn_, [&](const auto& call) { return now >= call.second; });
   out_of_turn_.emplace(block->hash(), now + kTurnTime);
   NodeVerdict verdict = co_await node_.submit(block, more_params, kSubmitTime);
-  doubt(verdict, *block);
+  verdict = co_await doubt(verdict, block);
   out_of_turn_.erase(block->hash());
   if (verdict.has_block()) {
     note_taken(block->hash(), verdict);
@@ -79,12 +79,14 @@ bool NodeFeed::has_accepted(const ledger::Hash& block) const {
 }
 
 // bcoin calls a block a duplicate also while it keeps it as an orphan.
-void NodeFeed::doubt(NodeVerdict& verdict, const ledger::Block& block) {
-  const bool was_orphan = std::ranges::count(orphans_, block.hash()) > 0;
-  if (verdict.kind == Kind::orphan && !was_orphan) orphans_.push_back(block.hash());
-  if (verdict.kind == Kind::known && was_orphan && !is_taken(block.header().parent)) {
-    verdict.kind = Kind::orphan;
+asio::awaitable<NodeVerdict> NodeFeed::doubt(NodeVerdict verdict, ledger::BlockPtr block) {
+  const bool was_orphan = std::ranges::count(orphans_, block->hash()) > 0;
+  if (verdict.kind == Kind::orphan && !was_orphan) orphans_.push_back(block->hash());
+  if (verdict.kind == Kind::known && was_orphan && !is_taken(block->header().parent)) {
+    const bool connected = co_await node_.has_connected(block->hash(), kTurnTime);
+    if (!connected) verdict.kind = Kind::orphan;
   }
+  co_return verdict;
 }
 
 void NodeFeed::note_taken(const ledger::Hash& block, const NodeVerdict& verdict) {
@@ -153,7 +155,7 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
   const Waiting waiting = found->second;
   NodeVerdict verdict = co_await node_.submit(waiting.block, waiting.more_params, kTurnTime);
   // The node may have had the parent from another peer, and the bridge may not have it to give.
-  if (waiting.backoff < kLongestBackoff) doubt(verdict, *waiting.block);
+  if (waiting.backoff < kLongestBackoff) verdict = co_await doubt(verdict, waiting.block);
   if (verdict.has_block()) {
     failure_.clear();
     if (verdict.kind == Kind::accepted) handlers_.on_accepted(hash);

@@ -78,7 +78,7 @@ class NodeFeed {
   boost::asio::awaitable<void> pause_until(Instant end);
   // Returns whether the node answered.
   boost::asio::awaitable<bool> give(Place place);
-  void doubt(NodeVerdict& verdict, const ledger::Block& block);
+  boost::asio::awaitable<NodeVerdict> doubt(NodeVerdict verdict, ledger::BlockPtr block);
   void note_taken(const ledger::Hash& block, const NodeVerdict& verdict);
   void note_orphan(const Place& place);
   void release_children(const ledger::Hash& parent);

@@ -109,6 +109,18 @@ asio::awaitable<NodeVerdict> NodeRpc::submit(ledger::BlockPtr block, std::string
   }
   co_return verdict;
 }
+
+asio::awaitable<bool> NodeRpc::has_connected(ledger::Hash block, Duration timeout) {
+  monitor::Request request;
+  request.body =
+      fmt::format(R"({{"id":1,"method":"getblockheader","params":["{}"]}})", block.hex());
+  try {
+    const monitor::Response response = co_await call(std::move(request), timeout);
+    co_return rpc::parse_answer(response.body).value_or(rpc::Answer{}).result.contains("height");
+  } catch (const rpc::NoAnswer&) {
+    co_return false;
+  }
+}
 // NOLINTEND(clang-analyzer-core.CallAndMessage)
 
 }  // namespace tessera::bridge

@@ -41,6 +41,9 @@ class NodeRpc {
   boost::asio::awaitable<NodeVerdict> submit(ledger::BlockPtr block, std::string more_params,
                                              Duration timeout);
 
+  // Whether the node says that it has the header in its index, as it has of no orphan.
+  boost::asio::awaitable<bool> has_connected(ledger::Hash block, Duration timeout);
+
   std::string name() const { return url_.server.text(); }
   // Why the last call() got no answer. Empty if it got one.
   const std::string& failure() const { return failure_; }
