@@ -1,13 +1,30 @@
 # hidden-6: another's block exposes the hidden address, and a hijacker sees a pool's neighbours
 
-**Open.** No fix was tried.
+**Open.** Neither half can be mended without breaking another promise.
 
 **Found by** the project's journal ([pools-under-attack.md](../pools-under-attack.md), [one-way-model.md](../one-way-model.md)).
 
-**How it shows.** In a hijack, a block that the relays lack, and that the pool's node had from another peer, leaves from the
-hidden address. And the pool goes on polling its neighbours from the public address, so their replies go to the hijacker.
+## Another's block
 
-**Cause.** The bridge cannot tell which of its node's blocks the pool has mined. Keeping them all back would strand a pool
-that submits to its node alone. A reply bears its sender's address.
+**How it shows.** In a hijack, a block that the relays lack, and that the pool's node had from another peer, leaves from the hidden address.
+
+**Cause.** The peer protocol does not say who mined a block. `Cases.hidden_exposed_by_foreign_block` and `Cases.hidden_bridge_never_in_step --control`
+show the bridge the same thing: its public address is cut off, and its node has a block that the relays lack. The first forbids the hidden address, and
+the second requires it.
+
+| Way that was weighed | Why not |
+|---|---|
+| Only blocks that came by `--rpc` may leave | It strands a block that pool software gave its fallback, the node, as while the bridge restarts. A lost block is worse than a known address. |
+| Only blocks that pay the pool | A pool may pay another address in each block, and the bridge knows none before the first. |
+| Another's block waits until the pool has built on it | The pool mines on its node's tip. While that is kept from the relays, the other miners build a rival, and the pool's work is likely lost. |
+
+A block that the relays have is another matter, and is mended (hidden-3).
+
+## The neighbours
+
+**How it shows.** The pool goes on polling its neighbours from the public address, so their replies go to the hijacker.
+
+**Cause.** A reply bears its sender's address. The pool learns of a hijack only from replies that do not come, and the hijacker has those by then.
+Falling silent afterwards would also end the one-way paths, by which its blocks still leave. The hidden address has neighbours of its own, which this does not show.
 
 **Tests**, both expected to fail: `Cases.hidden_exposed_by_foreign_block`, `OneServer.IsNotShownToTheHijackerOfAPool`.
