@@ -14,4 +14,7 @@ so the trouble is told again after a restart, and that address is used before on
 **Wrong guess.** The first fix counted what the public address had had, too. A model tester showed that this loses a block
 whose only relay then dies, since no hidden client has it to offer (`Cases.hidden_keeps_block_that_came_to_public`).
 
-**Tests.** `Cases.hidden_exposed_by_known_block`, `Cases.hidden_exposure_outlasts_restart`.
+A model tester also found that a block which the hidden address had heard of, and needed over 3 s to fetch, exposed it when the pool's node had
+it first. Announcements that came there in the 7 s before a submission now count like later ones.
+
+**Tests.** `Hidden.NorDoesAnothersThatItHasHeardOfAndIsStillFetching`, `Cases.hidden_exposed_by_known_block`, `Cases.hidden_exposure_outlasts_restart`.

@@ -20,8 +20,11 @@ included answers to polls, recent enough for that.
 Polls alone were too strict: behind a neighbour there are none, and a saved block was `inconclusive`
 (`Cases.hidden_saved_through_neighbour`).
 
+The host's clock was not enough either, as a model tester showed. With that a minute slow, and other relays to keep the client `fresh`,
+announcements 20 s old counted. Now the times that the relays have signed before must agree too (`relay_clocks.h`; `Cases.hidden_saved_with_slow_clock`, which failed before).
+
 **Cost.** Where the public address hears nothing and the host's clock is fast, `saved` comes with the next poll of a second relay,
-and not through neighbours alone. With a slow clock, an announcement may be as old as `fresh` allows.
+and not through neighbours alone.
 
 ## One relay that serves a block back
 

@@ -1,12 +1,15 @@
-# hidden-8: with an external validator, every lost race exposes the hidden address
+# hidden-8: with an external validator, every lost race exposed the hidden address
 
-**Open.** Rank 2. **Found by** a model tester.
+**Found by** a model tester.
 
-**How it shows.** The pool's block comes second. Both relays have it whole, and answer the public address `deferred`, since their
-nodes do not validate a loser (bridge-12). After 7 s it leaves from the hidden address, which can get no other answer.
+**How it showed.** The pool's block came second. Both relays had it whole, and answered the public address `deferred`, since their
+nodes do not validate a loser (bridge-12). After 7 s it left from the hidden address, which could get no other answer.
 
-**Cause.** `Handover` hears only that a block was delivered, not by whose word. One lying neighbour may say that, so it only puts the handover off.
+**Cause.** `Handover` heard only that a block was delivered, not by whose word. One lying neighbour may say that, so it only put the handover off.
 
-**Not tried yet.** Telling it when two relays have themselves said that they have these bytes.
+**Fix.** A block exposes no address once two relays have themselves said that they hold it on a side branch. Other reasons for `deferred` do not
+count: two relays that lag would then keep a block from the others.
 
-**Test.** `Cases.validator_loser_exposes_hidden`, expected to fail.
+**Left.** No neighbour passes that word on, and one relay's may be a lie. So a pool that reaches fewer than two relays directly still uses its hidden address.
+
+**Test.** `Cases.validator_loser_exposes_hidden`, which was expected to fail before.

@@ -1,12 +1,15 @@
-# hidden-9: a pool that lacks nothing is `stale` while its hidden address catches up
+# hidden-9: a pool that lacked nothing was `stale` while its hidden address caught up
 
-**Open.** Rank 2. **Found by** a model tester, trying to break the fix of hidden-5.
+**Found by** a model tester, trying to break the fix of hidden-5.
 
-**How it shows.** After a stop of 100 blocks the public address fetches them all. A hijack begins while the hidden line, of 10 Mbit/s, is still
-fetching its own copies. Each new tip comes in 0.9 s, and the pool says `stale` until that line has caught up.
+**How it showed.** After a stop of 100 blocks the public address fetched them all. A hijack began while the hidden line, of 10 Mbit/s, was still
+fetching its own copies. Each new tip came in 0.9 s, and the pool said `stale` until that line had caught up.
 
-**Cause.** The status is the best of the clients' own, and what one has delivered does not count for another.
+**Cause.** The status was the best of the clients' own, and what one had delivered did not count for another.
 
-**Not tried yet.** Counting a client as fresh if only blocks that the user has had keep it from that.
+**Fix.** `JointChain` follows how far the user has had every block, from whichever address. Each client's proofs are judged against that as well.
 
-**Test.** `Cases.hidden_stale_while_it_refetches`, expected to fail.
+**Wrong guess.** Telling the hidden client's own `Freshness` would be simpler. But that decides when it turns to neighbours, so its traffic would show what
+the public address has had. A twin hears the same, and decides nothing.
+
+**Test.** `Cases.hidden_stale_while_it_refetches`, which was expected to fail before.

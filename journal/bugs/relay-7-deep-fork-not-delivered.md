@@ -24,6 +24,6 @@ it carries once they have more work than its tip. The 521 blocks then took 25 s 
 **Cost.** Two new message types; relays of earlier releases ignore them, and behave as before. Up to 16 MB of headers for each
 node of a bridge.
 
-**Tests.** `Cases.deep_fork_not_delivered`, also `--bridge`, `--deeper` and `--deepest`, which was expected to fail before.
+**Tests.** `Cases.deep_fork_not_delivered`, also `--bridge`, `--deeper` and `--deepest`, which was expected to fail before, and is run by hand.
 `Cases.fork_through_neighbour --deep`, which fails without the pages.
 `PeerTest.TheFirstBlockOfADeepForkGoesWithTheHeadersThatOvertake`.

@@ -97,6 +97,23 @@ TEST_F(Hidden, NorDoesOneOfWhichItHearsOnlyThroughANeighbour) {
   EXPECT_THAT(hider.result(block)->reason, testing::HasSubstr("it has got out"));
 }
 
+TEST_F(Hidden, NorDoesAnothersThatItHasHeardOfAndIsStillFetching) {
+  const auto cut = hijack();
+  const Hosts lines = only(line(0).host()) | only(line(1).host());
+  const auto no_relay = separate(lines, relays());
+  world.run_for(8s);
+  auto slow = apply({block_bodies(only(server.host()), lines)});
+  const Block& block = mine();
+  pool.submit(block);
+  world.run_for(500ms);
+  hider.submit(block);
+  world.run_for(3500ms);
+  slow.lift();
+  world.run_for(10s);
+  EXPECT_EQ(hider.tip(), &block);
+  EXPECT_EQ(exposed(), 0);
+}
+
 TEST_F(Hidden, APathThatDropsOnlyBlocksCannotLoseOne) {
   const auto choked = apply({block_bodies(only(hider.host()), others())});
   EXPECT_TRUE(saves(mine(), 8s));

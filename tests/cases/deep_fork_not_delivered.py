@@ -5,12 +5,12 @@ A pool runs `submit` with the 521 small blocks of a branch that forks 520 below 
 order. With `--bridge`, a node that has a branch of 221 blocks of 1.5 MB, forking 220 deep,
 connects to a bridge. With `--control` the depths are 500 and 160. With `--deeper` the blocks
 are small and the depth is 2,100, more than a node lists at once, and there is no pool key. With
-`--deepest` it is 9,000, more than a bridge queues, or 7,900 with `--control`.
+`--deepest` it is 9,000, more than a bridge queues, or 7,900 with `--control`. That takes
+minutes, and is run by hand.
 """
 # Variant: --bridge
 # Variant: --deeper
 # Variant: --deeper --bridge
-# Variant: --deeper --bridge --deepest
 import os
 import sys
 import time

@@ -7,52 +7,27 @@ announce it, and are both killed. The pool then submits that block, and the old 
 """
 import os
 import signal
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from kit import chain
 from kit.bridges import call
 from kit.harness import CONTROL, DIR, init, output, ready, relay, start, submit, until, verdict
-from kit.wire import relay_address, roster_with, thread, udp
-
-holding, held = False, []
-
-
-def pass_on(i):
-    """Stands in for relay I, with a socket toward it for each of the pool's."""
-    front, backs = udp(("127.0.0.1", 9000 + i)), {}
-
-    def answer(back, client):
-        while True:
-            datagram = back.recv(2000)
-            if holding:
-                held.append((front, datagram, client))
-            else:
-                front.sendto(datagram, client)
-
-    while True:
-        datagram, client = front.recvfrom(2000)
-        if client not in backs:
-            backs[client] = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-            backs[client].bind((client[0], 0))
-            thread(lambda back=backs[client], client=client: answer(back, client))
-        backs[client].sendto(datagram, addresses[i])
-
+from kit.held_way import HeldWay
+from kit.wire import relay_address, roster_with
 
 init()
 addresses = [relay_address(i) for i in range(2)]
 relays = [relay(i) for i in range(2)]
 assert ready()
-for i in range(2):
-    thread(lambda i=i: pass_on(i))
+way = HeldWay(addresses)
 roster = roster_with("held", {i: ("127.0.0.1", 9000 + i) for i in range(2)})
 flags = "--key", DIR / "net/pool.key", "--bind", "127.0.0.2", "--hidden-bind", "127.0.0.3"
 start("pool", "tessera-client", "bridge", "--roster", roster, "--rpc", 8404, *flags)
 assert until(lambda: "fresh" in output("pool"), 10)
 time.sleep(4)
 
-holding = True
+way.holding = True
 (block,) = chain.empty_chain(1)
 assert submit(block.raw).returncode == 0
 time.sleep(6)
@@ -60,8 +35,6 @@ for process in () if CONTROL else relays:
     os.killpg(process.pid, signal.SIGKILL)
 answer = ThreadPoolExecutor().submit(call, 8404, "submitblock", block.raw.hex())
 time.sleep(0.5)
-holding = False
-for front, datagram, client in held:
-    front.sendto(datagram, client)
+way.release()
 saved = answer.result() in (None, "duplicate")
 verdict(saved == CONTROL, f"submitblock says {answer.result()}: {output('pool')[-300:]}")

@@ -8,12 +8,10 @@ blocks.
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, events, known_bug, sh, state, until, verdict
+from kit.harness import CONTROL, DIR, events, sh, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, hashes, padded, relays, stop, tip_of
 from kit.wire import follow
-
-known_bug("hidden-9")
 
 PUBLIC, HIDDEN, MISSED = "127.0.2.1", "127.0.3.1", 2 if CONTROL else 100
 relays()

@@ -8,9 +8,7 @@ import time
 
 from kit import chain
 from kit.bridges import call, node, save, start_bridge, tail, validate_by
-from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, until, verdict
-
-known_bug("hidden-8")
+from kit.harness import CONTROL, DIR, init, output, ready, relay, until, verdict
 
 init()
 if not CONTROL:

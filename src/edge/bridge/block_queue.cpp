@@ -37,7 +37,15 @@ void BlockQueue::on_missing(const ledger::Hash& block) {
   if (std::ranges::find(requested_, block) != requested_.end()) forget(block);
 }
 
+void BlockQueue::on_withheld(const ledger::Hash& block) {
+  const auto pending = pending_.find(block);
+  if (pending != pending_.end() && pending->second.stage == Stage::submitted &&
+      withheld_.size() < runner::kMaxWithheldBlocks)
+    withheld_.insert(block);
+}
+
 void BlockQueue::forget(const ledger::Hash& block) {
+  withheld_.erase(block);
   if (const auto pending = pending_.extract(block)) submitted_bytes_ -= pending.mapped().bytes;
   std::erase(requested_, block);
 }
@@ -52,7 +60,7 @@ std::optional<ledger::Work> BlockQueue::work_at(const ledger::Hash& block) const
 }
 
 bool BlockQueue::has_room() const {
-  return pending_.size() - listed_.size() < runner::kMaxLaneBlocks &&
+  return pending_.size() - listed_.size() < runner::kMaxLaneBlocks + withheld_.size() &&
          submitted_bytes_ < runner::kMaxLaneBytes && relays_.has_room_to_submit(errand_);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "bridge/ports.h"
 
@@ -26,6 +27,8 @@ class BlockQueue {
   // Returns whether the block was asked for. It then counts as submitted.
   bool take(const ledger::Block& block, Instant now);
   void on_missing(const ledger::Hash& block);
+  // It leaves its place to the blocks that it waits for.
+  void on_withheld(const ledger::Hash& block);
   void forget(const ledger::Hash& block);
   // Forgets those that the node has not been asked for.
   void drop_listed();
@@ -56,6 +59,7 @@ class BlockQueue {
   std::map<ledger::Hash, Pending> pending_;
   std::deque<ledger::Hash> listed_;
   std::deque<ledger::Hash> requested_;
+  std::set<ledger::Hash> withheld_;
   size_t submitted_bytes_ = 0;
   Instant progressed_{};
 };

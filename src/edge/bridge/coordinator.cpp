@@ -352,6 +352,10 @@ void Coordinator::on_unavailable(const ledger::Entry& entry) {
   });
 }
 
+void Coordinator::on_withheld(const ledger::Hash& block, wire::RelayId /*relay*/) {
+  asio::post(io_, [this, block] { drive_all([&](Peer& peer) { peer.on_withheld(block); }); });
+}
+
 void Coordinator::on_diagnosis(const client::Diagnosis& diagnosis) {
   notifier_.on_diagnosis(diagnosis);
   asio::post(io_, [this, diagnosis] {

@@ -54,6 +54,7 @@ class Coordinator : private client::Listener {
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
   void on_unavailable(const ledger::Entry& entry) override;
+  void on_withheld(const ledger::Hash& block, wire::RelayId relay) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
   void on_status(client::Status status) override;
   void on_route(client::Route route) override;

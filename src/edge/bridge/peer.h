@@ -39,6 +39,10 @@ class Peer {
   void on_submitted(const client::SubmitResult& result, Instant now) {
     collector_.on_submitted(result, now);
   }
+  void on_withheld(const ledger::Hash& block) {
+    collector_.on_withheld(block);
+    refill_.on_withheld(block);
+  }
   void on_refilled(const client::SubmitResult& result) { refill_.on_submitted(result); }
 
   void advance(Instant now);

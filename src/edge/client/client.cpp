@@ -598,6 +598,9 @@ std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.
 const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }
 const Entry& Client::tip() const { return impl_->progress_.tip(); }
 ledger::Work Client::complete_work() const { return impl_->progress_.complete_work(); }
+std::optional<Diagnosis> Client::proven_with(const ledger::Work& complete, Instant now) {
+  return impl_->freshness_.proven_with(complete, now);
+}
 std::optional<Status> Client::status() const { return impl_->freshness_.status(); }
 std::optional<Diagnosis> Client::diagnosis() const { return impl_->diagnoser_.diagnosis(); }
 std::optional<Route> Client::route() const { return impl_->route_watch_.route(); }

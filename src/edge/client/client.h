@@ -64,6 +64,9 @@ class Listener {
   // A neighbour says that it has all of the submitted block. The relays may never say that they
   // have, so the next one should not wait for that. It may be repeated, and may be a lie.
   virtual void on_carried(const ledger::Hash& /*block*/) {}
+  // This relay has the submitted block whole, and its validator has put it on a side branch. It
+  // will be judged only if later blocks make that the best. Once for each relay.
+  virtual void on_withheld(const ledger::Hash& /*block*/, wire::RelayId /*relay*/) {}
   // A header joined the tree. Parents come first. A host that keeps Memory stores these.
   virtual void on_header(const ledger::Entry& /*entry*/) {}
   // The serving ports that the client knows have changed.
@@ -308,6 +311,9 @@ class Client {
   // Nothing in the first seconds, until it is known.
   std::optional<Status> status() const;
   std::optional<Diagnosis> diagnosis() const;
+  // What it proves for a user who lacks no block of a chain with this much work, unless that is
+  // `stale`. It changes nothing that the client sends. Call it after each advance().
+  std::optional<Diagnosis> proven_with(const ledger::Work& complete, Instant now);
   std::optional<Route> route() const;
   std::vector<RelayView> relays(Instant now) const;
   std::vector<NeighbourView> neighbours() const;

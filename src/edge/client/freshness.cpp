@@ -34,6 +34,7 @@ Freshness::Until Freshness::Relay::current(const ledger::Work& held) const {
 
 void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledger::Work& work,
                              Instant now) {
+  if (twin_) twin_->on_announced(relay, tip, work, now);
   std::vector<Tip>& tips = relays_[relay].tips;
   if (!tips.empty() && work <= tips.back().work) return;
   if (tips.size() < kMostTips) return tips.push_back({tip, work, now});
@@ -42,6 +43,7 @@ void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledg
 }
 
 void Freshness::on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due) {
+  if (twin_) twin_->on_polled(relay, proof, hears_half, answer_due);
   if (proof.answered() == kLongAgo) return;
   relays_[relay].answered = Until::of(proof.answered_until(), hears_half);
   relays_[relay].prove(proof.work(), Until::of(proof.answered() + kWordLife, hears_half));
@@ -52,6 +54,7 @@ void Freshness::on_polled(size_t relay, const Proof& proof, bool hears_half, Ins
 
 void Freshness::on_attested(size_t relay, const wire::Attestation& attestation, Instant asked,
                             Instant now) {
+  if (twin_) twin_->on_attested(relay, attestation, asked, now);
   on_announced(relay, attestation.tip, attestation.work, now);
   const Until until = Until::of(asked + kWordLife, attestation.hears_half);
   relays_[relay].attested.extend(until);
@@ -59,6 +62,7 @@ void Freshness::on_attested(size_t relay, const wire::Attestation& attestation, 
 }
 
 void Freshness::reset(size_t relay) {
+  if (twin_) twin_->reset(relay);
   relays_.resize(std::max(relays_.size(), relay + 1));
   relays_[relay] = {};
 }
@@ -93,6 +97,16 @@ Instant Freshness::first_heard_of_more() const {
     }
   }
   return first;
+}
+
+std::optional<Diagnosis> Freshness::proven_with(const ledger::Work& held, Instant now) {
+  if (!twin_) twin_ = std::make_shared<Freshness>(*this);
+  twin_->update(std::max(held, held_), now);
+  const Status status = twin_->status_.value_or(Status::stale);
+  if (status == Status::stale) return std::nullopt;
+  if (status == Status::fresh) return Diagnosis{status, Reason::none, {}, twin_->proven_until_};
+  return Diagnosis{status, Reason::relay_isolated, std::string(explain(Reason::relay_isolated)),
+                   twin_->proven_until_};
 }
 
 Instant Freshness::update(const ledger::Work& held, Instant now) {

@@ -16,6 +16,8 @@
 // freshness earlier than it must, by the time between two polls. It keeps 16 tips of each relay.
 #pragma once
 
+#include <memory>
+
 #include "client/relays/proof.h"
 #include "client/status.h"
 #include "ledger/header_tree.h"
@@ -42,6 +44,9 @@ class Freshness {
   // `held` is the work up to which the client lacks no block. Returns when it must be called again,
   // if nothing else changes.
   Instant update(const ledger::Work& held, Instant now);
+  // The same for a user who has more than the client. It changes nothing that the client goes by.
+  // Nothing if that user is not known to be fresh or isolated.
+  std::optional<Diagnosis> proven_with(const ledger::Work& held, Instant now);
   std::optional<Status> status() const { return status_; }
   // When that status needs a new proof. kNever if it is `stale`.
   Instant proven_until() const { return proven_until_; }
@@ -94,6 +99,7 @@ class Freshness {
   bool behind_ = false;  // by rule 2 or 3
   std::optional<Status> status_;
   Instant proven_until_ = kNever;
+  std::shared_ptr<Freshness> twin_;  // It hears the same, for proven_with().
 };
 
 }  // namespace tessera::client

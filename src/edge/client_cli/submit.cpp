@@ -139,6 +139,11 @@ class Batch : public client::Listener {
       timer_.post([this, &last] { await_verdict(last); });
   }
   void on_carried(const ledger::Hash& block) override { on_delivered(block); }
+  void on_withheld(const ledger::Hash& block, wire::RelayId /*relay*/) override {
+    const std::scoped_lock lock(mutex_);
+    if (withheld_.size() < runner::kMaxWithheldBlocks) withheld_.insert(block);
+    if (!finished_) start_more();
+  }
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
     if (diagnosis.reason != client::Reason::none) log_line("tessera-client: {}", diagnosis.detail);
   }
@@ -166,7 +171,8 @@ class Batch : public client::Listener {
   }
 
   void start_more() {
-    while (started_ < jobs_.size() && started_ - reported_ < runner::kMaxLaneBlocks &&
+    while (started_ < jobs_.size() &&
+           started_ - reported_ < runner::kMaxLaneBlocks + withheld_.size() &&
            bytes_under_way_ < runner::kMaxLaneBytes) {
       if (started_ > 0 && holds_up_next(jobs_[started_ - 1])) return;
       Job& job = jobs_[started_++];
@@ -210,6 +216,7 @@ class Batch : public client::Listener {
     while (!finished_ && jobs_[reported_].result) {
       const Job& next = jobs_[reported_++];
       bytes_under_way_ -= next.bytes;
+      withheld_.erase(next.hash);
       finished_ = !report(next) || reported_ == jobs_.size();
     }
     if (finished_) {
@@ -252,6 +259,7 @@ class Batch : public client::Listener {
   size_t reported_ = 0;
   size_t bytes_under_way_ = 0;
   std::set<ledger::Hash> delivered_;
+  std::set<ledger::Hash> withheld_;
   std::set<ledger::Hash> overdue_;  // Their verdicts are waited for no longer.
   bool finished_ = false;
   int exit_code_ = 0;

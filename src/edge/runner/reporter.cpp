@@ -129,6 +129,10 @@ void Reporter::on_carried(const ledger::Hash& block) {
   soon([this, block] { listener_.on_carried(block); });
 }
 
+void Reporter::on_withheld(const ledger::Hash& block, wire::RelayId relay) {
+  soon([this, block, relay] { listener_.on_withheld(block, relay); });
+}
+
 void Reporter::on_header(const ledger::Entry& entry) {
   record([&entry](HeaderLog& log) { log.add(entry.header); });
   later([this, &entry] { listener_.on_header(entry); });

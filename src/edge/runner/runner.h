@@ -18,6 +18,9 @@ inline constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
 // What a submitter with many blocks should keep under way in one lane. A relay judges a branch that
 // forks far below its tip only when it has seen enough of it, so the count is generous.
 inline constexpr size_t kMaxLaneBlocks = 512;
+// A withheld block (Listener::on_withheld) waits for later ones, so this many of those do not
+// count. A relay's quarantine has room for both together.
+inline constexpr size_t kMaxWithheldBlocks = 3072;
 inline constexpr size_t kMaxLaneBytes = size_t{256} << 20;
 
 struct Options {

@@ -19,6 +19,11 @@ Instant last_answer(const RelayView& relay, Instant now) {
   return last;
 }
 
+bool names(const wire::Holdings& holdings, const ledger::Hash& block) {
+  return holdings.tip.header.hash() == block || holdings.tip.header.parent == block ||
+         has(holdings.sides, block);
+}
+
 // Every relay keeps so many blocks below its tip.
 bool holds(const ledger::Entry* tip, const ledger::Entry* block) {
   return tip != nullptr && block != nullptr && block->height + wire::kForkWindow > tip->height &&
@@ -30,7 +35,13 @@ bool holds(const ledger::Entry* tip, const ledger::Entry* block) {
 void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now,
                       WallTime wall) {
   open_.push_back({std::move(block), std::move(options), now, now, wall});
-  open_.back().came = came;
+  Open& open = open_.back();
+  open.came = came;
+  for (const auto& [relay, last] : announced_) {
+    const auto& [holdings, heard] = last;
+    if (now < heard + kLongPatience && names(holdings, open.block->hash()))
+      open.announcers[relay] = holdings.tip.header.hash();
+  }
 }
 
 void Handover::on_delivered(const ledger::Hash& block, Instant now) {
@@ -43,6 +54,12 @@ void Handover::on_delivered(const ledger::Hash& block, Instant now) {
       got_through = true;
     }
     listener_.on_delivered(block);
+  }
+}
+
+void Handover::on_withheld(const ledger::Hash& block, wire::RelayId relay) {
+  for (Open& open : open_) {
+    if (open.block->hash() == block) open.withholders.insert(relay);
   }
 }
 
@@ -62,19 +79,21 @@ void Handover::on_submitted(size_t client, const SubmitResult& result) {
   if (open->waiting.empty()) open_.erase(open);
 }
 
-void Handover::on_announcement(const wire::Announcement& announcement, bool fresh, Instant now) {
+void Handover::on_announcement(size_t client, const wire::Announcement& announcement, bool fresh,
+                               Instant now) {
   const wire::Holdings& holdings = announcement.holdings;
   for (Open& open : open_) {
     const ledger::Hash& block = open.block->hash();
-    const bool names_it = holdings.tip.header.hash() == block ||
-                          holdings.tip.header.parent == block || has(holdings.sides, block);
-    if (open.ended || !names_it) continue;
+    if (open.ended || !names(holdings, block)) continue;
     open.announcers[announcement.relay] = holdings.tip.header.hash();
     on_delivered(block, now);
-    if (fresh && announcement.time_ms * 1ms >= open.submitted_wall.time_since_epoch()) {
+    if (fresh && announcement.time_ms * 1ms >= open.submitted_wall.time_since_epoch() &&
+        !clocks_.is_older(announcement, open.submitted)) {
       add_holder(open, announcement.relay, now);
     }
   }
+  clocks_.on_announcement(announcement, now);
+  if (client > 0) announced_[announcement.relay] = {holdings, now};
 }
 
 void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
@@ -114,7 +133,8 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
       if (!ways[client].works || has(open.tried, client)) continue;
       if (!best || (ways[client].exposed && !ways[*best].exposed)) best = client;
     }
-    if (open.ended || !best || left <= 0s || (open.is_out() && !ways[*best].exposed)) continue;
+    if (open.ended || !best || left <= 0s || !(open.is_worth_an_address() || ways[*best].exposed))
+      continue;
     const bool stranded =
         std::ranges::none_of(open.tried, [&](size_t client) { return ways[client].works; }) &&
         (ways[*best].exposed || (open.announcers.empty() && now >= open.handed + kPatience));

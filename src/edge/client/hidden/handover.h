@@ -11,19 +11,23 @@
 // A block can get out one way, with no answer, and asking for its receipts would show whose it is.
 // So it counts as saved once two relays are known to have held it since it was submitted:
 // - the relay holds it, and has answered a poll that was sent since, from any address; or
-// - its announcement of it was signed since, by this host's clock, and came to a client that is
-//   fresh. If that clock is slow, freshness still bounds how long the way has held it up.
-// Other announcements may be of any age, and prove no more than that it has got out:
+// - its announcement of it was signed since, by this host's clock and by the relays' (see
+//   RelayClocks), and came to a client that is fresh.
+// Other announcements may be of any age, and prove no more than that it has got out. That goes
+// also for those which a hidden client heard within kLongPatience before the submission.
 // - after one announcement, only kLongPatience applies;
 // - after two, or once a hidden client has it, it exposes no address, even if it ends unsaved.
 //   Should that relay keep it from the others, each node that has it offers it to them.
+// Nor does a race's loser that two relays say they have and withhold. No other way gets it further.
 #pragma once
 
 #include <list>
 #include <map>
+#include <set>
 #include <span>
 
 #include "client/client.h"
+#include "client/hidden/relay_clocks.h"
 
 namespace tessera::client {
 
@@ -51,8 +55,10 @@ class Handover {
   // The caller gives it to client 0. `came` if a hidden client has it already.
   void submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now, WallTime wall);
   void on_delivered(const ledger::Hash& block, Instant now);
+  void on_withheld(const ledger::Hash& block, wire::RelayId relay);
   void on_submitted(size_t client, const SubmitResult& result);
-  void on_announcement(const wire::Announcement& announcement, bool fresh, Instant now);
+  void on_announcement(size_t client, const wire::Announcement& announcement, bool fresh,
+                       Instant now);
   // A hidden client has it, on a relay's word.
   void on_block(size_t client, const ledger::Hash& block);
   // Takes note of what the relays that answer this client hold.
@@ -79,12 +85,14 @@ class Handover {
     std::vector<size_t> waiting{0};  // for their results, which come even after `ended`
     std::map<wire::RelayId, ledger::Hash> announcers;  // each with the tip that it announced
     std::vector<wire::RelayId> holders;
+    std::set<wire::RelayId> withholders;
     bool came = false;  // before it was submitted, or to a client that was not given it
     bool delivered = false;
     bool ended = false;
     bool withdrawn = false;
 
     bool is_out() const { return announcers.size() >= 2 || came; }
+    bool is_worth_an_address() const { return !is_out() && withholders.size() < 2; }
   };
 
   void add_holder(Open& open, wire::RelayId relay, Instant now);
@@ -94,6 +102,9 @@ class Handover {
   }
 
   Listener& listener_;
+  RelayClocks clocks_;
+  // Each relay's last at a hidden address, and when it came.
+  std::map<wire::RelayId, std::pair<wire::Holdings, Instant>> announced_;
   std::list<Open> open_;  // the oldest first
 };
 

@@ -104,13 +104,17 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
       joined_.heard_->on_announced(announcement.relay, holdings.tip.header, holdings.work,
                                    joined_.now_);
     }
-    joined_.handover_.on_announcement(announcement, client && client->status() == Status::fresh,
-                                      joined_.now_);
+    joined_.handover_.on_announcement(index_, announcement,
+                                      client && client->status() == Status::fresh, joined_.now_);
   }
   void on_delivered(const ledger::Hash& block) override {
     joined_.handover_.on_delivered(block, joined_.now_);
   }
   void on_carried(const ledger::Hash& block) override { joined_.listener_.on_carried(block); }
+  void on_withheld(const ledger::Hash& block, wire::RelayId relay) override {
+    joined_.handover_.on_withheld(block, relay);
+    joined_.listener_.on_withheld(block, relay);
+  }
   void on_submitted(const SubmitResult& result) override {
     joined_.handover_.on_submitted(index_, result);
   }
@@ -255,22 +259,33 @@ Memory JoinedClient::memory() const {
   return chain_->memory(record);
 }
 
-// The best of the clients', but none is better than stale unless it covers the user's debt, nor
-// while the user lacks a block that another has heard of and that is overdue.
+// The best of the clients', for each of which the user's blocks count as its own. But none is
+// better than stale unless it covers the user's debt, nor while the user lacks a block that another
+// has heard of and that is overdue.
 Instant JoinedClient::review_status(Instant now) {
   ledger::Work complete;
   for (size_t index = 0; index < members_.size(); ++index) {
-    if (debt_.covers(index))
-      complete = std::max(complete, members_[index]->client->complete_work());
+    if (!debt_.covers(index)) continue;
+    const Client& client = *members_[index]->client;
+    complete = std::max(complete, client.complete_work());
+    if (debt_.settled() && client.complete_work() >= client.tip().work)
+      chain_->on_complete(client.tip());
   }
+  chain_->extend_complete();
+  complete = std::max(complete, chain_->complete_work());
   heard_->update(complete, now);
   const Instant heard = heard_->first_heard_of_more();
   const Instant overdue_at = heard == kNever ? kNever : heard + wire::kWordLife;
+  Instant review_at = now < overdue_at ? overdue_at : kNever;
   std::optional<Diagnosis> best;
   for (size_t index = 0; index < members_.size(); ++index) {
     const auto& member = members_[index];
     std::optional<Diagnosis> its = member->client->diagnosis();
+    const std::optional<Diagnosis> helped =
+        member->client->proven_with(chain_->complete_work(), now);
+    if (helped) review_at = std::min(review_at, helped->proven_until);
     if (!its) continue;
+    if (helped && helped->status < its->status) its = helped;
     if (its->status != Status::stale && (!debt_.covers(index) || now >= overdue_at))
       its = {Status::stale, Reason::block_overdue, std::string(explain(Reason::block_overdue))};
     if (best ? its->status < best->status : index == 0 || its->status == Status::fresh)
@@ -282,7 +297,7 @@ Instant JoinedClient::review_status(Instant now) {
     listener_.on_diagnosis(*best);
     if (!before || before->status != best->status) listener_.on_status(best->status);
   }
-  return now < overdue_at ? overdue_at : kNever;
+  return review_at;
 }
 
 void JoinedClient::review_route() {

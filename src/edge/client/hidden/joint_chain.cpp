@@ -38,6 +38,24 @@ JointChain::JointChain(const Client& own, const Options& options, Listener& list
   for (const ledger::Hash& block : memory.held) {
     if (const Entry* entry = tree_.find(block)) had_.emplace(entry->height, block);
   }
+  const Entry* complete = memory.complete ? tree_.find(*memory.complete) : nullptr;
+  if (complete != nullptr && !memory.owed_from) on_complete(*complete);
+}
+
+void JointChain::on_complete(const Entry& entry) {
+  if (entry.work <= complete_work_ || entry.work > tip_work_ || entry.parent == nullptr) return;
+  complete_ = entry.hash;
+  complete_work_ = entry.work;
+}
+
+void JointChain::extend_complete() {
+  const Entry* at = tree_.find(complete_);
+  if (at == nullptr) return;
+  for (at = HeaderTree::fork_point(at, &tip()); at != &tip();) {
+    at = HeaderTree::ancestor(&tip(), at->height + 1);
+    if (!had_.contains({at->height, at->hash})) return;
+    on_complete(*at);
+  }
 }
 
 const Entry& JointChain::tip() const {

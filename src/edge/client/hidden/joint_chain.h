@@ -31,6 +31,12 @@ class JointChain {
   // The user is to get this block again.
   void request(const ledger::Hash& block) { requested_.insert(block); }
 
+  // The user is owed nothing at or below this block, which is in a client's tree.
+  void on_complete(const ledger::Entry& entry);
+  // Goes on from there along the tip's chain, for as far as the user has had each block.
+  void extend_complete();
+  const ledger::Work& complete_work() const { return complete_work_; }
+
   // Those of these heights, both included, at which the user has had no block of the tip's chain.
   transfer::RangeSet lacking(ledger::Height first, ledger::Height last) const;
 
@@ -56,6 +62,8 @@ class JointChain {
   ledger::Work tip_work_;
   bool has_tip_;  // Otherwise it may be told of one with `tip_work_`.
   ledger::Work announced_work_;
+  ledger::Hash complete_;
+  ledger::Work complete_work_;
   std::set<std::pair<ledger::Height, ledger::Hash>> had_;  // A week's at most.
   std::set<ledger::Hash> requested_;
 };

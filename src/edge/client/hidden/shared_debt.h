@@ -31,6 +31,8 @@ class SharedDebt {
   std::optional<std::pair<size_t, ledger::Height>> next_to_tell(Instant now);
   // What the user must now be told is a gap. `has_way` is by client.
   std::vector<wire::Range> take_gaps(const std::vector<bool>& has_way);
+  // Where the debt begins will not change.
+  bool settled() const { return settled_; }
   bool covers(size_t client) const;
   // Makes a record of that client's owe all that the user is owed.
   void cover(size_t client, Memory& record) const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/timers.h"
+#include "wire/branch.h"
 
 namespace tessera::client {
 namespace {
@@ -90,6 +91,14 @@ bool Submission::is_first(const Taker& taker) const {
 
 bool Submission::handed_on() const {
   return accepted_ || std::ranges::count(targets_, State::received, &Target::state) > 0;
+}
+
+bool Submission::withheld() const {
+  const auto has_other_word = [](const Target& target) {
+    return target.taker->relay() && target.state && !target.withholds;
+  };
+  return std::ranges::any_of(targets_, &Target::withholds) &&
+         std::ranges::none_of(targets_, has_other_word);
 }
 
 bool Submission::was_answered_by(const Taker& taker) const {
@@ -285,6 +294,9 @@ void Submission::on_status(const Taker& taker, const wire::OfferStatus& status, 
   if (status.state == State::deferred) deferred_because_ = printable(status.reason);
   accepted_ |= status.state == State::received;
   if (status.state == State::received || status.state == State::deferred) note_delivered(now);
+  if (std::ranges::equal(status.reason, bytes_of_text(wire::kSideBranchReason)) &&
+      !std::exchange(target->withholds, true) && !carried)
+    context_.listener.on_withheld(prepared_->hash(), *taker.relay());
   if (status.state != State::rejected || !receipts_.empty()) return;
   follows_ = false;
   rejected_because_[*taker.relay()] = printable(status.reason);

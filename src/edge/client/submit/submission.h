@@ -64,6 +64,8 @@ class Submission {
   // Relays have answered, none has taken it to be judged, and word that one has would come by any
   // way.
   bool deferred() const { return delivered() && !accepted_ && !options_.only_first; }
+  // Deferred, by each relay that has answered, until its descendants overtake.
+  bool withheld() const;
   // The relays have had their head start, and the block is not getting through to any, or their
   // receipts are not getting back.
   bool stalled(Instant now) const;
@@ -84,6 +86,7 @@ class Submission {
     Instant pushed = kLongAgo;
     uint32_t pushes = 0;
     std::optional<wire::OfferStatus::State> state;
+    bool withholds = false;
   };
 
   bool large() const;

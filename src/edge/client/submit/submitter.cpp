@@ -119,17 +119,24 @@ bool Submitter::needs_rate() const {
 Instant Submitter::advance(Instant now) {
   Instant next = kNever;
   Submission::Company company{.count = submissions_.size()};
+  size_t older = 0;
+  size_t older_moving = 0;
   for (auto it = submissions_.begin(); it != submissions_.end();) {
     const Submission* parent = parent_of(it->prepared());
     company.parent = parent != nullptr && !parent->delivered() ? parent : nullptr;
     company.parent_deferred = parent != nullptr && parent->deferred();
+    // Blocks that wait for others must not slow those down.
+    const bool waits =
+        it->withheld() || (it->deferred() && company.parent_deferred && !parent->withheld());
+    company.older = waits ? older : older_moving;
     next = std::min(next, it->advance(company, now));
     if (it->started() && !it->delivered()) {
       company.bytes_ahead =
           company.bytes_ahead ? *company.bytes_ahead + it->prepared().info().body_bytes : 0;
     }
     if (!it->result()) {
-      ++company.older;
+      ++older;
+      if (!waits) ++older_moving;
       ++it;
       continue;
     }

@@ -1,0 +1,12 @@
+# bridge-23: with a validator, a fork's first blocks kept back those that they waited for
+
+- **Found by:** A model, trying the fix of bridge-11 at a greater depth.
+- **How it showed:** A fork 600 deep took 52 to 79 s, by `submit` and by a bridge.
+- **Cause:** A node judges no block of a branch before it overtakes. Until then the first blocks kept their places among
+  the 512 that a submitter has under way, and among the 32 whose offers are repeated at full pace.
+- **Fix:** Up to 3,072 blocks that a relay withholds do not count toward the 512. Blocks that wait for others do not
+  count toward the 32 of those that can get on. The fork then took 14 s on a busy machine.
+- **Cost:** Up to 64 submissions repeat at full pace.
+- **Left:** Beyond 3,500 blocks or 256 MB, the next blocks go only as the first time out, and `submit` must be run again.
+  A node that has the branch from its own peers is not affected.
+- **Tests:** `validator_deep_reorg_crawls` with `DEPTH=600`, also `--bridge`. Both failed before.
