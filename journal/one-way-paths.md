@@ -54,5 +54,5 @@ not been measured.
 - A recent header with real work that no relay stands for can be offered again and again, to have junk carried as uploads
   within their allowance.
 - Two servers that both depend on one-way paths can choose each other. What they carry is dropped until a poll goes by a third.
-- A carrier that cannot reach the named relay tries only its own carrier or guide. The model assumes any neighbour.
+- Only the first carrier can be asked to [leave its usual way](bugs/deadline-8-carrier-tries-its-guide.md). The model assumes any chain.
 - A flood from forged addresses can use up a carrier's allowance for questions.

@@ -1,12 +1,20 @@
 # deadline-2: corrupt servers make clients late
 
-**Found by** `bench/world/run` with `rogue-corrupt`, repeated by a model tester: 222 clients late, and 7.4 s at worst. Rank 2. **Open.**
+**Found by** `bench/world/run` with `rogue-corrupt`, repeated by a model tester: 222 clients late, and 7.4 s at worst. Rank 2. **Partly open.**
 
 **Tried.** The simulator's crowds got `--corrupt`. Where the relays could carry a block alone, three corrupt
 servers in ten made nobody late (2.1 s). One cut-off node with 15 corrupt neighbours of 16 had a full block after 3.1 s,
 against 1.0 s. The miss needs relays whose ports are too small to make up for the rogues: where they would need 8 s,
 the rogues took the last client from 4.15 to 4.87 s, and where 9 s, from 4.85 to 7.09 s.
 
-**Cause.** Not traced further. An earlier, void run broke some rule of P8. The small crowds broke none.
+**Cause.** Wrong bytes counted as a failure of the stripe, like an owner's silence, and a queue or a hold that ran out was enough for the
+second. The stripe then went to the relays. In the test's crowd they sent nodes 55 blocks' worth, against 13 with honest servers.
+
+**Mended.** A proven lie counts against the stripe only once the download is as old as two holds. The relays then sent 33 blocks' worth.
+The test's late deliveries fell from 178 to 12, and its last client from 6.67 to 5.44 s; two other seeds went from 5.77 and 6.45 s to 4.66 and 5.16 s.
+At worst a stripe now waits for three slow rogues, where it waited for two.
+
+**Open.** The last client's window was full of two requests that stood for 3.5 s, so it had not asked for its other six stripes. Taking
+standing requests out of the window after 0.2, 0.5 or 1 s made more clients late. An earlier, void run broke some rule of P8; the small crowds break none.
 
 **Test.** `Crowds.CorruptServersMakeNobodyLate`, expected to fail. A wrong `fresh` fails it outright.

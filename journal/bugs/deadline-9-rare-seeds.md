@@ -1,6 +1,6 @@
 # deadline-9: some fresh seeds miss a deadline or send too much
 
-**Found by** sweeps of `tessera-sim`: 45 of 80,000 seeds at 9eb7dc3. Rank 3. **Open.**
+**Found by** sweeps of `tessera-sim`: 45 of 80,000 seeds at 9eb7dc3. Rank 3. **Partly open.**
 
 | Seeds | What shows |
 |---|---|
@@ -12,6 +12,17 @@
 | `--neighbours` 741310, in some builds | A carrier uploads to relays whose paths drop blocks, and tells its next hop `busy` for 4 s. |
 | `--pools` 270118342 | A client has a block 7 s late. |
 
-**Cause.** Not traced.
+**Mended.** A near relay that sent wrong bytes by two addresses ended each download at once, and the next began without a pause: 7,332
+datagrams in 5 s (seed 310016835). After three failed downloads a block's backoff now goes on across them.
+`TwoAddresses.OfARelayThatSendsOnlyWrongBytes*` failed without that. Two causes of slow forks are under [deadline-3](deadline-3-never-delivered.md).
+
+**Open.**
+
+| What shows | Cause |
+|---|---|
+| A serving port sends up to 2,300 small datagrams beyond its bound, mostly in a fork of 105 blocks. | Each is an answer: a description or denial for each block and asker, headers, receipts, and what it carries. |
+| A client sends up to 8,000 beyond its bound in such a fork. | In the seed that was read, a liar's false sizes gave each block downloads that ask every 0.6 s, and each refusal pays for the next. Unpaid refusals would starve the true downloads. |
+| One `--impostors` seed in 50 has a relay that is silent too long. | It has lost 1,200 blocks. The checker allows 3 s. Where a job is drawn to take 20 ms, 400 blocks took 5 to 8 s, and otherwise 0.3 to 1.7 s. Such a run now goes on until the relay has them. The reason shown is the first of that silence. |
+| `--pools` 310017395 reports a storm of replays. | It counts the pool's blind pushes, which no replay caused. |
 
 **Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.

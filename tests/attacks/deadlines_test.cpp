@@ -1,6 +1,7 @@
 // Ways that are hard to find, and on which a block is owed all the same.
 #include "attacks/chain_story.h"
 #include "sim/impostor.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -39,6 +40,46 @@ TEST_F(Carriers, WhoseOwnPathsDropBlocksPassThemToANeighbour) {
   EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
 }
 
+// The checker's verdict is part of the known bug.
+class HardWays : public ChainStory {
+ protected:
+  HardWays() : ChainStory(6) {}
+  void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_NE(violation.severity, Severity::wrong_answer) << violation;
+    known_bug(bug, [this] { ChainStory::TearDown(); });
+  }
+
+  Hosts server(size_t index) const { return only(servers[index]->host()); }
+
+  std::string_view bug;
+};
+
+// Only the first carrier takes a sidestep.
+TEST_F(HardWays, ABlockGetsOutThroughALineOfCarriersWhoseOwnPathsDropIt) {
+  bug = "deadline-3";
+  const Hosts victim = only(node.host());
+  const auto line = line_up();
+  const auto attack =
+      apply({cut(victim, relays()), cut(~relays(), victim), block_bodies(stranded(), relays())});
+  world.run_for(20s);
+  node.submit(mine());
+  world.run_for(10s);
+}
+
+// Each hop must have found its guide before the next can.
+TEST_F(HardWays, TheEndOfALongChainStaysFreshAsAHijackBegins) {
+  bug = "deadline-4";
+  for (size_t place = 1; place < servers.size(); ++place)
+    world.network.link(servers[place - 1]->host(), servers[place]->host()).delay = 120ms;
+  for (int round = 0; round < 5; ++round) {
+    world.run_for(30200ms);
+    const auto line = line_up();
+    const auto attack = hijack();
+    world.run_for(10s);
+  }
+}
+
 class OnlyNeighbour : public ChainStory {
  protected:
   OnlyNeighbour() : ChainStory(1) {}
@@ -56,6 +97,25 @@ TEST_F(OnlyNeighbour, ThatIsNotHeardCarriesABlockThatTheNodesOwnPathsDrop) {
   node.submit(block);
   EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
 }
+
+// It stands for a carrier that must first find its own way. The relays' many addresses take polls
+// too.
+class LateCarrier : public ChainStory, public testing::WithParamInterface<int> {
+ protected:
+  LateCarrier() : ChainStory(1, {.addresses_per_relay = 8, .block_bytes = kBlockBytes}) {}
+};
+
+TEST_P(LateCarrier, IsFoundBeforeTheLastProofRunsOut) {
+  world.run_for(20s + GetParam() * 250ms);
+  const Hosts victim = only(node.host());
+  const Hosts carrier = only(servers[0]->host());
+  const auto attack = apply({cut(victim, relays()), cut(carrier, victim)});
+  auto wait = apply({cut(victim, carrier)});
+  world.run_for(2200ms);
+  wait.lift();
+  EXPECT_FALSE(becomes(node, Status::stale, 10s));
+}
+INSTANTIATE_TEST_SUITE_P(AtAnyMoment, LateCarrier, testing::Range(0, 4));
 
 // Its attestations come all along, so the node has no reason to search.
 TEST_F(OnlyNeighbour, WhoseAnswersToPollsWereLostIsAskedForARacesLoser) {
@@ -148,6 +208,17 @@ TEST_F(RogueGuide, NorOneOfTheNodesOwn) {
   const Block& block = mine();
   node.submit(block);
   EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
+}
+
+// The node lacks no work, so nothing tells it that its chain fails.
+TEST_F(RogueGuide, NorARacesLoser) {
+  const Block& parent = publish(mine());
+  publish(mine_on(parent));
+  const auto attack = hijack_one_way();
+  world.run_for(40s);
+  const Block& loser = mine_on(parent);
+  pool.submit(loser);
+  known_bug("deadline-3", [&] { EXPECT_TRUE(arrives(loser, 4900ms)); });
 }
 
 // A client has a second path to each relay, which it polls only every 7 s. Each story is told at

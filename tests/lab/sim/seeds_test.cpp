@@ -132,10 +132,6 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
   known_bug(bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
-TEST(Seed, ThatFailsIsFreshInAQuietSpell) {
-  expect_known_bug("deadline-4", Family::neighbours, {270116567, 45040539});
-}
-
 TEST(Seed, ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends) {
   expect_known_bug("deadline-9", Family::relays, {110056460, 270124198});
 }
