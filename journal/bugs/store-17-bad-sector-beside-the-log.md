@@ -12,4 +12,7 @@ the loop that keeps the process trying. Their slots are also written in place, w
 cannot be written in place is replaced. Of the two copies of the editions, one that can be read is enough. With the tester's script the relay
 was ready after 63 s.
 
+A second model tester put the copy on a read-only disk. A sector counted as lost only if a file could be made beside it, so the relay waited for ever.
+Only the store's own directory is now asked to show that (`Cases.bad_sector_in_read_only_floor_dir`, which fails without that).
+
 **Tests.** `Cases.unreadable_small_file`, whose four variants fail without the fix; `SlotFile.IsReplacedIfItCannotBeWrittenInPlace`.

@@ -43,7 +43,7 @@ for i in (2, 1, 0) if "--all" in sys.argv else (2,):
         shutil.copy(own(0), own(i))
     stop(relays[i])
     shutil.rmtree(home(i) / "data")
-    add_setting(i, "retain_blocks = 100")
+    add_setting(i, "retain_blocks = 300")  # The next relay needs all above the snapshot.
     relay(i)
     assert command(i, "status", "--wait", 30).returncode == 0
 save(blocks[1000:1005])

@@ -27,7 +27,8 @@ class Directory final : public Disk {
 
   void claim() {
     if (::access(path_.c_str(), W_OK) != 0) refuse(errno);
-    if (::flock(fd_.get(), LOCK_EX | LOCK_NB) == 0) return;
+    claimed_ = ::flock(fd_.get(), LOCK_EX | LOCK_NB) == 0;
+    if (claimed_) return;
     require(errno == EWOULDBLOCK, "lock", ".");
     throw InputError("the data directory {} is in use by another process", path_.string());
   }
@@ -136,6 +137,7 @@ class Directory final : public Disk {
   bool is_lost(int error, const std::string& name, uint64_t offset) const {
     if (error != EIO && error != EBADMSG && error != EUCLEAN) return false;
     if (!bad_places_.on_failed(name, offset, monotonic_now())) return false;
+    if (!claimed_) return true;  // It need not take writes, and nothing in it is the only copy.
     // It throws if the whole device is out.
     open_for_writing(kProbeFile);
     require(::unlinkat(fd_.get(), kProbeFile, 0) == 0 || errno == ENOENT, "remove", kProbeFile);
@@ -166,6 +168,7 @@ class Directory final : public Disk {
   std::filesystem::path path_;
   Syncs syncs_;
   Descriptor fd_;
+  bool claimed_ = false;
   // Not at first: the directory may be new, and an earlier process may have died before syncing it.
   mutable std::atomic<bool> names_are_durable_ = false;
   mutable BadPlaces bad_places_;
