@@ -70,7 +70,8 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
       return ledger::HeaderTree::ancestor(&tip, entry.height) == &entry;
     };
     return leads_to(setup_.host.tip()) || leads_to(setup_.tracker.best_tip()) ||
-           setup_.host.is_done_with(entry) || stock.holds_at_or_above(entry);
+           setup_.host.is_done_with(entry) || setup_.tracker.seeks(entry) ||
+           stock.holds_at_or_above(entry);
   };
   return wire::dispatch(
       sealed,
