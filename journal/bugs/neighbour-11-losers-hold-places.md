@@ -10,4 +10,4 @@ receipt nor rejection, so the losers evicted each other for a minute.
 **Fix.** A block that would be the tip at once takes the place of one that would not, if that is its own network's or has been handed on, and
 yields to such a one only after 3 s.
 
-**Test.** `Cases.withheld_losers_hold_servers_places`, which fails without the fix.
+**Test.** `Cases.withheld_losers_hold_servers_places`. Without the fix it failed in three runs of three for its finder, and a later one passed with tips of up to 3.4 s. With it they took 0.1 s.
