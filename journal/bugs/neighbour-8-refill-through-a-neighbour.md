@@ -10,5 +10,6 @@ Beyond the stock there were two more. A block of the server's own chain over 100
 relays' tip, whose steps grow fourfold, gave up when one passed its oldest header.
 
 **Fix.** Uploads fall back on the stock. A block that a relay has stood for is always worth fetching. The search tries the oldest header before it ends.
+The 200 blocks then took 77 and 104 s, since their offers went up in any order. So a block that the relays in reach are known to lack now counts as new, and is carried in the order of its branch.
 
 **Test.** `Cases.refill_through_neighbour`, which failed before. With `MISSED=200` it failed until the search was mended too.

@@ -12,6 +12,8 @@ using Kind = neighbours::Origin::Kind;
 constexpr double kMostGbPerDay = 1e9;
 // For a block, before carriers are tried too. That leaves them most of a deadline of 5 s.
 constexpr Duration kChainsTime = 1500ms;
+// Word of the relays may be this many blocks old, with nothing wrong.
+constexpr ledger::Height kUsualLag = 16;
 
 std::vector<wire::Endpoint> own_locals(const Options& options) {
   if (!options.serve) return options.locals;
@@ -284,6 +286,16 @@ bool NeighbourSide::is_done_with(const ledger::Entry& entry) const {
   return parts_.tracker.best_tip().parent != nullptr && !lacks(entry);
 }
 
+bool NeighbourSide::relays_lack(const ledger::Entry& entry) const {
+  if (entry.height + kUsualLag > tip().height) return false;
+  std::optional<ledger::Work> most;
+  for (const Contact& contact : parts_.contacts) {
+    if (contact.serves() && contact.announcement())
+      most = std::max(most, std::optional(contact.announcement()->holdings.work));
+  }
+  return entry.work > most.value_or(attested_work_.value_or(entry.work));
+}
+
 bool NeighbourSide::reaches_all_relays() const {
   return std::ranges::all_of(parts_.contacts, [](const Contact& contact) {
     const auto& said = contact.announcement();
@@ -304,6 +316,7 @@ void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant
 
 void NeighbourSide::on_attested(const wire::Attestation& attestation, Instant asked, Instant now) {
   if (!parts_.context.options.follow) return;
+  attested_work_ = attestation.work;
   parts_.freshness.on_attested(index_of(attestation.relay), attestation, asked, now);
   parts_.review_at = kLongAgo;
 }

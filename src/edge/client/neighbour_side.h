@@ -78,6 +78,7 @@ class NeighbourSide final : neighbours::Host {
   const wire::Certificate& certificate() const override { return parts_.anchoring.certificate(); }
   bool lacks(const ledger::Entry& entry) const override { return parts_.progress.lacks(entry); }
   bool is_done_with(const ledger::Entry& entry) const override;
+  bool relays_lack(const ledger::Entry& entry) const override;
   bool reaches_all_relays() const override;
   void on_forwarded(const wire::Announcement& announcement, Instant now) override;
   void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) override;
@@ -95,6 +96,7 @@ class NeighbourSide final : neighbours::Host {
   neighbours::Neighbours neighbours_;
   std::vector<std::shared_ptr<NeighbourTaker>> takers_;
   std::map<wire::RelayId, ledger::Work> forwarded_work_;
+  std::optional<ledger::Work> attested_work_;  // in the last attestation
   uint64_t changes_reported_ = 0;
 };
 

@@ -17,11 +17,16 @@ OfferedBranches::Offered* OfferedBranches::find(const ledger::Hash& hash) {
   return found != offered_.end() ? &*found : nullptr;
 }
 
+bool OfferedBranches::is_signed(const ledger::Hash& hash) const {
+  const ledger::Entry* entry = setup_.tree.find(hash);
+  return entry != nullptr && !setup_.host.relays_lack(*entry);
+}
+
 bool OfferedBranches::has_turn(const Offered& offered) {
   const ledger::Hash& hash = offered.anchor.header.parent;
-  if (!offered.worth_fetching || setup_.tree.find(hash) != nullptr) return offered.worth_fetching;
+  if (!offered.worth_fetching || is_signed(hash)) return offered.worth_fetching;
   const Offered* parent = find(hash);
-  return parent != nullptr && parent->placed;
+  return parent != nullptr ? parent->placed : setup_.tree.find(hash) != nullptr;
 }
 
 OfferedBranches::Offered* OfferedBranches::on_offer(const wire::Channel& channel,

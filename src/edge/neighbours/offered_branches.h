@@ -48,6 +48,8 @@ class OfferedBranches {
   // The branch that has come in pages with this header in it, if it has more work than the tip.
   BranchPtr branch_of(const ledger::Header& header);
   Offered* find(const ledger::Hash& hash);
+  // A relay has stood for it, and those in reach are not known to lack it.
+  bool is_signed(const ledger::Hash& hash) const;
   // It is worth fetching, and its parent is known or on its way.
   bool has_turn(const Offered& offered);
   Instant advance(const PassUp& pass_up, Instant now);

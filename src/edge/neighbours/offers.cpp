@@ -34,7 +34,7 @@ constexpr size_t kRejectionsNeeded = 2;
 }  // namespace
 
 bool Offers::is_whole(const wire::BlockInfo& offered) const {
-  return stock_.holds(offered.header.hash()) ||
+  return has_come_down(offered.header.hash()) ||
          std::ranges::any_of(places_, [&](const Place& each) {
            return each.info && each.info->header == offered.header &&
                   (each.info->body_bytes == offered.body_bytes ||
@@ -56,7 +56,7 @@ Instant Offers::carry_by_turns(Instant now) {
   for (Place& place : places_) {
     // It may have come down meanwhile, and then nothing would end the carrying.
     if (!place.info || place.carried || place.rejections.size() >= kRejectionsNeeded ||
-        stock_.holds(place.hash)) {
+        has_come_down(place.hash)) {
       continue;
     }
     const auto other = std::ranges::find_if(
@@ -104,7 +104,7 @@ bool Offers::is_ahead(const ledger::Header& header) const {
 
 bool Offers::yields(const Place& place, wire::Network network, const ledger::Header& header,
                     Instant now) const {
-  if (stock_.holds(place.hash)) return true;
+  if (has_come_down(place.hash)) return true;
   if (is_signed(place.hash) != is_signed(header.hash())) return is_signed(place.hash);
   if (place.network == network && !is_signed(header.parent))
     return is_handed_on(place) || now >= place.active + kHandingOn;

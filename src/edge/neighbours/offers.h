@@ -7,6 +7,7 @@
 // 1. It handles eight blocks at once, three for each network.
 // 2. A block that a relay has signed for needs no place to get its receipts. It is taken only into
 //    one that is spare, in case that relay has lost it, and yields that to any other at once.
+//    One that they are known to lack counts as new.
 // 3. A network is charged for the time that its uploads hold places. The place of the one that has
 //    held most for what it delivers yields to a network that has held less than half of that.
 // 4. One that stands still yields to any network that has not held more.
@@ -84,7 +85,10 @@ class Offers final : transfer::Fetcher::Owner {
   bool is_whole(const wire::BlockInfo& offered) const;
   std::optional<wire::BlockInfo> in_hand(const ledger::Hash& hash) const;
   Instant carry_by_turns(Instant now);
-  bool is_signed(const ledger::Hash& hash) const { return setup_.tree.find(hash) != nullptr; }
+  bool is_signed(const ledger::Hash& hash) const { return branches_.is_signed(hash); }
+  bool has_come_down(const ledger::Hash& hash) const {
+    return stock_.holds(hash) && is_signed(hash);
+  }
   bool is_handed_on(const Place& place) const {
     return place.carried && setup_.host.has_handed_on(place.hash);
   }
