@@ -124,9 +124,15 @@ const Entry* HeldBlocks::find_or_base(const Hash& hash) const {
 std::optional<uint32_t> HeldBlocks::oldest_segment() const {
   const std::lock_guard lock(mutex_);
   std::optional<uint32_t> oldest;
-  places_.for_each([&](const Place& place) {
-    oldest = std::min(oldest.value_or(UINT32_MAX), place.first.segment);
-  });
+  const auto keep = [&](Location at) {
+    oldest = std::min(oldest.value_or(UINT32_MAX), at.segment);
+  };
+  places_.for_each([&](const Place& place) { keep(place.first); });
+  // Its height is not known, but every descendant of the base is later than this.
+  const uint32_t median_time = tree_.median_time(base());
+  for (const auto& [parent, commit] : waiting_) {
+    if (commit.header.time > median_time) keep(commit.location);
+  }
   return oldest;
 }
 

@@ -40,6 +40,7 @@ class HeldBlocks {
   bool is_detached() const { return empty() && tried_any_; }
   // Whether blocks wait for this one.
   bool is_awaited(const ledger::Hash& hash) const;
+  // With a block that is held, or that waits and may build on the base.
   std::optional<uint32_t> oldest_segment() const;
   // The copy that is read.
   std::optional<Location> location_of(const Entry* entry) const;

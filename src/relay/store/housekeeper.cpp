@@ -54,10 +54,8 @@ Housekeeper::Housekeeper(const Records& records, BlockLog& log, HeldBlocks& held
       coins_(coins),
       options_(options),
       stored_base_(held.base()),
-      // A stop may have come before the logs were removed. After damage they may hold blocks that
-      // wait for a lost one.
-      log_follows_base_(options.retain_blocks == 0 || held.base()->height == 0 ||
-                        log.state().status == StoredState::Status::damaged),
+      // A stop may have come before the logs were removed.
+      log_follows_base_(options.retain_blocks == 0 || held.base()->height == 0),
       database_lane_(options.threads > 0, 0),
       image_lane_(options.threads > 0, kBackgroundNiceness) {}
 

@@ -153,6 +153,23 @@ TEST(Retention, RemovesTheLogsThatAStopHasLeft) {
   EXPECT_EQ(rig.disk.size(oldest), 0);
 }
 
+TEST(Retention, KeepsTheLogsOfBlocksThatWaitForLostOnes) {
+  Rig rig(pruning());
+  const Hash tip = rig.grow(45);
+  const auto first = rig.blocks.begin() + rig.chain->base().height;
+  rig.chain.reset();
+  for (int lost = 0; lost < 3; ++lost) damage_block(rig.disk, *first[lost]);
+  for (const std::string& name : rig.disk.list("blocks-")) {
+    if (name.ends_with(".index")) rig.disk.remove(name);
+  }
+  for (int lost = 0; lost < 3; ++lost) {
+    rig.reopen().write_state(text("state"));
+    ASSERT_FALSE(rig.chain->holds(tip));
+    ASSERT_THAT(rig.chain->accept(first[lost]), IsAccepted());
+  }
+  EXPECT_TRUE(rig.chain->load(tip));
+}
+
 TEST(Scrub, MendsEveryOtherKindOfFile) {
   std::set<std::string> kinds;
   for (size_t file = 0;; ++file) {
