@@ -50,7 +50,7 @@ void Requests::on_request(wire::Channel& asker, wire::Request request, Instant n
   const wire::Network network = wire::network_of(asker.path.remote);
   const ledger::Entry* entry = setup_.tree.find(request.block);
   const bool old = entry != nullptr && entry->height + kOldDepth <= setup_.host.tip().height;
-  const bool passed = !old && entry != nullptr && entry->work < setup_.host.tip().work;
+  const bool passed = !old && entry != nullptr && entry->height < setup_.host.tip().height;
   Usage& asked_bytes = old ? asked_old_bytes_ : passed ? asked_passed_bytes_ : asked_bytes_;
   const auto steps = static_cast<uint64_t>(asked_bytes.of(network, now) / kFirstLaneBytes);
   const size_t first =

@@ -4,7 +4,7 @@
 //    makes this client take them from upstream. Its queue may use half of its patience.
 // 2. Networks go by how little they have lately asked for, in steps that double; within a step,
 //    by arrival. So no asker can spend another's share, and the port never idles. The repair of a
-//    reply has already had its wait, and goes one step ahead. Blocks that the tip has passed are
+//    reply has already had its wait, and goes one step ahead. Blocks below the tip's height are
 //    counted apart, and start four steps behind. So are old ones, which come after all others.
 // 3. Loss lowers the port's rate, by the rules of Uplink.
 // 4. A hold for a block that no relay has signed for is charged by its length, and again when it is
