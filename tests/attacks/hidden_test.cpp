@@ -1,5 +1,6 @@
 // A pool with hidden addresses, whose public one is hijacked.
 #include "attacks/story.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -85,7 +86,17 @@ TEST_F(Hidden, ABlockThatGetsOutOneWayExposesNothing) {
   EXPECT_EQ(exposed(), 0);
 }
 
-TEST_F(Hidden, NorDoesOneOfWhichItHearsOnlyThroughANeighbour) {
+// The block is never reported as saved, which is a known bug. Nothing else may break.
+class HiddenUnsaved : public Hidden {
+ protected:
+  void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_THAT(violation.what, testing::HasSubstr("a hidden address was unused"));
+    known_bug("test-3", [this] { Hidden::TearDown(); });
+  }
+};
+
+TEST_F(HiddenUnsaved, NorDoesOneOfWhichItHearsOnlyThroughANeighbour) {
   const auto deaf = apply({cut(others(), only(hider.host()))});
   const auto no_relay = separate(only(line(0).host()) | only(line(1).host()), relays());
   world.run_for(8s);

@@ -1,5 +1,6 @@
 // Full blocks over links that have little more than the time to carry them.
 #include "story.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -70,6 +71,26 @@ TEST_F(ThinLinks, AWideUplinkDoesNotWaitToBeAskedForAnUnseenBlock) {
     return std::ranges::any_of(world.relays, [&](const auto& relay) { return relay.holds(block); });
   };
   EXPECT_TRUE(world.run_until(given, 300ms));
+}
+
+TEST_F(ThinLinks, AFarClientsLastRequestsHaveSparesThatAreServedOnce) {
+  ClientHost& far = settle({.line = {.down_mbit = 50}}, 100ms);
+  std::set<Bytes> seen;
+  const auto loses_every_other = [&](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::request ||
+           !seen.insert(packet.bytes).second || seen.size() % 2 == 0;
+  };
+  const Interference tap = apply({{only(far.host()), relays(), Harm::none, loses_every_other}});
+  const Block& block = mine({.bytes = kFullBytes});
+  pool.submit(block);
+  const Time began = world.now();
+  ASSERT_TRUE(arrives(block, 5s));
+  EXPECT_GT(seen.size(), 5U);
+  EXPECT_LT(far.client().counters().duplicate_bytes, kFullBytes / 10);
+  known_bug("test-3", [&] {
+    EXPECT_LE(to_seconds(world.now() - began), 1);
+    EXPECT_EQ(far.client().counters().timeouts, 0U);
+  });
 }
 
 TEST_F(ThinLinks, AFarClientThatLosesEveryOtherRequestIsServedOnceAndSoon) {

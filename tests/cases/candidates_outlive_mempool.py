@@ -98,6 +98,9 @@ for batch in range(LARGE // 10):
         break
 time.sleep(5)
 grown = max(mb(pid) - was for pid, was in zip(slow, before))
+# Private transactions are no candidates, and would prove nothing.
+public = int(metric(0, "public_transactions")[0].split()[-1])
+assert CONTROL or public > SMALL / 2, public
 verdict(
     grown < 400,
     (

@@ -5,10 +5,13 @@ A `follow` on a line of 20 Mbit/s (token bucket, 64 kB) is fetching a block of 1
 the line loses 90% for half a second. The time is counted from the end of that loss, for three
 blocks.
 
---control: the line loses everything for that half second, which should be worse.
+--control: the line loses everything for that half second, which should be worse. --even: the
+line lets no bursts through.
 """
+# Variant: --even
 import os
 import subprocess
+import sys
 import time
 
 from kit import chain
@@ -19,7 +22,7 @@ from kit.meters import coinbase_block, submit_all
 known_bug("client-29")
 
 relays_for_other_hosts()
-there = host_on_line(0, 20, "64kb")
+there = host_on_line(0, 20, "3kb" if "--even" in sys.argv else "64kb")
 made = padded_chain(2, 900_000)
 submit_all(made)
 came, took = {}, []

@@ -141,24 +141,24 @@ class DeliveryRules {
                                              (duties_.liveness.link(relay, peer) & owed[peer]));
       }
     }
-    std::vector<Span> dues =
-        duties_.deadlines(chances(index, submission, has_partner, By::chain), kSaveDeadline);
-    // Once a block is out, no further address is to be exposed only to collect its receipts.
+    const auto require = [&](By way, Duration allowed, std::string_view remark) {
+      for (const Span& due :
+           duties_.deadlines(chances(index, submission, has_partner, way), allowed)) {
+        findings_.tested[3] = true;
+        if (submission.saved <= due.end) continue;
+        findings_.missed(
+            3, fmt::format("{} was not saved, though two relays were live{}", name(index), remark),
+            due.end, submission.saved, "{}: {}", name(submission), lateness(due, submission.saved));
+      }
+    };
+    require(By::chain, kSaveDeadline, "");
+    if (!hides(submission)) return;
     const auto left = facts_.left_hidden.find(facts_.blocks[index].hash);
-    if (hides(submission) && left != facts_.left_hidden.end() &&
-        left->second.size() == conditions_.clients[submission.client].hidden_addresses) {
-      std::ranges::copy(
-          duties_.deadlines(chances(index, submission, has_partner, By::hidden_address),
-                            kSaveDeadline + scenario::kHiddenWait),
-          std::back_inserter(dues));
-    }
-    for (const Span& due : dues) {
-      findings_.tested[3] = true;
-      if (submission.saved <= due.end) continue;
-      findings_.missed(3, fmt::format("{} was not saved, though two relays were live", name(index)),
-                       due.end, submission.saved, "{}: {}", name(submission),
-                       lateness(due, submission.saved));
-    }
+    const bool used_all =
+        left != facts_.left_hidden.end() &&
+        left->second.size() == conditions_.clients[submission.client].hidden_addresses;
+    require(By::hidden_address, kSaveDeadline + scenario::kHiddenWait,
+            used_all ? "" : " and a hidden address was unused");
   }
 
   void check_mesh(size_t index, uint32_t relay) {

@@ -172,6 +172,27 @@ TEST_F(Following, FortySilentNeighboursDoNotHideTheFarHonestOne) {
   EXPECT_TRUE(fetching(tip->parent->parent));
 }
 
+// It passes on two relays' holdings in turn, and nearly every round falls on those with no orphan.
+TEST_F(Following, AForkThatWasReadInVainIsReadAgainThoughOtherHoldingsComeBetween) {
+  const ledger::Entry* fork = grow(truth, truth.root(), 3);
+  wire::Holdings other = holdings_at(*grow(lies, lies.root(), 1, 1));
+  other.sides = {ledger::Hash{}};
+  other.side_count = 1;
+  FakeHolder& neighbour = add(kNeighbour, lies);
+  run(10ms);
+  announce(kNeighbour, fork);
+  run(1s);
+  ASSERT_EQ(tree.find(fork->hash), nullptr);
+  neighbour.tree = &truth;
+  for (int turn = 0; turn < 5; ++turn) {
+    tracker.on_holdings(kNeighbour, other, {}, now);
+    run(295ms);
+    announce(kNeighbour, fork);
+    run(5ms);
+  }
+  EXPECT_NE(tree.find(fork->hash), nullptr);
+}
+
 TEST_F(Following, ABlockIsUnavailableOnlyWhenEveryRelayHasHadItsSay) {
   const ledger::Entry* tip = grow(truth, truth.root(), 2);
   add(0, truth).has_bodies = false;

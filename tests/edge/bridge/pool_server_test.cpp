@@ -141,6 +141,19 @@ TEST_F(PoolServer, WithNoRelayASlowNodesAcceptanceIsASuccessAndLaterCallsWaitFor
   EXPECT_EQ(answers[1]["result"], "getblock/");
 }
 
+TEST_F(PoolServer, ACallThatHangsBesideABlockEndsInAnErrorAndTheBlockHasItsAnswer) {
+  start_bridge();
+  wire::Endpoint address = kAnyPort;
+  address.port = bridge->ports().rpc;
+  const Json batch{submission(chain[0]), {{"method", "getblock"}, {"wait", 1}}};
+  const Json answers = Json::parse(
+      monitor::ask(address, {"POST", "/", batch.dump()}, bridge::NodeFeed::kSubmitTime + kPatience)
+          .body);
+  EXPECT_EQ(answers[0], (Json{{"id", 1}, {"result", nullptr}, {"error", nullptr}}));
+  EXPECT_THAT(answers[1]["error"]["message"].dump(), HasSubstr("The node did not answer"));
+  EXPECT_THAT(node_heard(), ElementsAre(to_hex(chain[0]->bytes()), "getblock"));
+}
+
 TEST_F(PoolServer, WithNeitherRelayNorNodeThePoolGetsAnAnswerAndTheNodeTheBlocksLater) {
   is_down = true;
   start_bridge();

@@ -84,7 +84,9 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
   const HeaderTree& truth;
   Options options;
   HeaderTree tree = options.headers && !options.memory.provisional ? HeaderTree(options.headers)
-                                                                   : HeaderTree(kChain);
+                    : options.roster->snapshot
+                        ? HeaderTree(kChain, options.roster->snapshot->anchor)
+                        : HeaderTree(kChain);
   transfer::Assembler assembler{nullptr};
   transfer::Fetcher fetcher{assembler, *this, false};
   transfer::Tracker tracker{tree, fetcher, *this, false};
@@ -264,6 +266,15 @@ TEST_F(Anchors, WithoutACertificateTheChainIsReadFromTheGenesisBlock) {
   }
 }
 
+TEST_F(Anchors, WithoutACertificateTheRostersSnapshotShortensTheReading) {
+  roster.snapshot = {truth.anchor_at(at(kLength - 1000))};
+  start();
+  const transfer::FakeHolder& relay = join(0, truth, 0);
+  EXPECT_TRUE(reaches(truth.best(), 1s));
+  run_for(30s);
+  EXPECT_LT(relay.answered, 100);
+}
+
 TEST_F(Anchors, ACertificateThatTurnsUpEndsTheReading) {
   start();
   transfer::FakeHolder& relay = join(0, truth, 0);
@@ -323,6 +334,26 @@ TEST_F(Anchors, AnOldCertificateWithAnOldTipNeitherPinsTheTipNorMakesTheChainOwe
   join(1, truth);
   EXPECT_TRUE(reaches(truth.best(), 500ms));
   expect_delivered(kLength, kLength);
+}
+
+TEST_F(Anchors, AnOldChainWithAFalseClaimOfWorkDoesNotPinTheTip) {
+  start();
+  HeaderTree& lies = copy(kLength - 5000, kLength - 300, inflate);
+  grow(lies, lies.best(), 1, 1, 300 * kSpacing);  // One block of its own, to look new.
+  join(0, lies, 1);
+  run_for(1s);
+  join(1, truth);
+  EXPECT_TRUE(reaches(truth.best(), 2s));
+}
+
+TEST_F(Anchors, ALiarThatComesSecondChangesNothing) {
+  start();
+  join(1, truth).lists_from = kLength - 1000;
+  ASSERT_TRUE(reaches(truth.best(), 1s));
+  const Entry* tip = &client->progress.tip();
+  join(0, copy(kLength - 5000, kLength - 1000, inflate), 1);
+  run_for(40s);
+  EXPECT_EQ(&client->progress.tip(), tip);
 }
 
 TEST_F(Anchors, NoClaimDisplacesATip) {

@@ -32,7 +32,8 @@ class EgressModel {
   static constexpr std::array kKinds{wire::Type::hello, wire::Type::request, wire::Type::poll,
                                      wire::Type::offer};
 
-  explicit EgressModel(Script script) : script_(script) {}
+  explicit EgressModel(Script script, bool may_seek_carriers = false)
+      : script_(script), may_seek_carriers_(may_seek_carriers) {}
 
   void run() {
     egress_.set_time(now_);
@@ -73,6 +74,7 @@ class EgressModel {
     const Egress::Duties duties{.relay_paths = paths,
                                 .addresses = paths * (1 + script_.below(3)),
                                 .neighbours = script_.below(12),
+                                .seeks_carriers = may_seek_carriers_ && script_.one_in(4),
                                 .admitted = script_.one_in(2),
                                 .served = script_.one_in(2),
                                 .submits = script_.one_in(8)};
@@ -132,6 +134,7 @@ class EgressModel {
   }
 
   Script script_;
+  bool may_seek_carriers_;
   CountingOutbox outbox_;
   Egress egress_{outbox_};
   Egress::Budget budget_;

@@ -13,6 +13,13 @@ TEST(Egress, KeepsItsInvariantAndItsPriorities) {
     EXPECT_GT(met[name], 1000U) << name;
 }
 
+TEST(Egress, KeepsThemWhileItSeeksCarriers) {
+  struct Seeking : EgressModel {
+    explicit Seeking(Script script) : EgressModel(script, true) {}
+  };
+  EXPECT_GT(play_seeds<Seeking>(200, 2000)["dropped"], 1000U);
+}
+
 class Budgeting : public testing::Test {
  protected:
   Budgeting() {

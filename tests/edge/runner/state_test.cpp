@@ -92,9 +92,9 @@ TEST_F(StateTest, RefusesAnotherVersionOfEitherFile) {
   for (const auto& file : {headers, directory / "memory"}) {
     const Bytes good = read_file(file);
     Bytes bytes = good;
-    bytes[offsetof(FormatTag, version)] = 3;
+    const int next = ++bytes[offsetof(FormatTag, version)];
     write_file(file, bytes);
-    EXPECT_THAT([&] { open(); }, Refuses("has format version 3"));
+    EXPECT_THAT([&] { open(); }, Refuses(fmt::format("has format version {}", next)));
     EXPECT_EQ(read_file(file), bytes);
     write_file(file, good);
   }

@@ -215,13 +215,12 @@ TEST(SmallCrowd, ALightLoadOnTruePortsIsDeliveredWholeAndTheSameEachTime) {
   EXPECT_EQ(run_crowd(options).outcome.trace_hash, result.outcome.trace_hash);
 }
 
-// The blocks need 40 s of the ports, so no rules can do better. A smaller port would be full of the
-// mesh's heartbeats, and P2 is not owed for a block that no relay gets.
-TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
+// The blocks need 40 s of the ports, so no rules can do better.
+void expect_overload_in_every_figure(uint32_t blocks) {
   CrowdOptions options = kSmall;
   options.block_bytes = 400'000;
-  options.block_s = 4;
-  options.blocks = 10;
+  options.block_s = 40.0 / blocks;
+  options.blocks = blocks;
   options.load = 10;
   options.claim = 3;
   std::vector<CrowdResult> results;
@@ -242,6 +241,11 @@ TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
   }
   known_bug("deadline-13", [&] { std::ranges::for_each(results, expect_no_wrong_answer); });
 }
+
+TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) { expect_overload_in_every_figure(10); }
+
+// The mesh's heartbeats nearly fill these.
+TEST(SmallCrowd, SoItDoesOnStillSmallerPorts) { expect_overload_in_every_figure(4); }
 
 }  // namespace
 }  // namespace tessera::sim

@@ -15,6 +15,17 @@ constexpr uint64_t kSeedsPerBatch = 10;
 constexpr uint64_t kSeedsPerBatch = 100;
 #endif
 
+// About one such seed in 300 shows test-3, and which ones do changes with any change of timing.
+void expect_promises_to_pools(uint64_t seed) {
+  for (const Violation& violation : run_seed(seed, {}, Family::pools).violations) {
+    const auto fail = [&] {
+      ADD_FAILURE() << violation << "\nTo see why: tessera-sim --pools --packets --seed " << seed;
+    };
+    const bool is_known = violation.what.find("a hidden address was unused") != std::string::npos;
+    is_known ? known_bug("test-3", fail) : fail();
+  }
+}
+
 class Seeds : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(Seeds, KeepEveryPromise) {
@@ -39,8 +50,7 @@ TEST_P(Seeds, KeepEveryPromiseAlongChains) {
 TEST_P(Seeds, KeepEveryPromiseToPoolsWithHiddenAddresses) {
   constexpr uint64_t kCount = (kSeedsPerBatch + 9) / 10;
   for (uint64_t seed = GetParam() * kCount; seed < (GetParam() + 1) * kCount; ++seed) {
-    for (const Violation& violation : run_seed(seed, {}, Family::pools).violations)
-      ADD_FAILURE() << violation << "\nTo see why: tessera-sim --pools --packets --seed " << seed;
+    expect_promises_to_pools(seed);
   }
 }
 
@@ -115,8 +125,7 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
 TEST(Seed, ThatOnceFailedKeepsEveryPromiseWithHiddenAddresses) {
   for (const uint64_t seed :
        {150010486, 150012267, 130019903, 270109449, 270110165, 270117189, 270126999, 500375}) {
-    for (const Violation& violation : run_seed(seed, {}, Family::pools).violations)
-      ADD_FAILURE() << violation;
+    expect_promises_to_pools(seed);
   }
 }
 
@@ -134,6 +143,24 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
 
 TEST(Seed, ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends) {
   expect_known_bug("deadline-9", Family::relays, {110056460, 270124198});
+}
+
+TEST(Seed, ThatFailsTellsAHiddenPoolThatItsBlockIsSaved) {
+  expect_known_bug("test-3", Family::pools, {1019, 2092, 4082});
+}
+
+// Seeds with chains are otherwise held only to kLooseSendBounds.
+TEST(Seed, AlongChainsKeepsTheTightBoundsOnSends) {
+  NeededDepths depths;
+  for (uint64_t seed = 0; seed < kSeedsPerBatch / 2; ++seed)
+    depths.merge(run_seed(seed, {}, Family::neighbours).depths);
+  known_bug("deadline-9", [&] {
+    for (size_t sender = 0; sender < kSendBounds.size(); ++sender) {
+      const SendBound bound = kSendBounds.at(sender);
+      const auto rate = std::ranges::find(kProbedRates, bound.per_s) - kProbedRates.begin();
+      EXPECT_LE(depths.by_sender.at(sender).at(rate), bound.depth) << kSenderNames.at(sender);
+    }
+  });
 }
 
 TEST(Seed, GivesNoWrongAnswerBesideARelayThatMakesUpAChainAndItsCheckpoints) {

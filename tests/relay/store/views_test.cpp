@@ -2,6 +2,7 @@
 #include <atomic>
 #include <future>
 #include <random>
+#include <semaphore>
 #include <thread>
 
 #include "store/disk_file_system.h"
@@ -171,9 +172,11 @@ TEST(DeepFork, TheTipsAfterItDoNotWaitForTheDatabaseAndAreJudgedAlike) {
   std::promise<void> go_on;
   std::atomic<bool> holding = false;
   std::atomic<bool> waited = false;
+  std::counting_semaphore<> held(0);
   WatchedDisk disk(rig.disk);
   disk.on_table = [&, released = go_on.get_future().share()] {
     if (!holding || waited) return;
+    held.release();
     waited = released.wait_for(60s) == std::future_status::timeout;
   };
   rig.options.threads = 1;
@@ -191,6 +194,7 @@ TEST(DeepFork, TheTipsAfterItDoNotWaitForTheDatabaseAndAreJudgedAlike) {
   };
   holding = true;
   extend(5);
+  EXPECT_TRUE(held.try_acquire_for(30s)) << "the writer was never held";
   go_on.set_value();
   EXPECT_FALSE(waited);
   extend(40);
@@ -199,6 +203,33 @@ TEST(DeepFork, TheTipsAfterItDoNotWaitForTheDatabaseAndAreJudgedAlike) {
   Chain alone(other_disk, rig.params);
   for (const BlockPtr& block : rig.blocks) ASSERT_THAT(alone.accept(block), IsAccepted());
   EXPECT_EQ(chain.write_snapshot(tip).digest, alone.write_snapshot(tip).digest);
+}
+
+// A small block's four reads are made to take as long as a full block's do.
+TEST(DeepFork, TheFirstTipAfterItDoesNotWaitForTheDatabase) {
+  constexpr int kDepth = 80;
+  Rig rig({.batch_bytes = 70'000});
+  const Hash fork = rig.grow(10);
+  rig.grow(kDepth);
+  const Hash level = rig.grow(kDepth, fork, 1);
+  rig.chain.reset();
+  std::atomic<bool> slow = false;
+  WatchedDisk disk(rig.disk);
+  disk.on_read = [&](const std::string& name) {
+    if (slow && name.ends_with(".log")) std::this_thread::sleep_for(8ms);
+  };
+  rig.options.threads = 1;
+  Chain chain(disk, rig.params, rig.options);
+  const BlockPtr winner = rig.miner.mine({.parent = level}).block;
+  const BlockPtr next = rig.miner.mine({.parent = winner->hash()}).block;
+
+  slow = true;
+  const auto began = std::chrono::steady_clock::now();
+  ASSERT_THAT(chain.accept(winner), IsAccepted());
+  ASSERT_THAT(chain.accept(next), IsAccepted());
+  const Duration took = std::chrono::steady_clock::now() - began;
+  slow = false;
+  EXPECT_LT(to_seconds(took), 2);
 }
 
 // The first batch is held until the blocks stop for it, and the second until they go on.

@@ -1,0 +1,25 @@
+# test-3: checks that were relaxed after 0.2.0
+
+**Found by** a model that read the history, and judged by another that wrote none of the tests. Two strict checks still fail.
+
+| Check | Verdict | Now |
+|---|---|---|
+| `saved` through a hidden way (b25dfea) | Weaker: it was owed only once *every* hidden address had sent the block. | The old rule is back: it is owed over any hidden way. **Open:** one story fails, and 6 of 2,000 `--pools` seeds. The tests expect only the misses that b25dfea had excused, which the checker names. |
+| The far client of `thin_links_test.cpp` | Weaker: 1.4 s for 1 s, time-outs allowed, and another pattern of loss. | The old test runs beside the new. **Open:** it takes 1.53 s. |
+| The bound on sends with neighbours | 0.2.0 had none, and it was never raised. But it was fitted to the storms: 500 a second, for 100 elsewhere. | `Seed.AlongChainsKeepsTheTightBoundsOnSends` asks for the tight one, and is expected to fail as deadline-9. |
+| A `SmallCrowd` port (f8ba53d) | An easier workload. | The first one passes, and is back as `SmallCrowd.SoItDoesOnStillSmallerPorts`. |
+| `ObviousWays` | As strict for what the planner still computes: each client's standing, with and without one-way paths. It compared the lengths of chains, which the planner no longer has. | Unchanged. |
+| The bridge's batch with a call that hangs | No successor. The behaviour exists, with a limit of 60 s. | `PoolServer.ACallThatHangsBesideABlock…` |
+| `SealedAs.IsSentNothingOnceItsConsentHasRunOut` | `OneWay.WithNoWayOutAtAll…` is stricter: no byte of any kind, and sooner. | Unchanged. |
+| `SealedAs.StillLearnsBlocksByALifeline…` | The behaviour is gone: a client from which nothing gets out got blocks in 0.2.0, and now gets none. | The same test checks that it says `stale`. |
+
+## Open
+
+- **`saved`.** A pool that hears only at a hidden address, and there only through a neighbour, hears one relay's announcement. Its block gets out, and is
+  never reported as saved. That is what b25dfea excused. Test: `HiddenUnsaved.*`.
+- In `--pools` seed 4082 a side block leaves from the first of two hidden addresses.
+  All three relays hold it a second later, and its child is reported as saved. It never is itself. The relaxed rule passed this seed.
+  Test: `Seed.ThatFailsTellsAHiddenPool…`. No fix was tried.
+- **The far client** is 100 ms away and loses every other request. A spare is now sent only for the end of a body, or for a small request after a loss
+  (`Download::send_spare`), so other losses cost a time-out each. P2 holds, and is enforced in the same test.
+  Test: `ThinLinks.AFarClientsLastRequestsHaveSparesThatAreServedOnce`. No fix was tried.
