@@ -25,7 +25,7 @@ class Races : public testing::Test, wire::Outbox {
       if (now_ < beat_at) continue;
       beat_at += kBeat;
       race_.start(channel_, paths_, stamps_, now_);
-      race_.on_loss(channel_.path, data_loss.at(in_use()), now_);
+      race_.on_loss(channel_.path, data_loss.at(in_use()), bytes_per_beat, now_);
     }
     return changes;
   }
@@ -33,9 +33,12 @@ class Races : public testing::Test, wire::Outbox {
 
   std::array<Duration, 2> round_trip{10ms, 200ms};
   std::array<double, 2> data_loss{};
+  uint32_t bytes_per_beat = 200'000;
+  std::array<size_t, 2> probes_lost{};  // of each race
 
  private:
   void send_train(const wire::Path& path, ByteView train, size_t stride) override {
+    train = train.subspan(stride * probes_lost.at(path.local));
     for (; !train.empty(); train = train.subspan(stride)) {
       const wire::Sealed sealed = wire::Sealed::split(train.first(stride)).value();
       echoes_.emplace(now_ + round_trip.at(path.local),
@@ -91,6 +94,21 @@ TEST_F(Races, AnOldOutageOfOnePathDoesNotHoldTheMeshOnAPolicedOne) {
   data_loss = {0, 0.9};
   run(300ms);
   EXPECT_EQ(in_use(), 0U);
+}
+
+TEST_F(Races, APathThatBringsMostOfEachBurstIsKeptUntilItNoLongerDoes) {
+  bytes_per_beat = 1'500'000;
+  data_loss = {0.4, 0};
+  probes_lost = {2, 0};
+  EXPECT_EQ(run(20s), 0);
+  data_loss = {0.9, 0};
+  EXPECT_EQ(run(500ms), 1);
+}
+
+TEST_F(Races, AThrottledPathIsLeftForOneThatLosesSomeProbes) {
+  data_loss = {0.9, 0.3};
+  probes_lost = {0, 2};
+  EXPECT_EQ(run(300ms), 1);
 }
 
 TEST_F(Races, PathsThatLoseAlikeAreSeldomChanged) {

@@ -78,7 +78,7 @@ std::optional<LossMeter::PathLoss> LossMeter::on_answer(wire::RelayId peer,
   const uint32_t lost = sent - std::min(answer.received - before->received, sent);
   line.samples = {line.samples.back(), {began, static_cast<double>(lost) / sent}};
   review_port(peers, now);
-  return PathLoss{line.path, line.samples.back().loss};
+  return PathLoss{line.path, line.samples.back().loss, sent};
 }
 
 void LossMeter::review_port(size_t peers, Instant now) {

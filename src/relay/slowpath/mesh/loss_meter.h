@@ -42,6 +42,7 @@ class LossMeter final : public wire::Outbox {
   struct PathLoss {
     wire::Path path;
     double share = 0;
+    uint32_t of_bytes = 0;
   };
   // `peers`: how many are heard. Returns the sample that the answer ends, if any.
   std::optional<PathLoss> on_answer(wire::RelayId peer, const wire::TallyAnswer& answer,

@@ -142,7 +142,7 @@ void Mesh::on_path_probe(Peer& peer, const wire::PathProbe& probe, const wire::P
 
 void Mesh::on_tally_answer(Peer& peer, const wire::TallyAnswer& answer, Instant arrived) {
   if (const auto loss = meter_.on_answer(peer.id, answer, peers_heard(), arrived))
-    peer.race.on_loss(loss->path, loss->share, arrived);
+    peer.race.on_loss(loss->path, loss->share, loss->of_bytes, arrived);
 }
 
 double Mesh::overdue_share(Instant now) const {

@@ -18,13 +18,18 @@ constexpr double kHeavyLoss = 0.25;
 constexpr Duration kLossLife = 5s;
 // Some ten blocks. A nearer path that is still policed after that costs one block a race.
 constexpr Duration kProbation = 5min;
+// With half of this in each heartbeat's time, a usual block passes in a second.
+constexpr uint32_t kBurstBytes = 450'000;
+constexpr double kMostLossOfAPath = 0.5;
+// Of so many datagrams, chance alone does not lose most.
+constexpr uint32_t kTellingBytes = 100'000;
 
 }  // namespace
 
 bool PathRace::start(wire::Channel& channel, std::span<const wire::Path> paths,
                      const wire::Stamps& stamps, Instant now) {
   const auto may_win = [&](const Runner& runner) {
-    return runners_.front().finished == kNever || is_sounder(runner, runners_.front(), now);
+    return finish_of(runners_.front(), now) == kNever || is_sounder(runner, runners_.front(), now);
   };
   if (due(now) != kNever || (now < began_ + kLongestRace && std::ranges::any_of(runners_, may_win)))
     return false;
@@ -50,14 +55,17 @@ void PathRace::on_echo(const wire::PathEcho& echo, const wire::Stamps& stamps, I
   if (echo.stamp != stamps.make(began_, number) || index >= runners_.size()) return;
   Runner& runner = runners_[index];
   runner.echoed |= 1 << number % kProbes;
+  runner.first_echo = std::min(runner.first_echo, arrived);
   if (runner.echoed == kAllProbes) runner.finished = std::min(runner.finished, arrived);
 }
 
-void PathRace::on_loss(const wire::Path& path, double share, Instant now) {
+void PathRace::on_loss(const wire::Path& path, double share, uint32_t bytes, Instant now) {
   Loss loss = loss_of(path, now);
   // A loss that goes on, within a quarter, is not forgotten.
   if (4 * share > 3 * loss.worst) std::tie(loss.worst, loss.worst_at) = std::pair(share, now);
   if (share > kHeavyLoss) loss.heavy_at = now;
+  if (share < kMostLossOfAPath && bytes >= kBurstBytes) loss.proven_until = now + kProbation;
+  if (share > kMostLossOfAPath && bytes >= kTellingBytes) loss.proven_until = kLongAgo;
   std::erase_if(losses_, [&](const Loss& kept) { return kept.path == path; });
   losses_.push_back(loss);
 }
@@ -69,19 +77,30 @@ PathRace::Loss PathRace::loss_of(const wire::Path& path, Instant now) const {
   return loss;
 }
 
+bool PathRace::is_proven(const Runner& runner, Instant now) const {
+  return now < loss_of(runner.path, now).proven_until;
+}
+
 bool PathRace::is_sounder(const Runner& one, const Runner& other, Instant now) const {
-  return loss_of(one.path, now).worst + kHeavyLoss < loss_of(other.path, now).worst;
+  return !is_proven(other, now) &&
+         loss_of(one.path, now).worst + kHeavyLoss < loss_of(other.path, now).worst;
+}
+
+Instant PathRace::finish_of(const Runner& runner, Instant now) const {
+  const bool one_will_do = is_proven(runner, now) || is_sounder(runner, runners_.front(), now);
+  return one_will_do ? runner.first_echo : runner.finished;
 }
 
 Instant PathRace::wins_at(const Runner& runner, Instant now) const {
   const Runner& in_use = runners_.front();
+  const Instant finished = finish_of(runner, now);
   // An old race says nothing of whether the path works now.
-  if (runner.finished == kNever || now > runner.finished + 2 * kLongestRace) return kNever;
-  if (is_sounder(runner, in_use, now)) return runner.finished;
-  Instant limit = runner.finished + (runner.finished - began_) + kMargin;
-  if (now < loss_of(runner.path, now).heavy_at + kProbation)
+  if (finished == kNever || now > finished + 2 * kLongestRace) return kNever;
+  if (is_sounder(runner, in_use, now)) return finished;
+  Instant limit = finished + (finished - began_) + kMargin;
+  if (now < loss_of(runner.path, now).heavy_at + kProbation && !is_proven(runner, now))
     limit = std::max(limit, began_ + kLongestRace);
-  return in_use.finished > limit ? limit : kNever;
+  return finish_of(in_use, now) > limit ? limit : kNever;
 }
 
 Instant PathRace::due(Instant now) const {

@@ -12,6 +12,10 @@
 //    lost far more data than another, that one wins however slow it is.
 // 3. For some minutes after a heavy loss, a path wins by its speed only if the one in use does not
 //    finish at all.
+// 4. A path is *proven* for some minutes once most of a burst has passed it, or until most of one
+// is
+//    lost. Its loss is then not held against it, and one probe is enough: an idle path may be far
+//    slower.
 //
 // A path that is not used loses nothing. So where all lose alike, as behind a full port, each is
 // tried once in a few seconds.
@@ -29,8 +33,8 @@ class PathRace {
   bool start(wire::Channel& channel, std::span<const wire::Path> paths, const wire::Stamps& stamps,
              Instant now);
   void on_echo(const wire::PathEcho& echo, const wire::Stamps& stamps, Instant arrived);
-  // The path has lost this share of some data.
-  void on_loss(const wire::Path& path, double share, Instant now);
+  // The path has lost this share of so many bytes, which were sent between two heartbeats.
+  void on_loss(const wire::Path& path, double share, uint32_t bytes, Instant now);
   // The path to change to, once.
   std::optional<wire::Path> take_winner(Instant now);
   // When there may be one.
@@ -40,6 +44,7 @@ class PathRace {
   struct Runner {
     wire::Path path;
     uint8_t echoed = 0;  // a bit for each probe
+    Instant first_echo = kNever;
     Instant finished = kNever;
   };
   struct Loss {
@@ -47,9 +52,12 @@ class PathRace {
     double worst = 0;
     Instant worst_at = kLongAgo;
     Instant heavy_at = kLongAgo;
+    Instant proven_until = kLongAgo;
   };
 
   Loss loss_of(const wire::Path& path, Instant now) const;
+  bool is_proven(const Runner& runner, Instant now) const;
+  Instant finish_of(const Runner& runner, Instant now) const;
   bool is_sounder(const Runner& one, const Runner& other, Instant now) const;
   Instant wins_at(const Runner& runner, Instant now) const;
 
