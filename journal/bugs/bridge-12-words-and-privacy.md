@@ -17,7 +17,8 @@
 A relay serves nothing that its node has not validated, and a node validates only what becomes its tip. So a loser was withheld.
 
 **Fix, for Bitcoin Core.** If the loser's branch has as much work as the node's tip, the relay calls `preciousblock` for it and then for that
-tip. Core has then validated the branch, and lists it as a `valid-fork`, or as `invalid`. This is tested against a mock only (`RaceInCore.*`).
+tip. Core has then validated the branch, and lists it as a `valid-fork`, or as `invalid`. The tests use a mock (`RaceInCore.*`). A model tester confirmed it on Litecoin Core 0.21,
+and found that of a branch which the node had validated earlier only the end counted. Now its ancestors do too.
 It costs the node two reorganisations for each race.
 
 **Still open** for bcoin and btcd, and for a branch with less work. These ways were weighed:

@@ -10,3 +10,7 @@ better one after 127 to 132 s.
 **Fix.** Both read the branch ahead with one `BranchScout`. The fork 900 deep then took 15 s on a busy machine.
 
 **Tests.** `Cases.refill_of_deep_fork`, which was expected to fail before, and `RefillTest.ItsFirstBlockGoesWithTheHeadersThatOvertakeTheRelays`.
+
+**A second cause** showed when that case failed on a very busy machine. Blocks that the lost relay had taken still counted as getting on, though the others
+deferred them. They held the 32 places whose offers are repeated at full pace, so each lost or deferred offer of the refill waited 13 s. Now the last word of
+the relays in reach counts, and the fork took 3 and 4 s in two runs on a busy machine.

@@ -71,6 +71,11 @@ Verdict RpcValidator::verdict(const ledger::Block& block) try {
     place = place_of(block.hash());
     if (place == Place::side_branch) place = try_as_tip(block);
   }
+  for (auto below = on_side_branches_.find(block.header().parent);
+       place == Place::validated && below != on_side_branches_.end() && !below->second.validated;
+       below = on_side_branches_.find(below->second.parent)) {
+    below->second.validated = true;
+  }
   Verdict verdict = judge(block, words, place);
   on_side_branches_.erase(block.hash());
   if (verdict.kind == Kind::inconclusive && place == Place::side_branch) {
@@ -126,11 +131,6 @@ RpcValidator::Place RpcValidator::try_as_tip(const ledger::Block& block) try {
   look_up(node_, "preciousblock", json::array({block.hash().hex()}));
   look_up(node_, "preciousblock", json::array({tip}));
   const Place place = place_of(block.hash());
-  for (auto side = on_side_branches_.find(block.header().parent);
-       place == Place::validated && side != on_side_branches_.end();
-       side = on_side_branches_.find(side->second.parent)) {
-    side->second.validated = true;
-  }
   return place == Place::unknown ? Place::side_branch : place;
 } catch (const rpc::NoAnswer&) {
   return Place::side_branch;

@@ -277,6 +277,14 @@ TEST_F(RaceInCore, TheLosingBranchIsValidatedOnceItIsLevelAndTheNodeKeepsItsTip)
   EXPECT_TRUE(on_own_tip);
 }
 
+TEST_F(RaceInCore, SoIsAllOfABranchThatWasOnceTheNodesChain) {
+  judged = true;
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);
+  EXPECT_EQ(validator.verdict(*rival).kind, Kind::valid);
+  EXPECT_EQ(validator.verdict(*block).kind, Kind::valid);
+  EXPECT_EQ(preferences, 0);
+}
+
 TEST_F(RaceInCore, AnInvalidLoserIsRejectedAndVouchesForNoAncestor) {
   is_valid = false;
   EXPECT_EQ(validator.verdict(*block).kind, Kind::inconclusive);

@@ -101,6 +101,17 @@ bool Submission::withheld() const {
          std::ranges::none_of(targets_, has_other_word);
 }
 
+bool Submission::put_off(Instant now) const {
+  bool any = false;
+  for (const Target& target : targets_) {
+    if (!target.taker->relay() || !target.state || target.taker->best_path(now) == nullptr)
+      continue;
+    if (target.state != State::deferred) return false;
+    any = true;
+  }
+  return any;
+}
+
 bool Submission::was_answered_by(const Taker& taker) const {
   const auto target = std::ranges::find(targets_, &taker, &Target::taker);
   return target != targets_.end() && target->state;

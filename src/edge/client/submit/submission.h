@@ -66,6 +66,8 @@ class Submission {
   bool deferred() const { return delivered() && !accepted_ && !options_.only_first; }
   // Deferred, by each relay that has answered, until its descendants overtake.
   bool withheld() const;
+  // By the last word of each relay in reach, whatever one that is gone has said.
+  bool put_off(Instant now) const;
   // The relays have had their head start, and the block is not getting through to any, or their
   // receipts are not getting back.
   bool stalled(Instant now) const;

@@ -126,8 +126,8 @@ Instant Submitter::advance(Instant now) {
     company.parent = parent != nullptr && !parent->delivered() ? parent : nullptr;
     company.parent_deferred = parent != nullptr && parent->deferred();
     // Blocks that wait for others must not slow those down.
-    const bool waits =
-        it->withheld() || (it->deferred() && company.parent_deferred && !parent->withheld());
+    const bool waits = it->withheld() || (parent != nullptr && it->put_off(now) &&
+                                          parent->put_off(now) && !parent->withheld());
     company.older = waits ? older : older_moving;
     next = std::min(next, it->advance(company, now));
     if (it->started() && !it->delivered()) {
