@@ -5,80 +5,15 @@ directly.
 Relay 2 announces the true tip 50 times a second, each time with other false digests. The honest
 relays are 60 ms from the client. With --control it announces as often, with the true digests.
 """
-import ctypes
-import os
 import time
 
-from kit import chain
-from kit.harness import CONTROL, events, state, until, verdict
+from kit.false_digests import start_beside_two_honest_relays
+from kit.harness import events, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import padded, tip_of
-from kit.wire import (
-    GENESIS_HEADER,
-    NOTICE,
-    POLL,
-    POLL_REPLY,
-    Node,
-    StandInRelay,
-    call,
-    follow,
-    forward,
-    relay_address,
-    roster_with,
-    thread,
-    two_of_three,
-    u32,
-    u64,
-)
+from kit.wire import follow, forward, relay_address, roster_with
 
-
-class Liar(StandInRelay):
-    true, pushes = None, {}
-
-    def announcement(self):
-        now, holdings = time.time_ns() // 1000, (
-            self.true if CONTROL else self.true[:88] + os.urandom(128) + self.true[216:]
-        )
-        text = (
-            bytes([self.id])
-            + u64(now)
-            + u64(now)
-            + u64(now // 1000)
-            + u64(7)
-            + b"\3"
-            + u32(1000)
-            + b"\0"
-            + holdings
-        )
-        message = b"\1\1" + GENESIS_HEADER + text
-        return text + call(
-            "crypto_sign_detached", 64, None, message, ctypes.c_uint64(len(message)), self.key
-        )
-
-    def on_other(self, kind, payload, send):
-        self.pushes[send.__defaults__[1]] = send
-
-
-def learn(kind, payload):
-    if kind == POLL_REPLY and payload[12] == 2:
-        Liar.true = payload[14 + 39 : -64]
-
-
-def keep_announcing():
-    while True:
-        source.send(POLL, os.urandom(8) + bytes(40))
-        time.sleep(0.02)
-        for send in list(Liar.pushes.values()):
-            send(NOTICE, bytes(5) + liar.announcement())
-
-
-two_of_three()
-old = chain.empty_chain(5)
-submit_all(old)
-source = Node(0, "127.0.9.1", learn)
-assert until(lambda: Liar.true, 5)
-liar = Liar(2, [GENESIS_HEADER], 0, 2)
-thread(keep_announcing)
+old = start_beside_two_honest_relays()
 for i in range(2):
     forward(("127.0.0.9", 1000 + i), relay_address(i), 0.03)
 follow(

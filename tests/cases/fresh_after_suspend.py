@@ -8,17 +8,14 @@ is not back yet. `/ready` must not be 200 from half a second after waking.
 
 --control stops the process for as long, but lets its monotonic clock run on.
 """
-import os
 import re
 import signal
-import struct
 import time
 import urllib.error
 import urllib.request
 
 from kit.harness import (
     CONTROL,
-    DIR,
     ROSTER,
     blocks,
     init,
@@ -31,31 +28,9 @@ from kit.harness import (
     until,
     verdict,
 )
+from kit.suspend import set_slept, sleepers_environment
 
-(DIR / "sleep.c").write_text(
-    r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <time.h>
-static volatile long *slept;
-static int (*real)(clockid_t, struct timespec *);
-__attribute__((constructor)) static void begin(void) {
-  real = dlsym(RTLD_NEXT, "clock_gettime");
-  slept = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("SLEPT"), O_RDONLY | O_CLOEXEC), 0);
-}
-int clock_gettime(clockid_t id, struct timespec *t) {
-  if (!real) begin();
-  int result = real(id, t);
-  if (id == CLOCK_MONOTONIC) t->tv_sec -= *slept;
-  return result;
-}
-"""
-)
-sh(f"gcc -shared -fPIC -o {DIR}/sleep.so {DIR}/sleep.c -ldl")
-(DIR / "slept").write_bytes(bytes(8))
+SLEEPER = sleepers_environment()
 
 
 def page(name):
@@ -84,7 +59,7 @@ client = start(
     8406,
     "--bind",
     "127.0.0.5",
-    env={**os.environ, "LD_PRELOAD": str(DIR / "sleep.so"), "SLEPT": str(DIR / "slept")},
+    env=SLEEPER,
 )
 chain = blocks(1000)
 assert submit(next(chain)[1]).returncode == 0
@@ -100,8 +75,7 @@ for _ in range(3):
     assert submit(next(chain)[1]).returncode == 0
 time.sleep(stopped + 15 - time.time())
 if not CONTROL:
-    with open(DIR / "slept", "r+b") as file:
-        file.write(struct.pack("<q", 15))
+    set_slept(15)
 client.send_signal(signal.SIGCONT)
 woke = time.time()
 until(lambda: page("ready") != "fresh\n", 10)

@@ -9,7 +9,8 @@ import re
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, output, start, until, verdict
+from kit.harness import CONTROL, output, until, verdict
+from kit.hidden import hiding_bridge
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays, tip_of
 from kit.peer_node import PeerNode
@@ -21,21 +22,7 @@ submit_all(old)
 follow("witness", "--bind", "127.0.7.1")
 if not CONTROL:
     cut("127.0.2.1", RELAYS)
-start(
-    "pool",
-    "tessera-client",
-    "bridge",
-    "--roster",
-    ROSTER,
-    "--key",
-    DIR / "net/pool.key",
-    "--state",
-    DIR / "state",
-    "--bind",
-    "127.0.2.1",
-    "--hidden-bind",
-    "127.0.3.1",
-)
+hiding_bridge("pool")
 assert until(lambda: "fresh" in output("pool"), 10)
 time.sleep(2)
 if CONTROL:

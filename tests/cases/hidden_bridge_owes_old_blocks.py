@@ -9,7 +9,8 @@ import re
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, output, start, state, until, verdict
+from kit.harness import CONTROL, output, state, until, verdict
+from kit.hidden import hiding_bridge
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays, stop, tip_of
 from kit.wire import follow
@@ -22,25 +23,7 @@ assert until(lambda: state("server") == "fresh", 8)
 time.sleep(2)
 
 
-def bridge_at(label):
-    return start(
-        label,
-        "tessera-client",
-        "bridge",
-        "--roster",
-        ROSTER,
-        "--key",
-        DIR / "net/pool.key",
-        "--state",
-        DIR / "state",
-        "--bind",
-        "127.0.2.1",
-        "--hidden-bind",
-        "127.0.3.1",
-    )
-
-
-first = bridge_at("first")
+first = hiding_bridge("first")
 assert until(lambda: "fresh" in output("first"), 10)
 time.sleep(6)
 stop(first)
@@ -49,7 +32,7 @@ assert until(lambda: tip_of("server") == old[-1].hash, 10)
 cut("127.0.2.1", RELAYS)
 cut("127.0.3.1", RELAYS)
 cut("127.0.3.1" if CONTROL else "127.0.2.1", "127.0.1.1")
-bridge_at("second")
+hiding_bridge("second")
 until(lambda: "status: fresh" in output("second"), 30)
 states = re.findall("status: (.*)", output("second"))
 verdict(

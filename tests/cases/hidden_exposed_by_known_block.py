@@ -15,12 +15,7 @@ from kit.harness import (
     DIR,
     ROSTER,
     blocks,
-    init,
-    move_relays_to,
-    other_host,
     output,
-    ready,
-    relay,
     rpc_body,
     sh,
     start,
@@ -28,14 +23,9 @@ from kit.harness import (
     until,
     verdict,
 )
+from kit.hidden import relays_and_pools_host
 
-init()
-move_relays_to("10.8.0.1", "10.8.0.2")
-relay(0)
-relay(1)
-assert ready()
-host = other_host(0)
-sh(f"{' '.join(host)} ip addr add 10.7.0.9/32 dev eth0 && ip route add 10.7.0.9/32 via 10.9.0.2")
+host = relays_and_pools_host()
 start(
     "pool",
     "tessera-client",

@@ -8,33 +8,11 @@ public address. --control has 90 blocks.
 """
 import time
 
-from kit.harness import (
-    CONTROL,
-    DIR,
-    ROSTER,
-    blocks,
-    events,
-    init,
-    move_relays_to,
-    other_host,
-    ready,
-    relay,
-    run,
-    sh,
-    start,
-    state,
-    until,
-    verdict,
-)
+from kit.harness import CONTROL, DIR, ROSTER, blocks, events, run, sh, start, state, until, verdict
+from kit.hidden import relays_and_pools_host
 
 count = 90 if CONTROL else 150
-init()
-move_relays_to("10.8.0.1", "10.8.0.2")
-relay(0)
-relay(1)
-assert ready()
-host = other_host(0)
-sh(f"{' '.join(host)} ip addr add 10.7.0.9/32 dev eth0 && ip route add 10.7.0.9/32 via 10.9.0.2")
+host = relays_and_pools_host()
 sh(
     "nft 'add table ip t; add chain ip t in { type filter hook prerouting priority 0; }; add chain"
     " ip t out { type filter hook postrouting priority 0; }'"

@@ -11,7 +11,8 @@ import threading
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, output, start, until, verdict
+from kit.harness import CONTROL, ROSTER, output, start, until, verdict
+from kit.hidden import hiding_bridge
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays
 from kit.peer_node import PeerNode
@@ -43,21 +44,7 @@ if not FEW:
 submit_all(old)
 if FEW:
     serve()
-start(
-    "pool",
-    "tessera-client",
-    "bridge",
-    "--roster",
-    ROSTER,
-    "--key",
-    DIR / "net/pool.key",
-    "--state",
-    DIR / "state",
-    "--bind",
-    "127.0.2.1",
-    "--hidden-bind",
-    "127.0.3.1",
-)
+hiding_bridge("pool")
 assert until(lambda: f"tip {old[-1].hash}" in output("pool"), 10)
 time.sleep(6)
 cut("127.0.2.1", RELAYS)

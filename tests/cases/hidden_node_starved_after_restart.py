@@ -8,7 +8,8 @@ connects at once. With --control the node connects only when the bridge has told
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, output, run, start, until, verdict
+from kit.harness import CONTROL, DIR, output, run, until, verdict
+from kit.hidden import hiding_bridge
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays, stop
 from kit.peer_node import PeerNode
@@ -18,33 +19,15 @@ old = chain.empty_chain(10)
 submit_all(old)
 
 
-def bridge_at(label):
-    return start(
-        label,
-        "tessera-client",
-        "bridge",
-        "--roster",
-        ROSTER,
-        "--key",
-        DIR / "net/pool.key",
-        "--state",
-        DIR / "state",
-        "--bind",
-        "127.0.2.1",
-        "--hidden-bind",
-        "127.0.3.1",
-    )
-
-
 node = PeerNode()
 for block in old[:7]:
     node.take(block.raw)
-first = bridge_at("first")
+first = hiding_bridge("first")
 assert until(lambda: f"tip {old[-1].hash}" in output("first"), 10)
 time.sleep(4)
 cut("127.0.2.1", RELAYS)
 stop(first)
-bridge_at("second")
+hiding_bridge("second")
 time.sleep(0.5)
 if CONTROL:
     assert until(lambda: "route: hidden" in output("second"), 15)

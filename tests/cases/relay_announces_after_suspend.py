@@ -10,47 +10,22 @@ are saved meanwhile. On waking, its mesh is not back yet.
 """
 import os
 import signal
-import struct
 import time
 
 import tomllib
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, sh, until, verdict
+from kit.harness import CONTROL, ROSTER, init, ready, relay, sh, until, verdict
 from kit.meters import submit_all
 from kit.stores import height, status
+from kit.suspend import set_slept, sleepers_environment
 
-(DIR / "sleep.c").write_text(
-    r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <time.h>
-static volatile long *slept;
-static int (*real)(clockid_t, struct timespec *);
-__attribute__((constructor)) static void begin(void) {
-  real = dlsym(RTLD_NEXT, "clock_gettime");
-  slept = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("SLEPT"), O_RDONLY | O_CLOEXEC), 0);
-}
-int clock_gettime(clockid_t id, struct timespec *t) {
-  if (!real) begin();
-  int result = real(id, t);
-  if (id == CLOCK_MONOTONIC) t->tv_sec -= *slept;
-  return result;
-}
-"""
-)
-sh(f"gcc -shared -fPIC -o {DIR}/sleep.so {DIR}/sleep.c -ldl")
-(DIR / "slept").write_bytes(bytes(8))
+SLEEPER = sleepers_environment()
 
 init(3)
 relay(0)
 relay(1)
-sleeper = relay(
-    2, env={**os.environ, "LD_PRELOAD": str(DIR / "sleep.so"), "SLEPT": str(DIR / "slept")}
-)
+sleeper = relay(2, env=SLEEPER)
 assert ready(relays=3)
 main = chain.empty_chain(4)
 submit_all(main[:1])
@@ -65,8 +40,7 @@ sh(
 submit_all(main[1:])
 time.sleep(stopped + 15 - time.time())
 if not CONTROL:
-    with open(DIR / "slept", "r+b") as file:
-        file.write(struct.pack("<q", 15))
+    set_slept(15)
 os.killpg(sleeper.pid, signal.SIGCONT)
 time.sleep(0.5)
 first = status(2)
