@@ -216,7 +216,7 @@ TEST(SmallCrowd, ALightLoadOnTruePortsIsDeliveredWholeAndTheSameEachTime) {
 }
 
 // The blocks need 40 s of the ports, so no rules can do better.
-void expect_overload_in_every_figure(uint32_t blocks) {
+void expect_overload_in_every_figure(uint32_t blocks, const char* broken) {
   CrowdOptions options = kSmall;
   options.block_bytes = 400'000;
   options.block_s = 40.0 / blocks;
@@ -234,7 +234,7 @@ void expect_overload_in_every_figure(uint32_t blocks) {
     EXPECT_LT(result.goodput, 0.5);
     EXPECT_LT(result.reach, 0.9);
     EXPECT_GT(result.never, 0U);
-    EXPECT_GT(result.broken("P2"), 0U);
+    EXPECT_GT(result.broken(broken), 0U);
     EXPECT_EQ(result.recovery, std::nullopt);
     EXPECT_GT(total(result.ports.dropped_out), 0U);
     EXPECT_EQ(total(result.ports.dropped_in) > 0, port != slow);
@@ -242,10 +242,12 @@ void expect_overload_in_every_figure(uint32_t blocks) {
   known_bug("deadline-13", [&] { std::ranges::for_each(results, expect_no_wrong_answer); });
 }
 
-TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) { expect_overload_in_every_figure(10); }
+TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
+  expect_overload_in_every_figure(10, "P2");
+}
 
-// The mesh's heartbeats nearly fill these.
-TEST(SmallCrowd, SoItDoesOnStillSmallerPorts) { expect_overload_in_every_figure(4); }
+// The mesh's heartbeats nearly fill these, and P2 is not owed for a block that no relay gets.
+TEST(SmallCrowd, SoItDoesOnStillSmallerPorts) { expect_overload_in_every_figure(4, "P1"); }
 
 }  // namespace
 }  // namespace tessera::sim
