@@ -6,7 +6,8 @@
   the 512 that a submitter has under way, and among the 32 whose offers are repeated at full pace.
 - **Fix:** Up to 3,072 blocks that a relay withholds do not count toward the 512. Blocks that wait for others do not
   count toward the 32 of those that can get on. The fork then took 14 s on a busy machine.
-- **Cost:** Up to 64 submissions repeat at full pace.
+- **Wrong guess:** 32 places for each kind made a pool send too much (`--neighbours --seed 439`). They share the 32.
+- **Cost:** None measured.
 - **Left:** Beyond 3,500 blocks or 256 MB, the next blocks go only as the first time out, and `submit` must be run again.
   A node that has the branch from its own peers is not affected.
 - **Tests:** `validator_deep_reorg_crawls` with `DEPTH=600`, also `--bridge`. Both failed before.

@@ -119,24 +119,27 @@ bool Submitter::needs_rate() const {
 Instant Submitter::advance(Instant now) {
   Instant next = kNever;
   Submission::Company company{.count = submissions_.size()};
-  size_t older = 0;
-  size_t older_moving = 0;
+  // Blocks that wait for others count as younger than all that can get on.
+  const auto waits = [&](const Submission& each) {
+    if (each.withheld()) return true;
+    const Submission* parent = each.put_off(now) ? parent_of(each.prepared()) : nullptr;
+    return parent != nullptr && parent->put_off(now) && !parent->withheld();
+  };
+  size_t moving = 0;
+  size_t waiting = submissions_.size() - std::ranges::count_if(submissions_, waits);
   for (auto it = submissions_.begin(); it != submissions_.end();) {
     const Submission* parent = parent_of(it->prepared());
     company.parent = parent != nullptr && !parent->delivered() ? parent : nullptr;
     company.parent_deferred = parent != nullptr && parent->deferred();
-    // Blocks that wait for others must not slow those down.
-    const bool waits = it->withheld() || (parent != nullptr && it->put_off(now) &&
-                                          parent->put_off(now) && !parent->withheld());
-    company.older = waits ? older : older_moving;
+    size_t& place = waits(*it) ? waiting : moving;
+    company.older = place;
     next = std::min(next, it->advance(company, now));
     if (it->started() && !it->delivered()) {
       company.bytes_ahead =
           company.bytes_ahead ? *company.bytes_ahead + it->prepared().info().body_bytes : 0;
     }
     if (!it->result()) {
-      ++older;
-      if (!waits) ++older_moving;
+      ++place;
       ++it;
       continue;
     }
