@@ -70,7 +70,7 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
       return ledger::HeaderTree::ancestor(&tip, entry.height) == &entry;
     };
     return leads_to(setup_.host.tip()) || leads_to(setup_.tracker.best_tip()) ||
-           setup_.host.is_done_with(entry) || setup_.tracker.seeks(entry) ||
+           setup_.host.is_done_with(entry) || watchers.tells_of_side_above(entry) ||
            stock.holds_at_or_above(entry);
   };
   return wire::dispatch(

@@ -48,6 +48,7 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
   if (same == items_.end())
     same = items_.insert(same, {0, mark, holdings.tip.header.hash(), holdings.tip, holdings.work});
   same->relays |= relay;
+  same->sides.assign(holdings.sides.begin(), holdings.sides.end());
   std::erase_if(same->words, [&](const Word& each) { return each.relay == announcement.relay; });
   same->words.push_back({announcement.relay, announcement.hears_all(),
                          Bytes(signed_announcement.begin(), signed_announcement.end())});
@@ -82,6 +83,14 @@ bool Watchers::has_polled(const wire::Path& path, uint64_t nonce) const {
       watchers_ | std::views::reverse | std::views::take(kLatestPolls), [&](const Watcher& each) {
         return each.nonce == nonce && each.channel.path.remote == path.remote;
       });
+}
+
+bool Watchers::tells_of_side_above(const ledger::Entry& entry) const {
+  const auto is_above = [&](const ledger::Hash& side) {
+    return ledger::HeaderTree::ancestor(setup_.tree.find(side), entry.height) == &entry;
+  };
+  return std::ranges::any_of(
+      items_, [&](const Item& item) { return std::ranges::any_of(item.sides, is_above); });
 }
 
 std::vector<wire::Endpoint> Watchers::dependents(Instant now) const {

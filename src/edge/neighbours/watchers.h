@@ -27,6 +27,9 @@ class Watchers {
   // Whether a watcher's last poll had this nonce. Nobody off its path can know that.
   bool has_polled(const wire::Path& path, uint64_t nonce) const;
 
+  // An announcement that it passes on names this side block, or one built on it.
+  bool tells_of_side_above(const ledger::Entry& entry) const;
+
   size_t size() const { return watchers_.size(); }
   // Those whose way to the relays is this port.
   std::vector<wire::Endpoint> dependents(Instant now) const;
@@ -58,6 +61,7 @@ class Watchers {
     // Of all who have said so. A watcher may not know one's key, or may have revoked it.
     std::vector<Word> words{};
     Told told = Told::nothing;
+    std::vector<ledger::Hash> sides{};
   };
 
   // Null if it wants nothing.

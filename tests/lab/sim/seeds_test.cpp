@@ -141,6 +141,18 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
   known_bug(bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
+TEST(Seed, ThatFailsDeliversEveryBlock) {
+  expect_known_bug("deadline-3", Family::pools, {270119492});
+}
+
+// A lying relay had listed the header, and none had signed for it.
+TEST(Seed, ThatOnceHadAServerListAMadeUpHeaderGivesNoWrongAnswer) {
+  for (const uint64_t seed : {340014519, 340015955}) {
+    for (const Violation& violation : run_seed(seed, {}, Family::neighbours).violations)
+      EXPECT_NE(violation.severity, Severity::wrong_answer) << violation;
+  }
+}
+
 TEST(Seed, ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends) {
   expect_known_bug("deadline-9", Family::relays, {110056460, 270124198});
 }
