@@ -1,6 +1,7 @@
 // An attacker on the path to a submitter's nearest relay tries to keep the lease there, so that the
 // other relays are refused the block.
 #include "story.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -91,6 +92,34 @@ TEST_P(HeldLease, ReplayedRequestsDoNotKeepIt) {
 }
 INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, HeldLease,
                          testing::Combine(testing::Bool(), testing::Values(5, 20, 1000)));
+
+class ThrottledPath : public HeldLease {
+ protected:
+  void TearDown() override {
+    known_bug("deadline-14", [this] {
+      EXPECT_TRUE(got_out);
+      HeldLease::TearDown();
+    });
+  }
+
+  bool got_out = false;
+};
+
+TEST_P(ThrottledPath, ThatCarriesTwoFifthsOfTheUplinkIsLeft) {
+  world.run_for(3s);
+  Time free_at{};
+  const auto shape = [&](Packet& packet) {
+    if (!is_upload(packet)) return true;
+    const auto bits = static_cast<double>(packet.bytes.size()) * 8;
+    free_at = std::max(free_at, world.now()) + from_seconds(bits / (0.4e6 * mbit));
+    world.network.inject(packet, free_at - world.now());
+    return false;
+  };
+  const auto shaper = apply({{only(submitter.host()), only(0), Harm::impairs, shape}});
+  got_out = a_block_gets_out();
+}
+INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, ThrottledPath,
+                         testing::Values(std::tuple(false, 5.0), std::tuple(true, 3.0)));
 
 }  // namespace
 }  // namespace tessera::sim
