@@ -20,6 +20,23 @@ TEST_F(Staleness, AQuietSpellIsNotStale) {
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 2min));
 }
 
+// The node polls relay 2 seldom, and its notices are lost. The other relays hear it, but never get
+// its block.
+class SeldomPolled : public Staleness, public testing::WithParamInterface<int> {};
+
+TEST_P(SeldomPolled, ARelaysBlockIsNotTakenForNewWhenItIsHeardLate) {
+  world.network.link(node.host(), 2).delay = 100ms;
+  world.run_for(10s + GetParam() * 500ms);
+  const auto attack = apply({block_bodies(only(2) | only(pool.host()), ~only(2)),
+                             {only(2), victim(), Harm::none, [](Packet& packet) {
+                                return wire::type_of(packet.bytes) != wire::Type::notice;
+                              }}});
+  pool.submit(mine(), {.first = {2}, .only_first = true});
+  EXPECT_TRUE(becomes(node, Status::stale, 6s));
+  EXPECT_EQ(node.client().diagnosis()->reason, client::Reason::block_overdue);
+}
+INSTANTIATE_TEST_SUITE_P(Phases, SeldomPolled, testing::Range(0, 6));
+
 // The way to the node is open only in the moments after every slow path has stopped. The checker
 // takes that for a cut, but the fast paths still pass on what was signed just before.
 class StrayAnswers : public Staleness, public testing::WithParamInterface<int> {

@@ -1,5 +1,6 @@
 #include "client/freshness.h"
 
+#include "client/timers.h"
 #include "transfer/tracking/proven_work.h"
 #include "wire/nonce_tree.h"
 
@@ -11,6 +12,10 @@ using wire::kWordLife;
 // What a client is given to find a chain in, before its own proof runs out.
 constexpr Duration kSearchTime = 1500ms;
 constexpr size_t kMostTips = 16;
+// A regular poll and its repeats show within this whether a relay has a block.
+constexpr Duration kTimeToAgree = 1500ms;
+// A relay that is polled seldom answers within this. After longer it was out of reach.
+constexpr Duration kLongestPollGap = (kCrowdedPeriods + 1) * kPollPeriod;
 
 }  // namespace
 
@@ -37,7 +42,9 @@ void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledg
   if (twin_) twin_->on_announced(relay, tip, work, now);
   std::vector<Tip>& tips = relays_[relay].tips;
   if (!tips.empty() && work <= tips.back().work) return;
-  if (tips.size() < kMostTips) return tips.push_back({tip, work, now});
+  const Instant asked = relays_[relay].answered.any - kProofLife;
+  if (tips.size() < kMostTips)
+    return tips.push_back({tip, work, now, now < asked + kLongestPollGap ? asked : kNever});
   tips.back().header = tip;
   tips.back().work = work;
 }
@@ -88,12 +95,13 @@ std::optional<ledger::Header> Freshness::overdue_tip(Instant now) const {
   return std::nullopt;
 }
 
-Instant Freshness::first_heard_of_more() const {
-  Instant first = kNever;
+std::optional<Freshness::Tip> Freshness::first_proven_lacking() const {
+  std::optional<Tip> first;
   for (const Relay& relay : relays_) {
     for (const Tip& tip : relay.tips) {
-      if (tip.work > held_ && tip.heard < first && transfer::proven_work(tree_, tip.header) > held_)
-        first = tip.heard;
+      if (tip.work > held_ && (!first || tip.heard < first->heard) &&
+          transfer::proven_work(tree_, tip.header) > held_)
+        first = tip;
     }
   }
   return first;
@@ -109,6 +117,20 @@ std::optional<Diagnosis> Freshness::proven_with(const ledger::Work& held, Instan
                    twin_->proven_until_};
 }
 
+Instant Freshness::first_heard_of_more() const {
+  const std::optional<Tip> first = first_proven_lacking();
+  return first ? first->heard : kNever;
+}
+
+// Until when this relay's answers count, by rule 2.
+Instant Freshness::ignorance_ends(const Relay& relay, const std::optional<Tip>& lacking) const {
+  if (!lacking || lacking->born_after == kNever) return kNever;
+  const Instant agreed_by = lacking->heard + kTimeToAgree;
+  const auto its = std::ranges::upper_bound(relay.tips, held_, {}, &Tip::work);
+  if (its != relay.tips.end() && its->heard <= agreed_by) return kNever;
+  return std::max(lacking->born_after + kWordLife, agreed_by);
+}
+
 Instant Freshness::update(const ledger::Work& held, Instant now) {
   held_ = held;
   if (const Instant due = std::exchange(answer_due_, kLongAgo); due > kLongAgo)
@@ -116,6 +138,7 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
 
   Until until;
   bool answered = false;
+  const std::optional<Tip> lacking = first_proven_lacking();
   for (Relay& relay : relays_) {
     while (relay.tips.size() > 1 && relay.tips[1].work <= held) {
       relay.tips[1].proven.extend(relay.tips[0].proven);
@@ -123,16 +146,18 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
     }
     Until its = relay.answered;
     its.limit(confirmed_);
+    const Instant trusted = ignorance_ends(relay, lacking);
+    its.limit({trusted, trusted});
     // An attestation was signed after it was asked for, so it needs no confirmation.
     its.extend(relay.attested);
     answered |= now < its.any;
     its.limit(relay.current(held));
     until.extend(its);
   }
-  const Instant heard = first_heard_of_more();
+  const Instant heard = lacking ? lacking->heard : kNever;
   const bool was_stale = status_.value_or(Status::stale) == Status::stale;
   const Instant behind_at = heard == kNever ? kNever : was_stale ? now : heard + kWordLife;
-  behind_ = behind_at <= now;
+  behind_ = behind_at <= now || (lacking && now >= std::max(heard + kTimeToAgree, until.any));
   until.limit({behind_at, behind_at});
 
   if (now < until.any) {

@@ -8,7 +8,9 @@
 //      however late the client hears of it. In a quiet spell every proof counts at once.
 //   2. A bare claim may be a lie, so it spoils only that relay's proofs. A header that proves more
 //      work than the client has ends all freshness kWordLife after it was heard, since the relays
-//      that know nothing of it may be the liars.
+//      that know nothing of it may be the liars. From a relay that had not answered lately it may
+//      be seconds old already. So the answers of relays that do not soon announce it too count
+//      only for kWordLife from that relay's last.
 //   3. A client that has started or is stale stays so until it has every such header's block.
 //   4. A polled relay must also go on answering: see Proof.
 //
@@ -76,7 +78,8 @@ class Freshness {
     ledger::Header header;
     ledger::Work work;  // as claimed
     Instant heard;
-    Until proven{};  // by proofs that the relay had no more
+    Instant born_after;  // as far as polls tell; kNever if they do not
+    Until proven{};      // by proofs that the relay had no more
   };
   struct Relay {
     std::vector<Tip> tips;  // by work: the best that the client holds, and those that it lacks
@@ -86,6 +89,9 @@ class Freshness {
     void prove(const ledger::Work& work, const Until& until);
     Until current(const ledger::Work& held) const;
   };
+
+  std::optional<Tip> first_proven_lacking() const;
+  Instant ignorance_ends(const Relay& relay, const std::optional<Tip>& lacking) const;
 
   const ledger::HeaderTree& tree_;
   std::vector<Relay> relays_;
