@@ -12,6 +12,9 @@ receipt has been heard.
 a descendant in this run. A relay keeps every block above its oldest, so they have held it. Any other waits for its own,
 and ends in code 3 with the likely reason.
 
+A model tester then had a block called saved that was damaged on both relays, and that `submit` never got round to sending. So a relay
+must also have said that it has the block (`Cases.submit_says_saved_for_damaged_block`, which failed before).
+
 **Cost.** A run with blocks that are too old waits for `--timeout`, and no longer exits 0.
 
 **Tests.** `Cases.submit_says_saved_for_dropped_blocks`, which failed before. `Retention.ALongRunIsSavedButNotOnceItsOldestBlocksAreDropped`

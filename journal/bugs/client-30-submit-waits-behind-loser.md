@@ -15,6 +15,7 @@ the next file has been sent, and the closing message counts it.
 
 **Through a neighbour** the new tip was still never sent, as another model tester found: no relay's word of a withheld block comes
 that way. The 2 s now also start, and the queue lets the next block go, when a neighbour says that it has all of the block
-(measured: 2.5 s). A lie only makes the next block go sooner.
+(measured: 2.5 s). A lie only makes the next block go sooner. A neighbour's `deferred` counts too, since `submit B3 B2 B1` sent
+nothing that way (`Cases.submit_out_of_order_through_neighbour`).
 
 **Tests.** `Cases.submit_waits_behind_loser`; `Cases.submit_loser_through_neighbour`, which failed before.

@@ -61,8 +61,8 @@ class Listener {
   virtual void on_exposed(const wire::Endpoint& /*address*/, const ledger::Hash& /*block*/) {}
   // A relay has the submitted block or cannot judge it yet, so the next one may be submitted.
   virtual void on_delivered(const ledger::Hash& /*block*/) {}
-  // A neighbour says that it has all of the submitted block. The relays may never say that they
-  // have, so the next one should not wait for that. It may be repeated, and may be a lie.
+  // A neighbour says that it has all of the submitted block, or cannot take it yet. No relay's word
+  // may ever come, so the next one should not wait for that. It may be repeated, and may be a lie.
   virtual void on_carried(const ledger::Hash& /*block*/) {}
   // This relay has the submitted block whole, and its validator has put it on a side branch. It
   // will be judged only if later blocks make that the best. Once for each relay.

@@ -133,12 +133,13 @@ class Batch : public client::Listener {
 
   void on_delivered(const ledger::Hash& block) override {
     const std::scoped_lock lock(mutex_);
-    if (!delivered_.insert(block).second) return;
-    const Job& last = jobs_[started_ - 1];
-    if (last.hash == block && holds_up_next(last))
-      timer_.post([this, &last] { await_verdict(last); });
+    at_a_relay_.insert(block);
+    note_delivered(block);
   }
-  void on_carried(const ledger::Hash& block) override { on_delivered(block); }
+  void on_carried(const ledger::Hash& block) override {
+    const std::scoped_lock lock(mutex_);
+    note_delivered(block);
+  }
   void on_withheld(const ledger::Hash& block, wire::RelayId /*relay*/) override {
     const std::scoped_lock lock(mutex_);
     if (withheld_.size() < runner::kMaxWithheldBlocks) withheld_.insert(block);
@@ -149,6 +150,13 @@ class Batch : public client::Listener {
   }
 
  private:
+  void note_delivered(const ledger::Hash& block) {
+    if (!delivered_.insert(block).second) return;
+    const Job& last = jobs_[started_ - 1];
+    if (last.hash == block && holds_up_next(last))
+      timer_.post([this, &last] { await_verdict(last); });
+  }
+
   bool holds_up_next(const Job& job) const {
     if (job.result) return job.result->state == State::rejected;
     return job.ends_branch && !overdue_.contains(job.hash);
@@ -188,7 +196,8 @@ class Batch : public client::Listener {
 
   // In a long run a relay may drop a block before its receipt has been heard. A relay keeps every
   // block above its oldest, so one that gave receipts for an ancestor and for a descendant has held
-  // all between them during this run. A descendant's alone says nothing.
+  // all between them during this run. A descendant's alone says nothing. Nor do both of a block
+  // that the relays still ask for, as their copies are damaged.
   void save_blocks_between_receipts() {
     const std::span open = std::span(jobs_).first(started_).subspan(reported_);
     for (Job& job : open) {
@@ -197,7 +206,7 @@ class Batch : public client::Listener {
     for (Job& job : std::views::reverse(open)) {
       if (job.parent != nullptr) job.parent->hold_above |= job.hold_above;
       const Relays holders = job.hold_below & job.hold_above;
-      if (job.result || holders.count() < 2) continue;
+      if (job.result || holders.count() < 2 || !at_a_relay_.contains(job.hash)) continue;
       job.result = {.block = job.hash, .state = State::saved};
       for (wire::RelayId relay = 0; relay < wire::kMaxRelays; ++relay) {
         if (holders[relay]) job.result->receipts.push_back(relay);
@@ -258,7 +267,8 @@ class Batch : public client::Listener {
   size_t started_ = 0;
   size_t reported_ = 0;
   size_t bytes_under_way_ = 0;
-  std::set<ledger::Hash> delivered_;
+  std::set<ledger::Hash> delivered_;  // to a relay or a neighbour
+  std::set<ledger::Hash> at_a_relay_;
   std::set<ledger::Hash> withheld_;
   std::set<ledger::Hash> overdue_;  // Their verdicts are waited for no longer.
   bool finished_ = false;

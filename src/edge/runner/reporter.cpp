@@ -83,7 +83,10 @@ bool Reporter::is_stored(const ledger::Entry& tip) const {
 void Reporter::on_tip(const ledger::Entry& entry) {
   batch_.has_tip = batch_.flushes = true;
   if (!is_stored(entry)) replace_headers({*stored_.tree, entry});
-  record([this, &entry](HeaderLog& /*log*/) { state_->set_tip(entry); });
+  record([this, &entry](HeaderLog& log) {
+    const bool told_anyway = at_once() || on_state_error_;
+    told_anyway ? state_->set_tip(entry) : log.set_tip(entry.header);
+  });
   later([this, &entry] { listener_.on_tip(entry); });
   if (!awaits_tip_) return;
   for (Worker::Task& call : std::exchange(prompt_.calls, {})) later(std::move(call));

@@ -269,7 +269,8 @@ class Runner::Impl : public Reporter {
 
   // These two filter, since a client that does not catch up has not been told its last tip.
   void on_tip(const ledger::Entry& entry) override {
-    const bool is_last = last_tip_ == nullptr || entry.hash == last_tip_->hash;
+    const bool is_last = last_tip_ != nullptr ? entry.hash == last_tip_->hash
+                                              : unlogged_tip_.value_or(entry.hash) == entry.hash;
     if (entry.work <= tip_work_ || entry.work < resumed_work_) return;
     if (entry.work == resumed_work_ && !is_last) return;
     last_tip_ = nullptr;
@@ -343,6 +344,7 @@ class Runner::Impl : public Reporter {
   const std::unique_ptr<State> state_;
   // Of earlier runs. The tip is kept until this one has told of a tip.
   const ledger::Work resumed_work_ = state_ ? state_->memory().confirmed_work : ledger::Work{};
+  const std::optional<ledger::Hash> unlogged_tip_ = state_ ? state_->unlogged_tip() : std::nullopt;
   const ledger::Entry* last_tip_ = last_tip_of(state_.get());
   // Its user has moved its file away, or has named another folder.
   const bool refetches_tip_ = last_tip_ != nullptr && options_.follow && !options_.blocks.empty() &&

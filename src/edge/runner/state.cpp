@@ -157,6 +157,8 @@ State::State(const fs::path& directory, const wire::Roster& roster)
   if (memory_.tip && !provisional)
     memory_.confirmed_work = std::max(memory_.confirmed_work, tip->work);
   memory_.confirmed_work = std::max(memory_.confirmed_work, floor_.work());
+  if (floor_.work() == memory_.confirmed_work && floor_.work() > tip->work)
+    unlogged_tip_ = floor_.block();
   floor_.reserve();
   std::erase_if(memory_.relays, [&](const auto& relay) { return !roster_->find(relay.id); });
 }
@@ -184,6 +186,7 @@ void State::write_memory(client::Memory memory) {
 void State::set_tip(const ledger::Entry& tip) {
   log_.set_tip(tip.header);
   tip_work_ = tip.work;
+  tip_hash_ = tip.hash;
 }
 
 void State::flush() {
@@ -192,7 +195,7 @@ void State::flush() {
     first_record_.reset();
     log_.flush();
   } catch (const std::runtime_error&) {
-    floor_.raise(tip_work_);
+    floor_.raise(tip_work_, tip_hash_);
     throw;
   }
   floor_.reserve();

@@ -29,6 +29,9 @@ class State {
   }
   const client::Memory& memory() const { return memory_; }
 
+  // The block of memory().confirmed_work, if only the floor knew of it.
+  const std::optional<ledger::Hash>& unlogged_tip() const { return unlogged_tip_; }
+
   // The roster that it was opened with, or a later edition of it that was kept here.
   const wire::RosterPtr& roster() const { return roster_; }
 
@@ -37,7 +40,8 @@ class State {
   // What a client began to owe. It reaches the disk ahead of the log, and so of any tip.
   void begin_record(const client::Memory& memory) { first_record_ = memory; }
   HeaderLog& log() { return log_; }
-  // As log().set_tip(). If a flush() fails, the next start still knows its work.
+  // As log().set_tip(), for a tip that is told even if flush() fails. The next start knows its
+  // work.
   void set_tip(const ledger::Entry& tip);
   void flush();
   // Flushes, and writes `memory` if it changed. The tip is the log's business. If it has no record
@@ -57,7 +61,9 @@ class State {
   client::Memory memory_;
   HeaderLog log_;
   WorkFloor floor_;
+  std::optional<ledger::Hash> unlogged_tip_;
   ledger::Work tip_work_;
+  ledger::Hash tip_hash_;
 };
 
 }  // namespace tessera::runner

@@ -14,16 +14,18 @@ class WorkFloor {
   WorkFloor(std::filesystem::path path, const ledger::Hash& genesis);
 
   const ledger::Work& work() const { return work_; }
+  const ledger::Hash& block() const { return block_; }
   // A failure is not reported, since the log's own has been. Less work changes nothing.
-  void raise(const ledger::Work& work);
+  void raise(const ledger::Work& work, const ledger::Hash& block);
   void reserve();
 
  private:
-  bool write(const ledger::Work& work) const;
+  bool write(const ledger::Work& work, const ledger::Hash& block) const;
 
   std::filesystem::path path_;
   ledger::Hash genesis_;
   ledger::Work work_;
+  ledger::Hash block_;
   bool reserved_ = false;
 };
 

@@ -77,7 +77,8 @@ void Submitter::on_status(const Route& route, const wire::OfferStatus& status, I
     Submission& submission = *entry.second;
     submission.on_status(*route.taker, status, now);
     if (!route.taker->relay() && !submission.carried &&
-        status.state == wire::OfferStatus::State::received)
+        (status.state == wire::OfferStatus::State::received ||
+         status.state == wire::OfferStatus::State::deferred))
       context_.listener.on_carried(status.block);
     if (submission.branch() &&
         std::ranges::equal(status.reason, bytes_of_text(wire::kDeepForkReason))) {
