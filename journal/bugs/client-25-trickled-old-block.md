@@ -1,13 +1,20 @@
-# client-25: a relay that trickles old blocks keeps a returning client `stale`
-
-**Open.** No fix was tried.
+# client-25: a relay that trickled old blocks kept a returning client `stale`
 
 **Found by** reading the code, and then shown on real processes beside a stand-in relay.
 
-**How it shows.** A client was away for 1,500 blocks, of which the two honest relays keep the last 200 or so. The third describes
-every block, and answers each request with one byte. After 45 s the client was `stale`, had told no `gap`, and lacked
-blocks 6 to 1,376 and 1,475 to 1,504, although the honest relays hold the latter.
+**How it showed.** A client was away for 1,500 blocks, of which the two honest relays keep the last 200 or so. The third described
+every block, and answered each request with one byte. After 45 s the client was `stale`, had told no `gap`, and lacked
+most of the blocks.
 
-**Cause**, by reading. A download that still receives bytes is not given up, however few they are.
+**Causes.** Any new byte counted as progress. And the liar's requests took the link's window and pace, as did those that the honest
+relays denied. Other downloads waited for that, which excused the liar.
 
-**Test.** `Cases.liar_blocks_catch_up` with `--trickle`, expected to fail. Without the flag the liar sends nothing, and the case passes.
+**Fix.** Progress is four datagrams in 1.4 s. While a backlog is fetched, a source that brings next to nothing is asked for two
+datagrams at a time, outside the window, and its losses are not the link's. A denied request gives its time back.
+
+**A wrong guess.** Ignoring a doubted source's scraps did not help, since each new download believed it afresh.
+
+**Cost.** The only holder of an old block is given up if it sends under 27 kbit/s; the block is sought again later, as any gap is.
+A liar that really delivers faster than that is waited for.
+
+**Test.** `Cases.liar_blocks_catch_up` with `--trickle`, which failed before.

@@ -17,4 +17,4 @@ than 4.5 s from that answer.
 **What is left.** The crowd still shows it for some clients, one of them for 12 s; that one was not traced. No rule can help a client
 to which the ports drop all word of the block, and the checker counts a path through such a port as whole.
 
-**Tests.** `SeldomPolled.ARelaysBlockIsNotTakenForNewWhenItIsHeardLate`. The crowd's is expected to fail.
+**Tests.** `SeldomPolled.ARelaysBlockIsNotTakenForNewWhenItIsHeardLate`; four of its six phases failed before. The crowd's is expected to fail.

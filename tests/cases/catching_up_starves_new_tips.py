@@ -13,10 +13,8 @@ import time
 
 from kit import chain
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts
-from kit.harness import CONTROL, DIR, known_bug, verdict
+from kit.harness import CONTROL, DIR, verdict
 from kit.meters import submit_all
-
-known_bug("client-9")
 
 relays_for_other_hosts()
 hosts = [host_on_line(n, 8, "3kb" if "--even" in sys.argv else "64kb") for n in range(3)]

@@ -16,10 +16,8 @@ import time
 
 from kit import chain
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts
-from kit.harness import CONTROL, known_bug, until, verdict
+from kit.harness import CONTROL, until, verdict
 from kit.meters import coinbase_block, submit_all
-
-known_bug("client-29")
 
 relays_for_other_hosts()
 there = host_on_line(0, 20, "3kb" if "--even" in sys.argv else "64kb")

@@ -10,10 +10,8 @@ import time
 
 from kit import chain
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts
-from kit.harness import CONTROL, DIR, known_bug, verdict
+from kit.harness import CONTROL, DIR, verdict
 from kit.meters import submit_all
-
-known_bug("client-28")
 
 relays_for_other_hosts()
 lines = [a.split(":") for a in sys.argv[1:] if ":" in a] or [

@@ -523,6 +523,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   tracker_.advance(now, latest);
   next = std::min(next, anchoring_.advance(now, latest));
   if (fetches_blocks(now)) forecast_.pause(now);
+  context_.downlink->set_backlog(tracker_.backlog(now), now);
   next = std::min(next, fetcher_.advance(now));
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, latest));

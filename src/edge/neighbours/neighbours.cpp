@@ -16,6 +16,8 @@ constexpr Duration kRelaysGrace = 1200ms;
 constexpr Duration kWariness = 5s;
 // After the first relay has answered, those of the other family have had their chance.
 constexpr uint64_t kReviewsForAFamily = 4;
+// Under load relays drop out of reach and back, and each change costs a watch for every neighbour.
+constexpr Duration kLeastWatch = 1s;
 
 }  // namespace
 
@@ -195,10 +197,11 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   const bool trades = in_reach && !setup_.pool && neighbourhood_.answering() >= kEnoughForAHerd;
   setup_.fetcher.suppliers().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
 
+  if (!setup_.host.reaches_all_relays()) missed_a_relay_ = now;
   const auto set_needs = [&] {
     // A neighbour can have a block that the client's relays lack only by way of another relay.
     const bool watches_all =
-        follows_ && (!direct || !setup_.host.reaches_all_relays() || now < chased_ + kWariness);
+        follows_ && (!direct || now < missed_a_relay_ + kLeastWatch || now < chased_ + kWariness);
     neighbourhood_.set_needs({direct, server_ != nullptr, watches_all, chain_.guide(),
                               setup_.fetcher.counters().failed_checks},
                              now);

@@ -68,6 +68,7 @@ class Neighbours {
   bool follows_;
   bool finds_;
   bool family_chosen_ = false;
+  Instant missed_a_relay_ = kLongAgo;
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
   Chain chain_{setup_, neighbourhood_};
   Finder finder_{setup_, neighbourhood_};

@@ -77,6 +77,8 @@ class Download {
   bool on_status(const wire::RequestStatus& status, Instant arrived);
   // Makes what it can of the data that has come, which may end it.
   void assemble(Instant now);
+  // It is made to wait for others, which is not its suppliers' fault.
+  void excuse(Instant now) { excused_until_ = std::max(excused_until_, now + kRetryLimit); }
   // While it is running. If it `waits`, it asks for nothing new.
   Instant advance(Instant now, FullLinks& full, bool waits = false);
 
@@ -85,6 +87,8 @@ class Download {
   const ledger::Hash& hash() const { return hash_; }
   Instant started() const { return started_; }
   Instant last_progress() const { return last_progress_; }
+  // When it last got several datagrams' worth in a short time. A trickle does not count.
+  Instant last_headway() const { return last_headway_; }
   // Until then it has a reason to stand still: a supplier's promise, or a full link.
   Instant excused_until() const { return excused_until_; }
   uint32_t bytes_received() const { return bytes_received_; }
@@ -189,6 +193,7 @@ class Download {
 
   void expect_at_most(Flight& flight, uint32_t bytes);
   void take_chunks(Feed& feed, wire::Part part, Reader chunks, Instant arrived);
+  void note_headway(Instant arrived);
   void on_answer(Flight& flight, Duration wait, Instant arrived);
   void on_first_data(Flight& flight, Duration wait, Instant arrived);
   void on_promise(Flight& flight, Duration wait, Instant arrived);
@@ -232,6 +237,9 @@ class Download {
   ledger::BlockPtr block_;
   Instant started_;
   Instant last_progress_;
+  Instant last_headway_ = kLongAgo;
+  Instant stride_began_ = kLongAgo;
+  uint32_t stride_datagrams_ = 0;
   Instant excused_until_ = kLongAgo;
   uint32_t bytes_received_ = 0;
   uint32_t futile_requests_ = 0;  // since the last new byte

@@ -13,6 +13,8 @@ constexpr Duration kRivalStalled = 1500ms;
 constexpr Duration kLongestWaitForRival = 3s;
 // Longer than a sound port needs for everyone's gaps.
 constexpr Duration kLongestWaitForGaps = 1s;
+// Old blocks wait no longer for a new one that does not come.
+constexpr Duration kNewsStalled = 2 * kRetryLimit;
 
 }  // namespace
 
@@ -180,11 +182,25 @@ Instant Fetcher::advance(Instant now) {
   demote_disputed();
   Instant next = kNever;
   Download::FullLinks full;
+  const Instant old_from = news_until();
   for (size_t i = 0; i < jobs_.size(); ++i) {
-    jobs_[i].due = jobs_[i].download->advance(now, full, waits_for_rival(i));
+    const bool yields = jobs_[i].old && now < old_from;
+    if (yields) {
+      jobs_[i].download->excuse(now);
+      next = std::min(next, old_from);
+    }
+    jobs_[i].due = jobs_[i].download->advance(now, full, yields || waits_for_rival(i));
     next = std::min({next, jobs_[i].due, forgotten_at(jobs_[i])});
   }
   return next;
+}
+
+Instant Fetcher::news_until() const {
+  Instant last = kLongAgo;
+  for (const Job& job : jobs_) {
+    if (!job.old) last = std::max({last, job.download->started(), job.download->last_headway()});
+  }
+  return last + kNewsStalled;
 }
 
 std::optional<Instant> Fetcher::last_progress(const ledger::Hash& hash) const {

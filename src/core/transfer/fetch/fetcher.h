@@ -23,6 +23,7 @@ class Fetcher {
     bool urgent = false;
     Instant due = kNever;  // the download's next deadline
     std::bitset<wire::kMaxRelays> describers;
+    bool old = false;  // It asks for nothing before news_until().
   };
   class Owner {
    public:
@@ -63,6 +64,12 @@ class Fetcher {
   void pause(Instant now) {
     for (const Job& job : jobs_) job.download->withdraw_all(now);
   }
+  template <class Predicate>
+  void mark_old(Predicate is_old) {
+    for (Job& job : jobs_) job.old = is_old(job);
+  }
+  // Until then a download that is not old has just begun, or gets on.
+  Instant news_until() const;
   // Downloads of a lower rank get the link first. Among equals the order stays.
   template <class Rank>
   void sort_by(Rank rank) {

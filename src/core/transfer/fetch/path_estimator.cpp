@@ -33,6 +33,7 @@ Duration PathEstimator::expected_time() const {
 
 void PathEstimator::on_round_trip(Duration sample, Duration queued) {
   misses_ = 0;
+  best_ = std::min(best_, sample);
   // An error in `queued` would lengthen the estimate, and so the window, and so the queue.
   const Duration adjusted = queued > 0s && measured_ ? std::min(std::max(sample - queued, least_),
                                                                 std::min(sample, smoothed_))

@@ -23,6 +23,8 @@ class PathEstimator {
   bool measured() const { return measured_; }
   // With no queue on the way.
   Duration rtt() const { return least_; }
+  // The least that has ever been measured. A queue that stands for long creeps into rtt().
+  Duration best_rtt() const { return std::min(best_, least_); }
   // How much later than expected a datagram may be before it counts as lost.
   Duration margin() const;
   // How long to leave the path alone after its latest timeout. It doubles with each in a row.
@@ -34,6 +36,8 @@ class PathEstimator {
   bool seems_dead() const { return misses_ >= 3; }
   // The mean time to an answer, with the timeouts that the path's losses will cost.
   Duration expected_time() const;
+  // The share of what was lately asked that has come.
+  double delivery() const { return delivery_; }
   // In bytes a second; infinite until it is known.
   double rate() const { return rate_; }
 
@@ -57,6 +61,7 @@ class PathEstimator {
  private:
   Duration leeway_;
   Duration least_;
+  Duration best_ = Duration::max();
   Duration smoothed_;
   Duration variance_;
   Instant timed_out_ = kLongAgo;

@@ -25,6 +25,9 @@ constexpr uint32_t kCheapDatagrams = 4;
 constexpr Duration kShortMargin = 25ms;
 // New data pays for the requests that a lossy line loses, and for spares.
 constexpr uint32_t kBytesPerAnswer = wire::kTrainPieces * wire::kPieceBytes;
+// Headway is 27 kbit/s: a ninth of the slowest link, and a fifteenth of the chain's growth.
+constexpr uint32_t kStrideDatagrams = 4;
+constexpr Duration kLongestStride = 2 * kRetryLimit;
 
 // How long after its source starts to send a reply may take to begin arriving.
 Duration allowance(const Source& source) {
@@ -40,6 +43,11 @@ Duration at_worst(const Source& source, Duration wait) {
 Duration pause_of(const Source& source) {
   if (source.neighbour) return kNeighboursPause;
   return source.path.margin() + (source.wait > kAtOnce ? kRelaysPause : 0ms);
+}
+
+// What a dead or lying source leaves out says nothing of the link.
+void note_loss(const Source& source, uint32_t bytes, Instant now) {
+  if (source.delivers(now)) source.link->on_loss(bytes);
 }
 
 }  // namespace
@@ -76,6 +84,13 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   bytes_received_ += fresh;
   if (source.neighbour) counters_.neighbour_bytes += fresh;
   last_progress_ = std::max(last_progress_, arrived);
+  if (fresh > wire::kPieceBytes / 2) note_headway(arrived);
+}
+
+void Download::note_headway(Instant arrived) {
+  if (arrived > stride_began_ + kLongestStride)
+    std::tie(stride_began_, stride_datagrams_) = std::pair(arrived, 0);
+  if (++stride_datagrams_ >= kStrideDatagrams) last_headway_ = arrived;
 }
 
 // The first word since it was sent. That of a repeat may be for the first try, so it times nothing.
@@ -201,6 +216,7 @@ void Download::on_refusal(const Flight& flight, Answer answer, Duration wait, In
     return;
   }
   counters_.answers += flight.answered ? 0 : 1;
+  source.link->on_denied(flight.bytes);
   // A neighbour cannot tell bytes past a block's end from those that it lacks.
   const bool denied =
       source.neighbour ? feed.claimed && !flight.of_owner : answer == Answer::absent;
@@ -262,6 +278,7 @@ void Download::end_flight(size_t index, Instant now) {
   if (flight.datagrams * wire::kPieceBytes <= link.oversize_bytes() || source.wait > kAtOnce)
     feed.lost += flight.datagrams - std::min(flight.train.received, flight.datagrams);
   if (flight.pushed) return;
+  if (flight.train.received < expected) note_loss(source, lacking, now);
   source.path.on_delivery(1 - static_cast<double>(lacking) / flight.bytes);
   if (lacking <= flight.bytes / 2) {
     if (suspect_ == 0) feed.doubts = 0;
@@ -318,6 +335,7 @@ void Download::on_deadline(size_t index, Instant now) {
     return;
   }
   ++counters_.timeouts;
+  if (!flight.answered) note_loss(*feed.source, flight.bytes, now);
   lost_some_ = true;
   flight.overdue |= flight.answered && is_held(flight);
   if (flight.overdue) expect_at_most(flight, 0);

@@ -423,23 +423,28 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     const Link& link = *source.link;
     const uint32_t fitting =
         source.neighbour ? link.request_bytes(source.path.rate()) : link.request_bytes();
+    // A backlog's window is small, and one lying or dead source would fill it.
+    const bool barren = link.in_bulk() && source.barren(now);
     // The reply to the second of two requests soon shows the loss of the first.
-    const uint32_t most = probes                 ? kProbeBytes
+    const uint32_t most = probes || barren       ? kProbeBytes
                           : untried && !striped_ ? wire::kMaxRequestBytes / 2
                                                  : UINT32_MAX;
     const uint32_t bytes = std::min({unasked_.bytes(), fitting, most});
+    if (barren && asked > 0) return kNever;
     const bool behind = std::ranges::count(full, &link) > 0;
+    const Duration rtt = link.in_bulk() ? source.path.best_rtt() : source.path.rtt();
     const bool has_room =
-        link.has_room(bytes, source.path.rtt() + owners_wait(), source.expected_wait(now)) &&
+        link.has_room(bytes, rtt + owners_wait(), source.expected_wait(now)) &&
         (link.in_flight() == 0 || link.in_flight() + bytes <= most_in_flight(source));
     if (!has_room && !behind && !unanswered()) full.push_back(&link);
     if (behind || !has_room) {
-      if (flights_.empty()) excused_until_ = std::max(excused_until_, now + kRetryLimit);
+      if (flights_.empty()) excuse(now);
       return kNever;
     }
     const Instant ready = std::max(link.ready_at(), source.channel.outbox->takes_request_at());
     if (ready > now) return ready;
     start_flight(choice, bytes, now);
+    if (barren) expect_at_most(flights_.back(), 0);
   }
   return kNever;
 }

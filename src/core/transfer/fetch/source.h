@@ -38,6 +38,9 @@ struct Source {
   void strike(uint8_t count) {
     if (neighbour) strikes = std::min<uint8_t>(strikes + count, kMostStrikes);
   }
+  bool delivers(Instant now) const { return now < delivered + 1500ms; }
+  // Its last requests have brought next to nothing.
+  bool barren(Instant now) const { return !delivers(now) && path.delivery() < 0.25; }
   void note_wait(Duration told, Instant now) { std::tie(wait, reported) = std::pair(told, now); }
   // How long a request would queue there, if nobody has added to the queue since it last said.
   Duration expected_wait(Instant now) const {

@@ -26,12 +26,14 @@ constexpr Duration kWindowMargin = 70ms;
 constexpr double kCongestedLoss = 0.35;
 // The slowest link spaces datagrams 40 ms apart. Separate pushes share a token, but not a train.
 constexpr Duration kLongestTrainGap = 100ms;
-// Long enough that a shaper's credit is a small part of what comes in it.
-constexpr Duration kPeriod = 250ms;
-constexpr Duration kCeilingDoubles = 3s;
-constexpr uint32_t kLeastCutReplies = 4;
-// Below the 3 Mbit/s that a client needs.
-constexpr double kLeastShapedRate = mbit_to_bytes_per_s(2);
+// A few requests, even on a slow link.
+constexpr Duration kPeriod = 125ms;
+// Its window fits the queue of the slowest line that a client needs.
+constexpr double kFirstCeiling = mbit_to_bytes_per_s(8);
+constexpr double kLeastCeiling = mbit_to_bytes_per_s(3);
+constexpr double kCeilingGain = 2;
+// For each byte that comes. A poor line loses less.
+constexpr double kOverflowLoss = 0.25;
 
 }  // namespace
 
@@ -43,13 +45,14 @@ void Link::start_over(double bytes_per_s) {
   samples_taken_ = 0;
   if (bytes_per_s > 0) samples_[samples_taken_++] = static_cast<float>(measured_);
   backoff_ = 1;
-  ceiling_ = kMostRate;
+  ceiling_ = kFirstCeiling;
   period_ = {.datagrams = datagrams_};
   update_rate();
 }
 
 void Link::update_rate() {
-  pacer_.set_rate(std::max(std::min(measured_ * backoff_, ceiling_), kLeastRate) * kPayloadShare);
+  pacer_.set_rate(std::clamp(measured_ * backoff_, kLeastRate, bulk_ ? ceiling_ : kMostRate) *
+                  kPayloadShare);
   double pieces = pacer_.rate() * kRequestSeconds / wire::kPieceBytes;
   // On a slow link, smaller requests keep its queue more even.
   pieces = pieces > wire::kTrainPieces
@@ -80,34 +83,36 @@ bool Link::has_room(uint32_t bytes, Duration rtt, Duration wait) const {
   return in_flight_ == 0 || in_flight_ + bytes <= most;
 }
 
-void Link::review_period(Instant now) {
-  if (now < period_.began + kPeriod) return;
-  const Period past = std::exchange(period_, {now, datagrams_});
-  const Duration span = now - std::max(past.began, now - 1min);
-  const auto arrived = static_cast<double>((datagrams_ - past.datagrams) * kWireBytesPerDatagram);
-  const double rate = arrived / to_seconds(span);
-  // A relay's full port loses replies too, but leaves each client only a few. After a pause it is
-  // not known over what time they came. And the first requests flood any slow link, which their
-  // spacing then shows.
-  const bool flooded =
-      past.cut_replies >= kLeastCutReplies && 3 * arrived < static_cast<double>(past.asked_bytes);
-  const bool shaped = flooded && rate > kLeastShapedRate && measured_ > 16 * rate;
-  // Once a shaper is known, less shows that the ceiling has risen too far.
-  const bool too_high = ceiling_ < kMostRate && past.cut_replies > 1 &&
-                        2 * arrived < static_cast<double>(past.asked_bytes) && measured_ > 4 * rate;
-  if ((shaped || too_high) && span < 3 * kPeriod) {
-    ceiling_ = std::clamp(rate, kLeastRate, kMostRate);
-    backoff_ = 1;
-  } else {
-    ceiling_ =
-        std::min(ceiling_ * std::exp2(to_seconds(span) / to_seconds(kCeilingDoubles)), kMostRate);
-  }
+void Link::set_backlog(Backlog backlog, Instant now) {
+  backlog_ = backlog;
+  overflowed_ &= backlog != Backlog::none;
+  const bool bulk = backlog == Backlog::fetched || overflowed_;
+  if (std::exchange(bulk_, bulk) == bulk) return;
+  period_ = {now, datagrams_};
   update_rate();
 }
 
+// Without a loss, a quiet period may only mean that little was asked.
+void Link::review_period(Instant now) {
+  if (!bulk_ || now < period_.began + kPeriod) return;
+  const Period past = std::exchange(period_, {now, datagrams_});
+  const auto arrived = static_cast<double>((datagrams_ - past.datagrams) * kWireBytesPerDatagram);
+  const double rate = arrived / to_seconds(now - past.began);
+  const bool overflow = static_cast<double>(past.lost_bytes) > kOverflowLoss * arrived;
+  overflowed_ |= overflow;
+  // A backlog lets the queue drain, and a new block keeps the link full.
+  const double gain = backlog_ == Backlog::fetched ? 0.75 : 1.25;
+  ceiling_ = overflow ? std::max({gain * rate, ceiling_ / 4, kLeastCeiling})
+                      : std::max(kCeilingGain * rate, ceiling_);
+  update_rate();
+}
+
+// Where relays prune, most requests for old blocks may be denied.
+void Link::on_denied(uint32_t bytes) {
+  if (bulk_) pacer_.refund(static_cast<size_t>(bytes / kPacingGain));
+}
+
 void Link::on_request(uint32_t bytes, Instant now) {
-  review_period(now);
-  period_.asked_bytes += bytes;
   in_flight_ += bytes;
   pacer_.charge(static_cast<size_t>(bytes / kPacingGain), now);
 }
@@ -139,6 +144,7 @@ void Link::take_sample(const Train& train) {
 }
 
 void Link::on_datagram(Train& train, Instant arrived, std::optional<uint32_t> position) {
+  review_period(arrived);
   ++datagrams_;
   // A longer reply is several bursts, and other clients' may come between them.
   const uint32_t burst = position.value_or(train.received) / wire::kTrainPieces;
@@ -171,7 +177,6 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
     take_sample(train);
   }
   if (expected >= least_train_ && train.received < (1 - kCongestedLoss) * expected) {
-    ++period_.cut_replies;
     // The loss of an oversize reply says nothing against the rate that has since been measured.
     if (now - backed_off_ > 50ms && expected * wire::kPieceBytes <= oversize_bytes()) {
       backoff_ = std::max(backoff_ * 0.7, 1.0 / 256);
@@ -184,7 +189,8 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
 }
 
 void Link::on_slowed_train(const Train& train, uint32_t expected, Instant now) {
-  if (samples_taken_ == 0 || train.rate() >= pacer_.rate() / 2)
+  const bool at_once = train.timed >= kLeastTrain && train.last <= train.first;
+  if (samples_taken_ == 0 || at_once || train.rate() >= pacer_.rate() / 2)
     on_train_ended(train, expected, now);
 }
 

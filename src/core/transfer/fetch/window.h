@@ -4,9 +4,10 @@
 // arrives is the link's rate. Requests are then spaced to that rate, each small enough for a short
 // queue, with little more outstanding than the round trip needs. Heavy loss lowers the rate.
 //
-// A shaper that saves up credit lets a whole reply pass far faster than its rate. So when replies
-// are cut short and little comes of all that is asked, what does come is a ceiling. That rises with
-// time.
+// A shaper that saves up credit lets a reply pass far faster than its rate. One block can afford
+// that mistake, but a backlog would keep the link flooded. So in *bulk* there is a slow start: the
+// rate is at most twice what has been seen to come, and after a loss less than comes now. New
+// blocks that interrupt a backlog keep to that too, if it has met a loss.
 #pragma once
 
 #include <array>
@@ -45,6 +46,13 @@ class Link {
   // When the next request may leave. Hosts wake about once a millisecond.
   Instant ready_at() const { return free_at() - 2ms; }
 
+  enum class Backlog : uint8_t { none, waiting, fetched };
+  void set_backlog(Backlog backlog, Instant now);
+  bool in_bulk() const { return bulk_; }
+  // They were asked of a source that delivers, and have not come in time.
+  void on_loss(uint32_t bytes) { period_.lost_bytes += bytes; }
+  // They were asked of a source that lacks them.
+  void on_denied(uint32_t bytes);
   void on_request(uint32_t bytes, Instant now);
   // Something else takes this much of the link.
   void on_overhead(uint32_t bytes, Instant now) { pacer_.charge(bytes, now); }
@@ -90,12 +98,14 @@ class Link {
   uint32_t request_bytes_ = 0;
   uint32_t least_train_ = 0;
   Instant backed_off_ = kLongAgo;
-  double ceiling_ = 0;
+  Backlog backlog_ = Backlog::none;
+  bool bulk_ = false;
+  bool overflowed_ = false;  // under the present backlog
+  double ceiling_ = 0;       // in bulk
   struct Period {
     Instant began = kLongAgo;
     uint64_t datagrams = 0;  // before it
-    uint64_t asked_bytes = 0;
-    uint32_t cut_replies = 0;
+    uint64_t lost_bytes = 0;
   } period_;
 };
 

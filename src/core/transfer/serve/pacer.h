@@ -30,6 +30,9 @@ class Pacer {
     }
   }
 
+  // They were charged, and will not pass after all. Not while another thread charges.
+  void refund(size_t bytes) { free_at_ = free_at() - time_for(bytes); }
+
  private:
   std::atomic<double> bytes_per_s_;
   std::atomic<Instant> free_at_{kLongAgo};

@@ -294,6 +294,7 @@ BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& wind
   Decisions decisions;
   Loads loads(window, sponsored_);
   for (const Lane lane : kLanes) {
+    if (window.news_only && lane != Lane::news) break;
     loads.begin_lane();
     auto it = rows_.lower_bound({lane, 0, {}});
     while (it != rows_.end() && it->second.lane == lane && !loads.all_full()) {

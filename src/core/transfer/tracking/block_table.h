@@ -16,7 +16,7 @@
 //
 // A block is unavailable once a relay has denied it and every other relay has too, or has failed to
 // supply it. Neighbours have no say. A relay has failed if, for kSilenceLimit, it has
-// - been asked about this block and not answered, or described it and sent nothing; or
+// - been asked about this block and not answered, or described it and sent next to nothing; or
 // - said nothing of any block, and is out of reach or has just ignored this question too.
 // Only time in which some relay answers counts, so never this side's own outage or pause.
 #pragma once
@@ -39,6 +39,7 @@ class BlockTable {
     size_t blocks = 0;
     size_t side_blocks = SIZE_MAX;  // among them
     size_t bytes = SIZE_MAX;        // Beyond these no further block is asked about.
+    bool news_only = false;         // The other lanes wait.
   };
   enum class State : uint8_t {
     unwanted,  // It leaves the table.
@@ -117,6 +118,9 @@ class BlockTable {
   Decisions advance(const Owner& owner, const Window& window, Instant now, size_t batch = SIZE_MAX);
 
   size_t size() const { return rows_.size(); }
+  bool has_old_blocks() const {
+    return !rows_.empty() && rows_.rbegin()->second.lane != Lane::news;
+  }
   const ledger::Entry* lowest() const;
 
  private:

@@ -96,6 +96,11 @@ bool Tracker::fetching_tip(Instant now) const {
   });
 }
 
+Link::Backlog Tracker::backlog(Instant now) const {
+  if (!table_.has_old_blocks()) return Link::Backlog::none;
+  return now < fetcher_.news_until() ? Link::Backlog::waiting : Link::Backlog::fetched;
+}
+
 bool Tracker::may_start(const Entry& entry, const wire::BlockInfo& info) const {
   return owner_.wants(entry) && !owner_.has_arrived(entry) && owner_.has_room_for(entry) &&
          plausible(info, tree_.params());
@@ -329,6 +334,10 @@ void Tracker::order_downloads() {
     const Entry* entry = job.offerer ? nullptr : tree_.find(job.download->hash());
     return entry != nullptr && is_rival(*entry);
   };
+  fetcher_.mark_old([&](const Fetcher::Job& job) {
+    const Entry* entry = job.offerer ? nullptr : tree_.find(job.download->hash());
+    return entry != nullptr && table_.lane_of(*entry).value_or(Lane::news) != Lane::news;
+  });
   fetcher_.sort_by([&](const Fetcher::Job& job) {
     const Download& download = *job.download;
     if (starting && download.hash() == best_tip_->hash) return 0;
@@ -351,8 +360,7 @@ Instant Tracker::survey_downloads(Instant now) {
   Instant next = kNever;
   downloads_.clear();
   const auto gets_on = [&](const Fetcher::Job& job) {
-    return job.download->bytes_received() > 0 &&
-           now < job.download->last_progress() + BlockTable::kLongestStep;
+    return now < job.download->last_headway() + BlockTable::kLongestStep;
   };
   const bool link_busy = std::ranges::any_of(fetcher_.jobs(), gets_on);
   // On a link that loses much, one download may starve while its relay supplies the others.
@@ -396,14 +404,17 @@ Instant Tracker::advance(Instant now, WallTime wall) {
 Instant Tracker::decide(Instant now) {
   const Instant sync_due = sync_.advance(now);
   if (!all_sides_) order_downloads();
-  const bool paced = window_.small() && table_.lowest() != nullptr && is_old(*table_.lowest());
+  const Instant old_from = table_.has_old_blocks() ? fetcher_.news_until() : kLongAgo;
+  const bool news_only = now < old_from;
+  const bool paced =
+      !news_only && window_.small() && table_.lowest() != nullptr && is_old(*table_.lowest());
   if (paced && now < window_.free_at()) return due_ = std::min(sync_due, window_.free_at());
   const Instant idle_at = survey_downloads(now);
   const BlockTable::Decisions decisions =
-      table_.advance(*this, {window_.blocks(), kMostSideBlocks, kMostActiveBytes}, now,
+      table_.advance(*this, {window_.blocks(), kMostSideBlocks, kMostActiveBytes, news_only}, now,
                      paced ? window_.batch() : SIZE_MAX);
   window_.on_lost(decisions.unanswered);
-  due_ = std::min({sync_due, idle_at, decisions.next});
+  due_ = std::min({sync_due, idle_at, decisions.next, news_only ? old_from : kNever});
   for (const auto& [id, blocks] : decisions.questions) ask(id, blocks, now);
   for (const HolderId id : decisions.defaulters) holders_.at(id).discredited = now;
   for (const Entry* entry : decisions.unavailable) {

@@ -9,9 +9,10 @@
 // A client's link goes first to new tips, in the order heard (but the newest first while it has no
 // tip), then to their recent ancestors, to their rivals, to older blocks that it has missed, and to
 // its backlog. Of those, as many are under way as fill it. Blocks that nobody seems to have come
-// last.
+// last. The missed and the backlog ask for nothing while one of the others gets on, since the
+// link's rate may not be known well enough to share it.
 //
-// A relay that has described an old block, and then sent nothing at all for kSilenceLimit, is not
+// A relay that has described an old block, and then sent next to nothing for kSilenceLimit, is not
 // believed about old blocks for as long again, or until it sends something.
 #pragma once
 
@@ -109,6 +110,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   const ledger::Entry& best_tip() const { return *best_tip_; }
   // Whether the download of a new tip began lately, and has not ended.
   bool fetching_tip(Instant now) const;
+  // Of the blocks that were missed too.
+  Link::Backlog backlog(Instant now) const;
   // Something changed that may let more be fetched.
   void poke() { due_ = kLongAgo; }
 
