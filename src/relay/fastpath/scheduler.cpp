@@ -14,7 +14,7 @@ constexpr Lane kBegun = 0;
 constexpr Lane kPools = 1;
 constexpr Lane kPassing = 2;
 constexpr Lane kFirstSeniors = 3;
-// A crowd can take this part from its elders, where blocks come under 5 s apart.
+// A crowd of juniors can take this part from older juniors, where blocks come under 5 s apart.
 constexpr double kPassingPart = 0.125;
 // A fiftieth of a usual block.
 constexpr uint32_t kMostMendingDatagrams = 24;
@@ -100,10 +100,10 @@ wire::List<StatusReply, 2> Scheduler::admit(Job job, Instant now) {
   job.in_share = job.place <= setup_.order.due_place(job.asker());
   Entry* const held = table_.find(key);
   if (held != nullptr && !job.request.withdraws()) steps_forward(*held, now);
-  const bool passing = held == nullptr && passes(job, datagrams, now);
-  const Table::Admission admission = table_.admit(
-      job.request, {key, passing ? kPassing : lane_of(job.place, ticket), datagrams, now, {}, job},
-      pace(now));
+  const Lane own = lane_of(job.place, ticket);
+  const Lane lane = held == nullptr ? pass(job, own, datagrams, now) : own;
+  const Table::Admission admission =
+      table_.admit(job.request, {key, lane, datagrams, now, {}, job}, pace(now));
 
   wire::List<StatusReply, 2> replies;
   if (const auto& status = admission.status) {
@@ -111,7 +111,7 @@ wire::List<StatusReply, 2> Scheduler::admit(Job job, Instant now) {
                                                           : Event::requests_queued);
     replies.push_back({job.path, job.session, *status});
     uint16_t& told_ms = replies.back().status.wait_ms;
-    if (!passing) told_ms = std::max(told_ms, wire::to_wire_ms(least_told(job, now)));
+    if (lane == own) told_ms = std::max(told_ms, wire::to_wire_ms(least_told(job, now)));
     if (job.in_share && status->wait_ms * 1ms > kLongQueue) setup_.port.on_strain(now);
   }
   if (const auto& removed = admission.removed) {
@@ -145,17 +145,22 @@ void Scheduler::move(Entry& entry, Place place) {
   table_.move(entry, lane_of(place, entry.job.session.credential));
 }
 
-// What is left of an overtaken block comes all at once, and at most once in a deadline.
-bool Scheduler::passes(const Job& job, uint32_t datagrams, Instant now) {
+// What is left of an overtaken block comes all at once, and at most once in a deadline. Newcomers
+// always have some left, so juniors pass no senior, and have an allowance of their own.
+Lane Scheduler::pass(const Job& job, Lane lane, uint32_t datagrams, Instant now) {
   const Duration age = setup_.cache.age_of(job.due_from, now);
   const bool mends = job.request.lost > 0 && datagrams <= kMostMendingDatagrams;
-  if (!(mends || (age > 0s && age < kDeadline)) || !job.in_share || job.place > Order::kLastNodes ||
-      job.place == Order::kPools || passing_.free_at() > now + kDeadline) {
-    return false;
-  }
-  passing_.set_rate(setup_.port.rate() * kPassingPart);
-  passing_.charge(size_t{datagrams} * kWireBytesPerDatagram, now);
-  return true;
+  if (!(mends || (age > 0s && age < kDeadline)) || !job.in_share || job.place > Order::kLateBlocks)
+    return lane;
+  const bool senior = job.place < Order::kJuniors;
+  const Place first_of_kind =
+      job.place < Order::kLateBlocks ? Order::kJuniors - 1 : Order::kLastNodes;
+  const Lane ahead = senior ? kPassing : lane_of(first_of_kind, {});
+  transfer::Pacer& allowance = senior ? seniors_passing_ : juniors_passing_;
+  if (lane <= ahead || allowance.free_at() > now + kDeadline) return lane;
+  allowance.set_rate(setup_.port.rate() * kPassingPart);
+  allowance.charge(size_t{datagrams} * kWireBytesPerDatagram, now);
+  return ahead;
 }
 
 // Drops what has expired, lets in what is confirmed, and publishes the waits.
@@ -177,9 +182,11 @@ void Scheduler::tidy(Instant now) {
   }
   table_.drop_expired(now, [&](const Entry& entry) { drop(entry, now); });
   for (Lane lane = kFirstSeniors; lane < unconfirmed; ++lane) {
-    for (Entry* entry = nullptr;
-         (entry = table_.front(lane)) != nullptr && passes(entry->job, entry->datagrams, now);)
-      table_.move(*entry, kPassing);
+    while (Entry* entry = table_.front(lane)) {
+      const Lane ahead = pass(entry->job, lane, entry->datagrams, now);
+      if (ahead == lane) break;
+      table_.move(*entry, ahead);
+    }
   }
   table_.for_each_wait(current, now, [&](Lane lane, Duration wait) {
     waits_ms_[lane].store(wire::to_wire_ms(wait), std::memory_order_relaxed);

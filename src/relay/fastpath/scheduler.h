@@ -14,7 +14,8 @@
 //    lets other nodes pass until the reports have come.
 // 5. A first copy of a block that the next has overtaken before its deadline passes other nodes,
 //    with an eighth of the port. So a brief excess of load is shared, and not left to the youngest.
-//    So does a small request for what was lost, which would cost a whole turn in the queue.
+//    So does a small request for what was lost, which would cost a whole turn in the queue. But
+//    no junior passes a senior, and a block that is long overdue passes only its like.
 // 6. No port idles while anything but background work waits.
 //
 // For one thread at a time, but for expected_wait(). It sends nothing: callers do that after
@@ -84,7 +85,8 @@ class Scheduler {
   void drop(const Entry& entry, Instant now) const;
   void note_debt(const Job& job, Instant now);
   void move(Entry& entry, Place place);
-  bool passes(const Job& job, uint32_t datagrams, Instant now);
+  // The lane in which it may stand instead.
+  transfer::Lane pass(const Job& job, transfer::Lane lane, uint32_t datagrams, Instant now);
   void tidy(Instant now);
   Instant next_start(const Entry& first, Instant now) const;
   void steps_forward(Entry& entry, Instant now);
@@ -94,7 +96,8 @@ class Scheduler {
   Setup setup_;
   Table table_{kLanes, setup_.sizes.waiting_requests};
   transfer::Pacer background_{setup_.port.rate() * Order::kBackgroundPart};
-  transfer::Pacer passing_{setup_.port.rate()};
+  transfer::Pacer seniors_passing_{setup_.port.rate()};
+  transfer::Pacer juniors_passing_{setup_.port.rate()};
   std::array<std::atomic<uint16_t>, kLanes> waits_ms_{};
   Instant tidied_ = kLongAgo;
 

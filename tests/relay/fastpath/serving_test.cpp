@@ -457,6 +457,61 @@ TEST_F(Serving, ACrowdThatWaitsForTheNextBlockToAskForTheLastTakesABoundedPart) 
   EXPECT_LE(honest_time, 1s + (kDeadline + honest_time) / 8 + 20ms);
 }
 
+// A hundred seniors, and newcomers that still wait for the last block when the next comes.
+class Overtaken : public Serving {
+ protected:
+  void SetUp() override {
+    state.peers_heard = 4;
+    seniors = admit_many(100);
+    run(2s);
+    crowd = admit_many(400);
+    run(1s);
+    publish();
+    run(1s);
+    for (Caller& member : crowd) ask(member, 5000);
+    publish();
+  }
+
+  std::vector<Caller> seniors;
+  std::vector<Caller> crowd;
+};
+
+TEST_F(Overtaken, NewcomersTakeNothingFromSeniors) {
+  EXPECT_LE(time_to_all(seniors, [] {}), 1020ms);
+}
+
+TEST_F(Overtaken, NewcomersLeaveSeniorsTheirAllowanceToMendALoss) {
+  for (Caller& caller : seniors) ask(caller);
+  run(20ms);
+  claimed_loss = UINT8_MAX;
+  std::vector<uint64_t> mends;
+  for (Caller& caller : std::span(seniors).first(8)) {
+    mends.push_back(fates.size());
+    fates.push_back({&caller, now});
+    send(mends.back(), 2000, {{0, 20 * wire::kPieceBytes}});
+  }
+  run(40ms);
+  for (const uint64_t token : mends) EXPECT_TRUE(fates[token].served);
+}
+
+TEST_F(Serving, TheMendingOfALongOverdueBlockPassesItsLikeAndNoNewBlock) {
+  std::vector<Caller> callers = admit_many(40);
+  publish();
+  const ledger::Hash overdue = wanted;
+  run(16s);
+  publish();
+  for (Caller& caller : std::span(callers).first(5)) ask(caller);
+  wanted = overdue;
+  for (Caller& caller : std::span(callers).subspan(5)) ask(caller);
+  claimed_loss = UINT8_MAX;
+  const uint64_t mend = fates.size();
+  fates.push_back({&callers[0], now});
+  send(mend, 2000, {{0, wire::kPieceBytes}});
+  run(100ms);
+  ASSERT_GT(served.size(), 5U);
+  EXPECT_EQ(served[5], mend);
+}
+
 TEST_F(Serving, FetchingAForecastCostsNoPlaceInTheGate) {
   std::vector<Caller> callers = admit_many(1);
   const store::ValidBlock block = mint.next(size_t{2} * kBlockBytes);
