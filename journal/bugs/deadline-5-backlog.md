@@ -5,8 +5,17 @@
 **Could the ports have carried it?** Not in that scenario. 10,000 nodes lack four blocks of 1.5 MB, which is 60 GB.
 Eight ports of 10 Gbit/s carry 10 GB a second, so they need 6 s before any framing, and 6.4 s with it.
 
-**What remains.** The ports are 84 to 91% useful while the backlog drains. With
-`tessera-sim --crowd hijack-end --block-time T`, the last client waited 3.8 s for T = 1 and 4.7 s for 1.3.
-A backlog that fills the ports for 4.4 s or more is late, although it would fit.
+`tessera-plan capacity --clients 10000 --block-bytes 6000000` gives that floor, with the backlog as one block.
+
+**Traced.** The ports are full from 0.25 s after the hijack until the backlog is gone. The last 0.3 to 0.8 s go to single lost
+datagrams. The request that mends one queued behind the whole backlog, for 0.9 s, if its block was over 15 s old. And if it or its
+reply was lost too, the client waited 0.5 s.
+
+**Changed.** Such a request now passes others for overdue blocks, and the last one has a spare also behind a queue. Over eight seeds of
+`tessera-sim --crowd hijack-end` the ports were 90 to 92% useful, against 85 to 91%. It costs a request and at most two datagrams of data.
+`Serving.TheMendingOfALongOverdueBlock*` shows the first part.
+
+**What remains.** With `--block-time 1.45` the payload alone takes 4.4 s, and the last client waits 5.0 to 5.5 s. Polls, sketches,
+headers and the mesh share the ports, the return takes 0.25 s, and the ports end up to 0.5 s apart.
 
 **Test.** `Crowds.ABacklogThatThePortsCanCarryArrivesInTime`, expected to fail.

@@ -99,7 +99,7 @@ class DownloadStage {
 
  private:
   using State = wire::RequestStatus::State;
-  static constexpr uint16_t kSparesPatienceMs = 50;
+  static constexpr uint16_t kSparesPatienceMs = 250;
 
   Supplier& add(Manner manner, Duration rtt) {
     const wire::Channel channel{.outbox = &requests_,

@@ -41,6 +41,10 @@ constexpr Duration kWaitOfAStanding = 20ms;
 constexpr Duration kMostOwnersWait = 60ms;
 // A spare takes no more than a train of a relay's port, and this much of the link.
 constexpr Duration kLongestSpare = 12ms;
+// Behind a queue a lost datagram costs half a second, and what reports a loss passes the queue.
+constexpr uint32_t kMostSparedMend = 2;
+// It still waits for a reply that has begun, and for other mends.
+constexpr Duration kMendsPatience = 250ms;
 // Fewer in a row are bad luck, or a full port.
 constexpr uint32_t kFutileBeforeTurns = 3;
 // With more from one source, whatever their blocks, its path is taken to carry none for this long.
@@ -294,15 +298,18 @@ uint32_t Download::most_in_flight(const Source& source) const {
 }
 
 // What is lost in the last round trip would cost another. The first spare of a whole body is repair
-// data. Any other is the same again.
+// data. Any other is the same again. Behind a queue, only the mending of a small loss has one.
 void Download::send_spare(const Flight& flight, wire::Request request, Instant now) {
   const Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
+  const bool queued = source.wait > kShortQueue;
+  const bool mends = flight.lost > 0 && flight.datagrams <= kMostSparedMend;
   if (!unasked_.empty() || source.neighbour || source.channel.to_client || feed.archive ||
-      unanswered() || source.wait > kShortQueue || source.channel.outbox->takes_request_at() > now)
+      unanswered() || (queued && !mends) || source.channel.outbox->takes_request_at() > now)
     return;
   const uint32_t repair = RepairCode(info_.body_bytes).requestable_symbols() * wire::kPieceBytes;
-  if (needs_whole_body() && !striped_ && repair > 0 && !std::exchange(repair_asked_, true)) {
+  if (needs_whole_body() && !striped_ && !queued && repair > 0 &&
+      !std::exchange(repair_asked_, true)) {
     request.part = wire::Part::body_repair;
     request.ranges = {{0, repair}};
   } else if (!lost_some_ || flight.datagrams > wire::kTrainPieces ||
@@ -310,8 +317,8 @@ void Download::send_spare(const Flight& flight, wire::Request request, Instant n
     return;
   }
   request.token = feed.token | (next_request_++ % kRequestNumberMask);
-  request.lost = 0;
-  request.patience_ms = wire::to_wire_ms(kShortQueue);
+  if (!queued) request.lost = 0;
+  request.patience_ms = wire::to_wire_ms(queued ? kMendsPatience : kShortQueue);
   source.channel.send(request);
 }
 
