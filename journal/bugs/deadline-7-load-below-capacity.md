@@ -12,8 +12,12 @@
 | `smoothed`, 1.5, 8 | 55% | 32.4% | 48 deliveries were still open after 61 s |
 | `packets`, 3, 5; `smoothed`, 3, 9 | 47%; 49% | 17%; 19% | 110 s; 112 s |
 
-**Cause.** Not traced. A port that drops packets delivers far less than it carries, so a load of 0.7 is already beyond it.
-Nothing was tried but these measurements.
+**Could the ports have carried it?** The load counts only the bytes that clients lack. With `packets`, 0.7, 2 and `--sends`, the ports sent
+656,000 datagrams of data, and sent or received about 190,000 polls, requests, statuses, notices and heartbeats. A port that counts packets is
+thus at 0.9 of its capacity at a load of 0.7, and at 1.15 at a load of 0.9, which no order can carry. `tessera-plan capacity --port-packets-per-s`
+counts the requests and polls but not the rest, and so still calls such ports sufficient. The `true` ports at 0.9 have room.
+
+**Cause** of the long waits: once a port is behind, the youngest wait behind each new block. No fix was tried.
 
 **Tests.** `Crowds.SmoothedAt90PercentReachEveryone`, `SmoothedAt150Percent`, `SmoothedAt300Percent` and
 `PacketsAt300Percent`, expected to fail. Each still fails outright on a wrong answer.
