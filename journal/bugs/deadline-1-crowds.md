@@ -12,7 +12,8 @@ The guess that honest nodes run into debt was not borne out at that size: 2 of 1
 eighth of it afterwards. A crowd always has such requests. In `ambush-modest` it had a whole port for 0.7 s at the start of the second
 and third blocks, which took 4.7 s against 4.0 s for the first. It also used up the allowance by which a senior mends a loss without
 queueing again. Now juniors pass only juniors, on an allowance of their own. It costs juniors nothing that seniors did not
-already take. `Overtaken.*` failed before and pass. The full-size scenarios have not been run with it.
+already take. `Overtaken.*` failed before and pass. The full-size scenarios have not been run with it. At a tenth, with a load of
+about 100 on 32 cores, `crowd-first-large` held (4.7 s). `ambush-modest` missed (7.1 s), in a run whose relays took up to 3 s to hold a block.
 
 **Open: elders with a choice stay at a relay that younger nodes need.** With blocks of 400 KB the first requests, which leave before
 any queue is known, are most of a block. Relay 0 then serves its elders for 2 s like any relay, and only afterwards the nodes that
