@@ -17,7 +17,9 @@ true one. A server keeps both bodies of an offered hash and carries them by turn
 could then add a nonce to an ancestor: the client stored 252 bytes for a block of 216. It also brought neighbour-7.
 
 **Cost.** Two new message types, and a round trip to a relay for the first such block of a catch-up. Behind a server or relays of an earlier
-release, such a block waits until the client has another way. Chains whose `witness_time` is 0 have none.
+release, such a block waits until the client has another way. The two blocks from which a client
+reasons are kept in its state, since it would else wait for all that it has missed in any restart. Chains whose `witness_time` is 0 have none.
 
 **Tests.** `tests/cases/`: `server_passes_down_unsigned_bytes`, `neighbour_strips_witnesses`, `server_adopts_stripped_block`,
 `stripped_offer_blocks_server`, and `neighbour_adds_nonce_to_ancestor`, which failed until sizes were signed.
+`cut_off_across_activation --restart --control --unanswered` needs what the state keeps.

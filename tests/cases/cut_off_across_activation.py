@@ -7,8 +7,10 @@ The relays ask validators. The ledger activates BIP 141 at height 6, before the 
 have both. A cut-off `follow` is at height 5, and loses its one neighbour while 6 and 7 come.
 
 --restart: it is stopped at height 3 instead, and comes back at 7. --far: its neighbour is cut off
-too, and has one of its own. --control: all blocks have witnesses.
+too, and has one of its own. --control: all blocks have witnesses. --unanswered: no question
+about a body's size gets through, as with a server of an earlier release.
 """
+# Variant: --restart --control --unanswered
 # Variant: --restart --far
 import sys
 import time
@@ -21,6 +23,7 @@ from kit.harness import (
     init,
     ready,
     relay,
+    sh,
     sha2,
     state,
     until,
@@ -81,6 +84,8 @@ if "--far" in sys.argv:
 follow("server", "--bind", "127.0.1.1", "--serve", "127.0.1.1:8405", *guide)
 assert until(lambda: state("server") == "fresh", 8)
 cut("127.0.2.1", RELAYS)
+if "--unanswered" in sys.argv:
+    sh("nft add rule ip t in meta l4proto udp @th,72,8 0x78 drop")
 flags = (
     "--bind",
     "127.0.2.1",

@@ -65,6 +65,7 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
            parts.context.downlink, parts.tree, parts.fetcher, parts.tracker, *this},
           parts.context.options.follow, finds_neighbours(parts.context.options)) {
   const Options& options = parts.context.options;
+  neighbours_.bodies().marks = options.memory.witness_marks;
   if (options.serve) {
     wire::Endpoint port = options.locals[options.serve->local];
     port.port = options.serve->outside_port.value_or(port.port);
@@ -72,8 +73,10 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
                       {static_cast<uint64_t>(options.serve->gb_per_day * 1e9),
                        {options.memory.served_day, options.memory.served_bytes}});
     // It answers for all of its stock that it has received it, and passes such offers on.
+    neighbours::Server* server = neighbours_.server();
     parts.uploads.set_reserve(
-        std::bind_front(&neighbours::Stock::find, &neighbours_.server()->stock));
+        {std::bind_front(&neighbours::Stock::find, &server->stock),
+         std::bind_front(&neighbours::ServingPort::admit_upload, &server->port)});
   }
   if (options.neighbours.size() > neighbours::kMostNamed) {
     throw InputError("{} neighbours are named, and {} is the most", options.neighbours.size(),
@@ -394,6 +397,7 @@ void NeighbourSide::save(Memory& memory) const {
   const auto [day, bytes] = server != nullptr
                                 ? server->port.budget().to_save()
                                 : neighbours::Spending{earlier.served_day, earlier.served_bytes};
+  memory.witness_marks = neighbours_.bodies().marks;
   memory.served_day = day;
   memory.served_bytes = bytes;
   if (!finds_neighbours(parts_.context.options)) {

@@ -51,7 +51,7 @@ bool Bodies::proven(const ledger::Block& block) const {
 }
 
 bool Bodies::is_implied(const ledger::Entry& entry, bool bare) const {
-  const ledger::Entry* known = setup_.tree.find(bare ? last_bare_ : first_with_witnesses_);
+  const ledger::Entry* known = setup_.tree.find(marks[bare ? 0 : 1]);
   if (known == nullptr) return false;
   const auto [low, high] = bare ? std::pair(&entry, known) : std::pair(known, &entry);
   return ledger::HeaderTree::ancestor(high, low->height) == low;
@@ -63,7 +63,7 @@ bool Bodies::admit(const transfer::Download& download, const ledger::Block& bloc
   const bool bare = block.lacks_witnesses();
   const bool implied = is_implied(entry, bare);
   if (download.described_by_relay() || proven(block)) {
-    if (!implied) (bare ? last_bare_ : first_with_witnesses_) = entry.hash;
+    if (!implied) marks[bare ? 0 : 1] = entry.hash;
     return true;
   }
   if (implied && (bare || !is_signed(block, bare_size(block)))) return true;

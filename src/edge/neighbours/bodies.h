@@ -44,6 +44,10 @@ class Bodies {
   // The bodies that have been refused since the last call.
   std::vector<Doubt> take_doubts() { return std::exchange(doubts_, {}); }
 
+  // The blocks from which rule 3 goes: a bare one, and one with witnesses. Each is the last that
+  // did not follow from the one before. They are as good after a restart.
+  std::array<ledger::Hash, 2> marks{};
+
  private:
   struct Words {
     boost::circular_buffer<wire::BlockInfo> tips{16};
@@ -56,9 +60,6 @@ class Bodies {
 
   const Setup& setup_;
   std::map<wire::RelayId, Words> signed_;
-  // The blocks from which rule 3 goes. Each is the last that did not follow from the one before.
-  ledger::Hash last_bare_{};
-  ledger::Hash first_with_witnesses_{};
   std::vector<Doubt> doubts_;
 };
 

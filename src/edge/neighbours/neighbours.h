@@ -27,6 +27,7 @@ class Neighbours {
   Neighbourhood& neighbourhood() { return neighbourhood_; }
   const Neighbourhood& neighbourhood() const { return neighbourhood_; }
   const Chain& chain() const { return chain_; }
+  Bodies& bodies() { return bodies_; }
   const Bodies& bodies() const { return bodies_; }
   std::optional<uint16_t> local_for(const wire::Endpoint& remote) const {
     return setup_.local_for(remote);

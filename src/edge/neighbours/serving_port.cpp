@@ -58,6 +58,17 @@ void ServingPort::charge(Ration kind, wire::Network network, size_t bytes, Insta
   if (is_carried(kind)) shares.of_day.charge(network, static_cast<double>(bytes), now);
 }
 
+bool ServingPort::admit_upload(const wire::Path& path, size_t bytes, Instant now) {
+  const wire::Network network = wire::network_of(path.remote);
+  if (!has_share(Ration::carried_upload, network, now) ||
+      !budget_.spend(DailyBudget::Use::other, network, bytes))
+    return false;
+  charge(Ration::carried_upload, network, bytes, now);
+  cap_.charge(bytes, now);
+  sent_bytes_ += bytes;
+  return true;
+}
+
 wire::Secret ServingPort::secret_for(const wire::Endpoint& address, uint64_t tick) const {
   wire::SipHash hash(secret_);
   hash.add(address_word(address, 0)).add(address_word(address, 1)).add(tick << 16 | address.port);

@@ -61,6 +61,9 @@ class ServingPort final : public wire::Outbox {
     emit(DailyBudget::Use::unproven, path, datagram, datagram.size());
   }
 
+  // Charges what the client would send a neighbour from another port. False if it must not.
+  bool admit_upload(const wire::Path& path, size_t bytes, Instant now);
+
   // For block data, whose queue charges the cap itself.
   wire::Outbox& data_outbox() { return data_outbox_; }
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;

@@ -88,6 +88,7 @@ Bytes encode_memory(const client::Memory& memory) {
   append_pairs(out, memory.lineage);
   append_pairs(out, memory.gaps);
   append_plain(out, memory.gaps_until);
+  for (const ledger::Hash& mark : memory.witness_marks) append_plain(out, mark);
   append_plain(out, checksum(out));
   return out;
 }
@@ -123,6 +124,9 @@ client::Memory decode_memory(ByteView bytes, const fs::path& path) {
     read_pairs(in, memory.lineage);
     read_pairs(in, memory.gaps);
     memory.gaps_until = in.get<ledger::Height>();
+  }
+  for (ledger::Hash& mark : memory.witness_marks) {
+    if (version >= 2 && in.rest().size() > sizeof(Checksum)) mark = in.get<ledger::Hash>();
   }
   in.get<Checksum>();
   if (!in.finished() || !intact(bytes)) throw damaged(path);

@@ -103,6 +103,15 @@ void Download::move_source(const SourcePtr& source, Instant now) {
   futile_requests_ = 0;
 }
 
+uint32_t Download::parked_bytes() const {
+  uint32_t bytes = 0;
+  for (const Flight& flight : flights_) {
+    const bool stands = flight.acknowledged != kNever && flight.train.received == 0;
+    if (stands && feeds_[flight.feed].source->neighbour) bytes += flight.bytes_due;
+  }
+  return bytes;
+}
+
 bool Download::is_neighbours(uint64_t token) const {
   return std::ranges::any_of(
       feeds_, [&](const Feed& feed) { return feed.source->neighbour && feed.has_token(token); });

@@ -70,6 +70,11 @@ class Download {
   // The assembler knows more transactions than it did, so a sketch may pay now.
   void reconsider_sketch() { assembly_.reconsider_sketch(); }
 
+  // Of its requests that stand in a neighbour's queue, which they may do for seconds.
+  uint32_t parked_bytes() const;
+  // It may keep one request going, although the link is full with so many bytes of others'.
+  void pass_parked(uint32_t bytes) { passes_bytes_ = bytes; }
+
   // Whether this download takes data with that token as a neighbour's.
   bool is_neighbours(uint64_t token) const;
   // Both return false if the token is not this download's.
@@ -241,6 +246,7 @@ class Download {
   Instant stride_began_ = kLongAgo;
   uint32_t stride_datagrams_ = 0;
   Instant excused_until_ = kLongAgo;
+  uint32_t passes_bytes_ = 0;
   uint32_t bytes_received_ = 0;
   uint32_t futile_requests_ = 0;  // since the last new byte
   bool contradicted_ = false;

@@ -179,6 +179,9 @@ Instant Fetcher::advance(Instant now) {
     }
     return advance(now);  // It may have filled a rival's gaps.
   }
+  uint32_t parked = 0;
+  for (const Job& job : jobs_) parked += job.urgent ? 0 : job.download->parked_bytes();
+  for (const Job& job : jobs_) job.download->pass_parked(job.urgent ? parked : 0);
   demote_disputed();
   Instant next = kNever;
   Download::FullLinks full;

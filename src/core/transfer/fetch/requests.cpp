@@ -438,11 +438,12 @@ Instant Download::request_more(Instant now, FullLinks& full) {
                                                  : UINT32_MAX;
     const uint32_t bytes = std::min({unasked_.bytes(), fitting, most});
     if (barren && asked > 0) return kNever;
-    const bool behind = std::ranges::count(full, &link) > 0;
+    const bool passes = passes_bytes_ > 0 && link.in_flight() <= passes_bytes_;
+    const bool behind = !passes && std::ranges::count(full, &link) > 0;
     const Duration rtt = link.in_bulk() ? source.path.best_rtt() : source.path.rtt();
     const bool has_room =
-        link.has_room(bytes, rtt + owners_wait(), source.expected_wait(now)) &&
-        (link.in_flight() == 0 || link.in_flight() + bytes <= most_in_flight(source));
+        passes || (link.has_room(bytes, rtt + owners_wait(), source.expected_wait(now)) &&
+                   (link.in_flight() == 0 || link.in_flight() + bytes <= most_in_flight(source)));
     if (!has_room && !behind && !unanswered()) full.push_back(&link);
     if (behind || !has_room) {
       if (flights_.empty()) excuse(now);

@@ -219,7 +219,8 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   const wire::Request& request = message.request;
   transfer::Source& path = *route.path;
   Item* item = find(request.block);
-  if (const auto other = item == nullptr && reserve_ ? reserve_(request.block) : nullptr) {
+  const bool looks = item == nullptr && reserve_ && route.taker->relay();
+  if (const auto other = looks ? reserve_->find(request.block) : nullptr) {
     item = &keep(other->block(), other->info());
     item->prepared = other;
   }
@@ -262,6 +263,9 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   Transmission reply(path.channel, granted, item->prepared);
   reply.owner = route.taker;
   const uint32_t datagrams = reply.datagrams_left();
+  if (reserve_ && !route.taker->relay() && item->submissions == 0 &&
+      !reserve_->allows(path.channel.path, size_t{datagrams} * wire::kMaxDatagram, now))
+    return refuse(request, path);
   // A thin uplink's queue may be nearly full with the last train of a push.
   const bool crowded = uplink_.thin() && queue_.free_at() > now + kUplinkQueue * 3 / 4;
   if (at_once) {

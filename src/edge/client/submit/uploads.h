@@ -75,8 +75,13 @@ class Uploads {
 
   Uploads(const UplinkProbe& uplink, Egress& egress);
 
-  // Where else to look for a block that is requested. It gives null if it has none.
-  using Reserve = std::function<transfer::PreparedBlockPtr(const ledger::Hash&)>;
+  // What a serving client has besides.
+  struct Reserve {
+    // Where else to look for a block that a relay requests. It gives null if it has none.
+    std::function<transfer::PreparedBlockPtr(const ledger::Hash&)> find;
+    // Whether a neighbour may have these bytes of a block that is not being submitted.
+    std::function<bool(const wire::Path&, size_t bytes, Instant now)> allows;
+  };
   void set_reserve(Reserve reserve) { reserve_ = std::move(reserve); }
 
   Item* find(const ledger::Hash& hash);
@@ -142,7 +147,7 @@ class Uploads {
 
   const UplinkProbe& uplink_;
   Egress& egress_;
-  Reserve reserve_;
+  std::optional<Reserve> reserve_;
   std::map<ledger::Hash, Item> items_;
   std::list<ledger::Hash> kept_;  // those that nothing holds, the oldest first
   transfer::Pacer pacer_{rate()};

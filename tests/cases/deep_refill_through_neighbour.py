@@ -1,0 +1,75 @@
+#!/usr/bin/python3
+"""A bridge that has only a neighbour gives the relays its node's best chain, also if they are on a
+shorter branch that forks over 100 deep.
+
+Relay 0, a server, the bridge and its node have one branch, of 170 blocks. Relay 0 goes down, and
+relays 1 and 2 come back and get another of 150. The pool mines on. --control: the fork is 60 deep.
+"""
+import os
+import re
+import signal
+import time
+
+from kit.bridges import (
+    call,
+    give,
+    node,
+    node_rpc,
+    relay_height,
+    relay_status,
+    save,
+    start_bridge,
+    stop,
+    tail,
+)
+from kit import neighbours as kit
+from kit.wire import follow
+from kit.chain import empty_chain
+from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, until, verdict
+
+known_bug("neighbour-16")
+DEPTH = 60 if CONTROL else 150
+init(3)
+relays = [relay(i) for i in range(3)]
+assert ready(10, 3)
+flags = "--key", DIR / "net/pool.key", "--rpc", 8404, "--state", DIR / "state", *node_rpc(9000)
+follow("server", "--bind", "127.0.1.1", "--serve", "127.0.1.1:8405")
+time.sleep(2)
+pool = start_bridge(*flags, "--bind", "127.0.2.1", "--neighbour", "127.0.1.1:8405")
+node(9000, 8403)
+main = empty_chain(2 + DEPTH + 22)
+seen = len(main) - 2
+assert save(main[:2]).returncode == 0 and until(
+    lambda: all(relay_height(i) == 2 for i in range(3)), 20
+)
+stop(relays[1], signal.SIGTERM)
+stop(relays[2], signal.SIGTERM)
+give(9000, main[:seen])
+for i in range(2, seen, 100):
+    save(main[i : min(i + 100, seen)], timeout=1)
+assert until(lambda: time.sleep(0.5) or f"at height {seen}\n" in output("bridge"), 100), tail(
+    "bridge"
+)
+kit.cut("127.0.2.1", kit.RELAYS)
+os.killpg(pool.pid, signal.SIGSTOP)
+stop(relays[0], signal.SIGTERM)
+relay(1)
+relay(2)
+assert until(lambda: relay_status(1).get("ready") and relay_status(2).get("ready"), 15)
+assert save(empty_chain(DEPTH, main[1], tag=1)).returncode == 0
+os.killpg(pool.pid, signal.SIGCONT)
+time.sleep(5)
+answers = [call(8404, "submitblock", block.raw.hex()) for block in main[-2:]]
+began = time.time()
+done = until(
+    lambda: time.sleep(0.5) or relay_height(1) == relay_height(2) == len(main),
+    75,
+)
+verdict(
+    done,
+    (
+        f"submitblock said {answers}; the node is at {call(9000, 'getblockcount')}; after"
+        f" {time.time() - began:.0f} s the relays are at {relay_height(1)};"
+        f" {re.findall('status: .*', output('bridge'))[-1]}; {tail('bridge', 1)}"
+    ),
+)
