@@ -19,3 +19,6 @@ that way. The 2 s now also start, and the queue lets the next block go, when a n
 nothing that way (`Cases.submit_out_of_order_through_neighbour`).
 
 **Tests.** `Cases.submit_waits_behind_loser`; `Cases.submit_loser_through_neighbour`, which failed before.
+
+**Still open.** With a relay down, a rejection is final only after 2 s, and `submit BAD GOOD` has sent the second file by then. Its closing message says so.
+No test shows it.

@@ -9,7 +9,8 @@ Rank 2. **Found by** a model tester.
 **Fix.** A relay that prunes looks for such logs after each start.
 
 **Wrong guess.** At first it did so unless the start had found damage, since the logs may then hold blocks that wait for a lost one. A model tester
-restarted a relay while it fetched such blocks: the damage was no longer reported, and the last sound copy of a saved block was deleted. Now no
+restarted a relay while it fetched such blocks: the damage was no longer reported, and the last sound copy of a saved block was deleted. A pruning
+during such a fetch had always done the same. Now no
 log is removed, at a start or at any pruning, while it has a waiting block that is late enough to build on the base.
 
 **Tests.** `Retention.RemovesTheLogsThatAStopHasLeft` and `KeepsTheLogsOfBlocksThatWaitForLostOnes`. Each fails without its fix.
