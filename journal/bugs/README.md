@@ -19,21 +19,28 @@ among the README's [known issues](../../README.md#known-issues).
 | [store-12](store-12-pruned-into-dead-branch.md) | A relay that caught up pruned the winning branch's fork |  |
 | [store-13](store-13-regained-blocks-were-pruned.md) | A relay held blocks again whose logs it had deleted |  |
 | [store-14](store-14-scrub-stalls-on-undo.md) | After a log was lost, the scrub stalled on undo records |  |
-| [store-15](store-15-look-alike-spoils-salvage.md) | One look-alike in a block makes the search behind damage drop sound blocks | yes |
-| [store-16](store-16-stall-while-coins-grow.md) | A block took 4 s while the coin set grew | yes |
+| [store-15](store-15-look-alike-spoils-salvage.md) | One look-alike in a block makes the search behind damage drop sound blocks |  |
+| [store-16](store-16-stall-while-coins-grow.md) | A block took 4 s while the coin set grew |  |
+| [store-17](store-17-bad-sector-beside-the-log.md) | One bad sector in a small file kept a relay down for good |  |
+| [store-18](store-18-bad-sector-at-the-end-of-the-log.md) | A bad sector at the end of the newest log stopped all new blocks |  |
+| [store-19](store-19-restart-keeps-pruned-logs.md) | A restart just after a pruning left the pruned logs on the disk |  |
+| [store-20](store-20-a-scan-skips-a-table.md) | One flipped bit dropped a whole coin table from snapshots and images |  |
 | [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
 | [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
 | [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
 | [relay-4](relay-4-mesh-keeps-bad-path.md) | The mesh stayed on a path that dropped or throttled data |  |
 | [relay-5](relay-5-memory-without-bound.md) | A pool's headers and departed transactions filled the memory |  |
 | [relay-6](relay-6-retarget-hides-lag.md) | After a fourfold retargeting a relay that was behind said that it was ready |  |
-| [relay-7](relay-7-deep-fork-not-delivered.md) | A better branch over 512 blocks or 256 MB deep was not delivered | yes |
+| [relay-7](relay-7-deep-fork-not-delivered.md) | A better branch over 512 blocks or 256 MB deep was not delivered |  |
 | [relay-8](relay-8-time-namespace.md) | In a time namespace a relay served nobody |  |
 | [relay-9](relay-9-race-waits-and-blind-offer.md) | A race's winner waited for an old side block, and an offer with no pass drew requests |  |
-| [relay-10](relay-10-replays-and-churn.md) | Long recordings, old statuses and two pools' churn | yes |
+| [relay-10](relay-10-replays-and-churn.md) | Long recordings, old statuses and two pools' churn |  |
 | [relay-11](relay-11-deep-fork-out-of-order.md) | A deep branch was not taken unless its blocks came parents first |  |
 | [relay-12](relay-12-slow-clock-holds-block.md) | A relay whose clock was a minute slow held back a block that the others had saved |  |
-| [relay-13](relay-13-mesh-stays-on-policed-path.md) | The mesh stays on a path that is policed by packets a second | yes |
+| [relay-13](relay-13-mesh-stays-on-policed-path.md) | The mesh stayed on a path that is policed by packets a second |  |
+| [relay-14](relay-14-full-relay-swallows-uploads.md) | A relay whose disk had long been full swallowed each new block |  |
+| [relay-15](relay-15-refill-gives-up-block.md) | A relay gave up an old block during a peer's read error |  |
+| [relay-16](relay-16-mesh-flees-to-slower-path.md) | The mesh fled from a lossy path to a far slower one |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -44,11 +51,14 @@ among the README's [known issues](../../README.md#known-issues).
 | [bridge-8](bridge-8-many-chain-tips.md) | Relays stayed on a losing branch once their node knew 11,100 stale tips |  |
 | [bridge-9](bridge-9-node-rpc-starves.md) | `--node-rpc` left its node without blocks |  |
 | [bridge-10](bridge-10-no-thread.md) | A passing limit on tasks ended the bridge | yes |
-| [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stops recovery, and a deep fork crawls (open) | yes |
+| [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stopped recovery, and a deep fork crawled |  |
 | [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung | yes |
 | [bridge-13](bridge-13-loser-holds-lane.md) | A withheld race loser held its node's next block back |  |
 | [bridge-14](bridge-14-false-notfound.md) | A false `notfound` from the second time that the bridge reached back |  |
-| [bridge-20](bridge-20-refill-of-a-deep-fork.md) | A refill of a fork over 512 blocks deep takes two minutes | yes |
+| [bridge-20](bridge-20-refill-of-a-deep-fork.md) | A refill of a fork over 512 blocks deep took two minutes |  |
+| [bridge-21](bridge-21-dials-itself.md) | A bridge that waited for its node could take the node's port |  |
+| [bridge-22](bridge-22-false-trouble-after-catch-up.md) | A false `trouble (node)` for a minute after bcoin had caught up |  |
+| [bridge-23](bridge-23-withheld-blocks-fill-the-window.md) | With a validator, a fork's first blocks kept back those that they waited for | yes |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -57,25 +67,26 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-6](client-6-one-relay-rejects.md) | One lying relay has a valid block rejected |  |
 | [client-7](client-7-changing-digests.md) | One relay's changing digests starved any client |  |
 | [client-8](client-8-fresh-after-a-pause.md) | `fresh` from an old snapshot, after a pause or a suspend |  |
-| [client-9](client-9-shaper-flood.md) | Behind a token bucket, a client flooded its own line | yes |
+| [client-9](client-9-shaper-flood.md) | Behind a token bucket, a client flooded its own line |  |
 | [client-10](client-10-stops-and-reloads.md) | A stop drops hooks, SIGHUP lacks an address family, and `submit` says what it did not do |  |
 | [client-11](client-11-slow-clock-and-side-ration.md) | A slow clock held a block up, and a shorter branch spent the side ration |  |
-| [client-12](client-12-stray-answers-and-false-stale.md) | Stray answers pass as proof, and slow ones give a false `stale` | yes |
+| [client-12](client-12-stray-answers-and-false-stale.md) | Slow answers give a false `stale`, and stray ones seemed to pass as proof | yes |
 | [client-13](client-13-bridge-tip-falls.md) | A bridge's tip fell across a restart after a full disk |  |
-| [client-14](client-14-saved-though-pruned.md) | `submit` says `saved` of blocks that the relays have pruned | yes |
+| [client-14](client-14-saved-though-pruned.md) | `submit` says `saved` of blocks that the relays have pruned |  |
 | [client-20](client-20-deaf-pool-after-key-change.md) | After a relay's key change, a pool that hears nothing cannot get its block out |  |
 | [client-21](client-21-key-change-drops-tickets.md) | With a signed roster, a key change makes newcomers of most clients |  |
 | [client-22](client-22-key-change-ends-one-way-paths.md) | A key change takes a running node's one-way paths |  |
 | [client-23](client-23-zeromq-topics-fill-memory.md) | One ZeroMQ subscriber can fill the memory |  |
 | [client-24](client-24-slow-clock-wrong-reason.md) | A slow clock is reported as `small_datagrams_only` |  |
-| [client-25](client-25-trickled-old-block.md) | A relay that trickles old blocks keeps a returning client `stale` | yes |
-| [client-26](client-26-zeromq-endless-message.md) | A ZeroMQ subscriber can fill the memory with one endless message | yes |
-| [client-27](client-27-last-hook-at-a-stop.md) | A stop can still lose `--on-tip` runs in silence | yes |
-| [client-28](client-28-other-shapers.md) | History still delays new tips behind slow or bursty shapers | yes |
-| [client-29](client-29-moment-of-loss.md) | Half a second of heavy loss can make a tip seconds late | yes |
-| [client-30](client-30-submit-waits-behind-loser.md) | `submit LOSER NEXT` holds the new tip for 60 s |  |
+| [client-25](client-25-trickled-old-block.md) | A relay that trickled old blocks kept a returning client `stale` |  |
+| [client-26](client-26-zeromq-endless-message.md) | A ZeroMQ subscriber can fill the memory with one endless message |  |
+| [client-27](client-27-last-hook-at-a-stop.md) | A stop could still lose `--on-tip` runs in silence |  |
+| [client-28](client-28-other-shapers.md) | History still delayed new tips behind slow or bursty shapers |  |
+| [client-29](client-29-moment-of-loss.md) | Half a second of heavy loss could make a tip seconds late |  |
+| [client-30](client-30-submit-waits-behind-loser.md) | `submit LOSER NEXT` holds the new tip for 60 s | yes |
 | [client-31](client-31-serving-clock-holds-block.md) | A serving client's slow clock holds a cut-off client's block |  |
-| [client-32](client-32-old-headers-behind-neighbours.md) | A cut-off client that owes blocks below a checkpoint stays `stale` | yes |
+| [client-32](client-32-old-headers-behind-neighbours.md) | A cut-off client that owed blocks below a checkpoint stayed `stale` |  |
+| [client-33](client-33-low-serving-cap.md) | Behind a serving cap near 3 Mbit/s, a client paced itself to 0.8 |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -83,17 +94,23 @@ among the README's [known issues](../../README.md#known-issues).
 | [hidden-5](hidden-5-stale-on-the-right-tip.md) | A pool was `stale` on the right tip |  |
 | [hidden-6](hidden-6-foreign-blocks-and-visible-neighbours.md) | Another's block exposes the hidden address, and a hijacker sees a pool's neighbours | yes |
 | [hidden-7](hidden-7-named-neighbours-ignored.md) | A pool that named a neighbour still spoke to strangers |  |
-| [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposes the hidden address | yes |
-| [hidden-9](hidden-9-stale-while-it-refetches.md) | A pool that lacks nothing is `stale` while its hidden address catches up | yes |
-| [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried | yes |
-| [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched | yes |
+| [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposed the hidden address | yes |
+| [hidden-9](hidden-9-stale-while-it-refetches.md) | A pool that lacked nothing was `stale` while its hidden address caught up |  |
+| [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
+| [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
 | [neighbour-4](neighbour-4-forgotten-blocks.md) | A server did not pass on blocks that it had evicted, or that no announcement named |  |
 | [neighbour-5](neighbour-5-forks-and-families.md) | Forks crawled through a neighbour, an IPv6-only pool had none, and `submit --state` ignored one-way paths |  |
 | [neighbour-6](neighbour-6-strangers-allowances.md) | Strangers could use up a volunteer's budget, greetings and carrying |  |
-| [neighbour-7](neighbour-7-activation-behind-neighbours.md) | Behind neighbours, the blocks around the activation of witnesses never come | yes |
-| [neighbour-8](neighbour-8-refill-through-a-neighbour.md) | Through a neighbour, a bridge's refill of over 16 blocks never arrives | yes |
+| [neighbour-7](neighbour-7-activation-behind-neighbours.md) | Behind neighbours, the blocks around the activation of witnesses never came |  |
+| [neighbour-8](neighbour-8-refill-through-a-neighbour.md) | Through a neighbour, a bridge's refill of over 16 blocks never arrived |  |
 | [neighbour-9](neighbour-9-new-blocks-behind-history.md) | Behind a server, new blocks waited 10 to 35 s behind the history |  |
+| [neighbour-10](neighbour-10-new-block-behind-recent.md) | Behind a server, a new block waited for the last 15 |  |
+| [neighbour-11](neighbour-11-losers-hold-places.md) | Withheld losers took a server's places by turns, and a new tip waited |  |
+| [neighbour-12](neighbour-12-one-relay-replaces-all.md) | One relay's list could replace every neighbour that had failed |  |
+| [neighbour-13](neighbour-13-one-host-fills-its-network.md) | One host could take all directory places of its network |  |
+| [neighbour-15](neighbour-15-uploads-past-the-budget.md) | A cut-off volunteer's guide drew a block as an upload without end |  |
+| [neighbour-16](neighbour-16-deep-refill.md) | Through a neighbour, relays on a shorter deep fork are not refilled | yes |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -106,7 +123,10 @@ among the README's [known issues](../../README.md#known-issues).
 | [operator-10](operator-10-no-task-ends-relay.md) | A passing limit on tasks ended the whole relay |  |
 | [operator-11](operator-11-former-addresses-dropped.md) | A move closed former addresses without a word |  |
 | [operator-12](operator-12-hung-fast-path.md) | A relay whose fast path hung said that it was ready |  |
-| [operator-13](operator-13-all-keys-changed.md) | A relay with a lost disk cannot rejoin peers whose keys have all changed | yes |
+| [operator-13](operator-13-all-keys-changed.md) | A relay with a lost disk cannot rejoin peers whose keys have all changed |  |
+| [operator-14](operator-14-removal-noted-during-a-fetch.md) | A relay that was still fetching editions took a stolen key back |  |
+| [operator-15](operator-15-new-key-and-moved-peers.md) | A relay with a new key and no editions never found peers that had moved |  |
+| [operator-16](operator-16-check-ignored-floor-dir.md) | `check` did not look at `floor_dir` |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive | yes |
@@ -114,10 +134,15 @@ among the README's [known issues](../../README.md#known-issues).
 | [deadline-5](deadline-5-backlog.md) | The backlog after a long hijack is late | yes |
 | [deadline-6](deadline-6-slow-entry.md) | A block that enters by a slow port is late | yes |
 | [deadline-7](deadline-7-load-below-capacity.md) | Honest load below the ports' capacity makes clients late | yes |
-| [deadline-8](deadline-8-carrier-tries-its-guide.md) | A carrier tries only its own guide | yes |
+| [deadline-8](deadline-8-carrier-tries-its-guide.md) | A carrier tries only its own guide |  |
 | [deadline-9](deadline-9-rare-seeds.md) | Some fresh seeds miss a deadline or send too much | yes |
-| [deadline-10](deadline-10-tip-after-deep-fork.md) | The first tip after a deep fork waits for the coin database | yes |
+| [deadline-10](deadline-10-tip-after-deep-fork.md) | The first tip after a deep fork waits for the coin database |  |
 | [deadline-11](deadline-11-old-tip-at-nearest-relay.md) | One relay that announces an old tip makes a node `stale` |  |
 | [deadline-12](deadline-12-made-up-chain-through-a-neighbour.md) | A relay's made-up chain, passed on by a neighbour, starves a client |  |
-| [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` up to 2 s too long | yes |
+| [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` too long | yes |
+| [deadline-14](deadline-14-throttled-upload.md) | A throttled path holds an upload beside a sound one | yes |
+| [deadline-15](deadline-15-liars-beside-crowded-relays.md) | Lying relays can hold a node back for 7 s while the honest ones are crowded | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
+| [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
+| [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
+| [test-5](test-5-failed-once.md) | Tests that failed once |  |
