@@ -78,7 +78,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-22](client-22-key-change-ends-one-way-paths.md) | A key change takes a running node's one-way paths |  |
 | [client-23](client-23-zeromq-topics-fill-memory.md) | One ZeroMQ subscriber can fill the memory |  |
 | [client-24](client-24-slow-clock-wrong-reason.md) | A slow clock is reported as `small_datagrams_only` |  |
-| [client-25](client-25-trickled-old-block.md) | A relay that trickled old blocks kept a returning client `stale` |  |
+| [client-25](client-25-trickled-old-block.md) | A relay that trickled old blocks kept a returning client `stale` | yes |
 | [client-26](client-26-zeromq-endless-message.md) | A ZeroMQ subscriber can fill the memory with one endless message |  |
 | [client-27](client-27-last-hook-at-a-stop.md) | A stop could still lose `--on-tip` runs in silence |  |
 | [client-28](client-28-other-shapers.md) | History still delayed new tips behind slow or bursty shapers |  |
@@ -87,6 +87,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-31](client-31-serving-clock-holds-block.md) | A serving client's slow clock holds a cut-off client's block |  |
 | [client-32](client-32-old-headers-behind-neighbours.md) | A cut-off client that owed blocks below a checkpoint stayed `stale` |  |
 | [client-33](client-33-low-serving-cap.md) | Behind a serving cap near 3 Mbit/s, a client paced itself to 0.8 |  |
+| [client-34](client-34-upkeep-passes-straight-polls.md) | While a client seeks carriers, upkeep can take the tokens of its polls | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -109,6 +110,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [neighbour-11](neighbour-11-losers-hold-places.md) | Withheld losers took a server's places by turns, and a new tip waited |  |
 | [neighbour-12](neighbour-12-one-relay-replaces-all.md) | One relay's list could replace every neighbour that had failed |  |
 | [neighbour-13](neighbour-13-one-host-fills-its-network.md) | One host could take all directory places of its network |  |
+| [neighbour-14](neighbour-14-server-without-a-certificate.md) | Behind a serving client of 0.2.0, a newer client gets no tip | yes |
 | [neighbour-15](neighbour-15-uploads-past-the-budget.md) | A cut-off volunteer's guide drew a block as an upload without end |  |
 | [neighbour-16](neighbour-16-deep-refill.md) | Through a neighbour, relays on a shorter deep fork are not refilled | yes |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |

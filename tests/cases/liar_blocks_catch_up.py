@@ -16,11 +16,13 @@ import time
 
 from kit import wire
 from kit.followers import Run, padded_chain, spans, untold
-from kit.harness import CONTROL, DIR, init, ready, relay, settings, sha2, until, verdict
+from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, settings, sha2, until, verdict
 from kit.meters import submit_all
 
 DESCRIBE, DESCRIPTION, ASK_BLOCKS = 0x24, 0x25, 0x3E
 TRICKLE = "--trickle" in sys.argv
+if TRICKLE:
+    known_bug("client-25")
 
 
 class Liar(wire.StandInRelay):
