@@ -10,4 +10,6 @@
 - **Cost:** None measured.
 - **Left:** Beyond 3,500 blocks or 256 MB, the next blocks go only as the first time out, and `submit` must be run again.
   A node that has the branch from its own peers is not affected.
+- **Left too:** A model tester stalled a branch of 237 MB for minutes, three times in three, and a second `submit` did not help. By reading, the
+  quarantine's 160 MiB push out withheld blocks, and the node is shown a block only while its parent is there.
 - **Tests:** `validator_deep_reorg_crawls` with `DEPTH=600`, also `--bridge`. Both failed before.
