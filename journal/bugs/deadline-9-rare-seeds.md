@@ -29,3 +29,7 @@ fetching passed on a header that only a lying relay had listed, which broke P5 (
 | `--pools` 310017395 reports a storm of replays. | It counts the pool's blind pushes, which no replay caused. |
 
 **Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.
+
+**Also open.** Built with Clang and a sanitizer, `--rogues` seed 19 has a serving port send 933 datagrams beyond its rate, where 700 are allowed, the last a carried
+one. That is marked as expected to fail. The seed passed before the fixes of one-way paths, which may have made such bursts more common. With GCC it is
+another run from its first datagram on, and passes. Neither is traced.
