@@ -16,3 +16,5 @@
 - **Tests:** `validator_pruned_node`, `validator_pruned_after_short_stop` and `validator_deep_reorg_crawls`, which were
   expected to fail before. The second with `--stripped` gives the relay the wrong body first.
   `Chain.ARelaysWordSettlesOnlyWhichBodyIsTheValidOne`.
+
+**Still open.** P5 allows no relay to take a peer's word on witnesses, as this fix does for pruned blocks. No test shows a lying peer.
